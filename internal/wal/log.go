@@ -32,7 +32,7 @@ var (
 // Options tune a log. The zero value suits a real disk, and a log may be
 // reopened with other options.
 type Options struct {
-	// SegmentBytes is the size that segments grow to; 8 MiB by default.
+	// SegmentBytes is the size that a busy log's segments grow to; 8 MiB by default.
 	SegmentBytes int64
 	// BlockBytes is the unit that a power cut may garble as a whole, and so the
 	// least that a Sync writes; 4 KiB by default.
@@ -62,19 +62,20 @@ type Log struct {
 	buffer []byte     // the previous batch, to be swapped with pending
 
 	filesMu  sync.Mutex // held while files are prepared or the manifest is replaced
-	free     []uint64   // files that the manifest no longer lists, to be recycled
+	free     []segment  // those that the manifest no longer lists, to be recycled
 	lastFile uint64
 
-	mu         sync.Mutex // never held across I/O
-	pending    []byte     // room for a batch header, then the records that await Sync
-	last       uint64
-	synced     uint64
-	segments   []segment // oldest first; the last is the current one
-	offset     int64     // of the next batch in the current segment
-	spare      *spare
-	trimWanted uint64
-	trimBelow  uint64 // trimWanted, once what was appended before it is synced
-	err        error
+	mu          sync.Mutex // never held across I/O
+	pending     []byte     // room for a batch header, then the records that await Sync
+	last        uint64
+	synced      uint64
+	segments    []segment // oldest first; the last is the current one
+	offset      int64     // of the next batch in the current segment
+	spare       *spare
+	recentBytes int64 // written since Maintain last looked
+	trimWanted  uint64
+	trimBelow   uint64 // trimWanted, once what was appended before it is synced
+	err         error
 }
 
 // Append copies a record into memory and returns its index. Indexes count from
@@ -135,6 +136,7 @@ func (l *Log) Sync() (through uint64, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.synced, l.offset, l.trimBelow = last, offset+int64(len(batch)), trim
+	l.recentBytes += int64(len(batch))
 	return last, nil
 }
 

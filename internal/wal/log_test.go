@@ -149,6 +149,26 @@ func TestTrimBoundsTheDisk(t *testing.T) {
 	}
 }
 
+func TestSegmentsGrowOnlyIfTheyFillQuickly(t *testing.T) {
+	for syncsPerRound, want := range map[int]int64{1: firstSegmentBytes, 100: 8 << 20} {
+		fs := vfs.NewMem()
+		must(t, Create(fs, dir))
+		l, err := Open(fs, dir, Options{}, nil)
+		must(t, err)
+		for i := 1; i <= 3000; i++ {
+			through, err := appendAndSync(l, 1)
+			must(t, errors.Join(err, l.Trim(through)))
+			if i%syncsPerRound == 0 {
+				must(t, l.Maintain())
+			}
+		}
+		if size := l.current().size; size != want || l.lastFile > 5 {
+			t.Errorf("%d syncs a round led to segments of %d bytes, and %d files", syncsPerRound, size, l.lastFile)
+		}
+		must(t, l.Close())
+	}
+}
+
 func TestTrimWaitsForTheCheckpoint(t *testing.T) {
 	fs, l := fresh(t)
 	for range 40 {

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// A log starts with a small segment, and each is larger than the last, so
-	// that opening is quick and an idle log stays small.
+	// A log starts with a small segment, and takes larger ones only if it fills
+	// them quickly, so that opening is quick and a quiet log prewrites little.
 	firstSegmentBytes = 256 << 10
 	segmentGrowth     = 4
+	quickRounds       = 32 // of Maintain: a segment that lasts fewer is too small
 
 	// fillBytes is how much prewriting a Sync can find ahead of it in the disk's queue.
 	fillBytes = 128 << 10
@@ -30,8 +31,9 @@ type spare struct {
 }
 
 // Maintain prepares the next segment and frees trimmed ones, when there is such
-// work to do. Call it about every 100 ms, and not from the goroutine that calls
-// Sync. A log works without it, but its syncs then have to extend files.
+// work to do. Call it about every 100 ms while the log is in use, and not from
+// the goroutine that calls Sync. A log works without it, but its syncs then have
+// to extend files.
 func (l *Log) Maintain() error {
 	l.filesMu.Lock()
 	defer l.filesMu.Unlock()
@@ -39,7 +41,11 @@ func (l *Log) Maintain() error {
 	l.mu.Lock()
 	current, err := l.current(), l.err
 	needSpare := l.spare == nil && l.offset > current.size/8
-	size := min(segmentGrowth*max(current.size, l.offset), l.opts.SegmentBytes)
+	size := max(current.size, l.offset)
+	if l.recentBytes*quickRounds > current.size {
+		size *= segmentGrowth
+	}
+	l.recentBytes = 0
 	trimmed := l.trimmed()
 	l.mu.Unlock()
 
@@ -47,7 +53,7 @@ func (l *Log) Maintain() error {
 	case err != nil:
 		return err
 	case needSpare:
-		err = l.addSpare(size)
+		err = l.addSpare(min(size, l.opts.SegmentBytes))
 	case trimmed > 0:
 		err = l.publish(nil)
 	}
@@ -100,18 +106,9 @@ func (l *Log) place(first uint64, batchBytes int64) (seg segment, offset int64, 
 	return next.segment, 0, full.Close()
 }
 
-// addSpare recycles a file, or else prewrites size bytes of a new one. The
-// caller holds filesMu.
+// addSpare readies a spare of at least size bytes. The caller holds filesMu.
 func (l *Log) addSpare(size int64) error {
-	var next *spare
-	var err error
-	if len(l.free) > 0 {
-		number := l.free[0]
-		l.free = l.free[1:]
-		next, err = l.openSegment(number, l.opts.SegmentBytes)
-	} else {
-		next, err = l.createSegment(size)
-	}
+	next, err := l.recycleOrCreate(size)
 	if err != nil {
 		return err
 	}
@@ -122,6 +119,20 @@ func (l *Log) addSpare(size int64) error {
 	defer l.mu.Unlock()
 	l.spare = next
 	return nil
+}
+
+func (l *Log) recycleOrCreate(size int64) (*spare, error) {
+	for len(l.free) > 0 {
+		old := l.free[0]
+		l.free = l.free[1:]
+		if old.size >= size {
+			return l.openSegment(old.number, min(old.size, l.opts.SegmentBytes))
+		}
+		if err := l.fs.Remove(l.path(old.number)); err != nil {
+			return nil, err
+		}
+	}
+	return l.createSegment(size)
 }
 
 // openSegment starts a new use of a file, whose first size bytes are prewritten.
@@ -173,6 +184,7 @@ func (l *Log) publish(next *spare) error {
 	trimmed := slices.Clone(l.segments[:l.trimmed()])
 	l.segments = l.segments[len(trimmed):]
 	m := manifest{synced: l.synced, segments: slices.Clone(l.segments)}
+	usefulBytes := max(l.current().size, min(firstSegmentBytes, l.opts.SegmentBytes))
 	if next == nil {
 		next = l.spare
 	}
@@ -185,8 +197,8 @@ func (l *Log) publish(next *spare) error {
 		return err
 	}
 	for _, s := range trimmed {
-		if s.size >= l.opts.SegmentBytes && len(l.free) < maxFreeFiles {
-			l.free = append(l.free, s.number)
+		if s.size >= usefulBytes && len(l.free) < maxFreeFiles {
+			l.free = append(l.free, s)
 		} else if err := l.fs.Remove(l.path(s.number)); err != nil {
 			return err
 		}
