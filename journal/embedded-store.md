@@ -47,3 +47,27 @@ too noisy to rank B against C.
 - Restart after `kill -9` took 0.82 s in B, with 2.58 million parts in the fence and 5.4 MB of log
   to replay; loading the fence was half of it. That store had a live heap of 159 MB.
 - The limits in `policy.go` (4 waiters, 20 ms) are reasoned, not measured.
+
+## An idle store
+
+A machine may run a thousand services, most of them idle. One process with a new store, for 10 s of each kind of use,
+one run before and one after:
+
+| | CPU before | after | context switches before | after |
+| --- | --- | --- | --- | --- |
+| nothing | 0.43% | 0.003% | 1,104 | 7 |
+| two `Forget`s a second | 0.44% | 0.12% | 1,181 | 279 |
+| five transactions a second | 0.74% | 0.54% | 1,958 | 1,316 |
+
+- **Two tickers** woke it ten times a second each: ours, and that of Pebble's compaction scheduler. Now the first record
+  after a checkpoint sets a timer, and the scheduler has no ticker.
+- **Prewriting followed the count of syncs, not their rate.** An idle participant syncs a `Forget` every two seconds, so
+  its log went on to segments of 1, 4 and 8 MiB like a busy one's. Now a segment is outgrown only if it would last less
+  than about three seconds, and an idle log keeps to recycled segments of 256 KiB.
+- **The log was trimmed after 8 MiB of records,** but a `Forget` is 13 bytes in a block of 4 KiB. Now the tables are also
+  flushed after 600 checkpoints.
+- **Opening was not the problem,** and is unchanged: about 300 KiB written, 10 ms of CPU and 4 MB resident. Pebble's
+  cache and memtables grow with use. 200 processes opened new stores together in 0.56 s.
+
+`BenchmarkBookings` at 10,000 a second shows no difference beyond its noise on a busy machine: over five runs each the
+median wait was 0.76 to 1.01 ms before, and 0.82 to 0.95 ms after.

@@ -12,9 +12,10 @@ import (
 const (
 	formatVersion = 1
 
-	checkpointEvery = 100 * time.Millisecond // often, so that each is a few milliseconds' work
-	flushBytes      = 8 << 20                // of log between flushes of the tables: what Open replays
-	backlogFlushes  = 8                      // new work waits when the tables are this many flushes behind
+	checkpointEvery  = 100 * time.Millisecond // often, so that each is a few milliseconds' work
+	flushBytes       = 8 << 20                // of log between flushes of the tables: what Open replays
+	flushCheckpoints = 600                    // at most between flushes, since a sync takes a block of log however little it holds
+	backlogFlushes   = 8                      // new work waits when the tables are this many flushes behind
 )
 
 // A checkpoint is the net effect on the tables of a run of log records. It is filled as they are
@@ -52,6 +53,7 @@ type checkpointer struct {
 	spare    []rowState
 	through  uint64 // the last record that the tables have, if only in memory
 	logBytes int    // since the last flush began
+	written  int    // checkpoints, likewise
 	err      error
 }
 
@@ -104,6 +106,7 @@ func (db *DB) writeBehind() (lastEntry uint64, err error) {
 	}
 	clear(cp.rows)
 	c.spare, c.through, c.logBytes = cp.rows[:0], cp.through, c.logBytes+cp.logBytes
+	c.written++
 
 	db.mu.Lock()
 	db.rows.written = cp.number
@@ -118,10 +121,9 @@ type flush struct {
 	logBytes int
 }
 
-// maintain is the background goroutine. Any error stops the store, and with it this loop.
+// maintain is the background goroutine. Any error stops the store, and with it this loop. Only
+// work sets its timer, so an idle store never wakes.
 func (db *DB) maintain() {
-	tick := time.NewTicker(checkpointEvery)
-	defer tick.Stop()
 	var f flush
 	for {
 		var err error
@@ -136,7 +138,8 @@ func (db *DB) maintain() {
 			}
 			db.backlog.Add(-int64(f.logBytes))
 			f = flush{}
-		case <-tick.C:
+			db.checkpointDue.Reset(0) // to free the log, and to see whether another flush is due
+		case <-db.checkpointDue.C:
 			if _, err = db.writeBehind(); err == nil {
 				err = db.log.Maintain()
 			}
@@ -155,12 +158,12 @@ func (db *DB) beginFlush() (flush, error) {
 	c := &db.checkpointer
 	c.Lock()
 	defer c.Unlock()
-	if c.logBytes < db.flushBytes {
+	if c.logBytes < db.flushBytes && c.written < flushCheckpoints {
 		return flush{}, nil
 	}
 	done, err := db.tables.flush()
 	f := flush{done, c.through, c.logBytes}
-	c.logBytes = 0
+	c.logBytes, c.written = 0, 0
 	return f, err
 }
 

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/keelwright/keelwright"
 )
 
 func TestSlowTablesHoldBackNewWorkAndTheTrim(t *testing.T) {
@@ -44,4 +47,29 @@ func TestSlowTablesHoldBackNewWorkAndTheTrim(t *testing.T) {
 	proceed <- struct{}{}
 	check(t, errors.Join(prepare(ctx, db, 2, add(1)), db.Sync(ctx), db.log.Maintain()))
 	wantCount(t, open(t, mem.CrashClone(vfs.CrashCloneCfg{}), nil), "k", 100+backlogFlushes)
+}
+
+func TestAQuietStoreTrimsItsLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, mem := t.Context(), vfs.NewMem()
+		db, err := Open("db", nil, WithFS(mem))
+		check(t, err)
+		defer db.Close()
+		// This is all that an idle participant does to its store.
+		for n := range uint32(5 * flushCheckpoints) {
+			check(t, errors.Join(db.Forget(ctx, []keelwright.Epoch{{Number: n}}), db.Sync(ctx)))
+			time.Sleep(2 * time.Second)
+		}
+		names, err := mem.List("db/log")
+		check(t, err)
+		var size int64
+		for _, name := range names {
+			info, err := mem.Stat("db/log/" + name)
+			check(t, err)
+			size += info.Size()
+		}
+		if size > 4<<20 {
+			t.Errorf("the log takes %d bytes", size)
+		}
+	})
 }

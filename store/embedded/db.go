@@ -25,6 +25,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -59,11 +60,12 @@ type DB struct {
 	background sync.WaitGroup
 	close      func() error
 
-	updating     sync.Mutex // local transactions take turns, so they never conflict with each other
-	checkpointer checkpointer
-	flushBytes   int
-	maxWaiters   int
-	backlog      atomic.Int64 // bytes logged that the tables have not flushed
+	updating      sync.Mutex // local transactions take turns, so they never conflict with each other
+	checkpointer  checkpointer
+	checkpointDue *time.Timer
+	flushBytes    int
+	maxWaiters    int
+	backlog       atomic.Int64 // bytes logged that the tables have not flushed
 
 	mu      sync.Mutex
 	rows    rows
@@ -95,14 +97,15 @@ func Open(dir string, handler Handler, opts ...Option) (*DB, error) {
 		opt(&s)
 	}
 	db := &DB{
-		census:     newCensus(),
-		handler:    handler,
-		flushBytes: s.flushBytes,
-		maxWaiters: maxWaiters,
-		rows:       rows{byName: map[string]*row{}, budget: s.cacheBytes},
-		held:       map[keelwright.Part]*Tx{},
-		fence:      newFence(),
-		pending:    &checkpoint{number: 1},
+		census:        newCensus(),
+		handler:       handler,
+		checkpointDue: time.NewTimer(checkpointEvery),
+		flushBytes:    s.flushBytes,
+		maxWaiters:    maxWaiters,
+		rows:          rows{byName: map[string]*row{}, budget: s.cacheBytes},
+		held:          map[keelwright.Part]*Tx{},
+		fence:         newFence(),
+		pending:       &checkpoint{number: 1},
 	}
 	db.life, db.stop = context.WithCancelCause(context.Background())
 	db.close = sync.OnceValue(db.shutDown)

@@ -147,6 +147,9 @@ func (db *DB) Sync(context.Context) error {
 func (db *DB) append(record []byte) { db.logged(db.log.Append(record), record) }
 
 func (db *DB) logged(index uint64, record []byte) {
+	if db.pending.logBytes == 0 {
+		db.checkpointDue.Reset(checkpointEvery)
+	}
 	db.pending.through = index
 	db.pending.logBytes += len(record)
 	db.backlog.Add(int64(len(record)))

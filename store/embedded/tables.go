@@ -41,6 +41,9 @@ func openTables(disk vfs.FS, dir string, failed func(error)) (*tables, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(info.Details) },
 		},
 	}
+	// The usual scheduler wakes ten times a second, to see whether it may run more compactions at
+	// once. The answer here is always one, and the end of each starts the next.
+	opts.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // deeper levels inherit it
 	// Most bytes are ids, which are random.
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
