@@ -57,3 +57,9 @@ func conclude(cmd *cobra.Command, r *report.Report) error {
 	}
 	return nil
 }
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}

@@ -27,7 +27,7 @@ func TestWhatCannotBeDoneExits2(t *testing.T) {
 	const calm = "../../scenarios/calm.toml"
 	out := t.TempDir()
 	expect(t, 2, "unknown command", "walk")
-	expect(t, 2, "--out", "run", calm)
+	expect(t, 2, `"out" not set`, "run", calm)
 	expect(t, 2, "no such file", "run", "missing.toml", "--out", out)
 	expect(t, 2, `unknown key "load.speed"`, "run", calm, "--out", out, "--set", "load.speed=1")
 	expect(t, 2, "need a SQL store", "run", calm, "--out", out, "--set", "cluster.replicas=2")

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -30,9 +29,6 @@ run on each line, as a JSON object or as words: label=2pc rate=30000 loss=0.05 s
   keelwright-lab plot timeline "this version=out/a" out/2pc --out death.svg`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
-			if out == "" {
-				return errors.New("say where the chart goes with --out CHART.svg")
-			}
 			runs, err := readRuns(args[1:], where)
 			if err != nil {
 				return err
@@ -61,6 +57,7 @@ run on each line, as a JSON object or as words: label=2pc rate=30000 loss=0.05 s
 	flags.StringSliceVar(&figures, "figures", []string{"p50_ms", "p99_ms"}, "the `keys` to draw against rate or loss, each in a panel")
 	flags.StringSliceVar(&where, "where", nil, "keep only the runs with this `key=number`")
 	flags.StringSliceVar(&shades, "fault", nil, "shade these seconds of a timeline, as `FROM-TO`, instead of the first report's faults")
+	require(cmd, "out")
 	return cmd
 }
 

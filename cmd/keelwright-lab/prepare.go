@@ -86,9 +86,3 @@ func parseMachines(ranges []string) (machines []int, err error) {
 	}
 	return machines, nil
 }
-
-func require(cmd *cobra.Command, flags ...string) {
-	for _, name := range flags {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-	}
-}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -27,9 +26,6 @@ func runCommand() *cobra.Command {
 		Example: "  keelwright-lab run scenarios/peak.toml --out out/peak --set load.rate=3000 --set duration=10s",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if opts.Out == "" {
-				return errors.New("say where the results go with --out DIR")
-			}
 			if cmd.Flags().Changed("seed") {
 				overrides = append(overrides, fmt.Sprint("seed=", seed))
 			}
@@ -61,5 +57,6 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&opts.Keep, "keep", false, "keep the processes' disks")
 	flags.BoolVar(&opts.Profile, "profile", false, "write a CPU profile of each process beside its log")
 	flags.BoolVar(&allCores, "all-cores", false, "also use a core that takes all the disk's interrupts")
+	require(cmd, "out")
 	return cmd
 }

@@ -2,9 +2,8 @@ package lab
 
 import (
 	"os"
-	"strconv"
-	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -18,32 +17,31 @@ const minCores = 16
 // kernel likes to wake a thread where its sync completed, where it then starves for tens of
 // milliseconds. That would measure the lab and not the system; see journal/wake-ups.md.
 func SpareDiskCore() (core int, spared bool) {
-	softirqs, err := os.ReadFile("/proc/softirqs")
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, false
+	}
+	softirqs, err := proc.Softirqs()
 	var set unix.CPUSet
 	if err != nil || unix.SchedGetaffinity(0, &set) != nil || set.Count() < minCores {
 		return 0, false
 	}
-	if core, spared = soleDiskCore(string(softirqs)); !spared || !set.IsSet(core) {
+	if core, spared = soleDiskCore(softirqs.Block); !spared || !set.IsSet(core) {
 		return 0, false
 	}
 	set.Clear(core)
 	for range 2 { // a thread may be born during the first pass
-		threads, _ := os.ReadDir("/proc/self/task")
+		threads, _ := proc.AllThreads(os.Getpid())
 		for _, t := range threads {
-			if id, err := strconv.Atoi(t.Name()); err == nil {
-				_ = unix.SchedSetaffinity(id, &set) // it may have ended
-			}
+			_ = unix.SchedSetaffinity(t.PID, &set) // it may have ended
 		}
 	}
 	return core, usableCores() == set.Count()
 }
 
-func soleDiskCore(softirqs string) (core int, found bool) {
-	_, row, _ := strings.Cut(softirqs, "BLOCK:")
-	row, _, _ = strings.Cut(row, "\n")
+func soleDiskCore(interrupts []uint64) (core int, found bool) {
 	var most, total uint64
-	for i, field := range strings.Fields(row) {
-		n, _ := strconv.ParseUint(field, 10, 64)
+	for i, n := range interrupts {
 		if total += n; n > most {
 			core, most = i, n
 		}

@@ -133,7 +133,7 @@ func (r *run) readDatabases(ctx context.Context) error {
 		if err := db.Start(); err != nil {
 			return err
 		}
-		recorder, err := history.Create(r.live, "store-of-"+db.first.Name)
+		recorder, err := history.Create(r.live, storeRecording+db.first.Name)
 		if err != nil {
 			return err
 		}

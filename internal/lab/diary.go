@@ -3,15 +3,12 @@ package lab
 import (
 	"context"
 	"errors"
-	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/lab/child"
-	"github.com/keelwright/keelwright/internal/lab/diskfault"
 	"github.com/keelwright/keelwright/internal/lab/history"
 	"github.com/keelwright/keelwright/internal/lab/scenario"
 )
@@ -65,54 +62,30 @@ func (h *host) writeDiary() error {
 	d.Alive, d.Machine.Cores = h.at(now), runtime.NumCPU()
 
 	var total, acceptors child.Cost
-	var syncs uint64
 	for _, p := range h.processes {
 		cost := p.status().Cost
 		if total = total.Plus(cost); p.Kind == scenario.Acceptor {
-			acceptors, syncs = acceptors.Plus(cost), syncs+p.disk.Syncs()
+			acceptors = acceptors.Plus(cost)
 		}
 	}
 	c := &d.Counters
 	c.Packets, c.Bytes, c.TotalCPU, c.AcceptorCPU = total.Packets, total.Bytes, total.CPU, acceptors.CPU
-	if first || now < child.StatusInterval {
+	if syncs := h.acceptorSyncs(); first || now < child.StatusInterval {
 		d.syncsBefore = syncs
 	} else if open {
 		c.AcceptorSyncs = syncs - d.syncsBefore
 	}
 
 	if n := len(d.Samples); now >= 0 && now < end && (n == 0 || d.Alive.Sub(d.Samples[n-1].At) >= time.Second) {
-		s := history.Sample{At: d.Alive}
-		for _, p := range h.each(scenario.Acceptor) {
-			used, err := diskfault.Usage(p.Dir)
-			if err != nil {
-				return err
-			}
-			s.DiskBytes, s.RSSBytes = max(s.DiskBytes, used), max(s.RSSBytes, p.residentBytes())
+		s, err := h.largestAcceptor(d.Alive)
+		if err != nil {
+			return err
 		}
 		if s.DiskBytes > 0 {
 			d.Samples = append(d.Samples, s)
 		}
 	}
 	return d.save(h.Out)
-}
-
-// measureConnect returns the median time to open a TCP connection to each acceptor's admin port in
-// turn, which is one round trip between kernels. It returns 0 if most attempts got no answer.
-func measureConnect(acceptors []netip.AddrPort) time.Duration {
-	const patience = 200 * time.Millisecond // less than TCP waits to send again
-	turn := 0
-	trip, _ := median(func() error {
-		turn++
-		// A refusal takes a round trip too, and a loss only adds to the slow half.
-		if conn, err := net.DialTimeout("tcp", acceptors[turn%len(acceptors)].String(), patience); err == nil {
-			_ = conn.Close()
-		}
-		return nil
-	})
-	if trip >= patience {
-		return 0
-	}
-	return trip
 }
 
 // readDiary returns nil for a life that was killed before its first entry, and so started nothing.

@@ -88,7 +88,7 @@ func (r *run) recordGroup(g int, change func(*history.Group)) {
 	change(&r.record.Groups[g])
 }
 
-// finishChanges waits for the changes that outlast the load, so that the audit's lookups have to
+// finishChanges waits for the changes that outlast the load, so that the last lookups have to
 // be answered by the heirs. One that does not end in time fails the run.
 func (r *run) finishChanges(context.Context) error {
 	defer time.AfterFunc(changeLimit, r.changes.cancel).Stop()

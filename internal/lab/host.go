@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -103,15 +102,9 @@ func Host(ctx context.Context, dir string, opts HostOptions) (result string, err
 
 // carryOn leaves the disks and the recordings in place however it ends, for the next host to find.
 func (h *host) carryOn(ctx context.Context) (err error) {
-	if h.system, err = system.For(h.scenario, slog.New(slog.DiscardHandler)); err != nil {
-		return err
-	}
-	ctx, h.fail = context.WithCancelCause(ctx)
-	defer h.fail(nil)
 	defer func() {
 		for _, p := range h.processes {
-			p.kill()
-			err = errors.Join(err, p.disk.Close(), p.log.Close())
+			err = errors.Join(err, p.close())
 			if len(p.lives) > 0 && p.lives[0].cmd.ProcessState.ExitCode() > 0 {
 				h.diary.Crashed = append(h.diary.Crashed, p.Name)
 			}
@@ -120,14 +113,7 @@ func (h *host) carryOn(ctx context.Context) (err error) {
 			err = errors.Join(err, h.diary.save(h.Out))
 		}
 	}()
-	for _, stage := range []func(context.Context) error{h.install, h.serve, h.conclude} {
-		if err := stage(ctx); ctx.Err() != nil {
-			return context.Cause(ctx)
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
+	return h.goThrough(ctx, h.install, h.serve, h.conclude)
 }
 
 // install makes this life's folder, and readies the disks.
@@ -230,7 +216,7 @@ func (h *host) letGroupsIn(ctx context.Context) error {
 	return nil
 }
 
-// conclude is this machine's part of [run.audit].
+// conclude is this machine's part of [run.conclude].
 func (h *host) conclude(ctx context.Context) (err error) {
 	if err := h.stop(scenario.Client); err != nil {
 		return err

@@ -3,8 +3,8 @@ package lab
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
 
 	"github.com/keelwright/keelwright/internal/lab/child"
 	"github.com/keelwright/keelwright/internal/lab/diskfault"
@@ -22,29 +23,37 @@ import (
 // sample takes the acceptors' size in the middle of each second of the window, and counts their
 // syncs from one end of it to the other.
 func (r *run) sample(ctx context.Context) error {
-	acceptors := r.each(scenario.Acceptor)
-	syncs := func() (total uint64) {
-		for _, p := range acceptors {
-			total += p.disk.Syncs()
-		}
-		return total
-	}
 	r.sleepUntil(ctx, 0)
-	before, end := syncs(), r.scenario.Duration.Duration
+	before, end := r.acceptorSyncs(), r.scenario.Duration.Duration
 	for at := time.Duration(0); at < end && r.sleepUntil(ctx, (at+min(at+time.Second, end))/2); at += time.Second {
-		s := history.Sample{At: history.Now()}
-		for _, p := range acceptors {
-			used, err := diskfault.Usage(p.Dir)
-			if err != nil && !errors.Is(err, os.ErrNotExist) { // a rollback takes the directory away for a moment
-				return err
-			}
-			s.DiskBytes, s.RSSBytes = max(s.DiskBytes, used), max(s.RSSBytes, p.residentBytes())
+		s, err := r.largestAcceptor(history.Now())
+		if err != nil {
+			return err
 		}
 		r.record.Samples = append(r.record.Samples, s)
 	}
 	r.sleepUntil(ctx, end)
-	r.record.Counters.AcceptorSyncs = syncs() - before
+	r.record.Counters.AcceptorSyncs = r.acceptorSyncs() - before
 	return nil
+}
+
+func (r *run) acceptorSyncs() (total uint64) {
+	for _, p := range r.each(scenario.Acceptor) {
+		total += p.disk.Syncs()
+	}
+	return total
+}
+
+func (r *run) largestAcceptor(at history.Time) (history.Sample, error) {
+	s := history.Sample{At: at}
+	for _, p := range r.each(scenario.Acceptor) {
+		used, err := diskfault.Usage(p.Dir)
+		if err != nil && !errors.Is(err, os.ErrNotExist) { // a rollback takes the directory away for a moment
+			return s, err
+		}
+		s.DiskBytes, s.RSSBytes = max(s.DiskBytes, used), max(s.RSSBytes, p.residentBytes())
+	}
+	return s, nil
 }
 
 // residentBytes is 0 for a process that is down.
@@ -53,11 +62,11 @@ func (p *process) residentBytes() int64 {
 	if l == nil {
 		return 0
 	}
-	var size, pages int64
-	if statm, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", l.cmd.Process.Pid)); err == nil {
-		_, _ = fmt.Sscan(string(statm), &size, &pages)
+	var memory procfs.ProcStatm
+	if proc, err := procfs.NewProc(l.cmd.Process.Pid); err == nil {
+		memory, _ = proc.Statm() // it may have just died
 	}
-	return pages*int64(os.Getpagesize()) + l.status.Load().ResidentBeside
+	return int64(memory.ResidentBytes()) + l.status.Load().ResidentBeside
 }
 
 // count adds up what every life of every process cost within the window.
@@ -131,6 +140,25 @@ func measureRoundTrip() (time.Duration, error) {
 		_, err := conn.Read(packet)
 		return err
 	})
+}
+
+// measureConnect returns the median time to open a TCP connection to each acceptor's admin port in
+// turn, which is one round trip between kernels. It returns 0 if most attempts got no answer.
+func measureConnect(acceptors []netip.AddrPort) time.Duration {
+	const patience = 200 * time.Millisecond // less than TCP waits to send again
+	turn := 0
+	trip, _ := median(func() error {
+		turn++
+		// A refusal takes a round trip too, and a loss only adds to the slow half.
+		if conn, err := net.DialTimeout("tcp", acceptors[turn%len(acceptors)].String(), patience); err == nil {
+			_ = conn.Close()
+		}
+		return nil
+	})
+	if trip >= patience {
+		return 0
+	}
+	return trip
 }
 
 // measureSync times overwriting and syncing a block, as a log does in a prewritten file.

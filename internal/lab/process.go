@@ -64,6 +64,11 @@ func newProcess(r *run, index int) (p *process, err error) {
 	return p, nil
 }
 
+func (p *process) close() error {
+	p.kill()
+	return errors.Join(p.disk.Close(), p.log.Close())
+}
+
 func (p *process) logPath() string { return filepath.Join(p.run.Out, "logs", p.Name+".log") }
 
 func (p *process) start() error {

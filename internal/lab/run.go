@@ -62,27 +62,36 @@ type run struct {
 // the report.
 func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Report, error) {
 	r := &run{Options: opts, scenario: s, plan: s.Plan()}
-	return r.carryOut(ctx, r.prepare, r.startDatabases, r.start, r.foundGroups, r.load, r.drain, r.finishChanges, r.audit)
+	return r.carryOut(ctx, r.prepare, r.startDatabases, r.start, r.foundGroups, r.load, r.drain, r.finishChanges, r.conclude)
 }
 
-func (r *run) carryOut(ctx context.Context, stages ...func(context.Context) error) (_ *report.Report, err error) {
-	if r.system, err = system.For(r.scenario, slog.New(slog.DiscardHandler)); err != nil {
-		return nil, err
-	}
-	ctx, r.fail = context.WithCancelCause(ctx)
-	defer r.fail(nil)
-	defer func() { err = errors.Join(err, r.cleanUp()) }()
+// A stage is one step of a run, or of a host's part in one.
+type stage func(context.Context) error
 
-	for _, stage := range stages {
-		// A child's death ends ctx, and explains whatever else went wrong.
-		if err := stage(ctx); ctx.Err() != nil {
-			return nil, context.Cause(ctx)
-		} else if err != nil {
-			return nil, err
-		}
+func (r *run) carryOut(ctx context.Context, stages ...stage) (_ *report.Report, err error) {
+	defer func() { err = errors.Join(err, r.cleanUp()) }()
+	if err := r.goThrough(ctx, stages...); err != nil {
+		return nil, err
 	}
 	r.say("checking the history")
 	return report.Finish(r.Out, r.live, &r.record)
+}
+
+func (r *run) goThrough(ctx context.Context, stages ...stage) (err error) {
+	if r.system, err = system.For(r.scenario, slog.New(slog.DiscardHandler)); err != nil {
+		return err
+	}
+	ctx, r.fail = context.WithCancelCause(ctx)
+	defer r.fail(nil)
+	for _, stage := range stages {
+		// A child's death ends ctx, and explains whatever else went wrong.
+		if err := stage(ctx); ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *run) say(format string, args ...any) {
@@ -132,25 +141,29 @@ func (r *run) prepare(context.Context) (err error) {
 	if r.record.Machine, err = measureMachine(disks); err != nil {
 		return fmt.Errorf("measuring the machine: %w", err)
 	}
-	var nodes []system.Node
 	for i := range r.plan.Processes {
 		p, err := newProcess(r, i)
 		if err != nil {
 			return err
 		}
 		r.processes = append(r.processes, p)
-		nodes = append(nodes, p.Node)
 	}
 	if err := r.isolate(); err != nil {
 		return err
 	}
-	nodes = append(nodes, r.auditor())
-	for _, n := range nodes {
+	r.nodes = r.allNodes()
+	for _, n := range r.nodes {
 		r.record.Processes = append(r.record.Processes, describe(n.Process))
 	}
-	r.nodes = nodes
 	r.planChanges()
-	return r.system.Found(s.Cluster, nodes)
+	return r.system.Found(s.Cluster, r.nodes)
+}
+
+func (r *run) allNodes() (nodes []system.Node) {
+	for i, p := range r.plan.Processes {
+		nodes = append(nodes, r.setup.Node(i, p))
+	}
+	return append(nodes, r.auditor())
 }
 
 func describe(p scenario.Process) history.Process {
@@ -194,24 +207,24 @@ func (r *run) load(ctx context.Context) error {
 
 	var wg sync.WaitGroup
 	for _, p := range r.processes {
-		wg.Go(func() { r.check(p.supervise(ctx)) })
+		wg.Go(func() { r.failOn(p.supervise(ctx)) })
 		wg.Go(func() { p.takeSnapshots(ctx) })
 	}
 	if r.kernel != nil {
-		wg.Go(func() { r.check(r.followLosses(ctx)) })
-		wg.Go(func() { r.check(r.countPackets(ctx)) })
+		wg.Go(func() { r.failOn(r.followLosses(ctx)) })
+		wg.Go(func() { r.failOn(r.countPackets(ctx)) })
 	}
 	for _, db := range r.databases {
-		wg.Go(func() { r.check(db.supervise(ctx)) })
+		wg.Go(func() { r.failOn(db.supervise(ctx)) })
 	}
 	wg.Go(func() { r.narrate(ctx) })
 	r.beginChanges(ctx)
-	r.check(r.sample(ctx))
+	r.failOn(r.sample(ctx))
 	wg.Wait()
 	return nil
 }
 
-func (r *run) check(err error) {
+func (r *run) failOn(err error) {
 	if err != nil {
 		r.fail(err)
 	}
@@ -272,8 +285,7 @@ func (r *run) cleanUp() (err error) {
 		r.changes.Wait()
 	}
 	for _, p := range r.processes {
-		p.kill()
-		err = errors.Join(err, p.disk.Close(), p.log.Close())
+		err = errors.Join(err, p.close())
 	}
 	r.kernel.Close()
 	err = errors.Join(err, r.closeDatabases(), os.RemoveAll(r.live))

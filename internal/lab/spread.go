@@ -101,13 +101,6 @@ func prepareSpread(dir string, s *scenario.Scenario, place Placement, drain time
 	return spread, writeJSON(filepath.Join(dir, spreadFile), spread)
 }
 
-func (r *run) allNodes() (nodes []system.Node) {
-	for i, p := range r.plan.Processes {
-		nodes = append(nodes, r.setup.Node(i, p))
-	}
-	return append(nodes, r.auditor())
-}
-
 // checkSpreadable allows only what a process can do to itself without knowing who is where.
 func checkSpreadable(s *scenario.Scenario) error {
 	if c := s.Cluster; c.System != "keelwright" || c.Store != "embedded" {

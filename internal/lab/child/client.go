@@ -171,7 +171,7 @@ func (b *booker) told(_ context.Context, id keelwright.ID, err error) {
 	}
 }
 
-// lookup does nothing after the window, or in a client that is full: the audit asks in any case.
+// lookup does nothing after the window, or in a client that is full: the lab asks after the drain.
 func (b *booker) lookup(id keelwright.ID) {
 	if b.now() >= b.setup.Scenario.Duration.Duration || b.busy.Load() >= maxInFlight {
 		return

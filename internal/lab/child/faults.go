@@ -30,7 +30,7 @@ func (c *child) apply(at time.Duration) time.Duration {
 	if c.setup.spread() {
 		c.network.Set(links[c.node.Address.Addr()], nil) // all links are alike
 	} else {
-		c.network.Set(netfault.Conditions{}, links) // the audit after the run is on no faulty link
+		c.network.Set(netfault.Conditions{}, links) // the lookups after the drain meet no faults
 	}
 	c.network.SetClockOffset(conditions.ClockOffset)
 	c.disk.SetSyncDelay(conditions.SlowSync)

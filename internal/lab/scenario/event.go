@@ -1,5 +1,10 @@
 package scenario
 
+import (
+	"iter"
+	"time"
+)
+
 // An Action is what an event does.
 type Action string
 
@@ -42,6 +47,15 @@ type Event struct {
 	Age    *Duration  `toml:"age,omitempty" json:"age,omitempty"`
 	NetworkChange
 	LoadChange
+}
+
+// starts yields each time before the end at which the event happens.
+func (e Event) starts(end Duration) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		for at := e.At.Duration; at < end.Duration && yield(at) && e.Every != nil; {
+			at += e.Every.Duration
+		}
+	}
 }
 
 // A NetworkChange holds the keys of [Network] that an event sets.

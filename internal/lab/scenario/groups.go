@@ -30,12 +30,12 @@ func (s *Scenario) groups() (groups []Group, ok bool) {
 		if e.Do != AddGroup && e.Do != RemoveGroup {
 			continue
 		}
-		for at := e.At.Duration; at < s.Duration.Duration && len(changes) <= maxOccurrences; at += e.Every.Duration {
+		for at := range e.starts(s.Duration) {
 			changes = append(changes, change{at, e.Do == AddGroup})
 			if e.For != nil && at+e.For.Duration < s.Duration.Duration {
 				changes = append(changes, change{at + e.For.Duration, e.Do != AddGroup})
 			}
-			if e.Every == nil {
+			if len(changes) > maxOccurrences { // the scenario is being validated, and will fail
 				break
 			}
 		}

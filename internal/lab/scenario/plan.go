@@ -69,7 +69,7 @@ func (s *Scenario) occurrences(groups []Group) []Fault {
 	for i, e := range s.Events {
 		// With a stream of its own, an event's draws do not change when another is edited.
 		rng := rand.New(rand.NewPCG(uint64(s.Seed), uint64(i)))
-		for at := e.At.Duration; at < s.Duration.Duration; at += e.Every.Duration {
+		for at := range e.starts(s.Duration) {
 			f := Fault{Event: e, Start: at, End: s.Duration.Duration, Seed: rng.Uint64()}
 			switch {
 			case e.For != nil:
@@ -83,9 +83,6 @@ func (s *Scenario) occurrences(groups []Group) []Fault {
 			drawn := s.Cluster.drawAny(rng, slices.Concat(e.Target, e.From), first, end)
 			f.Event.Target, f.Event.From = drawn[:len(e.Target)], drawn[len(e.Target):]
 			faults = append(faults, f)
-			if e.Every == nil {
-				break
-			}
 		}
 	}
 	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })

@@ -72,7 +72,7 @@ func (c Cluster) count(kind Kind) int {
 	switch kind {
 	case Acceptor:
 		return c.Acceptors * c.Groups
-	case Service:
+	case Service, Database:
 		return c.Services
 	case Client:
 		return c.Clients
@@ -80,8 +80,6 @@ func (c Cluster) count(kind Kind) int {
 		return c.Zones
 	case Replica:
 		return c.Replicas
-	case Database:
-		return c.Services
 	}
 	return 0
 }

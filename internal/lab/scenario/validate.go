@@ -88,6 +88,7 @@ func (c Cluster) validate(p *problems) {
 	within(p, "services", c.Services, 1, maxServices)
 	within(p, "replicas", c.Replicas, 1, 64)
 	p.require(c.Replicas <= 1 || c.SQL(), "replicas above 1 need a SQL store")
+	p.require(c.Replicas <= 1 || c.System == "keelwright", "replicas above 1 cannot be applied to %s", c.System)
 	within(p, "service_processes", c.ServiceProcesses, 1, maxProcesses)
 	within(p, "clients", c.Clients, 1, maxProcesses)
 	within(p, "zones", c.Zones, 1, maxProcesses)

@@ -4,7 +4,6 @@ package system
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/netip"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/lab/scenario"
+	"github.com/keelwright/keelwright/internal/lab/yardstick"
 )
 
 // A System commits transactions across services. Found runs in the lab's own process, and each
@@ -63,16 +63,13 @@ type Node struct {
 // Profile returns the path of the node's configuration, which no disk fault touches.
 func (n Node) Profile() string { return filepath.Join(filepath.Dir(n.Dir), "profiles", n.Name+".toml") }
 
-// For returns the system that a scenario asks for, or says what it needs that is not built.
+// For returns the system that a valid scenario asks for, or says why it cannot run it.
 func For(s *scenario.Scenario, logger *slog.Logger) (System, error) {
-	notBuilt := func(format string, args ...any) error {
-		return fmt.Errorf(format+" is not built yet", args...)
-	}
-	switch c := s.Cluster; {
-	case c.Replicas > 1 && c.System != "keelwright":
-		return nil, notBuilt("more than one replica of a service under %q", c.System)
-	case c.System != "keelwright":
-		return newYardstick(s, logger)
+	switch s.Cluster.System {
+	case "2pc":
+		return classic{twoPhase{logger, yardstick.OverUDP, 1}}, nil
+	case "2pc-etcd":
+		return newOverEtcd(s, logger)
 	}
 	return product{logger}, nil
 }

@@ -20,17 +20,6 @@ import (
 	"github.com/keelwright/keelwright/internal/wal"
 )
 
-func newYardstick(s *scenario.Scenario, logger *slog.Logger) (System, error) {
-	regroups := func(e scenario.Event) bool { return e.Do == scenario.AddGroup || e.Do == scenario.RemoveGroup }
-	switch c := s.Cluster; {
-	case c.Groups > 1 || c.Replicas > 1 || slices.ContainsFunc(s.Events, regroups):
-		return nil, fmt.Errorf("%s has one group of coordinators, and one process for each service", c.System)
-	case c.System == "2pc":
-		return classic{twoPhase{logger, yardstick.OverUDP, 1}}, nil
-	}
-	return newOverEtcd(s, logger)
-}
-
 // twoPhase is what the yardsticks share: their clients and participants.
 type twoPhase struct {
 	logger       *slog.Logger

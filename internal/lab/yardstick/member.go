@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -100,15 +101,12 @@ func (m *Member) Close() error {
 
 // Usage returns the server's CPU time so far, and its resident memory.
 func (m *Member) Usage() (cpu time.Duration, residentBytes int64, err error) {
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", m.process.Pid))
+	proc, err := procfs.NewProc(m.process.Pid)
 	if err != nil {
 		return 0, 0, err
 	}
-	const clockTick = 10 * time.Millisecond
-	var user, system, pages int64
-	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:])) // from the third on
-	_, err = fmt.Sscan(fields[11]+" "+fields[12]+" "+fields[21], &user, &system, &pages)
-	return time.Duration(user+system) * clockTick, pages * int64(os.Getpagesize()), err
+	stat, err := proc.Stat()
+	return time.Duration(stat.CPUTime() * float64(time.Second)), int64(stat.ResidentMemory()), err
 }
 
 // Syncs asks the server how often it has synced. Answering costs it a few milliseconds.

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	maxAuditSample = 10000 // of the sampled transactions; those with no answer are all looked up
-	auditLookups   = 256   // at a time
+	maxLookedUp   = 10000 // of the sampled transactions; those with no answer are all looked up
+	lookupsAtOnce = 256
 
 	storeRecording = "store-of-" // and the name of a process
 )
@@ -38,10 +38,10 @@ func (r *run) auditor() system.Node {
 // clientRecordings are kept apart at first, to be read while the other processes still write.
 func (r *run) clientRecordings() string { return filepath.Join(r.live, "clients") }
 
-// audit stops the processes, and on the way asks the cluster and the stores what became of the
+// conclude stops the processes, and on the way asks the cluster and the stores what became of the
 // transactions. A lookup settles a transaction that nobody is driving, so it must come after the
 // drain, or it would hide a failure of P4.
-func (r *run) audit(ctx context.Context) error {
+func (r *run) conclude(ctx context.Context) error {
 	if err := r.stop(scenario.Client); err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func toLookUp(clientRecordings string) ([]keelwright.ID, error) {
 		})
 	}
 	err = errors.Join(scans.Wait(), h.Close())
-	for i := 0; i < len(sample); i += 1 + len(sample)/maxAuditSample {
+	for i := 0; i < len(sample); i += 1 + len(sample)/maxLookedUp {
 		ids = append(ids, sample[i])
 	}
 	return ids, err
@@ -153,7 +153,7 @@ func (r *run) lookUp(ctx context.Context, ids []keelwright.ID) (err error) {
 		return err
 	}
 	var lookups errgroup.Group
-	lookups.SetLimit(auditLookups)
+	lookups.SetLimit(lookupsAtOnce)
 	for i, id := range ids {
 		if ctx.Err() != nil {
 			r.say("%d lookups were not made within %v", len(ids)-i, child.Patience)
