@@ -114,10 +114,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			{at = "1s", for = "1s", do = "network", delay = "2ms", duplicate = 0.1, reorder = 0.1},
 			{at = "1s", do = "load", locking = "exclusive"},
 			{at = "1.5s", do = "shift"}`, nil},
-		"full disks": {`{at = "0.5s", for = "1s", do = "full-disk", target = ["acceptor:0", "service:0"]}`, nil},
-		"wipe":       {`{at = "0.5s", do = "wipe", target = ["acceptor:0"]}`, map[string]int{"acceptor-0": 2}},
-		"rollback":   {`{at = "0.5s", for = "0.2s", do = "rollback", age = "1s", target = ["acceptor:1"]}`, map[string]int{"acceptor-1": 2}},
-		"corrupt":    {`{at = "0.5s", for = "0.2s", do = "corrupt", target = ["acceptor:2"]}`, map[string]int{"acceptor-2": 2}},
+		"full disks":         {`{at = "0.5s", for = "1s", do = "full-disk", target = ["acceptor:0", "service:0"]}`, nil},
+		"wipe":               {`{at = "0.5s", do = "wipe", target = ["acceptor:0"]}`, map[string]int{"acceptor-0": 2}},
+		"rollback":           {`{at = "0.5s", for = "0.2s", do = "rollback", age = "1s", target = ["acceptor:1"]}`, map[string]int{"acceptor-1": 2}},
+		"corrupt":            {`{at = "0.5s", for = "0.2s", do = "corrupt", target = ["acceptor:2"]}`, map[string]int{"acceptor-2": 2}},
+		"nothing to corrupt": {`{at = "0.5s", for = "0.2s", do = "corrupt", target = ["client:0"]}`, map[string]int{"client-0": 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,7 +3,6 @@ package diskfault
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,7 +17,8 @@ const (
 // exited, and returns the paths of those it harmed. It picks only bytes that are
 // not zero, so that it hits data rather than padding. It harms every large file,
 // and one small file in four: were labels and manifests always hit, nothing
-// would ever get as far as reading the data behind them.
+// would ever get as far as reading the data behind them. A directory with no
+// data, such as a client's, is left as it is.
 func Corrupt(dir string, seed uint64) (harmed []string, err error) {
 	files, err := scan(dir)
 	if err != nil {
@@ -43,7 +43,7 @@ func Corrupt(dir string, seed uint64) (harmed []string, err error) {
 			return harmed, nil
 		}
 	}
-	return nil, fmt.Errorf("diskfault: %s holds no data to corrupt", dir)
+	return nil, nil
 }
 
 func flip(path string, rng *rand.Rand) (flipped bool, err error) {
