@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -117,6 +118,7 @@ func (a *Authority) profile(ca *CA, id Identity, server *ServerSettings) (*Profi
 
 // authorityFile is an Authority as it is written.
 type authorityFile struct {
+	Version   int             `toml:"version"`
 	Cluster   string          `toml:"cluster"`
 	GroupSize int             `toml:"group_size"`
 	ValidFor  string          `toml:"valid_for" comment:"How long new credentials last. 0s is as long as the CA."`
@@ -132,7 +134,7 @@ func (a *Authority) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	f := authorityFile{Cluster: a.Cluster, GroupSize: a.GroupSize, ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Issued: a.Issued}
+	f := authorityFile{Version: formatVersion, Cluster: a.Cluster, GroupSize: a.GroupSize, ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Issued: a.Issued}
 	f.Authority = credentialFile{CA: certificatePEM(a.ca.cert), Key: key, Trust: trustPEM(a.trust)}
 	if a.Rotating() {
 		if key, err = keyPEM(a.outgoing.key); err != nil {
@@ -150,7 +152,9 @@ func LoadAuthority(path string) (*Authority, error) {
 		return nil, fmt.Errorf("reading the authority: %w", err)
 	}
 	a, err := parseAuthority(text)
-	if err != nil {
+	if errors.Is(err, ErrVersion) {
+		return nil, fmt.Errorf("authority %s: %w", path, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s is not a cluster's authority: %w", path, err)
 	}
 	return a, nil

@@ -18,6 +18,7 @@ import (
 
 // profileFile is a Profile as it is written.
 type profileFile struct {
+	Version    int            `toml:"version"`
 	Cluster    string         `toml:"cluster"`
 	GroupSize  int            `toml:"group_size"`
 	Acceptors  []Acceptor     `toml:"acceptors" comment:"Any one that runs tells of the rest."`
@@ -42,7 +43,7 @@ type credentialFile struct {
 	Trust       string `toml:"trust,multiline,omitempty" comment:"The CAs and the revoked keys. The acceptors tell of any later list."`
 }
 
-// Load reads a profile and checks all of it. A key that it does not know is an error.
+// Load reads a profile and checks all of it. A version or a key that it does not know is an error.
 func Load(path string) (*Profile, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -151,6 +152,9 @@ func parseDuration(key, text string, byDefault time.Duration) (time.Duration, er
 
 // decode is strict, and its errors never quote the file, which holds a private key.
 func decode(text []byte, into any) error {
+	if err := checkFileVersion(text); err != nil {
+		return err
+	}
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
@@ -173,7 +177,7 @@ func (p *Profile) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	f := profileFile{Cluster: p.Cluster, GroupSize: p.GroupSize, Acceptors: p.Acceptors}
+	f := profileFile{Version: formatVersion, Cluster: p.Cluster, GroupSize: p.GroupSize, Acceptors: p.Acceptors}
 	f.Credential = credentialFile{certificatePEM(p.ca), certificatePEM(p.credential.Leaf), key, trustPEM(p.trust)}
 	if s := p.Server; s != nil {
 		f.Server = &serverFile{s.Listen, s.Dir, s.Retention.String(), s.VoteDeadline.String(), s.Strict, s.Services, s.GroupToken}

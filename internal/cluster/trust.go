@@ -109,6 +109,9 @@ func (t *Trust) next(cas []*x509.Certificate, revoked []KeyID, key crypto.Signer
 // parseTrust reads a signed list. Its signer must be one of by's CAs, unless by is nil, which is
 // for a list from our own files.
 func parseTrust(cluster string, signed []byte, by *Trust) (*Trust, error) {
+	if err := checkTrustVersion(signed); err != nil {
+		return nil, err
+	}
 	var (
 		outer signedTrust
 		body  trustBody

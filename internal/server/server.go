@@ -75,7 +75,9 @@ func Run(ctx context.Context, p *cluster.Profile, opts Options) error {
 	}
 	s := &server{Options: opts, profile: p, dir: dir, keyring: cluster.NewKeyring(p, transport.EnvFrom(ctx).WallClock)}
 	s.trust = &trustFile{dir: dir, keyring: s.keyring}
-	if err := s.trust.restore(); err != nil {
+	if err := s.trust.restore(); errors.Is(err, cluster.ErrVersion) {
+		return fmt.Errorf("%s: %w", dir.join(trustName), err) // going on would readmit whom it revokes, and write over it
+	} else if err != nil {
 		s.Logger.Error("cannot read the trust list; using the profile's until a peer sends a later one", "err", err)
 	}
 	s.state.Store(&state{failure: errors.New("reading the log")})

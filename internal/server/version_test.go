@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"encoding/asn1"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -35,6 +36,9 @@ func TestAnUnknownFormatStopsTheServer(t *testing.T) {
 			_, err := log.Sync()
 			return errors.Join(err, log.Close())
 		}, "unknown format version"},
+		"trust list": {func(dir string) error {
+			return os.WriteFile(filepath.Join(dir, "trust"), must(asn1.Marshal(struct{ Version int }{2})), 0o600)
+		}, "the trust list has version 2"},
 		"archive": {func(dir string) error {
 			lists := must(archive.Open(vfs.Default, filepath.Join(dir, "archive")))
 			return errors.Join(lists.Put(0, 0, []byte{wire.Version + 1}), lists.Flush(), lists.Close())
