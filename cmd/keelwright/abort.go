@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -26,20 +25,8 @@ The exit status is 0 only if the transaction is aborted, and the abort is saved.
 		Example: `  keelwright abort 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c8d2b7310e6f4a9c5
   keelwright abort "$id" --profile prod/admin.toml --json | jq -r .outcome`,
 		Args: oneArgument("the transaction's id"),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			id, err := keelwright.ParseID(args[0])
-			if err != nil {
-				return err
-			}
-			client, err := flags.client()
-			if err != nil {
-				return err
-			}
-			// An acceptor that does not answer is no obstacle: the lookup takes its transaction over.
-			ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
-			defer cancel()
-			client.GiveUp(ctx, id)
-			outcome, err := lookUp(cmd.Context(), flags, id)
+		RunE: flags.withTransaction(func(cmd *cobra.Command, client *admin.Client, id keelwright.ID) error {
+			outcome, err := client.Abort(cmd.Context(), id)
 			if flags.asJSON {
 				if err := printJSON(cmd.OutOrStdout(), map[string]any{"id": id, "outcome": outcome.String()}); err != nil {
 					return err
@@ -56,7 +43,7 @@ The exit status is 0 only if the transaction is aborted, and the abort is saved.
 				return errors.New("it was decided long ago, and only the services' own data can tell how")
 			}
 			return nil
-		},
+		}),
 	}
 	flags.register(cmd)
 	return cmd

@@ -21,7 +21,7 @@ type changeFlags struct {
 }
 
 func (f *changeFlags) register(cmd *cobra.Command) {
-	cmd.Flags().DurationVar(&f.timeout, "timeout", 3*time.Second, "how long to wait for a silent acceptor, each time that it is asked")
+	timeoutFlag(cmd, &f.timeout)
 	cmd.Flags().BoolVar(&f.asJSON, "json", false, "print progress as one JSON object a line")
 }
 
@@ -35,8 +35,9 @@ func (f *changeFlags) operator(cmd *cobra.Command, folder provision.Folder) (*gr
 	if err != nil {
 		return nil, err
 	}
+	client.Timeout = f.timeout
 	out := cmd.OutOrStdout()
-	return &growth.Operator{Client: client, Patience: f.timeout, Report: func(p growth.Progress) {
+	return &growth.Operator{Client: client, Report: func(p growth.Progress) {
 		if f.asJSON {
 			_ = json.NewEncoder(out).Encode(p) // the change goes on whether or not anybody reads
 		} else {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/console"
 )
 
@@ -24,12 +25,8 @@ the page shows nothing.`,
 		Example: `  keelwright console
   keelwright console --profile prod/admin.toml --listen 127.0.0.1:7480   # for ssh -L`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := flags.client()
-			if err != nil {
-				return err
-			}
-			c, err := console.Listen(listen, client, flags.timeout)
+		RunE: flags.withClient(func(cmd *cobra.Command, client *admin.Client) error {
+			c, err := console.Listen(listen, client)
 			if err != nil {
 				return err
 			}
@@ -39,7 +36,7 @@ the page shows nothing.`,
 				return err
 			}
 			return c.Run(cmd.Context())
-		},
+		}),
 	}
 	flags.register(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the loopback `HOST:PORT` to serve on; port 0 is any")

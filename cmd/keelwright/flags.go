@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/provision"
@@ -22,6 +23,10 @@ const (
 
 func jsonFlag(cmd *cobra.Command, asJSON *bool) {
 	cmd.Flags().BoolVar(asJSON, "json", false, "print JSON, for scripts")
+}
+
+func timeoutFlag(cmd *cobra.Command, timeout *time.Duration) {
+	cmd.Flags().DurationVar(timeout, "timeout", 3*time.Second, "how long to wait for a silent acceptor, each time that it is asked")
 }
 
 // oneArgument is cobra.ExactArgs(1) with an error that says what is wanted.
@@ -61,7 +66,7 @@ type adminFlags struct {
 
 func (f *adminFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVarP(&f.profile, "profile", "p", cmp.Or(os.Getenv(profileVariable), devFolder.Admin()), "an admin's profile `FILE`; also $"+profileVariable)
-	cmd.Flags().DurationVar(&f.timeout, "timeout", 3*time.Second, "how long to wait for a silent acceptor")
+	timeoutFlag(cmd, &f.timeout)
 	jsonFlag(cmd, &f.asJSON)
 }
 
@@ -72,5 +77,35 @@ func (f *adminFlags) client() (*admin.Client, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return admin.NewClient(p)
+	client, err := admin.NewClient(p)
+	if err != nil {
+		return nil, err
+	}
+	client.Timeout = f.timeout
+	return client, nil
+}
+
+// A runE is what a command does.
+type runE = func(cmd *cobra.Command, args []string) error
+
+// withClient gives a command the client that the flags describe.
+func (f *adminFlags) withClient(run func(*cobra.Command, *admin.Client) error) runE {
+	return func(cmd *cobra.Command, _ []string) error {
+		client, err := f.client()
+		if err != nil {
+			return err
+		}
+		return run(cmd, client)
+	}
+}
+
+// withTransaction is like withClient, for a command whose argument is a transaction's id.
+func (f *adminFlags) withTransaction(run func(*cobra.Command, *admin.Client, keelwright.ID) error) runE {
+	return func(cmd *cobra.Command, args []string) error {
+		id, err := keelwright.ParseID(args[0])
+		if err != nil {
+			return err
+		}
+		return f.withClient(func(cmd *cobra.Command, client *admin.Client) error { return run(cmd, client, id) })(cmd, args)
+	}
 }

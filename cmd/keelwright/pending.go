@@ -1,11 +1,9 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,27 +26,20 @@ client has asked another acceptor about it, which they do only while a majority 
 		Example: `  keelwright pending
   keelwright pending --older-than 2s --json | jq -r '.transactions[].id'`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := flags.client()
-			if err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
-			defer cancel()
-			answers := client.Pending(ctx, age)
-			var report pendingReport
+		RunE: flags.withClient(func(cmd *cobra.Command, client *admin.Client) error {
+			answers := client.Pending(cmd.Context(), age)
+			report := pendingReport{Silent: admin.Silent(answers)}
 			report.Transactions, report.More = admin.MergePending(answers)
-			report.Silent = slices.DeleteFunc(slices.Clone(answers), func(a admin.Answer[admin.Pending]) bool { return a.View != nil })
 			if len(report.Silent) == len(answers) {
 				printSilent(cmd.ErrOrStderr(), answers)
-				return errors.New("no acceptor answered")
+				return errors.New("no acceptor answered, so any transaction may be undecided: check that they run, and that the profile lists one of them")
 			}
 			if flags.asJSON {
 				return printJSON(cmd.OutOrStdout(), report)
 			}
 			report.print(cmd.OutOrStdout(), age)
 			return nil
-		},
+		}),
 	}
 	flags.register(cmd)
 	cmd.Flags().DurationVar(&age, "older-than", 100*time.Millisecond, "leave out younger transactions, which are merely in flight")

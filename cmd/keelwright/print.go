@@ -39,11 +39,9 @@ func (t table) row(cells ...any) {
 // printSilent says why each acceptor without a view has none.
 func printSilent[T any](w io.Writer, answers []admin.Answer[T]) {
 	gap := "\n"
-	for _, a := range answers {
-		if a.View == nil {
-			fmt.Fprintf(w, "%sAcceptor %d did not answer: %s\n", gap, a.Acceptor, a.Error)
-			gap = ""
-		}
+	for _, a := range admin.Silent(answers) {
+		fmt.Fprintf(w, "%sAcceptor %d did not answer: %s\n", gap, a.Acceptor, a.Error)
+		gap = ""
 	}
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -27,21 +26,8 @@ The exit status is 1 if no acceptor can take new transactions.`,
 		Example: `  keelwright status
   keelwright status --profile prod/admin.toml --json | jq .serving`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := flags.client()
-			if err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
-			defer cancel()
-			report := statusReport{Acceptors: client.Status(ctx)}
-			report.Groups, report.groupSize = admin.GroupsOf(client.Layout()), client.GroupSize()
-			report.Services = admin.SummariseServices(report.Acceptors)
-			for _, a := range report.Acceptors {
-				if a.View != nil && a.View.Serving {
-					report.Serving++
-				}
-			}
+		RunE: flags.withClient(func(cmd *cobra.Command, client *admin.Client) error {
+			report := newStatusReport(client.Status(cmd.Context()), client)
 			if !flags.asJSON {
 				report.print(cmd.OutOrStdout())
 			} else if err := printJSON(cmd.OutOrStdout(), report); err != nil {
@@ -51,7 +37,7 @@ The exit status is 1 if no acceptor can take new transactions.`,
 				return errors.New("no acceptor is serving: transactions are refused until a majority can talk")
 			}
 			return nil
-		},
+		}),
 	}
 	flags.register(cmd)
 	return cmd
@@ -63,15 +49,25 @@ type statusReport struct {
 	Groups    admin.Groups                 `json:"groups"`
 	Services  []admin.ServiceSummary       `json:"services"`
 
-	groupSize int
+	majority int
+}
+
+func newStatusReport(answers []admin.Answer[admin.Status], client *admin.Client) statusReport {
+	r := statusReport{Acceptors: answers, Groups: admin.GroupsOf(client.Layout()), Services: admin.SummariseServices(answers), majority: client.Majority()}
+	for _, a := range answers {
+		if a.View != nil && a.View.Serving {
+			r.Serving++
+		}
+	}
+	return r
 }
 
 func (r statusReport) print(w io.Writer) {
 	if len(r.Groups) > 1 {
-		fmt.Fprintf(w, "%d of %d acceptors are serving; deciding takes %d in each group.\n\n", r.Serving, len(r.Acceptors), r.groupSize/2+1)
+		fmt.Fprintf(w, "%d of %d acceptors are serving; deciding takes %d in each group.\n\n", r.Serving, len(r.Acceptors), r.majority)
 		r.printGroups(w)
 	} else {
-		fmt.Fprintf(w, "%d of %d acceptors are serving; deciding takes %d.\n\n", r.Serving, len(r.Acceptors), r.groupSize/2+1)
+		fmt.Fprintf(w, "%d of %d acceptors are serving; deciding takes %d.\n\n", r.Serving, len(r.Acceptors), r.majority)
 	}
 	t := newTable(w)
 	t.row("ACCEPTOR", "ADDRESS", "STATE", "DISK", "CLIENTS", "IN FLIGHT", "COMMITTED", "ABORTED", "REFUSED", "PEERS")
@@ -128,7 +124,7 @@ func describePeers(peers []admin.Peer) string {
 	var words []string
 	for _, p := range peers {
 		if p.Reachable {
-			words = append(words, fmt.Sprintf("%d (%.1f ms)", p.ID, float64(p.RTT)/float64(time.Millisecond)))
+			words = append(words, fmt.Sprintf("%d (%s)", p.ID, milliseconds(p.RTT)))
 		} else {
 			words = append(words, fmt.Sprintf("%d (unreachable)", p.ID))
 		}
@@ -144,14 +140,15 @@ func (r statusReport) printServices(w io.Writer) {
 	t := newTable(w)
 	t.row("SERVICE", "STATE", "VOTES IN", "IN FLIGHT", "LIMIT", "CONNECTED TO")
 	for _, s := range r.Services {
-		t.row(s.Name, s.State, milliseconds(s.Latency), s.InFlight, s.Limit, list(s.ConnectedTo))
+		latency := ""
+		if s.Latency > 0 {
+			latency = milliseconds(s.Latency)
+		}
+		t.row(s.Name, s.State, latency, s.InFlight, s.Limit, list(s.ConnectedTo))
 	}
 	t.Flush()
 }
 
 func milliseconds(d time.Duration) string {
-	if d == 0 {
-		return ""
-	}
 	return fmt.Sprintf("%.1f ms", float64(d)/float64(time.Millisecond))
 }

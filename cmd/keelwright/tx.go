@@ -1,11 +1,9 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -30,25 +28,15 @@ protocol, as a client would. That decides a transaction that was left undecided.
 		Example: `  keelwright tx 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c8d2b7310e6f4a9c5
   keelwright tx "$id" --profile prod/admin.toml --json | jq -r .outcome`,
 		Args: oneArgument("the transaction's id"),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			id, err := keelwright.ParseID(args[0])
-			if err != nil {
-				return err
-			}
-			client, err := flags.client()
-			if err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
-			defer cancel()
-			report := txReport{ID: id, Acceptors: client.Transaction(ctx, id)}
-			if !slices.ContainsFunc(report.Acceptors, func(a admin.Answer[admin.Transaction]) bool { return a.View != nil }) {
+		RunE: flags.withTransaction(func(cmd *cobra.Command, client *admin.Client, id keelwright.ID) error {
+			report := txReport{ID: id, Acceptors: client.Transaction(cmd.Context(), id)}
+			if len(admin.Silent(report.Acceptors)) == len(report.Acceptors) {
 				printSilent(cmd.ErrOrStderr(), report.Acceptors)
 				return errors.New("no acceptor answered, so the transaction may have committed: ask again later")
 			}
 			report.Verdict = admin.Conclude(report.Acceptors)
 			if report.Orphaned && !readOnly {
-				if outcome, err := lookUp(cmd.Context(), flags, id); err != nil {
+				if outcome, err := client.Lookup(cmd.Context(), id); err != nil {
 					fmt.Fprintln(cmd.ErrOrStderr(), "The lookup failed:", err)
 				} else {
 					report.Verdict = admin.Verdict{Outcome: outcome.String()}
@@ -59,22 +47,11 @@ protocol, as a client would. That decides a transaction that was left undecided.
 			}
 			report.print(cmd.OutOrStdout())
 			return nil
-		},
+		}),
 	}
 	flags.register(cmd)
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "never look the outcome up, so never decide anything")
 	return cmd
-}
-
-func lookUp(ctx context.Context, flags adminFlags, id keelwright.ID) (keelwright.Outcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, flags.timeout)
-	defer cancel()
-	client, err := keelwright.Dial(ctx, flags.profile)
-	if err != nil {
-		return keelwright.Unknown, err
-	}
-	defer client.Close()
-	return client.Lookup(ctx, id)
 }
 
 type txReport struct {

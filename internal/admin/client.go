@@ -1,27 +1,24 @@
 package admin
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-const maxReplyBytes = 16 << 20
-
 // A Client asks all of a cluster's acceptors at once. It keeps a connection for a few seconds,
 // since a change to a large cluster asks round after round.
 type Client struct {
+	// Timeout is how long each call waits for a silent acceptor. With 0, it waits until its context ends.
+	Timeout time.Duration
+
 	profile *cluster.Profile
 
 	mu     sync.Mutex
@@ -38,18 +35,7 @@ func NewClient(p *cluster.Profile) (*Client, error) {
 	return &Client{profile: p, seeds: slices.Clone(p.Acceptors)}, nil
 }
 
-// An Answer is one acceptor's view, or why there is none.
-type Answer[T any] struct {
-	Acceptor uint16 `json:"acceptor"`
-	Address  string `json:"address"`
-	View     *T     `json:"view,omitempty"`
-	Error    string `json:"error,omitempty"` // set when View is nil
-}
-
-// Group is the group of the acceptor that was asked.
-func (a Answer[T]) Group() protocol.GroupID { return protocol.AcceptorID(a.Acceptor).Group() }
-
-// Status returns every acceptor's status, in order of id. It waits until ctx ends for one that is silent.
+// Status returns every acceptor's status, in order of id.
 func (c *Client) Status(ctx context.Context) []Answer[Status] {
 	return askAll[Status](ctx, c, "/v1/status", nil)
 }
@@ -66,43 +52,23 @@ func (c *Client) Transaction(ctx context.Context, id keelwright.ID) []Answer[Tra
 	return slices.DeleteFunc(answers, func(a Answer[Transaction]) bool { return a.Group() != group })
 }
 
-func (c *Client) link(id uint16) *http.Transport {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.links == nil {
-		c.links = map[uint16]*http.Transport{}
+// Lookup asks for a transaction's outcome through the protocol, as a client would, and so decides
+// one that was left undecided. The client's profile must have come from a file.
+func (c *Client) Lookup(ctx context.Context, id keelwright.ID) (keelwright.Outcome, error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	client, err := keelwright.Dial(ctx, c.profile.Path())
+	if err != nil {
+		return keelwright.Unknown, err
 	}
-	if c.links[id] == nil {
-		config := c.profile.TLS()
-		config.ServerName = cluster.AcceptorName(id)
-		c.links[id] = &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: requestTimeout / 2}
-	}
-	return c.links[id]
+	defer client.Close()
+	return client.Lookup(ctx, id)
 }
 
-func (c *Client) request(ctx context.Context, a cluster.Acceptor, path string, content []byte, into any) error {
-	target := url.URL{Scheme: "https", Host: a.Address, Path: path}
-	method := http.MethodGet
-	if content != nil {
-		method = http.MethodPost
-	}
-	r, err := http.NewRequestWithContext(ctx, method, target.String(), bytes.NewReader(content))
-	if err != nil {
-		return err
-	}
-	response, err := c.link(a.ID).RoundTrip(r)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return errors.New("no answer in time")
-	} else if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
-	if err != nil {
-		return err
-	}
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(body))
-	}
-	return json.Unmarshal(body, into)
+// Abort has any acceptor that is waiting for a transaction's votes stop, and returns what came of
+// that. It overrules nothing, so the outcome may be a commit.
+func (c *Client) Abort(ctx context.Context, id keelwright.ID) (keelwright.Outcome, error) {
+	// An acceptor that does not answer is no obstacle: the lookup takes its transaction over.
+	askAll[struct{}](ctx, c, "/v1/tx/"+id.String()+"/give-up", []byte{})
+	return c.Lookup(ctx, id)
 }

@@ -84,6 +84,9 @@ func (c *Client) Layout() protocol.Layout {
 // GroupSize is how many acceptors each group has.
 func (c *Client) GroupSize() int { return c.profile.GroupSize }
 
+// Majority is how many of a group's acceptors it takes to decide.
+func (c *Client) Majority() int { return c.GroupSize()/2 + 1 }
+
 // Introduce tells the client of acceptors that the cluster may not know yet.
 func (c *Client) Introduce(acceptors []cluster.Acceptor) {
 	c.mu.Lock()
@@ -114,54 +117,4 @@ func (c *Client) learn(groups Groups) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.layout, _ = c.layout.Merge(groups.Layout(), c.profile.GroupSize)
-}
-
-// askAll asks the acceptors that the client knows of, and those that they tell it of. It stops
-// waiting for one that turns out to have been retired or replaced. With a body, it posts.
-func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []Answer[T] {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type news struct {
-		from   cluster.Acceptor
-		answer *Answer[T] // nil if it has only told of the groups
-	}
-	heard := make(chan news)
-	stop := make(chan struct{})
-	defer close(stop)
-	tell := func(n news) {
-		select {
-		case heard <- n:
-		case <-stop:
-		}
-	}
-	ask := func(a cluster.Acceptor) {
-		var groups Groups
-		if c.request(ctx, a, groupsPath, nil, &groups) == nil {
-			c.learn(groups)
-			tell(news{from: a})
-		}
-		answer := Answer[T]{Acceptor: a.ID, Address: a.Address, View: new(T)}
-		if err := c.request(ctx, a, path, body, answer.View); err != nil {
-			answer.View, answer.Error = nil, err.Error()
-		}
-		tell(news{a, &answer})
-	}
-	for asked := (map[cluster.Acceptor]*Answer[T]{}); ; {
-		var answers []Answer[T]
-		all := c.Acceptors()
-		for _, a := range all {
-			if answer, ok := asked[a]; !ok {
-				asked[a] = nil
-				go ask(a)
-			} else if answer != nil {
-				answers = append(answers, *answer)
-			}
-		}
-		if len(answers) == len(all) {
-			return answers
-		}
-		if n := <-heard; n.answer != nil {
-			asked[n.from] = n.answer
-		}
-	}
 }

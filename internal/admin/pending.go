@@ -59,26 +59,12 @@ func routePending(mux *http.ServeMux, src Source) {
 		pending, err := src.Pending(r.Context(), age)
 		reply(w, pending, err)
 	})
-	mux.HandleFunc("POST /v1/tx/{id}/give-up", func(w http.ResponseWriter, r *http.Request) {
-		id, err := keelwright.ParseID(r.PathValue("id"))
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
-		}
-		reply(w, struct{}{}, src.GiveUp(r.Context(), id))
-	})
 }
 
 // Pending asks every acceptor for the transactions that it has been coordinating for at least a
 // given time.
 func (c *Client) Pending(ctx context.Context, atLeast time.Duration) []Answer[Pending] {
 	return askAll[Pending](ctx, c, "/v1/pending/"+atLeast.String(), nil)
-}
-
-// GiveUp has any acceptor that is waiting for a transaction's votes stop, and try to abort it.
-// Only a lookup tells what came of that.
-func (c *Client) GiveUp(ctx context.Context, id keelwright.ID) []Answer[struct{}] {
-	return askAll[struct{}](ctx, c, "/v1/tx/"+id.String()+"/give-up", []byte{})
 }
 
 // MergePending lists each transaction once, oldest first, as told by the coordinator that has had

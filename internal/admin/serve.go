@@ -58,19 +58,29 @@ func routes(keyring *cluster.Keyring, src Source) http.Handler {
 		status, err := src.Status(r.Context())
 		reply(w, status, err)
 	})
-	mux.HandleFunc("GET /v1/tx/{id}", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("GET /v1/tx/{id}", withID(func(ctx context.Context, id keelwright.ID) (any, error) {
+		return src.Transaction(ctx, id)
+	}))
+	mux.HandleFunc("POST /v1/tx/{id}/give-up", withID(func(ctx context.Context, id keelwright.ID) (any, error) {
+		return struct{}{}, src.GiveUp(ctx, id)
+	}))
+	routePending(mux, src)
+	routeGroups(mux, src)
+	routeTrust(mux, keyring, src)
+	return mux
+}
+
+// withID handles a path that has a transaction's id in it.
+func withID(answer func(context.Context, keelwright.ID) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		id, err := keelwright.ParseID(r.PathValue("id"))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		tx, err := src.Transaction(r.Context(), id)
-		reply(w, tx, err)
-	})
-	routePending(mux, src)
-	routeGroups(mux, src)
-	routeTrust(mux, keyring, src)
-	return mux
+		body, err := answer(r.Context(), id)
+		reply(w, body, err)
+	}
 }
 
 func reply(w http.ResponseWriter, body any, err error) {

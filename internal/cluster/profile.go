@@ -82,6 +82,9 @@ func (p *Profile) TLS() *tls.Config {
 	}
 }
 
+// Path is the file that the profile was loaded from, if it was.
+func (p *Profile) Path() string { return p.path }
+
 // Credential describes the profile's certificate.
 func (p *Profile) Credential() Credential { return credentialOf(p.Identity, p.credential.Leaf, p.ca) }
 

@@ -33,8 +33,8 @@ type Console struct {
 	token    string
 }
 
-// Listen binds a loopback address. The timeout is how long a silent acceptor is waited for.
-func Listen(address string, client *admin.Client, timeout time.Duration) (*Console, error) {
+// Listen binds a loopback address. The client needs a Timeout, or one silent acceptor would stop the page.
+func Listen(address string, client *admin.Client) (*Console, error) {
 	if !isLoopback(address) {
 		return nil, fmt.Errorf("the console listens only on loopback, such as 127.0.0.1:7480, not on %q: to see it from another machine, use ssh -L", address)
 	}
@@ -42,7 +42,7 @@ func Listen(address string, client *admin.Client, timeout time.Duration) (*Conso
 	if err != nil {
 		return nil, err
 	}
-	return &Console{watcher: watcher{client: client, timeout: timeout}, listener: ln, token: rand.Text()}, nil
+	return &Console{watcher: watcher{client: client}, listener: ln, token: rand.Text()}, nil
 }
 
 func isLoopback(address string) bool {
@@ -105,9 +105,7 @@ func (c *Console) transaction(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), c.timeout)
-	defer cancel()
-	views := c.client.Transaction(ctx, id)
+	views := c.client.Transaction(r.Context(), id)
 	verdict := admin.Conclude(views)
 	reply(w, map[string]any{"outcome": verdict.Outcome, "summary": verdict.Summary(), "acceptors": views})
 }

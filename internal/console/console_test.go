@@ -30,7 +30,7 @@ func TestOnlyThePageThatWasGivenTheTokenIsAnswered(t *testing.T) {
 		}
 	}
 	for _, address := range []string{":0", "0.0.0.0:0", "192.0.2.1:0"} {
-		if _, err := Listen(address, nil, 0); err == nil {
+		if _, err := Listen(address, nil); err == nil {
 			t.Errorf("listened on %s", address)
 		}
 	}

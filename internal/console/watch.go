@@ -19,9 +19,8 @@ const (
 
 // A watcher asks the acceptors once a second, however many pages are open.
 type watcher struct {
-	client  *admin.Client
-	timeout time.Duration
-	latest  atomic.Pointer[overview]
+	client *admin.Client
+	latest atomic.Pointer[overview]
 }
 
 // An overview is all that the page shows but for one transaction. It is never changed.
@@ -69,13 +68,11 @@ func (w *watcher) watch(ctx context.Context) {
 }
 
 func (w *watcher) sample(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, w.timeout)
-	defer cancel()
 	var (
 		wg      sync.WaitGroup
 		pending []admin.Answer[admin.Pending]
 	)
-	o := &overview{At: time.Now(), Majority: w.client.GroupSize()/2 + 1, InDoubt: []inDoubt{}, History: []point{}}
+	o := &overview{At: time.Now(), Majority: w.client.Majority(), InDoubt: []inDoubt{}, History: []point{}}
 	wg.Go(func() { pending = w.client.Pending(ctx, inDoubtAfter) })
 	statuses := w.client.Status(ctx)
 	wg.Wait()

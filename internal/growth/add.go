@@ -31,13 +31,13 @@ func (o *Operator) Add(ctx context.Context, members []cluster.Acceptor) error {
 		switch {
 		case g.Stage > protocol.Active:
 			return false, refuse("group %d is %s, and never serves again", id, g.Stage)
-		case count(s.Acceptors, id, func(st *admin.Status) bool { return st.Epoch != "" }) >= o.majority():
+		case admin.Count(s.Acceptors, id, func(st *admin.Status) bool { return st.Epoch != "" }) >= o.Client.Majority():
 			o.say("active", "group %d is taking transactions", id)
 			return true, nil
-		case !known || s.Serving(id) < o.majority():
-			o.say("starting", "%d of group %d's %d acceptors are serving; waiting for %d", s.Serving(id), id, len(members), o.majority())
+		case !known || s.Serving(id) < o.Client.Majority():
+			o.say("starting", "%d of group %d's %d acceptors are serving; waiting for %d", s.Serving(id), id, len(members), o.Client.Majority())
 		case g.Stage == protocol.Active:
-			o.amend(ctx, g)
+			o.Client.Amend(ctx, g)
 		default:
 			o.admit(ctx, s, g)
 		}
@@ -53,13 +53,13 @@ func (o *Operator) admit(ctx context.Context, s Survey, g protocol.Group) {
 	}
 	// An acceptor holds to the first claim on a number that it hears of, so no two claims can
 	// both get a majority of one group.
-	saved := o.amend(ctx, g)
+	saved := o.Client.Amend(ctx, g)
 	for _, other := range o.Client.Layout().Groups {
-		claims := count(saved, other.ID, func(theirs *admin.Groups) bool {
+		claims := admin.Count(saved, other.ID, func(theirs *admin.Groups) bool {
 			claim, ok := theirs.Layout().Group(g.ID)
 			return ok && claim.Token == g.Token
 		})
-		if inService := other.Stage == protocol.Active || other.Stage == protocol.Retiring; inService && claims < o.majority() {
+		if inService := other.Stage == protocol.Active || other.Stage == protocol.Retiring; inService && claims < o.Client.Majority() {
 			o.say("enrolling", "waiting for a majority of group %d to record group %d", other.ID, g.ID)
 			return
 		}
@@ -70,7 +70,7 @@ func (o *Operator) admit(ctx context.Context, s Survey, g protocol.Group) {
 	}
 	o.say("activating", "the services have connected to group %d", g.ID)
 	g.Stage = protocol.Active
-	o.amend(ctx, g)
+	o.Client.Amend(ctx, g)
 }
 
 // lateServices are those that an active group can reach, and a majority of this one cannot.
@@ -89,7 +89,7 @@ func (o *Operator) lateServices(s Survey, id protocol.GroupID) []string {
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(wanted)), func(name string) bool { return reached[name] >= o.majority() })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(wanted)), func(name string) bool { return reached[name] >= o.Client.Majority() })
 }
 
 func someOf(names []string) string {

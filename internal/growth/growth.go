@@ -23,9 +23,8 @@ const roundInterval = 200 * time.Millisecond
 
 // An Operator makes changes to a running cluster.
 type Operator struct {
-	Client   *admin.Client
-	Patience time.Duration  // how long each round waits for a silent acceptor
-	Report   func(Progress) // told whenever there is something new to say
+	Client *admin.Client  // with a Timeout, or one silent acceptor would stop the change
+	Report func(Progress) // told whenever there is something new to say
 
 	said Progress
 }
@@ -71,32 +70,13 @@ type Survey struct {
 
 // Survey looks at the cluster.
 func (o *Operator) Survey(ctx context.Context) Survey {
-	ctx, cancel := context.WithTimeout(ctx, o.Patience)
-	defer cancel()
 	answers := o.Client.Status(ctx)
 	return Survey{o.Client.Layout(), answers}
 }
 
-// amend offers a change to every acceptor.
-func (o *Operator) amend(ctx context.Context, change ...protocol.Group) []admin.Answer[admin.Groups] {
-	ctx, cancel := context.WithTimeout(ctx, o.Patience)
-	defer cancel()
-	return o.Client.Amend(ctx, change...)
-}
-
-// count is how many of a group's members gave an answer that is ok.
-func count[T any](answers []admin.Answer[T], g protocol.GroupID, ok func(*T) bool) (n int) {
-	for _, a := range answers {
-		if a.Group() == g && a.View != nil && ok(a.View) {
-			n++
-		}
-	}
-	return n
-}
-
 // Serving is how many of a group's members can decide.
 func (s Survey) Serving(g protocol.GroupID) int {
-	return count(s.Acceptors, g, func(st *admin.Status) bool { return st.Serving })
+	return admin.Count(s.Acceptors, g, func(st *admin.Status) bool { return st.Serving })
 }
 
 func (s Survey) status(id uint16) *admin.Status {
@@ -116,7 +96,5 @@ func (s Survey) Any() (*admin.Status, error) {
 	return nil, refuse("no acceptor is serving, and only a running cluster can be changed; see `keelwright status`")
 }
 
-func (o *Operator) majority() int { return o.Client.GroupSize()/2 + 1 }
-
 // wide is how many of the heir's members must have what a group hands over.
-func (o *Operator) wide() int { return min(o.majority()+1, o.Client.GroupSize()) }
+func (o *Operator) wide() int { return min(o.Client.Majority()+1, o.Client.GroupSize()) }

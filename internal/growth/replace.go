@@ -28,9 +28,9 @@ func (o *Operator) PlanReplacement(s Survey, with cluster.Acceptor) (cluster.Acc
 		return with, refuse("acceptor %d is already at %s; for a new disk at the same address, use `keelwright rejoin`", with.ID, old.Address)
 	case s.status(with.ID) != nil:
 		return with, refuse("acceptor %d is running at %s; stop it first", with.ID, old.Address)
-	case s.Serving(g.ID) < o.majority():
-		return with, refuse("group %d has %d other acceptors serving and needs %d, or acceptor %d's disk may hold the only copy of a decision; bring one of its machines back", g.ID, s.Serving(g.ID), o.majority(), with.ID)
-	case count(s.Acceptors, g.ID, catchingUp) > 0:
+	case s.Serving(g.ID) < o.Client.Majority():
+		return with, refuse("group %d has %d other acceptors serving and needs %d, or acceptor %d's disk may hold the only copy of a decision; bring one of its machines back", g.ID, s.Serving(g.ID), o.Client.Majority(), with.ID)
+	case admin.Count(s.Acceptors, g.ID, catchingUp) > 0:
 		return with, refuse("another acceptor of group %d is still copying what it lost, and a group can outvote only one lost disk at a time", g.ID)
 	}
 	if with.Zone == "" {
@@ -61,7 +61,7 @@ func (o *Operator) Replace(ctx context.Context, with cluster.Acceptor) error {
 			o.say("starting", "waiting for acceptor %d to serve at %s", with.ID, with.Address)
 			g.Hosts = slices.Clone(g.Hosts)
 			g.Hosts[with.Member()] = with.Host()
-			o.amend(ctx, g)
+			o.Client.Amend(ctx, g)
 		case st.MissingLists > 0:
 			o.say("copying", "%d lists of outcomes to copy from the rest of group %d", st.MissingLists, g.ID)
 		case !before:

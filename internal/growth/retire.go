@@ -21,7 +21,7 @@ func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 				return false, err
 			}
 		}
-		o.amend(ctx, change)
+		o.Client.Amend(ctx, change)
 		var epochs, lists int
 		for _, a := range s.Acceptors {
 			if a.Group() == id && a.View != nil {
@@ -56,8 +56,8 @@ func (o *Operator) planRetirement(s Survey, id protocol.GroupID) (protocol.Group
 		return g, refuse("there is no group %d", id)
 	case g.Stage == protocol.Joining:
 		return g, refuse("group %d is still joining; finish adding it first", id)
-	case g.Stage == protocol.Active && s.Serving(id) < o.majority():
-		return g, refuse("group %d has %d acceptors serving, and needs %d to close its epochs", id, s.Serving(id), o.majority())
+	case g.Stage == protocol.Active && s.Serving(id) < o.Client.Majority():
+		return g, refuse("group %d has %d acceptors serving, and needs %d to close its epochs", id, s.Serving(id), o.Client.Majority())
 	}
 	reason := refuse("a group hands over to a younger one, and no active group is younger than %d; add a group first, or retire an older one", id)
 	for _, heir := range slices.Backward(s.Groups) {
@@ -80,7 +80,7 @@ func (o *Operator) planRetirement(s Survey, id protocol.GroupID) (protocol.Group
 // then, switching it off could leave nobody to tell clients whom to ask.
 func (o *Operator) heirKnows(ctx context.Context, s Survey, id protocol.GroupID) bool {
 	heir := s.Successor(id, protocol.Retired)
-	if count(o.amend(ctx), heir, func(theirs *admin.Groups) bool { return theirs.Layout().Retired(id) }) < o.majority() {
+	if admin.Count(o.Client.Amend(ctx), heir, func(theirs *admin.Groups) bool { return theirs.Layout().Retired(id) }) < o.Client.Majority() {
 		o.say("confirming", "waiting for group %d to hear that it now answers for group %d", heir, id)
 		return false
 	}

@@ -63,8 +63,9 @@ func operate(ctx context.Context, nodes []Node, say func(string), change func(*g
 	if err != nil {
 		return err
 	}
+	client.Timeout = operatorPatience
 	var step, refusal string
-	o := &growth.Operator{Client: client, Patience: operatorPatience, Report: func(p growth.Progress) {
+	o := &growth.Operator{Client: client, Report: func(p growth.Progress) {
 		if p.Step != step {
 			step = p.Step
 			say(p.Detail)

@@ -1,0 +1,142 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+const maxReplyBytes = 16 << 20
+
+// An Answer is one acceptor's view, or why there is none.
+type Answer[T any] struct {
+	Acceptor uint16 `json:"acceptor"`
+	Address  string `json:"address"`
+	View     *T     `json:"view,omitempty"`
+	Error    string `json:"error,omitempty"` // set when View is nil
+}
+
+// Group is the group of the acceptor that was asked.
+func (a Answer[T]) Group() protocol.GroupID { return protocol.AcceptorID(a.Acceptor).Group() }
+
+// Silent picks out the answers that have no view.
+func Silent[T any](answers []Answer[T]) []Answer[T] {
+	return slices.DeleteFunc(slices.Clone(answers), func(a Answer[T]) bool { return a.View != nil })
+}
+
+// Count is how many of a group's members gave a view that is ok.
+func Count[T any](answers []Answer[T], g protocol.GroupID, ok func(*T) bool) (n int) {
+	for _, a := range answers {
+		if a.Group() == g && a.View != nil && ok(a.View) {
+			n++
+		}
+	}
+	return n
+}
+
+// askAll asks the acceptors that the client knows of, and those that they tell it of. It stops
+// waiting for one that turns out to have been retired or replaced. With a body, it posts.
+func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []Answer[T] {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	type news struct {
+		from   cluster.Acceptor
+		answer *Answer[T] // nil if it has only told of the groups
+	}
+	heard := make(chan news)
+	stop := make(chan struct{})
+	defer close(stop)
+	tell := func(n news) {
+		select {
+		case heard <- n:
+		case <-stop:
+		}
+	}
+	ask := func(a cluster.Acceptor) {
+		var groups Groups
+		if c.request(ctx, a, groupsPath, nil, &groups) == nil {
+			c.learn(groups)
+			tell(news{from: a})
+		}
+		answer := Answer[T]{Acceptor: a.ID, Address: a.Address, View: new(T)}
+		if err := c.request(ctx, a, path, body, answer.View); err != nil {
+			answer.View, answer.Error = nil, err.Error()
+		}
+		tell(news{a, &answer})
+	}
+	for asked := (map[cluster.Acceptor]*Answer[T]{}); ; {
+		var answers []Answer[T]
+		all := c.Acceptors()
+		for _, a := range all {
+			if answer, ok := asked[a]; !ok {
+				asked[a] = nil
+				go ask(a)
+			} else if answer != nil {
+				answers = append(answers, *answer)
+			}
+		}
+		if len(answers) == len(all) {
+			return answers
+		}
+		if n := <-heard; n.answer != nil {
+			asked[n.from] = n.answer
+		}
+	}
+}
+
+func (c *Client) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.Timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, c.Timeout)
+}
+
+func (c *Client) link(id uint16) *http.Transport {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.links == nil {
+		c.links = map[uint16]*http.Transport{}
+	}
+	if c.links[id] == nil {
+		config := c.profile.TLS()
+		config.ServerName = cluster.AcceptorName(id)
+		c.links[id] = &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: requestTimeout / 2}
+	}
+	return c.links[id]
+}
+
+func (c *Client) request(ctx context.Context, a cluster.Acceptor, path string, content []byte, into any) error {
+	target := url.URL{Scheme: "https", Host: a.Address, Path: path}
+	method := http.MethodGet
+	if content != nil {
+		method = http.MethodPost
+	}
+	r, err := http.NewRequestWithContext(ctx, method, target.String(), bytes.NewReader(content))
+	if err != nil {
+		return err
+	}
+	response, err := c.link(a.ID).RoundTrip(r)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errors.New("no answer in time")
+	} else if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(body))
+	}
+	return json.Unmarshal(body, into)
+}
