@@ -1,14 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/credentials"
 )
 
 func credentialsCommand() *cobra.Command {
@@ -24,40 +23,14 @@ signed by a trusted CA, but not through this authority file.`,
   keelwright credentials --authority prod/authority.toml --json | jq '.credentials[] | select(.expires)'`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			a, err := cluster.LoadAuthority(flags.authority)
+			ledger, err := flags.Ledger(cmd.Context())
 			if err != nil {
 				return err
 			}
-			v, err := flags.ask(cmd.Context(), a, nil)
-			if err != nil {
-				return err
-			}
-			w, entries := cmd.OutOrStdout(), ledger(a, v)
 			if flags.asJSON {
-				return printJSON(w, map[string]any{"ca": a.CA(), "rotating": a.Rotating(), "trust_version": a.Trust().Version, "all_answered": v.complete() == nil, "credentials": entries})
+				return printJSON(cmd.OutOrStdout(), ledger)
 			}
-			t := newTable(w)
-			t.row("HOLDER", "KEY", "CA", "EXPIRES", "STATE", "IN USE")
-			for _, e := range entries {
-				ca, expires, inUse := "current", "never", ""
-				if e.CA != a.CA() {
-					ca = "outgoing"
-				}
-				if !e.Expires.IsZero() {
-					expires = e.Expires.Format(time.RFC3339)
-				}
-				if e.InUse {
-					inUse = "yes"
-				}
-				t.row(e.Holder, e.Key, ca, expires, e.State, inUse)
-			}
-			t.Flush()
-			printSilent(w, v)
-			for _, answer := range v {
-				if answer.View != nil && answer.View.Version != a.Trust().Version {
-					fmt.Fprintf(w, "Acceptor %d has trust list %d, and the authority has %d.\n", answer.Acceptor, answer.View.Version, a.Trust().Version)
-				}
-			}
+			printLedger(cmd.OutOrStdout(), ledger)
 			return nil
 		},
 	}
@@ -65,34 +38,27 @@ signed by a trusted CA, but not through this authority file.`,
 	return cmd
 }
 
-const stateGood = "good"
-
-type ledgerEntry struct {
-	cluster.Credential
-	State string `json:"state"` // good, replaced, expired, revoked or unlisted
-	InUse bool   `json:"in_use"`
-}
-
-// ledger joins what the authority has issued to what the acceptors see, by holder.
-func ledger(a *cluster.Authority, v views) (entries []ledgerEntry) {
-	inUse := v.inUse()
-	for _, issue := range a.Issued {
-		e := ledgerEntry{Credential: issue.Credential, State: stateGood}
-		switch {
-		case a.Trust().Revokes(e.Key):
-			e.State = "revoked"
-		case e.Expired(time.Now()):
-			e.State = "expired"
-		case issue.Replaced:
-			e.State = "replaced"
+func printLedger(w io.Writer, l credentials.Ledger) {
+	t := newTable(w)
+	t.row("HOLDER", "KEY", "CA", "EXPIRES", "STATE", "IN USE")
+	for _, e := range l.Entries {
+		ca, expires, inUse := "current", "never", ""
+		if e.CA != l.CA {
+			ca = "outgoing"
 		}
-		_, e.InUse = inUse[e.Key]
-		delete(inUse, e.Key)
-		entries = append(entries, e)
+		if !e.Expires.IsZero() {
+			expires = e.Expires.Format(time.RFC3339)
+		}
+		if e.InUse {
+			inUse = "yes"
+		}
+		t.row(e.Holder, e.Key, ca, expires, e.State, inUse)
 	}
-	for _, c := range inUse {
-		entries = append(entries, ledgerEntry{c, "unlisted", true})
+	t.Flush()
+	printSilent(w, l.Views)
+	for _, answer := range l.Views {
+		if answer.View != nil && answer.View.Version != l.TrustVersion {
+			fmt.Fprintf(w, "Acceptor %d has trust list %d, and the authority has %d.\n", answer.Acceptor, answer.View.Version, l.TrustVersion)
+		}
 	}
-	slices.SortStableFunc(entries, func(a, b ledgerEntry) int { return cmp.Compare(a.Holder, b.Holder) })
-	return entries
 }

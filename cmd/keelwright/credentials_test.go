@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/credentials"
 	"github.com/keelwright/keelwright/internal/localcluster"
 )
 
@@ -118,15 +119,12 @@ func TestEveryCredentialIsExchangedWhileItRuns(t *testing.T) {
 	s.shutOut("old-ca.toml")
 	s.eventually(status, "3 of 3 acceptors are serving")
 
-	var listed struct {
-		CA          string
-		Credentials []ledgerEntry
-	}
-	if err := json.Unmarshal([]byte(s.ok("credentials --json"+authority)), &listed); err != nil || len(listed.Credentials) != 6 {
+	var listed credentials.Ledger
+	if err := json.Unmarshal([]byte(s.ok("credentials --json"+authority)), &listed); err != nil || len(listed.Entries) != 6 {
 		t.Fatalf("%+v (%v)", listed, err)
 	}
-	for _, c := range listed.Credentials {
-		if string(c.CA) != listed.CA || c.State != stateGood || c.InUse == (c.Holder == "admin/admin") || time.Until(c.Expires).Round(time.Hour) != 24*time.Hour {
+	for _, c := range listed.Entries {
+		if c.CA != listed.CA || c.State != credentials.Good || c.InUse == (c.Holder == "admin/admin") || time.Until(c.Expires).Round(time.Hour) != 24*time.Hour {
 			t.Errorf("%+v", c)
 		}
 	}

@@ -41,7 +41,10 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 				return errors.New("give the acceptors' addresses with --acceptors, or use `keelwright dev` for a local cluster")
 			}
 			folder := provision.Folder(args[0])
-			ca, err := own.ca()
+			ca, err := own.load()
+			if ca == nil && err == nil {
+				ca, err = cluster.GenerateCA()
+			}
 			if err != nil {
 				return err
 			}

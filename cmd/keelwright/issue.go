@@ -1,23 +1,20 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/provision"
 )
 
 func issueCommand() *cobra.Command {
 	var (
-		authorityPath, out string
-		lifetime           lifetimeFlag
-		asJSON             bool
+		authorityPath string
+		order         provision.Order
+		asJSON        bool
 	)
 	cmd := &cobra.Command{
 		Use:   "issue (service NAME... | client NAME [SERVICE...] | admin NAME)",
@@ -34,22 +31,11 @@ trust whatever the cluster's authority has signed, and know a new service once i
 			if len(args) < 2 {
 				return errors.New("say what to issue, such as `keelwright issue service reefer` (see `keelwright issue --help`)")
 			}
-			var (
-				p    *cluster.Profile
-				path string
-			)
-			err := provision.Edit(cmd.Context(), authorityPath, func(a *cluster.Authority) (err error) {
-				defer provision.Lasting(a, lifetime.validFor)()
-				if p, err = issue(a, args[0], args[1:]); err != nil {
-					return err
-				}
-				path = cmp.Or(out, provision.Folder(filepath.Dir(authorityPath)).Join(p.Identity.Role.String()+"s", p.Identity.Name+".toml"))
-				if err = p.Save(path); errors.Is(err, fs.ErrExist) {
-					return fmt.Errorf("%s exists, and is never overwritten: choose another file with --out, or see `keelwright rotate`", path)
-				}
-				return err
-			})
-			if err != nil {
+			order.Role, order.Names = args[0], args[1:]
+			p, path, err := provision.Issue(cmd.Context(), authorityPath, order)
+			if errors.Is(err, fs.ErrExist) {
+				return fmt.Errorf("%s exists, and is never overwritten: choose another file with --out, or see `keelwright rotate`", path)
+			} else if err != nil {
 				return err
 			}
 			id := p.Identity
@@ -61,22 +47,8 @@ trust whatever the cluster's authority has signed, and know a new service once i
 		},
 	}
 	authorityFlag(cmd, &authorityPath)
-	lifetime.register(cmd)
-	cmd.Flags().StringVarP(&out, "out", "o", "", "the `FILE` to write; by default in services/, clients/ or admins/ beside the authority")
+	lifetimeFlag(cmd, &order.ValidFor)
+	cmd.Flags().StringVarP(&order.Path, "out", "o", "", "the `FILE` to write; by default in services/, clients/ or admins/ beside the authority")
 	jsonFlag(cmd, &asJSON)
 	return cmd
-}
-
-func issue(authority *cluster.Authority, role string, names []string) (*cluster.Profile, error) {
-	switch {
-	case role == "service":
-		return authority.Service(names...)
-	case role == "client":
-		return authority.Client(names[0], names[1:]...)
-	case role == "admin" && len(names) == 1:
-		return authority.Admin(names[0])
-	case role == "admin":
-		return nil, errors.New("an admin's credential takes one name")
-	}
-	return nil, fmt.Errorf("cannot issue for %q: the roles are service, client and admin", role)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,7 @@ import (
 func rotateCommand() *cobra.Command {
 	var (
 		authorityPath string
-		lifetime      lifetimeFlag
+		validFor      time.Duration
 		asJSON        bool
 	)
 	cmd := &cobra.Command{
@@ -29,7 +30,7 @@ good until it expires or "keelwright revoke --replaced" is run.`,
 			if len(args) == 0 {
 				return errors.New("name the profiles to rotate (see `keelwright rotate --help`)")
 			}
-			rotations, err := provision.Rotate(cmd.Context(), authorityPath, args, lifetime.validFor)
+			rotations, err := provision.Rotate(cmd.Context(), authorityPath, args, validFor)
 			if err != nil {
 				return err
 			}
@@ -44,7 +45,7 @@ good until it expires or "keelwright revoke --replaced" is run.`,
 		},
 	}
 	authorityFlag(cmd, &authorityPath)
-	lifetime.register(cmd)
+	lifetimeFlag(cmd, &validFor)
 	jsonFlag(cmd, &asJSON)
 	return cmd
 }

@@ -2,12 +2,11 @@ package main
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/credentials"
 )
 
 func rotateCACommand() *cobra.Command {
@@ -33,30 +32,28 @@ Either command can be run again if it was interrupted.`,
   keelwright rotate-ca --authority prod/authority.toml --finish`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			var issuing cluster.KeyID
-			published, err := flags.publish(cmd.Context(), func(a *cluster.Authority, v views) error {
-				defer func() { issuing = a.CA() }()
-				if finish {
-					if err := readyToFinish(a, v, force); err != nil {
-						return err
-					}
-					return a.FinishRotation()
-				}
-				next, err := own.ca()
-				if err != nil || a.Rotating() && (own.cert == "" || next.Key() == a.CA()) { // begun already
-					return err
-				}
-				return a.BeginRotation(next)
-			})
+			next, err := own.load()
+			if err != nil {
+				return err
+			}
+			var (
+				issuing   cluster.KeyID
+				published credentials.Publication
+			)
+			if finish {
+				issuing, published, err = flags.FinishRotation(cmd.Context(), force)
+			} else {
+				issuing, published, err = flags.BeginRotation(cmd.Context(), next)
+			}
 			switch {
 			case err != nil:
 				return err
 			case flags.asJSON:
 				return printJSON(cmd.OutOrStdout(), map[string]any{"ca": issuing, "finished": finish, "trust": published})
 			case finish:
-				fmt.Fprintf(cmd.OutOrStdout(), "Only the CA %s is trusted. %v\n", issuing, published)
+				fmt.Fprintf(cmd.OutOrStdout(), "Only the CA %s is trusted. %s\n", issuing, describePublication(published))
 			default:
-				fmt.Fprintf(cmd.OutOrStdout(), "The CA %s issues from now on, and both are trusted. %v\n\nNext, `keelwright rotate` each profile, the acceptors' last. Then run this with --finish.\n", issuing, published)
+				fmt.Fprintf(cmd.OutOrStdout(), "The CA %s issues from now on, and both are trusted. %s\n\nNext, `keelwright rotate` each profile, the acceptors' last. Then run this with --finish.\n", issuing, describePublication(published))
 			}
 			return nil
 		},
@@ -67,22 +64,4 @@ Either command can be run again if it was interrupted.`,
 	cmd.MarkFlagsMutuallyExclusive("finish", "ca-cert")
 	flags.register(cmd)
 	return cmd
-}
-
-// readyToFinish never lets an acceptor be left behind, since nothing could then reach it.
-func readyToFinish(a *cluster.Authority, v views, force bool) error {
-	var holders []string
-	for _, c := range ledger(a, v) {
-		isAcceptor := strings.HasPrefix(c.Holder, cluster.RoleAcceptor.String()+"/")
-		if c.CA != a.CA() && (c.InUse || c.State == stateGood) && (isAcceptor || !force) {
-			holders = append(holders, c.Holder)
-		}
-	}
-	if len(holders) > 0 {
-		return fmt.Errorf("these still depend on the old CA, so rotate or revoke them: %s", list(slices.Compact(holders)))
-	}
-	if force {
-		return nil
-	}
-	return v.complete()
 }

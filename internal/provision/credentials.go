@@ -3,6 +3,8 @@ package provision
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"time"
 
@@ -15,11 +17,52 @@ func Edit(ctx context.Context, authority string, change func(*cluster.Authority)
 	return Folder(filepath.Dir(authority)).update(ctx, authority, protocol.Layout{}, change)
 }
 
-// Lasting overrides how long an authority's credentials last, unless validFor is 0, until undo.
-func Lasting(a *cluster.Authority, validFor time.Duration) (undo func()) {
-	standing := a.ValidFor
-	a.ValidFor = cmp.Or(validFor, standing)
-	return func() { a.ValidFor = standing }
+// editLasting is [Edit], with credentials that last for validFor, unless that is 0.
+func editLasting(ctx context.Context, authority string, validFor time.Duration, change func(*cluster.Authority) error) error {
+	return Edit(ctx, authority, func(a *cluster.Authority) error {
+		standing := a.ValidFor
+		a.ValidFor = cmp.Or(validFor, standing)
+		err := change(a)
+		a.ValidFor = standing
+		return err
+	})
+}
+
+// An Order asks for a further profile.
+type Order struct {
+	Role     string        // service, client or admin
+	Names    []string      // a service's names; or a client's, and then those that it may address; or an admin's
+	Path     string        // by default in services/, clients/ or admins/ beside the authority
+	ValidFor time.Duration // by default as the authority says
+}
+
+// Issue writes a new profile, enters it in the authority's ledger, and returns it with its path.
+// If the file exists, the error is [fs.ErrExist] and nothing has changed.
+func Issue(ctx context.Context, authority string, o Order) (p *cluster.Profile, path string, err error) {
+	err = editLasting(ctx, authority, o.ValidFor, func(a *cluster.Authority) (err error) {
+		if p, err = o.issue(a); err != nil {
+			return err
+		}
+		path = cmp.Or(o.Path, Folder(filepath.Dir(authority)).issued(p.Identity.Role, p.Identity.Name))
+		return p.Save(path)
+	})
+	return p, path, err
+}
+
+func (o Order) issue(a *cluster.Authority) (*cluster.Profile, error) {
+	switch {
+	case len(o.Names) == 0:
+		return nil, errors.New("a credential needs a name")
+	case o.Role == "service":
+		return a.Service(o.Names...)
+	case o.Role == "client":
+		return a.Client(o.Names[0], o.Names[1:]...)
+	case o.Role == "admin" && len(o.Names) == 1:
+		return a.Admin(o.Names[0])
+	case o.Role == "admin":
+		return nil, errors.New("an admin's credential takes one name")
+	}
+	return nil, fmt.Errorf("cannot issue for %q: the roles are service, client and admin", o.Role)
 }
 
 // A Rotation is a profile that has been given a new credential.
@@ -33,8 +76,7 @@ type Rotation struct {
 // authority's.
 func Rotate(ctx context.Context, authority string, paths []string, validFor time.Duration) (rotations []Rotation, err error) {
 	var renewed []*cluster.Profile
-	err = Edit(ctx, authority, func(a *cluster.Authority) error {
-		defer Lasting(a, validFor)()
+	err = editLasting(ctx, authority, validFor, func(a *cluster.Authority) error {
 		for _, path := range paths {
 			p, old, err := a.Renew(path)
 			if err != nil {

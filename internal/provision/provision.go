@@ -34,7 +34,12 @@ func (f Folder) Admin() string { return f.Join("admin.toml") }
 func (f Folder) Client() string { return f.Join("client.toml") }
 
 // Service returns the path of a service's profile.
-func (f Folder) Service(name string) string { return f.Join("services", name+".toml") }
+func (f Folder) Service(name string) string { return f.issued(cluster.RoleService, name) }
+
+// issued returns where a service's profile is kept, or a further client's or admin's.
+func (f Folder) issued(role cluster.Role, name string) string {
+	return f.Join(role.String()+"s", name+".toml")
+}
 
 // Acceptor returns the path of an acceptor's profile.
 func (f Folder) Acceptor(id uint16) string { return f.Join(cluster.AcceptorName(id), "acceptor.toml") }
