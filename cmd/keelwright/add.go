@@ -1,16 +1,11 @@
 package main
 
 import (
-	"errors"
-	"fmt"
-	"slices"
+	"context"
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/growth"
-	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/provision"
 )
 
 func addCommand() *cobra.Command {
@@ -28,35 +23,12 @@ connect, and then lets clients use the group. Nothing else needs restarting or r
 If it is interrupted, run it again.`,
 		Example: `  keelwright add prod --acceptors 10.0.1.1:7400@east,10.0.1.2:7400@west,10.0.1.3:7400@north`,
 		Args:    oneArgument("the cluster's folder"),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			ctx, folder := cmd.Context(), provision.Folder(args[0])
-			o, err := flags.operator(cmd, folder)
-			if err != nil {
-				return err
-			}
-			survey := o.Survey(ctx)
-			running, err := survey.Any()
-			if err != nil {
-				return err
-			}
-			group, err := folder.AddGroup(ctx, survey.Layout, places, settingsOf(running))
-			if err != nil {
-				return err
-			}
-			reportZoneRisk(o, group)
-			for _, a := range group {
-				reportFolder(o, folder, a)
-			}
-			if err = o.Add(ctx, group); errors.Is(err, growth.ErrNumberTaken) {
-				err = fmt.Errorf("%w\nStop these acceptors, erase their folders, and run this again", err)
-				return errors.Join(err, folder.Update(ctx, protocol.Layout{}, func(a *cluster.Authority) error {
-					return a.SetAcceptors(slices.DeleteFunc(a.Acceptors, func(x cluster.Acceptor) bool { return slices.Contains(group, x) }))
-				}))
-			}
-			return err
-		},
+		RunE: flags.withProvisioner(func(ctx context.Context, p *growth.Provisioner) error {
+			return p.Add(ctx, places)
+		}),
 	}
 	cmd.Flags().StringSliceVar(&places, "acceptors", nil, "each new acceptor's `HOST:PORT`, or HOST:PORT@ZONE")
+	require(cmd, "acceptors")
 	flags.register(cmd)
 	return cmd
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,18 @@ func jsonFlag(cmd *cobra.Command, asJSON *bool) {
 
 func timeoutFlag(cmd *cobra.Command, timeout *time.Duration) {
 	cmd.Flags().DurationVar(timeout, "timeout", 3*time.Second, "how long to wait for a silent acceptor, each time that it is asked")
+}
+
+// require is cobra's MarkFlagRequired with an error that says what is wanted.
+func require(cmd *cobra.Command, names ...string) {
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		for _, name := range names {
+			if flag := cmd.Flags().Lookup(name); !flag.Changed {
+				return fmt.Errorf("%s needs --%s, %s (see `%s --help`)", cmd.Name(), name, strings.ReplaceAll(flag.Usage, "`", ""), cmd.CommandPath())
+			}
+		}
+		return nil
+	}
 }
 
 // oneArgument is cobra.ExactArgs(1) with an error that says what is wanted.

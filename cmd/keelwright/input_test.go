@@ -26,6 +26,10 @@ func TestBadInputMakesNothing(t *testing.T) {
 		"serve -p missing.toml":                      "no such file",
 		"issue service":                              "say what to issue",
 		"issue service yard":                         "reading the authority",
+		"add c":                                      "needs --acceptors",
+		"replace c --acceptor 0":                     "needs --with",
+		"retire c":                                   "needs --group",
+		"retire c --group 0":                         "the folder that `keelwright init` made",
 		"tx":                                         "the transaction's id",
 		"tx 1234":                                    "not a transaction id",
 	} {

@@ -1,13 +1,12 @@
 package main
 
 import (
-	"errors"
+	"context"
 
 	"github.com/spf13/cobra"
 
 	"github.com/keelwright/keelwright/internal/growth"
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/provision"
 )
 
 func retireCommand() *cobra.Command {
@@ -27,26 +26,12 @@ The command exits with status 0 only when the machines are safe to switch off. I
 does not stop the retirement; run it again to see how far that has got.`,
 		Example: `  keelwright retire prod --group 0`,
 		Args:    oneArgument("the cluster's folder"),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if !cmd.Flags().Changed("group") {
-				return errors.New("name the group with --group; `keelwright status` lists them")
-			}
-			ctx, folder := cmd.Context(), provision.Folder(args[0])
-			o, err := flags.operator(cmd, folder)
-			if err != nil {
-				return err
-			}
-			if err := o.Retire(ctx, protocol.GroupID(group)); err != nil {
-				return err
-			}
-			if err := folder.Update(ctx, o.Client.Layout(), nil); err != nil {
-				return err
-			}
-			o.Report(growth.Progress{Step: "note", Detail: "a process can start only if its profile lists an acceptor that runs; those in " + args[0] + " are up to date, so hand them out"})
-			return nil
-		},
+		RunE: flags.withProvisioner(func(ctx context.Context, p *growth.Provisioner) error {
+			return p.Retire(ctx, protocol.GroupID(group))
+		}),
 	}
-	cmd.Flags().Uint16Var(&group, "group", 0, "the `NUMBER` of the group")
+	cmd.Flags().Uint16Var(&group, "group", 0, "the `NUMBER` of the group, as status shows it")
+	require(cmd, "group")
 	flags.register(cmd)
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
@@ -24,6 +25,13 @@ func (a Acceptor) Member() protocol.Member { return protocol.AcceptorID(a.ID).Me
 func (a Acceptor) Host() protocol.Host {
 	return protocol.Host{Address: a.Address, Zone: a.Zone, Generation: a.Generation}
 }
+
+// NextGeneration is that of a machine which replaces another. Its high half counts replacements,
+// and its low half orders two of one machine that are made at once.
+func NextGeneration(old uint64) uint64 { return (old>>32+1)<<32 | uint64(rand.Uint32()) }
+
+// Replacements is how many machines the acceptor had before this one.
+func (a Acceptor) Replacements() uint64 { return a.Generation >> 32 }
 
 // Place reads HOST:PORT or HOST:PORT@ZONE.
 func Place(id protocol.AcceptorID, place string) Acceptor {

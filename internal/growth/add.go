@@ -13,19 +13,19 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// ErrNumberTaken means that other machines were added under the same group number first.
-var ErrNumberTaken = errors.New("other machines have been added under this group's number")
+// errNumberTaken means that other machines were added under the same group number first.
+var errNumberTaken = errors.New("other machines have been added under this group's number")
 
 // Add brings a newly formatted group into service. It waits for the machines to be started, and
 // returns once clients are sending them transactions.
 func (o *Operator) Add(ctx context.Context, members []cluster.Acceptor) error {
 	id := members[0].Group()
 	o.Client.Introduce(members)
-	return o.repeat(ctx, func(s Survey) (bool, error) {
+	return o.repeat(ctx, func(s survey) (bool, error) {
 		g, known := s.Group(id)
 		for m, host := range g.Hosts {
 			if host.Generation == members[m].Generation && host.Address != members[m].Address {
-				return false, refuse("%w, %d", ErrNumberTaken, id)
+				return false, refuse("%w, %d", errNumberTaken, id)
 			}
 		}
 		switch {
@@ -34,8 +34,8 @@ func (o *Operator) Add(ctx context.Context, members []cluster.Acceptor) error {
 		case admin.Count(s.Acceptors, id, func(st *admin.Status) bool { return st.Epoch != "" }) >= o.Client.Majority():
 			o.say("active", "group %d is taking transactions", id)
 			return true, nil
-		case !known || s.Serving(id) < o.Client.Majority():
-			o.say("starting", "%d of group %d's %d acceptors are serving; waiting for %d", s.Serving(id), id, len(members), o.Client.Majority())
+		case !known || s.serving(id) < o.Client.Majority():
+			o.say("starting", "%d of group %d's %d acceptors are serving; waiting for %d", s.serving(id), id, len(members), o.Client.Majority())
 		case g.Stage == protocol.Active:
 			o.Client.Amend(ctx, g)
 		default:
@@ -46,7 +46,7 @@ func (o *Operator) Add(ctx context.Context, members []cluster.Acceptor) error {
 }
 
 // admit makes a joining group active, if nothing stands in the way.
-func (o *Operator) admit(ctx context.Context, s Survey, g protocol.Group) {
+func (o *Operator) admit(ctx context.Context, s survey, g protocol.Group) {
 	if late := o.lateServices(s, g.ID); len(late) > 0 {
 		o.say("connecting", "waiting for %d services to connect to group %d: %s", len(late), g.ID, someOf(late))
 		return
@@ -64,7 +64,7 @@ func (o *Operator) admit(ctx context.Context, s Survey, g protocol.Group) {
 			return
 		}
 	}
-	if _, err := s.Any(); err != nil {
+	if _, err := s.anyServing(); err != nil {
 		o.say("enrolling", "waiting for an acceptor of the cluster to answer")
 		return
 	}
@@ -74,7 +74,7 @@ func (o *Operator) admit(ctx context.Context, s Survey, g protocol.Group) {
 }
 
 // lateServices are those that an active group can reach, and a majority of this one cannot.
-func (o *Operator) lateServices(s Survey, id protocol.GroupID) []string {
+func (o *Operator) lateServices(s survey, id protocol.GroupID) []string {
 	wanted, reached := map[string]bool{}, map[string]int{}
 	for _, a := range s.Acceptors {
 		if a.View == nil {

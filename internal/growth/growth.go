@@ -47,9 +47,9 @@ func (o *Operator) say(step, format string, args ...any) {
 }
 
 // repeat runs rounds until one is done or fails.
-func (o *Operator) repeat(ctx context.Context, round func(Survey) (done bool, err error)) error {
+func (o *Operator) repeat(ctx context.Context, round func(survey) (done bool, err error)) error {
 	for {
-		if s := o.Survey(ctx); ctx.Err() == nil {
+		if s := o.survey(ctx); ctx.Err() == nil {
 			if done, err := round(s); done || err != nil {
 				return err
 			}
@@ -62,32 +62,32 @@ func (o *Operator) repeat(ctx context.Context, round func(Survey) (done bool, er
 	}
 }
 
-// A Survey is one look at every acceptor.
-type Survey struct {
+// A survey is one look at every acceptor.
+type survey struct {
 	protocol.Layout
 	Acceptors []admin.Answer[admin.Status]
 }
 
-// Survey looks at the cluster.
-func (o *Operator) Survey(ctx context.Context) Survey {
+// survey looks at the cluster.
+func (o *Operator) survey(ctx context.Context) survey {
 	answers := o.Client.Status(ctx)
-	return Survey{o.Client.Layout(), answers}
+	return survey{o.Client.Layout(), answers}
 }
 
-// Serving is how many of a group's members can decide.
-func (s Survey) Serving(g protocol.GroupID) int {
+// serving is how many of a group's members can decide.
+func (s survey) serving(g protocol.GroupID) int {
 	return admin.Count(s.Acceptors, g, func(st *admin.Status) bool { return st.Serving })
 }
 
-func (s Survey) status(id uint16) *admin.Status {
+func (s survey) status(id uint16) *admin.Status {
 	if i := slices.IndexFunc(s.Acceptors, func(a admin.Answer[admin.Status]) bool { return a.Acceptor == id }); i >= 0 {
 		return s.Acceptors[i].View
 	}
 	return nil
 }
 
-// Any returns the status of some acceptor that is serving, or says why there is none.
-func (s Survey) Any() (*admin.Status, error) {
+// anyServing returns the status of some acceptor that is serving, or says why there is none.
+func (s survey) anyServing() (*admin.Status, error) {
 	for _, a := range s.Acceptors {
 		if g, _ := s.Group(a.Group()); a.View != nil && a.View.Serving && g.Stage != protocol.Joining {
 			return a.View, nil

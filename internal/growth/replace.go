@@ -2,7 +2,6 @@ package growth
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/admin"
@@ -10,13 +9,10 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// PlanReplacement returns the entry of a machine that is to take a dead one's place. Only a
+// planReplacement returns the entry of a machine that is to take a dead one's place. Only a
 // machine that does not answer may be replaced, so no number of replacements at once can take a
 // quorum away.
-func (o *Operator) PlanReplacement(s Survey, with cluster.Acceptor) (cluster.Acceptor, error) {
-	if _, err := s.Any(); err != nil {
-		return with, err
-	}
+func (o *Operator) planReplacement(s survey, with cluster.Acceptor) (cluster.Acceptor, error) {
 	g, known := s.Group(with.Group())
 	if !known || g.Stage == protocol.Retired || int(with.Member()) >= len(g.Hosts) {
 		return with, refuse("there is no acceptor %d", with.ID)
@@ -28,23 +24,22 @@ func (o *Operator) PlanReplacement(s Survey, with cluster.Acceptor) (cluster.Acc
 		return with, refuse("acceptor %d is already at %s; for a new disk at the same address, use `keelwright rejoin`", with.ID, old.Address)
 	case s.status(with.ID) != nil:
 		return with, refuse("acceptor %d is running at %s; stop it first", with.ID, old.Address)
-	case s.Serving(g.ID) < o.Client.Majority():
-		return with, refuse("group %d has %d other acceptors serving and needs %d, or acceptor %d's disk may hold the only copy of a decision; bring one of its machines back", g.ID, s.Serving(g.ID), o.Client.Majority(), with.ID)
+	case s.serving(g.ID) < o.Client.Majority():
+		return with, refuse("group %d has %d other acceptors serving and needs %d, or acceptor %d's disk may hold the only copy of a decision; bring one of its machines back", g.ID, s.serving(g.ID), o.Client.Majority(), with.ID)
 	case admin.Count(s.Acceptors, g.ID, catchingUp) > 0:
 		return with, refuse("another acceptor of group %d is still copying what it lost, and a group can outvote only one lost disk at a time", g.ID)
 	}
 	if with.Zone == "" {
 		with.Zone = old.Zone
 	}
-	// The low half orders two replacements of one machine that are made at once.
-	with.Generation = (old.Generation>>32+1)<<32 | uint64(rand.Uint32())
+	with.Generation = cluster.NextGeneration(old.Generation)
 	return with, nil
 }
 
-// Replace points the cluster at a planned replacement, and returns once that has caught up.
-func (o *Operator) Replace(ctx context.Context, with cluster.Acceptor) error {
+// replace points the cluster at a planned replacement, and returns once that has caught up.
+func (o *Operator) replace(ctx context.Context, with cluster.Acceptor) error {
 	caughtUp := false
-	return o.repeat(ctx, func(s Survey) (bool, error) {
+	return o.repeat(ctx, func(s survey) (bool, error) {
 		g, known := s.Group(with.Group())
 		if !known {
 			o.say("starting", "waiting for an acceptor of the cluster to answer")

@@ -11,7 +11,7 @@ import (
 // Retire takes a group out of service, and returns once its machines are safe to switch off.
 func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 	var change protocol.Group
-	return o.repeat(ctx, func(s Survey) (_ bool, err error) {
+	return o.repeat(ctx, func(s survey) (_ bool, err error) {
 		g, _ := s.Group(id)
 		if g.Stage == protocol.Retired {
 			return o.heirKnows(ctx, s, id), nil
@@ -33,12 +33,12 @@ func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 			o.say("retiring", "group %d takes no new transactions; its heir is group %d", id, heir)
 		case epochs > 0:
 			o.say("closing", "%d epochs to close, once the ids already minted have had their time to be submitted", epochs)
-		case s.Serving(heir) < o.wide():
-			o.say("handing over", "waiting for %d of group %d's acceptors, and %d are serving", o.wide(), heir, s.Serving(heir))
+		case s.serving(heir) < o.wide():
+			o.say("handing over", "waiting for %d of group %d's acceptors, and %d are serving", o.wide(), heir, s.serving(heir))
 		case lists > 0:
 			o.say("handing over", "%d lists of outcomes to copy to group %d", lists, heir)
 		default:
-			o.say("confirming", "waiting for group %d's acceptors to agree that nothing is left; %d are serving", id, s.Serving(id))
+			o.say("confirming", "waiting for group %d's acceptors to agree that nothing is left; %d are serving", id, s.serving(id))
 		}
 		return false, nil
 	})
@@ -46,8 +46,8 @@ func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 
 // planRetirement chooses the heir: the youngest group that is fit to be one, since that will
 // itself be the last to retire.
-func (o *Operator) planRetirement(s Survey, id protocol.GroupID) (protocol.Group, error) {
-	if _, err := s.Any(); err != nil {
+func (o *Operator) planRetirement(s survey, id protocol.GroupID) (protocol.Group, error) {
+	if _, err := s.anyServing(); err != nil {
 		return protocol.Group{}, err
 	}
 	g, known := s.Group(id)
@@ -56,19 +56,19 @@ func (o *Operator) planRetirement(s Survey, id protocol.GroupID) (protocol.Group
 		return g, refuse("there is no group %d", id)
 	case g.Stage == protocol.Joining:
 		return g, refuse("group %d is still joining; finish adding it first", id)
-	case g.Stage == protocol.Active && s.Serving(id) < o.Client.Majority():
-		return g, refuse("group %d has %d acceptors serving, and needs %d to close its epochs", id, s.Serving(id), o.Client.Majority())
+	case g.Stage == protocol.Active && s.serving(id) < o.Client.Majority():
+		return g, refuse("group %d has %d acceptors serving, and needs %d to close its epochs", id, s.serving(id), o.Client.Majority())
 	}
 	reason := refuse("a group hands over to a younger one, and no active group is younger than %d; add a group first, or retire an older one", id)
 	for _, heir := range slices.Backward(s.Groups) {
 		if heir.ID <= id || heir.Stage != protocol.Active {
 			continue
 		}
-		if s.Serving(heir.ID) >= o.wide() {
+		if s.serving(heir.ID) >= o.wide() {
 			g.Stage, g.Heir = protocol.Retiring, max(g.Heir, heir.ID)
 			return g, nil
 		}
-		reason = refuse("group %d would be the heir, but has %d acceptors serving and needs %d to keep outcomes safe from a bad disk; repair or replace the others first", heir.ID, s.Serving(heir.ID), o.wide())
+		reason = refuse("group %d would be the heir, but has %d acceptors serving and needs %d to keep outcomes safe from a bad disk; repair or replace the others first", heir.ID, s.serving(heir.ID), o.wide())
 	}
 	if g.Stage == protocol.Retiring {
 		return g, nil
@@ -78,7 +78,7 @@ func (o *Operator) planRetirement(s Survey, id protocol.GroupID) (protocol.Group
 
 // heirKnows reports whether a majority of the heir have saved that the group has retired. Until
 // then, switching it off could leave nobody to tell clients whom to ask.
-func (o *Operator) heirKnows(ctx context.Context, s Survey, id protocol.GroupID) bool {
+func (o *Operator) heirKnows(ctx context.Context, s survey, id protocol.GroupID) bool {
 	heir := s.Successor(id, protocol.Retired)
 	if admin.Count(o.Client.Amend(ctx), heir, func(theirs *admin.Groups) bool { return theirs.Layout().Retired(id) }) < o.Client.Majority() {
 		o.say("confirming", "waiting for group %d to hear that it now answers for group %d", heir, id)

@@ -2,14 +2,11 @@ package provision
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,7 +20,7 @@ func (f Folder) Machine(a cluster.Acceptor) string {
 	if a.Generation == 0 {
 		return f.Acceptor(a.ID)
 	}
-	return f.Join(fmt.Sprintf("%s-replacement-%d", cluster.AcceptorName(a.ID), a.Generation>>32), "acceptor.toml")
+	return f.Join(fmt.Sprintf("%s-replacement-%d", cluster.AcceptorName(a.ID), a.Replacements()), "acceptor.toml")
 }
 
 // AddGroup issues and formats a new group's folders. A group that the authority already lists at
@@ -63,6 +60,13 @@ func (f Folder) AddGroup(ctx context.Context, layout protocol.Layout, places []s
 	return group, err
 }
 
+// Withdraw undoes [Folder.AddGroup] for a group that was never let in. Its folders stay.
+func (f Folder) Withdraw(ctx context.Context, group []cluster.Acceptor) error {
+	return f.Update(ctx, protocol.Layout{}, func(a *cluster.Authority) error {
+		return a.SetAcceptors(slices.DeleteFunc(a.Acceptors, func(listed cluster.Acceptor) bool { return slices.Contains(group, listed) }))
+	})
+}
+
 // Replace issues the folder of a machine that takes a dead one's place, with a data directory
 // that says its earlier votes are lost.
 func (f Folder) Replace(ctx context.Context, layout protocol.Layout, with cluster.Acceptor, settings cluster.ServerSettings) error {
@@ -72,7 +76,7 @@ func (f Folder) Replace(ctx context.Context, layout protocol.Layout, with cluste
 		if i < 0 {
 			return fmt.Errorf("there is no acceptor %d", with.ID)
 		}
-		if old := acceptors[i]; old.Generation>>32 >= with.Generation>>32 {
+		if old := acceptors[i]; old.Replacements() >= with.Replacements() {
 			return fmt.Errorf("acceptor %d is already being replaced by the machine at %s; finish that first", with.ID, old.Address)
 		}
 		acceptors[i] = with
@@ -102,78 +106,6 @@ func (f Folder) equip(a *cluster.Authority, member cluster.Acceptor, settings cl
 		return err
 	}
 	return format(vfs.Default, p)
-}
-
-// Update brings the authority's list of acceptors up to date with a layout, lets change alter it
-// if that is not nil, and writes the result into the authority and into the profiles of the
-// folder's services, clients and admins. One runs at a time.
-func (f Folder) Update(ctx context.Context, layout protocol.Layout, change func(*cluster.Authority) error) error {
-	return f.update(ctx, f.Authority(), layout, change)
-}
-
-func (f Folder) update(ctx context.Context, authority string, layout protocol.Layout, change func(*cluster.Authority) error) error {
-	if _, err := os.Stat(authority); err != nil { // before a lock file is left in the wrong folder
-		return fmt.Errorf("reading the authority: %w", err)
-	}
-	lock, err := vfs.Default.Lock(f.Join(".lock"))
-	for patience := 100; err != nil && patience > 0 && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist); patience-- {
-		time.Sleep(50 * time.Millisecond)
-		lock, err = vfs.Default.Lock(f.Join(".lock"))
-	}
-	if err != nil {
-		return fmt.Errorf("cannot lock %s: %w", f, err)
-	}
-	defer lock.Close()
-
-	a, err := cluster.LoadAuthority(authority)
-	if err != nil {
-		return err
-	}
-	current := slices.DeleteFunc(cluster.Acceptors(a.Acceptors, layout), func(a cluster.Acceptor) bool { return layout.Retired(a.Group()) })
-	if err = a.SetAcceptors(current); err == nil && change != nil {
-		err = change(a)
-	}
-	if err != nil {
-		return err
-	}
-	if err := rewrite(authority, a.Save); err != nil {
-		return err
-	}
-	paths := []string{f.Admin(), f.Client()}
-	for _, role := range []string{"services", "clients", "admins"} {
-		found, _ := filepath.Glob(f.Join(role, "*.toml")) // fails only if the folder's name is a bad pattern
-		paths = append(paths, found...)
-	}
-	for _, path := range paths {
-		p, err := cluster.Load(path)
-		if err != nil || p.Cluster != a.Cluster || p.Server != nil || !p.Inform(a) && slices.Equal(p.Acceptors, a.Acceptors) {
-			continue // moved away, not ours to change, or as it should be
-		}
-		p.Acceptors = a.Acceptors
-		if err := rewrite(path, p.Save); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// rewrite replaces a file whole, or not at all.
-func rewrite(path string, save func(string) error) error {
-	draft := path + ".new"
-	if err := os.RemoveAll(draft); err != nil {
-		return err
-	}
-	if err := save(draft); err != nil {
-		return err
-	}
-	if err := os.Rename(draft, path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func exists(path string) bool {
