@@ -6,8 +6,8 @@
 // after a crash of the service or the server. Any number of replicas may open the same database at
 // once, and each finishes what the others leave.
 //
-// The store keeps three small tables, whose names begin with keelwright_, and [Open] creates them if
-// they are missing. docs/stores.md has the rest, with a recipe for hot rows.
+// The store keeps four small tables, whose names begin with keelwright_, and the first [Open] creates
+// them. docs/stores.md has the rest, with a recipe for hot rows.
 package mysql
 
 import (

@@ -18,7 +18,8 @@ import (
 const Schema = `
 CREATE TABLE IF NOT EXISTS keelwright_fence (part VARBINARY(92) PRIMARY KEY) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_floor (series BINARY(8) PRIMARY KEY, below BINARY(12) NOT NULL) ENGINE = InnoDB;
-CREATE TABLE IF NOT EXISTS keelwright_flush (id TINYINT PRIMARY KEY, count BIGINT NOT NULL) ENGINE = InnoDB`
+CREATE TABLE IF NOT EXISTS keelwright_flush (id TINYINT PRIMARY KEY, count BIGINT NOT NULL) ENGINE = InnoDB;
+CREATE TABLE IF NOT EXISTS keelwright_format (version INT PRIMARY KEY) ENGINE = InnoDB SELECT 1 AS version`
 
 // sessions sets up each new connection.
 type sessions struct {
@@ -45,36 +46,20 @@ func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 	return conn, nil
 }
 
-// setUp checks the server, makes the tables, and works out the store's scope.
+// setUp checks the server and the tables, and works out the store's scope.
 func (s *Store) setUp(ctx context.Context) error {
-	var version, database string
-	var unflushed, unsyncedBinlog, missing bool
-	err := s.outcomes.QueryRowContext(ctx, `SELECT VERSION(), DATABASE(),
-		@@innodb_flush_log_at_trx_commit IN (0, 2), @@log_bin AND @@sync_binlog <> 1,
-		(SELECT COUNT(*) < 3 FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name IN ('keelwright_fence', 'keelwright_floor', 'keelwright_flush'))`,
-	).Scan(&version, &database, &unflushed, &unsyncedBinlog, &missing)
-	if err != nil {
+	if err := s.checkServer(ctx); err != nil {
 		return err
 	}
-	problems := []error{checkVersion(version)}
-	if unflushed {
-		problems = append(problems, errors.New("the server does not flush its log at each commit, so a crash could lose a vote: "+
-			"run SET GLOBAL innodb_flush_log_at_trx_commit = 1, and set that in its configuration"))
-	}
-	if unsyncedBinlog {
-		problems = append(problems, errors.New("the binary log is not synced at each commit, so a crash could lose a vote: "+
-			"run SET GLOBAL sync_binlog = 1, and set that in the server's configuration"))
-	}
-	if err := errors.Join(problems...); err != nil {
+	if err := s.makeTables(ctx); err != nil {
 		return err
 	}
-
-	if missing {
-		for statement := range strings.SplitSeq(Schema, ";") {
-			if _, err := s.outcomes.ExecContext(ctx, statement); err != nil {
-				return fmt.Errorf("creating the store's tables (grant CREATE on the database, or run mysql.Schema as its owner): %w", err)
-			}
-		}
+	if err := sqlstore.CheckFormat(s.outcomes.QueryRowContext(ctx, sqlstore.FormatQuery)); err != nil {
+		return err
+	}
+	var database string
+	if err := s.outcomes.QueryRowContext(ctx, `SELECT DATABASE()`).Scan(&database); err != nil {
+		return err
 	}
 	sum := sha256.Sum256([]byte(database))
 	s.scope = fmt.Sprintf("%x", sum[:4])
@@ -84,13 +69,49 @@ func (s *Store) setUp(ctx context.Context) error {
 	return nil
 }
 
-func checkVersion(version string) error {
+func (s *Store) checkServer(ctx context.Context) error {
+	var release string
+	var unflushed, unsyncedBinlog bool
+	err := s.outcomes.QueryRowContext(ctx, `SELECT VERSION(), @@innodb_flush_log_at_trx_commit IN (0, 2), @@log_bin AND @@sync_binlog <> 1`).
+		Scan(&release, &unflushed, &unsyncedBinlog)
+	if err != nil {
+		return err
+	}
+	problems := []error{checkRelease(release)}
+	if unflushed {
+		problems = append(problems, errors.New("the server does not flush its log at each commit, so a crash could lose a vote: "+
+			"run SET GLOBAL innodb_flush_log_at_trx_commit = 1, and set that in its configuration"))
+	}
+	if unsyncedBinlog {
+		problems = append(problems, errors.New("the binary log is not synced at each commit, so a crash could lose a vote: "+
+			"run SET GLOBAL sync_binlog = 1, and set that in the server's configuration"))
+	}
+	return errors.Join(problems...)
+}
+
+func checkRelease(release string) error {
 	got, least := make([]int, 3), []int{8, 0, 30}
-	if strings.Contains(version, "MariaDB") {
+	if strings.Contains(release, "MariaDB") {
 		least = []int{10, 6, 0}
 	}
-	if _, err := fmt.Sscanf(version, "%d.%d.%d", &got[0], &got[1], &got[2]); err != nil || slices.Compare(got, least) < 0 {
-		return fmt.Errorf("the server is version %s, whose XA the store cannot rely on: upgrade to MariaDB 10.6 or MySQL 8.0.30", version)
+	if _, err := fmt.Sscanf(release, "%d.%d.%d", &got[0], &got[1], &got[2]); err != nil || slices.Compare(got, least) < 0 {
+		return fmt.Errorf("the server is version %s, whose XA the store cannot rely on: upgrade to MariaDB 10.6 or MySQL 8.0.30", release)
+	}
+	return nil
+}
+
+// makeTables runs [Schema], unless that has been done.
+func (s *Store) makeTables(ctx context.Context) error {
+	var made bool
+	err := s.outcomes.QueryRowContext(ctx, `SELECT EXISTS (
+		SELECT 1 FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = 'keelwright_format')`).Scan(&made)
+	if err != nil || made {
+		return err
+	}
+	for statement := range strings.SplitSeq(Schema, ";") {
+		if _, err := s.outcomes.ExecContext(ctx, statement); err != nil {
+			return fmt.Errorf("creating the store's tables (grant CREATE on the database, or run mysql.Schema as its owner): %w", err)
+		}
 	}
 	return nil
 }

@@ -5,9 +5,9 @@
 // recovers after a crash of the service or the server. Any number of replicas may open the same
 // schema at once, and each finishes what the others leave.
 //
-// The server needs max_prepared_transactions above 0. The store keeps two small tables,
-// keelwright_fence and keelwright_floor, which [Open] creates if they are missing. docs/stores.md
-// has the rest, with a recipe for hot rows.
+// The server needs max_prepared_transactions above 0. The store keeps three small tables, whose
+// names begin with keelwright_, and the first [Open] creates them. docs/stores.md has the rest,
+// with a recipe for hot rows.
 package postgres
 
 import (

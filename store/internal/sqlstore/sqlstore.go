@@ -50,6 +50,26 @@ const (
 	twinPause = 5 * time.Millisecond
 )
 
+// format is the version of the tables, of their keys, and of the names of prepared transactions.
+// It is the one row of keelwright_format, a table that is made last and so also shows that the
+// others were. Once it exists nothing is made again: a fence that has gone must not come back empty.
+const format = 1
+
+// FormatQuery reads the row that [CheckFormat] takes.
+const FormatQuery = `SELECT MAX(version) FROM keelwright_format`
+
+// CheckFormat refuses tables of another version.
+func CheckFormat(row interface{ Scan(...any) error }) error {
+	var version int
+	if err := row.Scan(&version); err != nil {
+		return fmt.Errorf("reading the version of the store's tables from keelwright_format: %w", err)
+	}
+	if version != format {
+		return fmt.Errorf("the store's tables have format %d, and this build knows only %d: run the release that made them", version, format)
+	}
+	return nil
+}
+
 // Key is a part's key in the fence. Keys sort by series and then by epoch.
 func Key(part keelwright.Part) []byte { return append(part.Tx[:], part.Service...) }
 

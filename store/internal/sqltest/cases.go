@@ -165,6 +165,34 @@ var cases = []struct {
 		}
 		Check(t, replicas.Wait())
 	}},
+	{"tables of an unknown format are refused, and left as they are", func(ctx context.Context, t *testing.T, db *Database) {
+		Check(t, db.Store().Close())
+		db.Do(`UPDATE keelwright_format SET version = 99`, `DROP TABLE keelwright_floor`)
+		if _, err := db.dialect.Open(ctx, db.DSN); err == nil || !strings.Contains(err.Error(), "format 99") {
+			t.Fatalf("Open = %v, want it to name the format", err)
+		}
+		if _, err := db.Exec(`SELECT * FROM keelwright_floor`); err == nil {
+			t.Fatal("Open made a table")
+		}
+	}},
+	{"a lost table is not made again, which would let a commit be applied twice", func(ctx context.Context, t *testing.T, db *Database) {
+		store := db.Store()
+		Check(t, store.Prepare(ctx, req))
+		commit(t, store)
+		Check(t, errors.Join(store.Forget(ctx, Above), store.Close()))
+		db.Do(`DROP TABLE keelwright_floor`)
+		if store = db.Store(); store.Prepare(ctx, req) == nil {
+			Check(t, store.Abort(ctx, req.Part))
+			t.Fatal("it voted prepared without its floors")
+		}
+	}},
+	{"a set-up that was cut short is completed", func(ctx context.Context, t *testing.T, db *Database) {
+		Check(t, db.Store().Close())
+		db.Do(`DROP TABLE keelwright_format, keelwright_floor`)
+		store := db.Store()
+		Check(t, store.Prepare(ctx, req))
+		commit(t, store)
+	}},
 	{"a store outlives its server", func(ctx context.Context, t *testing.T, db *Database) {
 		store := db.Store()
 		Check(t, store.Prepare(ctx, req))
