@@ -23,17 +23,17 @@ type trap struct {
 
 // A Statement has left its client, and has not reached the server.
 type Statement struct {
-	client  *mutable
+	client  *clientConn
 	deliver chan struct{}
 }
 
-// A mutable is a connection whose answers can be lost.
-type mutable struct {
+// A clientConn is a connection whose answers can be lost.
+type clientConn struct {
 	net.Conn
 	muted atomic.Bool
 }
 
-func (m *mutable) Write(b []byte) (int, error) {
+func (m *clientConn) Write(b []byte) (int, error) {
 	if m.muted.Load() {
 		return len(b), nil
 	}
@@ -55,7 +55,7 @@ func NewProxy(server Address) (_ *Proxy, err error) {
 			if err != nil {
 				return
 			}
-			go p.relay(&mutable{Conn: client}, server)
+			go p.relay(&clientConn{Conn: client}, server)
 		}
 	}()
 	return p, nil
@@ -77,7 +77,7 @@ func (s *Statement) Mute() { s.client.muted.Store(true) }
 // Deliver lets the statement go on to the server.
 func (s *Statement) Deliver() { close(s.deliver) }
 
-func (p *Proxy) relay(client *mutable, to Address) {
+func (p *Proxy) relay(client *clientConn, to Address) {
 	server, err := net.Dial("unix", to.socket())
 	if err != nil {
 		_ = client.Close()

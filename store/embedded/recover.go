@@ -111,7 +111,7 @@ func (db *DB) replay(index uint64, record []byte) error {
 		if tx == nil {
 			return fmt.Errorf("%w: record %d decides a part that is not held", ErrDamaged, index)
 		}
-		db.settle(kind, tx)
+		db.carryOut(kind, tx)
 	case recordForget:
 		db.fence.raise(d.epoch(), db.pending)
 	default:

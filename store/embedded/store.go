@@ -58,15 +58,15 @@ func (db *DB) answered(part keelwright.Part) (bool, error) {
 
 // Commit implements [keelwright.Store]. It never waits for the disk.
 func (db *DB) Commit(_ context.Context, part keelwright.Part) error {
-	return db.decide(recordCommit, part)
+	return db.finish(recordCommit, part)
 }
 
 // Abort implements [keelwright.Store]. It never waits for the disk.
 func (db *DB) Abort(_ context.Context, part keelwright.Part) error {
-	return db.decide(recordAbort, part)
+	return db.finish(recordAbort, part)
 }
 
-func (db *DB) decide(outcome byte, part keelwright.Part) error {
+func (db *DB) finish(outcome byte, part keelwright.Part) error {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	tx := db.held[part]
@@ -75,12 +75,12 @@ func (db *DB) decide(outcome byte, part keelwright.Part) error {
 	}
 	db.scratch = appendPart(append(db.scratch[:0], outcome), part)
 	db.append(db.scratch)
-	db.settle(outcome, tx)
+	db.carryOut(outcome, tx)
 	return nil
 }
 
-// settle carries out a commit or abort record.
-func (db *DB) settle(outcome byte, tx *Tx) {
+// carryOut does what a commit or abort record says.
+func (db *DB) carryOut(outcome byte, tx *Tx) {
 	if outcome == recordCommit {
 		db.apply(tx)
 		db.fence.add(tx.part)
