@@ -46,7 +46,7 @@ too noisy to rank B against C.
   collector: a pair allocates about 650 bytes, in six objects.
 - Restart after `kill -9` took 0.82 s in B, with 2.58 million parts in the fence and 5.4 MB of log
   to replay; loading the fence was half of it. That store had a live heap of 159 MB.
-- The limits in `policy.go` (4 waiters, 20 ms) are reasoned, not measured.
+- The 20 ms in `policy.go` is reasoned, not measured. The number of waiters [was measured](lock-policy.md).
 
 ## An idle store
 

@@ -64,7 +64,6 @@ type DB struct {
 	checkpointer  checkpointer
 	checkpointDue *time.Timer
 	flushBytes    int
-	maxWaiters    int
 	backlog       atomic.Int64 // bytes logged that the tables have not flushed
 
 	mu      sync.Mutex
@@ -101,7 +100,6 @@ func Open(dir string, handler Handler, opts ...Option) (*DB, error) {
 		handler:       handler,
 		checkpointDue: time.NewTimer(checkpointEvery),
 		flushBytes:    s.flushBytes,
-		maxWaiters:    maxWaiters,
 		rows:          rows{byName: map[string]*row{}, budget: s.cacheBytes},
 		held:          map[keelwright.Part]*Tx{},
 		fence:         newFence(),

@@ -1,12 +1,8 @@
 package embedded
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
-// Everything in this file runs under db.mu. Who may wait, and where in the queue, is decided
-// in policy.go.
+// Everything in this file runs under db.mu. Who may wait is decided in policy.go.
 
 type mode uint8
 
@@ -28,7 +24,7 @@ type claim struct {
 	delta   int64
 }
 
-// A waiter is a claim that is queued for a stronger mode than it has.
+// A waiter is a claim that waits for a stronger mode than it has.
 type waiter struct {
 	*claim
 	wants   mode
@@ -41,7 +37,7 @@ func (tx *Tx) acquire(r *row, m mode) (*claim, error) {
 	c := tx.claimOn(r)
 	switch {
 	case c.mode >= m:
-	case c.fits(m) && (len(r.waiters) == 0 || c.mode != unheld): // waiters wait for c anyway
+	case c.fits(m) && (r.waiter == nil || c.mode != unheld): // the waiter waits for c anyway
 		c.grant(m, time.Now())
 	default:
 		return c, c.wait(m)
@@ -86,13 +82,11 @@ func (c *claim) grant(m mode, now time.Time) {
 
 func (c *claim) wait(m mode) error {
 	r, db, ctx := c.row, c.tx.db, c.tx.ctx
-	place, ok := placeInQueue(c, time.Now())
-	if !ok {
+	if !c.mayWait(time.Now()) {
 		return r.deny()
 	}
 	w := &waiter{c, m, make(chan struct{})}
-	r.waiters = slices.Insert(r.waiters, place, w)
-	r.wake()
+	r.waiter = w
 
 	r.pins++
 	db.mu.Unlock()
@@ -109,19 +103,17 @@ func (c *claim) wait(m mode) error {
 	if c.mode >= m {
 		return nil
 	}
-	r.waiters = slices.DeleteFunc(r.waiters, func(other *waiter) bool { return other == w })
-	r.wake()
+	r.waiter = nil
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	return r.deny()
 }
 
-// wake grants the row to as many as fit from the front of its queue.
+// wake grants the row to its waiter, if that now fits.
 func (r *row) wake() {
-	for len(r.waiters) > 0 && r.waiters[0].fits(r.waiters[0].wants) {
-		w := r.waiters[0]
-		r.waiters = slices.Delete(r.waiters, 0, 1)
+	if w := r.waiter; w != nil && w.fits(w.wants) {
+		r.waiter = nil
 		w.grant(w.wants, time.Now())
 		close(w.granted)
 	}

@@ -19,12 +19,8 @@ type queue struct {
 	results map[uint64]chan error
 }
 
-// queueLength is long enough to show a queue's order, whatever the policy allows.
-const queueLength = 4
-
 func withHolder(t *testing.T, hold func(*Tx) error, f func(q queue)) {
 	db := open(t, vfs.NewMem(), scripted) // outside, so that Pebble keeps the real clock
-	db.maxWaiters = queueLength
 	check(t, db.Update(t.Context(), "s", add(100)))
 	synctest.Test(t, func(t *testing.T) {
 		check(t, prepare(t.Context(), db, 10, hold))
@@ -50,13 +46,11 @@ func (q queue) wantResult(n uint64, want error) {
 	}
 }
 
-func (q queue) wantWaiting(parts ...uint64) {
+func (q queue) wantWaiting(n uint64) {
 	q.Helper()
 	synctest.Wait()
-	for _, n := range parts {
-		if len(q.results[n]) > 0 {
-			q.Fatalf("part %d got %v, want it waiting", n, <-q.results[n])
-		}
+	if len(q.results[n]) > 0 {
+		q.Fatalf("part %d got %v, want it waiting", n, <-q.results[n])
 	}
 }
 
@@ -66,30 +60,25 @@ func TestOnlyTheHigherWaits(t *testing.T) {
 	withHolder(t, lock, func(q queue) {
 		q.start(q.Context(), 9, lock)
 		q.wantResult(9, keelwright.ErrConflict)
-		for _, n := range []uint64{13, 11, 12} {
-			q.start(q.Context(), n, lock)
-		}
-		q.wantWaiting(11, 12, 13)
+		q.start(q.Context(), 11, lock)
+		q.wantWaiting(11)
 		q.commit(10)
 		q.wantResult(11, nil)
-		q.wantWaiting(12, 13)
+		q.start(q.Context(), 12, lock)
+		q.wantWaiting(12)
 		q.commit(11)
 		q.wantResult(12, nil)
-		q.commit(12)
-		q.wantResult(13, nil)
 	})
 }
 
 func TestWaitsAreBounded(t *testing.T) {
 	withHolder(t, lock, func(q queue) {
-		for n := range uint64(queueLength + 1) {
-			q.start(q.Context(), 20+n, lock)
-		}
-		q.wantResult(20+queueLength, keelwright.ErrConflict)
+		q.start(q.Context(), 20, lock)
+		q.start(q.Context(), 21, lock)
+		q.wantResult(21, keelwright.ErrConflict)
+		q.wantWaiting(20)
 		time.Sleep(maxWait)
-		for n := range uint64(queueLength) {
-			q.wantResult(20+n, keelwright.ErrConflict)
-		}
+		q.wantResult(20, keelwright.ErrConflict)
 		q.commit(10)
 		check(q, prepare(q.Context(), q.db, 1, lock))
 	})
@@ -103,17 +92,17 @@ func TestNobodyWaitsForAStuckHolder(t *testing.T) {
 	})
 }
 
-func TestEscrowQueuesBehindALockUntilThatGivesUp(t *testing.T) {
+func TestEscrowDoesNotPassAWaitingLock(t *testing.T) {
 	withHolder(t, take(1), func(q queue) {
 		ctx, cancel := context.WithCancel(q.Context())
 		q.start(ctx, 11, lock)
 		q.start(q.Context(), 12, take(1))
-		q.start(q.Context(), 13, take(1))
-		q.wantWaiting(11, 12, 13)
+		q.wantResult(12, keelwright.ErrConflict)
+		q.wantWaiting(11)
 		cancel()
 		q.wantResult(11, context.Canceled)
+		q.start(q.Context(), 12, take(1))
 		q.wantResult(12, nil)
-		q.wantResult(13, nil)
 	})
 }
 

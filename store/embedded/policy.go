@@ -10,34 +10,25 @@ import (
 // costs the client an abort and a retry, which takes about as long as a lock is usually held,
 // so a short wait is cheaper. A long one is not: the waiter holds locks in other services.
 const (
-	maxWaiters = 1                     // for one key
 	maxWait    = 20 * time.Millisecond // for one lock
 	stuckAfter = 20 * time.Millisecond // a holder this old is unlikely to let go within maxWait
 )
 
-// placeInQueue says whether a claim that cannot be granted may wait, and at which index.
+// mayWait says whether a claim that cannot be granted may wait.
 //
-// A transaction only ever waits for ones of lower priority, and has the same priority in every
-// service, so no cycle of waits can form. It waits for the holders, and also for those ahead of
-// it, which will be the holders: that is why the queue runs from the lowest priority up.
-func placeInQueue(c *claim, now time.Time) (place int, ok bool) {
-	if len(c.row.waiters) >= c.tx.db.maxWaiters {
-		return 0, false
+// A key has at most one waiter. That keeps a hot key busy, and any more would only hold their
+// other locks for longer (journal/lock-policy.md). A transaction only ever waits for ones of lower
+// priority, and has the same priority in every service, so no cycle of waits can form.
+func (c *claim) mayWait(now time.Time) bool {
+	if c.row.waiter != nil {
+		return false
 	}
 	for _, holder := range c.row.holders {
 		if holder != c && (holder.tx.priority >= c.tx.priority || now.Sub(holder.since) > stuckAfter) {
-			return 0, false
+			return false
 		}
 	}
-	for _, w := range c.row.waiters {
-		if w.tx.priority == c.tx.priority {
-			return 0, false
-		}
-		if w.tx.priority < c.tx.priority {
-			place++
-		}
-	}
-	return place, true
+	return true
 }
 
 // contendedAt is how many more denials than grants show that a key is wanted more often than it

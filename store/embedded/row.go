@@ -13,7 +13,7 @@ type row struct {
 	state
 
 	holders         []*claim
-	waiters         []*waiter
+	waiter          *waiter
 	pressure        int   // see policy.go
 	falling, rising int64 // sums of the holders' negative and positive deltas
 
