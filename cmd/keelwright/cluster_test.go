@@ -148,3 +148,17 @@ func TestDevResumesAndLeavesNoChildren(t *testing.T) {
 		}
 	}
 }
+
+func TestDevResumesAClusterThatHasGrown(t *testing.T) {
+	s := newShell(t)
+	var resumed listing
+	dev := s.start("dev --json --acceptors 1", new(listing))
+	add := "add keelwright-dev --acceptors " + freeAddress()
+	s.interrupt(add, "starting")
+	s.terminate(dev)
+	s.start("dev --json", &resumed)
+	if len(resumed.Acceptors) != 2 || resumed.Acceptors[1].ID != 16 || resumed.Acceptors[1].PID == 0 {
+		t.Fatalf("resumed %+v", resumed.Acceptors)
+	}
+	s.ok(add, "group 1 is taking transactions")
+}

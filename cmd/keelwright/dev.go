@@ -1,12 +1,10 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -47,7 +45,11 @@ afresh. The acceptors end when this command does, even if it is killed.`,
 			} else if err := printJSON(cmd.OutOrStdout(), l); err != nil {
 				return err
 			}
-			return watchAcceptors(cmd.Context(), cmd.ErrOrStderr(), c)
+			// One that ends is left down: killing an acceptor to see what happens is a fair use of a local cluster.
+			return c.Watch(cmd.Context(), func(i int) {
+				p := c.Acceptors[i]
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s has ended; see %s. To bring it back: keelwright serve --profile %s\n", p.Name, p.Log, l.Acceptors[i].Profile)
+			})
 		},
 	}
 	cmd.Flags().StringVar(&cfg.Dir, "dir", string(devFolder), "the `FOLDER` for profiles, data and logs")
@@ -74,25 +76,4 @@ func printDev(w io.Writer, c *localcluster.Cluster, l listing, services []string
 	}
 	fmt.Fprintf(w, "\nLook inside, or add a service:\n\n  keelwright status%s\n  keelwright tx ID%[1]s\n  keelwright issue service NAME%s\n", profile, authority)
 	fmt.Fprintln(w, "\nCtrl-C stops the cluster, and keeps its data for next time.")
-}
-
-// watchAcceptors returns when ctx ends or no acceptor is left. One that ends is left down,
-// since killing an acceptor to see what happens is a fair use of a local cluster.
-func watchAcceptors(ctx context.Context, w io.Writer, c *localcluster.Cluster) error {
-	var wg sync.WaitGroup
-	for id, p := range c.Acceptors {
-		wg.Go(func() {
-			select {
-			case <-ctx.Done():
-			case <-p.Done():
-				p.Kill() // reported here, so not again on the way out
-				fmt.Fprintf(w, "%s has ended; see %s. To bring it back: keelwright serve --profile %s\n", p.Name, p.Log, c.Acceptor(uint16(id)))
-			}
-		})
-	}
-	wg.Wait()
-	if ctx.Err() == nil {
-		return errors.New("every acceptor has ended")
-	}
-	return nil
 }

@@ -76,7 +76,7 @@ func newListing(f provision.Folder, authority *cluster.Authority, services []str
 		l.Services[name] = f.Service(name)
 	}
 	for _, a := range authority.Acceptors {
-		l.Acceptors = append(l.Acceptors, listedAcceptor{ID: a.ID, Address: a.Address, Profile: f.Acceptor(a.ID)})
+		l.Acceptors = append(l.Acceptors, listedAcceptor{ID: a.ID, Address: a.Address, Profile: f.Machine(a)})
 	}
 	return l
 }

@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
@@ -25,7 +26,7 @@ const startTimeout = 30 * time.Second
 type Config struct {
 	Binary       string        // the keelwright command
 	Dir          string        // where the cluster is, or is to be made
-	Size         int           // the number of acceptors; 0 is 3, or as many as Dir has
+	Size         int           // of a group; 0 is 3, or whatever it is in Dir
 	Services     []string      // each is issued a profile unless it has one
 	VoteDeadline time.Duration // for a new cluster; 0 is the default
 }
@@ -35,7 +36,7 @@ type Cluster struct {
 	provision.Folder
 	Issuer    *cluster.Authority
 	Inspector *admin.Client
-	Acceptors []*Process // by id; each is the latest to be started
+	Acceptors []*Process // in the order of Issuer.Acceptors; each is the latest to be started
 
 	binary   string
 	children []*Process // in order of starting
@@ -60,8 +61,8 @@ func (c *Cluster) prepare(cfg Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if n := len(c.Issuer.Acceptors); cfg.Size != 0 && cfg.Size != n {
-		return fmt.Errorf("%s holds a cluster of %d acceptors, not %d: choose another folder", cfg.Dir, n, cfg.Size)
+	if n := c.Issuer.GroupSize; cfg.Size != 0 && cfg.Size != n {
+		return fmt.Errorf("%s holds a cluster of %d acceptors to a group, not %d: choose another folder", cfg.Dir, n, cfg.Size)
 	}
 	for _, name := range cfg.Services {
 		p, err := c.Issuer.Service(name)
@@ -104,9 +105,13 @@ func (c *Cluster) start(ctx context.Context) error {
 
 // StartAcceptor starts an acceptor that is not running. It does not wait for it to serve.
 func (c *Cluster) StartAcceptor(id uint16) error {
-	p, err := c.Spawn(cluster.AcceptorName(id), "serve", "--profile", c.Acceptor(id))
+	i := slices.IndexFunc(c.Issuer.Acceptors, func(a cluster.Acceptor) bool { return a.ID == id })
+	if i < 0 {
+		return fmt.Errorf("the cluster in %s has no acceptor %d", c.Folder, id)
+	}
+	p, err := c.Spawn(cluster.AcceptorName(id), "serve", "--profile", c.Machine(c.Issuer.Acceptors[i]))
 	if err == nil {
-		c.Acceptors[id] = p
+		c.Acceptors[i] = p
 	}
 	return err
 }
@@ -144,6 +149,28 @@ func (c *Cluster) ready(ctx context.Context, services []string) error {
 				return fmt.Errorf("%s is not connected to acceptor %d", name, a.Acceptor)
 			}
 		}
+	}
+	return nil
+}
+
+// Watch tells ended of each acceptor that ends, and returns when ctx does or none is left. Stop
+// does not report those again. ended is given the acceptor's place in c.Acceptors, and may be
+// called concurrently.
+func (c *Cluster) Watch(ctx context.Context, ended func(i int)) error {
+	var wg sync.WaitGroup
+	for i, p := range c.Acceptors {
+		wg.Go(func() {
+			select {
+			case <-ctx.Done():
+			case <-p.Done():
+				p.Kill() // which forgets how it ended
+				ended(i)
+			}
+		})
+	}
+	wg.Wait()
+	if ctx.Err() == nil {
+		return errors.New("every acceptor has ended")
 	}
 	return nil
 }
