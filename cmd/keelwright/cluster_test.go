@@ -139,6 +139,7 @@ func TestDevResumesAndLeavesNoChildren(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(s.dir, second.Services["reefer"])); err != nil {
 		t.Error(err)
 	}
+	s.ok("revoke service/reefer", "Revoked")
 	// Every coordinator has restarted, so this takes a lookup.
 	s.ok("tx "+id.String(), "committed: every service")
 	s.terminate(dev)

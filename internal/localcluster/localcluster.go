@@ -45,7 +45,7 @@ type Cluster struct {
 // Start makes a cluster, or resumes the one in cfg.Dir, and returns once every acceptor serves.
 func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	c := &Cluster{Folder: provision.Folder(cfg.Dir), binary: cfg.Binary}
-	if err := c.prepare(cfg); err != nil {
+	if err := c.prepare(ctx, cfg); err != nil {
 		return nil, err
 	}
 	if err := c.start(ctx); err != nil {
@@ -54,7 +54,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	return c, nil
 }
 
-func (c *Cluster) prepare(cfg Config) (err error) {
+func (c *Cluster) prepare(ctx context.Context, cfg Config) (err error) {
 	if c.Issuer, err = cluster.LoadAuthority(c.Authority()); errors.Is(err, fs.ErrNotExist) {
 		c.Issuer, err = create(cfg)
 	}
@@ -65,11 +65,10 @@ func (c *Cluster) prepare(cfg Config) (err error) {
 		return fmt.Errorf("%s holds a cluster of %d acceptors to a group, not %d: choose another folder", cfg.Dir, n, cfg.Size)
 	}
 	for _, name := range cfg.Services {
-		p, err := c.Issuer.Service(name)
-		if err != nil {
-			return err
+		if _, err := os.Stat(c.Service(name)); err == nil {
+			continue
 		}
-		if err := p.Save(c.Service(name)); err != nil && !errors.Is(err, os.ErrExist) {
+		if _, _, err := provision.Issue(ctx, c.Authority(), provision.Order{Role: "service", Names: []string{name}}); err != nil {
 			return err
 		}
 	}
