@@ -38,8 +38,10 @@ func (f Folder) Service(name string) string { return f.issued(cluster.RoleServic
 
 // issued returns where a service's profile is kept, or a further client's or admin's.
 func (f Folder) issued(role cluster.Role, name string) string {
-	return f.Join(role.String()+"s", name+".toml")
+	return filepath.Join(f.dirOf(role), name+".toml")
 }
+
+func (f Folder) dirOf(role cluster.Role) string { return f.Join(role.String() + "s") }
 
 // Acceptor returns the path of an acceptor's profile.
 func (f Folder) Acceptor(id uint16) string { return f.Join(cluster.AcceptorName(id), "acceptor.toml") }

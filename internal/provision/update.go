@@ -71,9 +71,16 @@ func (f Folder) lock(ctx context.Context) (io.Closer, error) {
 // refreshProfiles gives the folder's services, clients and admins the authority's acceptors and trust list.
 func (f Folder) refreshProfiles(a *cluster.Authority) error {
 	paths := []string{f.Admin(), f.Client()}
-	for _, role := range []string{"services", "clients", "admins"} {
-		found, _ := filepath.Glob(f.Join(role, "*.toml")) // fails only if the folder's name is a bad pattern
-		paths = append(paths, found...)
+	for _, role := range []cluster.Role{cluster.RoleService, cluster.RoleClient, cluster.RoleAdmin} {
+		entries, err := os.ReadDir(f.dirOf(role))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, entry := range entries {
+			if filepath.Ext(entry.Name()) == ".toml" {
+				paths = append(paths, filepath.Join(f.dirOf(role), entry.Name()))
+			}
+		}
 	}
 	for _, path := range paths {
 		p, err := cluster.Load(path)
