@@ -20,7 +20,7 @@ func retireCommand() *cobra.Command {
 		Long: `Retire a group of acceptors. FOLDER is the one that init made.
 
 The group takes no new transactions, finishes those that it has, and copies its outcomes to a
-younger group, which answers for it from then on. The youngest group cannot be retired.
+younger group, which answers for it from then on. So to retire the youngest, first add a group.
 
 The command exits with status 0 only when the machines are safe to switch off. Interrupting it
 does not stop the retirement; run it again to see how far that has got.`,

@@ -2,6 +2,7 @@ package growth
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/admin"
@@ -59,7 +60,7 @@ func (o *Operator) planRetirement(s survey, id protocol.GroupID) (protocol.Group
 	case g.Stage == protocol.Active && s.serving(id) < o.Client.Majority():
 		return g, refuse("group %d has %d acceptors serving, and needs %d to close its epochs", id, s.serving(id), o.Client.Majority())
 	}
-	reason := refuse("a group hands over to a younger one, and no active group is younger than %d; add a group first, or retire an older one", id)
+	reason := noHeir(s.Layout, id)
 	for _, heir := range slices.Backward(s.Groups) {
 		if heir.ID <= id || heir.Stage != protocol.Active {
 			continue
@@ -74,6 +75,18 @@ func (o *Operator) planRetirement(s survey, id protocol.GroupID) (protocol.Group
 		return g, nil
 	}
 	return g, reason
+}
+
+// noHeir refuses to retire the youngest active group. Were an older one allowed as heir, two groups
+// could retire into each other at once, and each leave its outcomes with machines that are going.
+func noHeir(l protocol.Layout, id protocol.GroupID) error {
+	advice := "To move off its machines, first give it an heir with `keelwright add`"
+	if i := slices.IndexFunc(l.Groups, func(g protocol.Group) bool { return g.ID > id && g.Stage == protocol.Joining }); i >= 0 {
+		advice = fmt.Sprintf("Group %d is still joining: finish its `keelwright add`, and run this again", l.Groups[i].ID)
+	} else if i := slices.IndexFunc(l.Groups, func(g protocol.Group) bool { return g.ID < id && g.Stage == protocol.Active }); i >= 0 {
+		advice += fmt.Sprintf(", perhaps on other ports of machines that are staying. Merely to have a group fewer, retire an older one, such as group %d", l.Groups[i].ID)
+	}
+	return refuse("a group hands over to a younger one, and no active group is younger than %d; nothing has changed\n%s", id, advice)
 }
 
 // heirKnows reports whether a majority of the heir have saved that the group has retired. Until
