@@ -27,7 +27,7 @@ func jsonFlag(cmd *cobra.Command, asJSON *bool) {
 }
 
 func timeoutFlag(cmd *cobra.Command, timeout *time.Duration) {
-	cmd.Flags().DurationVar(timeout, "timeout", 3*time.Second, "how long to wait for a silent acceptor, each time that it is asked")
+	cmd.Flags().DurationVar(timeout, "timeout", 3*time.Second, "how long to wait for a silent acceptor, each time that it is asked; 0 is for ever")
 }
 
 // require is cobra's MarkFlagRequired with an error that says what is wanted.

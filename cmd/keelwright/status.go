@@ -97,15 +97,13 @@ func (r statusReport) printGroups(w io.Writer) {
 	for _, g := range r.Groups {
 		var ids []uint16
 		var zones []string
-		serving, heir := 0, ""
+		heir := ""
 		for _, a := range r.Acceptors {
-			if a.Group() != g.ID {
-				continue
-			}
-			if ids = append(ids, a.Acceptor); a.View != nil && a.View.Serving {
-				serving++
+			if a.Group() == g.ID {
+				ids = append(ids, a.Acceptor)
 			}
 		}
+		serving := admin.Count(r.Acceptors, g.ID, func(s *admin.Status) bool { return s.Serving })
 		for _, host := range g.Hosts {
 			if host.Zone != "" {
 				zones = append(zones, host.Zone)

@@ -99,12 +99,15 @@ func (h *harbor) database(kind localdb.Kind, service string) (_ *sql.DB, dsn str
 	}
 	h.cleanups = append(h.cleanups, db.Close)
 	schema, err := sources.ReadFile(service + "/schema.sql")
+	if err != nil {
+		return nil, "", err
+	}
 	for statement := range strings.Lines(string(schema)) {
 		if _, err := db.Exec(statement); err != nil {
 			return nil, "", err
 		}
 	}
-	return db, server.DSN(service), err
+	return db, server.DSN(service), nil
 }
 
 // start starts a process that is not running.

@@ -71,7 +71,8 @@ func SummariseServices(answers []Answer[Status]) []ServiceSummary {
 			if !ok {
 				sum = ServiceSummary{Name: s.Name, State: "down", ConnectedTo: []uint16{}}
 			}
-			if sum.InFlight += s.InFlight; s.Connected {
+			sum.InFlight += s.InFlight
+			if s.Connected {
 				sum.ConnectedTo = append(sum.ConnectedTo, a.Acceptor)
 				sum.Latency, sum.Limit = max(sum.Latency, s.Latency), sum.Limit+s.Limit
 				if s.Slow {

@@ -37,7 +37,6 @@ type Progress struct {
 
 // WaitingFor names whoever holds the transaction up.
 func (p Progress) WaitingFor() string {
-	silent := strings.ReplaceAll(strings.Trim(fmt.Sprint(p.Unheard), "[]"), " ", ", ")
 	switch {
 	case len(p.Awaited) > 0:
 		return strings.Join(p.Awaited, ", ") + " to vote"
@@ -46,7 +45,11 @@ func (p Progress) WaitingFor() string {
 	case len(p.Unheard) == 0:
 		return "a quorum of disks that can be trusted"
 	}
-	return "a quorum of acceptors (no answer from " + silent + ")"
+	var silent []string
+	for _, id := range p.Unheard {
+		silent = append(silent, fmt.Sprint(id))
+	}
+	return "a quorum of acceptors (no answer from " + strings.Join(silent, ", ") + ")"
 }
 
 func routePending(mux *http.ServeMux, src Source) {

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -50,11 +48,20 @@ func (ca *CA) Found(addresses []string) (*Authority, error) {
 	return a, nil
 }
 
+// SetAcceptors changes the list that the authority writes into profiles.
+func (a *Authority) SetAcceptors(acceptors []Acceptor) error {
+	if err := checkAcceptors(acceptors, a.GroupSize); err != nil {
+		return err
+	}
+	a.Acceptors = acceptors
+	return nil
+}
+
 // Acceptor issues an acceptor's profile. Of the settings only Dir is required.
 func (a *Authority) Acceptor(id uint16, s ServerSettings) (*Profile, error) {
 	self, ok := find(a.Acceptors, id)
 	if !ok {
-		return nil, fmt.Errorf("acceptor %d is not among the cluster's %d", id, len(a.Acceptors))
+		return nil, fmt.Errorf("acceptor %d is not among those that the authority lists", id)
 	}
 	s.Listen = cmp.Or(s.Listen, self.Address)
 	s.Retention = cmp.Or(s.Retention, DefaultRetention)
@@ -114,76 +121,4 @@ func (a *Authority) profile(ca *CA, id Identity, server *ServerSettings) (*Profi
 		return nil, err
 	}
 	return p, nil
-}
-
-// authorityFile is an Authority as it is written.
-type authorityFile struct {
-	Version   int             `toml:"version"`
-	Cluster   string          `toml:"cluster"`
-	GroupSize int             `toml:"group_size"`
-	ValidFor  string          `toml:"valid_for" comment:"How long new credentials last. 0s is as long as the CA."`
-	Acceptors []Acceptor      `toml:"acceptors"`
-	Authority credentialFile  `toml:"authority"`
-	Outgoing  *credentialFile `toml:"outgoing,omitempty"`
-	Issued    []Issue         `toml:"issued"`
-}
-
-// Save writes the authority to a new file that only its owner can read. It never overwrites.
-func (a *Authority) Save(path string) error {
-	key, err := keyPEM(a.ca.key)
-	if err != nil {
-		return err
-	}
-	f := authorityFile{Version: formatVersion, Cluster: a.Cluster, GroupSize: a.GroupSize, ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Issued: a.Issued}
-	f.Authority = credentialFile{CA: certificatePEM(a.ca.cert), Key: key, Trust: trustPEM(a.trust)}
-	if a.Rotating() {
-		if key, err = keyPEM(a.outgoing.key); err != nil {
-			return err
-		}
-		f.Outgoing = &credentialFile{CA: certificatePEM(a.outgoing.cert), Key: key}
-	}
-	return writeSecret(path, "A Keelwright cluster's authority, which can issue any credential.", f)
-}
-
-// LoadAuthority reads what [Authority.Save] wrote.
-func LoadAuthority(path string) (*Authority, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("reading the authority: %w", err)
-	}
-	a, err := parseAuthority(text)
-	if errors.Is(err, ErrVersion) {
-		return nil, fmt.Errorf("authority %s: %w", path, err)
-	} else if err != nil {
-		return nil, fmt.Errorf("%s is not a cluster's authority: %w", path, err)
-	}
-	return a, nil
-}
-
-func parseAuthority(text []byte) (*Authority, error) {
-	var f authorityFile
-	if err := decode(text, &f); err != nil {
-		return nil, err
-	}
-	f.GroupSize = cmp.Or(f.GroupSize, len(f.Acceptors))
-	if err := checkAcceptors(f.Acceptors, f.GroupSize); err != nil {
-		return nil, err
-	}
-	a := &Authority{Cluster: f.Cluster, GroupSize: f.GroupSize, Acceptors: f.Acceptors, Issued: f.Issued}
-	var err error
-	if a.ValidFor, err = parseDuration("valid_for", f.ValidFor, 0); err != nil {
-		return nil, err
-	}
-	if a.ca, err = f.Authority.parseCA(); err != nil {
-		return nil, err
-	}
-	if f.Outgoing != nil {
-		if a.outgoing, err = f.Outgoing.parseCA(); err != nil {
-			return nil, err
-		}
-	}
-	if a.trust, err = f.Authority.parseTrust(f.Cluster, a.ca.cert); err != nil {
-		return nil, err
-	}
-	return a, nil
 }

@@ -64,21 +64,31 @@ func ImportCA(chainPEM, keyPEM []byte) (*CA, error) {
 		if err != nil {
 			return nil, err
 		}
-		if opts.Intermediates.AddCert(cert); i == len(pair.Certificate)-1 {
+		opts.Intermediates.AddCert(cert)
+		if i == len(pair.Certificate)-1 {
 			opts.Roots.AddCert(cert)
 		}
 	}
-	// Dates, usages and name constraints are better found wanting now than in a handshake.
-	trial, err := ca.issue("trial", Identity{Role: RoleAcceptor, Name: AcceptorName(0)}, 0)
-	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		if opts.KeyUsages = []x509.ExtKeyUsage{usage}; err == nil {
-			_, err = trial.Leaf.Verify(opts)
-		}
-	}
-	if err != nil {
+	if err := ca.try(opts); err != nil {
 		return nil, fmt.Errorf("this CA cannot issue an acceptor's certificate: %w", err)
 	}
 	return ca, nil
+}
+
+// try issues a certificate and verifies it, since dates, usages and name constraints are better
+// found wanting now than in a handshake.
+func (ca *CA) try(opts x509.VerifyOptions) error {
+	trial, err := ca.issue("trial", Identity{Role: RoleAcceptor, Name: AcceptorName(0)}, 0)
+	if err != nil {
+		return err
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		opts.KeyUsages = []x509.ExtKeyUsage{usage}
+		if _, err := trial.Leaf.Verify(opts); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // issue makes a credential, which lasts as long as the CA if validFor is 0.

@@ -87,8 +87,7 @@ func parseProfile(text []byte) (*Profile, error) {
 		if err != nil {
 			return nil, err
 		}
-		p.Server = &ServerSettings{s.Listen, s.Dir, retention, deadline, s.Strict, s.Services, s.GroupToken}
-		p.Server.Listen = cmp.Or(s.Listen, p.Self().Address)
+		p.Server = &ServerSettings{cmp.Or(s.Listen, p.Self().Address), s.Dir, retention, deadline, s.Strict, s.Services, s.GroupToken}
 	}
 	if err := p.check(); err != nil {
 		return nil, err

@@ -109,7 +109,7 @@ func ZoneRisk(group []Acceptor) error {
 }
 
 func checkAcceptors(acceptors []Acceptor, groupSize int) error {
-	if err := CheckSize(groupSize); err != nil {
+	if err := CheckGroupSize(groupSize); err != nil {
 		return err
 	}
 	if len(acceptors) == 0 {
@@ -135,15 +135,6 @@ func checkAcceptors(acceptors []Acceptor, groupSize int) error {
 		}
 		seen[a.Address] = true
 	}
-	return nil
-}
-
-// SetAcceptors changes the list that the authority writes into profiles.
-func (a *Authority) SetAcceptors(acceptors []Acceptor) error {
-	if err := checkAcceptors(acceptors, a.GroupSize); err != nil {
-		return err
-	}
-	a.Acceptors = acceptors
 	return nil
 }
 

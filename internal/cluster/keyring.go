@@ -18,16 +18,16 @@ import (
 type Keyring struct {
 	clock func() time.Time
 
-	mu       sync.Mutex
-	profile  *Profile
-	text     []byte // of the profile's file, when it was last read
-	trust    *Trust
-	changed  chan struct{}
-	refusals Refusals
+	mu         sync.Mutex
+	profile    *Profile
+	text       []byte // of the profile's file, when it was last read
+	trust      *Trust
+	changed    chan struct{}
+	rejections Rejections
 }
 
-// Refusals count the handshakes, requests and sessions that a [Keyring] has turned away.
-type Refusals struct {
+// Rejections count the handshakes, requests and sessions that a [Keyring] has turned away.
+type Rejections struct {
 	Foreign, Expired, Revoked, WrongRole uint64
 }
 
@@ -102,22 +102,22 @@ func (k *Keyring) count(err error) error {
 	defer k.mu.Unlock()
 	switch {
 	case errors.Is(err, ErrRevoked):
-		k.refusals.Revoked++
+		k.rejections.Revoked++
 	case errors.Is(err, ErrExpired):
-		k.refusals.Expired++
+		k.rejections.Expired++
 	case errors.Is(err, errWrongRole):
-		k.refusals.WrongRole++
+		k.rejections.WrongRole++
 	case err != nil:
-		k.refusals.Foreign++
+		k.rejections.Foreign++
 	}
 	return err
 }
 
-// Refusals returns the counts so far.
-func (k *Keyring) Refusals() Refusals {
+// Rejections returns the counts so far.
+func (k *Keyring) Rejections() Rejections {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.refusals
+	return k.rejections
 }
 
 func (k *Keyring) latest() *Profile {

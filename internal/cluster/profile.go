@@ -23,8 +23,8 @@ const (
 	DefaultVoteDeadline = 3 * time.Second
 	// MaxVoteDeadline leaves a second of P4's five in which to save an abort and tell it.
 	MaxVoteDeadline = 4 * time.Second
-	// MaxAcceptors is the size of the largest group.
-	MaxAcceptors = 15
+	// maxGroupSize is what an acceptor's id has room for.
+	maxGroupSize = 15
 )
 
 // An Acceptor is one member of the cluster.
@@ -109,7 +109,7 @@ func (p *Profile) check() error {
 	case p.Server == nil:
 		return errors.New("an acceptor's profile needs a [server] section")
 	case p.Self().Address == "":
-		return fmt.Errorf("acceptor %d is not among the cluster's %d", p.Identity.Acceptor, len(p.Acceptors))
+		return fmt.Errorf("acceptor %d is not among those that its own profile lists", p.Identity.Acceptor)
 	case len(InGroup(p.Acceptors, p.Self().Group())) != p.GroupSize:
 		return fmt.Errorf("an acceptor's profile must list all %d acceptors of its group", p.GroupSize)
 	case p.Self().Generation != p.Identity.Generation:
@@ -135,13 +135,13 @@ func (s *ServerSettings) check() error {
 	return checkServices(s.Services)
 }
 
-// CheckSize reports whether a cluster can have n acceptors.
-func CheckSize(n int) error {
+// CheckGroupSize reports whether a group can have n acceptors.
+func CheckGroupSize(n int) error {
 	switch {
-	case n < 1 || n > MaxAcceptors:
-		return fmt.Errorf("a cluster has 1 to %d acceptors, usually 3 or 5, not %d", MaxAcceptors, n)
+	case n < 1 || n > maxGroupSize:
+		return fmt.Errorf("a group has 1 to %d acceptors, usually 3 or 5, not %d", maxGroupSize, n)
 	case n%2 == 0:
-		return fmt.Errorf("a cluster needs an odd number of acceptors: %d survive no more failures than %d", n, n-1)
+		return fmt.Errorf("a group needs an odd number of acceptors: %d survive no more failures than %d", n, n-1)
 	}
 	return nil
 }

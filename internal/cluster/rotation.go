@@ -44,8 +44,10 @@ func (a *Authority) Learn(signed []byte) error {
 	if err == nil && !slices.EqualFunc(t.CAs, a.trust.CAs, (*x509.Certificate).Equal) {
 		err = errors.New("the cluster's CA has been rotated since")
 	}
-	if err != nil {
-		return fmt.Errorf("this copy of the authority is out of date: %w", err)
+	if errors.Is(err, ErrVersion) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("this copy of the authority is out of date, so use the one that made the last change: %w", err)
 	}
 	ours := a.trust.Revoked
 	if !t.newer(a.trust) {

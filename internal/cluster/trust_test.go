@@ -77,7 +77,7 @@ func TestAnIntermediateOfTheUsersOwn(t *testing.T) {
 			expect("a lasting one", lasting.credential.Leaf, nil)
 			now = now.Add(48 * time.Hour)
 			expect("one whose CA has expired", lasting.credential.Leaf, ErrExpired)
-			if got := keyring.Refusals(); got != (Refusals{Foreign: 4, Expired: 2, Revoked: 1}) {
+			if got := keyring.Rejections(); got != (Rejections{Foreign: 4, Expired: 2, Revoked: 1}) {
 				t.Errorf("counted %+v", got)
 			}
 		})

@@ -187,7 +187,7 @@ func (c *Cluster) Stop() (err error) {
 // FreeAddresses returns loopback addresses for n acceptors. Their ports are below the range that
 // the kernel hands out by itself, so they are likely to stay free while an acceptor is down.
 func FreeAddresses(n int) (addresses []string, err error) {
-	if err := cluster.CheckSize(n); err != nil {
+	if err := cluster.CheckGroupSize(n); err != nil {
 		return nil, err
 	}
 	for range 1000 {

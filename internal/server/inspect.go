@@ -54,10 +54,10 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 		BytesSent: st.link.BytesSent, BytesReceived: st.link.BytesReceived, Resends: st.link.Resends, Repeats: st.link.Repeats,
 		Rejects: st.link.Rejects, HandshakeFailures: st.link.HandshakeFailures,
 	}
-	refused := s.keyring.Refusals()
+	rejected := s.keyring.Rejections()
 	out.Rejected = admin.Rejections{
-		Foreign: refused.Foreign, Expired: refused.Expired, Revoked: refused.Revoked, Shed: st.link.HandshakesShed,
-		Malformed: st.hungUp, Forbidden: st.Forbidden + refused.WrongRole, Impersonations: st.Impersonations,
+		Foreign: rejected.Foreign, Expired: rejected.Expired, Revoked: rejected.Revoked, Shed: st.link.HandshakesShed,
+		Malformed: st.hungUp, Forbidden: st.Forbidden + rejected.WrongRole, Impersonations: st.Impersonations,
 	}
 	for _, p := range st.Peers {
 		out.Peers = append(out.Peers, admin.Peer{ID: uint16(s.profile.Self().Group().Acceptor(p.Member)), Reachable: p.Reachable, RTT: p.RoundTrip})
