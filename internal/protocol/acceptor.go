@@ -149,6 +149,7 @@ func (a *Acceptor) chores() {
 			a.gossip(s)
 		}
 	}
+	a.sendTombstones()
 	a.fetchLists()
 	a.fetchBequests()
 	a.handOver()

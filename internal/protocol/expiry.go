@@ -16,6 +16,8 @@ type expiry struct {
 	ready    []uint32            // those to look at again
 }
 
+func newExpiry() expiry { return expiry{settled: map[string]uint32{}, kept: map[string][]uint32{}} }
+
 const (
 	retentionMarks = 64 // a list outlives retention by at most this fraction of it
 	listsPerChore  = 2
@@ -91,8 +93,7 @@ func (a *Acceptor) freeDropped(s *series) {
 		}
 	}
 	if s.finished() {
-		clear(s.settled)
-		clear(s.kept)
+		s.bury()
 	}
 }
 
@@ -117,10 +118,10 @@ func (e *expiry) settle(service string, below uint32) {
 	}
 }
 
-// floorsOf lists how far some series are closed. Finished ones matter only to a participant that
-// has been away.
-func floorsOf(some []*series) (m Floors) {
-	for _, s := range some {
+// floors lists how far each series is closed. Nobody needs to hear of a finished one, however long
+// they were away: a list is dropped only once every service in it has raised its floor past it.
+func (a *Acceptor) floors() (m Floors) {
+	for _, s := range a.live {
 		if below := s.Closed.nextGap(0); below > 0 {
 			m.Below = append(m.Below, Epoch{s.ID, below})
 		}
@@ -129,7 +130,7 @@ func floorsOf(some []*series) (m Floors) {
 }
 
 func (a *Acceptor) sendFloors() {
-	floors := floorsOf(a.live)
+	floors := a.floors()
 	for _, s := range a.audience {
 		if s.Role == RoleParticipant && len(floors.Below) > 0 {
 			a.net.Send(s.peer, floors)

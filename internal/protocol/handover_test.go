@@ -10,7 +10,6 @@ import (
 // peer that has its id plus one.
 type bench struct {
 	*Acceptor
-	Storage
 	sent  []Message
 	lists map[Epoch]List
 }
@@ -18,6 +17,7 @@ type bench struct {
 func (b *bench) Send(_ Peer, m Message)       { b.sent = append(b.sent, m) }
 func (b *bench) RoundTrip(Peer) time.Duration { return 0 }
 func (b *bench) Append(Message) uint64        { return b.written + 1 }
+func (b *bench) DropLists(SeriesID, Range)    {}
 func (b *bench) PutList(e Epoch, l List)      { b.lists[e] = l }
 
 func (b *bench) List(e Epoch) (List, bool) {

@@ -97,7 +97,7 @@ func (a *Acceptor) Status() Status {
 			st.Clients++
 		}
 	}
-	for _, s := range a.history {
+	for _, s := range a.live {
 		missing := s.Missing
 		for i := range Member(a.cfg.Size) {
 			missing = missing.plus(a.wanted(s, i))

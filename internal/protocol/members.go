@@ -8,10 +8,11 @@ import (
 
 // A member is what we know of an acceptor in our group.
 type member struct {
-	session    *session // nil while disconnected, and for ourselves
-	introduced bool     // Standing came from this session
-	Standing            // the latest heard, kept while it is away
-	position   Position // the highest that it reported for that boot
+	session    *session  // nil while disconnected, and for ourselves
+	introduced bool      // Standing came from this session
+	Standing             // the latest heard, kept while it is away
+	position   Position  // the highest that it reported for that boot
+	untold     []*series // those whose tombstones it may lack
 
 	answeredAt   Time // when it last answered one of our phases
 	answeredUpTo Time // when the latest phase that it has answered began
@@ -22,12 +23,13 @@ func (m *member) descendsFrom(seat Boot) bool { return slices.Contains(m.Lineage
 // greet begins a session with a member.
 func (a *Acceptor) greet(s *session) {
 	m := &a.group[s.Member]
-	m.session, m.introduced = s, false
+	m.session, m.introduced, m.untold = s, false, nil
 	a.net.Send(s.peer, Witness{a.disk.witness.all()})
 	a.net.Send(s.peer, a.group[a.cfg.Self].Standing)
-	for _, known := range a.history {
+	for _, known := range a.live {
 		a.net.Send(s.peer, known.Series)
 	}
+	a.net.Send(s.peer, a.tombstones())
 }
 
 func (a *Acceptor) onStanding(from Member, standing Standing) {

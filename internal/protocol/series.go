@@ -53,9 +53,10 @@ func (m *minting) epoch() (Epoch, bool) {
 func (a *Acceptor) seriesNamed(id SeriesID) *series {
 	s := a.series[id]
 	if s == nil {
-		s = &series{Series: Series{ID: id}, held: make([]Ranges, a.cfg.Size), advancedAt: a.now, closedOneAt: a.now}
-		s.missing = make([]Ranges, a.cfg.Size)
-		s.settled, s.kept = map[string]uint32{}, map[string][]uint32{}
+		s = &series{
+			Series: Series{ID: id}, advancedAt: a.now, closedOneAt: a.now,
+			held: make([]Ranges, a.cfg.Size), missing: make([]Ranges, a.cfg.Size), expiry: newExpiry(),
+		}
 		a.series[id] = s
 		a.history, a.live = append(a.history, s), append(a.live, s)
 	}
@@ -68,9 +69,6 @@ func (a *Acceptor) extend(s *series, reach uint32) {
 		a.live = append(a.live, s)
 	}
 }
-
-// finished reports whether nothing is left of a series but its name.
-func (s *series) finished() bool { return s.Dropped.nextGap(0) >= s.Reach }
 
 // changing reports whether some of a series' epochs have yet to close.
 func (s *series) changing() bool { return s.Closed.nextGap(0) < s.Reach }

@@ -37,7 +37,7 @@ func (a *Acceptor) Connected(now Time, p Peer, who Identity) {
 		for _, name := range who.Services {
 			a.service(name).attach(s)
 		}
-		a.net.Send(p, floorsOf(a.history))
+		a.net.Send(p, a.floors())
 	}
 }
 
@@ -97,6 +97,8 @@ func (a *Acceptor) Receive(now Time, from Peer, m Message) {
 			a.onStanding(s.Member, m)
 		case Series:
 			a.onSeries(s.Member, m)
+		case Tombstones:
+			a.onTombstones(s.Member, m)
 		case Layout:
 			a.onLayout(m)
 		default:

@@ -41,6 +41,7 @@ const (
 	tagBequest
 	tagReceipt
 	tagHanded
+	tagTombstones
 )
 
 func (c *codec) tag(tag byte) {
@@ -144,6 +145,9 @@ func (c *codec) encode(m protocol.Message) {
 	case protocol.Handed:
 		c.tag(tagHanded)
 		c.handed(&m)
+	case protocol.Tombstones:
+		c.tag(tagTombstones)
+		random(c, &m.Sum)
 	default:
 		panic(fmt.Sprintf("wire: no tag for %T", m))
 	}
@@ -276,6 +280,10 @@ func (c *codec) decode() protocol.Message {
 	case tagHanded:
 		var m protocol.Handed
 		c.handed(&m)
+		return m
+	case tagTombstones:
+		var m protocol.Tombstones
+		random(c, &m.Sum)
 		return m
 	}
 	c.require(false)

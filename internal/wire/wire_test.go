@@ -91,6 +91,7 @@ var samples = []protocol.Message{
 	protocol.Bequest{Series: series, Settled: seriesRecord.Settled},
 	protocol.Receipt{Series: epoch.Series, Has: series.Closed},
 	protocol.Handed{Heir: 2},
+	protocol.Tombstones{Sum: 1<<63 + 5},
 }
 
 func encode(messages ...protocol.Message) []byte {

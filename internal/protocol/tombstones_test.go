@@ -1,0 +1,95 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestChoresSkipAFinishedSeriesUntilItsReachGrows(t *testing.T) {
+	b := newBench()
+	known := Series{ID: SeriesID(GroupID(1).Acceptor(1))<<48 | 1, Seats: make([]Boot, 3), Reach: 4, Dropped: Ranges{{0, 4}}}
+	liveAfterHearing := func() bool {
+		b.hear(1, 1, known)
+		b.Tick(b.now + choreInterval)
+		return slices.Contains(b.live, b.series[known.ID])
+	}
+	if liveAfterHearing() {
+		t.Error("chores still look at a finished series")
+	}
+	if known.Reach = 8; !liveAfterHearing() {
+		t.Error("nothing would close the series' new epochs")
+	}
+}
+
+// manyRestarts returns an acceptor that has seen some series through to their end.
+func manyRestarts(series int) *bench {
+	b := newBench()
+	for i := range series {
+		id := SeriesID(GroupID(1).Acceptor(1))<<48 | SeriesID(2*i+1)
+		known := Series{ID: id, Seats: make([]Boot, 3), Reach: 4, Current: 4}
+		b.hear(1, 1, known)
+		b.series[id].settle("yard", 4)
+		known.Dropped = Ranges{{0, 4}}
+		b.hear(1, 1, known)
+	}
+	b.run()
+	b.sent = nil
+	return b
+}
+
+// tookTombstones returns the finished series that were sent, and forgets every message.
+func (b *bench) tookTombstones() (sent []Series) {
+	for _, m := range b.sent {
+		if s, ok := m.(Series); ok && len(s.Dropped) > 0 {
+			sent = append(sent, s)
+		}
+	}
+	b.sent = nil
+	return sent
+}
+
+func TestTombstonesTravelOnlyToAMemberThatLacksSome(t *testing.T) {
+	const count = 10 * tombstonesPerChore
+	b, blank := manyRestarts(count), newBench()
+	reconnect := func(theirs Tombstones) {
+		const peer = 1000
+		b.Disconnected(b.now, peer)
+		b.Connected(b.now, peer, Identity{Role: RoleAcceptor, Group: 1, Member: 2})
+		b.Receive(b.now, peer, Standing{Boot: 2})
+		b.Receive(b.now, peer, theirs)
+	}
+
+	reconnect(blank.tombstones())
+	for range 2 * count / tombstonesPerChore {
+		b.Tick(b.now + choreInterval)
+		sent := b.tookTombstones()
+		if len(sent) > tombstonesPerChore {
+			t.Fatalf("%d tombstones were sent at once", len(sent))
+		}
+		for _, s := range sent {
+			blank.hear(1, 1, s)
+		}
+	}
+	for _, s := range b.history {
+		if got := blank.Inspect(ID{Epoch: Epoch{Series: s.ID}}).Outcome; s.finished() && got != Expired {
+			t.Fatalf("an emptied member says that a transaction of series %x is %v", s.ID, got)
+		}
+	}
+
+	reconnect(blank.tombstones())
+	b.run()
+	if sent := b.tookTombstones(); len(sent) > 0 {
+		t.Errorf("%d tombstones were sent to a member that has them all", len(sent))
+	}
+}
+
+func TestATombstoneIsOnlyANameAndAReach(t *testing.T) {
+	b := manyRestarts(1)
+	if r := b.history[0].record(); len(r.StoppedAt)+len(r.ClosedAt)+len(r.Settled) > 0 {
+		t.Errorf("every checkpoint would write %+v", r)
+	}
+	b.Connected(b.now, 1000, Identity{Role: RoleParticipant})
+	if floors, _ := took[Floors](b); len(floors.Below) > 0 {
+		t.Errorf("every participant that connects is given the floors %v", floors)
+	}
+}
