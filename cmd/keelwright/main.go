@@ -55,6 +55,6 @@ func rootCommand() *cobra.Command {
 	group("Change it while it runs:", addCommand(), replaceCommand(), retireCommand())
 	group("Join from any language:", agentCommand(), conformCommand())
 	group("Manage credentials:", issueCommand(), credentialsCommand(), rotateCommand(), rotateCACommand(), revokeCommand())
-	group("Look inside:", statusCommand(), pendingCommand(), txCommand(), abortCommand(), consoleCommand())
+	group("Look inside:", statusCommand(), pendingCommand(), txCommand(), abortCommand(), forceCommand(), consoleCommand())
 	return root
 }

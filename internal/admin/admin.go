@@ -7,6 +7,7 @@
 //	GET /v1/pending/{age}      what has been [Pending] for at least an age, such as 100ms
 //	GET /v1/tx/{id}            a [Transaction]
 //	POST /v1/tx/{id}/give-up   stops waiting for its votes
+//	POST /v1/tx/{id}/force/{o} tells the services that an undecidable one "committed" or "aborted"
 //	GET /v1/groups             the [Groups]
 //	POST /v1/groups            merges in [Groups], and answers with the result once that is on disk
 //	GET /v1/trust              the [Trust]
@@ -26,6 +27,7 @@ type Source interface {
 	Transaction(ctx context.Context, id [28]byte) (Transaction, error)
 	Pending(ctx context.Context, atLeast time.Duration) (Pending, error)
 	GiveUp(ctx context.Context, id [28]byte) error
+	Force(ctx context.Context, id [28]byte, commit bool) error
 	Layout(ctx context.Context) (protocol.Layout, error)
 	Amend(ctx context.Context, change protocol.Layout) (protocol.Layout, error)
 	// Trust returns once the keyring's list is on disk.
@@ -114,6 +116,8 @@ type Transaction struct {
 	Votes        []Vote    `json:"votes,omitempty"`
 	Coordinating bool      `json:"coordinating"`
 	Progress     *Progress `json:"progress,omitempty"` // while coordinating
+	// Undecidable means that a majority of the disks that could have saved its outcome are lost.
+	Undecidable bool `json:"undecidable,omitempty"`
 	// Cause, Service and Reason explain an abort.
 	Cause   string `json:"cause,omitempty"`
 	Service string `json:"service,omitempty"`

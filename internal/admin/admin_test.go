@@ -35,6 +35,8 @@ func (source) Pending(context.Context, time.Duration) (Pending, error) { return 
 
 func (source) GiveUp(context.Context, [28]byte) error { return nil }
 
+func (source) Force(context.Context, [28]byte, bool) error { return nil }
+
 func (source) Trust(context.Context) (Trust, error) { return Trust{}, nil }
 
 func (source) Layout(context.Context) (protocol.Layout, error) { return protocol.Layout{}, nil }
@@ -104,6 +106,8 @@ func TestConclude(t *testing.T) {
 		"no record is not an abort":      {[]*Transaction{{}, {}, nil}, Verdict{Outcome: "unknown"}},
 		"accepted everywhere, no driver": {[]*Transaction{accepted, accepted, accepted}, Verdict{Outcome: "unknown", Orphaned: true}},
 		"being driven":                   {[]*Transaction{accepted, &someTx}, Verdict{Outcome: "unknown", Coordinators: []uint16{1}, WaitingFor: []string{"yard"}}},
+		"beyond every member":            {[]*Transaction{{Undecidable: true}, {Undecidable: true}}, Verdict{Outcome: "unknown", Undecidable: true}},
+		"the silent one may know":        {[]*Transaction{{Undecidable: true}, nil}, Verdict{Outcome: "unknown"}},
 		"one knows":                      {[]*Transaction{accepted, &someTx, {Outcome: "committed"}}, Verdict{Outcome: "committed"}},
 		"one has yet to expire it":       {[]*Transaction{{Outcome: "expired"}, {Outcome: "committed"}, {Outcome: "expired"}}, Verdict{Outcome: "committed"}},
 		"one remembers why":              {[]*Transaction{{Outcome: "aborted"}, {Outcome: "aborted", Service: "yard", Reason: "full"}}, Verdict{Outcome: "aborted", Service: "yard", Reason: "full"}},

@@ -43,13 +43,17 @@ func (c *Client) Status(ctx context.Context) []Answer[Status] {
 // Transaction returns the views of the group that answers for a transaction, in order of id. It
 // changes nothing.
 func (c *Client) Transaction(ctx context.Context, id keelwright.ID) []Answer[Transaction] {
-	answers := askAll[Transaction](ctx, c, "/v1/tx/"+id.String(), nil)
+	return answering(c, id, askAll[Transaction](ctx, c, "/v1/tx/"+id.String(), nil))
+}
+
+// answering keeps the answers of the group that answers for a transaction.
+func answering[T any](c *Client, id keelwright.ID, answers []Answer[T]) []Answer[T] {
 	owner := protocol.SeriesID(id.Epoch().Series).Group()
 	if _, known := c.Layout().Group(owner); !known {
 		return answers
 	}
 	group := c.Layout().Successor(owner, protocol.Retired)
-	return slices.DeleteFunc(answers, func(a Answer[Transaction]) bool { return a.Group() != group })
+	return slices.DeleteFunc(answers, func(a Answer[T]) bool { return a.Group() != group })
 }
 
 // Lookup asks for a transaction's outcome through the protocol, as a client would, and so decides

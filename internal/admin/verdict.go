@@ -24,6 +24,8 @@ type Verdict struct {
 	// Orphaned means that votes were accepted, yet no acceptor that answered drives the
 	// transaction or knows its outcome. Only a lookup, through the protocol, can tell it.
 	Orphaned bool `json:"orphaned,omitempty"`
+	// Undecidable means that every acceptor answered, and that none can ever learn the outcome.
+	Undecidable bool `json:"undecidable,omitempty"`
 }
 
 // Conclude sums up the views. It only repeats an outcome that some acceptor knows, and never
@@ -54,7 +56,8 @@ func Conclude(answers []Answer[Transaction]) Verdict {
 	if known != nil {
 		return Verdict{Outcome: known.Outcome, Cause: known.Cause, Service: known.Service, Reason: known.Reason}
 	}
-	pending.Orphaned = accepted && pending.Coordinators == nil
+	pending.Undecidable = len(answers) > 0 && !slices.ContainsFunc(answers, func(a Answer[Transaction]) bool { return a.View == nil || !a.View.Undecidable })
+	pending.Orphaned = accepted && pending.Coordinators == nil && !pending.Undecidable
 	return pending
 }
 
@@ -71,6 +74,8 @@ func (v Verdict) Summary() string {
 		return fmt.Sprintf("aborted (%s): no service applies its part.", strings.Join(why, ": "))
 	case v.Outcome == keelwright.Expired.String():
 		return "expired: it was decided too long ago to tell how, and may have committed."
+	case v.Undecidable:
+		return "unknown for good: a majority of the disks have been lost since it began, or it never did. See `keelwright force --help`."
 	case v.Progress != nil:
 		return fmt.Sprintf("undecided for %v: acceptor %d is waiting for %s.", v.Progress.Age.Round(time.Millisecond), v.Progress.Coordinator, v.Progress.WaitingFor())
 	case v.Orphaned:

@@ -260,13 +260,17 @@ func (a *Acceptor) decide(c *coordination, outcome Outcome, why Why) {
 	if outcome != Expired {
 		c.epoch.learn(c.id.Digest, outcome, why)
 	}
-	delete(c.epoch.coordinations, c.id.Digest)
-	a.coordinations.cancel(c)
-	a.leave(c)
+	a.end(c)
 	var decision Message = Decision{c.id, outcome, why}
 	for _, p := range c.watchers {
 		a.net.Send(p, decision)
 	}
+}
+
+func (a *Acceptor) end(c *coordination) {
+	delete(c.epoch.coordinations, c.id.Digest)
+	a.coordinations.cancel(c)
+	a.leave(c)
 }
 
 // wakeCoordination repeats the current step. Silence never earns a new ballot: the acceptors

@@ -123,6 +123,7 @@ type View struct {
 	Why          Why
 	Promised     Ballot
 	Accepted     *Proposal
+	Undecidable  bool // see force.go
 	Coordinating bool
 	Votes        Votes    // while coordinating; "aborted" stands for a vote that has not come
 	Progress     Progress // while coordinating
@@ -130,7 +131,7 @@ type View struct {
 
 // Inspect describes a transaction without disturbing it.
 func (a *Acceptor) Inspect(id ID) View {
-	v := View{Epoch: "unknown"}
+	v := View{Epoch: "unknown", Undecidable: a.undecidable(id)}
 	v.Outcome, v.Why = a.outcome(id)
 	switch s, n := a.series[id.Epoch.Series], id.Epoch.Number; {
 	case s == nil || n >= s.Reach:

@@ -33,6 +33,7 @@ import (
 //	stall X... | resume X...            stop finishing syncs; with "finish", a store's Finish instead
 //	trim X                              checkpoint an acceptor, and trim its log
 //	give-up X tx=T                      an operator tells X to stop waiting for votes
+//	force X tx=T to=commit|abort        or to release a transaction that cannot be decided
 //	pending X                           what X is coordinating, and whom it waits for
 //	run                                 only let time pass
 //	inspect tx=T                        what each acceptor knows, and each store holds
@@ -152,6 +153,10 @@ func (w *world) doTo(t *testing.T, c command, p *process) {
 		}
 	case "give-up":
 		p.acceptor().GiveUp(w.now, w.submits[c.one("tx")].ID)
+	case "force":
+		if err := p.acceptor().Force(w.now, w.submits[c.one("tx")].ID, c.one("to") == "commit"); err != nil {
+			w.note("%s refuses: %v", p.name, err)
+		}
 	case "pending":
 		oldest, _ := p.acceptor().Pending(w.now, 0, 10)
 		for _, x := range oldest {

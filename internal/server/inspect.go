@@ -90,7 +90,7 @@ func (s *server) Transaction(ctx context.Context, id [28]byte) (admin.Transactio
 	if err != nil {
 		return admin.Transaction{}, err
 	}
-	out := admin.Transaction{Epoch: v.Epoch, Coordinating: v.Coordinating}
+	out := admin.Transaction{Epoch: v.Epoch, Coordinating: v.Coordinating, Undecidable: v.Undecidable}
 	if v.Coordinating {
 		out.Progress = new(s.progress(v.Progress))
 	}

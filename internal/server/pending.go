@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
@@ -39,5 +40,17 @@ func (s *server) GiveUp(ctx context.Context, id [28]byte) error {
 		current.boot.Acceptor.GiveUp(now, protocol.IDFromBytes(id))
 		return struct{}{}
 	})
+	return err
+}
+
+// Force implements [admin.Source].
+func (s *server) Force(ctx context.Context, id [28]byte, commit bool) error {
+	current := s.state.Load()
+	refusal, err := inTurn(ctx, current, func(now time.Duration) error {
+		return current.boot.Acceptor.Force(now, protocol.IDFromBytes(id), commit)
+	})
+	if err = errors.Join(refusal, err); err == nil {
+		s.Logger.Warn("an operator has forced a transaction", "id", protocol.IDFromBytes(id).String(), "commit", commit)
+	}
 	return err
 }

@@ -1,0 +1,52 @@
+package protocol
+
+import "errors"
+
+// Once a majority of a series' disks are lost, the outcomes that they saved may be lost with them,
+// and [Acceptor.isQuorum] never holds there again. Only the services' data and the client's memory
+// can then tell what became of a transaction, so only an operator can release its locks.
+//
+// What the operator says is no decision. It goes to the participants alone, and nothing of it is
+// saved or repeated: a client that was once told an outcome is never told another.
+
+// undecidable reports whether, for all that we can tell, no acceptor will ever know a transaction's
+// outcome. It takes every member's word to be sure, since another may know the outcome already.
+func (a *Acceptor) undecidable(id ID) bool {
+	if outcome, _ := a.outcome(id); outcome != Undecided || a.inherited(id.Epoch.Series) {
+		return false
+	}
+	// A majority saved the series before the id was minted. If nobody knows of it, they are lost.
+	s, lost := a.series[id.Epoch.Series], members(0)
+	for i := range Member(a.cfg.Size) {
+		// An answer that is held up could complete a quorum with those of disks since lost.
+		if !a.reachable(i) || a.group[i].Stalled {
+			return false
+		}
+		if s == nil || a.lost(i, s) {
+			lost.add(i)
+		}
+	}
+	return a.isMajority(lost)
+}
+
+// Force has the participants that are connected commit or abort an undecidable transaction. The
+// caller must have seen [View.Undecidable] at every member.
+func (a *Acceptor) Force(now Time, id ID, commit bool) error {
+	a.now = now
+	if !a.undecidable(id) {
+		return errors.New("the acceptors know its outcome, or may yet decide it")
+	}
+	d := Decision{ID: id, Outcome: Aborted}
+	if commit {
+		d.Outcome = Committed
+	}
+	for _, s := range a.audience {
+		if s.Role == RoleParticipant {
+			a.net.Send(s.peer, d)
+		}
+	}
+	if c := a.coordination(id); c != nil {
+		a.end(c)
+	}
+	return nil
+}
