@@ -44,6 +44,7 @@ var (
 
 	machinesReplaced      = expect("run.MachinesReplaced")
 	oldMachinesTurnedAway = expect("run.OldMachinesTurnedAway")
+	closingsInterrupted   = expect("run.ClosingsInterrupted")
 	groupsRetired         = expect("run.GroupsRetired")
 	runsDrained           = expect("run.Drained")
 )

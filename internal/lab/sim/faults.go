@@ -44,6 +44,7 @@ var faultKinds = []func(w *world) fault{
 	(*world).handOver,
 	(*world).shutDown,
 	(*world).crashLoop,
+	(*world).interruptClosing,
 }
 
 // somebody is one process, and most often an acceptor.
@@ -149,7 +150,8 @@ func (w *world) flap(f fault, on, off time.Duration) {
 	}
 }
 
-func (w *world) inflict(f fault, lasts time.Duration) {
+// inflict returns a function that ends the fault early.
+func (w *world) inflict(f fault, lasts time.Duration) (end func()) {
 	if w.trace != nil {
 		var names []string
 		for _, p := range f.processes {
@@ -165,11 +167,13 @@ func (w *world) inflict(f fault, lasts time.Duration) {
 	if f.then != nil {
 		f.then()
 	}
-	w.after(lasts, func() {
+	end = func() {
 		w.logf("FAULT %s ends", f.name)
 		w.faults = slices.DeleteFunc(w.faults, func(x *fault) bool { return x == &f })
 		w.enforce()
-	})
+	}
+	w.after(lasts, end)
+	return end
 }
 
 // enforce brings every link and process into line with the faults in force. It leaves alone the

@@ -144,6 +144,9 @@ func (w *world) onRecord(a *acceptor, record protocol.Message) {
 		if c.heldAt == 0 && c.ballots[r.Ballot].tellable {
 			c.heldAt = w.now
 		}
+		if a.group.onListAccepted != nil {
+			a.group.onListAccepted(a, r)
+		}
 	case protocol.Closed:
 		c, ok := w.closing(r.Epoch), false
 		for _, x := range c.ballots {

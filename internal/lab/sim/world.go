@@ -46,6 +46,8 @@ type group struct {
 	members     []*acceptor
 	switchedOff bool
 	harm
+
+	onListAccepted func(*acceptor, protocol.Close2a) // a fault that lies in wait, if any
 }
 
 func (g *group) majority() int { return len(g.members)/2 + 1 }
