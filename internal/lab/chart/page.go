@@ -1,23 +1,17 @@
 package chart
 
 import (
-	"bytes"
 	"image/color"
 
 	"gonum.org/v1/plot"
-	"gonum.org/v1/plot/font"
-	"gonum.org/v1/plot/plotter"
-	"gonum.org/v1/plot/text"
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
 	"gonum.org/v1/plot/vg/vgsvg"
+
+	"github.com/keelwright/keelwright/internal/lab/panel"
 )
 
 var (
-	ink   = color.NRGBA{0x24, 0x29, 0x2f, 0xff}
-	grey  = color.NRGBA{0x6e, 0x77, 0x81, 0xff}
-	faint = color.NRGBA{0xe4, 0xe7, 0xeb, 0xff}
-
 	// Okabe and Ito's colours, which the colour-blind can tell apart.
 	palette = []color.NRGBA{
 		{0x00, 0x72, 0xb2, 0xff}, {0xd5, 0x5e, 0x00, 0xff}, {0x00, 0x9e, 0x73, 0xff},
@@ -42,23 +36,6 @@ func glyphStyle(group int) draw.GlyphStyle {
 	return draw.GlyphStyle{Color: palette[group%len(palette)], Radius: 2.6, Shape: shapes[group%len(shapes)]}
 }
 
-func textStyle(size vg.Length, c color.Color) text.Style {
-	return text.Style{Color: c, Font: font.Font{Typeface: "Liberation", Variant: "Sans", Size: size}, Handler: plot.DefaultTextHandler}
-}
-
-func newPanel(yLabel string) *plot.Plot {
-	p := plot.New()
-	p.BackgroundColor, p.Y.Label.Text = nil, yLabel
-	for _, axis := range []*plot.Axis{&p.X, &p.Y} {
-		axis.Label.TextStyle.Font, axis.Tick.Label.Font = textStyle(10, ink).Font, textStyle(10, ink).Font
-		axis.Color, axis.Tick.Color, axis.Padding, axis.Tick.Length, axis.Label.Padding = grey, grey, 0, 5, 4
-	}
-	grid := plotter.NewGrid()
-	grid.Vertical.Color, grid.Horizontal.Color = nil, faint
-	p.Add(grid)
-	return p
-}
-
 // A page is panels under a title and a legend. It has a background, so it reads on a dark one too.
 type page struct {
 	title, note string
@@ -74,16 +51,16 @@ func (pg page) svg() ([]byte, error) {
 	canvas := vgsvg.New(width, height)
 	c := draw.New(canvas)
 	c.FillPolygon(color.White, []vg.Point{{}, {X: width}, {X: width, Y: height}, {Y: height}})
-	c.FillText(textStyle(9, grey), vg.Point{X: margin, Y: margin / 2}, pg.note)
+	c.FillText(panel.Text(9, panel.Grey), vg.Point{X: margin, Y: margin / 2}, pg.note)
 
 	at := vg.Point{X: margin, Y: height - margin/2}
 	if pg.title != "" {
 		at.Y -= row
-		c.FillText(textStyle(13, ink), at, pg.title)
+		c.FillText(panel.Text(13, panel.Ink), at, pg.title)
 	}
 	at.Y -= row
 	for i, runs := range pg.groups {
-		style, label := textStyle(10, ink), runs[0].Label
+		style, label := panel.Text(10, panel.Ink), runs[0].Label
 		if at.X > margin && at.X+26+style.Width(label) > width-margin {
 			at = vg.Point{X: margin, Y: at.Y - row}
 		}
@@ -95,16 +72,7 @@ func (pg page) svg() ([]byte, error) {
 		at.X += 44 + style.Width(label)
 	}
 
-	tiles := plot.Align(pg.panels, draw.Tiles{
-		Rows: len(pg.panels), Cols: len(pg.panels[0]), PadX: 20, PadY: 12,
-		PadLeft: margin, PadRight: margin, PadTop: height - at.Y + margin, PadBottom: row + margin/2,
-	}, c)
-	for i, panels := range pg.panels {
-		for j, p := range panels {
-			p.Draw(tiles[i][j])
-		}
-	}
-	var out bytes.Buffer
-	_, err := canvas.WriteTo(&out)
-	return bytes.ReplaceAll(out.Bytes(), []byte("Liberation Sans"), []byte("Liberation Sans,Arial,sans-serif")), err
+	return panel.SVG(canvas, pg.panels, draw.Tiles{
+		PadX: 20, PadY: 12, PadLeft: margin, PadRight: margin, PadTop: height - at.Y + margin, PadBottom: row + margin/2,
+	})
 }

@@ -11,6 +11,8 @@ import (
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
+
+	"github.com/keelwright/keelwright/internal/lab/panel"
 )
 
 const infinityNote = "∞: enough bookings failed to reach the percentile."
@@ -45,10 +47,10 @@ func Sweep(title string, runs []Run, x string, figures []string) ([]byte, error)
 			return nil, err
 		}
 		infinite = infinite || slices.Contains(ys, math.Inf(1))
-		p := newPanel(cmp.Or(axisLabels[y], y))
+		p := panel.New(cmp.Or(axisLabels[y], y))
 		p.X.Label.Text = axisLabels[x]
 		sweptAxis(&p.X, x, xs)
-		place := logAxis(&p.Y, ys)
+		place := panel.LogAxis(&p.Y, ys)
 		for i, runs := range pg.groups {
 			addLine(p, i, runs, x, y, place)
 		}
@@ -88,16 +90,16 @@ func sweptAxis(axis *plot.Axis, x string, xs []float64) {
 	low, high := slices.Min(xs), slices.Max(xs)
 	switch {
 	case x == "loss":
-		linearAxis(axis, 1.03*high, percent)
+		panel.LinearAxis(axis, 1.03*high, panel.Percent)
 		axis.Min = -0.03 * axis.Max
 	case low > 0 && high > 20*low:
-		logAxis(axis, xs)
+		panel.LogAxis(axis, xs)
 		axis.Min, axis.Max = low/1.25, high*1.25
 		axis.Tick.Marker = slices.DeleteFunc(axis.Tick.Marker.(plot.ConstantTicks), func(t plot.Tick) bool {
 			return t.Value < axis.Min || t.Value > axis.Max // or their labels would still take room
 		})
 	default:
-		linearAxis(axis, 1.03*high, short)
+		panel.LinearAxis(axis, 1.03*high, panel.Short)
 	}
 }
 

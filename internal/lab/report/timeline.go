@@ -4,16 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"image/color"
-	"math"
-	"slices"
-	"strconv"
 
 	"gonum.org/v1/plot"
-	"gonum.org/v1/plot/font"
-	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
 	"gonum.org/v1/plot/vg/vgsvg"
+
+	"github.com/keelwright/keelwright/internal/lab/panel"
 )
 
 var (
@@ -21,10 +18,18 @@ var (
 	blue  = color.NRGBA{0x1f, 0x6f, 0xb5, 0xff}
 	green = color.NRGBA{0x1a, 0x7f, 0x4b, 0xff}
 	red   = color.NRGBA{0xc6, 0x28, 0x28, 0xff}
-	amber = color.NRGBA{0xf0, 0xa0, 0x20, 0x30}
-	faint = color.NRGBA{0xe4, 0xe7, 0xeb, 0xff}
-	sans  = font.Font{Typeface: "Liberation", Variant: "Sans", Size: 9}
 )
+
+// A Figure is one of the numbers in a [Second].
+type Figure func(Second) float64
+
+// Of returns the figure for each of the seconds.
+func (f Figure) Of(seconds []Second) (values []float64) {
+	for _, s := range seconds {
+		values = append(values, f(s))
+	}
+	return values
+}
 
 // A chart is one panel of the timeline.
 type chart struct {
@@ -36,7 +41,7 @@ type chart struct {
 type series struct {
 	name  string
 	color color.Color
-	value func(Second) float64
+	value Figure
 }
 
 var charts = []chart{
@@ -61,132 +66,34 @@ var charts = []chart{
 
 // timeline returns the charts, one above another, as an svg element.
 func (r *Report) timeline() ([]byte, error) {
-	var plots [][]*plot.Plot
+	const width, rowHeight, legendWidth = 740, 150, 100
+	var rows [][]*plot.Plot
 	for i, c := range charts {
-		p, err := r.plot(c, i == 0)
-		if err != nil {
-			return nil, err
+		var all []panel.Series
+		for _, s := range c.series {
+			all = append(all, panel.Series{Name: s.name, Color: s.color, Values: s.value.Of(r.Seconds)})
 		}
-		plots = append(plots, []*plot.Plot{p})
+		p := panel.Timeline(c.title, c.logarithmic, r.bands(i == 0), all)
+		p.Legend.TextStyle.Font, p.Legend.Top, p.Legend.XOffs = panel.Text(9, panel.Ink).Font, true, legendWidth
+		p.Legend.ThumbnailWidth, p.Legend.Padding = 14, 3
+		rows = append(rows, []*plot.Plot{p})
 	}
-	plots[len(plots)-1][0].X.Label.Text = "seconds"
-
-	canvas := vgsvg.New(740, vg.Length(150*len(plots)))
-	tiles := plot.Align(plots, draw.Tiles{Rows: len(plots), Cols: 1, PadTop: 16, PadY: 14, PadRight: legendWidth}, draw.New(canvas))
-	for i, row := range plots {
-		row[0].Draw(tiles[i][0])
-	}
-	var out bytes.Buffer
-	if _, err := canvas.WriteTo(&out); err != nil {
+	rows[len(rows)-1][0].X.Label.Text = "seconds"
+	svg, err := panel.SVG(vgsvg.New(width, vg.Length(rowHeight*len(rows))), rows, draw.Tiles{PadTop: 16, PadY: 14, PadRight: legendWidth})
+	if err != nil {
 		return nil, err
 	}
-	svg := out.Bytes()[bytes.Index(out.Bytes(), []byte("<svg")):]
-	return bytes.ReplaceAll(svg, []byte("Liberation Sans"), []byte("Liberation Sans,Arial,sans-serif")), nil
+	return svg[bytes.Index(svg, []byte("<svg")):], nil
 }
 
-const legendWidth = 100
-
-func (r *Report) plot(c chart, labelFaults bool) (*plot.Plot, error) {
-	p := plot.New()
-	for _, axis := range []*plot.Axis{&p.X, &p.Y} {
-		axis.Label.TextStyle.Font, axis.Tick.Label.Font = sans, sans
-		axis.Color, axis.Tick.Color, axis.Padding = grey, grey, 0
-	}
-	p.Y.Label.Text = c.title
-	p.Legend.TextStyle.Font, p.Legend.Top, p.Legend.XOffs, p.Legend.ThumbnailWidth = sans, true, legendWidth, 14
-	p.Legend.Padding = 3
-	grid := plotter.NewGrid()
-	grid.Vertical.Color, grid.Horizontal.Color = nil, faint
-	p.Add(grid, bands{r.Faults, labelFaults})
-
-	low, high := r.extent(c)
-	for _, s := range c.series {
-		style := draw.LineStyle{Color: s.color, Width: 1.3}
-		p.Legend.Add(s.name, &plotter.Line{LineStyle: style})
-
-		// The line breaks where a value is infinite, or missing from a logarithmic chart.
-		runs, infinities := []plotter.XYs{nil}, plotter.XYs{}
-		for n, second := range r.Seconds {
-			x, y := float64(n), s.value(second)
-			if math.IsInf(y, 1) {
-				infinities = append(infinities, plotter.XY{X: x + 0.5, Y: high})
-			}
-			if low <= y && y <= high {
-				runs[len(runs)-1] = append(runs[len(runs)-1], plotter.XY{X: x, Y: y}, plotter.XY{X: x + 1, Y: y})
-			} else {
-				runs = append(runs, nil)
-			}
-		}
-		for _, run := range runs {
-			if len(run) > 0 {
-				p.Add(&plotter.Line{XYs: run, LineStyle: style})
-			}
-		}
-		crosses, err := plotter.NewScatter(infinities)
-		if err != nil {
-			return nil, err
-		}
-		crosses.GlyphStyle = draw.GlyphStyle{Color: red, Radius: 2.5, Shape: draw.CrossGlyph{}}
-		p.Add(crosses)
-	}
-
-	p.X.Min, p.X.Max, p.Y.Min, p.Y.Max = 0, float64(len(r.Seconds)), low, high
-	p.X.Tick.Marker, p.Y.Tick.Marker = roundTicks, roundTicks
-	if c.logarithmic {
-		p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
-	}
-	return p, nil
-}
-
-// extent returns a range that holds the chart's finite values.
-func (r *Report) extent(c chart) (low, high float64) {
-	values := []float64{1}
-	for _, s := range c.series {
-		for _, second := range r.Seconds {
-			if y := s.value(second); y > 0 && !math.IsInf(y, 1) {
-				values = append(values, y)
-			}
+func (r *Report) bands(labelled bool) panel.Bands {
+	bands := make(panel.Bands, len(r.Faults))
+	for i, f := range r.Faults {
+		if bands[i] = (panel.Band{Start: f.Start, End: f.End}); labelled {
+			bands[i].Label = f.label()
 		}
 	}
-	if high = 1.1 * slices.Max(values); !c.logarithmic {
-		return 0, high
-	}
-	return math.Pow(10, math.Floor(math.Log10(slices.Min(values)))), math.Pow(10, math.Ceil(math.Log10(high)))
-}
-
-// roundTicks marks multiples of 1, 2 or 5 times a power of ten, from zero.
-var roundTicks = plot.TickerFunc(func(_, high float64) (ticks []plot.Tick) {
-	step := 1
-	for i := 0; high/float64(step) > 7; i++ {
-		step = step * [...]int{4, 5, 4}[i%3] / 2
-	}
-	for v := 0; float64(v) <= high; v += step {
-		ticks = append(ticks, plot.Tick{Value: float64(v), Label: strconv.Itoa(v)})
-	}
-	return ticks
-})
-
-// bands shades the faults.
-type bands struct {
-	faults   []Fault
-	labelled bool
-}
-
-// Plot implements [plot.Plotter].
-func (b bands) Plot(c draw.Canvas, p *plot.Plot) {
-	x, _ := p.Transforms(&c)
-	style := p.X.Tick.Label
-	style.Font.Size, style.XAlign, style.YAlign = 8, draw.XLeft, draw.YBottom
-	free := c.Min.X // labels that would overlap are left to the table
-	for _, f := range b.faults {
-		left := x(max(f.Start, 0))
-		right := max(x(min(f.End, p.X.Max)), left+1)
-		c.FillPolygon(amber, []vg.Point{{X: left, Y: c.Min.Y}, {X: right, Y: c.Min.Y}, {X: right, Y: c.Max.Y}, {X: left, Y: c.Max.Y}})
-		if b.labelled && left >= free {
-			c.FillText(style, vg.Point{X: left, Y: c.Max.Y + 2}, f.label())
-			free = left + style.Width(f.label()) + 4
-		}
-	}
+	return bands
 }
 
 func (f Fault) label() string {

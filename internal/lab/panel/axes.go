@@ -1,4 +1,4 @@
-package chart
+package panel
 
 import (
 	"math"
@@ -8,9 +8,9 @@ import (
 	"gonum.org/v1/plot"
 )
 
-// logAxis makes an axis logarithmic, over whole decades that hold the values. It returns where to
+// LogAxis makes an axis logarithmic, over whole decades that hold the values. It returns where to
 // draw a value: infinity gets a tick of its own, above the rest.
-func logAxis(axis *plot.Axis, values []float64) (place func(float64) float64) {
+func LogAxis(axis *plot.Axis, values []float64) (place func(float64) float64) {
 	finite := slices.DeleteFunc(slices.Clone(values), func(v float64) bool { return v <= 0 || math.IsInf(v, 1) })
 	if len(finite) == 0 {
 		finite = []float64{1}
@@ -22,13 +22,13 @@ func logAxis(axis *plot.Axis, values []float64) (place func(float64) float64) {
 		for digit := 1.0; digit < 10; digit++ {
 			tick := plot.Tick{Value: digit * math.Pow(10, decade)}
 			if digit == 1 || high-low <= 2 && (digit == 2 || digit == 5) {
-				tick.Label = short(tick.Value)
+				tick.Label = Short(tick.Value)
 			}
 			ticks = append(ticks, tick)
 		}
 	}
 	axis.Min, axis.Max = math.Pow(10, low), math.Pow(10, high)
-	ticks = append(ticks, plot.Tick{Value: axis.Max, Label: short(axis.Max)})
+	ticks = append(ticks, plot.Tick{Value: axis.Max, Label: Short(axis.Max)})
 	infinity := math.Pow(10, high+(high-low)/7)
 	if slices.Contains(values, math.Inf(1)) {
 		axis.Max = math.Pow(10, high+(high-low)/5)
@@ -38,8 +38,8 @@ func logAxis(axis *plot.Axis, values []float64) (place func(float64) float64) {
 	return func(v float64) float64 { return max(min(v, infinity), math.Pow(10, low)) }
 }
 
-// linearAxis runs from zero to high, in steps of 1, 2 or 5 times a power of ten.
-func linearAxis(axis *plot.Axis, high float64, label func(float64) string) {
+// LinearAxis runs from zero to high, in steps of 1, 2 or 5 times a power of ten.
+func LinearAxis(axis *plot.Axis, high float64, label func(float64) string) {
 	if high <= 0 {
 		high = 1
 	}
@@ -54,11 +54,13 @@ func linearAxis(axis *plot.Axis, high float64, label func(float64) string) {
 	axis.Min, axis.Max, axis.Tick.Marker = 0, high, ticks
 }
 
-func short(v float64) string {
+// Short labels a tick, in thousands if it is large.
+func Short(v float64) string {
 	if v >= 1000 {
 		return strconv.FormatFloat(v/1000, 'g', 4, 64) + "k"
 	}
 	return strconv.FormatFloat(v, 'g', 4, 64)
 }
 
-func percent(v float64) string { return short(100*v) + "%" }
+// Percent labels a tick that is a share.
+func Percent(v float64) string { return Short(100*v) + "%" }
