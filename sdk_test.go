@@ -74,10 +74,20 @@ func TestBadInputReachesNoService(t *testing.T) {
 			t.Errorf("%s: got %v, want ErrInvalid", name, err)
 		}
 	}
-	// A service that was issued a credential and is down may yet come up. A single try that has
-	// failed over, as a stall can make it, is aborted rather than refused; Commit tries again.
-	if _, err := client.Commit(ctx, p.op("a"), keelwright.Op{Service: "absent"}); !errors.Is(err, keelwright.ErrRefused) {
+	// A service that was issued a credential and is down may yet come up.
+	down := []keelwright.Op{p.op("a"), {Service: "absent"}}
+	if _, err := client.Commit(ctx, down...); !errors.Is(err, keelwright.ErrRefused) {
 		t.Errorf("a service that is down: got %v, want ErrRefused", err)
+	}
+	// Commit may have retried. A first try is refused too, unless a stall makes it fail over and abort.
+	for stalls := 0; ; stalls++ {
+		err := submit(ctx, client, down...)
+		if r, ok := errors.AsType[*keelwright.RefusedError](err); ok && r.Cause == keelwright.CauseUnreachable && r.Service == "absent" {
+			break
+		}
+		if stalls == 7 || !errors.Is(err, keelwright.ErrAborted) && !errors.Is(err, keelwright.ErrRefused) {
+			t.Fatalf("a first try with a service that is down: got %v, want a refusal that names it", err)
+		}
 	}
 	// This also gives any stray prepare the time to arrive.
 	must(client.Commit(ctx, p.op("good")))
