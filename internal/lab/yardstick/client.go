@@ -13,7 +13,8 @@ import (
 	"github.com/keelwright/keelwright/internal/cluster"
 )
 
-// The retries are those of [keelwright.Client.Commit].
+// The tries and their causes are those of [keelwright.Client.Commit], but there is no retry budget,
+// and the wait between them doubles.
 const (
 	maxTries     = 8
 	firstBackOff = 500 * time.Microsecond
