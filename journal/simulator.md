@@ -38,6 +38,13 @@ second now begins once it has the address, can talk to a member that has, or is 
 
 Independent faults met the case in 0 of 3,000 seeds. With `handOver`, which arranges it, it was 10 of 2,354.
 
+## A closer's death has to be arranged too
+
+Seeds 1 to 1,000 missed the planted bug `lists-merged`. In them a closer found an accepted list 8,242 times, and merging would not
+have changed it once. That takes a member with votes that the list leaves out, and the first closer's death within one sync of its
+list being accepted. `interruptClosing` cuts a member off with the clients, and kills the closer at that moment. The bug now
+fails 53 of those seeds.
+
 ## A half-dead minority is worse than a dead one
 
 The first version mostly killed or cut off the acceptors that it did not heal, and after three fixes passed 3,000 seeds.

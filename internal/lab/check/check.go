@@ -2,7 +2,7 @@
 // and participants saw and which faults the lab applied, and shares no logic with the protocol.
 //
 // Every promise is about one transaction, so each is judged alone: safety.go has P1 to P3, and
-// settle.go has P4, with its condition in conditions.go.
+// settle.go has P4, with its condition in conditions.go and phase.go.
 package check
 
 import (

@@ -250,8 +250,8 @@ func (w *world) onTold(c *client, t *transaction, outcome protocol.Outcome) {
 	w.tell(c.name, t, outcome)
 }
 
-// audit checks that each store holds or has applied its part of every commit, and no other.
-func (w *world) audit() {
+// checkStores demands that each store holds or has applied its part of every commit, and no other.
+func (w *world) checkStores() {
 	for _, t := range w.transactions {
 		for _, op := range t.Ops {
 			part := protocol.Part{ID: t.ID, Service: op.Service}

@@ -25,10 +25,10 @@ func (w *world) run() {
 		w.healMajority()
 		w.demandProgress()
 	}
-	w.audit()
+	w.checkStores()
 	if w.drains && !w.manyWipes {
 		w.demandDraining()
-		w.audit()
+		w.checkStores()
 	}
 }
 

@@ -3,7 +3,8 @@
 //
 // A seed draws a plan (plan.go) and then goes through up to three acts (run.go):
 //
-//  1. Load, under overlapping faults (faults.go, harm.go), while groups may come and go (growth.go).
+//  1. Load, under overlapping faults (faults.go, harm.go, closing.go), while groups and machines
+//     may come and go (growth.go, replace.go).
 //  2. Only a majority and the participants are healed, and P4 is demanded.
 //  3. Everything is healed, and all state must drain (drain.go).
 //
