@@ -62,7 +62,7 @@ func (c Call) HangUp() {
 	d.e.dials = slices.DeleteFunc(slices.Clone(d.e.dials), func(other *dial) bool { return other == d })
 }
 
-func (d *dial) tick(now time.Duration) (next time.Duration) {
+func (d *dial) tick(now, leastGap time.Duration) (next time.Duration) {
 	if x := d.attempt; x != nil && x.expects != kindCookie && now-x.began >= handshakeTimeout {
 		d.fail(now, errHandshakeTimeout)
 	}
@@ -77,15 +77,15 @@ func (d *dial) tick(now time.Duration) (next time.Duration) {
 		d.attempt = &exchange{id: id, addr: d.addr, began: now, expects: kindCookie}
 		d.send(now)
 	}
-	if now >= d.resendAt() {
+	if now >= d.resendAt(leastGap) {
 		d.send(now)
 	}
-	return d.resendAt()
+	return d.resendAt(leastGap)
 }
 
-func (d *dial) resendAt() time.Duration {
+func (d *dial) resendAt(leastGap time.Duration) time.Duration {
 	x := d.attempt
-	return x.sentAt + min(minFlightGap+(x.sentAt-x.began)/16, maxFlightGap)
+	return x.sentAt + max(leastGap, min(minFlightGap+(x.sentAt-x.began)/16, maxFlightGap))
 }
 
 // send sends whatever asks for the packet that the attempt expects.

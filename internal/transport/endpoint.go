@@ -143,7 +143,7 @@ func (e *Endpoint) Origin(p Peer) (dialed bool, began time.Duration) {
 // Backlog returns the bytes queued for p that it has not yet acknowledged.
 func (e *Endpoint) Backlog(p Peer) int {
 	if s := e.byPeer[p]; s != nil {
-		return s.out[laneUrgent].backlog + s.out[laneBulk].backlog
+		return s.backlog()
 	}
 	return 0
 }
@@ -188,6 +188,9 @@ func (e *Endpoint) route(now time.Duration, from netip.AddrPort, packet []byte) 
 			// hasten the end of a session that has already fallen silent.
 			e.end(s, errReset)
 			return true
+		case k == kindReset:
+			s.silence.reset = true
+			e.touch(s)
 		}
 		return false
 	}
@@ -295,8 +298,14 @@ func (e *Endpoint) tickHandshakes(now time.Duration) (next time.Duration) {
 	if e.listener != nil {
 		next = e.listener.expire(now)
 	}
+	unconnected := 0
 	for _, d := range e.dials {
-		next = min(next, d.tick(now))
+		if d.session == nil {
+			unconnected++
+		}
+	}
+	for _, d := range e.dials {
+		next = min(next, d.tick(now, leisure(unconnected)))
 	}
 	return next
 }

@@ -101,6 +101,9 @@ func (s *session) receive(now time.Duration, frame []byte, counter, previous uin
 			return err
 		}
 		s.ackAt = min(s.ackAt, now+ackDelay)
+		if seg.form == formPing {
+			s.ackAt = now // no reply is coming for it to ride in, and waiting would take a second wake-up
+		}
 		if complete {
 			s.e.handler.Message(now, s.peer, msg)
 		}
@@ -180,8 +183,22 @@ func (s *session) probeAt() time.Duration {
 	if o == nil {
 		return Never
 	}
-	return s.silence.nextProbe(o.inTransit()[0].sentAt, &s.rtt)
+	sentAt := o.inTransit()[0].sentAt
+	next := s.silence.nextProbe(sentAt, &s.rtt)
+	if s.hurried() {
+		return next
+	}
+	return max(next, sentAt+leisure(len(s.e.byPeer)))
 }
+
+// hurried reports whether silence is worth probing quickly. It is not if only a keepalive
+// waits, or if we have yet to learn how long an answer should take.
+func (s *session) hurried() bool {
+	return s.silence.reset || s.rtt.measured && s.backlog() > 0
+}
+
+// backlog counts the bytes of messages not yet acknowledged.
+func (s *session) backlog() int { return s.out[laneUrgent].backlog + s.out[laneBulk].backlog }
 
 // waitingLane returns the most urgent lane that waits for an acknowledgement.
 func (s *session) waitingLane() *outbox {

@@ -14,7 +14,17 @@ const (
 	suspectAfter = 15 * time.Millisecond
 	giveUpAfter  = 2500 * time.Millisecond
 	giveUpProbes = 20
+
+	leisurePerPeer = 5 * time.Millisecond
+	maxLeisure     = 250 * time.Millisecond
 )
+
+// leisure is the least gap before repeating a packet that no message waits for, a
+// keepalive or a handshake's, when so many peers may be sent one. It bounds their sum.
+// Otherwise a busy listener that is late in answering is sent more, and is later still.
+func leisure(peers int) time.Duration {
+	return min(time.Duration(peers)*leisurePerPeer, maxLeisure)
+}
 
 // silence tracks a wait for acknowledgements. Its verdicts need unanswered
 // probes as well as time, so a process that was itself paused blames nobody.
@@ -22,6 +32,7 @@ type silence struct {
 	since     time.Duration // when the wait began, or the peer last showed that it hears us
 	probes    int           // sent since then
 	lastProbe time.Duration
+	reset     bool // a packet that anyone could have forged says that the peer has restarted
 }
 
 // nextProbe is when to probe, if the oldest unacknowledged segment last left

@@ -44,7 +44,7 @@ func (s *session) transmitLane(now time.Duration, o *outbox, emit emitFunc) {
 		flags, copies := uint8(0), 1
 		if s.probeDue {
 			s.probeDue, flags = false, flagProbe
-			if s.mayBeLossy() {
+			if s.hurried() && s.mayBeLossy() {
 				copies = s.silence.copies()
 			}
 		}
