@@ -85,13 +85,15 @@ type Acceptor struct {
 	closings      timers[*closing]
 	choresDue     Time
 	gossipDue     Time
-	floorsDue     Time
+	reminderDue   Time
+	floorsTurn    int // see sendFloors
 }
 
 const (
-	choreInterval  = 10 * time.Millisecond
-	gossipInterval = 50 * time.Millisecond
-	floorsInterval = time.Second
+	choreInterval    = 10 * time.Millisecond
+	gossipInterval   = 50 * time.Millisecond
+	reminderInterval = time.Second // between gossip about a series that is not changing
+	floorsInterval   = time.Second
 
 	// isolationWait keeps a moment's stall of our peers from sending everybody to look for them.
 	isolationWait = 20 * time.Millisecond
@@ -140,16 +142,17 @@ func (a *Acceptor) chores() {
 	a.reviewGroup()
 	a.reviewDisk()
 	a.mint()
-	gossip, floors := a.now >= a.gossipDue, a.now >= a.floorsDue
+	gossip, remind := a.now >= a.gossipDue, a.now >= a.reminderDue
 	a.live = slices.DeleteFunc(a.live, (*series).finished)
 	for _, s := range a.live {
 		a.closeOld(s)
 		a.expire(s)
-		if floors || gossip && s.changing() {
+		if remind || gossip && s.changing() {
 			a.gossip(s)
 		}
 	}
 	a.sendTombstones()
+	a.sendFloors()
 	a.fetchLists()
 	a.fetchBequests()
 	a.handOver()
@@ -157,11 +160,8 @@ func (a *Acceptor) chores() {
 		a.gossipDue = a.now + gossipInterval
 		a.saveWitnesses()
 	}
-	if floors {
-		a.floorsDue = a.now + floorsInterval
-		if a.floorsTurn() {
-			a.sendFloors()
-		}
+	if remind {
+		a.reminderDue = a.now + reminderInterval
 	}
 }
 

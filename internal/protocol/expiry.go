@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A closed list is kept for clients until retention has passed, and for participants until each
 // service named in it has said that it durably holds nothing in that epoch. Then it is dropped.
@@ -129,11 +132,25 @@ func (a *Acceptor) floors() (m Floors) {
 	return m
 }
 
+// sendFloors tells a few participants in each chore. To tell hundreds at once would put their
+// packets, and their answers, ahead of some transaction's. A participant hears from every group,
+// so a round takes longer the more of those there are.
 func (a *Acceptor) sendFloors() {
-	floors := a.floors()
-	for _, s := range a.audience {
-		if s.Role == RoleParticipant && len(floors.Below) > 0 {
-			a.net.Send(s.peer, floors)
+	const longestRound = 9 * floorsInterval
+	groups := 0
+	for _, g := range a.layout.Groups {
+		if g.Stage != Retired {
+			groups++
+		}
+	}
+	round := min(floorsInterval*time.Duration(1+groups/2), longestRound)
+	turns := int(round / choreInterval)
+	a.floorsTurn = (a.floorsTurn + 1) % turns
+	for i := a.floorsTurn; i < len(a.audience); i += turns {
+		if s := a.audience[i]; s.Role == RoleParticipant {
+			if floors := a.floors(); len(floors.Below) > 0 {
+				a.net.Send(s.peer, floors)
+			}
 		}
 	}
 }

@@ -8,11 +8,10 @@ import (
 // growth is an acceptor's knowledge of the cluster beyond its own group. None of it is on the
 // commit path.
 type growth struct {
-	layout        Layout
-	stage         Stage // our group's
-	superseded    bool
-	outsiders     []*session // members of other groups, and machines that have been replaced
-	floorsSkipped int
+	layout     Layout
+	stage      Stage // our group's
+	superseded bool
+	outsiders  []*session // members of other groups, and machines that have been replaced
 	handover
 }
 
@@ -93,24 +92,6 @@ func (a *Acceptor) replaced(who Identity) bool {
 // Superseded reports whether this machine has been replaced, or its group has lost its number to
 // another. It should then be stopped.
 func (a *Acceptor) Superseded() bool { return a.superseded }
-
-// floorsTurn spaces floors out as the cluster grows. A participant hears them from every acceptor,
-// and they only let it prune.
-func (a *Acceptor) floorsTurn() bool {
-	const mostSkipped = 8
-	groups := 0
-	for _, g := range a.layout.Groups {
-		if g.Stage != Retired {
-			groups++
-		}
-	}
-	if a.floorsSkipped < min(groups/2, mostSkipped) {
-		a.floorsSkipped++
-		return false
-	}
-	a.floorsSkipped = 0
-	return true
-}
 
 // active reports whether we may open epochs, and inherit other groups' lists.
 func (a *Acceptor) active() bool { return a.stage == Active && !a.superseded }
