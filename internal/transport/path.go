@@ -110,10 +110,13 @@ func (w *window) endRound(queueing time.Duration, least int) {
 
 // A lossMeter estimates the share of the peer's recent packets that were lost,
 // from the gaps in their counters.
-type lossMeter struct{ share float64 }
+type lossMeter struct {
+	share  float64
+	memory float64 // the packets that share is the mean of; few at first, so that a quiet session learns soon
+}
 
 const (
-	lossMemory = 256 // packets
+	lossMemory, leastLossMemory = 256, 16 // packets
 	// A longer gap is an outage, which says little of the link that returns.
 	maxLossRun = 16
 )
@@ -121,13 +124,18 @@ const (
 // observe notes a packet's counter, given the largest before it.
 func (m *lossMeter) observe(counter, largest uint64) {
 	if counter < largest { // it was counted as lost, but was only late
-		m.share = max(0, m.share-1.0/lossMemory)
+		m.share = max(0, m.share-1/m.memory)
 		return
 	}
 	for gap := min(counter-largest, maxLossRun+1); gap > 1; gap-- {
-		m.share += (1 - m.share) / lossMemory
+		m.add(1)
 	}
-	m.share -= m.share / lossMemory
+	m.add(0)
+}
+
+func (m *lossMeter) add(lost float64) {
+	m.memory = min(max(m.memory+1, leastLossMemory), lossMemory)
+	m.share += (lost - m.share) / m.memory
 }
 
 // report returns the estimate in 255ths.
