@@ -129,6 +129,10 @@ func (p *process) tuning() []string {
 	switch p.Kind {
 	case scenario.Acceptor:
 		return []string{fmt.Sprint("GOMAXPROCS=", min(max(threads, 8), cores))}
+	case scenario.Service:
+		if len(p.run.processes) > crowded*cores { // there is no core for a second thread to wake on
+			threads = 1
+		}
 	case scenario.Client: // it never blocks, so a second thread that it does not need only costs wake-ups
 		s := p.run.scenario
 		rate := s.Load.Rate
@@ -142,7 +146,10 @@ func (p *process) tuning() []string {
 	return []string{fmt.Sprint("GOMAXPROCS=", min(threads, cores)), "GOGC=400"}
 }
 
-const bookingsPerThread = 12000
+const (
+	bookingsPerThread = 12000
+	crowded           = 2 // processes for each core
+)
 
 // watch follows a life to its end, and fails the run if nothing explains that.
 func (p *process) watch(l *life, statuses io.ReadCloser) {
