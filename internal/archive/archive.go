@@ -30,7 +30,7 @@ var (
 	// ErrDamaged means that something which was once durable cannot be read.
 	ErrDamaged = errors.New("archive: damaged")
 	// ErrClosed is returned after Close.
-	ErrClosed = errors.New("archive: closed")
+	ErrClosed = fuse.ErrClosed
 )
 
 // maxBacklogBytes bounds the lists in memory, since Put never waits for the disk.
@@ -38,30 +38,26 @@ const maxBacklogBytes = 128 << 20
 
 // An Archive maps an epoch to its closed list. Its methods may be called concurrently.
 type Archive struct {
-	fs      *fuse.FS
+	db      *fuse.DB
 	dir     string
 	backlog atomic.Int64 // bytes put and not yet written, roughly
 	dirty   atomic.Bool  // changed since the last Flush began
 
 	flushMu sync.Mutex
 	flushes uint64 // see flushes.go
-
-	mu sync.RWMutex // excludes Close from the other calls
-	db *pebble.DB   // nil once closed
 }
 
 // Open opens the archive in dir, or creates an empty one. It does not read the
 // lists, so damage to one of them shows only when Get asks for it.
 func Open(fs vfs.FS, dir string) (*Archive, error) {
-	a := &Archive{fs: fuse.New(fs), dir: dir}
+	// An error that the file system did not cause is Pebble disliking the files.
+	describe := func(err error) error { return fmt.Errorf("%w: in %s: %v", ErrDamaged, dir, err) }
+	a := &Archive{dir: dir}
 	var err error
-	if a.db, err = pebble.Open(dir, a.options()); err != nil {
-		return nil, a.fail(err)
+	if a.db, err = fuse.Open(fs, dir, a.options(), describe); err != nil {
+		return nil, err
 	}
 	if err := a.checkFlushes(); err != nil {
-		a.fail(err)
-	}
-	if err := a.fs.Failure(); err != nil {
 		return nil, errors.Join(err, a.db.Close())
 	}
 	return a, nil
@@ -70,21 +66,21 @@ func Open(fs vfs.FS, dir string) (*Archive, error) {
 // Put stores a list. It does not wait for the disk; the list is durable after
 // the next Flush.
 func (a *Archive) Put(series uint64, number uint32, blob []byte) error {
-	return a.use(func() error {
+	return a.db.Use(func(p *pebble.DB) error {
 		if a.backlog.Add(int64(len(blob))) > maxBacklogBytes {
-			return a.fs.Blow(fmt.Errorf("archive: the disk under %s has fallen %d MiB behind", a.dir, maxBacklogBytes>>20))
+			return a.db.FS.Blow(fmt.Errorf("archive: the disk under %s has fallen %d MiB behind", a.dir, maxBacklogBytes>>20))
 		}
 		defer a.dirty.Store(true)
-		return a.db.Set(key(series, number), blob, pebble.NoSync)
+		return p.Set(key(series, number), blob, pebble.NoSync)
 	})
 }
 
 // Get returns a list, which is the caller's to keep. It may read from the disk.
 func (a *Archive) Get(series uint64, number uint32) (blob []byte, err error) {
 	var found bool
-	err = a.use(func() (err error) {
-		blob, found, err = a.get(key(series, number))
-		return err
+	err = a.db.Get(key(series, number), func(value []byte) error {
+		blob, found = bytes.Clone(value), true
+		return nil
 	})
 	switch {
 	case err != nil:
@@ -98,13 +94,11 @@ func (a *Archive) Get(series uint64, number uint32) (blob []byte, err error) {
 // Drop removes a series' lists with numbers in [from, to). That is durable
 // after the next Flush, and their space is then freed in the background.
 func (a *Archive) Drop(series uint64, from, to uint32) error {
-	return a.use(func() error {
-		if from >= to {
-			return nil
-		}
-		defer a.dirty.Store(true)
-		return a.db.DeleteRange(key(series, from), key(series, to), pebble.NoSync)
-	})
+	if from >= to {
+		return a.db.Err()
+	}
+	defer a.dirty.Store(true)
+	return a.db.DeleteRange(key(series, from), key(series, to))
 }
 
 // Flush makes every earlier Put and Drop durable. It writes a table, so call it
@@ -112,58 +106,16 @@ func (a *Archive) Drop(series uint64, from, to uint32) error {
 func (a *Archive) Flush() error {
 	a.flushMu.Lock()
 	defer a.flushMu.Unlock()
-	return a.use(func() error {
-		if !a.dirty.Swap(false) {
-			return nil
-		}
-		return a.countedFlush()
-	})
+	if !a.dirty.Swap(false) {
+		return a.db.Err()
+	}
+	return a.countedFlush()
 }
 
 // Close releases the archive. What has not been flushed may be lost.
 func (a *Archive) Close() error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.db == nil {
-		return ErrClosed
-	}
 	err := a.db.Close()
-	a.db = nil
-	return errors.Join(a.fs.Failure(), err)
-}
-
-// use runs f unless the archive has stopped, and stops it if f fails.
-func (a *Archive) use(f func() error) error {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	if a.db == nil {
-		return ErrClosed
-	}
-	if err := a.fs.Failure(); err != nil {
-		return err
-	}
-	if err := f(); err != nil {
-		return a.fail(err)
-	}
-	return a.fs.Failure()
-}
-
-// fail stops the archive because of an error from Pebble, and returns the first
-// failure. Had the file system caused the error it would be on record already,
-// so what is left is Pebble disliking the files.
-func (a *Archive) fail(err error) error {
-	return a.fs.Blow(fmt.Errorf("%w: in %s: %v", ErrDamaged, a.dir, err))
-}
-
-func (a *Archive) get(key []byte) (value []byte, found bool, err error) {
-	value, closer, err := a.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
-	} else if err != nil {
-		return nil, false, err
-	}
-	value = bytes.Clone(value)
-	return value, true, closer.Close()
+	return errors.Join(a.db.FS.Failure(), err)
 }
 
 func key(series uint64, number uint32) []byte {

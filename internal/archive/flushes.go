@@ -20,38 +20,39 @@ const flushesPrefix = "flushes."
 var flushesKey = []byte{0} // shorter than any list's key, and before them all
 
 func (a *Archive) flushesPath(n uint64) string {
-	return a.fs.PathJoin(a.dir, flushesPrefix+strconv.FormatUint(n, 10))
+	return a.db.FS.PathJoin(a.dir, flushesPrefix+strconv.FormatUint(n, 10))
 }
 
 func (a *Archive) countedFlush() error {
 	next := a.flushes + 1
-	if err := a.db.Set(flushesKey, binary.BigEndian.AppendUint64(nil, next), pebble.NoSync); err != nil {
-		return err
+	err := a.db.Use(func(p *pebble.DB) error {
+		return p.Set(flushesKey, binary.BigEndian.AppendUint64(nil, next), pebble.NoSync)
+	})
+	if err == nil {
+		err = a.db.Flush()
 	}
-	// Pebble retries a failed flush for ever, so its own Flush would never return.
-	flushed, err := a.db.AsyncFlush()
 	if err != nil {
 		return err
 	}
-	select {
-	case <-flushed:
-	case <-a.fs.Blown():
-		return a.fs.Failure()
-	}
+	return a.db.Use(func(*pebble.DB) error { return a.nameFlushes(next) })
+}
 
+// nameFlushes durably puts n in the file's name.
+func (a *Archive) nameFlushes(n uint64) (err error) {
+	fs := a.db.FS
 	if a.flushes == 0 {
 		var f vfs.File
-		if f, err = a.fs.Create(a.flushesPath(next), vfs.WriteCategoryUnspecified); err == nil {
+		if f, err = fs.Create(a.flushesPath(n), vfs.WriteCategoryUnspecified); err == nil {
 			err = f.Close()
 		}
 	} else {
-		err = a.fs.Rename(a.flushesPath(a.flushes), a.flushesPath(next))
+		err = fs.Rename(a.flushesPath(a.flushes), a.flushesPath(n))
 	}
 	if err != nil {
 		return err
 	}
-	a.flushes = next
-	dir, err := a.fs.OpenDir(a.dir)
+	a.flushes = n
+	dir, err := fs.OpenDir(a.dir)
 	if err != nil {
 		return err
 	}
@@ -59,29 +60,31 @@ func (a *Archive) countedFlush() error {
 }
 
 func (a *Archive) checkFlushes() error {
-	names, err := a.fs.List(a.dir)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if suffix, ok := strings.CutPrefix(name, flushesPrefix); ok {
-			n, err := strconv.ParseUint(suffix, 10, 64)
-			if err != nil {
-				return err
-			}
-			a.flushes = max(a.flushes, n)
-		}
-	}
-	value, _, err := a.get(flushesKey)
-	if err != nil {
-		return err
-	}
 	var held uint64
-	if len(value) == 8 {
-		held = binary.BigEndian.Uint64(value)
+	err := a.db.Get(flushesKey, func(value []byte) error {
+		_, err := binary.Decode(value, binary.BigEndian, &held)
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	if held < a.flushes {
-		return fmt.Errorf("the database holds %d of its %d flushes", held, a.flushes)
-	}
-	return nil
+	return a.db.Use(func(*pebble.DB) error {
+		names, err := a.db.FS.List(a.dir)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if suffix, ok := strings.CutPrefix(name, flushesPrefix); ok {
+				n, err := strconv.ParseUint(suffix, 10, 64)
+				if err != nil {
+					return err
+				}
+				a.flushes = max(a.flushes, n)
+			}
+		}
+		if held < a.flushes {
+			return fmt.Errorf("the database holds %d of its %d flushes", held, a.flushes)
+		}
+		return nil
+	})
 }

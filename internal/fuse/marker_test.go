@@ -15,7 +15,7 @@ import (
 func TestPowerCutWhileTheMarkerMoves(t *testing.T) {
 	const cutsPerStep = 40
 	open := func(fs vfs.FS) error {
-		db, err := pebble.Open("db", &pebble.Options{FS: New(fs), DisableWAL: true})
+		db, err := pebble.Open("db", &pebble.Options{FS: newFS(fs), DisableWAL: true})
 		if err != nil {
 			return err
 		}

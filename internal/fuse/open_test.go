@@ -54,7 +54,7 @@ func TestAFailedOpenLeavesNoCompactionBehind(t *testing.T) {
 	intact := dueForCompaction(t)
 	for nth := int64(1); ; nth++ {
 		var calls atomic.Int64
-		fs := New(errorfs.Wrap(intact.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		fs := newFS(errorfs.Wrap(intact.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind != errorfs.OpGetDiskUsage && calls.Add(1) == nth {
 				return syscall.EIO
 			}

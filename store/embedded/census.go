@@ -1,7 +1,6 @@
 package embedded
 
 import (
-	"errors"
 	"hash/maphash"
 	"sync/atomic"
 
@@ -39,18 +38,15 @@ func (c *census) mark(hash uint64) bool {
 }
 
 func (db *DB) takeCensus() {
-	abandoned := errors.New("abandoned")
+	finished := false
 	err := db.tables.iterate([]byte{keyRow}, func(it *pebble.Iterator) error {
-		rows := 0
-		for it.First(); it.Valid(); it.Next() {
-			if rows++; rows > censusRows || db.err() != nil {
-				return abandoned
-			}
+		it.First()
+		for rows := 0; it.Valid() && rows < censusRows && db.err() == nil; rows++ {
 			db.census.mark(maphash.Bytes(db.census.seed, it.Key()))
+			it.Next()
 		}
+		finished = !it.Valid()
 		return nil
 	})
-	if !errors.Is(err, abandoned) && db.check(err) == nil {
-		db.census.complete.Store(true)
-	}
+	db.census.complete.Store(db.check(err) == nil && finished)
 }

@@ -130,10 +130,10 @@ func (db *DB) maintain() {
 		select {
 		case <-db.life.Done():
 			return
-		case <-db.tables.fs.Blown():
-			err = db.tables.fs.Failure()
+		case <-db.tables.FS.Blown():
+			err = db.tables.FS.Failure()
 		case <-f.done:
-			if err = db.tables.fs.Failure(); err == nil {
+			if err = db.tables.FS.Failure(); err == nil {
 				err = db.log.Trim(f.through + 1)
 			}
 			db.backlog.Add(-int64(f.logBytes))
@@ -161,7 +161,7 @@ func (db *DB) beginFlush() (flush, error) {
 	if c.logBytes < db.flushBytes && c.written < flushCheckpoints {
 		return flush{}, nil
 	}
-	done, err := db.tables.flush()
+	done, err := db.tables.beginFlush()
 	f := flush{done, c.through, c.logBytes}
 	c.logBytes, c.written = 0, 0
 	return f, err

@@ -30,6 +30,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/fuse"
 	"github.com/keelwright/keelwright/internal/wal"
 )
 
@@ -52,7 +53,7 @@ type Handler func(ctx context.Context, tx *Tx, req keelwright.Request) error
 type DB struct {
 	handler Handler
 	log     *wal.Log
-	tables  *tables
+	tables  tables
 	census  *census
 
 	life       context.Context // its cause is why the store stopped
@@ -127,9 +128,9 @@ func (db *DB) shutDown() error {
 		_, err = db.writeBehind() // the log has it all; this spares the next Open a replay
 	}
 	if err == nil {
-		err = db.tables.flushAndWait()
+		err = db.tables.Flush()
 	}
-	return errors.Join(err, db.log.Close(), db.tables.close())
+	return errors.Join(err, db.log.Close(), db.tables.Close())
 }
 
 // err returns why the store stopped, or nil while it works.
@@ -142,6 +143,9 @@ func (db *DB) err() error {
 
 // check stops the store if err, the result of some disk I/O, is not nil.
 func (db *DB) check(err error) error {
+	if errors.Is(err, wal.ErrClosed) || errors.Is(err, fuse.ErrClosed) { // Close overtook the call
+		return db.err()
+	}
 	if err != nil {
 		db.stop(err)
 	}

@@ -114,7 +114,7 @@ func (f *fence) save(cp *checkpoint) {
 	clear(f.unsaved)
 }
 
-func (f *fence) load(t *tables) error {
+func (f *fence) load(t tables) error {
 	err := t.scan(keyFloor, func(key, value *decoder) error {
 		f.floors[key.uint64()] = value.uint32()
 		return nil

@@ -36,7 +36,7 @@ func (db *DB) Ledger(from uint64) iter.Seq2[Entry, error] {
 				next = e.Index + 1
 			}
 		}
-		if db.check(err) != nil {
+		if err = db.check(err); err != nil {
 			yield(Entry{}, err)
 		}
 	}
@@ -69,7 +69,7 @@ func (db *DB) TrimLedger(below uint64) error {
 	if _, err := db.writeBehind(); err != nil {
 		return err
 	}
-	return db.check(db.tables.deleteRange(ledgerKey(0), ledgerKey(below)))
+	return db.check(db.tables.DeleteRange(ledgerKey(0), ledgerKey(below)))
 }
 
 const ledgerChunkBytes = 32 << 10

@@ -10,7 +10,7 @@ import (
 // recover opens the tables and the log, and rebuilds memory from them.
 func (db *DB) recover(dir string, s settings) (err error) {
 	// The tables come first, because they lock the directory.
-	if db.tables, err = openTables(s.fs, s.fs.PathJoin(dir, "tables"), db.stop); err != nil {
+	if db.tables, err = openTables(s.fs, s.fs.PathJoin(dir, "tables")); err != nil {
 		return err
 	}
 	db.mu.Lock()
@@ -21,7 +21,7 @@ func (db *DB) recover(dir string, s settings) (err error) {
 	if db.log != nil {
 		err = errors.Join(err, db.log.Close())
 	}
-	return errors.Join(err, db.tables.close())
+	return errors.Join(err, db.tables.Close())
 }
 
 func (db *DB) recoverFrom(logDir string, s settings) error {
@@ -62,7 +62,7 @@ func (db *DB) recoverFrom(logDir string, s settings) error {
 	if err := db.tables.write(&first); err != nil {
 		return err
 	}
-	return db.tables.flushAndWait()
+	return db.tables.Flush()
 }
 
 // loadCheckpoint loads all that the tables have but the rows, which are read when wanted.

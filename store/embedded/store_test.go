@@ -61,7 +61,7 @@ func (db *DB) flush() error {
 	db.checkpointer.Lock()
 	through := db.checkpointer.through
 	db.checkpointer.Unlock()
-	if err := db.tables.flushAndWait(); err != nil {
+	if err := db.tables.Flush(); err != nil {
 		return err
 	}
 	return errors.Join(db.log.Trim(through+1), db.log.Maintain())

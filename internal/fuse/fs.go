@@ -1,5 +1,3 @@
-// Package fuse lets a Pebble database without a write-ahead log outlive a failing disk. Left to
-// itself, Pebble answers some errors with a panic, and retries others for ever.
 package fuse
 
 import (
@@ -29,8 +27,7 @@ type FS struct {
 	err   error
 }
 
-// New returns fs behind a fuse.
-func New(fs vfs.FS) *FS { return &FS{FS: fs, blown: make(chan struct{})} }
+func newFS(fs vfs.FS) *FS { return &FS{FS: fs, blown: make(chan struct{})} }
 
 // Blow records err if it is the first failure, and returns the first failure.
 func (fs *FS) Blow(err error) error {
