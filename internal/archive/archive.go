@@ -44,7 +44,8 @@ type Archive struct {
 	dirty   atomic.Bool  // changed since the last Flush began
 
 	flushMu sync.Mutex
-	flushes uint64 // see flushes.go
+	flushes uint64 // the count under the key; see flushes.go
+	named   uint64 // the count in the file's name, which a crash can leave behind
 }
 
 // Open opens the archive in dir, or creates an empty one. It does not read the

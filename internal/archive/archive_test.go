@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -204,6 +205,30 @@ func TestDamageIsReportedOrHarmless(t *testing.T) {
 	}
 	if reported == 0 {
 		t.Error("no damage was ever reported")
+	}
+}
+
+// A crash came between a flush and the renaming of the file that counts them. The next flush must
+// not take the same number, or its loss would not show.
+func TestALostFlushShowsAfterAnUncountedOne(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	counter := func() string {
+		names, err := fs.List(dir)
+		must(t, err)
+		return dir + "/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, flushesPrefix) })]
+	}
+	a := open(t, fs)
+	must(t, errors.Join(a.Put(1, 0, nil), a.Flush()))
+	first := counter()
+	must(t, errors.Join(a.Put(1, 1, nil), a.Flush(), a.Close()))
+	older, second := fs.CrashClone(vfs.CrashCloneCfg{}), counter()
+	must(t, fs.Rename(second, first))
+
+	a = open(t, fs)
+	must(t, errors.Join(a.Put(1, 2, nil), a.Flush(), a.Close()))
+	must(t, older.Rename(second, counter()))
+	if err := verify(t, older, 0); !errors.Is(err, ErrDamaged) {
+		t.Errorf("without its last flush, the archive opened with: %v", err)
 	}
 }
 

@@ -24,9 +24,9 @@ func (a *Archive) flushesPath(n uint64) string {
 }
 
 func (a *Archive) countedFlush() error {
-	next := a.flushes + 1
+	a.flushes++
 	err := a.db.Use(func(p *pebble.DB) error {
-		return p.Set(flushesKey, binary.BigEndian.AppendUint64(nil, next), pebble.NoSync)
+		return p.Set(flushesKey, binary.BigEndian.AppendUint64(nil, a.flushes), pebble.NoSync)
 	})
 	if err == nil {
 		err = a.db.Flush()
@@ -34,24 +34,24 @@ func (a *Archive) countedFlush() error {
 	if err != nil {
 		return err
 	}
-	return a.db.Use(func(*pebble.DB) error { return a.nameFlushes(next) })
+	return a.db.Use(func(*pebble.DB) error { return a.nameFlushes() })
 }
 
-// nameFlushes durably puts n in the file's name.
-func (a *Archive) nameFlushes(n uint64) (err error) {
+// nameFlushes durably puts the count in the file's name.
+func (a *Archive) nameFlushes() (err error) {
 	fs := a.db.FS
-	if a.flushes == 0 {
+	if a.named == 0 {
 		var f vfs.File
-		if f, err = fs.Create(a.flushesPath(n), vfs.WriteCategoryUnspecified); err == nil {
+		if f, err = fs.Create(a.flushesPath(a.flushes), vfs.WriteCategoryUnspecified); err == nil {
 			err = f.Close()
 		}
 	} else {
-		err = fs.Rename(a.flushesPath(a.flushes), a.flushesPath(n))
+		err = fs.Rename(a.flushesPath(a.named), a.flushesPath(a.flushes))
 	}
 	if err != nil {
 		return err
 	}
-	a.flushes = n
+	a.named = a.flushes
 	dir, err := fs.OpenDir(a.dir)
 	if err != nil {
 		return err
@@ -60,9 +60,8 @@ func (a *Archive) nameFlushes(n uint64) (err error) {
 }
 
 func (a *Archive) checkFlushes() error {
-	var held uint64
 	err := a.db.Get(flushesKey, func(value []byte) error {
-		_, err := binary.Decode(value, binary.BigEndian, &held)
+		_, err := binary.Decode(value, binary.BigEndian, &a.flushes)
 		return err
 	})
 	if err != nil {
@@ -79,11 +78,11 @@ func (a *Archive) checkFlushes() error {
 				if err != nil {
 					return err
 				}
-				a.flushes = max(a.flushes, n)
+				a.named = max(a.named, n)
 			}
 		}
-		if held < a.flushes {
-			return fmt.Errorf("the database holds %d of its %d flushes", held, a.flushes)
+		if a.flushes < a.named {
+			return fmt.Errorf("the database holds %d of its %d flushes", a.flushes, a.named)
 		}
 		return nil
 	})
