@@ -114,8 +114,8 @@ func (db *DB) writeBehind() (lastEntry uint64, err error) {
 	return lastEntry, nil
 }
 
-// A flush is the tables' effort to make durable what they have up to some record.
-type flush struct {
+// A flushing is the tables' effort to make durable what they have up to some record.
+type flushing struct {
 	done     <-chan struct{}
 	through  uint64
 	logBytes int
@@ -124,7 +124,7 @@ type flush struct {
 // maintain is the background goroutine. Any error stops the store, and with it this loop. Only
 // work sets its timer, so an idle store never wakes.
 func (db *DB) maintain() {
-	var f flush
+	var f flushing
 	for {
 		var err error
 		select {
@@ -137,7 +137,7 @@ func (db *DB) maintain() {
 				err = db.log.Trim(f.through + 1)
 			}
 			db.backlog.Add(-int64(f.logBytes))
-			f = flush{}
+			f = flushing{}
 			db.checkpointDue.Reset(0) // to free the log, and to see whether another flush is due
 		case <-db.checkpointDue.C:
 			if _, err = db.writeBehind(); err == nil {
@@ -154,17 +154,31 @@ func (db *DB) maintain() {
 }
 
 // beginFlush begins one if one is due.
-func (db *DB) beginFlush() (flush, error) {
+func (db *DB) beginFlush() (flushing, error) {
 	c := &db.checkpointer
 	c.Lock()
 	defer c.Unlock()
 	if c.logBytes < db.flushBytes && c.written < flushCheckpoints {
-		return flush{}, nil
+		return flushing{}, nil
 	}
 	done, err := db.tables.beginFlush()
-	f := flush{done, c.through, c.logBytes}
+	f := flushing{done, c.through, c.logBytes}
 	c.logBytes, c.written = 0, 0
 	return f, err
+}
+
+// flush does at once what the background goroutine does in time.
+func (db *DB) flush() error {
+	if _, err := db.writeBehind(); err != nil {
+		return err
+	}
+	db.checkpointer.Lock()
+	through := db.checkpointer.through
+	db.checkpointer.Unlock()
+	if err := db.tables.Flush(); err != nil {
+		return err
+	}
+	return db.log.Trim(through + 1)
 }
 
 // awaitRoom holds new work back while the tables are far behind the log, which bounds memory,

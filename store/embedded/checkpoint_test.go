@@ -73,3 +73,15 @@ func TestAQuietStoreTrimsItsLog(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartsDoNotPileUpSegments(t *testing.T) {
+	mem := vfs.NewMem()
+	for range 10 {
+		db := open(t, mem, nil)
+		check(t, errors.Join(db.Update(t.Context(), "s", add(1)), db.Close()))
+	}
+	if names, err := mem.List("db/log"); err != nil || len(names) > 4 {
+		t.Errorf("the log has the files %v: %v", names, err)
+	}
+	wantCount(t, open(t, mem, nil), "k", 10)
+}

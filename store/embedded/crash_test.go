@@ -100,7 +100,7 @@ func TestPowerCutsUnderLoad(t *testing.T) {
 		work := func(n uint64) error {
 			switch n {
 			case flushAt:
-				return errors.Join(db.Forget(ctx, []keelwright.Epoch{{Number: uint32(max(n/100, 2) - 2)}}), db.flush())
+				return errors.Join(db.Forget(ctx, []keelwright.Epoch{{Number: uint32(max(n/100, 2) - 2)}}), db.flushAndFree())
 			case end:
 				mu.Lock()
 				defer mu.Unlock()
@@ -179,7 +179,7 @@ func TestPowerCutBeforeEveryWrite(t *testing.T) {
 			check(t, db.Close())
 			db = open(t, fs, scripted)
 		} else {
-			check(t, db.flush())
+			check(t, db.flushAndFree())
 		}
 		check(t, db.Commit(ctx, part(n)))
 	}

@@ -20,7 +20,7 @@ func history(t *testing.T) (early, late *vfs.MemFS) {
 		db := open(t, late, nil)
 		for range 8 {
 			check(t, db.Update(t.Context(), "s", func(tx *Tx) error { return tx.Put("k", make([]byte, 32<<10)) }))
-			check(t, db.flush())
+			check(t, db.flushAndFree())
 		}
 		check(t, errors.Join(db.Update(t.Context(), "s", add(1)), db.Close()))
 	}
@@ -84,6 +84,17 @@ func garble(fs vfs.FS, dir, pattern string) error {
 		}
 	}
 	return nil
+}
+
+func TestAnUnknownFormatIsRefused(t *testing.T) {
+	fs := vfs.NewMem()
+	db := open(t, fs, nil)
+	var newer checkpoint
+	newer.set([]byte{keyCheckpoint}, []byte{formatVersion + 1})
+	check(t, errors.Join(db.tables.write(&newer), db.Close()))
+	if _, err := Open("db", nil, WithFS(fs)); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 2") {
+		t.Fatalf("Open = %v, want it to name the format", err)
+	}
 }
 
 func TestAFailingDiskStopsTheStore(t *testing.T) {

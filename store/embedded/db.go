@@ -125,10 +125,7 @@ func (db *DB) shutDown() error {
 	db.background.Wait()
 	err := db.err()
 	if errors.Is(err, ErrClosed) {
-		_, err = db.writeBehind() // the log has it all; this spares the next Open a replay
-	}
-	if err == nil {
-		err = db.tables.Flush()
+		err = db.flush() // the log has it all; this spares the next Open a replay
 	}
 	return errors.Join(err, db.log.Close(), db.tables.Close())
 }

@@ -44,7 +44,7 @@ func newSubject(t *testing.T, fs *vfs.MemFS, checkpoint bool) subject {
 
 func (s subject) Sync(ctx context.Context) error {
 	if s.checkpoint {
-		return s.flush()
+		return s.flushAndFree()
 	}
 	return s.DB.Sync(ctx)
 }
@@ -53,19 +53,8 @@ func (s subject) Crash() (storetest.Subject, error) {
 	return newSubject(s.t, s.fs.CrashClone(vfs.CrashCloneCfg{}), s.checkpoint), nil
 }
 
-// flush does at once what the background goroutine does in time.
-func (db *DB) flush() error {
-	if _, err := db.writeBehind(); err != nil {
-		return err
-	}
-	db.checkpointer.Lock()
-	through := db.checkpointer.through
-	db.checkpointer.Unlock()
-	if err := db.tables.Flush(); err != nil {
-		return err
-	}
-	return errors.Join(db.log.Trim(through+1), db.log.Maintain())
-}
+// flushAndFree also frees the log's trimmed segments.
+func (db *DB) flushAndFree() error { return errors.Join(db.flush(), db.log.Maintain()) }
 
 // small makes evictions, flushes and trims happen in short tests.
 func small(s *settings) {

@@ -77,7 +77,7 @@ func TestValues(t *testing.T) {
 	check(t, db.Update(ctx, "s", func(tx *Tx) error {
 		return errors.Join(tx.Put("kept", []byte("old")), tx.Put("gone", []byte("old")), tx.Add("gone", 3))
 	}))
-	check(t, db.flush())
+	check(t, db.flushAndFree())
 	want := map[string][]byte{"kept": []byte("old"), "gone": nil, "new": []byte("new"), "empty": {}, "never": nil}
 	wantValues := func(get func(key string) ([]byte, error)) {
 		t.Helper()
@@ -147,7 +147,7 @@ func TestForgottenStateIsFreed(t *testing.T) {
 		check(t, prepare(ctx, db, n, func(tx *Tx) error { return tx.Add(strconv.Itoa(int(n%500)), 1) }))
 		check(t, db.Commit(ctx, part(n)))
 		if n%30 == 0 {
-			check(t, db.flush())
+			check(t, db.flushAndFree())
 		}
 	}
 	if len(db.rows.byName) > 100 {
