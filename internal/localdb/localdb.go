@@ -37,8 +37,9 @@ type Server struct {
 }
 
 // New installs a server and starts it. Settings are as for [Server.Start].
-func New(kind Kind, settings ...string) (_ *Server, err error) {
+func New(kind Kind, settings ...string) (*Server, error) {
 	s := &Server{Address: Address{Kind: kind}}
+	var err error
 	if s.Dir, err = os.MkdirTemp("", "keelwright-db-"); err != nil {
 		return nil, err
 	}

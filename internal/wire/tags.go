@@ -6,7 +6,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// Tags are on disks: add to the end, and never reuse one.
+// Tags are on disks: add to the end, and never reuse one. The top two bits are flags, so 63 is the last.
 const (
 	_ = iota
 	tagSubmit
@@ -158,33 +158,21 @@ func (c *codec) decode() protocol.Message {
 	c.same, c.traced = tag&sameEpoch != 0, tag&traced != 0
 	switch tag &^ (sameEpoch | traced) {
 	case tagSubmit:
-		var m protocol.Submit
-		c.submit(&m)
-		return m
+		return read(c, (*codec).submit)
 	case tagRefusal:
-		var m protocol.Refusal
-		c.refusal(&m)
-		return m
+		return read(c, (*codec).refusal)
 	case tagPrepare:
-		var m protocol.Prepare
-		c.prepare(&m)
-		return m
+		return read(c, (*codec).prepare)
 	case tagVote:
-		var m protocol.Vote
-		c.vote(&m)
-		return m
+		return read(c, (*codec).vote)
 	case tagAsk:
 		var m protocol.Ask
 		c.id(&m.ID)
 		return m
 	case tagDecision:
-		var m protocol.Decision
-		c.decision(&m)
-		return m
+		return read(c, (*codec).decision)
 	case tagNotice:
-		var m protocol.Notice
-		c.notice(&m)
-		return m
+		return read(c, (*codec).notice)
 	case tagFloors:
 		var m protocol.Floors
 		c.epochs(&m.Below)
@@ -198,21 +186,15 @@ func (c *codec) decode() protocol.Message {
 	case tagPing:
 		return protocol.Ping{}
 	case tagWitness:
-		var m protocol.Witness
-		c.witness(&m)
-		return m
+		return read(c, (*codec).witness)
 	case tagPhase1a:
 		var m protocol.Phase1a
 		c.idAndBallot(&m.ID, &m.Ballot)
 		return m
 	case tagPhase1b:
-		var m protocol.Phase1b
-		c.phase1b(&m)
-		return m
+		return read(c, (*codec).phase1b)
 	case tagPhase2a:
-		var m protocol.Phase2a
-		c.phase2a(&m)
-		return m
+		return read(c, (*codec).phase2a)
 	case tagPhase2b:
 		var m protocol.Phase2b
 		c.idAndBallot(&m.ID, &m.Ballot)
@@ -222,13 +204,9 @@ func (c *codec) decode() protocol.Message {
 		c.epochAndBallot(&m.Epoch, &m.Ballot)
 		return m
 	case tagClose1b:
-		var m protocol.Close1b
-		c.close1b(&m)
-		return m
+		return read(c, (*codec).close1b)
 	case tagClose2a:
-		var m protocol.Close2a
-		c.close2a(&m)
-		return m
+		return read(c, (*codec).close2a)
 	case tagClose2b:
 		var m protocol.Close2b
 		c.epochAndBallot(&m.Epoch, &m.Ballot)
@@ -238,49 +216,29 @@ func (c *codec) decode() protocol.Message {
 		c.epochName(&m.Epoch)
 		return m
 	case tagClosed:
-		var m protocol.Closed
-		c.closed(&m)
-		return m
+		return read(c, (*codec).closed)
 	case tagStanding:
-		var m protocol.Standing
-		c.standing(&m)
-		return m
+		return read(c, (*codec).standing)
 	case tagSeries:
-		var m protocol.Series
-		c.series(&m)
-		return m
+		return read(c, (*codec).series)
 	case tagExtend:
 		var m protocol.Extend
 		c.series(&m.Series)
 		return m
 	case tagExtended:
-		var m protocol.Extended
-		c.extended(&m)
-		return m
+		return read(c, (*codec).extended)
 	case tagDiskRecord:
-		var m protocol.DiskRecord
-		c.diskRecord(&m)
-		return m
+		return read(c, (*codec).diskRecord)
 	case tagSeriesRecord:
-		var m protocol.SeriesRecord
-		c.seriesRecord(&m)
-		return m
+		return read(c, (*codec).seriesRecord)
 	case tagLayout:
-		var m protocol.Layout
-		c.layout(&m)
-		return m
+		return read(c, (*codec).layout)
 	case tagBequest:
-		var m protocol.Bequest
-		c.bequest(&m)
-		return m
+		return read(c, (*codec).bequest)
 	case tagReceipt:
-		var m protocol.Receipt
-		c.receipt(&m)
-		return m
+		return read(c, (*codec).receipt)
 	case tagHanded:
-		var m protocol.Handed
-		c.handed(&m)
-		return m
+		return read(c, (*codec).handed)
 	case tagTombstones:
 		var m protocol.Tombstones
 		random(c, &m.Sum)
@@ -288,4 +246,10 @@ func (c *codec) decode() protocol.Message {
 	}
 	c.require(false)
 	return nil
+}
+
+// read is inlined, so the message is allocated only once, when it becomes an interface.
+func read[M protocol.Message](c *codec, fields func(*codec, *M)) (m M) {
+	fields(c, &m)
+	return m
 }

@@ -76,11 +76,8 @@ type Decoder struct{ c codec }
 // Decode passes each message to f, up to the first error. Payloads refer to the envelope's
 // bytes; nothing else does.
 func (d *Decoder) Decode(envelope []byte, f func(protocol.Message)) error {
-	if len(envelope) == 0 {
-		return ErrMalformed
-	}
-	if envelope[0] != Version {
-		return fmt.Errorf("%w: it is %d, and this build speaks %d", ErrVersion, envelope[0], Version)
+	if err := checkVersion(envelope); err != nil {
+		return err
 	}
 	c := &d.c
 	if c.names == nil {
@@ -106,12 +103,22 @@ func EncodeList(list protocol.List) []byte {
 
 // DecodeList is the inverse of [EncodeList].
 func (d *Decoder) DecodeList(blob []byte) (list protocol.List, err error) {
-	if len(blob) == 0 || blob[0] != Version {
-		return list, ErrVersion
+	if err := checkVersion(blob); err != nil {
+		return list, err
 	}
 	c := codec{buf: blob[1:], reading: true, names: d.c.names}
 	if c.list(&list); c.failed || len(c.buf) > 0 {
 		return protocol.List{}, ErrMalformed
 	}
 	return list, nil
+}
+
+func checkVersion(b []byte) error {
+	if len(b) == 0 {
+		return ErrMalformed
+	}
+	if b[0] != Version {
+		return fmt.Errorf("%w: it is %d, and this build speaks %d", ErrVersion, b[0], Version)
+	}
+	return nil
 }
