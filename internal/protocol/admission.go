@@ -156,7 +156,7 @@ func (a *Acceptor) enter(c *coordination, from *session) {
 			c.deferred |= 1 << i
 		}
 	}
-	a.load.bytes += payloadBytes(c.parts)
+	a.load.bytes += c.bytes
 	if c.enteredAt = a.now; c.deferred != 0 {
 		a.stats.SlowFirst++
 		return
@@ -175,7 +175,7 @@ func (a *Acceptor) leave(c *coordination) {
 			p.service.abandon(a.now, c.why.Cause == Timeout)
 		}
 	}
-	a.load.bytes -= payloadBytes(c.parts)
+	a.load.bytes -= c.bytes
 	if c.client == nil {
 		return
 	}
@@ -183,11 +183,4 @@ func (a *Acceptor) leave(c *coordination) {
 	if c.client.inFlight--; c.client.inFlight == 0 {
 		a.load.clients--
 	}
-}
-
-func payloadBytes(parts []part) (n int) {
-	for _, p := range parts {
-		n += len(p.Payload)
-	}
-	return n
 }

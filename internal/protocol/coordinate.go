@@ -25,6 +25,7 @@ type coordination struct {
 
 	// Admission.
 	client    *session // nil if it does not count against the coordinator's limit
+	bytes     int      // of its payloads
 	enteredAt Time
 
 	// Paxos.
@@ -121,7 +122,7 @@ func (a *Acceptor) onSubmit(from *session, m Submit) {
 		a.stats.Resumed++
 	}
 	c.watch(from.peer)
-	c.parts, c.retries, c.span = parts, m.Retries, m.Span
+	c.parts, c.bytes, c.retries, c.span = parts, m.payloadBytes(), m.Retries, m.Span
 	a.enter(c, from)
 	c.deadline = a.now + max(a.cfg.VoteDeadline-m.Age, min(a.cfg.VoteDeadline, minVoteTime))
 	if e := c.epoch; e.find(m.ID.Digest) != (entry{}) {

@@ -42,6 +42,15 @@ func (a *Acceptor) reply(to Member, m Message) {
 	a.unsynced = append(a.unsynced, pendingSync{index: a.written, to: to, reply: m})
 }
 
+// onceSynced does something once everything written so far is on disk.
+func (a *Acceptor) onceSynced(f func()) {
+	if a.synced == a.written {
+		f()
+	} else {
+		a.unsynced = append(a.unsynced, pendingSync{index: a.written, then: f})
+	}
+}
+
 // Synced tells the acceptor that its log is durable up to and including an index.
 func (a *Acceptor) Synced(now Time, index uint64) {
 	assert(index <= a.written, "only what was written can be synced")

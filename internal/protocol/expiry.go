@@ -78,11 +78,11 @@ func (a *Acceptor) drop(s *series, numbers Ranges) {
 	s.Dropped, s.Closed, s.Missing = s.Dropped.plus(numbers), s.Closed.plus(numbers), s.Missing.minus(numbers)
 	a.freeDropped(s)
 	a.log(SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.closedAt})
-	a.unsynced = append(a.unsynced, pendingSync{index: a.written, then: func() {
+	a.onceSynced(func() {
 		for _, r := range numbers {
 			a.storage.DropLists(s.ID, r)
 		}
-	}})
+	})
 	if s.finished() {
 		a.gossip(s)
 	}

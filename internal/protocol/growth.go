@@ -32,14 +32,6 @@ func (a *Acceptor) Amend(now Time, change Layout, done func(Layout)) error {
 	return nil
 }
 
-func (a *Acceptor) onceSynced(f func()) {
-	if a.synced == a.written {
-		f()
-	} else {
-		a.unsynced = append(a.unsynced, pendingSync{index: a.written, then: f})
-	}
-}
-
 // Dials reports whether the session with another acceptor is ours to open. Within a group the lower
 // member dials. Between groups the younger does, since it knows of the older from the start.
 func (a *Acceptor) Dials(other AcceptorID) bool {

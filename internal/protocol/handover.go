@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"math/bits"
-	"time"
-)
+import "time"
 
 // A retiring group opens no more epochs, and closes those that it has in the ordinary way. What
 // is left are facts: lists, floors, and how far each service has settled. Those it copies to its
@@ -61,9 +58,6 @@ const (
 )
 
 func (a *Acceptor) inherited(s SeriesID) bool { return s.Group() != a.cfg.Group }
-
-// has is the epochs whose lists we hold, or know that nobody needs.
-func (s *series) has() Ranges { return s.Closed.minus(s.Missing) }
 
 // wide is how many members make a quorum that outvotes a bad disk.
 func (a *Acceptor) wide() int { return min(a.cfg.Size/2+2, a.cfg.Size) }
@@ -142,7 +136,7 @@ func (a *Acceptor) onHanded(from Member, m Handed) {
 		return
 	}
 	a.handed.add(from)
-	if bits.OnesCount16(uint16(a.handed)) >= a.wide() {
+	if a.handed.count() >= a.wide() {
 		own, _ := a.layout.Group(a.cfg.Group)
 		own.Stage, own.Heir = Retired, a.heir
 		a.onLayout(Layout{[]Group{own}})
@@ -175,8 +169,8 @@ func (a *Acceptor) onBequest(from Peer, m Bequest) {
 // closeInherited keeps us from ever acting as an acceptor in another group's epochs. They are all
 // closed, or the series would not have been bequeathed; we only lack their lists.
 func (a *Acceptor) closeInherited(s *series) {
-	if a.inherited(s.ID) && s.Reach > 0 {
-		added := Ranges{{0, s.Reach}}.minus(s.Closed)
+	if a.inherited(s.ID) {
+		added := s.unclosed()
 		s.Closed, s.Missing = s.Closed.plus(added), s.Missing.plus(added)
 	}
 }
@@ -221,7 +215,7 @@ func (a *Acceptor) handoverLeft() (left Handover) {
 		return left
 	}
 	for _, s := range a.history {
-		left.EpochsToClose += Ranges{{0, s.Reach}}.minus(s.Closed).count()
+		left.EpochsToClose += s.unclosed().count()
 		left.ListsToCopy += a.unreceipted(s)
 	}
 	return left

@@ -102,8 +102,8 @@ func (a *Acceptor) Status() Status {
 		for i := range Member(a.cfg.Size) {
 			missing = missing.plus(a.wanted(s, i))
 		}
-		if a.lost(a.cfg.Self, s) && s.Reach > 0 { // these lack our part until they are closed
-			missing = missing.plus(Ranges{{0, s.Reach}}.minus(s.Closed))
+		if a.lost(a.cfg.Self, s) { // these lack our part until they are closed
+			missing = missing.plus(s.unclosed())
 		}
 		st.MissingLists += missing.count()
 	}
@@ -123,7 +123,7 @@ type View struct {
 	Why          Why
 	Promised     Ballot
 	Accepted     *Proposal
-	Undecidable  bool // see force.go
+	Undecidable  bool // see operator.go
 	Coordinating bool
 	Votes        Votes    // while coordinating; "aborted" stands for a vote that has not come
 	Progress     Progress // while coordinating

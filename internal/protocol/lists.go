@@ -14,12 +14,15 @@ const (
 	fetchWait       = 500 * time.Millisecond
 )
 
+// has is the epochs whose lists we hold, or know that nobody needs.
+func (s *series) has() Ranges { return s.Closed.minus(s.Missing) }
+
 // wanted is the lists that a member has and we lack.
 func (a *Acceptor) wanted(s *series, from Member) Ranges {
 	if from == a.cfg.Self || !a.reachable(from) {
 		return nil
 	}
-	return s.held[from].minus(s.Closed.minus(s.Missing))
+	return s.held[from].minus(s.has())
 }
 
 // fetchLists copies closed lists from the members that have them, newest first. It is how we

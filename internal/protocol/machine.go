@@ -53,21 +53,6 @@ type Network interface {
 	RoundTrip(Peer) time.Duration
 }
 
-// members is a set of the members of a group.
-type members uint16
-
-// MaxMembers is the size of the largest group.
-const MaxMembers = 15
-
-func (s members) has(m Member) bool { return s&(1<<m) != 0 }
-func (s *members) add(m Member)     { *s |= 1 << m }
-
-// nth is the member with the given rank for a series. Clients, participants and acceptors all
-// turn to the members in this order, so they tend to meet at the same one.
-func (s SeriesID) nth(rank, size int) Member {
-	return Member((int(s.Opener()) + rank) % size)
-}
-
 // assert stops the process rather than let it go on from a state that should be impossible.
 func assert(holds bool, invariant string) {
 	if !holds {

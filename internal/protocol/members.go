@@ -6,6 +6,16 @@ import (
 	"time"
 )
 
+// members is a set of the members of a group.
+type members uint16
+
+// MaxMembers is the size of the largest group.
+const MaxMembers = 15
+
+func (s members) has(m Member) bool { return s&(1<<m) != 0 }
+func (s *members) add(m Member)     { *s |= 1 << m }
+func (s members) count() int        { return bits.OnesCount16(uint16(s)) }
+
 // A member is what we know of an acceptor in our group.
 type member struct {
 	session    *session  // nil while disconnected, and for ourselves
@@ -62,9 +72,15 @@ func (a *Acceptor) reachableMembers() (set members) {
 	return set
 }
 
-func (a *Acceptor) isMajority(set members) bool { return bits.OnesCount16(uint16(set)) > a.cfg.Size/2 }
+func (a *Acceptor) isMajority(set members) bool { return set.count() > a.cfg.Size/2 }
 
 func (a *Acceptor) hasMajority() bool { return a.isMajority(a.reachableMembers()) }
+
+// nth is the member with the given rank for a series. Clients, participants and acceptors all
+// turn to the members in this order, so they tend to meet at the same one.
+func (s SeriesID) nth(rank, size int) Member {
+	return Member((int(s.Opener()) + rank) % size)
+}
 
 // rank is how many reachable members come before us in a series' order.
 func (a *Acceptor) rank(s SeriesID) (rank int) {

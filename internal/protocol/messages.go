@@ -78,6 +78,13 @@ type (
 	Witness struct{ Positions []Position }
 )
 
+func (m *Submit) payloadBytes() (n int) {
+	for _, op := range m.Ops {
+		n += len(op.Payload)
+	}
+	return n
+}
+
 // A Span is a client's W3C trace context, or nil. It is only passed on to the participants: the id
 // does not cover it, and nobody saves it.
 type Span struct {

@@ -49,16 +49,3 @@ func (a *Acceptor) progress(now Time, c *coordination) Progress {
 	}
 	return p
 }
-
-// GiveUp brings a transaction's vote deadline forward to now, if we are waiting for its votes.
-// Like the deadline it decides nothing: it begins a higher ballot, which may find a commit.
-func (a *Acceptor) GiveUp(now Time, id ID) {
-	a.now = now
-	if c := a.coordination(id); c != nil && c.phase == voting {
-		why := Why{Cause: Timeout, Reason: "an operator gave up waiting"}
-		if awaited := a.progress(now, c).Awaited; len(awaited) > 0 {
-			why.Service = awaited[0]
-		}
-		a.abort(c, why)
-	}
-}

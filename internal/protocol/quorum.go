@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 )
@@ -43,7 +42,7 @@ func (a *Acceptor) count(t *tally, s *series, from Member) {
 // Applying the rule to phase 1 alone would not do: a forgotten promise breaks phase 2.
 func (a *Acceptor) isQuorum(t tally, s *series) bool {
 	majority := a.cfg.Size/2 + 1
-	seated := bits.OnesCount16(uint16(t.seated))
+	seated := t.seated.count()
 	if seated >= majority {
 		return true
 	}

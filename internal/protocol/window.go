@@ -37,16 +37,9 @@ func (w *window) widen()  { w.eighths = min(w.eighths+1, 8*maxWindow) }
 func (w *window) vacate(e *errand) {
 	if e.place == inside {
 		w.inFlight--
-		w.bytes -= e.payloadBytes()
+		w.bytes -= e.submit.payloadBytes()
 	}
 	e.place = outside
-}
-
-func (e *errand) payloadBytes() (n int) {
-	for _, op := range e.submit.Ops {
-		n += len(op.Payload)
-	}
-	return n
 }
 
 // enqueue puts a transaction in line, which is how even the first gets into the window.
@@ -79,7 +72,7 @@ func (c *Client) admitQueued() {
 		}
 		e.place, e.refusal.Why = inside, Why{Cause: NoQuorum}
 		w.inFlight++
-		w.bytes += e.payloadBytes()
+		w.bytes += e.submit.payloadBytes()
 		c.dispatch(e)
 	}
 }

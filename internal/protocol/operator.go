@@ -2,6 +2,21 @@ package protocol
 
 import "errors"
 
+// An operator has two ways to end a wait. Neither overrules an outcome that the acceptors know.
+
+// GiveUp brings a transaction's vote deadline forward to now, if we are waiting for its votes.
+// Like the deadline it decides nothing: it begins a higher ballot, which may find a commit.
+func (a *Acceptor) GiveUp(now Time, id ID) {
+	a.now = now
+	if c := a.coordination(id); c != nil && c.phase == voting {
+		why := Why{Cause: Timeout, Reason: "an operator gave up waiting"}
+		if awaited := a.progress(now, c).Awaited; len(awaited) > 0 {
+			why.Service = awaited[0]
+		}
+		a.abort(c, why)
+	}
+}
+
 // Once a majority of a series' disks are lost, the outcomes that they saved may be lost with them,
 // and [Acceptor.isQuorum] never holds there again. Only the services' data and the client's memory
 // can then tell what became of a transaction, so only an operator can release its locks.
