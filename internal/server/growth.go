@@ -15,8 +15,7 @@ var ErrSuperseded = errors.New("another machine has taken this acceptor's place 
 
 // Layout implements [admin.Source].
 func (s *server) Layout(ctx context.Context) (protocol.Layout, error) {
-	current := s.state.Load()
-	return inTurn(ctx, current, func(time.Duration) protocol.Layout { return current.boot.Acceptor.Layout() })
+	return inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) protocol.Layout { return b.Acceptor.Layout() })
 }
 
 // Amend implements [admin.Source].
@@ -30,20 +29,12 @@ func (s *server) Amend(ctx context.Context, change protocol.Layout) (protocol.La
 			return protocol.Layout{}, err
 		}
 	}
-	current := s.state.Load()
-	saved := make(chan protocol.Layout, 1)
-	err, turnErr := inTurn(ctx, current, func(now time.Duration) error {
-		return current.boot.Acceptor.Amend(now, change, func(l protocol.Layout) { saved <- l })
+	st, saved := s.state.Load(), make(chan protocol.Layout, 1)
+	refusal, err := inTurn(ctx, st, func(now time.Duration, b *Boot) error {
+		return b.Acceptor.Amend(now, change, func(l protocol.Layout) { saved <- l })
 	})
-	if err = errors.Join(err, turnErr); err != nil {
+	if err = errors.Join(refusal, err); err != nil {
 		return protocol.Layout{}, err
 	}
-	select {
-	case layout := <-saved:
-		return layout, nil
-	case <-current.ended:
-		return protocol.Layout{}, errors.New("the acceptor is restarting")
-	case <-ctx.Done():
-		return protocol.Layout{}, ctx.Err()
-	}
+	return await(ctx, st, saved)
 }

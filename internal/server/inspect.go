@@ -14,14 +14,13 @@ import (
 func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	settings := s.profile.Server
 	out := admin.Status{Acceptor: s.profile.Identity.Acceptor, Retention: settings.Retention, VoteDeadline: settings.VoteDeadline, Strict: settings.Strict}
-	current := s.state.Load()
 	type counts struct {
 		protocol.Status
 		link   transport.Stats
 		hungUp uint64
 	}
-	st, err := inTurn(ctx, current, func(time.Duration) counts {
-		return counts{current.boot.Acceptor.Status(), current.boot.Endpoint.Stats(), current.boot.HungUp()}
+	st, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) counts {
+		return counts{b.Acceptor.Status(), b.Endpoint.Stats(), b.HungUp()}
 	})
 	if err != nil {
 		out.Disk = err.Error()
@@ -83,9 +82,8 @@ func byCause(counts []uint64) map[string]uint64 {
 
 // Transaction implements [admin.Source].
 func (s *server) Transaction(ctx context.Context, id [28]byte) (admin.Transaction, error) {
-	current := s.state.Load()
-	v, err := inTurn(ctx, current, func(time.Duration) protocol.View {
-		return current.boot.Acceptor.Inspect(protocol.IDFromBytes(id))
+	v, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) protocol.View {
+		return b.Acceptor.Inspect(protocol.IDFromBytes(id))
 	})
 	if err != nil {
 		return admin.Transaction{}, err

@@ -11,9 +11,8 @@ import (
 
 // Pending implements [admin.Source].
 func (s *server) Pending(ctx context.Context, atLeast time.Duration) (admin.Pending, error) {
-	current := s.state.Load()
-	return inTurn(ctx, current, func(now time.Duration) admin.Pending {
-		oldest, total := current.boot.Acceptor.Pending(now, atLeast, admin.MaxPending)
+	return inTurn(ctx, s.state.Load(), func(now time.Duration, b *Boot) admin.Pending {
+		oldest, total := b.Acceptor.Pending(now, atLeast, admin.MaxPending)
 		out := admin.Pending{Total: total}
 		for _, p := range oldest {
 			out.Oldest = append(out.Oldest, s.progress(p))
@@ -35,9 +34,8 @@ func (s *server) progress(p protocol.Progress) admin.Progress {
 
 // GiveUp implements [admin.Source].
 func (s *server) GiveUp(ctx context.Context, id [28]byte) error {
-	current := s.state.Load()
-	_, err := inTurn(ctx, current, func(now time.Duration) struct{} {
-		current.boot.Acceptor.GiveUp(now, protocol.IDFromBytes(id))
+	_, err := inTurn(ctx, s.state.Load(), func(now time.Duration, b *Boot) struct{} {
+		b.Acceptor.GiveUp(now, protocol.IDFromBytes(id))
 		return struct{}{}
 	})
 	return err
@@ -45,9 +43,8 @@ func (s *server) GiveUp(ctx context.Context, id [28]byte) error {
 
 // Force implements [admin.Source].
 func (s *server) Force(ctx context.Context, id [28]byte, commit bool) error {
-	current := s.state.Load()
-	refusal, err := inTurn(ctx, current, func(now time.Duration) error {
-		return current.boot.Acceptor.Force(now, protocol.IDFromBytes(id), commit)
+	refusal, err := inTurn(ctx, s.state.Load(), func(now time.Duration, b *Boot) error {
+		return b.Acceptor.Force(now, protocol.IDFromBytes(id), commit)
 	})
 	if err = errors.Join(refusal, err); err == nil {
 		s.Logger.Warn("an operator has forced a transaction", "id", protocol.IDFromBytes(id).String(), "commit", commit)

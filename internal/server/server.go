@@ -20,7 +20,6 @@ import (
 	"github.com/keelwright/keelwright/internal/archive"
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/monitor"
-	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/wal"
@@ -49,14 +48,6 @@ type server struct {
 	keyring *cluster.Keyring
 	trust   *trustFile
 	state   atomic.Pointer[state]
-}
-
-// state is the current boot, or why there is none.
-type state struct {
-	boot    *Boot
-	runner  *node.Runner
-	ended   <-chan struct{}
-	failure error
 }
 
 // Run serves until ctx ends. When the disk fails the acceptor leaves the cluster, and comes back
@@ -213,60 +204,4 @@ func (s *server) bootConfig(lists Archive) BootConfig {
 		cfg.Acceptor.OnBallot = func(id protocol.ID) { s.OnBallot(id.Bytes()) }
 	}
 	return cfg
-}
-
-// syncLog is the group commit: whatever is appended during one sync goes out with the next.
-func (st *state) syncLog(dirty <-chan struct{}) error {
-	for {
-		select {
-		case <-st.ended:
-			return nil
-		case <-dirty:
-		}
-		index, err := st.boot.Log.Sync()
-		if err != nil {
-			return err
-		}
-		st.runner.Turn(func(now time.Duration) { st.boot.Acceptor.Synced(now, index) })
-	}
-}
-
-func (st *state) every(interval time.Duration, f func() error) error {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-st.ended:
-			return nil
-		case <-ticker.C:
-			if err := f(); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-func (st *state) checkpoint() error {
-	keepFrom, err := inTurn(context.Background(), st, st.boot.Acceptor.Checkpoint)
-	if err != nil {
-		return err
-	}
-	return st.boot.Trim(keepFrom)
-}
-
-// inTurn returns what f does when it has the acceptor to itself.
-func inTurn[T any](ctx context.Context, st *state, f func(now time.Duration) T) (result T, err error) {
-	if st.boot == nil {
-		return result, st.failure
-	}
-	done := make(chan T, 1)
-	st.runner.Do(func(now time.Duration) { done <- f(now) })
-	select {
-	case result = <-done:
-		return result, nil
-	case <-st.ended:
-		return result, errors.New("the acceptor is restarting")
-	case <-ctx.Done():
-		return result, ctx.Err()
-	}
 }

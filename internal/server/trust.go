@@ -89,8 +89,7 @@ func (s *server) Trust(ctx context.Context) (admin.Trust, error) {
 	if err != nil {
 		return admin.Trust{}, err
 	}
-	current := s.state.Load()
-	inUse, err := inTurn(ctx, current, func(time.Duration) []cluster.Credential { return current.boot.InUse() })
+	inUse, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) []cluster.Credential { return b.InUse() })
 	inUse = append(inUse, s.keyring.Own())
 	slices.SortFunc(inUse, func(a, b cluster.Credential) int { return cmp.Compare(a.Key, b.Key) })
 	return admin.Trust{Signed: trust.Signed, Version: trust.Version, InUse: slices.Compact(inUse)}, err

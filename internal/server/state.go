@@ -1,0 +1,78 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/node"
+)
+
+// state is the current boot, or why there is none.
+type state struct {
+	boot    *Boot
+	runner  *node.Runner
+	ended   <-chan struct{}
+	failure error
+}
+
+// syncLog is the group commit: whatever is appended during one sync goes out with the next.
+func (st *state) syncLog(dirty <-chan struct{}) error {
+	for {
+		select {
+		case <-st.ended:
+			return nil
+		case <-dirty:
+		}
+		index, err := st.boot.Log.Sync()
+		if err != nil {
+			return err
+		}
+		st.runner.Turn(func(now time.Duration) { st.boot.Acceptor.Synced(now, index) })
+	}
+}
+
+func (st *state) every(interval time.Duration, f func() error) error {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-st.ended:
+			return nil
+		case <-ticker.C:
+			if err := f(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (st *state) checkpoint() error {
+	keepFrom, err := inTurn(context.Background(), st, func(now time.Duration, b *Boot) uint64 { return b.Acceptor.Checkpoint(now) })
+	if err != nil {
+		return err
+	}
+	return st.boot.Trim(keepFrom)
+}
+
+// inTurn returns what f does when it has the boot to itself.
+func inTurn[T any](ctx context.Context, st *state, f func(now time.Duration, b *Boot) T) (result T, err error) {
+	if st.boot == nil {
+		return result, st.failure
+	}
+	done := make(chan T, 1)
+	st.runner.Do(func(now time.Duration) { done <- f(now, st.boot) })
+	return await(ctx, st, done)
+}
+
+// await receives a result, unless the boot that owes it ends first.
+func await[T any](ctx context.Context, st *state, done <-chan T) (result T, err error) {
+	select {
+	case result = <-done:
+		return result, nil
+	case <-st.ended:
+		return result, errors.New("the acceptor is restarting")
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
