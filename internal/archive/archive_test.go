@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -293,6 +294,36 @@ func TestDiskLevelsOff(t *testing.T) {
 	}
 	must(t, a.Flush())
 	awaitUsage(t, fs, slack)
+}
+
+// These are a server's first five minutes at peak. Larger or hastier flushes would hide the fault.
+func TestAFlushDoesNotRewriteWhatIsRetained(t *testing.T) {
+	const series, epochs, epochsPerFlush, listBytes = 5, 900, 15, 32 << 10
+	fs := countingFS{vfs.NewMem(), new(atomic.Int64)}
+	a := open(t, fs)
+	defer a.Close()
+	blob := list(0, 0, listBytes)
+	for n := range uint32(epochs) {
+		for s := range uint64(series) {
+			must(t, a.Put(s, n, blob))
+		}
+		if (n+1)%epochsPerFlush == 0 {
+			must(t, a.Flush())
+			awaitCompactions(t, a)
+		}
+	}
+	if put, written := int64(series*epochs*listBytes), fs.written.Load(); written > 7*put {
+		t.Errorf("%d MB of lists caused %d MB of writes", put>>20, written>>20)
+	}
+}
+
+func awaitCompactions(t *testing.T, a *Archive) {
+	for busy := true; busy; time.Sleep(5 * time.Millisecond) {
+		must(t, a.db.Use(func(db *pebble.DB) error {
+			busy = db.Metrics().Compact.NumInProgress > 0
+			return nil
+		}))
+	}
 }
 
 // awaitUsage gives Pebble time, since it compacts and deletes in the background.

@@ -16,9 +16,9 @@ func (a *Archive) options() *pebble.Options {
 		// Files trickle out, so that a sync of the log never queues behind megabytes.
 		BytesPerSync: 128 << 10,
 
-		// A series grows at one end and shrinks at the other, so its middle never
-		// needs merging, and flushes can go straight to the last level.
-		LBaseMaxBytes:         1 << 40,
+		// A flush touches every series, so merging it rewrites nearly all of the level that
+		// it lands in. That level must be small. From there lists go down a series at a time.
+		LBaseMaxBytes:         16 << 20,
 		L0CompactionThreshold: 4,
 
 		EventListener: &pebble.EventListener{
