@@ -19,11 +19,46 @@ goroutine when finishing a blob file failed, and in `Get` when a blob file was h
 that commit shows the second). Splitting by series left too little of the disk budget.
 
 Running flat out flatters plain tables. With a pause after each 1 MB flush they wrote 4.3 bytes for each byte put,
-which is about 2 MB/s at peak. At ten times the peak's pace, a log on the same disk synced with a p99 of 0.29 ms against
+and [at a server's pace far more](#hours-at-a-servers-pace), until that was mended. At ten times the peak's pace, a log on the same disk synced with a p99 of 0.29 ms against
 0.28 ms alone, and a p99.9 of 0.76 ms against 0.42 ms.
 
 We expected dropping everything to free nearly everything. It left 6.3, 6.4 and 3.7 MB of archives that held 10, 39 and
 147 MB. That is a fixed slack of a few tables, and the test allows six.
+
+## Hours at a server's pace
+
+In `endurance`, an acceptor's memory crept up by 2 MB a minute. To find out why, we drove the archive alone as five acceptors
+at peak drive it: five series, 30 MB of lists a minute, a flush for every five seconds' worth, and each list read once before
+it is dropped. Time ran as fast as Pebble could finish its compactions between flushes. One run each, on tmpfs.
+
+**Writes grew with what was retained.** We had sent flushes straight to the last level, thinking that the middle of a series
+never needs merging. But one flushed table reaches from the end of the first series to the end of the last, so it overlaps all that lies
+between, and every few flushes rewrote the whole archive. Five minutes of retention had hidden that.
+
+| the first level holds | written in the first 40 minutes, of 1,200 MB put | on disk later, for 1,800 MB retained |
+| --- | --: | --: |
+| everything | 86,333 MB, and rising as the square | not run that far |
+| 64 MB, Pebble's default | 5,080 MB | up to 1,983 MB |
+| **16 MB** | 5,906 MB | up to 1,992 MB |
+
+Once lists were being dropped, 16 MB wrote less than 64. It came to 4.6 bytes for each byte put over seven hours, or about 2 MB/s.
+`BenchmarkRetention` now gives 2.25 and 1.09.
+
+**The creep was malloc's.** With cgo, Pebble keeps its cache outside Go's heap, and once lists began to be read, the blocks that it
+cached left glibc's arenas full of holes. Resident MB, with five minutes of retention:
+
+| | minute 5 | 18 | 40 | 100 |
+| --- | --: | --: | --: | --: |
+| a cache of 24 MB | 31 | 53 | 62 | 68 |
+| the same, with `MALLOC_ARENA_MAX=1` | 27 | 35 | 34 | 36 |
+| the same, without cgo | 40 | 49 | 52 | 57 |
+| **no room in the cache for lists** | 32 | 31 | 33 | 34 |
+
+With both changes and an hour's retention it was 37 MB after seven hours. Reading one list over and over took 16 µs, against 17 with the cache.
+
+A wrong guess on the way: run without waiting for compactions, the Go heap grew for good, since Pebble looks at its hints
+about deleted ranges only when no compaction is running. With the waits it kept none. But an archive that rewrote 2 GB every
+few flushes might never have been idle.
 
 ## Making Pebble fail politely
 

@@ -8,7 +8,9 @@ const tableBytes = 2 << 20
 func (a *Archive) options() *pebble.Options {
 	o := &pebble.Options{
 		MemTableSize: 8 << 20,
-		CacheSize:    24 << 20, // Memtables are charged to the cache.
+		// Memtables are charged to the cache, so this leaves none for lists. Most are read once,
+		// and with cgo, caching them left some 35 MB stranded in malloc's arenas.
+		CacheSize:    8 << 20,
 		MaxOpenFiles: 256,
 
 		// Open reads the whole manifest.
