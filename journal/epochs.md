@@ -47,3 +47,13 @@ A `Prepare` does not carry the list of services either. It would let an acceptor
 client have both died, at about 40 bytes more in every `Prepare`. Nobody is waiting for such a transaction, so we abort
 it after 40 ms. In `machine-dies` at 20,000 a second, 131 of 1.2 million transactions needed a ballot for that or any
 other reason but a "no", and none needed two.
+
+## A finished series leaves a tombstone
+
+Each restart has every member open a new series, and a series' name outlives its lists. We looked for a way to forget it and found
+none that is safe. Names are random, so no floor can cover them, and a member that came back with an old copy of a forgotten
+series would find the others blank and willing to vote in it again.
+
+So tombstones are the one thing that grows for good, by one for each member at each restart. They are written in every checkpoint, and
+a store keeps a floor for each. They used to be sent to everybody who connected. Now members exchange a sum, and send them, 16 at a time,
+only if it differs. Participants never needed them.
