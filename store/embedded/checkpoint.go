@@ -140,6 +140,7 @@ func (db *DB) maintain() {
 			f = flushing{}
 			db.checkpointDue.Reset(0) // to free the log, and to see whether another flush is due
 		case <-db.checkpointDue.C:
+			db.checkpointSet.Store(false)
 			if _, err = db.writeBehind(); err == nil {
 				err = db.log.Maintain()
 			}

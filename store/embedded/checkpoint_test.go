@@ -85,3 +85,22 @@ func TestRestartsDoNotPileUpSegments(t *testing.T) {
 	}
 	wantCount(t, open(t, mem, nil), "k", 10)
 }
+
+// Reading the ledger takes a checkpoint, which must not put off the rest of the upkeep.
+func TestReadingTheLedgerOftenHoldsNoWorkBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := open(t, vfs.NewMem(), nil)
+		filler := make([]byte, db.flushBytes/8)
+		for i := range 16 * backlogFlushes {
+			began := time.Now()
+			check(t, db.Update(t.Context(), "s", func(tx *Tx) error { return tx.Put("filler", filler) }))
+			if waited := time.Since(began); waited > 0 { // the clock moves only when all are asleep
+				t.Fatalf("update %d waited %v for room, on a disk that takes no time", i, waited)
+			}
+			for _, err := range db.Ledger(0) {
+				check(t, err)
+			}
+			time.Sleep(checkpointEvery / 2)
+		}
+	})
+}

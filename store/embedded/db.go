@@ -64,6 +64,7 @@ type DB struct {
 	updating      sync.Mutex // local transactions take turns, so they never conflict with each other
 	checkpointer  checkpointer
 	checkpointDue *time.Timer
+	checkpointSet atomic.Bool // work has set the timer, and further work must not put it off
 	flushBytes    int
 	backlog       atomic.Int64 // bytes logged that the tables have not flushed
 

@@ -147,7 +147,7 @@ func (db *DB) Sync(context.Context) error {
 func (db *DB) append(record []byte) { db.logged(db.log.Append(record), record) }
 
 func (db *DB) logged(index uint64, record []byte) {
-	if db.pending.logBytes == 0 {
+	if !db.checkpointSet.Swap(true) {
 		db.checkpointDue.Reset(checkpointEvery)
 	}
 	db.pending.through = index
