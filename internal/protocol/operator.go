@@ -18,8 +18,8 @@ func (a *Acceptor) GiveUp(now Time, id ID) {
 }
 
 // Once a majority of a series' disks are lost, the outcomes that they saved may be lost with them,
-// and [Acceptor.isQuorum] never holds there again. Only the services' data and the client's memory
-// can then tell what became of a transaction, so only an operator can release its locks.
+// and [Acceptor.isQuorum] never holds there for a new ballot. Only the services' data and the
+// client's memory can then tell what became of a transaction, so only an operator can release its locks.
 //
 // What the operator says is no decision. It goes to the participants alone, and nothing of it is
 // saved or repeated: a client that was once told an outcome is never told another.
@@ -30,18 +30,22 @@ func (a *Acceptor) undecidable(id ID) bool {
 	if outcome, _ := a.outcome(id); outcome != Undecided || a.inherited(id.Epoch.Series) {
 		return false
 	}
-	// A majority saved the series before the id was minted. If nobody knows of it, they are lost.
-	s, lost := a.series[id.Epoch.Series], members(0)
-	for i := range Member(a.cfg.Size) {
-		// An answer that is held up could complete a quorum with those of disks since lost.
-		if !a.reachable(i) || a.group[i].Stalled {
-			return false
-		}
-		if s == nil || a.lost(i, s) {
-			lost.add(i)
-		}
+	if a.reachableMembers().count() < a.cfg.Size {
+		return false
 	}
-	return a.isMajority(lost)
+	s := a.series[id.Epoch.Series]
+	if s == nil {
+		return true // a majority saved the series before the id was minted, so they are lost
+	}
+	// What a disk answered before it was lost still counts, so a phase 2 under way may yet end.
+	mayEnd := func(p phase, t tally) bool { return p == accepting && a.isMajority(t.seated|a.survivors(s)) }
+	if c := a.coordination(id); c != nil && mayEnd(c.phase, c.tally) {
+		return false
+	}
+	if c := a.closing(id.Epoch); c != nil && mayEnd(c.phase, c.tally) {
+		return false
+	}
+	return a.ruined(s)
 }
 
 // Force has the participants that are connected commit or abort an undecidable transaction. The

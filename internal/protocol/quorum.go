@@ -139,3 +139,16 @@ func (a *Acceptor) lost(i Member, s *series) bool {
 	m := &a.group[i]
 	return m.Boot != 0 && m.Boot != s.Seats[i] && !m.descendsFrom(s.Seats[i])
 }
+
+// survivors is the members of which that is not known.
+func (a *Acceptor) survivors(s *series) (set members) {
+	for i := range Member(a.cfg.Size) {
+		if !a.lost(i, s) {
+			set.add(i)
+		}
+	}
+	return set
+}
+
+// ruined reports whether a series has lost a majority of its disks; see operator.go.
+func (a *Acceptor) ruined(s *series) bool { return !a.isMajority(a.survivors(s)) }
