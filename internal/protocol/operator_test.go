@@ -44,3 +44,20 @@ func TestNothingIsForcedThatALostDisksAnswerMayYetDecide(t *testing.T) {
 		}
 	}
 }
+
+// The epochs of two lost disks stay open for good. That says nothing of those disks' successors.
+func TestEpochsThatNeverCloseLeaveLaterQuorumsWide(t *testing.T) {
+	b := newBench()
+	b.twoLostDisks(func(ID) {})
+	later := &series{Series: Series{Seats: []Boot{b.disk.boot, 11, 12}}}
+	b.hear(1, 1, Standing{Version: 2, Boot: 21, Lineage: []Boot{11}, Vouched: true})
+	for b.now < 2*witnessWait {
+		b.run()
+	}
+	var answers tally
+	b.count(&answers, later, 0)
+	b.count(&answers, later, 1)
+	if b.isQuorum(answers, later) {
+		t.Error("a restarted member's disk was trusted, with the third member there to ask")
+	}
+}

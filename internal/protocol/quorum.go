@@ -130,8 +130,9 @@ func (a *Acceptor) reviewGroup() {
 }
 
 // lostOpenEpochs reports whether a member's disk is known to be bad for an epoch still open.
+// A ruined series does not count: its epochs are open for good, and no quorum is sought in them.
 func (a *Acceptor) lostOpenEpochs(i Member) bool {
-	return slices.ContainsFunc(a.live, func(s *series) bool { return len(s.open) > 0 && a.lost(i, s) })
+	return slices.ContainsFunc(a.live, func(s *series) bool { return len(s.open) > 0 && a.lost(i, s) && !a.ruined(s) })
 }
 
 // lost reports whether a member is known to have lost writes since a series opened.
