@@ -61,3 +61,17 @@ func TestEpochsThatNeverCloseLeaveLaterQuorumsWide(t *testing.T) {
 		t.Error("a restarted member's disk was trusted, with the third member there to ask")
 	}
 }
+
+// Enough of them would have the acceptor refuse all new work.
+func TestALookupThatCanNeverEndIsNotTakenUp(t *testing.T) {
+	const client = 1000
+	b := newBench()
+	id := b.twoLostDisks(func(ID) {})
+	b.Connected(b.now, client, Identity{Role: RoleClient})
+	b.Receive(b.now, client, Ask{id})
+	b.Disconnected(b.now, client)
+	b.run()
+	if _, pending := b.Pending(b.now, 0, 1); pending > 0 {
+		t.Error("it is pending for good, though no service holds it")
+	}
+}

@@ -62,6 +62,9 @@ func (a *Acceptor) onAsk(from *session, id ID) {
 		if e == nil || a.coordinations.Len() >= maxCoordinations {
 			return
 		}
+		if from.Role == RoleClient && a.ruined(e.series) {
+			return // it would never end, and only a participant has a lock to show to the operator
+		}
 		c = a.newCoordination(e, id)
 		c.graceUntil = a.now + 4*a.roundTrip() + resubmitGrace*time.Duration(1+a.rank(id.Epoch.Series))
 		a.probe(c)
