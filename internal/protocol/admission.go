@@ -64,6 +64,20 @@ func (svc *service) route(now Time, id ID) (fallback *session) {
 	return fallback
 }
 
+// routeUnderWay is route for a transaction that another coordinator may have begun. A replica that
+// is leaving takes nothing new, but stays for the very purpose of finishing what it holds.
+func (svc *service) routeUnderWay(now Time, id ID) *session {
+	if s := svc.route(now, id); s != nil {
+		return s
+	}
+	for _, s := range svc.sessions {
+		if s.leaving && (!s.suspect || now-s.suspectSince < serviceWait) {
+			return s
+		}
+	}
+	return nil
+}
+
 // awayFor is how long ago a service that cannot be reached last could.
 func (svc *service) awayFor(now Time) time.Duration {
 	since := svc.detachedAt
@@ -110,7 +124,7 @@ func (a *Acceptor) admit(from *session, m Submit) ([]part, *Refusal) {
 		return refuse(Busy, "", "", retryAfterPause)
 	}
 	for _, p := range parts {
-		if p.service.route(a.now, m.ID) == nil {
+		if p.service.route(a.now, m.ID) == nil && (!m.Again || p.service.routeUnderWay(a.now, m.ID) == nil) {
 			return refuse(Unreachable, p.Service, "", retryAfterPause)
 		}
 		if !p.service.allows(allowance(m)) {

@@ -148,7 +148,7 @@ func (a *Acceptor) collectVotes(c *coordination) {
 		if asked := a.sessions[p.askedOn]; asked != nil && !asked.suspect {
 			continue
 		}
-		s := p.service.route(a.now, c.id)
+		s := p.service.routeUnderWay(a.now, c.id)
 		if s == nil {
 			if p.service.awayFor(a.now) >= serviceWait {
 				a.abort(c, Why{Cause: Unreachable, Service: p.Service})

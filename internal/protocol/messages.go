@@ -68,7 +68,7 @@ type (
 	// Settled is a participant's word that its store durably holds nothing below these epochs.
 	Settled struct{ Below []Epoch }
 
-	// Leaving asks for no more Prepares on this session.
+	// Leaving asks for no new transactions on this session.
 	Leaving struct{}
 
 	// Ping gives the link something to have acknowledged, so that it notices a dead peer.

@@ -32,6 +32,7 @@ import (
 //	crash X... | start X... [disk=D]    D is empty, old (as at "backup X") or no-archive
 //	stall X... | resume X...            stop finishing syncs; with "finish", a store's Finish instead
 //	trim X                              checkpoint an acceptor, and trim its log
+//	leave X                             a participant begins to drain
 //	give-up X tx=T                      an operator tells X to stop waiting for votes
 //	force X tx=T to=commit|abort        or to release a transaction that cannot be decided
 //	pending X                           what X is coordinating, and whom it waits for
@@ -151,6 +152,8 @@ func (w *world) doTo(t *testing.T, c command, p *process) {
 		} else {
 			p.stalled = c.Cmd == "stall"
 		}
+	case "leave":
+		p.machine.(*protocol.Participant).Leave()
 	case "give-up":
 		p.acceptor().GiveUp(w.now, w.submits[c.one("tx")].ID)
 	case "force":
