@@ -12,6 +12,7 @@ func addCommand() *cobra.Command {
 	var (
 		flags  changeFlags
 		places []string
+		cancel bool
 	)
 	cmd := &cobra.Command{
 		Use:   "add FOLDER",
@@ -20,14 +21,18 @@ func addCommand() *cobra.Command {
 
 It makes a folder for each new machine, waits for you to start them and for the services to
 connect, and then lets clients use the group. Nothing else needs restarting or reconfiguring.
-If it is interrupted, run it again.`,
+If it is interrupted, run it again: to go on, or with --cancel if no new machine has been started.`,
 		Example: `  keelwright add prod --acceptors 10.0.1.1:7400@east,10.0.1.2:7400@west,10.0.1.3:7400@north`,
 		Args:    oneArgument("the cluster's folder"),
 		RunE: flags.withProvisioner(func(ctx context.Context, p *growth.Provisioner) error {
+			if cancel {
+				return p.CancelAdd(ctx, places)
+			}
 			return p.Add(ctx, places)
 		}),
 	}
 	cmd.Flags().StringSliceVar(&places, "acceptors", nil, "each new acceptor's `HOST:PORT`, or HOST:PORT@ZONE")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off the addition of these acceptors")
 	require(cmd, "acceptors")
 	flags.register(cmd)
 	return cmd

@@ -103,3 +103,20 @@ func TestEveryMachineIsExchangedWhileItRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestAMistypedAdditionIsCalledOff(t *testing.T) {
+	s := newShell(t)
+	founder := s.found(1)[0]
+	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	const status, revoke = "status -p c/admin.toml", "revoke service/yard --authority c/authority.toml"
+	s.eventually(status, "1 of 1 acceptors are serving")
+
+	add := "add c --acceptors " + freeAddress()
+	s.interrupt(add, "starting")
+	s.fails(revoke, "no majority of group 1")
+	s.fails("add c --cancel --acceptors "+founder, "group 0 has been started")
+	s.ok(add+" --cancel", "group 1 is out of the profiles")
+	s.fails(add+" --cancel", "no group has those addresses")
+	s.ok(status, "1 of 1 acceptors are serving")
+	s.ok(revoke, "saved by acceptors 0.")
+}

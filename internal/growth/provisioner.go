@@ -53,6 +53,32 @@ func (p *Provisioner) Add(ctx context.Context, places []string) error {
 	return err
 }
 
+// CancelAdd takes the group at these places out of the profiles, provided that the cluster has not
+// heard of it. Left there, it would be waited for by every revocation.
+func (p *Provisioner) CancelAdd(ctx context.Context, places []string) error {
+	s := p.operator.survey(ctx)
+	if _, err := s.anyServing(); err != nil {
+		return err
+	}
+	authority, err := cluster.LoadAuthority(p.folder.Authority())
+	if err != nil {
+		return err
+	}
+	group := provision.GroupAt(authority.Acceptors, places)
+	if group == nil {
+		return refuse("no group has those addresses, in that order; see `keelwright status`")
+	}
+	id := group[0].Group()
+	if _, known := s.Group(id); known {
+		return refuse("group %d has been started: finish adding it, and retire it later", id)
+	}
+	if err := p.folder.Withdraw(ctx, group); err != nil {
+		return err
+	}
+	p.operator.say("cancelled", "group %d is out of the profiles in %s; erase its acceptors' folders", id, p.folder)
+	return nil
+}
+
 // Replace gives a dead acceptor's place to the machine at HOST:PORT or HOST:PORT@ZONE.
 func (p *Provisioner) Replace(ctx context.Context, id protocol.AcceptorID, place string) error {
 	with, err := p.equip(ctx, cluster.Place(id, place))

@@ -31,13 +31,12 @@ func (f Folder) AddGroup(ctx context.Context, layout protocol.Layout, places []s
 		if len(places) != a.GroupSize {
 			return fmt.Errorf("this cluster's groups have %d acceptors, not %d", a.GroupSize, len(places))
 		}
+		if group = GroupAt(a.Acceptors, places); group != nil {
+			return nil
+		}
 		var id protocol.GroupID
 		for _, known := range cluster.Acceptors(a.Acceptors, layout) {
 			id = max(id, known.Group()+1)
-			group = cluster.InGroup(a.Acceptors, known.Group())
-			if slices.EqualFunc(group, places, func(a cluster.Acceptor, place string) bool { return a.Address == cluster.Place(0, place).Address }) {
-				return nil
-			}
 		}
 		for exists(filepath.Dir(f.Acceptor(uint16(id.Acceptor(0))))) { // left by a run that was interrupted
 			id++
@@ -58,6 +57,17 @@ func (f Folder) AddGroup(ctx context.Context, layout protocol.Layout, places []s
 		return nil
 	})
 	return group, err
+}
+
+// GroupAt returns the group whose members are at these places, or nil.
+func GroupAt(acceptors []cluster.Acceptor, places []string) []cluster.Acceptor {
+	at := func(a cluster.Acceptor, place string) bool { return a.Address == cluster.Place(0, place).Address }
+	for _, a := range acceptors {
+		if group := cluster.InGroup(acceptors, a.Group()); slices.EqualFunc(group, places, at) {
+			return group
+		}
+	}
+	return nil
 }
 
 // Withdraw undoes [Folder.AddGroup] for a group that was never let in. Its folders stay.
