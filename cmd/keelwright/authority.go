@@ -12,8 +12,17 @@ import (
 	"github.com/keelwright/keelwright/internal/credentials"
 )
 
+// authorityFlag is for a command that has its RunE already.
 func authorityFlag(cmd *cobra.Command, path *string) {
 	cmd.Flags().StringVar(path, "authority", devFolder.Authority(), "the cluster's authority `FILE`")
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := run(cmd, args)
+		if unread, ok := errors.AsType[*os.PathError](err); ok && unread.Path == *path {
+			return fmt.Errorf("%w\nGive the authority.toml that `keelwright init` made with --authority", err)
+		}
+		return err
+	}
 }
 
 // caFlags name the user's own CA.

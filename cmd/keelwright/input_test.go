@@ -25,7 +25,7 @@ func TestBadInputMakesNothing(t *testing.T) {
 		"serve":                                      "--profile",
 		"serve -p missing.toml":                      "no such file",
 		"issue service":                              "say what to issue",
-		"issue service yard":                         "reading the authority",
+		"issue service yard":                         "with --authority",
 		"add c":                                      "needs --acceptors",
 		"replace c --acceptor 0":                     "needs --with",
 		"retire c":                                   "needs --group",
@@ -49,7 +49,7 @@ func TestMistakesWithACluster(t *testing.T) {
 	s.fails("issue service reefer --authority c/client.toml", "not a cluster's authority")
 	s.fails("serve -p c/client.toml", "not an acceptor's profile")
 	s.fails("status -p c/client.toml", "admin role")
-	s.fails("status -p c/admin.toml", "no acceptor is serving")
+	s.fails("status -p c/admin.toml", "no acceptor answered")
 	s.fails("tx -p c/admin.toml "+unusedID, "may have committed")
 
 	const serve = "serve -p c/acceptor-0/acceptor.toml"

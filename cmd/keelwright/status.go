@@ -33,7 +33,9 @@ The exit status is 1 if no acceptor can take new transactions.`,
 			} else if err := printJSON(cmd.OutOrStdout(), report); err != nil {
 				return err
 			}
-			if report.Serving == 0 {
+			if len(admin.Silent(report.Acceptors)) == len(report.Acceptors) {
+				return errors.New("no acceptor answered: they are down, or out of reach, or refuse this profile's credential")
+			} else if report.Serving == 0 {
 				return errors.New("no acceptor is serving: transactions are refused until a majority can talk")
 			}
 			return nil

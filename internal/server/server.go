@@ -85,6 +85,7 @@ func Run(ctx context.Context, p *cluster.Profile, opts Options) error {
 		}
 		g.Go(func() error { return monitor.Serve(ctx, plain, s.Status) })
 	}
+	s.Logger.Info("starting; it serves once a majority of its group can talk", "acceptor", p.Identity.Acceptor)
 	g.Go(func() error { return admin.Serve(ctx, ln, s.keyring, s) })
 	g.Go(func() error { return s.trust.follow(ctx) })
 	g.Go(func() error { return s.runBoots(ctx) })

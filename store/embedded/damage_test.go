@@ -166,8 +166,8 @@ func TestADiskThatFillsAtAnyWriteLosesNothing(t *testing.T) {
 func TestOneOwnerAtATime(t *testing.T) {
 	fs := vfs.NewMem()
 	db := open(t, fs, scripted)
-	if _, err := Open("db", nil, WithFS(fs)); err == nil {
-		t.Fatal("opened twice")
+	if _, err := Open("db", nil, WithFS(fs)); err == nil || !strings.Contains(err.Error(), "another process") {
+		t.Fatalf("a second Open returned %v", err)
 	}
 	check(t, db.Close())
 	wantErr(t, prepare(t.Context(), db, 1, lock), ErrClosed)

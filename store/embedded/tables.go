@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -24,6 +25,9 @@ func openTables(disk vfs.FS, dir string) (tables, error) {
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // deeper levels inherit it
 	db, err := fuse.Open(disk, dir, opts, describe)
+	if errors.Is(err, syscall.EAGAIN) { // all that Pebble says of a lock that is taken
+		err = fmt.Errorf("is another process using it? (%w)", err)
+	}
 	return tables{db}, err
 }
 
