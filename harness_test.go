@@ -13,6 +13,9 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/wire"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
@@ -22,6 +25,7 @@ var shared struct {
 	once     sync.Once
 	cluster  *localcluster.Cluster
 	services atomic.Int64 // makes their names unique
+	stalls   atomic.Int64 // see watched
 	cleanups []func() error
 }
 
@@ -62,6 +66,33 @@ func check(err error) {
 	}
 }
 
+// watched counts in shared.stalls each time that an acceptor falls silent or stops serving, as on a
+// crowded machine they do. That is what makes a client or a participant fail over.
+func watched(ctx context.Context) context.Context {
+	return transport.WithEnv(ctx, transport.Env{Deliver: func(_ *transport.Loop, h transport.Handler) transport.Handler {
+		return &watcher{Handler: h}
+	}})
+}
+
+type watcher struct {
+	transport.Handler
+	decoder wire.Decoder
+}
+
+func (w *watcher) Suspected(now time.Duration, p transport.Peer, suspect bool) {
+	shared.stalls.Add(1)
+	w.Handler.Suspected(now, p, suspect)
+}
+
+func (w *watcher) Message(now time.Duration, p transport.Peer, envelope []byte) {
+	_ = w.decoder.Decode(envelope, func(m protocol.Message) { // the rest are about credentials
+		if notice, ok := m.(protocol.Notice); ok && !notice.Serving {
+			shared.stalls.Add(1)
+		}
+	})
+	w.Handler.Message(now, p, envelope)
+}
+
 // A participant serves some services from one embedded store, in this process.
 type participant struct {
 	*embedded.DB
@@ -76,7 +107,7 @@ func participate(handler embedded.Handler, services []string, opts ...keelwright
 	db := must(embedded.Open(c.Join("stores", services[0]), handler))
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
-	go func() { served <- keelwright.Serve(ctx, profile, db, opts...) }()
+	go func() { served <- keelwright.Serve(watched(ctx), profile, db, opts...) }()
 	check(c.Await(ctx, services...))
 	return &participant{db, services, sync.OnceValue(func() error {
 		cancel()
@@ -107,7 +138,7 @@ func dial(t *testing.T) (context.Context, *keelwright.Client) {
 	profile := testCluster().Client()
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	t.Cleanup(cancel)
-	client := must(keelwright.Dial(ctx, profile))
+	client := must(keelwright.Dial(watched(ctx), profile))
 	t.Cleanup(func() { client.Close() })
 	return ctx, client
 }

@@ -44,6 +44,20 @@ func submit(ctx context.Context, client *keelwright.Client, ops ...keelwright.Op
 	return client.Submit(ctx, tx)
 }
 
+// submitPastStalls is submit for a test of why a transaction fails. One that fails over may be
+// aborted where it would have been refused, or lose its cause, so such a try is made again: but
+// only if an acceptor was seen to stall during it.
+func submitPastStalls(ctx context.Context, client *keelwright.Client, ops ...keelwright.Op) error {
+	for {
+		before := shared.stalls.Load()
+		err := submit(ctx, client, ops...)
+		aborted, ok := errors.AsType[*keelwright.AbortedError](err)
+		if !ok || shared.stalls.Load() == before || aborted.Cause != keelwright.CauseAbandoned && aborted.Cause != keelwright.CauseUnreachable {
+			return err
+		}
+	}
+}
+
 func wantAborted(t *testing.T, err error, cause keelwright.Cause, service string) {
 	t.Helper()
 	if aborted, ok := errors.AsType[*keelwright.AbortedError](err); !ok || aborted.Cause != cause || aborted.Service != service {
@@ -76,18 +90,12 @@ func TestBadInputReachesNoService(t *testing.T) {
 	}
 	// A service that was issued a credential and is down may yet come up.
 	down := []keelwright.Op{p.op("a"), {Service: "absent"}}
-	if _, err := client.Commit(ctx, down...); !errors.Is(err, keelwright.ErrRefused) {
-		t.Errorf("a service that is down: got %v, want ErrRefused", err)
+	_, err := client.Commit(ctx, down...)
+	if r, ok := errors.AsType[*keelwright.RefusedError](err); !ok || r.Cause != keelwright.CauseUnreachable || r.Service != "absent" {
+		t.Errorf("a service that is down: got %v, want a refusal that names it", err)
 	}
-	// Commit may have retried. A first try is refused too, unless a stall makes it fail over and abort.
-	for stalls := 0; ; stalls++ {
-		err := submit(ctx, client, down...)
-		if r, ok := errors.AsType[*keelwright.RefusedError](err); ok && r.Cause == keelwright.CauseUnreachable && r.Service == "absent" {
-			break
-		}
-		if stalls == 7 || !errors.Is(err, keelwright.ErrAborted) && !errors.Is(err, keelwright.ErrRefused) {
-			t.Fatalf("a first try with a service that is down: got %v, want a refusal that names it", err)
-		}
+	if err := submitPastStalls(ctx, client, down...); !errors.Is(err, keelwright.ErrRefused) {
+		t.Errorf("a first try with a service that is down: got %v, want ErrRefused", err)
 	}
 	// This also gives any stray prepare the time to arrive.
 	must(client.Commit(ctx, p.op("good")))
@@ -135,7 +143,7 @@ func TestAPanicCostsOneTransaction(t *testing.T) {
 		}
 		return err
 	})
-	wantAborted(t, submit(ctx, client, p.op("panic"), other.op("first")), keelwright.CauseFailed, p.services[0])
+	wantAborted(t, submitPastStalls(ctx, client, p.op("panic"), other.op("first")), keelwright.CauseFailed, p.services[0])
 	if _, err := client.Commit(ctx, p.op("fine"), other.op("second")); err != nil {
 		t.Fatal(err)
 	}
