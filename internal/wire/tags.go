@@ -7,6 +7,8 @@ import (
 )
 
 // Tags are on disks: add to the end, and never reuse one. The top two bits are flags, so 63 is the last.
+// A build hangs up on a tag that it does not know. So once there are releases, a new one must be
+// understood for a release before it is sent, or acceptors cannot be upgraded in turn.
 const (
 	_ = iota
 	tagSubmit
