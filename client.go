@@ -19,17 +19,17 @@ type Client struct {
 	options
 	machine *protocol.Client // touched only in the runner's turns
 	runner  *node.Runner
-	epochs  atomic.Pointer[epochs]
-	spread  spread
+	records map[protocol.AcceptorID]*record // and so is this
+	market  atomic.Pointer[market]
 	retries retryBudget
 
 	closed chan struct{}
 	close  sync.Once
 }
 
-// epochs is where ids can be minted: one epoch for each acceptor that is serving.
-type epochs struct {
-	open     []protocol.Epoch
+// A market is where ids can be minted: one offer for each acceptor that is serving.
+type market struct {
+	offers   []offer
 	since    time.Time
 	replaced chan struct{}
 }
@@ -42,23 +42,34 @@ func Dial(ctx context.Context, profilePath string, opts ...Option) (*Client, err
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{options: o, closed: make(chan struct{})}
-	c.epochs.Store(&epochs{replaced: make(chan struct{})})
-	c.machine = protocol.NewClient(p.GroupSize, n, func(open []protocol.Epoch) {
-		close(c.epochs.Swap(&epochs{open, time.Now(), make(chan struct{})}).replaced)
-	})
+	c := &Client{options: o, records: map[protocol.AcceptorID]*record{}, closed: make(chan struct{})}
+	c.market.Store(&market{replaced: make(chan struct{})})
+	c.machine = protocol.NewClient(p.GroupSize, n, func(open []protocol.Epoch) { c.publish(n, open) })
 	n.Attach(c.machine)
 	if c.runner, err = n.Run(ctx, "", p.Acceptors, n.Step); err != nil {
 		return nil, err
 	}
-	for e := c.epochs.Load(); len(e.open) == 0; e = c.epochs.Load() {
+	for m := c.market.Load(); len(m.offers) == 0; m = c.market.Load() {
 		select {
-		case <-e.replaced:
+		case <-m.replaced:
 		case <-ctx.Done():
 			return nil, errors.Join(fmt.Errorf("no acceptor in %s is serving; are a majority of them running? (%w)", profilePath, ctx.Err()), c.Close())
 		}
 	}
 	return c, nil
+}
+
+// publish replaces the market, in a turn.
+func (c *Client) publish(n *node.Node, open []protocol.Epoch) {
+	offers := make([]offer, len(open))
+	for i, epoch := range open {
+		id := epoch.Series.Group().Acceptor(epoch.Series.Opener())
+		if c.records[id] == nil {
+			c.records[id] = new(record)
+		}
+		offers[i] = offer{epoch, n.Distance(c.machine.Peer(id)), c.records[id]}
+	}
+	close(c.market.Swap(&market{offers, time.Now(), make(chan struct{})}).replaced)
 }
 
 // Close disconnects. Calls that are still waiting return [ErrUnknown].
@@ -81,22 +92,28 @@ func (c *Client) Begin(ctx context.Context, ops ...Op) (*Transaction, error) {
 }
 
 func (c *Client) begin(ctx context.Context, ops []protocol.Op, retries uint8, avoid protocol.GroupID) (*Transaction, error) {
-	e := c.epochs.Load()
-	for ; len(e.open) == 0; e = c.epochs.Load() {
+	m := c.market.Load()
+	for ; len(m.offers) == 0; m = c.market.Load() {
 		select {
-		case <-e.replaced:
+		case <-m.replaced:
 			continue
 		case <-ctx.Done():
-			if time.Since(e.since) < protocol.AcceptorWait { // too soon to blame the acceptors
+			if time.Since(m.since) < protocol.AcceptorWait { // too soon to blame the acceptors
 				return nil, &RefusedError{Cause: CauseTimeout}
 			}
-		case <-time.After(protocol.AcceptorWait - time.Since(e.since)):
+		case <-time.After(protocol.AcceptorWait - time.Since(m.since)):
 		}
 		return nil, &RefusedError{Cause: CauseNoQuorum, RetryAfter: protocol.AcceptorWait}
 	}
-	t := &Transaction{submit: protocol.Submit{Ops: ops, Retries: retries}}
+	var o offer
+	if retries == 0 {
+		o = pick(m.offers)
+	} else { // the best may be the one that has just failed us
+		o = pickAny(m.offers, avoid)
+	}
+	t := &Transaction{submit: protocol.Submit{Ops: ops, Retries: retries}, record: o.record}
 	crand.Read(t.submit.Nonce[:])
-	t.submit.ID = protocol.Mint(c.spread.pick(e.open, avoid), t.submit.Nonce, ops)
+	t.submit.ID = protocol.Mint(o.epoch, t.submit.Nonce, ops)
 	return t, nil
 }
 
@@ -127,9 +144,9 @@ func (c *Client) submit(ctx context.Context, t *Transaction) error {
 			return err
 		}
 	}
-	waiting := c.spread.wait(m.ID)
+	began := t.record.begin()
 	r, err := c.call(ctx, m)
-	waiting.Add(-1)
+	t.record.end(began, r.Outcome == protocol.Committed && !m.Again)
 	switch {
 	case err != nil:
 		return &UnknownError{t.ID(), err}

@@ -122,6 +122,9 @@ func (n *Node) seal(o *outbox) {
 // RoundTrip implements [protocol.Network].
 func (n *Node) RoundTrip(p protocol.Peer) time.Duration { return n.Endpoint.RTT(transport.Peer(p)) }
 
+// Distance is the round trip to a peer when nothing is queued.
+func (n *Node) Distance(p protocol.Peer) time.Duration { return n.Endpoint.LeastRTT(transport.Peer(p)) }
+
 // Connected implements [transport.Handler].
 func (n *Node) Connected(now time.Duration, p transport.Peer, cert *x509.Certificate) {
 	id, err := cluster.IdentityOf(cert)

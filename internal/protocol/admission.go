@@ -124,7 +124,7 @@ func (a *Acceptor) admit(from *session, m Submit) ([]part, *Refusal) {
 		return refuse(Busy, "", "", retryAfterPause)
 	}
 	for _, p := range parts {
-		if p.service.route(a.now, m.ID) == nil && (!m.Again || p.service.routeUnderWay(a.now, m.ID) == nil) {
+		if !a.mayAsk(p.service, m) {
 			return refuse(Unreachable, p.Service, "", retryAfterPause)
 		}
 		if !p.service.allows(allowance(m)) {
@@ -132,6 +132,17 @@ func (a *Acceptor) admit(from *session, m Submit) ([]part, *Refusal) {
 		}
 	}
 	return parts, nil
+}
+
+// mayAsk reports whether a service is within reach for a transaction. If it has just fallen silent,
+// it may be only our link to it that has failed. So the first choice of coordinator passes a new
+// transaction on, and the next gives it a try.
+func (a *Acceptor) mayAsk(svc *service, m Submit) bool {
+	if m.Again {
+		return svc.routeUnderWay(a.now, m.ID) != nil
+	}
+	s := svc.route(a.now, m.ID)
+	return s != nil && (!s.suspect || m.ID.Epoch.Series.Opener() != a.cfg.Self)
 }
 
 // allowance is how far into a limit a transaction may go, in eighths. One that has failed over

@@ -58,6 +58,14 @@ func (cs *contacts) contact(id AcceptorID) *contact {
 	return &cs.groups[id.Group()].members[id.Member()]
 }
 
+// Peer is the session to an acceptor, or 0 if there is none.
+func (cs *contacts) Peer(id AcceptorID) Peer {
+	if _, online := slices.BinarySearch(cs.online, id); !online {
+		return 0
+	}
+	return cs.contact(id).peer
+}
+
 // Layout is what the acceptors have told of the groups.
 func (cs *contacts) Layout() Layout { return cs.layout }
 

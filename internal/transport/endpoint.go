@@ -132,6 +132,14 @@ func (e *Endpoint) RTT(p Peer) time.Duration {
 	return 0
 }
 
+// LeastRTT returns the least round trip to p in the last several seconds, or 0 if the session is over.
+func (e *Endpoint) LeastRTT(p Peer) time.Duration {
+	if s := e.byPeer[p]; s != nil {
+		return min(s.rtt.base[0], s.rtt.base[1], s.rtt.smoothed)
+	}
+	return 0
+}
+
 // Origin reports whether this end dialled p's session, and when its handshake began.
 func (e *Endpoint) Origin(p Peer) (dialed bool, began time.Duration) {
 	if s := e.byPeer[p]; s != nil {
