@@ -135,7 +135,7 @@ func (e *Endpoint) RTT(p Peer) time.Duration {
 // LeastRTT returns the least round trip to p in the last several seconds, or 0 if the session is over.
 func (e *Endpoint) LeastRTT(p Peer) time.Duration {
 	if s := e.byPeer[p]; s != nil {
-		return min(s.rtt.base[0], s.rtt.base[1], s.rtt.smoothed)
+		return s.rtt.lowest()
 	}
 	return 0
 }

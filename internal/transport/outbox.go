@@ -7,6 +7,7 @@ type outgoing struct {
 	segment
 	acked, lost bool
 	spares      int           // copies still to be sent ahead of loss
+	spareAt     time.Duration // the earliest for the next of those
 	packet      uint64        // the counter of the last packet that carried it
 	sentAt      time.Duration // and when that left
 }
@@ -131,6 +132,7 @@ func (o *outbox) fillNew(p *draft, spares int) {
 		}
 		if s.form == formWhole {
 			o.setSpares(s, spares)
+			s.spareAt = p.now
 		}
 		o.sent++
 		o.inFlight += s.size()

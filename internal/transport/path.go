@@ -50,6 +50,9 @@ func (r *roundTrip) observe(sample time.Duration) {
 	r.smoothed += (sample - r.smoothed) / 8
 }
 
+// lowest is the round trip when nothing is queued.
+func (r *roundTrip) lowest() time.Duration { return min(r.base[0], r.base[1], r.smoothed) }
+
 // timeout is how long an acknowledgement can take if nothing is lost.
 func (r *roundTrip) timeout() time.Duration {
 	return r.smoothed + max(3*r.deviation, timerSlack) + ackDelay

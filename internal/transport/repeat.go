@@ -8,9 +8,8 @@ import "time"
 // journal/loss-recovery.md compares this with resending alone.
 
 const (
-	// Loss, in 255ths, from which a message gets one spare copy, and two.
-	lossForOneSpare  = 2
-	lossForTwoSpares = 36
+	// On a link this long a resend takes most of a transaction's wait, so it gets more spares.
+	longRoundTrip = 4 * time.Millisecond
 
 	// allowance is the extra traffic that each spare copy may add, as a share
 	// of what a clean link would have carried. Resends count against it too.
@@ -23,24 +22,32 @@ const (
 	minPatience = 100 * time.Microsecond
 )
 
+// The loss, in 255ths, from which a message gets one spare copy, two, and three. A transaction
+// waits for about twelve messages. On a long link, fewer than one in a hundred should need a resend.
+var (
+	shortLinkSpares = []uint8{2, 36}
+	longLinkSpares  = []uint8{2, 7, 28}
+)
+
 // A repeater decides when spare copies are sent, and keeps their cost in bounds.
 type repeater struct {
-	spares         int     // for each new message
-	packets, bytes float64 // credit
+	spares         int           // for each new message
+	spacing        time.Duration // between its spares, so that one run of losses does not take them all
+	packets, bytes float64       // credit
 
 	lastPacket time.Duration
 	gap        time.Duration // the usual time between packets that spares can ride in
 }
 
-func (r *repeater) setLoss(loss uint8) {
-	switch {
-	case loss >= lossForTwoSpares:
-		r.spares = 2
-	case loss >= lossForOneSpare:
-		r.spares = 1
-	default:
-		r.spares = 0
+func (r *repeater) setPath(loss uint8, leastRTT time.Duration) {
+	steps := shortLinkSpares
+	if leastRTT >= longRoundTrip {
+		steps = longLinkSpares
 	}
+	for r.spares = 0; r.spares < len(steps) && loss >= steps[r.spares]; {
+		r.spares++
+	}
+	r.spacing = leastRTT / 4
 }
 
 // account notes a packet that was sent. extra is the number of its bytes that a
@@ -76,12 +83,13 @@ func (s *session) repeatAt() time.Duration {
 	if o.spares == 0 {
 		return Never
 	}
-	segments := o.inTransit()
-	oldest := 0
-	for segments[oldest].spares == 0 {
-		oldest++
+	due, segments := Never, o.inTransit()
+	for i, left := 0, o.spares; left > 0; i++ {
+		if seg := &segments[i]; seg.spares > 0 {
+			due, left = min(due, seg.spareAt), left-seg.spares
+		}
 	}
-	return segments[oldest].sentAt + s.repeater.wait(s.rtt.smoothed)
+	return due + s.repeater.wait(s.rtt.smoothed)
 }
 
 // transmitSpares sends the spares that have waited long enough.
@@ -105,7 +113,8 @@ func (s *session) fillSpares(p *draft) {
 	}
 	segments := o.inTransit()
 	for i := 0; o.spares > 0 && i < len(segments); i++ {
-		if seg := &segments[i]; seg.spares > 0 && seg.packet != p.counter && p.add(seg) {
+		if seg := &segments[i]; seg.spares > 0 && p.now >= seg.spareAt && seg.packet != p.counter && p.add(seg) {
+			seg.spareAt = p.now + s.repeater.spacing
 			o.setSpares(seg, seg.spares-1)
 			s.e.stats.Repeats++
 		}

@@ -116,7 +116,7 @@ func (s *session) receive(now time.Duration, frame []byte, counter, previous uin
 
 func (s *session) acknowledge(now time.Duration, h *frameHeader) {
 	s.lossOut = h.loss
-	s.repeater.setLoss(h.loss)
+	s.repeater.setPath(h.loss, s.rtt.lowest())
 	if h.largest <= s.delivered {
 		return
 	}
