@@ -64,9 +64,6 @@ const (
 	// One transaction in so many goes anywhere, to find out if a shunned acceptor has recovered.
 	// That is too few to be seen in a p99, or with three acceptors in a p99.9.
 	explorerEvery = 512
-	// waitingSlack keeps the choice random while all is well. The acceptor with the fewest waiting has
-	// usually just answered, and so has just begun a sync that a newcomer would miss.
-	waitingSlack = 12
 	// nearer is the least difference in distance that is worth an uneven load.
 	nearer = 750 * time.Microsecond
 )
@@ -103,7 +100,7 @@ func (o offer) beats(other offer) bool {
 	if o.outclasses(other) || other.outclasses(o) {
 		return o.outclasses(other)
 	}
-	return o.waiting.Load()*5/4+waitingSlack < other.waiting.Load()
+	return o.waiting.Load() < other.waiting.Load()
 }
 
 // outclasses reports whether an acceptor is much the quicker, or is nearer and keeping up.
