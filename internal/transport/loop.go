@@ -52,14 +52,15 @@ type Loop struct {
 	news    bool // something has happened since the last turn began
 	rung    bool // and it cannot wait for the alarm
 	turning bool
-	dozing  bool // only the alarm or Turn begins the next turn
+	deaf    bool // only the alarm or Turn begins the next turn
 	closed  bool
 
 	// Only the goroutine that is taking turns uses these.
-	spare   []func(time.Duration)
-	emit    emitFunc
-	alarmAt time.Duration
-	pace    pace
+	spare    []func(time.Duration)
+	emit     emitFunc
+	alarmAt  time.Duration
+	pace     pace
+	occupied bool
 }
 
 // Listen binds addr, or any port if it is empty, and drives e until Close. The
@@ -81,7 +82,7 @@ func Listen(ctx context.Context, addr string, e *Endpoint, step func(now time.Du
 		origin:     time.Now(),
 		called:     make(chan struct{}, 1),
 		handshakes: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
-		pace:       pace{spareThread: alarm.CanNap && runtime.GOMAXPROCS(0) >= napThreads},
+		pace:       pace{mayNap: alarm.CanNap && runtime.GOMAXPROCS(0) >= napThreads},
 		turning:    true, // nobody may until all is set up
 	}
 	l.changed.L = &l.mu
@@ -127,7 +128,7 @@ func (l *Loop) Do(f func(now time.Duration)) {
 		return
 	}
 	l.calls = append(l.calls, f)
-	if !l.news && !l.turning && !l.dozing {
+	if !l.news && !l.turning && !l.deaf {
 		// The caller does not take the turn itself: it may hold locks, and
 		// callers that come just after it should share its packets.
 		l.summon()
@@ -190,13 +191,13 @@ func (l *Loop) takeTurns(n int) {
 		l.changed.Broadcast()
 		l.mu.Unlock()
 
-		again, dozing := l.turn(calls, n > 1)
+		again, deaf := l.turn(calls, n > 1)
 		clear(calls)
 		l.spare = calls
 
 		l.mu.Lock()
-		l.dozing = dozing
-		l.news = again || l.rung || l.news && !dozing
+		l.deaf = deaf
+		l.news = again || l.rung || l.news && !deaf
 	}
 	l.turning = false
 	l.changed.Broadcast()
@@ -216,11 +217,11 @@ func (l *Loop) summon() {
 
 // Occupied is called from step by an owner that will soon call Turn anyway. Until
 // then, or the time that step returns, packets wake nobody.
-func (l *Loop) Occupied() { l.pace.occupied = true }
+func (l *Loop) Occupied() { l.occupied = true }
 
 // turn reports whether another is needed at once, and whether the next can wait
 // for the alarm whatever happens meanwhile.
-func (l *Loop) turn(calls []func(time.Duration), mayNap bool) (again, dozing bool) {
+func (l *Loop) turn(calls []func(time.Duration), mayNap bool) (again, deaf bool) {
 	began := l.now()
 	packets, more, now := l.receive()
 	for _, f := range calls {
@@ -230,21 +231,22 @@ func (l *Loop) turn(calls []func(time.Duration), mayNap bool) (again, dozing boo
 	next = min(next, l.flush())
 
 	now = l.now()
-	next, dozing = l.pace.after(began, now, packets+len(calls), next)
+	next, how := l.pace.after(began, now, packets+len(calls), next, l.occupied)
+	l.occupied, deaf = false, how != listening
 	if more || next <= now {
-		return true, dozing
+		return true, deaf
 	}
-	if mayNap && l.pace.napping {
+	if mayNap && how == napping {
 		l.socket.listen(false)
 		alarm.Nap(next - now)
-		return true, dozing
+		return true, deaf
 	}
 	if l.alarmAt <= now || next < l.alarmAt || next-alarmTolerance > l.alarmAt {
 		l.alarmAt = next
 		l.alarm.Set(min(next-now, time.Hour))
 	}
-	l.socket.listen(!dozing)
-	return false, dozing
+	l.socket.listen(!deaf)
+	return false, deaf
 }
 
 // receive reads more for a turn the more peers there are. Sending a packet costs many

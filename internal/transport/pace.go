@@ -19,10 +19,7 @@ const (
 
 // pace decides when a Loop's next turn is.
 type pace struct {
-	spareThread  bool
-	occupied     bool // see Loop.Occupied
-	everOccupied bool // such an owner takes its own turns, and a nap would keep it waiting
-	napping      bool // the verdict on the last turn
+	mayNap bool
 
 	busy      bool // the last window had an event for each beat
 	overrun   bool // and its turns left little time over
@@ -31,22 +28,32 @@ type pace struct {
 	windowEnd time.Duration
 }
 
-// after takes a turn's start and end, its packets and calls, and the next timer. It
-// returns when to set the alarm for, and whether to ignore everything else.
-func (p *pace) after(began, ended time.Duration, events int, timer time.Duration) (next time.Duration, doze bool) {
+// A rest is how a Loop spends the time until its next turn.
+type rest uint8
+
+const (
+	listening rest = iota // any packet or call ends it
+	dozing                // only the alarm or Turn does
+	napping               // the thread sleeps through it
+)
+
+// after takes a turn's start and end, its packets and calls, the next timer, and whether the
+// owner is [Loop.Occupied]. It returns when the next turn is due, and how to wait for it.
+func (p *pace) after(began, ended time.Duration, events int, timer time.Duration, occupied bool) (next time.Duration, how rest) {
 	p.events, p.worked = p.events+events, p.worked+ended-began
 	if began >= p.windowEnd {
 		window := paceWindow + began - p.windowEnd
 		p.busy, p.overrun = time.Duration(p.events)*beat >= window, p.worked >= window*2/3
 		p.events, p.worked, p.windowEnd = 0, 0, began+paceWindow
 	}
-	p.napping = p.spareThread && p.busy && !p.occupied && !p.everOccupied
-	switch occupied := p.occupied; {
+	switch {
 	case occupied:
-		p.occupied, p.everOccupied = false, true
-		return max(timer, began+beat), true
+		p.mayNap = false // such an owner takes its own turns, and a nap would keep it waiting
+		return max(timer, began+beat), dozing
+	case p.busy && p.mayNap:
+		return began + beat, napping
 	case p.busy:
-		return began + beat, true
+		return began + beat, dozing
 	}
-	return timer, false
+	return timer, listening
 }
