@@ -29,6 +29,7 @@ import (
 //	hold [from=] [to=] [kind=]          keep matching messages in the network...
 //	release | lose                      ...and deliver or drop them, ending every hold
 //	cut X [from=(...)] | heal           end the sessions between X and others, or let all resume
+//	suspect X from=(...)                X's link reports that others have fallen silent
 //	crash X... | start X... [disk=D]    D is empty, old (as at "backup X") or no-archive
 //	stall X... | resume X...            stop finishing syncs; with "finish", a store's Finish instead
 //	trim X                              checkpoint an acceptor, and trim its log
@@ -127,6 +128,12 @@ func (w *world) doTo(t *testing.T, c command, p *process) {
 			}
 		}
 		w.rewire()
+	case "suspect":
+		for _, l := range p.links {
+			if slices.Contains(c.list("from"), l.other(p).name) {
+				p.machine.Suspected(w.now, l.peer, true)
+			}
+		}
 	case "crash":
 		w.crash(p)
 	case "backup":

@@ -73,3 +73,39 @@ func TestALongHandshakeStepDoesNotHoldUpTheLoop(t *testing.T) {
 	close(h.release)
 	<-h.closed
 }
+
+// A listener that is too busy to answer must not be sent more for it.
+func TestUnansweredKeepalivesAndHandshakesAreRepeatedAtLeisure(t *testing.T) {
+	const peers, mostPerSecond = 60, 300
+	for name, sessionsFirst := range map[string]bool{"keepalives": true, "handshakes": false} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(1, netfault.Conditions{})
+			for range peers - 1 {
+				n.dialer.Dial(n.listener.addr, listenerName)
+			}
+			if sessionsFirst {
+				n.await(t, "every session", time.Second, func() bool { return n.dialer.connects == peers })
+				n.run(100 * ms)
+			}
+			n.listener.paused = true
+			before := n.dialer.Stats().PacketsSent
+			n.run(2 * time.Second)
+			if sent := n.dialer.Stats().PacketsSent - before; sent > 2*mostPerSecond {
+				t.Errorf("sent %d packets in two seconds", sent)
+			}
+			n.listener.resume()
+			n.await(t, "every session", time.Second, func() bool { return n.dialer.Stats().Sessions == peers })
+		})
+	}
+}
+
+func TestIdleSessionsFindARestartedListenerWithinItsWaitForWitnesses(t *testing.T) {
+	const peers = 60
+	n := newNetwork(1, netfault.Conditions{})
+	for range peers - 1 {
+		n.dialer.Dial(n.listener.addr, listenerName)
+	}
+	n.run(time.Second)
+	n.listener.boot()
+	n.await(t, "new sessions", 500*ms, func() bool { return n.dialer.connects == 2*peers })
+}

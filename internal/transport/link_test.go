@@ -187,3 +187,17 @@ func TestDelayThatIsNotOurQueueStarvesNoLane(t *testing.T) {
 		})
 	}
 }
+
+func TestALongLinkSeldomCostsARoundTrip(t *testing.T) {
+	const delay = 5 * ms
+	late := 0
+	latencies := measureLink(t, netfault.Conditions{Loss: 0.05, Delay: delay}, 2000, 40_000).latencies
+	for _, latency := range latencies {
+		if latency > 3*delay {
+			late++
+		}
+	}
+	if late > len(latencies)/1200 { // one spare copy would leave one in 400
+		t.Errorf("%d of %d messages waited for a resend", late, len(latencies))
+	}
+}
