@@ -169,10 +169,11 @@ func (a *Acceptor) chores() {
 // epoch.
 func (a *Acceptor) announce() {
 	epoch, open := a.minting.epoch()
-	if a.hasMajority() {
+	hasMajority := a.hasMajority()
+	if hasMajority {
 		a.majorityAt = a.now
 	}
-	serving := (open || a.stage != Active) && !a.hung(hungWait) && (a.majorityAt == a.now || a.notice.Serving && a.now-a.majorityAt < isolationWait)
+	serving := (open || a.stage != Active) && !a.hung(hungWait) && (hasMajority || a.notice.Serving && a.hadMajorityJustNow())
 	if s := a.series[epoch.Series]; s != nil && !a.canDecideIn(s) {
 		epoch = Epoch{} // a new series is on its way
 	}

@@ -40,6 +40,7 @@ type errand struct {
 	began   Time
 	copies  int // sent and not refused
 	refusal Result
+	missing members // those that refused it for want of a service
 	calls   []*Call
 	place   place // in the window
 }
@@ -128,7 +129,8 @@ func (c *Client) reroute() {
 
 // Receive implements [Machine].
 func (c *Client) Receive(now Time, from Peer, m Message) {
-	if c.hear(now, from, m) == nobody {
+	sender := c.hear(now, from, m)
+	if sender == nobody {
 		return
 	}
 	switch m := m.(type) {
@@ -139,12 +141,12 @@ func (c *Client) Receive(now Time, from Peer, m Message) {
 		}
 	case Refusal:
 		if e := c.pending[m.ID]; e != nil {
-			c.onRefusal(e, m)
+			c.onRefusal(e, sender, m)
 		}
 	}
 }
 
-func (c *Client) onRefusal(e *errand, m Refusal) {
+func (c *Client) onRefusal(e *errand, from AcceptorID, m Refusal) {
 	if e.copies--; !e.refusable() {
 		if e.copies == 0 && e.place != queued {
 			c.dispatch(e)
@@ -162,10 +164,14 @@ func (c *Client) onRefusal(e *errand, m Refusal) {
 	if m.Why.Cause != Invalid || e.refusal.Why.Cause == NoQuorum {
 		e.refusal = Result{Why: m.Why, RetryAfter: m.RetryAfter}
 	}
+	if m.Why.Cause == Unreachable {
+		e.missing.add(from.Member())
+	}
 	switch {
 	case local && c.next(m.ID.Epoch.Series, e.tried) != nobody:
 		c.dispatch(e)
-	case m.Why.Cause == NoQuorum: // most often a moment's stall, whose end will reroute it
+	case m.Why.Cause == NoQuorum, m.Why.Cause == Unreachable && e.missing.count() <= c.size/2:
+		// Most often a moment's stall, or sessions being renewed. The end of either will reroute it.
 		c.moveTo(&e.route, nobody)
 		c.schedule.set(e, e.began+AcceptorWait)
 	default:

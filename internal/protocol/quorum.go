@@ -111,6 +111,18 @@ func (a *Acceptor) reachedJustNow(i Member) bool {
 	return m.session != nil && m.introduced && a.now-m.session.suspectSince < isolationWait
 }
 
+// hadMajorityJustNow reports whether our majority has only fallen silent, and only just. A member
+// whose session has ended is known to be gone, so it gets no such benefit of the doubt.
+func (a *Acceptor) hadMajorityJustNow() bool {
+	set := a.reachableMembers()
+	for i := range Member(a.cfg.Size) {
+		if a.reachedJustNow(i) {
+			set.add(i)
+		}
+	}
+	return a.now-a.majorityAt < isolationWait && a.isMajority(set)
+}
+
 // reviewGroup notes when F+2 members could last have answered, which is when there was no need
 // to trust anybody's disk.
 func (a *Acceptor) reviewGroup() {
