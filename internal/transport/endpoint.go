@@ -199,6 +199,11 @@ func (e *Endpoint) route(now time.Duration, from netip.AddrPort, packet []byte) 
 		case k == kindReset:
 			s.silence.reset = true
 			e.touch(s)
+		case k == kindFinish && !s.rtt.measured:
+			// The dialer has missed our first packet, and any other will do as well.
+			s.ackAt = now
+			e.touch(s)
+			return true
 		}
 		return false
 	}

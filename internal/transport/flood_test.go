@@ -109,3 +109,16 @@ func TestIdleSessionsFindARestartedListenerWithinItsWaitForWitnesses(t *testing.
 	n.listener.boot()
 	n.await(t, "new sessions", 500*ms, func() bool { return n.dialer.connects == 2*peers })
 }
+
+// A crowded listener repeats its first packet at leisure, but a dialer that still asks is answered.
+func TestALostConfirmationCostsOneRepeatOfTheHandshake(t *testing.T) {
+	n := newNetwork(1, netfault.Conditions{})
+	n.listener.crowd()
+	n.run(time.Second)
+	n.dialer.boot()
+	n.listener.onConnect = func(transport.Peer) {
+		n.listener.link.Cut = true
+		n.at(n.now+ms, func() { n.listener.link.Cut = false })
+	}
+	n.await(t, "a session", 30*ms, n.up)
+}

@@ -57,6 +57,7 @@ type host struct {
 	cert                              *x509.Certificate
 	suspect                           bool
 	connects, disconnects, suspicions int
+	onConnect                         func(p transport.Peer)
 	onMessage                         func(msg []byte)
 	onPacket                          func(packet []byte) // sees what the host sends
 }
@@ -147,6 +148,13 @@ func (h *host) boot() {
 	}
 }
 
+// crowd gives a listening host sixty more sessions, with itself.
+func (h *host) crowd() {
+	for range 30 {
+		h.Dial(h.addr, listenerName)
+	}
+}
+
 func (h *host) flush() {
 	switch {
 	case h.paused:
@@ -163,6 +171,13 @@ func (h *host) emit(to netip.AddrPort, packet []byte) {
 	packet = bytes.Clone(packet)
 	if h.onPacket != nil {
 		h.onPacket(packet)
+	}
+	if to == h.addr { // see crowd
+		e := h.Endpoint
+		h.net.at(h.net.now+loopback, func() {
+			e.Receive(h.net.now, h.addr, packet)
+			h.flushAt = h.net.now
+		})
 	}
 	if to != h.other.addr {
 		return
@@ -199,7 +214,9 @@ func (h *host) sendBulk(msg []byte) { h.SendBulk(h.peer, msg); h.flushAt = h.net
 
 func (h *host) Connected(_ time.Duration, p transport.Peer, cert *x509.Certificate) {
 	h.peer, h.cert, h.suspect = p, cert, false
-	h.connects++
+	if h.connects++; h.onConnect != nil {
+		h.onConnect(p)
+	}
 }
 
 func (h *host) Disconnected(_ time.Duration, p transport.Peer) {
