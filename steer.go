@@ -77,9 +77,16 @@ func pick(offers []offer) offer {
 	}
 	a := best.group()
 	b := pickAny(offers, a).group()
+	equals := 0
 	for _, o := range offers {
-		if g := o.group(); (g == a || g == b) && o.beats(best) {
-			best = o
+		switch g := o.group(); {
+		case g != a && g != b:
+		case o.beats(best):
+			best, equals = o, 1
+		case !best.beats(o): // ties go by lot, or every client would favour the same acceptor
+			if equals++; rand.IntN(equals) == 0 {
+				best = o
+			}
 		}
 	}
 	return best

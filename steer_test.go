@@ -23,6 +23,7 @@ func TestPick(t *testing.T) {
 	type share struct{ least, most float64 }
 	var (
 		third    = share{0.25, 0.42}
+		half     = share{0.45, 0.55}
 		explored = share{1.0 / picks, 0.003}
 		all      = share{0.99, 1}
 	)
@@ -37,6 +38,7 @@ func TestPick(t *testing.T) {
 		{"equal members", 1, func([]offer) {}, 1, third},
 		{"equal groups", 3, func([]offer) {}, 3, third},
 		{"a member that keeps us waiting", 1, func(o []offer) { o[0].begin() }, 1, explored},
+		{"one of two idle members", 1, func(o []offer) { o[2].begin() }, 1, half},
 		{"a group that keeps us waiting", 3, func(o []offer) { o[0].begin(); o[1].begin(); o[2].begin() }, 3, explored},
 		{"a slow member, though idle", 1, func(o []offer) {
 			for range 50 {
