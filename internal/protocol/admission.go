@@ -136,13 +136,14 @@ func (a *Acceptor) admit(from *session, m Submit) ([]part, *Refusal) {
 
 // mayAsk reports whether a service is within reach for a transaction. If it has just fallen silent,
 // it may be only our link to it that has failed. So the first choice of coordinator passes a new
-// transaction on, and the next gives it a try.
+// transaction on, if there is anybody to take it, and the next gives it a try.
 func (a *Acceptor) mayAsk(svc *service, m Submit) bool {
 	if m.Again {
 		return svc.routeUnderWay(a.now, m.ID) != nil
 	}
 	s := svc.route(a.now, m.ID)
-	return s != nil && (!s.suspect || m.ID.Epoch.Series.Opener() != a.cfg.Self)
+	passOn := m.ID.Epoch.Series.Opener() == a.cfg.Self && a.cfg.Size > 1
+	return s != nil && !(s.suspect && passOn)
 }
 
 // allowance is how far into a limit a transaction may go, in eighths. One that has failed over
