@@ -10,6 +10,14 @@ import (
 // A Dialer begins to keep a session to an acceptor, and returns how to stop.
 type Dialer func(cluster.Acceptor) (hangUp func())
 
+// layouts is a machine that learns of the groups.
+type layouts interface{ Layout() protocol.Layout }
+
+// choosy is a machine that dials only some acceptors, as an acceptor does.
+type choosy interface {
+	Dials(protocol.AcceptorID) bool
+}
+
 // following keeps a node's sessions in step with what its machine knows of the groups.
 type following struct {
 	seeds  []cluster.Acceptor
@@ -43,14 +51,12 @@ func (n *Node) redial() {
 	if n.layouts != nil {
 		n.layout = n.layouts.Layout()
 	}
-	wanted := cluster.Acceptors(n.seeds, n.layout)
-	if a, ok := n.machine.(interface {
-		Dials(protocol.AcceptorID) bool
-	}); ok {
-		wanted = slices.DeleteFunc(wanted, func(to cluster.Acceptor) bool { return !a.Dials(protocol.AcceptorID(to.ID)) })
-	} else {
-		wanted = slices.DeleteFunc(wanted, func(to cluster.Acceptor) bool { return n.layout.Retired(to.Group()) })
-	}
+	wanted := slices.DeleteFunc(cluster.Acceptors(n.seeds, n.layout), func(to cluster.Acceptor) bool {
+		if m, ok := n.machine.(choosy); ok {
+			return !m.Dials(protocol.AcceptorID(to.ID))
+		}
+		return n.layout.Retired(to.Group())
+	})
 	n.calls = slices.DeleteFunc(n.calls, func(c call) bool {
 		stale := !slices.Contains(wanted, c.to)
 		if stale {

@@ -29,7 +29,6 @@ type guarding struct {
 	keyring   *cluster.Keyring // nil in the simulator
 	visitors  map[transport.Peer]*visitor
 	announced *cluster.Trust // to every visitor
-	hungUp    uint64
 
 	own, earlier cluster.Credential // ours, as of the last sweep
 	ownSince     time.Duration
@@ -58,9 +57,6 @@ func (n *Node) InUse() (all []cluster.Credential) {
 	}
 	return all
 }
-
-// HungUp counts the sessions that were ended for a malformed message or a forged trust list.
-func (n *Node) HungUp() uint64 { return n.hungUp }
 
 // admit reports false if the peer was revoked while its handshake was finishing.
 func (n *Node) admit(p transport.Peer, cert *x509.Certificate) bool {

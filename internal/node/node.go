@@ -25,13 +25,14 @@ type Node struct {
 
 	machine protocol.Machine
 	disks   disks // nil unless the machine is an acceptor
-	layouts interface{ Layout() protocol.Layout }
+	layouts layouts
 	logger  *slog.Logger
 	resolve func(network, address string) (*net.UDPAddr, error)
 	following
 	guarding
 
 	decoder   wire.Decoder
+	hungUp    uint64
 	outboxes  map[protocol.Peer]*outbox
 	latest    map[machineOf]transport.Peer
 	filled    []*outbox
@@ -70,7 +71,7 @@ func New(cfg transport.Config) *Node {
 func (n *Node) Attach(m protocol.Machine) {
 	n.machine = m
 	n.disks, _ = m.(disks)
-	n.layouts, _ = m.(interface{ Layout() protocol.Layout })
+	n.layouts, _ = m.(layouts)
 }
 
 // Step ends a turn: it runs the machine's timers and hands its messages to the endpoint.
@@ -124,6 +125,9 @@ func (n *Node) RoundTrip(p protocol.Peer) time.Duration { return n.Endpoint.RTT(
 
 // Distance is the round trip to a peer when nothing is queued.
 func (n *Node) Distance(p protocol.Peer) time.Duration { return n.Endpoint.LeastRTT(transport.Peer(p)) }
+
+// HungUp counts the sessions that were ended for a malformed message or a forged trust list.
+func (n *Node) HungUp() uint64 { return n.hungUp }
 
 // Connected implements [transport.Handler].
 func (n *Node) Connected(now time.Duration, p transport.Peer, cert *x509.Certificate) {

@@ -148,15 +148,7 @@ func (e *Endpoint) Origin(p Peer) (dialed bool, began time.Duration) {
 	return false, 0
 }
 
-// Backlog returns the bytes queued for p that it has not yet acknowledged.
-func (e *Endpoint) Backlog(p Peer) int {
-	if s := e.byPeer[p]; s != nil {
-		return s.backlog()
-	}
-	return 0
-}
-
-// BulkBacklog is the part of Backlog that was queued by SendBulk.
+// BulkBacklog returns the bytes that SendBulk has queued for p and it has not yet acknowledged.
 func (e *Endpoint) BulkBacklog(p Peer) int {
 	if s := e.byPeer[p]; s != nil {
 		return s.out[laneBulk].backlog

@@ -8,8 +8,8 @@ import (
 
 // keepalive is how long a dialer lets a session idle before it pings. The
 // listener waits half as long again, so normally only one end does. It is also
-// how late an idle dialer can be in finding a restarted listener, which waits
-// just a second for what others remember of its disk.
+// how late an idle dialer can be in finding a restarted listener, plus a leisure
+// for each loss, and an acceptor waits just a second for witnesses to its disk.
 const keepalive = 400 * time.Millisecond
 
 var (

@@ -50,7 +50,8 @@ type Handler interface {
 	// behind. What was queued for it is dropped.
 	Disconnected(now time.Duration, p Peer)
 	// Suspected reports that the peer has not answered for suspiciously long,
-	// or that it answers again. It is a hint, and can be wrong.
+	// or that it answers again. It is a hint, and can be wrong. It can take
+	// seconds unless a message is waiting for the peer.
 	Suspected(now time.Duration, p Peer, suspect bool)
 	// Message delivers msg, which is valid only during the call.
 	Message(now time.Duration, p Peer, msg []byte)
