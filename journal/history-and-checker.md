@@ -67,5 +67,5 @@ What this does not show:
   submitted after the restart. `TestSettle` has cases a millisecond either side of it.
 
 The run also showed something avoidable. The 36 took their locks 1.1 s after the kill, when their clients resubmitted and
-a survivor asked the services to prepare in an epoch for which it had no quorum. Declining to ask would not decide them
-sooner, but they would hold nothing while they wait.
+a survivor asked the services to prepare in an epoch for which it had no quorum. It now declines to ask, which decides them no
+sooner, but they hold nothing while they wait. [lost-disks.md](lost-disks.md) has the wait that remains.

@@ -9,18 +9,32 @@ binding to certificates. These were weighed, not measured.
 
 - **A cookie comes first**, always. It costs a round trip for each session. In return the listener keeps nothing for an
   unproved address and sends it no more than it received, and there is no second mode that runs only under attack.
-- **Only the dialer has a timer**: 20 ms, growing to 80. Pieces of different copies of a flight add up. With 20% loss and a
+- **Only the dialer has a timer**: 20 ms, growing to 80, or to 250 while many of its dials are unanswered. Pieces of different copies of a flight add up. With 20% loss and a
   certificate of 400 names, all 50 seeds of `TestHandshakeSurvivesLoss` connect within its limit of 400 virtual ms.
 - **Keys change every 2^22 packets**, named by the counter's high bits, so rekeying has no messages to lose. All come from
   one secret: there is forward secrecy between sessions, not within one.
 - **A restarted peer answers with an unauthenticated reset.** Anyone who sees a packet can forge one, so it counts only
-  against a session that is already suspected. We considered redialling on suspicion instead; that would send handshakes
+  against a session that is already suspected; before that it only hurries the probes. We considered redialling on suspicion instead; that would send handshakes
   to a listener exactly when it is overloaded.
 
 ## Limits
 
 An idle dialer learns of a quick restart only at its next keepalive, up to 400 ms later (see simulator.md). One that has something to
 send, or whose keepalive fell in the outage, reconnects within 100 ms (`TestRestartedListenerIsNoticed`).
+
+That is with few sessions. A process with 50 or more repeats a keepalive, or a new session's first packet, only every 250 ms, so each
+loss costs that much. A restarted acceptor waits one second for witnesses. This is how many of 500 idle dialers had not got a message
+to a restarted listener with 60 other sessions by then, in virtual time, with a throwaway test:
+
+| | dialer has one session: 5% loss | 20% | it has 60 more: 5% | 20% |
+| --- | --: | --: | --: | --: |
+| all repeats quick | 0 | 0 | 0 | 0 |
+| repeats at leisure | 1 | 2 | 1 | 37 |
+| and the listener answers a repeated *finish* (**kept**) | 0 | 0 | 1 | 25 |
+
+So in a large cluster under heavy loss, one idle witness in twenty comes late. P4 has more room: after a long cut, with 58 other dials
+still unanswered and 20% loss, the slowest of 500 had a message through in 2.5 s, against 0.5 s with quick repeats. Each flight of that
+test's handshake was one packet, and TLS's are several.
 
 Someone on the path can spoil a handshake, as they could by dropping it. A session does not follow a peer to a new
 address: it times out and is dialled again. Eight hosts that held cookies could occupy all 512 pending

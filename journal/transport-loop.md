@@ -1,9 +1,9 @@
 # The loop: whoever is woken takes the turn
 
 Waking a thread costs more than handling a packet, and Go's timers are too coarse for a 1 ms acknowledgement delay.
-We compared two ways to wait.
+We compared two ways to wait. This is the first round; [wake-ups.md](wake-ups.md) has what a busy loop does now.
 
-- **Poller** (kept). The socket and a timerfd sit in Go's own poller. The goroutine that is woken does the whole turn, or
+- **Poller** (kept). A timerfd sits in Go's own poller, as the socket then did. The goroutine that is woken does the whole turn, or
   leaves a note for the one that is doing so. Reads and writes are raw, non-blocking `recvmmsg` and `sendmmsg`.
 - **ppoll.** One goroutine blocks in `ppoll` with a timeout, and the socket is kept out of Go's poller. This was a rough
   prototype of a dozen lines, and was not committed.
@@ -27,5 +27,5 @@ round trip of 0.5 ms, for 29 µs of CPU a packet, both ends included. In the pro
 putting threads to sleep and waking them, 34% is our system calls, and 12% is the Endpoint, encryption included.
 `BenchmarkRoundTrip` takes 28 µs and allocates nothing.
 
-So a turn is what costs, not a message. The loop never holds anything back to make a batch; an owner that would trade
-latency for CPU should do so in its `step`. Batched system calls were not compared with single ones.
+So a turn is what costs, not a message. That is why a busy loop now takes one turn
+a beat, while a quiet one still holds nothing back. Batched system calls were not compared with single ones.
