@@ -32,9 +32,19 @@ to a restarted listener with 60 other sessions by then, in virtual time, with a 
 | repeats at leisure | 1 | 2 | 1 | 37 |
 | and the listener answers a repeated *finish* (**kept**) | 0 | 0 | 1 | 25 |
 
-So in a large cluster under heavy loss, one idle witness in twenty comes late. P4 has more room: after a long cut, with 58 other dials
-still unanswered and 20% loss, the slowest of 500 had a message through in 2.5 s, against 0.5 s with quick repeats. Each flight of that
-test's handshake was one packet, and TLS's are several.
+So in a large cluster under heavy loss, one idle witness in twenty comes late.
+
+Leisure also uses up some of P4's five seconds. These are the slowest of 500 first messages after a cut heals, with real TLS and 20% loss,
+for a dialer whose other dials stay unanswered:
+
+| | 20 such dials | and losses in runs of 4 | 58 such dials | and losses in runs of 4 |
+| --- | --: | --: | --: | --: |
+| all repeats quick | 0.5 s | 1.6 s | 0.5 s | 1.6 s |
+| repeats at leisure | 1.0 s | 2.7 s | 2.4 s | 6.4 s |
+| and a dial that has its cookie counts only others that have (**kept**) | 0.7 s | 2.2 s | 1.6 s | 5.1 s |
+
+The last figure still misses P4, and 3 of those 500 took over 4 s. A run of losses is counted in packets there, so at one knock
+in 250 ms it lasts for seconds.
 
 Someone on the path can spoil a handshake, as they could by dropping it. A session does not follow a peer to a new
 address: it times out and is dialled again. Eight hosts that held cookies could occupy all 512 pending

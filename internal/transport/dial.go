@@ -62,8 +62,11 @@ func (c Call) HangUp() {
 	d.e.dials = slices.DeleteFunc(slices.Clone(d.e.dials), func(other *dial) bool { return other == d })
 }
 
+// answered reports whether an attempt is under way that the listener has given a cookie.
+func (d *dial) answered() bool { return d.attempt != nil && d.attempt.expects != kindCookie }
+
 func (d *dial) tick(now, leastGap time.Duration) (next time.Duration) {
-	if x := d.attempt; x != nil && x.expects != kindCookie && now-x.began >= handshakeTimeout {
+	if d.answered() && now-d.attempt.began >= handshakeTimeout {
 		d.fail(now, errHandshakeTimeout)
 	}
 	if d.session != nil {

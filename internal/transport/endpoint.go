@@ -303,14 +303,21 @@ func (e *Endpoint) tickHandshakes(now time.Duration) (next time.Duration) {
 	if e.listener != nil {
 		next = e.listener.expire(now)
 	}
-	unconnected := 0
+	unconnected, answered := 0, 0
 	for _, d := range e.dials {
 		if d.session == nil {
 			unconnected++
 		}
+		if d.answered() {
+			answered++
+		}
 	}
 	for _, d := range e.dials {
-		next = min(next, d.tick(now, leisure(unconnected)))
+		peers := unconnected
+		if d.answered() { // listeners that are out of reach must not slow the way to one that is not
+			peers = answered
+		}
+		next = min(next, d.tick(now, leisure(peers)))
 	}
 	return next
 }

@@ -122,3 +122,15 @@ func TestALostConfirmationCostsOneRepeatOfTheHandshake(t *testing.T) {
 	}
 	n.await(t, "a session", 30*ms, n.up)
 }
+
+func TestUnreachableListenersDoNotSlowAHandshakeThatIsUnderWay(t *testing.T) {
+	n := newNetwork(1, netfault.Conditions{})
+	for port := range uint16(58) {
+		n.dialer.Dial(netip.AddrPortFrom(netip.MustParseAddr("10.9.9.9"), port+1), listenerName)
+	}
+	n.await(t, "a cookie", ms, func() bool { return n.listener.Stats().PacketsSent == 1 })
+	n.listener.link.Cut = true
+	n.run(5 * ms)
+	n.listener.link.Cut = false
+	n.await(t, "a session", 30*ms, n.up)
+}
