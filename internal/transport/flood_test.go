@@ -76,7 +76,7 @@ func TestALongHandshakeStepDoesNotHoldUpTheLoop(t *testing.T) {
 
 // A listener that is too busy to answer must not be sent more for it.
 func TestUnansweredKeepalivesAndHandshakesAreRepeatedAtLeisure(t *testing.T) {
-	const peers, mostPerSecond = 60, 300
+	const peers, mostPerSecond = 60, 650
 	for name, sessionsFirst := range map[string]bool{"keepalives": true, "handshakes": false} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(1, netfault.Conditions{})

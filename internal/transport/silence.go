@@ -16,7 +16,8 @@ const (
 	giveUpProbes = 20
 
 	leisurePerPeer = 5 * time.Millisecond
-	maxLeisure     = 250 * time.Millisecond
+	// Any longer, and a run of losses could outlast the wait for witnesses, or P4.
+	maxLeisure = 100 * time.Millisecond
 )
 
 // leisure is the least gap before repeating a packet that no message waits for, a
