@@ -116,7 +116,7 @@ func (a *Acceptor) admit(from *session, m Submit) ([]part, *Refusal) {
 	switch {
 	case e != nil && e.sealed(), e == nil && s != nil && s.Closed.has(m.ID.Epoch.Number):
 		return refuse(Stale, "", "", 0)
-	case e == nil, !a.notice.Serving:
+	case e == nil, !a.notice.Serving, !a.hasMajority() && !a.hadMajorityJustNow(): // the notice lags by up to a turn
 		return refuse(NoQuorum, "", "", retryAfterPause)
 	case !a.canDecideIn(s):
 		return refuse(Stale, "", "", 0)
