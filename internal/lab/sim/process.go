@@ -49,7 +49,8 @@ type process struct {
 	spared         bool // no fault may touch it
 
 	peers     map[protocol.Peer]identity
-	witnessed []testimony // the highest that this life has heard for each boot
+	outranked map[protocol.Peer]bool // see rankSessions
+	witnessed []testimony            // the highest that this life has heard for each boot
 }
 
 // socketBuffer is how many packets wait for a paused process.
@@ -82,6 +83,7 @@ func (p *process) transport() transport.Config {
 func (p *process) begin(n *node.Node, m machine, seeds []cluster.Acceptor) {
 	p.w.logf("%s starts", p.name)
 	p.node, p.born, p.turnDue, p.peers, p.witnessed = n, p.w.now, protocol.Never, map[protocol.Peer]identity{}, nil
+	p.outranked = map[protocol.Peer]bool{}
 	p.life++
 	if !p.listens {
 		p.address = netip.AddrPortFrom(p.address.Addr(), p.address.Port()+1)
