@@ -67,6 +67,25 @@ three runs of 5 s each, in turn, on [an idle 32-core machine](../docs/comparison
 Repeating wins the p99 in every run at peak (by 1 to 3 ms) and with delay (by 4 to 25 ms), and the median at 20% loss. It costs
 45 to 70% more bytes, and no CPU that shows. **With bursts it loses**: the same median, and a clearly worse p99 in two runs of three.
 
+## On long links
+
+With one spare, a message in 400 still needs a resend, and so about one transaction in 30. Its p99 then always includes a round
+trip for that. From a round trip of 4 ms a message therefore gets two spares at 3% loss and three at 11%, and they leave a quarter of a round trip apart, so
+that one run of losses does not take them all (`ec373a9`). Single runs of 7 s at 30,000 a second, before → after:
+
+| | p99 | lock p99 | bytes |
+| --- | --- | --- | --- |
+| 5 ms each way | 47.3 → 44.8 | 36.3 → 29.7 | 3,194 → 4,561 |
+| and losses in runs of 4 | 61.2 → 57.6 | 49.0 → 43.5 | 3,233 → 4,364 |
+| or 20% loss | 61.1 → 57.7 | 49.2 → 43.2 | 4,513 → 5,919 |
+| zones 5 ms apart | 35.6 → 34.3 | 35.1 → 29.6 | 3,239 → 3,842 |
+| 1 ms each way, had it applied there | 16.5 → 20.4 | 12.8 → 13.0 | 3,388 → 4,888 |
+
+We expected the first p99 to fall by the whole round trip. But one booking in a hundred is declined, an abort needs phase 1, and so
+it takes four round trips whatever is lost. The last row, which also sent a fifth more packets, set the threshold.
+
+A link that *becomes* long looks like a queue for up to ten seconds, and gets no spares meanwhile. We left that.
+
 ## What went wrong
 
 The first repeating version failed `TestOverloadDoesNotFillTheNetwork`. On a full, lossy link the spares took the place of

@@ -9,7 +9,7 @@ binding to certificates. These were weighed, not measured.
 
 - **A cookie comes first**, always. It costs a round trip for each session. In return the listener keeps nothing for an
   unproved address and sends it no more than it received, and there is no second mode that runs only under attack.
-- **Only the dialer has a timer**: 20 ms, growing to 80, or to 250 while many of its dials are unanswered. Pieces of different copies of a flight add up. With 20% loss and a
+- **Only the dialer has a timer**: 20 ms, growing to 80, or to 100 while many of its dials are unanswered. Pieces of different copies of a flight add up. With 20% loss and a
   certificate of 400 names, all 50 seeds of `TestHandshakeSurvivesLoss` connect within its limit of 400 virtual ms.
 - **Keys change every 2^22 packets**, named by the counter's high bits, so rekeying has no messages to lose. All come from
   one secret: there is forward secrecy between sessions, not within one.
@@ -22,17 +22,15 @@ binding to certificates. These were weighed, not measured.
 An idle dialer learns of a quick restart only at its next keepalive, up to 400 ms later (see simulator.md). One that has something to
 send, or whose keepalive fell in the outage, reconnects within 100 ms (`TestRestartedListenerIsNoticed`).
 
-That is with few sessions. A process with 50 or more repeats a keepalive, or a new session's first packet, only every 250 ms, so each
-loss costs that much. A restarted acceptor waits one second for witnesses. This is how many of 500 idle dialers had not got a message
+That is with few sessions. A process with many [repeats a keepalive at leisure](idle-sessions.md), so each loss costs that much: at first
+up to 250 ms, as in these tables. A restarted acceptor waits one second for witnesses. This is how many of 500 idle dialers had not got a message
 to a restarted listener with 60 other sessions by then, in virtual time, with a throwaway test:
 
 | | dialer has one session: 5% loss | 20% | it has 60 more: 5% | 20% |
 | --- | --: | --: | --: | --: |
 | all repeats quick | 0 | 0 | 0 | 0 |
 | repeats at leisure | 1 | 2 | 1 | 37 |
-| and the listener answers a repeated *finish* (**kept**) | 0 | 0 | 1 | 25 |
-
-So in a large cluster under heavy loss, one idle witness in twenty comes late.
+| and the listener answers a repeated *finish* | 0 | 0 | 1 | 25 |
 
 Leisure also uses up some of P4's five seconds. These are the slowest of 500 first messages after a cut heals, with real TLS and 20% loss,
 for a dialer whose other dials stay unanswered:
@@ -41,10 +39,11 @@ for a dialer whose other dials stay unanswered:
 | --- | --: | --: | --: | --: |
 | all repeats quick | 0.5 s | 1.6 s | 0.5 s | 1.6 s |
 | repeats at leisure | 1.0 s | 2.7 s | 2.4 s | 6.4 s |
-| and a dial that has its cookie counts only others that have (**kept**) | 0.7 s | 2.2 s | 1.6 s | 5.1 s |
+| and a dial that has its cookie counts only others that have | 0.7 s | 2.2 s | 1.6 s | 5.1 s |
 
-The last figure still misses P4, and 3 of those 500 took over 4 s. A run of losses is counted in packets there, so at one knock
-in 250 ms it lasts for seconds.
+The last figure still missed P4. A run of losses is counted in packets there, so at one knock in 250 ms it lasts for seconds.
+**So the cap is now 100 ms.** The last two figures are then 0.7 and 2.1 s. Of 30,500 idle sessions, 61 to a dialer, none was back
+later than a second after a restart at 5% loss, and 19 were at 20%.
 
 Someone on the path can spoil a handshake, as they could by dropping it. A session does not follow a peer to a new
 address: it times out and is dialled again. Eight hosts that held cookies could occupy all 512 pending
