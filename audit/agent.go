@@ -26,7 +26,7 @@ func socketOf(node string) string { return node + ".sock" }
 
 func (r *rig) agentArguments(node string) []string {
 	if _, ok := r.Stores[node]; ok {
-		return []string{"agent", "--service", "cluster/services/" + node + ".toml", "--url", "unix:" + socketOf(node)}
+		return []string{"agent", "--service", serviceProfile(node), "--url", "unix:" + socketOf(node)}
 	}
 	return []string{"agent", "--client", "cluster/client.toml", "--listen", "unix:" + socketOf(node)}
 }

@@ -28,9 +28,14 @@ const (
 	rightPayload = "right-payload"
 	honestAnswer = "honest-answer"
 	workOnce     = "work-once"
+	lastResort   = "last-resort"
+	drains       = "drains"
 	keepsRunning = "keeps-running"
 	exercised    = "exercised"
 )
+
+// drainLimit is how long Serve says that it waits for outcomes, once asked to stop.
+const drainLimit = 5 * time.Second
 
 type violation struct{ promise, tx, detail string }
 
@@ -54,6 +59,7 @@ type checker struct {
 	retention time.Duration
 	end       time.Duration
 	syncs     map[string][]event
+	drains    map[string][]event
 	boots     map[string][]time.Duration
 	epochs    map[string]time.Duration // when the first id of each was seen
 }
@@ -64,6 +70,7 @@ func check(events []event, s settings) verdict {
 		timeline:  newTimeline(events, s.Strict),
 		retention: s.Retention,
 		syncs:     map[string][]event{},
+		drains:    map[string][]event{},
 		boots:     map[string][]time.Duration{},
 		epochs:    map[string]time.Duration{},
 	}
@@ -76,6 +83,11 @@ func check(events []event, s settings) verdict {
 			c.fail(keepsRunning, "", "%s: %s", e.Node, e.Text)
 		case e.Kind == synced:
 			c.syncs[e.Node] = append(c.syncs[e.Node], e)
+		case e.Kind == drained:
+			c.drains[e.Node] = append(c.drains[e.Node], e)
+			if took := e.At - e.Since; took > drainLimit+time.Second { // a second to close its store and exit
+				c.fail(drains, "", "%s took %v to stop", e.Node, took)
+			}
 		case e.Kind == booted:
 			c.boots[e.Node] = append(c.boots[e.Node], e.At)
 		case e.Kind == diskLost:
@@ -106,6 +118,8 @@ func check(events []event, s settings) verdict {
 		for _, e := range tx.events {
 			if e.Kind == told || e.Kind == lookedUp {
 				c.checkAnswer(tx, e)
+			} else if e.Kind == forced {
+				c.checkForce(tx, e)
 			} else if payload, ok := tx.Ops[e.Node]; !ok || (e.Kind == asked || e.Kind == applied) && e.Text != payload {
 				c.fail(rightPayload, tx.Tx, "%s %s %q, but was sent %q", e.Node, e.Kind, e.Text, payload)
 			}
@@ -246,6 +260,14 @@ func (c *checker) checkLock(tx *transaction, service string, from, to time.Durat
 	if to-from > goodSpell {
 		c.counts["locks held over 5 s"]++
 	}
+	for _, d := range c.drains[service] {
+		if from < d.Since && to > d.Since {
+			c.counts["parts drained"]++
+			if to > d.At && d.At-d.Since < drainLimit {
+				c.fail(drains, tx.Tx, "%s stopped after %v, without waiting for the outcome", service, d.At-d.Since)
+			}
+		}
+	}
 	// Stricter than P4: an id that cannot be decided can still be refused before it takes locks.
 	since := origin{minted: tx.Since, diskSince: max(tx.Since, c.epochs[epochOf(tx.Tx)])}
 	wait := c.waited(since, from, to, tx.services())
@@ -272,7 +294,11 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 
 	_, malformed := tx.Ops[noSuchService]
 	switch e.Result {
-	case committed, unknown:
+	case committed:
+	case unknown:
+		if e.Node == inspector && !c.majorityLost(c.epochs[epochOf(tx.Tx)], e.At) {
+			c.fail(answered, tx.Tx, "no answer with everything mended")
+		}
 	case expired:
 		if age := e.At - tx.Since; age < c.retention {
 			c.fail(retained, tx.Tx, "%s %s expired when it was %v old", e.Node, e.Kind, age)
@@ -293,6 +319,23 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		}
 	default:
 		c.fail(honestAnswer, tx.Tx, "%s got an answer that is not one of the five: %s", e.Node, e.Text)
+	}
+}
+
+// checkForce allows force only where no quorum can be left, and lets no client hear of its outcome.
+// checkOutcome holds that outcome, like any other, to what everybody else saw.
+func (c *checker) checkForce(tx *transaction, force event) {
+	c.counts["forced "+force.Result]++
+	if force.Result == refused {
+		return
+	}
+	if !c.majorityLost(c.epochs[epochOf(tx.Tx)], force.At) {
+		c.fail(lastResort, tx.Tx, "forced while a majority still had their disks")
+	}
+	for _, e := range tx.events {
+		if (e.Kind == told || e.Kind == lookedUp) && e.Since > force.At && e.Result == force.Result {
+			c.fail(lastResort, tx.Tx, "%s %s the forced outcome", e.Node, e.Kind)
+		}
 	}
 }
 

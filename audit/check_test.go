@@ -30,7 +30,7 @@ func parse(t *testing.T, text string) []event {
 			continue
 		}
 		e := event{At: seconds(f[0]), Since: seconds(f[0]), Node: f[1], Kind: kind(f[2])}
-		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, restored, voted, learned, released, applied, stillHeld}, e.Kind) {
+		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, restored, voted, learned, released, applied, stillHeld, forced}, e.Kind) {
 			e.Tx, e.Work, e.Text = "t1", "w", "k agree w"
 			e.Ops = map[string]string{"s": e.Text}
 		}
@@ -68,6 +68,7 @@ func TestChecker(t *testing.T) {
 		commit  = vote + "10.5 c told committed; 10.5 s learned committed; 10.6 s released committed; 90 s applied;"
 		late    = vote + "20 s released aborted;" // a lock held for 9.8 s
 		waiting = begin + "18 c told unknown since=10;"
+		lost    = vote + "11 a0 disk-lost; 11 a1 disk-lost; 20 rig forced aborted; 20 s released aborted;"
 		earlier = "9 c begun tx=t0; 9.1 c told aborted tx=t0;" // in t1's epoch
 	)
 	for _, c := range []struct {
@@ -101,6 +102,17 @@ func TestChecker(t *testing.T) {
 		{name: "retried after unknown", record: begin + "11 c told unknown; 12 c begun tx=t2", want: workOnce},
 		{name: "retried after aborted", record: begin + "11 c told aborted; 12 c begun tx=t2"},
 		{name: "a crash", record: "11 a0 broke", want: keepsRunning},
+
+		{name: "forced with two disks lost", record: lost + "30 inspector looked-up unknown since=22"},
+		{name: "forced with one", record: begin + "11 a0 disk-lost; 20 rig forced aborted", want: lastResort},
+		{name: "forced in a later epoch", record: begin + "9 a0 disk-lost; 9 a1 disk-lost; 20 rig forced aborted", want: lastResort},
+		{name: "force refused", record: begin + "11 rig forced refused"},
+		{name: "a client is told the forced outcome", record: lost + "21 d looked-up aborted", want: lastResort},
+		{name: "a client is told the other", record: lost + "21 d looked-up committed", want: oneOutcome},
+		{name: "no answer at the end, with one disk lost", record: begin + "11 a0 disk-lost; 30 inspector looked-up unknown", want: answered},
+		{name: "a drain", record: vote + "12 s released aborted; 12.1 s drained since=11"},
+		{name: "a drain that does not wait", record: vote + "12 s drained since=11; 13 s booted", want: drains},
+		{name: "a drain that waits too long", record: "17.1 s drained since=11", want: drains},
 
 		{name: "a lock within the bound", record: vote + "15.19 s released aborted"},
 		{name: "a lock just over it", record: vote + "15.21 s released aborted", want: locksFreed},

@@ -235,24 +235,20 @@ func (c *client) meddle(ctx context.Context) error {
 
 func (c *client) inspect() error {
 	events, err := readRecord(".")
-	ids := make(chan keelwright.ID)
-	for range 256 {
-		c.calls.Go(func() {
-			for id := range ids {
-				if c.lookUp(id) == unknown {
-					c.record.add(event{Kind: broke, Text: "no answer about " + id.String() + " with everything mended"})
-				}
-			}
-		})
-	}
+	turns := make(chan struct{}, 256)
 	for _, e := range events {
 		if e.Kind == begun {
 			id, err := keelwright.ParseID(e.Tx)
 			must(err)
-			ids <- id
+			turns <- struct{}{}
+			yield := sync.OnceFunc(func() { <-turns })
+			time.AfterFunc(250*time.Millisecond, yield) // one that can have no answer holds up no others
+			c.calls.Go(func() {
+				defer yield()
+				c.lookUp(id)
+			})
 		}
 	}
-	close(ids)
 	c.calls.Wait()
 	return err
 }

@@ -51,6 +51,20 @@ func (r *rig) resume(names ...string) {
 func (r *rig) jam(service string)   { r.tell(service, syscall.SIGUSR1, stuck) }
 func (r *rig) unjam(service string) { r.tell(service, syscall.SIGUSR2, unstuck) }
 
+// drain asks a service to stop, and calls meanwhile. Until it has gone it counts as able to talk.
+func (r *rig) drain(service string, meanwhile func()) {
+	since := now()
+	r.processes[service].mayExit.Store(true)
+	r.tell(service, syscall.SIGTERM, stuck)
+	meanwhile()
+	r.reap(service, patience)
+	end := r.processes[service].ended
+	for _, k := range []kind{down, unstuck} {
+		r.record.add(event{Kind: k, Node: service, Since: end, At: end})
+	}
+	r.record.add(event{Kind: drained, Node: service, Since: since, At: end})
+}
+
 // flood makes a client submit thousands of transactions at once.
 func (r *rig) flood(client string) { r.tell(client, syscall.SIGUSR1, noted) }
 

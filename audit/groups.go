@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -26,25 +27,33 @@ func (r *rig) awaitProfile(command, folder string) string {
 	return filepath.Join(r.dir, "cluster", folder, "acceptor.toml")
 }
 
-func (r *rig) addGroup(group int) []string {
-	var names, addresses []string
-	for i := range r.Acceptors {
-		names = append(names, fmt.Sprint("acceptor-", group*groupStride+i))
-		addresses = append(addresses, r.newAddress().String())
+func acceptorName(group, i int) string { return fmt.Sprint("acceptor-", group*groupStride+i) }
+
+// addGroup starts the new machines, and between the first and the rest calls meanwhile with the
+// command's arguments.
+func (r *rig) addGroup(group int, meanwhile func(add []string)) (names []string) {
+	addresses := r.newAddresses(r.Acceptors)
+	add := addArguments(addresses)
+	wait := r.background(add...)
+	for i, address := range addresses {
+		names = append(names, acceptorName(group, i))
+		r.awaitProfile("add", names[i])
+		r.enrol(group, names[i], address)
 	}
-	wait := r.background("add", "cluster", "--acceptors", strings.Join(addresses, ","))
-	for i, name := range names {
-		r.awaitProfile("add", name)
-		r.enrol(group, name, addresses[i])
-	}
+	r.start(names[0])
+	meanwhile(add)
 	r.start(names...)
 	wait()
 	return names
 }
 
+func addArguments(addresses []string) []string {
+	return []string{"add", "cluster", "--acceptors", strings.Join(addresses, ",")}
+}
+
 // replace gives a dead acceptor's place to a new machine, which the record calls by the same name.
 func (r *rig) replace(name string) {
-	address := r.newAddress().String()
+	address := r.newAddresses(1)[0]
 	wait := r.background("replace", "cluster", "--acceptor", strings.TrimPrefix(name, "acceptor-"), "--with", address, "--timeout", "1s")
 	r.place(name, r.awaitProfile("replace", name+"-replacement-1"), address)
 	r.record.add(event{Kind: diskLost, Node: name, Text: "replaced"})
@@ -68,7 +77,7 @@ func (r *rig) retire(group int, names []string, meanwhile func()) {
 // parts is away from before the retirement until after it, and must learn from the heir.
 func growAndShrink(r *rig) {
 	old := r.shuffled(r.acceptors)
-	young := r.shuffled(r.addGroup(1))
+	young := r.shuffled(r.addGroup(1, func([]string) {}))
 	r.sleep(2, 3)
 	r.kill(old[0], young[0])
 	r.sleep(7, 8)
@@ -92,4 +101,27 @@ func growAndShrink(r *rig) {
 	r.kill(young[1])
 	r.start(away)
 	r.sleep(7, 8)
+}
+
+// mistypedGroup calls off an addition that some processes have already read of, which must leave
+// revoke working. It is too late to call off the next, and the two groups then meet chaos.
+func mistypedGroup(r *rig) {
+	mistyped := addArguments(r.newAddresses(r.Acceptors))
+	r.background(mistyped...)
+	r.awaitProfile("add", acceptorName(1, r.Acceptors-1))
+	r.sleep(1, 2)
+	restarted := []string{r.anyOf(r.acceptors), r.anyOf(r.services()), r.anyOf(r.clients)}
+	r.kill(append(restarted, "add")...)
+	r.start(restarted...)
+	r.sleep(7, 8)
+	r.mustRun(append(mistyped, "--cancel")...)
+	r.rotate(func() { r.withAuthority("revoke", "--replaced") })
+
+	r.addGroup(2, func(add []string) {
+		r.sleep(1, 2)
+		if _, err := r.run(append(add, "--cancel")...); err == nil {
+			panic(abandon{errors.New("an addition was called off though one of its machines runs")})
+		}
+	})
+	chaos(r)
 }

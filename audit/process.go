@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,8 +20,9 @@ type process struct {
 	name    string
 	cmd     *exec.Cmd
 	done    chan struct{}
-	err     error       // how it ended, once done is closed
-	mayExit atomic.Bool // if not, its end breaks a promise
+	err     error         // how it ended, once done is closed
+	ended   time.Duration // and when
+	mayExit atomic.Bool   // if not, its end breaks a promise
 }
 
 func (p *process) exited() bool {

@@ -62,11 +62,13 @@ const (
 	up       kind = "up"        // Node was started or resumed
 	cut      kind = "cut"       // what Node sends to Peer is lost
 	mended   kind = "mended"    // and no longer
-	stuck    kind = "stuck"     // Node's Prepare hangs
+	stuck    kind = "stuck"     // Node's Prepare hangs, or it takes no new work
 	unstuck  kind = "unstuck"   // and no longer
 	booted   kind = "booted"    // a new process has taken Node's place
 	diskLost kind = "disk-lost" // Node came back with a disk that is Text
 	caughtUp kind = "caught-up" // status showed no missing lists
+	drained  kind = "drained"   // Node, a service, was asked to stop at Since, and has
+	forced   kind = "forced"    // force gave Tx the outcome Result, or was refused
 	broke    kind = "broke"     // something failed that a document says will not
 	slowSync kind = "slow-sync" // the rig's own fsync took long
 	slowWake kind = "slow-wake" // its own timer came late

@@ -128,14 +128,11 @@ func (r *rig) setUp() {
 			r.startDatabase(service, d)
 		}
 	}
-	var addresses []string
-	for range r.Acceptors {
-		addresses = append(addresses, r.newAddress().String())
-	}
+	addresses := r.newAddresses(r.Acceptors)
 	r.mustRun("init", "cluster", "--acceptors", strings.Join(addresses, ","), "--services", strings.Join(r.services(), ","),
 		"--retention", r.Retention.String(), fmt.Sprint("--strict=", r.Strict))
 	for i, address := range addresses {
-		r.enrol(0, fmt.Sprintf("acceptor-%d", i), address)
+		r.enrol(0, acceptorName(0, i), address)
 	}
 	r.start(r.acceptors...)
 	r.start(r.services()...)
@@ -160,14 +157,20 @@ func (r *rig) windDown() {
 	r.stop(r.acceptors...)
 }
 
-func (r *rig) everybody() []string {
-	return slices.Concat(r.acceptors, r.services(), r.clients, r.agents(), []string{stranger})
+func (r *rig) everybody() []string { return slices.Concat(r.acceptors, r.users()) }
+
+// users are all the nodes but the acceptors.
+func (r *rig) users() []string {
+	return slices.Concat(r.services(), r.clients, r.agents(), []string{stranger})
 }
 
-// newAddress returns an address to advertise. The next port is the acceptor's own.
-func (r *rig) newAddress() netip.AddrPort {
-	r.port += 2
-	return netip.AddrPortFrom(r.host, r.port)
+// newAddresses returns addresses to advertise. The port after each is the acceptor's own.
+func (r *rig) newAddresses(n int) (addresses []string) {
+	for range n {
+		r.port += 2
+		addresses = append(addresses, netip.AddrPortFrom(r.host, r.port).String())
+	}
+	return addresses
 }
 
 // enrol takes on an acceptor whose folder a command has just made.
@@ -232,6 +235,7 @@ func (r *rig) spawn(name string, mayExit bool, cmd *exec.Cmd, env ...string) *pr
 	p.mayExit.Store(mayExit)
 	go func() {
 		p.err = cmd.Wait()
+		p.ended = now()
 		if !p.mayExit.Load() {
 			r.record.add(event{Kind: broke, Node: name, Text: fmt.Sprint("exited by itself: ", p.err)})
 		}
@@ -271,7 +275,7 @@ func (r *rig) stop(names ...string) {
 		r.processes[name].signal(syscall.SIGTERM)
 	}
 	for _, name := range names {
-		r.reap(name, 30*time.Second)
+		r.reap(name, patience)
 	}
 }
 

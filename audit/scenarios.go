@@ -24,6 +24,8 @@ var throughAgents = settings{Rate: 200, Agents: []string{"billing", "vessel", "c
 // scenarios has the longest first.
 var scenarios = []scenario{
 	{"groups", settings{}, growAndShrink},
+	{"groups-cancel", settings{}, mistypedGroup},
+	{"force", settings{MustSee: []string{"forced committed", "forced aborted", "forced refused"}}, lostMajority},
 	{"retention", settings{Retention: 5 * time.Second, MustSee: []string{"looked-up expired", "parts restored"}}, awayPastRetention},
 	{"bad-disks", settings{}, badDisks},
 	{"bad-disks-5", settings{Acceptors: 5}, badDisks},
@@ -38,6 +40,9 @@ var scenarios = []scenario{
 	{"no-witness-strict", settings{Strict: true}, noWitness},
 	{"restarts", settings{MustSee: []string{"parts restored"}}, restarts},
 	{"stuck", settings{MustSee: []string{"cause " + keelwright.CauseTimeout.String(), "cause " + keelwright.CauseBusy.String()}}, stuckAndOverloaded},
+	{"one-view", settings{}, oneView},
+	{"drain", settings{MustSee: []string{"parts drained"}}, drainInFailover},
+	{"rotation", settings{}, rotation},
 	{"slack", settings{}, slack(0)},
 	{"slack-after-5s", settings{}, slack(5)},
 	{"blackout", settings{}, blackout},
@@ -45,6 +50,7 @@ var scenarios = []scenario{
 	{"sql-restarts", onDatabases, restarts},
 	{"agent-chaos", throughAgents, chaos},
 	{"agent-restarts", throughAgents, restarts},
+	{"agent-rotation", throughAgents, rotation},
 	{"slice", settings{}, slice},
 }
 
@@ -87,6 +93,46 @@ func minority(r *rig) {
 		r.sleep(7, 8)
 		r.mend()
 		r.sleep(0.5, 1.5)
+	}
+}
+
+// oneView cuts each acceptor in turn off from services alone, so that to its clients and its peers
+// it looks well. The other two are a majority, so nothing may be refused on its word.
+func oneView(r *rig) {
+	r.sleep(3, 4)
+	for i, a := range r.shuffled(r.acceptors) {
+		for _, service := range r.shuffled(r.services())[:1+r.random.IntN(len(r.Stores))] {
+			if i != 0 {
+				r.cut(a, service)
+			}
+			if i != 1 {
+				r.cut(service, a)
+			}
+		}
+		r.sleep(7, 8)
+		r.mend()
+		r.sleep(5, 6)
+	}
+}
+
+// drainInFailover stops a service that is waiting for outcomes, and takes an acceptor away under it.
+func drainInFailover(r *rig) {
+	for _, hurt := range []func(...string){r.kill, r.pause, r.isolate} {
+		for _, a := range r.shuffled(r.acceptors) {
+			s := r.shuffled(r.services())
+			r.jam(s[1])
+			r.sleep(0.2, 0.4)
+			r.drain(s[0], func() {
+				r.sleep(0, 0.1)
+				hurt(a)
+				r.sleep(0, 0.5)
+				r.unjam(s[1])
+			})
+			r.mend()
+			r.start(a, s[0])
+			r.resume(a)
+			r.sleep(2, 3)
+		}
 	}
 }
 
@@ -141,7 +187,7 @@ func restarts(r *rig) {
 // chaos overlaps faults of every kind but those of disks, with calm spells in which P4 falls due.
 func chaos(r *rig) {
 	for range 4 {
-		nodes := r.shuffled(slices.Concat(r.acceptors, r.shuffled(r.everybody()[r.Acceptors:])[:3]))
+		nodes := r.shuffled(slices.Concat(r.acceptors, r.shuffled(r.users())[:3]))
 		var paused []string
 		for _, name := range nodes[:2+r.random.IntN(4)] {
 			switch r.random.IntN(6) {
@@ -224,7 +270,7 @@ func badDiskAndOutage(r *rig) {
 func noWitness(r *rig) {
 	for range 2 {
 		a := r.shuffled(r.acceptors)
-		others := r.everybody()[r.Acceptors:]
+		others := r.users()
 		r.isolate(a[1])
 		r.sleep(0.5, 1)
 		r.loseDisk(a[0], "old", func() {

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -107,6 +106,8 @@ func (w *watched) Sync(ctx context.Context) error {
 	return nil
 }
 
+func serviceProfile(service string) string { return "cluster/services/" + service + ".toml" }
+
 // serve is a participant's process.
 func serve(ctx context.Context, s settings, service string, record *recorder) error {
 	st, err := stores[s.Stores[service]](".", service)
@@ -133,7 +134,7 @@ func serve(ctx context.Context, s settings, service string, record *recorder) er
 	if slices.Contains(s.Agents, service) {
 		return errors.Join(serveHTTP(ctx, service, w), st.Close())
 	}
-	err = keelwright.Serve(ctx, filepath.Join("cluster", "services", service+".toml"), w, keelwright.WithTrace(keelwright.Trace{
+	err = keelwright.Serve(ctx, serviceProfile(service), w, keelwright.WithTrace(keelwright.Trace{
 		Vote: func(part keelwright.Part, yes bool) {
 			record.add(event{Kind: voted, Tx: part.Tx.String(), Result: map[bool]string{true: prepared, false: aborted}[yes]})
 		},

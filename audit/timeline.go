@@ -170,6 +170,13 @@ func (tl *timeline) hasDisk(m *member, since, at time.Duration) bool {
 	return true
 }
 
+// majorityLost reports whether any group lost a majority of its disks in the stretch.
+func (tl *timeline) majorityLost(from, to time.Duration) bool {
+	return tl.anyMajority(func(m *member) bool {
+		return slices.ContainsFunc(m.losses, func(t time.Duration) bool { return from < t && t < to })
+	})
+}
+
 // couldSave reports whether any group had a majority that was, at some time in the stretch,
 // neither stopped nor cut off from everyone.
 func (tl *timeline) couldSave(from, to time.Duration) bool {
@@ -183,14 +190,18 @@ func (tl *timeline) couldSave(from, to time.Duration) bool {
 			silent[o.peer] = true
 		}
 	}
+	return tl.anyMajority(func(m *member) bool { return !silent[m.name] })
+}
+
+func (tl *timeline) anyMajority(is func(*member) bool) bool {
 	for _, group := range tl.groups {
-		heard := 0
+		n := 0
 		for _, m := range group {
-			if !silent[m.name] {
-				heard++
+			if is(m) {
+				n++
 			}
 		}
-		if heard > len(group)/2 {
+		if n > len(group)/2 {
 			return true
 		}
 	}

@@ -1,0 +1,101 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// held asks the services what they have held for a while, and gives for each such transaction the
+// outcome that the runbook has the operator force.
+func (r *rig) held(atLeast time.Duration) map[string]string {
+	events, err := readRecord(r.dir)
+	must(err)
+	type part struct{ tx, service string }
+	locks, known := map[part]time.Duration{}, map[string]string{}
+	for _, e := range events {
+		switch e.Kind {
+		case locked, restored:
+			locks[part{e.Tx, e.Node}] = e.At
+		case released:
+			delete(locks, part{e.Tx, e.Node})
+		}
+		if e.Result == committed && e.Kind != learned {
+			known[e.Tx] = committed
+		}
+	}
+	held := map[string]string{}
+	for p, since := range locks {
+		if now()-since >= atLeast {
+			held[p.tx] = cmp.Or(known[p.tx], aborted)
+		}
+	}
+	return held
+}
+
+func (r *rig) force(tx, outcome string) {
+	e := event{Kind: forced, Tx: tx, Since: now(), Result: outcome}
+	flag := map[string]string{committed: "--commit", aborted: "--abort"}[outcome]
+	if _, err := r.run("force", tx, flag, "--profile", "cluster/admin.toml", "--timeout", "1s"); err != nil {
+		e.Result, e.Text = refused, err.Error()
+	}
+	r.record.add(e)
+}
+
+// forceTooSoon is an operator who reaches for force when a few transactions are merely slow.
+func (r *rig) forceTooSoon() {
+	held := r.held(100 * time.Millisecond)
+	for _, tx := range slices.Sorted(maps.Keys(held))[:min(3, len(held))] {
+		r.force(tx, held[tx])
+	}
+}
+
+// lostMajority tries force at each step on the way to losing a majority of the disks, and then
+// follows the runbook. The disk that is left has not heard of the last commits.
+func lostMajority(r *rig) {
+	a, service := r.shuffled(r.acceptors), r.anyOf(r.services())
+	whileSlow := func(hurt func()) {
+		r.jam(service)
+		r.sleep(0.3, 0.5)
+		hurt()
+		r.forceTooSoon()
+		r.unjam(service)
+	}
+	whileSlow(func() {})
+	r.sleep(2, 3)
+	whileSlow(func() { r.kill(a[1], a[2]) })
+	r.startEmpty(a[1])
+	r.sleep(2, 3)
+	r.forceTooSoon()
+	r.start(a[2])
+	r.forceTooSoon()
+	r.awaitSlack()
+
+	a = r.shuffled(a)
+	r.isolate(a[0])
+	r.sleep(2, 3)
+	r.jam(service)
+	r.sleep(0.2, 0.3)
+	r.cut(everyone, service) // it votes, and does not hear the outcomes
+	r.unjam(service)
+	r.sleep(0.2, 0.3)
+	r.kill(a[1], a[2])
+	r.mend()
+	r.startEmpty(a[1])
+	r.startEmpty(a[2])
+	r.sleep(7, 8)
+	r.await("force to release every lock", func() bool {
+		held := r.held(goodSpell)
+		for tx, outcome := range held {
+			r.force(tx, outcome)
+		}
+		return len(held) == 0
+	})
+
+	whileSlow(func() {}) // later transactions have a quorum again
+	r.kill(r.anyOf(a))
+	r.sleep(7, 8)
+}
