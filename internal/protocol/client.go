@@ -40,7 +40,8 @@ type errand struct {
 	began   Time
 	copies  int // sent and not refused
 	refusal Result
-	missing members // those that refused it for want of a service
+	absent  string  // the service for want of which it was last refused
+	missing members // those that refused it for want of that one
 	calls   []*Call
 	place   place // in the window
 }
@@ -165,15 +166,21 @@ func (c *Client) onRefusal(e *errand, from AcceptorID, m Refusal) {
 		e.refusal = Result{Why: m.Why, RetryAfter: m.RetryAfter}
 	}
 	if m.Why.Cause == Unreachable {
+		if m.Why.Service != e.absent {
+			e.absent, e.missing = m.Why.Service, 0
+		}
 		e.missing.add(from.Member())
 	}
 	switch {
 	case local && c.next(m.ID.Epoch.Series, e.tried) != nobody:
 		c.dispatch(e)
-	case m.Why.Cause == NoQuorum, m.Why.Cause == Unreachable && e.missing.count() <= c.size/2:
-		// Most often a moment's stall, or sessions being renewed. The end of either will reroute it.
+	case m.Why.Cause == NoQuorum: // most often a moment's stall, whose end will reroute it
 		c.moveTo(&e.route, nobody)
 		c.schedule.set(e, e.began+AcceptorWait)
+	case m.Why.Cause == Unreachable && e.missing.count() <= c.size/2:
+		// Most often a session being renewed. We will not hear when that is over, so we ask again.
+		c.moveTo(&e.route, nobody)
+		c.schedule.set(e, min(c.now+retryInterval, e.began+AcceptorWait))
 	default:
 		c.finish(e, e.refusal)
 	}
