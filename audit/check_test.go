@@ -110,6 +110,7 @@ func TestChecker(t *testing.T) {
 		{name: "a client is told the forced outcome", record: lost + "21 d looked-up aborted", want: lastResort},
 		{name: "a client is told the other", record: lost + "21 d looked-up committed", want: oneOutcome},
 		{name: "no answer at the end, with one disk lost", record: begin + "11 a0 disk-lost; 30 inspector looked-up unknown", want: answered},
+		{name: "or two, one at a time", record: begin + "11 a0 disk-lost; 12 rig caught-up; 13 a1 disk-lost; 30 inspector looked-up unknown", want: answered},
 		{name: "a drain", record: vote + "12 s released aborted; 12.1 s drained since=11"},
 		{name: "a drain that does not wait", record: vote + "12 s drained since=11; 13 s booted", want: drains},
 		{name: "a drain that waits too long", record: "17.1 s drained since=11", want: drains},

@@ -170,8 +170,14 @@ func (tl *timeline) hasDisk(m *member, since, at time.Duration) bool {
 	return true
 }
 
-// majorityLost reports whether any group lost a majority of its disks in the stretch.
+// majorityLost reports whether any group lost a majority of its disks in the stretch, and has not
+// caught up since. Disks that are lost one at a time do not add up.
 func (tl *timeline) majorityLost(from, to time.Duration) bool {
+	for _, t := range tl.catchUps {
+		if t < to {
+			from = max(from, t)
+		}
+	}
 	return tl.anyMajority(func(m *member) bool {
 		return slices.ContainsFunc(m.losses, func(t time.Duration) bool { return from < t && t < to })
 	})
