@@ -17,11 +17,12 @@ import (
 // A Client submits transactions. It is safe for concurrent use, and one is enough for a process.
 type Client struct {
 	options
-	machine *protocol.Client // touched only in the runner's turns
-	runner  *node.Runner
-	records map[protocol.AcceptorID]*record // and so is this
-	market  atomic.Pointer[market]
-	retries retryBudget
+	machine     *protocol.Client // touched only in the runner's turns
+	runner      *node.Runner
+	records     map[protocol.AcceptorID]*record // and so is this
+	market      atomic.Pointer[market]
+	retries     retryBudget
+	submissions atomic.Int32 // that have yet to return
 
 	closed chan struct{}
 	close  sync.Once
@@ -192,6 +193,14 @@ func (c *Client) Lookup(ctx context.Context, id ID) (Outcome, error) {
 func (c *Client) call(ctx context.Context, m protocol.Submit) (protocol.Result, error) {
 	if err := ctx.Err(); err != nil {
 		return protocol.Result{}, err
+	}
+	if len(m.Ops) > 0 {
+		// What would be refused in the next turn is refused without waiting for it. In a process
+		// that is short of CPU, every goroutine that waits makes that turn later still.
+		defer c.submissions.Add(-1)
+		if c.submissions.Add(1) > protocol.MaxSubmissions && !m.Again {
+			return protocol.Overloaded, nil
+		}
 	}
 	done := make(chan protocol.Result, 1)
 	call := &protocol.Call{Submit: m, Done: func(r protocol.Result) { done <- r }}

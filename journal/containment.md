@@ -34,3 +34,22 @@ refused at once. A transaction fails over at most once in 100 ms.
 
 To check that none of this turns a stall into a storm, we paused processes at peak. Pausing all acceptors for 10 ms and
 25 ms gave that second a p99 of 14 and 33 ms, against 9 to 12 without, and nothing failed.
+
+## When the client is what is overloaded
+
+At 460,000 bookings a second on separate machines, one of sixteen client processes ran out of CPU and committed almost nothing
+from then on. 828 transactions that were decided within a second went untold for up to 8 s, which breaks P4. We suspected Go's
+scheduler, and it was half the cause. A turn ran every call that was waiting, but read one batch of packets. With thousands of goroutines
+ahead of it the loop got a few turns a second, and so never reached the outcomes in its socket.
+
+We reproduced it with one client on one thread, offered 110,000 a second for 11 s. One run each, on a busy machine:
+
+| | P4 violations | longest wait for an answer | commits |
+| --- | --: | --: | --- |
+| as it was | 9,326 | 10.4 s | none in most seconds |
+| each call earns the turn a packet | 4,891 | 7.2 s | none in half of them |
+| and beyond 20,480 submissions a caller is refused without waiting for a turn | 0 | 4.3 s | 150 to 19,000 a second |
+| beyond 8,192 (**kept**) | 0 | 2.9 s | 16,000 to 36,000 a second |
+
+The price is that one client can no longer be handed more than 8,192 transactions at once. And a process can still bury its own loop,
+with goroutines that have nothing to do with us.

@@ -26,9 +26,14 @@ const (
 const (
 	minWindow, maxWindow = 4, 4096
 	maxWindowBytes       = 8 << 20
-	maxLine              = 1 << 14
 	standingLine         = 50 * time.Millisecond
 )
+
+// MaxSubmissions is the most that a client holds, in its window and in line.
+const MaxSubmissions = 2 * maxWindow
+
+// Overloaded is a client's own refusal of what it has no room for.
+var Overloaded = Result{Why: Why{Cause: Busy}, RetryAfter: retryAfterPause}
 
 // In a steady overload, one transaction is turned away for every eight decided.
 func (w *window) narrow() { w.eighths = max(min(w.eighths, 8*w.inFlight)-8, 8*minWindow) }
@@ -48,13 +53,12 @@ func (c *Client) enqueue(e *errand) {
 	w.vacate(e)
 	c.moveTo(&e.route, nobody)
 	e.tried = 0
-	busy := Result{Why: Why{Cause: Busy}, RetryAfter: retryAfterPause}
-	standing := len(w.line) >= maxLine || len(w.line) > 0 && c.now-w.line[0].began >= standingLine
+	standing := len(w.line) >= MaxSubmissions || len(w.line) > 0 && c.now-w.line[0].began >= standingLine
 	if e.refusable() && (standing || c.now-e.began >= AcceptorWait) {
-		c.finish(e, busy)
+		c.finish(e, Overloaded)
 		return
 	}
-	e.place, e.refusal = queued, busy
+	e.place, e.refusal = queued, Overloaded
 	w.line = append(w.line, e)
 	c.schedule.set(e, max(e.began+AcceptorWait, c.now))
 }

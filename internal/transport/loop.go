@@ -16,7 +16,7 @@ import (
 const (
 	// batchPackets is the most that one system call reads or writes.
 	batchPackets = 64
-	// packetsPerPeer is the most that a turn reads, once that is more than a batch.
+	// packetsPerPeer bounds what a turn reads, once that is more than a batch.
 	packetsPerPeer = 2
 	// maxCalls bounds the functions waiting for a turn. Do blocks beyond it.
 	maxCalls = 1 << 16
@@ -223,7 +223,7 @@ func (l *Loop) Occupied() { l.occupied = true }
 // for the alarm whatever happens meanwhile.
 func (l *Loop) turn(calls []func(time.Duration), mayNap bool) (again, deaf bool) {
 	began := l.now()
-	packets, more, now := l.receive()
+	packets, more, now := l.receive(len(calls))
 	for _, f := range calls {
 		f(now)
 	}
@@ -252,8 +252,8 @@ func (l *Loop) turn(calls []func(time.Duration), mayNap bool) (again, deaf bool)
 // receive reads more for a turn the more peers there are. Sending a packet costs many
 // times what receiving one does, and a flush sends about one to each peer however much
 // it has to say. With hundreds of peers, a Loop that flushed after every batch would
-// never catch up.
-func (l *Loop) receive() (count int, more bool, now time.Duration) {
+// never catch up. Nor would one whose turns are long with calls, so each earns a packet too.
+func (l *Loop) receive(calls int) (count int, more bool, now time.Duration) {
 	for {
 		packets := l.socket.read()
 		now = l.now()
@@ -261,7 +261,7 @@ func (l *Loop) receive() (count int, more bool, now time.Duration) {
 			l.endpoint.Receive(now, p.Addr, p.Data)
 		}
 		count += len(packets)
-		if more = len(packets) == batchPackets; !more || count >= packetsPerPeer*len(l.endpoint.byPeer) {
+		if more = len(packets) == batchPackets; !more || count >= packetsPerPeer*len(l.endpoint.byPeer)+calls {
 			return count, more, now
 		}
 	}

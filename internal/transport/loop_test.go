@@ -3,6 +3,7 @@ package transport_test
 import (
 	"context"
 	"crypto/x509"
+	"net"
 	"net/netip"
 	"sync"
 	"testing"
@@ -164,5 +165,27 @@ func BenchmarkRoundTrip(b *testing.B) {
 	for b.Loop() {
 		client.Do(send)
 		<-echoes
+	}
+}
+
+func TestAFloodOfCallsDoesNotKeepPacketsWaiting(t *testing.T) {
+	const packets = 100 // more than a batch, and fewer than the smallest socket buffer holds
+	p := start(t.Context(), t, "127.0.0.1:0", transport.Config{Handshaker: toyHandshaker{}}, echo)
+	stranger, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(p.Addr()))
+	check(t, err)
+	defer stranger.Close()
+
+	turning, release, read := make(chan bool), make(chan bool), make(chan uint64, packets)
+	p.Do(func(time.Duration) { turning <- true; <-release })
+	receive(t, "a turn", turning)
+	for range packets {
+		_, err := stranger.Write([]byte("noise"))
+		check(t, err)
+		p.Do(func(time.Duration) { read <- p.endpoint.Stats().PacketsReceived })
+	}
+	time.Sleep(100 * time.Millisecond) // a busy kernel may put off delivery
+	close(release)
+	if n := receive(t, "the next turn", read); n != packets {
+		t.Errorf("a turn with %d calls read %d of as many packets", packets, n)
 	}
 }

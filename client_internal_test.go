@@ -1,0 +1,21 @@
+package keelwright
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// The client has no runner, so a submission that waited for a turn would panic.
+func TestAFullClientRefusesWithoutWaitingForATurn(t *testing.T) {
+	c := new(Client)
+	c.submissions.Store(protocol.MaxSubmissions)
+	err := c.Submit(t.Context(), &Transaction{submit: protocol.Submit{Ops: []protocol.Op{{Service: "yard"}}}})
+	if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.Cause != CauseBusy {
+		t.Errorf("got %v, want a refusal for being busy", err)
+	}
+	if n := c.submissions.Load(); n != protocol.MaxSubmissions {
+		t.Errorf("%d submissions are counted, want %d", n, protocol.MaxSubmissions)
+	}
+}
