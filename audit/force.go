@@ -12,24 +12,23 @@ import (
 // held asks the services what they have held for a while, and gives for each such transaction the
 // outcome that the runbook has the operator force.
 func (r *rig) held(atLeast time.Duration) map[string]string {
-	events, err := readRecord(r.dir)
-	must(err)
 	type part struct{ tx, service string }
-	locks, known := map[part]time.Duration{}, map[string]string{}
-	for _, e := range events {
-		switch e.Kind {
+	locks, releases, known := map[part]time.Duration{}, map[part]time.Duration{}, map[string]string{}
+	before := now() - atLeast
+	must(scanRecord(r.dir, func(e event) {
+		switch p := (part{e.Tx, e.Node}); e.Kind {
 		case locked, restored:
-			locks[part{e.Tx, e.Node}] = e.At
+			locks[p] = max(locks[p], e.At)
 		case released:
-			delete(locks, part{e.Tx, e.Node})
+			releases[p] = max(releases[p], e.At)
 		}
 		if e.Result == committed && e.Kind != learned {
 			known[e.Tx] = committed
 		}
-	}
+	}))
 	held := map[string]string{}
 	for p, since := range locks {
-		if now()-since >= atLeast {
+		if releases[p] < since && since <= before {
 			held[p.tx] = cmp.Or(known[p.tx], aborted)
 		}
 	}

@@ -101,6 +101,11 @@ func auditAll() error {
 		return err
 	}
 
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+
 	var runs errgroup.Group
 	var failed atomic.Int32
 	runs.SetLimit(*parallel)
@@ -114,8 +119,10 @@ func auditAll() error {
 			dir, s := filepath.Join(root, sc.name), sc.complete(cmp.Or(*seed, freshSeed()), *rate)
 			fmt.Printf("run  %s, seed %d\n", sc.name, s.Seed)
 			play(*binary, dir, s, sc.script)
-			report, passed := judge(dir)
-			if fmt.Print(report); !passed {
+			// In a process of its own, or it would stall the proxies of the other scenarios.
+			report, err := exec.Command(self, "-check", dir).CombinedOutput()
+			passed := err == nil
+			if fmt.Printf("%s", report); !passed {
 				failed.Add(1)
 			}
 			if !passed || *keep {

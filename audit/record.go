@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -125,20 +126,21 @@ func (r *recorder) add(e event) {
 	must(err)
 }
 
-// readRecord merges what the processes of one run wrote, in order of time.
-func readRecord(dir string) ([]event, error) {
-	names, err := filepath.Glob(filepath.Join(dir, "record", "*.jsonl"))
-	if err != nil {
-		return nil, err
-	}
-	var events []event
-	for _, name := range names {
-		if err := readLines(name, func(e event) { events = append(events, e) }); err != nil {
-			return nil, err
-		}
-	}
+// readRecord merges what the processes of one run wrote, in order of time. Growing so large a slice
+// can stall the whole process, so one that runs a proxy must use scanRecord.
+func readRecord(dir string) (events []event, err error) {
+	err = scanRecord(dir, func(e event) { events = append(events, e) })
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.At, b.At) })
-	return events, nil
+	return events, err
+}
+
+// scanRecord visits every event, in no particular order.
+func scanRecord(dir string, each func(event)) error {
+	names, err := filepath.Glob(filepath.Join(dir, "record", "*.jsonl"))
+	for _, name := range names {
+		err = errors.Join(err, readLines(name, each))
+	}
+	return err
 }
 
 // readLines decodes a file of JSON lines, but for a last one that a kill cut short.
