@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -32,6 +33,8 @@ type job struct {
 	part    protocol.Part
 	outcome protocol.Outcome
 	err     error
+
+	returned atomic.Bool
 }
 
 func publicPart(part protocol.Part) Part { return Part{part.ID.Bytes(), part.Service} }
@@ -61,7 +64,30 @@ func (p *participant) Prepare(part protocol.Part, payload []byte, priority uint6
 	p.preparing[part] = j
 }
 
-func (p *participant) Interrupt(part protocol.Part) { p.preparing[part].ctx.end() }
+func (p *participant) Interrupt(part protocol.Part) {
+	j := p.preparing[part]
+	j.ctx.end()
+	if store, ok := p.store.(Evictor); ok {
+		p.evictLater(store, j)
+	}
+}
+
+// evictAfter is how long an interrupted Prepare has to return by itself.
+const evictAfter = 100 * time.Millisecond
+
+func (p *participant) evictLater(store Evictor, j *job) {
+	time.AfterFunc(evictAfter, func() {
+		if j.returned.Load() || p.ctx.Err() != nil {
+			return
+		}
+		_ = p.guard(func() error {
+			if !store.Evict(j.request.Part) {
+				p.evictLater(store, j)
+			}
+			return nil
+		})
+	})
+}
 
 func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 	p.newJob(finishJob, part).outcome = outcome
@@ -72,6 +98,7 @@ func (p *participant) Sync() { p.newJob(syncJob, protocol.Part{}) }
 // run does a job, on one of the crew's workers.
 func (p *participant) run(j *job) {
 	defer j.ctx.end()
+	defer j.returned.Store(true)
 	if j.kind == finishJob && p.trace.Learn != nil {
 		p.trace.Learn(j.request.Part, Outcome(j.outcome))
 	}

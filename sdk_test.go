@@ -179,6 +179,34 @@ func TestAHangCostsOneTransaction(t *testing.T) {
 	other.wantApplied(t, 1, "second")
 }
 
+func TestAHungHandlerLosesItsLocks(t *testing.T) {
+	ctx, client := dial(t)
+	hang, late := make(chan struct{}), make(chan error, 1)
+	var first atomic.Bool
+	p := serve(t, 1, func(ctx context.Context, tx *embedded.Tx, req keelwright.Request) error {
+		err := put(ctx, tx, req)
+		if !first.Swap(true) {
+			<-hang // ignoring its context, with the key locked
+			late <- tx.Put("late", nil)
+			return nil // and ignoring the error
+		}
+		return err
+	})
+	release := sync.OnceFunc(func() { close(hang) })
+	defer release()
+	wantAborted(t, submit(ctx, client, p.op("key")), keelwright.CauseTimeout, p.services[0])
+	for submit(ctx, client, p.op("key")) != nil {
+		if time.Sleep(10 * time.Millisecond); ctx.Err() != nil {
+			t.Fatal("the key stayed locked")
+		}
+	}
+	release()
+	if <-late == nil {
+		t.Error("a handler that had lost its locks took another")
+	}
+	p.wantApplied(t, 1, "key")
+}
+
 func TestResubmitAndLookup(t *testing.T) {
 	ctx, client := dial(t)
 	var declined atomic.Bool

@@ -72,6 +72,14 @@ type Store interface {
 	Sync(ctx context.Context) error
 }
 
+// An Evictor is a [Store] whose locks do not wait for a handler that hangs. If a Prepare has not
+// returned a moment after its context ended, [Serve] calls Evict until it returns true or Prepare does.
+type Evictor interface {
+	// Evict releases the locks of a running Prepare, which must then fail, and reports whether it
+	// did. It does nothing to a part that is held, or may be.
+	Evict(part Part) bool
+}
+
 var (
 	// ErrConflict is Prepare's answer when another transaction holds what this one needs.
 	// The transaction aborts with [CauseConflict], and [Client.Commit] tries the work again

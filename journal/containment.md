@@ -53,3 +53,18 @@ We reproduced it with one client on one thread, offered 110,000 a second for 11 
 
 The price is that one client can no longer be handed more than 8,192 transactions at once. And a process can still bury its own loop,
 with goroutines that have nothing to do with us.
+
+## A handler that hangs with its locks
+
+Four of 48 drawn scenarios broke P4 in one way. A slow service's handler, which in the lab pays no heed to its context, slept on
+with its locks for seconds after the abort. A hundred earlier draws had never made one slow enough, or asked it late enough.
+
+| option | |
+| --- | --- |
+| Have the lab's handler heed its context | Real ones will not always. |
+| Run each handler on a goroutine that `Prepare` can abandon | That is the goroutine for each job that [cost the most CPU](wake-ups.md). |
+| Have the store watch every context | Asking for `Done` is what relieves a worker, so the same. |
+| Call `Abort` beside the running `Prepare` | It breaks a contract that other people's stores rely on. |
+| **An optional `Evict`**, 100 ms after the context ends | It costs a map entry for each prepare, and nothing else until a handler hangs. |
+
+Only the last was built.

@@ -68,13 +68,14 @@ type DB struct {
 	flushBytes    int
 	backlog       atomic.Int64 // bytes logged that the tables have not flushed
 
-	mu      sync.Mutex
-	rows    rows
-	held    map[keelwright.Part]*Tx
-	fence   fence
-	ledger  ledger
-	pending *checkpoint // the changes that the tables lack
-	scratch []byte
+	mu       sync.Mutex
+	rows     rows
+	held     map[keelwright.Part]*Tx
+	handling map[keelwright.Part]*Tx // those whose handler is running
+	fence    fence
+	ledger   ledger
+	pending  *checkpoint // the changes that the tables lack
+	scratch  []byte
 }
 
 // An Option adjusts [Open].
@@ -103,6 +104,7 @@ func Open(dir string, handler Handler, opts ...Option) (*DB, error) {
 		checkpointDue: time.NewTimer(checkpointEvery),
 		flushBytes:    s.flushBytes,
 		rows:          rows{byName: map[string]*row{}, budget: s.cacheBytes},
+		handling:      map[keelwright.Part]*Tx{},
 		held:          map[keelwright.Part]*Tx{},
 		fence:         newFence(),
 		pending:       &checkpoint{number: 1},

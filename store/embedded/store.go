@@ -9,7 +9,10 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-var _ keelwright.Store = (*DB)(nil)
+var (
+	_ keelwright.Store   = (*DB)(nil)
+	_ keelwright.Evictor = (*DB)(nil)
+)
 
 // Prepare implements [keelwright.Store] by running the handler.
 func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
@@ -26,7 +29,7 @@ func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
 		return err
 	}
 	tx := &Tx{db: db, ctx: ctx, part: req.Part, priority: req.Priority}
-	if err := tx.run(recordPrepare, func() error { return db.handler(ctx, tx, req) }); err != nil {
+	if err := tx.run(recordPrepare, func() error { return db.handle(ctx, tx, req) }); err != nil {
 		return err
 	}
 

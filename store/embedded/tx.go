@@ -12,7 +12,10 @@ import (
 // MaxTxBytes bounds the keys, values and ledger entries of one Tx, taken together.
 const MaxTxBytes = 8 << 20
 
-var errTxOver = errors.New("embedded: the Tx was used after its handler returned")
+var (
+	errTxOver  = errors.New("embedded: the Tx was used after its handler returned")
+	errEvicted = errors.New("embedded: the handler went on after its context ended, and has lost its locks")
+)
 
 // A Tx is one service's part of a transaction while it is being prepared. It sees its own
 // changes; nobody else sees them until it commits. It belongs to one goroutine, and only
@@ -31,6 +34,8 @@ type Tx struct {
 	entries  [][]byte // for the ledger
 	record   []byte   // as logged
 	saved    bool     // a checkpoint lists it as held
+	inCall   bool     // a method is running, though it may have let go of db.mu
+	evicted  bool
 }
 
 // Lock takes the key's exclusive lock, which is kept until the outcome is known.
@@ -106,6 +111,11 @@ func (tx *Tx) with(key string, m mode, f func(*claim) error) error {
 	if tx.ctx == nil {
 		return errTxOver
 	}
+	if tx.evicted {
+		return errEvicted
+	}
+	tx.inCall = true
+	defer func() { tx.inCall = false }()
 	c, err := tx.acquire(db.rows.find(tx.part.Service, key), m)
 	if err != nil {
 		return err

@@ -134,6 +134,16 @@ func (s *stock) Prepare(ctx context.Context, req keelwright.Request) error {
 	return err
 }
 
+// Evict takes the real store's word that a lock has gone, as Abort does.
+func (s *stock) Evict(part keelwright.Part) bool {
+	store, ok := s.store.(keelwright.Evictor)
+	if !ok || !store.Evict(part) {
+		return false
+	}
+	s.released(part)
+	return true
+}
+
 func (s *stock) Commit(ctx context.Context, part keelwright.Part) error {
 	err := s.store.Commit(ctx, part)
 	if err == nil {
