@@ -22,6 +22,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
 // A Handler prepares one service's part of a transaction. Returning nil votes prepared; an error
@@ -41,8 +42,9 @@ type Tx interface {
 // A Store implements [keelwright.Store] for all the services whose data is in one database. It is
 // safe for concurrent use, and reconnects by itself.
 type Store struct {
-	handler Handler
-	scope   string // tells this database's XA transactions from the rest of the server's
+	handler  Handler
+	handlers sqlstore.Handlers
+	scope    string // tells this database's XA transactions from the rest of the server's
 
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the
 	// waiters could take every connection.
@@ -58,7 +60,10 @@ type Store struct {
 	floors   []keelwright.Epoch            // those of the last Forget
 }
 
-var _ keelwright.Store = (*Store)(nil)
+var (
+	_ keelwright.Store   = (*Store)(nil)
+	_ keelwright.Evictor = (*Store)(nil)
+)
 
 // Patiently goes before a statement that uses SKIP LOCKED; see [WithLockTimeout]. To MySQL it is a
 // comment.

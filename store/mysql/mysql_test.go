@@ -25,6 +25,9 @@ func count(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
 	if _, err := tx.ExecContext(ctx, `INSERT INTO counts VALUES (?, 1) ON DUPLICATE KEY UPDATE n = n + 1`, sqltest.Row(req)); err != nil {
 		return err
 	}
+	if statement, ok := sqltest.Hang(ctx); ok {
+		_, _ = tx.ExecContext(context.Background(), statement)
+	}
 	return storetest.Verdict(ctx)
 }
 

@@ -55,17 +55,24 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 		return err
 	}
 
-	mayBeHeld := false
+	var mayBeHeld, evicted bool
 	defer func() {
-		if !mayBeHeld {
+		if evicted {
+			s.discard(conn)
+		} else if !mayBeHeld {
 			_ = exec(ctx, conn, "XA END "+xid) // fails if it has ended, or a deadlock has undone it
 			_ = s.finishAttached(ctx, conn, rollback, req.Part)
 		}
 	}()
-	if fresh, err := s.fence(ctx, conn, req.Part); !fresh {
+	var session uint64
+	if fresh, err := s.fence(ctx, conn, req.Part, &session); !fresh {
 		return err
 	}
-	if err := s.handler(ctx, conn, req); err != nil {
+	err = s.handlers.Run(req.Part,
+		func() error { return s.handler(ctx, conn, req) },
+		func(ctx context.Context) (bool, error) { return s.end(ctx, req.Part, session) },
+		func() { evicted = true })
+	if err != nil {
 		return err
 	}
 	if err := wanted.Err(); err != nil {
@@ -109,8 +116,9 @@ func (s *Store) discard(conn *sql.Conn) {
 	<-s.inUse
 }
 
-// fence takes the part's fence row and tether. If the part is not fresh, the error is Prepare's answer.
-func (s *Store) fence(ctx context.Context, conn *sql.Conn, part keelwright.Part) (fresh bool, err error) {
+// fence takes the part's fence row and tether, and notes the session's id. If the part is not fresh,
+// the error is Prepare's answer.
+func (s *Store) fence(ctx context.Context, conn *sql.Conn, part keelwright.Part, session *uint64) (fresh bool, err error) {
 	switch err := exec(ctx, conn, fmt.Sprintf(`INSERT INTO keelwright_fence VALUES (X'%x')`, sqlstore.Key(part))); {
 	case number(err) == duplicateKey:
 		return false, nil
@@ -122,8 +130,8 @@ func (s *Store) fence(ctx context.Context, conn *sql.Conn, part keelwright.Part)
 	var tethered, forgotten bool
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
 	switch err := conn.QueryRowContext(ctx, fmt.Sprintf(
-		`SELECT GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x')`, s.tether(part), series, epoch),
-	).Scan(&tethered, &forgotten); {
+		`SELECT CONNECTION_ID(), GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x')`, s.tether(part), series, epoch),
+	).Scan(session, &tethered, &forgotten); {
 	case err != nil:
 		return false, err
 	case forgotten:

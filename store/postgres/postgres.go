@@ -43,15 +43,19 @@ type Tx interface {
 // A Store implements [keelwright.Store] for all the services whose data is in one schema. It is
 // safe for concurrent use, and reconnects by itself.
 type Store struct {
-	handler Handler
-	prefix  string // of the names of this schema's prepared transactions
+	handler  Handler
+	handlers sqlstore.Handlers
+	prefix   string // of the names of this schema's prepared transactions
 
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the
 	// waiters could take every connection.
 	prepares, outcomes *pgxpool.Pool
 }
 
-var _ keelwright.Store = (*Store)(nil)
+var (
+	_ keelwright.Store   = (*Store)(nil)
+	_ keelwright.Evictor = (*Store)(nil)
+)
 
 // An Option adjusts [Open].
 type Option func(*settings)

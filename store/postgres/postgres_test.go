@@ -25,6 +25,9 @@ func count(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
 	if _, err := tx.Exec(ctx, `INSERT INTO counts VALUES ($1, 1) ON CONFLICT (k) DO UPDATE SET n = counts.n + 1`, sqltest.Row(req)); err != nil {
 		return err
 	}
+	if statement, ok := sqltest.Hang(ctx); ok {
+		_, _ = tx.Exec(context.Background(), statement)
+	}
 	return storetest.Verdict(ctx)
 }
 

@@ -57,10 +57,15 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 		}
 	}()
 
-	if fresh, err := begin(ctx, conn.Conn(), req.Part); !fresh {
+	var ours session
+	if fresh, err := begin(ctx, conn.Conn(), req.Part, &ours); !fresh {
 		return err
 	}
-	if err := s.handler(ctx, conn.Conn(), req); err != nil {
+	err = s.handlers.Run(req.Part,
+		func() error { return s.handler(ctx, conn.Conn(), req) },
+		func(ctx context.Context) (bool, error) { return s.end(ctx, ours) },
+		func() { _ = conn.Conn().Close(ctx) }) // the server may have closed it first
+	if err != nil {
 		return err
 	}
 	if err := wanted.Err(); err != nil {
@@ -79,9 +84,9 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	return nil
 }
 
-// begin starts a transaction and takes the part's fence row. If the part is not fresh, the error is
-// Prepare's answer. The statements share a round trip, but each has a snapshot of its own.
-func begin(ctx context.Context, conn *pgx.Conn, part keelwright.Part) (fresh bool, err error) {
+// begin starts a transaction, takes the part's fence row, and notes the session. If the part is not fresh,
+// the error is Prepare's answer. The statements share a round trip, but each has a snapshot of its own.
+func begin(ctx context.Context, conn *pgx.Conn, part keelwright.Part, ours *session) (fresh bool, err error) {
 	var inserted, forgotten bool
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
 	var b pgx.Batch
@@ -90,8 +95,9 @@ func begin(ctx context.Context, conn *pgx.Conn, part keelwright.Part) (fresh boo
 		inserted = tag.RowsAffected() == 1
 		return nil
 	})
-	b.Queue(`SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = $1 AND below > $2)`, series, epoch).QueryRow(func(row pgx.Row) error {
-		return row.Scan(&forgotten)
+	b.Queue(`SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = $1 AND below > $2),
+		pg_backend_pid(), coalesce(txid_current_if_assigned() % 4294967296, 0)`, series, epoch).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&forgotten, &ours.pid, &ours.xid)
 	})
 	switch err := conn.SendBatch(ctx, &b).Close(); {
 	case sqlState(err) == lockNotAvailable:

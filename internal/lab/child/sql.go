@@ -103,6 +103,8 @@ func (s *shared) Prepare(ctx context.Context, req keelwright.Request) error {
 	return err
 }
 
+func (s *shared) Evict(part keelwright.Part) bool { return s.store.(keelwright.Evictor).Evict(part) }
+
 func (s *shared) Held(ctx context.Context) ([]keelwright.Part, error) {
 	held, err := s.store.Held(ctx)
 	if err != nil {

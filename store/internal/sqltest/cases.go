@@ -114,6 +114,36 @@ var cases = []struct {
 			t.Fatal("it voted prepared for a transaction that the server had ended")
 		}
 	}},
+	{"a handler that hangs in a statement is evicted, and a part that may be held is not", func(ctx context.Context, t *testing.T, db *Database) {
+		sleep, sleepers := `SELECT SLEEP(60)`, `SELECT COUNT(*) FROM information_schema.processlist WHERE info = '%s'`
+		if db.dialect.Kind == localdb.Postgres {
+			sleep, sleepers = `SELECT pg_sleep(60)`, `SELECT COUNT(*) FROM pg_stat_activity WHERE query = '%s'`
+		}
+		hung, err := db.dialect.Open(ctx, db.DSN)
+		Check(t, err)
+		defer hung.Close()
+		vote := Go(func() error { return hung.Prepare(context.WithValue(ctx, hangKey{}, sleep), Request(2, "k")) })
+		Eventually(t, "the handler hangs", func() bool { return db.Number(fmt.Sprintf(sleepers, sleep)) == 1 })
+		Eventually(t, "it is evicted", func() bool { return hung.Evict(Request(2, "k").Part) || len(vote) > 0 })
+		if err := <-vote; !errors.Is(err, sqlstore.ErrEvicted) {
+			t.Fatalf("the evicted prepare returned %v", err)
+		}
+		Eventually(t, "the lock is free", func() bool { return hung.Prepare(ctx, Request(3, "k")) == nil })
+		Check(t, hung.Abort(ctx, Request(3, "k").Part))
+
+		proxied, proxy := db.Proxied()
+		store, caught := proxied.(subject), proxy.Catch(db.dialect.Prepare)
+		vote = Go(func() error { return store.Prepare(ctx, req) })
+		statement := <-caught
+		early := store.Evict(req.Part)
+		statement.Deliver()
+		Check(t, <-vote)
+		if early || store.Evict(req.Part) {
+			t.Error("a part was evicted after its handler had returned")
+		}
+		commit(t, store)
+		db.WantTotal(1)
+	}},
 	{"the fence is pruned, however long", func(ctx context.Context, t *testing.T, db *Database) {
 		store := db.Store()
 		literal := func(n uint32) string { return db.bytes(sqlstore.Key(Request(n, "").Part)) }

@@ -23,6 +23,7 @@ import (
 // A Store is one of the SQL stores.
 type Store interface {
 	keelwright.Store
+	keelwright.Evictor
 	Close() error
 }
 
@@ -30,7 +31,7 @@ type Store interface {
 type Dialect struct {
 	Kind localdb.Kind
 	// Open returns a store whose handler adds one to the row of counts that [Row] names, and then
-	// returns [storetest.Verdict].
+	// returns [storetest.Verdict]. In between it runs any [Hang], heeding neither its context nor an error.
 	Open            func(ctx context.Context, dsn string) (Store, error)
 	Prepare, Commit string // how those statements begin
 
@@ -52,6 +53,14 @@ func (d *Dialect) Main(m *testing.M) {
 		}
 	}
 	os.Exit(code)
+}
+
+type hangKey struct{}
+
+// Hang returns a statement for the handler to hang in, if the test wants that.
+func Hang(ctx context.Context) (statement string, ok bool) {
+	statement, ok = ctx.Value(hangKey{}).(string)
+	return statement, ok
 }
 
 // Row is the key of the row that a request counts in.
