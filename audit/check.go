@@ -61,6 +61,7 @@ type checker struct {
 	syncs     map[string][]event
 	drains    map[string][]event
 	boots     map[string][]time.Duration
+	grants    map[string][]event       // of each service's keys
 	epochs    map[string]time.Duration // when the first id of each was seen
 }
 
@@ -72,6 +73,7 @@ func check(events []event, s settings) verdict {
 		syncs:     map[string][]event{},
 		drains:    map[string][]event{},
 		boots:     map[string][]time.Duration{},
+		grants:    map[string][]event{},
 		epochs:    map[string]time.Duration{},
 	}
 	byID := map[string]*transaction{}
@@ -103,7 +105,12 @@ func check(events []event, s settings) verdict {
 		case e.Kind == begun:
 			c.fail(rightPayload, e.Tx, "minted twice")
 		case byID[e.Tx] != nil:
-			byID[e.Tx].events = append(byID[e.Tx].events, e)
+			tx := byID[e.Tx]
+			tx.events = append(tx.events, e)
+			if e.Kind == locked {
+				key := tx.key(e.Node)
+				c.grants[key] = append(c.grants[key], e)
+			}
 		case e.Tx != "":
 			c.fail(rightPayload, e.Tx, "%s %s a transaction that nobody began", e.Node, e.Kind)
 		case e.Kind == told: // Begin failed
@@ -149,6 +156,12 @@ func (tx *transaction) first(k kind, node, result string) (event, bool) {
 }
 
 func (tx *transaction) services() []string { return slices.Collect(maps.Keys(tx.Ops)) }
+
+// key names what the transaction locks in a service.
+func (tx *transaction) key(service string) string {
+	key, _, _ := strings.Cut(tx.Ops[service], " ")
+	return service + " " + key
+}
 
 // checkOutcome holds everyone to the first outcome that anyone saw.
 func (c *checker) checkOutcome(tx *transaction) {
@@ -199,6 +212,9 @@ func (c *checker) checkPart(tx *transaction, service string) {
 			unlock(e.At)
 			lock = e
 			c.counts["parts "+string(e.Kind)]++
+		case hung:
+			c.counts["parts hung"]++
+			c.checkLock(tx, service, e.At, min(c.nextGrant(tx, service, e.At), c.nextBoot(service, e.At)))
 		case released:
 			unlock(e.At)
 		case voted:
@@ -215,6 +231,16 @@ func (c *checker) checkPart(tx *transaction, service string) {
 	if want := map[string]int{committed: 1}[tx.outcome]; entries != want {
 		c.fail(exactlyOnce, tx.Tx, "its outcome is %q, and %s applied it %d times", tx.outcome, service, entries)
 	}
+}
+
+// nextGrant returns when another transaction next locked this one's key.
+func (c *checker) nextGrant(tx *transaction, service string, after time.Duration) time.Duration {
+	for _, e := range c.grants[tx.key(service)] {
+		if e.At > after && e.Tx != tx.Tx {
+			return e.At
+		}
+	}
+	return c.end
 }
 
 func (c *checker) nextBoot(node string, after time.Duration) time.Duration {

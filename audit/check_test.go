@@ -30,7 +30,7 @@ func parse(t *testing.T, text string) []event {
 			continue
 		}
 		e := event{At: seconds(f[0]), Since: seconds(f[0]), Node: f[1], Kind: kind(f[2])}
-		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, restored, voted, learned, released, applied, stillHeld, forced}, e.Kind) {
+		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, restored, voted, learned, released, applied, stillHeld, forced}, e.Kind) {
 			e.Tx, e.Work, e.Text = "t1", "w", "k agree w"
 			e.Ops = map[string]string{"s": e.Text}
 		}
@@ -69,6 +69,7 @@ func TestChecker(t *testing.T) {
 		late    = vote + "20 s released aborted;" // a lock held for 9.8 s
 		waiting = begin + "18 c told unknown since=10;"
 		lost    = vote + "11 a0 disk-lost; 11 a1 disk-lost; 20 rig forced aborted; 20 s released aborted;"
+		rival   = "10.2 s hung; 9 c begun tx=t0; 9.1 c told aborted tx=t0; 20 s released aborted tx=t0;" + begin
 		earlier = "9 c begun tx=t0; 9.1 c told aborted tx=t0;" // in t1's epoch
 	)
 	for _, c := range []struct {
@@ -118,6 +119,9 @@ func TestChecker(t *testing.T) {
 		{name: "a lock within the bound", record: vote + "15.19 s released aborted"},
 		{name: "a lock just over it", record: vote + "15.21 s released aborted", want: locksFreed},
 		{name: "a lock never freed", record: vote + "20 rig noted", want: locksFreed},
+		{name: "a hung handler's key, taken in time", record: rival + "15.19 s locked tx=t0"},
+		{name: "taken too late", record: rival + "15.21 s locked tx=t0", want: locksFreed},
+		{name: "said to be free, but never taken", record: rival + "13 s released aborted", want: locksFreed},
 		{name: "held at the end", record: begin + "11 s still-held", want: locksFreed},
 		{name: "a minority and the client excuse nothing", record: late + "10.3 a0 down; 10.3 c down", want: locksFreed},
 		{name: "a majority out", record: late + "11 a0 down; 11 a1 down; 15.1 a1 up"},

@@ -60,15 +60,15 @@ type tryKey struct{}
 
 func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (err error) {
 	c := &client{settings: s, record: record, random: rand.New(rand.NewPCG(seed, 0))}
-	floods := make(chan os.Signal, 1)
-	signal.Notify(floods, syscall.SIGUSR1)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
 	if c.outbox, err = os.OpenFile(outbox, os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o666); err != nil {
 		return err
 	}
 	record.add(event{Kind: up, Since: now()})
 	if slices.Contains(s.Agents, record.node) {
 		c.agent = dialAgent(record.node)
-		c.load(ctx, floods)
+		c.load(ctx, signals)
 		c.calls.Wait()
 		return nil
 	}
@@ -97,7 +97,7 @@ func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (
 	case inspector:
 		err = c.inspect()
 	default:
-		c.load(ctx, floods)
+		c.load(ctx, signals)
 	}
 	err = errors.Join(err, c.Close())
 	c.calls.Wait()
@@ -105,7 +105,7 @@ func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (
 }
 
 // load begins work at a fixed rate, whatever becomes of it. Time spent paused is not made up.
-func (c *client) load(ctx context.Context, floods <-chan os.Signal) {
+func (c *client) load(ctx context.Context, signals <-chan os.Signal) {
 	const tick = 10 * time.Millisecond
 	prefix, n := fmt.Sprintf("%08x", c.random.Uint32()), 0
 	for ticks := time.Tick(tick); ; {
@@ -113,8 +113,12 @@ func (c *client) load(ctx context.Context, floods <-chan os.Signal) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-floods:
-			batch = floodSize
+		case s := <-signals:
+			if s == syscall.SIGUSR1 {
+				batch = floodSize
+			} else {
+				c.hangEach(ctx)
+			}
 		case <-ticks:
 		}
 		for range batch {
@@ -197,6 +201,34 @@ func (c *client) book(ctx context.Context, work string, random *rand.Rand) {
 	}
 	if random.IntN(50) == 0 { // whatever the answer was
 		c.submit(tx, longWait)
+	}
+}
+
+// hangEach has a handler hang in each service, and asks for its key until it is to be had.
+func (c *client) hangEach(ctx context.Context) {
+	services := c.services()
+	for i, service := range services {
+		key, partner := fmt.Sprintf("h%08x", c.random.Uint32()), services[(i+1)%len(services)]
+		attempt := func(n int, then string, wait time.Duration) string {
+			work, since := fmt.Sprint(key, "-", n), now()
+			ops := []keelwright.Op{
+				{Service: service, Payload: []byte(order{key, then, work}.String())},
+				{Service: partner, Payload: []byte(order{work, agree, work}.String())},
+			}
+			tx, err := c.Begin(ctx, ops...)
+			if err != nil {
+				return refused
+			}
+			c.began(tx.ID(), work, ops, since)
+			return c.submit(tx, wait)
+		}
+		c.calls.Go(func() { attempt(0, hang, longWait) })
+		c.calls.Go(func() {
+			sleep(ctx, 2*time.Second)
+			for n := 1; ctx.Err() == nil && attempt(n, agree, 200*time.Millisecond) != committed; n++ {
+				sleep(ctx, 50*time.Millisecond)
+			}
+		})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	_ "github.com/go-sql-driver/mysql"
 	_ "github.com/jackc/pgx/v5/stdlib"
@@ -103,6 +104,7 @@ func (r *rig) stopDatabases() {
 	}
 }
 
+// The handler of a sqlStore hangs in a statement, since the server ends a silent session by itself.
 type sqlStore struct {
 	keelwright.Store
 	close        func() error
@@ -119,7 +121,7 @@ func openPostgres(dir, service string) (store, error) {
 		if _, err := tx.Exec(ctx, "INSERT INTO ledger VALUES ($1, $2)", req.Tx.String(), o.String()); err != nil {
 			return err
 		}
-		return obey(ctx, o)
+		return obey(ctx, o, func(d time.Duration) { tx.Exec(context.Background(), "SELECT pg_sleep($1)", d.Seconds()) })
 	})
 	return sqlStore{s, s.Close, "pgx", source}, err
 }
@@ -134,12 +136,14 @@ func openMariaDB(dir, service string) (store, error) {
 		if _, err := tx.ExecContext(ctx, "INSERT INTO ledger VALUES (?, ?)", req.Tx.String(), o.String()); err != nil {
 			return err
 		}
-		return obey(ctx, o)
+		return obey(ctx, o, func(d time.Duration) { tx.ExecContext(context.Background(), "SELECT SLEEP(?)", d.Seconds()) })
 	})
 	return sqlStore{s, s.Close, "mysql", source}, err
 }
 
 func (s sqlStore) Close() error { return s.close() }
+
+func (s sqlStore) Evict(part keelwright.Part) bool { return evict(s.Store, part) }
 
 func (s sqlStore) entries(each func(keelwright.ID, string)) error {
 	db, err := sql.Open(s.driver, s.from)

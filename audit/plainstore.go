@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/keelwright/keelwright"
 )
@@ -112,7 +113,7 @@ func (s *plainStore) Prepare(ctx context.Context, req keelwright.Request) error 
 	case s.locks[o.key]:
 		return keelwright.ErrConflict
 	}
-	if err := obey(ctx, o); err != nil {
+	if err := obey(ctx, o, time.Sleep); err != nil {
 		return err
 	}
 	return s.take(step{Do: "prepare", Tx: req.Tx, Payload: string(req.Payload)})

@@ -19,6 +19,12 @@ type scenario struct {
 
 var onDatabases = settings{Rate: 200, Stores: map[string]string{"billing": "postgres", "customs": "mariadb", "vessel": "plain"}}
 
+// Only stores that can evict keep P4 when a handler hangs.
+var (
+	evicting    = settings{Stores: map[string]string{"billing": "embedded", "customs": "embedded", "yard": "embedded"}, MustSee: []string{"parts hung"}}
+	evictingSQL = settings{Rate: 200, Stores: map[string]string{"billing": "postgres", "customs": "mariadb"}, MustSee: []string{"parts hung"}}
+)
+
 var throughAgents = settings{Rate: 200, Agents: []string{"billing", "vessel", "client-1"}, MustSee: []string{"cause given by the agent"}}
 
 // scenarios has the longest first.
@@ -42,6 +48,8 @@ var scenarios = []scenario{
 	{"stuck", settings{MustSee: []string{"cause " + keelwright.CauseTimeout.String(), "cause " + keelwright.CauseBusy.String()}}, stuckAndOverloaded},
 	{"one-view", settings{}, oneView},
 	{"drain", settings{MustSee: []string{"parts drained"}}, drainInFailover},
+	{"hung", evicting, hungHandlers},
+	{"sql-hung", evictingSQL, hungHandlers},
 	{"rotation", settings{}, rotation},
 	{"slack", settings{}, slack(0)},
 	{"slack-after-5s", settings{}, slack(5)},
@@ -133,6 +141,23 @@ func drainInFailover(r *rig) {
 			r.resume(a)
 			r.sleep(2, 3)
 		}
+	}
+}
+
+// hungHandlers has handlers hang with their locks, with all well and then as an acceptor goes.
+func hungHandlers(r *rig) {
+	for _, hurt := range []func(...string){func(...string) {}, r.kill, r.pause, r.isolate} {
+		a := r.anyOf(r.acceptors)
+		for _, client := range r.clients {
+			r.hang(client)
+		}
+		r.sleep(0, 3)
+		hurt(a)
+		r.sleep(7, 8)
+		r.mend()
+		r.start(a)
+		r.resume(a)
+		r.sleep(1, 2)
 	}
 }
 

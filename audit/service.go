@@ -26,7 +26,10 @@ const (
 	fail    = "fail"
 	crash   = "panic"
 	dawdle  = "dawdle" // agree, but about when the vote is due
+	hang    = "hang"   // agree, but only after hangTime, whatever the context says
 )
+
+const hangTime = 2 * goodSpell
 
 func (o order) String() string { return o.key + " " + o.then + " " + o.work }
 
@@ -37,12 +40,13 @@ func parseOrder(payload string) (o order) {
 
 func declineReason(work string) string { return "no room for " + work }
 
-type ranKey struct{}
+// lockedKey finds, in a Prepare's context, the function to call once its key is locked.
+type lockedKey struct{}
 
-// obey is the application's part of every store's Prepare, run once the key is locked.
-func obey(ctx context.Context, o order) error {
-	if ran, ok := ctx.Value(ranKey{}).(*bool); ok {
-		*ran = true
+// obey is the application's part of every store's Prepare, run once the key is locked. It hangs in stall.
+func obey(ctx context.Context, o order, stall func(time.Duration)) error {
+	if report, ok := ctx.Value(lockedKey{}).(func()); ok {
+		report()
 	}
 	switch o.then {
 	case decline:
@@ -51,6 +55,8 @@ func obey(ctx context.Context, o order) error {
 		return errors.New("failed on purpose")
 	case crash:
 		panic("panicked on purpose")
+	case hang:
+		stall(hangTime)
 	}
 	return nil
 }
@@ -67,15 +73,28 @@ func (w *watched) Prepare(ctx context.Context, req keelwright.Request) error {
 	for w.jammed.Load() {
 		time.Sleep(50 * time.Millisecond)
 	}
-	if parseOrder(string(req.Payload)).then == dawdle {
+	then := parseOrder(string(req.Payload)).then
+	if then == dawdle {
 		time.Sleep(2900*time.Millisecond + rand.N(200*time.Millisecond))
 	}
 	ran := false // a Prepare that the fence answers takes no lock
-	err := w.Store.Prepare(context.WithValue(ctx, ranKey{}, &ran), req)
+	err := w.Store.Prepare(context.WithValue(ctx, lockedKey{}, func() {
+		if ran = true; then == hang {
+			w.record.add(event{Kind: hung, Tx: req.Tx.String()})
+		}
+	}), req)
 	if err == nil && ran {
 		w.record.add(event{Kind: locked, Tx: req.Tx.String()})
 	}
 	return err
+}
+
+// Evict records nothing. The checker believes that a lock has gone when somebody else takes it.
+func (w *watched) Evict(part keelwright.Part) bool { return evict(w.Store, part) }
+
+func evict(s keelwright.Store, part keelwright.Part) bool {
+	e, ok := s.(keelwright.Evictor)
+	return ok && e.Evict(part)
 }
 
 func (w *watched) Commit(ctx context.Context, part keelwright.Part) error {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/embedded"
@@ -35,7 +36,7 @@ func openEmbedded(dir, service string) (store, error) {
 			return err
 		}
 		tx.Record(req.Payload)
-		return obey(ctx, o)
+		return obey(ctx, o, time.Sleep)
 	})
 	return embeddedStore{db}, err
 }
