@@ -35,7 +35,7 @@ ballot takes that risk because P4 forces it to. Nothing forces a retirement, so 
 
 **Steering.** A client draws two groups, and at first took the one that it was waiting on less. A latency threshold was the
 alternative, but a slow *service* makes every group look slow at random, and a threshold has to be tuned. It now compares
-their members, and by their quickest commits and their distance as well (`steer.go`).
+their members, and by their quickest commits and their distance as well ([steering.md](steering.md)).
 
 **Idle cost.** Each service process has a session to every acceptor. CPU of one lab service process with 60 acceptors,
 5% loss and no load, over 12 s on a heavily shared machine, one run each:

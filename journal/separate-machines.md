@@ -35,3 +35,11 @@ answers, stalled in the same seconds.
 offsets measured apart from the history, that the sign is right, and that 25 ms after correction is stricter than the 100 ms
 before. It also found that the change recorded a machine whose clock was ahead as killed just before the drain's end, which
 altered no verdict and is fixed.
+
+**Fewer acknowledgements, or more copies.** With 400 processes we estimate that a third of the packets only acknowledge. We tried, with throwaway settings and one
+group's share of Harborline, acknowledging after 2, 3 or 8 ms in place of 1, and sending each message three times. Three copies with the longest
+delay cost 60 packets a booking against 51, for a p99 of 18.4 ms against 15.7; a delay of 2 ms saved 2 packets, for 12.3 against 11.0. Neither was kept.
+The tunnels' CPU hardly moved between 49,000 and 69,000 packets a second, so what they charge for is mostly waking up.
+
+**Sample the stolen time with every run.** The same binary and load gave 11 ms and then 24, and we nearly credited several settings with such
+differences. The bad runs were those in which an acceptor's machine lost most of a core to its host.

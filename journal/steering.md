@@ -14,6 +14,8 @@ All figures are p99s in ms from single runs of 7 s at 5% loss, on 20 cores of a 
 | three zones, 5 ms apart | 47.0 | 36.4 |
 | nothing is wrong | 7.9 | 7.9 |
 
+Three alternating runs of each on a quiet machine [bear this out](../docs/benchmarks.md#against-the-version-before).
+
 ## Three rules
 
 1. **Shun one that is three times slower.** Counting the transactions that wait at each is not enough. By Little's law an
