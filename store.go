@@ -22,6 +22,62 @@ type Request struct {
 	// higher for each of [Client.Commit]'s retries, and otherwise random. That favours work
 	// which has lost before, but does not promise it a turn.
 	Priority uint64
+	// Roster lists the transaction's services, in a form that only Keelwright reads. The store
+	// saves it with the held part, and gives it back from Recover. It takes 16 bytes, and for
+	// each service one byte more than its name: about 70 in all, and at most [MaxRosterBytes].
+	Roster []byte
+}
+
+// MaxRosterBytes is the size of the longest [Request.Roster].
+const MaxRosterBytes = 16 + MaxServices*65
+
+// A PartState is what a store knows of a part when it is asked to Recover it.
+type PartState uint8
+
+// The states. Committed and vetoed are final.
+const (
+	PartHeld      PartState = iota + 1 // prepared, and waiting for its outcome
+	PartCommitted                      // applied
+	PartVetoed                         // not held, and it never will be
+)
+
+// A Register is two strings that a store keeps for a part. Each only ever rises, in the order of
+// their bytes, and is at most 32 lower-case hexadecimal digits. They are the Paxos ballots that the
+// service has promised and accepted, but a store need not read them.
+type Register struct{ Promised, Accepted string }
+
+// Max returns the higher of each of the two strings.
+func (r Register) Max(other Register) Register {
+	return Register{max(r.Promised, other.Promised), max(r.Accepted, other.Accepted)}
+}
+
+// A Record is a store's answer to Recover. Roster and Register matter only for a part that is held.
+type Record struct {
+	State    PartState
+	Roster   []byte
+	Register Register
+}
+
+// A Recoverer is a [Store] that can take part in deciding a transaction.
+type Recoverer interface {
+	// Recover makes a "no" final, and lets the service stand in for an acceptor that is away. A
+	// transaction that commits without trouble never calls it. It does one of these, atomically
+	// with respect to every other call for the part, by any replica:
+	//
+	//   - If the part is held, it raises the part's register to at least the given one, and
+	//     returns [PartHeld] with the roster and the resulting register.
+	//   - If the part has committed, it returns [PartCommitted].
+	//   - If the part is below a floor given to Forget, it returns [ErrForgotten].
+	//   - Otherwise it records a veto, unless there is one already, and returns [PartVetoed]. From
+	//     then on Prepare holds nothing for the part, and returns [ErrVetoed].
+	//
+	// A register outlives an Abort, since the part may be prepared again. Registers and vetoes are
+	// kept until Forget passes them and the part is not held.
+	//
+	// Recover may be called while a Prepare of the same part is running, even in the same process.
+	// It then either vetoes the part, so that the Prepare fails, or returns [ErrConflict] and is
+	// called again. It must not wait long for a Prepare, nor at all for a part's outcome.
+	Recover(ctx context.Context, part Part, raise Register) (Record, error)
 }
 
 // A Store is what a participant supplies: the data of one or more services, able to hold a
@@ -40,14 +96,16 @@ type Store interface {
 	//
 	// Prepare is fenced. For a part that the store holds or has committed, it changes nothing
 	// and returns nil. For any other part below a floor given to Forget, it returns
-	// [ErrForgotten]. Both checks belong in the local transaction that records the change.
+	// [ErrForgotten], and for one that Recover has vetoed, [ErrVetoed]. These checks belong in
+	// the local transaction that records the change.
 	//
 	// The context ends once the vote can no longer matter. It carries the client's OpenTelemetry
 	// span, if there was one.
 	Prepare(ctx context.Context, req Request) error
 
 	// Commit applies a held part, adds it to the fence and releases its locks, atomically.
-	// For a part that is not held it does nothing. After an error it is called again.
+	// For a part that has committed, or is not held and is below a floor, it does nothing. For any
+	// other part that is not held it returns [ErrLost]. After any other error it is called again.
 	Commit(ctx context.Context, part Part) error
 
 	// Abort discards a held part and releases its locks. For a part that is not held it does
@@ -95,7 +153,15 @@ var (
 	ErrDeclined = errors.New("declined")
 
 	// ErrForgotten is Prepare's answer for a transaction below the store's floor.
-	ErrForgotten = errors.New("the transaction is older than the store's fence")
+	ErrForgotten = errors.New("the transaction is older than the store's record of duplicates, so it was not prepared")
+
+	// ErrVetoed is Prepare's answer for a part that Recover has vetoed.
+	ErrVetoed = errors.New("the service has already voted no on this transaction")
+
+	// ErrLost is Commit's answer for a part that the store voted for and no longer has, as after
+	// a restore from a backup or a failover to an asynchronous standby. The other services have
+	// applied theirs, so this service's data must be repaired by hand.
+	ErrLost = errors.New("the transaction committed, but the store has lost its prepared part")
 )
 
 // Decline returns an error that votes no and gives the client the reason. It matches
