@@ -72,7 +72,8 @@ type Recoverer interface {
 	//     then on Prepare holds nothing for the part, and returns [ErrVetoed].
 	//
 	// A register outlives an Abort, since the part may be prepared again. Registers and vetoes are
-	// kept until Forget passes them and the part is not held.
+	// kept until Forget passes them and the part is not held. Abort may instead veto the part that it
+	// discards, as a later Recover would, and then the register need not be kept.
 	//
 	// Recover may be called while a Prepare of the same part is running, even in the same process.
 	// It then either vetoes the part, so that the Prepare fails, or returns [ErrConflict] and is

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	checkpointEvery  = 100 * time.Millisecond // often, so that each is a few milliseconds' work
 	flushBytes       = 8 << 20                // of log between flushes of the tables: what Open replays

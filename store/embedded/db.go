@@ -8,7 +8,7 @@
 // # How it works
 //
 // Locks, held parts and the fence live in memory, under one mutex that is never held across
-// disk I/O. Each step (prepare, commit, abort, forget) changes them and appends one record to
+// disk I/O. Each step (prepare, commit, veto and so on) changes them and appends one record to
 // a log in the same critical section, so the log's order is the order of events and any prefix
 // of it is a state that the store was really in. That is why Commit can release locks without
 // waiting for the disk: whatever builds on a commit comes later in the log.
@@ -170,7 +170,7 @@ func (db *DB) update(ctx context.Context, service string, f func(*Tx) error) err
 	}
 	// With the top priority it may wait for anyone, and nobody waits for it.
 	tx := &Tx{db: db, ctx: ctx, part: keelwright.Part{Service: service}, priority: math.MaxUint64}
-	if err := tx.run(recordUpdate, func() error { return f(tx) }); err != nil {
+	if err := tx.run(recordUpdate, nil, func() error { return f(tx) }); err != nil {
 		return err
 	}
 	db.mu.Lock()

@@ -6,8 +6,8 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// The fence remembers which parts have committed, so that a late repeat of a prepare is not
-// applied again. It is all in memory, since every Prepare consults it, and is kept by epoch, so
+// The fence remembers which parts have committed or been vetoed, so that a late prepare holds
+// nothing. It is all in memory, since every Prepare consults it, and is kept by epoch, so
 // that forgetting drops whole maps. The tables have a copy, which only Open reads.
 type fence struct {
 	floors   map[uint64]uint32 // by series
@@ -17,7 +17,7 @@ type fence struct {
 }
 
 type epochFence struct {
-	parts  map[fenceKey]struct{}
+	parts  map[fenceKey]keelwright.PartState
 	chunks uint32 // how many are in the tables
 	chunk  []byte // the next one
 }
@@ -41,26 +41,25 @@ func newFence() fence {
 
 func (f *fence) forgot(e keelwright.Epoch) bool { return e.Number < f.floors[e.Series] }
 
-func (f *fence) has(part keelwright.Part) bool {
+func (f *fence) state(part keelwright.Part) keelwright.PartState {
 	ef := f.epochs[part.Tx.Epoch()]
 	if ef == nil {
-		return false
+		return unknown
 	}
-	_, ok := ef.parts[fenceKey{[16]byte(part.Tx[digestOffset:]), f.services[part.Service]}]
-	return ok
+	return ef.parts[fenceKey{[16]byte(part.Tx[digestOffset:]), f.services[part.Service]}]
 }
 
-func (f *fence) add(part keelwright.Part) {
+func (f *fence) add(part keelwright.Part, state keelwright.PartState) {
 	e, digest := part.Tx.Epoch(), part.Tx[digestOffset:]
 	if f.forgot(e) {
 		return // the floor fences it
 	}
 	ef := f.epoch(e)
-	ef.parts[fenceKey{[16]byte(digest), f.number(part.Service)}] = struct{}{}
+	ef.parts[fenceKey{[16]byte(digest), f.number(part.Service)}] = state
 	if ef.chunk == nil {
 		f.unsaved[e] = ef
 	}
-	ef.chunk = appendText(append(ef.chunk, digest...), part.Service)
+	ef.chunk = appendText(append(append(ef.chunk, digest...), byte(state)), part.Service)
 }
 
 func (f *fence) epoch(e keelwright.Epoch) *epochFence {
@@ -70,7 +69,7 @@ func (f *fence) epoch(e keelwright.Epoch) *epochFence {
 		if before := f.epochs[keelwright.Epoch{Series: e.Series, Number: e.Number - 1}]; before != nil {
 			size = len(before.parts)
 		}
-		ef = &epochFence{parts: make(map[fenceKey]struct{}, size)}
+		ef = &epochFence{parts: make(map[fenceKey]keelwright.PartState, size)}
 		f.epochs[e] = ef
 	}
 	return ef
@@ -126,12 +125,12 @@ func (f *fence) load(t tables) error {
 		ef := f.epoch(key.epoch())
 		ef.chunks = key.uint32() + 1
 		for value.more() {
-			digest, service := value.fixed(len(fenceKey{}.digest)), value.text()
+			digest, state, service := value.fixed(len(fenceKey{}.digest)), keelwright.PartState(value.byte()), value.text()
 			n := f.services[string(service)] // allocates nothing, unlike the call
 			if n == 0 {
 				n = f.number(string(service))
 			}
-			ef.parts[fenceKey{[16]byte(digest), n}] = struct{}{}
+			ef.parts[fenceKey{[16]byte(digest), n}] = state
 		}
 		return nil
 	})

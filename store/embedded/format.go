@@ -12,25 +12,29 @@ import (
 // The formats, in which text is a uvarint length and that many bytes, a list is a uvarint length
 // and that many items, and fixed-width numbers are big-endian:
 //
-//	part   id(28) service(text)
-//	epoch  series(8) number(4)
-//	value  0, or 1 and text
-//	claim  key(text) mode(1) delta(varint), then 0, or 1 and the value written
+//	part      id(28) service(text)
+//	epoch     series(8) number(4)
+//	register  promised(text) accepted(text)
+//	value     0, or 1 and text
+//	claim     key(text) mode(1) delta(varint), then 0, or 1 and the value written
 //
 // A record in the log is its kind and:
 const (
-	recordPrepare = 'P' // part, list of claims, list of ledger entries (text)
-	recordUpdate  = 'U' // the same, committed at once
-	recordCommit  = 'C' // part
-	recordAbort   = 'A' // part
-	recordForget  = 'F' // epoch
+	recordPrepare  = 'P' // part, roster(text), list of claims, list of ledger entries (text)
+	recordUpdate   = 'U' // the same, committed at once
+	recordCommit   = 'C' // part
+	recordAbort    = 'A' // part
+	recordVeto     = 'V' // part
+	recordRegister = 'G' // part, register
+	recordForget   = 'F' // epoch
 )
 
 // A key in the tables is its kind and:
 const (
 	keyRow        = 'r' // service(text) key  → count(varint) value
 	keyHeld       = 'h' // part               → its prepare record
-	keyFence      = 'f' // epoch chunk(4)     → digest(16) service(text) of each part committed
+	keyRegister   = 'g' // part               → its register, while it is held
+	keyFence      = 'f' // epoch chunk(4)     → digest(16) state(1) service(text) of each part committed or vetoed
 	keyFloor      = 'o' // series(8)          → number(4)
 	keyLedger     = 'l' // last index(8)      → first index(8), then part and text for each entry
 	keyCheckpoint = 'c' //                    → version(1), last log index(8), last ledger index(8)
@@ -46,6 +50,10 @@ func appendPart(b []byte, p keelwright.Part) []byte {
 
 func appendEpoch(b []byte, e keelwright.Epoch) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, e.Series), e.Number)
+}
+
+func appendRegister(b []byte, r keelwright.Register) []byte {
+	return appendText(appendText(b, r.Promised), r.Accepted)
 }
 
 func appendValue(b, value []byte) []byte {
@@ -69,8 +77,8 @@ func (r *row) key() string {
 	return r.name[1+n+int(length):]
 }
 
-func (tx *Tx) encode(kind byte) []byte {
-	b := appendPart(append(make([]byte, 0, 96), kind), tx.part)
+func (tx *Tx) encode(kind byte, roster []byte) []byte {
+	b := appendText(appendPart(append(make([]byte, 0, 96+len(roster)), kind), tx.part), roster)
 	b = binary.AppendUvarint(b, uint64(len(tx.claims)))
 	for _, c := range tx.claims {
 		b = binary.AppendVarint(append(appendText(b, c.row.key()), byte(c.mode)), c.delta)
@@ -87,12 +95,20 @@ func (tx *Tx) encode(kind byte) []byte {
 	return b
 }
 
+// roster reads the roster from the record, which is its only copy.
+func (tx *Tx) roster() []byte {
+	d := decoder{rest: tx.record[1:]}
+	d.part()
+	return d.text()
+}
+
 // restore is the inverse of encode: it rebuilds a Tx and takes its claims again.
 func (db *DB) restore(record []byte) (*Tx, error) {
 	tx := &Tx{db: db, record: bytes.Clone(record)}
 	d := decoder{rest: tx.record}
 	d.byte()
 	tx.part = d.part()
+	d.text() // the roster
 	for n := d.uvarint(); n > 0 && !d.bad; n-- {
 		c := &claim{tx: tx, row: db.rows.find(tx.part.Service, string(d.text()))}
 		m := mode(d.byte())
@@ -183,6 +199,10 @@ func (d *decoder) part() keelwright.Part {
 
 func (d *decoder) epoch() keelwright.Epoch {
 	return keelwright.Epoch{Series: d.uint64(), Number: d.uint32()}
+}
+
+func (d *decoder) register() keelwright.Register {
+	return keelwright.Register{Promised: string(d.text()), Accepted: string(d.text())}
 }
 
 func (d *decoder) state() state { return state{count: d.varint(), value: d.value()} }

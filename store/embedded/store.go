@@ -10,8 +10,9 @@ import (
 )
 
 var (
-	_ keelwright.Store   = (*DB)(nil)
-	_ keelwright.Evictor = (*DB)(nil)
+	_ keelwright.Store     = (*DB)(nil)
+	_ keelwright.Recoverer = (*DB)(nil)
+	_ keelwright.Evictor   = (*DB)(nil)
 )
 
 // Prepare implements [keelwright.Store] by running the handler.
@@ -29,13 +30,13 @@ func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
 		return err
 	}
 	tx := &Tx{db: db, ctx: ctx, part: req.Part, priority: req.Priority}
-	if err := tx.run(recordPrepare, func() error { return db.handle(ctx, tx, req) }); err != nil {
+	if err := tx.run(recordPrepare, req.Roster, func() error { return db.handle(ctx, tx, req) }); err != nil {
 		return err
 	}
 
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	// The first check only spared the handler. This one counts: a floor may have risen since.
+	// The first check only spared the handler. This one counts: a veto or a floor may have come since.
 	if done, err := db.answered(req.Part); done {
 		tx.release()
 		return err
@@ -47,16 +48,27 @@ func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
 
 // answered reports whether a Prepare of the part must change nothing, and what it then returns.
 func (db *DB) answered(part keelwright.Part) (bool, error) {
-	if err := db.err(); err != nil {
-		return true, err
+	state, err := db.state(part)
+	if state == keelwright.PartVetoed {
+		return true, keelwright.ErrVetoed
 	}
-	if db.held[part] != nil || db.fence.has(part) {
-		return true, nil
+	return state != unknown || err != nil, err
+}
+
+// unknown is the state of a part that may yet be prepared.
+const unknown keelwright.PartState = 0
+
+// state returns what the store knows of the part, or [keelwright.ErrForgotten].
+func (db *DB) state(part keelwright.Part) (keelwright.PartState, error) {
+	switch err := db.err(); {
+	case err != nil:
+		return unknown, err
+	case db.held[part] != nil:
+		return keelwright.PartHeld, nil
+	case db.fence.forgot(part.Tx.Epoch()):
+		return unknown, keelwright.ErrForgotten
 	}
-	if db.fence.forgot(part.Tx.Epoch()) {
-		return true, keelwright.ErrForgotten
-	}
-	return false, nil
+	return db.fence.state(part), nil
 }
 
 // Commit implements [keelwright.Store]. It never waits for the disk.
@@ -73,6 +85,16 @@ func (db *DB) finish(outcome byte, part keelwright.Part) error {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	tx := db.held[part]
+	if tx == nil && outcome == recordCommit {
+		switch state, err := db.state(part); {
+		case errors.Is(err, keelwright.ErrForgotten), state == keelwright.PartCommitted:
+			return nil
+		case err != nil:
+			return err
+		case state != keelwright.PartHeld:
+			return keelwright.ErrLost
+		}
+	}
 	if err := db.err(); err != nil || tx == nil {
 		return err
 	}
@@ -86,7 +108,10 @@ func (db *DB) finish(outcome byte, part keelwright.Part) error {
 func (db *DB) carryOut(outcome byte, tx *Tx) {
 	if outcome == recordCommit {
 		db.apply(tx)
-		db.fence.add(tx.part)
+		db.fence.add(tx.part, keelwright.PartCommitted)
+	}
+	if tx.register != (keelwright.Register{}) {
+		db.dropRegister(outcome, tx)
 	}
 	if tx.saved {
 		db.pending.delete(appendPart([]byte{keyHeld}, tx.part))

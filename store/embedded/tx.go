@@ -33,8 +33,9 @@ type Tx struct {
 	claims   []*claim
 	entries  [][]byte // for the ledger
 	record   []byte   // as logged
-	saved    bool     // a checkpoint lists it as held
-	inCall   bool     // a method is running, though it may have let go of db.mu
+	register keelwright.Register
+	saved    bool // a checkpoint lists it as held
+	inCall   bool // a method is running, though it may have let go of db.mu
 	evicted  bool
 }
 
@@ -128,7 +129,7 @@ func (tx *Tx) with(key string, m mode, f func(*claim) error) error {
 
 // run calls f and encodes what it did as a record of the given kind. Unless it returns nil it
 // leaves nothing held, even if f panics.
-func (tx *Tx) run(kind byte, f func() error) error {
+func (tx *Tx) run(kind byte, roster []byte, f func() error) error {
 	defer func() {
 		tx.ctx = nil
 		if tx.record == nil {
@@ -140,7 +141,7 @@ func (tx *Tx) run(kind byte, f func() error) error {
 	if err := f(); err != nil {
 		return err
 	}
-	record := tx.encode(kind)
+	record := tx.encode(kind, roster)
 	if len(record) > MaxTxBytes {
 		return fmt.Errorf("embedded: the changes take %d bytes, and the limit is %d", len(record), MaxTxBytes)
 	}

@@ -63,7 +63,11 @@ func TestEscrow(t *testing.T) {
 			check(t, db.Sync(ctx))
 			for _, db := range []*DB{db, open(t, fs.CrashClone(vfs.CrashCloneCfg{}), scripted)} {
 				wantErr(t, prepare(ctx, db, 1, c.try), c.want)
-				check(t, db.Commit(ctx, part(1)))
+				if err := db.Commit(ctx, part(1)); c.want == nil {
+					check(t, err)
+				} else {
+					wantErr(t, err, keelwright.ErrLost)
+				}
 				check(t, db.Commit(ctx, part(2)))
 				wantCount(t, db, "k", c.after)
 			}

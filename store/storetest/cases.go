@@ -14,10 +14,12 @@ var (
 	second = part(1, 5, 2, "yard")
 )
 
-var cases = []struct {
+type testCase struct {
 	name string
 	run  func(t *trial)
-}{
+}
+
+var cases = []testCase{
 	{"commit applies and releases", func(t *trial) {
 		t.prepare(first, "k")
 		t.wantHeld(first)
@@ -32,7 +34,7 @@ var cases = []struct {
 		t.prepare(first, "k")
 		t.abort(first)
 		t.wantHeld()
-		t.commit(first)
+		t.wantLost(first)
 		t.wantCount("yard", "k", 0)
 		t.prepare(second, "k")
 	}},
@@ -42,7 +44,7 @@ var cases = []struct {
 			t.Fatalf("Prepare = %v, want it declined", err)
 		}
 		t.wantHeld()
-		t.commit(first)
+		t.wantLost(first)
 		t.wantCount("yard", "k", 0)
 		t.prepare(second, "k")
 	}},

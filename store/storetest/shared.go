@@ -8,10 +8,12 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-var sharedCases = []struct {
+type sharedCase struct {
 	name string
 	run  func(a, b *trial)
-}{
+}
+
+var sharedCases = []sharedCase{
 	{"a replica sees what another holds and has committed", func(a, b *trial) {
 		a.prepare(first, "k")
 		a.sync()

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -54,6 +55,16 @@ func Run(t *testing.T, open func(t *testing.T) Subject) {
 	for name, run := range Cases() {
 		t.Run(name, func(t *testing.T) { run(t, open(t)) })
 	}
+	for _, c := range recoverCases {
+		t.Run(c.name, func(t *testing.T) { c.run(&trial{t, recoverer(t, open(t))}) })
+	}
+}
+
+func recoverer(t *testing.T, s Subject) Subject {
+	if _, ok := s.(keelwright.Recoverer); !ok {
+		t.Skip("the store has no Recover method yet")
+	}
+	return s
 }
 
 // T is as much of [testing.T] as a case needs. Fatal and Fatalf must not return.
@@ -81,9 +92,12 @@ func Cases() iter.Seq2[string, func(T, Subject)] {
 // RunShared runs the suite, and then the cases in which replicas race with each other.
 func RunShared(t *testing.T, open func(t *testing.T) Shared) {
 	Run(t, func(t *testing.T) Subject { return open(t) })
-	for _, c := range sharedCases {
+	for i, c := range slices.Concat(sharedCases, sharedRecoverCases) {
 		t.Run(c.name, func(t *testing.T) {
 			a := open(t)
+			if i >= len(sharedCases) {
+				recoverer(t, a)
+			}
 			b, err := a.Replica()
 			if err != nil {
 				t.Fatal(err)
@@ -109,7 +123,12 @@ func part(series uint64, epoch uint32, n uint64, service string) keelwright.Part
 
 // request gives every part the same priority, so that none may wait for another.
 func request(p keelwright.Part, key string) keelwright.Request {
-	return keelwright.Request{Part: p, Payload: []byte(key), Priority: 1}
+	return keelwright.Request{Part: p, Payload: []byte(key), Priority: 1, Roster: roster(p)}
+}
+
+// roster makes one up that differs for each part, and is not valid text.
+func roster(p keelwright.Part) []byte {
+	return slices.Concat([]byte{0, 0xff, '\'', '\\'}, p.Tx[16:], []byte(p.Service))
 }
 
 func (t *trial) must(err error) {

@@ -1,0 +1,140 @@
+package embedded
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/wal"
+)
+
+// recover opens the tables and the log, and rebuilds memory from them.
+func (db *DB) recover(dir string, s settings) (err error) {
+	// The tables come first, because they lock the directory.
+	if db.tables, err = openTables(s.fs, s.fs.PathJoin(dir, "tables")); err != nil {
+		return err
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if err = db.recoverFrom(s.fs.PathJoin(dir, "log"), s); err == nil {
+		return nil
+	}
+	if db.log != nil {
+		err = errors.Join(err, db.log.Close())
+	}
+	return errors.Join(err, db.tables.Close())
+}
+
+func (db *DB) recoverFrom(logDir string, s settings) error {
+	through, created, err := db.loadCheckpoint()
+	if err != nil {
+		return err
+	}
+	// Every record after the checkpoint must be there, and the log must reach the checkpoint.
+	// That also catches tables or a log that have silently gone back in time without the other.
+	replay := func(index uint64, record []byte) error {
+		if index <= through {
+			return nil
+		}
+		if through++; index != through {
+			return fmt.Errorf("%w: the tables end at record %d, and the log begins at %d", ErrDamaged, through-1, index)
+		}
+		return db.replay(index, record)
+	}
+	db.log, err = wal.Open(s.fs, logDir, s.log, replay)
+	if errors.Is(err, wal.ErrMissing) && !created {
+		if err = wal.Create(s.fs, logDir); err == nil {
+			db.log, err = wal.Open(s.fs, logDir, s.log, replay)
+		}
+	}
+	switch {
+	case errors.Is(err, wal.ErrMissing), errors.Is(err, wal.ErrDamaged):
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	case err != nil:
+		return err
+	case db.log.Last() != through:
+		return fmt.Errorf("%w: the tables end at record %d, and the log at %d", ErrDamaged, through, db.log.Last())
+	case created:
+		return nil
+	}
+	// From this empty checkpoint on, a missing log is damage and not a new store.
+	var first checkpoint
+	first.mark(0)
+	if err := db.tables.write(&first); err != nil {
+		return err
+	}
+	return db.tables.Flush()
+}
+
+// loadCheckpoint loads all that the tables have but the rows, which are read when wanted.
+func (db *DB) loadCheckpoint() (through uint64, found bool, err error) {
+	err = db.tables.scan(keyCheckpoint, func(_, value *decoder) error {
+		if version := value.byte(); version != formatVersion {
+			return fmt.Errorf("embedded: the store has format %d, and this program knows only %d", version, formatVersion)
+		}
+		through, db.ledger.last, found = value.uint64(), value.uint64(), true
+		return nil
+	})
+	if err == nil {
+		err = db.fence.load(db.tables)
+	}
+	if err == nil {
+		err = db.tables.scan(keyHeld, func(key, value *decoder) error {
+			tx, err := db.restore(value.fixed(len(value.rest)))
+			if err == nil {
+				tx.saved, db.held[key.part()] = true, tx
+			}
+			return err
+		})
+	}
+	if err == nil {
+		err = db.tables.scan(keyRegister, func(key, value *decoder) error {
+			tx := db.held[key.part()]
+			if tx == nil {
+				return fmt.Errorf("%w: the tables have a register for a part that is not held", ErrDamaged)
+			}
+			tx.register = value.register()
+			return nil
+		})
+	}
+	return through, found, err
+}
+
+// replay carries out a record again.
+func (db *DB) replay(index uint64, record []byte) error {
+	db.logged(index, record)
+	d := decoder{rest: record}
+	switch kind := d.byte(); kind {
+	case recordPrepare, recordUpdate:
+		tx, err := db.restore(record)
+		if err != nil {
+			return err
+		}
+		if kind == recordPrepare {
+			db.held[tx.part] = tx
+		} else {
+			db.apply(tx)
+			tx.release()
+		}
+		return nil
+	case recordCommit, recordAbort:
+		tx := db.held[d.part()]
+		if tx == nil {
+			return fmt.Errorf("%w: record %d decides a part that is not held", ErrDamaged, index)
+		}
+		db.carryOut(kind, tx)
+	case recordVeto:
+		db.fence.add(d.part(), keelwright.PartVetoed)
+	case recordRegister:
+		tx := db.held[d.part()]
+		if tx == nil {
+			return fmt.Errorf("%w: record %d raises the register of a part that is not held", ErrDamaged, index)
+		}
+		db.setRegister(tx, d.register())
+	case recordForget:
+		db.fence.raise(d.epoch(), db.pending)
+	default:
+		d.fail()
+	}
+	return d.end()
+}
