@@ -49,9 +49,9 @@ func execute(args []string, stdout, stderr io.Writer) (exitCode int) {
 // exit code.
 func conclude(cmd *cobra.Command, r *report.Report) error {
 	fmt.Fprint(cmd.OutOrStdout(), r.Summary())
-	fmt.Fprintf(cmd.OutOrStdout(), "violations=%d offered=%d failed=%d p50_ms=%v p99_ms=%v p999_ms=%v lock_p99_ms=%v settle_ms=%v packets=%.1f acceptor_cpu_us=%.0f total_cpu_us=%.0f\n",
+	fmt.Fprintf(cmd.OutOrStdout(), "violations=%d offered=%d failed=%d p50_ms=%v p99_ms=%v p999_ms=%v lock_p99_ms=%v settle_ms=%v packets=%.1f acceptor_cpu_us=%.0f total_cpu_us=%.0f context_switches=%.1f disk_stall_ms=%v disk=%s\n",
 		r.ViolationsTotal, r.Offered, r.Failed, r.Wait.P50, r.Wait.P99, r.Wait.P999, r.Lock.P99, r.Settle,
-		r.PerBooking.Packets, r.PerBooking.AcceptorCPU, r.PerBooking.TotalCPU)
+		r.PerBooking.Packets, r.PerBooking.AcceptorCPU, r.PerBooking.TotalCPU, r.PerBooking.ContextSwitches, r.Machine.DiskStall, r.Disk)
 	if len(r.Violations) > 0 {
 		return errBroken
 	}

@@ -18,7 +18,6 @@ func runCommand() *cobra.Command {
 		opts      lab.Options
 		overrides []string
 		seed      int64
-		allCores  bool
 	)
 	cmd := &cobra.Command{
 		Use:     "run SCENARIO.toml --out DIR",
@@ -34,11 +33,6 @@ func runCommand() *cobra.Command {
 				return err
 			}
 			opts.Progress = cmd.ErrOrStderr()
-			if !allCores {
-				if core, spared := lab.SpareDiskCore(); spared {
-					cmd.PrintErrf("leaving core %d to the disk, all of whose interrupts it takes\n", core)
-				}
-			}
 			// The first signal has the run clean up after itself, and a second ends the program.
 			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 			defer stop()
@@ -56,7 +50,6 @@ func runCommand() *cobra.Command {
 	flags.StringArrayVar(&overrides, "set", nil, "replace a `key=value` of the scenario; may be repeated")
 	flags.BoolVar(&opts.Keep, "keep", false, "keep the processes' disks")
 	flags.BoolVar(&opts.Profile, "profile", false, "write a CPU profile of each process beside its log")
-	flags.BoolVar(&allCores, "all-cores", false, "also use a core that takes all the disk's interrupts")
 	require(cmd, "out")
 	return cmd
 }

@@ -1,8 +1,12 @@
 package lab
 
 import (
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/lab/history"
+	"github.com/keelwright/keelwright/internal/localdb"
 )
 
 // The lab itself fails a run whose rows do not balance.
@@ -20,6 +24,44 @@ func TestPromisesHoldOnDatabases(t *testing.T) {
 			s.Load.Work.Duration = 10 * time.Millisecond // so that the faults catch some parts held
 			if r, _ := mustHold(t, s); r.Unsettled > 0 {
 				t.Errorf("%d transactions were left prepared or unanswered", r.Unsettled)
+			}
+		})
+	}
+}
+
+func TestDatabaseServersAreMetered(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			server, err := localdb.New(kind)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer server.Close()
+			if err := server.Create(databaseName); err != nil {
+				t.Fatal(err)
+			}
+			db, err := server.Open(databaseName)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer db.Close()
+
+			r := &run{scenario: small(t, "3s", ""), databases: []*database{{Server: server}}}
+			r.origin.Store(int64(history.Now()))
+			var writer sync.WaitGroup
+			writer.Go(func() {
+				for statement := "CREATE TABLE t (n int)"; r.now() < r.scenario.Duration.Duration; statement = "INSERT INTO t VALUES (1)" {
+					if _, err := db.Exec(statement); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			})
+			cost := r.meterDatabases(t.Context())
+			if writer.Wait(); cost.CPU == 0 || cost.ContextSwitches == 0 || cost.Syncs == 0 {
+				t.Errorf("three seconds of inserts cost %+v", cost)
 			}
 		})
 	}

@@ -35,7 +35,7 @@ type diary struct {
 	Samples  []history.Sample
 	Machine  history.Machine
 
-	syncsBefore uint64
+	syncsBefore struct{ acceptors, services uint64 }
 }
 
 func (d *diary) save(life string) error { return writeJSON(filepath.Join(life, diaryFile), d) }
@@ -70,11 +70,13 @@ func (h *host) writeDiary() error {
 	}
 	c := &d.Counters
 	c.Packets, c.Bytes, c.TotalCPU, c.AcceptorCPU = total.Packets, total.Bytes, total.CPU, acceptors.CPU
-	if syncs := h.acceptorSyncs(); first || now < child.StatusInterval {
-		d.syncsBefore = syncs
+	c.ContextSwitches = total.ContextSwitches
+	if acceptors, services := h.syncs(scenario.Acceptor), h.syncs(scenario.Service); first || now < child.StatusInterval {
+		d.syncsBefore.acceptors, d.syncsBefore.services = acceptors, services
 	} else if open {
-		c.AcceptorSyncs = syncs - d.syncsBefore
+		c.AcceptorSyncs, c.ServiceSyncs = acceptors-d.syncsBefore.acceptors, services-d.syncsBefore.services
 	}
+	d.Machine.DiskStalls = h.diskStalls()
 
 	if n := len(d.Samples); now >= 0 && now < end && (n == 0 || d.Alive.Sub(d.Samples[n-1].At) >= time.Second) {
 		s, err := h.largestAcceptor(d.Alive)

@@ -4,12 +4,28 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/lab/diskfault"
 	"github.com/keelwright/keelwright/internal/lab/scenario"
 )
+
+// makeDisks makes the directory that holds every process's disk.
+func (r *run) makeDisks() (string, error) {
+	if !r.scenario.Cluster.Modelled() {
+		return os.MkdirTemp(r.Out, "disks-")
+	}
+	dir, err := os.MkdirTemp(memory, "keelwright-lab-disks-")
+	if err != nil {
+		return "", fmt.Errorf(`disk = "own" keeps the processes' files in memory, under %s: %w`, memory, err)
+	}
+	if r.Keep {
+		r.say("the disks will be left in %s, where they take up memory", dir)
+	}
+	return dir, nil
+}
 
 // A snapshot is a process's disk as a rollback will want it.
 type snapshot struct {

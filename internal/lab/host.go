@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -191,6 +192,11 @@ func (h *host) serve(ctx context.Context) error {
 			return err
 		}
 	}
+	var probe sync.WaitGroup
+	defer probe.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	probe.Go(func() { h.failOn(h.probeDisk(ctx, h.setup.Dir)) })
 	if h.now() < -scenario.WarmUp {
 		if err := errors.Join(h.letGroupsIn(ctx), h.keepDiary(ctx, 0)); err != nil {
 			return err
@@ -237,7 +243,7 @@ func (h *host) conclude(ctx context.Context) (err error) {
 		return err
 	}
 	if len(h.each(scenario.Acceptor)) > 0 {
-		if h.diary.Machine.Sync, err = measureSync(h.setup.Dir); err != nil {
+		if h.diary.Machine.Sync, err = measureSync(vfs.Default, h.setup.Dir); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -68,6 +69,12 @@ func TestARunRecordsEverything(t *testing.T) {
 	if c := run.Counters; c.Packets == 0 || c.Bytes <= c.Packets || c.AcceptorSyncs == 0 || c.TotalCPU <= c.AcceptorCPU || c.AcceptorCPU == 0 {
 		t.Errorf("the counters are %+v", c)
 	}
+	if r.PerBooking.ServiceSyncs == 0 || r.PerBooking.ContextSwitches == 0 || r.Machine.DiskStall == 0 || r.Seconds[0].DiskStall != r.Machine.DiskStall {
+		t.Errorf("a booking cost %+v on the machine %+v", r.PerBooking, r.Machine)
+	}
+	if r.Disk != report.RealDisk || strings.Contains(r.Summary(), "modelled") {
+		t.Errorf("the disk was real, and the report calls it %q:\n%s", r.Disk, r.Summary())
+	}
 	if len(run.Samples) != 1 || run.Samples[0].RSSBytes == 0 || run.Samples[0].DiskBytes == 0 {
 		t.Errorf("the samples are %+v", run.Samples)
 	}
@@ -90,6 +97,41 @@ func TestARunRecordsEverything(t *testing.T) {
 	for _, kind := range []string{"submit", "vote", "learn", "release", "told", "final"} {
 		if !seen[kind] {
 			t.Errorf("the history has no %s", kind)
+		}
+	}
+}
+
+func TestModelledDisksAreSlowAndLabelled(t *testing.T) {
+	t.Parallel()
+	const syncMillis = 20
+	r, out := mustHold(t, small(t, "2s", `{at = "1.5s", for = "0.2s", do = "power-loss", target = ["acceptor:0", "service:0"]}`,
+		"cluster.disk=own", fmt.Sprint("cluster.sync_time=", syncMillis, "ms")))
+	// A commit waits for a service's sync, and then for an acceptor's.
+	if r.Wait.P50 < 2*syncMillis || r.Machine.ModelledSync < syncMillis || r.Machine.Sync == 0 {
+		t.Errorf("with syncs of %d ms:\n%s", syncMillis, r.Summary())
+	}
+	page, err := os.ReadFile(filepath.Join(out, "report.html"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Disk != report.ModelledDisk || !strings.Contains(r.Summary(), "modelled") || !bytes.Contains(page, []byte("modelled")) {
+		t.Error("the report, its summary or its page does not say that the figures are modelled")
+	}
+}
+
+func TestProcessesGetNoRuntimeSettings(t *testing.T) {
+	t.Parallel()
+	s := small(t, "1s", "")
+	r := &run{scenario: s, plan: s.Plan(), setup: new(child.Setup)}
+	for i, described := range r.plan.Processes {
+		cmd, err := (&process{Node: r.setup.Node(i, described), run: r, index: i}).command()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, setting := range cmd.Env {
+			if !slices.Contains(os.Environ(), setting) && !strings.HasPrefix(setting, child.EnvSpec+"=") {
+				t.Errorf("%s is given %s", described.Name, setting)
+			}
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -20,11 +21,11 @@ import (
 	"github.com/keelwright/keelwright/internal/lab/scenario"
 )
 
-// sample takes the acceptors' size in the middle of each second of the window, and counts their
+// sample takes the acceptors' size in the middle of each second of the window, and counts the
 // syncs from one end of it to the other.
 func (r *run) sample(ctx context.Context) error {
 	r.sleepUntil(ctx, 0)
-	before, end := r.acceptorSyncs(), r.scenario.Duration.Duration
+	acceptors, services, end := r.syncs(scenario.Acceptor), r.syncs(scenario.Service), r.scenario.Duration.Duration
 	for at := time.Duration(0); at < end && r.sleepUntil(ctx, (at+min(at+time.Second, end))/2); at += time.Second {
 		s, err := r.largestAcceptor(history.Now())
 		if err != nil {
@@ -33,12 +34,13 @@ func (r *run) sample(ctx context.Context) error {
 		r.record.Samples = append(r.record.Samples, s)
 	}
 	r.sleepUntil(ctx, end)
-	r.record.Counters.AcceptorSyncs = r.acceptorSyncs() - before
+	r.record.Counters.AcceptorSyncs = r.syncs(scenario.Acceptor) - acceptors
+	r.record.Counters.ServiceSyncs = r.syncs(scenario.Service) - services
 	return nil
 }
 
-func (r *run) acceptorSyncs() (total uint64) {
-	for _, p := range r.each(scenario.Acceptor) {
+func (r *run) syncs(kind scenario.Kind) (total uint64) {
+	for _, p := range r.each(kind) {
 		total += p.disk.Syncs()
 	}
 	return total
@@ -85,13 +87,17 @@ func (r *run) count() {
 	}
 	counters.Packets += total.Packets
 	counters.Bytes += total.Bytes
-	counters.TotalCPU = total.CPU
+	counters.ContextSwitches += total.ContextSwitches
+	counters.TotalCPU += total.CPU
 }
+
+// memory is a directory whose files are in memory.
+const memory = "/dev/shm"
 
 // recordingPlace prefers memory, where writing the history cannot disturb the syncs that the run
 // measures. A container's /dev/shm is often too small for that.
 func recordingPlace(otherwise string) string {
-	const memory, enough = "/dev/shm", 2 << 30
+	const enough = 2 << 30
 	var fs syscall.Statfs_t
 	if syscall.Statfs(memory, &fs) == nil && fs.Bavail*uint64(fs.Bsize) >= enough {
 		return memory
@@ -99,13 +105,22 @@ func recordingPlace(otherwise string) string {
 	return otherwise
 }
 
-func measureMachine(dir string) (m history.Machine, err error) {
-	m.Cores = usableCores()
+func (r *run) measureMachine() (m history.Machine, err error) {
+	m.Cores = runtime.NumCPU()
 	if m.RoundTrip, err = measureRoundTrip(); err != nil {
 		return m, err
 	}
-	m.Sync, err = measureSync(dir)
-	return m, err
+	if m.Sync, err = measureSync(vfs.Default, r.Out); err != nil || !r.scenario.Cluster.Modelled() {
+		return m, err
+	}
+	dir := filepath.Join(r.setup.Dir, "probe")
+	model, err := diskfault.Open(dir)
+	if err != nil {
+		return m, err
+	}
+	model.Model(r.scenario.Cluster.SyncTime.Duration)
+	m.ModelledSync, err = measureSync(model.FS(), dir)
+	return m, errors.Join(err, model.Close())
 }
 
 // measureRoundTrip times a small datagram to another goroutine and back.
@@ -159,22 +174,6 @@ func measureConnect(acceptors []netip.AddrPort) time.Duration {
 		return 0
 	}
 	return trip
-}
-
-// measureSync times overwriting and syncing a block, as a log does in a prewritten file.
-func measureSync(dir string) (time.Duration, error) {
-	file, err := vfs.Default.Create(filepath.Join(dir, "sync-probe"), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	block := make([]byte, 4096)
-	return median(func() error {
-		if _, err := file.WriteAt(block, 0); err != nil {
-			return err
-		}
-		return file.SyncData()
-	})
 }
 
 func median(operation func() error) (time.Duration, error) {

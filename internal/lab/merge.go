@@ -234,17 +234,22 @@ func (m *merger) recordOutageOnce(outage history.Fault) {
 	m.record.Faults = append(m.record.Faults, outage)
 }
 
-// addUp counts the cores of all hosts, and takes the slowest round trip and sync.
+// addUp counts the cores of all hosts, and takes the slowest round trip and syncs.
 func (m *merger) addUp() {
 	c, machine, cores := &m.record.Counters, &m.record.Machine, map[string]int{}
 	for _, d := range m.diaries {
 		c.Packets += d.Counters.Packets
 		c.Bytes += d.Counters.Bytes
 		c.AcceptorSyncs += d.Counters.AcceptorSyncs
+		c.ServiceSyncs += d.Counters.ServiceSyncs
+		c.ContextSwitches += d.Counters.ContextSwitches
 		c.AcceptorCPU += d.Counters.AcceptorCPU
 		c.TotalCPU += d.Counters.TotalCPU
 		m.record.Samples = append(m.record.Samples, d.Samples...)
 		machine.RoundTrip, machine.Sync = max(machine.RoundTrip, d.Machine.RoundTrip), max(machine.Sync, d.Machine.Sync)
+		for second, stall := range d.Machine.DiskStalls {
+			m.noteStall(second, stall)
+		}
 		cores[d.Share] = max(cores[d.Share], d.Machine.Cores)
 	}
 	for _, n := range cores {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -115,41 +114,10 @@ func (p *process) command() (*exec.Cmd, error) {
 	}
 	cmd := exec.Command(self, p.Name) // the argument is only for ps
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = p.log, p.log, childAttributes()
-	// The last setting wins, so the lab's own environment overrides the tuning.
-	cmd.Env = append(append(p.tuning(), os.Environ()...), child.EnvSpec+"="+string(encoded))
+	// No setting of the Go runtime is added, since a user's processes would not have it.
+	cmd.Env = append(os.Environ(), child.EnvSpec+"="+string(encoded))
 	return cmd, nil
 }
-
-// tuning keeps dozens of Go runtimes from each taking the machine for its own: their idle threads
-// would spin and their collectors start on every core. An acceptor collects garbage as the real
-// server does, since its memory is one of the figures.
-func (p *process) tuning() []string {
-	cores := runtime.GOMAXPROCS(0)
-	threads := max(2*cores/len(p.run.processes), 4) // with fewer, the runtime fusses over every sync
-	switch p.Kind {
-	case scenario.Acceptor:
-		return []string{fmt.Sprint("GOMAXPROCS=", min(max(threads, 8), cores))}
-	case scenario.Service:
-		if len(p.run.processes) > crowded*cores { // there is no core for a second thread to wake on
-			threads = 1
-		}
-	case scenario.Client: // it never blocks, so a second thread that it does not need only costs wake-ups
-		s := p.run.scenario
-		rate := s.Load.Rate
-		for _, e := range s.Events {
-			if e.Rate != nil {
-				rate = max(rate, *e.Rate)
-			}
-		}
-		threads = 1 + int(rate)/s.Cluster.Clients/bookingsPerThread
-	}
-	return []string{fmt.Sprint("GOMAXPROCS=", min(threads, cores)), "GOGC=400"}
-}
-
-const (
-	bookingsPerThread = 12000
-	crowded           = 2 // processes for each core
-)
 
 // watch follows a life to its end, and fails the run if nothing explains that.
 func (p *process) watch(l *life, statuses io.ReadCloser) {

@@ -123,7 +123,7 @@ func (r *run) prepare(context.Context) (err error) {
 	if err := r.makeOut(); err != nil {
 		return err
 	}
-	disks, err := os.MkdirTemp(r.Out, "disks-")
+	disks, err := r.makeDisks()
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (r *run) prepare(context.Context) (err error) {
 
 	s := r.scenario
 	r.record = history.Run{Name: s.Name, Seed: s.Seed, Scenario: s, Retention: s.Cluster.Retention.Duration}
-	if r.record.Machine, err = measureMachine(disks); err != nil {
+	if r.record.Machine, err = r.measureMachine(); err != nil {
 		return fmt.Errorf("measuring the machine: %w", err)
 	}
 	for i := range r.plan.Processes {
@@ -217,10 +217,17 @@ func (r *run) load(ctx context.Context) error {
 	for _, db := range r.databases {
 		wg.Go(func() { r.failOn(db.supervise(ctx)) })
 	}
+	var databases child.Cost
+	wg.Go(func() { databases = r.meterDatabases(ctx) })
+	wg.Go(func() { r.failOn(r.probeDisk(ctx, r.Out)) })
 	wg.Go(func() { r.narrate(ctx) })
 	r.beginChanges(ctx)
 	r.failOn(r.sample(ctx))
 	wg.Wait()
+	c := &r.record.Counters
+	c.TotalCPU += databases.CPU
+	c.ContextSwitches += databases.ContextSwitches
+	c.ServiceSyncs += databases.Syncs
 	return nil
 }
 

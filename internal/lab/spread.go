@@ -106,6 +106,9 @@ func checkSpreadable(s *scenario.Scenario) error {
 	if c := s.Cluster; c.System != "keelwright" || c.Store != "embedded" {
 		return errors.New("only Keelwright itself, on the embedded store, runs on separate machines")
 	}
+	if s.Cluster.Modelled() {
+		return errors.New("on separate machines, the disks are the machines' own: set cluster.disk=shared")
+	}
 	if s.Network.ZoneDelay.Duration != 0 {
 		return errors.New("on separate machines, the delay between zones is the real network's")
 	}

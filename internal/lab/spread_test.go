@@ -89,7 +89,8 @@ func TestSeparateMachines(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(r.Violations) > 0 || r.Committed == 0 || r.PerBooking.AcceptorSyncs == 0 || r.PerBooking.Packets == 0 || r.AcceptorRSS == 0 {
+	if len(r.Violations) > 0 || r.Committed == 0 || r.PerBooking.AcceptorSyncs == 0 || r.PerBooking.Packets == 0 ||
+		r.PerBooking.ServiceSyncs == 0 || r.PerBooking.ContextSwitches == 0 || r.Machine.DiskStall == 0 || r.AcceptorRSS == 0 {
 		t.Error(r.Summary())
 	}
 	run, err := history.LoadRun(opts.Out)

@@ -69,3 +69,14 @@ func TestAMisleadingChartIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestModelledRunsAreLabelled(t *testing.T) {
+	for name, text := range map[string]string{
+		"a.txt":       "label=2pc disk=modelled",
+		"report.json": `{"disk":"modelled","scenario":{"cluster":{"system":"2pc"}}}`,
+	} {
+		if runs, err := read(t, name, text); err != nil || runs[0].Label != "2pc, modelled disk" {
+			t.Errorf("%s: %+v, %v", name, runs, err)
+		}
+	}
+}

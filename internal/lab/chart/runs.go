@@ -23,11 +23,13 @@ type Run struct {
 	Figures map[string]float64 // rate, loss, p99_ms and so on; a wait may be infinite
 	Seconds []report.Second
 	Faults  []report.Fault
+
+	modelled bool // its disks were
 }
 
 // Read returns the runs in a run directory, a report.json, a CSV file with a header, or a file
 // with a run on each line, as a JSON object or as key=value words. They get the label if it is
-// not empty; a report otherwise gets its system's name.
+// not empty; a report otherwise gets its system's name. The label of a modelled run says so.
 func Read(path, label string) (runs []Run, err error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, "report.json")
@@ -50,6 +52,9 @@ func Read(path, label string) (runs []Run, err error) {
 	for i := range runs {
 		if runs[i].Label = cmp.Or(label, runs[i].Label); runs[i].Label == "" {
 			return nil, fmt.Errorf("%s: run %d has no label", path, i+1)
+		}
+		if runs[i].modelled && !strings.Contains(runs[i].Label, report.ModelledDisk) {
+			runs[i].Label += ", modelled disk"
 		}
 	}
 	return runs, nil
@@ -78,7 +83,8 @@ func fromReport(text []byte) ([]Run, error) {
 		"p50_ms": float64(r.Wait.P50), "p99_ms": float64(r.Wait.P99), "p999_ms": float64(r.Wait.P999),
 		"lock_p99_ms": float64(r.Lock.P99), "settle_ms": float64(r.Settle),
 		"packets": cost.Packets, "acceptor_cpu_us": cost.AcceptorCPU, "total_cpu_us": cost.TotalCPU,
-	}, r.Seconds, r.Faults}}, nil
+		"context_switches": cost.ContextSwitches, "disk_stall_ms": float64(r.Machine.DiskStall),
+	}, r.Seconds, r.Faults, r.Disk == report.ModelledDisk}}, nil
 }
 
 func fromCSV(text []byte) (runs []Run, err error) {
@@ -146,7 +152,7 @@ var bySecond = map[string]func(*report.Second, float64){
 
 // fill takes numbers as figures, and passes over other text, such as a commit's id.
 func (r *Run) fill(fields map[string]string) error {
-	r.Label, r.Figures = fields["label"], map[string]float64{}
+	r.Label, r.Figures, r.modelled = fields["label"], map[string]float64{}, fields["disk"] == report.ModelledDisk
 	for key, text := range fields {
 		set, isList := bySecond[key]
 		if !isList {

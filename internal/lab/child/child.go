@@ -79,6 +79,9 @@ func (c *child) open() (err error) {
 	if c.setup.spread() {
 		c.disk.ForgoUndo()
 	}
+	if cluster := c.setup.Scenario.Cluster; cluster.Modelled() {
+		c.disk.Model(cluster.SyncTime.Duration)
+	}
 	c.recorder, err = history.Create(c.spec.Recordings, c.node.Name)
 	return err
 }

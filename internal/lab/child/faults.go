@@ -23,7 +23,7 @@ func (c *child) apply(at time.Duration) time.Duration {
 	links := make(map[netip.Addr]netfault.Conditions, len(conditions.Links))
 	for to, link := range conditions.Links {
 		links[c.setup.Node(to, c.plan.Processes[to]).Address.Addr()] = netfault.Conditions{
-			Loss: link.Loss, LossBurst: link.LossBurst, Duplicate: link.Duplicate, Reorder: link.Reorder,
+			Loss: link.Loss, LossBurst: link.LossBurst, LossSlot: link.LossSlot.Duration, Duplicate: link.Duplicate, Reorder: link.Reorder,
 			Delay: link.Delay.Duration, Jitter: link.Jitter.Duration, Cut: link.Cut,
 		}
 	}

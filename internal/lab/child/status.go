@@ -80,5 +80,8 @@ func (c *child) spent(atEdge bool) Cost {
 	var usage syscall.Rusage
 	must(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	packets, bytes := c.network.Sent()
-	return Cost{Packets: packets, Bytes: bytes, CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}.Plus(c.beside.spent(atEdge))
+	return Cost{
+		Packets: packets, Bytes: bytes, ContextSwitches: uint64(usage.Nvcsw + usage.Nivcsw),
+		CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
+	}.Plus(c.beside.spent(atEdge))
 }

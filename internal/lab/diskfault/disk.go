@@ -42,6 +42,7 @@ type Disk struct {
 	mapping  []byte
 	controls *controls
 	noUndo   bool
+	syncTime time.Duration
 }
 
 // Open returns the Disk for dir, and creates dir if need be. Every file that is
@@ -77,6 +78,10 @@ func (d *Disk) Close() error { return unix.Munmap(d.mapping) }
 // ForgoUndo spares this process the work that [Disk.PowerLoss] depends on, for a run in which
 // power is lost for real. Call it before [Disk.FS].
 func (d *Disk) ForgoUndo() { d.noUndo = true }
+
+// Model makes each of this process's syncs block for at least syncTime, which turns a directory in
+// memory into a model of a disk. Call it before [Disk.FS].
+func (d *Disk) Model(syncTime time.Duration) { d.syncTime = syncTime }
 
 // SetSyncDelay makes each sync take that much longer; 0 restores it.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.controls.syncDelay.Store(int64(delay)) }

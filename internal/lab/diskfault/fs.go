@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // FS returns the real file system, subject to the Disk's faults. Only one
@@ -200,6 +201,7 @@ func (f *file) sync(realSync func() error) error {
 	f.disk.controls.syncs.Add(1)
 	// The delay comes first, so that a power loss during it loses the writes.
 	time.Sleep(time.Duration(f.disk.controls.syncDelay.Load()))
+	block(f.disk.syncTime)
 	if err := realSync(); err != nil || f.disk.noUndo {
 		return err
 	}
@@ -212,6 +214,19 @@ func (f *file) sync(realSync func() error) error {
 		return err
 	}
 	return ignoreMissing(os.Truncate(f.disk.undoPath(info), 0))
+}
+
+// block keeps the calling thread in a system call for at least d, as a real sync does. time.Sleep
+// would free the thread, which spares the runtime work that a real disk causes, and in an idle
+// process it would round d up to a millisecond.
+func block(d time.Duration) {
+	if d <= 0 {
+		return
+	}
+	for until := time.Now().Add(d); d > 0; d = time.Until(until) {
+		timeout := unix.NsecToTimeval(int64(d))
+		_, _ = unix.Select(0, nil, nil, nil, &timeout) // a signal may end it early
+	}
 }
 
 func (f *file) Close() error {

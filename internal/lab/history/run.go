@@ -97,18 +97,24 @@ type Sample struct {
 
 // Counters are totals over [Run.Start, Run.End).
 type Counters struct {
-	Packets       uint64        `json:"packets"` // sent by everyone, before loss
-	Bytes         uint64        `json:"bytes"`
-	AcceptorSyncs uint64        `json:"acceptor_syncs"`
-	AcceptorCPU   time.Duration `json:"acceptor_cpu_ns"`
-	TotalCPU      time.Duration `json:"total_cpu_ns"`
+	Packets         uint64        `json:"packets"` // sent by everyone, before loss
+	Bytes           uint64        `json:"bytes"`
+	AcceptorSyncs   uint64        `json:"acceptor_syncs"`
+	ServiceSyncs    uint64        `json:"service_syncs"`
+	ContextSwitches uint64        `json:"context_switches"`
+	AcceptorCPU     time.Duration `json:"acceptor_cpu_ns"`
+	TotalCPU        time.Duration `json:"total_cpu_ns"`
 }
 
 // Machine describes where the run took place.
 type Machine struct {
 	Cores     int           `json:"cores"`
 	RoundTrip time.Duration `json:"round_trip_ns"`
-	Sync      time.Duration `json:"sync_ns"`
+	Sync      time.Duration `json:"sync_ns"` // of the real disk
+	// ModelledSync is how long a sync was measured to take on the modelled disks, if the run had them.
+	ModelledSync time.Duration `json:"modelled_sync_ns,omitempty"`
+	// DiskStalls has, for each measured second, the slowest sync that a probe of the real disk began in it.
+	DiskStalls []time.Duration `json:"disk_stalls_ns,omitempty"`
 }
 
 // Save writes the run's description into a run directory.

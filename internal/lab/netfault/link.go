@@ -13,6 +13,7 @@ const reorderHold = time.Millisecond
 type Conditions struct {
 	Loss      float64       // share of packets lost
 	LossBurst float64       // mean run of consecutive losses; 1 or less means independent
+	LossSlot  time.Duration // above 0, Loss is the share of such slots of time in which everything is lost
 	Duplicate float64       // share of packets delivered twice
 	Reorder   float64       // share of packets held back
 	Delay     time.Duration // added to every packet
@@ -26,6 +27,9 @@ type Link struct {
 	Conditions
 	rand   *rand.Rand
 	losing bool // the last packet was lost
+
+	slotEnd  time.Duration // of the slot in which the last packet was sent
+	slotDraw float64       // that slot is lost if this is below Loss
 }
 
 // NewLink returns a link whose draws depend only on the two seeds.
@@ -34,9 +38,12 @@ func NewLink(c Conditions, seed1, seed2 uint64) *Link {
 }
 
 // Fate appends to delays the delay of each copy of the next packet that
-// arrives: none, one or two.
-func (l *Link) Fate(delays []time.Duration) []time.Duration {
-	if l.Cut || l.lose() {
+// arrives: none, one or two. A link with a LossSlot needs [Link.FateAt].
+func (l *Link) Fate(delays []time.Duration) []time.Duration { return l.FateAt(0, delays) }
+
+// FateAt is [Link.Fate] for a packet that is sent at a time, on any clock that starts at 0 or later.
+func (l *Link) FateAt(now time.Duration, delays []time.Duration) []time.Duration {
+	if l.Cut || l.lose(now) {
 		return delays
 	}
 	delays = append(delays, l.delay())
@@ -46,9 +53,19 @@ func (l *Link) Fate(delays []time.Duration) []time.Duration {
 	return delays
 }
 
-// lose steps a two-state chain. A run of losses ends with probability
+func (l *Link) lose(now time.Duration) bool {
+	if l.LossSlot <= 0 {
+		return l.loseByPacket()
+	}
+	if end := now.Truncate(l.LossSlot) + l.LossSlot; end != l.slotEnd {
+		l.slotEnd, l.slotDraw = end, l.rand.Float64()
+	}
+	return l.slotDraw < l.Loss
+}
+
+// loseByPacket steps a two-state chain. A run of losses ends with probability
 // 1/LossBurst, and runs begin just often enough to lose the share Loss.
-func (l *Link) lose() bool {
+func (l *Link) loseByPacket() bool {
 	if l.LossBurst <= 1 || l.Loss <= 0 || l.Loss >= 1 {
 		l.losing = l.chance(l.Loss)
 		return l.losing

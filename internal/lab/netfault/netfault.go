@@ -21,6 +21,7 @@ import (
 type Network struct {
 	ip   netip.Addr
 	seed uint64
+	born time.Time // slots of loss count from then
 
 	packets, bytes atomic.Uint64
 	clockOffset    atomic.Int64
@@ -34,7 +35,7 @@ type Network struct {
 // New returns a perfect network for the process at ip. All processes may share
 // a seed: each link draws from a stream of its own.
 func New(ip netip.Addr, seed uint64) *Network {
-	return &Network{ip: ip, seed: seed, links: make(map[netip.Addr]*Link)}
+	return &Network{ip: ip, seed: seed, born: time.Now(), links: make(map[netip.Addr]*Link)}
 }
 
 // Env returns the seams to pass to transport.WithEnv. Sockets are bound to the
@@ -85,7 +86,7 @@ func (n *Network) conditions(to netip.Addr) Conditions {
 }
 
 // fate counts a packet and appends the delay of each copy that will arrive.
-func (n *Network) fate(p transport.Packet, delays []time.Duration) []time.Duration {
+func (n *Network) fate(p transport.Packet, now time.Time, delays []time.Duration) []time.Duration {
 	n.packets.Add(1)
 	n.bytes.Add(uint64(len(p.Data)))
 	to := p.Addr.Addr().Unmap()
@@ -99,5 +100,5 @@ func (n *Network) fate(p transport.Packet, delays []time.Duration) []time.Durati
 		link = NewLink(n.conditions(to), n.seed, name.Sum64())
 		n.links[to] = link
 	}
-	return link.Fate(delays)
+	return link.FateAt(now.Sub(n.born), delays)
 }

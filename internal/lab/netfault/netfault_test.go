@@ -3,6 +3,7 @@ package netfault
 import (
 	"math"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,41 @@ func TestLossAndRunLength(t *testing.T) {
 		if math.Abs(lost/packets/c.loss-1) > 0.03 || math.Abs(lost/runs/c.wantRun-1) > 0.03 {
 			t.Errorf("%+v: lost %.4f in runs of %.2f", c, lost/packets, lost/runs)
 		}
+	}
+}
+
+func TestLossBySlotTakesAllOrNothingOfASlot(t *testing.T) {
+	const slots, slot, loss = 200_000, 200 * time.Microsecond, 0.05
+	link := NewLink(Conditions{Loss: loss, LossSlot: slot}, 1, 2)
+	lost := 0.0
+	for n := range time.Duration(slots) {
+		first, last := len(link.FateAt(n*slot, nil)), len(link.FateAt((n+1)*slot-1, nil))
+		if first != last {
+			t.Fatalf("slot %d lost only some of its packets", n)
+		}
+		lost += float64(1 - first)
+	}
+	if math.Abs(lost/slots/loss-1) > 0.03 {
+		t.Errorf("%.4f of the slots were lost", lost/slots)
+	}
+}
+
+func TestSlotsOfLossPassWithTheClock(t *testing.T) {
+	n := New(netip.MustParseAddr("127.0.0.1"), 1)
+	n.Set(Conditions{Loss: 0.5, LossSlot: time.Microsecond}, nil)
+	const batches = 100
+	batch := slices.Repeat([]transport.Packet{{Addr: netip.MustParseAddrPort("127.0.0.2:1"), Data: []byte{0}}}, 4)
+	socket := make(recorder, batches*len(batch))
+	w := n.Env().Intercept(socket)
+	defer w.Close()
+	for range batches {
+		time.Sleep(time.Microsecond)
+		if w.WritePackets(batch); len(socket)%len(batch) != 0 {
+			t.Fatal("packets that were sent together had different fates")
+		}
+	}
+	if len(socket) == 0 || len(socket) == cap(socket) {
+		t.Errorf("%d of %d packets arrived", len(socket), cap(socket))
 	}
 }
 

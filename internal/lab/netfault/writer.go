@@ -36,7 +36,7 @@ func (w *writer) WritePackets(packets []transport.Packet) {
 	w.batch = w.batch[:0]
 	var delays [2]time.Duration
 	for _, p := range packets {
-		for _, delay := range w.network.fate(p, delays[:0]) {
+		for _, delay := range w.network.fate(p, now, delays[:0]) {
 			if delay == 0 {
 				w.batch = append(w.batch, p)
 			} else {

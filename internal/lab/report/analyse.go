@@ -79,13 +79,21 @@ func (a *analysis) measurements() {
 
 	c := run.Counters
 	r.PerBooking = PerBooking{
-		Packets:       ratio(float64(c.Packets), r.Offered),
-		Bytes:         ratio(float64(c.Bytes), r.Offered),
-		AcceptorSyncs: ratio(float64(c.AcceptorSyncs), r.Offered),
-		AcceptorCPU:   ratio(float64(c.AcceptorCPU.Microseconds()), r.Offered),
-		TotalCPU:      ratio(float64(c.TotalCPU.Microseconds()), r.Offered),
+		Packets:         ratio(float64(c.Packets), r.Offered),
+		Bytes:           ratio(float64(c.Bytes), r.Offered),
+		AcceptorSyncs:   ratio(float64(c.AcceptorSyncs), r.Offered),
+		ServiceSyncs:    ratio(float64(c.ServiceSyncs), r.Offered),
+		ContextSwitches: ratio(float64(c.ContextSwitches), r.Offered),
+		AcceptorCPU:     ratio(float64(c.AcceptorCPU.Microseconds()), r.Offered),
+		TotalCPU:        ratio(float64(c.TotalCPU.Microseconds()), r.Offered),
 	}
 	r.Machine.Cores, r.Machine.RoundTrip, r.Machine.Sync = run.Machine.Cores, millis(run.Machine.RoundTrip), millis(run.Machine.Sync)
+	if r.Disk = RealDisk; run.Machine.ModelledSync > 0 {
+		r.Disk, r.Machine.ModelledSync = ModelledDisk, millis(run.Machine.ModelledSync)
+	}
+	for n, stall := range run.Machine.DiskStalls[:min(len(run.Machine.DiskStalls), len(r.Seconds))] {
+		r.Seconds[n].DiskStall, r.Machine.DiskStall = millis(stall), max(r.Machine.DiskStall, millis(stall))
+	}
 
 	r.Faults = []Fault{}
 	for _, f := range run.Faults {

@@ -12,10 +12,17 @@ import (
 	"github.com/keelwright/keelwright/internal/lab/check"
 )
 
+// The kinds of disk that a report's figures can come from.
+const (
+	RealDisk     = "real"
+	ModelledDisk = "modelled"
+)
+
 // A Report is report.json. Every promise held if Violations is empty.
 type Report struct {
 	Name string `json:"name"`
 	Seed int64  `json:"seed"`
+	Disk string `json:"disk"` // RealDisk or ModelledDisk
 
 	Violations      []Violation `json:"violations"` // at most maxViolations
 	ViolationsTotal int         `json:"violations_total"`
@@ -79,18 +86,22 @@ type Ballots struct {
 
 // PerBooking is the cost of the measured time, divided by the bookings offered in it.
 type PerBooking struct {
-	Packets       float64 `json:"packets"`
-	Bytes         float64 `json:"bytes"`
-	AcceptorSyncs float64 `json:"acceptor_syncs"`
-	AcceptorCPU   float64 `json:"acceptor_cpu_us"`
-	TotalCPU      float64 `json:"total_cpu_us"`
+	Packets         float64 `json:"packets"`
+	Bytes           float64 `json:"bytes"`
+	AcceptorSyncs   float64 `json:"acceptor_syncs"`
+	ServiceSyncs    float64 `json:"service_syncs"`
+	ContextSwitches float64 `json:"context_switches"`
+	AcceptorCPU     float64 `json:"acceptor_cpu_us"`
+	TotalCPU        float64 `json:"total_cpu_us"`
 }
 
 // Machine says what the figures should be read against.
 type Machine struct {
 	Cores         int         `json:"cores"`
 	RoundTrip     Millis      `json:"round_trip_ms"`
-	Sync          Millis      `json:"sync_ms"`
+	Sync          Millis      `json:"sync_ms"` // of the real disk
+	ModelledSync  Millis      `json:"modelled_sync_ms,omitempty"`
+	DiskStall     Millis      `json:"disk_stall_ms"`
 	GeneratorLate Percentiles `json:"generator_late_ms"`
 }
 
@@ -114,6 +125,7 @@ type Second struct {
 	InDoubt       int     `json:"in_doubt"` // at its peak
 	AcceptorRSS   float64 `json:"acceptor_rss_mb"`
 	AcceptorDisk  float64 `json:"acceptor_disk_mb"`
+	DiskStall     Millis  `json:"disk_stall_ms"`
 }
 
 // Millis is a time in milliseconds. The wait of a failed booking is infinite, which is null in JSON.
@@ -166,11 +178,21 @@ func (r *Report) rows() []row {
 		{"locks", fmt.Sprintf("%v; at most %d transactions in doubt", r.Lock, r.PeakInDoubt)},
 		{"settling", fmt.Sprintf("%v ms at most; %d transactions unsettled at the end", r.Settle, r.Unsettled)},
 		{"ballots", fmt.Sprintf("mean %.2f, max %d, over %d transactions", r.Ballots.Mean, r.Ballots.Max, r.Ballots.Transactions)},
-		{"per booking", fmt.Sprintf("%.1f packets, %.0f bytes, %.3f acceptor syncs, %.0f µs of acceptor CPU, %.0f µs in all",
-			cost.Packets, cost.Bytes, cost.AcceptorSyncs, cost.AcceptorCPU, cost.TotalCPU)},
+		{"per booking", fmt.Sprintf("%.1f packets, %.0f bytes, %.3f acceptor syncs, %.3f service syncs, %.1f context switches, %.0f µs of acceptor CPU, %.0f µs in all",
+			cost.Packets, cost.Bytes, cost.AcceptorSyncs, cost.ServiceSyncs, cost.ContextSwitches, cost.AcceptorCPU, cost.TotalCPU)},
 		{"acceptor", fmt.Sprintf("at most %.0f MB of memory and %.0f MB of disk", r.AcceptorRSS, r.AcceptorDisk)},
-		{"machine", fmt.Sprintf("%d cores, round trip %v ms, sync %v ms; load late by %v", m.Cores, m.RoundTrip, m.Sync, m.GeneratorLate)},
+		{"machine", fmt.Sprintf("%d cores, round trip %v ms; load late by %v", m.Cores, m.RoundTrip, m.GeneratorLate)},
+		{"real disk", fmt.Sprintf("sync %v ms before the run, and at worst %v ms during it", m.Sync, m.DiskStall)},
 	}
+}
+
+// Caveat goes before the figures wherever they are shown. It is empty if the disk was real.
+func (r *Report) Caveat() string {
+	if r.Disk != ModelledDisk {
+		return ""
+	}
+	return fmt.Sprintf("These figures are modelled: each process had its files in memory, and a sync took %v ms. On the real disk, when idle, it took %v ms.",
+		r.Machine.ModelledSync, r.Machine.Sync)
 }
 
 func (r *Report) verdict() string {
@@ -184,6 +206,9 @@ func (r *Report) verdict() string {
 func (r *Report) Summary() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s, seed %d: %s\n", r.Name, r.Seed, r.verdict())
+	if caveat := r.Caveat(); caveat != "" {
+		fmt.Fprintf(&b, "  %s\n", caveat)
+	}
 	for _, row := range r.rows() {
 		fmt.Fprintf(&b, "  %-12s %s\n", row.Label, row.Text)
 	}

@@ -62,6 +62,7 @@ func (e Event) starts(end Duration) iter.Seq[time.Duration] {
 type NetworkChange struct {
 	Loss      *float64  `toml:"loss,omitempty" json:"loss,omitempty"`
 	LossBurst *float64  `toml:"loss_burst,omitempty" json:"loss_burst,omitempty"`
+	LossSlot  *Duration `toml:"loss_slot,omitempty" json:"loss_slot,omitempty"`
 	Duplicate *float64  `toml:"duplicate,omitempty" json:"duplicate,omitempty"`
 	Reorder   *float64  `toml:"reorder,omitempty" json:"reorder,omitempty"`
 	Delay     *Duration `toml:"delay,omitempty" json:"delay,omitempty"`
@@ -73,6 +74,7 @@ type NetworkChange struct {
 func (n Network) With(c NetworkChange) Network {
 	assign(&n.Loss, c.Loss)
 	assign(&n.LossBurst, c.LossBurst)
+	assign(&n.LossSlot, c.LossSlot)
 	assign(&n.Duplicate, c.Duplicate)
 	assign(&n.Reorder, c.Reorder)
 	assign(&n.Delay, c.Delay)

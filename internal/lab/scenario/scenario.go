@@ -36,6 +36,8 @@ type Cluster struct {
 	Services         int      `toml:"services" json:"services"`
 	Replicas         int      `toml:"replicas" json:"replicas"`
 	Store            string   `toml:"store" json:"store"`
+	Disk             string   `toml:"disk" json:"disk"`
+	SyncTime         Duration `toml:"sync_time" json:"sync_time"`
 	ServiceProcesses int      `toml:"service_processes" json:"service_processes"`
 	Clients          int      `toml:"clients" json:"clients"`
 	Zones            int      `toml:"zones" json:"zones"`
@@ -59,6 +61,7 @@ type Load struct {
 type Network struct {
 	Loss      float64  `toml:"loss" json:"loss"`
 	LossBurst float64  `toml:"loss_burst" json:"loss_burst"`
+	LossSlot  Duration `toml:"loss_slot" json:"loss_slot"`
 	Duplicate float64  `toml:"duplicate" json:"duplicate"`
 	Reorder   float64  `toml:"reorder" json:"reorder"`
 	Delay     Duration `toml:"delay" json:"delay"`
@@ -85,7 +88,8 @@ func Default() *Scenario {
 		Name: "example", Seed: 1, Duration: Duration{time.Minute},
 		Cluster: Cluster{
 			System: "keelwright", Acceptors: 3, Groups: 1, Retention: Duration{time.Hour}, Services: 400,
-			Replicas: 1, Store: "embedded", ServiceProcesses: 16, Clients: 8, Zones: 1,
+			Replicas: 1, Store: "embedded", Disk: "shared", SyncTime: Duration{200 * time.Microsecond},
+			ServiceProcesses: 16, Clients: 8, Zones: 1,
 		},
 		Load: Load{
 			Rate: 30000, Arrivals: "poisson", Participants: []int{2, 8}, ServiceSkew: 0.9,

@@ -78,9 +78,15 @@ func (s *Scenario) Validate() error {
 // SQL reports whether the services keep their data in database servers.
 func (c Cluster) SQL() bool { return c.Store != "embedded" }
 
+// Modelled reports whether each process has a modelled disk of its own in place of the machine's.
+func (c Cluster) Modelled() bool { return c.Disk == "own" }
+
 func (c Cluster) validate(p *problems) {
 	p.oneOf("system", c.System, "keelwright", "2pc", "2pc-etcd")
 	p.oneOf("store", c.Store, "embedded", "postgres", "mariadb")
+	p.oneOf("disk", c.Disk, "shared", "own")
+	p.require(!c.Modelled() || c.System != "2pc-etcd", `disk = "own" cannot be applied to 2pc-etcd: the lab cannot slow etcd's syncs`)
+	within(p, "sync_time", c.SyncTime.Duration, 0, time.Second)
 	within(p, "acceptors", c.Acceptors, 1, 15)
 	p.require(c.Acceptors%2 == 1, "acceptors is %d, and must be odd: 2F+1 survive F failures", c.Acceptors)
 	within(p, "groups", c.Groups, 1, maxGroups)
@@ -114,6 +120,8 @@ func (l Load) validate(p *problems, c Cluster) {
 func (n Network) validate(p *problems) {
 	within(p, "loss", n.Loss, 0, 1)
 	within(p, "loss_burst", n.LossBurst, 1, 1e6)
+	within(p, "loss_slot", n.LossSlot.Duration, 0, time.Hour)
+	p.require(n.LossSlot.Duration <= 0 || n.LossBurst <= 1, "loss_slot and loss_burst are two ways to lose packets in runs: give only one")
 	within(p, "duplicate", n.Duplicate, 0, 1)
 	within(p, "reorder", n.Reorder, 0, 1)
 	within(p, "delay", n.Delay.Duration, 0, time.Hour)

@@ -127,8 +127,8 @@ func Losses(plan *scenario.Plan, at time.Duration) ([][]float64, error) {
 	losses := make([][]float64, len(plan.Processes))
 	for from := range losses {
 		for _, l := range plan.Conditions(from, at).Links {
-			if l.Delay.Duration > 0 || l.Jitter.Duration > 0 || l.Duplicate > 0 || l.Reorder > 0 || l.Loss > 0 && l.LossBurst > 1 {
-				return nil, errors.New("delay, jitter, duplicate, reorder and loss_burst cannot be applied to 2pc-etcd: for TCP the lab has only independent loss and cuts")
+			if l.Delay.Duration > 0 || l.Jitter.Duration > 0 || l.Duplicate > 0 || l.Reorder > 0 || l.Loss > 0 && (l.LossBurst > 1 || l.LossSlot.Duration > 0) {
+				return nil, errors.New("delay, jitter, duplicate, reorder, loss_slot and loss_burst cannot be applied to 2pc-etcd: for TCP the lab has only independent loss and cuts")
 			}
 			if l.Cut {
 				l.Loss = 1
