@@ -36,7 +36,7 @@ type httpPart struct {
 	Service string        `json:"service"`
 }
 
-// serveHTTP offers a store as the five endpoints.
+// serveHTTP offers a store as the six endpoints.
 func serveHTTP(ctx context.Context, service string, w *watched) error {
 	os.Remove(socketOf(service)) // left by a kill, if it exists
 	ln, err := net.Listen("unix", socketOf(service))
@@ -58,8 +58,9 @@ func serveHTTP(ctx context.Context, service string, w *watched) error {
 func (w *watched) endpoint(req *http.Request) (reply map[string]any, err error) {
 	var in struct {
 		httpPart
-		Payload []byte
-		Floors  []struct {
+		keelwright.Register
+		Payload, Roster []byte
+		Floors          []struct {
 			Series string
 			Epoch  uint32
 		}
@@ -71,9 +72,10 @@ func (w *watched) endpoint(req *http.Request) (reply map[string]any, err error) 
 	reply = map[string]any{}
 	switch req.URL.Path {
 	case "/prepare":
-		err = w.Prepare(ctx, keelwright.Request{Part: part, Payload: in.Payload})
+		err = w.Prepare(ctx, keelwright.Request{Part: part, Payload: in.Payload, Roster: in.Roster})
 		for vote, target := range map[string]error{
 			prepared: nil, "conflict": keelwright.ErrConflict, "forgotten": keelwright.ErrForgotten, "declined": keelwright.ErrDeclined,
+			"vetoed": keelwright.ErrVetoed,
 		} {
 			if errors.Is(err, target) {
 				reply["vote"], reply["reason"] = vote, declineReason(parseOrder(string(in.Payload)).work)
@@ -83,7 +85,20 @@ func (w *watched) endpoint(req *http.Request) (reply map[string]any, err error) 
 			err = nil
 		}
 	case "/commit":
-		err = w.Commit(ctx, part)
+		reply["state"] = "committed"
+		if err = w.Commit(ctx, part); errors.Is(err, keelwright.ErrLost) {
+			reply["state"], err = "lost", nil
+		}
+	case "/recover":
+		var r keelwright.Record
+		r, err = w.Recover(ctx, part, in.Register)
+		reply["state"] = map[keelwright.PartState]string{
+			keelwright.PartHeld: "held", keelwright.PartCommitted: "committed", keelwright.PartVetoed: "vetoed",
+		}[r.State]
+		reply["roster"], reply["promised"], reply["accepted"] = append([]byte{}, r.Roster...), r.Register.Promised, r.Register.Accepted
+		if errors.Is(err, keelwright.ErrForgotten) {
+			reply["state"], err = "forgotten", nil
+		}
 	case "/abort":
 		err = w.Abort(ctx, part)
 	case "/held":

@@ -24,21 +24,24 @@ type plainStore struct {
 	syncing sync.Mutex
 	file    *os.File
 
-	mu       sync.Mutex
-	unsynced []byte
-	held     map[keelwright.ID]string // payloads
-	locks    map[string]bool
-	fence    map[keelwright.ID]bool
-	floors   map[uint64]uint32
-	ledger   []step
+	mu        sync.Mutex
+	unsynced  []byte
+	held      map[keelwright.ID]step // the prepares
+	locks     map[string]bool
+	fence     map[keelwright.ID]keelwright.PartState // committed or vetoed
+	registers map[keelwright.ID]keelwright.Register
+	floors    map[uint64]uint32
+	ledger    []step
 }
 
 // A step is one line of the store's file.
 type step struct {
 	Do      string
-	Tx      keelwright.ID      `json:",omitzero"`
-	Payload string             `json:",omitempty"`
-	Floors  []keelwright.Epoch `json:",omitempty"`
+	Tx      keelwright.ID       `json:",omitzero"`
+	Payload string              `json:",omitempty"`
+	Roster  []byte              `json:",omitempty"`
+	Raise   keelwright.Register `json:",omitzero"`
+	Floors  []keelwright.Epoch  `json:",omitempty"`
 }
 
 func openPlain(dir, service string) (store, error) {
@@ -49,7 +52,8 @@ func openPlain(dir, service string) (store, error) {
 	}
 	s := &plainStore{
 		service: service, file: f,
-		held: map[keelwright.ID]string{}, locks: map[string]bool{}, fence: map[keelwright.ID]bool{}, floors: map[uint64]uint32{},
+		held: map[keelwright.ID]step{}, locks: map[string]bool{}, floors: map[uint64]uint32{},
+		fence: map[keelwright.ID]keelwright.PartState{}, registers: map[keelwright.ID]keelwright.Register{},
 	}
 	data, err := os.ReadFile(name)
 	if err != nil {
@@ -61,24 +65,32 @@ func openPlain(dir, service string) (store, error) {
 func (s *plainStore) apply(st step) {
 	switch st.Do {
 	case "prepare":
-		s.held[st.Tx] = st.Payload
+		s.held[st.Tx] = st
 		s.locks[parseOrder(st.Payload).key] = true
 	case "commit", "abort":
-		payload, ok := s.held[st.Tx]
+		prepare, ok := s.held[st.Tx]
 		if !ok {
 			return
 		}
 		delete(s.held, st.Tx)
-		delete(s.locks, parseOrder(payload).key)
+		delete(s.locks, parseOrder(prepare.Payload).key)
 		if st.Do == "commit" {
-			s.fence[st.Tx] = true
-			s.ledger = append(s.ledger, step{Tx: st.Tx, Payload: payload})
+			s.fence[st.Tx] = keelwright.PartCommitted
+			s.ledger = append(s.ledger, step{Tx: st.Tx, Payload: prepare.Payload})
 		}
+	case "veto":
+		s.fence[st.Tx] = keelwright.PartVetoed
+	case "raise":
+		s.registers[st.Tx] = s.registers[st.Tx].Max(st.Raise)
 	case "forget":
 		for _, f := range st.Floors {
 			s.floors[f.Series] = max(s.floors[f.Series], f.Number)
 		}
-		maps.DeleteFunc(s.fence, func(id keelwright.ID, _ bool) bool { return s.forgotten(id) })
+		maps.DeleteFunc(s.fence, func(id keelwright.ID, _ keelwright.PartState) bool { return s.forgotten(id) })
+		maps.DeleteFunc(s.registers, func(id keelwright.ID, _ keelwright.Register) bool {
+			_, held := s.held[id]
+			return !held && s.forgotten(id)
+		})
 	}
 }
 
@@ -106,21 +118,43 @@ func (s *plainStore) Prepare(ctx context.Context, req keelwright.Request) error 
 	defer s.mu.Unlock()
 	o := parseOrder(string(req.Payload))
 	switch _, held := s.held[req.Tx]; {
-	case held || s.fence[req.Tx]:
+	case held || s.fence[req.Tx] == keelwright.PartCommitted:
 		return nil
 	case s.forgotten(req.Tx):
 		return keelwright.ErrForgotten
+	case s.fence[req.Tx] == keelwright.PartVetoed:
+		return keelwright.ErrVetoed
 	case s.locks[o.key]:
 		return keelwright.ErrConflict
 	}
 	if err := obey(ctx, o, time.Sleep); err != nil {
 		return err
 	}
-	return s.take(step{Do: "prepare", Tx: req.Tx, Payload: string(req.Payload)})
+	return s.take(step{Do: "prepare", Tx: req.Tx, Payload: string(req.Payload), Roster: req.Roster})
+}
+
+func (s *plainStore) Recover(_ context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch prepare, held := s.held[part.Tx]; {
+	case held:
+		err := s.take(step{Do: "raise", Tx: part.Tx, Raise: raise})
+		return keelwright.Record{State: keelwright.PartHeld, Roster: prepare.Roster, Register: s.registers[part.Tx]}, err
+	case s.fence[part.Tx] == keelwright.PartCommitted:
+		return keelwright.Record{State: keelwright.PartCommitted}, nil
+	case s.forgotten(part.Tx):
+		return keelwright.Record{}, keelwright.ErrForgotten
+	}
+	return keelwright.Record{State: keelwright.PartVetoed}, s.take(step{Do: "veto", Tx: part.Tx})
 }
 
 func (s *plainStore) Commit(_ context.Context, part keelwright.Part) error {
-	return s.lockAndTake(step{Do: "commit", Tx: part.Tx})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, held := s.held[part.Tx]; !held && s.fence[part.Tx] != keelwright.PartCommitted && !s.forgotten(part.Tx) {
+		return keelwright.ErrLost
+	}
+	return s.take(step{Do: "commit", Tx: part.Tx})
 }
 
 func (s *plainStore) Abort(_ context.Context, part keelwright.Part) error {

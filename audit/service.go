@@ -97,6 +97,13 @@ func evict(s keelwright.Store, part keelwright.Part) bool {
 	return ok && e.Evict(part)
 }
 
+func (w *watched) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
+	if rand.N(500) == 0 {
+		return keelwright.Record{}, keelwright.ErrConflict // as if a Prepare were running
+	}
+	return w.Store.(keelwright.Recoverer).Recover(ctx, part, raise)
+}
+
 func (w *watched) Commit(ctx context.Context, part keelwright.Part) error {
 	return w.finish(ctx, part, committed, w.Store.Commit)
 }

@@ -22,8 +22,8 @@ With --client, offer it an API to begin, submit and look up transactions, as gRP
 with JSON. Whoever can connect acts as that client, so the agent listens beyond loopback only
 with TLS client authentication.
 
-With --service and --url, make it a participant, by calling its /prepare, /commit, /abort, /held
-and /forget. "keelwright conform" tests those.
+With --service and --url, make it a participant, by calling its /prepare, /commit, /abort,
+/recover, /held and /forget. "keelwright conform" tests those.
 
 One agent can do both. It keeps nothing on disk, and may be killed at any time. See docs/agent.md.`,
 		Example: `  keelwright agent --client keelwright-dev/client.toml

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/cluster"
@@ -13,9 +14,10 @@ import (
 // the fence has to change in the same local transaction as the data, so it is the service's.
 type Store struct {
 	*Service
-	// Prepares may wait for locks, so they must not be able to use up the connections of the
-	// calls that release them.
-	preparing chan struct{}
+	// Prepares and recoveries may wait for locks, so they must not be able to use up the
+	// connections of the calls that release them.
+	preparing, recovering chan struct{}
+	running               sync.Map // the parts whose /prepare has not been answered
 }
 
 // NewStore returns the store at an address that [NewService] accepts.
@@ -24,7 +26,7 @@ func NewStore(address string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{service, make(chan struct{}, maxConnections/2)}, nil
+	return &Store{Service: service, preparing: make(chan struct{}, maxConnections/2), recovering: make(chan struct{}, maxConnections/4)}, nil
 }
 
 // The contract's messages. Numbers of 64 bits go as 16 hexadecimal digits, since JavaScript
@@ -38,10 +40,15 @@ type (
 		Series string `json:"series"`
 		Number uint32 `json:"epoch"`
 	}
-	prepare struct {
+	// Every call about one part begins alike, so that a service can look it up in one place.
+	datedPart struct {
 		part
 		epoch
+	}
+	prepare struct {
+		datedPart
 		Priority string `json:"priority"`
+		Roster   []byte `json:"roster"`
 		Payload  []byte `json:"payload"`
 	}
 	vote struct {
@@ -53,6 +60,8 @@ type (
 func hex64(n uint64) string { return fmt.Sprintf("%016x", n) }
 
 func epochOf(e keelwright.Epoch) epoch { return epoch{hex64(e.Series), e.Number} }
+
+func dated(p keelwright.Part) datedPart { return datedPart{part(p), epochOf(p.Tx.Epoch())} }
 
 // Prepare implements [keelwright.Store].
 //
@@ -68,9 +77,11 @@ func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
 	}
 	// Hanging up would not stop the service, and would let the abort overtake this call.
 	ctx = context.WithoutCancel(ctx)
-	payload := append([]byte{}, req.Payload...) // nil would go as null
+	s.running.Store(req.Part, nil)
+	defer s.running.Delete(req.Part)
+	roster, payload := append([]byte{}, req.Roster...), append([]byte{}, req.Payload...) // nil would go as null
 	var v vote
-	if err := s.Call(ctx, "/prepare", prepare{part(req.Part), epochOf(req.Tx.Epoch()), hex64(req.Priority), payload}, &v); err != nil {
+	if err := s.Call(ctx, "/prepare", prepare{dated(req.Part), hex64(req.Priority), roster, payload}, &v); err != nil {
 		return err
 	}
 	switch v.Vote {
@@ -82,18 +93,33 @@ func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
 		return keelwright.ErrConflict
 	case "forgotten":
 		return keelwright.ErrForgotten
+	case "vetoed":
+		return keelwright.ErrVetoed
 	}
-	return fmt.Errorf("/prepare answered with the vote %.40q, which is not prepared, declined, conflict or forgotten", v.Vote)
+	return fmt.Errorf("/prepare answered with the vote %.40q, which is not prepared, declined, conflict, forgotten or vetoed", v.Vote)
 }
 
-// Commit implements [keelwright.Store].
+// Commit implements [keelwright.Store]. It insists on a state in the reply, so that a service
+// cannot pass over a lost part in silence.
 func (s *Store) Commit(ctx context.Context, p keelwright.Part) error {
-	return s.Call(ctx, "/commit", part(p), nil)
+	var reply struct {
+		State string `json:"state"`
+	}
+	if err := s.Call(ctx, "/commit", dated(p), &reply); err != nil {
+		return err
+	}
+	switch reply.State {
+	case "committed", "forgotten":
+		return nil
+	case "lost":
+		return keelwright.ErrLost
+	}
+	return fmt.Errorf("/commit answered with the state %.40q, which is not committed, forgotten or lost", reply.State)
 }
 
 // Abort implements [keelwright.Store].
 func (s *Store) Abort(ctx context.Context, p keelwright.Part) error {
-	return s.Call(ctx, "/abort", part(p), nil)
+	return s.Call(ctx, "/abort", dated(p), nil)
 }
 
 // Held implements [keelwright.Store]. It is strict, because a reply mistaken for an empty list

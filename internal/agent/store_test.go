@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -31,14 +32,16 @@ func TestWhatTheServiceIsSent(t *testing.T) {
 			t.Errorf("sent %s\nwant %s", got, want)
 		}
 	}
-	ctx, part := t.Context(), `"tx":"8002a1b2c3d4e5f6-0000002a-000102030405060708090a0b0c0d0e0f","service":"yard"`
-	want(s.Prepare(ctx, keelwright.Request{Part: somePart, Priority: 255}),
-		`POST /base/prepare {`+part+`,"series":"8002a1b2c3d4e5f6","epoch":42,"priority":"00000000000000ff","payload":""}`)
+	ctx, part := t.Context(), `"tx":"8002a1b2c3d4e5f6-0000002a-000102030405060708090a0b0c0d0e0f","service":"yard","series":"8002a1b2c3d4e5f6","epoch":42`
+	want(s.Prepare(ctx, keelwright.Request{Part: somePart, Priority: 255, Roster: []byte{0, 255}}),
+		`POST /base/prepare {`+part+`,"priority":"00000000000000ff","roster":"AP8=","payload":""}`)
 	want(s.Commit(ctx, somePart), `POST /base/commit {`+part+`}`)
 	want(s.Abort(ctx, somePart), `POST /base/abort {`+part+`}`)
 	want(s.Forget(ctx, []keelwright.Epoch{{Series: 1, Number: 2}}), `POST /base/forget {"floors":[{"series":"0000000000000001","epoch":2}]}`)
 	_, err := s.Held(ctx)
 	want(err, `POST /base/held {}`)
+	_, err = s.Recover(ctx, somePart, keelwright.Register{Promised: "0a"})
+	want(err, `POST /base/recover {`+part+`,"promised":"0a","accepted":""}`)
 }
 
 func TestADoubtfulReplyIsAnError(t *testing.T) {
@@ -46,6 +49,10 @@ func TestADoubtfulReplyIsAnError(t *testing.T) {
 		"prepare": func(s *Store) error { return s.Prepare(t.Context(), keelwright.Request{Part: somePart}) },
 		"commit":  func(s *Store) error { return s.Commit(t.Context(), somePart) },
 		"held":    func(s *Store) error { _, err := s.Held(t.Context()); return err },
+		"recover": func(s *Store) error {
+			_, err := s.Recover(t.Context(), somePart, keelwright.Register{Promised: "0a"})
+			return err
+		},
 	}
 	for _, c := range []struct {
 		call   string
@@ -56,7 +63,12 @@ func TestADoubtfulReplyIsAnError(t *testing.T) {
 		{"prepare", 200, `{}`},
 		{"prepare", 200, `{"vote": "yes"}`},
 		{"prepare", 500, `{"vote": "prepared"}`},
-		{"commit", 202, ``},
+		{"recover", 200, `{}`},
+		{"recover", 200, `{"state": "held", "promised": "0a", "accepted": ""}`},
+		{"recover", 200, `{"state": "held", "roster": "AP8=", "promised": "0a"}`},
+		{"recover", 200, `{"state": "held", "roster": "AP8=", "promised": "09", "accepted": ""}`},
+		{"commit", 200, `{}`},
+		{"commit", 202, `{"state": "committed"}`},
 		{"commit", 302, ``},
 		{"commit", 404, ``},
 		{"held", 204, ``},
@@ -84,6 +96,7 @@ func TestWaitingPreparesDoNotHoldUpACommit(t *testing.T) {
 	s := storeAt(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/base/commit" {
 			close(committed)
+			io.WriteString(w, `{"state": "committed"}`)
 			return
 		}
 		waiting <- struct{}{}
@@ -115,6 +128,24 @@ func TestAnInterruptedPrepareWaitsForTheService(t *testing.T) {
 	})
 	if err := s.Prepare(ctx, keelwright.Request{Part: somePart}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestRecoveryDoesNotQueueBehindItsOwnPrepare(t *testing.T) {
+	var s *Store
+	s = storeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/base/prepare" {
+			if _, err := s.Recover(t.Context(), somePart, keelwright.Register{}); !errors.Is(err, keelwright.ErrConflict) {
+				t.Errorf("during the prepare, Recover = %v, want a conflict", err)
+			}
+		}
+		io.WriteString(w, `{"vote": "declined", "state": "vetoed"}`)
+	})
+	if err := s.Prepare(t.Context(), keelwright.Request{Part: somePart}); !errors.Is(err, keelwright.ErrDeclined) {
+		t.Fatal(err)
+	}
+	if got, err := s.Recover(t.Context(), somePart, keelwright.Register{}); got.State != keelwright.PartVetoed {
+		t.Errorf("after the prepare, Recover = %+v, %v, want a veto", got, err)
 	}
 }
 

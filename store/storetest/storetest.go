@@ -55,9 +55,6 @@ func Run(t *testing.T, open func(t *testing.T) Subject) {
 	for name, run := range Cases() {
 		t.Run(name, func(t *testing.T) { run(t, open(t)) })
 	}
-	for _, c := range recoverCases {
-		t.Run(c.name, func(t *testing.T) { c.run(&trial{t, recoverer(t, open(t))}) })
-	}
 }
 
 func recoverer(t *testing.T, s Subject) Subject {
@@ -81,8 +78,13 @@ type T interface {
 // an empty store.
 func Cases() iter.Seq2[string, func(T, Subject)] {
 	return func(yield func(string, func(T, Subject)) bool) {
-		for _, c := range cases {
-			if !yield(c.name, func(t T, s Subject) { c.run(&trial{t, s}) }) {
+		for i, c := range slices.Concat(cases, recoverCases) {
+			if !yield(c.name, func(t T, s Subject) {
+				if t, ok := t.(*testing.T); ok && i >= len(cases) {
+					recoverer(t, s)
+				}
+				c.run(&trial{t, s})
+			}) {
 				return
 			}
 		}

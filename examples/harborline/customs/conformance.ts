@@ -2,14 +2,15 @@
 
 import { Decline, serve } from "./participant";
 
-type Change = { key: string; then: "prepare" | "decline" | "fail" };
+type Change = { key: string; stall: number; then: "prepare" | "decline" | "fail" };
 
 const [socket, file] = process.argv.slice(2);
 
 serve<Record<string, number>, Change>(socket, file, {
   empty: {},
   key: ({ key }) => key,
-  check(_counts, _service, { then }) {
+  check(_counts, _service, { stall, then }) {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, stall); // sleeps without yielding
     if (then === "decline") throw new Decline("as asked");
     if (then === "fail") throw new Error("as asked");
   },

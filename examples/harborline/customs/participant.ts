@@ -25,15 +25,18 @@ export interface Handler<Data, Change> {
   queries: Record<string, (data: Readonly<Data>, request: any) => object>;
 }
 
-type Part = { tx: string; service: string };
 type Epoch = { series: string; epoch: number };
-type Prepare = Part & Epoch & { payload: string };
-type Vote = { vote: "prepared" | "conflict" | "forgotten" } | { vote: "declined"; reason: string };
+type Part = Epoch & { tx: string; service: string };
+type Register = { promised: string; accepted: string };
+type Prepare = Part & { roster: string; payload: string };
+type Vote = { vote: "prepared" | "conflict" | "vetoed" | "forgotten" } | { vote: "declined"; reason: string };
+
+type Held<Change> = Part & Register & { state: "held"; roster: string; key: string; change: Change };
+type Finished = Epoch & { state: "committed" | "vetoed" };
 
 interface State<Data, Change> {
   data: Data;
-  held: Record<string, Part & Epoch & { key: string; change: Change }>;
-  fence: Record<string, Epoch>;
+  parts: Record<string, Held<Change> | Finished>;
   floors: Record<string, number>;
 }
 
@@ -53,8 +56,10 @@ class Participant<Data, Change> {
         return this.commit(request);
       case "/abort":
         return this.abort(request);
+      case "/recover":
+        return this.recover(request);
       case "/held":
-        return { held: Object.values(this.state.held).map(({ tx, service }) => ({ tx, service })) };
+        return { held: this.held().map(({ tx, service }) => ({ tx, service })) };
       case "/forget":
         return this.forget(request.floors);
       default:
@@ -62,44 +67,66 @@ class Participant<Data, Change> {
     }
   }
 
-  private prepare({ tx, service, series, epoch, payload }: Prepare): Vote {
-    const { data, held, fence, floors } = this.state;
-    const name = nameOf({ tx, service });
-    if (name in held || name in fence) return { vote: "prepared" };
-    if (epoch < (floors[series] ?? 0)) return { vote: "forgotten" };
+  private find(part: Part): Held<Change> | Finished | { state: "forgotten" | "new" } {
+    const { parts, floors } = this.state;
+    return parts[nameOf(part)] ?? { state: part.epoch < (floors[part.series] ?? 0) ? "forgotten" : "new" };
+  }
+
+  private held(): Held<Change>[] {
+    return Object.values(this.state.parts).flatMap((part) => (part.state === "held" ? [part] : []));
+  }
+
+  private finish(part: Part, state: Finished["state"]) {
+    this.state.parts[nameOf(part)] = { series: part.series, epoch: part.epoch, state };
+    return { state };
+  }
+
+  private prepare({ tx, service, series, epoch, roster, payload }: Prepare): Vote {
+    const part = { tx, service, series, epoch };
+    const { state } = this.find(part);
+    if (state === "held" || state === "committed") return { vote: "prepared" };
+    if (state === "vetoed" || state === "forgotten") return { vote: state };
 
     const change: Change = JSON.parse(Buffer.from(payload, "base64").toString());
     const key = this.handler.key(change);
-    if (Object.values(held).some((h) => h.service === service && h.key === key)) return { vote: "conflict" };
+    if (this.held().some((h) => h.service === service && h.key === key)) return { vote: "conflict" };
     try {
-      this.handler.check(data, service, change);
+      this.handler.check(this.state.data, service, change);
     } catch (error) {
       if (error instanceof Decline) return { vote: "declined", reason: error.message };
       throw error;
     }
-    held[name] = { tx, service, series, epoch, key, change };
+    this.state.parts[nameOf(part)] = { ...part, state: "held", roster, promised: "", accepted: "", key, change };
     return { vote: "prepared" };
   }
 
   private commit(part: Part) {
-    const { data, held, fence } = this.state;
-    const name = nameOf(part);
-    if (!(name in held)) return;
-    const { series, epoch, change } = held[name];
-    this.handler.apply(data, part.service, change);
-    fence[name] = { series, epoch };
-    delete held[name];
+    const found = this.find(part);
+    if (found.state === "new" || found.state === "vetoed") return { state: "lost" };
+    if (found.state !== "held") return { state: found.state };
+    this.handler.apply(this.state.data, part.service, found.change);
+    return this.finish(part, "committed");
   }
 
   private abort(part: Part) {
-    delete this.state.held[nameOf(part)];
+    if (this.find(part).state === "held") this.finish(part, "vetoed");
+  }
+
+  private recover(part: Part & Register) {
+    const found = this.find(part);
+    if (found.state === "new") return this.finish(part, "vetoed");
+    if (found.state !== "held") return { state: found.state };
+    if (part.promised > found.promised) found.promised = part.promised;
+    if (part.accepted > found.accepted) found.accepted = part.accepted;
+    const { state, roster, promised, accepted } = found;
+    return { state, roster, promised, accepted };
   }
 
   private forget(raised: Epoch[]) {
-    const { fence, floors } = this.state;
+    const { parts, floors } = this.state;
     for (const { series, epoch } of raised) floors[series] = Math.max(epoch, floors[series] ?? 0);
-    for (const [name, { series, epoch }] of Object.entries(fence)) {
-      if (epoch < (floors[series] ?? 0)) delete fence[name];
+    for (const [name, { series, epoch, state }] of Object.entries(parts)) {
+      if (state !== "held" && epoch < (floors[series] ?? 0)) delete parts[name];
     }
   }
 }
@@ -127,7 +154,7 @@ function save(path: string, text: string) {
 /** Answers on a Unix socket, which neither a browser nor another user can reach. */
 export function serve<Data, Change>(socket: string, path: string, handler: Handler<Data, Change>) {
   process.umask(0o077);
-  const empty: State<Data, Change> = { data: handler.empty, held: {}, fence: {}, floors: {} };
+  const empty: State<Data, Change> = { data: handler.empty, parts: {}, floors: {} };
   let saved = fs.existsSync(path) ? fs.readFileSync(path, "utf8") : JSON.stringify(empty);
   save(path, saved); // we may have been killed between a rename and its sync
 

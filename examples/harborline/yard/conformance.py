@@ -1,6 +1,7 @@
 """participant.py with the test handler of `keelwright conform`. Usage: conformance.py SOCKET DATABASE"""
 
 import sys
+import time
 
 from participant import Decline, Participant
 
@@ -10,6 +11,7 @@ class Counter:
         return change["key"]
 
     def check(self, db, service, change):
+        time.sleep(change["stall"] / 1000)
         if change["then"] == "decline":
             raise Decline("as asked")
         if change["then"] == "fail":

@@ -6,7 +6,8 @@ A service supplies a handler with three methods. Each is given the payload, pars
     check(db, service, change)   raises Decline if it cannot be made
     apply(db, service, change)   makes it, and must not fail after check has passed
 
-Each call from the agent is one SQLite transaction, synced before it is answered.
+Each call from the agent is one SQLite transaction, synced before it is answered. They run one at a
+time, so there is no need to lock a part's row, as there is in a database with many writers.
 """
 
 import base64
@@ -21,12 +22,12 @@ import sys
 import threading
 
 SCHEMA = """
-CREATE TABLE IF NOT EXISTS held (
-    tx TEXT, service TEXT, series TEXT, epoch INTEGER, key TEXT NOT NULL, change TEXT,
-    PRIMARY KEY (tx, service), UNIQUE (service, key));
-CREATE TABLE IF NOT EXISTS fence (
-    tx TEXT, service TEXT, series TEXT, epoch INTEGER, PRIMARY KEY (tx, service));
-CREATE INDEX IF NOT EXISTS fence_by_epoch ON fence (series, epoch);
+CREATE TABLE IF NOT EXISTS parts (
+    tx TEXT, service TEXT, series TEXT, epoch INTEGER, state TEXT NOT NULL,
+    roster TEXT, promised TEXT DEFAULT '', accepted TEXT DEFAULT '', key TEXT, change TEXT,
+    PRIMARY KEY (tx, service));
+CREATE UNIQUE INDEX IF NOT EXISTS locks ON parts (service, key) WHERE state = 'held';
+CREATE INDEX IF NOT EXISTS parts_by_epoch ON parts (series, epoch);
 CREATE TABLE IF NOT EXISTS floors (series TEXT PRIMARY KEY, epoch INTEGER);
 """
 PART = "tx = :tx AND service = :service"
@@ -49,6 +50,7 @@ class Participant:
             "/prepare": self.prepare,
             "/commit": self.commit,
             "/abort": self.abort,
+            "/recover": self.recover,
             "/held": self.held,
             "/forget": self.forget,
         }
@@ -61,34 +63,64 @@ class Participant:
     def exists(self, rows, arguments):
         return self.db.execute(f"SELECT 1 FROM {rows}", arguments).fetchone() is not None
 
+    def state(self, part):
+        if row := self.db.execute(f"SELECT state FROM parts WHERE {PART}", part).fetchone():
+            return row[0]
+        return "forgotten" if self.exists("floors WHERE series = :series AND epoch > :epoch", part) else "new"
+
     def prepare(self, part):
-        if self.exists(f"held WHERE {PART}", part) or self.exists(f"fence WHERE {PART}", part):
+        state = self.state(part)
+        if state in ("held", "committed"):
             return {"vote": "prepared"}
-        if self.exists("floors WHERE series = :series AND epoch > :epoch", part):
-            return {"vote": "forgotten"}
+        if state in ("vetoed", "forgotten"):
+            return {"vote": state}
 
         change = json.loads(base64.b64decode(part["payload"]))
         row = {**part, "key": self.handler.key(change), "change": json.dumps(change)}
-        if self.exists("held WHERE service = :service AND key = :key", row):
+        if self.exists("parts WHERE state = 'held' AND service = :service AND key = :key", row):
             return {"vote": "conflict"}
         try:
             self.handler.check(self.db, part["service"], change)
         except Decline as reason:
             return {"vote": "declined", "reason": str(reason)}
-        self.db.execute("INSERT INTO held VALUES (:tx, :service, :series, :epoch, :key, :change)", row)
+        self.db.execute(
+            "INSERT INTO parts (tx, service, series, epoch, state, roster, key, change)"
+            " VALUES (:tx, :service, :series, :epoch, 'held', :roster, :key, :change)",
+            row,
+        )
         return {"vote": "prepared"}
 
     def commit(self, part):
-        if row := self.db.execute(f"SELECT change FROM held WHERE {PART}", part).fetchone():
-            self.handler.apply(self.db, part["service"], json.loads(row[0]))
-            self.db.execute(f"INSERT INTO fence SELECT tx, service, series, epoch FROM held WHERE {PART}", part)
-            self.db.execute(f"DELETE FROM held WHERE {PART}", part)
+        state = self.state(part)
+        if state != "held":
+            return {"state": state if state in ("committed", "forgotten") else "lost"}
+        (change,) = self.db.execute(f"SELECT change FROM parts WHERE {PART}", part).fetchone()
+        self.handler.apply(self.db, part["service"], json.loads(change))
+        self.db.execute(f"UPDATE parts SET state = 'committed', change = NULL WHERE {PART}", part)
+        return {"state": "committed"}
 
     def abort(self, part):
-        self.db.execute(f"DELETE FROM held WHERE {PART}", part)
+        self.db.execute(f"UPDATE parts SET state = 'vetoed', change = NULL WHERE {PART} AND state = 'held'", part)
+
+    def recover(self, part):
+        state = self.state(part)
+        if state == "new":
+            self.db.execute(
+                "INSERT INTO parts (tx, service, series, epoch, state) VALUES (:tx, :service, :series, :epoch, 'vetoed')",
+                part,
+            )
+            return {"state": "vetoed"}
+        if state != "held":
+            return {"state": state}
+        self.db.execute(
+            f"UPDATE parts SET promised = max(promised, :promised), accepted = max(accepted, :accepted) WHERE {PART}",
+            part,
+        )
+        row = self.db.execute(f"SELECT state, roster, promised, accepted FROM parts WHERE {PART}", part).fetchone()
+        return dict(zip(("state", "roster", "promised", "accepted"), row))
 
     def held(self, _):
-        rows = self.db.execute("SELECT tx, service FROM held")
+        rows = self.db.execute("SELECT tx, service FROM parts WHERE state = 'held'")
         return {"held": [{"tx": tx, "service": service} for tx, service in rows]}
 
     def forget(self, request):
@@ -98,7 +130,7 @@ class Participant:
                 " ON CONFLICT (series) DO UPDATE SET epoch = max(epoch, excluded.epoch)",
                 floor,
             )
-            self.db.execute("DELETE FROM fence WHERE series = :series AND epoch < :epoch", floor)
+            self.db.execute("DELETE FROM parts WHERE series = :series AND epoch < :epoch AND state != 'held'", floor)
 
     def serve(self, socket):
         """Answers on a Unix socket, which neither a browser nor another user can reach."""

@@ -5,6 +5,7 @@ package conform
 import (
 	"context"
 	"fmt"
+	"iter"
 	"runtime"
 	"sync"
 
@@ -26,25 +27,47 @@ func Run(ctx context.Context, address string, command []string, report func(Resu
 	if err != nil {
 		return err
 	}
+	other, err := agent.NewStore(address)
+	if err != nil {
+		return err
+	}
 	service := &process{command: command, store: store}
 	defer service.kill()
 	if err := service.start(ctx); err != nil {
 		return err
 	}
-	try := func(name string, run func(storetest.T, storetest.Subject)) {
-		t := &recorder{ctx: ctx}
-		var wg sync.WaitGroup // Fatal ends the goroutine
-		wg.Go(func() { run(t, newSubject(ctx, store, service)) })
-		wg.Wait()
-		if ctx.Err() == nil {
-			report(Result{name, t.failures})
+	for name, run := range cases() {
+		failures := try(run, newSubject(ctx, store, other, service))
+		if ctx.Err() != nil {
+			break
+		}
+		report(Result{name, failures})
+	}
+	return ctx.Err()
+}
+
+// cases yields those of every store, and then those that only a service needs.
+func cases() iter.Seq2[string, func(storetest.T, *subject)] {
+	return func(yield func(string, func(storetest.T, *subject)) bool) {
+		for name, run := range storetest.Cases() {
+			if !yield(name, func(t storetest.T, s *subject) { run(t, s) }) {
+				return
+			}
+		}
+		for _, c := range overlapCases {
+			if !yield(c.name, c.run) {
+				return
+			}
 		}
 	}
-	for name, run := range storetest.Cases() {
-		try(name, run)
-	}
-	try("overlapping calls for one part apply it once", overlap)
-	return ctx.Err()
+}
+
+func try(run func(storetest.T, *subject), s *subject) (failures []string) {
+	t := &recorder{ctx: s.ctx}
+	var wg sync.WaitGroup // Fatal ends the goroutine
+	wg.Go(func() { run(t, s) })
+	wg.Wait()
+	return t.failures
 }
 
 // A recorder is a [storetest.T] outside `go test`.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent"
@@ -17,6 +18,7 @@ import (
 // service needs no endpoint that empties it, each gets keys and series of its own instead.
 type subject struct {
 	*agent.Store
+	other   *agent.Store // a second agent, whose /recover does not stand back for the first's /prepare
 	ctx     context.Context
 	process *process
 	salt    uint64
@@ -25,8 +27,8 @@ type subject struct {
 // saltMask covers the bits of a series that the cases leave zero.
 const saltMask = 0x7fff_ffff_ffff_ff00
 
-func newSubject(ctx context.Context, store *agent.Store, p *process) *subject {
-	return &subject{store, ctx, p, rand.Uint64() & saltMask}
+func newSubject(ctx context.Context, store, other *agent.Store, p *process) *subject {
+	return &subject{store, other, ctx, p, rand.Uint64() & saltMask}
 }
 
 // flip takes a case's part to the service's, and back.
@@ -37,9 +39,14 @@ func (s *subject) flip(p keelwright.Part) keelwright.Part {
 
 func (s *subject) key(key string) string { return fmt.Sprintf("%s%x", key, s.salt) }
 
-func (s *subject) Prepare(ctx context.Context, req keelwright.Request) (err error) {
+func (s *subject) Prepare(ctx context.Context, req keelwright.Request) error {
+	return s.prepareSlowly(ctx, req, 0)
+}
+
+func (s *subject) prepareSlowly(ctx context.Context, req keelwright.Request, stall time.Duration) (err error) {
 	req.Part = s.flip(req.Part)
-	if req.Payload, err = json.Marshal(map[string]string{"key": s.key(string(req.Payload)), "then": verdict(ctx)}); err != nil {
+	payload := map[string]any{"key": s.key(string(req.Payload)), "stall": stall.Milliseconds(), "then": verdict(ctx)}
+	if req.Payload, err = json.Marshal(payload); err != nil {
 		return err
 	}
 	return s.Store.Prepare(ctx, req)
@@ -58,12 +65,35 @@ func verdict(ctx context.Context) (then string) {
 	return "prepare"
 }
 
+// patience is how long a call may go on failing. It outlasts any stall that a case asks for.
+const patience = 3 * time.Second
+
+// insist repeats a call that fails, as the agent does with all but /prepare. A service is right
+// to fail one that meets another, for example when its database says that a row is busy.
+func insist(ctx context.Context, call func() error) error {
+	for giveUp := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+		err := call()
+		answered := err == nil || errors.Is(err, keelwright.ErrLost) || errors.Is(err, keelwright.ErrForgotten)
+		if answered || ctx.Err() != nil || time.Now().After(giveUp) {
+			return err
+		}
+	}
+}
+
+func (s *subject) Recover(ctx context.Context, p keelwright.Part, raise keelwright.Register) (r keelwright.Record, err error) {
+	err = insist(ctx, func() error {
+		r, err = s.other.Recover(ctx, s.flip(p), raise)
+		return err
+	})
+	return r, err
+}
+
 func (s *subject) Commit(ctx context.Context, p keelwright.Part) error {
-	return s.Store.Commit(ctx, s.flip(p))
+	return insist(ctx, func() error { return s.Store.Commit(ctx, s.flip(p)) })
 }
 
 func (s *subject) Abort(ctx context.Context, p keelwright.Part) error {
-	return s.Store.Abort(ctx, s.flip(p))
+	return insist(ctx, func() error { return s.Store.Abort(ctx, s.flip(p)) })
 }
 
 func (s *subject) Held(ctx context.Context) (own []keelwright.Part, err error) {
@@ -81,7 +111,7 @@ func (s *subject) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 	for _, floor := range floors {
 		salted = append(salted, keelwright.Epoch{Series: floor.Series ^ s.salt, Number: floor.Number})
 	}
-	return s.Store.Forget(ctx, salted)
+	return insist(ctx, func() error { return s.Store.Forget(ctx, salted) })
 }
 
 func (s *subject) Count(service, key string) (int64, error) {
