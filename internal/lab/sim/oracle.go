@@ -38,7 +38,6 @@ type closing struct {
 	ballots      map[protocol.Ballot]*acceptance[[]protocol.Digest]
 	saved        bool
 	savedAt      time.Duration
-	heldAt       time.Duration // when F+1 disks first held a list, from which on retention may count; 0 until then
 }
 
 // An acceptance is the one value of a ballot, and the members whose disks have held it.
@@ -141,9 +140,6 @@ func (w *world) onRecord(a *acceptor, record protocol.Message) {
 		if c.ballots[r.Ballot].add(a, r.Epoch.Series) {
 			w.saveList(c, r.List.Committed)
 		}
-		if c.heldAt == 0 && c.ballots[r.Ballot].tellable {
-			c.heldAt = w.now
-		}
 		if a.group.onListAccepted != nil {
 			a.group.onListAccepted(a, r)
 		}
@@ -242,7 +238,7 @@ func (w *world) onTold(c *client, t *transaction, outcome protocol.Outcome) {
 		w.count(toldAborted)
 	case protocol.Expired:
 		w.count(toldExpired)
-		if e := w.closing(t.ID.Epoch); e.heldAt == 0 || w.now < e.heldAt+w.retention {
+		if e := w.closing(t.ID.Epoch); !e.saved || w.now < e.savedAt+w.retention {
 			w.violate("retention", "%s is told too soon that %v expired", c.name, t.ID)
 		}
 		return
