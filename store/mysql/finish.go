@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -22,47 +23,31 @@ const (
 // rest on the wait: Commit and Held also look at the fence row.
 const detachTime = 100 * time.Millisecond
 
-var (
-	errAttached = errors.New("mysql: the part is still prepared on another connection")
-	errUnlisted = errors.New("mysql: the part is not committed, yet XA RECOVER does not list it; if this persists, restart the server, which brings it back")
-)
+var errAttached = errors.New("mysql: the part is still prepared on another connection")
 
 // Commit implements [keelwright.Store].
 func (s *Store) Commit(ctx context.Context, part keelwright.Part) error {
-	return s.finish(ctx, commit, part)
+	err := s.finish(ctx, commit, part)
+	if errors.Is(err, sqlstore.ErrUnlisted) {
+		return fmt.Errorf("mysql: %w; if this persists, restart the server, which brings it back", err)
+	}
+	return err
 }
 
 // Abort implements [keelwright.Store].
 func (s *Store) Abort(ctx context.Context, part keelwright.Part) error {
-	if err := s.finish(ctx, rollback, part); err != nil {
-		return err
-	}
-	_, err := s.flushes.ride(ctx)
-	return err
+	return s.finish(ctx, rollback, part)
 }
 
-// flush makes durable all that the server has done. InnoDB does not flush its log for a rollback, so
-// a crash would bring the part back. It does for any committed change, and the count is kept only to
-// be one.
-func (s *Store) flush(ctx context.Context) (sql.Result, error) {
-	return s.outcomes.ExecContext(ctx, `INSERT INTO keelwright_flush VALUES (0, 1) ON DUPLICATE KEY UPDATE count = count + 1`)
-}
-
+// finish follows even its own rollback with an inspection. InnoDB does not flush its log for a
+// rollback, so without the inspection's write a crash would bring the part back.
 func (s *Store) finish(ctx context.Context, verb string, part keelwright.Part) error {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
-	if conn := s.take(part); conn != nil && s.finishAttached(ctx, conn, verb, part) == nil {
+	if conn := s.take(part); conn != nil && s.finishAttached(ctx, conn, verb, part) == nil && verb == commit {
 		return nil
 	}
-	if err := s.finishDetached(ctx, verb, part); err != nil || verb == rollback {
-		return err
-	}
-	key := sqlstore.Key(part)
-	open, err := s.uncommitted(ctx, key, append(key, 0))
-	if len(open) > 0 {
-		return errUnlisted
-	}
-	return err
+	return s.inspector.Finish(ctx, part, verb == commit, func(string) error { return s.finishDetached(ctx, verb, part) })
 }
 
 // attach keeps the connection that prepared a part, for its outcome.
@@ -100,12 +85,9 @@ func (s *Store) finishAttached(ctx context.Context, conn *sql.Conn, verb string,
 }
 
 // finishDetached ends a transaction whose connection was lost or is another replica's. The server
-// says XAER_NOTA both of one that is over and of one that is attached elsewhere, so only XA RECOVER
-// is believed.
+// says XAER_NOTA both of one that is over and of one that is attached elsewhere, and the inspection
+// that follows tells which.
 func (s *Store) finishDetached(ctx context.Context, verb string, part keelwright.Part) error {
-	if held, err := s.prepared(ctx, part); !held {
-		return err
-	}
 	for _, wait := range []time.Duration{0, detachTime} {
 		if err := sqlstore.Sleep(ctx, wait); err != nil {
 			return err
@@ -121,8 +103,5 @@ func (s *Store) finishDetached(ctx context.Context, verb string, part keelwright
 	if _, err := s.outcomes.ExecContext(ctx, verb+s.xid(part)); number(err) != unknownXID {
 		return err
 	}
-	if held, err := s.prepared(ctx, part); !held {
-		return err
-	}
-	return errAttached
+	return nil
 }

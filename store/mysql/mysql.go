@@ -6,7 +6,7 @@
 // after a crash of the service or the server. Any number of replicas may open the same database at
 // once, and each finishes what the others leave.
 //
-// The store keeps four small tables, whose names begin with keelwright_, and the first [Open] creates
+// The store keeps five small tables, whose names begin with keelwright_, and the first [Open] creates
 // them. docs/stores.md has the rest, with a recipe for hot rows.
 package mysql
 
@@ -51,8 +51,7 @@ type Store struct {
 	prepares, outcomes *sql.DB
 	inUse              chan struct{} // a token for each connection taken from prepares
 
-	recoveries shuttle[[]keelwright.Part]
-	flushes    shuttle[sql.Result]
+	inspector *sqlstore.Inspector
 
 	mu sync.Mutex
 	// MariaDB ties a prepared transaction to its connection for as long as that lives.
@@ -61,8 +60,9 @@ type Store struct {
 }
 
 var (
-	_ keelwright.Store   = (*Store)(nil)
-	_ keelwright.Evictor = (*Store)(nil)
+	_ keelwright.Store     = (*Store)(nil)
+	_ keelwright.Evictor   = (*Store)(nil)
+	_ keelwright.Recoverer = (*Store)(nil)
 )
 
 // Patiently goes before a statement that uses SKIP LOCKED; see [WithLockTimeout]. To MySQL it is a
@@ -120,7 +120,7 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 		inUse:    make(chan struct{}, set.connections),
 		attached: map[keelwright.Part]*sql.Conn{},
 	}
-	s.recoveries.run, s.flushes.run = s.recover, s.flush
+	s.inspector = sqlstore.NewInspector(s.inspect)
 	if err := s.setUp(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("mysql: %w", err), s.Close())
 	}
@@ -135,7 +135,8 @@ func pool(connector driver.Connector, size int) *sql.DB {
 }
 
 // Sync implements [keelwright.Store]. It has nothing to do: with the settings that [Open] insists
-// on, what the other methods have done or seen is durable when they return.
+// on, what the other methods have done or seen is on the server's disk, and on its
+// semi-synchronous standby's, when they return.
 func (s *Store) Sync(context.Context) error { return nil }
 
 // Close disconnects. What is held stays held, and becomes free for another replica to finish.

@@ -104,7 +104,7 @@ func TestAMislaidPartIsNeitherCommittedNorSettled(t *testing.T) {
 	mislaid, err := db.BeginTx(ctx, nil)
 	sqltest.Check(t, err)
 	defer mislaid.Rollback()
-	_, err = mislaid.Exec(`INSERT INTO keelwright_fence VALUES (?)`, sqlstore.Key(part))
+	_, err = mislaid.Exec(`INSERT INTO keelwright_fence (part) VALUES (?)`, sqlstore.Key(part))
 	sqltest.Check(t, err)
 	if store.Commit(ctx, part) == nil {
 		t.Error("the commit claimed success")

@@ -3,7 +3,6 @@ package mysql
 import (
 	"context"
 	"database/sql"
-	"database/sql/driver"
 	"errors"
 	"fmt"
 	"time"
@@ -23,10 +22,9 @@ var errNoConnection = errors.New("mysql: no connection is free; see mysql.WithCo
 
 // Prepare implements [keelwright.Store] by running the handler. Package sqlstore says why it is safe.
 func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
-	held := func() (bool, error) { return s.prepared(ctx, req.Part) }
-	err := sqlstore.Prepare(ctx, func() error { return s.attempt(ctx, req) }, held)
-	if errors.Is(err, errNoConnection) {
-		if ok, _ := held(); ok { // a repeat, whose first attempt may have the last connection
+	err := s.inspector.Prepare(ctx, req.Part, func() error { return s.attempt(ctx, req) })
+	if errors.Is(err, errNoConnection) { // it may be a repeat, whose first attempt has the last connection
+		if found, _ := s.inspector.Ask(ctx, sqlstore.Question{Part: req.Part}); found.State == sqlstore.Held || found.State == sqlstore.Committed {
 			return nil
 		}
 	}
@@ -49,7 +47,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	xid := s.xid(req.Part)
 	if err := exec(ctx, conn, "XA START "+xid); number(err) == duplicateXID {
 		s.release(conn)
-		return sqlstore.ErrTwin
+		return sqlstore.ErrNotFresh
 	} else if err != nil {
 		s.discard(conn)
 		return err
@@ -64,8 +62,8 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 			_ = s.finishAttached(ctx, conn, rollback, req.Part)
 		}
 	}()
-	var session uint64
-	if fresh, err := s.fence(ctx, conn, req.Part, &session); !fresh {
+	session, err := s.fence(ctx, conn, req)
+	if err != nil {
 		return err
 	}
 	err = s.handlers.Run(req.Part,
@@ -112,37 +110,26 @@ func (s *Store) release(conn *sql.Conn) {
 
 // discard closes one instead. The server then rolls back its transaction, unless that is prepared.
 func (s *Store) discard(conn *sql.Conn) {
-	_ = conn.Raw(func(any) error { return driver.ErrBadConn })
+	retire(conn)
 	<-s.inUse
 }
 
-// fence takes the part's fence row and tether, and notes the session's id. If the part is not fresh,
-// the error is Prepare's answer.
-func (s *Store) fence(ctx context.Context, conn *sql.Conn, part keelwright.Part, session *uint64) (fresh bool, err error) {
-	switch err := exec(ctx, conn, fmt.Sprintf(`INSERT INTO keelwright_fence VALUES (X'%x')`, sqlstore.Key(part))); {
-	case number(err) == duplicateKey:
-		return false, nil
-	case number(err) == lockWaitTimeout, number(err) == deadlock:
-		return false, sqlstore.ErrTwin
-	case err != nil:
-		return false, err
+// fence takes the part's fence row and tether, and returns the session's id. The roster is in that row,
+// where others can see it by a dirty read.
+func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request) (session uint64, err error) {
+	err = exec(ctx, conn, fmt.Sprintf(`INSERT INTO keelwright_fence (part, roster) VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), req.Roster))
+	if n := number(err); n == duplicateKey || n == lockWaitTimeout || n == deadlock {
+		return 0, sqlstore.ErrNotFresh
+	} else if err != nil {
+		return 0, err
 	}
 	var tethered, forgotten bool
-	series, epoch := sqlstore.Range(part.Tx.Epoch())
-	switch err := conn.QueryRowContext(ctx, fmt.Sprintf(
-		`SELECT CONNECTION_ID(), GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x')`, s.tether(part), series, epoch),
-	).Scan(session, &tethered, &forgotten); {
-	case err != nil:
-		return false, err
-	case forgotten:
-		return false, keelwright.ErrForgotten
-	case !tethered:
-		return false, sqlstore.ErrTwin
+	series, epoch := sqlstore.Range(req.Tx.Epoch())
+	err = conn.QueryRowContext(ctx, fmt.Sprintf(
+		`SELECT CONNECTION_ID(), GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x')`, s.tether(req.Part), series, epoch),
+	).Scan(&session, &tethered, &forgotten)
+	if err == nil && (forgotten || !tethered) {
+		return 0, sqlstore.ErrNotFresh
 	}
-	return true, nil
-}
-
-func exec(ctx context.Context, conn *sql.Conn, statement string) error {
-	_, err := conn.ExecContext(ctx, statement)
-	return err
+	return session, err
 }

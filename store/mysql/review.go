@@ -15,7 +15,12 @@ import (
 func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
-	held, err := s.recover(ctx)
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	held, err := s.listed(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +32,7 @@ func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
 	s.mu.Unlock()
 	for _, floor := range floors {
 		series, below := sqlstore.Range(floor)
-		open, err := s.uncommitted(ctx, series, below)
+		open, err := uncommitted(ctx, conn, series, below)
 		if err != nil {
 			return nil, err
 		}
@@ -35,7 +40,7 @@ func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
 	}
 	// InnoDB shows a commit before its log is flushed, so a crash could still undo one by which
 	// another replica has taken a part off this list.
-	if _, err := s.flushes.ride(ctx); err != nil {
+	if err := flush(ctx, conn); err != nil {
 		return nil, err
 	}
 	return held, nil
@@ -62,8 +67,31 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 				return err
 			}
 		}
+		for more := true; more; {
+			var err error
+			if more, err = s.pruneRegisters(ctx, series, below); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// pruneRegisters deletes a batch of the registers in [from, to) for which even a dirty read finds no fence row.
+func (s *Store) pruneRegisters(ctx context.Context, from, to []byte) (more bool, err error) {
+	ctx, cancel := sqlstore.Bound(ctx)
+	defer cancel()
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer conn.Close()
+	idle, err := readParts(ctx, conn, dirty, fmt.Sprintf(`SELECT r.part FROM keelwright_register r LEFT JOIN keelwright_fence f ON f.part = r.part
+		WHERE r.part >= X'%x' AND r.part < X'%x' AND f.part IS NULL LIMIT %d`, from, to, sqlstore.PruneBatch))
+	if len(idle) == 0 || err != nil {
+		return false, err
+	}
+	return len(idle) == sqlstore.PruneBatch, exec(ctx, conn, `DELETE FROM keelwright_register WHERE part IN `+keys(slices.Collect(maps.Keys(idle))))
 }
 
 // change commits one statement, and returns how many rows it touched.
@@ -79,41 +107,25 @@ func (s *Store) change(ctx context.Context, format string, args ...any) (int64, 
 
 // uncommitted lists the parts with keys in [from, to) whose fence rows are inserted but not
 // committed. The last read leaves out a row that was missed only because it has just been pruned.
-func (s *Store) uncommitted(ctx context.Context, from, to []byte) ([]keelwright.Part, error) {
+func uncommitted(ctx context.Context, conn *sql.Conn, from, to []byte) ([]keelwright.Part, error) {
 	query := fmt.Sprintf(`SELECT part FROM keelwright_fence WHERE part >= X'%x' AND part < X'%x'`, from, to)
-	before, err := s.read(ctx, sql.LevelReadUncommitted, query)
+	before, err := readParts(ctx, conn, dirty, query)
 	if len(before) == 0 {
 		return nil, err
 	}
-	committed, err := s.read(ctx, sql.LevelReadCommitted, query)
+	committed, err := readParts(ctx, conn, clean, query)
 	if err != nil {
 		return nil, err
 	}
-	after, err := s.read(ctx, sql.LevelReadUncommitted, query)
+	after, err := readParts(ctx, conn, dirty, query)
 	maps.DeleteFunc(before, func(part keelwright.Part, _ bool) bool { return committed[part] || !after[part] })
 	return slices.Collect(maps.Keys(before)), err
 }
 
-func (s *Store) read(ctx context.Context, level sql.IsolationLevel, query string) (map[keelwright.Part]bool, error) {
-	tx, err := s.outcomes.BeginTx(ctx, &sql.TxOptions{Isolation: level, ReadOnly: true})
-	if err != nil {
-		return nil, err
-	}
-	defer tx.Rollback()
-	rows, err := tx.QueryContext(ctx, query)
-	if err != nil {
-		return nil, err
-	}
-	defer rows.Close()
+func readParts(ctx context.Context, conn *sql.Conn, level isolation, query string) (map[keelwright.Part]bool, error) {
+	var key []byte
 	parts := map[keelwright.Part]bool{}
-	for rows.Next() {
-		var key []byte
-		if err := rows.Scan(&key); err != nil {
-			return nil, err
-		}
-		parts[sqlstore.Part(key)] = true
-	}
-	if err := rows.Err(); err != nil {
+	if err := read(ctx, conn, level, query, []any{&key}, func() { parts[sqlstore.Part(key)] = true }); err != nil {
 		return nil, err
 	}
 	return parts, nil

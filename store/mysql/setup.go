@@ -16,10 +16,12 @@ import (
 // Schema makes the store's tables. Run it as a migration if the service's user may not create
 // tables; that user then needs SELECT, INSERT, UPDATE and DELETE on them.
 const Schema = `
-CREATE TABLE IF NOT EXISTS keelwright_fence (part VARBINARY(92) PRIMARY KEY) ENGINE = InnoDB;
+CREATE TABLE IF NOT EXISTS keelwright_fence (part VARBINARY(92) PRIMARY KEY, vetoed BOOL NOT NULL DEFAULT FALSE, roster BLOB) ENGINE = InnoDB;
+CREATE TABLE IF NOT EXISTS keelwright_register (part VARBINARY(92) PRIMARY KEY,
+	promised VARBINARY(32) NOT NULL, accepted VARBINARY(32) NOT NULL) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_floor (series BINARY(8) PRIMARY KEY, below BINARY(12) NOT NULL) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_flush (id TINYINT PRIMARY KEY, count BIGINT NOT NULL) ENGINE = InnoDB;
-CREATE TABLE IF NOT EXISTS keelwright_format (version INT PRIMARY KEY) ENGINE = InnoDB SELECT 1 AS version`
+CREATE TABLE IF NOT EXISTS keelwright_format (version INT PRIMARY KEY) ENGINE = InnoDB SELECT 2 AS version`
 
 // sessions sets up each new connection.
 type sessions struct {
@@ -63,7 +65,12 @@ func (s *Store) setUp(ctx context.Context) error {
 	}
 	sum := sha256.Sum256([]byte(database))
 	s.scope = fmt.Sprintf("%x", sum[:4])
-	if _, err := s.recover(ctx); err != nil {
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if _, err := s.listed(ctx, conn); err != nil {
 		return fmt.Errorf("listing prepared transactions (on MySQL, grant XA_RECOVER_ADMIN): %w", err)
 	}
 	return nil

@@ -3,10 +3,10 @@ package mysql
 import (
 	"context"
 	"crypto/sha256"
+	"database/sql"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/go-sql-driver/mysql"
@@ -48,9 +48,9 @@ func (s *Store) tether(part keelwright.Part) string {
 	return fmt.Sprintf("'keelwright:%s:%x'", s.scope, sum[:16])
 }
 
-// recover lists the store's prepared transactions, attached or not.
-func (s *Store) recover(ctx context.Context) (parts []keelwright.Part, err error) {
-	rows, err := s.outcomes.QueryContext(ctx, "XA RECOVER")
+// listed returns the store's prepared transactions, attached or not.
+func (s *Store) listed(ctx context.Context, conn *sql.Conn) (parts []keelwright.Part, err error) {
+	rows, err := conn.QueryContext(ctx, "XA RECOVER")
 	if err != nil {
 		return nil, err
 	}
@@ -72,9 +72,4 @@ func (s *Store) recover(ctx context.Context) (parts []keelwright.Part, err error
 		parts = append(parts, keelwright.Part{Tx: keelwright.ID(id), Service: data[globalBytes:]})
 	}
 	return parts, rows.Err()
-}
-
-func (s *Store) prepared(ctx context.Context, part keelwright.Part) (bool, error) {
-	parts, err := s.recoveries.ride(ctx)
-	return slices.Contains(parts, part), err
 }

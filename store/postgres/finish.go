@@ -2,39 +2,48 @@ package postgres
 
 import (
 	"context"
-	"strings"
+
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
-// name is a part's gid in pg_prepared_xacts. It has the id in the form that `keelwright tx` takes.
-func (s *Store) name(part keelwright.Part) string {
-	return s.prefix + part.Tx.String() + ":" + part.Service
-}
-
-var escaper = strings.NewReplacer(`\`, `\\`, `'`, `''`)
-
-// quote is for the statements of two-phase commit, which take no parameters.
-func quote(name string) string { return "E'" + escaper.Replace(name) + "'" }
+const (
+	commit   = "COMMIT PREPARED "
+	rollback = "ROLLBACK PREPARED "
+)
 
 // Commit implements [keelwright.Store].
 func (s *Store) Commit(ctx context.Context, part keelwright.Part) error {
-	return s.finish(ctx, "COMMIT PREPARED ", part)
+	return s.finish(ctx, commit, part)
 }
 
 // Abort implements [keelwright.Store].
 func (s *Store) Abort(ctx context.Context, part keelwright.Part) error {
-	return s.finish(ctx, "ROLLBACK PREPARED ", part)
+	return s.finish(ctx, rollback, part)
 }
 
-// finish takes only "does not exist" for done. "Is busy" means that another session is at work on
-// the transaction, and may yet fail.
+// finish leaves it to an inspection to say why a transaction "does not exist". Any other error is
+// returned: "is busy" means that another session is at work on the transaction, and may yet fail.
 func (s *Store) finish(ctx context.Context, verb string, part keelwright.Part) error {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
-	if _, err := s.outcomes.Exec(ctx, verb+quote(s.name(part))); sqlState(err) != undefinedObject {
-		return err
+	end := func(name string) error {
+		return s.outcomes.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+			_, err := conn.Exec(ctx, verb+quote(name))
+			return confirmed(conn, err)
+		})
 	}
-	return nil
+	if name, ok := s.names.LoadAndDelete(part); ok {
+		if err := end(name.(string)); sqlState(err) != undefinedObject {
+			return err
+		}
+	}
+	return s.inspector.Finish(ctx, part, verb == commit, func(name string) error {
+		if err := end(name); sqlState(err) != undefinedObject {
+			return err
+		}
+		return nil
+	})
 }

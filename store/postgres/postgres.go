@@ -5,7 +5,7 @@
 // recovers after a crash of the service or the server. Any number of replicas may open the same
 // schema at once, and each finishes what the others leave.
 //
-// The server needs max_prepared_transactions above 0. The store keeps three small tables, whose
+// The server needs max_prepared_transactions above 0. The store keeps four small tables, whose
 // names begin with keelwright_, and the first [Open] creates them. docs/stores.md has the rest,
 // with a recipe for hot rows.
 package postgres
@@ -14,7 +14,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -28,7 +30,8 @@ import (
 // A Handler prepares one service's part of a transaction. Returning nil votes prepared; an error
 // votes no and rolls the changes back. A lock time-out or deadlock that it returns becomes
 // [keelwright.ErrConflict], so the client tries again. Handlers run concurrently. One must have no
-// effects but through tx, and must neither end the transaction nor keep tx after it returns.
+// effects but through tx. If it tries to commit or roll back the transaction, nothing is kept and the
+// vote is no, with [ErrEnded].
 type Handler func(ctx context.Context, tx Tx, req keelwright.Request) error
 
 // A Tx is a transaction at READ COMMITTED: the part of [pgx.Tx] that cannot end it.
@@ -50,11 +53,17 @@ type Store struct {
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the
 	// waiters could take every connection.
 	prepares, outcomes *pgxpool.Pool
+	inspector          *sqlstore.Inspector
+
+	// names has the name of each transaction that this replica has prepared and not finished. It saves
+	// asking the server, and is pruned by Forget.
+	names sync.Map
 }
 
 var (
-	_ keelwright.Store   = (*Store)(nil)
-	_ keelwright.Evictor = (*Store)(nil)
+	_ keelwright.Store     = (*Store)(nil)
+	_ keelwright.Evictor   = (*Store)(nil)
+	_ keelwright.Recoverer = (*Store)(nil)
 )
 
 // An Option adjusts [Open].
@@ -89,16 +98,19 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
 	config.MaxConns = int32(set.connections)
-	config.ConnConfig.RuntimeParams["default_transaction_isolation"] = "read committed"
-	config.ConnConfig.RuntimeParams["idle_in_transaction_session_timeout"] = milliseconds(sqlstore.IdleLimit)
-
-	s := &Store{handler: handler}
-	if s.outcomes, err = pgxpool.NewWithConfig(context.WithoutCancel(ctx), config.Copy()); err != nil {
+	if err := configure(ctx, config.ConnConfig); err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
-	config.ConnConfig.RuntimeParams["lock_timeout"] = milliseconds(set.lockTimeout)
+
+	s := &Store{handler: handler}
+	s.inspector = sqlstore.NewInspector(s.inspect)
+	// The store's own statements are planned once, perhaps while its tables are empty.
+	if s.outcomes, err = pool(ctx, config, map[string]string{"enable_seqscan": "off", "jit": "off"}); err != nil {
+		return nil, fmt.Errorf("postgres: %w", err)
+	}
 	if err = s.setUp(ctx); err == nil {
-		s.prepares, err = pgxpool.NewWithConfig(context.WithoutCancel(ctx), config)
+		s.prepares, err = pool(ctx, config, map[string]string{
+			"lock_timeout": milliseconds(set.lockTimeout), stage: "handler", readOnlyDefault: "on"})
 	}
 	if err != nil {
 		s.outcomes.Close()
@@ -107,11 +119,16 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	return s, nil
 }
 
+func pool(ctx context.Context, config *pgxpool.Config, settings map[string]string) (*pgxpool.Pool, error) {
+	config = config.Copy()
+	maps.Copy(config.ConnConfig.RuntimeParams, settings)
+	return pgxpool.NewWithConfig(context.WithoutCancel(ctx), config)
+}
+
 func milliseconds(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) }
 
-// Sync implements [keelwright.Store]. It has nothing to do: PostgreSQL flushes its log for every
-// step of a prepared transaction, even with synchronous_commit off, and does so before any other
-// session can see that step.
+// Sync implements [keelwright.Store]. It has nothing to do: what the other methods have done or seen
+// is on the server's disk, and on its synchronous standby's, when they return.
 func (s *Store) Sync(context.Context) error { return nil }
 
 // Close waits for calls in progress, and disconnects. What is held stays held.

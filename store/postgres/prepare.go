@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -18,6 +19,7 @@ const (
 	deadlockDetected     = "40P01"
 	lockNotAvailable     = "55P03"
 	undefinedObject      = "42704"
+	inFailedTransaction  = "25P02"
 	outOfMemory          = "53200"
 )
 
@@ -30,12 +32,7 @@ func sqlState(err error) string {
 
 // Prepare implements [keelwright.Store] by running the handler. Package sqlstore says why it is safe.
 func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
-	err := sqlstore.Prepare(ctx,
-		func() error { return s.attempt(ctx, req) },
-		func() (held bool, err error) {
-			err = s.prepares.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = $1)`, s.name(req.Part)).Scan(&held)
-			return held, err
-		})
+	err := s.inspector.Prepare(ctx, req.Part, func() error { return s.attempt(ctx, req) })
 	switch sqlState(err) {
 	case lockNotAvailable, deadlockDetected, serializationFailure:
 		return fmt.Errorf("%w: %w", keelwright.ErrConflict, err)
@@ -57,12 +54,13 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 		}
 	}()
 
-	var ours session
-	if fresh, err := begin(ctx, conn.Conn(), req.Part, &ours); !fresh {
+	name := s.name(req)
+	ours, err := begin(ctx, conn.Conn(), req, strings.HasSuffix(name, rosterInTable))
+	if err != nil {
 		return err
 	}
 	err = s.handlers.Run(req.Part,
-		func() error { return s.handler(ctx, conn.Conn(), req) },
+		func() error { return guarded(conn.Conn(), func(tx Tx) error { return s.handler(ctx, tx, req) }) },
 		func(ctx context.Context) (bool, error) { return s.end(ctx, ours) },
 		func() { _ = conn.Conn().Close(ctx) }) // the server may have closed it first
 	if err != nil {
@@ -71,41 +69,51 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	if err := wanted.Err(); err != nil {
 		return err
 	}
-	tag, err := conn.Exec(ctx, "PREPARE TRANSACTION "+quote(s.name(req.Part)))
-	switch {
-	case sqlState(err) == outOfMemory:
+	// The handler may have changed the settings on which the wait for the standby depends.
+	_, err = conn.Exec(ctx, "RESET synchronous_commit; RESET client_min_messages; "+liftGuard+"PREPARE TRANSACTION "+quote(name))
+	switch err = confirmed(conn, err); sqlState(err) {
+	case outOfMemory:
 		return fmt.Errorf("postgres: raise max_prepared_transactions: %w", err)
-	case err != nil:
-		return err
-	case tag.String() != "PREPARE TRANSACTION":
-		// Asked to prepare a failed transaction, PostgreSQL rolls it back and reports no error.
-		return errors.New("postgres: the handler returned nil although one of its statements failed, or it ended the transaction")
+	case inFailedTransaction:
+		return errors.New("postgres: the handler returned nil although one of its statements failed")
 	}
-	return nil
+	if err == nil {
+		s.names.Store(req.Part, name)
+	}
+	return err
 }
 
-// begin starts a transaction, takes the part's fence row, and notes the session. If the part is not fresh,
-// the error is Prepare's answer. The statements share a round trip, but each has a snapshot of its own.
-func begin(ctx context.Context, conn *pgx.Conn, part keelwright.Part, ours *session) (fresh bool, err error) {
+// attemptLock is the key of the advisory lock that goes with the uncommitted fence row of part. Unlike
+// that row, it can be tested without waiting.
+const attemptLock = `hashtextextended(encode(part, 'hex'), 'keelwright_fence'::regclass::oid::bigint)`
+
+// begin starts a transaction, takes the part's fence row, and returns the session. The statements share
+// a round trip, but each has a snapshot of its own.
+func begin(ctx context.Context, conn *pgx.Conn, req keelwright.Request, saveRoster bool) (ours session, err error) {
 	var inserted, forgotten bool
-	series, epoch := sqlstore.Range(part.Tx.Epoch())
+	key := sqlstore.Key(req.Part)
+	series, epoch := sqlstore.Range(req.Tx.Epoch())
 	var b pgx.Batch
-	b.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
-	b.Queue(`INSERT INTO keelwright_fence VALUES ($1) ON CONFLICT DO NOTHING`, sqlstore.Key(part)).Exec(func(tag pgconn.CommandTag) error {
+	if saveRoster {
+		// Others must be able to read it, so it is committed first. It needs no flush, since the part's covers it.
+		b.Queue(`BEGIN READ WRITE`)
+		b.Queue(`INSERT INTO keelwright_register (part, roster) SELECT $1, $2 FROM set_config('synchronous_commit', 'off', true)
+			ON CONFLICT (part) DO UPDATE SET roster = excluded.roster WHERE keelwright_register.roster IS NULL`, key, req.Roster)
+		b.Queue(`COMMIT`)
+	}
+	b.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE`)
+	b.Queue(`INSERT INTO keelwright_fence SELECT part FROM (VALUES ($1::bytea)) AS ours (part), pg_advisory_xact_lock(`+attemptLock+`)
+		ON CONFLICT DO NOTHING`, key).Exec(func(tag pgconn.CommandTag) error {
 		inserted = tag.RowsAffected() == 1
 		return nil
 	})
 	b.Queue(`SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = $1 AND below > $2),
-		pg_backend_pid(), coalesce(txid_current_if_assigned() % 4294967296, 0)`, series, epoch).QueryRow(func(row pgx.Row) error {
-		return row.Scan(&forgotten, &ours.pid, &ours.xid)
+		pg_backend_pid(), coalesce(txid_current_if_assigned() % 4294967296, 0), `+markTransaction, series, epoch).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&forgotten, &ours.pid, &ours.xid, nil)
 	})
-	switch err := conn.SendBatch(ctx, &b).Close(); {
-	case sqlState(err) == lockNotAvailable:
-		return false, sqlstore.ErrTwin
-	case err != nil || !inserted:
-		return false, err
-	case forgotten:
-		return false, keelwright.ErrForgotten
+	err = conn.SendBatch(ctx, &b).Close()
+	if sqlState(err) == lockNotAvailable || err == nil && (!inserted || forgotten) {
+		return ours, sqlstore.ErrNotFresh
 	}
-	return true, nil
+	return ours, err
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
@@ -13,15 +15,50 @@ import (
 // Schema makes the store's tables. Run it as a migration if the service's role may not create
 // tables; that role then needs SELECT, INSERT, UPDATE and DELETE on them.
 const Schema = `
-CREATE TABLE IF NOT EXISTS keelwright_fence (part bytea PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS keelwright_fence (part bytea PRIMARY KEY, vetoed boolean NOT NULL DEFAULT false);
 CREATE TABLE IF NOT EXISTS keelwright_floor (series bytea PRIMARY KEY, below bytea NOT NULL);
-CREATE TABLE IF NOT EXISTS keelwright_format (version) AS SELECT 1;`
+CREATE TABLE IF NOT EXISTS keelwright_register (part bytea PRIMARY KEY, roster bytea,
+	promised text COLLATE "C" NOT NULL DEFAULT '', accepted text COLLATE "C" NOT NULL DEFAULT '');
+` + guardTrigger + `
+CREATE TABLE IF NOT EXISTS keelwright_format (version) AS SELECT 2;`
 
-// setUp checks the server and the tables, and works out the store's prefix.
-func (s *Store) setUp(ctx context.Context) error {
-	if err := s.checkServer(ctx); err != nil {
+// configure checks the server, and sets what all of the store's connections have in common. A setting
+// that is sent on connecting outranks the server's and the role's, and is what RESET goes back to.
+func configure(ctx context.Context, config *pgx.ConnConfig) error {
+	// A standby lists no prepared transactions. Of several hosts, this picks the primary.
+	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		if err := pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, conn); err != nil {
+			return fmt.Errorf("connect to the primary, not to a standby: %w", err)
+		}
+		return nil
+	}
+	config.OnNotice = noteAbandonedWait
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
 		return err
 	}
+	defer conn.Close(ctx)
+	if err := checkServer(ctx, conn); err != nil {
+		return err
+	}
+	var level string
+	if err := conn.QueryRow(ctx, `SHOW synchronous_commit`).Scan(&level); err != nil {
+		return err
+	}
+	if level != "remote_apply" { // the only level that waits for more than the standby's disk
+		level = "on"
+	}
+	maps.Copy(config.RuntimeParams, map[string]string{
+		"synchronous_commit":                  level,
+		"client_min_messages":                 "warning",
+		"default_transaction_isolation":       "read committed",
+		"idle_in_transaction_session_timeout": milliseconds(sqlstore.IdleLimit),
+	})
+	return nil
+}
+
+// setUp checks the tables, and works out the store's prefix.
+func (s *Store) setUp(ctx context.Context) error {
 	if err := s.makeTables(ctx); err != nil {
 		return err
 	}
@@ -34,11 +71,11 @@ func (s *Store) setUp(ctx context.Context) error {
 		FROM pg_database WHERE datname = current_database()`).Scan(&s.prefix)
 }
 
-func (s *Store) checkServer(ctx context.Context) error {
-	var disabled, unsynced, standby bool
-	err := s.outcomes.QueryRow(ctx, `SELECT
-		current_setting('max_prepared_transactions') = '0', current_setting('fsync') = 'off', pg_is_in_recovery()`,
-	).Scan(&disabled, &unsynced, &standby)
+func checkServer(ctx context.Context, conn *pgx.Conn) error {
+	var disabled, unsynced, old bool
+	err := conn.QueryRow(ctx, `SELECT
+		current_setting('max_prepared_transactions') = '0', current_setting('fsync') = 'off', current_setting('server_version_num')::int < 140000`,
+	).Scan(&disabled, &unsynced, &old)
 	if err != nil {
 		return err
 	}
@@ -51,8 +88,8 @@ func (s *Store) checkServer(ctx context.Context) error {
 		problems = append(problems, errors.New("fsync is off, so a power cut could lose a vote: "+
 			"run ALTER SYSTEM SET fsync = on and SELECT pg_reload_conf()"))
 	}
-	if standby {
-		problems = append(problems, errors.New("the server is a standby: connect to the primary"))
+	if old {
+		problems = append(problems, errors.New("the server is too old to report that a handler has ended its transaction: upgrade to PostgreSQL 14"))
 	}
 	return errors.Join(problems...)
 }

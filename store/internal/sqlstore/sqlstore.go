@@ -4,9 +4,10 @@
 // A part is a prepared transaction of the database, named after the part. Before anything else
 // it inserts the part's key into the fence table, and that row does three jobs. Uncommitted, it
 // is a lock that admits one attempt at a time, whichever replica makes it. Committed, it is the
-// record that the part was applied. Rolled back, it is gone with the rest.
+// record that the part was applied. Rolled back, it is gone with the rest. A veto is a committed
+// row with the same key, so the table's unique index decides between a veto and a prepare.
 //
-// Three rules do the rest.
+// Five rules do the rest.
 //
 //  1. Prepare inserts the fence row first, and reads the floor afterwards in a statement of its
 //     own. Forget commits the floor first, and deletes fence rows afterwards. So an insert that
@@ -22,12 +23,22 @@
 //
 //  3. Commit and Abort return nil only once the part is known not to be held, and never wait
 //     for a connection that a Prepare could be using.
+//
+//  4. A server shows things that its disk or its synchronous standby does not have yet. So an answer
+//     rests either on a statement of the caller's own that the server has acknowledged, or on an
+//     inspection, which reads and then waits for a write of its own. Logs are copied in order, so that
+//     write's acknowledgement covers all that was read. Both use one connection. The wait cannot be
+//     left to Sync, which after a failover would ask a different server.
+//
+//  5. A register is a row of another table, since it outlives an abort. Forget deletes it only after
+//     committing the floor, and only if it then finds no attempt at the part, held or not. Any later
+//     attempt sees the floor. Recover finds the part held both before it raises the register and
+//     after it reads it, so it never reports one that was deleted and begun afresh.
 package sqlstore
 
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"time"
 
@@ -46,14 +57,14 @@ const (
 	callLimit = 10 * time.Second
 	grace     = 100 * time.Millisecond
 
-	twinTries = 5
-	twinPause = 5 * time.Millisecond
+	busyTries = 5
+	busyPause = 5 * time.Millisecond
 )
 
 // format is the version of the tables, of their keys, and of the names of prepared transactions.
 // It is the one row of keelwright_format, a table that is made last and so also shows that the
 // others were. Once it exists nothing is made again: a fence that has gone must not come back empty.
-const format = 1
+const format = 2
 
 // FormatQuery reads the row that [CheckFormat] takes.
 const FormatQuery = `SELECT MAX(version) FROM keelwright_format`
@@ -84,29 +95,6 @@ func Part(key []byte) keelwright.Part {
 func Range(floor keelwright.Epoch) (series, below []byte) {
 	series = binary.BigEndian.AppendUint64(nil, floor.Series)
 	return series, binary.BigEndian.AppendUint32(series[:8:8], floor.Number)
-}
-
-// ErrTwin is an attempt's report that another attempt at the same part has its fence row.
-var ErrTwin = errors.New("another attempt at this part is in progress")
-
-// Prepare makes attempts until one gets past any twin. A twin that is held is as good as our own
-// success. One that is still at work is given a moment to prepare or give up; after that we
-// vote no, which is always safe, whatever the twin goes on to vote.
-func Prepare(ctx context.Context, attempt func() error, held func() (bool, error)) error {
-	for try := 1; ; try++ {
-		if err := attempt(); !errors.Is(err, ErrTwin) {
-			return err
-		}
-		if ok, err := held(); ok || err != nil {
-			return err
-		}
-		if try == twinTries {
-			return fmt.Errorf("%w: %w", keelwright.ErrConflict, ErrTwin)
-		}
-		if err := Sleep(ctx, twinPause); err != nil {
-			return err
-		}
-	}
 }
 
 // Linger returns a context that ends a little after its parent. Drivers cancel a statement by

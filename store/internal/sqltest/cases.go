@@ -151,7 +151,7 @@ var cases = []struct {
 		for n := range uint32(2*sqlstore.PruneBatch + 1) {
 			rows = append(rows, "("+literal(n+2)+")")
 		}
-		db.Do("INSERT INTO keelwright_fence VALUES " + strings.Join(rows, ","))
+		db.Do("INSERT INTO keelwright_fence (part) VALUES " + strings.Join(rows, ","))
 		Check(t, store.Prepare(ctx, req))
 		Check(t, store.Forget(ctx, Above))
 		commit(t, store)

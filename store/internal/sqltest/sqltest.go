@@ -24,6 +24,7 @@ import (
 type Store interface {
 	keelwright.Store
 	keelwright.Evictor
+	keelwright.Recoverer
 	Close() error
 }
 

@@ -1,0 +1,102 @@
+package sqlstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/keelwright/keelwright"
+)
+
+// ErrNotFresh is an attempt's report that it did not run the handler, because the part's fence row
+// was taken or the part is below the floor.
+var ErrNotFresh = errors.New("the part is not new to the store")
+
+var (
+	errBusy      = fmt.Errorf("%w: another attempt at this part is in progress", keelwright.ErrConflict)
+	errStillHeld = errors.New("the part is still held")
+
+	// ErrUnlisted is Commit's answer for a part that stays [Busy].
+	ErrUnlisted = errors.New("the part is not committed, yet the server does not list it as prepared")
+)
+
+// persist repeats a step while the part is busy, to give another attempt a moment to prepare or give up.
+func persist(ctx context.Context, step func() error) error {
+	for try := 1; ; try++ {
+		if err := step(); !errors.Is(err, errBusy) || try == busyTries {
+			return err
+		}
+		if err := Sleep(ctx, busyPause); err != nil {
+			return err
+		}
+	}
+}
+
+// Prepare makes an attempt. If the part is not fresh, another's success is as good as our own. If
+// another attempt is still at work we vote no, which is always safe, whatever that goes on to vote.
+func (in *Inspector) Prepare(ctx context.Context, part keelwright.Part, attempt func() error) error {
+	return persist(ctx, func() error {
+		if err := attempt(); !errors.Is(err, ErrNotFresh) {
+			return err
+		}
+		switch found, err := in.Ask(ctx, Question{Part: part}); {
+		case err != nil, found.State == Held, found.State == Committed:
+			return err
+		case found.State == Forgotten:
+			return keelwright.ErrForgotten
+		case found.State == Vetoed:
+			return keelwright.ErrVetoed
+		}
+		return errBusy
+	})
+}
+
+// Recover is the store's method of that name.
+func (in *Inspector) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (record keelwright.Record, err error) {
+	err = persist(ctx, func() error {
+		switch found, err := in.Ask(ctx, Question{Part: part, Veto: true, Raise: raise}); {
+		case err != nil:
+			return err
+		case found.State == Held && found.Register.Max(raise) == found.Register: // else it was prepared after the raise
+			record = keelwright.Record{State: keelwright.PartHeld, Roster: found.Roster, Register: found.Register}
+		case found.State == Committed:
+			record.State = keelwright.PartCommitted
+		case found.State == Vetoed:
+			record.State = keelwright.PartVetoed
+		case found.State == Forgotten:
+			return keelwright.ErrForgotten
+		default:
+			return errBusy
+		}
+		return nil
+	})
+	return record, err
+}
+
+// Finish commits or aborts a part of which this replica knows nothing for sure. It calls end if the
+// part is held, and then believes only a second inspection.
+func (in *Inspector) Finish(ctx context.Context, part keelwright.Part, commit bool, end func(name string) error) error {
+	err := persist(ctx, func() error {
+		found, err := in.Ask(ctx, Question{Part: part})
+		if err == nil && found.State == Held {
+			if err = end(found.Name); err == nil {
+				found, err = in.Ask(ctx, Question{Part: part})
+			}
+		}
+		switch {
+		case err != nil:
+			return err
+		case found.State == Held:
+			return errStillHeld
+		case !commit, found.State == Committed, found.State == Forgotten:
+			return nil
+		case found.State == Busy:
+			return errBusy
+		}
+		return keelwright.ErrLost
+	})
+	if errors.Is(err, errBusy) {
+		return ErrUnlisted
+	}
+	return err
+}

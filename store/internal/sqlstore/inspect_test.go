@@ -1,0 +1,46 @@
+package sqlstore
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/keelwright/keelwright"
+)
+
+func TestCallersShareAnInspectionThatBeganAfterTheyAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sizes []int
+		proceed := make(chan struct{})
+		in := NewInspector(func(_ context.Context, questions []Question) (findings []Finding, _ error) {
+			sizes = append(sizes, len(questions))
+			<-proceed
+			for _, q := range questions {
+				findings = append(findings, Finding{Name: q.Tx.String()})
+			}
+			return findings, nil
+		})
+		var callers sync.WaitGroup
+		ask := func(n byte) {
+			callers.Go(func() {
+				part := keelwright.Part{Tx: keelwright.ID{^n}}
+				if found, err := in.Ask(t.Context(), Question{Part: part}); err != nil || found.Name != part.Tx.String() {
+					t.Errorf("asked about %v, it got %+v, %v", part, found, err)
+				}
+			})
+			synctest.Wait()
+		}
+		const latecomers = 100
+		for n := range byte(1 + latecomers) {
+			ask(n)
+		}
+		ask(1) // a second question about one part waits its turn
+		close(proceed)
+		callers.Wait()
+		if want := []int{1, latecomers, 1}; !slices.Equal(sizes, want) {
+			t.Errorf("the inspections had %v questions, want %v", sizes, want)
+		}
+	})
+}

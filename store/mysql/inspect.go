@@ -1,0 +1,161 @@
+package mysql
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// Recover implements [keelwright.Recoverer].
+func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
+	return s.inspector.Recover(ctx, part, raise)
+}
+
+// inspect answers questions on one connection. Each statement commits by itself, so a replica that
+// freezes in the middle holds no lock.
+func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) ([]sqlstore.Finding, error) {
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	var parts []keelwright.Part
+	for _, q := range questions {
+		parts = append(parts, q.Part)
+	}
+
+	// A part with no fence row, committed or not, is not held. So most inspections need no XA RECOVER.
+	var key, roster []byte
+	var isVeto bool
+	rosters := map[keelwright.Part][]byte{}
+	present := map[keelwright.Part]bool{}
+	err = read(ctx, conn, dirty, `SELECT part, vetoed, roster FROM keelwright_fence WHERE part IN `+keys(parts), []any{&key, &isVeto, &roster}, func() {
+		if present[sqlstore.Part(key)] = true; !isVeto {
+			rosters[sqlstore.Part(key)] = roster
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	held, err := s.raise(ctx, conn, questions, rosters)
+	if err != nil {
+		return nil, err
+	}
+	if err := veto(ctx, conn, questions, present); err != nil {
+		return nil, err
+	}
+	states, err := unheldStates(ctx, conn, parts)
+	if err != nil {
+		return nil, err
+	}
+
+	findings := make([]sqlstore.Finding, len(questions))
+	for i, q := range questions {
+		register, isHeld := held[q.Part]
+		switch state := states[q.Part]; {
+		case state.fenced:
+			findings[i].State = sqlstore.Unheld(true, state.vetoed, state.belowFloor)
+		case isHeld:
+			findings[i] = sqlstore.Finding{State: sqlstore.Held, Roster: rosters[q.Part], Register: register}
+		case present[q.Part], q.Veto: // if the veto is not there, an attempt may have been in its way
+			findings[i].State = sqlstore.Busy
+		default:
+			findings[i].State = sqlstore.Unheld(false, false, state.belowFloor)
+		}
+	}
+	return findings, flush(ctx, conn)
+}
+
+// raise raises the registers of those candidates that are held, and returns them. See rule 5 of package sqlstore.
+func (s *Store) raise(ctx context.Context, conn *sql.Conn, questions []sqlstore.Question, candidates map[keelwright.Part][]byte) (map[keelwright.Part]keelwright.Register, error) {
+	if len(candidates) == 0 {
+		return nil, nil
+	}
+	listed, err := s.listed(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	held := map[keelwright.Part]keelwright.Register{}
+	var rows []string
+	for _, q := range questions {
+		if _, ok := candidates[q.Part]; ok && slices.Contains(listed, q.Part) {
+			held[q.Part] = keelwright.Register{}
+			if q.Raise != (keelwright.Register{}) {
+				rows = append(rows, fmt.Sprintf(`(X'%x', X'%x', X'%x')`, sqlstore.Key(q.Part), q.Raise.Promised, q.Raise.Accepted))
+			}
+		}
+	}
+	if len(held) == 0 {
+		return nil, nil
+	}
+	if len(rows) > 0 {
+		if err := exec(ctx, conn, `INSERT INTO keelwright_register VALUES `+strings.Join(rows, ",")+` ON DUPLICATE KEY UPDATE
+			promised = GREATEST(promised, VALUES(promised)), accepted = GREATEST(accepted, VALUES(accepted))`); err != nil {
+			return nil, err
+		}
+	}
+	var key []byte
+	var register keelwright.Register
+	err = read(ctx, conn, clean, `SELECT part, promised, accepted FROM keelwright_register WHERE part IN `+keys(slices.Collect(maps.Keys(held))),
+		[]any{&key, &register.Promised, &register.Accepted}, func() { held[sqlstore.Part(key)] = register })
+	if err != nil {
+		return nil, err
+	}
+	listed, err = s.listed(ctx, conn)
+	maps.DeleteFunc(held, func(part keelwright.Part, _ keelwright.Register) bool { return !slices.Contains(listed, part) })
+	return held, err
+}
+
+// veto writes the vetoes that were asked for, except where a fence row was present. If an attempt has
+// taken one of the rows since, it writes none, and the callers ask again.
+func veto(ctx context.Context, conn *sql.Conn, questions []sqlstore.Question, present map[keelwright.Part]bool) error {
+	var rows []string
+	for _, q := range questions {
+		if q.Veto && !present[q.Part] {
+			rows = append(rows, fmt.Sprintf(`(X'%x', TRUE)`, sqlstore.Key(q.Part)))
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	err := exec(ctx, conn, `/*M! SET STATEMENT innodb_lock_wait_timeout = 0 FOR */
+		INSERT IGNORE INTO keelwright_fence (part, vetoed) VALUES `+strings.Join(rows, ","))
+	if n := number(err); n == lockWaitTimeout || n == deadlock {
+		return nil
+	}
+	return err
+}
+
+type committedState struct{ fenced, vetoed, belowFloor bool }
+
+// unheldStates reads the parts' committed fence rows and their floors, in one snapshot.
+func unheldStates(ctx context.Context, conn *sql.Conn, parts []keelwright.Part) (map[keelwright.Part]committedState, error) {
+	var key, below []byte
+	var vetoed bool
+	states, floors := map[keelwright.Part]committedState{}, map[string]string{}
+	err := read(ctx, conn, clean, `SELECT part, vetoed, NULL FROM keelwright_fence WHERE part IN `+keys(parts)+`
+		UNION ALL SELECT series, FALSE, below FROM keelwright_floor WHERE series IN `+list(parts, seriesOf), []any{&key, &vetoed, &below}, func() {
+		if below != nil {
+			floors[string(key)] = string(below)
+		} else {
+			states[sqlstore.Part(key)] = committedState{fenced: true, vetoed: vetoed}
+		}
+	})
+	for _, part := range parts {
+		state := states[part]
+		state.belowFloor = string(sqlstore.Key(part)) < floors[string(seriesOf(part))]
+		states[part] = state
+	}
+	return states, err
+}
+
+func seriesOf(part keelwright.Part) []byte {
+	series, _ := sqlstore.Range(part.Tx.Epoch())
+	return series
+}

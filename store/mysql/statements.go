@@ -1,0 +1,70 @@
+package mysql
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+func exec(ctx context.Context, conn *sql.Conn, statement string) error {
+	_, err := conn.ExecContext(ctx, statement)
+	return err
+}
+
+// retire closes a connection instead of returning it to its pool.
+func retire(conn *sql.Conn) { _ = conn.Raw(func(any) error { return driver.ErrBadConn }) }
+
+// keys returns the parts' keys as the operand of IN.
+func keys(parts []keelwright.Part) string { return list(parts, sqlstore.Key) }
+
+func list(parts []keelwright.Part, value func(keelwright.Part) []byte) string {
+	literals := make([]string, len(parts))
+	for i, part := range parts {
+		literals[i] = fmt.Sprintf("X'%x'", value(part))
+	}
+	return "(" + strings.Join(literals, ",") + ")"
+}
+
+// flush waits until all that the server has done is on its disk and its standby's. Any committed change
+// does that, and the count is kept only to be one.
+func flush(ctx context.Context, conn *sql.Conn) error {
+	return exec(ctx, conn, `INSERT INTO keelwright_flush VALUES (0, 1) ON DUPLICATE KEY UPDATE count = count + 1`)
+}
+
+type isolation bool
+
+const (
+	clean isolation = false // READ COMMITTED
+	dirty isolation = true  // READ UNCOMMITTED, which sees the rows of held parts
+)
+
+// read scans each row of a query into columns, and calls each.
+func read(ctx context.Context, conn *sql.Conn, level isolation, query string, columns []any, each func()) (err error) {
+	if level == dirty {
+		// The level lasts until a query has used it, so after a failure the connection must not be used again.
+		defer func() {
+			if err != nil {
+				retire(conn)
+			}
+		}()
+		if err := exec(ctx, conn, `SET TRANSACTION ISOLATION LEVEL READ UNCOMMITTED`); err != nil {
+			return err
+		}
+	}
+	rows, err := conn.QueryContext(ctx, query)
+	if err != nil {
+		return err
+	}
+	for err == nil && rows.Next() {
+		if err = rows.Scan(columns...); err == nil {
+			each()
+		}
+	}
+	return errors.Join(err, rows.Err(), rows.Close())
+}

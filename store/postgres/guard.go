@@ -1,0 +1,116 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// ErrEnded is the vote of a part whose handler tried to end its transaction, and the error of any
+// statement that the handler tries afterwards. None of its changes are kept.
+var ErrEnded = errors.New("postgres: the handler's transaction has ended, and none of its changes were kept: " +
+	"a handler must not COMMIT or ROLLBACK, nor use its transaction after it returns (in an ORM, turn off automatic transactions)")
+
+// Three things keep a handler from making a change that the outcome does not decide.
+//
+//  1. The fence row has a deferred trigger, which fails any commit or prepare but the store's own.
+//  2. A handler's connection is read-only outside the store's transaction. That covers statements which
+//     follow a ROLLBACK in the same call.
+//  3. Once the transaction has ended, the handler's [Tx] sends nothing more.
+const (
+	// stage is a setting of our own. It is "handler" on a handler's connection, except while the store prepares.
+	stage = "keelwright.stage"
+
+	guardTrigger = `CREATE OR REPLACE FUNCTION keelwright_guard() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+	IF current_setting('` + stage + `') = 'handler' THEN
+		RAISE invalid_transaction_termination USING MESSAGE =
+			'a Keelwright handler must not COMMIT, PREPARE TRANSACTION or SET CONSTRAINTS ALL IMMEDIATE';
+	END IF;
+	RETURN NULL;
+END $$;
+DO $$ BEGIN
+	IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'keelwright_fence'::regclass AND tgname = 'keelwright_guard') THEN
+		CREATE CONSTRAINT TRIGGER keelwright_guard AFTER INSERT ON keelwright_fence INITIALLY DEFERRED FOR EACH ROW
+			WHEN (current_setting('` + stage + `', true) = 'handler') EXECUTE FUNCTION keelwright_guard();
+		ALTER TABLE keelwright_fence ENABLE ALWAYS TRIGGER keelwright_guard;
+	END IF;
+END $$;`
+
+	// The server reports every change of this setting. It is off only for the length of the store's
+	// transaction, which tells that apart from one that the handler has begun in its place.
+	readOnlyDefault = "default_transaction_read_only"
+	markTransaction = `set_config('` + readOnlyDefault + `', 'off', true)`
+
+	// liftGuard goes just before the store's PREPARE TRANSACTION.
+	liftGuard = "RESET " + readOnlyDefault + "; SET LOCAL " + stage + " = prepare; "
+)
+
+// guarded calls a handler with a [Tx] that works until the handler returns or the transaction ends.
+func guarded(conn *pgx.Conn, handler func(Tx) error) error {
+	tx := &guardedTx{conn: conn}
+	defer tx.over.Store(true)
+	switch err := handler(tx); {
+	case !tx.ended() || conn.IsClosed():
+		return err
+	case err == nil || errors.Is(err, ErrEnded):
+		return ErrEnded
+	default:
+		return fmt.Errorf("%w; it returned: %v", ErrEnded, err)
+	}
+}
+
+type guardedTx struct {
+	conn *pgx.Conn
+	over atomic.Bool // once set, the connection may be another handler's
+}
+
+func (tx *guardedTx) ended() bool {
+	if tx.over.Load() {
+		return true
+	}
+	conn := tx.conn.PgConn()
+	// A failed transaction has lost its mark, but can do nothing more.
+	return conn.TxStatus() == 'I' || conn.TxStatus() == 'T' && conn.ParameterStatus(readOnlyDefault) == "on"
+}
+
+func (tx *guardedTx) Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error) {
+	if tx.ended() {
+		return pgconn.CommandTag{}, ErrEnded
+	}
+	return tx.conn.Exec(ctx, sql, args...)
+}
+
+func (tx *guardedTx) Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error) {
+	if tx.ended() {
+		return refuse().Query()
+	}
+	return tx.conn.Query(ctx, sql, args...)
+}
+
+func (tx *guardedTx) QueryRow(ctx context.Context, sql string, args ...any) pgx.Row {
+	if tx.ended() {
+		return refuse().QueryRow()
+	}
+	return tx.conn.QueryRow(ctx, sql, args...)
+}
+
+func (tx *guardedTx) SendBatch(ctx context.Context, b *pgx.Batch) pgx.BatchResults {
+	if tx.ended() {
+		return pgx.FailedBatchResults(b, ErrEnded)
+	}
+	return tx.conn.SendBatch(ctx, b)
+}
+
+func (tx *guardedTx) CopyFrom(ctx context.Context, table pgx.Identifier, columns []string, rows pgx.CopyFromSource) (int64, error) {
+	if tx.ended() {
+		return 0, ErrEnded
+	}
+	return tx.conn.CopyFrom(ctx, table, columns, rows)
+}
+
+// refuse returns results that hold only [ErrEnded].
+func refuse() pgx.BatchResults { return pgx.FailedBatchResults(&pgx.Batch{}, ErrEnded) }

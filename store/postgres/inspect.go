@@ -1,0 +1,115 @@
+package postgres
+
+import (
+	"context"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// Recover implements [keelwright.Recoverer].
+func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
+	return s.inspector.Recover(ctx, part, raise)
+}
+
+// The statements of an inspection, in order. Each takes its snapshot before it reads pg_prepared_xacts.
+const (
+	// Only a part whose lock is free gets a veto, so this waits for no attempt.
+	vetoFreeParts = `WITH free AS MATERIALIZED (
+			SELECT part FROM unnest($1::bytea[]) AS part WHERE pg_try_advisory_xact_lock(` + attemptLock + `)),
+		vetoes AS (INSERT INTO keelwright_fence SELECT part, true FROM free WHERE NOT ` + belowFloor + ` ON CONFLICT DO NOTHING)
+		SELECT part FROM free`
+
+	raiseHeldRegisters = `INSERT INTO keelwright_register AS r (part, promised, accepted)
+		SELECT part, promised, accepted FROM unnest($1::bytea[], $2::text[], $3::text[], $4::text[]) AS q (part, stem, promised, accepted)
+		WHERE stem IN (SELECT ` + stemOfGID + ` FROM pg_prepared_xacts) ORDER BY part
+		ON CONFLICT (part) DO UPDATE SET promised = greatest(r.promised, excluded.promised), accepted = greatest(r.accepted, excluded.accepted)`
+
+	readHeld = `SELECT q.part, gid, roster, coalesce(promised, ''), coalesce(accepted, '')
+		FROM unnest($1::bytea[], $2::text[]) AS q (part, stem) JOIN pg_prepared_xacts ON stem = ` + stemOfGID + `
+		LEFT JOIN LATERAL (SELECT * FROM keelwright_register r WHERE r.part = q.part LIMIT 1) AS r ON true`
+
+	// This comes last because a part that is committing shows its fence row before it leaves the list.
+	readFence = `SELECT part, (SELECT vetoed FROM keelwright_fence f WHERE f.part = q.part), ` + belowFloor + `
+		FROM unnest($1::bytea[]) AS q (part)`
+
+	belowFloor = `coalesce(part < (SELECT below FROM keelwright_floor WHERE series = substr(part, 1, 8)), false)`
+)
+
+// inspect answers questions in one round trip and one transaction.
+func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) ([]sqlstore.Finding, error) {
+	var keys, vetoKeys, raiseKeys [][]byte
+	var stems, raiseStems, promised, accepted []string
+	for _, q := range questions {
+		key, stem := sqlstore.Key(q.Part), s.stem(q.Part)
+		keys, stems = append(keys, key), append(stems, stem)
+		if q.Veto {
+			vetoKeys = append(vetoKeys, key)
+		}
+		if q.Raise != (keelwright.Register{}) {
+			raiseKeys, raiseStems = append(raiseKeys, key), append(raiseStems, stem)
+			promised, accepted = append(promised, q.Raise.Promised), append(accepted, q.Raise.Accepted)
+		}
+	}
+
+	var b pgx.Batch
+	var key []byte
+	free := map[keelwright.Part]bool{}
+	if len(vetoKeys) > 0 {
+		eachRow(b.Queue(vetoFreeParts, vetoKeys), []any{&key}, func() error {
+			free[sqlstore.Part(key)] = true
+			return nil
+		})
+	}
+	if len(raiseKeys) > 0 {
+		b.Queue(raiseHeldRegisters, raiseKeys, raiseStems, promised, accepted)
+	}
+	held, row := map[keelwright.Part]sqlstore.Finding{}, sqlstore.Finding{}
+	eachRow(b.Queue(readHeld, keys, stems), []any{&key, &row.Name, &row.Roster, &row.Register.Promised, &row.Register.Accepted}, func() (err error) {
+		row.State = sqlstore.Held
+		if !strings.HasSuffix(row.Name, rosterInTable) {
+			_, row.Roster, err = s.parse(row.Name)
+		}
+		held[sqlstore.Part(key)] = row
+		return err
+	})
+	var vetoed *bool // nil if there is no committed row
+	var forgotten bool
+	states, fenced := map[keelwright.Part]sqlstore.State{}, map[keelwright.Part]bool{}
+	eachRow(b.Queue(readFence, keys), []any{&key, &vetoed, &forgotten}, func() error {
+		part := sqlstore.Part(key)
+		states[part], fenced[part] = sqlstore.Unheld(vetoed != nil, vetoed != nil && *vetoed, forgotten), vetoed != nil
+		return nil
+	})
+	if err := s.durably(ctx, &b); err != nil {
+		return nil, err
+	}
+
+	findings := make([]sqlstore.Finding, len(questions))
+	for i, q := range questions {
+		switch found, isHeld := held[q.Part]; {
+		case fenced[q.Part]:
+			findings[i].State = states[q.Part]
+		case isHeld && q.Veto && strings.HasSuffix(found.Name, rosterInTable) && found.Roster == nil:
+			findings[i].State = sqlstore.Busy // the roster was saved after the snapshot
+		case isHeld:
+			findings[i] = found
+		case q.Veto && !free[q.Part]:
+			findings[i].State = sqlstore.Busy
+		default:
+			findings[i].State = states[q.Part]
+		}
+	}
+	return findings, nil
+}
+
+// eachRow arranges for each row of a queued query to be scanned into columns, and for each to be called.
+func eachRow(query *pgx.QueuedQuery, columns []any, each func() error) {
+	query.Query(func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, columns, each)
+		return err
+	})
+}

@@ -1,0 +1,43 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+var errUnconfirmed = errors.New("postgres: the wait for the synchronous standby was cancelled, so it may not have the change")
+
+// abandonedWait is a key in a connection's custom data.
+const abandonedWait = "keelwright: abandoned wait"
+
+// noteAbandonedWait looks for the warning that comes with success when the server gives up waiting for
+// its standby. The text may be translated and there is no code for it, so this goes by the function's name.
+func noteAbandonedWait(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.Routine == "SyncRepWaitForLSN" {
+		conn.CustomData()[abandonedWait] = true
+	}
+}
+
+// confirmed takes the result of a statement that waits for the standby, and makes that warning an error.
+func confirmed(conn *pgxpool.Conn, err error) error {
+	data := conn.Conn().PgConn().CustomData()
+	_, abandoned := data[abandonedWait]
+	delete(data, abandonedWait)
+	if abandoned && err == nil {
+		return errUnconfirmed
+	}
+	return err
+}
+
+// durably runs a batch as one transaction, and returns once all that it did or saw is on the synchronous
+// standby. A transaction waits for the standby only if it has written to the log, and an empty message is
+// the least that can be written. With no such standby it is not needed, since the server flushes its own
+// log before it shows anything that the store has done.
+func (s *Store) durably(ctx context.Context, b *pgx.Batch) error {
+	b.Queue(`SELECT pg_logical_emit_message(true, 'keelwright', '') WHERE current_setting('synchronous_standby_names') <> ''`)
+	return s.outcomes.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return confirmed(conn, conn.SendBatch(ctx, b).Close()) })
+}
