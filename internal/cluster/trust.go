@@ -99,8 +99,15 @@ func parseTrust(cluster string, signed []byte, by *Trust) (*Trust, error) {
 		outer signedTrust
 		body  trustBody
 	)
-	if len(signed) > MaxTrustBytes || !unmarshal(signed, &outer) || !unmarshal(outer.Body, &body) || len(body.CAs) == 0 {
-		return nil, errors.New("the trust list is malformed")
+	if len(signed) > MaxTrustBytes || !unmarshal(signed, &outer) {
+		return nil, errMalformedTrust
+	}
+	// Anybody may send a list, and reading one costs far more than checking its signature.
+	if by != nil && !slices.ContainsFunc(by.CAs, func(ca *x509.Certificate) bool { return outer.checkSignature(ca) == nil }) {
+		return nil, errors.New("the trust list is not signed by a CA that is trusted now")
+	}
+	if !unmarshal(outer.Body, &body) || len(body.CAs) == 0 {
+		return nil, errMalformedTrust
 	}
 	if body.Cluster != cluster {
 		return nil, fmt.Errorf("the trust list is not that of cluster %s", cluster)
@@ -113,26 +120,35 @@ func parseTrust(cluster string, signed []byte, by *Trust) (*Trust, error) {
 		}
 		t.CAs = append(t.CAs, ca)
 	}
-	signer := t.CAs[0]
-	if by != nil && !by.Trusts(KeyOf(signer)) {
-		return nil, errors.New("the trust list is not signed by a CA that is trusted now")
-	}
-	if err := signer.CheckSignature(signatureAlgorithms[signer.PublicKeyAlgorithm], append([]byte(trustContext), outer.Body...), outer.Signature); err != nil {
+	if err := outer.checkSignature(t.CAs[0]); err != nil {
 		return nil, fmt.Errorf("the trust list's signature: %w", err)
 	}
 	return t, nil
 }
 
-// versionOf is the version that a list claims, before anything has been verified.
+var errMalformedTrust = errors.New("the trust list is malformed")
+
+func (s signedTrust) checkSignature(ca *x509.Certificate) error {
+	return ca.CheckSignature(signatureAlgorithms[ca.PublicKeyAlgorithm], append([]byte(trustContext), s.Body...), s.Signature)
+}
+
+// versionOf is the version that a list claims, before anything has been verified. It reads no
+// further than that.
 func versionOf(signed []byte) int64 {
 	var (
 		outer signedTrust
-		body  trustBody
+		head  struct {
+			Cluster string
+			Version int64
+		}
 	)
-	if !unmarshal(signed, &outer) || !unmarshal(outer.Body, &body) {
+	if len(signed) > MaxTrustBytes || !unmarshal(signed, &outer) {
 		return math.MaxInt64 // so that parseTrust refuses it
 	}
-	return body.Version
+	if _, err := asn1.Unmarshal(outer.Body, &head); err != nil {
+		return math.MaxInt64
+	}
+	return head.Version
 }
 
 // unmarshal takes only the one encoding of a value, so that nobody can make a signed list look new.
