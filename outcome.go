@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/printable"
 )
 
 // An Outcome is what became of a transaction, as far as can be told.
@@ -114,5 +116,5 @@ func explain(cause Cause, service, reason string) string {
 	if reason != "" {
 		s += ": " + reason
 	}
-	return s
+	return printable.String(s) // a service's words end up in logs and on terminals
 }

@@ -58,7 +58,7 @@ func serveOne(t *testing.T) *cluster.Authority {
 	a := must(cluster.NewAuthority([]string{ln.Addr().String(), "127.0.0.1:1", "127.0.0.1:2"}))
 	p := must(a.Acceptor(0, cluster.ServerSettings{Dir: "unused"}))
 	served := make(chan error)
-	go func() { served <- Serve(t.Context(), ln, cluster.NewKeyring(p, time.Now), source{}) }()
+	go func() { served <- Serve(t.Context(), NewListener(ln), cluster.NewKeyring(p, time.Now), source{}) }()
 	t.Cleanup(func() {
 		if err := <-served; err != nil {
 			t.Error(err)

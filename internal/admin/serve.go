@@ -9,23 +9,18 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/cluster"
 )
 
-const (
-	requestTimeout = 10 * time.Second
-	// maxConnections keeps strangers from using up the file descriptors that the log needs.
-	maxConnections = 256
-)
+const requestTimeout = 10 * time.Second
 
-// Serve answers on ln, a plain TCP listener, until ctx ends. It then closes ln and returns nil.
-func Serve(ctx context.Context, ln net.Listener, keyring *cluster.Keyring, src Source) error {
+// Serve answers on ln until ctx ends. It then closes ln and returns nil.
+func Serve(ctx context.Context, ln *Listener, keyring *cluster.Keyring, src Source) error {
 	server := &http.Server{
 		Handler:        adminsOnly(keyring, http.TimeoutHandler(routes(keyring, src), requestTimeout, "the acceptor did not answer in time")),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ConnContext:    withConnection,
 		ReadTimeout:    requestTimeout,
 		WriteTimeout:   2 * requestTimeout,
 		MaxHeaderBytes: 8 << 10,
@@ -34,7 +29,7 @@ func Serve(ctx context.Context, ln net.Listener, keyring *cluster.Keyring, src S
 	}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(tls.NewListener(netutil.LimitListener(ln, maxConnections), keyring.TLS())); ctx.Err() == nil {
+	if err := server.Serve(tls.NewListener(ln, keyring.TLS())); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -48,6 +43,7 @@ func adminsOnly(keyring *cluster.Keyring, next http.Handler) http.Handler {
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
+		keepConnection(r.Context())
 		next.ServeHTTP(w, r)
 	})
 }

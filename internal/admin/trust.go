@@ -28,6 +28,13 @@ type Rejections struct {
 	Malformed      uint64 `json:"malformed"`      // sessions that sent nonsense, or a forged trust list
 	Forbidden      uint64 `json:"forbidden"`      // messages and requests that a credential does not allow
 	Impersonations uint64 `json:"impersonations"` // votes in the name of another service
+
+	Connections uint64 `json:"connections"` // to this API, closed to make room for newer ones; counts from the process's start
+
+	// What went beyond one credential's share.
+	Sessions uint64 `json:"sessions"` // refused, because it had too many or opened them too fast
+	Backlogs uint64 `json:"backlogs"` // sessions ended because they held too much memory
+	Packets  uint64 `json:"packets"`  // left for their sender to repeat, because its queue was full
 }
 
 func routeTrust(mux *http.ServeMux, keyring *cluster.Keyring, src Source) {

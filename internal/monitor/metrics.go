@@ -90,6 +90,7 @@ func (o output) rejections(r admin.Rejections) {
 	for reason, n := range map[string]uint64{
 		"foreign": r.Foreign, "expired": r.Expired, "revoked": r.Revoked, "shed": r.Shed,
 		"malformed": r.Malformed, "forbidden": r.Forbidden, "impersonation": r.Impersonations,
+		"connections": r.Connections, "sessions": r.Sessions, "backlogs": r.Backlogs, "packets": r.Packets,
 	} {
 		o.counter("rejections_total", "Certificates, handshakes and messages that were turned away.", float64(n), "reason", reason)
 	}

@@ -6,6 +6,7 @@ package node
 import (
 	"bytes"
 	"crypto/x509"
+	"errors"
 	"log/slog"
 	"net"
 	"time"
@@ -30,9 +31,11 @@ type Node struct {
 	resolve func(network, address string) (*net.UDPAddr, error)
 	following
 	guarding
+	sharing
 
 	decoder   wire.Decoder
-	hungUp    uint64
+	stats     Stats
+	warnAt    time.Duration
 	outboxes  map[protocol.Peer]*outbox
 	latest    map[machineOf]transport.Peer
 	filled    []*outbox
@@ -46,20 +49,38 @@ type disks interface {
 	Positions(to []protocol.Position) []protocol.Position
 }
 
+// Stats counts the sessions that a node has ended.
+type Stats struct {
+	HungUp  uint64 // for a malformed message or a forged trust list
+	Refused uint64 // at once, because their credential had too many or opened them too fast
+}
+
+// An outbox is a node's end of one session.
 type outbox struct {
 	wire.Encoder
 	peer   transport.Peer
 	listed bool // in Node.filled
 	saved  bool // holds a message that rests on a disk
 	bulk   bulkQueue
+
+	holder  string   // of the peer's credential
+	account *account // nil for an acceptor
+	ended   bool     // what it has left in its account's queue is dropped
 }
 
 // maxEnvelope leaves room in a packet for the positions of a group of five.
 const maxEnvelope = transport.MaxUnfragmented - 80
 
+// minWarningGap keeps a peer from filling the log by misbehaving.
+const minWarningGap = time.Second
+
+// errCrowded keeps an envelope's cost in step with its size. [Node.Send] makes no such envelope.
+var errCrowded = errors.New("an envelope that is larger than a packet holds more than one message")
+
 // New returns a node that needs [Node.Attach] before anything else.
 func New(cfg transport.Config) *Node {
 	n := &Node{logger: cfg.Logger, resolve: net.ResolveUDPAddr, outboxes: map[protocol.Peer]*outbox{}, latest: map[machineOf]transport.Peer{}}
+	n.accounts = map[string]*account{}
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)
 	}
@@ -76,7 +97,10 @@ func (n *Node) Attach(m protocol.Machine) {
 
 // Step ends a turn: it runs the machine's timers and hands its messages to the endpoint.
 func (n *Node) Step(now time.Duration) (next time.Duration) {
-	next = n.machine.Tick(now)
+	more := n.serveQueues(now)
+	if next = n.machine.Tick(now); more {
+		next = now
+	}
 	for _, o := range n.filled {
 		n.seal(o)
 		o.listed = false
@@ -126,21 +150,39 @@ func (n *Node) RoundTrip(p protocol.Peer) time.Duration { return n.Endpoint.RTT(
 // Distance is the round trip to a peer when nothing is queued.
 func (n *Node) Distance(p protocol.Peer) time.Duration { return n.Endpoint.LeastRTT(transport.Peer(p)) }
 
-// HungUp counts the sessions that were ended for a malformed message or a forged trust list.
-func (n *Node) HungUp() uint64 { return n.hungUp }
+// Ended returns the counts so far.
+func (n *Node) Ended() Stats { return n.stats }
+
+func (n *Node) warn(now time.Duration, what string, args ...any) {
+	if now >= n.warnAt {
+		n.warnAt = now + minWarningGap
+		n.logger.Warn(what, args...)
+	}
+}
 
 // Connected implements [transport.Handler].
 func (n *Node) Connected(now time.Duration, p transport.Peer, cert *x509.Certificate) {
 	id, err := cluster.IdentityOf(cert)
+	o := &outbox{peer: p, holder: id.Role.String() + "/" + id.Name}
+	who := protocol.Identity{Role: protocol.RoleClient, Services: id.Services, Holder: o.holder}
+	if err == nil && id.Role != cluster.RoleAcceptor {
+		who.Key = string(cluster.KeyOf(cert))
+		if o.account = n.open(now, who.Holder+who.Key); o.account == nil {
+			n.stats.Refused++
+			err = errors.New("its credential has too many sessions, or opens them too fast")
+		}
+	}
 	if err == nil && !n.admit(p, cert) {
 		err = cluster.ErrRevoked
 	}
 	if err != nil {
-		n.logger.Warn("rejected a peer", "err", err)
+		n.warn(now, "rejected a peer", "holder", who.Holder, "err", err)
 		n.Endpoint.Close(p)
 		return
 	}
-	who := protocol.Identity{Role: protocol.RoleClient, Services: id.Services}
+	if o.account != nil {
+		n.Endpoint.Charge(p, &o.account.link)
+	}
 	switch id.Role {
 	case cluster.RoleAcceptor:
 		acceptor := protocol.AcceptorID(id.Acceptor)
@@ -151,7 +193,7 @@ func (n *Node) Connected(now time.Duration, p transport.Peer, cert *x509.Certifi
 	case cluster.RoleAdmin:
 		who.LookupsOnly = true
 	}
-	n.outboxes[protocol.Peer(p)] = &outbox{peer: p}
+	n.outboxes[protocol.Peer(p)] = o
 	n.machine.Connected(now, protocol.Peer(p), who)
 }
 
@@ -171,6 +213,9 @@ func (n *Node) supersede(who machineOf, p transport.Peer) {
 
 // Disconnected implements [transport.Handler].
 func (n *Node) Disconnected(now time.Duration, p transport.Peer) {
+	if o := n.outboxes[protocol.Peer(p)]; o != nil {
+		o.ended = true
+	}
 	delete(n.outboxes, protocol.Peer(p))
 	delete(n.visitors, p)
 	n.machine.Disconnected(now, protocol.Peer(p))
@@ -183,18 +228,40 @@ func (n *Node) Suspected(now time.Duration, p transport.Peer, suspect bool) {
 
 // Message implements [transport.Handler].
 func (n *Node) Message(now time.Duration, p transport.Peer, envelope []byte) {
+	switch from := n.outboxes[protocol.Peer(p)]; {
+	case from == nil:
+	case from.account != nil:
+		n.share(now, from, envelope)
+	default:
+		n.handle(now, from, bytes.Clone(envelope))
+	}
+}
+
+// handle gives the machine an envelope's messages, and returns the work that they count as. Their
+// payloads go on referring to the envelope.
+func (n *Node) handle(now time.Duration, from *outbox, envelope []byte) (work int) {
+	if from.ended {
+		return 1
+	}
 	var err error
 	if n.keyring != nil && len(envelope) > 0 && envelope[0] == guardTag {
-		err = n.onGuardMessage(p, envelope[1:])
+		work, err = trustListWork, n.onGuardMessage(from.peer, envelope[1:])
 	} else {
-		// Payloads outlive this call, and share one copy.
-		err = n.decoder.Decode(bytes.Clone(envelope), func(m protocol.Message) {
-			n.machine.Receive(now, protocol.Peer(p), m)
+		single := from.account != nil && len(envelope) > transport.MaxUnfragmented
+		err = n.decoder.Decode(envelope, func(m protocol.Message) {
+			if work++; work == 1 || !single {
+				n.machine.Receive(now, protocol.Peer(from.peer), m)
+			}
 		})
+		if single && work > 1 {
+			err = errCrowded
+		}
 	}
 	if err != nil {
-		n.hungUp++
-		n.logger.Warn("hung up on a peer", "err", err)
-		n.Endpoint.Close(p)
+		n.stats.HungUp++
+		n.warn(now, "hung up on a peer", "holder", from.holder, "err", err)
+		from.ended = true
+		n.Endpoint.Close(from.peer)
 	}
+	return max(work, 1) + len(envelope)/bytesPerWork
 }

@@ -11,7 +11,8 @@ type Time = time.Duration
 // Never is the time of something that is not scheduled.
 const Never Time = math.MaxInt64
 
-// A Peer names one session with another process. It is never 0 and never reused.
+// A Peer names one session with another process. It is never 0, and is not used again for four
+// billion sessions.
 type Peer uint32
 
 // A Role is what a peer's credential allows it to be.
@@ -29,6 +30,10 @@ type Identity struct {
 	Role     Role
 	Member   Member   // of an acceptor
 	Services []string // those that a participant serves, or that a client may address (none: all)
+
+	// A client's or participant's credential. Sessions that agree in both share one account.
+	Holder string // its role and name
+	Key    string // by which it can be revoked
 
 	LookupsOnly bool // a client that may address no service at all
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/node"
+	"github.com/keelwright/keelwright/internal/printable"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 )
@@ -16,11 +18,11 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	out := admin.Status{Acceptor: s.profile.Identity.Acceptor, Retention: settings.Retention, VoteDeadline: settings.VoteDeadline, Strict: settings.Strict}
 	type counts struct {
 		protocol.Status
-		link   transport.Stats
-		hungUp uint64
+		link  transport.Stats
+		ended node.Stats
 	}
 	st, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) counts {
-		return counts{b.Acceptor.Status(), b.Endpoint.Stats(), b.HungUp()}
+		return counts{b.Acceptor.Status(), b.Endpoint.Stats(), b.Ended()}
 	})
 	if err != nil {
 		out.Disk = err.Error()
@@ -56,7 +58,8 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	rejected := s.keyring.Rejections()
 	out.Rejected = admin.Rejections{
 		Foreign: rejected.Foreign, Expired: rejected.Expired, Revoked: rejected.Revoked, Shed: st.link.HandshakesShed,
-		Malformed: st.hungUp, Forbidden: st.Forbidden + rejected.WrongRole, Impersonations: st.Impersonations,
+		Malformed: st.ended.HungUp, Forbidden: st.Forbidden + rejected.WrongRole, Impersonations: st.Impersonations,
+		Connections: s.admins.Shed(), Sessions: st.ended.Refused, Backlogs: st.link.Overflowed, Packets: st.link.Deferred,
 	}
 	for _, p := range st.Peers {
 		out.Peers = append(out.Peers, admin.Peer{ID: uint16(s.profile.Self().Group().Acceptor(p.Member)), Reachable: p.Reachable, RTT: p.RoundTrip})
@@ -96,7 +99,7 @@ func (s *server) Transaction(ctx context.Context, id [28]byte) (admin.Transactio
 		out.Outcome = v.Outcome.String()
 	}
 	if v.Outcome == protocol.Aborted {
-		out.Cause, out.Service, out.Reason = v.Why.Cause.String(), v.Why.Service, v.Why.Reason
+		out.Cause, out.Service, out.Reason = v.Why.Cause.String(), printable.String(v.Why.Service), printable.String(v.Why.Reason)
 	}
 	if !v.Promised.IsZero() {
 		out.Promised = v.Promised.String()

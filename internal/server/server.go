@@ -47,6 +47,7 @@ type server struct {
 	dir     *directory
 	keyring *cluster.Keyring
 	trust   *trustFile
+	admins  *admin.Listener
 	state   atomic.Pointer[state]
 }
 
@@ -77,6 +78,7 @@ func Run(ctx context.Context, p *cluster.Profile, opts Options) error {
 		return listenError{p.Server.Listen, err}
 	}
 	defer ln.Close()
+	s.admins = admin.NewListener(ln)
 	g, ctx := errgroup.WithContext(ctx)
 	if opts.Metrics != "" {
 		plain, err := net.Listen("tcp", opts.Metrics)
@@ -86,7 +88,7 @@ func Run(ctx context.Context, p *cluster.Profile, opts Options) error {
 		g.Go(func() error { return monitor.Serve(ctx, plain, s.Status) })
 	}
 	s.Logger.Info("starting; it serves once a majority of its group can talk", "acceptor", p.Identity.Acceptor)
-	g.Go(func() error { return admin.Serve(ctx, ln, s.keyring, s) })
+	g.Go(func() error { return admin.Serve(ctx, s.admins, s.keyring, s) })
 	g.Go(func() error { return s.trust.follow(ctx) })
 	g.Go(func() error { return s.runBoots(ctx) })
 	return g.Wait()

@@ -101,6 +101,7 @@ func (e *Endpoint) send(p Peer, l lane, msg []byte) {
 	}
 	s.out[l].addMessage(msg)
 	e.touch(s)
+	e.reckon(s)
 }
 
 // Close ends p's session. The next Flush tells the peer and the Handler.
@@ -236,6 +237,7 @@ func (e *Endpoint) receiveData(now time.Duration, s *session, packet []byte) boo
 	if err := s.receive(now, frame, counter, previous); err != nil {
 		e.end(s, err)
 	}
+	e.reckon(s)
 	return true
 }
 
@@ -323,8 +325,8 @@ func (e *Endpoint) tickHandshakes(now time.Duration) (next time.Duration) {
 }
 
 func (e *Endpoint) establish(now time.Duration, s *session, cert *x509.Certificate) {
-	if e.lastPeer++; e.lastPeer == 0 {
-		panic("transport: every Peer has been used")
+	for e.lastPeer++; e.lastPeer == 0 || e.byPeer[e.lastPeer] != nil; {
+		e.lastPeer++ // a dialer that does nothing else can go through them all
 	}
 	s.peer = e.lastPeer
 	e.byPeer[s.peer], e.byID[s.id] = s, s
@@ -339,6 +341,10 @@ func (e *Endpoint) end(s *session, why error) {
 		return
 	}
 	s.over = why
+	if why == errBacklog || why == errAccount {
+		e.stats.Overflowed++
+	}
+	s.discharge()
 	delete(e.byPeer, s.peer)
 	delete(e.byID, s.id)
 	heap.Remove(&e.timers, s.heapIndex)

@@ -46,6 +46,10 @@ func (in *inbox) assemble(s segment) (msg []byte, complete bool, err error) {
 	if len(in.pieces) >= maxPieces+laneSpan[s.lane] {
 		return nil, false, errProtocol
 	}
+	// Short pieces would have us allocate a large message for a few bytes.
+	if s.index < s.count-1 && len(s.data) < MaxUnfragmented {
+		return nil, false, errProtocol
+	}
 	if in.pieces == nil {
 		in.pieces, in.arrived = make(map[uint64][]byte), make(map[uint64]int)
 	}
@@ -66,6 +70,9 @@ func (in *inbox) assemble(s segment) (msg []byte, complete bool, err error) {
 	}
 	if len(in.arrived) > len(in.pieces) {
 		return nil, false, errProtocol // it took pieces that claimed another message
+	}
+	if len(in.pieces) == 0 {
+		in.pieces, in.arrived = nil, nil // a map never shrinks
 	}
 	return msg, true, nil
 }

@@ -18,6 +18,8 @@ const (
 	batchPackets = 64
 	// packetsPerPeer bounds what a turn reads, once that is more than a batch.
 	packetsPerPeer = 2
+	// maxTurnedAway bounds the packets that a turn reads beyond that, because they were of no use.
+	maxTurnedAway = 2048
 	// maxCalls bounds the functions waiting for a turn. Do blocks beyond it.
 	maxCalls = 1 << 16
 	// An alarm that would ring less early than this is not worth resetting.
@@ -253,7 +255,10 @@ func (l *Loop) turn(calls []func(time.Duration), mayNap bool) (again, deaf bool)
 // times what receiving one does, and a flush sends about one to each peer however much
 // it has to say. With hundreds of peers, a Loop that flushed after every batch would
 // never catch up. Nor would one whose turns are long with calls, so each earns a packet too.
+// A packet that is turned away costs little, and must not take the place of one that is not.
 func (l *Loop) receive(calls int) (count int, more bool, now time.Duration) {
+	stats := &l.endpoint.stats
+	before := stats.Rejects + stats.Deferred
 	for {
 		packets := l.socket.read()
 		now = l.now()
@@ -261,7 +266,8 @@ func (l *Loop) receive(calls int) (count int, more bool, now time.Duration) {
 			l.endpoint.Receive(now, p.Addr, p.Data)
 		}
 		count += len(packets)
-		if more = len(packets) == batchPackets; !more || count >= packetsPerPeer*len(l.endpoint.byPeer)+calls {
+		turnedAway := min(int(stats.Rejects+stats.Deferred-before), maxTurnedAway)
+		if more = len(packets) == batchPackets; !more || count-turnedAway >= packetsPerPeer*len(l.endpoint.byPeer)+calls {
 			return count, more, now
 		}
 	}

@@ -1,6 +1,12 @@
 package transport
 
-import "time"
+import (
+	"slices"
+	"time"
+)
+
+// maxKeptSegments is the most room that a queue keeps once a backlog has cleared.
+const maxKeptSegments = 512
 
 // An outgoing segment is kept until it is acknowledged.
 type outgoing struct {
@@ -79,6 +85,9 @@ func (o *outbox) acknowledge(a ack, largest uint64) {
 		n := copy(o.queue, o.queue[o.head:])
 		clear(o.queue[n:])
 		o.queue, o.head = o.queue[:n], 0
+		if cap(o.queue) > max(maxKeptSegments, 4*n) {
+			o.queue = slices.Clone(o.queue)
+		}
 	}
 }
 

@@ -33,6 +33,9 @@ type session struct {
 
 	began time.Duration // its handshake
 
+	account *Account // nil unless it is charged to one
+	charged int      // segments
+
 	opener     opener
 	in         [laneCount]inbox
 	lossIn     lossMeter
@@ -95,6 +98,11 @@ func (s *session) receive(now time.Duration, frame []byte, counter, previous uin
 		seg := r.segment()
 		if r.bad {
 			return errProtocol
+		}
+		if seg.form != formPing && s.paused() {
+			s.e.stats.Deferred++
+			s.ackAt = min(s.ackAt, now+ackDelay) // or the peer would think us dead
+			break
 		}
 		msg, complete, err := s.in[seg.lane].accept(seg)
 		if err != nil {

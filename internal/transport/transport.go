@@ -36,7 +36,7 @@ const (
 	Never = time.Duration(math.MaxInt64)
 )
 
-// A Peer names one session. It is never 0 and never reused.
+// A Peer names one session. It is never 0, and is not used again for four billion sessions.
 type Peer uint32
 
 // A Handler is told what an Endpoint learns. Its methods may call Send,
@@ -116,4 +116,7 @@ type Stats struct {
 
 	Handshakes, HandshakeFailures uint64
 	HandshakesShed                uint64 // ignored or evicted, because too many were pending
+
+	Deferred   uint64 // packets whose messages were not taken in, because their account was paused
+	Overflowed uint64 // sessions ended because they, or their account, held too much memory
 }

@@ -1,0 +1,115 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/transport"
+)
+
+// An acceptor has one thread for everybody, so it shares its turns out by credential. In each turn
+// a credential's messages are handled up to an allowance, and the rest wait in its own queue for the
+// next turn, which begins at once. A credential that is alone thus gets the whole thread, and one
+// that floods adds one allowance to each of the others' turns. When its queue is full its sessions
+// stop taking messages in, so nothing is lost. Other acceptors are trusted, and have no account.
+
+const (
+	// workPerTurn is a credential's allowance. A unit of work is one message, or bytesPerWork of an
+	// envelope, and takes about a microsecond.
+	workPerTurn  = 512
+	bytesPerWork = 512
+	// trustListWork pays for checking a signature.
+	trustListWork = 128
+
+	// A credential's queue is full at this many envelopes, or bytes.
+	maxQueuedEnvelopes = 4096
+	maxQueuedBytes     = 4 << 20
+
+	// A credential may have maxSessions at each acceptor. It may open them all at once, and after
+	// that one in each sessionInterval, since each is sent the trust list and the layout.
+	maxSessions     = 1024
+	sessionInterval = 10 * time.Millisecond
+
+	pruneInterval = 10 * time.Second
+)
+
+// An account is what one credential is using of a node.
+type account struct {
+	link     transport.Account
+	openedTo time.Duration // the sessions that it has opened are paid for until then
+
+	work        int  // done and not yet paid for; a large envelope can take several turns' allowance
+	busy        bool // it is in sharing.busy
+	queue       []queuedEnvelope
+	queuedBytes int
+}
+
+type queuedEnvelope struct {
+	from     *outbox
+	envelope []byte
+}
+
+// sharing is a node's accounts.
+type sharing struct {
+	accounts map[string]*account
+	busy     []*account // those with work to pay for, or a queue
+	pruneDue time.Duration
+}
+
+// open returns the account for a credential's new session, or nil if it may not have another now.
+func (sh *sharing) open(now time.Duration, credential string) *account {
+	if now >= sh.pruneDue {
+		sh.pruneDue = now + pruneInterval
+		for name, a := range sh.accounts {
+			if a.link.Sessions() == 0 && !a.busy && a.openedTo <= now {
+				delete(sh.accounts, name)
+			}
+		}
+	}
+	a := sh.accounts[credential]
+	if a == nil {
+		a = new(account)
+		sh.accounts[credential] = a
+	}
+	if a.link.Sessions() >= maxSessions || a.openedTo-now >= maxSessions*sessionInterval {
+		return nil
+	}
+	a.openedTo = max(a.openedTo, now) + sessionInterval
+	return a
+}
+
+// share handles an envelope now if its sender's allowance has room, and otherwise queues it.
+func (n *Node) share(now time.Duration, from *outbox, envelope []byte) {
+	a := from.account
+	if !a.busy {
+		a.busy, n.busy = true, append(n.busy, a)
+	}
+	// Payloads outlive this call, and share one copy.
+	envelope = bytes.Clone(envelope)
+	if a.work < workPerTurn && len(a.queue) == 0 {
+		a.work += n.handle(now, from, envelope)
+		return
+	}
+	a.queue, a.queuedBytes = append(a.queue, queuedEnvelope{from, envelope}), a.queuedBytes+len(envelope)
+	a.link.Paused = a.full()
+}
+
+func (a *account) full() bool {
+	return len(a.queue) >= maxQueuedEnvelopes || a.queuedBytes >= maxQueuedBytes
+}
+
+// serveQueues gives each credential its next allowance, and reports whether any envelope still waits.
+func (n *Node) serveQueues(now time.Duration) (more bool) {
+	n.busy = slices.DeleteFunc(n.busy, func(a *account) bool {
+		for a.work = max(0, a.work-workPerTurn); a.work < workPerTurn && len(a.queue) > 0; {
+			q := a.queue[0]
+			a.queue[0], a.queue, a.queuedBytes = queuedEnvelope{}, a.queue[1:], a.queuedBytes-len(q.envelope)
+			a.work += n.handle(now, q.from, q.envelope)
+		}
+		a.link.Paused, a.busy = a.full(), a.work > 0 || len(a.queue) > 0
+		more = more || len(a.queue) > 0
+		return !a.busy
+	})
+	return more
+}

@@ -1,0 +1,211 @@
+package node
+
+import (
+	"bytes"
+	"crypto/x509"
+	"net/netip"
+	"net/url"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/wire"
+)
+
+// A hall is an acceptor's node and its callers, on a perfect network in virtual time. Its machine
+// notes whose messages it is given.
+type hall struct {
+	*Node
+	now     time.Duration
+	callers []*caller
+	present map[protocol.Peer]bool
+	heard   []string
+}
+
+// A caller has any number of sessions under one credential.
+type caller struct {
+	*transport.Endpoint
+	name  string
+	addr  netip.AddrPort
+	peers []transport.Peer
+	mute  bool
+}
+
+// machine is the side of a hall that its node calls.
+type machine struct {
+	lobby
+	hall *hall
+}
+
+func (m machine) Connected(_ protocol.Time, p protocol.Peer, _ protocol.Identity) {
+	m.hall.present[p] = true
+}
+func (m machine) Disconnected(_ protocol.Time, p protocol.Peer) { delete(m.hall.present, p) }
+func (m machine) Receive(_ protocol.Time, _ protocol.Peer, msg protocol.Message) {
+	m.hall.heard = append(m.hall.heard, string(rune(msg.(protocol.Ask).ID.Digest[0])))
+}
+
+var hallAddr = netip.MustParseAddrPort("127.0.0.1:1")
+
+func newHall() *hall {
+	h := &hall{Node: New(transport.Config{Handshaker: saysWho(""), Listen: true}), present: map[protocol.Peer]bool{}}
+	h.Attach(machine{hall: h})
+	return h
+}
+
+// call opens sessions for a client whose name is one letter.
+func (h *hall) call(name string, sessions int) *caller {
+	c := &caller{name: name, addr: netip.AddrPortFrom(hallAddr.Addr(), uint16(2+len(h.callers)))}
+	c.Endpoint, h.callers = transport.NewEndpoint(transport.Config{Handshaker: saysWho(name)}, c), append(h.callers, c)
+	for range sessions {
+		c.Dial(hallAddr, "")
+	}
+	return c
+}
+
+// turn delivers all that the callers have to send, and then ends the node's turn.
+func (h *hall) turn(d time.Duration) {
+	h.now += d
+	for _, c := range h.callers {
+		c.Flush(h.now, func(_ netip.AddrPort, packet []byte) {
+			if !c.mute {
+				h.Endpoint.Receive(h.now, c.addr, packet)
+			}
+		})
+	}
+	h.Step(h.now)
+	h.Endpoint.Flush(h.now, func(to netip.AddrPort, packet []byte) { h.callers[to.Port()-2].Receive(h.now, hallAddr, packet) })
+}
+
+func (h *hall) run(d time.Duration) {
+	for end := h.now + d; h.now < end; {
+		h.turn(10 * time.Millisecond)
+	}
+}
+
+func (c *caller) Connected(_ time.Duration, p transport.Peer, _ *x509.Certificate) {
+	c.peers = append(c.peers, p)
+}
+func (c *caller) Disconnected(_ time.Duration, p transport.Peer) {
+	c.peers = slices.DeleteFunc(c.peers, func(x transport.Peer) bool { return x == p })
+}
+func (*caller) Suspected(time.Duration, transport.Peer, bool) {}
+func (*caller) Message(time.Duration, transport.Peer, []byte) {}
+
+// lookups is an envelope of n, which bear the caller's name.
+func (c *caller) lookups(n int) []byte {
+	var e wire.Encoder
+	for range n {
+		e.Add(protocol.Ask{ID: protocol.ID{Digest: protocol.Digest{c.name[0]}}})
+	}
+	return e.Seal(nil, nil)
+}
+
+// saysWho is a handshake in which the dialer is believed.
+type saysWho string
+
+type greeting struct {
+	name   string
+	dialer bool
+}
+
+func (s saysWho) Dial(string) transport.Handshake { return &greeting{string(s), true} }
+func (saysWho) Accept() transport.Handshake       { return new(greeting) }
+func (*greeting) Close()                          {}
+
+func (g *greeting) Step(flight []byte) ([]byte, *transport.Keys, error) {
+	switch {
+	case g.dialer && flight == nil:
+		return []byte(g.name), nil, nil
+	case g.dialer:
+		return nil, new(transport.Keys), nil
+	case g.name == "":
+		g.name = string(flight)
+		return flight, nil, nil
+	}
+	uri := &url.URL{Scheme: "keelwright", Host: "test", Path: "/client/" + g.name}
+	return nil, &transport.Keys{Peer: &x509.Certificate{URIs: []*url.URL{uri}}}, nil
+}
+
+func TestAFloodDelaysOtherCredentialsByOneAllowanceAndLosesNothing(t *testing.T) {
+	const sessions, envelopes, each = 16, 400, 50
+	h := newHall()
+	flooder, other := h.call("f", sessions), h.call("o", 1)
+	h.run(time.Second)
+	for _, p := range flooder.peers {
+		for range envelopes {
+			flooder.Send(p, flooder.lookups(each))
+		}
+	}
+	for turn := 0; len(h.heard) < sessions*envelopes*each+turn; turn++ {
+		if turn == 5000 {
+			t.Fatalf("only %d messages arrived", len(h.heard))
+		}
+		before := len(h.heard)
+		other.Send(other.peers[0], other.lookups(1))
+		h.turn(time.Millisecond)
+		if now := h.heard[before:]; !slices.Contains(now, "o") || len(now) > 2*(workPerTurn+each) {
+			t.Fatalf("turn %d handled %d messages; the other credential's among them: %v", turn, len(now), slices.Contains(now, "o"))
+		}
+	}
+	if link := h.Endpoint.Stats(); link.Deferred == 0 || link.Sessions != sessions+1 {
+		t.Errorf("%d packets were deferred, and %d sessions are left", link.Deferred, link.Sessions)
+	}
+}
+
+func TestALargeEnvelopeHoldsOneMessage(t *testing.T) {
+	h := newHall()
+	c := h.call("c", 1)
+	h.run(time.Second)
+	c.Send(c.peers[0], c.lookups(1000))
+	h.run(time.Second)
+	if len(h.heard) > 1 || h.Ended().HungUp != 1 {
+		t.Errorf("%d messages were handled, and the node says %+v", len(h.heard), h.Ended())
+	}
+}
+
+func TestOneCredentialsSessionsAreBounded(t *testing.T) {
+	h := newHall()
+	h.call("f", maxSessions+10)
+	h.run(3 * time.Second)
+	other := h.call("o", 1)
+	h.run(time.Second)
+	if len(h.present) != maxSessions+1 || len(other.peers) != 1 || h.Ended().Refused < 10 {
+		t.Errorf("%d sessions, of which %d the other credential's; the node says %+v", len(h.present), len(other.peers), h.Ended())
+	}
+}
+
+func TestSessionsThatReadNothingShareOneBoundOnMemory(t *testing.T) {
+	h := newHall()
+	deaf := h.call("d", 8)
+	h.run(time.Second)
+	deaf.mute = true
+	answer := bytes.Repeat([]byte{1}, transport.MaxBacklog/8)
+	for range 3 {
+		for p := range h.present {
+			h.Endpoint.Send(transport.Peer(p), answer)
+		}
+	}
+	link := h.Endpoint.Stats()
+	if held := link.Sessions * 3 * len(answer); held > transport.MaxAccountBytes || link.Sessions == 0 || int(link.Overflowed) != 8-link.Sessions {
+		t.Errorf("%d sessions hold %d MiB, and %d were counted as ended", link.Sessions, held>>20, link.Overflowed)
+	}
+}
+
+func TestUnfinishedMessagesShareOneBoundOnMemory(t *testing.T) {
+	const sessions = 12
+	h := newHall()
+	c := h.call("c", sessions)
+	h.run(time.Second)
+	for _, p := range c.peers { // they advance together, so none is complete until all nearly are
+		c.Send(p, make([]byte, transport.MaxMessage))
+	}
+	for h.Ended().HungUp == 0 && h.Endpoint.Stats().Overflowed == 0 && h.now < time.Minute {
+		h.turn(time.Millisecond)
+	}
+	if link := h.Endpoint.Stats(); link.Overflowed == 0 {
+		t.Errorf("%d MiB arrived before any message was complete", link.BytesReceived>>20)
+	}
+}

@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// MaxAccountBytes is the most that the sessions of one [Account] may hold together, in messages
+// that wait for the peer and in pieces of messages that it has yet to complete.
+const MaxAccountBytes = 2 * MaxBacklog
+
+var errAccount = errors.New("the peer's sessions hold too much memory")
+
+// An Account joins the sessions that one party is responsible for, so that it gains nothing by
+// opening more. The zero value is ready to use.
+type Account struct {
+	// Paused makes the sessions take in no messages. Those that arrive are not acknowledged, so
+	// their sender keeps them and tries again.
+	Paused bool
+
+	sessions []*session
+	segments int // held by them all
+}
+
+// Sessions is the number of the account's sessions that have not ended.
+func (a *Account) Sessions() int { return len(a.sessions) }
+
+// Charge puts p's session on an account until it ends. It may be called once for a session.
+func (e *Endpoint) Charge(p Peer, a *Account) {
+	if s := e.byPeer[p]; s != nil {
+		s.account, a.sessions = a, append(a.sessions, s)
+		e.reckon(s)
+	}
+}
+
+// reckon brings a session's account up to date. If that is over its bound, the session that holds
+// the most is ended. A segment counts as a whole buffer, however little it holds.
+func (e *Endpoint) reckon(s *session) {
+	a := s.account
+	if a == nil {
+		return
+	}
+	held := s.queued() + len(s.in[laneUrgent].pieces) + len(s.in[laneBulk].pieces)
+	a.segments, s.charged = a.segments+held-s.charged, held
+	for a.segments*MaxUnfragmented > MaxAccountBytes {
+		e.end(slices.MaxFunc(a.sessions, func(x, y *session) int { return cmp.Compare(x.charged, y.charged) }), errAccount)
+	}
+}
+
+// discharge takes a session that has ended off its account.
+func (s *session) discharge() {
+	if a := s.account; a != nil {
+		a.sessions = slices.DeleteFunc(a.sessions, func(x *session) bool { return x == s })
+		a.segments, s.account = a.segments-s.charged, nil
+	}
+}
+
+func (s *session) paused() bool { return s.account != nil && s.account.Paused }
