@@ -49,6 +49,7 @@ func benchmarkBookings(b *testing.B, rate int) {
 		binary.BigEndian.PutUint64(p.Tx[12:], uint64(i)*0x9e3779b97f4a7c15) // scattered, like a digest
 		return p
 	}
+	roster := make([]byte, 70)
 	waits := make([]time.Duration, b.N)
 
 	b.ReportAllocs()
@@ -61,7 +62,7 @@ func benchmarkBookings(b *testing.B, rate int) {
 		began, first := time.Now(), next
 		next = min(b.N, int(began.Sub(start).Milliseconds()+1)*rate/1000)
 		for i := first; i < next; i++ {
-			check(b, db.Prepare(ctx, keelwright.Request{Part: part(i), Payload: strconv.AppendUint(nil, draws[i].key, 10)}))
+			check(b, db.Prepare(ctx, keelwright.Request{Part: part(i), Roster: roster, Payload: strconv.AppendUint(nil, draws[i].key, 10)}))
 		}
 		check(b, db.Sync(ctx))
 		synced := time.Since(start)

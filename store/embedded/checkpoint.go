@@ -34,10 +34,17 @@ type rowState struct {
 	state
 }
 
-type write struct{ key, value []byte } // a nil value deletes
+// A write with a nil value deletes its key or, if it has an end, all keys from that up to the end.
+type write struct{ key, value, end []byte }
 
-func (cp *checkpoint) set(key, value []byte) { cp.writes = append(cp.writes, write{key, value}) }
-func (cp *checkpoint) delete(key []byte)     { cp.set(key, nil) }
+func (cp *checkpoint) set(key, value []byte) {
+	cp.writes = append(cp.writes, write{key: key, value: value})
+}
+func (cp *checkpoint) delete(key []byte) { cp.set(key, nil) }
+
+func (cp *checkpoint) deleteRange(from, end []byte) {
+	cp.writes = append(cp.writes, write{key: from, end: end})
+}
 
 func (cp *checkpoint) note(r *row) {
 	if r.changedIn != cp.number {

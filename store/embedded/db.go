@@ -7,7 +7,7 @@
 //
 // # How it works
 //
-// Locks, held parts and the fence live in memory, under one mutex that is never held across
+// Locks, held parts and the recent fence live in memory, under one mutex that is never held across
 // disk I/O. Each step (prepare, commit, veto and so on) changes them and appends one record to
 // a log in the same critical section, so the log's order is the order of events and any prefix
 // of it is a state that the store was really in. That is why Commit can release locks without
@@ -84,6 +84,7 @@ type Option func(*settings)
 type settings struct {
 	fs         vfs.FS
 	cacheBytes int
+	fenceParts int
 	flushBytes int
 	log        wal.Options
 }
@@ -94,7 +95,7 @@ func WithFS(fs vfs.FS) Option { return func(s *settings) { s.fs = fs } }
 // Open opens the store in dir, creating it if there is none. One process at a time can have it
 // open. The handler may be nil if the store is only to be read or seeded.
 func Open(dir string, handler Handler, opts ...Option) (*DB, error) {
-	s := settings{fs: vfs.Default, cacheBytes: cacheBytes, flushBytes: flushBytes}
+	s := settings{fs: vfs.Default, cacheBytes: cacheBytes, fenceParts: fenceParts, flushBytes: flushBytes}
 	for _, opt := range opts {
 		opt(&s)
 	}
@@ -106,7 +107,7 @@ func Open(dir string, handler Handler, opts ...Option) (*DB, error) {
 		rows:          rows{byName: map[string]*row{}, budget: s.cacheBytes},
 		handling:      map[keelwright.Part]*Tx{},
 		held:          map[keelwright.Part]*Tx{},
-		fence:         newFence(),
+		fence:         newFence(s.fenceParts),
 		pending:       &checkpoint{number: 1},
 	}
 	db.life, db.stop = context.WithCancelCause(context.Background())

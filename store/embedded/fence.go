@@ -1,25 +1,40 @@
 package embedded
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/keelwright/keelwright"
 )
 
+const (
+	fenceParts    = 1 << 20 // kept in memory, apart from epochs that the tables do not have in full
+	epochOverhead = 1 << 10 // the parts that an epoch counts for, so that empty ones are bounded too
+)
+
 // The fence remembers which parts have committed or been vetoed, so that a late prepare holds
-// nothing. It is all in memory, since every Prepare consults it, and is kept by epoch, so
-// that forgetting drops whole maps. The tables have a copy, which only Open reads.
+// nothing. The tables have all of it. Every Prepare consults it, so the epochs that were used last
+// are also in memory, each as one map. The others must not be: floors do not rise while an
+// acceptor is away, which may be for hours.
 type fence struct {
 	floors   map[uint64]uint32 // by series
 	epochs   map[keelwright.Epoch]*epochFence
 	unsaved  map[keelwright.Epoch]*epochFence
 	services map[string]uint32 // numbered from 1, in this process only
+	budget   int
+	clock    uint64 // counts uses
 }
 
 type epochFence struct {
-	parts  map[fenceKey]keelwright.PartState
-	chunks uint32 // how many are in the tables
-	chunk  []byte // the next one
+	parts    map[fenceKey]keelwright.PartState
+	reserved int           // the parts that the map was made for
+	complete bool          // the tables have nothing that parts lacks
+	loading  chan struct{} // while the tables are being read; closed afterwards
+	chunk    []byte        // the parts added since the last checkpoint
+	savedIn  uint64        // the checkpoint that carries its latest chunk
+	usedAt   uint64
 }
 
 // A fenceKey has no pointers, so the collector does not scan millions of them.
@@ -30,25 +45,26 @@ type fenceKey struct {
 
 const digestOffset = len(keelwright.ID{}) - len(fenceKey{}.digest)
 
-func newFence() fence {
+func newFence(budget int) fence {
 	return fence{
 		floors:   map[uint64]uint32{},
 		epochs:   map[keelwright.Epoch]*epochFence{},
 		unsaved:  map[keelwright.Epoch]*epochFence{},
 		services: map[string]uint32{},
+		budget:   budget,
 	}
 }
 
 func (f *fence) forgot(e keelwright.Epoch) bool { return e.Number < f.floors[e.Series] }
 
-func (f *fence) state(part keelwright.Part) keelwright.PartState {
-	ef := f.epochs[part.Tx.Epoch()]
-	if ef == nil {
-		return unknown
-	}
-	return ef.parts[fenceKey{[16]byte(part.Tx[digestOffset:]), f.services[part.Service]}]
+// state reports what the fence says of a part, unless that takes [DB.loadEpoch].
+func (f *fence) state(part keelwright.Part) (state keelwright.PartState, ok bool) {
+	ef := f.epoch(part.Tx.Epoch())
+	state = ef.parts[fenceKey{[16]byte(part.Tx[digestOffset:]), f.services[part.Service]}]
+	return state, state != unknown || ef.complete
 }
 
+// add needs nothing from the tables, so an outcome never waits for them.
 func (f *fence) add(part keelwright.Part, state keelwright.PartState) {
 	e, digest := part.Tx.Epoch(), part.Tx[digestOffset:]
 	if f.forgot(e) {
@@ -65,13 +81,11 @@ func (f *fence) add(part keelwright.Part, state keelwright.PartState) {
 func (f *fence) epoch(e keelwright.Epoch) *epochFence {
 	ef := f.epochs[e]
 	if ef == nil {
-		size := 0 // an epoch is much like the one before, and growing a map costs more than filling it
-		if before := f.epochs[keelwright.Epoch{Series: e.Series, Number: e.Number - 1}]; before != nil {
-			size = len(before.parts)
-		}
-		ef = &epochFence{parts: make(map[fenceKey]keelwright.PartState, size)}
+		ef = &epochFence{parts: map[fenceKey]keelwright.PartState{}}
 		f.epochs[e] = ef
 	}
+	f.clock++
+	ef.usedAt = f.clock
 	return ef
 }
 
@@ -84,19 +98,39 @@ func (f *fence) number(service string) uint32 {
 	return n
 }
 
-// raise reports whether the floor rose. The new floor and the deletions go in one checkpoint,
+// evict drops the epochs that were used longest ago until the rest fit the budget. It spares the
+// one in use, and any with changes that reads of the tables cannot see yet.
+func (f *fence) evict(inUse *epochFence, written uint64) {
+	excess := -f.budget
+	for _, ef := range f.epochs {
+		excess += ef.size()
+	}
+	if excess <= 0 {
+		return
+	}
+	byUse := func(a, b keelwright.Epoch) int { return cmp.Compare(f.epochs[a].usedAt, f.epochs[b].usedAt) }
+	for _, e := range slices.SortedFunc(maps.Keys(f.epochs), byUse) {
+		if ef := f.epochs[e]; excess > 0 && ef != inUse && ef.loading == nil && ef.chunk == nil && ef.savedIn <= written {
+			excess -= ef.size()
+			delete(f.epochs, e)
+		}
+	}
+}
+
+func (ef *epochFence) size() int { return epochOverhead + max(len(ef.parts), ef.reserved) }
+
+// raise reports whether the floor rose. The new floor and the deletion go in one checkpoint,
 // so no crash can leave a part behind neither.
 func (f *fence) raise(floor keelwright.Epoch, cp *checkpoint) bool {
-	if floor.Number <= f.floors[floor.Series] {
+	old := keelwright.Epoch{Series: floor.Series, Number: f.floors[floor.Series]}
+	if floor.Number <= old.Number {
 		return false
 	}
 	f.floors[floor.Series] = floor.Number
 	cp.set(binary.BigEndian.AppendUint64([]byte{keyFloor}, floor.Series), binary.BigEndian.AppendUint32(nil, floor.Number))
-	for e, ef := range f.epochs {
-		if e.Series == floor.Series && e.Number < floor.Number {
-			for n := range ef.chunks {
-				cp.delete(fenceChunkKey(e, n))
-			}
+	cp.deleteRange(fencePrefix(old), fencePrefix(floor))
+	for e := range f.epochs {
+		if f.forgot(e) {
 			delete(f.epochs, e)
 			delete(f.unsaved, e)
 		}
@@ -107,35 +141,17 @@ func (f *fence) raise(floor keelwright.Epoch, cp *checkpoint) bool {
 // save gives the checkpoint the parts added since the last one.
 func (f *fence) save(cp *checkpoint) {
 	for e, ef := range f.unsaved {
-		cp.set(fenceChunkKey(e, ef.chunks), ef.chunk)
-		ef.chunks, ef.chunk = ef.chunks+1, nil
+		cp.set(binary.BigEndian.AppendUint64(fencePrefix(e), cp.through), ef.chunk)
+		ef.chunk, ef.savedIn = nil, cp.number
 	}
 	clear(f.unsaved)
 }
 
-func (f *fence) load(t tables) error {
-	err := t.scan(keyFloor, func(key, value *decoder) error {
+func (f *fence) loadFloors(t tables) error {
+	return t.scan([]byte{keyFloor}, func(key, value *decoder) error {
 		f.floors[key.uint64()] = value.uint32()
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return t.scan(keyFence, func(key, value *decoder) error {
-		ef := f.epoch(key.epoch())
-		ef.chunks = key.uint32() + 1
-		for value.more() {
-			digest, state, service := value.fixed(len(fenceKey{}.digest)), keelwright.PartState(value.byte()), value.text()
-			n := f.services[string(service)] // allocates nothing, unlike the call
-			if n == 0 {
-				n = f.number(string(service))
-			}
-			ef.parts[fenceKey{[16]byte(digest), n}] = state
-		}
 		return nil
 	})
 }
 
-func fenceChunkKey(e keelwright.Epoch, n uint32) []byte {
-	return binary.BigEndian.AppendUint32(appendEpoch([]byte{keyFence}, e), n)
-}
+func fencePrefix(e keelwright.Epoch) []byte { return appendEpoch([]byte{keyFence}, e) }

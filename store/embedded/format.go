@@ -34,7 +34,7 @@ const (
 	keyRow        = 'r' // service(text) key  → count(varint) value
 	keyHeld       = 'h' // part               → its prepare record
 	keyRegister   = 'g' // part               → its register, while it is held
-	keyFence      = 'f' // epoch chunk(4)     → digest(16) state(1) service(text) of each part committed or vetoed
+	keyFence      = 'f' // epoch log index(8) → digest(16) state(1) service(text) of each part committed or vetoed
 	keyFloor      = 'o' // series(8)          → number(4)
 	keyLedger     = 'l' // last index(8)      → first index(8), then part and text for each entry
 	keyCheckpoint = 'c' //                    → version(1), last log index(8), last ledger index(8)

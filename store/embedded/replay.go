@@ -66,9 +66,9 @@ func (db *DB) recoverFrom(logDir string, s settings) error {
 	return db.tables.Flush()
 }
 
-// loadCheckpoint loads all that the tables have but the rows, which are read when wanted.
+// loadCheckpoint loads all that the tables have but the rows and the fence, which are read when wanted.
 func (db *DB) loadCheckpoint() (through uint64, found bool, err error) {
-	err = db.tables.scan(keyCheckpoint, func(_, value *decoder) error {
+	err = db.tables.scan([]byte{keyCheckpoint}, func(_, value *decoder) error {
 		if version := value.byte(); version != formatVersion {
 			return fmt.Errorf("embedded: the store has format %d, and this program knows only %d", version, formatVersion)
 		}
@@ -76,10 +76,10 @@ func (db *DB) loadCheckpoint() (through uint64, found bool, err error) {
 		return nil
 	})
 	if err == nil {
-		err = db.fence.load(db.tables)
+		err = db.fence.loadFloors(db.tables)
 	}
 	if err == nil {
-		err = db.tables.scan(keyHeld, func(key, value *decoder) error {
+		err = db.tables.scan([]byte{keyHeld}, func(key, value *decoder) error {
 			tx, err := db.restore(value.fixed(len(value.rest)))
 			if err == nil {
 				tx.saved, db.held[key.part()] = true, tx
@@ -88,7 +88,7 @@ func (db *DB) loadCheckpoint() (through uint64, found bool, err error) {
 		})
 	}
 	if err == nil {
-		err = db.tables.scan(keyRegister, func(key, value *decoder) error {
+		err = db.tables.scan([]byte{keyRegister}, func(key, value *decoder) error {
 			tx := db.held[key.part()]
 			if tx == nil {
 				return fmt.Errorf("%w: the tables have a register for a part that is not held", ErrDamaged)

@@ -58,20 +58,28 @@ func (db *DB) answered(part keelwright.Part) (bool, error) {
 // unknown is the state of a part that may yet be prepared.
 const unknown keelwright.PartState = 0
 
-// state returns what the store knows of the part, or [keelwright.ErrForgotten].
+// state returns what the store knows of the part, or [keelwright.ErrForgotten]. It may let go of
+// db.mu for a while, but its answer is from after that.
 func (db *DB) state(part keelwright.Part) (keelwright.PartState, error) {
-	switch err := db.err(); {
-	case err != nil:
-		return unknown, err
-	case db.held[part] != nil:
-		return keelwright.PartHeld, nil
-	case db.fence.forgot(part.Tx.Epoch()):
-		return unknown, keelwright.ErrForgotten
+	for {
+		switch err := db.err(); {
+		case err != nil:
+			return unknown, err
+		case db.held[part] != nil:
+			return keelwright.PartHeld, nil
+		case db.fence.forgot(part.Tx.Epoch()):
+			return unknown, keelwright.ErrForgotten
+		}
+		if state, ok := db.fence.state(part); ok {
+			return state, nil
+		}
+		if err := db.loadEpoch(part.Tx.Epoch()); err != nil {
+			return unknown, err
+		}
 	}
-	return db.fence.state(part), nil
 }
 
-// Commit implements [keelwright.Store]. It never waits for the disk.
+// Commit implements [keelwright.Store]. For a part that is held it never waits for the disk.
 func (db *DB) Commit(_ context.Context, part keelwright.Part) error {
 	return db.finish(recordCommit, part)
 }
@@ -94,6 +102,7 @@ func (db *DB) finish(outcome byte, part keelwright.Part) error {
 		case state != keelwright.PartHeld:
 			return keelwright.ErrLost
 		}
+		tx = db.held[part] // it was prepared while state read the tables
 	}
 	if err := db.err(); err != nil || tx == nil {
 		return err

@@ -59,8 +59,10 @@ func (db *DB) flushAndFree() error { return errors.Join(db.flush(), db.log.Maint
 // small makes evictions, flushes and trims happen in short tests.
 func small(s *settings) {
 	s.cacheBytes, s.log = 8*rowOverhead, wal.Options{SegmentBytes: 64 << 10}
-	s.flushBytes = 16 << 10
+	s.flushBytes, s.fenceParts = 16<<10, smallFenceEpochs*(epochOverhead+100)
 }
+
+const smallFenceEpochs = 2
 
 func open(t *testing.T, fs vfs.FS, handler Handler) *DB {
 	t.Helper()

@@ -76,11 +76,12 @@ func (t tables) first(from []byte) (value []byte, err error) {
 	return value, nil
 }
 
-// scan calls f for each key of the kind. Unless it fails, f must decode both in full.
-func (t tables) scan(kind byte, f func(key, value *decoder) error) error {
-	return t.iterate([]byte{kind}, func(it *pebble.Iterator) error {
-		for it.First(); it.Valid(); it.Next() {
-			key, value := decoder{rest: it.Key()[1:]}, decoder{rest: it.Value()}
+// scan calls f for each key with the prefix, which it takes off. Unless it fails, f must decode
+// the key and the value in full.
+func (t tables) scan(prefix []byte, f func(key, value *decoder) error) error {
+	return t.iterate(prefix, func(it *pebble.Iterator) error {
+		for it.First(); it.Valid() && bytes.HasPrefix(it.Key(), prefix); it.Next() {
+			key, value := decoder{rest: it.Key()[len(prefix):]}, decoder{rest: it.Value()}
 			if err := f(&key, &value); err != nil {
 				return err
 			}
@@ -103,7 +104,13 @@ func (t tables) write(cp *checkpoint) error {
 			return batch.Set(key, value, nil)
 		}
 		for _, w := range cp.writes {
-			if err := put(w.key, w.value); err != nil {
+			var err error
+			if w.end != nil {
+				err = batch.DeleteRange(w.key, w.end, nil)
+			} else {
+				err = put(w.key, w.value)
+			}
+			if err != nil {
 				return err
 			}
 		}

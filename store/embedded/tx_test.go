@@ -159,6 +159,9 @@ func TestForgottenStateIsFreed(t *testing.T) {
 	}
 	check(t, db.Forget(ctx, []keelwright.Epoch{{Number: 9}}))
 	for range 2 {
+		for n := uint64(0); n < parts; n += 100 {
+			check(t, db.Commit(ctx, part(n))) // the fence is read when it is wanted
+		}
 		if len(db.fence.epochs) != 1 {
 			t.Errorf("%d epochs in the fence, want 1", len(db.fence.epochs))
 		}
