@@ -72,12 +72,53 @@ var bugs = []bug{
 		{store, "_, err := db.log.Sync()\n\treturn db.check(err)", "return nil"},
 	}},
 
+	// A store's part in recovery.
+	{"veto-ignored", "Prepare holds a part that has been vetoed.", []edit{
+		{store, "return true, keelwright.ErrVetoed", "return false, nil"},
+	}},
+	{"veto-during-prepare-ignored", "Prepare looks for a veto only before it runs the handler.", []edit{
+		{store, "if done, err := db.answered(req.Part); done {", "if done, err := db.answered(req.Part); done && err != keelwright.ErrVetoed {"},
+	}},
+	{"veto-not-logged", "A veto does not survive a crash.", []edit{
+		{store, "recordVeto), part)\n\t\tdb.append(db.scratch)", "recordVeto), part)"},
+	}},
+	{"veto-read-as-commit", "A veto that is read back from the tables passes for a commit.", []edit{
+		{store, "parts[fenceKey{[16]byte(digest), n}] = state", "parts[fenceKey{[16]byte(digest), n}] = min(state, keelwright.PartCommitted)"},
+	}},
+	{"commit-vetoed", "Recover vetoes a part that has committed.", []edit{
+		{store, "case state == unknown:", "default:"},
+	}},
+	{"forgotten-vetoed", "Recover vetoes a part below the floor, which may have committed.", []edit{
+		{store, "case err != nil:\n\t\treturn keelwright.Record{}, err", "case err != nil && err != keelwright.ErrForgotten:\nreturn keelwright.Record{}, err"},
+	}},
+	{"register-not-logged", "A register does not survive a crash.", []edit{
+		{store, "db.append(appendRegister(appendPart([]byte{recordRegister}, part), raised))", ""},
+	}},
+	{"register-not-checkpointed", "A register is lost when the log is trimmed.", []edit{
+		{store, "db.pending.set(appendPart([]byte{keyRegister}, tx.part), appendRegister(nil, r))", ""},
+	}},
+	{"register-falls", "A lower ballot overwrites a higher one in a register.", []edit{
+		{store, "raised := tx.register.Max(raise);", "raised := raise;"},
+	}},
+	{"register-dropped-by-abort", "An aborted part can be prepared again, with an empty register.", []edit{
+		{store, "db.fence.add(tx.part, keelwright.PartVetoed)", ""},
+	}},
+	{"roster-not-saved", "A held part has no roster.", []edit{
+		{store, "tx.run(recordPrepare, req.Roster,", "tx.run(recordPrepare, nil,"},
+	}},
+	{"lost-part-unreported", "The commit of a part that the store has lost succeeds.", []edit{
+		{store, "return keelwright.ErrLost", "return nil"},
+	}},
+	{"stored-fence-ignored", "An epoch that is not in memory is taken to have no commits or vetoes.", []edit{
+		{store, "state != unknown || ef.complete", "true"},
+	}},
+
 	// The traps, numbered as in internal/protocol/testdata.
 	{"trap1-no-fence", "A prepare repeated after the commit is applied again.", []edit{
-		{store, " || db.fence.has(part)", ""},
+		{store, "db.fence.add(tx.part, keelwright.PartCommitted)", ""},
 	}},
 	{"trap1-no-floor", "The same, once the fence has been pruned.", []edit{
-		{store, "db.fence.forgot(part.Tx.Epoch()) {\n\t\treturn true,", "false {\nreturn true,"},
+		{store, "case db.fence.forgot(part.Tx.Epoch()):", "case false:"},
 	}},
 	{"trap2-stranded-lock", "An abort that overtakes its prepare leaves the lock behind.", []edit{
 		{protocol, "p.cast(s, Vote{Cause: Abandoned})", "p.remove(s)"},
