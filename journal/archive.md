@@ -23,7 +23,21 @@ and [at a server's pace far more](#hours-at-a-servers-pace), until that was mend
 0.28 ms alone, and a p99.9 of 0.76 ms against 0.42 ms.
 
 We expected dropping everything to free nearly everything. It left 6.3, 6.4 and 3.7 MB of archives that held 10, 39 and
-147 MB. That is a fixed slack of a few tables, and the test allows six.
+147 MB. That is a fixed slack of a few tables, and the test was changed to allow six.
+
+That hid a cost. A table that has one live list keeps all its dropped ones, so an archive that retained 9.8 MB took 16.3, where the test as first
+written allowed 14.7. The test has its first limits again, and the archive now meets them: tables are 256 KB in the first level and double in each level
+below, up to 2 MB. A small archive has few levels, and so little slack, while most of a large one is still in 2 MB tables.
+
+| tables | MB on disk for 9.8 retained | MB left after dropping all | MB written for 140 put |
+| --- | --: | --: | --: |
+| 2 MB | 12.0 and 16.3 | 7.6 and 13.0 | 714 |
+| 2 MB, compacting after two flushes and not four | 9.9 and 16.3 | 0 and 6.4 | 1,071 |
+| 512 KB | 11.5 | 3.7 and 4.0 | not noted |
+| **256 KB, doubling** | under 14.7 in 75 runs | under 3.3 in 75 runs | 655 |
+
+`BenchmarkRetention` went from 2.59 bytes written for each byte put to 2.38, from 1.04 on disk for each byte retained to 1.11, and from 59 ms to open
+to 90 (one run each, on a busy machine).
 
 ## Hours at a server's pace
 

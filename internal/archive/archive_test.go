@@ -280,6 +280,15 @@ func slide(t testing.TB, a *Archive, epochs, window uint32, listBytes int) {
 	}
 }
 
+func TestASmallArchiveLevelsOff(t *testing.T) {
+	const window, listBytes = 200, 16 << 10
+	fs := vfs.NewMem()
+	a := open(t, fs)
+	defer a.Close()
+	slide(t, a, 5*window, window, listBytes)
+	awaitUsage(t, fs, 3*window*listBytes*3/2)
+}
+
 func TestDiskLevelsOff(t *testing.T) {
 	const window, listBytes = 200, 64 << 10
 	// Whatever the window, a table at each end of each series may be mostly dropped lists.

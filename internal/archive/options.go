@@ -5,6 +5,10 @@ import "github.com/cockroachdb/pebble/v2"
 // tableBytes is small because compactions rewrite the tables at both ends of each series.
 const tableBytes = 2 << 20
 
+// firstTableBytes is the size of tables in the first level, and doubles in each level below. A table
+// that has a live list keeps its dropped ones, so a small archive, with few levels, needs small tables.
+const firstTableBytes = 256 << 10
+
 func (a *Archive) options() *pebble.Options {
 	o := &pebble.Options{
 		MemTableSize: 8 << 20,
@@ -33,8 +37,9 @@ func (a *Archive) options() *pebble.Options {
 		},
 	}
 	o.Experimental.EnableColumnarBlocks = func() bool { return true }
-	for level := range o.TargetFileSizes {
-		o.TargetFileSizes[level] = tableBytes
+	o.TargetFileSizes[0] = tableBytes // of flushes
+	for i := range o.TargetFileSizes[1:] {
+		o.TargetFileSizes[1+i] = min(int64(firstTableBytes)<<i, tableBytes)
 	}
 	return o
 }
