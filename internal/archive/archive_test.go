@@ -287,12 +287,17 @@ func TestASmallArchiveLevelsOff(t *testing.T) {
 	defer a.Close()
 	slide(t, a, 5*window, window, listBytes)
 	awaitUsage(t, fs, 3*window*listBytes*3/2)
+	for series := range uint64(3) {
+		must(t, a.Drop(series, 0, 5*window))
+	}
+	must(t, a.Flush())
+	awaitUsage(t, fs, window*listBytes)
 }
 
 func TestDiskLevelsOff(t *testing.T) {
 	const window, listBytes = 200, 64 << 10
-	// Whatever the window, a table at each end of each series may be mostly dropped lists.
-	const slack = 6 * tableBytes
+	// Whatever the window, a table of 2 MB at each end of each series may be mostly dropped lists.
+	const slack = 12 << 20
 	fs := vfs.NewMem()
 	a := open(t, fs)
 	defer a.Close()
