@@ -1,5 +1,6 @@
 // Package localdb runs a private PostgreSQL or MariaDB server, for tests and the lab. Each has a
-// temporary directory of its own and listens only on a socket in it. The programs are those of
+// temporary directory of its own and listens only on a socket in it, except that the primary of a
+// MariaDB [Pair] also listens on the loopback address. The programs are those of
 // Debian's postgresql and mariadb-server packages; their system services are not used.
 package localdb
 
@@ -12,6 +13,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -31,20 +33,25 @@ const (
 // A Server is one installation, through all its lives. It is for one goroutine at a time.
 type Server struct {
 	Address
-	owner  *syscall.Credential // nil unless we are root, as whom neither server will run
-	cmd    *exec.Cmd           // nil while it is down
-	exited chan struct{}
+	owner    *syscall.Credential // nil unless we are root, as whom neither server will run
+	cmd      *exec.Cmd           // nil while it is down
+	exited   chan struct{}
+	settings []string
 }
 
-// New installs a server and starts it. Settings are as for [Server.Start].
+// New installs a server and starts it. Settings have the form name=value, and apply to all its lives.
 func New(kind Kind, settings ...string) (*Server, error) {
-	s := &Server{Address: Address{Kind: kind}}
+	return create(kind, Address.installer, settings)
+}
+
+func create(kind Kind, installer func(Address) []string, settings []string) (*Server, error) {
+	s := &Server{Address: Address{Kind: kind}, settings: settings}
 	var err error
 	if s.Dir, err = os.MkdirTemp("", "keelwright-db-"); err != nil {
 		return nil, err
 	}
-	if err = s.install(); err == nil {
-		err = s.Start(settings...)
+	if err = s.install(installer(s.Address)); err == nil {
+		err = s.Start()
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -52,7 +59,7 @@ func New(kind Kind, settings ...string) (*Server, error) {
 	return s, nil
 }
 
-func (s *Server) install() error {
+func (s *Server) install(installer []string) error {
 	if os.Geteuid() == 0 {
 		nobody, err := user.Lookup("nobody")
 		if err != nil {
@@ -65,7 +72,7 @@ func (s *Server) install() error {
 		}
 		s.owner = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
 	}
-	cmd, err := s.command(s.installer())
+	cmd, err := s.command(installer)
 	if err != nil {
 		return err
 	}
@@ -85,10 +92,10 @@ func (s *Server) command(args []string) (*exec.Cmd, error) {
 	return cmd, nil
 }
 
-// Start starts a server that is down, with settings of the form name=value, and returns once it
+// Start starts a server that is down, with any further settings, and returns once it
 // has recovered and accepts connections.
 func (s *Server) Start(settings ...string) error {
-	cmd, err := s.command(s.daemon(settings))
+	cmd, err := s.command(s.daemon(slices.Concat(s.settings, settings)))
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 type Proxy struct {
 	Address
 	listener net.Listener
+	server   atomic.Pointer[Address]
 	wanted   atomic.Pointer[trap]
 }
 
@@ -49,17 +50,21 @@ func NewProxy(server Address) (_ *Proxy, err error) {
 	if p.listener, err = net.Listen("unix", p.socket()); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(p.Dir))
 	}
+	p.Redirect(server)
 	go func() {
 		for {
 			client, err := p.listener.Accept()
 			if err != nil {
 				return
 			}
-			go p.relay(&clientConn{Conn: client}, server)
+			go p.relay(&clientConn{Conn: client}, *p.server.Load())
 		}
 	}()
 	return p, nil
 }
+
+// Redirect sends new connections to another server, as a failover does.
+func (p *Proxy) Redirect(server Address) { p.server.Store(&server) }
 
 // Catch holds back the next statement that contains the text.
 func (p *Proxy) Catch(text string) <-chan *Statement {

@@ -44,7 +44,7 @@ func (s *Store) Abort(ctx context.Context, part keelwright.Part) error {
 func (s *Store) finish(ctx context.Context, verb string, part keelwright.Part) error {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
-	if conn := s.take(part); conn != nil && s.finishAttached(ctx, conn, verb, part) == nil && verb == commit {
+	if conn := s.take(part); conn != nil && s.finishAttached(ctx, conn, verb, part) == nil && verb == commit && !s.replicated.Load() {
 		return nil
 	}
 	return s.inspector.Finish(ctx, part, verb == commit, func(string) error { return s.finishDetached(ctx, verb, part) })

@@ -19,12 +19,15 @@ func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwri
 
 // inspect answers questions on one connection. Each statement commits by itself, so a replica that
 // freezes in the middle holds no lock.
-func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) ([]sqlstore.Finding, error) {
-	conn, err := s.outcomes.Conn(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
+func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) (findings []sqlstore.Finding, err error) {
+	err = s.durably(ctx, func(conn *sql.Conn) (err error) {
+		findings, err = s.answer(ctx, conn, questions)
+		return err
+	})
+	return findings, err
+}
+
+func (s *Store) answer(ctx context.Context, conn *sql.Conn, questions []sqlstore.Question) ([]sqlstore.Finding, error) {
 	var parts []keelwright.Part
 	for _, q := range questions {
 		parts = append(parts, q.Part)
@@ -35,7 +38,7 @@ func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) ([]s
 	var isVeto bool
 	rosters := map[keelwright.Part][]byte{}
 	present := map[keelwright.Part]bool{}
-	err = read(ctx, conn, dirty, `SELECT part, vetoed, roster FROM keelwright_fence WHERE part IN `+keys(parts), []any{&key, &isVeto, &roster}, func() {
+	err := read(ctx, conn, dirty, `SELECT part, vetoed, roster FROM keelwright_fence WHERE part IN `+keys(parts), []any{&key, &isVeto, &roster}, func() {
 		if present[sqlstore.Part(key)] = true; !isVeto {
 			rosters[sqlstore.Part(key)] = roster
 		}
@@ -69,7 +72,7 @@ func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) ([]s
 			findings[i].State = sqlstore.Unheld(false, false, state.belowFloor)
 		}
 	}
-	return findings, flush(ctx, conn)
+	return findings, nil
 }
 
 // raise raises the registers of those candidates that are held, and returns them. See rule 5 of package sqlstore.

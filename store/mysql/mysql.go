@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
@@ -28,7 +29,8 @@ import (
 // A Handler prepares one service's part of a transaction. Returning nil votes prepared; an error
 // votes no and rolls the changes back. A lock time-out or deadlock that it returns becomes
 // [keelwright.ErrConflict], so the client tries again. Handlers run concurrently. One must have no
-// effects but through tx, must close its rows, and must not keep tx after it returns.
+// effects but through tx, and must close its rows. The server refuses any statement that would end
+// the transaction, and tx stops working when the handler returns; see [ErrEnded].
 type Handler func(ctx context.Context, tx Tx, req keelwright.Request) error
 
 // A Tx is a transaction at READ COMMITTED: the part of [sql.Tx] that cannot end it.
@@ -52,6 +54,9 @@ type Store struct {
 	inUse              chan struct{} // a token for each connection taken from prepares
 
 	inspector *sqlstore.Inspector
+	// replicated is whether the server had a semi-synchronous standby at the last attempt. The success of a
+	// statement then proves too little, and an inspection follows each; see durably.
+	replicated atomic.Bool
 
 	mu sync.Mutex
 	// MariaDB ties a prepared transaction to its connection for as long as that lives.

@@ -45,6 +45,7 @@ func TestConformance(t *testing.T) { dialect.Run(t) }
 func TestWrongSetUpIsReportedWithTheFix(t *testing.T) {
 	dialect.WrongSetUp(t, []string{"innodb_flush_log_at_trx_commit=2", "log_bin=binlog", "sync_binlog=0"},
 		"SET GLOBAL innodb_flush_log_at_trx_commit = 1", "SET GLOBAL sync_binlog = 1")
+	dialect.WrongSetUp(t, []string{"rpl_semi_sync_master_enabled=ON"}, "set log_bin")
 }
 
 func TestEscrowRecipe(t *testing.T) {
@@ -123,6 +124,7 @@ func TestHeldPartsCannotStarveTheCommit(t *testing.T) {
 		t.Fatalf("with no connection free, Prepare = %v", err)
 	}
 	sqltest.Check(t, store.Prepare(ctx, holder)) // a repeat needs none
+	sqltest.WantRecoveryBeside(t, store, holder.Part)
 	sqltest.Check(t, store.Commit(ctx, holder.Part))
 	sqltest.Check(t, store.Prepare(ctx, next))
 }

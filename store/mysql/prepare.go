@@ -47,7 +47,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	xid := s.xid(req.Part)
 	if err := exec(ctx, conn, "XA START "+xid); number(err) == duplicateXID {
 		s.release(conn)
-		return sqlstore.ErrNotFresh
+		return sqlstore.ErrInspect
 	} else if err != nil {
 		s.discard(conn)
 		return err
@@ -67,7 +67,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 		return err
 	}
 	err = s.handlers.Run(req.Part,
-		func() error { return s.handler(ctx, conn, req) },
+		func() error { return guarded(conn, func(tx Tx) error { return s.handler(ctx, tx, req) }) },
 		func(ctx context.Context) (bool, error) { return s.end(ctx, req.Part, session) },
 		func() { evicted = true })
 	if err != nil {
@@ -85,6 +85,9 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 		return err
 	}
 	s.attach(req.Part, conn)
+	if s.replicated.Load() {
+		return sqlstore.ErrInspect
+	}
 	return nil
 }
 
@@ -119,17 +122,24 @@ func (s *Store) discard(conn *sql.Conn) {
 func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request) (session uint64, err error) {
 	err = exec(ctx, conn, fmt.Sprintf(`INSERT INTO keelwright_fence (part, roster) VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), req.Roster))
 	if n := number(err); n == duplicateKey || n == lockWaitTimeout || n == deadlock {
-		return 0, sqlstore.ErrNotFresh
+		return 0, sqlstore.ErrInspect
 	} else if err != nil {
 		return 0, err
 	}
-	var tethered, forgotten bool
+	var tethered, forgotten, readOnly, replicated bool
 	series, epoch := sqlstore.Range(req.Tx.Epoch())
 	err = conn.QueryRowContext(ctx, fmt.Sprintf(
-		`SELECT CONNECTION_ID(), GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x')`, s.tether(req.Part), series, epoch),
-	).Scan(&session, &tethered, &forgotten)
-	if err == nil && (forgotten || !tethered) {
-		return 0, sqlstore.ErrNotFresh
+		`SELECT CONNECTION_ID(), GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x'), %s`,
+		s.tether(req.Part), series, epoch, serverRole),
+	).Scan(&session, &tethered, &forgotten, &readOnly, &replicated)
+	switch {
+	case err != nil:
+		return 0, err
+	case readOnly: // which does not stop a privileged user
+		return 0, errReadOnly
+	case forgotten || !tethered:
+		return 0, sqlstore.ErrInspect
 	}
-	return session, err
+	s.replicated.Store(replicated)
+	return session, nil
 }

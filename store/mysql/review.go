@@ -12,14 +12,22 @@ import (
 )
 
 // Held implements [keelwright.Store]. It lists the parts of every replica.
-func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
+func (s *Store) Held(ctx context.Context) (held []keelwright.Part, err error) {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
-	conn, err := s.outcomes.Conn(ctx)
+	// InnoDB shows a commit before its log is flushed, so a crash could still undo one by which
+	// another replica has taken a part off this list.
+	err = s.durably(ctx, func(conn *sql.Conn) (err error) {
+		held, err = s.held(ctx, conn)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer conn.Close()
+	return held, nil
+}
+
+func (s *Store) held(ctx context.Context, conn *sql.Conn) ([]keelwright.Part, error) {
 	held, err := s.listed(ctx, conn)
 	if err != nil {
 		return nil, err
@@ -38,11 +46,6 @@ func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
 		}
 		held = append(held, slices.DeleteFunc(open, func(p keelwright.Part) bool { return slices.Contains(held, p) })...)
 	}
-	// InnoDB shows a commit before its log is flushed, so a crash could still undo one by which
-	// another replica has taken a part off this list.
-	if err := flush(ctx, conn); err != nil {
-		return nil, err
-	}
 	return held, nil
 }
 
@@ -51,12 +54,11 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 	s.mu.Lock()
 	s.floors = slices.Clone(floors)
 	s.mu.Unlock()
+	if err := s.raiseFloors(ctx, floors); err != nil {
+		return err
+	}
 	for _, floor := range floors {
 		series, below := sqlstore.Range(floor)
-		if _, err := s.change(ctx, `INSERT INTO keelwright_floor VALUES (X'%x', X'%x')
-			ON DUPLICATE KEY UPDATE below = GREATEST(below, X'%[2]x')`, series, below); err != nil {
-			return err
-		}
 		// A plain DELETE would wait for the rows of held parts, and for the one after the range.
 		for deleted := int64(sqlstore.PruneBatch); deleted == sqlstore.PruneBatch; {
 			var err error
@@ -75,6 +77,21 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) raiseFloors(ctx context.Context, floors []keelwright.Epoch) error {
+	ctx, cancel := sqlstore.Bound(ctx)
+	defer cancel()
+	return s.durably(ctx, func(conn *sql.Conn) error {
+		for _, floor := range floors {
+			series, below := sqlstore.Range(floor)
+			if err := exec(ctx, conn, fmt.Sprintf(`INSERT INTO keelwright_floor VALUES (X'%x', X'%x')
+				ON DUPLICATE KEY UPDATE below = GREATEST(below, X'%[2]x')`, series, below)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // pruneRegisters deletes a batch of the registers in [from, to) for which even a dirty read finds no fence row.

@@ -78,13 +78,25 @@ func (s *Store) setUp(ctx context.Context) error {
 
 func (s *Store) checkServer(ctx context.Context) error {
 	var release string
-	var unflushed, unsyncedBinlog bool
-	err := s.outcomes.QueryRowContext(ctx, `SELECT VERSION(), @@innodb_flush_log_at_trx_commit IN (0, 2), @@log_bin AND @@sync_binlog <> 1`).
-		Scan(&release, &unflushed, &unsyncedBinlog)
+	var unflushed, unsyncedBinlog, binlog, readOnly, replicated, asynchronous bool
+	err := s.outcomes.QueryRowContext(ctx, `SELECT VERSION(), @@innodb_flush_log_at_trx_commit IN (0, 2), @@log_bin AND @@sync_binlog <> 1,
+		@@log_bin AND @@sql_log_bin, `+serverRole+`, /*M! NOT @@rpl_semi_sync_master_enabled AND EXISTS (
+			SELECT 1 FROM information_schema.global_status WHERE variable_name = 'Slaves_connected' AND variable_value > 0) OR */ FALSE`).
+		Scan(&release, &unflushed, &unsyncedBinlog, &binlog, &readOnly, &replicated, &asynchronous)
 	if err != nil {
 		return err
 	}
+	if asynchronous {
+		sqlstore.WarnOfAsynchronousStandby(ctx, "set rpl_semi_sync_master_enabled on the primary, and rpl_semi_sync_slave_enabled on a standby")
+	}
 	problems := []error{checkRelease(release)}
+	if readOnly {
+		problems = append(problems, errReadOnly)
+	}
+	if replicated && !binlog {
+		problems = append(problems, errors.New("semi-synchronous replication is enabled, but nothing is logged for the standby: "+
+			"set log_bin in the server's configuration, and leave sql_log_bin on"))
+	}
 	if unflushed {
 		problems = append(problems, errors.New("the server does not flush its log at each commit, so a crash could lose a vote: "+
 			"run SET GLOBAL innodb_flush_log_at_trx_commit = 1, and set that in its configuration"))

@@ -31,12 +31,6 @@ func list(parts []keelwright.Part, value func(keelwright.Part) []byte) string {
 	return "(" + strings.Join(literals, ",") + ")"
 }
 
-// flush waits until all that the server has done is on its disk and its standby's. Any committed change
-// does that, and the count is kept only to be one.
-func flush(ctx context.Context, conn *sql.Conn) error {
-	return exec(ctx, conn, `INSERT INTO keelwright_flush VALUES (0, 1) ON DUPLICATE KEY UPDATE count = count + 1`)
-}
-
 type isolation bool
 
 const (

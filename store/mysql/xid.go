@@ -22,6 +22,7 @@ const (
 	lockWaitTimeout = 1205
 	deadlock        = 1213
 	unknownXID      = 1397 // XAER_NOTA
+	wrongXAState    = 1399 // XAER_RMFAIL
 	duplicateXID    = 1440 // XAER_DUPID
 	lockNowait      = 3572
 )

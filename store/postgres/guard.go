@@ -4,23 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
+	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// ErrEnded is the vote of a part whose handler tried to end its transaction, and the error of any
-// statement that the handler tries afterwards. None of its changes are kept.
+// ErrEnded is the vote of a part whose handler tried to end its transaction or let it fail, and the error
+// of any statement that the handler tries afterwards. None of its changes are kept.
 var ErrEnded = errors.New("postgres: the handler's transaction has ended, and none of its changes were kept: " +
-	"a handler must not COMMIT or ROLLBACK, nor use its transaction after it returns (in an ORM, turn off automatic transactions)")
+	"a handler must not COMMIT or ROLLBACK, ignore a failed statement, or use its transaction after it returns (in an ORM, turn off automatic transactions)")
 
 // Three things keep a handler from making a change that the outcome does not decide.
 //
 //  1. The fence row has a deferred trigger, which fails any commit or prepare but the store's own.
 //  2. A handler's connection is read-only outside the store's transaction. That covers statements which
 //     follow a ROLLBACK in the same call.
-//  3. Once the transaction has ended, the handler's [Tx] sends nothing more.
+//  3. Once the transaction has ended, the handler's [Tx] sends nothing more. Nor does it send a call
+//     that would both roll back and make the connection writable again.
 const (
 	// stage is a setting of our own. It is "handler" on a handler's connection, except while the store prepares.
 	stage = "keelwright.stage"
@@ -49,12 +52,19 @@ END $$;`
 	liftGuard = "RESET " + readOnlyDefault + "; SET LOCAL " + stage + " = prepare; "
 )
 
+// restart matches SQL that ends a transaction and goes on to make another writable. In a transaction that
+// has failed, even COMMIT rolls back and succeeds.
+var restart = regexp.MustCompile(`(?is)(^|;)` + gap + `*(rollback|abort|commit|end)\b.*` +
+	`\b(and` + gap + `+chain|read` + gap + `+write|\w*transaction_read_only)\b`)
+
+const gap = `(\s|--[^\n]*|/\*.*\*/)`
+
 // guarded calls a handler with a [Tx] that works until the handler returns or the transaction ends.
 func guarded(conn *pgx.Conn, handler func(Tx) error) error {
 	tx := &guardedTx{conn: conn}
 	defer tx.over.Store(true)
 	switch err := handler(tx); {
-	case !tx.ended() || conn.IsClosed():
+	case conn.IsClosed(), !tx.ended() && sqlState(err) != readOnlyTransaction:
 		return err
 	case err == nil || errors.Is(err, ErrEnded):
 		return ErrEnded
@@ -65,7 +75,7 @@ func guarded(conn *pgx.Conn, handler func(Tx) error) error {
 
 type guardedTx struct {
 	conn *pgx.Conn
-	over atomic.Bool // once set, the connection may be another handler's
+	over atomic.Bool // the handler has returned, or a call was refused
 }
 
 func (tx *guardedTx) ended() bool {
@@ -77,29 +87,42 @@ func (tx *guardedTx) ended() bool {
 	return conn.TxStatus() == 'I' || conn.TxStatus() == 'T' && conn.ParameterStatus(readOnlyDefault) == "on"
 }
 
+// admits reports whether a call may be sent. If not, the transaction counts as ended.
+func (tx *guardedTx) admits(sql string) bool {
+	lower := strings.ToLower(sql) // the expression is slow, and most statements have neither word
+	if (strings.Contains(lower, "chain") || strings.Contains(lower, "read")) && restart.MatchString(sql) {
+		tx.over.Store(true)
+	}
+	return !tx.ended()
+}
+
 func (tx *guardedTx) Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error) {
-	if tx.ended() {
+	if !tx.admits(sql) {
 		return pgconn.CommandTag{}, ErrEnded
 	}
 	return tx.conn.Exec(ctx, sql, args...)
 }
 
 func (tx *guardedTx) Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error) {
-	if tx.ended() {
+	if !tx.admits(sql) {
 		return refuse().Query()
 	}
 	return tx.conn.Query(ctx, sql, args...)
 }
 
 func (tx *guardedTx) QueryRow(ctx context.Context, sql string, args ...any) pgx.Row {
-	if tx.ended() {
+	if !tx.admits(sql) {
 		return refuse().QueryRow()
 	}
 	return tx.conn.QueryRow(ctx, sql, args...)
 }
 
 func (tx *guardedTx) SendBatch(ctx context.Context, b *pgx.Batch) pgx.BatchResults {
-	if tx.ended() {
+	var sql strings.Builder
+	for _, query := range b.QueuedQueries {
+		sql.WriteString(query.SQL + "\n;")
+	}
+	if !tx.admits(sql.String()) {
 		return pgx.FailedBatchResults(b, ErrEnded)
 	}
 	return tx.conn.SendBatch(ctx, b)

@@ -73,6 +73,7 @@ func TestLockWaitersCannotStarveTheCommit(t *testing.T) {
 	sqltest.Check(t, store.Prepare(ctx, holder))
 	waiter := sqltest.Go(func() error { return store.Prepare(ctx, sqltest.Request(2, "k")) })
 	awaitWaiters(t, db, 1)
+	sqltest.WantRecoveryBeside(t, store, holder.Part)
 	sqltest.Check(t, store.Commit(ctx, holder.Part))
 	sqltest.Check(t, <-waiter)
 }

@@ -19,6 +19,7 @@ const (
 	deadlockDetected     = "40P01"
 	lockNotAvailable     = "55P03"
 	undefinedObject      = "42704"
+	readOnlyTransaction  = "25006"
 	inFailedTransaction  = "25P02"
 	outOfMemory          = "53200"
 )
@@ -75,7 +76,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	case outOfMemory:
 		return fmt.Errorf("postgres: raise max_prepared_transactions: %w", err)
 	case inFailedTransaction:
-		return errors.New("postgres: the handler returned nil although one of its statements failed")
+		return fmt.Errorf("%w; it returned nil although a statement had failed", ErrEnded)
 	}
 	if err == nil {
 		s.names.Store(req.Part, name)
@@ -113,7 +114,7 @@ func begin(ctx context.Context, conn *pgx.Conn, req keelwright.Request, saveRost
 	})
 	err = conn.SendBatch(ctx, &b).Close()
 	if sqlState(err) == lockNotAvailable || err == nil && (!inserted || forgotten) {
-		return ours, sqlstore.ErrNotFresh
+		return ours, sqlstore.ErrInspect
 	}
 	return ours, err
 }

@@ -72,12 +72,16 @@ func (s *Store) setUp(ctx context.Context) error {
 }
 
 func checkServer(ctx context.Context, conn *pgx.Conn) error {
-	var disabled, unsynced, old bool
+	var disabled, unsynced, old, asynchronous bool
 	err := conn.QueryRow(ctx, `SELECT
-		current_setting('max_prepared_transactions') = '0', current_setting('fsync') = 'off', current_setting('server_version_num')::int < 140000`,
-	).Scan(&disabled, &unsynced, &old)
+		current_setting('max_prepared_transactions') = '0', current_setting('fsync') = 'off', current_setting('server_version_num')::int < 140000,
+		current_setting('synchronous_standby_names') = '' AND EXISTS (SELECT FROM pg_stat_replication)`,
+	).Scan(&disabled, &unsynced, &old, &asynchronous)
 	if err != nil {
 		return err
+	}
+	if asynchronous {
+		sqlstore.WarnOfAsynchronousStandby(ctx, "set synchronous_standby_names")
 	}
 	var problems []error
 	if disabled {

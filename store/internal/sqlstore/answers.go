@@ -8,9 +8,9 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// ErrNotFresh is an attempt's report that it did not run the handler, because the part's fence row
-// was taken or the part is below the floor.
-var ErrNotFresh = errors.New("the part is not new to the store")
+// ErrInspect is an attempt's report that only an inspection can give the vote. Usually the part's
+// fence row was taken or the part is below the floor, and so the handler did not run.
+var ErrInspect = errors.New("the vote depends on an inspection")
 
 var (
 	errBusy      = fmt.Errorf("%w: another attempt at this part is in progress", keelwright.ErrConflict)
@@ -32,11 +32,11 @@ func persist(ctx context.Context, step func() error) error {
 	}
 }
 
-// Prepare makes an attempt. If the part is not fresh, another's success is as good as our own. If
-// another attempt is still at work we vote no, which is always safe, whatever that goes on to vote.
+// Prepare makes an attempt. Another attempt's success is as good as our own. If another
+// is still at work we vote no, which is always safe, whatever that goes on to vote.
 func (in *Inspector) Prepare(ctx context.Context, part keelwright.Part, attempt func() error) error {
 	return persist(ctx, func() error {
-		if err := attempt(); !errors.Is(err, ErrNotFresh) {
+		if err := attempt(); !errors.Is(err, ErrInspect) {
 			return err
 		}
 		switch found, err := in.Ask(ctx, Question{Part: part}); {

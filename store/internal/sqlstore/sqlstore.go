@@ -40,6 +40,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -68,6 +69,12 @@ const format = 2
 
 // FormatQuery reads the row that [CheckFormat] takes.
 const FormatQuery = `SELECT MAX(version) FROM keelwright_format`
+
+// WarnOfAsynchronousStandby is for a server that has standbys and waits for none. It is not refused,
+// since they may be only for reading.
+func WarnOfAsynchronousStandby(ctx context.Context, fix string) {
+	slog.WarnContext(ctx, "the database waits for none of its standbys, so failing over to one could lose votes and commits", "fix", fix)
+}
 
 // CheckFormat refuses tables of another version.
 func CheckFormat(row interface{ Scan(...any) error }) error {

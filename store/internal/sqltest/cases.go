@@ -159,6 +159,44 @@ var cases = []struct {
 			t.Fatalf("the fence has %d rows, want only that of the part that was held", n)
 		}
 	}},
+	{"a register is kept for a prepare that passed the floor before it rose", func(ctx context.Context, t *testing.T, db *Database) {
+		for i, size := range []int{8, keelwright.MaxRosterBytes} {
+			store, req := db.replica(), withRoster(Request(1, "k"), size)
+			req.Tx[7] += byte(i) // another series
+			Check(t, store.Prepare(ctx, req))
+			_, err := store.Recover(ctx, req.Part, ballot)
+			Check(t, errors.Join(err, store.Abort(ctx, req.Part)))
+
+			late, proxy := db.Proxied()
+			caught := proxy.Catch(db.dialect.Prepare)
+			vote := Go(func() error { return late.Prepare(ctx, req) })
+			statement, above := <-caught, []keelwright.Epoch{{Series: req.Tx.Epoch().Series, Number: 6}}
+			Check(t, store.Forget(ctx, above))
+			if got, err := store.Recover(ctx, req.Part, none); !errors.Is(err, keelwright.ErrConflict) {
+				t.Fatalf("while the part may yet be held, Recover = %v, %v", got.State, err)
+			}
+			statement.Deliver()
+			Check(t, <-vote)
+			if got, err := store.Recover(ctx, req.Part, none); err != nil || got.Register != ballot || len(got.Roster) != size {
+				t.Fatalf("Recover = %+v, a roster of %d bytes, and %v", got.Register, len(got.Roster), err)
+			}
+			Check(t, errors.Join(late.Abort(ctx, req.Part), store.Forget(ctx, above)))
+		}
+	}},
+	{"vetoes, rosters and registers are pruned", func(ctx context.Context, t *testing.T, db *Database) {
+		store := db.replica()
+		for n, finish := range []func(context.Context, keelwright.Part) error{store.Commit, store.Abort} {
+			req := withRoster(Request(uint32(n), "k"), keelwright.MaxRosterBytes)
+			Check(t, store.Prepare(ctx, req))
+			_, err := store.Recover(ctx, req.Part, ballot)
+			Check(t, errors.Join(err, finish(ctx, req.Part)))
+		}
+		_, err := store.Recover(ctx, Request(2, "k").Part, none)
+		Check(t, errors.Join(err, store.Forget(ctx, Above)))
+		if n := db.Number("SELECT COUNT(*) FROM keelwright_fence") + db.Number("SELECT COUNT(*) FROM keelwright_register"); n != 0 {
+			t.Fatalf("%d rows are left", n)
+		}
+	}},
 	{"stores on one server keep apart", func(ctx context.Context, t *testing.T, db *Database) {
 		ours, other := db.Store(), db.dialect.Database(t)
 		theirs := other.Store()

@@ -92,10 +92,15 @@ type Database struct {
 func (d *Dialect) Database(t *testing.T) *Database {
 	server, err := d.server()
 	Check(t, err)
+	return d.databaseOn(t, server)
+}
+
+func (d *Dialect) databaseOn(t *testing.T, server *localdb.Server) *Database {
 	d.databases++
 	db := &Database{t: t, dialect: d, server: server, name: fmt.Sprint("test", d.databases)}
 	Check(t, server.Create(db.name))
 	db.DSN = server.DSN(db.name)
+	var err error
 	db.DB, err = server.Open(db.name)
 	Check(t, err)
 	db.SetMaxIdleConns(0) // a crash would break them
@@ -190,6 +195,16 @@ func Holds(t *testing.T, store keelwright.Store, part keelwright.Part) bool {
 	held, err := store.Held(t.Context())
 	Check(t, err)
 	return slices.Contains(held, part)
+}
+
+// WantRecoveryBeside checks that the store can report a held part, and veto a new one.
+func WantRecoveryBeside(t *testing.T, store Store, held keelwright.Part) {
+	t.Helper()
+	for part, want := range map[keelwright.Part]keelwright.PartState{held: keelwright.PartHeld, Request(99, "").Part: keelwright.PartVetoed} {
+		if got, err := store.Recover(t.Context(), part, ballot); err != nil || got.State != want {
+			t.Fatalf("Recover = %+v, %v, want the state %d", got, err, want)
+		}
+	}
 }
 
 // Go runs f in the background.

@@ -1,0 +1,158 @@
+package localdb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+// A Pair is a primary and a synchronous standby, which in MariaDB is called semi-synchronous. They
+// have the settings that docs/stores.md asks for.
+type Pair struct{ Primary, Standby *Server }
+
+// NewPair starts both. The primary waits for the standby from its first commit.
+func NewPair(kind Kind) (*Pair, error) {
+	p := &Pair{}
+	if err := pick(Address{Kind: kind}, p.startPostgres, p.startMariaDB)(); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+func (p *Pair) startPostgres() (err error) {
+	if p.Primary, err = New(Postgres); err != nil {
+		return err
+	}
+	p.Standby, err = create(Postgres, func(a Address) []string {
+		return []string{"pg_basebackup", "-h", p.Primary.Dir, "-U", "postgres", "-D", a.data(), "--write-recovery-conf", "--checkpoint=fast", "--no-sync"}
+	}, nil)
+	if err != nil {
+		return err
+	}
+	// The standby has not inherited this, and so can commit by itself once it is promoted.
+	if err := p.Primary.do(`ALTER SYSTEM SET synchronous_standby_names = '*'`, `SELECT pg_reload_conf()`); err != nil {
+		return err
+	}
+	for giveUp := time.Now().Add(startLimit); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := p.Primary.row(`SELECT pid FROM pg_stat_replication WHERE sync_state = 'sync'`); err == nil || time.Now().After(giveUp) {
+			return err
+		}
+	}
+}
+
+func (p *Pair) startMariaDB() error {
+	// MariaDB replicates only over TCP.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	port := listener.Addr().(*net.TCPAddr).Port
+	if err := listener.Close(); err != nil {
+		return err
+	}
+	p.Primary, err = New(MariaDB, "server_id=1", "log_bin=binlog", "sync_binlog=1", "skip_networking=0", "bind_address=127.0.0.1", fmt.Sprint("port=", port),
+		"rpl_semi_sync_master_enabled=ON", "rpl_semi_sync_master_timeout=4294967295")
+	if err != nil {
+		return err
+	}
+	p.Standby, err = New(MariaDB, "server_id=2", "log_bin=binlog", "sync_binlog=1", "relay_log=relay", "sync_relay_log=1", "read_only=ON", "rpl_semi_sync_slave_enabled=ON")
+	if err != nil {
+		return err
+	}
+	return p.Standby.do(fmt.Sprintf(`CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %d, MASTER_USER = 'root',
+		MASTER_USE_GTID = no, MASTER_CONNECT_RETRY = 1`, port), `START SLAVE`)
+}
+
+// Cut keeps the standby from receiving anything more, so that the primary's commits wait.
+func (p *Pair) Cut() error {
+	if p.Standby.Kind == Postgres {
+		p.Standby.Kill()
+		return nil
+	}
+	return p.Standby.do(`STOP SLAVE IO_THREAD`)
+}
+
+// Heal ends a cut.
+func (p *Pair) Heal() error {
+	if p.Standby.Kind == Postgres {
+		if p.Standby.cmd != nil {
+			return nil
+		}
+		return p.Standby.Start()
+	}
+	return p.Standby.do(`START SLAVE IO_THREAD`)
+}
+
+// FailOver crashes the primary, and promotes the standby once it has applied all that it received.
+func (p *Pair) FailOver() error {
+	p.Primary.Kill()
+	if p.Standby.Kind == Postgres {
+		if err := p.Heal(); err != nil {
+			return err
+		}
+		return p.Standby.do(`SELECT pg_promote()`)
+	}
+	if err := p.Cut(); err != nil {
+		return err
+	}
+	for giveUp := time.Now().Add(startLimit); ; time.Sleep(10 * time.Millisecond) {
+		status, err := p.Standby.row(`SHOW SLAVE STATUS`)
+		switch {
+		case err != nil:
+			return err
+		case status["Relay_Master_Log_File"] == status["Master_Log_File"] && status["Exec_Master_Log_Pos"] == status["Read_Master_Log_Pos"]:
+			return p.Standby.do(`STOP SLAVE`, `RESET SLAVE ALL`, `SET GLOBAL read_only = OFF`)
+		case status["Slave_SQL_Running"] != "Yes" || time.Now().After(giveUp):
+			return fmt.Errorf("the standby has not applied its relay log: %s", status["Last_SQL_Error"])
+		}
+	}
+}
+
+// Close kills both servers and removes their files.
+func (p *Pair) Close() (err error) {
+	for _, s := range []*Server{p.Primary, p.Standby} {
+		if s != nil {
+			err = errors.Join(err, s.Close())
+		}
+	}
+	return err
+}
+
+func (s *Server) do(statements ...string) error {
+	for _, statement := range statements {
+		if err := s.exec(context.Background(), statement); err != nil {
+			return fmt.Errorf("%s: %w", statement, err)
+		}
+	}
+	return nil
+}
+
+// row returns the first row of a query by the names of its columns.
+func (s *Server) row(query string) (map[string]string, error) {
+	db, err := s.Open("")
+	if err != nil {
+		return nil, err
+	}
+	defer db.Close()
+	rows, err := db.Query(query)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	names, err := rows.Columns()
+	if err != nil || !rows.Next() {
+		return nil, errors.Join(fmt.Errorf("%s returned no row", query), err, rows.Err())
+	}
+	values, targets := make([][]byte, len(names)), make([]any, len(names))
+	for i := range values {
+		targets[i] = &values[i]
+	}
+	err = rows.Scan(targets...)
+	row := map[string]string{}
+	for i, name := range names {
+		row[name] = string(values[i])
+	}
+	return row, err
+}

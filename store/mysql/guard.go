@@ -1,0 +1,82 @@
+package mysql
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"sync"
+)
+
+// ErrEnded is the vote of a part whose handler failed on a statement that would have ended its
+// transaction, and the error of a statement tried after the handler returned. No change is kept.
+var ErrEnded = errors.New("mysql: none of the handler's changes were kept: a handler must not BEGIN, COMMIT or ROLLBACK, " +
+	"run a statement that commits implicitly such as CREATE or TRUNCATE, or use its transaction after a deadlock or after it returns " +
+	"(in an ORM, turn off automatic transactions)")
+
+// guarded calls a handler with a [Tx] that works only until it returns. The server itself refuses to let
+// a statement end an XA transaction. But one that came after the outcome would commit on its own.
+func guarded(conn *sql.Conn, handler func(Tx) error) error {
+	tx := &guardedTx{conn: conn}
+	defer tx.close()
+	err := handler(tx)
+	if number(err) == wrongXAState {
+		return fmt.Errorf("%w: %w", ErrEnded, err)
+	}
+	return err
+}
+
+type guardedTx struct {
+	conn *sql.Conn
+
+	mu         sync.Mutex // held for the length of each call
+	over       bool
+	statements []*sql.Stmt
+}
+
+func (tx *guardedTx) close() {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	tx.over = true
+	for _, statement := range tx.statements {
+		_ = statement.Close() // fails only on a broken connection, which the next statement reports
+	}
+}
+
+func whileOpen[T any](tx *guardedTx, call func() (T, error)) (none T, _ error) {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	if tx.over {
+		return none, ErrEnded
+	}
+	return call()
+}
+
+func (tx *guardedTx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
+	return whileOpen(tx, func() (sql.Result, error) { return tx.conn.ExecContext(ctx, query, args...) })
+}
+
+func (tx *guardedTx) QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
+	return whileOpen(tx, func() (*sql.Rows, error) { return tx.conn.QueryContext(ctx, query, args...) })
+}
+
+func (tx *guardedTx) PrepareContext(ctx context.Context, query string) (*sql.Stmt, error) {
+	return whileOpen(tx, func() (*sql.Stmt, error) {
+		statement, err := tx.conn.PrepareContext(ctx, query)
+		if err == nil {
+			tx.statements = append(tx.statements, statement)
+		}
+		return statement, err
+	})
+}
+
+func (tx *guardedTx) QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row {
+	row, err := whileOpen(tx, func() (*sql.Row, error) { return tx.conn.QueryRowContext(ctx, query, args...), nil })
+	if err != nil {
+		// Only package sql can make a row that holds an error, and it does so for a context that has ended.
+		ctx, cancel := context.WithCancel(ctx)
+		cancel()
+		return tx.conn.QueryRowContext(ctx, "DO 0")
+	}
+	return row
+}
