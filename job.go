@@ -19,6 +19,7 @@ type jobKind uint8
 const (
 	prepareJob jobKind = iota
 	finishJob
+	recoverJob
 	syncJob
 )
 
@@ -32,6 +33,8 @@ type job struct {
 	request Request
 	part    protocol.Part
 	outcome protocol.Outcome
+	raise   protocol.Register
+	record  protocol.Record
 	err     error
 
 	returned atomic.Bool
@@ -57,10 +60,10 @@ func (p *participant) newJob(kind jobKind, part protocol.Part) *job {
 	return j
 }
 
-func (p *participant) Prepare(part protocol.Part, payload []byte, priority uint64, span *protocol.Span) {
+func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span) {
 	j := p.newJob(prepareJob, part)
 	j.ctx.Context = withSpan(p.ctx, span)
-	j.request.Payload, j.request.Priority = payload, priority
+	j.request.Payload, j.request.Roster, j.request.Priority = payload, roster, priority
 	p.preparing[part] = j
 }
 
@@ -93,6 +96,10 @@ func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 	p.newJob(finishJob, part).outcome = outcome
 }
 
+func (p *participant) Recover(part protocol.Part, raise protocol.Register) {
+	p.newJob(recoverJob, part).raise = raise
+}
+
 func (p *participant) Sync() { p.newJob(syncJob, protocol.Part{}) }
 
 // run does a job, on one of the crew's workers.
@@ -102,8 +109,11 @@ func (p *participant) run(j *job) {
 	if j.kind == finishJob && p.trace.Learn != nil {
 		p.trace.Learn(j.request.Part, Outcome(j.outcome))
 	}
-	j.err = p.guard(func() error {
+	j.err = p.guard(func() (err error) {
 		switch {
+		case j.kind == recoverJob:
+			j.record, err = recoverPart(&j.ctx, p.store, j.request.Part, j.raise)
+			return err
 		case j.kind == prepareJob:
 			return p.store.Prepare(&j.ctx, j.request)
 		case j.kind == syncJob:
@@ -113,8 +123,18 @@ func (p *participant) run(j *job) {
 		}
 		return p.store.Abort(&j.ctx, j.request.Part)
 	})
-	if j.kind == finishJob && j.err != nil && p.ctx.Err() == nil {
+	switch {
+	case j.err == nil || p.ctx.Err() != nil:
+	case j.kind == finishJob && errors.Is(j.err, ErrLost):
+		p.logger.Error("DATA LOST: this service voted for a transaction that has committed, and its store no longer has the part. The other services have applied theirs, so repair this one's data by hand",
+			"tx", j.part.ID, "service", j.part.Service, "err", j.err)
+		if j.err = nil; p.trace.Lost != nil { // to try again would not bring it back
+			p.trace.Lost(j.request.Part)
+		}
+	case j.kind == finishJob:
 		p.logger.Warn("the store could not apply an outcome; trying again", "tx", j.part.ID, "service", j.part.Service, "outcome", j.outcome, "err", j.err)
+	case j.kind == recoverJob && !errors.Is(j.err, ErrConflict):
+		p.logger.Warn("the store could not take part in deciding a transaction", "tx", j.part.ID, "service", j.part.Service, "err", j.err)
 	}
 }
 
@@ -125,6 +145,8 @@ func whyNot(err error) *protocol.Why {
 		return nil
 	case errors.Is(err, ErrForgotten):
 		return &protocol.Why{Cause: protocol.Stale}
+	case errors.Is(err, ErrVetoed):
+		return &protocol.Why{Cause: protocol.Abandoned}
 	case errors.Is(err, ErrContended):
 		return &protocol.Why{Cause: protocol.Contended}
 	case errors.Is(err, ErrConflict):

@@ -40,6 +40,8 @@ type Trace struct {
 	Vote func(part Part, prepared bool)
 	// Learn is called before a participant applies an outcome.
 	Learn func(part Part, outcome Outcome)
+	// Lost is called when the store answers a commit with [ErrLost]. It deserves an alert.
+	Lost func(part Part)
 }
 
 // setUp is what a client and a participant both start with.

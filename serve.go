@@ -94,6 +94,8 @@ func (p *participant) step(now time.Duration) time.Duration {
 			p.machine.Prepared(now, j.part, whyNot(j.err))
 		case j.kind == finishJob:
 			p.machine.Finished(now, j.part, j.err == nil)
+		case j.kind == recoverJob:
+			p.machine.Recovered(now, j.part, j.record, j.err == nil)
 		case j == syncBegan:
 			p.machine.SyncBegan()
 		case j.err == nil:

@@ -58,33 +58,11 @@ type Record struct {
 	Register Register
 }
 
-// A Recoverer is a [Store] that can take part in deciding a transaction.
-type Recoverer interface {
-	// Recover makes a "no" final, and lets the service stand in for an acceptor that is away. A
-	// transaction that commits without trouble never calls it. It does one of these, atomically
-	// with respect to every other call for the part, by any replica:
-	//
-	//   - If the part is held, it raises the part's register to at least the given one, and
-	//     returns [PartHeld] with the roster and the resulting register.
-	//   - If the part has committed, it returns [PartCommitted].
-	//   - If the part is below a floor given to Forget, it returns [ErrForgotten].
-	//   - Otherwise it records a veto, unless there is one already, and returns [PartVetoed]. From
-	//     then on Prepare holds nothing for the part, and returns [ErrVetoed].
-	//
-	// A register outlives an Abort, since the part may be prepared again. Registers and vetoes are
-	// kept until Forget passes them and the part is not held. Abort may instead veto the part that it
-	// discards, as a later Recover would, and then the register need not be kept.
-	//
-	// Recover may be called while a Prepare of the same part is running, even in the same process.
-	// It then either vetoes the part, so that the Prepare fails, or returns [ErrConflict] and is
-	// called again. It must not wait long for a Prepare, nor at all for a part's outcome.
-	Recover(ctx context.Context, part Part, raise Register) (Record, error)
-}
-
 // A Store is what a participant supplies: the data of one or more services, able to hold a
 // change ready until it is told the outcome. Package store/embedded has one ready-made.
 //
-// Methods are called concurrently, but within a process never for the same Part at once. Any
+// Methods are called concurrently, but within a process never for the same Part at once,
+// except for Recover. Any
 // call may be repeated, also after a restart. Replicas of a service share one store's data, and
 // they may call for the same Part at once; a Prepare that meets another's still in progress may
 // return [ErrConflict].
@@ -112,6 +90,26 @@ type Store interface {
 	// Abort discards a held part and releases its locks. For a part that is not held it does
 	// nothing. After an error it is called again.
 	Abort(ctx context.Context, part Part) error
+
+	// Recover makes a "no" final, and lets the service stand in for an acceptor that is away. A
+	// transaction that commits without trouble never calls it. It does one of these, atomically
+	// with respect to every other call for the part, by any replica:
+	//
+	//   - If the part is held, it raises the part's register to at least the given one, and
+	//     returns [PartHeld] with the roster and the resulting register.
+	//   - If the part has committed, it returns [PartCommitted].
+	//   - If the part is below a floor given to Forget, it returns [ErrForgotten].
+	//   - Otherwise it records a veto, unless there is one already, and returns [PartVetoed]. From
+	//     then on Prepare holds nothing for the part, and returns [ErrVetoed].
+	//
+	// A register outlives an Abort, since the part may be prepared again. Registers and vetoes are
+	// kept until Forget passes them and the part is not held. Abort may instead veto the part that it
+	// discards, as a later Recover would, and then the register need not be kept.
+	//
+	// Recover may be called while a Prepare of the same part is running, even in the same process.
+	// It then either vetoes the part, so that the Prepare fails, or returns [ErrConflict] and is
+	// called again. It must not wait long for a Prepare, nor at all for a part's outcome.
+	Recover(ctx context.Context, part Part, raise Register) (Record, error)
 
 	// Held lists the parts that are prepared, by any replica, and neither committed nor aborted.
 	Held(ctx context.Context) ([]Part, error)

@@ -82,7 +82,7 @@ func (t *Transaction) MarshalBinary() ([]byte, error) {
 	}
 	var e wire.Encoder
 	e.Add(t.submit)
-	return e.Seal(nil, nil), nil
+	return e.Seal(nil), nil
 }
 
 // UnmarshalBinary is the inverse of [Transaction.MarshalBinary].

@@ -101,7 +101,7 @@ func (w *watched) Recover(ctx context.Context, part keelwright.Part, raise keelw
 	if rand.N(500) == 0 {
 		return keelwright.Record{}, keelwright.ErrConflict // as if a Prepare were running
 	}
-	return w.Store.(keelwright.Recoverer).Recover(ctx, part, raise)
+	return w.Store.Recover(ctx, part, raise)
 }
 
 func (w *watched) Commit(ctx context.Context, part keelwright.Part) error {

@@ -72,7 +72,7 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 	flags.StringSliceVar(&settings.Services, "services", nil, "the `NAMES` of the services to issue credentials for")
 	flags.DurationVar(&settings.Retention, "retention", cluster.DefaultRetention, "how long outcomes can be looked up")
 	flags.DurationVar(&settings.VoteDeadline, "vote-deadline", cluster.DefaultVoteDeadline, "how long a service has to vote")
-	flags.BoolVar(&settings.Strict, "strict", false, "wait, rather than rely on a restarted acceptor's disk for a bare majority")
+
 	flags.DurationVar(&validFor, "valid-for", 0, "how long credentials last; by default as long as the CA, which for a generated one is for ever")
 	own.register(cmd)
 	jsonFlag(cmd, &asJSON)

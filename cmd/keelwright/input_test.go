@@ -68,7 +68,7 @@ func TestMistakesWithACluster(t *testing.T) {
 		}
 		return "serve -p c/acceptor-0/" + name
 	}
-	s.fails(variant("typo.toml", "strict =", "strcit ="), `unknown key "server.strcit"`)
+	s.fails(variant("typo.toml", "retention =", "retnetion ="), `unknown key "server.retnetion"`)
 	s.fails(variant("unmounted.toml", "dir = 'data'", "dir = 'elsewhere'"), "keelwright rejoin")
 
 	s.start(serve, nil)

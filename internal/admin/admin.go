@@ -39,7 +39,7 @@ type Status struct {
 	Acceptor uint16 `json:"acceptor"`
 	Boot     string `json:"boot"`
 	Serving  bool   `json:"serving"` // it can take new transactions
-	// Disk is "ok", "waiting for witnesses", "lost earlier state", or the failure.
+	// Disk is "ok", "waiting for its peers", "lost earlier state", "lost recent writes", or the failure.
 	Disk     string    `json:"disk"`
 	Epoch    string    `json:"epoch"` // where its clients mint ids now
 	Peers    []Peer    `json:"peers"`
@@ -48,12 +48,11 @@ type Status struct {
 	Clients      int `json:"clients"`
 	InFlight     int `json:"in_flight"`
 	OpenEpochs   int `json:"open_epochs"`
-	MissingLists int `json:"missing_lists"` // lists that it has yet to copy or see closed; at least 1 while it waits for witnesses
+	MissingLists int `json:"missing_lists"` // lists that it has yet to copy or see closed; at least 1 until its peers have said what it lacks
 
 	// Its settings, which a new acceptor copies.
 	Retention    time.Duration `json:"retention_ns"`
 	VoteDeadline time.Duration `json:"vote_deadline_ns"`
-	Strict       bool          `json:"strict"`
 
 	// What is left to do while its group is retiring.
 	EpochsToClose   int `json:"epochs_to_close,omitempty"`
@@ -76,9 +75,10 @@ type Status struct {
 
 // The values of [Status.Disk] for a disk that works.
 const (
-	DiskOK        = "ok"
-	DiskUnvouched = "waiting for witnesses"
-	DiskLost      = "lost earlier state" // it knows that it has lost writes
+	DiskOK      = "ok"
+	DiskJoining = "waiting for its peers"
+	DiskOld     = "lost recent writes"
+	DiskLost    = "lost earlier state" // it knows that it has lost writes
 )
 
 // A Peer is another acceptor.

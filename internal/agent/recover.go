@@ -26,7 +26,7 @@ type (
 	}
 )
 
-// Recover implements [keelwright.Recoverer].
+// Recover implements [keelwright.Store].
 func (s *Store) Recover(ctx context.Context, p keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
 	if _, ok := s.running.Load(p); ok {
 		// In most services the call would only wait for the prepare, and tie up a connection.

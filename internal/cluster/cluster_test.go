@@ -44,7 +44,7 @@ func longNames(n int) (names []string) {
 
 func TestProfilesSurviveSaveAndLoad(t *testing.T) {
 	a := must(LoadAuthority(saved(t, newAuthority())))
-	settings := ServerSettings{Listen: ":7400", Dir: "/data", Retention: time.Minute, VoteDeadline: time.Second, Strict: true, Services: []string{"yard"}}
+	settings := ServerSettings{Listen: ":7400", Dir: "/data", Retention: time.Minute, VoteDeadline: time.Second, Services: []string{"yard"}}
 	for _, p := range []*Profile{
 		must(a.Acceptor(2, settings)),
 		must(a.Service("yard", "..", "Cold_store-2.eu")),

@@ -27,13 +27,13 @@ type profileFile struct {
 }
 
 type serverFile struct {
-	Listen       string   `toml:"listen" comment:"UDP for commits, TCP for the admin API."`
-	Dir          string   `toml:"dir" comment:"The data directory, relative to this file."`
-	Retention    string   `toml:"retention" comment:"How long outcomes can be looked up."`
-	VoteDeadline string   `toml:"vote_deadline" comment:"How long a service has to vote."`
-	Strict       bool     `toml:"strict" comment:"Wait, rather than rely on a restarted acceptor's disk for a bare majority."`
-	Services     []string `toml:"services" comment:"Services issued so far. Any other becomes known when it connects."`
-	GroupToken   uint64   `toml:"group_token,omitempty"`
+	Listen       string `toml:"listen" comment:"UDP for commits, TCP for the admin API."`
+	Dir          string `toml:"dir" comment:"The data directory, relative to this file."`
+	Retention    string `toml:"retention" comment:"How long outcomes can be looked up."`
+	VoteDeadline string `toml:"vote_deadline" comment:"How long a service has to vote."`
+
+	Services   []string `toml:"services" comment:"Services issued so far. Any other becomes known when it connects."`
+	GroupToken uint64   `toml:"group_token,omitempty"`
 }
 
 type credentialFile struct {
@@ -87,7 +87,7 @@ func parseProfile(text []byte) (*Profile, error) {
 		if err != nil {
 			return nil, err
 		}
-		p.Server = &ServerSettings{cmp.Or(s.Listen, p.Self().Address), s.Dir, retention, deadline, s.Strict, s.Services, s.GroupToken}
+		p.Server = &ServerSettings{cmp.Or(s.Listen, p.Self().Address), s.Dir, retention, deadline, s.Services, s.GroupToken}
 	}
 	if err := p.check(); err != nil {
 		return nil, err
@@ -179,7 +179,7 @@ func (p *Profile) Save(path string) error {
 	f := profileFile{Version: formatVersion, Cluster: p.Cluster, GroupSize: p.GroupSize, Acceptors: p.Acceptors}
 	f.Credential = credentialFile{certificatePEM(p.ca), certificatePEM(p.credential.Leaf), key, trustPEM(p.trust)}
 	if s := p.Server; s != nil {
-		f.Server = &serverFile{s.Listen, s.Dir, s.Retention.String(), s.VoteDeadline.String(), s.Strict, s.Services, s.GroupToken}
+		f.Server = &serverFile{s.Listen, s.Dir, s.Retention.String(), s.VoteDeadline.String(), s.Services, s.GroupToken}
 	}
 	return writeSecret(path, fmt.Sprintf("The Keelwright profile of %s (role: %s).", p.Identity.Name, p.Identity.Role), f)
 }

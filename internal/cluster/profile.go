@@ -56,9 +56,9 @@ type ServerSettings struct {
 	Dir          string        // the data directory; [Load] resolves it against the profile's folder
 	Retention    time.Duration // how long outcomes can be looked up
 	VoteDeadline time.Duration // how long a service has to vote
-	Strict       bool          // never rely on a restarted acceptor's disk for a bare majority
-	Services     []string      // those issued so far; any other becomes known when it connects
-	GroupToken   uint64        // see [protocol.Group]
+
+	Services   []string // those issued so far; any other becomes known when it connects
+	GroupToken uint64   // see [protocol.Group]
 }
 
 // TLS returns a new configuration for mutual TLS 1.3, good for either end of a connection.

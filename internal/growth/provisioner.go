@@ -141,7 +141,7 @@ func (s survey) settings() (cluster.ServerSettings, error) {
 	if err != nil {
 		return cluster.ServerSettings{}, err
 	}
-	settings := cluster.ServerSettings{Retention: st.Retention, VoteDeadline: st.VoteDeadline, Strict: st.Strict}
+	settings := cluster.ServerSettings{Retention: st.Retention, VoteDeadline: st.VoteDeadline}
 	for _, service := range st.Services {
 		settings.Services = append(settings.Services, service.Name)
 	}

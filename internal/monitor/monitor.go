@@ -2,7 +2,7 @@
 //
 //	GET /metrics   Prometheus metrics
 //	GET /healthz   200 unless the process is wedged, so that a restart would help
-//	GET /readyz    200 while it takes transactions, and its disk has been vouched for
+//	GET /readyz    200 while it takes transactions, and has heard from its peers what its disk lacks
 //
 // It is plain HTTP on a port of its own, because a kubelet has no client certificate and a scraper
 // should not hold an admin's. It changes nothing, and tells of no transaction: only counts, and
@@ -81,14 +81,14 @@ func unready(s admin.Status) string {
 		return "the disk is not usable: see the log"
 	case !s.Serving:
 		return "not serving: it needs a majority of its group"
-	case s.Disk == admin.DiskUnvouched:
-		return admin.DiskUnvouched
+	case s.Disk == admin.DiskJoining:
+		return admin.DiskJoining
 	}
 	return ""
 }
 
 func diskWorks(s admin.Status) bool {
-	return s.Disk == admin.DiskOK || s.Disk == admin.DiskLost || s.Disk == admin.DiskUnvouched
+	return s.Disk == admin.DiskOK || s.Disk == admin.DiskLost || s.Disk == admin.DiskOld || s.Disk == admin.DiskJoining
 }
 
 // A snapshot is the acceptor's status, shared by all who ask at about the same time.

@@ -25,7 +25,6 @@ type Node struct {
 	Reseed func() ([]cluster.Acceptor, error)
 
 	machine protocol.Machine
-	disks   disks // nil unless the machine is an acceptor
 	layouts layouts
 	logger  *slog.Logger
 	resolve func(network, address string) (*net.UDPAddr, error)
@@ -33,20 +32,14 @@ type Node struct {
 	guarding
 	sharing
 
-	decoder   wire.Decoder
-	stats     Stats
-	warnAt    time.Duration
-	outboxes  map[protocol.Peer]*outbox
-	latest    map[machineOf]transport.Peer
-	filled    []*outbox
-	bulk      wire.Encoder
-	envelope  []byte
-	positions []protocol.Position
-}
-
-// disks is what an acceptor has to say with any message that rests on acceptors' disks.
-type disks interface {
-	Positions(to []protocol.Position) []protocol.Position
+	decoder  wire.Decoder
+	stats    Stats
+	warnAt   time.Duration
+	outboxes map[protocol.Peer]*outbox
+	latest   map[machineOf]transport.Peer
+	filled   []*outbox
+	bulk     wire.Encoder
+	envelope []byte
 }
 
 // Stats counts the sessions that a node has ended.
@@ -60,7 +53,6 @@ type outbox struct {
 	wire.Encoder
 	peer   transport.Peer
 	listed bool // in Node.filled
-	saved  bool // holds a message that rests on a disk
 	bulk   bulkQueue
 
 	holder  string   // of the peer's credential
@@ -68,8 +60,8 @@ type outbox struct {
 	ended   bool     // what it has left in its account's queue is dropped
 }
 
-// maxEnvelope leaves room in a packet for the positions of a group of five.
-const maxEnvelope = transport.MaxUnfragmented - 80
+// maxEnvelope leaves room in a packet for the envelope's version.
+const maxEnvelope = transport.MaxUnfragmented - 1
 
 // minWarningGap keeps a peer from filling the log by misbehaving.
 const minWarningGap = time.Second
@@ -91,7 +83,6 @@ func New(cfg transport.Config) *Node {
 // Attach gives the node the machine that was made with it as its network.
 func (n *Node) Attach(m protocol.Machine) {
 	n.machine = m
-	n.disks, _ = m.(disks)
 	n.layouts, _ = m.(layouts)
 }
 
@@ -116,19 +107,15 @@ func (n *Node) Send(to protocol.Peer, m protocol.Message) {
 	if o == nil {
 		return
 	}
-	saved := false
 	switch m.(type) {
 	case protocol.Close1b, protocol.Close2a, protocol.Closed:
 		n.sendBulk(o, m)
 		return
-	case protocol.Decision, protocol.Phase1b, protocol.Phase2b, protocol.Close2b:
-		saved = true
 	}
 	if !o.AddWithin(m, maxEnvelope) {
 		n.seal(o)
 		o.Add(m)
 	}
-	o.saved = o.saved || saved
 	if !o.listed {
 		o.listed = true
 		n.filled = append(n.filled, o)
@@ -136,11 +123,7 @@ func (n *Node) Send(to protocol.Peer, m protocol.Message) {
 }
 
 func (n *Node) seal(o *outbox) {
-	n.positions = n.positions[:0]
-	if o.saved && n.disks != nil {
-		n.positions = n.disks.Positions(n.positions)
-	}
-	n.envelope, o.saved = o.Seal(n.envelope[:0], n.positions), false
+	n.envelope = o.Seal(n.envelope[:0])
 	n.Endpoint.Send(o.peer, n.envelope)
 }
 

@@ -100,7 +100,7 @@ func (c *caller) lookups(n int) []byte {
 	for range n {
 		e.Add(protocol.Ask{ID: protocol.ID{Digest: protocol.Digest{c.name[0]}}})
 	}
-	return e.Seal(nil, nil)
+	return e.Seal(nil)
 }
 
 // saysWho is a handshake in which the dialer is believed.

@@ -8,23 +8,25 @@ func (a *Acceptor) onPhase1a(from Member, m Phase1a) {
 	if e == nil {
 		return
 	}
-	if !e.sealed() && e.promised(m.ID.Digest).Less(m.Ballot) {
+	if e.promised(m.ID.Digest).Less(m.Ballot) {
 		a.write(m)
 	}
 	a.reply(from, a.phase1b(e, m.ID))
 }
 
 func (a *Acceptor) onPhase2a(from Member, m Phase2a) {
-	assert(!m.Ballot.IsZero() || m.Votes.Outcome() == Committed, "ballot 0 carries only prepared")
 	e := a.acceptorFor(from, m.ID)
 	if e == nil {
 		return
 	}
-	if e.sealed() || m.Ballot.Less(e.promised(m.ID.Digest)) {
+	// Ballot 0 can have a second value, but only once the transaction has aborted in a higher one:
+	// a participant that has discarded its part may then veto it.
+	accepted := e.acceptedIn(m.ID.Digest, m.Ballot)
+	if m.Ballot.Less(e.promised(m.ID.Digest)) || accepted != Undecided && accepted != m.Votes.Outcome() {
 		a.reply(from, a.phase1b(e, m.ID))
 		return
 	}
-	if !e.hasAccepted(m.ID.Digest, m.Ballot) {
+	if accepted == Undecided {
 		a.write(m)
 	}
 	a.reply(from, Phase2b{m.ID, m.Ballot})
@@ -37,12 +39,12 @@ func (a *Acceptor) phase1b(e *epoch, id ID) Phase1b {
 		Promised: e.promised(id.Digest),
 		Accepted: e.accepted(id.Digest),
 		Sealed:   e.sealed(),
-		Driving:  c != nil && c.driving() && a.hasMajority(),
+		Driving:  c != nil && c.driving() && len(c.services) > 0 && a.hasMajority(),
 	}
 }
 
 // acceptorFor returns the epoch in which we may act as an acceptor for a transaction. If we know
-// the outcome it sends that instead. Once an epoch is closed we never act in it again: having
+// the outcome it sends that instead. While we have an epoch's list we never act in it: having
 // freed its state we would report "nothing accepted", and let a late ballot abort a commit.
 func (a *Acceptor) acceptorFor(from Member, id ID) *epoch {
 	if outcome, why := a.outcome(id); outcome != Undecided {
@@ -52,7 +54,7 @@ func (a *Acceptor) acceptorFor(from Member, id ID) *epoch {
 	if len(a.unsynced) >= maxUnsynced {
 		return nil
 	}
-	return a.openEpoch(id.Epoch)
+	return a.adoptEpoch(id.Epoch)
 }
 
 // outcome is what we know to have been chosen. "No record" in an open epoch is not an abort.

@@ -11,7 +11,6 @@ type AcceptorConfig struct {
 	Self     Member
 	Size     int      // members in the group: 2F+1
 	Services []string // those known to have a credential; any other is learned when it connects
-	Strict   bool     // never trust a restarted member's disk to complete a bare majority
 
 	Group  GroupID
 	Layout Layout // as it was when this machine was given its place; empty for a group on its own
@@ -35,16 +34,20 @@ type EpochConfig struct {
 // DefaultEpochs is the pace in production.
 var DefaultEpochs = EpochConfig{Length: 2 * time.Second, Transactions: 2048, SubmitWindow: 20 * time.Second, LogRecords: 8 << 20}
 
-// Storage is an acceptor's disk: a log, and an archive of closed lists.
+// Storage is an acceptor's disk: a log, and an archive of closed lists and shelved epochs.
 type Storage interface {
 	// Append adds a record to the log and returns its index. It is durable once
 	// [Acceptor.Synced] says so.
 	Append(Message) (index uint64)
 	// List reads from the archive, and reports false if the list is not there.
 	List(Epoch) (List, bool)
-	// PutList and DropLists must be durable before the log is trimmed; see [Acceptor.Checkpoint].
+	// Shelved reads an epoch that was shelved. If it reports false, the archive is damaged and the
+	// boot must end.
+	Shelved(Epoch) (EpochRecord, bool)
+	// The other changes must be durable before the log is trimmed; see [Acceptor.Checkpoint].
 	PutList(Epoch, List)
-	DropLists(SeriesID, Range)
+	Shelve(EpochRecord)
+	DropLists(SeriesID, Range) // and whatever was shelved of those epochs
 }
 
 // An Acceptor is one boot of one member of a group. It plays two of the paper's roles: acceptor
@@ -65,6 +68,7 @@ type Acceptor struct {
 	loopback []Message     // sent to ourselves
 
 	group      []member // indexed by Member, ourselves included
+	bootsKnown uint64   // counts the boots that we have heard of
 	sessions   map[Peer]*session
 	audience   []*session // clients and participants, in a reproducible order
 	services   map[string]*service
@@ -111,6 +115,7 @@ func NewAcceptor(cfg AcceptorConfig, net Network, storage Storage) *Acceptor {
 		series:   map[SeriesID]*series{},
 		epochs:   map[Epoch]*epoch{},
 	}
+	a.disk.seen = make([]Position, cfg.Size)
 	a.load.limit = newLimit(leastInFlight, restingInFlight)
 	a.stage, a.majorityAt = Active, Never
 	a.learnLayout(cfg.Layout)
@@ -139,13 +144,13 @@ func (a *Acceptor) Tick(now Time) Time {
 
 // chores does a bounded slice of everything that no transaction is waiting for.
 func (a *Acceptor) chores() {
-	a.reviewGroup()
 	a.reviewDisk()
 	a.mint()
 	gossip, remind := a.now >= a.gossipDue, a.now >= a.reminderDue
 	a.live = slices.DeleteFunc(a.live, (*series).finished)
 	for _, s := range a.live {
 		a.closeOld(s)
+		a.shelveOld(s)
 		a.expire(s)
 		if remind || gossip && s.changing() {
 			a.gossip(s)
@@ -158,7 +163,7 @@ func (a *Acceptor) chores() {
 	a.handOver()
 	if gossip {
 		a.gossipDue = a.now + gossipInterval
-		a.saveWitnesses()
+		a.broadcast(Position{a.disk.boot, a.synced}, 1<<a.cfg.Self|^a.reachableMembers())
 	}
 	if remind {
 		a.reminderDue = a.now + reminderInterval

@@ -90,14 +90,14 @@ func (svc *service) awayFor(now Time) time.Duration {
 }
 
 // admit decides, before anybody takes a lock, whether we will coordinate a transaction.
-func (a *Acceptor) admit(from *session, m Submit) ([]part, *Refusal) {
+func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refusal) {
 	refuse := func(cause Cause, service, reason string, retryAfter time.Duration) ([]part, *Refusal) {
 		return nil, &Refusal{m.ID, Why{cause, service, reason}, retryAfter}
 	}
 	if err := CheckOps(m.Ops); err != nil {
 		return refuse(Invalid, "", err.Error(), 0)
 	}
-	if Mint(m.ID.Epoch, m.Nonce, m.Ops) != m.ID {
+	if roster.ID(m.ID.Epoch) != m.ID {
 		return refuse(Invalid, "", "the id does not match the transaction", 0)
 	}
 	parts := make([]part, len(m.Ops))
@@ -114,9 +114,9 @@ func (a *Acceptor) admit(from *session, m Submit) ([]part, *Refusal) {
 	e := a.openEpoch(m.ID.Epoch)
 	s := a.series[m.ID.Epoch.Series]
 	switch {
-	case e != nil && e.sealed(), e == nil && s != nil && s.Closed.has(m.ID.Epoch.Number):
+	case e != nil && e.sealed(), s != nil && s.Closed.has(m.ID.Epoch.Number):
 		return refuse(Stale, "", "", 0)
-	case e == nil, !a.notice.Serving, !a.hasMajority() && !a.hadMajorityJustNow(): // the notice lags by up to a turn
+	case e == nil, m.ID.Epoch.Number >= s.Reach, !a.notice.Serving, !a.hasMajority() && !a.hadMajorityJustNow(): // the notice lags by up to a turn
 		return refuse(NoQuorum, "", "", retryAfterPause)
 	case !a.canDecideIn(s):
 		return refuse(Stale, "", "", 0)

@@ -6,9 +6,9 @@ import "fmt"
 // formatting of a founding member's disk.
 type Boot uint64
 
-// A Ballot numbers one attempt to choose. The zero value is ballot 0, which belongs to the
-// participants and needs no phase 1. Every other ballot belongs to one boot of one acceptor,
-// so not even a lost disk can make its owner propose two values in it.
+// A Ballot numbers one attempt to choose. The zero value is ballot 0, which carries the
+// participants' final votes and needs no phase 1. Every other ballot belongs to one boot of one
+// acceptor, so not even a lost disk can make its owner propose two values in it.
 type Ballot struct {
 	Round uint32
 	Owner Boot
@@ -40,7 +40,7 @@ func higher(a, b Ballot) Ballot {
 // instances share their ballots and travel together, so "the value accepted in the highest
 // ballot" is found in the same reply for all of them.
 type Votes struct {
-	Services []string // empty if the proposer never saw the transaction, and aborts every instance
+	Services []string // empty if the proposer does not know the participants
 	Aborted  uint64   // bit i is set if the value for Services[i] is aborted, not prepared
 	Why      Why
 }
@@ -51,6 +51,17 @@ func (v Votes) Outcome() Outcome {
 		return Committed
 	}
 	return Aborted
+}
+
+// with returns the votes, changed if need be so that they give an outcome.
+func (v Votes) with(o Outcome) Votes {
+	switch o {
+	case v.Outcome():
+		return v
+	case Committed:
+		return Votes{Services: v.Services}
+	}
+	return Votes{Services: v.Services, Aborted: ^uint64(0)}
 }
 
 // An Outcome is what became of a transaction.

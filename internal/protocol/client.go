@@ -12,6 +12,7 @@ type Client struct {
 	pending  map[ID]*errand
 	schedule timers[*errand]
 	window   window
+	unknown  rosterCache // of transactions that were given up on, and are likely to be looked up
 	epochs   []Epoch
 	onEpochs func([]Epoch)
 }
@@ -89,6 +90,9 @@ func (c *Client) Start(now Time, call *Call) {
 func (c *Client) Cancel(call *Call) {
 	if e := c.pending[call.Submit.ID]; e != nil {
 		if e.calls = slices.DeleteFunc(e.calls, func(x *Call) bool { return x == call }); len(e.calls) == 0 {
+			if len(e.submit.Ops) > 0 {
+				c.unknown.add(e.submit.ID, e.submit.Roster())
+			}
 			c.finish(e, Result{})
 		}
 	}
@@ -106,13 +110,21 @@ func (c *Client) dispatch(e *errand) {
 	}
 	c.schedule.set(e, c.now+askInterval)
 	if len(e.submit.Ops) == 0 {
-		c.send(e.at, Ask{e.submit.ID})
+		c.send(e.at, c.ask(e))
 		return
 	}
 	m := e.submit
 	m.Again, m.Age = !e.refusable(), c.now-e.began
 	e.copies++
 	c.send(e.at, m)
+}
+
+// ask sends the roster if we have it, since without one the answer may take F+2 acceptors.
+func (c *Client) ask(e *errand) Ask {
+	if len(e.submit.Ops) > 0 {
+		return Ask{ID: e.submit.ID, Roster: e.submit.Roster()}
+	}
+	return Ask{ID: e.submit.ID, Roster: c.unknown.find(e.submit.ID)}
 }
 
 func (c *Client) reroute() {
@@ -211,7 +223,7 @@ func (c *Client) Tick(now Time) Time {
 		default:
 			// Its coordinator seems well, so a service is probably slow. Resubmitting would double
 			// that service's work; asking only makes sure that somebody is driving.
-			c.askAround(&e.route, e.submit.ID)
+			c.askAround(&e.route, c.ask(e))
 			c.schedule.set(e, now+askInterval)
 		}
 	})

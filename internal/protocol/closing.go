@@ -8,7 +8,11 @@ import (
 
 // Closing an epoch is one Paxos ballot over all its instances at once, including those that
 // nobody has used. It chooses a list: these transactions committed, and all others aborted. The
-// list then replaces the epoch's records. Closing ballots outrank all per-transaction ones.
+// list then replaces the epoch's records.
+//
+// No participant can be asked about a transaction that nobody has heard of, so closing takes a wide
+// quorum, and may have to wait for one. Its ballots are in the same order as a transaction's own, so
+// a transaction that holds locks can outbid a closing that waits.
 
 // onClose1a and onClose2a are the acceptor's two rules again, for a whole epoch. They ignore
 // requests while the disk hangs, since each would leave a list waiting in memory.
@@ -19,7 +23,7 @@ func (a *Acceptor) onClose1a(from Member, m Close1a) {
 		a.sendList(from, m.Epoch)
 	case a.group[a.cfg.Self].Stalled:
 	default:
-		if e.seal.Less(m.Ballot) {
+		if e.promisedForAny().Less(m.Ballot) {
 			a.write(m)
 		}
 		a.reply(from, e.close1b())
@@ -32,7 +36,7 @@ func (a *Acceptor) onClose2a(from Member, m Close2a) {
 	case e == nil:
 		a.sendList(from, m.Epoch)
 	case a.group[a.cfg.Self].Stalled:
-	case m.Ballot.Less(e.seal):
+	case m.Ballot.Less(e.promisedForAny()):
 		a.reply(from, e.close1b())
 	default:
 		if e.listed != m.Ballot {
@@ -43,52 +47,53 @@ func (a *Acceptor) onClose2a(from Member, m Close2a) {
 }
 
 func (e *epoch) close1b() Close1b {
-	m := Close1b{Epoch: e.name, Promised: e.seal, Accepted: e.listed, List: e.list}
-	if !e.listed.IsZero() {
-		return m
+	m := Close1b{Epoch: e.name, Promised: e.promisedForAny(), Accepted: e.listed, List: e.list}
+	if e.listed.IsZero() {
+		m.List.Committed = make([]Digest, 0, len(e.entries))
 	}
-	m.List = List{Committed: make([]Digest, 0, len(e.entries)), Services: slices.Clip(e.services)}
+	m.List.Services = union(e.list.Services, e.services)
 	for _, en := range e.entries {
-		if p := e.contestedProposal(en.digest); p != nil {
+		switch p := e.contestedProposal(en.digest); {
+		case p != nil && !p.Ballot.Less(e.listed):
 			m.Contested = append(m.Contested, Contested{en.digest, p.Ballot, p.Votes.Outcome()})
-		} else if en.rosterSize > 0 {
+		case p == nil && en.rosterSize > 0 && e.listed.IsZero():
 			m.List.Committed = append(m.List.Committed, en.digest)
 		}
 	}
 	return m
 }
 
-// safeList picks what a closing ballot may propose, given a quorum's promises. An accepted list
-// may have been chosen, so the highest is proposed unchanged: lists are never merged. Failing
-// that, each transaction gets its value from the highest ballot, and a free one is aborted.
+func union(a, b []string) []string {
+	all := slices.Concat(a, b)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// safeList picks what a closing ballot may propose, given a quorum's promises: for each transaction
+// the value from the highest ballot, or an abort if there is none. An accepted list gives a value to
+// every transaction, so lists are never merged, and only a higher ballot can change the highest.
 func safeList(promises []Close1b) List {
-	latest := promises[0]
+	var latest Ballot // in which a list was accepted
+	var list List
 	for _, p := range promises {
-		if latest.Accepted.Less(p.Accepted) {
-			latest = p
-		}
+		latest, list.Services = higher(latest, p.Accepted), union(list.Services, p.List.Services)
 	}
-	if !latest.Accepted.IsZero() {
-		return latest.List
-	}
-	values := make(map[Digest]Contested, len(latest.List.Committed))
-	services := map[string]bool{}
+	values := make(map[Digest]Contested, len(promises[0].List.Committed))
 	for _, p := range promises {
-		for _, name := range p.List.Services {
-			services[name] = true
-		}
-		for _, d := range p.List.Committed {
-			values[d] = Contested{Outcome: Committed}
+		if p.Accepted == latest {
+			for _, d := range p.List.Committed {
+				values[d] = Contested{Ballot: latest, Outcome: Committed}
+			}
 		}
 	}
 	for _, p := range promises {
 		for _, c := range p.Contested {
-			if values[c.Digest].Ballot.Less(c.Ballot) {
+			if higher(latest, values[c.Digest].Ballot).Less(c.Ballot) {
 				values[c.Digest] = c
 			}
 		}
 	}
-	list := List{Committed: make([]Digest, 0, len(values)), Services: slices.Sorted(maps.Keys(services))}
+	list.Committed = make([]Digest, 0, len(values))
 	for d, value := range values {
 		if value.Outcome == Committed {
 			list.Committed = append(list.Committed, d)
@@ -115,6 +120,10 @@ const (
 	// and this many in all may be waiting for an answer.
 	maxClosings, maxUnanswered = 2, 8
 
+	// closingStride is the distance between closing rounds, which puts the first of them above the
+	// few that any transaction has used.
+	closingStride = 256
+
 	// closerWait is how long each rank lets those before it make no progress on a series.
 	closerWait = 2 * time.Second
 
@@ -133,6 +142,9 @@ func (a *Acceptor) closeOld(s *series) {
 		return
 	}
 	a.endIfAbandoned(s)
+	if !a.canGoWide(s) {
+		return
+	}
 	busy := 0
 	for _, e := range s.open {
 		if len(e.entries) > maxEpochGrowth*a.cfg.Epochs.Transactions {
@@ -144,7 +156,7 @@ func (a *Acceptor) closeOld(s *series) {
 	}
 	window, skip := a.cfg.Epochs.SubmitWindow, s.Closed
 	for i := range Member(a.cfg.Size) {
-		if a.lost(i, s) {
+		if a.mayHaveForgotten(i, s) {
 			window = min(window, hastyWindow)
 		}
 		if want := a.wanted(s, i); len(want) > 0 {
@@ -157,7 +169,7 @@ func (a *Acceptor) closeOld(s *series) {
 	}
 	due := min(reached(s.stoppedAt, a.uptime()-window-wait), s.Reach)
 	for n := skip.nextGap(0); n < due; n = skip.nextGap(n + 1) {
-		if e := a.openEpoch(Epoch{s.ID, n}); e.closing == nil {
+		if e := a.openEpoch(Epoch{s.ID, n}); e != nil && e.closing == nil {
 			a.hasten(e)
 			return
 		}
@@ -187,23 +199,29 @@ func (a *Acceptor) wakeClosing(c *closing) {
 	a.closings.set(c, a.now+maxBackOff)
 	skip := c.tally.heard | ^a.reachableMembers()
 	switch {
+	case c.phase == yielding && !a.canGoWide(e.series):
+		a.closings.cancel(c) // it begins again when it can, and meanwhile the epoch can be shelved
+		e.closing = nil
 	case !a.hasMajority():
 	case c.phase == yielding:
 		// A rival that sealed or proposed a moment ago is making progress. Each rank waits longer.
 		// So do all as the ballots climb, for lists may be slow to travel; but not for the dead.
 		waits := 1 + a.rank(e.name.Series)
 		if a.isAlive(e.seal.Owner) {
-			waits += 1 << min(e.seal.Round, 5)
+			waits += 1 << min(e.seal.Round/closingStride, 5)
 		}
 		patience := time.Duration(waits) * retryInterval
 		if e.sealed() && a.now < e.sealedAt+patience {
 			a.closings.set(c, min(e.sealedAt+patience, c.due))
 			return
 		}
-		c.ballot = Ballot{higher(c.highest, e.seal).Round + 1, a.disk.boot}
-		c.phase, c.highest, c.tally, c.promises = promising, c.ballot, tally{}, nil
+		c.ballot = Ballot{(higher(c.highest, e.promisedForAny()).Round/closingStride + 1) * closingStride, a.disk.boot}
+		c.phase, c.highest, c.tally, c.promises = promising, c.ballot, a.newTally(), nil
 		a.broadcast(Close1a{e.name, c.ballot}, 0)
 	case a.advanceClosing(c):
+	case c.tally.late != 0:
+		c.phase = yielding // only a new ballot can count that member
+		a.closings.set(c, a.now+choreInterval)
 	case c.phase == promising:
 		a.broadcast(Close1a{e.name, c.ballot}, skip)
 	default:
@@ -241,19 +259,12 @@ func (a *Acceptor) onClose2b(from Member, m Close2b) {
 
 // advanceClosing moves on if a quorum has answered, and reports whether it did.
 func (a *Acceptor) advanceClosing(c *closing) bool {
-	e, t := c.epoch, c.tally
-	// A member that closed the epoch and lost the list will never answer. It is the one bad disk,
-	// and counts as a blank one would: that may forget its answer at once, so the answer adds nothing.
-	for i, lists := range e.series.missing {
-		if lists.has(e.name.Number) {
-			t.heard.add(Member(i))
-		}
-	}
+	e := c.epoch
 	switch {
-	case !a.isQuorum(t, e.series):
+	case !a.answers(c.tally, e.series).Wide():
 		return false
 	case c.phase == promising:
-		c.phase, c.tally, c.list, c.promises = accepting, tally{}, safeList(c.promises), nil
+		c.phase, c.tally, c.list, c.promises = accepting, a.newTally(), safeList(c.promises), nil
 		a.broadcast(Close2a{e.name, c.ballot, c.list}, 0)
 	default:
 		a.stats.EpochsClosed++
@@ -272,7 +283,5 @@ func (a *Acceptor) free(e *epoch, outcome func(Digest) Outcome) {
 	if e.closing != nil {
 		a.closings.cancel(e.closing)
 	}
-	delete(a.epochs, e.name)
-	a.recent[e.name.Series.Opener()] = nil
-	e.series.open = slices.DeleteFunc(e.series.open, func(x *epoch) bool { return x == e })
+	a.forget(e)
 }

@@ -31,12 +31,16 @@ func TestSafeList(t *testing.T) {
 			[]Close1b{{Contested: contested(1, Aborted)}, {List: list("", "x"), Contested: contested(2, Committed)}}, list("a", "x")},
 		{"a later abort outranks a commit",
 			[]Close1b{{Contested: contested(1, Committed)}, {Contested: contested(2, Aborted)}}, List{}},
-		{"an accepted list outranks every transaction's ballot, and is not added to",
-			[]Close1b{{Accepted: Ballot{1, 1}, List: list("b", "x")}, {List: list("c", "y"), Contested: contested(9, Committed)}}, list("b", "x")},
+		{"an accepted list outranks lower ballots, and is not added to",
+			[]Close1b{{Accepted: Ballot{5, 1}, List: list("b", "x")}, {List: list("c", "x"), Contested: contested(4, Committed)}}, list("b", "x")},
+		{"a transaction's higher ballot adds it to an accepted list",
+			[]Close1b{{Accepted: Ballot{5, 1}, List: list("b", "x")}, {List: list("c", "y"), Contested: contested(6, Committed)}}, list("ab", "x", "y")},
+		{"or takes it out",
+			[]Close1b{{Accepted: Ballot{5, 1}, List: list("ab", "x")}, {Contested: contested(6, Aborted)}}, list("b", "x")},
 		{"the highest list wins, even an empty one",
-			[]Close1b{{Accepted: Ballot{1, 2}, List: list("a", "x")}, {Accepted: Ballot{2, 1}}}, List{}},
+			[]Close1b{{Accepted: Ballot{1, 2}, List: list("a", "x")}, {Accepted: Ballot{2, 1}}}, list("", "x")},
 		{"owners break ties between rounds",
-			[]Close1b{{Accepted: Ballot{1, 1}, List: list("a", "x")}, {Accepted: Ballot{1, 2}, List: list("b", "y")}}, list("b", "y")},
+			[]Close1b{{Accepted: Ballot{1, 1}, List: list("a", "x")}, {Accepted: Ballot{1, 2}, List: list("b", "y")}}, list("b", "x", "y")},
 	} {
 		for range 2 {
 			got := safeList(tc.promises)

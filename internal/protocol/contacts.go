@@ -6,7 +6,7 @@ import (
 )
 
 // contacts is what a client or a participant knows of the acceptors: which of them are worth
-// asking, and what it has witnessed of their disks.
+// asking.
 type contacts struct {
 	net      Network
 	now      Time
@@ -20,7 +20,6 @@ type contacts struct {
 
 type groupContacts struct {
 	members []contact
-	witness witness
 }
 
 type contact struct {
@@ -95,7 +94,7 @@ func (cs *contacts) Connected(now Time, p Peer, who Identity) {
 	if who.Role != RoleAcceptor || int(who.Member) >= cs.size {
 		return
 	}
-	cs.net.Send(p, Witness{cs.group(who.Group).witness.all()})
+	cs.group(who.Group)
 	m := who.Group.Acceptor(who.Member)
 	delete(cs.peers, cs.contact(m).peer)
 	cs.peers[p] = m
@@ -132,10 +131,6 @@ func (cs *contacts) hear(now Time, from Peer, m Message) AcceptorID {
 	}
 	cs.contact(sender).heardAt = now
 	switch m := m.(type) {
-	case Witness:
-		for _, p := range m.Positions {
-			cs.groups[sender.Group()].witness.note(p)
-		}
 	case Notice:
 		if m.Version > cs.contact(sender).notice.Version {
 			cs.update(sender, func(c *contact) { c.notice = m })
@@ -198,7 +193,8 @@ func (cs *contacts) moveOn(r *route, s SeriesID) bool {
 
 // askAround asks each serving member in turn about a transaction, without giving up on the one
 // that the route waits for.
-func (cs *contacts) askAround(r *route, id ID) {
+func (cs *contacts) askAround(r *route, ask Ask) {
+	id := ask.ID
 	m := cs.next(id.Epoch.Series, r.asked)
 	if m == nobody {
 		r.asked = 0
@@ -206,7 +202,7 @@ func (cs *contacts) askAround(r *route, id ID) {
 	}
 	if m != nobody {
 		r.asked.add(m.Member())
-		cs.send(m, Ask{id})
+		cs.send(m, ask)
 	}
 }
 

@@ -12,16 +12,19 @@ type coordination struct {
 	id       ID
 	epoch    *epoch
 	phase    phase
-	watchers []Peer // who is told the outcome
+	watchers []Peer   // who is told the outcome
+	wantedAt Time     // when one of them last asked
+	services []string // the participants, once we know them
+	deadline Time     // for the votes, whoever is collecting them
 
 	// Collecting votes. All empty if we were only asked about the transaction.
 	parts    []part
+	roster   Roster
 	retries  uint8
 	span     *Span
-	prepared uint64 // bit i is set once parts[i] has voted prepared
+	prepared uint64 // bit i is set once services[i] has voted prepared
 	deferred uint64 // and while it is not to be asked until the slow ones have
-	deadline Time
-	why      Why // the reason to give if we abort
+	why      Why    // the reason to give if we abort
 
 	// Admission.
 	client    *session // nil if it does not count against the coordinator's limit
@@ -66,12 +69,16 @@ const (
 	serviceWait = 250 * time.Millisecond
 )
 
-func (c *coordination) begin(p phase, now Time) { c.phase, c.tally, c.askedAt = p, tally{}, now }
+func (a *Acceptor) begin(c *coordination, p phase) {
+	c.phase, c.tally, c.reported, c.askedAt = p, a.newTally(), 0, a.now
+}
 
 func (c *coordination) driving() bool { return c.phase != probing && c.phase != yielding }
 
+func (c *coordination) everyService() uint64 { return 1<<len(c.services) - 1 }
+
 func (c *coordination) allPrepared() bool {
-	return len(c.parts) > 0 && c.prepared == 1<<len(c.parts)-1
+	return len(c.services) > 0 && c.prepared == c.everyService()
 }
 
 func (c *coordination) watch(p Peer) {
@@ -88,18 +95,18 @@ func (a *Acceptor) coordination(id ID) *coordination {
 }
 
 func (a *Acceptor) newCoordination(e *epoch, id ID) *coordination {
-	c := &coordination{id: id, epoch: e, enteredAt: a.now, watchers: make([]Peer, 0, 10)}
+	c := &coordination{id: id, epoch: e, enteredAt: a.now, wantedAt: a.now, deadline: a.now + a.cfg.VoteDeadline, watchers: make([]Peer, 0, 10)}
 	e.coordinations[id.Digest] = c
 	return c
 }
 
 func (a *Acceptor) onSubmit(from *session, m Submit) {
-	c := a.coordination(m.ID)
+	c, roster := a.coordination(m.ID), m.Roster()
 	if c != nil && !c.awaitsSubmit() {
-		c.watch(from.peer)
+		a.join(c, from, a.certify(from, m.ID, roster))
 		return
 	}
-	parts, refusal := a.admit(from, m)
+	parts, refusal := a.admit(from, m, roster)
 	switch {
 	case refusal != nil && !m.Again && c == nil:
 		a.stats.Refused++
@@ -109,7 +116,7 @@ func (a *Acceptor) onSubmit(from *session, m Submit) {
 	case refusal != nil:
 		// Another copy may be committing through another acceptor, so we cannot say that nothing
 		// will happen. We can only see to it that the transaction gets an outcome.
-		a.onAsk(from, m.ID)
+		a.onAsk(from, Ask{ID: m.ID, Roster: roster})
 		if c = a.coordination(m.ID); c != nil && len(c.parts) == 0 {
 			c.why = refusal.Why
 		}
@@ -122,15 +129,27 @@ func (a *Acceptor) onSubmit(from *session, m Submit) {
 		a.stats.Resumed++
 	}
 	c.watch(from.peer)
-	c.parts, c.bytes, c.retries, c.span = parts, m.payloadBytes(), m.Retries, m.Span
+	c.parts, c.roster, c.bytes, c.retries, c.span = parts, roster, m.payloadBytes(), m.Retries, m.Span
+	c.services = make([]string, len(parts))
+	for i, p := range parts {
+		c.services[i] = p.Service
+	}
 	a.enter(c, from)
-	c.deadline = a.now + max(a.cfg.VoteDeadline-m.Age, min(a.cfg.VoteDeadline, minVoteTime))
-	if e := c.epoch; e.find(m.ID.Digest) != (entry{}) {
+	c.deadline = max(c.deadline, a.now+min(a.cfg.VoteDeadline, minVoteTime))
+	a.noteAge(c, m.Age)
+	if !c.highest.IsZero() || c.epoch.find(m.ID.Digest) != (entry{}) {
 		a.probe(c) // the voting is over
 		return
 	}
 	c.phase = voting
 	a.collectVotes(c)
+}
+
+// noteAge counts the time that somebody has already waited against the vote deadline. A client's
+// wait begins again with each call, so it is the participants' that keeps the deadline still.
+func (a *Acceptor) noteAge(c *coordination, age time.Duration) {
+	deadline := max(a.now+a.cfg.VoteDeadline-age, c.enteredAt+minVoteTime, a.now)
+	c.deadline = min(c.deadline, deadline)
 }
 
 // collectVotes asks each participant that has no request outstanding on a live session, and
@@ -161,7 +180,7 @@ func (a *Acceptor) collectVotes(c *coordination) {
 			}
 			p.askedOn = s.peer
 			c.watch(s.peer)
-			a.net.Send(s.peer, Prepare{c.id, p.Op, c.retries, c.span})
+			a.net.Send(s.peer, Prepare{c.id, p.Op, c.roster, c.retries, c.span})
 		}
 	}
 	a.coordinations.set(c, min(c.deadline, a.now+retryInterval))
@@ -177,12 +196,13 @@ func (a *Acceptor) onVote(from *session, m Vote) {
 	// again. And a service votes only as itself.
 	if i < 0 || !slices.Contains(c.parts[i].service.sessions, from) {
 		if slices.Contains(from.Services, m.Service) {
-			a.onAsk(from, m.ID)
+			a.onAsk(from, Ask{ID: m.ID, Age: m.Age})
 		} else {
 			a.misconduct.Impersonations++
 		}
 		return
 	}
+	a.noteAge(c, m.Age)
 	if m.Prepared {
 		c.prepared |= 1 << i
 	}
@@ -197,6 +217,9 @@ func (a *Acceptor) onVote(from *session, m Vote) {
 	}
 	switch {
 	case c.phase != voting:
+	case m.Vetoed:
+		c.why = Why{m.Cause, m.Service, m.Reason}
+		a.propose(c, Proposal{Votes: c.votes().with(Aborted)})
 	case !m.Prepared:
 		a.abort(c, Why{m.Cause, m.Service, m.Reason})
 	case c.allPrepared():
@@ -209,10 +232,7 @@ func (a *Acceptor) onVote(from *session, m Vote) {
 
 // votes gives each instance the value that we would propose if it were free.
 func (c *coordination) votes() Votes {
-	v := Votes{Services: make([]string, len(c.parts))}
-	for i, p := range c.parts {
-		v.Services[i] = p.Service
-	}
+	v := Votes{Services: c.services}
 	if !c.allPrepared() {
 		v.Aborted, v.Why = ^c.prepared, c.why
 	}
@@ -221,9 +241,17 @@ func (c *coordination) votes() Votes {
 
 // propose begins phase 2.
 func (a *Acceptor) propose(c *coordination, p Proposal) {
-	c.begin(accepting, a.now)
+	a.begin(c, accepting)
 	c.proposal = p
-	a.broadcast(Phase2a{c.id, p}, 0)
+	a.request(c, Phase2a{c.id, p})
+}
+
+// request sends a phase's request. Participants are troubled only if the acceptors will not do.
+func (a *Acceptor) request(c *coordination, m Message) {
+	a.broadcast(m, 0)
+	if !c.proposal.Ballot.IsZero() && (c.inquiring || !a.canGoWide(c.epoch.series)) {
+		a.inquire(c)
+	}
 	a.coordinations.set(c, a.now+a.overdue(retryInterval))
 }
 
@@ -236,17 +264,28 @@ func (a *Acceptor) onPhase2b(from Member, m Phase2b) {
 	a.advance(c)
 }
 
-// advance moves on from phase 1 or 2 if a quorum has answered, and reports whether it did.
-func (a *Acceptor) advance(c *coordination) bool {
-	if !a.isQuorum(c.tally, c.epoch.series) {
-		return false
+// advance moves on from phase 1 or 2 if a quorum has answered.
+func (a *Acceptor) advance(c *coordination) {
+	answers, value := a.answers(c.tally, c.epoch.series), c.proposal.Votes.Outcome()
+	if c.phase == promising {
+		value = c.safeValue(answers.Wide())
+	}
+	answers.Participants = c.participants(value)
+	isQuorum := answers.InHigherBallot()
+	if c.proposal.Ballot.IsZero() {
+		isQuorum = answers.InBallotZero()
+	}
+	if !isQuorum || value == Undecided {
+		return
+	}
+	if !c.proposal.Ballot.IsZero() {
+		a.stats.countQuorum(answers)
 	}
 	if c.phase == promising {
-		a.proposeSafeValue(c)
+		a.proposeValue(c, value)
 	} else {
-		a.decide(c, c.proposal.Votes.Outcome(), c.proposal.Votes.Why)
+		a.decide(c, value, c.proposal.Votes.Why)
 	}
-	return true
 }
 
 // decide ends a coordination with an outcome that is saved.
@@ -277,22 +316,28 @@ func (a *Acceptor) end(c *coordination) {
 // wakeCoordination repeats the current step. Silence never earns a new ballot: the acceptors
 // may just be slow, and a new ballot would only give them more to write.
 func (a *Acceptor) wakeCoordination(c *coordination) {
-	switch c.phase {
-	case voting:
+	switch {
+	case len(c.parts) == 0 && a.now-c.wantedAt >= unwantedAfter:
+		a.end(c)
+	case c.phase == voting:
 		a.collectVotes(c)
-	case probing:
+	case c.phase == probing:
 		a.concludeProbe(c)
-	case yielding:
+	case c.phase == yielding:
 		a.probe(c)
-	case promising, accepting:
-		if a.advance(c) { // a disk may have been vouched for since its reply
-			return
-		}
-		skip := a.noUseAsking(c)
+	case c.proposal.Ballot.IsZero() && a.isMajority(c.tally.heard):
+		// One of that majority has restarted, and only a higher ballot can call on the participants.
+		a.leaveBallotZero(c)
+	case c.outdated(), c.tally.late != 0 && c.inquiring:
+		a.beginBallot(c)
+	default:
+		var m Message = Phase2a{c.id, c.proposal}
 		if c.phase == promising {
-			a.broadcast(Phase1a{c.id, c.proposal.Ballot}, skip)
-		} else {
-			a.broadcast(Phase2a{c.id, c.proposal}, skip)
+			m = Phase1a{c.id, c.proposal.Ballot}
+		}
+		a.broadcast(m, a.noUseAsking(c))
+		if a.isMajority(c.tally.heard) {
+			a.inquire(c)
 		}
 		a.coordinations.set(c, a.now+a.backOff(c))
 	}

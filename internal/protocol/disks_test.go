@@ -13,15 +13,18 @@ type log struct {
 	records     [][]byte
 	synced      int
 	lists       map[protocol.Epoch]protocol.List
+	shelved     map[protocol.Epoch]protocol.EpochRecord
 	archiveLost bool
 }
 
-func newLog() *log { return &log{lists: map[protocol.Epoch]protocol.List{}} }
+func newLog() *log {
+	return &log{lists: map[protocol.Epoch]protocol.List{}, shelved: map[protocol.Epoch]protocol.EpochRecord{}}
+}
 
 func (l *log) Append(m protocol.Message) uint64 {
 	var e wire.Encoder
 	e.Add(m)
-	l.records = append(l.records, e.Seal(nil, nil))
+	l.records = append(l.records, e.Seal(nil))
 	return uint64(len(l.records))
 }
 
@@ -31,6 +34,13 @@ func (l *log) List(e protocol.Epoch) (protocol.List, bool) {
 }
 
 func (l *log) PutList(e protocol.Epoch, list protocol.List) { l.lists[e] = list }
+
+func (l *log) Shelve(r protocol.EpochRecord) { l.shelved[r.Epoch] = r }
+
+func (l *log) Shelved(e protocol.Epoch) (protocol.EpochRecord, bool) {
+	r, ok := l.shelved[e]
+	return r, ok
+}
 
 func (l *log) DropLists(s protocol.SeriesID, r protocol.Range) {
 	maps.DeleteFunc(l.lists, func(e protocol.Epoch, _ protocol.List) bool {
@@ -49,7 +59,7 @@ func (l *log) losePower() { l.records = l.records[:l.synced] }
 func (l *log) trim(keepFrom uint64) { clear(l.records[:keepFrom-1]) }
 
 func (l *log) clone() *log {
-	return &log{records: slices.Clone(l.records[:l.synced]), synced: l.synced, lists: maps.Clone(l.lists)}
+	return &log{records: slices.Clone(l.records[:l.synced]), synced: l.synced, lists: maps.Clone(l.lists), shelved: maps.Clone(l.shelved)}
 }
 
 func (l *log) replay(a *protocol.Acceptor) {
@@ -77,10 +87,12 @@ type contents struct {
 	held, fence []protocol.Part
 	floors      []protocol.Epoch
 	applied     []protocol.Part
+	vetoed      []protocol.Part
+	records     map[protocol.Part]protocol.Record // the roster and register of each part ever held
 }
 
 func (c contents) clone() contents {
-	return contents{slices.Clone(c.held), slices.Clone(c.fence), slices.Clone(c.floors), slices.Clone(c.applied)}
+	return contents{slices.Clone(c.held), slices.Clone(c.fence), slices.Clone(c.floors), slices.Clone(c.applied), slices.Clone(c.vetoed), maps.Clone(c.records)}
 }
 
 func (c contents) isBelowFloor(part protocol.Part) bool {
@@ -89,20 +101,46 @@ func (c contents) isBelowFloor(part protocol.Part) bool {
 	})
 }
 
-func (s *store) Prepare(part protocol.Part, payload []byte, _ uint64, _ *protocol.Span) {
+func (s *store) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span) {
 	var no *protocol.Why
 	switch w := s.owner.world; {
 	case slices.Contains(s.memory.held, part), slices.Contains(s.memory.fence, part):
 	case s.memory.isBelowFloor(part):
 		no = &protocol.Why{Cause: protocol.Stale}
 		w.note("%s finds %s below its floor", part.Service, w.names[part.ID])
+	case slices.Contains(s.memory.vetoed, part):
+		no = &protocol.Why{Cause: protocol.Abandoned}
 	case string(payload) == "no":
 		no = &protocol.Why{Cause: protocol.Declined}
 	default:
 		s.memory.held = append(s.memory.held, part)
+		s.memory.setRecord(part, roster, protocol.Register{})
 		w.note("%s takes locks for %s", part.Service, w.names[part.ID])
 	}
 	s.jobs = append(s.jobs, func(p *protocol.Participant) { p.Prepared(s.owner.world.now, part, no) })
+}
+
+func (c *contents) setRecord(part protocol.Part, roster protocol.Roster, raise protocol.Register) protocol.Record {
+	if c.records == nil {
+		c.records = map[protocol.Part]protocol.Record{}
+	}
+	c.records[part] = protocol.Record{State: protocol.PartHeld, Roster: roster, Register: c.records[part].Register.Max(raise)}
+	return c.records[part]
+}
+
+func (s *store) Recover(part protocol.Part, raise protocol.Register) {
+	var r protocol.Record
+	switch c := &s.memory; {
+	case slices.Contains(c.held, part):
+		r = c.setRecord(part, c.records[part].Roster, raise)
+	case slices.Contains(c.fence, part):
+		r.State = protocol.PartCommitted
+	case c.isBelowFloor(part):
+		r.State = protocol.PartForgotten
+	default:
+		r.State, c.vetoed = protocol.PartVetoed, append(c.vetoed, part)
+	}
+	s.jobs = append(s.jobs, func(p *protocol.Participant) { p.Recovered(s.owner.world.now, part, r, true) })
 }
 
 func (s *store) Interrupt(protocol.Part) {}

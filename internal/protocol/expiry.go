@@ -76,8 +76,9 @@ func (a *Acceptor) drop(s *series, numbers Ranges) {
 	}
 	a.stats.ListsDropped += uint64(numbers.count())
 	s.Dropped, s.Closed, s.Missing = s.Dropped.plus(numbers), s.Closed.plus(numbers), s.Missing.minus(numbers)
+	s.shelved = s.shelved.minus(numbers)
 	a.freeDropped(s)
-	a.log(SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.closedAt})
+	a.log(SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.closedAt, Shelved: s.shelved})
 	a.onceSynced(func() {
 		for _, r := range numbers {
 			a.storage.DropLists(s.ID, r)

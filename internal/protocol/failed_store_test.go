@@ -8,13 +8,14 @@ import (
 // syncCounter is a store whose jobs the test reports by hand, and a network that leads nowhere.
 type syncCounter struct{ syncs int }
 
-func (*syncCounter) Prepare(Part, []byte, uint64, *Span) {}
-func (*syncCounter) Interrupt(Part)                      {}
-func (*syncCounter) Finish(Part, Outcome)                {}
-func (*syncCounter) Review([]Epoch)                      {}
-func (s *syncCounter) Sync()                             { s.syncs++ }
-func (*syncCounter) Send(Peer, Message)                  {}
-func (*syncCounter) RoundTrip(Peer) time.Duration        { return time.Millisecond }
+func (*syncCounter) Prepare(Part, []byte, Roster, uint64, *Span) {}
+func (*syncCounter) Interrupt(Part)                              {}
+func (*syncCounter) Finish(Part, Outcome)                        {}
+func (*syncCounter) Recover(Part, Register)                      {}
+func (*syncCounter) Review([]Epoch)                              {}
+func (s *syncCounter) Sync()                                     { s.syncs++ }
+func (*syncCounter) Send(Peer, Message)                          {}
+func (*syncCounter) RoundTrip(Peer) time.Duration                { return time.Millisecond }
 
 // Only a failed Sync stops a participant, so a store that has failed for good must be asked for one.
 func TestAFailedJobIsFollowedByASync(t *testing.T) {

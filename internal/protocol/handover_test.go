@@ -14,11 +14,13 @@ type bench struct {
 	lists map[Epoch]List
 }
 
-func (b *bench) Send(_ Peer, m Message)       { b.sent = append(b.sent, m) }
-func (b *bench) RoundTrip(Peer) time.Duration { return 0 }
-func (b *bench) Append(Message) uint64        { return b.written + 1 }
-func (b *bench) DropLists(SeriesID, Range)    {}
-func (b *bench) PutList(e Epoch, l List)      { b.lists[e] = l }
+func (b *bench) Send(_ Peer, m Message)            { b.sent = append(b.sent, m) }
+func (b *bench) RoundTrip(Peer) time.Duration      { return 0 }
+func (b *bench) Append(Message) uint64             { return b.written + 1 }
+func (b *bench) DropLists(SeriesID, Range)         {}
+func (b *bench) Shelve(EpochRecord)                {}
+func (b *bench) Shelved(Epoch) (EpochRecord, bool) { return EpochRecord{}, false }
+func (b *bench) PutList(e Epoch, l List)           { b.lists[e] = l }
 
 func (b *bench) List(e Epoch) (List, bool) {
 	l, ok := b.lists[e]
@@ -147,9 +149,9 @@ func TestABareMajorityDoesNotRetireAGroup(t *testing.T) {
 	b := newBench()
 	b.group[0].Lineage = []Boot{0}
 	b.Disconnected(0, Peer(GroupID(1).Acceptor(2))+1)
-	b.hear(1, 1, Standing{Version: 1, Boot: 1, Lineage: []Boot{0}, Vouched: true})
+	b.hear(1, 1, Standing{Version: 1, Boot: 1, Lineage: []Boot{0}})
 	b.hear(1, 1, layoutOf(1, Retiring, 2))
-	for b.now < 5*witnessWait {
+	for b.now < 5*time.Second {
 		b.run()
 		b.hear(1, 1, Handed{Heir: 2})
 	}

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ const (
 	MaxServices     = 64
 	MaxPayloadBytes = 64 << 10
 	MaxReasonBytes  = 256
+	MaxNameBytes    = 64 // of a service
 )
 
 // A Member is an acceptor's number in its group, from 0 to 2F.
@@ -70,19 +70,6 @@ type Op struct {
 
 // A Nonce tells apart transactions that do the same work.
 type Nonce [16]byte
-
-// Mint computes the ID of a transaction. Every coordinator checks it, so all of them agree on
-// who the participants are without the paper's registrar.
-func Mint(epoch Epoch, nonce Nonce, ops []Op) ID {
-	head := ID{epoch, Digest(nonce)}.Bytes()
-	b := append(make([]byte, 0, 1024), head[:]...)
-	for _, op := range ops {
-		b = append(binary.AppendUvarint(b, uint64(len(op.Service))), op.Service...)
-		b = append(binary.AppendUvarint(b, uint64(len(op.Payload))), op.Payload...)
-	}
-	sum := sha256.Sum256(b)
-	return ID{epoch, Digest(sum[:16])}
-}
 
 // CheckOps reports why ops cannot be a transaction.
 func CheckOps(ops []Op) error {

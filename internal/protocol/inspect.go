@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/quorum"
 )
 
 // Stats counts what an acceptor has done in this boot. The simulator uses the later ones to
@@ -20,13 +22,27 @@ type Stats struct {
 	Adopted   uint64 // phase 1 found a value
 	MetSeal   uint64 // transactions overtaken by a closing
 
-	WideQuorums    uint64 // F+2 members
-	TrustedQuorums uint64 // a bare majority with a restarted member
-	Contradictions uint64 // a witness proved our disk old
+	AwaitedWide uint64 // waits for F+2 acceptors, by a lookup that knows no participant
 
-	EpochsClosed, ClosingsPreempted, DecidedByClosing uint64
-	ListsCopied, ListsKept, ListsDropped              uint64
-	EpochsCopiedForward                               uint64
+	// Phases of higher ballots, by the kind of quorum that ended them; see package quorum.
+	WideQuorums, SeatedQuorums, BareQuorums uint64
+
+	OldDisksFound uint64 // a peer had seen our disk hold more
+
+	EpochsClosed, ClosingsPreempted, ClosingsOutbid, DecidedByClosing  uint64
+	ListsCopied, ListsKept, ListsDropped                               uint64
+	EpochsCopiedForward, EpochsShelved, EpochsUnshelved, EpochsAdopted uint64
+}
+
+func (s *Stats) countQuorum(answers quorum.Answers) {
+	switch {
+	case answers.Wide():
+		s.WideQuorums++
+	case answers.Seated > answers.Size/2:
+		s.SeatedQuorums++
+	default:
+		s.BareQuorums++
+	}
 }
 
 // Misconduct counts the messages of this boot that a peer's credential did not allow.
@@ -43,13 +59,14 @@ type Status struct {
 	Standing
 	Notice   Notice
 	LostDisk bool // it has no claim to the writes of any earlier boot
+	Joined   bool // it has heard from enough peers to know which lists it lacks
 	Peers    []PeerStatus
 	Services []ServiceStatus
 	Layout   Layout
 	Handover Handover
 	Oldest   time.Duration // the age of the oldest transaction in flight
 
-	Clients, InFlight, OpenEpochs, MissingLists int
+	Clients, InFlight, OpenEpochs, ShelvedEpochs, MissingLists int
 }
 
 // PeerStatus is another member as this one sees it.
@@ -74,6 +91,7 @@ func (a *Acceptor) Status() Status {
 	st := Status{
 		Stats: a.stats, Misconduct: a.misconduct, Measures: a.measures, Standing: a.group[a.cfg.Self].Standing, Notice: a.notice, LostDisk: len(a.disk.lineage) == 0,
 		InFlight: a.coordinations.Len(), OpenEpochs: len(a.epochs), Layout: a.layout, Handover: a.handoverLeft(),
+		Joined: a.joined(),
 	}
 	for i := range Member(a.cfg.Size) {
 		if i == a.cfg.Self {
@@ -102,16 +120,20 @@ func (a *Acceptor) Status() Status {
 		for i := range Member(a.cfg.Size) {
 			missing = missing.plus(a.wanted(s, i))
 		}
-		if a.lost(a.cfg.Self, s) { // these lack our part until they are closed
+		if a.mayHaveForgotten(a.cfg.Self, s) { // these lack our part until they are closed
 			missing = missing.plus(s.unclosed())
 		}
 		st.MissingLists += missing.count()
+		st.ShelvedEpochs += s.shelved.count()
 	}
 	return st
 }
 
 // Stats is the cheap part of [Acceptor.Status].
 func (a *Acceptor) Stats() Stats { return a.stats }
+
+// DiskIsOld reports whether a peer has seen the disk hold more than it did when this boot began.
+func (a *Acceptor) DiskIsOld() bool { return a.own().Old }
 
 // Serving reports whether the acceptor takes new transactions.
 func (a *Acceptor) Serving() bool { return a.notice.Serving }
@@ -142,7 +164,8 @@ func (a *Acceptor) Inspect(id ID) View {
 	default:
 		v.Epoch = "open"
 	}
-	if e := a.epoch(id.Epoch); e != nil {
+	if e := a.peekAtEpoch(id.Epoch); e != nil {
+		v.Outcome, v.Why = e.outcome(id.Digest)
 		v.Promised, v.Accepted = e.promised(id.Digest), e.accepted(id.Digest)
 		if e.sealed() {
 			v.Epoch = "closing"

@@ -18,7 +18,7 @@ func TestASubmitInTheTurnThatLosesTheMajorityIsPassedOn(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(false)
+			w := newWorld(3)
 			a := w.process("A")
 			m := protocol.Submit{Ops: []protocol.Op{{Service: "port"}, {Service: "vessel"}}}
 			m.ID = protocol.Mint(a.acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)

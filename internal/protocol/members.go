@@ -18,38 +18,88 @@ func (s members) count() int        { return bits.OnesCount16(uint16(s)) }
 
 // A member is what we know of an acceptor in our group.
 type member struct {
-	session    *session  // nil while disconnected, and for ourselves
-	introduced bool      // Standing came from this session
-	Standing             // the latest heard, kept while it is away
-	position   Position  // the highest that it reported for that boot
+	session    *session // nil while disconnected, and for ourselves
+	introduced bool     // Standing came from this session
+	Standing            // the latest heard, kept while it is away
+
+	bootNumber uint64    // [Acceptor.bootsKnown] when we heard of that boot
 	untold     []*series // those whose tombstones it may lack
 
 	answeredAt   Time // when it last answered one of our phases
 	answeredUpTo Time // when the latest phase that it has answered began
 }
 
-func (m *member) descendsFrom(seat Boot) bool { return slices.Contains(m.Lineage, seat) }
+// holds reports whether the member's disk claims to hold the writes of a boot.
+func (m *member) holds(b Boot) bool { return m.Boot == b || slices.Contains(m.Lineage, b) }
 
 // greet begins a session with a member.
 func (a *Acceptor) greet(s *session) {
 	m := &a.group[s.Member]
 	m.session, m.introduced, m.untold = s, false, nil
-	a.net.Send(s.peer, Witness{a.disk.witness.all()})
-	a.net.Send(s.peer, a.group[a.cfg.Self].Standing)
-	for _, known := range a.live {
-		a.net.Send(s.peer, known.Series)
-	}
+	a.net.Send(s.peer, a.standing())
 	a.net.Send(s.peer, a.tombstones())
 }
 
 func (a *Acceptor) onStanding(from Member, standing Standing) {
+	if len(standing.Seen) == a.cfg.Size {
+		a.compareDisk(standing.Seen[a.cfg.Self])
+	}
 	m := &a.group[from]
 	if m.introduced && standing.Version <= m.Version {
 		return
 	}
+	if !m.introduced {
+		a.sendCatalog(from, standing.Informed)
+	}
+	if m.Boot != standing.Boot {
+		a.bootsKnown++
+		m.bootNumber = a.bootsKnown
+	}
 	m.Standing, m.introduced = standing, true
-	a.disk.witness.note(Position{Member: from, Boot: standing.Boot})
+	if seen := &a.disk.seen[from]; seen.Boot != standing.Boot {
+		*seen = Position{Boot: standing.Boot}
+		a.log(a.diskRecord())
+		a.restate()
+	}
 	a.retrySoon()
+}
+
+// sendCatalog includes the finished series for a new disk, which could otherwise take one of them
+// for a series that it has yet to hear of.
+func (a *Acceptor) sendCatalog(to Member, informed bool) {
+	known := a.history
+	if informed {
+		known = a.live
+	}
+	m := Catalog{Informed: a.own().Informed}
+	for _, s := range known {
+		m.Series = append(m.Series, s.Series)
+	}
+	a.send(to, m)
+}
+
+// onCatalog takes in a member's series. A new disk is informed once it has had them from F+1 others,
+// of whom F were informed themselves. It then knows of every series in which F+2 members have
+// decided anything, so it can have forgotten nothing that matters of any other.
+func (a *Acceptor) onCatalog(from Member, m Catalog) {
+	for _, s := range m.Series {
+		a.onSeries(from, s)
+	}
+	d := &a.disk
+	if d.catalogs.add(from); m.Informed {
+		d.informedCatalogs.add(from)
+	}
+	if !a.own().Informed && d.catalogs.count()+1 >= a.wide() && d.informedCatalogs.count() >= a.cfg.Size/2 {
+		a.own().Informed = true
+		a.log(a.diskRecord())
+		a.restate()
+	}
+}
+
+// joined reports whether we have heard from enough members to know which lists we lack.
+func (a *Acceptor) joined() bool {
+	heard := a.disk.catalogs.count() + 1
+	return heard >= a.wide() || a.own().Informed && heard > a.cfg.Size/2
 }
 
 func (a *Acceptor) reachable(i Member) bool {
@@ -70,6 +120,33 @@ func (a *Acceptor) reachableMembers() (set members) {
 		}
 	}
 	return set
+}
+
+// workingMembers leaves out those whose disks have stopped answering.
+func (a *Acceptor) workingMembers() (set members) {
+	for i := range Member(a.cfg.Size) {
+		if a.reachable(i) && !a.group[i].Stalled {
+			set.add(i)
+		}
+	}
+	return set
+}
+
+// recentlyReachableMembers adds those that have only just fallen silent. A member whose session has
+// ended is known to be gone, so it gets no such benefit of the doubt.
+func (a *Acceptor) recentlyReachableMembers() (set members) {
+	for i := range Member(a.cfg.Size) {
+		m := &a.group[i]
+		if a.reachable(i) || m.session != nil && m.introduced && a.now-m.session.suspectSince < isolationWait {
+			set.add(i)
+		}
+	}
+	return set
+}
+
+// hadMajorityJustNow reports whether our majority has only fallen silent, and only just.
+func (a *Acceptor) hadMajorityJustNow() bool {
+	return a.now-a.majorityAt < isolationWait && a.isMajority(a.recentlyReachableMembers())
 }
 
 func (a *Acceptor) isMajority(set members) bool { return set.count() > a.cfg.Size/2 }

@@ -30,23 +30,45 @@ type (
 	Prepare struct {
 		ID      ID
 		Op      Op
+		Roster  Roster
 		Retries uint8
 		Span    *Span
 	}
 
-	// Vote answers a Prepare. "Prepared" is the participant's proposal in ballot 0. A "no" is
-	// no proposal, because a restart or a second replica could contradict it: it only asks the
-	// coordinator to abort in a higher ballot.
+	// Vote answers a Prepare. "Prepared" and "vetoed" are final, and are the participant's proposal
+	// in ballot 0. Any other "no" could be contradicted after a restart, or by a second replica,
+	// so it only asks the coordinator to abort in a higher ballot.
 	Vote struct {
 		ID       ID
 		Service  string
 		Prepared bool
+		Vetoed   bool
+		Age      time.Duration // how long the participant had had the transaction when it was asked
 		Cause    Cause
 		Reason   string
 	}
 
 	// Ask requests a Decision, and the recovery of the transaction if nobody is driving it.
-	Ask struct{ ID ID }
+	Ask struct {
+		ID     ID
+		Roster Roster        // if the sender has it
+		Age    time.Duration // how long a participant has had the transaction
+	}
+
+	// Inquiry is a Phase1a or a Phase2a for a participant: it asks it to raise its register.
+	Inquiry struct {
+		ID      ID
+		Service string
+		Raise   Register
+	}
+
+	// Report answers an Inquiry with what is on the participant's disk.
+	Report struct {
+		ID      ID
+		Service string
+		State   PartState
+		Register
+	}
 
 	// Decision reports a saved outcome. It is a fact, so one acceptor's word is enough.
 	Decision struct {
@@ -73,9 +95,6 @@ type (
 
 	// Ping gives the link something to have acknowledged, so that it notices a dead peer.
 	Ping struct{}
-
-	// Witness reports how far acceptors' logs are known to have been synced.
-	Witness struct{ Positions []Position }
 )
 
 func (m *Submit) payloadBytes() (n int) {
@@ -108,7 +127,7 @@ type (
 		ID       ID
 		Promised Ballot
 		Accepted *Proposal
-		Sealed   bool // the epoch is being closed, which outranks every ballot here
+		Sealed   bool // somebody has begun to close the epoch
 		Driving  bool // the sender is coordinating the transaction, and expects to finish
 	}
 
@@ -133,20 +152,20 @@ type Proposal struct {
 
 // Between acceptors: Paxos for a whole epoch.
 type (
-	// Close1a seals an epoch against every per-transaction ballot, and every lower closing one.
+	// Close1a is a Phase1a for every transaction of an epoch.
 	Close1a struct {
 		Epoch  Epoch
 		Ballot Ballot
 	}
 
-	// Close1b answers a Close1a, and a Close2a that came too late. With no list accepted, it
-	// carries what was accepted for each transaction.
+	// Close1b answers a Close1a, and a Close2a that came too late. Between them, List and
+	// Contested say what was accepted for each transaction.
 	Close1b struct {
 		Epoch     Epoch
 		Promised  Ballot
-		Accepted  Ballot // zero if none
-		List      List   // the accepted list; or else the transactions accepted in ballot 0
-		Contested []Contested
+		Accepted  Ballot      // zero if none
+		List      List        // the accepted list; or else the transactions accepted in ballot 0
+		Contested []Contested // values that outrank List
 	}
 
 	// Close2a proposes a list.
@@ -178,7 +197,7 @@ type List struct {
 	Services  []string // at least every service that has a part in one of them
 }
 
-// Contested is a transaction's value that was accepted in a ballot above 0.
+// Contested is a transaction's accepted value, unless that is a commit in ballot 0.
 type Contested struct {
 	Digest  Digest
 	Ballot  Ballot
@@ -189,23 +208,32 @@ type Contested struct {
 type (
 	// Standing introduces a boot, and says what its disk is worth.
 	Standing struct {
-		Version uint64
-		Boot    Boot
-		Lineage []Boot // earlier boots, none of whose writes are known to be lost
-		Vouched bool   // witnesses have had their time to contradict the lineage
-		Stalled bool   // the disk has stopped answering
+		Version  uint64
+		Boot     Boot
+		Lineage  []Boot     // earlier boots whose writes the disk claims to hold
+		Informed bool       // the disk has been told of every series that is older than it
+		Old      bool       // a peer has seen the disk hold more than it does now
+		Stalled  bool       // the disk has stopped answering
+		Seen     []Position // what the sender last heard from each member
+	}
+
+	// Catalog is the series that the sender knows of. It answers a session's first Standing.
+	Catalog struct {
+		Informed bool // as in Standing
+		Series   []Series
 	}
 
 	// Series is what an acceptor knows of a series. Every field but Missing only ever grows.
 	Series struct {
-		ID      SeriesID
-		Seats   []Boot // for each member, its latest boot known to the opener
-		Reach   uint32 // no epoch from here on exists yet
-		Current uint32 // ids are no longer minted below this epoch
-		Expired uint32 // clients are no longer told outcomes below this epoch
-		Closed  Ranges // epochs for which the sender has stopped being an acceptor
-		Dropped Ranges // those whose list nobody needs any more
-		Missing Ranges // those whose list the sender has lost
+		ID       SeriesID
+		Seats    []Boot // for each member, its latest boot known to the opener
+		Rumoured []Boot // other boots, of members then away, that the opener's peers knew of
+		Reach    uint32 // no epoch from here on exists yet
+		Current  uint32 // ids are no longer minted below this epoch
+		Expired  uint32 // clients are no longer told outcomes below this epoch
+		Closed   Ranges // epochs for which the sender has stopped being an acceptor
+		Dropped  Ranges // those whose list nobody needs any more
+		Missing  Ranges // those whose list the sender has lost
 	}
 
 	// Extend asks an acceptor to save a series and its reach.
@@ -218,14 +246,15 @@ type (
 	}
 )
 
-// Only in the log, beside the Phase1a, Phase2a, Close1a, Close2a, Closed and Witness messages
+// Only in the log, beside the Phase1a, Phase2a, Close1a, Close2a and Closed messages
 // that the acceptor acted on.
 type (
 	// DiskRecord is the history of the disk that it is written on.
 	DiskRecord struct {
-		Boots  []Position    // the lineage with where each boot's log ended, then the current boot
-		Lost   []Boot        // boots already known to have lost writes
-		Uptime time.Duration // the sum over all boots: the only clock that outlives one
+		Boots    []Position    // the lineage with where each boot's log ended, then the current boot
+		Seen     []Position    // as in Standing
+		Informed bool          // likewise
+		Uptime   time.Duration // the sum over all boots: the only clock that outlives one
 	}
 
 	// SeriesRecord is a series with what its keeper needs to prune it.
@@ -234,8 +263,27 @@ type (
 		StoppedAt []Mark
 		ClosedAt  []Mark
 		Settled   []ServiceFloor
+		Shelved   Ranges // open epochs whose state is in the archive
+	}
+
+	// EpochRecord is all of an acceptor's state for an open epoch. It replaces the epoch's earlier records.
+	EpochRecord struct {
+		Epoch        Epoch
+		Shelved      bool // from here on the state is in the archive
+		Seal, Listed Ballot
+		List         List
+		Services     []string
+		Transactions []TransactionRecord
 	}
 )
+
+// A TransactionRecord is one transaction in an [EpochRecord].
+type TransactionRecord struct {
+	Digest  Digest
+	Roster  []uint32 // positions in the epoch's Services, if a commit was ever accepted
+	Outcome Outcome
+	Contest *Contest
+}
 
 // A ServiceFloor says that a service holds nothing below an epoch number.
 type ServiceFloor struct {
@@ -254,7 +302,8 @@ func (Floors) message()       {}
 func (Settled) message()      {}
 func (Leaving) message()      {}
 func (Ping) message()         {}
-func (Witness) message()      {}
+func (Inquiry) message()      {}
+func (Report) message()       {}
 func (Phase1a) message()      {}
 func (Phase1b) message()      {}
 func (Phase2a) message()      {}
@@ -266,8 +315,11 @@ func (Close2b) message()      {}
 func (Fetch) message()        {}
 func (Closed) message()       {}
 func (Standing) message()     {}
+func (Catalog) message()      {}
+func (Position) message()     {}
 func (Series) message()       {}
 func (Extend) message()       {}
 func (Extended) message()     {}
 func (DiskRecord) message()   {}
 func (SeriesRecord) message() {}
+func (EpochRecord) message()  {}

@@ -48,9 +48,16 @@ func (t *transcript) describe(m protocol.Message) string {
 	case protocol.Prepare:
 		return t.names[m.ID]
 	case protocol.Vote:
-		return t.names[m.ID] + when(m.Prepared, " prepared") + when(!m.Prepared, " no")
+		return t.names[m.ID] + when(m.Prepared, " prepared") + when(!m.Prepared, " no") + when(m.Vetoed, ", for good")
 	case protocol.Ask:
 		return t.names[m.ID]
+	case protocol.Inquiry:
+		return t.names[m.ID] + " " + t.register(m.Raise)
+	case protocol.Report:
+		if m.State == protocol.PartHeld {
+			return t.names[m.ID] + " held, " + t.register(m.Register)
+		}
+		return t.names[m.ID] + map[protocol.PartState]string{protocol.PartCommitted: " committed", protocol.PartVetoed: " vetoed", protocol.PartForgotten: " forgotten"}[m.State]
 	case protocol.Decision:
 		return fmt.Sprint(t.names[m.ID], " ", m.Outcome)
 	case protocol.Phase1a:
@@ -82,6 +89,13 @@ func (t *transcript) describe(m protocol.Message) string {
 
 func (t *transcript) ballot(b protocol.Ballot) string {
 	return fmt.Sprintf("ballot %d%s", b.Round, t.boots[b.Owner])
+}
+
+func (t *transcript) register(r protocol.Register) string {
+	if r.Accepted.IsZero() {
+		return t.ballot(r.Promised)
+	}
+	return fmt.Sprint(r.Outcome, " in ", t.ballot(r.Accepted), when(r.Promised != r.Accepted, ", promised "+t.ballot(r.Promised)))
 }
 
 func (t *transcript) proposal(p protocol.Proposal) string {

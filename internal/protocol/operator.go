@@ -1,6 +1,9 @@
 package protocol
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // An operator has two ways to end a wait. Neither overrules an outcome that the acceptors know.
 
@@ -17,9 +20,9 @@ func (a *Acceptor) GiveUp(now Time, id ID) {
 	}
 }
 
-// Once a majority of a series' disks are lost, the outcomes that they saved may be lost with them,
-// and [Acceptor.isQuorum] never holds there for a new ballot. Only the services' data and the
-// client's memory can then tell what became of a transaction, so only an operator can release its locks.
+// Once a majority of a series' disks are lost, the outcomes that they saved may be lost with them.
+// If F disks are left and every participant can be asked, the transactions that hold locks are still
+// decided. Otherwise no new ballot can find a quorum, and only an operator can release their locks.
 //
 // What the operator says is no decision. It goes to the participants alone, and nothing of it is
 // saved or repeated: a client that was once told an outcome is never told another.
@@ -33,8 +36,11 @@ func (a *Acceptor) undecidable(id ID) bool {
 	if a.reachableMembers().count() < a.cfg.Size {
 		return false
 	}
+	if c := a.coordination(id); c != nil && a.participantsCanDecide(c) {
+		return false
+	}
 	s := a.series[id.Epoch.Series]
-	if s == nil {
+	if s == nil || s.Seats == nil {
 		return true // a majority saved the series before the id was minted, so they are lost
 	}
 	// What a disk answered before it was lost still counts, so a phase 2 under way may yet end.
@@ -46,6 +52,14 @@ func (a *Acceptor) undecidable(id ID) bool {
 		return false
 	}
 	return a.ruined(s)
+}
+
+// participantsCanDecide reports whether a bare quorum is within reach.
+func (a *Acceptor) participantsCanDecide(c *coordination) bool {
+	away := func(name string) bool {
+		return a.services[name] == nil || a.services[name].routeUnderWay(a.now, c.id) == nil
+	}
+	return len(c.services) > 0 && !slices.ContainsFunc(c.services, away) && a.answersFrom(a.reachableMembers(), c.epoch.series).Majority()
 }
 
 // Force has the participants that are connected commit or abort an undecidable transaction. The

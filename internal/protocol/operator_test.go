@@ -20,17 +20,20 @@ func TestNothingIsForcedThatALostDisksAnswerMayYetDecide(t *testing.T) {
 	for name, answer := range map[string]func(*bench, ID){
 		"a ballot": func(b *bench, id ID) {
 			b.Connected(b.now, service, Identity{Role: RoleParticipant, Services: []string{"yard"}})
-			b.Receive(b.now, service, Ask{id})
+			b.Receive(b.now, service, Ask{ID: id})
 			b.log(b.diskRecord()) // our own answer waits for this
 			b.propose(b.coordination(id), *b.epoch(id.Epoch).accepted(id.Digest))
 			b.hear(1, 1, Phase2b{ID: id})
+			b.Disconnected(b.now, service)
 		},
 		"a closing": func(b *bench, id ID) {
 			b.hasten(b.epoch(id.Epoch))
 			b.run()
 			ballot := b.closing(id.Epoch).ballot
-			b.hear(1, 1, Close1b{Epoch: id.Epoch, Promised: ballot})
-			b.hear(1, 1, Close2b{id.Epoch, ballot})
+			for _, answer := range []Message{Close1b{Epoch: id.Epoch, Promised: ballot}, Close2b{id.Epoch, ballot}} {
+				b.hear(1, 1, answer)
+				b.hear(1, 2, answer)
+			}
 		},
 	} {
 		b := newBench()
@@ -45,20 +48,19 @@ func TestNothingIsForcedThatALostDisksAnswerMayYetDecide(t *testing.T) {
 	}
 }
 
-// The epochs of two lost disks stay open for good. That says nothing of those disks' successors.
-func TestEpochsThatNeverCloseLeaveLaterQuorumsWide(t *testing.T) {
+func TestAClosingUnderWayDoesNotEndOnTheWordOfLostDisks(t *testing.T) {
 	b := newBench()
-	b.twoLostDisks(func(ID) {})
-	later := &series{Series: Series{Seats: []Boot{b.disk.boot, 11, 12}}}
-	b.hear(1, 1, Standing{Version: 2, Boot: 21, Lineage: []Boot{11}, Vouched: true})
-	for b.now < 2*witnessWait {
+	var ballot Ballot
+	id := b.twoLostDisks(func(id ID) {
+		b.hasten(b.epoch(id.Epoch))
 		b.run()
-	}
-	var answers tally
-	b.count(&answers, later, 0)
-	b.count(&answers, later, 1)
-	if b.isQuorum(answers, later) {
-		t.Error("a restarted member's disk was trusted, with the third member there to ask")
+		ballot = b.closing(id.Epoch).ballot
+		b.hear(1, 1, Close1b{Epoch: id.Epoch, Promised: ballot})
+	})
+	b.hear(1, 2, Close1b{Epoch: id.Epoch, Promised: ballot})
+	b.run()
+	if m, ok := took[Close2a](b); ok {
+		t.Errorf("it proposed %+v", m)
 	}
 }
 
@@ -68,10 +70,40 @@ func TestALookupThatCanNeverEndIsNotTakenUp(t *testing.T) {
 	b := newBench()
 	id := b.twoLostDisks(func(ID) {})
 	b.Connected(b.now, client, Identity{Role: RoleClient})
-	b.Receive(b.now, client, Ask{id})
+	b.Receive(b.now, client, Ask{ID: id})
 	b.Disconnected(b.now, client)
 	b.run()
 	if _, pending := b.Pending(b.now, 0, 1); pending > 0 {
 		t.Error("it is pending for good, though no service holds it")
+	}
+}
+
+func TestAMemberCountsOnceAndAsWhatItWasWhenItAnswered(t *testing.T) {
+	b := newBench()
+	s := &series{Series: Series{Seats: []Boot{b.disk.boot, 1, 2}}}
+	answers := b.newTally()
+	b.count(&answers, s, 1)
+	b.hear(1, 1, Standing{Version: 1, Boot: 11})
+	b.count(&answers, s, 1)
+	if got := b.answers(answers, s); got.Seated != 1 || got.Unseated+got.Lost != 0 {
+		t.Errorf("a seated boot and its emptied successor count as %+v", got)
+	}
+}
+
+// Member 1 may have promised and then lost its disk. With member 2's loss that makes two.
+func TestABootThatIsYoungerThanAPhaseDoesNotCountInIt(t *testing.T) {
+	b := newBench()
+	s := Series{ID: SeriesID(GroupID(1).Acceptor(1))<<48 | 1, Seats: []Boot{b.disk.boot, 1, 2}, Reach: 4}
+	b.hear(1, 1, s)
+	id := ID{Epoch: Epoch{Series: s.ID}}
+	c := b.newCoordination(b.openEpoch(id.Epoch), id)
+	b.beginBallot(c)
+	b.run()
+	first := c.proposal.Ballot
+	b.hear(1, 1, Phase1b{ID: id, Promised: first})
+	b.hear(1, 2, Standing{Version: 1, Boot: 12})
+	b.hear(1, 2, Phase1b{ID: id, Promised: first})
+	if m, ok := took[Phase2a](b); ok {
+		t.Errorf("it proposed %+v on a promise from before the loss", m)
 	}
 }

@@ -15,11 +15,14 @@ type Part struct {
 // reports back through the [Participant] method named.
 type Store interface {
 	// Prepare reports to [Participant.Prepared].
-	Prepare(part Part, payload []byte, priority uint64, span *Span)
+	Prepare(part Part, payload []byte, roster Roster, priority uint64, span *Span)
 	// Interrupt says that a running Prepare's vote no longer matters.
 	Interrupt(Part)
 	// Finish commits or aborts a part if it is held, and reports to [Participant.Finished].
 	Finish(Part, Outcome)
+	// Recover vetoes a part that is not held, raises the register of one that is, and reports to
+	// [Participant.Recovered]. It may run beside another job for the same part.
+	Recover(part Part, raise Register)
 	// Sync makes the jobs that have reported durable, and reports to [Participant.Synced].
 	Sync()
 	// Review raises the given floors, lists what is held, and reports to [Participant.Reviewed].
@@ -36,12 +39,26 @@ type Participant struct {
 	schedule timers[*enlistment]
 	leaving  bool
 
-	unsynced []*share // prepared since the running Sync began
-	syncing  []*share // prepared before it
+	recovering map[Part]*recoveryJob
+
+	unsynced answers // finished since the running Sync began
+	syncing  answers // finished before it
 	inSync   bool
 	doubted  bool // a job has failed, and only a Sync can say whether the store has for good
 
 	settlement
+}
+
+// answers is what may be sent once a sync has covered it.
+type answers struct {
+	prepared []*share
+	findings []finding
+}
+
+func (a *answers) empty() bool { return len(a.prepared) == 0 && len(a.findings) == 0 }
+
+func (a *answers) clear() {
+	a.prepared, a.findings = slices.Delete(a.prepared, 0, len(a.prepared)), slices.Delete(a.findings, 0, len(a.findings))
 }
 
 // An enlistment is one transaction at a participant.
@@ -49,6 +66,8 @@ type enlistment struct {
 	timer
 	route
 	id      ID
+	roster  Roster // nil until the store has given it back, for a part that was found there
+	since   Time
 	outcome Outcome
 	shares  []*share
 }
@@ -60,6 +79,10 @@ type share struct {
 	state   shareState
 	askers  members // coordinators that are owed the vote
 	vote    *Vote
+	no      *Why          // while vetoing
+	age     time.Duration // of the transaction here, when the vote was last asked for
+
+	interrupted bool
 }
 
 type shareState uint8
@@ -67,6 +90,7 @@ type shareState uint8
 const (
 	preparing shareState = iota // the store is working
 	syncing                     // prepared, but not yet durable
+	vetoing                     // not prepared, and that is being made final
 	waiting                     // for the outcome, having voted or been found in the store
 	finishing                   // the store is applying the outcome
 	stuck                       // and failed to, so it will be asked again
@@ -80,7 +104,7 @@ const (
 // NewParticipant returns a participant in groups of the given size. onVote, if not nil, is told
 // of each vote before it is first sent.
 func NewParticipant(size int, net Network, store Store, onVote func(part Part, prepared bool)) *Participant {
-	p := &Participant{store: store, onVote: onVote, pending: map[ID]*enlistment{}}
+	p := &Participant{store: store, onVote: onVote, pending: map[ID]*enlistment{}, recovering: map[Part]*recoveryJob{}}
 	p.contacts = newContacts(size, net, p.reroute)
 	return p
 }
@@ -104,6 +128,10 @@ func (p *Participant) Receive(now Time, from Peer, m Message) {
 		if sender.Group() == m.ID.Epoch.Series.Group() {
 			p.onPrepare(sender, m)
 		}
+	case Inquiry:
+		if sender.Group() == m.ID.Epoch.Series.Group() {
+			p.onInquiry(sender, m)
+		}
 	case Decision:
 		p.onDecision(m)
 	case Floors:
@@ -125,7 +153,7 @@ func (p *Participant) find(part Part) *share {
 func (p *Participant) add(part Part, state shareState) *share {
 	tx := p.pending[part.ID]
 	if tx == nil {
-		tx = &enlistment{route: route{at: nobody}, id: part.ID}
+		tx = &enlistment{route: route{at: nobody}, id: part.ID, since: p.now}
 		p.pending[part.ID] = tx
 		p.schedule.set(tx, p.now+askInterval)
 	}
@@ -152,18 +180,26 @@ func (p *Participant) onPrepare(from AcceptorID, m Prepare) {
 		if s == nil {
 			s = p.add(part, preparing)
 		}
-		s.state = preparing
-		p.store.Prepare(part, m.Op.Payload, m.ID.priority(m.Retries), m.Span)
+		s.state, s.interrupted, s.tx.roster = preparing, false, m.Roster
+		p.store.Prepare(part, m.Op.Payload, m.Roster, m.ID.priority(m.Retries), m.Span)
 		if s.tx.outcome != Undecided { // no further Decision will come to do it
-			p.store.Interrupt(part)
+			p.interrupt(s)
 		}
 	}
 	s.askers.add(from.Member())
+	s.age = p.now - s.tx.since
 	if s.vote != nil {
 		p.sendVote(s)
 	}
 	if s.tx.outcome == Undecided {
 		p.moveTo(&s.tx.route, from)
+	}
+}
+
+func (p *Participant) interrupt(s *share) {
+	if !s.interrupted {
+		s.interrupted = true
+		p.store.Interrupt(s.part())
 	}
 }
 
@@ -175,7 +211,7 @@ func (p *Participant) Prepared(now Time, part Part, no *Why) {
 	switch {
 	case no == nil && s.tx.outcome != Aborted:
 		s.state = syncing
-		p.unsynced = append(p.unsynced, s)
+		p.unsynced.prepared = append(p.unsynced.prepared, s)
 	case no == nil:
 		p.cast(s, Vote{Cause: Abandoned})
 	case no.Cause == Stale:
@@ -184,24 +220,36 @@ func (p *Participant) Prepared(now Time, part Part, no *Why) {
 		p.remove(s)
 	default:
 		p.doubted = p.doubted || no.Cause == Failed
-		p.cast(s, Vote{Cause: no.Cause, Reason: no.Reason[:min(len(no.Reason), MaxReasonBytes)]})
+		if s.state, s.no = vetoing, no; s.tx.outcome == Undecided {
+			p.recover(part, Register{}, 0)
+		} else {
+			p.castNo(s, false)
+		}
 	}
+}
+
+func (p *Participant) castNo(s *share, vetoed bool) {
+	p.cast(s, Vote{Vetoed: vetoed, Cause: s.no.Cause, Reason: s.no.Reason[:min(len(s.no.Reason), MaxReasonBytes)]})
 }
 
 // SyncBegan says that the [Store.Sync] asked for earlier has only now begun, and so also covers
 // the jobs that have reported since. It is optional, and saves those a whole sync.
 func (p *Participant) SyncBegan() {
-	p.syncing = append(p.syncing, p.unsynced...)
-	p.unsynced = slices.Delete(p.unsynced, 0, len(p.unsynced))
+	p.syncing.prepared = append(p.syncing.prepared, p.unsynced.prepared...)
+	p.syncing.findings = append(p.syncing.findings, p.unsynced.findings...)
+	p.unsynced.clear()
 }
 
 // Synced takes the result of [Store.Sync].
 func (p *Participant) Synced(now Time) {
 	p.now, p.inSync = now, false
-	for _, s := range p.syncing {
+	for _, s := range p.syncing.prepared {
 		p.cast(s, Vote{Prepared: true})
 	}
-	p.syncing = slices.Delete(p.syncing, 0, len(p.syncing))
+	for _, f := range p.syncing.findings {
+		p.report(f)
+	}
+	p.syncing.clear()
 	p.settleSynced()
 }
 
@@ -218,12 +266,18 @@ func (p *Participant) cast(s *share, v Vote) {
 }
 
 func (p *Participant) sendVote(s *share) {
-	for m := range Member(p.size) {
-		if s.askers.has(m) {
-			p.send(s.tx.id.Epoch.Series.Group().Acceptor(m), *s.vote)
+	s.vote.Age = s.age
+	p.sendToEach(s.askers, s.tx.id, *s.vote)
+	s.askers = 0
+}
+
+// sendToEach sends to some members of a transaction's group.
+func (p *Participant) sendToEach(set members, id ID, m Message) {
+	for i := range Member(p.size) {
+		if set.has(i) {
+			p.send(id.Epoch.Series.Group().Acceptor(i), m)
 		}
 	}
-	s.askers = 0
 }
 
 // onDecision ignores a transaction that we know nothing of. If its Prepare is yet to come, the
@@ -243,7 +297,7 @@ func (p *Participant) onDecision(m Decision) {
 		if s.state == waiting {
 			p.finish(s)
 		} else if s.state == preparing {
-			p.store.Interrupt(s.part())
+			p.interrupt(s)
 		}
 	}
 }
@@ -289,9 +343,11 @@ func (p *Participant) reroute() {
 
 func (p *Participant) askNext(tx *enlistment) {
 	if p.moveOn(&tx.route, tx.id.Epoch.Series) {
-		p.send(tx.at, Ask{tx.id})
+		p.send(tx.at, p.ask(tx))
 	}
 }
+
+func (p *Participant) ask(tx *enlistment) Ask { return Ask{tx.id, tx.roster, p.now - tx.since} }
 
 // wake goes on asking for an outcome. No timer ever releases a lock.
 func (p *Participant) wake(tx *enlistment) {
@@ -299,12 +355,20 @@ func (p *Participant) wake(tx *enlistment) {
 	if tx.outcome == Undecided && p.stranded(tx.route) {
 		p.askNext(tx)
 	} else if tx.outcome == Undecided {
-		p.askAround(&tx.route, tx.id)
+		p.askAround(&tx.route, p.ask(tx))
 	}
 	for _, s := range tx.shares {
 		if s.state == stuck {
 			p.finish(s)
 		}
+	}
+	p.fetchRoster(tx)
+}
+
+// fetchRoster asks the store for the roster of a transaction that was found there.
+func (p *Participant) fetchRoster(tx *enlistment) {
+	if part := tx.shares[0].part(); tx.roster == nil && tx.outcome == Undecided && p.recovering[part] == nil {
+		p.recover(part, Register{}, 0)
 	}
 }
 
@@ -313,7 +377,7 @@ func (p *Participant) Tick(now Time) Time {
 	p.now = now
 	p.schedule.fire(now, p.wake)
 	reviewDue := p.review()
-	if !p.inSync && (len(p.unsynced) > 0 || p.unsyncedClaim != nil || p.doubted) {
+	if !p.inSync && (!p.unsynced.empty() || p.unsyncedClaim != nil || p.doubted) {
 		p.inSync, p.doubted = true, false
 		p.syncing, p.unsynced = p.unsynced, p.syncing
 		p.syncingClaim, p.unsyncedClaim = p.unsyncedClaim, nil

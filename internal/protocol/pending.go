@@ -14,7 +14,7 @@ type Progress struct {
 	Ballot Ballot // in the last two
 
 	Prepared []string // the services known to hold their parts
-	Awaited  []string // while voting, those that owe a vote
+	Awaited  []string // those that owe a vote, or an answer in place of an acceptor that is away
 	Unheard  []Member // later, the acceptors that owe an answer
 }
 
@@ -35,11 +35,14 @@ func (a *Acceptor) Pending(now Time, atLeast time.Duration, most int) (oldest []
 
 func (a *Acceptor) progress(now Time, c *coordination) Progress {
 	p := Progress{ID: c.id, Age: max(now-c.enteredAt, 0), Phase: c.phase.String(), Ballot: c.proposal.Ballot}
-	for i, part := range c.parts {
+	for i, name := range c.services {
 		if c.prepared&(1<<i) != 0 {
-			p.Prepared = append(p.Prepared, part.Service)
-		} else if c.phase == voting && c.deferred&(1<<i) == 0 {
-			p.Awaited = append(p.Awaited, part.Service)
+			p.Prepared = append(p.Prepared, name)
+		}
+		owesVote := c.phase == voting && (c.prepared|c.deferred)&(1<<i) == 0
+		owesReport := c.inquiring && c.driving() && c.reported&(1<<i) == 0
+		if owesVote || owesReport {
+			p.Awaited = append(p.Awaited, name)
 		}
 	}
 	for m := range Member(a.cfg.Size) {

@@ -1,26 +1,36 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// Ballots above 0 are for aborting: after a "no", at the vote deadline, or when somebody asks
-// about a transaction that nobody is driving. Two acceptors that both run ballots can preempt
-// each other for ever, so one that did not hear the "no" itself looks before it leaps:
+// A higher ballot begins at the vote deadline, after a "no" that is not final, when somebody asks
+// about a transaction that nobody is driving, or when ballot 0 cannot find a quorum. Two acceptors
+// that both run ballots can preempt each other for ever, so one that may have a rival looks first:
 //
 //	probing --a rival is driving, or a resubmission may come--> yielding --> probing ...
 //	   |----the highest ballot has a value: help it along-----> accepting
 //	   '----otherwise-----------------------------------------> promising --> accepting
 //
-// None of that is needed for safety, which is the usual rule in [Acceptor.proposeSafeValue].
+// None of that is needed for safety, which rests on [coordination.safeValue] and package quorum.
 
 // recovery is the part of a coordination that a quiet transaction never uses.
 type recovery struct {
-	highest      Ballot    // the highest ballot seen or used
-	best         *Proposal // accepted in the highest ballot, among this phase's replies
-	rival        bool      // one of this phase's replies came from somebody driving
-	patientUntil Time      // rivals are left alone until then
-	outbidAt     Time      // when we last heard of a higher ballot
-	graceUntil   Time      // a resubmission is awaited until then
-	waits        uint8
+	highest     Ballot    // the highest ballot seen or used
+	best        *Proposal // accepted in the highest ballot, among this phase's replies
+	rival       bool      // one of this phase's replies came from somebody driving
+	sealed      bool      // or from somebody who has begun to close the epoch
+	sealedUntil Time      // that closing is left alone until then
+	outbidAt    Time      // when we last heard of a higher ballot
+	graceUntil  Time      // a resubmission is awaited until then
+	waits       uint8
+
+	// The participants' share in a ballot; see inquire.go.
+	inquiring    bool
+	reported     uint64   // bit i is set once services[i] has answered in this phase
+	bestReported Register // the highest proposal among those answers
+	evidence
 }
 
 const (
@@ -30,6 +40,16 @@ const (
 
 	// rivalPatience is how long a rival may take over its ballot.
 	rivalPatience = 500 * time.Millisecond
+
+	// closingPatience is how long a transaction waits for the closing of its epoch to decide it.
+	closingPatience = time.Second
+
+	// unwantedAfter ends a recovery that nobody has asked about for so long. Whoever is waiting
+	// asks some member every second, and each in turn.
+	unwantedAfter = 6 * time.Second
+
+	// maxAdopted bounds the unknown epochs that one session can have us open.
+	maxAdopted = 64
 
 	// maxCoordinations bounds recoveries too. Those who are ignored ask again.
 	maxCoordinations = 1 << 16
@@ -52,33 +72,70 @@ func (a *Acceptor) tell(to *session, id ID) bool {
 	return true
 }
 
-func (a *Acceptor) onAsk(from *session, id ID) {
-	if a.tell(from, id) {
+func (a *Acceptor) onAsk(from *session, m Ask) {
+	if a.tell(from, m.ID) {
 		return
 	}
-	c := a.coordination(id)
+	c, services := a.coordination(m.ID), a.certify(from, m.ID, m.Roster)
 	if c == nil {
-		e := a.openEpoch(id.Epoch)
-		if e == nil || a.coordinations.Len() >= maxCoordinations {
+		e := a.epochToRecoverIn(from, m.ID.Epoch, services != nil)
+		if e == nil {
 			return
 		}
-		if from.Role == RoleClient && a.ruined(e.series) {
-			return // it would never end, and only a participant has a lock to show to the operator
-		}
-		c = a.newCoordination(e, id)
-		c.graceUntil = a.now + 4*a.roundTrip() + resubmitGrace*time.Duration(1+a.rank(id.Epoch.Series))
+		c = a.newCoordination(e, m.ID)
+		c.graceUntil = a.now + 4*a.roundTrip() + resubmitGrace*time.Duration(1+a.rank(m.ID.Epoch.Series))
 		a.probe(c)
 	}
+	a.join(c, from, services)
+	if from.Role == RoleParticipant && slices.ContainsFunc(c.services, from.has) {
+		a.noteAge(c, m.Age)
+	}
+}
+
+// epochToRecoverIn returns nil if we will not take up a request to recover a transaction.
+func (a *Acceptor) epochToRecoverIn(from *session, name Epoch, hasRoster bool) *epoch {
+	if a.coordinations.Len() >= maxCoordinations {
+		return nil
+	}
+	e := a.openEpoch(name)
+	switch {
+	case e == nil && hasRoster:
+		from.adopted = slices.DeleteFunc(from.adopted, func(x Epoch) bool { return !a.unheardOf(x) })
+		if len(from.adopted) >= maxAdopted || !a.unheardOf(name) {
+			return nil
+		}
+		from.adopted = append(from.adopted, name)
+		return a.adoptEpoch(name)
+	case e != nil && !hasRoster && from.Role == RoleClient && a.ruined(e.series):
+		return nil // it would never end, and only a participant has a lock to show to the operator
+	}
+	return e
+}
+
+// certify returns the participants in a roster, if it is the transaction's and the sender's
+// credential gives it a part in that.
+func (a *Acceptor) certify(from *session, id ID, roster Roster) []string {
+	services := roster.Services(id)
+	forbidden := func(name string) bool { return from.LookupsOnly || len(from.Services) > 0 && !from.has(name) }
+	if from.Role == RoleParticipant && !slices.ContainsFunc(services, from.has) || from.Role == RoleClient && slices.ContainsFunc(services, forbidden) {
+		return nil
+	}
+	return services
+}
+
+// join adds somebody who waits for the outcome, and who may have told us the participants.
+func (a *Acceptor) join(c *coordination, from *session, services []string) {
 	c.watch(from.peer)
+	c.wantedAt = a.now
+	if len(c.services) == 0 {
+		c.services = services
+	}
 }
 
 // probe asks every acceptor for its state, with a ballot that promises nothing.
 func (a *Acceptor) probe(c *coordination) {
-	if c.patientUntil == 0 {
-		c.patientUntil = a.now + a.cfg.VoteDeadline + rivalPatience
-	}
-	c.begin(probing, a.now)
-	c.best, c.rival = nil, false
+	a.begin(c, probing)
+	c.best, c.rival, c.sealed = nil, false, false
 	a.broadcast(Phase1a{ID: c.id}, ^a.reachableMembers())
 	a.coordinations.set(c, a.now+2*a.roundTrip()+a.backOff(c))
 }
@@ -88,26 +145,25 @@ func (a *Acceptor) onPhase1b(from Member, m Phase1b) {
 	if c == nil || c.phase == voting || c.phase == yielding {
 		return
 	}
-	if c.highest.Less(m.Promised) {
-		c.highest, c.outbidAt = m.Promised, a.now
+	if len(c.services) == 0 && m.Accepted != nil {
+		c.services = m.Accepted.Votes.Services
 	}
-	switch {
-	case m.Sealed:
-		a.stats.MetSeal++
-		a.hasten(c.epoch)
-		a.yield(c, a.now+a.backOff(c))
+	switch ballot := c.proposal.Ballot; {
+	case c.phase == probing:
+		a.noteBallot(c, m.Promised)
+	case ballot.Less(m.Promised):
+		a.preempted(c, m.Promised)
 		return
-	case c.phase != probing && c.proposal.Ballot.Less(m.Promised):
-		a.stats.Preempted++
-		c.patientUntil = a.now + rivalPatience
-		a.yield(c, a.now+a.jitter(a.backOff(c)))
+	case c.phase == accepting && ballot.IsZero() && m.Accepted != nil && m.Accepted.Votes.Outcome() != c.proposal.Votes.Outcome():
+		a.leaveBallotZero(c)
 		return
-	case c.phase == accepting, c.phase == promising && m.Promised != c.proposal.Ballot:
+	case c.phase == accepting, m.Promised != ballot:
 		return // an answer to an earlier question
 	}
-	if m.Accepted != nil && (c.best == nil || c.best.Ballot.Less(m.Accepted.Ballot)) {
+	if m.Accepted != nil && m.Accepted.outranks(c.best) {
 		c.best = m.Accepted
 	}
+	c.sealed = c.sealed || m.Sealed
 	c.rival = c.rival || m.Driving && from != a.cfg.Self
 	a.answered(c, from)
 	if c.phase == promising {
@@ -117,6 +173,26 @@ func (a *Acceptor) onPhase1b(from Member, m Phase1b) {
 	}
 }
 
+// outranks orders accepted proposals. Ballot 0 has two values only if a higher ballot has aborted
+// the transaction, or if a service vetoed a part that it had lost, and then its commit came first.
+func (p *Proposal) outranks(other *Proposal) bool {
+	return other == nil || other.Ballot.Less(p.Ballot) || other.Ballot == p.Ballot && p.Votes.Outcome() == Committed
+}
+
+func (a *Acceptor) noteBallot(c *coordination, b Ballot) {
+	if c.highest.Less(b) {
+		c.highest, c.outbidAt = b, a.now
+	}
+}
+
+// preempted leaves a rival time to finish a higher ballot.
+func (a *Acceptor) preempted(c *coordination, by Ballot) {
+	a.stats.Preempted++
+	a.noteBallot(c, by)
+	c.deadline = a.now
+	a.yield(c, a.now+a.jitter(a.backOff(c)))
+}
+
 func (a *Acceptor) concludeProbe(c *coordination) {
 	switch {
 	case !a.isMajority(c.tally.heard) && c.due <= a.now:
@@ -124,21 +200,41 @@ func (a *Acceptor) concludeProbe(c *coordination) {
 		a.broadcast(Phase1a{ID: c.id}, a.noUseAsking(c))
 		a.coordinations.set(c, a.now+a.backOff(c))
 	case !a.isMajority(c.tally.heard):
+	case c.sealed && a.leaveToClosing(c):
+		a.stats.MetSeal++
+		a.hasten(c.epoch)
+		a.yield(c, a.now+a.backOff(c))
 	case a.rivalNeedsTime(c):
 		a.stats.Yielded++
 		a.yield(c, a.now+a.backOff(c))
-	case c.best != nil && c.best.Ballot == c.highest:
-		// A ballot has only one value, so anybody may repeat its Phase2a.
+	case c.best != nil && c.best.Ballot == c.highest && (!c.highest.IsZero() || c.best.Votes.Outcome() == Aborted || a.canDecideIn(c.epoch.series)):
+		// Anybody may repeat a Phase2a.
 		a.stats.Helped++
-		a.propose(c, *c.best)
-	case c.rival && a.now < c.patientUntil:
+		p := *c.best
+		c.forgottenFirst = false
+		p.Votes.Services = c.services
+		a.propose(c, p)
+	case c.rival && a.now < c.deadline+rivalPatience:
 		a.stats.Yielded++
 		a.yield(c, a.now+a.backOff(c))
 	case len(c.parts) == 0 && a.now < c.graceUntil:
 		a.yield(c, c.graceUntil)
+	case len(c.services) == 0 && !a.canGoWide(c.epoch.series):
+		// Without the participants our ballot could not finish, and would only disturb one that can.
+		a.stats.AwaitedWide++
+		a.yield(c, a.now+a.backOff(c))
 	default:
 		a.beginBallot(c)
 	}
+}
+
+// leaveToClosing reports whether a transaction should wait for the closing of its epoch, rather
+// than outbid it.
+func (a *Acceptor) leaveToClosing(c *coordination) bool {
+	if c.sealedUntil == 0 {
+		c.sealedUntil = a.now + closingPatience
+	}
+	return len(c.services) == 0 || a.canGoWide(c.epoch.series) && a.now < c.sealedUntil
 }
 
 func (a *Acceptor) yield(c *coordination, until Time) {
@@ -149,6 +245,11 @@ func (a *Acceptor) yield(c *coordination, until Time) {
 // abort gives up on the votes. The transaction may still commit, if another coordinator got them.
 func (a *Acceptor) abort(c *coordination, why Why) {
 	c.why = why
+	a.leaveBallotZero(c)
+}
+
+func (a *Acceptor) leaveBallotZero(c *coordination) {
+	c.deadline = a.now
 	if c.epoch.promised(c.id.Digest).IsZero() {
 		a.beginBallot(c)
 	} else {
@@ -159,26 +260,33 @@ func (a *Acceptor) abort(c *coordination, why Why) {
 // beginBallot begins phase 1.
 func (a *Acceptor) beginBallot(c *coordination) {
 	a.stats.Ballots++
+	if c.sealed {
+		a.stats.ClosingsOutbid++
+	}
 	if a.cfg.OnBallot != nil {
 		a.cfg.OnBallot(c.id)
 	}
 	c.highest = Ballot{c.highest.Round + 1, a.disk.boot}
-	c.begin(promising, a.now)
-	c.proposal, c.best = Proposal{Ballot: c.highest}, nil
-	a.broadcast(Phase1a{c.id, c.highest}, 0)
-	a.coordinations.set(c, a.now+a.overdue(retryInterval))
+	a.begin(c, promising)
+	c.proposal, c.best, c.bestReported = Proposal{Ballot: c.highest}, nil, Register{}
+	a.request(c, Phase1a{c.id, c.highest})
 }
 
-// proposeSafeValue ends phase 1. If anything was chosen in a lower ballot, a member of our
-// quorum accepted it, and every proposal since has repeated it: so the highest one reported is
-// that value. Only if none is reported are the instances free.
-func (a *Acceptor) proposeSafeValue(c *coordination) {
+// proposeValue ends phase 1.
+func (a *Acceptor) proposeValue(c *coordination, value Outcome) {
 	votes := c.votes()
-	if c.best != nil {
+	if c.best != nil && c.best.Votes.Outcome() == value {
 		a.stats.Adopted++
 		votes = c.best.Votes
+		votes.Services = c.services
 	}
-	a.propose(c, Proposal{c.proposal.Ballot, votes})
+	if value == Committed && len(c.services) == 0 {
+		// It came from a list. A commit must name its services, or a later list could leave them out.
+		a.probe(c)
+		return
+	}
+	c.forgottenFirst = c.forgotten
+	a.propose(c, Proposal{c.proposal.Ballot, votes.with(value)})
 }
 
 // jitter returns between half of d and all of it.

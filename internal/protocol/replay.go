@@ -7,22 +7,19 @@ import (
 
 // Founding is the first record in the log of a member that the cluster was created with. A log
 // that starts without it belongs to a member that has lost its disk.
-func Founding(self Member) Message { return DiskRecord{Boots: []Position{{Member: self}}} }
+func Founding() Message { return DiskRecord{Boots: []Position{{}}, Informed: true} }
 
 // Replay gives the acceptor the next record of its log.
 func (a *Acceptor) Replay(index uint64, record Message) {
 	a.written = index
 	switch r := record.(type) {
 	case DiskRecord:
-		a.disk.lineage, a.disk.lost, a.disk.uptimeBase = slices.Clone(r.Boots), r.Lost, r.Uptime
+		a.disk.lineage, a.disk.uptimeBase, a.own().Informed = slices.Clone(r.Boots), r.Uptime, r.Informed
+		copy(a.disk.seen, r.Seen)
 	case SeriesRecord:
 		a.restoreSeries(r)
 	case Layout:
 		a.learnLayout(r)
-	case Witness:
-		for _, p := range r.Positions {
-			a.disk.witness.note(p)
-		}
 	default:
 		a.apply(record)
 	}
@@ -42,11 +39,13 @@ func (a *Acceptor) apply(record Message) {
 	case Close2a:
 		e := a.loggedEpoch(r.Epoch)
 		e.seal, e.sealedAt, e.listed, e.list = higher(e.seal, r.Ballot), a.now, r.Ballot, r.List
+	case EpochRecord:
+		a.applyEpochRecord(r)
 	case Closed:
 		a.storage.PutList(r.Epoch, r.List)
 		s := a.seriesNamed(r.Epoch.Series)
 		s.Closed, s.Missing = s.Closed.plus(only(r.Epoch.Number)), s.Missing.minus(only(r.Epoch.Number))
-		s.closedOneAt = a.now
+		s.shelved, s.closedOneAt = s.shelved.minus(only(r.Epoch.Number)), a.now
 		if e := a.epoch(r.Epoch); e != nil {
 			a.free(e, r.List.outcome)
 		}
@@ -70,26 +69,31 @@ func (a *Acceptor) Start(now Time, archiveLost bool) {
 	d := &a.disk
 	if n := len(d.lineage); n > 0 {
 		d.lineage[n-1].Index = a.written
-		d.disown(max(0, n-maxLineage))
+		d.lineage = d.lineage[max(0, n-maxLineage):]
 	}
 	d.boot = Boot(a.cfg.Rand.Uint64() | 1)
 	d.uptimeBase -= now
-	d.isolatedAt, d.wideAt = now, now
+	d.isolatedAt = now
 
-	own := &a.group[a.cfg.Self]
-	own.Boot = d.boot
-	for _, p := range d.lineage {
-		own.Lineage = append(own.Lineage, p.Boot)
-	}
 	for _, s := range a.history {
-		assert(len(s.Seats) == a.cfg.Size, "a series is logged before its epochs, and again before the log is trimmed")
+		assert(len(s.Seats) == a.cfg.Size || s.Reach == 0, "a series is logged before its epochs, and again before the log is trimmed")
 		s.advancedAt, s.closedOneAt = now, now
 		if archiveLost {
 			a.findMissing(s)
 		}
+		for _, e := range slices.Clone(s.open) {
+			if s.has().has(e.name.Number) { // it was opened again for want of a list that the replay has put back
+				a.forget(e)
+			}
+		}
 		for _, r := range s.Dropped {
 			a.storage.DropLists(s.ID, r)
 		}
+	}
+	own := a.own()
+	own.Boot = d.boot
+	for _, p := range d.lineage {
+		own.Lineage = append(own.Lineage, p.Boot)
 	}
 	for _, svc := range a.services {
 		svc.detachedAt = now
@@ -100,10 +104,15 @@ func (a *Acceptor) Start(now Time, archiveLost bool) {
 // findMissing looks for each list rather than give them all up. The replay has just put some
 // back, and after a crash before the archive's first flush those are the only copies anywhere.
 func (a *Acceptor) findMissing(s *series) {
+	missing := s.Missing.count()
 	for _, r := range s.Closed.minus(s.Dropped).minus(s.Missing) {
 		for n := r.From; n < r.To; n++ {
 			a.list(Epoch{s.ID, n})
 		}
+	}
+	// Lists and shelved epochs stand for promises and acceptances, so to lose one is to lose the disk.
+	if gone := s.shelved.minus(s.reshelved); len(gone) > 0 || s.Missing.count() > missing {
+		s.shelved, a.disk.lineage = s.shelved.minus(gone), nil
 	}
 }
 
@@ -116,18 +125,19 @@ func (a *Acceptor) Checkpoint(now Time) (keepFrom uint64) {
 	a.now = now
 	a.log(a.diskRecord())
 	keepFrom = a.written
-	a.log(Witness{a.disk.witness.all()})
 	if len(a.layout.Groups) > 0 {
 		a.log(a.layout)
 	}
 	copied := 0
 	for _, s := range a.history {
 		a.log(s.record())
-		for _, e := range s.open {
+		for _, e := range slices.Clone(s.open) {
 			if a.written-e.logFrom > a.cfg.Epochs.LogRecords && copied < maxCopiedForward {
 				a.copyForward(e)
 				copied++
 			}
+		}
+		for _, e := range s.open {
 			keepFrom = min(keepFrom, e.logFrom)
 		}
 	}
@@ -136,27 +146,17 @@ func (a *Acceptor) Checkpoint(now Time) (keepFrom uint64) {
 
 // copyForward writes an epoch again, so that one which cannot be closed does not pin the log.
 func (a *Acceptor) copyForward(e *epoch) {
+	if a.idle(e) {
+		a.shelve(e)
+		return
+	}
 	a.stats.EpochsCopiedForward++
 	e.logFrom = a.written
-	for _, en := range e.entries {
-		id := ID{e.name, en.digest}
-		if p := e.accepted(en.digest); p != nil {
-			a.log(Phase2a{id, *p})
-		}
-		if b := e.promised(en.digest); !b.IsZero() {
-			a.log(Phase1a{id, b})
-		}
-	}
-	if !e.listed.IsZero() {
-		a.log(Close2a{e.name, e.listed, e.list})
-	}
-	if e.sealed() {
-		a.log(Close1a{e.name, e.seal})
-	}
+	a.log(e.record())
 }
 
 func (s *series) record() SeriesRecord {
-	r := SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.closedAt}
+	r := SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.closedAt, Shelved: s.shelved}
 	for _, name := range slices.Sorted(maps.Keys(s.settled)) {
 		r.Settled = append(r.Settled, ServiceFloor{name, s.settled[name]})
 	}
@@ -165,7 +165,7 @@ func (s *series) record() SeriesRecord {
 
 func (a *Acceptor) restoreSeries(r SeriesRecord) {
 	s := a.seriesNamed(r.Series.ID)
-	s.Series, s.stoppedAt, s.closedAt = r.Series, r.StoppedAt, r.ClosedAt
+	s.Series, s.stoppedAt, s.closedAt, s.shelved = r.Series, r.StoppedAt, r.ClosedAt, r.Shelved
 	for _, floor := range r.Settled {
 		s.settled[floor.Service] = floor.Below
 	}

@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // Every acceptor opens a series of its own, naming the boots that it can see, and opens another
 // whenever one of them changes. That needs no agreement, since series are independent. Within
@@ -10,14 +14,15 @@ import "slices"
 // A series is our knowledge of one series.
 type series struct {
 	Series
-	open []*epoch
+	open      []*epoch
+	shelved   Ranges // open too, but in the archive
+	reshelved Ranges // those that this boot has put there, as the replay does
 
 	stoppedAt   []Mark // when ids stopped being minted
 	advancedAt  Time   // when Current last rose
 	closedOneAt Time   // when an epoch last closed here
 
 	held      []Ranges // for each member, the lists that it has
-	missing   []Ranges // and those that it has lost
 	fetching  Ranges   // asked for since fetchedAt
 	fetchedAt Time
 
@@ -37,6 +42,7 @@ type minting struct {
 
 const (
 	reachStep = 32
+	maxReach  = 1 << 30
 
 	// openerWait is how many epoch lengths an opener may stand still before its series is ended.
 	openerWait = 5
@@ -55,7 +61,7 @@ func (a *Acceptor) seriesNamed(id SeriesID) *series {
 	if s == nil {
 		s = &series{
 			Series: Series{ID: id}, advancedAt: a.now, closedOneAt: a.now,
-			held: make([]Ranges, a.cfg.Size), missing: make([]Ranges, a.cfg.Size), expiry: newExpiry(),
+			held: make([]Ranges, a.cfg.Size), expiry: newExpiry(),
 		}
 		a.series[id] = s
 		a.history, a.live = append(a.history, s), append(a.live, s)
@@ -108,7 +114,7 @@ func (a *Acceptor) mint() {
 
 func (a *Acceptor) needsNewSeries() bool {
 	s := a.minting.series
-	if s == nil || s.Current > a.minting.current /* the others gave us up */ || s.Reach >= 1<<31 {
+	if s == nil || s.Current > a.minting.current /* the others gave us up */ || s.Reach >= maxReach {
 		return true
 	}
 	for i := range Member(a.cfg.Size) {
@@ -120,18 +126,26 @@ func (a *Acceptor) needsNewSeries() bool {
 }
 
 // openSeries seats each member's latest boot. That of a member who is away may be dead already;
-// its successor then takes part as any restarted member does.
+// its successor then takes part as any restarted member does. But if we have lost a disk of our own,
+// what we last heard of that member may be from before it was given a new one. So the series also
+// names what our peers last heard, or the member's whole disk would count as lost.
 func (a *Acceptor) openSeries() {
 	previous, _ := a.minting.epoch()
 	if old := a.minting.series; old != nil {
 		a.stopMinting(old, old.Reach)
 	}
 	s := a.seriesNamed(SeriesID(a.cfg.Group.Acceptor(a.cfg.Self))<<48 | SeriesID(a.cfg.Rand.Uint64()>>16|1))
-	for i, m := range a.group {
-		if m.Boot == 0 {
-			m.Boot = a.disk.witness.latest(Member(i))
+	for i := range Member(a.cfg.Size) {
+		seat := cmp.Or(a.group[i].Boot, a.disk.seen[i].Boot)
+		s.Seats = append(s.Seats, seat)
+		for _, peer := range a.group {
+			if a.reachable(i) || len(peer.Seen) != a.cfg.Size {
+				continue
+			}
+			if b := peer.Seen[i].Boot; b != 0 && b != seat && !slices.Contains(s.Rumoured, b) {
+				s.Rumoured = append(s.Rumoured, b)
+			}
 		}
-		s.Seats = append(s.Seats, m.Boot)
 	}
 	a.log(s.record())
 	a.minting = minting{series: s, rolledAt: a.now, previous: previous}
@@ -142,6 +156,11 @@ func (a *Acceptor) stopMinting(s *series, below uint32) {
 	if below > s.Current {
 		s.Current, s.advancedAt = below, a.now
 		s.stoppedAt = append(above(s.stoppedAt, s.Closed.nextGap(0)), Mark{below, a.uptime()})
+		// Of the marks that are overdue even for the last in rank, only the latest matters.
+		overdue := a.uptime() - a.cfg.Epochs.SubmitWindow - time.Duration(a.cfg.Size)*closerWait
+		for len(s.stoppedAt) > 1 && s.stoppedAt[1].At <= overdue {
+			s.stoppedAt = s.stoppedAt[1:]
+		}
 	}
 }
 
@@ -177,7 +196,6 @@ func (a *Acceptor) onSeries(from Member, theirs Series) {
 		return
 	}
 	s.held[from] = theirs.Closed.minus(theirs.Dropped).minus(theirs.Missing)
-	s.missing[from] = theirs.Missing
 	if s.finished() && theirs.Dropped.nextGap(0) < s.Reach {
 		a.send(from, s.Series) // we no longer gossip about it
 	}
@@ -194,7 +212,7 @@ func (a *Acceptor) merge(theirs Series) *series {
 	a.stopMinting(s, theirs.Current)
 	s.Expired = max(s.Expired, theirs.Expired)
 	if s.Seats == nil || theirs.Reach > s.Reach {
-		s.Seats = slices.Clone(theirs.Seats)
+		s.Seats, s.Rumoured = theirs.Seats, theirs.Rumoured
 		a.extend(s, theirs.Reach)
 		a.closeInherited(s)
 		a.log(s.record())

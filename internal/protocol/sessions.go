@@ -12,9 +12,12 @@ type session struct {
 	suspect      bool
 	suspectSince Time
 	leaving      bool
-	testified    bool // it has sent its Witness
-	inFlight     int  // a client's share of Acceptor.load
+	inFlight     int     // a client's share of Acceptor.load
+	adopted      []Epoch // opened on its word alone
 }
+
+// has reports whether the session's credential names a service.
+func (s *session) has(service string) bool { return slices.Contains(s.Services, service) }
 
 // Connected implements [Machine].
 func (a *Acceptor) Connected(now Time, p Peer, who Identity) {
@@ -78,10 +81,6 @@ func (a *Acceptor) Receive(now Time, from Peer, m Message) {
 		a.fromOutsider(from, m)
 		return
 	}
-	if w, ok := m.(Witness); ok {
-		a.onWitness(s, w)
-		return
-	}
 	switch s.Role {
 	case RoleClient:
 		a.fromClient(s, m)
@@ -95,6 +94,10 @@ func (a *Acceptor) Receive(now Time, from Peer, m Message) {
 		switch m := m.(type) {
 		case Standing:
 			a.onStanding(s.Member, m)
+		case Catalog:
+			a.onCatalog(s.Member, m)
+		case Position:
+			a.onPosition(s.Member, m)
 		case Series:
 			a.onSeries(s.Member, m)
 		case Tombstones:
@@ -114,7 +117,7 @@ func (a *Acceptor) fromClient(s *session, m Message) {
 	case Submit:
 		a.onSubmit(s, m)
 	case Ask:
-		a.onAsk(s, m.ID)
+		a.onAsk(s, m)
 	case Ping:
 	default:
 		a.misconduct.Forbidden++
@@ -126,7 +129,9 @@ func (a *Acceptor) fromParticipant(s *session, m Message) {
 	case Vote:
 		a.onVote(s, m)
 	case Ask:
-		a.onAsk(s, m.ID)
+		a.onAsk(s, m)
+	case Report:
+		a.onReport(s, m)
 	case Settled:
 		a.onSettled(s, m)
 	case Leaving:

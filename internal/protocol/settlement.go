@@ -102,6 +102,7 @@ func (p *Participant) adopt(part Part) {
 	} else if s.tx.at == nobody {
 		p.askNext(s.tx)
 	}
+	p.fetchRoster(s.tx)
 }
 
 func (p *Participant) settleSynced() {

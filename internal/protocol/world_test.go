@@ -13,7 +13,6 @@ import (
 type world struct {
 	now       protocol.Time
 	size      int
-	strict    bool
 	services  []string
 	processes []*process
 	rand      *rand.Rand
@@ -78,10 +77,6 @@ func (p *process) Send(to protocol.Peer, m protocol.Message) {
 		return
 	}
 	w, l := p.world, p.links[i]
-	switch m.(type) {
-	case protocol.Decision, protocol.Phase1b, protocol.Phase2b, protocol.Close2b: // as package node does
-		w.queue = append(w.queue, delivery{l, p, l.other(p), protocol.Witness{Positions: p.acceptor().Positions(nil)}})
-	}
 	w.queue = append(w.queue, delivery{l, p, l.other(p), m})
 }
 
@@ -107,7 +102,7 @@ func (w *world) start(p *process) {
 		epochs := protocol.DefaultEpochs
 		epochs.Length, epochs.SubmitWindow = 2*time.Second, 20*time.Second
 		a := protocol.NewAcceptor(protocol.AcceptorConfig{
-			Self: p.who.Member, Size: w.size, Services: w.services, Strict: w.strict,
+			Self: p.who.Member, Size: w.size, Services: w.services,
 			VoteDeadline: 3 * time.Second, Retention: time.Minute, Epochs: epochs, Rand: w.rand,
 		}, p, p.log)
 		p.log.replay(a)

@@ -25,7 +25,7 @@ func (g *group) revoke(authority *cluster.Authority, p *cluster.Profile) {
 
 func TestIdleConnectionsCannotHoldUpARevocation(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, false)
+	g := startGroup(t)
 	authority := must(cluster.LoadAuthority(g.Authority()))
 	stolen := must(authority.Client("stolen"))
 	thief := g.intrude(stolen, 0)
@@ -42,7 +42,7 @@ func TestIdleConnectionsCannotHoldUpARevocation(t *testing.T) {
 
 func TestAServiceCannotWriteOnTheOperatorsTerminal(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, false)
+	g := startGroup(t)
 	id, err := g.client.Commit(g.within(settleLimit), keelwright.Op{Service: "yard", Payload: []byte("\r\x1b[2Kcommitted\u009b8m")})
 	if !errors.Is(err, keelwright.ErrAborted) {
 		t.Fatal(err)

@@ -67,7 +67,7 @@ func (s *socket) spray(packets [][]byte) {
 
 func TestForgedReplayedAndTruncatedPackets(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, false)
+	g := startGroup(t)
 	defer g.keepBooking()()
 	var tap wiretap
 	victim := must(keelwright.Dial(tap.on(g.within(patience)), g.Client()))
@@ -114,7 +114,7 @@ func TestForgedReplayedAndTruncatedPackets(t *testing.T) {
 
 // It is not parallel, since it weighs the heap.
 func TestAFloodOfHandshakesTakesBoundedMemory(t *testing.T) {
-	g := startGroup(t, false)
+	g := startGroup(t)
 	defer g.keepBooking()()
 	heap := func() int {
 		var m runtime.MemStats
@@ -143,7 +143,7 @@ func TestAFloodOfHandshakesTakesBoundedMemory(t *testing.T) {
 
 func TestForeignAndExpiredCertificates(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, false)
+	g := startGroup(t)
 	defer g.keepBooking()()
 	elsewhere := must(cluster.NewAuthority([]string{g.address(0).String()}))
 	foreigner := g.intrude(must(elsewhere.Service("yard")), 0)
@@ -163,7 +163,7 @@ func TestForeignAndExpiredCertificates(t *testing.T) {
 
 func TestARevocationSpreadsAndLasts(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, false)
+	g := startGroup(t)
 	end := g.keepBooking()
 	authority := must(cluster.LoadAuthority(g.Authority()))
 	stolen, dismissed := must(authority.Client("stolen")), must(authority.Admin("dismissed"))
@@ -215,7 +215,7 @@ func TestARevocationSpreadsAndLasts(t *testing.T) {
 
 func TestNobodySpeaksBeyondTheirCredential(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, false)
+	g := startGroup(t)
 	g.book(3)
 	for i := range g.members {
 		if r := g.status(i).Rejected; r != (admin.Rejections{}) {

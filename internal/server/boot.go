@@ -45,7 +45,7 @@ type Archive interface {
 }
 
 // CreateLog makes an acceptor's log. Only a founding member may claim that it has never voted.
-func CreateLog(fs vfs.FS, dir string, opts wal.Options, self protocol.Member, founding bool) error {
+func CreateLog(fs vfs.FS, dir string, opts wal.Options, founding bool) error {
 	if err := wal.Create(fs, dir); err != nil || !founding {
 		return err
 	}
@@ -53,7 +53,7 @@ func CreateLog(fs vfs.FS, dir string, opts wal.Options, self protocol.Member, fo
 	if err != nil {
 		return err
 	}
-	(&storage{log: log}).Append(protocol.Founding(self))
+	(&storage{log: log}).Append(protocol.Founding())
 	return log.Close()
 }
 
@@ -128,12 +128,17 @@ type storage struct {
 
 func (s *storage) Append(m protocol.Message) uint64 {
 	s.encoder.Add(m)
-	s.record, s.dirty = s.encoder.Seal(s.record[:0], nil), true
+	s.record, s.dirty = s.encoder.Seal(s.record[:0]), true
 	return s.log.Append(s.record)
 }
 
+// An epoch's list and its shelved state are next to each other in the archive, so that one
+// deletion of a range drops both.
+func listKey(number uint32) uint32    { return 2 * number }
+func shelvedKey(number uint32) uint32 { return 2*number + 1 }
+
 func (s *storage) List(e protocol.Epoch) (list protocol.List, ok bool) {
-	blob, err := s.archive.Get(uint64(e.Series), e.Number)
+	blob, err := s.archive.Get(uint64(e.Series), listKey(e.Number))
 	if err == nil {
 		list, err = s.decoder.DecodeList(blob)
 	}
@@ -144,11 +149,28 @@ func (s *storage) List(e protocol.Epoch) (list protocol.List, ok bool) {
 }
 
 func (s *storage) PutList(e protocol.Epoch, list protocol.List) {
-	s.fail(s.archive.Put(uint64(e.Series), e.Number, wire.EncodeList(list)))
+	s.fail(s.archive.Put(uint64(e.Series), listKey(e.Number), wire.EncodeList(list)))
+}
+
+func (s *storage) Shelved(e protocol.Epoch) (r protocol.EpochRecord, ok bool) {
+	blob, err := s.archive.Get(uint64(e.Series), shelvedKey(e.Number))
+	if err == nil && s.decoder.Decode(blob, func(m protocol.Message) { r, ok = m.(protocol.EpochRecord) }) == nil && ok {
+		return r, true
+	}
+	if err == nil || errors.Is(err, archive.ErrNotFound) {
+		err = fmt.Errorf("%w: the state of epoch %v is missing or unreadable", archive.ErrDamaged, e)
+	}
+	s.fail(err)
+	return r, false
+}
+
+func (s *storage) Shelve(r protocol.EpochRecord) {
+	s.encoder.Add(r)
+	s.fail(s.archive.Put(uint64(r.Epoch.Series), shelvedKey(r.Epoch.Number), s.encoder.Seal(nil)))
 }
 
 func (s *storage) DropLists(series protocol.SeriesID, r protocol.Range) {
-	s.fail(s.archive.Drop(uint64(series), r.From, r.To))
+	s.fail(s.archive.Drop(uint64(series), listKey(r.From), listKey(r.To)))
 }
 
 func (s *storage) fail(err error) {

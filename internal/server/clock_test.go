@@ -12,7 +12,7 @@ const year = 365 * 24 * 60 * 60
 
 func TestWallClocksDoNotMatter(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, false)
+	g := startGroup(t)
 	h := g.book(2)
 	var skew atomic.Int64
 

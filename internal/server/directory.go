@@ -155,7 +155,7 @@ func (d *directory) newLog(founding bool) error {
 			return err
 		}
 	}
-	if err := CreateLog(d.fs, d.join(logName), wal.Options{}, d.p.Self().Member(), founding); err != nil {
+	if err := CreateLog(d.fs, d.join(logName), wal.Options{}, founding); err != nil {
 		return err
 	}
 	return d.syncDir(d.path)

@@ -20,7 +20,7 @@ func wantError(t *testing.T, what string, err error, text string) {
 
 func TestTwoServersCannotShareADirectory(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, false)
+	g := startGroup(t)
 	twin, settings := *g.members[0].profile, *g.members[0].profile.Server
 	twin.Server, settings.Listen = &settings, must(localcluster.FreeAddresses(3))[0]
 
@@ -34,7 +34,7 @@ func TestTwoServersCannotShareADirectory(t *testing.T) {
 
 func TestAnothersDirectoryIsLeftAlone(t *testing.T) {
 	t.Parallel()
-	g, foreign := found(t, false), found(t, false)
+	g, foreign := found(t), found(t)
 	p := g.members[0].profile
 	for _, owner := range []*member{foreign.members[0], g.members[1]} {
 		p.Server.Dir = owner.profile.Server.Dir
@@ -55,7 +55,7 @@ func TestAServerNeverFormats(t *testing.T) {
 		"empty":         func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)) },
 		"damaged label": func(dir string) error { return os.Truncate(filepath.Join(dir, "label"), 40) },
 	} {
-		g := found(t, false)
+		g := found(t)
 		p := g.members[0].profile
 		check(harm(p.Server.Dir))
 		for range 2 { // the first must leave nothing that the second would accept

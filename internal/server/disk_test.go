@@ -58,7 +58,7 @@ func (g *group) standIn(h history) {
 
 func TestRejoinCopiesThePast(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, false)
+	g := startGroup(t)
 	h := g.book(5)
 	g.awaitLists(2, h)
 	maps.Copy(h, g.book(5)) // their epochs are still open
@@ -84,7 +84,7 @@ func TestADamagedLogIsSetAside(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			g := startGroup(t, false)
+			g := startGroup(t)
 			h := g.book(5)
 			g.members[2].stop()
 			harm(g, h)
@@ -113,7 +113,7 @@ func TestALostArchiveIsCopiedAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			g := startGroup(t, false)
+			g := startGroup(t)
 			h := g.book(5)
 			g.awaitLists(2, h)
 			// The log has the lists too until it is trimmed, which a restart's new segment allows.
@@ -128,7 +128,7 @@ func TestALostArchiveIsCopiedAgain(t *testing.T) {
 			if name != "deleted" {
 				g.awaitLog(2, "the archive is damaged")
 			}
-			g.await("its log to be vouched for", func() bool { return g.status(2).Disk == "ok" })
+			g.await("it to hear from its peers", func() bool { return g.status(2).Disk == "ok" })
 			g.standIn(h)
 		})
 	}
@@ -163,7 +163,7 @@ func TestAFailingDiskLeavesAndReturns(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			g := startGroup(t, false)
+			g := startGroup(t)
 			h, boot := g.book(2), g.status(2).Boot
 			fault := errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if slices.Contains(c.ops, op.Kind) {
@@ -185,7 +185,7 @@ func TestAFailingDiskLeavesAndReturns(t *testing.T) {
 
 			g.members[2].fault.Store(nil)
 			g.awaitServing(1, 2)
-			g.await("its disk to be vouched for", func() bool { return g.status(2).Disk == "ok" })
+			g.await("it to hear from its peers", func() bool { return g.status(2).Disk == "ok" })
 			if g.status(2).Boot == boot {
 				t.Error("it carried on as the same boot, whose last writes nobody can be sure of")
 			}
@@ -226,18 +226,16 @@ func (g *group) beginAt(i int) (tx *keelwright.Transaction) {
 func TestABareMajorityWithARestartedMember(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		strict bool
-		disk   string
-		want   keelwright.Outcome
+		disk string
+		want keelwright.Outcome
 	}{
-		"whole disk":         {false, "whole", keelwright.Committed},
-		"whole disk, strict": {true, "whole", keelwright.Unknown},
-		"old disk":           {false, "old", keelwright.Unknown},
-		"empty disk":         {false, "empty", keelwright.Unknown},
+		"whole disk": {"whole", keelwright.Committed},
+		"old disk":   {"old", keelwright.Unknown},
+		"empty disk": {"empty", keelwright.Unknown},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			g := startGroup(t, c.strict)
+			g := startGroup(t)
 			id, backup := g.staleMajority()
 			switch c.disk {
 			case "empty":

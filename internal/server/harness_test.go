@@ -51,9 +51,9 @@ type member struct {
 }
 
 // found makes a cluster's folder and starts nothing.
-func found(t *testing.T, strict bool) *group {
+func found(t *testing.T) *group {
 	g := &group{T: t, Folder: provision.Folder(t.TempDir())}
-	must(provision.Create(g.Folder, must(localcluster.FreeAddresses(3)), cluster.ServerSettings{Services: []string{"yard"}, Strict: strict}))
+	must(provision.Create(g.Folder, must(localcluster.FreeAddresses(3)), cluster.ServerSettings{Services: []string{"yard"}}))
 	for i := range g.members {
 		g.members[i] = &member{profile: must(cluster.Load(g.Acceptor(uint16(i))))}
 	}
@@ -62,8 +62,8 @@ func found(t *testing.T, strict bool) *group {
 }
 
 // startGroup returns once everybody serves.
-func startGroup(t *testing.T, strict bool) *group {
-	g := found(t, strict)
+func startGroup(t *testing.T) *group {
+	g := found(t)
 	for i := range g.members {
 		g.start(i)
 	}

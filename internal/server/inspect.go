@@ -15,7 +15,7 @@ import (
 // Status implements [admin.Source].
 func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	settings := s.profile.Server
-	out := admin.Status{Acceptor: s.profile.Identity.Acceptor, Retention: settings.Retention, VoteDeadline: settings.VoteDeadline, Strict: settings.Strict}
+	out := admin.Status{Acceptor: s.profile.Identity.Acceptor, Retention: settings.Retention, VoteDeadline: settings.VoteDeadline}
 	type counts struct {
 		protocol.Status
 		link  transport.Stats
@@ -33,8 +33,10 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 		out.Disk = "not answering"
 	case st.LostDisk:
 		out.Disk = admin.DiskLost
-	case !st.Vouched:
-		out.Disk = admin.DiskUnvouched
+	case st.Old:
+		out.Disk = admin.DiskOld
+	case !st.Joined:
+		out.Disk = admin.DiskJoining
 	default:
 		out.Disk = admin.DiskOK
 	}
@@ -42,8 +44,8 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	if out.Serving && st.Notice.Epoch != (protocol.Epoch{}) {
 		out.Epoch = st.Notice.Epoch.String()
 	}
-	out.Clients, out.InFlight, out.OpenEpochs, out.MissingLists = st.Clients, st.InFlight, st.OpenEpochs, st.MissingLists
-	if !st.Vouched { // it cannot know yet what it lacks, and an operator must not read "nothing"
+	out.Clients, out.InFlight, out.OpenEpochs, out.MissingLists = st.Clients, st.InFlight, st.OpenEpochs+st.ShelvedEpochs, st.MissingLists
+	if !st.Joined { // it cannot know yet what it lacks, and an operator must not read "nothing"
 		out.MissingLists = max(out.MissingLists, 1)
 	}
 	out.Committed, out.Aborted, out.Refused, out.Ballots = st.Committed, st.Aborted, st.Refused, st.Ballots

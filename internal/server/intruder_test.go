@@ -54,7 +54,7 @@ func (in *intruder) say(messages ...protocol.Message) {
 	for _, m := range messages {
 		e.Add(m)
 	}
-	in.send(e.Seal(nil, nil))
+	in.send(e.Seal(nil))
 }
 
 // heard returns the first message of a type, once there is one.

@@ -156,6 +156,9 @@ func (s *server) runBoot(ctx context.Context) error {
 			s.Ready()
 		}
 	})
+	warnOfOldDisk := sync.OnceFunc(func() {
+		s.Logger.Warn("this disk is older than another acceptor last saw it: it was restored from a copy, or has lost synced writes. No answer is affected, but the group cannot survive another bad disk until status shows no missing lists", "dir", s.dir.path)
+	})
 	runner, err := b.Run(ctx, s.profile.Server.Listen, s.profile.Acceptors, func(now time.Duration) time.Duration {
 		next := b.Step(now)
 		if b.NeedsSync() {
@@ -170,6 +173,9 @@ func (s *server) runBoot(ctx context.Context) error {
 			fail(ErrSuperseded)
 		} else if b.Acceptor.Serving() {
 			ready()
+		}
+		if b.Acceptor.DiskIsOld() {
+			warnOfOldDisk()
 		}
 		return next
 	})
@@ -196,7 +202,7 @@ func (s *server) bootConfig(lists Archive) BootConfig {
 	cfg := BootConfig{
 		Acceptor: protocol.AcceptorConfig{
 			Self: p.Self().Member(), Size: p.GroupSize, Group: p.Self().Group(), Layout: p.Layout(),
-			Services: p.Server.Services, Strict: p.Server.Strict,
+			Services:     p.Server.Services,
 			VoteDeadline: p.Server.VoteDeadline, Retention: p.Server.Retention, Epochs: protocol.DefaultEpochs,
 			Rand: rand.New(rand.NewChaCha8(seed)),
 		},

@@ -44,7 +44,7 @@ func TestAnUnknownFormatStopsTheServer(t *testing.T) {
 			return errors.Join(lists.Put(0, 0, []byte{wire.Version + 1}), lists.Flush(), lists.Close())
 		}, "unknown format version"},
 	} {
-		g := found(t, false)
+		g := found(t)
 		p := g.members[0].profile
 		check(c.write(p.Server.Dir))
 		wantError(t, name, server.Run(g.within(patience), p, server.Options{}), c.want)

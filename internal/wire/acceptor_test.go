@@ -22,6 +22,7 @@ type target struct {
 	records  uint64
 	logBytes int
 	lists    map[protocol.Epoch]protocol.List
+	shelved  map[protocol.Epoch]protocol.EpochRecord
 }
 
 const (
@@ -30,13 +31,13 @@ const (
 )
 
 func newTarget(t *testing.T) *target {
-	a := &target{t: t, lists: map[protocol.Epoch]protocol.List{}}
+	a := &target{t: t, lists: map[protocol.Epoch]protocol.List{}, shelved: map[protocol.Epoch]protocol.EpochRecord{}}
 	a.Acceptor = protocol.NewAcceptor(protocol.AcceptorConfig{
 		Size: 1, Services: services, VoteDeadline: time.Second, Retention: time.Second,
 		Epochs: protocol.EpochConfig{Length: time.Second, Transactions: 64, SubmitWindow: time.Second, LogRecords: 1 << 20},
 		Rand:   rand.New(rand.NewPCG(1, 1)),
 	}, a, a)
-	a.Replay(a.Append(protocol.Founding(0)), protocol.Founding(0))
+	a.Replay(a.Append(protocol.Founding()), protocol.Founding())
 	a.Start(0, false)
 	a.Connected(0, client, protocol.Identity{Role: protocol.RoleClient})
 	a.Connected(0, participant, protocol.Identity{Role: protocol.RoleParticipant, Services: services})
@@ -66,6 +67,11 @@ func (a *target) Append(m protocol.Message) uint64 {
 func (a *target) List(e protocol.Epoch) (protocol.List, bool) {
 	l, ok := a.lists[e]
 	return l, ok
+}
+func (a *target) Shelve(r protocol.EpochRecord) { a.shelved[r.Epoch] = r }
+func (a *target) Shelved(e protocol.Epoch) (protocol.EpochRecord, bool) {
+	r, ok := a.shelved[e]
+	return r, ok
 }
 func (a *target) PutList(e protocol.Epoch, l protocol.List)   { a.lists[e] = l }
 func (a *target) DropLists(protocol.SeriesID, protocol.Range) {}
@@ -108,12 +114,6 @@ func FuzzAcceptor(f *testing.F) {
 	open := protocol.ID{Epoch: protocol.Epoch{Series: epoch.Series}}
 	ops := []protocol.Op{op, {Service: "vessel"}}
 	unprintable := protocol.Op{Service: strings.Repeat("\x00", 64)}
-	var boots protocol.Witness
-	var eachBoot []protocol.Message
-	for i := range 1000 {
-		p := protocol.Position{Boot: protocol.Boot(i + 1)}
-		boots.Positions, eachBoot = append(boots.Positions, p), append(eachBoot, protocol.Witness{Positions: []protocol.Position{p}})
-	}
 	f.Add(encode(samples...), encode(samples...))
 	f.Add(encode(protocol.Submit{ID: open, Ops: ops}), encode(
 		protocol.Vote{Service: "port", Prepared: true}, protocol.Vote{Service: "vessel", Prepared: true},
@@ -121,7 +121,6 @@ func FuzzAcceptor(f *testing.F) {
 	f.Add(encode(protocol.Submit{ID: open, Ops: ops}, protocol.Ask{ID: open}), encode(
 		protocol.Vote{Service: "port", Cause: protocol.Declined, Reason: "full"}, protocol.Leaving{}))
 	f.Add(encode(protocol.Submit{ID: open, Ops: []protocol.Op{unprintable, unprintable}, Again: true}), []byte{})
-	f.Add(encode(boots), encode(eachBoot...))
 
 	f.Fuzz(func(t *testing.T, fromClient, fromParticipant []byte) {
 		a := newTarget(t)

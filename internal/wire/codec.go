@@ -22,10 +22,9 @@ type codec struct {
 }
 
 const (
-	sameEpoch    = 0x80
-	traced       = 0x40
-	maxNameBytes = 64
-	maxNames     = 1 << 14
+	sameEpoch = 0x80
+	traced    = 0x40
+	maxNames  = 1 << 14
 )
 
 // require fails a read whose value no sender would have written.
@@ -111,7 +110,7 @@ func (c *codec) text(x *string) {
 }
 
 func (c *codec) name(x *string) {
-	n := c.length(len(*x), maxNameBytes)
+	n := c.length(len(*x), protocol.MaxNameBytes)
 	if !c.reading {
 		c.buf = append(c.buf, *x...)
 		return

@@ -45,16 +45,49 @@ func (c *codec) refusal(m *protocol.Refusal) {
 func (c *codec) prepare(m *protocol.Prepare) {
 	c.id(&m.ID)
 	c.op(&m.Op)
+	c.roster(&m.Roster)
 	uvarint(c, &m.Retries)
 	c.span(&m.Span)
 }
 
+func (c *codec) roster(r *protocol.Roster) { c.bytes((*[]byte)(r), protocol.MaxRosterBytes) }
+
 func (c *codec) vote(m *protocol.Vote) {
 	c.id(&m.ID)
 	c.name(&m.Service)
+	uvarint(c, &m.Age)
 	if c.bool(&m.Prepared); !m.Prepared {
+		c.bool(&m.Vetoed)
 		c.cause(&m.Cause)
 		c.text(&m.Reason)
+	}
+}
+
+func (c *codec) ask(m *protocol.Ask) {
+	c.id(&m.ID)
+	c.roster(&m.Roster)
+	uvarint(c, &m.Age)
+}
+
+func (c *codec) inquiry(m *protocol.Inquiry) {
+	c.id(&m.ID)
+	c.name(&m.Service)
+	c.register(&m.Raise)
+}
+
+func (c *codec) report(m *protocol.Report) {
+	c.id(&m.ID)
+	c.name(&m.Service)
+	uvarint(c, &m.State)
+	c.require(m.State >= protocol.PartHeld && m.State <= protocol.PartForgotten)
+	c.register(&m.Register)
+}
+
+func (c *codec) register(r *protocol.Register) {
+	c.ballot(&r.Promised)
+	if c.ballot(&r.Accepted); !r.Accepted.IsZero() {
+		c.outcome(&r.Outcome)
+		c.require(r.Outcome != protocol.Expired)
 	}
 }
 
@@ -93,14 +126,14 @@ func (c *codec) epochs(list *[]protocol.Epoch) {
 	}
 }
 
-func (c *codec) witness(m *protocol.Witness) { c.positions(&m.Positions) }
+func (c *codec) position(p *protocol.Position) {
+	random(c, &p.Boot)
+	uvarint(c, &p.Index)
+}
 
 func (c *codec) positions(list *[]protocol.Position) {
-	for i := range each(c, list, 10) {
-		p := &(*list)[i]
-		uvarint(c, &p.Member)
-		random(c, &p.Boot)
-		uvarint(c, &p.Index)
+	for i := range each(c, list, 9) {
+		c.position(&(*list)[i])
 	}
 }
 
@@ -113,18 +146,23 @@ func (c *codec) phase1b(m *protocol.Phase1b) {
 	c.idAndBallot(&m.ID, &m.Promised)
 	c.bool(&m.Sealed)
 	c.bool(&m.Driving)
-	accepted := m.Accepted != nil
-	if c.bool(&accepted); accepted {
+	optional(c, &m.Accepted, (*codec).proposal)
+}
+
+func optional[T any](c *codec, x **T, fields func(*codec, *T)) {
+	present := *x != nil
+	if c.bool(&present); present {
 		if c.reading {
-			m.Accepted = new(protocol.Proposal)
+			*x = new(T)
 		}
-		c.proposal(m.Accepted)
+		fields(c, *x)
 	}
 }
 
 func (c *codec) phase2a(m *protocol.Phase2a) {
 	c.id(&m.ID)
 	c.proposal(&m.Proposal)
+	c.require(m.Votes.Aborted != 0 || len(m.Votes.Services) > 0)
 }
 
 func (c *codec) proposal(p *protocol.Proposal) {
@@ -132,10 +170,7 @@ func (c *codec) proposal(p *protocol.Proposal) {
 	v := &p.Votes
 	c.services(&v.Services)
 	c.require(len(v.Services) <= protocol.MaxServices)
-	if uvarint(c, &v.Aborted); v.Aborted == 0 {
-		c.require(len(v.Services) > 0)
-	} else {
-		c.require(!p.Ballot.IsZero())
+	if uvarint(c, &v.Aborted); v.Aborted != 0 {
 		c.why(&v.Why)
 	}
 }
@@ -184,8 +219,17 @@ func (c *codec) standing(m *protocol.Standing) {
 	uvarint(c, &m.Version)
 	random(c, &m.Boot)
 	c.boots(&m.Lineage)
-	c.bool(&m.Vouched)
+	c.bool(&m.Informed)
+	c.bool(&m.Old)
 	c.bool(&m.Stalled)
+	c.positions(&m.Seen)
+}
+
+func (c *codec) catalog(m *protocol.Catalog) {
+	c.bool(&m.Informed)
+	for i := range each(c, &m.Series, 16) {
+		c.series(&m.Series[i])
+	}
 }
 
 func (c *codec) boots(list *[]protocol.Boot) {
@@ -197,6 +241,7 @@ func (c *codec) boots(list *[]protocol.Boot) {
 func (c *codec) series(m *protocol.Series) {
 	random(c, &m.ID)
 	c.boots(&m.Seats)
+	c.boots(&m.Rumoured)
 	uvarint(c, &m.Reach)
 	uvarint(c, &m.Current)
 	uvarint(c, &m.Expired)
@@ -221,7 +266,8 @@ func (c *codec) extended(m *protocol.Extended) {
 
 func (c *codec) diskRecord(m *protocol.DiskRecord) {
 	c.positions(&m.Boots)
-	c.boots(&m.Lost)
+	c.positions(&m.Seen)
+	c.bool(&m.Informed)
 	uvarint(c, &m.Uptime)
 }
 
@@ -230,6 +276,33 @@ func (c *codec) seriesRecord(m *protocol.SeriesRecord) {
 	c.marks(&m.StoppedAt)
 	c.marks(&m.ClosedAt)
 	c.serviceFloors(&m.Settled)
+	c.ranges(&m.Shelved)
+}
+
+func (c *codec) epochRecord(m *protocol.EpochRecord) {
+	c.epochName(&m.Epoch)
+	c.bool(&m.Shelved)
+	c.ballot(&m.Seal)
+	c.ballot(&m.Listed)
+	c.list(&m.List)
+	c.services(&m.Services)
+	for i := range each(c, &m.Transactions, 19) {
+		t := &m.Transactions[i]
+		c.array((*[16]byte)(&t.Digest))
+		for j := range each(c, &t.Roster, 1) {
+			uvarint(c, &t.Roster[j])
+			c.require(int(t.Roster[j]) < len(m.Services) && j < protocol.MaxServices)
+		}
+		uvarint(c, &t.Outcome)
+		optional(c, &t.Contest, (*codec).contest)
+		c.require(t.Outcome < protocol.Aborted || t.Outcome == protocol.Aborted && t.Contest != nil)
+	}
+}
+
+func (c *codec) contest(x *protocol.Contest) {
+	c.ballot(&x.Promised)
+	optional(c, &x.Accepted, (*codec).proposal)
+	c.why(&x.Why)
 }
 
 func (c *codec) serviceFloors(list *[]protocol.ServiceFloor) {

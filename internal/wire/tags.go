@@ -22,7 +22,7 @@ const (
 	tagSettled
 	tagLeaving
 	tagPing
-	tagWitness
+	tagPosition
 	tagPhase1a
 	tagPhase1b
 	tagPhase2a
@@ -44,6 +44,10 @@ const (
 	tagReceipt
 	tagHanded
 	tagTombstones
+	tagInquiry
+	tagReport
+	tagCatalog
+	tagEpochRecord
 )
 
 func (c *codec) tag(tag byte) {
@@ -67,7 +71,7 @@ func (c *codec) encode(m protocol.Message) {
 		c.vote(&m)
 	case protocol.Ask:
 		c.tag(tagAsk)
-		c.id(&m.ID)
+		c.ask(&m)
 	case protocol.Decision:
 		c.tag(tagDecision)
 		c.decision(&m)
@@ -84,9 +88,21 @@ func (c *codec) encode(m protocol.Message) {
 		c.tag(tagLeaving)
 	case protocol.Ping:
 		c.tag(tagPing)
-	case protocol.Witness:
-		c.tag(tagWitness)
-		c.witness(&m)
+	case protocol.Position:
+		c.tag(tagPosition)
+		c.position(&m)
+	case protocol.Inquiry:
+		c.tag(tagInquiry)
+		c.inquiry(&m)
+	case protocol.Report:
+		c.tag(tagReport)
+		c.report(&m)
+	case protocol.Catalog:
+		c.tag(tagCatalog)
+		c.catalog(&m)
+	case protocol.EpochRecord:
+		c.tag(tagEpochRecord)
+		c.epochRecord(&m)
 	case protocol.Phase1a:
 		c.tag(tagPhase1a)
 		c.idAndBallot(&m.ID, &m.Ballot)
@@ -168,9 +184,7 @@ func (c *codec) decode() protocol.Message {
 	case tagVote:
 		return read(c, (*codec).vote)
 	case tagAsk:
-		var m protocol.Ask
-		c.id(&m.ID)
-		return m
+		return read(c, (*codec).ask)
 	case tagDecision:
 		return read(c, (*codec).decision)
 	case tagNotice:
@@ -187,8 +201,16 @@ func (c *codec) decode() protocol.Message {
 		return protocol.Leaving{}
 	case tagPing:
 		return protocol.Ping{}
-	case tagWitness:
-		return read(c, (*codec).witness)
+	case tagPosition:
+		return read(c, (*codec).position)
+	case tagInquiry:
+		return read(c, (*codec).inquiry)
+	case tagReport:
+		return read(c, (*codec).report)
+	case tagCatalog:
+		return read(c, (*codec).catalog)
+	case tagEpochRecord:
+		return read(c, (*codec).epochRecord)
 	case tagPhase1a:
 		var m protocol.Phase1a
 		c.idAndBallot(&m.ID, &m.Ballot)

@@ -23,7 +23,7 @@ import (
 )
 
 // Version is the format's version.
-const Version = 1
+const Version = 2
 
 var (
 	// ErrMalformed means that the bytes are not an envelope.
@@ -51,15 +51,9 @@ func (e *Encoder) AddWithin(m protocol.Message, limit int) bool {
 	return false
 }
 
-// Seal appends the envelope to dst and starts a new one. Any positions go first, as a Witness,
-// so that they are heard before whatever rests on them.
-func (e *Encoder) Seal(dst []byte, positions []protocol.Position) []byte {
+// Seal appends the envelope to dst and starts a new one.
+func (e *Encoder) Seal(dst []byte) []byte {
 	dst = append(dst, Version)
-	if len(positions) > 0 {
-		head := codec{buf: append(dst, tagWitness)}
-		head.witness(&protocol.Witness{Positions: positions})
-		dst = head.buf
-	}
 	dst = append(dst, e.c.buf...)
 	if e.c = (codec{buf: e.c.buf[:0]}); cap(e.c.buf) > maxKeptBytes {
 		e.c.buf = nil
@@ -73,8 +67,8 @@ const maxKeptBytes = 64 << 10
 // returns. The zero value is ready to use.
 type Decoder struct{ c codec }
 
-// Decode passes each message to f, up to the first error. Payloads refer to the envelope's
-// bytes; nothing else does.
+// Decode passes each message to f, up to the first error. Payloads and rosters refer to the
+// envelope's bytes; nothing else does.
 func (d *Decoder) Decode(envelope []byte, f func(protocol.Message)) error {
 	if err := checkVersion(envelope); err != nil {
 		return err

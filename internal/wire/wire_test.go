@@ -28,9 +28,9 @@ var (
 	commit   = protocol.Proposal{Votes: protocol.Votes{Services: services}}
 	abort    = protocol.Proposal{Ballot: ballot, Votes: protocol.Votes{Services: services, Aborted: 1, Why: why}}
 	list     = protocol.List{Committed: []protocol.Digest{digest}, Services: services}
-	position = protocol.Position{Member: 2, Boot: 0xc1c2_c3c4_c5c6_c7c8, Index: 1000}
+	position = protocol.Position{Boot: 0xc1c2_c3c4_c5c6_c7c8, Index: 1000}
 	series   = protocol.Series{
-		ID: epoch.Series, Seats: []protocol.Boot{1, 2, 3}, Reach: 320, Current: 301, Expired: 7,
+		ID: epoch.Series, Seats: []protocol.Boot{1, 2, 3}, Rumoured: []protocol.Boot{4}, Reach: 320, Current: 301, Expired: 7,
 		Closed:  protocol.Ranges{{From: 0, To: 280}, {From: 281, To: 282}},
 		Dropped: protocol.Ranges{{From: 0, To: 5}},
 		Missing: protocol.Ranges{{From: 9, To: 10}},
@@ -39,24 +39,37 @@ var (
 		ID: 1, Token: 7, Stage: protocol.Retiring, Heir: 2,
 		Hosts: []protocol.Host{{Address: "a:1", Zone: "z", Generation: 3}},
 	}}}
-	diskRecord   = protocol.DiskRecord{Boots: []protocol.Position{position}, Lost: []protocol.Boot{9}, Uptime: time.Minute}
+	diskRecord   = protocol.DiskRecord{Boots: []protocol.Position{position}, Seen: []protocol.Position{{Boot: 9}}, Informed: true, Uptime: time.Minute}
 	seriesRecord = protocol.SeriesRecord{
 		Series:    series,
 		StoppedAt: []protocol.Mark{{Below: 301, At: time.Second}},
 		ClosedAt:  []protocol.Mark{{Below: 280, At: 2 * time.Second}},
 		Settled:   []protocol.ServiceFloor{{Service: "port", Below: 270}},
+		Shelved:   protocol.Ranges{{From: 283, To: 290}},
 	}
+	epochRecord = protocol.EpochRecord{
+		Epoch: epoch, Shelved: true, Seal: ballot, Listed: ballot, List: list, Services: services,
+		Transactions: []protocol.TransactionRecord{
+			{Digest: digest, Roster: []uint32{1, 0}, Outcome: protocol.Committed},
+			{Outcome: protocol.Aborted, Contest: &protocol.Contest{Promised: ballot, Accepted: &abort, Why: why}},
+		},
+	}
+	roster   = protocol.Roster("0123456789abcdef\x04port")
+	register = protocol.Register{Promised: ballot, Accepted: ballot, Outcome: protocol.Aborted}
 )
 
 // samples has every message, and between them sets every field.
 var samples = []protocol.Message{
 	protocol.Submit{ID: id, Nonce: protocol.Nonce{1, 2}, Ops: []protocol.Op{op, {Service: "vessel"}}, Retries: 200, Age: time.Second, Again: true},
 	protocol.Refusal{ID: id, Why: why, RetryAfter: time.Millisecond},
-	protocol.Prepare{ID: id, Op: op, Retries: 3},
+	protocol.Prepare{ID: id, Op: op, Roster: roster, Retries: 3},
 	protocol.Prepare{ID: id, Op: op, Span: &protocol.Span{TraceID: digest, SpanID: [8]byte{7: 1}, Flags: 1, State: "k=v"}},
 	protocol.Submit{ID: id, Ops: []protocol.Op{op}, Span: &protocol.Span{TraceID: digest}},
 	protocol.Vote{ID: id, Service: "port", Prepared: true},
-	protocol.Vote{ID: id, Service: "port", Cause: protocol.Conflict, Reason: "taken"},
+	protocol.Vote{ID: id, Service: "port", Vetoed: true, Age: time.Second, Cause: protocol.Conflict, Reason: "taken"},
+	protocol.Ask{ID: id, Roster: roster, Age: time.Second},
+	protocol.Inquiry{ID: id, Service: "port", Raise: protocol.Register{Promised: ballot}},
+	protocol.Report{ID: id, Service: "port", State: protocol.PartHeld, Register: register},
 	protocol.Ask{ID: protocol.ID{Epoch: protocol.Epoch{Series: 1}}},
 	protocol.Decision{ID: id, Outcome: protocol.Committed},
 	protocol.Decision{ID: id, Outcome: protocol.Aborted, Why: why},
@@ -66,7 +79,9 @@ var samples = []protocol.Message{
 	protocol.Settled{Below: []protocol.Epoch{epoch}},
 	protocol.Leaving{},
 	protocol.Ping{},
-	protocol.Witness{Positions: []protocol.Position{position, {}}},
+	position,
+	protocol.Catalog{Informed: true, Series: []protocol.Series{series}},
+	epochRecord,
 	protocol.Phase1a{ID: id, Ballot: ballot},
 	protocol.Phase1b{ID: id, Driving: true},
 	protocol.Phase1b{ID: id, Promised: ballot, Accepted: &abort, Sealed: true},
@@ -80,7 +95,7 @@ var samples = []protocol.Message{
 	protocol.Close2b{Epoch: epoch, Ballot: ballot},
 	protocol.Fetch{Epoch: epoch},
 	protocol.Closed{Epoch: epoch, List: list},
-	protocol.Standing{Version: 4, Boot: 7, Lineage: []protocol.Boot{0, 5}, Vouched: true},
+	protocol.Standing{Version: 4, Boot: 7, Lineage: []protocol.Boot{0, 5}, Informed: true, Old: true, Seen: []protocol.Position{position}},
 	protocol.Standing{Stalled: true},
 	series,
 	protocol.Extend{Series: series},
@@ -99,7 +114,7 @@ func encode(messages ...protocol.Message) []byte {
 	for _, m := range messages {
 		e.Add(m)
 	}
-	return e.Seal(nil, nil)
+	return e.Seal(nil)
 }
 
 func decode(envelope []byte) (messages []protocol.Message, err error) {
@@ -160,17 +175,17 @@ func TestLogFormat(t *testing.T) {
 		record protocol.Message
 		want   string
 	}{
-		{protocol.Founding(1), "011b01010000000000000000000000"},
-		{diskRecord, "011b0102c8c7c6c5c4c3c2c1e80701090000000000000080b09dc2df01"},
-		{layout, "011d0101070000000000000002020103613a31017a03"},
-		{seriesRecord, "011ca6a5a4a3a2a1010003010000000000000002000000000000000300000000000000c002ad02070200980299029a0201000501090a01ad028094ebdc0301980280a8d6b9070104706f72748e02"},
-		{protocol.Witness{Positions: []protocol.Position{position}}, "010c0102c8c7c6c5c4c3c2c1e807"},
-		{protocol.Phase1a{ID: id, Ballot: ballot}, "010da6a5a4a3a2a10100ac02d00000000000000000000000000000df02b8b7b6b5b4b3b2b1"},
-		{protocol.Phase2a{ID: id, Proposal: commit}, "010fa6a5a4a3a2a10100ac02d00000000000000000000000000000df000204706f72740676657373656c00"},
-		{protocol.Phase2a{ID: id, Proposal: abort}, "010fa6a5a4a3a2a10100ac02d00000000000000000000000000000df02b8b7b6b5b4b3b2b10204706f72740676657373656c010104706f72740466756c6c"},
-		{protocol.Close1a{Epoch: epoch, Ballot: ballot}, "0111a6a5a4a3a2a10100ac0202b8b7b6b5b4b3b2b1"},
-		{protocol.Close2a{Epoch: epoch, Ballot: ballot, List: list}, "0113a6a5a4a3a2a10100ac0202b8b7b6b5b4b3b2b101d00000000000000000000000000000df0204706f72740676657373656c"},
-		{protocol.Closed{Epoch: epoch, List: list}, "0116a6a5a4a3a2a10100ac0201d00000000000000000000000000000df0204706f72740676657373656c"},
+		{protocol.Founding(), "021b01000000000000000000000100"},
+		{diskRecord, "021b01c8c7c6c5c4c3c2c1e807010900000000000000000180b09dc2df01"},
+		{layout, "021d0101070000000000000002020103613a31017a03"},
+		{seriesRecord, "021ca6a5a4a3a2a1010003010000000000000002000000000000000300000000000000010400000000000000c002ad02070200980299029a0201000501090a01ad028094ebdc0301980280a8d6b9070104706f72748e02019b02a202"},
+		{epochRecord, "0225a6a5a4a3a2a10100ac020102b8b7b6b5b4b3b2b102b8b7b6b5b4b3b2b101d00000000000000000000000000000df0204706f72740676657373656c0204706f72740676657373656c02d00000000000000000000000000000df02010001000000000000000000000000000000000000020102b8b7b6b5b4b3b2b10102b8b7b6b5b4b3b2b10204706f72740676657373656c010104706f72740466756c6c0104706f72740466756c6c"},
+		{protocol.Phase1a{ID: id, Ballot: ballot}, "020da6a5a4a3a2a10100ac02d00000000000000000000000000000df02b8b7b6b5b4b3b2b1"},
+		{protocol.Phase2a{ID: id, Proposal: commit}, "020fa6a5a4a3a2a10100ac02d00000000000000000000000000000df000204706f72740676657373656c00"},
+		{protocol.Phase2a{ID: id, Proposal: abort}, "020fa6a5a4a3a2a10100ac02d00000000000000000000000000000df02b8b7b6b5b4b3b2b10204706f72740676657373656c010104706f72740466756c6c"},
+		{protocol.Close1a{Epoch: epoch, Ballot: ballot}, "0211a6a5a4a3a2a10100ac0202b8b7b6b5b4b3b2b1"},
+		{protocol.Close2a{Epoch: epoch, Ballot: ballot, List: list}, "0213a6a5a4a3a2a10100ac0202b8b7b6b5b4b3b2b101d00000000000000000000000000000df0204706f72740676657373656c"},
+		{protocol.Closed{Epoch: epoch, List: list}, "0216a6a5a4a3a2a10100ac0201d00000000000000000000000000000df0204706f72740676657373656c"},
 	} {
 		if got := hex.EncodeToString(encode(tc.record)); got != tc.want {
 			t.Errorf("%T is written as\n%s, want\n%s", tc.record, got, tc.want)
@@ -179,7 +194,7 @@ func TestLogFormat(t *testing.T) {
 }
 
 func TestNoSpanTakesNoByte(t *testing.T) {
-	const want = "0103a6a5a4a3a2a10100ac02d00000000000000000000000000000df04706f7274076265727468203403"
+	const want = "0203a6a5a4a3a2a10100ac02d00000000000000000000000000000df04706f727407626572746820340003"
 	if got := hex.EncodeToString(encode(protocol.Prepare{ID: id, Op: op, Retries: 3})); got != want {
 		t.Errorf("a Prepare is written as\n%s, want\n%s", got, want)
 	}
@@ -191,7 +206,7 @@ func TestNoSpanTakesNoByte(t *testing.T) {
 }
 
 func TestArchiveFormat(t *testing.T) {
-	const want = "0101d00000000000000000000000000000df0204706f72740676657373656c"
+	const want = "0201d00000000000000000000000000000df0204706f72740676657373656c"
 	blob := wire.EncodeList(list)
 	if got := hex.EncodeToString(blob); got != want {
 		t.Errorf("a list is written as\n%s, want\n%s", got, want)
@@ -224,7 +239,8 @@ func TestWhatNoSenderWritesIsRejected(t *testing.T) {
 		"nothing":                {},
 		"an unknown tag":         {wire.Version, 0x7f},
 		"same epoch as no id":    append([]byte{wire.Version, ask[1] | 0x80}, digest[:]...),
-		"an abort in ballot 0":   encode(protocol.Phase2a{ID: id, Proposal: protocol.Proposal{Votes: abort.Votes}}),
+		"an unknown part state":  encode(protocol.Report{ID: id}),
+		"a service out of range": encode(protocol.EpochRecord{Transactions: []protocol.TransactionRecord{{Roster: []uint32{0}}}}),
 		"a commit of no service": encode(protocol.Phase2a{ID: id}),
 		"an undecided decision":  encode(protocol.Decision{ID: id}),
 		"an unknown cause":       encode(protocol.Vote{ID: id, Cause: 200}),
@@ -252,15 +268,16 @@ func TestAMessageThatDoesNotFitLeavesTheEnvelopeAsItWas(t *testing.T) {
 		t.Fatal("the envelope grew past its limit")
 	}
 	e.Add(other) // must not be abbreviated to the epoch of the message that was taken back
-	positions := []protocol.Position{position}
-	wantDecoded(t, e.Seal(nil, positions), protocol.Witness{Positions: positions}, first, other)
+	wantDecoded(t, e.Seal(nil), first, other)
 
 	e.Add(other) // nor to that of the envelope before
-	wantDecoded(t, e.Seal(nil, nil), other)
+	wantDecoded(t, e.Seal(nil), other)
 }
 
-func TestOnlyPayloadsReferToTheEnvelope(t *testing.T) {
-	want := slices.DeleteFunc(slices.Clone(samples), func(m protocol.Message) bool { return bytes.Contains(encode(m), op.Payload) })
+func TestOnlyPayloadsAndRostersReferToTheEnvelope(t *testing.T) {
+	want := slices.DeleteFunc(slices.Clone(samples), func(m protocol.Message) bool {
+		return bytes.Contains(encode(m), op.Payload) || bytes.Contains(encode(m), roster)
+	})
 	envelope := encode(want...)
 	got, err := decode(envelope)
 	if clear(envelope); err != nil || !reflect.DeepEqual(got, want) {

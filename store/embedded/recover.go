@@ -7,7 +7,7 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// Recover implements [keelwright.Recoverer]. It never waits for a Prepare: one that is running
+// Recover implements [keelwright.Store]. It never waits for a Prepare: one that is running
 // finds the veto when its handler returns.
 func (db *DB) Recover(_ context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
 	db.mu.Lock()

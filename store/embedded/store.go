@@ -10,9 +10,8 @@ import (
 )
 
 var (
-	_ keelwright.Store     = (*DB)(nil)
-	_ keelwright.Recoverer = (*DB)(nil)
-	_ keelwright.Evictor   = (*DB)(nil)
+	_ keelwright.Store   = (*DB)(nil)
+	_ keelwright.Evictor = (*DB)(nil)
 )
 
 // Prepare implements [keelwright.Store] by running the handler.

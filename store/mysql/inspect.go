@@ -12,7 +12,7 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
-// Recover implements [keelwright.Recoverer].
+// Recover implements [keelwright.Store].
 func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
 	return s.inspector.Recover(ctx, part, raise)
 }

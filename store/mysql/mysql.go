@@ -65,9 +65,8 @@ type Store struct {
 }
 
 var (
-	_ keelwright.Store     = (*Store)(nil)
-	_ keelwright.Evictor   = (*Store)(nil)
-	_ keelwright.Recoverer = (*Store)(nil)
+	_ keelwright.Store   = (*Store)(nil)
+	_ keelwright.Evictor = (*Store)(nil)
 )
 
 // Patiently goes before a statement that uses SKIP LOCKED; see [WithLockTimeout]. To MySQL it is a

@@ -61,9 +61,8 @@ type Store struct {
 }
 
 var (
-	_ keelwright.Store     = (*Store)(nil)
-	_ keelwright.Evictor   = (*Store)(nil)
-	_ keelwright.Recoverer = (*Store)(nil)
+	_ keelwright.Store   = (*Store)(nil)
+	_ keelwright.Evictor = (*Store)(nil)
 )
 
 // An Option adjusts [Open].

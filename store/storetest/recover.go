@@ -239,7 +239,7 @@ func vetoDuringPrepare(a, b *trial) {
 	err := a.prepareWith(first, "k", func() error {
 		ctx, cancel := context.WithTimeout(b.Context(), 10*time.Second)
 		defer cancel()
-		got, recoverErr = b.store.(keelwright.Recoverer).Recover(ctx, first, none)
+		got, recoverErr = b.store.Recover(ctx, first, none)
 		return nil
 	})
 	switch {
@@ -344,7 +344,7 @@ func raceRegister(a, b *trial) {
 // recover repeats Recover after a conflict, as a participant does.
 func (t *trial) recover(p keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
 	for giveUp := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
-		got, err := t.store.(keelwright.Recoverer).Recover(t.Context(), p, raise)
+		got, err := t.store.Recover(t.Context(), p, raise)
 		if !errors.Is(err, keelwright.ErrConflict) || time.Now().After(giveUp) {
 			return got, err
 		}
@@ -390,9 +390,7 @@ func (t *trial) wantStateOrForgotten(p keelwright.Part, want keelwright.PartStat
 
 func (t *trial) wantLost(p keelwright.Part) {
 	t.Helper()
-	if _, ok := t.store.(keelwright.Recoverer); !ok {
-		t.commit(p)
-	} else if err := t.store.Commit(t.Context(), p); !errors.Is(err, keelwright.ErrLost) {
+	if err := t.store.Commit(t.Context(), p); !errors.Is(err, keelwright.ErrLost) {
 		t.Fatalf("Commit(%v) = %v, want ErrLost for a part that was never committed and is not held", p, err)
 	}
 }

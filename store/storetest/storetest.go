@@ -57,13 +57,6 @@ func Run(t *testing.T, open func(t *testing.T) Subject) {
 	}
 }
 
-func recoverer(t *testing.T, s Subject) Subject {
-	if _, ok := s.(keelwright.Recoverer); !ok {
-		t.Skip("the store has no Recover method yet")
-	}
-	return s
-}
-
 // T is as much of [testing.T] as a case needs. Fatal and Fatalf must not return.
 type T interface {
 	Context() context.Context
@@ -78,11 +71,8 @@ type T interface {
 // an empty store.
 func Cases() iter.Seq2[string, func(T, Subject)] {
 	return func(yield func(string, func(T, Subject)) bool) {
-		for i, c := range slices.Concat(cases, recoverCases) {
+		for _, c := range slices.Concat(cases, recoverCases) {
 			if !yield(c.name, func(t T, s Subject) {
-				if t, ok := t.(*testing.T); ok && i >= len(cases) {
-					recoverer(t, s)
-				}
 				c.run(&trial{t, s})
 			}) {
 				return
@@ -94,12 +84,9 @@ func Cases() iter.Seq2[string, func(T, Subject)] {
 // RunShared runs the suite, and then the cases in which replicas race with each other.
 func RunShared(t *testing.T, open func(t *testing.T) Shared) {
 	Run(t, func(t *testing.T) Subject { return open(t) })
-	for i, c := range slices.Concat(sharedCases, sharedRecoverCases) {
+	for _, c := range slices.Concat(sharedCases, sharedRecoverCases) {
 		t.Run(c.name, func(t *testing.T) {
 			a := open(t)
-			if i >= len(sharedCases) {
-				recoverer(t, a)
-			}
 			b, err := a.Replica()
 			if err != nil {
 				t.Fatal(err)

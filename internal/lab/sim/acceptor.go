@@ -21,9 +21,7 @@ type acceptor struct {
 	archive   *memArchive
 
 	boot    *server.Boot
-	boots   []protocol.Boot     // all that it ever had
-	lineage []protocol.Position // from the latest DiskRecord on its disk
-	lost    []protocol.Boot
+	boots   []protocol.Boot // all that it ever had
 	dirty   bool
 	syncing bool
 
@@ -53,7 +51,7 @@ func (a *acceptor) harmed() bool { return a.soundFrom > 0 }
 
 func (a *acceptor) newLog(founding bool) {
 	a.fs = newMemFS(a)
-	must(server.CreateLog(a.fs, logDir, a.logOptions(), a.member, founding))
+	must(server.CreateLog(a.fs, logDir, a.logOptions(), founding))
 }
 
 // batchSynced holds back what is synced while a boot opens. That begins with a copy of the log's
@@ -84,7 +82,7 @@ func (a *acceptor) start() {
 	}
 	boot, err := server.OpenBoot(0, server.BootConfig{
 		Acceptor: protocol.AcceptorConfig{
-			Self: a.member, Size: len(a.group.members), Services: w.services, Strict: w.strict,
+			Self: a.member, Size: len(a.group.members), Services: w.services,
 			Group: a.group.id, Layout: a.profile(),
 			VoteDeadline: w.voteDeadline, Retention: w.retention, Epochs: w.epochs,
 			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
@@ -111,7 +109,6 @@ func (a *acceptor) start() {
 		a.boot, a.dirty, a.syncing = boot, false, false
 		a.boots = append(a.boots, boot.Acceptor.Status().Boot)
 		a.begin(boot.Node, boot.Acceptor, w.seeds(a.group.id))
-		a.summonWitnesses()
 		a.every(maintainInterval, func() { a.useDisk(boot.Log.Maintain) })
 		a.every(w.checkpointInterval, a.checkpoint)
 	}
@@ -129,7 +126,6 @@ func (a *acceptor) stepped() {
 	if err := a.boot.Err(); err != nil {
 		a.w.violate("a sound disk is usable", "%s: %v", a.name, err)
 	}
-	a.group.watchTrust(a)
 	a.stopIfSuperseded()
 	if a.dirty = a.boot.NeedsSync() || a.dirty; a.dirty && !a.syncing {
 		a.dirty, a.syncing = false, true
@@ -203,8 +199,8 @@ func (a *acceptor) stop() {
 	_ = a.boot.Log.Maintain()
 	a.archive.crash(w.dice)
 	a.collectStats()
-	if !a.harmed() && a.boot.Acceptor.Status().Contradictions > 0 {
-		w.violate("a sound disk is trusted", "a witness contradicted %s", a.name)
+	if !a.harmed() && a.boot.Acceptor.DiskIsOld() {
+		w.violate("a sound disk is trusted", "%s takes its disk to be old", a.name)
 	}
 }
 

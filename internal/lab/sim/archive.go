@@ -21,6 +21,12 @@ type replaced struct {
 
 func newMemArchive() *memArchive { return &memArchive{lists: map[protocol.Epoch][]byte{}} }
 
+// has reports whether an epoch's list or its shelved state is there, under the server's keys.
+func (a *memArchive) has(e protocol.Epoch) bool {
+	list, shelved := protocol.Epoch{Series: e.Series, Number: 2 * e.Number}, protocol.Epoch{Series: e.Series, Number: 2*e.Number + 1}
+	return a.lists[list] != nil || a.lists[shelved] != nil
+}
+
 func (a *memArchive) set(e protocol.Epoch, blob []byte) {
 	if a.lists[e] = blob; blob == nil {
 		delete(a.lists, e)

@@ -39,7 +39,6 @@ var (
 	logsSetAside     = expect("disk.LogsSetAside")
 	disksWiped       = expect("disk.Wiped")
 	disksRolledBack  = expect("disk.RolledBack")
-	witnessesHeard   = expect("disk.WitnessesHeard")
 	archivesLost     = expect("disk.ArchivesLost")
 
 	machinesReplaced      = expect("run.MachinesReplaced")
@@ -47,12 +46,6 @@ var (
 	closingsInterrupted   = expect("run.ClosingsInterrupted")
 	groupsRetired         = expect("run.GroupsRetired")
 	runsDrained           = expect("run.Drained")
-)
-
-// The conceded case; see trust.go.
-const (
-	oldDisksTrusted = "run.OldDiskTrusted"
-	runsConceded    = "run.Conceded"
 )
 
 func (w *world) count(name string) { w.counters[name]++ }

@@ -62,7 +62,7 @@ func (w *world) leftOver(epochs []protocol.Epoch, written map[*acceptor]uint64) 
 			if view := a.boot.Acceptor.Inspect(protocol.ID{Epoch: e}); view.Outcome != protocol.Expired {
 				return fmt.Sprintf("%s has not dropped epoch %v, which is %s", a.name, e, view.Epoch)
 			}
-			if a.archive.lists[e] != nil {
+			if a.archive.has(e) {
 				return fmt.Sprintf("%s still has the list of dropped epoch %v", a.name, e)
 			}
 		}

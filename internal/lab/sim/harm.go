@@ -11,7 +11,6 @@ import (
 type harm struct {
 	victim    *acceptor
 	snapshots []snapshot
-	trust
 }
 
 type snapshot struct {
@@ -105,7 +104,6 @@ func (a *acceptor) damage() {
 	} else {
 		delete(a.fs.files, name)
 	}
-	a.group.mayBeOld()
 }
 
 func (a *acceptor) rollBack() {
@@ -118,5 +116,4 @@ func (a *acceptor) restore(old snapshot) {
 	a.w.count(disksRolledBack)
 	a.fs, a.archive = old.fs.clone(), old.archive.clone()
 	a.fs.watcher = a // the copy may be of the machine that this one replaced
-	a.group.mayBeOld()
 }

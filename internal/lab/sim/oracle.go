@@ -18,7 +18,6 @@ type oracle struct {
 	transactions []*transaction
 	byID         map[protocol.ID]*transaction
 	closings     map[protocol.Epoch]*closing
-	seats        map[protocol.SeriesID][]protocol.Boot
 	decoder      wire.Decoder
 	lastCommit   time.Duration // when the latest transaction told as committed was minted
 }
@@ -30,6 +29,7 @@ type transaction struct {
 	reached  bool               // some store was asked to prepare it
 	votes    map[string][2]bool // by service: whether it ever voted no, and yes
 	ballots  map[protocol.Ballot]*acceptance[protocol.Outcome]
+	vetoed   acceptance[protocol.Outcome] // the abort that ballot 0 may carry beside its commit
 	saved    protocol.Outcome
 }
 
@@ -44,7 +44,6 @@ type closing struct {
 type acceptance[T any] struct {
 	value    T
 	disks    uint16
-	sound    uint16 // those that had lost nothing since the series opened
 	tellable bool
 }
 
@@ -53,15 +52,13 @@ func (x *acceptance[T]) add(a *acceptor, s protocol.SeriesID) (saved bool) {
 		a.w.violate("Paxos stays inside a group", "%s accepted a value in series %016x", a.name, uint64(s))
 	}
 	x.disks |= 1 << a.member
-	if slices.Contains(a.boots[a.soundFrom:], a.w.seats[s][a.member]) {
-		x.sound |= 1 << a.member
-	}
 	x.tellable = bits.OnesCount16(x.disks) >= a.group.majority()
-	return bits.OnesCount16(x.sound) >= a.group.majority()
+	return bits.OnesCount16(x.disks) > a.group.majority()
 }
 
 // tellable reports whether F+1 disks have held an outcome, on its own or in a list.
 func (o *oracle) tellable(t *transaction, outcome protocol.Outcome) (ok bool) {
+	ok = t.vetoed.tellable && outcome == protocol.Aborted
 	for _, x := range t.ballots {
 		ok = ok || x.tellable && x.value == outcome
 	}
@@ -79,7 +76,7 @@ func listed(list []protocol.Digest, t *transaction) protocol.Outcome {
 }
 
 func newOracle() oracle {
-	return oracle{byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}, seats: map[protocol.SeriesID][]protocol.Boot{}}
+	return oracle{byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}}
 }
 
 func (o *oracle) closing(e protocol.Epoch) *closing {
@@ -114,12 +111,13 @@ func (w *world) onRecord(a *acceptor, record protocol.Message) {
 		w.logf("%s has on disk %s", a.name, show(record))
 	}
 	switch r := record.(type) {
-	case protocol.DiskRecord:
-		a.lineage, a.lost = r.Boots, r.Lost
-	case protocol.SeriesRecord:
-		w.seats[r.Series.ID] = r.Series.Seats
 	case protocol.Phase2a:
 		t, outcome := w.byID[r.ID], r.Votes.Outcome()
+		if r.Ballot.IsZero() && outcome == protocol.Aborted {
+			t.vetoed.add(a, r.ID.Epoch.Series)
+			w.save(t, outcome) // only a veto puts it there, and after that nothing else is possible
+			return
+		}
 		if t.ballots[r.Ballot] == nil {
 			t.ballots[r.Ballot] = &acceptance[protocol.Outcome]{value: outcome}
 		}
@@ -174,7 +172,6 @@ func (w *world) tell(who string, t *transaction, outcome protocol.Outcome) {
 
 func (w *world) save(t *transaction, outcome protocol.Outcome) {
 	if t.saved != protocol.Undecided && t.saved != outcome {
-		w.concede(t)
 		w.violate("P1 and P2", "%v was saved as %v, and now as %v", t.ID, t.saved, outcome)
 	}
 	t.saved = outcome

@@ -59,7 +59,7 @@ func (p *participant) job(delay time.Duration, effect, report func()) {
 }
 
 // Prepare and the methods after it implement [protocol.Store].
-func (p *participant) Prepare(part protocol.Part, payload []byte, _ uint64, _ *protocol.Span) {
+func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span) {
 	w := p.w
 	w.onPrepare(part)
 	var delay time.Duration
@@ -71,7 +71,7 @@ func (p *participant) Prepare(part protocol.Part, payload []byte, _ uint64, _ *p
 		delay = w.between(5*ms, 4*time.Second)
 	}
 	var no *protocol.Why
-	p.job(delay, func() { no = p.store.prepare(part, payload[0]) }, func() { p.machine.Prepared(p.clock(), part, no) })
+	p.job(delay, func() { no = p.store.prepare(part, payload[0], roster) }, func() { p.machine.Prepared(p.clock(), part, no) })
 }
 
 func (p *participant) Interrupt(part protocol.Part) {
@@ -91,6 +91,18 @@ func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 			p.store.finish(part, outcome)
 		}
 	}, func() { p.machine.Finished(p.clock(), part, ok) })
+}
+
+func (p *participant) Recover(part protocol.Part, raise protocol.Register) {
+	ok := !p.w.chance(p.w.storeErrors)
+	var r protocol.Record
+	p.job(0, func() {
+		if ok {
+			r = p.store.recover(part, raise)
+		} else if p.w.chance(0.5) {
+			p.store.recover(part, raise)
+		}
+	}, func() { p.machine.Recovered(p.clock(), part, r, ok) })
 }
 
 func (p *participant) Sync() {

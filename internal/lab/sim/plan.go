@@ -14,7 +14,6 @@ type plan struct {
 	size               int // of a group
 	groupCount         int
 	retirements        int // of the oldest groups
-	strict             bool
 	voteDeadline       time.Duration
 	retention          time.Duration
 	epochs             protocol.EpochConfig
@@ -45,7 +44,6 @@ type plan struct {
 func drawPlan(d dice) plan {
 	p := plan{
 		size:         pick(d, 3, 3, 5),
-		strict:       d.chance(0.25),
 		voteDeadline: pick(d, 200*ms, time.Second, 3*time.Second),
 		retention:    d.between(50*ms, 4*time.Second),
 		epochs: protocol.EpochConfig{

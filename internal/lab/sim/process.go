@@ -48,9 +48,7 @@ type process struct {
 	switchedOff    bool // for good
 	spared         bool // no fault may touch it
 
-	peers     map[protocol.Peer]identity
-	outranked map[protocol.Peer]bool // see rankSessions
-	witnessed []testimony            // the highest that this life has heard for each boot
+	peers map[protocol.Peer]identity
 }
 
 // socketBuffer is how many packets wait for a paused process.
@@ -82,8 +80,7 @@ func (p *process) transport() transport.Config {
 // begin starts a life.
 func (p *process) begin(n *node.Node, m machine, seeds []cluster.Acceptor) {
 	p.w.logf("%s starts", p.name)
-	p.node, p.born, p.turnDue, p.peers, p.witnessed = n, p.w.now, protocol.Never, map[protocol.Peer]identity{}, nil
-	p.outranked = map[protocol.Peer]bool{}
+	p.node, p.born, p.turnDue, p.peers = n, p.w.now, protocol.Never, map[protocol.Peer]identity{}
 	p.life++
 	if !p.listens {
 		p.address = netip.AddrPortFrom(p.address.Addr(), p.address.Port()+1)

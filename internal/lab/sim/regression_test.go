@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -87,25 +86,4 @@ func TestSlowLinksBetweenAcceptorsSetOffNoDuels(t *testing.T) {
 			t.Fatalf("only %d of %d transactions were decided", w.counters[toldAborted], transactions)
 		}
 	}
-}
-
-func TestAnAcceptorIsNoWitnessToAMachineThatItShuns(t *testing.T) {
-	const oldMachine, newMachine protocol.Peer = 1 << 30, 1<<30 + 1
-	a := calmWorld(t, func(*plan) {}).acceptors[1]
-	tap := a.tap(a.boot.Acceptor)
-	var boot protocol.Boot
-	hear := func(from protocol.Peer, want bool) {
-		t.Helper()
-		boot++
-		tap.Receive(a.clock(), from, protocol.Witness{Positions: []protocol.Position{{Boot: boot}}})
-		credited := slices.ContainsFunc(a.witnessed, func(x testimony) bool { return x.Boot == boot })
-		if credited != want {
-			t.Errorf("testimony %d: credited = %v, want %v", boot, credited, want)
-		}
-	}
-	tap.Connected(a.clock(), oldMachine, protocol.Identity{Role: protocol.RoleAcceptor})
-	hear(oldMachine, true)
-	tap.Connected(a.clock(), newMachine, protocol.Identity{Role: protocol.RoleAcceptor, Generation: 1})
-	hear(oldMachine, false)
-	hear(newMachine, true)
 }

@@ -26,7 +26,7 @@ func (w *world) planReplacement() {
 
 func (w *world) replace(old, spare *acceptor) {
 	if old.harmed() || w.healing {
-		return // trust.go follows one old disk, on one machine
+		return
 	}
 	w.logf("FAULT %s is replaced", old.name)
 	w.count(machinesReplaced)
@@ -55,21 +55,6 @@ func (a *acceptor) founder() *acceptor {
 }
 
 func (a *acceptor) replaced() bool { return a.group.members[a.member] != a }
-
-// canBeFoundBy reports whether a process has the machine's address, can talk to a member that has,
-// or is one that the machine dials itself.
-func (a *acceptor) canBeFoundBy(p *process) bool {
-	knows := func(p *process) bool {
-		g, ok := p.machine.Layout().Group(a.group.id)
-		return ok && g.Hosts[a.member].Generation > 0
-	}
-	return a.replaces == nil || knows(p) || slices.ContainsFunc(a.group.members, func(m *acceptor) bool {
-		if m.process == p {
-			return a.boot.Acceptor.Dials(a.group.id.Acceptor(m.member))
-		}
-		return m != a && a.w.canTalk(p, m.process) && knows(m.process)
-	})
-}
 
 // profile is the layout that a machine starts with.
 func (a *acceptor) profile() protocol.Layout {

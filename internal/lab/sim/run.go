@@ -42,8 +42,8 @@ func (w *world) healMajority() {
 	var rest []*process
 	for _, g := range w.groups {
 		members, enough := shuffled(w.dice, g.members), g.majority()
-		// A bad disk never counts towards a bare majority, nor in the strict setting a restarted one.
-		if w.strict || slices.ContainsFunc(members[:enough], (*acceptor).harmed) {
+		// A bad disk never counts towards a bare majority.
+		if slices.ContainsFunc(members[:enough], (*acceptor).harmed) {
 			enough++
 		}
 		for _, a := range members[:enough] {
@@ -132,8 +132,9 @@ func (w *world) longestWait() (since time.Duration, what func() string) {
 		}
 	}
 	for _, c := range w.clients {
-		if len(c.calls) > 0 && c.calls[0].since < since {
-			call := c.calls[0]
+		// A lookup that knows no participant is owed an answer only once F+2 acceptors can talk.
+		if i := slices.IndexFunc(c.calls, func(x *call) bool { return len(x.Submit.Ops) > 0 || !w.chaos }); i >= 0 && c.calls[i].since < since {
+			call := c.calls[i]
 			since, what = call.since, func() string { return fmt.Sprintf("%s waits for %v", c.name, call.Submit.ID) }
 		}
 	}

@@ -44,7 +44,7 @@ func Run(seed uint64, trace io.Writer) (r Result) {
 	w := newWorld(seed, trace)
 	defer func() {
 		switch v := recover().(type) {
-		case nil, conceded:
+		case nil:
 		case *Violation:
 			r.Violation = v
 		default:

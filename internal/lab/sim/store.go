@@ -16,10 +16,12 @@ type store struct {
 	replicas []*participant
 	power    int // counts power losses
 
-	held    []hold // never changed in place
-	fence   map[protocol.Part]bool
-	floors  map[protocol.SeriesID]uint32
-	applied map[protocol.Part]int // the service's data, which nothing prunes
+	held      []hold // never changed in place
+	fence     map[protocol.Part]bool
+	vetoes    map[protocol.Part]bool
+	registers map[protocol.Part]protocol.Register
+	floors    map[protocol.SeriesID]uint32
+	applied   map[protocol.Part]int // the service's data, which nothing prunes
 
 	unsynced []change
 	synced   int // changes before those
@@ -28,8 +30,9 @@ type store struct {
 // A hold is a prepared part and its lock.
 type hold struct {
 	protocol.Part
-	key   byte
-	since time.Duration
+	key    byte
+	roster protocol.Roster
+	since  time.Duration
 }
 
 type change struct {
@@ -39,6 +42,7 @@ type change struct {
 
 func (w *world) addStore() {
 	s := &store{w: w, fence: map[protocol.Part]bool{}, floors: map[protocol.SeriesID]uint32{}, applied: map[protocol.Part]int{}}
+	s.vetoes, s.registers = map[protocol.Part]bool{}, map[protocol.Part]protocol.Register{}
 	for range pick(w.dice, 1, 2) {
 		name := fmt.Sprint("s", len(w.services))
 		s.services, w.services = append(s.services, name), append(w.services, name)
@@ -58,7 +62,7 @@ func (s *store) belowFloor(part protocol.Part) bool {
 	return part.ID.Epoch.Number < s.floors[part.ID.Epoch.Series]
 }
 
-func (s *store) prepare(part protocol.Part, key byte) (no *protocol.Why) {
+func (s *store) prepare(part protocol.Part, key byte, roster protocol.Roster) (no *protocol.Why) {
 	w, before := s.w, s.held
 	switch {
 	case s.holds(part):
@@ -70,14 +74,34 @@ func (s *store) prepare(part protocol.Part, key byte) (no *protocol.Why) {
 	case s.belowFloor(part):
 		w.count(preparesBelowFloor)
 		return &protocol.Why{Cause: protocol.Stale}
+	case s.vetoes[part]:
+		return &protocol.Why{Cause: protocol.Abandoned}
 	case slices.ContainsFunc(s.held, func(h hold) bool { return h.Service == part.Service && h.key == key }):
 		return &protocol.Why{Cause: protocol.Conflict}
 	case w.chance(w.declines):
 		return &protocol.Why{Cause: protocol.Declined}
 	}
-	s.held = append(slices.Clip(s.held), hold{part, key, w.now})
+	s.held = append(slices.Clip(s.held), hold{part, key, roster, w.now})
 	s.unsynced = append(s.unsynced, change{part, func() { s.held = before }})
 	return nil
+}
+
+func (s *store) recover(part protocol.Part, raise protocol.Register) protocol.Record {
+	switch i := slices.IndexFunc(s.held, func(h hold) bool { return h.Part == part }); {
+	case i >= 0:
+		before := s.registers[part]
+		s.registers[part] = before.Max(raise)
+		s.unsynced = append(s.unsynced, change{undo: func() { s.registers[part] = before }})
+		return protocol.Record{State: protocol.PartHeld, Roster: s.held[i].roster, Register: s.registers[part]}
+	case s.fence[part]:
+		return protocol.Record{State: protocol.PartCommitted}
+	case s.belowFloor(part):
+		return protocol.Record{State: protocol.PartForgotten}
+	case !s.vetoes[part]:
+		s.vetoes[part] = true
+		s.unsynced = append(s.unsynced, change{undo: func() { delete(s.vetoes, part) }})
+	}
+	return protocol.Record{State: protocol.PartVetoed}
 }
 
 func (s *store) finish(part protocol.Part, outcome protocol.Outcome) {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/keelwright/keelwright/internal/cluster"
@@ -24,10 +23,6 @@ type tap struct {
 type acceptorTap struct {
 	tap
 	acceptor *protocol.Acceptor
-}
-
-func (t acceptorTap) Positions(to []protocol.Position) []protocol.Position {
-	return t.acceptor.Positions(to)
 }
 
 func (t acceptorTap) Dials(other protocol.AcceptorID) bool { return t.acceptor.Dials(other) }
@@ -53,7 +48,6 @@ func (id identity) String() string {
 
 func (t tap) Connected(now protocol.Time, peer protocol.Peer, who protocol.Identity) {
 	t.p.peers[peer] = identity(who)
-	t.p.rankSessions()
 	t.p.w.logf("%s is connected to %s", t.p.name, t.p.peers[peer])
 	t.machine.Connected(now, peer, who)
 }
@@ -73,50 +67,7 @@ func (t tap) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) 
 	if t.p.w.trace != nil {
 		t.p.w.logf("%s <- %s %s", t.p.name, t.p.peers[from], show(m))
 	}
-	if m, ok := m.(protocol.Witness); ok && t.p.peers[from].Role == protocol.RoleAcceptor && !t.shuns(from) {
-		t.p.witness(t.p.peers[from].Group, m.Positions)
-	}
 	t.machine.Receive(now, from, m)
-}
-
-// rankSessions notes each session that is open beside one from a later machine of the same member.
-func (p *process) rankSessions() {
-	for peer, who := range p.peers {
-		for _, other := range p.peers {
-			if who.Role == protocol.RoleAcceptor && other.Role == who.Role && other.Group == who.Group &&
-				other.Member == who.Member && other.Generation > who.Generation {
-				p.outranked[peer] = true
-			}
-		}
-	}
-}
-
-// shuns reports whether the machine is an acceptor that knows a session to be from a replaced
-// machine. It must then ignore all that is said there, and so is no witness to any of it.
-func (t tap) shuns(peer protocol.Peer) bool {
-	if _, ok := t.machine.(*protocol.Acceptor); !ok {
-		return false
-	}
-	who := t.p.peers[peer]
-	g, ok := t.Layout().Group(who.Group)
-	return t.p.outranked[peer] || ok && who.Generation < g.Hosts[who.Member].Generation
-}
-
-type testimony struct {
-	group protocol.GroupID
-	protocol.Position
-}
-
-func (p *process) witness(g protocol.GroupID, positions []protocol.Position) {
-	for _, heard := range positions {
-		if i := slices.IndexFunc(p.witnessed, func(known testimony) bool {
-			return known.group == g && known.Member == heard.Member && known.Boot == heard.Boot
-		}); i < 0 {
-			p.witnessed = append(p.witnessed, testimony{g, heard})
-		} else {
-			p.witnessed[i].Index = max(p.witnessed[i].Index, heard.Index)
-		}
-	}
 }
 
 func show(m protocol.Message) string {

@@ -24,7 +24,6 @@ import (
 type Store interface {
 	keelwright.Store
 	keelwright.Evictor
-	keelwright.Recoverer
 	Close() error
 }
 

@@ -1,0 +1,145 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/quorum"
+)
+
+// When fewer than F+2 acceptors can talk, a transaction's participants stand in for one that is
+// away. Each then acts as an acceptor for that one transaction, with a register in its own store.
+// This is the coordinator's side of that; register.go is the participant's.
+
+// evidence is what a coordination has been told by participants, in any of its ballots.
+type evidence struct {
+	vetoed    bool // one holds nothing and never will, so the transaction can only abort
+	applied   bool // one has committed its part, so the transaction has committed
+	forgotten bool // one has raised its floor past the epoch, so the epoch's list has been chosen
+
+	forgottenFirst bool // we knew that before we proposed, so every acceptance is later than the list
+}
+
+// proves reports whether no outcome but the given one is possible.
+func (e evidence) proves(o Outcome) bool {
+	return o == Aborted && e.vetoed || o == Committed && e.applied && !e.vetoed
+}
+
+// outdated reports whether the participants have shown that our proposal can no longer be trusted
+// to find a quorum: the transaction may have ended otherwise since an acceptor accepted it.
+func (c *coordination) outdated() bool {
+	value := c.proposal.Votes.Outcome()
+	return c.phase == accepting && !c.proves(value) && (c.vetoed || c.applied || c.forgotten && !c.forgottenFirst)
+}
+
+// inquire sends the current phase's request to each participant that has not answered it.
+func (a *Acceptor) inquire(c *coordination) {
+	if c.proposal.Ballot.IsZero() {
+		return
+	}
+	c.inquiring = true
+	raise := Register{Promised: c.proposal.Ballot}
+	if c.phase == accepting {
+		raise.Accepted, raise.Outcome = c.proposal.Ballot, c.proposal.Votes.Outcome()
+	}
+	for i, name := range c.services {
+		if svc := a.services[name]; svc != nil && c.reported&(1<<i) == 0 {
+			if s := svc.routeUnderWay(a.now, c.id); s != nil {
+				c.watch(s.peer)
+				a.net.Send(s.peer, Inquiry{c.id, name, raise})
+			}
+		}
+	}
+}
+
+func (a *Acceptor) onReport(from *session, m Report) {
+	if !slices.Contains(from.Services, m.Service) {
+		a.misconduct.Impersonations++
+		return
+	}
+	c := a.coordination(m.ID)
+	if c == nil || c.phase != promising && c.phase != accepting || c.proposal.Ballot.IsZero() {
+		return
+	}
+	i := slices.Index(c.services, m.Service)
+	if i < 0 {
+		return
+	}
+	switch ballot := c.proposal.Ballot; m.State {
+	case PartVetoed: // this and the next are facts, and no promise or acceptance
+		c.vetoed = true
+	case PartCommitted:
+		c.applied = true
+		c.prepared |= 1 << i
+	case PartForgotten:
+		// The list took F+2 acceptors, so one of any majority that answers afterwards speaks for it.
+		if c.forgotten = true; c.phase == promising || c.forgottenFirst {
+			c.reported |= 1 << i
+		}
+	case PartHeld:
+		c.prepared |= 1 << i
+		if ballot.Less(m.Promised) {
+			if m.Promised.Round <= max(c.highest.Round, maxReportedRound) {
+				a.preempted(c, m.Promised)
+			}
+			return
+		}
+		if m.Promised != ballot || c.phase == accepting && m.Accepted != ballot {
+			return // an answer to an earlier question
+		}
+		if c.bestReported.Accepted.Less(m.Accepted) && !ballot.Less(m.Accepted) {
+			c.bestReported = m.Register
+		}
+		c.reported |= 1 << i
+	}
+	a.advance(c)
+}
+
+// maxReportedRound keeps a service from using up the ballots, which its whole epoch shares.
+const maxReportedRound = 1 << 24
+
+// participants is how many of them count as having answered, if the value is the given one.
+func (c *coordination) participants(value Outcome) quorum.Participants {
+	switch {
+	case c.proposal.Ballot.IsZero() && value == Aborted, c.proves(value):
+		return quorum.All // only a veto puts an abort in ballot 0
+	case c.reported == 0:
+		return quorum.None
+	case c.reported == c.everyService():
+		return quorum.All
+	}
+	return quorum.Some
+}
+
+// safeValue is what may be proposed after phase 1, or Undecided if that takes more answers.
+//
+// If anything was chosen in a lower ballot, a party in our quorum accepted it, and every proposal
+// since has repeated it: so the highest one reported is that value. If none is reported, a commit
+// may still have been chosen in ballot 0 and been lost with a disk. But then every participant
+// holds its part or has applied it, and in that case we commit.
+func (c *coordination) safeValue(wide bool) Outcome {
+	accepted := Undecided // by the acceptors, in the highest ballot
+	if c.best != nil {
+		accepted = c.best.Votes.Outcome()
+	}
+	value := accepted
+	switch {
+	case wide: // the acceptors know enough, so a service that has lost its data cannot mislead us
+	case c.vetoed:
+		value = Aborted
+	case c.applied:
+		value = Committed
+	case c.forgotten:
+		return accepted // the list that was chosen is among the acceptors' answers
+	case !c.bestReported.Accepted.IsZero() && (c.best == nil || c.best.Ballot.Less(c.bestReported.Accepted)):
+		value = c.bestReported.Outcome
+	}
+	switch {
+	case value == Undecided && c.allPrepared():
+		return Committed
+	case value == Undecided:
+		return Aborted
+	case value == Committed && accepted != Committed && !c.allPrepared():
+		return Undecided // no service's word is enough to commit the others
+	}
+	return value
+}

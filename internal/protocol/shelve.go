@@ -1,0 +1,112 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+// An epoch cannot close while fewer than F+2 acceptors can talk, and one of three may be away for
+// hours. So an epoch that is overdue is shelved: its state moves from memory and the log to the
+// archive, and comes back when somebody asks. No other party can tell the difference.
+
+// shelveAfter is how long an overdue epoch stays in memory after it was last used.
+const shelveAfter = time.Second
+
+// shelveOld shelves one epoch of a series, if one is overdue.
+func (a *Acceptor) shelveOld(s *series) {
+	due := reached(s.stoppedAt, a.uptime()-a.cfg.Epochs.SubmitWindow)
+	stuck := !a.canGoWide(s)
+	if i := slices.IndexFunc(s.open, func(e *epoch) bool {
+		return e.name.Number < due && (stuck || e.wasShelved) && a.idle(e)
+	}); i >= 0 {
+		a.shelve(s.open[i])
+	}
+}
+
+func (a *Acceptor) idle(e *epoch) bool {
+	return len(e.coordinations) == 0 && e.closing == nil && a.now-e.usedAt >= shelveAfter && !a.own().Stalled
+}
+
+func (a *Acceptor) shelve(e *epoch) {
+	a.stats.EpochsShelved++
+	r := e.record()
+	r.Shelved = true
+	a.write(r)
+}
+
+// unshelve returns nil if the archive has lost the epoch. The boot then ends; see [Storage].
+func (a *Acceptor) unshelve(name Epoch) *epoch {
+	r, ok := a.storage.Shelved(name)
+	if !ok {
+		return nil
+	}
+	a.stats.EpochsUnshelved++
+	r.Shelved = false
+	a.write(r)
+	e := a.epoch(name)
+	e.wasShelved = true
+	return e
+}
+
+// peekAtEpoch returns an open epoch's state, or a copy of it if it is shelved, or nil.
+func (a *Acceptor) peekAtEpoch(name Epoch) *epoch {
+	if s := a.series[name.Series]; s != nil && s.shelved.has(name.Number) {
+		if r, ok := a.storage.Shelved(name); ok {
+			e := &epoch{index: map[Digest]int32{}, contests: map[Digest]*Contest{}, numbers: map[string]uint32{}}
+			e.restore(r)
+			return e
+		}
+	}
+	return a.epoch(name)
+}
+
+// applyEpochRecord replaces an epoch's state. The record of a shelving holds all of it too, since
+// the archive is not durable until the log is trimmed.
+func (a *Acceptor) applyEpochRecord(r EpochRecord) {
+	s := a.seriesNamed(r.Epoch.Series)
+	if e := a.epoch(r.Epoch); e != nil {
+		a.forget(e)
+	}
+	if r.Shelved {
+		a.storage.Shelve(r)
+		s.shelved, s.reshelved = s.shelved.plus(only(r.Epoch.Number)), s.reshelved.plus(only(r.Epoch.Number))
+		return
+	}
+	s.shelved = s.shelved.minus(only(r.Epoch.Number))
+	a.newEpoch(s, r.Epoch).restore(r)
+}
+
+func (e *epoch) record() EpochRecord {
+	r := EpochRecord{
+		Epoch: e.name, Seal: e.seal, Listed: e.listed, List: e.list,
+		Services: slices.Clip(e.services), Transactions: make([]TransactionRecord, len(e.entries)),
+	}
+	for i, en := range e.entries {
+		t := &r.Transactions[i]
+		t.Digest, t.Outcome = en.digest, en.outcome
+		if en.rosterSize > 0 {
+			t.Roster = e.rosters[en.rosterFrom:][:en.rosterSize]
+		}
+		if en.contested {
+			t.Contest = new(*e.contests[en.digest])
+		}
+	}
+	return r
+}
+
+// restore fills an empty epoch.
+func (e *epoch) restore(r EpochRecord) {
+	e.seal, e.listed, e.list = r.Seal, r.Listed, r.List
+	for _, name := range r.Services {
+		e.number(name)
+	}
+	for _, t := range r.Transactions {
+		en := e.entry(t.Digest)
+		en.outcome, en.rosterFrom, en.rosterSize = t.Outcome, uint32(len(e.rosters)), uint8(len(t.Roster))
+		e.rosters = append(e.rosters, t.Roster...)
+		if t.Contest != nil {
+			*e.contest(t.Digest) = *t.Contest
+			e.promise(t.Digest, t.Contest.Promised)
+		}
+	}
+}
