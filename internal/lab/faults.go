@@ -5,6 +5,7 @@ import (
 	"context"
 	"strings"
 
+	"github.com/keelwright/keelwright/internal/lab/check"
 	"github.com/keelwright/keelwright/internal/lab/history"
 	"github.com/keelwright/keelwright/internal/lab/scenario"
 )
@@ -37,6 +38,32 @@ func (r *run) recordPlannedFaults() {
 			}
 		}
 		r.record.Faults = append(r.record.Faults, described)
+	}
+	for client, p := range r.plan.Processes {
+		if p.Kind == scenario.Client {
+			r.recordSlowLinks(client)
+		}
+	}
+}
+
+// recordSlowLinks tells the checker when the plan leaves a client no way to be answered in time.
+// Shorter delays excuse nothing, so they are left out.
+func (r *run) recordSlowLinks(client int) {
+	for at := -scenario.WarmUp; at != scenario.Forever; {
+		conditions := r.plan.Conditions(client, at)
+		end := history.Never
+		if conditions.Until != scenario.Forever {
+			end = r.at(conditions.Until)
+		}
+		for to, p := range r.plan.Processes {
+			roundTrip := 2 * conditions.Links[to].Delay.Duration // a link has the same delay both ways
+			if p.Kind == scenario.Acceptor && roundTrip > check.SettleLimit {
+				r.record.SlowLinks = append(r.record.SlowLinks, history.SlowLink{
+					Client: r.plan.Processes[client].Name, Acceptor: p.Name, Start: r.at(at), End: end, RoundTrip: roundTrip,
+				})
+			}
+		}
+		at = conditions.Until
 	}
 }
 

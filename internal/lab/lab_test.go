@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/lab/child"
 	"github.com/keelwright/keelwright/internal/lab/history"
@@ -201,5 +203,28 @@ func TestAnUnplannedDeathFailsTheRun(t *testing.T) {
 		if p.lives[0].cmd.ProcessState == nil {
 			t.Errorf("%s outlived the run", p.Name)
 		}
+	}
+}
+
+func TestOnlyLinksDelayedBeyondTheLimitAreRecordedAsSlow(t *testing.T) {
+	t.Parallel()
+	s := small(t, "20s", `
+		{at = "1s", for = "9s", do = "network", target = ["client:0"], delay = "3s"},
+		{at = "4s", for = "2s", do = "network", target = ["acceptor:1"], delay = "1ms"},
+		{at = "1s", do = "network", target = ["client:1"], delay = "2.5s", jitter = "1m"},
+		{at = "12s", do = "network", target = ["service:0"], delay = "1m"}`)
+	r := &run{scenario: s, plan: s.Plan()}
+	r.recordPlannedFaults()
+	got := make(map[string]time.Duration)
+	for _, l := range r.record.SlowLinks {
+		got[fmt.Sprint(l.Client, " ", l.Acceptor, " ", l.RoundTrip)] += l.End.Sub(l.Start)
+	}
+	want := map[string]time.Duration{
+		"client-0 acceptor-0 6s": 9 * time.Second,
+		"client-0 acceptor-1 6s": 7 * time.Second,
+		"client-0 acceptor-2 6s": 9 * time.Second,
+	}
+	if !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -46,8 +46,11 @@ type diskLoss struct {
 func NewConditions(run *history.Run) (*Conditions, error) {
 	n := len(run.Processes)
 	c := &Conditions{run: run, index: make(map[string]int, n), deaths: make([][]history.Time, n), faulty: make([][]Span, n)}
+	for i := range 2 * n {
+		c.numbers = append(c.numbers, i)
+	}
 	for i, p := range run.Processes {
-		c.index[p.Name], c.numbers = i, append(c.numbers, i)
+		c.index[p.Name] = i
 		if p.Role == history.RoleAcceptor {
 			if p.Group < 0 || p.Group > len(c.groups) {
 				return nil, fmt.Errorf("%s is in group %d, and groups must be listed in order", p.Name, p.Group)
@@ -76,6 +79,12 @@ func NewConditions(run *history.Run) (*Conditions, error) {
 			return nil, err
 		}
 		edges = append(edges, f.Start, f.Until())
+	}
+	for _, l := range run.SlowLinks {
+		if !c.is(l.Client, history.RoleClient) || !c.is(l.Acceptor, history.RoleAcceptor) {
+			return nil, fmt.Errorf("the slow link from %q to %q is not one between a client and an acceptor", l.Client, l.Acceptor)
+		}
+		edges = append(edges, l.Start, l.End)
 	}
 	for i, g := range run.Groups {
 		if g.Retired != 0 && (g.Heir <= i || g.Heir >= len(c.groups)) {
@@ -134,6 +143,11 @@ func (c *Conditions) process(name string) int {
 	return unlisted
 }
 
+func (c *Conditions) is(name string, role history.Role) bool {
+	p := c.process(name)
+	return p != unlisted && c.run.Processes[p].Role == role
+}
+
 // A talker is a client or a service: the processes of which any one can speak for it. One that the
 // run does not list has none, and can always talk.
 type talker []int
@@ -149,6 +163,15 @@ func (c *Conditions) replicas(s history.Service) talker {
 func (c *Conditions) alone(r *history.Recording) talker {
 	if p := c.process(r.Process); p != unlisted {
 		return c.numbers[p : p+1]
+	}
+	return nil
+}
+
+// awaitingAnswer is [Conditions.alone] for timing a client's answer, and nothing else. It cannot use
+// a link on which the lab's own delay of one question and its answer is more than SettleLimit.
+func (c *Conditions) awaitingAnswer(r *history.Recording) talker {
+	if p := c.process(r.Process); p != unlisted {
+		return c.numbers[len(c.run.Processes)+p:][:1]
 	}
 	return nil
 }

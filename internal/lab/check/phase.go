@@ -11,7 +11,9 @@ import (
 type phase struct {
 	Span
 	majorities []acceptorSet // those whose members run, can sync, and can talk to each other
-	reaches    []acceptorSet // by process, the acceptors that it can talk to
+	// reaches has, for each process, the acceptors that it can talk to. After those it has for each
+	// process the ones that can also answer it within SettleLimit; see [Conditions.awaitingAnswer].
+	reaches []acceptorSet
 }
 
 // An effect is what a kind of fault does to its targets, as far as P4's condition cares.
@@ -59,6 +61,13 @@ func (c *Conditions) phase(acceptors []int, span Span) phase {
 			if !cut && !stopped[p.Name] && !stopped[acceptor] && !cannotSync[acceptor] {
 				ph.reaches[i] |= 1 << a
 			}
+		}
+	}
+	ph.reaches = append(ph.reaches, ph.reaches...)
+	for _, l := range c.run.SlowLinks {
+		a := slices.Index(acceptors, c.process(l.Acceptor))
+		if a >= 0 && l.RoundTrip > SettleLimit && l.Start <= span.Start && span.Start < l.End {
+			ph.reaches[len(c.run.Processes)+c.process(l.Client)] &^= 1 << a
 		}
 	}
 	for set := acceptorSet(1); set < 1<<len(acceptors); set++ {

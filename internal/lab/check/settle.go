@@ -28,7 +28,8 @@ type Hold struct {
 //
 //   - While a service holds its lock. That is held against the system whatever became of the client.
 //   - While a living client awaits its answer. That counts only while the client too can talk to the
-//     majority, and ends when the client dies or gives up. Giving up after SettleLimit hides nothing.
+//     majority, with a round trip that the lab has not itself made longer than SettleLimit. It ends
+//     when the client dies or gives up. Giving up after SettleLimit hides nothing.
 func (c *Checker) settle(events []history.Event) {
 	began := c.submit.At
 	client := c.conditions.alone(c.submit.Recording)
@@ -62,6 +63,7 @@ func (c *Checker) settle(events []history.Event) {
 		}
 	}
 
+	withClient[len(talkers)] = c.conditions.awaitingAnswer(c.submit.Recording) // only now, after the locks
 	waiting := c.submit
 	wait := func(until history.Time) {
 		if d := c.conditions.longest(c.submit.Tx, Span{waiting.At, until}, began, withClient); c.note(d) {

@@ -29,12 +29,13 @@ type Run struct {
 	// until nothing is held or awaited, or else for more than 5 s after the last fault was undone.
 	Drained Time `json:"drained"`
 
-	Processes []Process `json:"processes"`
-	Faults    []Fault   `json:"faults"`
-	Groups    []Group   `json:"groups,omitempty"` // by number
-	Samples   []Sample  `json:"samples"`
-	Counters  Counters  `json:"counters"`
-	Machine   Machine   `json:"machine"`
+	Processes []Process  `json:"processes"`
+	Faults    []Fault    `json:"faults"`
+	SlowLinks []SlowLink `json:"slow_links,omitempty"`
+	Groups    []Group    `json:"groups,omitempty"` // by number
+	Samples   []Sample   `json:"samples"`
+	Counters  Counters   `json:"counters"`
+	Machine   Machine    `json:"machine"`
 
 	// Sampled says that the recordings were cut down to violations and a sample after the first check.
 	Sampled bool `json:"sampled,omitempty"`
@@ -86,6 +87,16 @@ func (f Fault) Until() Time {
 		return Never
 	}
 	return f.End
+}
+
+// A SlowLink is a time for which the lab itself delayed every packet between a client and an acceptor.
+type SlowLink struct {
+	Client   string `json:"client"`
+	Acceptor string `json:"acceptor"`
+	Start    Time   `json:"start"`
+	End      Time   `json:"end"` // Never if it lasted
+	// RoundTrip is the least delay there and back. Jitter and reordering are no part of it.
+	RoundTrip time.Duration `json:"round_trip_ns"`
 }
 
 // A Sample is the largest memory and disk use of any acceptor at one time, taken about once a second.
