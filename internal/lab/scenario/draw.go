@@ -12,9 +12,17 @@ import (
 // promises to outvote one bad disk at a time, so a storm has at most one, and the calm between
 // the storms is long enough for that acceptor to be made whole.
 const (
-	stormLength = 9 * time.Second
+	stormLength = 14 * time.Second
 	repairTime  = 9 * time.Second
 	settleTime  = 6 * time.Second // more than P4 allows, so that a late decision shows
+)
+
+// A freeze that ends with its fault breaks P4 only if the fault outlasts P4's five seconds, so one
+// fault in longFaultOdds does.
+const (
+	longFaultOdds                = 4
+	minShortFault, maxShortFault = 100 * time.Millisecond, 5 * time.Second
+	minLongFault, maxLongFault   = 6 * time.Second, 8 * time.Second
 )
 
 // Draw returns a random scenario whose faults are all within what the promises cover.
@@ -40,18 +48,7 @@ func Draw(seed int64) *Scenario {
 	s.Network.ZoneDelay.Duration = pick(d, 0, time.Millisecond)
 
 	for _, start := range []time.Duration{time.Second, time.Second + stormLength + repairTime} {
-		var storm []Event
-		if d.IntN(4) > 0 {
-			storm = append(storm, d.badDisk())
-		}
-		for range 4 + d.IntN(6) {
-			storm = append(storm, d.fault(s))
-		}
-		for _, e := range storm {
-			e.For = d.duration(100*time.Millisecond, 5*time.Second)
-			e.At = *d.duration(start, start+stormLength-e.For.Duration)
-			s.Events = append(s.Events, e)
-		}
+		s.Events = append(s.Events, d.storm(s, start)...)
 	}
 	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.At.Duration, b.At.Duration) })
 	return s
@@ -65,8 +62,56 @@ func (d drawer) duration(least, most time.Duration) *Duration {
 	return &Duration{least + time.Duration(d.Int64N(int64(most-least))).Truncate(time.Millisecond)}
 }
 
-func (d drawer) badDisk() Event {
-	e := Event{Do: pick(d, Wipe, Rollback, Corrupt), Target: []Selector{{Acceptor, Any}}}
+// storm has a blackout one time in four, and otherwise mostly a bad disk among its other faults.
+func (d drawer) storm(s *Scenario, start time.Duration) (events []Event) {
+	others := 4 + d.IntN(6)
+	if d.IntN(4) == 0 {
+		// More faults would mostly take away the bare majority, and with it what P4 demands.
+		events, others = d.blackout(s.Cluster, start), d.IntN(3)
+	} else if d.IntN(4) > 0 {
+		events = append(events, d.place(d.badDisk(Any), start))
+	}
+	for range others {
+		events = append(events, d.place(d.fault(s), start))
+	}
+	return events
+}
+
+// place gives an event a length, and a time within the storm that begins at start.
+func (d drawer) place(e Event, start time.Duration) Event {
+	if e.For = d.duration(minShortFault, maxShortFault); d.IntN(longFaultOdds) == 0 {
+		e.For = d.duration(minLongFault, maxLongFault)
+	}
+	e.At = *d.duration(start, start+stormLength-e.For.Duration)
+	return e
+}
+
+// blackout takes the power from everything. A bare majority of the acceptors comes back, one of them
+// with a bad disk, and has to decide without the rest. In half the blackouts its other members had
+// been cut off, so that it has no good copy of the latest decisions.
+func (d drawer) blackout(c Cluster, start time.Duration) []Event {
+	var acceptors []Selector
+	for _, i := range d.Perm(c.Acceptors) {
+		acceptors = append(acceptors, Selector{Acceptor, i})
+	}
+	majority := c.Acceptors/2 + 1
+	bad, returning, away := d.badDisk(acceptors[0].Index), acceptors[1:majority:majority], acceptors[majority:]
+
+	before, dark := d.duration(time.Second, 3*time.Second), d.duration(200*time.Millisecond, 3*time.Second)
+	bad.At, bad.For = Duration{start + before.Duration}, dark
+	events := []Event{
+		bad,
+		{At: bad.At, For: dark, Do: PowerLoss, Target: append(returning, Selector{Service, All}, Selector{Client, All})},
+		{At: bad.At, For: d.duration(dark.Duration+minLongFault, dark.Duration+maxLongFault), Do: PowerLoss, Target: away},
+	}
+	if d.IntN(2) == 0 {
+		events = append(events, Event{At: Duration{start}, For: &Duration{before.Duration + minShortFault}, Do: Cut, Target: returning})
+	}
+	return events
+}
+
+func (d drawer) badDisk(acceptor int) Event {
+	e := Event{Do: pick(d, Wipe, Rollback, Corrupt), Target: []Selector{{Acceptor, acceptor}}}
 	if e.Do == Rollback {
 		e.Age = d.duration(100*time.Millisecond, 3*time.Second)
 	}

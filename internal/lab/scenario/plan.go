@@ -56,11 +56,36 @@ func ServiceName(service int) string { return "s" + strconv.Itoa(service) }
 func (s *Scenario) Plan() *Plan {
 	groups, _ := s.groups()
 	faults := s.occurrences(groups)
-	plan := &Plan{Processes: s.grown().deal(faults), Faults: faults, Groups: groups, load: s.Load, network: s.Network}
-	for i := range faults {
-		plan.resolve(&faults[i])
+	plan := &Plan{Processes: s.grown().deal(faults), Groups: groups, load: s.Load, network: s.Network}
+	for _, f := range faults {
+		plan.resolve(&f)
+		plan.Faults = append(plan.Faults, f)
+		if crash := plan.databaseCrash(f, s.Cluster); len(crash.Databases) > 0 {
+			plan.Faults = append(plan.Faults, crash)
+		}
 	}
 	return plan
+}
+
+// databaseCrash is what a power loss does to the databases of the services that it hits in all their
+// replicas. Whatever such a service has not synced is in its server, and not in its own process.
+func (p *Plan) databaseCrash(f Fault, c Cluster) Fault {
+	crash := Fault{Event: Event{Do: Kill}, Start: f.Start, End: f.End, Permanent: f.Permanent}
+	if f.Event.Do != PowerLoss || !c.SQL() {
+		return crash
+	}
+	for _, i := range f.Targets {
+		first := p.Processes[i]
+		whole := first.Kind == Service && first.Replica == 0
+		for replica := range c.Replicas {
+			whole = whole && f.Hits(i+replica)
+		}
+		if whole {
+			crash.Event.Target = append(crash.Event.Target, Selector{Database, first.Services[0]})
+			crash.Databases = append(crash.Databases, i)
+		}
+	}
+	return crash
 }
 
 // occurrences repeats the events, and replaces each "any" in them by a number.

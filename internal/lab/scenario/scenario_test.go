@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -188,6 +189,60 @@ func TestDrawnScenariosKeepToTheFaultModel(t *testing.T) {
 	for action := range grammar {
 		if !seen[action] && action != AddGroup && action != RemoveGroup {
 			t.Errorf("%s is never drawn", action)
+		}
+	}
+}
+
+// A freeze shows only if a majority can talk for 5 s while the fault that causes it is still in force.
+func TestDrawnScenariosHaveLongFaultsAndBlackouts(t *testing.T) {
+	const seeds, p4 = 200, 5 * time.Second
+	long, blackouts := make(map[Action]bool), make(map[string]bool)
+	for seed := range int64(seeds) {
+		s := Draw(seed)
+		plan := s.Plan()
+		down := func(at time.Duration) (n int) {
+			for i := range plan.Processes {
+				if slices.ContainsFunc(plan.Faults, func(f Fault) bool { return f.Event.Do.Kills() && f.InForce(at) && f.Hits(i) }) {
+					n++
+				}
+			}
+			return n
+		}
+		for _, f := range plan.Faults {
+			long[f.Event.Do] = long[f.Event.Do] || f.End-f.Start > p4
+			if minority := s.Cluster.Acceptors / 2; f.Event.Do.LosesDisk() && down(f.Start) == len(plan.Processes) &&
+				down(f.End) == minority && down(f.End+p4) == minority {
+				blackouts[fmt.Sprint(f.Event.Do, " of ", s.Cluster.Acceptors)] = true
+			}
+		}
+	}
+	for _, action := range []Action{Kill, PowerLoss, Pause, Cut, FullDisk, Wipe} {
+		if !long[action] {
+			t.Errorf("no %s outlasts %v", action, p4)
+		}
+	}
+	if len(blackouts) != 6 {
+		t.Errorf("want a blackout with each of three kinds of bad disk, in groups of 3 and of 5; got %v", blackouts)
+	}
+}
+
+func TestAServiceThatLosesPowerTakesItsDatabaseWithIt(t *testing.T) {
+	for event, want := range map[string]string{
+		`do = "power-loss", target = ["service:all", "acceptor:0"]`: "services-0-replica-0 services-1-replica-0",
+		`do = "power-loss", target = ["service:1"]`:                 "service-1-replica-0",
+		`do = "power-loss", target = ["replica:0"]`:                 "",
+		`do = "kill", target = ["service:all"]`:                     "",
+	} {
+		plan := mustParse(t, `event = [{at = "1s", for = "2s", `+event+`}]
+			cluster = {store = "postgres", replicas = 2, services = 8, service_processes = 2}`).Plan()
+		var crashed []int
+		for _, f := range plan.Faults {
+			if f.Start == time.Second && f.End == 3*time.Second {
+				crashed = append(crashed, f.Databases...)
+			}
+		}
+		if got := names(plan, crashed); got != want {
+			t.Errorf("%s crashes the databases of %q, want %q", event, got, want)
 		}
 	}
 }
