@@ -134,7 +134,7 @@ func TestConsoleInABrowser(t *testing.T) {
 	}
 	b.do(chromedp.SendKeys(chromedp.CSS("#find input"), id.String()+"\r"))
 	b.see("tx-summary", "aborted", "the reefers are full")
-	b.see("tx-views", "yard aborted", "\t1.")
+	b.see("tx-views", "\t0\tyard aborted")
 	b.do(chromedp.SendKeys(chromedp.CSS("#find input"), "<b>bold</b>\r"))
 	b.see("tx-summary", `"<b>bold</b>" is not a transaction id`)
 

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // An Authority is a cluster's CA and its list of acceptors: what it takes to issue a profile, or
@@ -96,13 +98,37 @@ func (a *Authority) issue(id Identity, server *ServerSettings) (*Profile, error)
 	c := p.Credential()
 	a.issuing.Lock()
 	defer a.issuing.Unlock()
+	issued := Issue{Credential: c}
+	if id.Role == RoleService {
+		issued.Services = id.Services
+		if err := a.checkTags(id.Services); err != nil {
+			return nil, err
+		}
+	}
 	for i, earlier := range a.Issued {
 		if id.Generation > 0 && earlier.Holder == c.Holder { // an acceptor has one machine
 			a.Issued[i].Replaced = true
 		}
 	}
-	a.Issued = append(a.Issued, Issue{Credential: c})
+	a.Issued = append(a.Issued, issued)
 	return p, nil
+}
+
+// checkTags refuses a service that a transaction's id could not tell from one that was ever issued.
+// For any two names the odds of that are one in four billion.
+func (a *Authority) checkTags(services []string) error {
+	names := map[protocol.ServiceTag]string{}
+	for _, name := range services {
+		names[protocol.TagOf(name)] = name
+	}
+	for _, issue := range append(slices.Clip(a.Issued), Issue{Services: services}) {
+		for _, other := range issue.Services {
+			if name, ok := names[protocol.TagOf(other)]; ok && name != other {
+				return fmt.Errorf("the service names %q and %q have the same checksum, and transaction ids use it to tell services apart: choose another name", name, other)
+			}
+		}
+	}
+	return nil
 }
 
 func (a *Authority) profile(ca *CA, id Identity, server *ServerSettings) (*Profile, error) {

@@ -195,3 +195,17 @@ func FuzzProfile(f *testing.F) {
 		}
 	})
 }
+
+func TestServicesThatAnIDCouldNotTellApartAreNotIssued(t *testing.T) {
+	const name, twin = "plumless", "buckeroo" // they have the same CRC-32
+	a := newAuthority()
+	if _, err := a.Service(name, twin); err == nil {
+		t.Error("one credential was issued for both")
+	}
+	must(a.Service("yard", name))
+	a = must(LoadAuthority(saved(t, a)))
+	must(a.Service(name))
+	if _, err := a.Service(twin); err == nil || !strings.Contains(err.Error(), name) {
+		t.Errorf("the second was issued, or its error does not name the first: %v", err)
+	}
+}

@@ -13,7 +13,8 @@ import (
 // An Issue is a line in an authority's ledger, which lets a credential be revoked by name.
 type Issue struct {
 	Credential
-	Replaced bool `json:"replaced,omitempty" toml:"replaced,omitempty"` // its holder has been given another
+	Replaced bool     `json:"replaced,omitempty" toml:"replaced,omitempty"` // its holder has been given another
+	Services []string `json:"-" toml:"services,omitempty"`                  // that it votes for
 }
 
 // Trust is the latest list that the authority has signed or learned of.
@@ -128,6 +129,6 @@ func (a *Authority) Renew(path string) (renewed *Profile, old Credential, err er
 	}
 	p.ca, p.trust = a.ca.cert, a.trust
 	a.Issued = slices.DeleteFunc(a.Issued, func(i Issue) bool { return i.Key == old.Key })
-	a.Issued = append(a.Issued, Issue{old, true}, Issue{Credential: p.Credential()})
+	a.Issued = append(a.Issued, Issue{Credential: old, Replaced: true}, Issue{Credential: p.Credential()})
 	return p, old, nil
 }

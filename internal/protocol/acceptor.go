@@ -39,10 +39,9 @@ type Storage interface {
 	// Append adds a record to the log and returns its index. It is durable once
 	// [Acceptor.Synced] says so.
 	Append(Message) (index uint64)
-	// List reads from the archive, and reports false if the list is not there.
+	// List and Shelved read from the archive, and report false if what they want is not there.
+	// Once the acceptor has started, that means that the archive is damaged, and the boot must end.
 	List(Epoch) (List, bool)
-	// Shelved reads an epoch that was shelved. If it reports false, the archive is damaged and the
-	// boot must end.
 	Shelved(Epoch) (EpochRecord, bool)
 	// The other changes must be durable before the log is trimmed; see [Acceptor.Checkpoint].
 	PutList(Epoch, List)
@@ -72,6 +71,7 @@ type Acceptor struct {
 	sessions   map[Peer]*session
 	audience   []*session // clients and participants, in a reproducible order
 	services   map[string]*service
+	tagged     map[ServiceTag]string // the name of each service; empty if two have the same tag
 	notice     Notice
 	load       load
 	majorityAt Time          // when we last reached a majority
@@ -112,6 +112,7 @@ func NewAcceptor(cfg AcceptorConfig, net Network, storage Storage) *Acceptor {
 		group:    make([]member, cfg.Size),
 		sessions: map[Peer]*session{},
 		services: map[string]*service{},
+		tagged:   map[ServiceTag]string{},
 		series:   map[SeriesID]*series{},
 		epochs:   map[Epoch]*epoch{},
 	}

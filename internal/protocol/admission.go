@@ -35,6 +35,7 @@ func (a *Acceptor) service(name string) *service {
 	if svc == nil {
 		svc = &service{limit: newLimit(leastPerService, restingPerService)}
 		a.services[name] = svc
+		a.noteTag(name)
 	}
 	return svc
 }
@@ -53,7 +54,7 @@ func (svc *service) detach(now Time, s *session) {
 // that has only just fallen silent is still worth a try: most likely it is a moment's stall.
 func (svc *service) route(now Time, id ID) (fallback *session) {
 	for i := range svc.sessions {
-		switch s := svc.sessions[(i+int(id.Digest[15]))%len(svc.sessions)]; {
+		switch s := svc.sessions[(i+int(id.Digest[0]))%len(svc.sessions)]; {
 		case s.leaving:
 		case !s.suspect:
 			return s

@@ -12,7 +12,6 @@ type Client struct {
 	pending  map[ID]*errand
 	schedule timers[*errand]
 	window   window
-	unknown  rosterCache // of transactions that were given up on, and are likely to be looked up
 	epochs   []Epoch
 	onEpochs func([]Epoch)
 }
@@ -90,9 +89,6 @@ func (c *Client) Start(now Time, call *Call) {
 func (c *Client) Cancel(call *Call) {
 	if e := c.pending[call.Submit.ID]; e != nil {
 		if e.calls = slices.DeleteFunc(e.calls, func(x *Call) bool { return x == call }); len(e.calls) == 0 {
-			if len(e.submit.Ops) > 0 {
-				c.unknown.add(e.submit.ID, e.submit.Roster())
-			}
 			c.finish(e, Result{})
 		}
 	}
@@ -119,12 +115,11 @@ func (c *Client) dispatch(e *errand) {
 	c.send(e.at, m)
 }
 
-// ask sends the roster if we have it, since without one the answer may take F+2 acceptors.
 func (c *Client) ask(e *errand) Ask {
 	if len(e.submit.Ops) > 0 {
 		return Ask{ID: e.submit.ID, Roster: e.submit.Roster()}
 	}
-	return Ask{ID: e.submit.ID, Roster: c.unknown.find(e.submit.ID)}
+	return Ask{ID: e.submit.ID}
 }
 
 func (c *Client) reroute() {

@@ -217,6 +217,7 @@ func (a *Acceptor) wakeClosing(c *closing) {
 		}
 		c.ballot = Ballot{(higher(c.highest, e.promisedForAny()).Round/closingStride + 1) * closingStride, a.disk.boot}
 		c.phase, c.highest, c.tally, c.promises = promising, c.ballot, a.newTally(), nil
+		a.write(Close1a{e.name, c.ballot}) // so that we never use this ballot again
 		a.broadcast(Close1a{e.name, c.ballot}, 0)
 	case a.advanceClosing(c):
 	case c.tally.late != 0:

@@ -15,6 +15,7 @@ type coordination struct {
 	watchers []Peer   // who is told the outcome
 	wantedAt Time     // when one of them last asked
 	services []string // the participants, once we know them
+	first    string   // the first of them, if the id is all that we have
 	deadline Time     // for the votes, whoever is collecting them
 
 	// Collecting votes. All empty if we were only asked about the transaction.
@@ -328,7 +329,9 @@ func (a *Acceptor) wakeCoordination(c *coordination) {
 	case c.proposal.Ballot.IsZero() && a.isMajority(c.tally.heard):
 		// One of that majority has restarted, and only a higher ballot can call on the participants.
 		a.leaveBallotZero(c)
-	case c.outdated(), c.tally.late != 0 && c.inquiring:
+	case a.isMajority(c.tally.heard) && c.outdated():
+		a.yield(c, a.now+a.backOff(c))
+	case c.tally.late != 0 && c.inquiring:
 		a.beginBallot(c)
 	default:
 		var m Message = Phase2a{c.id, c.proposal}

@@ -69,12 +69,11 @@ func (a *Acceptor) openEpoch(name Epoch) *epoch {
 		return nil
 	case s.shelved.has(n):
 		return a.unshelve(name)
-	case n >= s.Reach, s.Closed.has(n) && (!s.Missing.has(n) || a.inherited(s.ID) || s.Seats[a.cfg.Self] == a.disk.boot):
+	case n >= s.Reach, s.Closed.has(n) && (!s.Missing.has(n) || a.inherited(s.ID)):
 		return nil
 	}
 	// If we closed it and have lost the list, we take part again with nothing to report. The others
 	// may need our answer to learn the list, and a quorum allows for one disk that has forgotten.
-	// It does not allow for that in a seated boot, which therefore only waits for a copy.
 	return a.newEpoch(s, name)
 }
 

@@ -36,7 +36,8 @@ type Epoch struct {
 
 func (e Epoch) String() string { return fmt.Sprintf("%016x-%08x", uint64(e.Series), e.Number) }
 
-// A Digest identifies a transaction within its epoch.
+// A Digest identifies a transaction within its epoch. It is 12 bytes of a hash of the epoch and the
+// [Roster], and then a [ServiceTag].
 type Digest [16]byte
 
 func (d Digest) compare(other Digest) int { return bytes.Compare(d[:], other[:]) }

@@ -19,16 +19,34 @@ type evidence struct {
 	forgottenFirst bool // we knew that before we proposed, so every acceptance is later than the list
 }
 
+// exists reports whether there is any.
+func (e evidence) exists() bool { return e.vetoed || e.applied || e.forgotten }
+
 // proves reports whether no outcome but the given one is possible.
 func (e evidence) proves(o Outcome) bool {
 	return o == Aborted && e.vetoed || o == Committed && e.applied && !e.vetoed
 }
 
-// outdated reports whether the participants have shown that our proposal can no longer be trusted
-// to find a quorum: the transaction may have ended otherwise since an acceptor accepted it.
+// outdated reports whether the participants have shown that the transaction has ended since some of
+// the acceptors answered in this ballot. Those answers then lead nowhere.
 func (c *coordination) outdated() bool {
-	value := c.proposal.Votes.Outcome()
-	return c.phase == accepting && !c.proves(value) && (c.vetoed || c.applied || c.forgotten && !c.forgottenFirst)
+	if c.phase == promising {
+		return c.safeValue(false) == Undecided && (c.forgotten || len(c.services) == 0)
+	}
+	return c.exists() && c.participants(c.proposal.Votes.Outcome()) != quorum.All
+}
+
+// standIns is the participants that we know of: all of them, or else perhaps the first.
+func (c *coordination) standIns() []string {
+	if len(c.services) == 0 && c.first != "" {
+		return []string{c.first}
+	}
+	return c.services
+}
+
+// hasStandIn reports whether a ballot could finish without F+2 acceptors, for all that we know.
+func (a *Acceptor) hasStandIn(c *coordination) bool {
+	return len(c.services) > 0 || c.first != "" && a.services[c.first].routeUnderWay(a.now, c.id) != nil
 }
 
 // inquire sends the current phase's request to each participant that has not answered it.
@@ -41,7 +59,7 @@ func (a *Acceptor) inquire(c *coordination) {
 	if c.phase == accepting {
 		raise.Accepted, raise.Outcome = c.proposal.Ballot, c.proposal.Votes.Outcome()
 	}
-	for i, name := range c.services {
+	for i, name := range c.standIns() {
 		if svc := a.services[name]; svc != nil && c.reported&(1<<i) == 0 {
 			if s := svc.routeUnderWay(a.now, c.id); s != nil {
 				c.watch(s.peer)
@@ -60,22 +78,27 @@ func (a *Acceptor) onReport(from *session, m Report) {
 	if c == nil || c.phase != promising && c.phase != accepting || c.proposal.Ballot.IsZero() {
 		return
 	}
-	i := slices.Index(c.services, m.Service)
+	if len(c.services) == 0 {
+		if c.services = m.Roster.Services(m.ID); c.services != nil {
+			a.inquire(c)
+		}
+	}
+	i := slices.Index(c.standIns(), m.Service)
 	if i < 0 {
 		return
 	}
 	switch ballot := c.proposal.Ballot; m.State {
-	case PartVetoed: // this and the next are facts, and no promise or acceptance
+	case PartVetoed: // this and the next two are facts, and no promise or acceptance
 		c.vetoed = true
 	case PartCommitted:
 		c.applied = true
 		c.prepared |= 1 << i
 	case PartForgotten:
-		// The list took F+2 acceptors, so one of any majority that answers afterwards speaks for it.
-		if c.forgotten = true; c.phase == promising || c.forgottenFirst {
-			c.reported |= 1 << i
-		}
+		c.forgotten = true
 	case PartHeld:
+		if len(c.services) == 0 {
+			return
+		}
 		c.prepared |= 1 << i
 		if ballot.Less(m.Promised) {
 			if m.Promised.Round <= max(c.highest.Round, maxReportedRound) {
@@ -102,6 +125,9 @@ func (c *coordination) participants(value Outcome) quorum.Participants {
 	switch {
 	case c.proposal.Ballot.IsZero() && value == Aborted, c.proves(value):
 		return quorum.All // only a veto puts an abort in ballot 0
+	case c.forgotten && (c.phase == promising || c.forgottenFirst):
+		// The list took F+2 acceptors, so one of any majority that answers afterwards speaks for it.
+		return quorum.All
 	case c.reported == 0:
 		return quorum.None
 	case c.reported == c.everyService():

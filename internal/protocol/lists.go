@@ -48,18 +48,13 @@ func (a *Acceptor) fetchLists() {
 	}
 }
 
-// list reads the list of an epoch that is closed here. One that the archive has lost is fetched
-// again.
+// list reads the list of an epoch that is closed here.
 func (a *Acceptor) list(name Epoch) (List, bool) {
 	s, n := a.series[name.Series], name.Number
 	if s == nil || !s.Closed.has(n) || s.Dropped.has(n) || s.Missing.has(n) {
 		return List{}, false
 	}
-	list, ok := a.storage.List(name)
-	if !ok {
-		s.Missing = s.Missing.plus(only(n))
-	}
-	return list, ok
+	return a.storage.List(name)
 }
 
 func (a *Acceptor) sendList(to Member, name Epoch) {

@@ -68,6 +68,7 @@ type (
 		Service string
 		State   PartState
 		Register
+		Roster Roster // of a held part
 	}
 
 	// Decision reports a saved outcome. It is a fact, so one acceptor's word is enough.

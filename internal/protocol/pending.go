@@ -35,7 +35,7 @@ func (a *Acceptor) Pending(now Time, atLeast time.Duration, most int) (oldest []
 
 func (a *Acceptor) progress(now Time, c *coordination) Progress {
 	p := Progress{ID: c.id, Age: max(now-c.enteredAt, 0), Phase: c.phase.String(), Ballot: c.proposal.Ballot}
-	for i, name := range c.services {
+	for i, name := range c.standIns() {
 		if c.prepared&(1<<i) != 0 {
 			p.Prepared = append(p.Prepared, name)
 		}

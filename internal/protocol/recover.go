@@ -130,6 +130,9 @@ func (a *Acceptor) join(c *coordination, from *session, services []string) {
 	if len(c.services) == 0 {
 		c.services = services
 	}
+	if first := a.tagged[c.id.firstService()]; from.Role == RoleParticipant && from.has(first) || from.Role == RoleClient && (len(from.Services) == 0 || from.has(first)) {
+		c.first = first
+	}
 }
 
 // probe asks every acceptor for its state, with a ballot that promises nothing.
@@ -207,11 +210,9 @@ func (a *Acceptor) concludeProbe(c *coordination) {
 	case a.rivalNeedsTime(c):
 		a.stats.Yielded++
 		a.yield(c, a.now+a.backOff(c))
-	case c.best != nil && c.best.Ballot == c.highest && (!c.highest.IsZero() || c.best.Votes.Outcome() == Aborted || a.canDecideIn(c.epoch.series)):
-		// Anybody may repeat a Phase2a.
+	case a.canHelp(c):
 		a.stats.Helped++
 		p := *c.best
-		c.forgottenFirst = false
 		p.Votes.Services = c.services
 		a.propose(c, p)
 	case c.rival && a.now < c.deadline+rivalPatience:
@@ -219,7 +220,7 @@ func (a *Acceptor) concludeProbe(c *coordination) {
 		a.yield(c, a.now+a.backOff(c))
 	case len(c.parts) == 0 && a.now < c.graceUntil:
 		a.yield(c, c.graceUntil)
-	case len(c.services) == 0 && !a.canGoWide(c.epoch.series):
+	case !a.hasStandIn(c) && !a.canGoWide(c.epoch.series):
 		// Without the participants our ballot could not finish, and would only disturb one that can.
 		a.stats.AwaitedWide++
 		a.yield(c, a.now+a.backOff(c))
@@ -228,13 +229,25 @@ func (a *Acceptor) concludeProbe(c *coordination) {
 	}
 }
 
+// canHelp reports whether to repeat the Phase2a of the highest ballot, as anybody may. That saves a
+// phase, but only if it is likely to find a quorum.
+func (a *Acceptor) canHelp(c *coordination) bool {
+	switch {
+	case c.best == nil || c.best.Ballot != c.highest || c.exists():
+		return false
+	case c.best.Votes.Outcome() == Committed && len(c.services) == 0:
+		return false // see proposeValue
+	}
+	return !c.highest.IsZero() || c.best.Votes.Outcome() == Aborted || a.canDecideIn(c.epoch.series)
+}
+
 // leaveToClosing reports whether a transaction should wait for the closing of its epoch, rather
 // than outbid it.
 func (a *Acceptor) leaveToClosing(c *coordination) bool {
 	if c.sealedUntil == 0 {
 		c.sealedUntil = a.now + closingPatience
 	}
-	return len(c.services) == 0 || a.canGoWide(c.epoch.series) && a.now < c.sealedUntil
+	return !a.hasStandIn(c) || a.canGoWide(c.epoch.series) && a.now < c.sealedUntil
 }
 
 func (a *Acceptor) yield(c *coordination, until Time) {
@@ -266,7 +279,13 @@ func (a *Acceptor) beginBallot(c *coordination) {
 	if a.cfg.OnBallot != nil {
 		a.cfg.OnBallot(c.id)
 	}
-	c.highest = Ballot{c.highest.Round + 1, a.disk.boot}
+	// A ballot must never be used twice. So it is none that a closing could use, and we promise it
+	// ourselves at once, where a later attempt of ours will find it.
+	c.highest = Ballot{higher(c.highest, c.epoch.promised(c.id.Digest)).Round + 1, a.disk.boot}
+	if c.highest.Round%closingStride == 0 {
+		c.highest.Round++
+	}
+	a.write(Phase1a{c.id, c.highest})
 	a.begin(c, promising)
 	c.proposal, c.best, c.bestReported = Proposal{Ballot: c.highest}, nil, Register{}
 	a.request(c, Phase1a{c.id, c.highest})
@@ -280,8 +299,9 @@ func (a *Acceptor) proposeValue(c *coordination, value Outcome) {
 		votes = c.best.Votes
 		votes.Services = c.services
 	}
-	if value == Committed && len(c.services) == 0 {
-		// It came from a list. A commit must name its services, or a later list could leave them out.
+	if value == Committed && len(c.services) == 0 && !c.exists() {
+		// It came from a list that may not have been chosen. A commit must then name its services,
+		// or the list that is chosen could leave them out.
 		a.probe(c)
 		return
 	}

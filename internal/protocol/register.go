@@ -113,5 +113,5 @@ func (p *Participant) report(f finding) {
 	if f.State == PartHeld && !known && p.onVote != nil {
 		p.onVote(f.part, true)
 	}
-	p.sendToEach(f.askers, f.part.ID, Report{f.part.ID, f.part.Service, f.State, f.Register})
+	p.sendToEach(f.askers, f.part.ID, Report{f.part.ID, f.part.Service, f.State, f.Register, f.Roster})
 }

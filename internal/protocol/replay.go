@@ -81,11 +81,6 @@ func (a *Acceptor) Start(now Time, archiveLost bool) {
 		if archiveLost {
 			a.findMissing(s)
 		}
-		for _, e := range slices.Clone(s.open) {
-			if s.has().has(e.name.Number) { // it was opened again for want of a list that the replay has put back
-				a.forget(e)
-			}
-		}
 		for _, r := range s.Dropped {
 			a.storage.DropLists(s.ID, r)
 		}
@@ -107,7 +102,9 @@ func (a *Acceptor) findMissing(s *series) {
 	missing := s.Missing.count()
 	for _, r := range s.Closed.minus(s.Dropped).minus(s.Missing) {
 		for n := r.From; n < r.To; n++ {
-			a.list(Epoch{s.ID, n})
+			if _, ok := a.storage.List(Epoch{s.ID, n}); !ok {
+				s.Missing = s.Missing.plus(only(n))
+			}
 		}
 	}
 	// Lists and shelved epochs stand for promises and acceptances, so to lose one is to lose the disk.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/crc32"
 )
 
 // A Roster names a transaction's participants, in a form that anybody can check against its id.
@@ -42,6 +43,9 @@ func appendRoster(r []byte, nonce Nonce, ops []Op) Roster {
 func (r Roster) ID(epoch Epoch) ID {
 	head := ID{Epoch: epoch}.Bytes()
 	sum := sha256.Sum256(append(append(make([]byte, 0, 256), head[:len(head)-len(Digest{})]...), r...))
+	first, _, _ := nextName(r[min(len(r), len(Digest{})):])
+	tag := TagOf(first)
+	copy(sum[tagOffset:], tag[:])
 	return ID{epoch, Digest(sum[:len(Digest{})])}
 }
 
@@ -57,28 +61,41 @@ func (r Roster) Services(id ID) (names []string) {
 		return nil
 	}
 	for rest := r[len(Digest{}):]; len(rest) > 0; {
-		n := int(rest[0])
-		if n > MaxNameBytes || n >= len(rest) || len(names) == MaxServices {
+		name, after, ok := nextName(rest)
+		if !ok || len(names) == MaxServices {
 			return nil
 		}
-		names, rest = append(names, string(rest[1:1+n])), rest[1+n:]
+		names, rest = append(names, string(name)), after
 	}
 	return names
 }
 
-// A rosterCache keeps the latest rosters that it is given: between one and two times MaxSubmissions.
-type rosterCache struct{ newer, older map[ID]Roster }
-
-func (c *rosterCache) add(id ID, r Roster) {
-	if c.newer == nil || len(c.newer) >= MaxSubmissions {
-		c.newer, c.older = map[ID]Roster{}, c.newer
+func nextName(b []byte) (name, rest []byte, ok bool) {
+	if len(b) == 0 || int(b[0]) > MaxNameBytes || int(b[0]) >= len(b) {
+		return nil, nil, false
 	}
-	c.newer[id] = r
+	return b[1 : 1+b[0]], b[1+b[0]:], true
 }
 
-func (c *rosterCache) find(id ID) Roster {
-	if r, ok := c.newer[id]; ok {
-		return r
+// A ServiceTag is a short hash of a service's name. An id ends with the tag of its first service, so
+// that an acceptor which has nothing but the id can still find one participant to ask. The cluster's
+// authority never issues two services with the same tag.
+type ServiceTag [4]byte
+
+// TagOf returns a service's tag.
+func TagOf[T string | []byte](service T) (tag ServiceTag) {
+	binary.BigEndian.PutUint32(tag[:], crc32.ChecksumIEEE([]byte(service)))
+	return tag
+}
+
+const tagOffset = len(Digest{}) - len(ServiceTag{})
+
+func (id ID) firstService() ServiceTag { return ServiceTag(id.Digest[tagOffset:]) }
+
+func (a *Acceptor) noteTag(service string) {
+	tag := TagOf(service)
+	if _, taken := a.tagged[tag]; taken {
+		service = ""
 	}
-	return c.older[id]
+	a.tagged[tag] = service
 }

@@ -84,6 +84,7 @@ func OpenBoot(now time.Duration, cfg BootConfig) (*Boot, error) {
 	}
 	b.storage.log = b.Log
 	b.Acceptor.Start(now, archiveLost)
+	b.storage.started = true
 	synced, err := b.Log.Sync()
 	if err == nil && archiveLost {
 		err = cfg.Archive.Put(0, 0, []byte{wire.Version})
@@ -123,6 +124,7 @@ type storage struct {
 	decoder wire.Decoder
 	record  []byte
 	dirty   bool
+	started bool // until then the acceptor may be finding out which lists it has
 	err     error
 }
 
@@ -144,6 +146,8 @@ func (s *storage) List(e protocol.Epoch) (list protocol.List, ok bool) {
 	}
 	if !errors.Is(err, archive.ErrNotFound) {
 		s.fail(err)
+	} else if s.started {
+		s.fail(fmt.Errorf("%w: the list of epoch %v is missing", archive.ErrDamaged, e))
 	}
 	return list, err == nil
 }

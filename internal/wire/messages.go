@@ -81,6 +81,7 @@ func (c *codec) report(m *protocol.Report) {
 	uvarint(c, &m.State)
 	c.require(m.State >= protocol.PartHeld && m.State <= protocol.PartForgotten)
 	c.register(&m.Register)
+	c.roster(&m.Roster)
 }
 
 func (c *codec) register(r *protocol.Register) {
@@ -162,7 +163,7 @@ func optional[T any](c *codec, x **T, fields func(*codec, *T)) {
 func (c *codec) phase2a(m *protocol.Phase2a) {
 	c.id(&m.ID)
 	c.proposal(&m.Proposal)
-	c.require(m.Votes.Aborted != 0 || len(m.Votes.Services) > 0)
+	c.require(m.Votes.Aborted != 0 || !m.Ballot.IsZero() || len(m.Votes.Services) > 0)
 }
 
 func (c *codec) proposal(p *protocol.Proposal) {

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -71,7 +73,7 @@ func play(name string, f provision.Folder) {
 	case vessel, yard, customs:
 		c.db = must(embedded.Open(f.Join("stores", name), book))
 		trace := keelwright.Trace{Learn: func(_ keelwright.Part, o keelwright.Outcome) { c.learn(o) }}
-		go func() { check(keelwright.Serve(ctx, f.Service(name), c.db, keelwright.WithTrace(trace))) }()
+		go func() { check(keelwright.Serve(ctx, f.Service(name), &store{DB: c.db}, keelwright.WithTrace(trace))) }()
 	default:
 		go func() { check(server.Run(ctx, must(cluster.Load(f.Join(name, "acceptor.toml"))), server.Options{})) }()
 	}
@@ -93,9 +95,27 @@ func play(name string, f provision.Folder) {
 	}
 }
 
+// A store fails the Recover that follows a Prepare, if the payload asks for that.
+type store struct {
+	*embedded.DB
+	failRecover atomic.Bool
+}
+
+func (s *store) Prepare(ctx context.Context, req keelwright.Request) error {
+	s.failRecover.Store(string(req.Payload) == declineWithoutVeto)
+	return s.DB.Prepare(ctx, req)
+}
+
+func (s *store) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
+	if s.failRecover.Swap(false) {
+		return keelwright.Record{}, keelwright.ErrConflict
+	}
+	return s.DB.Recover(ctx, part, raise)
+}
+
 // book takes the same exclusive lock for every transaction.
 func book(_ context.Context, tx *embedded.Tx, req keelwright.Request) error {
-	if string(req.Payload) == decline {
+	if strings.HasPrefix(string(req.Payload), decline) {
 		return keelwright.Decline("as asked")
 	}
 	return errors.Join(tx.Lock("berth"), tx.Add("booked", 1))

@@ -25,6 +25,8 @@ func vote(service string) hop       { return hop{service, "Vote", coordinator} }
 func decision(to string) hop        { return hop{coordinator, "Decision", to} }
 func toSecond(kind string) []hop    { return []hop{{coordinator, kind, second}} }
 func andBack(kind string) []hop     { return []hop{{second, kind, coordinator}} }
+func toBoth(kind string) []hop      { return append(toSecond(kind), hop{coordinator, kind, third}) }
+func fromBoth(kind string) []hop    { return append(andBack(kind), hop{third, kind, coordinator}) }
 func each(f func(string) hop) []hop { return []hop{f(vessel), f(yard), f(customs)} }
 
 var submit = []hop{{client, "Submit", coordinator}}
@@ -41,24 +43,39 @@ var commitSteps = []step{
 	{"some decisions out", []hop{decision(vessel)}, []hop{decision(yard)}, 2, 2},
 }
 
-// Customs says no, and so holds nothing.
+// Customs says no, and so holds nothing. Its veto lets ballot 0 carry the abort.
 var abortSteps = []step{
 	{"submit sent", nil, submit, 0, 0},
 	{"no prepares out", submit, each(prepare), 0, 0},
 	{"some prepares out", []hop{prepare(vessel)}, []hop{vote(vessel)}, 1, 0},
 	{"all have voted", []hop{prepare(yard), prepare(customs)}, each(vote), 2, 0},
 	{"some votes in", []hop{vote(vessel)}, []hop{vote(customs)}, 2, 0},
-	{"Phase1a out", []hop{vote(customs)}, toSecond("Phase1a"), 2, 0},
-	{"promised by a quorum", toSecond("Phase1a"), andBack("Phase1b"), 2, 0},
-	{"Phase2a on one disk", andBack("Phase1b"), toSecond("Phase2a"), 2, 1},
+	{"Phase2a on one disk", []hop{vote(customs)}, toSecond("Phase2a"), 2, 1},
 	{"Phase2a on a quorum", toSecond("Phase2a"), andBack("Phase2b"), 2, 2},
 	{"no decisions out", andBack("Phase2b"), append(each(decision), decision(client)), 2, 2},
 	{"some decisions out", []hop{decision(vessel)}, []hop{decision(yard)}, 1, 2},
 }
 
+// Here the store of customs fails to record the veto, so the abort takes a higher ballot. All three
+// acceptors answer in it, and no participant is needed.
+var higherBallotSteps = []step{
+	{"submit sent", nil, submit, 0, 0},
+	{"no prepares out", submit, each(prepare), 0, 0},
+	{"some prepares out", []hop{prepare(vessel)}, []hop{vote(vessel)}, 1, 0},
+	{"all have voted", []hop{prepare(yard), prepare(customs)}, each(vote), 2, 0},
+	{"some votes in", []hop{vote(vessel)}, []hop{vote(customs)}, 2, 0},
+	{"Phase1a out", []hop{vote(customs)}, toBoth("Phase1a"), 2, 0},
+	{"promised by a quorum", toBoth("Phase1a"), fromBoth("Phase1b"), 2, 0},
+	{"Phase2a on one disk", fromBoth("Phase1b"), toBoth("Phase2a"), 2, 1},
+	{"Phase2a on two disks", toSecond("Phase2a"), andBack("Phase2b"), 2, 2},
+	{"Phase2a on a quorum", []hop{{coordinator, "Phase2a", third}}, fromBoth("Phase2b"), 2, 3},
+	{"no decisions out", fromBoth("Phase2b"), append(each(decision), decision(client)), 2, 3},
+	{"some decisions out", []hop{decision(vessel)}, []hop{decision(yard)}, 1, 3},
+}
+
 const (
-	accept, decline = "accept", "decline"
-	settleLimit     = 5 * time.Second // P4
+	accept, decline, declineWithoutVeto = "accept", "decline", "decline without a veto"
+	settleLimit                         = 5 * time.Second // P4
 )
 
 func ops(atCustoms string) []keelwright.Op {
@@ -69,7 +86,7 @@ func TestKillAtEachStep(t *testing.T) {
 	for _, script := range []struct {
 		name, atCustoms string
 		steps           []step
-	}{{"commit", accept, commitSteps}, {"abort", decline, abortSteps}} {
+	}{{"commit", accept, commitSteps}, {"abort", decline, abortSteps}, {"higher ballot", declineWithoutVeto, higherBallotSteps}} {
 		for i, last := range script.steps {
 			for _, victims := range [][]string{{coordinator}, {client}, {coordinator, client}} {
 				name := script.name + "/" + last.name + "/kill " + strings.Join(victims, " and ")
@@ -80,7 +97,7 @@ func TestKillAtEachStep(t *testing.T) {
 					s.walk(script.steps[:i+1])
 
 					outcome := s.killAndSettle(id, victims)
-					if script.atCustoms == decline && outcome != keelwright.Aborted {
+					if script.atCustoms != accept && outcome != keelwright.Aborted {
 						t.Errorf("%v, though customs said no", outcome)
 					}
 					if script.atCustoms == accept && last.disks >= 2 && outcome != keelwright.Committed {

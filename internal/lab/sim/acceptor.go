@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/archive"
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
@@ -123,7 +124,12 @@ func (a *acceptor) startAgainSoon() {
 }
 
 func (a *acceptor) stepped() {
-	if err := a.boot.Err(); err != nil {
+	if err := a.boot.Err(); a.harmed() && errors.Is(err, archive.ErrDamaged) {
+		a.end()
+		a.archive = newMemArchive()
+		a.startAgainSoon()
+		return
+	} else if err != nil {
 		a.w.violate("a sound disk is usable", "%s: %v", a.name, err)
 	}
 	a.stopIfSuperseded()

@@ -132,9 +132,8 @@ func (w *world) longestWait() (since time.Duration, what func() string) {
 		}
 	}
 	for _, c := range w.clients {
-		// A lookup that knows no participant is owed an answer only once F+2 acceptors can talk.
-		if i := slices.IndexFunc(c.calls, func(x *call) bool { return len(x.Submit.Ops) > 0 || !w.chaos }); i >= 0 && c.calls[i].since < since {
-			call := c.calls[i]
+		if len(c.calls) > 0 && c.calls[0].since < since {
+			call := c.calls[0]
 			since, what = call.since, func() string { return fmt.Sprintf("%s waits for %v", c.name, call.Submit.ID) }
 		}
 	}
