@@ -72,9 +72,7 @@ type T interface {
 func Cases() iter.Seq2[string, func(T, Subject)] {
 	return func(yield func(string, func(T, Subject)) bool) {
 		for _, c := range slices.Concat(cases, recoverCases) {
-			if !yield(c.name, func(t T, s Subject) {
-				c.run(&trial{t, s})
-			}) {
+			if !yield(c.name, func(t T, s Subject) { c.run(&trial{t, s}) }) {
 				return
 			}
 		}
