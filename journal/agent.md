@@ -33,7 +33,7 @@ fields, so that no service parses ids, and 64-bit numbers as text, which JavaScr
 
 HTTP weakens two things that a Go store can rely on. A failed prepare may have succeeded; voting no
 is still safe, because a coordinator aborts only through phase 1. And calls for one part can overlap,
-so `conform` has a case that the Go suite lacks; `TestEachFlawIsCaught` shows it catching a commit
+so `conform` has [cases that the Go suite lacks](agent-records.md); `TestEachFlawIsCaught` shows it catching a commit
 that is not atomic.
 
 ## Conformance without a reset
