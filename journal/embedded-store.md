@@ -71,3 +71,45 @@ one run before and one after:
 
 `BenchmarkBookings` at 10,000 a second shows no difference beyond its noise on a busy machine: over five runs each the
 median wait was 0.76 to 1.01 ms before, and 0.82 to 0.95 ms after.
+
+## Vetoes, registers, and a fence that need not fit in memory
+
+**Problem.** Every vote of no now writes a veto, so a veto must be as cheap as a commit. And while one acceptor of three is down,
+floors no longer rise. The whole fence was in memory, at about 60 bytes a part, and `Open` read all of it.
+
+**Vetoes** are entries of the fence, with one byte to tell them from commits. **A register** is a field of its held part. It must
+outlive an abort, which would have needed a third kind of state with its own pruning. Instead `Abort` vetoes a part that has a
+register, which is what any later `Recover` would do.
+
+**The fence.** We weighed three ways, and built only the last.
+
+- A key in the tables for each part. A late call is then one read, but each commit writes a key, as in option A above.
+- A mark for each series, below which epochs are on disk. One veto of an id from a far epoch could move the mark past every live epoch.
+- A cache of whole epochs, each read from its chunks on first use, and dropped when it is the least recently used beyond about a
+  million parts. A new epoch takes the same path and finds nothing, so there is no mark, and the rare path is exercised every two
+  seconds. A commit adds to an epoch without reading it.
+
+One store, 60,000 parts an epoch and no `Forget`, one run each:
+
+| | `42e4503` | now |
+| --- | --- | --- |
+| live heap after 3 million commits, MiB | 174 | 65 |
+| after 12 million, MiB | 678 | 65 |
+| `Open` after those, ms | 1,850 | 43 |
+| first late prepare in an old epoch, ms | under 0.01 | 9 to 11 |
+| first prepare in a new epoch, µs | 1 to 9 | 6 to 34 |
+
+**The commit path.** `BenchmarkBookings` at 100,000 a second, seven alternating runs of 8 s, on 32 cores with a load average near 90:
+
+| | median CPU, µs a pair | range |
+| --- | --- | --- |
+| `42e4503` | 7.3 | 6.8 to 8.5 |
+| now, with no roster | 7.6 | 7.0 to 8.4 |
+| now, with a roster of 70 bytes | 8.4 | 7.7 to 9.0 |
+
+So the roster costs about 0.8 µs a part, and the rest is within the noise. The waits were too noisy to compare. A roster nearly doubles
+a part's bytes in the log, so we guessed that the cost was more frequent flushes. Doubling `flushBytes` gave a median of 8.2 against
+8.5 in seven more runs each, which settles nothing, so it stays.
+
+**Left.** Calls that range over more old epochs than fit would each read one, at 10 ms a time. And the tables grow by 18 bytes and the
+service's name for each part, before compression, until floors rise again.
