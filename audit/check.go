@@ -68,7 +68,7 @@ type checker struct {
 func check(events []event, s settings) verdict {
 	c := &checker{
 		verdict:   verdict{counts: map[string]int{}},
-		timeline:  newTimeline(events, s.Strict),
+		timeline:  newTimeline(events),
 		retention: s.Retention,
 		syncs:     map[string][]event{},
 		drains:    map[string][]event{},
@@ -264,22 +264,21 @@ func (c *checker) syncedBetween(node string, from, to time.Duration) bool {
 // epochOf drops the digest from an id.
 func epochOf(id string) string { return id[:strings.LastIndex(id, "-")+1] }
 
-// byEpoch dates a lost disk as P4 does, against the id's epoch. Begin sends nothing, so an id
-// minted just after a loss looks like one that the lost disk helped to commit, and no answer is
-// safe. An epoch began no later than its first id was seen, so this excuses no more than P4 does.
-func (c *checker) byEpoch(tx *transaction) origin {
+// minted dates a transaction, for the acceptors that have lost their disks since. Begin may wait for
+// an epoch, so it is the later of that call's start and the first sight of an id in the epoch.
+func (c *checker) minted(tx *transaction) time.Duration {
 	if tx.Tx == "" { // Begin failed
-		return mintedAt(tx.Since)
+		return tx.Since
 	}
-	return origin{minted: tx.Since, diskSince: c.epochs[epochOf(tx.Tx)]}
+	return max(tx.Since, c.epochs[epochOf(tx.Tx)])
 }
 
 // waited returns how much of a wait came after P4's conditions were met.
-func (c *checker) waited(tx origin, from, to time.Duration, nodes []string) time.Duration {
+func (c *checker) waited(tx *transaction, from, to time.Duration, nodes []string) time.Duration {
 	if to-from < time.Second {
 		return 0 // not worth working out
 	}
-	return max(0, to-(c.due(from, tx, nodes)-goodSpell))
+	return max(0, to-(c.due(from, c.minted(tx), nodes)-goodSpell))
 }
 
 func (c *checker) checkLock(tx *transaction, service string, from, to time.Duration) {
@@ -294,9 +293,7 @@ func (c *checker) checkLock(tx *transaction, service string, from, to time.Durat
 			}
 		}
 	}
-	// Stricter than P4: an id that cannot be decided can still be refused before it takes locks.
-	since := origin{minted: tx.Since, diskSince: max(tx.Since, c.epochs[epochOf(tx.Tx)])}
-	wait := c.waited(since, from, to, tx.services())
+	wait := c.waited(tx, from, to, tx.services())
 	c.slowestLock = max(c.slowestLock, wait)
 	if wait > goodSpell {
 		c.fail(locksFreed, tx.Tx, "%s held its lock for %v, the last %v with a majority", service, to-from, wait)
@@ -312,7 +309,7 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		c.counts["resubmitted elsewhere"]++
 	}
 	nodes := append(tx.services(), e.Node)
-	wait := c.waited(c.byEpoch(tx), e.Since, e.At, nodes)
+	wait := c.waited(tx, e.Since, e.At, nodes)
 	c.slowestAnswer = max(c.slowestAnswer, wait)
 	if wait > goodSpell {
 		c.fail(answered, tx.Tx, "%s %s %s after %v, the last %v with a majority", e.Node, e.Kind, e.Result, e.At-e.Since, wait)
@@ -370,8 +367,8 @@ func (c *checker) refusedUnfairly(e event, nodes []string) bool {
 	if e.Cause != keelwright.CauseNoQuorum.String() && e.Cause != keelwright.CauseUnreachable.String() {
 		return false
 	}
-	from, tx := e.Since-goodSpell, mintedAt(e.Since)
-	return !c.during(from, e.At)[fault{stuck, e.Service, ""}] && c.good(from, tx, nodes) && c.good(e.At-goodSpell, tx, nodes)
+	from := e.Since - goodSpell
+	return !c.during(from, e.At)[fault{stuck, e.Service, ""}] && c.good(from, e.Since, nodes) && c.good(e.At-goodSpell, e.Since, nodes)
 }
 
 // checkWork checks that Client.Commit tries again only when the last try cannot commit.

@@ -74,7 +74,6 @@ func TestChecker(t *testing.T) {
 	)
 	for _, c := range []struct {
 		name, record, want string
-		strict             bool
 	}{
 		{name: "a commit", record: commit},
 		{name: "a decline", record: "10 c begun z=1; 11 c told aborted declinedby=z"},
@@ -133,24 +132,22 @@ func TestChecker(t *testing.T) {
 		{name: "a disk lost before minting", record: late + "11 a0 down; 9.9 a1 disk-lost", want: locksFreed},
 		{name: "a disk that caught up", record: late + "11 a0 down; 11 a1 disk-lost; 12 rig caught-up", want: locksFreed},
 		{name: "a restart", record: late + "11 a0 down; 11 a1 booted", want: locksFreed},
-		{name: "a restart, when strict", record: late + "11 a0 down; 11 a1 booted", strict: true},
-		{name: "a restart with all present, when strict", record: late + "11 a1 booted", strict: true, want: locksFreed},
 		{name: "a lock lost with its process", record: vote + "11 s booted; 20 rig noted"},
 		{name: "a lock restored and kept", record: vote + "11 s booted; 11.1 s restored; 20 rig noted", want: locksFreed},
 		{name: "a client left waiting", record: begin + "18 c told unknown since=10", want: answered},
 		{name: "a client cut off", record: begin + "18 c told unknown since=10; 12 c cut to=*"},
-		{name: "a wait, with a disk lost since the epoch began", record: earlier + waiting + "9.2 a0 down; 9.01 a1 disk-lost"},
-		{name: "a wait, with a disk lost before it began", record: earlier + waiting + "9.2 a0 down; 8.99 a1 disk-lost", want: answered},
+		{name: "a wait, with a disk lost between the epoch and the id", record: earlier + waiting + "9.2 a0 down; 9.01 a1 disk-lost", want: answered},
+		{name: "a wait, with a disk lost since minting", record: waiting + "9.2 a0 down; 11 a1 disk-lost"},
+		{name: "a wait, with a disk lost before the epoch began", record: earlier + waiting + "9.2 a0 down; 8.99 a1 disk-lost", want: answered},
 		{name: "a wait, with a disk lost in another epoch", record: "9 c begun tx=e-t0; 9.1 c told aborted tx=e-t0;" + waiting + "9.2 a0 down; 9.01 a1 disk-lost", want: answered},
-		{name: "a wait, with that disk caught up", record: earlier + waiting + "9.2 a0 down; 9.01 a1 disk-lost; 12 rig caught-up", want: answered},
-		{name: "a wait, with only that disk out", record: earlier + waiting + "9.01 a1 disk-lost", want: answered},
-		{name: "a wait, with a restart before minting, when strict", record: earlier + waiting + "9.2 a0 down; 9.01 a1 booted", strict: true, want: answered},
+		{name: "a wait, with that disk caught up", record: waiting + "9.2 a0 down; 11 a1 disk-lost; 12 rig caught-up", want: answered},
+		{name: "a wait, with only that disk out", record: waiting + "11 a1 disk-lost", want: answered},
 		{name: "a wait, with a disk lost while Begin waited for an epoch", record: "10 c begun since=9.8; 18 c told unknown since=10; 9.2 a0 down; 9.9 a1 disk-lost", want: answered},
 		{name: "a lock, with a disk lost while Begin waited for an epoch", record: "10 c begun since=9.8; 10.2 s locked; 20 s released aborted; 9.2 a0 down; 9.9 a1 disk-lost", want: locksFreed},
 		{name: "a lock, with a disk lost between the epoch and the id", record: earlier + late + "9.2 a0 down; 9.01 a1 disk-lost", want: locksFreed},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			v := check(parse(t, cluster+c.record), settings{Strict: c.strict, Retention: time.Minute})
+			v := check(parse(t, cluster+c.record), settings{Retention: time.Minute})
 			var got []string
 			for _, x := range v.violations {
 				if x.promise != exercised {

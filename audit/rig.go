@@ -25,7 +25,6 @@ type settings struct {
 	Scenario  string
 	Seed      uint64
 	Acceptors int
-	Strict    bool
 	Retention time.Duration
 	Rate      int // transactions a second, from all clients
 	Weather   weather
@@ -130,7 +129,7 @@ func (r *rig) setUp() {
 	}
 	addresses := r.newAddresses(r.Acceptors)
 	r.mustRun("init", "cluster", "--acceptors", strings.Join(addresses, ","), "--services", strings.Join(r.services(), ","),
-		"--retention", r.Retention.String(), fmt.Sprint("--strict=", r.Strict))
+		"--retention", r.Retention.String())
 	for i, address := range addresses {
 		r.enrol(0, acceptorName(0, i), address)
 	}

@@ -42,8 +42,7 @@ var scenarios = []scenario{
 	{"majority", settings{MustSee: []string{"locks held over 5 s"}}, majority},
 	{"chaos", settings{}, chaos},
 	{"chaos-5", settings{Acceptors: 5}, chaos},
-	{"chaos-strict", settings{Strict: true}, chaos},
-	{"no-witness-strict", settings{Strict: true}, noWitness},
+	{"old-disk-and-blackout", settings{}, oldDiskAndBlackout},
 	{"restarts", settings{MustSee: []string{"parts restored"}}, restarts},
 	{"stuck", settings{MustSee: []string{"cause " + keelwright.CauseTimeout.String(), "cause " + keelwright.CauseBusy.String()}}, stuckAndOverloaded},
 	{"one-view", settings{}, oneView},
@@ -290,9 +289,9 @@ func badDiskAndOutage(r *rig) {
 	}
 }
 
-// noWitness is the case that only strict closes: an old disk, F acceptors down, and everyone who
+// oldDiskAndBlackout is the hardest case: an old disk, F acceptors down, and everyone who
 // could contradict that disk restarted.
-func noWitness(r *rig) {
+func oldDiskAndBlackout(r *rig) {
 	for range 2 {
 		a := r.shuffled(r.acceptors)
 		others := r.users()

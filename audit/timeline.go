@@ -30,19 +30,18 @@ type outage struct {
 type member struct {
 	name            string
 	joined, retired time.Duration
-	boots, losses   []time.Duration
+	losses          []time.Duration
 }
 
 // A timeline is what the rig did to the cluster, and so who could talk to whom at any moment.
 type timeline struct {
-	strict   bool
 	outages  []outage
 	groups   map[int][]*member
 	catchUps []time.Duration
 }
 
-func newTimeline(events []event, strict bool) *timeline {
-	tl := &timeline{strict: strict, groups: map[int][]*member{}}
+func newTimeline(events []event) *timeline {
+	tl := &timeline{groups: map[int][]*member{}}
 	members := map[string]*member{}
 	open := map[fault]int{}
 	ends := map[kind]kind{up: down, mended: cut, unstuck: stuck}
@@ -65,10 +64,6 @@ func newTimeline(events []event, strict bool) *timeline {
 			tl.groups[e.Group] = append(tl.groups[e.Group], members[e.Node])
 		case retired:
 			members[e.Node].retired = e.At
-		case booted:
-			if m := members[e.Node]; m != nil {
-				m.boots = append(m.boots, e.At)
-			}
 		case diskLost:
 			members[e.Node].losses = append(members[e.Node].losses, e.At)
 		case caughtUp:
@@ -98,24 +93,16 @@ func (fs faults) reaches(a, b string) bool {
 
 func (fs faults) talk(a, b string) bool { return fs.reaches(a, b) && fs.reaches(b, a) }
 
-// An origin dates a transaction, for the acceptors that do not count towards its majority.
-type origin struct {
-	minted    time.Duration // when strict, a restart after this tells against one
-	diskSince time.Duration // and so does a disk lost after this
-}
-
-func mintedAt(t time.Duration) origin { return origin{t, t} }
-
-// due returns when P4 falls due for a wait that began at from, in a transaction that needs the
-// given nodes.
-func (tl *timeline) due(from time.Duration, tx origin, nodes []string) time.Duration {
+// due returns when P4 falls due for a wait that began at from, in a transaction minted at the
+// given time that needs the given nodes.
+func (tl *timeline) due(from, minted time.Duration, nodes []string) time.Duration {
 	starts := append([]time.Duration{from}, tl.catchUps...)
 	for _, o := range tl.outages {
 		starts = append(starts, o.mayEnd)
 	}
 	slices.Sort(starts)
 	for _, s := range starts {
-		if s >= from && s != forever && tl.good(s, tx, nodes) {
+		if s >= from && s != forever && tl.good(s, minted, nodes) {
 			return s + goodSpell
 		}
 	}
@@ -124,21 +111,21 @@ func (tl *timeline) due(from time.Duration, tx origin, nodes []string) time.Dura
 
 // good reports whether, for five seconds from start, the nodes could talk to one majority. An
 // outsider cannot tell which group has a transaction, so every group must have one.
-func (tl *timeline) good(start time.Duration, tx origin, nodes []string) bool {
+func (tl *timeline) good(start, minted time.Duration, nodes []string) bool {
 	end := start + goodSpell
 	fs := tl.during(start, end)
 	for _, group := range tl.groups {
-		if group[0].joined < end && group[0].retired > start && !tl.hasMajority(group, fs, start, tx, nodes) {
+		if group[0].joined < end && group[0].retired > start && !tl.hasMajority(group, fs, start, minted, nodes) {
 			return false
 		}
 	}
 	return true
 }
 
-func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration, tx origin, nodes []string) bool {
+func (tl *timeline) hasMajority(group []*member, fs faults, start, minted time.Duration, nodes []string) bool {
 	majority := len(group)/2 + 1
 	for set := uint(1); set < 1<<len(group); set++ {
-		size, restarted, ok := bits.OnesCount(set), false, true
+		ok := bits.OnesCount(set) >= majority
 		var others []string
 		for _, n := range nodes {
 			others = append(others, n, n+agentSuffix) // an agent that does not exist is never out
@@ -147,12 +134,11 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 			if set&(1<<i) == 0 {
 				continue
 			}
-			ok = ok && tl.hasDisk(m, tx.diskSince, start) &&
+			ok = ok && tl.hasDisk(m, minted, start) &&
 				!slices.ContainsFunc(others, func(n string) bool { return !fs.talk(m.name, n) })
-			restarted = restarted || slices.ContainsFunc(m.boots, func(t time.Duration) bool { return tx.minted < t && t < start+goodSpell })
 			others = append(others, m.name)
 		}
-		if ok && (size > majority || size == majority && !(tl.strict && restarted)) {
+		if ok {
 			return true
 		}
 	}
