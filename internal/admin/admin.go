@@ -70,7 +70,8 @@ type Status struct {
 	Sync     Histogram         `json:"sync"`
 	Link     Link              `json:"link"`
 
-	Rejected Rejections `json:"rejected"`
+	Rejected  Rejections `json:"rejected"`
+	Offenders []Offender `json:"offenders,omitempty"` // the worst few
 }
 
 // The values of [Status.Disk] for a disk that works.
@@ -101,6 +102,7 @@ type Service struct {
 	VoteSeconds float64       `json:"vote_seconds,omitempty"` // how long those took, in all
 	Aborts      uint64        `json:"aborts,omitempty"`       // that it caused
 	Refusals    uint64        `json:"refusals,omitempty"`
+	KeptLists   int           `json:"kept_lists,omitempty"` // past retention, because it has not settled them
 }
 
 // Transaction is what one acceptor knows of a transaction. While the epoch is open only the

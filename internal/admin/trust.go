@@ -35,6 +35,22 @@ type Rejections struct {
 	Sessions uint64 `json:"sessions"` // refused, because it had too many or opened them too fast
 	Backlogs uint64 `json:"backlogs"` // sessions ended because they held too much memory
 	Packets  uint64 `json:"packets"`  // left for their sender to repeat, because its queue was full
+
+	Submissions uint64 `json:"submissions"` // refused, because it had filled an epoch; for the others see Status.Refusals
+	Recoveries  uint64 `json:"recoveries"`  // requests that would have begun a ballot, left for their sender to repeat
+	Lookups     uint64 `json:"lookups"`     // left likewise, because too many were waiting for the archive
+	Reports     uint64 `json:"reports"`     // of a higher ballot at a participant
+	Claims      uint64 `json:"claims"`      // that a service has settled
+}
+
+// An Offender is a credential that has gone beyond its share of an acceptor in the last ten minutes.
+// That need not be malice: it may be one that too many processes share.
+type Offender struct {
+	Holder     string `json:"holder"`
+	Key        string `json:"key"`
+	Sessions   int    `json:"sessions"`
+	InFlight   int    `json:"in_flight"`
+	TurnedAway uint64 `json:"turned_away"` // its submissions, recoveries, lookups, reports and claims
 }
 
 func routeTrust(mux *http.ServeMux, keyring *cluster.Keyring, src Source) {

@@ -91,6 +91,7 @@ func (o output) rejections(r admin.Rejections) {
 		"foreign": r.Foreign, "expired": r.Expired, "revoked": r.Revoked, "shed": r.Shed,
 		"malformed": r.Malformed, "forbidden": r.Forbidden, "impersonation": r.Impersonations,
 		"connections": r.Connections, "sessions": r.Sessions, "backlogs": r.Backlogs, "packets": r.Packets,
+		"submissions": r.Submissions, "recoveries": r.Recoveries, "lookups": r.Lookups, "reports": r.Reports, "claims": r.Claims,
 	} {
 		o.counter("rejections_total", "Certificates, handshakes and messages that were turned away.", float64(n), "reason", reason)
 	}
@@ -102,6 +103,7 @@ func (o output) service(s admin.Service) {
 	o.gauge("service_latency_seconds", "How long it expects a vote to take. It rises as soon as votes stop.", s.Latency.Seconds(), label...)
 	o.gauge("service_in_flight", "Votes that it is waiting for.", float64(s.InFlight), label...)
 	o.gauge("service_limit", "How many it will wait for before it refuses transactions.", float64(s.Limit), label...)
+	o.gauge("service_kept_lists", "Closed lists kept past retention, because the service has not settled them.", float64(s.KeptLists), label...)
 	o.counter("service_aborts_total", "Aborts that the service caused.", float64(s.Aborts), label...)
 	o.counter("service_refusals_total", "Refusals that the service caused.", float64(s.Refusals), label...)
 	o.ch <- prometheus.MustNewConstSummary(o.describe("service_vote_seconds", "How long its prepared votes took.", label), s.Votes, s.VoteSeconds, nil)
@@ -121,6 +123,7 @@ func (c *collector) bound(services []admin.Service) (bounded []admin.Service) {
 		other.InFlight, other.Limit = other.InFlight+s.InFlight, other.Limit+s.Limit
 		other.Votes, other.VoteSeconds = other.Votes+s.Votes, other.VoteSeconds+s.VoteSeconds
 		other.Aborts, other.Refusals = other.Aborts+s.Aborts, other.Refusals+s.Refusals
+		other.KeptLists += s.KeptLists
 	}
 	if len(bounded) < len(services) {
 		bounded = append(bounded, other)

@@ -21,6 +21,8 @@ type AcceptorConfig struct {
 
 	Rand     *rand.Rand
 	OnBallot func(ID) // optional: a ballot above 0 begins
+
+	Revoked func(key string) bool // optional: reports whether a credential has been revoked
 }
 
 // EpochConfig sets the pace of pruning. Only tests have reason to depart from [DefaultEpochs].
@@ -59,6 +61,7 @@ type Acceptor struct {
 	stats      Stats
 	measures   Measures
 	misconduct Misconduct
+	rationed   Rationed
 
 	disk     disk
 	written  uint64        // index of the last record appended
@@ -72,17 +75,20 @@ type Acceptor struct {
 	audience   []*session // clients and participants, in a reproducible order
 	services   map[string]*service
 	tagged     map[ServiceTag]string // the name of each service; empty if two have the same tag
+	accounts   map[credential]*account
+	readers    []*account // those whose lookups wait for the archive, in turn
 	notice     Notice
 	load       load
 	majorityAt Time          // when we last reached a majority
 	lag        time.Duration // how long a majority last took to answer a phase; see patience.go
 
-	series  map[SeriesID]*series
-	history []*series // every series, in a reproducible order
-	live    []*series // those not found finished, which are all that chores look at
-	epochs  map[Epoch]*epoch
-	recent  [MaxMembers + 1]*epoch // by opener
-	minting minting
+	series      map[SeriesID]*series
+	history     []*series // every series, in a reproducible order
+	live        []*series // those not found finished, which are all that chores look at
+	epochs      map[Epoch]*epoch
+	recent      [MaxMembers + 1]*epoch // by opener
+	recentLists []Closed
+	minting     minting
 	growth
 
 	coordinations timers[*coordination]
@@ -113,6 +119,7 @@ func NewAcceptor(cfg AcceptorConfig, net Network, storage Storage) *Acceptor {
 		sessions: map[Peer]*session{},
 		services: map[string]*service{},
 		tagged:   map[ServiceTag]string{},
+		accounts: map[credential]*account{},
 		series:   map[SeriesID]*series{},
 		epochs:   map[Epoch]*epoch{},
 	}
@@ -159,6 +166,7 @@ func (a *Acceptor) chores() {
 	}
 	a.sendTombstones()
 	a.sendFloors()
+	a.serveLookups()
 	a.fetchLists()
 	a.fetchBequests()
 	a.handOver()
@@ -168,6 +176,8 @@ func (a *Acceptor) chores() {
 	}
 	if remind {
 		a.reminderDue = a.now + reminderInterval
+		a.pruneAccounts()
+		a.countKeptLists()
 	}
 }
 

@@ -7,13 +7,17 @@ import (
 
 // Slowness is contained before locks are taken. A transaction is refused if one of its services
 // already has all that it can handle, or the coordinator has. And a service that is much slower
-// than the others is asked first, so that they hold nothing while it thinks.
+// than the others is asked first, so that they hold nothing while it thinks. Each of these limits
+// is shared out by credential; see [pool].
 
 // A service is what a coordinator knows of one participant.
 type service struct {
 	sessions   []*session // one for each replica
 	detachedAt Time       // when it last lost one
 	limit                 // on its unanswered Prepares
+	number     int        // in the order in which services became known
+	shares     pool       // of the admitted transactions that have a part in it
+	keptLists  int        // past retention, because it has not settled them
 	measures   ServiceMeasures
 }
 
@@ -21,8 +25,14 @@ const (
 	leastPerService, restingPerService = 32, 512
 	leastInFlight, restingInFlight     = 512, 1024
 
-	// maxPayloadsInFlight keeps any one link's backlog within the transport's bound.
-	maxPayloadsInFlight = 16 << 20
+	// Beyond payloadLimit only an account within its share is let in. maxPayloadsInFlight keeps any
+	// one link's backlog within the transport's bound.
+	payloadLimit, maxPayloadsInFlight = 16 << 20, 24 << 20
+
+	// An epoch is crowded at twice its usual size. From then on one credential may add epochShare to
+	// it, through all the members together, which is too little to have it closed early. The last
+	// quarter of that is kept for recoveries.
+	crowdedEpoch, epochShare = 1 << 12, 1 << 16
 
 	// slowVote is the wait below which asking services in turn would cost more than it saves.
 	slowVote = 15 * time.Millisecond
@@ -33,7 +43,7 @@ const (
 func (a *Acceptor) service(name string) *service {
 	svc := a.services[name]
 	if svc == nil {
-		svc = &service{limit: newLimit(leastPerService, restingPerService)}
+		svc = &service{limit: newLimit(leastPerService, restingPerService), number: len(a.services)}
 		a.services[name] = svc
 		a.noteTag(name)
 	}
@@ -112,8 +122,11 @@ func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refus
 			return refuse(Invalid, op.Service, "the acceptors know of no credential for it: check the name, or issue one and start the service", 0)
 		}
 	}
-	e := a.openEpoch(m.ID.Epoch)
 	s := a.series[m.ID.Epoch.Series]
+	if s != nil && s.shelved.has(m.ID.Epoch.Number) { // it is overdue for closing, and costly to read
+		return refuse(Stale, "", "", 0)
+	}
+	e := a.openEpoch(m.ID.Epoch)
 	switch {
 	case e != nil && e.sealed(), s != nil && s.Closed.has(m.ID.Epoch.Number):
 		return refuse(Stale, "", "", 0)
@@ -121,14 +134,17 @@ func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refus
 		return refuse(NoQuorum, "", "", retryAfterPause)
 	case !a.canDecideIn(s):
 		return refuse(Stale, "", "", 0)
-	case !a.hasRoom(from, m):
+	case !a.mayAddTo(e, from.account, epochShare*3/4):
+		a.turnAway(from.account, &a.rationed.Submissions)
+		return refuse(Stale, "", "", 0)
+	case !a.hasRoom(from.account, m):
 		return refuse(Busy, "", "", retryAfterPause)
 	}
 	for _, p := range parts {
 		if !a.mayAsk(p.service, m) {
 			return refuse(Unreachable, p.Service, "", retryAfterPause)
 		}
-		if !p.service.allows(allowance(m)) {
+		if !p.service.hasRoom(from.account, m) {
 			return refuse(Busy, p.Service, "", max(p.service.expected(a.now), minRound))
 		}
 	}
@@ -156,20 +172,56 @@ func allowance(m Submit) int {
 	return 8
 }
 
-// hasRoom applies the coordinator's own limit. A client with less than its share may go a little
-// past it, so that one which floods cannot shut the others out.
-func (a *Acceptor) hasRoom(from *session, m Submit) bool {
-	if a.load.bytes >= maxPayloadsInFlight || a.coordinations.Len() >= maxCoordinations {
+// hasRoom applies the coordinator's own limits.
+func (a *Acceptor) hasRoom(acct *account, m Submit) bool {
+	l, bytes := &a.load, m.payloadBytes()
+	switch total := l.bytes.total + bytes; {
+	case total > maxPayloadsInFlight, total > payloadLimit && !l.bytes.withinShare(acct.bytes, bytes, payloadLimit):
+		return false
+	case !a.mayCoordinate(acct):
 		return false
 	}
-	return a.load.allows(allowance(m)) || from.inFlight*a.load.clients < a.load.max && a.load.allows(10)
+	return l.allows(allowance(m)) || l.shares.withinShare(acct.inFlight, 1, l.max)
+}
+
+func (a *Acceptor) mayCoordinate(acct *account) bool {
+	p := &a.load.coordinations
+	return p.total < maxCoordinations || p.total < 2*maxCoordinations && p.withinShare(acct.coordinations, 1, maxCoordinations)
+}
+
+func (svc *service) hasRoom(acct *account, m Submit) bool {
+	if svc.keptLists >= maxKeptLists {
+		return false
+	}
+	return svc.allows(allowance(m)) || svc.shares.withinShare(*acct.partOf(svc), 1, svc.max)
+}
+
+// partOf is an account's part of a service's pool.
+func (acct *account) partOf(svc *service) *int {
+	if missing := svc.number + 1 - len(acct.atService); missing > 0 {
+		acct.atService = append(acct.atService, make([]int, missing)...)
+	}
+	return &acct.atService[svc.number]
+}
+
+func (e *epoch) crowded() bool { return len(e.entries)+len(e.coordinations) >= crowdedEpoch }
+
+// mayAddTo reports whether an account has yet to use this member's part of a share of an epoch.
+func (a *Acceptor) mayAddTo(e *epoch, acct *account, share int) bool {
+	return !e.crowded() || acct.crowding[e.name] < share/a.cfg.Size
+}
+
+func (acct *account) addTo(e *epoch, weight int) {
+	if e.crowded() {
+		acct.crowding[e.name] += weight
+	}
 }
 
 // load is what a coordinator has admitted.
 type load struct {
-	limit       // on transactions, leaving out those that wait for a slow service
-	clients int // with one of those in flight
-	bytes   int
+	limit                     // on transactions, leaving out those that wait for a slow service
+	shares               pool // of the same
+	bytes, coordinations pool
 }
 
 // enter counts a transaction that was admitted, and picks the services to ask first.
@@ -183,31 +235,41 @@ func (a *Acceptor) enter(c *coordination, from *session) {
 			c.deferred |= 1 << i
 		}
 	}
-	a.load.bytes += c.bytes
-	if c.enteredAt = a.now; c.deferred != 0 {
+	c.payer, c.limited, c.enteredAt = from.account, c.deferred == 0, a.now
+	c.payer.addTo(c.epoch, weigh(c.services))
+	a.charge(c, +1)
+	if c.limited {
+		a.load.begin(a.now)
+	} else {
 		a.stats.SlowFirst++
-		return
-	}
-	c.client = from
-	a.load.begin(a.now)
-	if from.inFlight++; from.inFlight == 1 {
-		a.load.clients++
 	}
 }
 
-// leave undoes enter.
+// leave undoes enter, or admitRecovery.
 func (a *Acceptor) leave(c *coordination) {
+	if a.chargeRecovery(c); c.payer == nil {
+		return
+	}
 	for i := range c.parts {
 		if p := &c.parts[i]; p.awaited {
 			p.service.abandon(a.now, c.why.Cause == Timeout)
 		}
 	}
-	a.load.bytes -= c.bytes
-	if c.client == nil {
-		return
+	a.charge(c, -1)
+	if c.limited {
+		a.load.answered(a.now, a.now-c.enteredAt)
 	}
-	a.load.answered(a.now, a.now-c.enteredAt)
-	if c.client.inFlight--; c.client.inFlight == 0 {
-		a.load.clients--
+}
+
+// charge adds a transaction to its submitter's part of each pool, or takes it off.
+func (a *Acceptor) charge(c *coordination, sign int) {
+	acct := c.payer
+	a.load.coordinations.add(&acct.coordinations, sign)
+	a.load.bytes.add(&acct.bytes, sign*c.bytes)
+	if c.limited {
+		a.load.shares.add(&acct.inFlight, sign)
+	}
+	for _, p := range c.parts {
+		p.service.shares.add(acct.partOf(p.service), sign)
 	}
 }

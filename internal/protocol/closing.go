@@ -131,9 +131,9 @@ const (
 	// for another until its lists are copied.
 	hastyWindow = time.Second
 
-	// maxEpochGrowth is how many times its intended size an epoch may reach, as when a client
-	// hoards ids, before it is closed early.
-	maxEpochGrowth = 16
+	// maxEpochGrowth is how many times its intended size an epoch may reach before it is closed
+	// early, so that its list still fits in a message. No one credential can add that much.
+	maxEpochGrowth = 64
 )
 
 // closeOld starts closing the oldest epoch of a series that is due, if that falls to us.

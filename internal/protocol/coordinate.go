@@ -28,9 +28,11 @@ type coordination struct {
 	why      Why    // the reason to give if we abort
 
 	// Admission.
-	client    *session // nil if it does not count against the coordinator's limit
+	payer     *account // the submitter's
+	limited   bool     // it counts against the coordinator's limit
 	bytes     int      // of its payloads
 	enteredAt Time
+	reservation
 
 	// Paxos.
 	proposal Proposal // our ballot, and from phase 2 on its values
@@ -68,6 +70,9 @@ const (
 
 	// serviceWait is how long others hold their locks for a service that we cannot reach.
 	serviceWait = 250 * time.Millisecond
+
+	// Beyond maxWatchers, those who wait for an outcome hear it when they next ask.
+	maxWatchers = 2 * MaxServices
 )
 
 func (a *Acceptor) begin(c *coordination, p phase) {
@@ -83,7 +88,7 @@ func (c *coordination) allPrepared() bool {
 }
 
 func (c *coordination) watch(p Peer) {
-	if !slices.Contains(c.watchers, p) {
+	if len(c.watchers) < maxWatchers && !slices.Contains(c.watchers, p) {
 		c.watchers = append(c.watchers, p)
 	}
 }

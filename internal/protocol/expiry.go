@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -13,18 +14,31 @@ import (
 // expiry is the part of a series that decides when its lists go.
 type expiry struct {
 	closedAt []Mark
-	settled  map[string]uint32   // each service holds nothing below this epoch
+	settled  map[string]ServiceFloor
 	examined uint32              // expired lists below this have been looked at once
 	kept     map[string][]uint32 // those found to be waiting for a service
+	keptFor  string              // the service for which the latest was kept
 	ready    []uint32            // those to look at again
 }
 
-func newExpiry() expiry { return expiry{settled: map[string]uint32{}, kept: map[string][]uint32{}} }
+func newExpiry() expiry {
+	return expiry{settled: map[string]ServiceFloor{}, kept: map[string][]uint32{}}
+}
 
 const (
 	retentionMarks = 64 // a list outlives retention by at most this fraction of it
 	listsPerChore  = 2
+
+	// Each rangesPerDoubling gaps in a series' dropped lists double the spacing of further ones.
+	rangesPerDoubling = 8
+
+	// maxKeptLists is how many lists a service may keep past retention before it is given no more
+	// transactions. At 2,048 commits each they take 2 GiB.
+	maxKeptLists = 1 << 16
 )
+
+// claimRate is far above what a service's replicas need, since each repeats its claim every 2 s.
+var claimRate = rate{burst: 64, interval: 20 * time.Millisecond}
 
 func (a *Acceptor) expire(s *series) {
 	closed, uptime := s.Closed.nextGap(0), a.uptime()
@@ -61,12 +75,49 @@ func (a *Acceptor) dropIfSettled(s *series, n uint32) {
 		s.examined = min(s.examined, n)
 		return
 	}
-	if i := slices.IndexFunc(list.Services, func(name string) bool { return s.settled[name] <= n }); i >= 0 {
-		a.stats.ListsKept++
-		s.kept[list.Services[i]] = append(s.kept[list.Services[i]], n)
+	needs := func(name string) bool { return a.settledBelow(s, name) <= n }
+	if i := slices.IndexFunc(list.Services, needs); i >= 0 {
+		s.keptFor = list.Services[i]
+	} else if !s.wouldFragment(n) || !needs(s.keptFor) {
+		a.drop(s, only(n))
 		return
 	}
-	a.drop(s, only(n))
+	a.stats.ListsKept++
+	s.kept[s.keptFor] = append(s.kept[s.keptFor], n)
+}
+
+// wouldFragment reports whether a list that nobody needs should be kept with the one before it.
+// Every gap in Dropped is gossiped and logged for as long as it lasts, and a service that never
+// settles could leave one in every other epoch. So the more gaps there are, the fewer the places at
+// which another may end, and their number grows only with the logarithm of the series' length.
+func (s *series) wouldFragment(n uint32) bool {
+	kept := s.kept[s.keptFor]
+	return len(kept) > 0 && kept[len(kept)-1] == n-1 && bits.TrailingZeros32(n) < len(s.Dropped)/rangesPerDoubling
+}
+
+// settledBelow is the epoch below which a service holds nothing. The word of a credential that has
+// since been revoked does not count, and its successor will say again what was true of it.
+func (a *Acceptor) settledBelow(s *series, service string) uint32 {
+	if floor := s.settled[service]; !a.revoked(floor.Key) {
+		return floor.Below
+	}
+	return 0
+}
+
+func (a *Acceptor) revoked(key string) bool { return a.cfg.Revoked != nil && a.cfg.Revoked(key) }
+
+// countKeptLists notes how many lists each service is keeping past retention.
+func (a *Acceptor) countKeptLists() {
+	for _, svc := range a.services {
+		svc.keptLists = 0
+	}
+	for _, s := range a.live {
+		for name, kept := range s.kept {
+			if svc := a.services[name]; svc != nil {
+				svc.keptLists += len(kept)
+			}
+		}
+	}
 }
 
 // drop forgets lists that we or a peer found to be needed by nobody.
@@ -101,24 +152,47 @@ func (a *Acceptor) freeDropped(s *series) {
 	}
 }
 
+// onSettled believes a claim only as far as the series is closed. An honest one can go further only
+// if its sender has heard from another member first, and it will be repeated.
 func (a *Acceptor) onSettled(from *session, m Settled) {
+	acct := from.account
+	if acct.claims.left(a.now, claimRate) <= 0 {
+		a.turnAway(acct, &a.rationed.Claims)
+		return
+	}
+	acct.claims.spend(a.now, claimRate, 1)
+	seen := map[SeriesID]bool{}
 	for _, floor := range m.Below {
 		s := a.series[floor.Series]
-		if s == nil || s.finished() {
+		if s == nil || s.finished() || seen[s.ID] {
 			continue
 		}
+		seen[s.ID] = true
+		below := min(floor.Number, s.Closed.nextGap(0))
 		for _, name := range from.Services {
-			s.settle(name, floor.Number)
+			a.settle(s, ServiceFloor{name, below, from.Key})
 		}
 	}
 }
 
-// settle raises a service's floor, and has the lists that were kept for it looked at again.
-func (e *expiry) settle(service string, below uint32) {
-	if below > e.settled[service] {
-		e.settled[service] = below
-		e.ready = append(e.ready, e.kept[service]...)
-		delete(e.kept, service)
+// settle raises a service's floor, and has the lists that this frees looked at again. An equal
+// floor is taken too, so that a new credential takes over from the one that it replaces.
+func (a *Acceptor) settle(s *series, floor ServiceFloor) {
+	name := floor.Service
+	if old := s.settled[name]; floor.Below < old.Below && !a.revoked(old.Key) {
+		return
+	}
+	s.settled[name] = floor
+	if kept, ok := s.kept[name]; ok {
+		s.kept[name] = slices.DeleteFunc(kept, func(n uint32) bool {
+			if n < floor.Below {
+				s.ready = append(s.ready, n)
+			}
+			return n < floor.Below
+		})
+		if len(s.kept[name]) == 0 {
+			delete(s.kept, name)
+		}
 	}
 }
 

@@ -23,3 +23,26 @@ func TestAKeptListIsNotedOnce(t *testing.T) {
 		t.Errorf("kept %v, want [1]", got)
 	}
 }
+
+func TestAServiceThatKeepsTooManyListsIsGivenNoMoreTransactions(t *testing.T) {
+	a := NewAcceptor(AcceptorConfig{Size: 1, Services: []string{"away", "yard"}}, nil, listsOnly{})
+	s := a.seriesNamed(1)
+	s.Reach, s.Expired, s.Closed = maxKeptLists, maxKeptLists, Ranges{{0, maxKeptLists}}
+	acct := a.openAccount(Identity{})
+	admits := func(service string) bool {
+		a.countKeptLists()
+		return a.services[service].hasRoom(acct, Submit{})
+	}
+	for s.examined < maxKeptLists-listsPerChore {
+		a.expire(s)
+	}
+	if !admits("away") {
+		t.Error("it is refused too soon")
+	}
+	if a.expire(s); admits("away") || !admits("yard") {
+		t.Errorf("admitted: away %v, yard %v", admits("away"), admits("yard"))
+	}
+	if a.settle(s, ServiceFloor{Service: "away", Below: 1}); !admits("away") {
+		t.Error("it is refused after it has begun to settle")
+	}
+}

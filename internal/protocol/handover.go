@@ -154,7 +154,7 @@ func (a *Acceptor) onBequest(from Peer, m Bequest) {
 	}
 	for _, floor := range m.Settled {
 		if !s.finished() {
-			s.settle(floor.Service, floor.Below)
+			a.settle(s, floor)
 		}
 	}
 	if lists := m.Series.Closed.minus(m.Series.Missing); len(lists.minus(s.has())) > 0 {

@@ -78,8 +78,8 @@ func (a *Acceptor) onReport(from *session, m Report) {
 	if c == nil || c.phase != promising && c.phase != accepting || c.proposal.Ballot.IsZero() {
 		return
 	}
-	if len(c.services) == 0 {
-		if c.services = m.Roster.Services(m.ID); c.services != nil {
+	if len(c.services) == 0 && c.inquiring {
+		if c.services = a.certify(from, m.ID, m.Roster); c.services != nil {
 			a.inquire(c)
 		}
 	}
@@ -101,9 +101,7 @@ func (a *Acceptor) onReport(from *session, m Report) {
 		}
 		c.prepared |= 1 << i
 		if ballot.Less(m.Promised) {
-			if m.Promised.Round <= max(c.highest.Round, maxReportedRound) {
-				a.preempted(c, m.Promised)
-			}
+			a.outbidByParticipant(c, from.account, m.Promised)
 			return
 		}
 		if m.Promised != ballot || c.phase == accepting && m.Accepted != ballot {
@@ -116,9 +114,6 @@ func (a *Acceptor) onReport(from *session, m Report) {
 	}
 	a.advance(c)
 }
-
-// maxReportedRound keeps a service from using up the ballots, which its whole epoch shares.
-const maxReportedRound = 1 << 24
 
 // participants is how many of them count as having answered, if the value is the given one.
 func (c *coordination) participants(value Outcome) quorum.Participants {

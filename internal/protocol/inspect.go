@@ -64,7 +64,11 @@ type Status struct {
 	Services []ServiceStatus
 	Layout   Layout
 	Handover Handover
-	Oldest   time.Duration // the age of the oldest transaction in flight
+
+	Rationed  Rationed
+	Offenders []CredentialStatus
+
+	Oldest time.Duration // the age of the oldest transaction in flight
 
 	Clients, InFlight, OpenEpochs, ShelvedEpochs, MissingLists int
 }
@@ -84,6 +88,7 @@ type ServiceStatus struct {
 	InFlight, Limit int
 	Latency         time.Duration // expected of its next vote
 	ServiceMeasures
+	KeptLists int // past retention, because it has not settled them
 }
 
 // Status describes the acceptor.
@@ -105,8 +110,9 @@ func (a *Acceptor) Status() Status {
 	}
 	for _, name := range slices.Sorted(maps.Keys(a.services)) {
 		svc := a.services[name]
-		st.Services = append(st.Services, ServiceStatus{name, svc.route(a.now, ID{}) != nil, svc.expected(a.now) >= slowVote, svc.inFlight, svc.max, svc.expected(a.now), svc.measures})
+		st.Services = append(st.Services, ServiceStatus{name, svc.route(a.now, ID{}) != nil, svc.expected(a.now) >= slowVote, svc.inFlight, svc.max, svc.expected(a.now), svc.measures, svc.keptLists})
 	}
+	st.Rationed, st.Offenders = a.rationed, a.offenders()
 	for _, c := range a.coordinations.items {
 		st.Oldest = max(st.Oldest, a.now-c.enteredAt)
 	}

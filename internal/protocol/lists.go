@@ -51,10 +51,17 @@ func (a *Acceptor) fetchLists() {
 // list reads the list of an epoch that is closed here.
 func (a *Acceptor) list(name Epoch) (List, bool) {
 	s, n := a.series[name.Series], name.Number
-	if s == nil || !s.Closed.has(n) || s.Dropped.has(n) || s.Missing.has(n) {
+	if s == nil || !s.archived(n) {
 		return List{}, false
 	}
-	return a.storage.List(name)
+	list, ok := a.recentList(name)
+	if ok {
+		return list, true
+	}
+	if list, ok = a.storage.List(name); ok {
+		a.keepAtHand(name, list)
+	}
+	return list, ok
 }
 
 func (a *Acceptor) sendList(to Member, name Epoch) {

@@ -290,6 +290,7 @@ type TransactionRecord struct {
 type ServiceFloor struct {
 	Service string
 	Below   uint32
+	Key     string // of the credential that said so
 }
 
 func (Submit) message()       {}

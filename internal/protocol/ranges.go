@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"sort"
 )
 
 // A Range is the epoch numbers from From up to, but not including, To.
@@ -14,16 +15,12 @@ type Ranges []Range
 
 func only(n uint32) Ranges { return Ranges{{n, n + 1}} }
 
-func (r Ranges) has(n uint32) bool {
-	return slices.ContainsFunc(r, func(x Range) bool { return x.From <= n && n < x.To })
-}
+func (r Ranges) has(n uint32) bool { return r.nextGap(n) != n }
 
 // nextGap returns the lowest number from n on that is not in the set.
 func (r Ranges) nextGap(n uint32) uint32 {
-	for _, x := range r {
-		if x.From <= n && n < x.To {
-			return x.To
-		}
+	if i := sort.Search(len(r), func(i int) bool { return r[i].To > n }); i < len(r) && r[i].From <= n {
+		return r[i].To
 	}
 	return n
 }
@@ -51,9 +48,12 @@ func (r Ranges) plus(other Ranges) Ranges {
 
 func (r Ranges) minus(other Ranges) (rest Ranges) {
 	for _, x := range r {
+		for len(other) > 0 && other[0].To <= x.From {
+			other = other[1:]
+		}
 		for _, hole := range other {
-			if hole.To <= x.From || hole.From >= x.To {
-				continue
+			if hole.From >= x.To {
+				break
 			}
 			if x.From < hole.From {
 				rest = append(rest, Range{x.From, hole.From})

@@ -48,9 +48,6 @@ const (
 	// asks some member every second, and each in turn.
 	unwantedAfter = 6 * time.Second
 
-	// maxAdopted bounds the unknown epochs that one session can have us open.
-	maxAdopted = 64
-
 	// maxCoordinations bounds recoveries too. Those who are ignored ask again.
 	maxCoordinations = 1 << 16
 )
@@ -73,16 +70,21 @@ func (a *Acceptor) tell(to *session, id ID) bool {
 }
 
 func (a *Acceptor) onAsk(from *session, m Ask) {
+	if !a.awaitRead(from, m) {
+		a.answer(from, m)
+	}
+}
+
+// answer tells the outcome, or else sees to it that the transaction gets one.
+func (a *Acceptor) answer(from *session, m Ask) {
 	if a.tell(from, m.ID) {
 		return
 	}
 	c, services := a.coordination(m.ID), a.certify(from, m.ID, m.Roster)
 	if c == nil {
-		e := a.epochToRecoverIn(from, m.ID.Epoch, services != nil)
-		if e == nil {
+		if c = a.admitRecovery(from, m.ID, services); c == nil {
 			return
 		}
-		c = a.newCoordination(e, m.ID)
 		c.graceUntil = a.now + 4*a.roundTrip() + resubmitGrace*time.Duration(1+a.rank(m.ID.Epoch.Series))
 		a.probe(c)
 	}
@@ -90,26 +92,6 @@ func (a *Acceptor) onAsk(from *session, m Ask) {
 	if from.Role == RoleParticipant && slices.ContainsFunc(c.services, from.has) {
 		a.noteAge(c, m.Age)
 	}
-}
-
-// epochToRecoverIn returns nil if we will not take up a request to recover a transaction.
-func (a *Acceptor) epochToRecoverIn(from *session, name Epoch, hasRoster bool) *epoch {
-	if a.coordinations.Len() >= maxCoordinations {
-		return nil
-	}
-	e := a.openEpoch(name)
-	switch {
-	case e == nil && hasRoster:
-		from.adopted = slices.DeleteFunc(from.adopted, func(x Epoch) bool { return !a.unheardOf(x) })
-		if len(from.adopted) >= maxAdopted || !a.unheardOf(name) {
-			return nil
-		}
-		from.adopted = append(from.adopted, name)
-		return a.adoptEpoch(name)
-	case e != nil && !hasRoster && from.Role == RoleClient && a.ruined(e.series):
-		return nil // it would never end, and only a participant has a lock to show to the operator
-	}
-	return e
 }
 
 // certify returns the participants in a roster, if it is the transaction's and the sender's

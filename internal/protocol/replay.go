@@ -155,7 +155,7 @@ func (a *Acceptor) copyForward(e *epoch) {
 func (s *series) record() SeriesRecord {
 	r := SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.closedAt, Shelved: s.shelved}
 	for _, name := range slices.Sorted(maps.Keys(s.settled)) {
-		r.Settled = append(r.Settled, ServiceFloor{name, s.settled[name]})
+		r.Settled = append(r.Settled, s.settled[name])
 	}
 	return r
 }
@@ -164,7 +164,7 @@ func (a *Acceptor) restoreSeries(r SeriesRecord) {
 	s := a.seriesNamed(r.Series.ID)
 	s.Series, s.stoppedAt, s.closedAt, s.shelved = r.Series, r.StoppedAt, r.ClosedAt, r.Shelved
 	for _, floor := range r.Settled {
-		s.settled[floor.Service] = floor.Below
+		s.settled[floor.Service] = floor
 	}
 	a.freeDropped(s)
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 )
 
 // A Roster names a transaction's participants, in a form that anybody can check against its id.
@@ -62,13 +63,16 @@ func (r Roster) Services(id ID) (names []string) {
 	}
 	for rest := r[len(Digest{}):]; len(rest) > 0; {
 		name, after, ok := nextName(rest)
-		if !ok || len(names) == MaxServices {
+		if !ok || len(names) == MaxServices || slices.ContainsFunc(name, unprintable) {
 			return nil
 		}
 		names, rest = append(names, string(name)), after
 	}
 	return names
 }
+
+// unprintable keeps a name that no service could have out of the log, and off an operator's terminal.
+func unprintable(b byte) bool { return b <= ' ' || b > '~' }
 
 func nextName(b []byte) (name, rest []byte, ok bool) {
 	if len(b) == 0 || int(b[0]) > MaxNameBytes || int(b[0]) >= len(b) {

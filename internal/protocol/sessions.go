@@ -9,11 +9,10 @@ import "slices"
 type session struct {
 	peer Peer
 	Identity
+	account      *account // nil for an acceptor
 	suspect      bool
 	suspectSince Time
 	leaving      bool
-	inFlight     int     // a client's share of Acceptor.load
-	adopted      []Epoch // opened on its word alone
 }
 
 // has reports whether the session's credential names a service.
@@ -33,7 +32,7 @@ func (a *Acceptor) Connected(now Time, p Peer, who Identity) {
 		}
 		return
 	}
-	a.sessions[p] = s
+	a.sessions[p], s.account = s, a.openAccount(who)
 	a.audience = append(a.audience, s)
 	a.net.Send(p, a.notice)
 	if who.Role == RoleParticipant {
@@ -54,6 +53,9 @@ func (a *Acceptor) Disconnected(now Time, p Peer) {
 	}
 	delete(a.sessions, p)
 	a.audience = slices.DeleteFunc(a.audience, func(x *session) bool { return x == s })
+	if s.account != nil {
+		s.account.sessions--
+	}
 	switch s.Role {
 	case RoleAcceptor:
 		if m := &a.group[s.Member]; m.session == s {

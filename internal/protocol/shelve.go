@@ -81,6 +81,7 @@ func (e *epoch) record() EpochRecord {
 		Epoch: e.name, Seal: e.seal, Listed: e.listed, List: e.list,
 		Services: slices.Clip(e.services), Transactions: make([]TransactionRecord, len(e.entries)),
 	}
+	detail := 0
 	for i, en := range e.entries {
 		t := &r.Transactions[i]
 		t.Digest, t.Outcome = en.digest, en.outcome
@@ -89,9 +90,34 @@ func (e *epoch) record() EpochRecord {
 		}
 		if en.contested {
 			t.Contest = new(*e.contests[en.digest])
+			if detail += t.Contest.detailBytes(); detail > maxDetailBytes {
+				t.Contest.dropDetail()
+			}
 		}
 	}
 	return r
+}
+
+// maxDetailBytes keeps an epoch's record within what the log takes. The detail of an abort is its
+// reason and its services' names, which a client or a service chooses, and no outcome depends on.
+const maxDetailBytes = 4 << 20
+
+func (c *Contest) detailBytes() int {
+	n := len(c.Why.Service) + len(c.Why.Reason)
+	if p := c.Accepted; p != nil {
+		n += len(p.Votes.Why.Service) + len(p.Votes.Why.Reason)
+		for _, name := range p.Votes.Services {
+			n += 1 + len(name)
+		}
+	}
+	return n
+}
+
+func (c *Contest) dropDetail() {
+	c.Why = Why{Cause: c.Why.Cause}
+	if p := c.Accepted; p != nil && p.Votes.Outcome() == Aborted {
+		c.Accepted = &Proposal{p.Ballot, Votes{Aborted: ^uint64(0), Why: Why{Cause: p.Votes.Why.Cause}}}
+	}
 }
 
 // restore fills an empty epoch.

@@ -62,6 +62,11 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 		Foreign: rejected.Foreign, Expired: rejected.Expired, Revoked: rejected.Revoked, Shed: st.link.HandshakesShed,
 		Malformed: st.ended.HungUp, Forbidden: st.Forbidden + rejected.WrongRole, Impersonations: st.Impersonations,
 		Connections: s.admins.Shed(), Sessions: st.ended.Refused, Backlogs: st.link.Overflowed, Packets: st.link.Deferred,
+		Submissions: st.Rationed.Submissions, Recoveries: st.Rationed.Recoveries, Lookups: st.Rationed.Lookups,
+		Reports: st.Rationed.Reports, Claims: st.Rationed.Claims,
+	}
+	for _, o := range st.Offenders {
+		out.Offenders = append(out.Offenders, admin.Offender(o))
 	}
 	for _, p := range st.Peers {
 		out.Peers = append(out.Peers, admin.Peer{ID: uint16(s.profile.Self().Group().Acceptor(p.Member)), Reachable: p.Reachable, RTT: p.RoundTrip})
@@ -70,6 +75,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 		out.Services = append(out.Services, admin.Service{
 			Name: svc.Name, Connected: svc.Connected, Slow: svc.Slow, InFlight: svc.InFlight, Limit: svc.Limit,
 			Latency: svc.Latency, Votes: svc.Votes, VoteSeconds: svc.VoteSeconds, Aborts: svc.Aborts, Refusals: svc.Refusals,
+			KeptLists: svc.KeptLists,
 		})
 	}
 	return out, nil

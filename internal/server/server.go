@@ -204,7 +204,7 @@ func (s *server) bootConfig(lists Archive) BootConfig {
 			Self: p.Self().Member(), Size: p.GroupSize, Group: p.Self().Group(), Layout: p.Layout(),
 			Services:     p.Server.Services,
 			VoteDeadline: p.Server.VoteDeadline, Retention: p.Server.Retention, Epochs: protocol.DefaultEpochs,
-			Rand: rand.New(rand.NewChaCha8(seed)),
+			Rand: rand.New(rand.NewChaCha8(seed)), Revoked: s.revoked,
 		},
 		Transport: transport.Config{TLS: s.keyring.TLS(), Listen: true, Logger: s.Logger},
 		FS:        s.dir.fs, LogDir: s.dir.join(logName), Archive: lists,

@@ -83,6 +83,11 @@ func (t *trustFile) follow(ctx context.Context) error {
 	}
 }
 
+func (s *server) revoked(key string) bool {
+	trust, _ := s.keyring.Trust()
+	return trust.Revokes(cluster.KeyID(key))
+}
+
 // Trust implements [admin.Source].
 func (s *server) Trust(ctx context.Context) (admin.Trust, error) {
 	trust, err := s.trust.save()

@@ -3,6 +3,7 @@ package wire_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -141,12 +142,12 @@ func FuzzAcceptor(f *testing.F) {
 	})
 }
 
-// A client can invent ids for as long as it likes. Each costs a record, until its epoch fills up
-// and is closed; and there are only so many epochs to invent them in.
+// A client can invent ids for as long as it likes. Each costs a record or two while its epoch is
+// open, and nothing once that has closed, or before it has begun. Package hostile tests the bounds
+// on what one credential can add in between.
 func TestInventedIDsStopCostingAnything(t *testing.T) {
 	a := newTarget(t)
 	invented := protocol.ID{Epoch: a.Status().Notice.Epoch}
-	invented.Epoch.Number += 20 // not due to close while the test runs
 	flood := func() (records uint64) {
 		before := a.records
 		for range 2000 {
@@ -156,7 +157,20 @@ func TestInventedIDsStopCostingAnything(t *testing.T) {
 		a.run(time.Second)
 		return a.records - before
 	}
-	if first, second := flood(), flood(); first < 2000 || second > 100 || a.Status().InFlight > 0 {
-		t.Errorf("two floods wrote %d and %d records, and left %d in flight", first, second, a.Status().InFlight)
+	first := flood()
+	if a.run(time.Second); first < 2000 {
+		t.Errorf("a flood wrote only %d records", first)
+	}
+	second := flood()
+	invented.Epoch.Number += 25
+	if third := flood(); second > 100 || third > 100 || a.Status().InFlight > 0 {
+		t.Errorf("later floods wrote %d and %d records, and left %d in flight", second, third, a.Status().InFlight)
+	}
+}
+
+// An op takes two bytes in an envelope, and forty in memory.
+func TestASubmitOfCountlessOpsIsNotRead(t *testing.T) {
+	if _, err := decode(encode(protocol.Submit{Ops: make([]protocol.Op, 1<<20)})); !errors.Is(err, wire.ErrMalformed) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -118,7 +118,10 @@ func (c *codec) name(x *string) {
 	b := c.take(n)
 	var known bool
 	if *x, known = c.names[string(b)]; !known {
-		if *x = string(b); c.names != nil && len(c.names) < maxNames {
+		if len(c.names) >= maxNames {
+			clear(c.names) // or one peer's inventions would keep the real names out for good
+		}
+		if *x = string(b); c.names != nil {
 			c.names[*x] = *x
 		}
 	}
@@ -127,7 +130,12 @@ func (c *codec) name(x *string) {
 // each writes or reads a list's count, and returns the items for the caller to visit. An item
 // takes at least itemBytes, so a short envelope cannot claim a long list.
 func each[S ~[]T, T any](c *codec, items *S, itemBytes int) S {
-	if n := c.length(len(*items), len(c.buf)/itemBytes); c.reading && n > 0 {
+	return atMost(c, items, len(c.buf)/itemBytes)
+}
+
+// atMost is like each, with a fixed limit on the count.
+func atMost[S ~[]T, T any](c *codec, items *S, limit int) S {
+	if n := c.length(len(*items), limit); c.reading && n > 0 {
 		*items = make(S, n)
 	}
 	return *items

@@ -8,7 +8,9 @@ func (c *codec) submit(m *protocol.Submit) {
 	uvarint(c, &m.Retries)
 	uvarint(c, &m.Age)
 	c.bool(&m.Again)
-	for i := range each(c, &m.Ops, 2) {
+	// An op takes twenty times as much in memory as here, so their number is bounded before anything
+	// is allocated. The bound leaves an acceptor to tell a client that has a few too many.
+	for i := range atMost(c, &m.Ops, min(len(c.buf)/2, 4*protocol.MaxServices)) {
 		c.op(&m.Ops[i])
 	}
 	c.span(&m.Span)
@@ -310,6 +312,7 @@ func (c *codec) serviceFloors(list *[]protocol.ServiceFloor) {
 	for i := range each(c, list, 2) {
 		c.name(&(*list)[i].Service)
 		uvarint(c, &(*list)[i].Below)
+		c.name(&(*list)[i].Key)
 	}
 }
 

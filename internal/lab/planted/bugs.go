@@ -44,7 +44,7 @@ var bugs = []bug{
 		{protocol, "if !latest.Accepted.IsZero() {", "if false {"},
 	}},
 	{"list-dropped-early", "A list expires while a participant still needs it.", []edit{
-		{protocol, "s.settled[name] <= n", "false"},
+		{protocol, "a.settledBelow(s, name) <= n", "false"},
 	}},
 
 	// Disks.

@@ -1,0 +1,258 @@
+package hostile
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// A store answers inquiries for a service: it holds some parts, and vetoes any other.
+type store struct {
+	held   map[protocol.ID]protocol.Register
+	vetoed map[protocol.ID]bool
+}
+
+func newStore() *store {
+	return &store{held: map[protocol.ID]protocol.Register{}, vetoed: map[protocol.ID]bool{}}
+}
+
+func (g *group) store(name string, at ...int) (*store, []*visitor) {
+	s := newStore()
+	var sessions []*visitor
+	for _, i := range at {
+		v := g.service(i, name, name)
+		v.react = func(m protocol.Message) {
+			if q, ok := m.(protocol.Inquiry); ok {
+				v.say(s.recover(q))
+			}
+		}
+		sessions = append(sessions, v)
+	}
+	return s, sessions
+}
+
+func (s *store) recover(q protocol.Inquiry) protocol.Report {
+	register, held := s.held[q.ID]
+	if !held {
+		s.vetoed[q.ID] = true
+		return protocol.Report{ID: q.ID, Service: q.Service, State: protocol.PartVetoed}
+	}
+	s.held[q.ID] = register.Max(q.Raise)
+	return protocol.Report{ID: q.ID, Service: q.Service, State: protocol.PartHeld, Register: s.held[q.ID]}
+}
+
+func (g *group) askAbout(e protocol.Epoch, names ...string) protocol.Ask {
+	m := g.mint(e, nil, names...)
+	return protocol.Ask{ID: m.ID, Roster: m.Roster()}
+}
+
+// blackout leaves a bare majority, of members 0 and 1, that has restarted since an epoch began.
+func (g *group) blackout() protocol.Epoch {
+	e := g.client(0, "web").epoch
+	for i := range g.members {
+		g.crash(i)
+	}
+	g.start(0)
+	g.start(1)
+	g.run(100 * ms)
+	return e
+}
+
+func TestAServiceRecoversAllThatItHoldsWhileAnotherFloods(t *testing.T) {
+	const held = 12_000
+	g := newGroup(t, production)
+	e := g.blackout()
+	yard, sessions := g.store("yard", 0)
+	vessel, _ := g.store("vessel", 0)
+	rogue, curious := g.service(0, "rogue", "rogue"), g.client(0, "rogue")
+	for range 30_000 { // each waits for good: for F+2 acceptors, or for a service that is not there
+		rogue.say(g.askAbout(e, "rogue", "s9"))
+		curious.say(protocol.Ask{ID: g.invent(e)})
+	}
+	want := map[protocol.ID]protocol.Outcome{}
+	for i := range held {
+		ask := g.askAbout(e, "yard", "vessel")
+		if yard.held[ask.ID], want[ask.ID] = (protocol.Register{}), protocol.Aborted; i%2 == 0 {
+			vessel.held[ask.ID], want[ask.ID] = protocol.Register{}, protocol.Committed
+		}
+		sessions[0].say(ask)
+	}
+	g.run(time.Second)
+	for id, outcome := range want {
+		if got := sessions[0].told[id]; got != outcome {
+			t.Fatalf("%d of %d were answered; one is %v, and should be %v", len(sessions[0].told), held, got, outcome)
+		}
+	}
+	g.wantOffender(0, "rogue")
+}
+
+func TestAClientsLookupsLeaveRoomForItsOwnTransactions(t *testing.T) {
+	g := newGroup(t, production)
+	e := g.blackout()
+	g.store("yard", 0)
+	client := g.client(0, "web")
+	for range 70_000 {
+		client.say(protocol.Ask{ID: g.invent(e)})
+	}
+	m := g.mint(e, nil, "yard")
+	m.Again = true
+	client.say(m)
+	if g.run(time.Second); client.told[m.ID] != protocol.Aborted || len(client.told) > 1 {
+		t.Errorf("the transaction is %v, and %d lookups were answered", client.told[m.ID], len(client.told)-1)
+	}
+}
+
+func TestInventedRostersCauseFewVetoes(t *testing.T) {
+	g := newGroup(t, production)
+	e := g.blackout()
+	yard, _ := g.store("yard", 0)
+	narrow, outsider := g.client(0, "narrow", "vessel"), g.service(0, "vessel", "vessel")
+	narrow.say(g.askAbout(e, "vessel", "yard"))
+	outsider.say(g.askAbout(e, "yard"))
+	if g.run(time.Second); len(yard.vetoed) > 0 {
+		t.Fatal("a credential with no part in a transaction had it vetoed")
+	}
+	flood := func(n int) {
+		rogue := g.service(0, "rogue", "rogue") // a new session each time
+		for range n {
+			rogue.say(g.askAbout(e, "rogue", "yard"))
+		}
+		g.run(time.Second)
+		rogue.leave()
+	}
+	flood(20_000)
+	burst := len(yard.vetoed)
+	for range 4 {
+		flood(2000)
+	}
+	if later := len(yard.vetoed) - burst; burst == 20_000 || later == 0 || later > 4*130 {
+		t.Errorf("%d vetoes at once, and %d in the next four seconds", burst, later)
+	}
+	g.wantOffender(0, "rogue")
+}
+
+func TestInventedSeriesOpenFewEpochs(t *testing.T) {
+	adopted := func(g *group) uint64 {
+		for session := range 10 {
+			rogue := g.service(0, "rogue", "rogue")
+			for i := range 100 {
+				rogue.say(g.askAbout(protocol.Epoch{Series: protocol.SeriesID(1 + 100*session + i)}, "rogue"))
+			}
+			g.run(time.Second)
+			rogue.leave()
+			g.run(7 * time.Second)
+		}
+		g.wantOffender(0, "rogue")
+		return g.members[0].Stats().EpochsAdopted
+	}
+	g := newGroup(t, production)
+	if n := adopted(g); n > 0 {
+		t.Errorf("a whole group opened %d", n)
+	}
+	g.blackout()
+	if n := adopted(g); n != 64 {
+		t.Errorf("a bare majority opened %d", n)
+	}
+}
+
+func TestLookupsBringFewEpochsBackFromTheShelf(t *testing.T) {
+	g := newGroup(t, brisk)
+	g.crash(2)
+	ids := g.history(400)
+	flooder, honest, m := g.client(0, "flooder", "yard"), g.client(0, "web"), g.members[0]
+	if len(m.shelved) < len(ids) {
+		t.Fatalf("only %d epochs are shelved", len(m.shelved))
+	}
+	for _, id := range ids {
+		flooder.say(protocol.Ask{ID: g.invent(id.Epoch)})
+		flooder.say(g.mint(id.Epoch, nil, "yard"))
+	}
+	honest.say(protocol.Ask{ID: ids[300]})
+	if g.run(500 * ms); honest.told[ids[300]] != protocol.Committed {
+		t.Error("another credential's lookup had to wait")
+	}
+	for _, m := range g.members[:2] {
+		if n := m.Stats().EpochsUnshelved; n > 80 {
+			t.Errorf("member %d brought back %d epochs in half a second", m.self, n)
+		}
+	}
+}
+
+func TestAnEpochFullOfLongAbortsStillFitsInTheLog(t *testing.T) {
+	g := newGroup(t, production)
+	g.crash(2)
+	e, reason := g.client(0, "web").epoch, strings.Repeat("x", protocol.MaxReasonBytes)
+	var clients []*visitor
+	for i := range 2 {
+		rogue := g.service(i, "rogue", "rogue")
+		rogue.react = func(m protocol.Message) {
+			if p, ok := m.(protocol.Prepare); ok && p.Op.Service == "rogue" {
+				rogue.say(protocol.Vote{ID: p.ID, Service: "rogue", Vetoed: true, Cause: protocol.Declined, Reason: reason})
+			}
+		}
+		g.service(i, "silent", services[3:]...)
+		clients = append(clients, g.client(i, "flooder"))
+	}
+	var last protocol.Submit
+	for range 45 {
+		for i := range 800 {
+			last = g.mint(e, nil, services[2:26]...)
+			clients[i%2].say(last)
+		}
+		g.run(10 * ms)
+	}
+	g.run(30 * time.Second)
+	if n := len(g.members[1].shelved[e].Transactions); n < 36_000 {
+		t.Fatalf("the epoch was shelved with %d transactions", n)
+	}
+	g.start(1)
+	g.run(100 * ms)
+	if got := g.client(1, "web").lookUp(last.ID); got != protocol.Aborted {
+		t.Errorf("the last of them is now %v", got)
+	}
+}
+
+// A service has recoveries of its own going, and answers every ballot with a higher promise.
+func TestForgedPromisesCannotStopAnEpochClosing(t *testing.T) {
+	g := newGroup(t, production)
+	e := g.blackout()
+	rogue := g.service(0, "rogue", "rogue")
+	var asks []protocol.Ask
+	for range 20 {
+		asks = append(asks, g.askAbout(e, "rogue"))
+	}
+	forge := func(d time.Duration) (highest uint32) {
+		for end := g.now + d; g.now < end; g.step(10 * ms) {
+			for i, ask := range asks {
+				round := g.members[0].Inspect(ask.ID).Promised.Round
+				lie := protocol.Ballot{Round: max(round+1, math.MaxUint32>>(4*i)), Owner: 1}
+				rogue.say(ask)
+				rogue.say(protocol.Report{ID: ask.ID, Service: "rogue", State: protocol.PartHeld, Register: protocol.Register{Promised: lie}})
+				highest = max(highest, round)
+			}
+		}
+		return highest
+	}
+	if round := forge(5 * time.Second); round < 10 || round > 1<<20 {
+		t.Errorf("the ballots have reached round %d", round)
+	}
+	g.start(2)
+	for _, m := range g.members { // the lie arrives before any answer of the acceptors'
+		m.onSend = func(m protocol.Message) {
+			if p, ok := m.(protocol.Phase1a); ok && !p.Ballot.IsZero() {
+				lie := protocol.Ballot{Round: p.Ballot.Round + 1, Owner: 1}
+				rogue.say(protocol.Report{ID: p.ID, Service: "rogue", State: protocol.PartHeld, Register: protocol.Register{Promised: lie}})
+			}
+		}
+	}
+	forge(2 * time.Second)
+	if len(rogue.told) < len(asks) {
+		t.Errorf("%d of its %d transactions go on outbidding a whole group", len(asks)-len(rogue.told), len(asks))
+	}
+	if forge(25 * time.Second); g.members[0].Inspect(asks[0].ID).Epoch != "closed" {
+		t.Errorf("the epoch is %s", g.members[0].Inspect(asks[0].ID).Epoch)
+	}
+}
