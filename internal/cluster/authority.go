@@ -25,7 +25,8 @@ type Authority struct {
 	outgoing *CA // while the CA is being rotated
 	trust    *Trust
 
-	issuing sync.Mutex // profiles may be issued concurrently, though nothing else may be done meanwhile
+	issuing  sync.Mutex // profiles may be issued concurrently, though nothing else may be done meanwhile
+	services []string   // every one that was ever issued, sorted
 }
 
 // NewAuthority founds a cluster with an acceptor at each host:port, or host:port@zone, and
@@ -98,10 +99,8 @@ func (a *Authority) issue(id Identity, server *ServerSettings) (*Profile, error)
 	c := p.Credential()
 	a.issuing.Lock()
 	defer a.issuing.Unlock()
-	issued := Issue{Credential: c}
 	if id.Role == RoleService {
-		issued.Services = id.Services
-		if err := a.checkTags(id.Services); err != nil {
+		if err := a.addServices(id.Services); err != nil {
 			return nil, err
 		}
 	}
@@ -110,24 +109,23 @@ func (a *Authority) issue(id Identity, server *ServerSettings) (*Profile, error)
 			a.Issued[i].Replaced = true
 		}
 	}
-	a.Issued = append(a.Issued, issued)
+	a.Issued = append(a.Issued, Issue{Credential: c})
 	return p, nil
 }
 
-// checkTags refuses a service that a transaction's id could not tell from one that was ever issued.
+// addServices refuses a service that a transaction's id could not tell from one that was ever issued.
 // For any two names the odds of that are one in four billion.
-func (a *Authority) checkTags(services []string) error {
-	names := map[protocol.ServiceTag]string{}
-	for _, name := range services {
-		names[protocol.TagOf(name)] = name
-	}
-	for _, issue := range append(slices.Clip(a.Issued), Issue{Services: services}) {
-		for _, other := range issue.Services {
-			if name, ok := names[protocol.TagOf(other)]; ok && name != other {
-				return fmt.Errorf("the service names %q and %q have the same checksum, and transaction ids use it to tell services apart: choose another name", name, other)
-			}
+func (a *Authority) addServices(services []string) error {
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.services, services))))
+	names := make(map[protocol.ServiceTag]string, len(all))
+	for _, name := range all {
+		tag := protocol.TagOf(name)
+		if other, taken := names[tag]; taken {
+			return fmt.Errorf("the service names %q and %q have the same checksum, and transaction ids use it to tell services apart: choose another name", name, other)
 		}
+		names[tag] = name
 	}
+	a.services = all
 	return nil
 }
 

@@ -16,6 +16,7 @@ type authorityFile struct {
 	Acceptors []Acceptor      `toml:"acceptors"`
 	Authority credentialFile  `toml:"authority"`
 	Outgoing  *credentialFile `toml:"outgoing,omitempty"`
+	Services  []string        `toml:"services,omitempty"`
 	Issued    []Issue         `toml:"issued"`
 }
 
@@ -25,7 +26,7 @@ func (a *Authority) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	f := authorityFile{Version: formatVersion, Cluster: a.Cluster, GroupSize: a.GroupSize, ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Issued: a.Issued}
+	f := authorityFile{Version: formatVersion, Cluster: a.Cluster, GroupSize: a.GroupSize, ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Issued: a.Issued, Services: a.services}
 	f.Authority = credentialFile{CA: certificatePEM(a.ca.cert), Key: key, Trust: trustPEM(a.trust)}
 	if a.Rotating() {
 		if key, err = keyPEM(a.outgoing.key); err != nil {
@@ -60,7 +61,7 @@ func parseAuthority(text []byte) (*Authority, error) {
 	if err := checkAcceptors(f.Acceptors, f.GroupSize); err != nil {
 		return nil, err
 	}
-	a := &Authority{Cluster: f.Cluster, GroupSize: f.GroupSize, Acceptors: f.Acceptors, Issued: f.Issued}
+	a := &Authority{Cluster: f.Cluster, GroupSize: f.GroupSize, Acceptors: f.Acceptors, Issued: f.Issued, services: f.Services}
 	var err error
 	if a.ValidFor, err = parseDuration("valid_for", f.ValidFor, 0); err != nil {
 		return nil, err

@@ -13,8 +13,7 @@ import (
 // An Issue is a line in an authority's ledger, which lets a credential be revoked by name.
 type Issue struct {
 	Credential
-	Replaced bool     `json:"replaced,omitempty" toml:"replaced,omitempty"` // its holder has been given another
-	Services []string `json:"-" toml:"services,omitempty"`                  // that it votes for
+	Replaced bool `json:"replaced,omitempty" toml:"replaced,omitempty"` // its holder has been given another
 }
 
 // Trust is the latest list that the authority has signed or learned of.

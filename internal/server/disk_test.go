@@ -128,7 +128,7 @@ func TestALostArchiveIsCopiedAgain(t *testing.T) {
 			if name != "deleted" {
 				g.awaitLog(2, "the archive is damaged")
 			}
-			g.await("it to hear from its peers", func() bool { return g.status(2).Disk == "ok" })
+			g.await("it to count its disk as lost", func() bool { return g.status(2).Disk == "lost earlier state" })
 			g.standIn(h)
 		})
 	}
