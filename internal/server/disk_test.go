@@ -117,8 +117,12 @@ func TestALostArchiveIsCopiedAgain(t *testing.T) {
 			h := g.book(5)
 			g.awaitLists(2, h)
 			// The log has the lists too until it is trimmed, which a restart's new segment allows.
-			g.members[2].stop()
-			g.start(2)
+			// That takes two restarts, since a log begins by copying its last batch, which may hold a list.
+			for range 2 {
+				g.members[2].stop()
+				g.start(2)
+				g.awaitServing(2)
+			}
 			g.await("the lists to be in the archive alone", func() bool { return !anyID(g.path(2, "log", "*"), h) })
 			g.members[2].stop()
 			harm(g, h)
