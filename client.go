@@ -99,12 +99,12 @@ func (c *Client) begin(ctx context.Context, ops []protocol.Op, retries uint8, av
 		case <-m.replaced:
 			continue
 		case <-ctx.Done():
-			if time.Since(m.since) < protocol.AcceptorWait { // too soon to blame the acceptors
+			if time.Since(m.since) < protocol.LeastPatience { // too soon to blame the acceptors
 				return nil, &RefusedError{Cause: CauseTimeout}
 			}
-		case <-time.After(protocol.AcceptorWait - time.Since(m.since)):
+		case <-time.After(protocol.OutageAfter - time.Since(m.since)):
 		}
-		return nil, &RefusedError{Cause: CauseNoQuorum, RetryAfter: protocol.AcceptorWait}
+		return nil, &RefusedError{Cause: CauseNoQuorum, RetryAfter: protocol.LeastPatience}
 	}
 	var o offer
 	if retries == 0 {
@@ -203,7 +203,7 @@ func (c *Client) call(ctx context.Context, m protocol.Submit) (protocol.Result, 
 		}
 	}
 	done := make(chan protocol.Result, 1)
-	call := &protocol.Call{Submit: m, Done: func(r protocol.Result) { done <- r }}
+	call := &protocol.Call{Submit: m, Patience: patience(ctx), Done: func(r protocol.Result) { done <- r }}
 	c.runner.Do(func(now time.Duration) { c.machine.Start(now, call) })
 	select {
 	case r := <-done:
@@ -214,4 +214,13 @@ func (c *Client) call(ctx context.Context, m protocol.Submit) (protocol.Result, 
 		c.runner.Do(func(time.Duration) { c.machine.Cancel(call) })
 		return protocol.Result{}, ctx.Err()
 	}
+}
+
+// patience is how long a transaction may wait out a stall. It leaves time to refuse it before the
+// context ends, since a refusal tells the caller more than [ErrUnknown] does.
+func patience(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline) / 2
+	}
+	return protocol.OutageAfter
 }

@@ -78,7 +78,7 @@ func (c *Client) worthRetrying(err error, retries uint8) bool {
 		switch aborted.Cause {
 		case CauseConflict:
 			return c.retries.spend(retries)
-		case CauseAbandoned, CauseStale, CauseUnreachable:
+		case CauseAbandoned, CauseStale, CauseUnreachable, CauseNoQuorum: // it took a majority to abort it
 			return true
 		}
 	}

@@ -142,7 +142,8 @@ func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refus
 	}
 	for _, p := range parts {
 		if !a.mayAsk(p.service, m) {
-			return refuse(Unreachable, p.Service, "", retryAfterPause)
+			// The longer that it has been away, the longer it is likely to stay so.
+			return refuse(Unreachable, p.Service, "", min(max(p.service.awayFor(a.now), retryAfterPause), OutageAfter))
 		}
 		if !p.service.hasRoom(from.account, m) {
 			return refuse(Busy, p.Service, "", max(p.service.expected(a.now), minRound))

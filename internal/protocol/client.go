@@ -21,6 +21,9 @@ type Call struct {
 	// Submit is the transaction. With no Ops, the call only looks Submit.ID up. Submit.Again must
 	// be set unless this is the one time that the transaction is ever submitted without it.
 	Submit Submit
+	// Patience is how long a new transaction may wait for a majority, or for one of its services,
+	// before it is refused. It is taken to be at least [LeastPatience] and at most [OutageAfter].
+	Patience time.Duration
 	// Done is called once, unless the call is cancelled.
 	Done func(Result)
 }
@@ -36,14 +39,15 @@ type Result struct {
 type errand struct {
 	timer
 	route
-	submit  Submit
-	began   Time
-	copies  int // sent and not refused
-	refusal Result
-	absent  string  // the service for want of which it was last refused
-	missing members // those that refused it for want of that one
-	calls   []*Call
-	place   place // in the window
+	submit   Submit
+	began    Time
+	giveUpAt Time // when silence begins to count as an outage, and so as a reason to refuse it
+	copies   int  // sent and not refused
+	refusal  Result
+	absent   string  // the service for want of which it was last refused
+	missing  members // those that refused it for want of that one
+	calls    []*Call
+	place    place // in the window
 }
 
 const (
@@ -51,8 +55,12 @@ const (
 	// the next one too.
 	askInterval = time.Second
 
-	// AcceptorWait is how long a new transaction waits for some acceptor to serve, and to have room.
-	AcceptorWait = 200 * time.Millisecond
+	// OutageAfter is how long silence must last to count as an outage. A busy machine stalls
+	// processes for a few hundred milliseconds, and a transaction that waits holds no locks.
+	OutageAfter = time.Second
+
+	// LeastPatience is how long even a caller in a hurry waits for silence to end.
+	LeastPatience = 200 * time.Millisecond
 )
 
 // NewClient returns a client of groups of the given size. onEpochs is told the epochs in which
@@ -77,6 +85,7 @@ func (c *Client) Start(now Time, call *Call) {
 		return
 	}
 	e := &errand{route: route{at: nobody}, submit: m, began: now, calls: []*Call{call}}
+	e.giveUpAt = now + min(max(call.Patience, LeastPatience), OutageAfter)
 	c.pending[m.ID] = e
 	if len(m.Ops) == 0 {
 		c.dispatch(e)
@@ -101,7 +110,7 @@ func (e *errand) refusable() bool { return len(e.submit.Ops) > 0 && !e.submit.Ag
 // dispatch sends an errand to the next serving acceptor.
 func (c *Client) dispatch(e *errand) {
 	if !c.moveOn(&e.route, e.submit.ID.Epoch.Series) {
-		c.schedule.set(e, c.now+AcceptorWait)
+		c.schedule.set(e, c.now+LeastPatience)
 		return
 	}
 	c.schedule.set(e, c.now+askInterval)
@@ -181,16 +190,26 @@ func (c *Client) onRefusal(e *errand, from AcceptorID, m Refusal) {
 	switch {
 	case local && c.next(m.ID.Epoch.Series, e.tried) != nobody:
 		c.dispatch(e)
-	case m.Why.Cause == NoQuorum: // most often a moment's stall, whose end will reroute it
+	case c.now < e.giveUpAt && c.mayPass(e, m):
+		// We may not hear when it has, so we ask again, less and less often. Until then the
+		// transaction must not keep those for other services out of the window.
 		c.moveTo(&e.route, nobody)
-		c.schedule.set(e, e.began+AcceptorWait)
-	case m.Why.Cause == Unreachable && e.missing.count() <= c.size/2:
-		// Most often a session being renewed. We will not hear when that is over, so we ask again.
-		c.moveTo(&e.route, nobody)
-		c.schedule.set(e, min(c.now+retryInterval, e.began+AcceptorWait))
+		if m.Why.Cause == Unreachable {
+			c.window.vacate(e)
+		}
+		c.schedule.set(e, min(c.now+max(retryInterval, c.now-e.began), e.giveUpAt))
 	default:
 		c.finish(e, e.refusal)
 	}
+}
+
+// mayPass reports whether the reason for a refusal is likely to be a moment's stall, or a session
+// that is being renewed. For a service that is away, RetryAfter says how long it has been.
+func (c *Client) mayPass(e *errand, m Refusal) bool {
+	if m.Why.Cause == Unreachable {
+		return e.missing.count() <= c.size/2 || m.RetryAfter < e.giveUpAt-e.began
+	}
+	return m.Why.Cause == NoQuorum
 }
 
 func (c *Client) finish(e *errand, r Result) {
@@ -209,10 +228,12 @@ func (c *Client) Tick(now Time) Time {
 	c.admitQueued() // first, or a stall of our own would look like a full window
 	c.schedule.fire(now, func(e *errand) {
 		switch {
-		case e.refusable() && now-e.began >= AcceptorWait:
-			c.finish(e, e.refusal)
+		case e.place == queued && e.refusable():
+			c.finish(e, Overloaded)
 		case e.place == queued:
 			c.schedule.set(e, now+askInterval) // it cannot be refused, so it waits its turn
+		case e.refusable() && now >= e.giveUpAt && c.next(e.submit.ID.Epoch.Series, 0) == nobody:
+			c.finish(e, e.refusal) // with anybody serving it gets a last try, for the stall may have been ours
 		case c.stranded(e.route):
 			c.dispatch(e)
 		default:

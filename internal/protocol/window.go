@@ -27,6 +27,7 @@ const (
 	minWindow, maxWindow = 4, 4096
 	maxWindowBytes       = 8 << 20
 	standingLine         = 50 * time.Millisecond
+	maxTimeInLine        = 200 * time.Millisecond
 )
 
 // MaxSubmissions is the most that a client holds, in its window and in line.
@@ -54,13 +55,13 @@ func (c *Client) enqueue(e *errand) {
 	c.moveTo(&e.route, nobody)
 	e.tried = 0
 	standing := len(w.line) >= MaxSubmissions || len(w.line) > 0 && c.now-w.line[0].began >= standingLine
-	if e.refusable() && (standing || c.now-e.began >= AcceptorWait) {
+	if e.refusable() && (standing || c.now-e.began >= maxTimeInLine) {
 		c.finish(e, Overloaded)
 		return
 	}
 	e.place, e.refusal = queued, Overloaded
 	w.line = append(w.line, e)
-	c.schedule.set(e, max(e.began+AcceptorWait, c.now))
+	c.schedule.set(e, max(e.began+maxTimeInLine, c.now))
 }
 
 // admitQueued sends as many from the head of the line as the window has room for.
