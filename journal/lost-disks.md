@@ -1,6 +1,7 @@
 # What a lost disk leaves undecided
 
-These were settled by argument. Nothing here was measured.
+These were settled by argument. Nothing here was measured. The first choice has since been reversed: [the participants now stand in](participants-as-acceptors.md)
+for the absent acceptor, and P4 has its original wording again.
 
 ## A transaction that began just after the loss
 

@@ -31,25 +31,30 @@ type Progress struct {
 	Ballot string `json:"ballot"`
 
 	Prepared []string `json:"prepared,omitempty"` // the services known to hold locks for it
-	Awaited  []string `json:"awaited,omitempty"`  // the services that owe a vote
+	Awaited  []string `json:"awaited,omitempty"`  // the services that owe a vote, or an answer in an acceptor's place
 	Unheard  []uint16 `json:"unheard,omitempty"`  // the acceptors that owe an answer
 }
 
 // WaitingFor names whoever holds the transaction up.
 func (p Progress) WaitingFor() string {
+	var ids []string
+	for _, id := range p.Unheard {
+		ids = append(ids, fmt.Sprint(id))
+	}
+	silent, awaited := strings.Join(ids, ", "), strings.Join(p.Awaited, ", ")
 	switch {
-	case len(p.Awaited) > 0:
-		return strings.Join(p.Awaited, ", ") + " to vote"
+	case p.Phase == "voting" && awaited != "":
+		return awaited + " to vote"
+	case awaited != "" && silent != "":
+		return "a quorum (no answer from the services " + awaited + ", nor from the acceptors " + silent + ")"
+	case awaited != "":
+		return awaited + " to answer in place of an acceptor"
 	case p.Phase == "yielding":
 		return "another coordinator, or the client, to finish it"
-	case len(p.Unheard) == 0:
+	case silent == "":
 		return "a quorum of disks that can be trusted"
 	}
-	var silent []string
-	for _, id := range p.Unheard {
-		silent = append(silent, fmt.Sprint(id))
-	}
-	return "a quorum of acceptors (no answer from " + strings.Join(silent, ", ") + ")"
+	return "a quorum of acceptors (no answer from " + silent + ")"
 }
 
 func routePending(mux *http.ServeMux, src Source) {

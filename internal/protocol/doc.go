@@ -12,15 +12,22 @@
 //	  |            |<-------------Phase2b------------|
 //	  |<-Decision--|----Decision---->|               |
 //
-// The coordinator is whichever acceptor the client wrote to. Ballot 0 carries only "prepared",
-// so any number of coordinators may drive one transaction at once. Higher ballots exist to abort.
+// The coordinator is whichever acceptor the client wrote to. Ballot 0 carries only final votes,
+// so any number of coordinators may drive one transaction at once. Higher ballots are for a vote
+// that does not come, and for a majority that includes a restarted member.
 //
 // The paper is in four files. Read them first:
 //
 //	ballot.go       ballots, and the values that they choose
-//	accept.go       the acceptor's two rules, on which all safety rests
+//	accept.go       the acceptor's two rules
 //	coordinate.go   ballot 0, from Submit to Decision
 //	recover.go      higher ballots, and how rivals keep apart
+//
+// The paper trusts every disk. Surviving one that is empty, damaged or old takes package quorum and:
+//
+//	quorum.go, disk.go, members.go   what is known of each member's disk
+//	inquire.go, register.go          participants that stand in for an acceptor, and the value to propose
+//	roster.go                        how a transaction's participants are found
 //
 // The rest is what the paper leaves out:
 //
@@ -30,9 +37,9 @@
 //	contacts.go                            and how both choose an acceptor
 //	acceptor.go, sessions.go               an acceptor's state, its chores, and who may say what
 //	durable.go, replay.go                  what waits for the log, and what is rebuilt from it
-//	members.go, quorum.go, disk.go         which replies count when a disk may be empty, damaged or old
 //	series.go, epoch.go, closing.go        how transactions are batched into epochs, reduced to a list,
 //	lists.go, expiry.go, tombstones.go     copied, and at last forgotten
+//	shelve.go                              or put aside while they cannot be closed
 //	admission.go, limit.go, patience.go    what is refused, and what waits longer, under overload
 //	layout.go, growth.go, handover.go      many groups, and how one joins or retires
 //	inspect.go, pending.go, measure.go     what an operator sees,

@@ -40,7 +40,7 @@ func (a *Acceptor) progress(now Time, c *coordination) Progress {
 			p.Prepared = append(p.Prepared, name)
 		}
 		owesVote := c.phase == voting && (c.prepared|c.deferred)&(1<<i) == 0
-		owesReport := c.inquiring && c.driving() && c.reported&(1<<i) == 0
+		owesReport := c.inquiring && c.driving() && c.reported&(1<<i) == 0 || !a.hasStandIn(c) && !a.canGoWide(c.epoch.series)
 		if owesVote || owesReport {
 			p.Awaited = append(p.Awaited, name)
 		}

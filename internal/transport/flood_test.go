@@ -99,7 +99,7 @@ func TestUnansweredKeepalivesAndHandshakesAreRepeatedAtLeisure(t *testing.T) {
 	}
 }
 
-func TestIdleSessionsFindARestartedListenerWithinItsWaitForWitnesses(t *testing.T) {
+func TestIdleSessionsFindARestartedListenerWithinASecond(t *testing.T) {
 	const peers = 60
 	n := newNetwork(1, netfault.Conditions{})
 	for range peers - 1 {

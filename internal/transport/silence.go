@@ -16,7 +16,7 @@ const (
 	giveUpProbes = 20
 
 	leisurePerPeer = 5 * time.Millisecond
-	// Any longer, and a run of losses could outlast the wait for witnesses, or P4.
+	// Any longer, and a run of losses could outlast the five seconds in which locks must be released.
 	maxLeisure = 100 * time.Millisecond
 )
 
