@@ -141,6 +141,16 @@ func (e *Endpoint) LeastRTT(p Peer) time.Duration {
 	return 0
 }
 
+// Behind returns how long the oldest message that Send queued for p has gone unacknowledged, beyond
+// the least round trip. It includes the wait in our own queue, and in the sockets at both ends, so
+// it grows as soon as either process falls behind. It is 0 if the session is over.
+func (e *Endpoint) Behind(now time.Duration, p Peer) time.Duration {
+	if s := e.byPeer[p]; s != nil {
+		return max(s.out[laneUrgent].age(now)-s.rtt.lowest(), 0)
+	}
+	return 0
+}
+
 // Origin reports whether this end dialled p's session, and when its handshake began.
 func (e *Endpoint) Origin(p Peer) (dialed bool, began time.Duration) {
 	if s := e.byPeer[p]; s != nil {

@@ -119,3 +119,21 @@ func TestBacklogIsBounded(t *testing.T) {
 		n.await(t, "the session's end", ms, func() bool { return n.dialer.disconnects == 1 })
 	}
 }
+
+func TestAPeerThatKeepsStallingIsSuspectedOnce(t *testing.T) {
+	n := connected(t, 1, netfault.Conditions{})
+	l := newLedger(t, n.dialer)
+	n.poisson(1000, 5*time.Second, func() { l.send(100) })
+	for range 10 {
+		n.run(50 * ms)
+		n.listener.paused = true
+		n.run(60 * ms)
+		n.listener.resume()
+	}
+	if n.dialer.suspicions != 1 {
+		t.Errorf("suspected %d times", n.dialer.suspicions)
+	}
+	n.run(2500 * ms)
+	n.set(netfault.Conditions{Cut: true})
+	n.await(t, "suspicion, once the stalls are forgotten", 20*ms, func() bool { return n.dialer.suspect })
+}

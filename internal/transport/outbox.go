@@ -16,6 +16,7 @@ type outgoing struct {
 	spareAt     time.Duration // the earliest for the next of those
 	packet      uint64        // the counter of the last packet that carried it
 	sentAt      time.Duration // and when that left
+	queuedAt    time.Duration // the first Flush that it was there for
 }
 
 // An outbox is the sending end of a lane.
@@ -29,7 +30,9 @@ type outbox struct {
 	sent    int // how many of those have been sent
 	lost    int // how many of those wait to be sent again
 	spares  int // the sum of theirs
+	undated int // how many at the end of the queue have no queuedAt yet
 	nextSeq uint64
+	ackedTo uint64 // no segment from here on has been acknowledged
 
 	backlog  int // bytes of messages not yet acknowledged
 	inFlight int // size of the segments sent and not yet acknowledged
@@ -57,6 +60,24 @@ func (o *outbox) add(s segment) {
 	o.nextSeq++
 	o.backlog += len(s.data)
 	o.queue = append(o.queue, outgoing{segment: s})
+	o.undated++
+}
+
+// date notes the time in the segments added since it was last called. Send is not told the time.
+func (o *outbox) date(now time.Duration) {
+	for ; o.undated > 0; o.undated-- {
+		o.queue[len(o.queue)-o.undated].queuedAt = now
+	}
+}
+
+// age is how long the oldest segment has been waiting to be sent and acknowledged. It leaves out
+// those that a later one has overtaken, which were lost rather than queued.
+func (o *outbox) age(now time.Duration) time.Duration {
+	waiting := int(o.nextSeq - o.ackedTo)
+	if waiting == o.undated {
+		return 0
+	}
+	return now - o.queue[len(o.queue)-waiting].queuedAt
 }
 
 // acknowledge applies what the peer had received when the highest counter it
@@ -72,7 +93,7 @@ func (o *outbox) acknowledge(a ack, largest uint64) {
 			o.backlog -= len(s.data)
 			o.inFlight -= s.size()
 			o.buffers.put(s.data)
-			s.acked, s.data = true, nil
+			s.acked, s.data, o.ackedTo = true, nil, max(o.ackedTo, s.seq+1)
 		case s.packet <= largest:
 			o.setLost(s, true)
 		}

@@ -52,6 +52,7 @@ type session struct {
 	lossOut   uint8 // the loss that it reported, in 255ths
 	rtt       roundTrip
 	silence   silence
+	patience  patience
 	probeDue  bool
 	suspect   bool
 
@@ -139,6 +140,7 @@ func (s *session) acknowledge(now time.Duration, h *frameHeader) {
 			s.out[l].window.endRound(queueing, s.rtt.leastWindow())
 		}
 	}
+	s.patience.note(now, &s.silence)
 	s.silence = silence{since: now}
 	s.setSuspect(now, false)
 }
@@ -164,7 +166,7 @@ func (s *session) tick(now time.Duration) error {
 	if s.silence.hopeless(now) {
 		return errSilent
 	}
-	if s.silence.suspicious(now, &s.rtt) {
+	if s.silence.suspicious(now, &s.rtt) && now-s.silence.since >= s.patience.at(now) {
 		s.setSuspect(now, true)
 	}
 	s.silence.probes++

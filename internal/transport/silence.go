@@ -15,6 +15,10 @@ const (
 	giveUpAfter  = 2500 * time.Millisecond
 	giveUpProbes = 20
 
+	// A peer that has just answered late is given twice as long the next time, up to maxPatience.
+	maxPatience    = 500 * time.Millisecond
+	patienceMemory = 2 * time.Second
+
 	leisurePerPeer = 5 * time.Millisecond
 	// Any longer, and a run of losses could outlast the five seconds in which locks must be released.
 	maxLeisure = 100 * time.Millisecond
@@ -61,4 +65,22 @@ func (s *silence) suspicious(now time.Duration, rtt *roundTrip) bool {
 
 func (s *silence) hopeless(now time.Duration) bool {
 	return s.probes >= giveUpProbes && now-s.since >= giveUpAfter
+}
+
+// patience keeps a peer that is short of CPU from being suspected each time that it waits for a
+// core. Every suspicion moves work to other peers, which are likely to be as busy.
+type patience struct{ length, until time.Duration }
+
+// note takes a silence that the peer has just ended.
+func (p *patience) note(now time.Duration, s *silence) {
+	if length := min(2*(now-s.since), maxPatience); s.probes >= quickProbes && length >= p.at(now) {
+		p.length, p.until = length, now+patienceMemory
+	}
+}
+
+func (p *patience) at(now time.Duration) time.Duration {
+	if now < p.until {
+		return p.length
+	}
+	return 0
 }

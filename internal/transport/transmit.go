@@ -23,6 +23,7 @@ func (s *session) transmit(now time.Duration, emit emitFunc) {
 		s.silence = silence{since: now}
 	}
 	for l := range laneCount {
+		s.out[l].date(now)
 		if now >= s.resumeAt[l] {
 			s.transmitLane(now, &s.out[l], emit)
 		}

@@ -1,0 +1,39 @@
+package transport_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/lab/netfault"
+)
+
+func TestBehindCountsQueuesAndNotDistance(t *testing.T) {
+	n := connected(t, 1, netfault.Conditions{Delay: 100 * ms})
+	l := newLedger(t, n.dialer)
+	behind := func() time.Duration { return n.dialer.Behind(n.now, n.dialer.peer) }
+	n.run(time.Second)
+	n.listener.paused = true
+	l.send(100)
+	if n.run(190 * ms); behind() != 0 {
+		t.Errorf("%v behind, within a round trip", behind())
+	}
+	if n.run(310 * ms); (behind() - 300*ms).Abs() > 5*ms {
+		t.Errorf("%v behind, 300 ms after an answer was due", behind())
+	}
+	n.listener.resume()
+	if n.run(time.Second); !l.settled() || behind() != 0 {
+		t.Errorf("%v behind, with nothing waiting", behind())
+	}
+}
+
+func TestLossOnALongLinkIsNotBeingBehind(t *testing.T) {
+	n := connected(t, 1, netfault.Conditions{Delay: 100 * ms, Loss: 0.2})
+	l := newLedger(t, n.dialer)
+	n.poisson(1000, 10*time.Second, func() { l.send(1000) })
+	n.run(3 * time.Second) // the window opens
+	for range 600 {
+		if n.run(10 * ms); n.dialer.Behind(n.now, n.dialer.peer) > 50*ms {
+			t.Fatalf("%v behind", n.dialer.Behind(n.now, n.dialer.peer))
+		}
+	}
+}
