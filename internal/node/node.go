@@ -130,6 +130,11 @@ func (n *Node) seal(o *outbox) {
 // RoundTrip implements [protocol.Network].
 func (n *Node) RoundTrip(p protocol.Peer) time.Duration { return n.Endpoint.RTT(transport.Peer(p)) }
 
+// Behind implements [protocol.Network].
+func (n *Node) Behind(now time.Duration, p protocol.Peer) time.Duration {
+	return n.Endpoint.Behind(now, transport.Peer(p))
+}
+
 // Distance is the round trip to a peer when nothing is queued.
 func (n *Node) Distance(p protocol.Peer) time.Duration { return n.Endpoint.LeastRTT(transport.Peer(p)) }
 

@@ -79,6 +79,7 @@ type Acceptor struct {
 	readers    []*account // those whose lookups wait for the archive, in turn
 	notice     Notice
 	load       load
+	throttle   throttle
 	majorityAt Time          // when we last reached a majority
 	lag        time.Duration // how long a majority last took to answer a phase; see patience.go
 
@@ -153,6 +154,7 @@ func (a *Acceptor) Tick(now Time) Time {
 // chores does a bounded slice of everything that no transaction is waiting for.
 func (a *Acceptor) chores() {
 	a.reviewDisk()
+	a.reviewThrottle()
 	a.mint()
 	gossip, remind := a.now >= a.gossipDue, a.now >= a.reminderDue
 	a.live = slices.DeleteFunc(a.live, (*series).finished)

@@ -137,7 +137,7 @@ func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refus
 	case !a.mayAddTo(e, from.account, epochShare*3/4):
 		a.turnAway(from.account, &a.rationed.Submissions)
 		return refuse(Stale, "", "", 0)
-	case !a.hasRoom(from.account, m):
+	case a.sheds(from.account, m), !a.hasRoom(from.account, m):
 		return refuse(Busy, "", "", retryAfterPause)
 	}
 	for _, p := range parts {
@@ -145,7 +145,7 @@ func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refus
 			// The longer that it has been away, the longer it is likely to stay so.
 			return refuse(Unreachable, p.Service, "", min(max(p.service.awayFor(a.now), retryAfterPause), OutageAfter))
 		}
-		if !p.service.hasRoom(from.account, m) {
+		if a.shedsFor(p.service, from.account, m) || !p.service.hasRoom(from.account, m) {
 			return refuse(Busy, p.Service, "", max(p.service.expected(a.now), minRound))
 		}
 	}

@@ -158,10 +158,11 @@ func (cs *contacts) next(s SeriesID, except members) AcceptorID {
 
 // A route is where the outcome of one transaction is expected from.
 type route struct {
-	at     AcceptorID
-	tried  members
-	asked  members // by askAround
-	fledAt Time    // when it last left an acceptor that fell silent; 0 if never
+	at      AcceptorID
+	tried   members
+	asked   members // by askAround
+	askedAt Time    // by that, or by moving
+	fledAt  Time    // when it last left an acceptor that fell silent; 0 if never
 }
 
 // moveTo makes a member the one that a route waits for.
@@ -173,6 +174,7 @@ func (cs *contacts) moveTo(r *route, m AcceptorID) {
 		return
 	}
 	r.tried.add(m.Member())
+	r.askedAt = cs.now
 	c := cs.contact(m)
 	if c.waiting++; c.waiting == 1 {
 		c.heardAt = cs.now
@@ -200,8 +202,9 @@ func (cs *contacts) askAround(r *route, ask Ask) {
 		r.asked = 0
 		m = cs.next(id.Epoch.Series, 0)
 	}
-	if m != nobody {
+	if m != nobody && !cs.putsOffAsking(r, m) {
 		r.asked.add(m.Member())
+		r.askedAt = cs.now
 		cs.send(m, ask)
 	}
 }

@@ -17,6 +17,8 @@ func (s *syncCounter) Sync()                                     { s.syncs++ }
 func (*syncCounter) Send(Peer, Message)                          {}
 func (*syncCounter) RoundTrip(Peer) time.Duration                { return time.Millisecond }
 
+func (*syncCounter) Behind(Time, Peer) time.Duration { return 0 }
+
 // Only a failed Sync stops a participant, so a store that has failed for good must be asked for one.
 func TestAFailedJobIsFollowedByASync(t *testing.T) {
 	part := Part{Service: "yard"}

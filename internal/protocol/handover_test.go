@@ -14,8 +14,10 @@ type bench struct {
 	lists map[Epoch]List
 }
 
-func (b *bench) Send(_ Peer, m Message)            { b.sent = append(b.sent, m) }
-func (b *bench) RoundTrip(Peer) time.Duration      { return 0 }
+func (b *bench) Send(_ Peer, m Message)       { b.sent = append(b.sent, m) }
+func (b *bench) RoundTrip(Peer) time.Duration { return 0 }
+
+func (b *bench) Behind(Time, Peer) time.Duration   { return 0 }
 func (b *bench) Append(Message) uint64             { return b.written + 1 }
 func (b *bench) DropLists(SeriesID, Range)         {}
 func (b *bench) Shelve(EpochRecord)                {}

@@ -85,7 +85,7 @@ func (a *Acceptor) answer(from *session, m Ask) {
 		if c = a.admitRecovery(from, m.ID, services); c == nil {
 			return
 		}
-		c.graceUntil = a.now + 4*a.roundTrip() + resubmitGrace*time.Duration(1+a.rank(m.ID.Epoch.Series))
+		c.graceUntil = a.now + min(4*a.roundTrip(), maxGraceForTravel) + resubmitGrace*time.Duration(1+a.rank(m.ID.Epoch.Series))
 		a.probe(c)
 	}
 	a.join(c, from, services)

@@ -75,6 +75,13 @@ func (c *Client) admitQueued() {
 		if w.inFlight >= w.eighths/8 || w.bytes >= maxWindowBytes {
 			return
 		}
+		if c.holdsBack(e) {
+			if !e.refusable() {
+				return
+			}
+			c.finish(e, Overloaded)
+			continue
+		}
 		e.place, e.refusal.Why = inside, Why{Cause: NoQuorum}
 		w.inFlight++
 		w.bytes += e.submit.payloadBytes()

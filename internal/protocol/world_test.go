@@ -71,6 +71,8 @@ func (f filter) matches(d delivery) bool {
 
 func (p *process) RoundTrip(protocol.Peer) time.Duration { return time.Millisecond }
 
+func (p *process) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
+
 func (p *process) Send(to protocol.Peer, m protocol.Message) {
 	i := slices.IndexFunc(p.links, func(l *link) bool { return l.peer == to })
 	if i < 0 {

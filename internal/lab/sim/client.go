@@ -83,6 +83,9 @@ func (c *client) transact() {
 	_, _ = w.Read(m.Nonce[:])
 	m.ID = protocol.Mint(pick(w.dice, c.epochs...), m.Nonce, m.Ops)
 	t := w.onMint(m)
+	if w.savedFirst {
+		t.custody = shared
+	}
 	if !w.chance(w.meddling) {
 		c.submit(t)
 		return

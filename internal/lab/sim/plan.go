@@ -28,6 +28,7 @@ type plan struct {
 	slowPrepares            float64
 	storeErrors             float64 // share of commits, aborts and reviews that fail
 	meddling                float64 // share of transactions that are hedged, looked up or given up on
+	savedFirst              bool    // transactions are saved before they are submitted, so none can be refused
 
 	link       netfault.Conditions // where there is no fault
 	stragglers float64             // share of packets that take up to seconds, until a majority is healed

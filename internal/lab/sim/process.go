@@ -34,6 +34,7 @@ type process struct {
 	certificate *x509.Certificate
 	address     netip.AddrPort
 	listens     bool
+	processor   *processor // nil unless it is short of CPU
 
 	node    *node.Node // nil while it is down
 	machine machine
@@ -135,7 +136,9 @@ func (p *process) do(f func()) {
 }
 
 func (p *process) receive(from netip.AddrPort, packet []byte) {
-	if len(p.backlog) < socketBuffer {
+	if p.processor != nil {
+		p.processor.receive(p, from, packet)
+	} else if len(p.backlog) < socketBuffer {
 		p.do(func() { p.node.Endpoint.Receive(p.clock(), from, packet) })
 	}
 }

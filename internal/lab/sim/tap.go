@@ -67,6 +67,9 @@ func (t tap) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) 
 	if t.p.w.trace != nil {
 		t.p.w.logf("%s <- %s %s", t.p.name, t.p.peers[from], show(m))
 	}
+	if t.p.processor != nil {
+		t.p.processor.messages++
+	}
 	t.machine.Receive(now, from, m)
 }
 

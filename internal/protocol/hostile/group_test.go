@@ -158,6 +158,8 @@ func (g *group) decode(envelope []byte) (m protocol.Message) {
 
 func (m *member) RoundTrip(protocol.Peer) time.Duration { return ms }
 
+func (m *member) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
+
 func (m *member) Send(to protocol.Peer, message protocol.Message) {
 	if m.g.rough {
 		envelope := encode(message)
