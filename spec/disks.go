@@ -1,53 +1,101 @@
 package spec
 
-// A standing is what the group makes of a member's current boot. Better is greater.
-type standing uint8
+// A bad disk has no state in the model. It could go blank at any moment, and then be sent any old
+// request again. So it is allowed to answer every request, and to report any proposal or none.
+// That covers a disk that is emptied once and then behaves, and one that goes back at every step.
 
-const (
-	knownBad  standing = 1 << iota // its lineage lacks the seated boot
-	unvouched                      // it claims the lineage, and a witness is about to contradict it
-	vouched                        // it claims the lineage, and nobody contradicts it
-	seated                         // it is the boot that the series names
-)
+// diskSteps offers what may befall member i.
+func (m Model) diskSteps(s *state, i int, step stepFunc) {
+	a := &s.acceptors[i]
+	if m.Restarts && a.boot <= restartedBoot {
+		step(label{"restarts", i, noSlot}, func(n *state) {
+			a := &n.acceptors[i]
+			if a.boot = restartedBoot; m.Mutation == PromiseNotSynced {
+				a.promised = a.accepted.ballot()
+			}
+		})
+	}
+	if a.isBad() || !m.mayLoseADisk(s) {
+		return
+	}
+	switch m.Disks {
+	case Twin:
+		if a.boot == seatedBoot {
+			step(label{"gets a twin with an old disk", i, noSlot}, func(n *state) { n.acceptors[i].boot = twinBoots })
+		}
+	case OneOld, Moving:
+		step(label{"restarts with an old disk", i, noSlot}, func(n *state) { m.lose(n, i, oldBoot) })
+	case OneEmpty, TwoEmpty:
+		step(label{"restarts with an empty disk", i, noSlot}, func(n *state) { m.lose(n, i, emptyBoot) })
+	}
+	if a.hasList && a.boot == seatedBoot {
+		step(label{"loses the list", i, noSlot}, func(n *state) { m.lose(n, i, listlessBoot) })
+	}
+}
 
-// disks restarts a member. An old disk comes back blank: since every request can be delivered
-// again, the member can go on from there to any state that it was ever in.
-func (m Model) disks(s *state, i int, step stepFunc) {
-	reboot := func(s *state, best standing, blank bool) {
-		a := &s.acceptors[i]
-		if a.boot = min(a.boot, best); blank {
-			a.promised, a.accepted, a.stage = noBallot, noBallot, open
+func (m Model) mayLoseADisk(s *state) bool {
+	bad := 0
+	for i := range m.Acceptors {
+		if s.acceptors[i].isBad() {
+			bad++
 		}
 	}
-	if int(s.restarts) < m.Restarts {
-		step(label{"restarts", i, noBallot}, func(s *state) {
-			s.restarts++
-			reboot(s, vouched, false)
-			if a := &s.acceptors[i]; m.Mutation == PromiseNotLogged {
-				a.promised = a.accepted
-			}
-		})
+	return m.Disks != Whole && bad == 0 || m.Disks == TwoEmpty && bad == 1
+}
+
+// lose makes a member's disk bad. A phase that is under way will not count its answers from now
+// on. One bad disk that stays put does not need that rule, so those models do without it.
+func (m Model) lose(s *state, i int, next boot) {
+	a := &s.acceptors[i]
+	*a = acceptor{boot: next, answers: a.answers}
+	if m.Disks < Moving || m.Mutation == BallotOutlivesDisk || m.Mutation == BallotOutlivesOldDisk && next == oldBoot {
+		return
 	}
-	if int(s.emptyDisks) < m.EmptyDisks {
-		step(label{"restarts with an empty disk", i, noBallot}, func(s *state) {
-			s.emptyDisks++
-			reboot(s, knownBad, true)
-		})
+	for p := commitIn0; p <= m.lastSlot(); p++ {
+		if t := m.tally(s, p); t.Seated+t.Unseated+t.Lost > 0 {
+			a.record(p, barred)
+		}
 	}
-	if int(s.lostLists) < m.LostLists && s.acceptors[i].stage == closed {
-		step(label{"restarts without its list", i, noBallot}, func(s *state) {
-			s.lostLists++
-			reboot(s, vouched, false)
-			s.acceptors[i].stage = mislaid
-		})
+}
+
+var promisesAndReports = [slots]string{
+	"reports nothing from its bad disk, and promises",
+	"reports ballot 0's commit from its bad disk, and promises",
+	"reports ballot 0's abort from its bad disk, and promises",
+	"reports ballot 1 from its bad disk, and promises",
+	"reports ballot 2 from its bad disk, and promises",
+}
+
+func (m Model) answerFromBadDisk(s *state, i int, p slot, step stepFunc) {
+	worth := m.unseatedStanding(s.acceptors[i].boot)
+	if m.Mutation == CountBoots && s.acceptors[i].answers[p] == seated {
+		worth = countedTwice
 	}
-	if int(s.oldDisks) < m.OldDisks {
-		step(label{"restarts with an old disk", i, noBallot}, func(s *state) {
-			if s.oldDisks++; m.NoWitness {
-				reboot(s, vouched, true)
-			} else {
-				reboot(s, unvouched, true)
-			}
-		})
+	if s.value(p) != 0 {
+		step(label{"uses its bad disk to accept", i, p}, func(n *state) { n.acceptors[i].record(p, worth) })
+		return
 	}
+	for report := range p {
+		if report == noSlot || s.value(report) != 0 {
+			step(label{promisesAndReports[report], i, p}, func(n *state) {
+				n.acceptors[i].record(p, worth)
+				m.hear(n, p, report, m.names(s, report))
+			})
+		}
+	}
+}
+
+// unseatedStanding is what an answer is worth if it is not from the seated boot and a whole disk.
+func (m Model) unseatedStanding(b boot) standing {
+	switch {
+	case b == listlessBoot && m.Mutation == ListlessStaysSeated:
+		return seated
+	case b == listlessBoot && m.Mutation == ListlessIsOnlyRestarted:
+		return restarted
+	case b == listlessBoot && m.Mutation == ListlessWaits:
+		return silent
+	case b >= emptyBoot:
+		return knownBad
+	}
+	return restarted
 }

@@ -2,8 +2,12 @@
 // exhaustively. README.md says what it covers and what it leaves out.
 //
 //	state.go        what the model remembers, and what must always be true of it
-//	paxos.go        ballots, closing and the quorum rule
+//	acceptor.go     promises and acceptances
+//	coordinator.go  the value to propose, and when an outcome is told
+//	quorum.go       which answers are enough
+//	participant.go  the store, its register, floors and expiry
 //	disks.go        restarts and bad disks
-//	participant.go  the store, settlement and expiry
-//	explore.go      breadth-first search
+//	liveness.go     that a majority and the participants can always decide
+//	mutations.go    weakened rules, each of which must fail
+//	explore.go      breadth-first search, over the set in store.go
 package spec

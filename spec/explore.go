@@ -1,14 +1,13 @@
 package spec
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 )
 
 // A Result is what exploring a model found.
 type Result struct {
-	States    int      // distinct, up to a renaming of the acceptors
+	States    int      // distinct, up to a renaming of the acceptors and of the participants
 	Violation string   // empty if every state keeps the promises
 	Trace     []string // a shortest way to the violation
 
@@ -18,10 +17,12 @@ type Result struct {
 
 // A label says what a step did.
 type label struct {
-	what   string
-	member int // -1 for none
-	ballot ballot
+	what string
+	who  int // an acceptor, or maxAcceptors plus a participant, or nobody
+	slot slot
 }
+
+const nobody = -1
 
 // A stepFunc is given each step that is possible, as a change to make to a copy of the state.
 type stepFunc func(label, func(*state))
@@ -35,70 +36,108 @@ func (m Model) successors(s *state, visit func(label, *state)) {
 			visit(l, &next)
 		}
 	}
-	m.leaders(s, step)
+	m.coordinatorSteps(s, step)
+	m.expirySteps(s, step)
 	for i := range m.Acceptors {
 		if i == 0 || s.acceptors[i] != s.acceptors[i-1] {
-			m.acceptor(s, i, step)
-			m.pruning(s, i, step)
-			m.disks(s, i, step)
+			m.acceptorSteps(s, i, step)
+			m.diskSteps(s, i, step)
 		}
 	}
-	if m.Expiry {
-		m.participant(s, step)
+	for i := range participants {
+		if i == 0 || s.parts[i] != s.parts[i-1] {
+			m.participantSteps(s, i, step)
+		}
 	}
 }
 
-func (m Model) initial() (s state) {
-	for i := range m.Acceptors {
-		s.acceptors[i].boot = seated
-	}
-	return s
-}
-
-// canonicalize picks one of the states that differ only in the acceptors' names.
+// canonicalize picks one of the states that differ only in names, or in answers that could at
+// most have an outcome told again.
 func (m Model) canonicalize(s *state) {
-	slices.SortFunc(s.acceptors[:m.Acceptors], func(a, b acceptor) int {
-		return cmp.Or(cmp.Compare(a.promises, b.promises), cmp.Compare(a.accepts, b.accepts),
-			int(a.promised-b.promised), int(a.accepted-b.accepted), int(a.boot)-int(b.boot), int(a.stage)-int(b.stage))
-	})
+	for p := commitIn0; p <= m.lastSlot(); p++ {
+		if s.value(p)&s.told != 0 && (s.list != 0 || !m.isClosing(p.ballot())) {
+			s.clearAnswers(p)
+			s.rounds[p].forgottenFirst = false
+		}
+	}
+	for i := 1; i < m.Acceptors; i++ {
+		for j := i; j > 0 && s.acceptors[j].key() < s.acceptors[j-1].key(); j-- {
+			s.acceptors[j], s.acceptors[j-1] = s.acceptors[j-1], s.acceptors[j]
+		}
+	}
+	if s.parts[1].key() < s.parts[0].key() {
+		s.parts[0], s.parts[1] = s.parts[1], s.parts[0]
+	}
 }
 
-// Explore visits every reachable state, or stops at the first that breaks a promise. States are
-// compared whole, not by a hash.
-func (m Model) Explore() (r Result) {
-	if m.Acceptors > maxAcceptors || m.lastBallot() >= ballotLimit {
+// Explore checks safety and liveness in every reachable state, and stops at the first that fails.
+func (m Model) Explore() Result { return m.search(m.checker()) }
+
+// checker returns a function that says what is wrong with a state. It reports a failure of liveness
+// only once for states that differ in nothing durable.
+func (m Model) checker() func(*state) string {
+	var live store
+	return func(s *state) string {
+		if problem := m.violation(s); problem != "" {
+			return problem
+		}
+		if durable := s.durable(); live.add(&durable, 0) {
+			return m.stuck(&durable)
+		}
+		return ""
+	}
+}
+
+// search goes breadth first until check says something of a state.
+func (m Model) search(check func(*state) string) (r Result) {
+	if m.Acceptors > maxAcceptors || len(m.Ballots) > maxBallots {
 		panic("spec: the model is too large for its state")
 	}
-	states, parents := []state{m.initial()}, []int32{-1}
-	seen := map[state]struct{}{states[0]: {}}
-	for at := 0; at < len(states); at++ {
-		s := states[at]
-		r.States = len(states)
-		if r.Violation = m.violation(&s); r.Violation != "" {
+	var seen store
+	start := m.start()
+	m.canonicalize(&start)
+	seen.add(&start, 0)
+	for at := 0; at < seen.count; at++ {
+		s := &seen.node(at).state
+		r.States = seen.count
+		if r.Violation = check(s); r.Violation != "" {
 			var path []state
-			for i := at; i > 0; i = int(parents[i]) {
-				path = append(path, states[i])
+			for i := at; i > 0; i = int(seen.node(i).parent) {
+				path = append(path, seen.node(i).state)
 			}
 			slices.Reverse(path)
 			r.Trace = m.narrate(path)
 			return r
 		}
 		r.Commits, r.Aborts = r.Commits || s.told == committed, r.Aborts || s.told == aborted
-		r.Closes, r.Expires = r.Closes || s.lists != 0, r.Expires || s.expired && s.told == committed
-		m.successors(&s, func(_ label, next *state) {
+		r.Closes, r.Expires = r.Closes || s.list != 0, r.Expires || s.expired && s.told == committed
+		m.successors(s, func(_ label, next *state) {
 			m.canonicalize(next)
-			if _, ok := seen[*next]; !ok {
-				seen[*next] = struct{}{}
-				states, parents = append(states, *next), append(parents, int32(at))
-			}
+			seen.add(next, at)
 		})
 	}
 	return r
 }
 
-// narrate walks a path of canonical states without sorting, so that acceptors keep their names.
-func (m Model) narrate(path []state) (trace []string) {
-	s := m.initial()
+// start is the state from which the search begins.
+func (m Model) start() (s state) {
+	for _, want := range m.After {
+		from, found := s, false
+		m.successors(&from, func(l label, next *state) {
+			if !found && m.describe(l) == want {
+				s, found = *next, true
+			}
+		})
+		if !found {
+			panic("spec: this step is not possible: " + want)
+		}
+	}
+	return s
+}
+
+// narrate walks a path of canonical states without sorting, so that everybody keeps their name.
+func (m Model) narrate(path []state) []string {
+	s, trace := m.start(), slices.Clone(m.After)
 	for _, want := range path {
 		from, found := s, false
 		m.successors(&from, func(l label, next *state) {
@@ -113,15 +152,19 @@ func (m Model) narrate(path []state) (trace []string) {
 
 func (m Model) describe(l label) string {
 	text := l.what
-	if l.member >= 0 {
-		text = fmt.Sprintf("%c %s", 'A'+l.member, text)
+	if l.who != nobody {
+		text = fmt.Sprintf("%c %s", "ABCDEPQ"[l.who], text)
 	}
-	switch n := int(l.ballot.rank() - ballot0); {
-	case l.ballot == noBallot:
+	switch b := l.slot.ballot(); {
+	case l.slot == noSlot:
 		return text
-	case m.isClosing(l.ballot):
-		return fmt.Sprintf("%s in closing ballot %d", text, n-m.Ballots)
+	case l.slot == commitIn0 && l.who != nobody:
+		return text + " commit in ballot 0"
+	case l.slot == abortIn0 && l.who != nobody:
+		return text + " abort in ballot 0"
+	case m.isClosing(b):
+		return fmt.Sprintf("%s in closing ballot %d", text, b)
 	default:
-		return fmt.Sprintf("%s in ballot %d", text, n)
+		return fmt.Sprintf("%s in ballot %d", text, b)
 	}
 }

@@ -1,54 +1,94 @@
 package spec
 
-// A participant stands for any one of the transaction's. The others matter only in that their
-// votes may come late or never, which the leaders' freedom already covers.
-type participant struct {
-	memory, disk store
-
-	voted    bool // "prepared" has been sent
-	claiming bool // a review found nothing held, and the claim awaits a sync
-	settled  bool // Settled has been sent
-}
-
-type store struct {
-	held    bool
-	applied int8
-	fenced  bool // the commit is remembered
-	floor   bool // the epoch is below the floor
-}
-
-func (m Model) participant(s *state, step stepFunc) {
-	do := func(enabled bool, what string, change func(*state)) {
-		if enabled {
-			step(label{what, -1, noBallot}, change)
+// participantSteps offers each call that participant i's store could be given now.
+func (m Model) participantSteps(s *state, i int, step stepFunc) {
+	who := maxAcceptors + i
+	do := func(what string, change func(*state, *participant)) {
+		step(label{what, who, noSlot}, func(n *state) { change(n, &n.parts[i]) })
+	}
+	part := s.parts[i].part
+	if part == absent || part == forgotten && m.Mutation == NoFloor {
+		do("prepares", func(_ *state, p *participant) { p.part, p.voted = held, true })
+	}
+	if part == absent {
+		do("vetoes", func(n *state, p *participant) { n.veto(p) }) // to say no, or because it is asked
+	}
+	if part == held && s.told == committed {
+		do("commits", func(n *state, p *participant) { n.commit(p) })
+	}
+	if part == held && (s.told == aborted || s.expired) {
+		do("aborts", func(_ *state, p *participant) {
+			if p.part = absent; m.Mutation == AbortClearsRegister {
+				p.promised, p.accepted = 0, noSlot
+			}
+		})
+	}
+	if part != held && (s.list != 0 || m.Mutation == FloorBeforeClosing) {
+		do("raises its floor and forgets", func(_ *state, p *participant) { p.end(forgotten) })
+	}
+	if part == vetoed && m.Mutation == VetoNotSynced || part == held && m.Mutation == VoteNotSynced {
+		do("loses power", func(_ *state, p *participant) { p.part = absent })
+	}
+	if part == applied && m.Mutation == SettleBeforeSync {
+		do("loses power", func(_ *state, p *participant) { p.part, p.applied = held, false })
+	}
+	for p := ballot1; p <= m.lastSlot() && part != absent; p++ {
+		// A closing asks no participant. But a helper may repeat its proposal, and ask them.
+		if s.value(p) != 0 || !m.isClosing(p.ballot()) {
+			step(label{"answers", who, p}, func(n *state) { m.recover(n, i, p) })
 		}
 	}
-	now := s.memory
+}
 
-	// Prepare may be repeated at any time, also after the outcome.
-	do(!now.held && !now.fenced && (!now.floor || m.Mutation == NoFloor), "the participant prepares", func(s *state) {
-		s.memory.held = true
-	})
-	do((now.held || now.fenced) && (now == s.disk || m.Mutation == VoteBeforeSync), "the participant votes", func(s *state) {
-		s.voted = true
-	})
-	do(now.held && s.told&committed != 0, "the participant commits", func(s *state) {
-		s.memory.held, s.memory.fenced = false, true
-		s.memory.applied++
-	})
-	do(now.held && s.told&aborted != 0, "the participant aborts", func(s *state) { s.memory.held = false })
-	do(now.held && s.expired, "the participant hears expired, and aborts", func(s *state) { s.memory.held = false })
+// end puts a part in a state in which its register is never read again.
+func (p *participant) end(part partState) { p.part, p.promised, p.accepted = part, 0, noSlot }
 
-	do(s.lists != 0, "the participant raises its floor", func(s *state) { s.memory.floor, s.memory.fenced = true, false })
-	do(now.floor && !s.settled && (!now.held || m.Mutation == SettleWhileHeld), "the participant reviews its store", func(s *state) {
-		if m.Mutation == SettleBeforeSync {
-			s.settled = true
-		} else {
-			s.claiming = true
+func (s *state) veto(p *participant) {
+	p.end(vetoed)
+	s.evidence |= aborted
+}
+
+func (s *state) commit(p *participant) {
+	if p.end(applied); p.applied {
+		p.part = appliedTwice
+	}
+	p.applied = true
+	s.evidence |= committed
+}
+
+// recover is Store.Recover for the current phase of a round, and the counting of its answer.
+func (m Model) recover(s *state, i int, at slot) {
+	p, b, value := &s.parts[i], at.ballot(), s.value(at)
+	counts := false
+	switch p.part {
+	case held:
+		// Both halves of the register only ever rise, whether or not the ballot has been outbid.
+		if p.promised = max(p.promised, b); value != 0 {
+			p.accepted = max(p.accepted, at)
 		}
-	})
-	do(true, "the participant syncs", func(s *state) {
-		s.disk, s.settled, s.claiming = s.memory, s.settled || s.claiming, false
-	})
-	do(true, "the participant loses power", func(s *state) { s.memory, s.claiming = s.disk, false })
+		counts = p.promised == b || m.Mutation == OutbidAnswerCounts
+		if r := &s.rounds[at]; counts && value == 0 && p.accepted < at {
+			r.bestReported = max(r.bestReported, p.accepted)
+		}
+	case forgotten:
+		// This and the other final states are facts, which the state has already, and not answers.
+		counts = value != 0 && m.Mutation == ForgottenAlwaysCounts
+	case vetoed, applied:
+		counts = value == 0 && m.Mutation == HighestBeatsEvidence || value != 0 && m.Mutation == ContraryAnswerCounts
+	}
+	if counts {
+		p.answers[at] = p.part
+	}
+}
+
+// expirySteps drops the list once the services that it names have settled. That matters only after
+// a commit, since a participant takes "expired" for an abort.
+func (m Model) expirySteps(s *state, step stepFunc) {
+	settled := s.parts[0].part != held && s.parts[1].part != held
+	if s.list == committed && (settled || !s.named || m.Mutation == DropUnsettled) {
+		step(label{"the list expires", nobody, noSlot}, func(n *state) { n.expired = true })
+	}
+	if s.expired && m.Mutation == ExpiredIsAborted {
+		step(label{"a client is told aborted", nobody, noSlot}, func(n *state) { n.told |= aborted })
+	}
 }

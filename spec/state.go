@@ -1,76 +1,40 @@
 package spec
 
-// A Model is a configuration to explore.
+import "strings"
+
+// A Model is one configuration to explore. It always has one transaction with two participants.
 type Model struct {
 	Acceptors int
-	Ballots   int // above 0, for the transaction
-	Closings  int // for its epoch
-
-	Restarts   int // with the disk whole
-	EmptyDisks int // or damaged, or contradicted by a witness: known to be bad
-	OldDisks   int // silently old
-	LostLists  int // the log is whole, but the archive has lost the closed list
-
-	Strict    bool // a restarted member never completes a bare majority
-	NoWitness bool // nobody contradicts an old disk, so it is vouched for
-
-	Expiry bool // follow the participant's store, and the list until it is dropped
-
+	// Ballots has a letter for each ballot above 0, lowest first: T for one of the transaction's
+	// own, and C for one that closes its epoch. They run in any order, and at the same time.
+	Ballots  string
+	Restarts bool // any acceptor may restart with its disk whole
+	Disks    Disks
 	Mutation Mutation
+	// After is steps to take first, as a trace words them. It shortens the way to a deep counterexample.
+	After []string
 }
 
-// A Mutation is a plausible departure from the protocol's rules. The zero value is none.
-type Mutation string
+// Disks says what may happen to the acceptors' disks.
+type Disks uint8
 
-// The mutations.
+// Where a disk may be lost, a closed epoch's list may be lost instead, without a restart.
 const (
-	QuorumOfF         Mutation = "a quorum of F"
-	PlainMajority     Mutation = "a blank acceptor votes like any other"
-	WideInPhase1Only  Mutation = "F+2 in phase 1 only"
-	WideInPhase2Only  Mutation = "F+2 in phase 2 only"
-	CountBoots        Mutation = "two boots of one member count twice"
-	CountEveryBadDisk Mutation = "known bad disks count one each"
-	PromiseNotLogged  Mutation = "a promise is reported before it is synced"
-	NoAtBallot0       Mutation = "a no is proposed in ballot 0"
-	PreferPrepared    Mutation = "phase 1 prefers prepared to the highest ballot"
-	SealIgnored       Mutation = "ballot 0 is accepted in a sealed epoch"
-	MergeLists        Mutation = "lists are merged"
-	ListBeforeQuorum  Mutation = "an accepted list is taken for a fact"
-	ActAfterClosing   Mutation = "a freed epoch is opened again"
-	NoRecordIsAbort   Mutation = "no record is taken for an abort"
-	ExpiredIsAborted  Mutation = "a client is told aborted for expired"
-	DropUnsettled     Mutation = "a list is dropped before settlement"
-	SettleBeforeSync  Mutation = "a participant settles before it syncs"
-	SettleWhileHeld   Mutation = "a participant settles an epoch that it holds"
-	VoteBeforeSync    Mutation = "a participant votes before it syncs"
-	NoFloor           Mutation = "the fence is pruned without a floor"
+	Whole    Disks = iota
+	OneOld         // one goes back in time, as far and as often as it likes, and nobody can tell
+	OneEmpty       // the same, but it is known to be bad
+	Twin           // one member's seated boot carries on beside a replacement with an old disk
+	Moving         // like OneOld, but once the member has the epoch's list another may go bad
+	TwoEmpty       // two are known to be bad
 )
 
-// A ballot is a number in one order: 0, the transaction's higher ballots, then the closing
-// ballots, which outrank them all. The code keeps a seal beside each transaction's promise, but
-// once there is a seal it never consults the promise, so one number serves for both.
-type ballot int8
-
 const (
-	noBallot ballot = iota
-	rival0          // a second value in ballot 0, which only NoAtBallot0 proposes
-	ballot0
-	ballotLimit = ballot0 + 6
+	maxAcceptors = 5
+	maxBallots   = 3
+	participants = 2
 )
 
-func (m Model) lastBallot() ballot      { return ballot0 + ballot(m.Ballots+m.Closings) }
-func (m Model) isClosing(b ballot) bool { return b > ballot0+ballot(m.Ballots) }
-
-// rank makes the two halves of ballot 0 equal.
-func (b ballot) rank() ballot {
-	if b == rival0 {
-		return ballot0
-	}
-	return b
-}
-
-// An outcome is a set, so that it can also record that both were seen. As the value of a closing
-// ballot, it says whether the list has the transaction in it.
+// An outcome is a set, so that a state can record that both were told.
 type outcome uint8
 
 const (
@@ -78,58 +42,173 @@ const (
 	aborted
 )
 
-const maxAcceptors = 5
-
-// A state is everything that can affect what happens next. The network is implicit: a request,
-// once sent, may be delivered at any time and any number of times, or never.
-type state struct {
-	acceptors [maxAcceptors]acceptor
-
-	best     [ballotLimit]ballot  // phase 1: the highest accepted ballot reported so far
-	proposed [ballotLimit]outcome // phase 2: the value in Phase2a or Close2a
-
-	told    outcome // Decisions that have been sent
-	lists   outcome // lists that are held to be facts
-	expired bool    // some acceptor has dropped its list
-
-	restarts, emptyDisks, oldDisks, lostLists int8 // so far
-
-	participant
-}
-
-// An acceptor is one member, together with what the leaders have heard from it. Keeping the two
-// together makes members interchangeable, so that sorting them removes symmetric states.
-type acceptor struct {
-	promises, accepts replies
-	promised          ballot
-	accepted          ballot
-	boot              standing
-	stage             stage
-}
-
-// A stage is how far an acceptor has got with the epoch.
-type stage uint8
+// A slot names a proposal. Ballot 0 has two, since it can carry either value, and a higher ballot
+// has one. Slots are in the order of their ballots.
+type slot uint8
 
 const (
-	open stage = iota
-	closed
-	mislaid // closed, and the list is lost
-	dropped
+	noSlot slot = iota
+	commitIn0
+	abortIn0
+	ballot1
+	slots = ballot1 + maxBallots + 1 // the last is kept for the check of liveness
 )
 
-// violation names the promise that a state breaks, if any.
+func (p slot) ballot() uint8 { return uint8(max(p, abortIn0) - abortIn0) }
+
+// lastSlot is the highest that the search uses.
+func (m Model) lastSlot() slot { return abortIn0 + slot(len(m.Ballots)) }
+
+func (m Model) isClosing(ballot uint8) bool {
+	return ballot > 0 && int(ballot) <= len(m.Ballots) && m.Ballots[ballot-1] == 'C'
+}
+
+// A state is everything that the model remembers. There is no network in it: a request that has
+// been sent can be delivered at any later time, any number of times, or never. An answer is
+// recorded as it is given, and the coordinator may act on it at any later time.
+type state struct {
+	acceptors [maxAcceptors]acceptor
+	parts     [participants]participant
+	rounds    [slots]round
+
+	evidence outcome // aborted once a participant has vetoed, and committed once one has applied
+	told     outcome // to any client or participant
+	list     outcome // what the epoch's chosen list says, once it has closed
+	named    bool    // the list names the transaction's services
+	expired  bool    // the list has been dropped
+}
+
+// A round is the coordinator's side of one proposal. It is in phase 1 until it has a value.
+type round struct {
+	value outcome
+	// The highest proposals that the acceptors, and the participants, have reported in phase 1.
+	best, bestReported slot
+	// forgottenFirst is set if a participant was known to have forgotten before the value was proposed.
+	forgottenFirst bool
+	// named is set if the value is a commit that names its services. In a closing's phase 1, it is
+	// set if an acceptor has named them.
+	named bool
+}
+
+// An acceptor is one member of the group. Its answers are kept with it, and not with the rounds,
+// so that sorting the acceptors renames them everywhere.
+type acceptor struct {
+	boot     boot
+	hasList  bool
+	named    bool  // it has accepted a commit that names the services
+	promised uint8 // the higher of the epoch's promise and the transaction's own
+	accepted slot  // the higher of the accepted list and the transaction's own value
+	answers  [slots]standing
+}
+
+// A boot is what runs as a member now.
+type boot uint8
+
+const (
+	seatedBoot    boot = iota // the one that the series names
+	restartedBoot             // a later one, with its disk whole
+	twinBoots                 // the seated one, and an oldBoot beside it
+	oldBoot                   // a later one, whose disk has gone back in time unseen
+	emptyBoot                 // a later one, known to have lost writes
+	listlessBoot              // the same boot as before, but it has lost the epoch's list
+)
+
+func (a *acceptor) isBad() bool { return a.boot >= twinBoots }
+
+// A standing is what a member's answer in the current phase of a round is worth.
+type standing uint8
+
+const (
+	silent standing = iota
+	barred          // silent, and the phase began before its present boot did
+	knownBad
+	restarted
+	seated
+	countedTwice // only by a mutation
+)
+
+// A participant is one service's store. Each step is one call and the sync that follows it.
+type participant struct {
+	part     partState
+	voted    bool // it has said "prepared" at some time
+	applied  bool
+	promised uint8
+	accepted slot
+	answers  [slots]partState // those that count; absent if there is none
+}
+
+type partState uint8
+
+const (
+	absent partState = iota
+	held
+	applied
+	vetoed
+	forgotten
+	appliedTwice
+)
+
+func (s *state) allVoted() bool { return s.parts[0].voted && s.parts[1].voted }
+
+// value is what has been proposed in a slot, if anything. Ballot 0 needs no phase 1, so its
+// proposals exist as soon as the votes do.
+func (s *state) value(p slot) outcome {
+	switch {
+	case p == commitIn0 && s.allVoted():
+		return committed
+	case p == abortIn0:
+		return s.evidence & aborted
+	}
+	return s.rounds[p].value
+}
+
+// names reports whether a proposal names the services. Only a closing cares.
+func (m Model) names(s *state, p slot) bool {
+	return s.rounds[p].named || p == commitIn0 && strings.Contains(m.Ballots, "C")
+}
+
+// The ways in which a model can fail.
+const (
+	bothTold    = "both outcomes were told"
+	notPrepared = "committed was told, though a participant never voted prepared"
+	notSaved    = "an outcome was told before F+1 acceptors had it"
+	changeLost  = "a committed change was lost"
+	doubled     = "a change was applied twice"
+	frozen      = "a majority and all the participants cannot decide"
+	wouldDiffer = "a fresh ballot would choose the outcome that was not told"
+	unanswered  = "a majority and the first participant cannot answer a lookup"
+	neverCloses = "F+2 members cannot close the epoch"
+)
+
+// violation checks the guarantees P1 and P2.
 func (m Model) violation(s *state) string {
 	switch {
 	case s.told == committed|aborted:
-		return "both outcomes were told"
-	case !m.Expiry:
-		return ""
-	case s.memory.applied > 1:
-		return "the change was applied twice"
-	case s.told == aborted && s.memory.applied > 0:
-		return "an aborted change was applied"
-	case s.told == committed && s.memory.applied == 0 && !s.memory.held:
-		return "a committed change was lost"
+		return bothTold
+	case s.told == committed && !s.allVoted():
+		return notPrepared
+	case s.told != 0 && m.copies(s) < m.majority():
+		return notSaved
+	}
+	for _, p := range s.parts {
+		switch {
+		case p.part == appliedTwice:
+			return doubled
+		case s.told == committed && !p.applied && p.part != held:
+			return changeLost
+		}
 	}
 	return ""
 }
+
+// copies counts the acceptors that have the outcome that was told, or may have had it and lost it.
+func (m Model) copies(s *state) (n int) {
+	for _, a := range s.acceptors[:m.Acceptors] {
+		if a.isBad() || a.hasList || s.value(a.accepted) == s.told {
+			n++
+		}
+	}
+	return n
+}
+
+func (m Model) majority() int { return m.Acceptors/2 + 1 }
