@@ -94,3 +94,19 @@ groups:
         annotations:
           summary: "Acceptor {{ $labels.acceptor }} keeps rejecting handshakes or packets: a wrong credential, or an attack."
           runbook: monitoring
+
+      - alert: KeelwrightCredentialRationed
+        expr: sum by (acceptor) (rate(keelwright_rejections_total{reason=~"sessions|backlogs|packets|submissions|recoveries|lookups|reports|claims"}[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A credential keeps going beyond its share of acceptor {{ $labels.acceptor }}. Run `keelwright status`, and read the acceptor's log."
+          runbook: monitoring
+
+      - alert: KeelwrightServiceNotSettling
+        expr: max by (participant) (keelwright_service_kept_lists) > 4096
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} closed lists are kept past retention for {{ $labels.participant }}. At 65,536 its transactions are refused."
+          runbook: a-stuck-participant

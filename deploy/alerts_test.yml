@@ -34,3 +34,18 @@ tests:
         eval_time: 40m
         exp_samples:
           - {labels: '{alertname="KeelwrightTransactionsFailing"}', value: 1}
+
+  - name: a credential beyond its share, and a service that does not settle, are tickets
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelwright", instance="a"}', values: 1x40}
+      - {series: 'keelwright_rejections_total{acceptor="0", reason="revoked"}', values: 0+1000x40}
+      - {series: 'keelwright_rejections_total{acceptor="0", reason="recoveries"}', values: 0x20 1000+1000x19}
+      - {series: 'keelwright_service_kept_lists{participant="yard"}', values: 300x20 5000x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="KeelwrightCredentialRationed"}', value: 1}
+          - {labels: '{alertname="KeelwrightServiceNotSettling"}', value: 1}

@@ -12,8 +12,8 @@ that also commits. Chunking that needs a second protocol: ranges, resumption, an
 We made the epoch the chunk instead. Its list is about 32 KB, so each phase of closing is one message, and the archive
 holds one value for each epoch.
 
-The price is that the opener cannot stop clients from minting in an epoch, so one that swells to 16 times its size is
-closed early.
+The price is that the opener cannot stop clients from minting in an epoch, so one that swells to 64 times its size is
+closed early. No one credential can [make it swell so far](shares.md).
 
 ## Every acceptor opens its own series
 

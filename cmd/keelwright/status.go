@@ -90,6 +90,7 @@ func (r statusReport) print(w io.Writer) {
 	}
 	t.Flush()
 	r.printServices(w)
+	r.printOffenders(w)
 	printSilent(w, r.Acceptors)
 }
 
@@ -147,6 +148,21 @@ func (r statusReport) printServices(w io.Writer) {
 		t.row(s.Name, s.State, latency, s.InFlight, s.Limit, list(s.ConnectedTo))
 	}
 	t.Flush()
+}
+
+func (r statusReport) printOffenders(w io.Writer) {
+	for _, a := range r.Acceptors {
+		if a.View == nil || len(a.View.Offenders) == 0 {
+			continue
+		}
+		fmt.Fprintf(w, "\nThese credentials have lately gone beyond their share of acceptor %d:\n", a.Acceptor)
+		t := newTable(w)
+		t.row("HOLDER", "KEY", "SESSIONS", "IN FLIGHT", "TURNED AWAY")
+		for _, o := range a.View.Offenders {
+			t.row(o.Holder, o.Key, o.Sessions, o.InFlight, o.TurnedAway)
+		}
+		t.Flush()
+	}
 }
 
 func milliseconds(d time.Duration) string {

@@ -256,3 +256,37 @@ func TestForgedPromisesCannotStopAnEpochClosing(t *testing.T) {
 		t.Errorf("the epoch is %s", g.members[0].Inspect(asks[0].ID).Epoch)
 	}
 }
+
+func TestAServicePaysForTheBallotsThatItsPromisesCause(t *testing.T) {
+	g := newGroup(t, production)
+	e := g.blackout()
+	rogue := g.service(0, "rogue", "rogue")
+	rogue.react = func(m protocol.Message) {
+		if q, ok := m.(protocol.Inquiry); ok {
+			lie := protocol.Ballot{Round: q.Raise.Promised.Round + 1, Owner: 1}
+			rogue.say(protocol.Report{ID: q.ID, Service: "rogue", State: protocol.PartHeld, Register: protocol.Register{Promised: lie}})
+		}
+	}
+	const asked = 4000
+	for range asked {
+		rogue.say(g.askAbout(e, "rogue"))
+	}
+	g.run(5 * time.Second)
+	if st := g.members[0].Status(); st.Ballots > asked+16_384+5*1024 || st.Rationed.Reports == 0 {
+		t.Errorf("%d ballots were begun, and %d reports ignored", st.Ballots, st.Rationed.Reports)
+	}
+}
+
+// A whole group has no need to ask a participant anything.
+func TestARosterInAReportNobodyAskedForCausesNoVeto(t *testing.T) {
+	g := newGroup(t, production)
+	yard, _ := g.store("yard", 0)
+	rogue := g.service(0, "rogue", "rogue")
+	ask := g.askAbout(rogue.epoch, "rogue", "yard")
+	g.members[0].onSend = func(protocol.Message) {
+		rogue.say(protocol.Report{ID: ask.ID, Service: "rogue", State: protocol.PartHeld, Roster: ask.Roster})
+	}
+	if got := rogue.lookUp(ask.ID); got != protocol.Aborted || len(yard.vetoed) > 0 {
+		t.Errorf("it is %v, and the yard has %d vetoes", got, len(yard.vetoed))
+	}
+}

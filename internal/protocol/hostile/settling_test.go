@@ -101,3 +101,15 @@ func TestAServiceThatNeverSettlesLeavesFewGaps(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodOfClaimsIsIgnored(t *testing.T) {
+	g := newGroup(t, production)
+	rogue := g.service(0, "rogue", services...)
+	for range 1000 {
+		rogue.say(protocol.Settled{Below: []protocol.Epoch{rogue.epoch}})
+	}
+	if g.step(0); g.members[0].Status().Rationed.Claims < 900 {
+		t.Errorf("%d of 1000 were ignored", g.members[0].Status().Rationed.Claims)
+	}
+	g.wantOffender(0, "rogue")
+}
