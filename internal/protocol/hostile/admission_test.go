@@ -9,6 +9,7 @@ import (
 
 // The vessel never answers, so whatever the flooder gets in stays in.
 func TestOneClientCannotShutOutAnother(t *testing.T) {
+	t.Parallel()
 	for name, flood := range map[string]struct {
 		sessions, each, payload int
 		again                   bool
@@ -41,6 +42,7 @@ func TestOneClientCannotShutOutAnother(t *testing.T) {
 }
 
 func TestACredentialThatIsAloneMayHaveEverything(t *testing.T) {
+	t.Parallel()
 	admitted := func(holders ...string) int {
 		g := newGroup(t, production)
 		g.service(0, "silent", services...)
@@ -61,6 +63,7 @@ func TestACredentialThatIsAloneMayHaveEverything(t *testing.T) {
 
 // A transaction waits for a slow vote, well within its deadline, while its epoch is flooded.
 func TestFloodingAnEpochDoesNotCloseItOnOthers(t *testing.T) {
+	t.Parallel()
 	for name, flood := range map[string]func(*visitor, protocol.Epoch){
 		"with invented ids": func(v *visitor, e protocol.Epoch) { v.say(protocol.Ask{ID: v.at.g.invent(e)}) },
 		"with hoarded ids":  func(v *visitor, e protocol.Epoch) { v.say(v.at.g.mint(e, nil, "rogue")) },

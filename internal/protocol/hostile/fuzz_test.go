@@ -26,6 +26,7 @@ func FuzzVisitors(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
 		epochs := protocol.EpochConfig{Length: 300 * ms, Transactions: []int{1, 4, 64}[seed%3], SubmitWindow: time.Second, LogRecords: 200}
 		g := newGroup(t, settings{seed: seed, epochs: epochs, retention: time.Second, rough: true})
 		r := &riot{group: g, allowed: map[protocol.ID][]protocol.Op{}, agreed: map[protocol.Part]bool{}, stores: map[string]*store{}}

@@ -21,6 +21,7 @@ func (g *group) history(epochs int) (ids []protocol.ID) {
 var brisk = settings{retention: time.Hour, epochs: protocol.EpochConfig{Length: 20 * ms, Transactions: 2048, SubmitWindow: 100 * ms, LogRecords: 1 << 30}}
 
 func TestLookupsShareTheArchiveByCredential(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, brisk)
 	ids := g.history(100)
 	flooder, honest, m := g.client(0, "flooder", "nothing"), g.client(0, "web"), g.members[0]
@@ -43,6 +44,7 @@ func TestLookupsShareTheArchiveByCredential(t *testing.T) {
 
 // Two disks are replaced at once, which leaves nothing in their old epochs decidable.
 func TestLookupsThatCannotEndLeaveRoomAndEndWithTheirAsker(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, production)
 	ruined := g.client(2, "web").epoch
 	for i := range 2 {
@@ -70,6 +72,7 @@ func TestLookupsThatCannotEndLeaveRoomAndEndWithTheirAsker(t *testing.T) {
 }
 
 func TestInventedIDsStopCostingAnythingWhileTheirEpochIsOpen(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, production)
 	flooder, m := g.client(0, "flooder", "nothing"), g.members[0]
 	e := flooder.epoch

@@ -62,6 +62,7 @@ func (g *group) blackout() protocol.Epoch {
 }
 
 func TestAServiceRecoversAllThatItHoldsWhileAnotherFloods(t *testing.T) {
+	t.Parallel()
 	const held = 12_000
 	g := newGroup(t, production)
 	e := g.blackout()
@@ -90,6 +91,7 @@ func TestAServiceRecoversAllThatItHoldsWhileAnotherFloods(t *testing.T) {
 }
 
 func TestAClientsLookupsLeaveRoomForItsOwnTransactions(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, production)
 	e := g.blackout()
 	g.store("yard", 0)
@@ -106,6 +108,7 @@ func TestAClientsLookupsLeaveRoomForItsOwnTransactions(t *testing.T) {
 }
 
 func TestInventedRostersCauseFewVetoes(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, production)
 	e := g.blackout()
 	yard, _ := g.store("yard", 0)
@@ -135,6 +138,7 @@ func TestInventedRostersCauseFewVetoes(t *testing.T) {
 }
 
 func TestInventedSeriesOpenFewEpochs(t *testing.T) {
+	t.Parallel()
 	adopted := func(g *group) uint64 {
 		for session := range 10 {
 			rogue := g.service(0, "rogue", "rogue")
@@ -159,6 +163,7 @@ func TestInventedSeriesOpenFewEpochs(t *testing.T) {
 }
 
 func TestLookupsBringFewEpochsBackFromTheShelf(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, brisk)
 	g.crash(2)
 	ids := g.history(400)
@@ -182,6 +187,7 @@ func TestLookupsBringFewEpochsBackFromTheShelf(t *testing.T) {
 }
 
 func TestAnEpochFullOfLongAbortsStillFitsInTheLog(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, production)
 	g.crash(2)
 	e, reason := g.client(0, "web").epoch, strings.Repeat("x", protocol.MaxReasonBytes)
@@ -217,6 +223,7 @@ func TestAnEpochFullOfLongAbortsStillFitsInTheLog(t *testing.T) {
 
 // A service has recoveries of its own going, and answers every ballot with a higher promise.
 func TestForgedPromisesCannotStopAnEpochClosing(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, production)
 	e := g.blackout()
 	rogue := g.service(0, "rogue", "rogue")
@@ -258,6 +265,7 @@ func TestForgedPromisesCannotStopAnEpochClosing(t *testing.T) {
 }
 
 func TestAServicePaysForTheBallotsThatItsPromisesCause(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, production)
 	e := g.blackout()
 	rogue := g.service(0, "rogue", "rogue")
@@ -279,6 +287,7 @@ func TestAServicePaysForTheBallotsThatItsPromisesCause(t *testing.T) {
 
 // A whole group has no need to ask a participant anything.
 func TestARosterInAReportNobodyAskedForCausesNoVeto(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, production)
 	yard, _ := g.store("yard", 0)
 	rogue := g.service(0, "rogue", "rogue")

@@ -11,6 +11,7 @@ import (
 // In each of these the real vessel votes, and is then away until retention has passed. If its list
 // has been dropped by then, it is told "expired" and aborts what the yard has committed.
 func TestAStolenKeysClaimEndsWithItsRevocation(t *testing.T) {
+	t.Parallel()
 	claim := func(g *group, series protocol.SeriesID) {
 		for i := range g.members {
 			g.service(i, "stolen", "vessel").say(protocol.Settled{Below: []protocol.Epoch{{Series: series, Number: math.MaxUint32}}})
@@ -69,6 +70,7 @@ func TestAStolenKeysClaimEndsWithItsRevocation(t *testing.T) {
 }
 
 func TestAServiceThatNeverSettlesLeavesFewGaps(t *testing.T) {
+	t.Parallel()
 	const epochs = 2000
 	g := newGroup(t, settings{retention: time.Second, epochs: protocol.EpochConfig{Length: 20 * ms, Transactions: 2048, SubmitWindow: 100 * ms, LogRecords: 1 << 30}})
 	client, rogue := g.client(0, "web"), g.service(0, "rogue", "rogue").willing()
@@ -103,6 +105,7 @@ func TestAServiceThatNeverSettlesLeavesFewGaps(t *testing.T) {
 }
 
 func TestAFloodOfClaimsIsIgnored(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, production)
 	rogue := g.service(0, "rogue", services...)
 	for range 1000 {
