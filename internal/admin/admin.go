@@ -50,6 +50,9 @@ type Status struct {
 	OpenEpochs   int `json:"open_epochs"`
 	MissingLists int `json:"missing_lists"` // lists that it has yet to copy or see closed; at least 1 until its peers have said what it lacks
 
+	// EpochsBeforeRestart is 0 at every member once a disk that came back silently old has caught up.
+	EpochsBeforeRestart int `json:"epochs_before_restart"`
+
 	// Its settings, which a new acceptor copies.
 	Retention    time.Duration `json:"retention_ns"`
 	VoteDeadline time.Duration `json:"vote_deadline_ns"`

@@ -71,6 +71,10 @@ type Status struct {
 	Oldest time.Duration // the age of the oldest transaction in flight
 
 	Clients, InFlight, OpenEpochs, ShelvedEpochs, MissingLists int
+
+	// EpochsBeforeRestart counts the epochs that are not closed here, and are from before some member
+	// last started. A disk that came back silently old has not caught up until there are none.
+	EpochsBeforeRestart int
 }
 
 // PeerStatus is another member as this one sees it.
@@ -131,6 +135,9 @@ func (a *Acceptor) Status() Status {
 		}
 		st.MissingLists += missing.count()
 		st.ShelvedEpochs += s.shelved.count()
+		if !slices.EqualFunc(a.group, s.Seats, func(m member, seat Boot) bool { return m.Boot == seat }) {
+			st.EpochsBeforeRestart += s.unclosed().count()
+		}
 	}
 	return st
 }

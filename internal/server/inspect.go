@@ -45,6 +45,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 		out.Epoch = st.Notice.Epoch.String()
 	}
 	out.Clients, out.InFlight, out.OpenEpochs, out.MissingLists = st.Clients, st.InFlight, st.OpenEpochs+st.ShelvedEpochs, st.MissingLists
+	out.EpochsBeforeRestart = st.EpochsBeforeRestart
 	if !st.Joined { // it cannot know yet what it lacks, and an operator must not read "nothing"
 		out.MissingLists = max(out.MissingLists, 1)
 	}
