@@ -90,7 +90,7 @@ func (a *Acceptor) restate() {
 // mayHaveForgotten reports whether there is any sign that a member has lost writes in a series.
 // The series then has no slack for another bad disk until its epochs are closed.
 func (a *Acceptor) mayHaveForgotten(i Member, s *series) bool {
-	return a.lost(i, s) || a.group[i].Old && a.group[i].Boot != s.Seats[i]
+	return a.lost(i, s) || a.group[i].Old && s.Seats != nil && a.group[i].Boot != s.Seats[i]
 }
 
 func (a *Acceptor) diskRecord() DiskRecord {

@@ -129,7 +129,9 @@ func (a *Acceptor) Checkpoint(now Time) (keepFrom uint64) {
 	for _, s := range a.history {
 		a.log(s.record())
 		for _, e := range slices.Clone(s.open) {
-			if a.written-e.logFrom > a.cfg.Epochs.LogRecords && copied < maxCopiedForward {
+			// An epoch that we adopted may have been invented, and then it never closes or falls due.
+			unconfirmed := e.name.Number >= s.Reach && a.idle(e)
+			if (unconfirmed || a.written-e.logFrom > a.cfg.Epochs.LogRecords) && copied < maxCopiedForward {
 				a.copyForward(e)
 				copied++
 			}
