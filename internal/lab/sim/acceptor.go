@@ -15,11 +15,14 @@ import (
 // An acceptor drives a [server.Boot] as [server.Run] does.
 type acceptor struct {
 	*process
-	group     *group
-	member    protocol.Member
-	fs        *memFS
-	tentative [][]byte
-	archive   *memArchive
+	group  *group
+	member protocol.Member
+	disk
+	tentative       [][]byte
+	beforeLastBatch int                          // how many of disk.records there were
+	reaches         map[protocol.SeriesID][]mark // what the disk has known of each series, since when
+	promises        promises
+	snapshots       []disk
 
 	boot    *server.Boot
 	boots   []protocol.Boot // all that it ever had
@@ -27,7 +30,10 @@ type acceptor struct {
 	syncing bool
 
 	replaces  *acceptor // the machine whose place it takes, if any
-	soundFrom int       // the first of boots since its disk last lost something that was durable
+	bad       bool      // its disk has been harmed, and it has not caught up
+	soundFrom int       // the first of boots since it was last harmed
+
+	onHeard func(protocol.Message) // a fault that lies in wait, if any
 }
 
 const (
@@ -39,19 +45,19 @@ const (
 func (w *world) addGroup() {
 	g := &group{id: protocol.GroupID(len(w.groups))}
 	for i := range w.size {
-		a := &acceptor{group: g, member: protocol.Member(i), archive: newMemArchive(), boots: []protocol.Boot{0}}
+		a := &acceptor{group: g, member: protocol.Member(i), disk: disk{archive: newMemArchive()}, boots: []protocol.Boot{0}}
 		a.process = w.addProcess(a, cluster.RoleAcceptor, cluster.AcceptorName(uint16(g.id.Acceptor(a.member))), nil)
+		a.reaches, a.promises = map[protocol.SeriesID][]mark{}, newPromises()
 		a.newLog(true)
+		a.snapshots = []disk{a.disk.clone()}
 		g.members = append(g.members, a)
 	}
 	g.victim = pick(w.dice, g.members...)
 	w.groups, w.acceptors = append(w.groups, g), append(w.acceptors, g.members...)
 }
 
-func (a *acceptor) harmed() bool { return a.soundFrom > 0 }
-
 func (a *acceptor) newLog(founding bool) {
-	a.fs = newMemFS(a)
+	a.fs, a.records = newMemFS(a), nil
 	must(server.CreateLog(a.fs, logDir, a.logOptions(), founding))
 }
 
@@ -65,6 +71,7 @@ func (a *acceptor) batchSynced(batch []byte) {
 
 func (a *acceptor) directorySynced() {
 	for _, batch := range a.tentative {
+		a.beforeLastBatch = len(a.records)
 		a.w.onDurable(a, batch)
 	}
 	a.tentative = nil
@@ -95,8 +102,8 @@ func (a *acceptor) start() {
 		w.count(bootsInterrupted)
 		a.tentative = nil
 		a.archive.crash(w.dice)
-		a.startAgainSoon()
-	case a.harmed() && (errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrMissing)):
+		a.startAgainIn(diskRetryInterval)
+	case a.bad && (errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrMissing)):
 		w.count(logsSetAside)
 		w.logf("%s sets its log aside: %v", a.name, err)
 		a.archive.crash(w.dice)
@@ -109,14 +116,14 @@ func (a *acceptor) start() {
 		a.directorySynced()
 		a.boot, a.dirty, a.syncing = boot, false, false
 		a.boots = append(a.boots, boot.Acceptor.Status().Boot)
-		a.begin(boot.Node, boot.Acceptor, w.seeds(a.group.id))
+		a.begin(boot.Node, boot.Acceptor, a.group.id)
 		a.every(maintainInterval, func() { a.useDisk(boot.Log.Maintain) })
 		a.every(w.checkpointInterval, a.checkpoint)
 	}
 }
 
-func (a *acceptor) startAgainSoon() {
-	a.w.after(diskRetryInterval, func() {
+func (a *acceptor) startAgainIn(wait time.Duration) {
+	a.w.after(wait, func() {
 		if !a.up() && !a.killed {
 			a.start()
 		}
@@ -124,10 +131,11 @@ func (a *acceptor) startAgainSoon() {
 }
 
 func (a *acceptor) stepped() {
-	if err := a.boot.Err(); a.harmed() && errors.Is(err, archive.ErrDamaged) {
+	if err := a.boot.Err(); a.bad && errors.Is(err, archive.ErrDamaged) {
 		a.end()
-		a.archive = newMemArchive()
-		a.startAgainSoon()
+		a.markBad()
+		a.loseArchive()
+		a.startAgainIn(diskRetryInterval)
 		return
 	} else if err != nil {
 		a.w.violate("a sound disk is usable", "%s: %v", a.name, err)
@@ -192,7 +200,7 @@ func (a *acceptor) useDisk(f func() error) {
 	a.w.count(bootsEndedByDisk)
 	a.sayGoodbye()
 	a.end()
-	a.startAgainSoon()
+	a.startAgainIn(diskRetryInterval)
 }
 
 // stop catches the log in the middle of its work, whose errors nobody lives to see.
@@ -205,7 +213,7 @@ func (a *acceptor) stop() {
 	_ = a.boot.Log.Maintain()
 	a.archive.crash(w.dice)
 	a.collectStats()
-	if !a.harmed() && a.boot.Acceptor.DiskIsOld() {
+	if a.soundFrom == 0 && a.boot.Acceptor.DiskIsOld() {
 		w.violate("a sound disk is trusted", "%s takes its disk to be old", a.name)
 	}
 }

@@ -43,7 +43,7 @@ func (w *world) addClient() {
 func (c *client) start() {
 	n := node.New(c.transport())
 	c.machine = protocol.NewClient(c.w.size, n, func(open []protocol.Epoch) { c.epochs = open })
-	c.begin(n, c.machine, c.w.profile())
+	c.begin(n, c.machine, c.w.youngestInProfile())
 }
 
 func (c *client) stepped()   {}
@@ -71,18 +71,8 @@ func (c *client) transact() {
 	if len(c.epochs) == 0 || !w.loading {
 		return
 	}
-	var m protocol.Submit
-	for _, service := range shuffled(w.dice, w.services)[:1+w.rand.IntN(min(3, len(w.services)))] {
-		payload := make([]byte, 1) // the key to lock
-		if w.chance(0.02) {
-			payload = make([]byte, 3*transport.MaxUnfragmented)
-		}
-		payload[0] = byte(w.rand.IntN(w.keys))
-		m.Ops = append(m.Ops, protocol.Op{Service: service, Payload: payload})
-	}
-	_, _ = w.Read(m.Nonce[:])
-	m.ID = protocol.Mint(pick(w.dice, c.epochs...), m.Nonce, m.Ops)
-	t := w.onMint(m)
+	t := w.mint(pick(w.dice, c.epochs...), shuffled(w.dice, w.services)[:1+w.rand.IntN(min(3, len(w.services)))])
+	w.closing(t.ID.Epoch).exists = true
 	if w.savedFirst {
 		t.custody = shared
 	}
@@ -96,18 +86,39 @@ func (c *client) transact() {
 	}
 }
 
+func (w *world) mint(epoch protocol.Epoch, services []string) *transaction {
+	var m protocol.Submit
+	for _, service := range services {
+		payload := make([]byte, 1) // the key to lock
+		if w.chance(0.02) {
+			payload = make([]byte, 3*transport.MaxUnfragmented)
+		}
+		if payload[0] = byte(w.rand.IntN(w.keys)); w.chance(w.sharedLocks) {
+			payload = nil
+		}
+		m.Ops = append(m.Ops, protocol.Op{Service: service, Payload: payload})
+	}
+	_, _ = w.Read(m.Nonce[:])
+	m.ID = protocol.Mint(epoch, m.Nonce, m.Ops)
+	t := w.transaction(m.ID)
+	t.Submit, t.exposed = m, slices.Contains(services, w.stolen) && w.now < w.revokedAt
+	return t
+}
+
 // meddle resubmits a transaction, looks it up or gives up on it, from any client.
 func (w *world) meddle(t *transaction) {
 	c := pick(w.dice, w.clients...)
-	if w.loading {
-		c.do(func() { pick(w.dice, c.submit, c.submit, c.lookUp, c.lookUp, c.giveUp)(t) })
+	if w.loading && len(t.Ops) > 0 && !t.hostile {
+		submit := func(t *transaction) { c.submit(t) }
+		c.do(func() { pick(w.dice, submit, submit, c.lookUp, c.lookUp, c.giveUp)(t) })
 	}
 }
 
-func (c *client) submit(t *transaction) {
+// submit returns nil if the transaction has been refused.
+func (c *client) submit(t *transaction) *call {
 	switch t.custody {
 	case refused:
-		return
+		return nil
 	case fresh:
 		t.custody = held
 	default:
@@ -115,24 +126,50 @@ func (c *client) submit(t *transaction) {
 	}
 	m := t.Submit
 	m.Again = t.custody == shared
-	c.call(t, m)
+	this := c.call(t, m)
+	if c.w.chance(c.w.impatience) {
+		c.insist(t, this, c.w.between(100*ms, 4*time.Second))
+	}
+	return this
+}
+
+// insist gives up on a call and submits the transaction again, over and over, as a caller with a
+// short deadline does. P4 is timed from the first of those calls.
+func (c *client) insist(t *transaction, last *call, patience time.Duration) {
+	c.later(patience, func() {
+		if !slices.Contains(c.calls, last) {
+			return
+		}
+		c.w.count(callsRepeated)
+		c.cancel(last)
+		m := t.Submit
+		t.custody, m.Again = shared, true
+		next := c.call(t, m)
+		next.since = last.since
+		c.insist(t, next, patience)
+	})
 }
 
 func (c *client) lookUp(t *transaction) { c.call(t, protocol.Submit{ID: t.ID}) }
 
 func (c *client) giveUp(t *transaction) {
 	if i := slices.IndexFunc(c.calls, func(x *call) bool { return x.Submit.ID == t.ID }); i >= 0 {
-		c.machine.Cancel(&c.calls[i].Call)
-		c.calls = slices.Delete(c.calls, i, i+1)
+		c.cancel(c.calls[i])
 	}
 }
 
-func (c *client) call(t *transaction, m protocol.Submit) {
+func (c *client) cancel(this *call) {
+	c.machine.Cancel(&this.Call)
+	c.calls = slices.DeleteFunc(c.calls, func(x *call) bool { return x == this })
+}
+
+func (c *client) call(t *transaction, m protocol.Submit) *call {
 	w, this := c.w, &call{since: c.w.now}
 	w.logf("%s calls for %v: ops %d, again %v", c.name, m.ID, len(m.Ops), m.Again)
 	this.Call = protocol.Call{Submit: m, Done: func(r protocol.Result) {
 		w.logf("%s is told of %v: %+v", c.name, m.ID, r)
 		c.calls = slices.DeleteFunc(c.calls, func(x *call) bool { return x == this })
+		w.onWaitEnded(c.wait(this))
 		switch {
 		case r.Outcome != protocol.Undecided:
 			w.onTold(c, t, r.Outcome)
@@ -147,4 +184,5 @@ func (c *client) call(t *transaction, m protocol.Submit) {
 	}}
 	c.calls = append(c.calls, this)
 	c.machine.Start(c.clock(), &this.Call)
+	return this
 }

@@ -16,12 +16,11 @@ const drainTime = 60 * time.Second
 // demandDraining heals everything and stops the load. Then no trace of the earlier acts may stay
 // in any acceptor's memory, archive or log, or in any store's fence.
 func (w *world) demandDraining() {
-	w.logf("HEAL everything")
-	w.chaos, w.loading = false, false
-	for _, p := range w.processes {
-		p.spared = true
+	w.loading = false
+	w.healEverything()
+	if len(w.hostiles) > 0 {
+		w.revoke()
 	}
-	w.enforce()
 	written := map[*acceptor]uint64{}
 	for _, a := range w.staying() {
 		written[a] = a.boot.Log.Last()
@@ -30,6 +29,8 @@ func (w *world) demandDraining() {
 		x, y := protocol.ID{Epoch: a}.Bytes(), protocol.ID{Epoch: b}.Bytes()
 		return slices.Compare(x[:], y[:])
 	})
+	// A hostile peer names epochs that do not exist.
+	epochs = slices.DeleteFunc(epochs, func(e protocol.Epoch) bool { return !w.closings[e].exists })
 	for deadline := w.now + drainTime; ; w.runFor(250 * ms) {
 		left := w.leftOver(epochs, written)
 		if left == "" {
@@ -46,8 +47,8 @@ func (w *world) demandDraining() {
 func (w *world) staying() []*acceptor { return w.acceptors[w.retirements*w.size:] }
 
 func (w *world) leftOver(epochs []protocol.Epoch, written map[*acceptor]uint64) string {
-	if since, what := w.longestWait(); since < w.now {
-		return what()
+	if waits := w.waits(w.now); len(waits) > 0 {
+		return waits[0].String()
 	}
 	for _, g := range w.groups[:w.retirements] {
 		if !g.switchedOff {
@@ -72,7 +73,7 @@ func (w *world) leftOver(epochs []protocol.Epoch, written map[*acceptor]uint64) 
 	}
 	for _, s := range w.stores {
 		for _, t := range w.transactions {
-			if slices.ContainsFunc(s.services, func(name string) bool { return s.fence[protocol.Part{ID: t.ID, Service: name}] }) {
+			if !t.exposed && slices.ContainsFunc(s.services, func(name string) bool { return s.fence[protocol.Part{ID: t.ID, Service: name}] }) {
 				return fmt.Sprintf("the fence of %v still has %v", s.services, t.ID)
 			}
 		}

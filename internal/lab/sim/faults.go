@@ -42,6 +42,9 @@ var faultKinds = []func(w *world) fault{
 	func(w *world) fault { return w.degrade(w.subset(0.5)) },
 	(*world).badDisk,
 	(*world).handOver,
+	(*world).blackout,
+	(*world).splitBrain,
+	(*world).lateFailover,
 	(*world).shutDown,
 	(*world).crashLoop,
 	(*world).interruptClosing,
@@ -69,7 +72,7 @@ func (w *world) powerLoss(processes []*process) fault {
 // shutDown stops a process in good order: it says goodbye, and a participant first stops taking work.
 func (w *world) shutDown() fault {
 	p := w.somebody()[0]
-	if w.healing {
+	if p.spared {
 		return fault{name: "nothing"}
 	}
 	if leaver, ok := p.program.(*participant); ok && p.up() {
@@ -95,6 +98,26 @@ func (w *world) crashLoop() fault {
 	}
 	w.after(at, func() { w.inflict(f, ms) })
 	return fault{name: "crash loop"}
+}
+
+// lateFailover lets a transaction wait out most of its vote deadline for a service that hangs. Its
+// client then submits it afresh, and its coordinator dies. The deadline must not begin again.
+func (w *world) lateFailover() fault {
+	c := pick(w.dice, w.clients...)
+	c.do(func() {
+		if len(c.epochs) == 0 {
+			return
+		}
+		t := w.mint(pick(w.dice, c.epochs...), shuffled(w.dice, w.services)[:min(2, len(w.services))])
+		t.stuck = t.Ops[0].Service
+		late := w.between(w.voteDeadline*2/3, w.voteDeadline)
+		c.insist(t, c.submit(t), late)
+		series := t.ID.Epoch.Series
+		w.after(late+w.between(ms, 100*ms), func() {
+			w.inflict(fault{name: "kill", processes: []*process{w.groups[series.Group()].members[series.Opener()].process}, kill: true}, settleTime)
+		})
+	})
+	return fault{name: "late failover"}
 }
 
 // cut severs two sets of processes, in one direction or both.
@@ -127,26 +150,28 @@ func (w *world) degrade(processes []*process) fault {
 	return f
 }
 
-// makeTrouble draws faults for as long as there is chaos. Many follow a burst of transactions
+// makeTrouble draws faults for as long as a round's chaos lasts. Many follow a burst of transactions
 // closely, since a quiet moment has little to break.
-func (w *world) makeTrouble() {
-	if !w.chaos {
-		return
-	}
-	w.after(w.around(w.faultGap), w.makeTrouble)
-	w.burst(w.rand.IntN(4))
-	w.after(w.around(3*w.link.Delay+w.syncTime+ms), func() {
-		if w.chaos {
-			w.inflict(faultKinds[pick(w.dice, w.kinds...)](w), pick(w.dice, w.between(ms, w.longest), w.between(w.longest/4, w.longest)))
+func (w *world) makeTrouble(round int, wait time.Duration) {
+	w.after(wait, func() {
+		if !w.chaos || w.round != round {
+			return
 		}
+		w.makeTrouble(round, w.around(w.faultGap))
+		w.burst(w.rand.IntN(4))
+		w.after(w.around(3*w.link.Delay+w.syncTime+ms), func() {
+			if w.chaos {
+				w.inflict(faultKinds[pick(w.dice, w.kinds...)](w), pick(w.dice, w.between(ms, w.longest), w.between(w.longest/4, w.longest)))
+			}
+		})
 	})
 }
 
-// flap inflicts a fault over and over, for as long as there is chaos.
-func (w *world) flap(f fault, on, off time.Duration) {
-	if w.chaos {
+// flap inflicts a fault over and over, for as long as a round's chaos lasts.
+func (w *world) flap(round int, f fault, on, off time.Duration) {
+	if w.chaos && w.round == round {
 		w.inflict(f, on)
-		w.after(on+off, func() { w.flap(f, on, off) })
+		w.after(on+off, func() { w.flap(round, f, on, off) })
 	}
 }
 
@@ -161,6 +186,11 @@ func (w *world) inflict(f fault, lasts time.Duration) (end func()) {
 			names = append(names, l[0].name+">"+l[1].name)
 		}
 		w.logf("FAULT %s for %v: %v", f.name, lasts, names)
+	}
+	for _, p := range f.processes {
+		if f.kill {
+			p.downUntil = max(p.downUntil, w.now+lasts)
+		}
 	}
 	w.faults = append(w.faults, &f)
 	w.enforce()
@@ -210,4 +240,5 @@ func (w *world) enforce() {
 		}
 		p.paused = pause
 	}
+	w.noteWhoCanTalk()
 }

@@ -25,6 +25,8 @@ type memFS struct {
 	// and a process that dies in the middle of something.
 	callsLeft int
 	watcher   watcher
+
+	last extent // the batch that was synced last
 }
 
 type watcher interface {
@@ -42,6 +44,11 @@ const unlimited = -1
 type inode struct {
 	data     []byte
 	unsynced []overwrite
+}
+
+type extent struct {
+	inode          *inode
+	offset, length int
 }
 
 type overwrite struct {
@@ -71,6 +78,15 @@ func (m *memFS) changeDirectory(change func()) error {
 }
 
 func (m *memFS) names() []string { return slices.Sorted(maps.Keys(m.files)) }
+
+// lastBatch returns the very bytes of the batch that was synced last, or nil.
+func (m *memFS) lastBatch() []byte {
+	last := m.last
+	if m.last = (extent{}); last.inode == nil {
+		return nil
+	}
+	return last.inode.data[last.offset:][:last.length]
+}
 
 // clone copies the files as they are now, and all of the copy is durable.
 func (m *memFS) clone() *memFS {
@@ -151,6 +167,7 @@ type memFile struct {
 	inode   *inode
 	offset  int
 	batches [][]byte // given to WriteAt since the last Sync
+	last    extent   // where the last of them is
 }
 
 func (f *memFile) Read(b []byte) (int, error) {
@@ -171,7 +188,7 @@ func (f *memFile) Write(b []byte) (int, error) {
 func (f *memFile) WriteAt(b []byte, offset int64) (int, error) {
 	n, err := f.write(b, int(offset))
 	if err == nil {
-		f.batches = append(f.batches, bytes.Clone(b))
+		f.batches, f.last = append(f.batches, bytes.Clone(b)), extent{f.inode, int(offset), len(b)}
 	}
 	return n, err
 }
@@ -197,6 +214,7 @@ func (f *memFile) Sync() error {
 		return nil
 	}
 	for _, batch := range f.batches {
+		f.fs.last = f.last
 		f.fs.watcher.batchSynced(batch)
 	}
 	f.inode.unsynced, f.batches = nil, nil

@@ -40,12 +40,23 @@ func (w *world) seeds(youngest protocol.GroupID) (seeds []cluster.Acceptor) {
 	return seeds
 }
 
-// profile is what a client or a participant starts with. It is not renewed until it has to be.
-func (w *world) profile() []cluster.Acceptor {
+// youngestInProfile is the last group in the profile that a client or a participant starts with.
+// That is not renewed until it has to be.
+func (w *world) youngestInProfile() protocol.GroupID {
 	if !slices.ContainsFunc(w.groups, func(g *group) bool { return g.switchedOff }) {
-		return w.seeds(0)
+		return 0
 	}
-	return w.seeds(protocol.GroupID(len(w.groups) - 1))
+	return protocol.GroupID(len(w.groups) - 1)
+}
+
+func (w *world) noteRetirements() {
+	for _, a := range w.acceptors {
+		if a.up() && a.group.heir == nil {
+			if own, _ := a.machine.Layout().Group(a.group.id); own.Stage == protocol.Retired {
+				a.group.heir = w.groups[own.Heir]
+			}
+		}
+	}
 }
 
 func (p *process) dial(to cluster.Acceptor) (hangUp func()) {
@@ -114,7 +125,7 @@ func (w *world) allSaved(groups []*group, subject *group, stage protocol.Stage) 
 func (w *world) switchOff(g *group) {
 	w.logf("group %d is switched off", g.id)
 	w.count(groupsRetired)
-	g.switchedOff = true
+	g.switchedOff, g.switchedOffAt, g.heir = true, w.now, w.groups[w.known.Successor(g.id, protocol.Retired)]
 	for _, a := range g.members {
 		a.switchedOff = true
 	}

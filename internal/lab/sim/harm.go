@@ -1,79 +1,62 @@
 package sim
 
 import (
+	"slices"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// The design outvotes one bad disk, so one member of each group is the victim, and its disk may
-// be wiped, damaged or rolled back any number of times. With more bad disks the design promises
-// only not to guess, and only if they are known to be bad: that is plan.manyWipes.
+// The promises hold with one bad disk at a time in a group. So one member is the victim, and its
+// disk may be wiped, damaged or rolled back any number of times, until it has caught up and
+// another takes its turn (catchup.go). With more bad disks the design promises only not to guess,
+// and only if they are known to be bad: that is plan.manyWipes.
 
-type harm struct {
-	victim    *acceptor
-	snapshots []snapshot
-}
-
-type snapshot struct {
+// A disk is all that an acceptor keeps from one boot to the next.
+type disk struct {
 	fs      *memFS
 	archive *memArchive
+	records []record // only ever appended to
 }
 
+func (d disk) clone() disk { return disk{d.fs.clone(), d.archive.clone(), slices.Clip(d.records)} }
+
 func (w *world) takeSnapshots() {
-	if !w.chaos {
-		return
-	}
-	w.after(w.between(50*ms, 2*time.Second), w.takeSnapshots)
-	for _, g := range w.groups {
-		g.snapshots = append(g.snapshots, snapshot{g.victim.fs.clone(), g.victim.archive.clone()})
+	w.after(w.between(50*ms, 4*time.Second), w.takeSnapshots)
+	for _, a := range w.acceptors {
+		if w.chaos && (a == a.group.victim || w.chance(0.2)) {
+			a.snapshots = append(a.snapshots, a.disk.clone())
+		}
 	}
 }
 
 func (w *world) badDisk() fault {
 	g := pick(w.dice, w.groups...)
-	a, harm := g.victim, pick(w.dice, (*acceptor).wipe, (*acceptor).damage, (*acceptor).rollBack, (*acceptor).rollBack, (*acceptor).loseArchive)
 	if w.manyWipes {
-		a, harm = pick(w.dice, g.members...), (*acceptor).wipe
+		g.victim = pick(w.dice, g.members...)
 	}
-	return a.suffer(harm)
+	return g.victim.suffer(pick(w.dice, (*acceptor).wipe, (*acceptor).wipe, (*acceptor).damage, (*acceptor).damageLastBatch,
+		(*acceptor).rollBack, (*acceptor).rollBack, (*acceptor).loseArchive))
 }
 
+// suffer kills an acceptor and harms its disk, unless its turn has passed since the fault was drawn.
 func (a *acceptor) suffer(harm func(*acceptor)) fault {
 	return fault{name: "bad disk", processes: []*process{a.process}, kill: true, then: func() {
-		// Once a majority has been chosen, a fresh loss would change which ones are owed progress.
-		if !a.w.healing {
-			a.soundFrom = len(a.boots)
+		if a.spared || a != a.group.victim {
+			return
+		}
+		if a.markBad(); a.w.manyWipes {
+			a.wipe()
+		} else {
 			harm(a)
 		}
 	}}
 }
 
-// handOver is the worst that one bad disk can do, and chance alone seldom arranges it. The victim
-// decides with F members, forgets, and is then asked again with only the other F to be had.
-func (w *world) handOver() fault {
-	g := pick(w.dice, w.groups...)
-	var others []*process
-	for _, a := range shuffled(w.dice, g.members) {
-		if a != g.victim {
-			others = append(others, a.process)
-		}
-	}
-	before, begun := snapshot{g.victim.fs.clone(), g.victim.archive.clone()}, len(w.transactions)
-	first, second := w.between(30*ms, time.Second), w.between(500*ms, 4*time.Second)
-	w.inflict(w.cut("isolate", others[:len(others)/2], w.processes), first)
-	w.burst(4)
-	w.after(first, func() {
-		harm := pick(w.dice, (*acceptor).wipe, func(a *acceptor) { a.restore(before) }, func(a *acceptor) { a.restore(before) })
-		if w.manyWipes {
-			harm = (*acceptor).wipe
-		}
-		w.inflict(fault{name: "kill", processes: others[len(others)/2:], kill: true}, second)
-		w.inflict(g.victim.suffer(harm), ms)
-		w.inflict(w.powerLoss(w.subset(pick(w.dice, 0, 0.5, 1))), ms)
-		for _, t := range w.transactions[begun:] {
-			w.after(w.between(20*ms, second), func() { w.meddle(t) })
-		}
-	})
-	return fault{name: "hand-over"}
+func (a *acceptor) markBad() {
+	a.bad, a.soundFrom = true, len(a.boots)
+	a.reaches, a.promises = map[protocol.SeriesID][]mark{}, newPromises()
+	a.group.apartAt = a.w.now
 }
 
 func (a *acceptor) wipe() {
@@ -86,34 +69,45 @@ func (a *acceptor) wipe() {
 func (a *acceptor) loseArchive() {
 	a.w.logf("FAULT %s loses its archive", a.name)
 	a.w.count(archivesLost)
-	a.archive = newMemArchive()
+	a.archive, a.records = newMemArchive(), nil
 }
 
-// damage flips a bit or removes a file. In a log's last batch that passes for a torn write, and
-// so makes an old disk.
+// damage flips a bit or removes a file.
 func (a *acceptor) damage() {
 	w, names := a.w, a.fs.names()
-	a.fs = a.fs.clone()
+	a.fs, a.records = a.fs.clone(), nil
 	if len(names) == 0 {
 		return
 	}
 	name := pick(w.dice, names...)
 	w.logf("FAULT %s has %s damaged", a.name, name)
 	if data := a.fs.files[name].data; len(data) > 0 && w.chance(0.9) {
-		data[w.rand.IntN(len(data))] ^= 1 << w.rand.IntN(8)
+		w.flipBit(data)
 	} else {
 		delete(a.fs.files, name)
 	}
 }
 
+// damageLastBatch passes for a torn write, and so makes a disk that is silently a moment old.
+func (a *acceptor) damageLastBatch() {
+	a.fs.losePower(a.w.dice) // or a later batch, written and not synced, would give the damage away
+	if batch := a.fs.lastBatch(); len(batch) > 0 {
+		a.w.logf("FAULT %s has its last batch damaged", a.name)
+		a.w.count(lastBatchesDamaged)
+		a.w.flipBit(batch[:batchHeaderBytes+len(recordsOf(batch))])
+		a.records = slices.Clip(a.records[:min(a.beforeLastBatch, len(a.records))])
+	}
+}
+
+func (d dice) flipBit(data []byte) { data[d.rand.IntN(len(data))] ^= 1 << d.rand.IntN(8) }
+
 func (a *acceptor) rollBack() {
-	all := a.group.snapshots
+	all := a.snapshots
 	a.restore(pick(a.w.dice, all[len(all)-1], pick(a.w.dice, all...)))
 }
 
-func (a *acceptor) restore(old snapshot) {
+func (a *acceptor) restore(old disk) {
 	a.w.logf("FAULT %s is rolled back", a.name)
 	a.w.count(disksRolledBack)
-	a.fs, a.archive = old.fs.clone(), old.archive.clone()
-	a.fs.watcher = a // the copy may be of the machine that this one replaced
+	a.disk = old.clone()
 }

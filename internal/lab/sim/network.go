@@ -10,18 +10,21 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/lab/netfault"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
 type network struct {
-	links       [][]*netfault.Link // by sender and receiver
-	delays      []time.Duration
-	fingerprint uint32
+	links        [][]*netfault.Link // by sender and receiver
+	talkingSince [][]time.Duration  // by process and acceptor; see talk.go
+	delays       []time.Duration
+	fingerprint  uint32
 }
 
 func (w *world) wire() {
 	w.links = make([][]*netfault.Link, len(w.processes))
 	for from := range w.links {
+		w.talkingSince = append(w.talkingSince, slices.Repeat([]time.Duration{protocol.Never}, len(w.processes)))
 		for range w.processes {
 			w.links[from] = append(w.links[from], netfault.NewLink(w.link, w.rand.Uint64(), 0))
 		}

@@ -18,42 +18,63 @@ type oracle struct {
 	transactions []*transaction
 	byID         map[protocol.ID]*transaction
 	closings     map[protocol.Epoch]*closing
+	seats        map[protocol.SeriesID][]protocol.Boot
 	decoder      wire.Decoder
 	lastCommit   time.Duration // when the latest transaction told as committed was minted
 }
 
 type transaction struct {
 	protocol.Submit
-	mintedAt time.Duration
-	custody  custody
-	reached  bool               // some store was asked to prepare it
-	votes    map[string][2]bool // by service: whether it ever voted no, and yes
-	ballots  map[protocol.Ballot]*acceptance[protocol.Outcome]
-	vetoed   acceptance[protocol.Outcome] // the abort that ballot 0 may carry beside its commit
-	saved    protocol.Outcome
+	mintedAt  time.Duration
+	custody   custody
+	hostile   bool               // a hostile peer made it up
+	stuck     string             // a service whose every prepare of it hangs
+	exposed   bool               // a hostile service may take part in it
+	wasVetoed bool               // by some store
+	reached   bool               // some store was asked to prepare it
+	votes     map[string][2]bool // by service: whether it ever voted no, and yes
+	ballots   map[protocol.Ballot]*acceptance[protocol.Outcome]
+	vetoed    acceptance[protocol.Outcome] // the abort that ballot 0 may carry beside its commit
+	saved     protocol.Outcome
 }
 
 type closing struct {
 	transactions []*transaction
 	ballots      map[protocol.Ballot]*acceptance[[]protocol.Digest]
+	exists       bool // it was offered to a client, or is on a disk
 	saved        bool
-	savedAt      time.Duration
+	savedAt      time.Duration // when F+2 disks first held a list, from which on retention counts
 }
 
 // An acceptance is the one value of a ballot, and the members whose disks have held it.
 type acceptance[T any] struct {
 	value    T
 	disks    uint16
-	tellable bool
+	sound    uint16 // those that had lost nothing since the series opened
+	tellable bool   // F+1 disks have held it
+	wide     bool   // F+2 have
 }
 
-func (x *acceptance[T]) add(a *acceptor, s protocol.SeriesID) (saved bool) {
+// add reports whether the value is now saved, whether or not anybody has noticed. In a higher ballot
+// F+1 disks are not enough for that, since a quorum may then rest on the participants instead.
+func (x *acceptance[T]) add(a *acceptor, s protocol.SeriesID, b protocol.Ballot) (saved bool) {
+	w, majority := a.w, a.group.majority()
 	if s.Group() != a.group.id {
-		a.w.violate("Paxos stays inside a group", "%s accepted a value in series %016x", a.name, uint64(s))
+		w.violate("Paxos stays inside a group", "%s accepted a value in series %016x", a.name, uint64(s))
 	}
 	x.disks |= 1 << a.member
-	x.tellable = bits.OnesCount16(x.disks) >= a.group.majority()
-	return bits.OnesCount16(x.disks) > a.group.majority()
+	if a.soundIn(s) {
+		x.sound |= 1 << a.member
+	}
+	disks, sound := bits.OnesCount16(x.disks), bits.OnesCount16(x.sound)
+	x.tellable, x.wide = disks >= majority, disks > majority
+	return b.IsZero() && sound >= majority || x.wide && (!w.manyWipes || sound >= majority)
+}
+
+// soundIn reports whether the disk has lost nothing since the boot that a series names.
+func (a *acceptor) soundIn(s protocol.SeriesID) bool {
+	seats := a.w.seats[s]
+	return a.soundFrom == 0 || s.Group() == a.group.id && len(seats) > 0 && slices.Contains(a.boots[a.soundFrom:], seats[a.member])
 }
 
 // tellable reports whether F+1 disks have held an outcome, on its own or in a list.
@@ -76,7 +97,7 @@ func listed(list []protocol.Digest, t *transaction) protocol.Outcome {
 }
 
 func newOracle() oracle {
-	return oracle{byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}}
+	return oracle{byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}, seats: map[protocol.SeriesID][]protocol.Boot{}}
 }
 
 func (o *oracle) closing(e protocol.Epoch) *closing {
@@ -86,77 +107,113 @@ func (o *oracle) closing(e protocol.Epoch) *closing {
 	return o.closings[e]
 }
 
-func (w *world) onMint(m protocol.Submit) *transaction {
-	t := &transaction{Submit: m, mintedAt: w.now, votes: map[string][2]bool{}, ballots: map[protocol.Ballot]*acceptance[protocol.Outcome]{}}
-	c := w.closing(m.ID.Epoch)
+// transaction returns what is known of an id. One that a hostile peer invented has no Ops.
+func (w *world) transaction(id protocol.ID) *transaction {
+	if t := w.byID[id]; t != nil {
+		return t
+	}
+	t := &transaction{mintedAt: w.now, votes: map[string][2]bool{}, ballots: map[protocol.Ballot]*acceptance[protocol.Outcome]{}}
+	t.ID = id
+	c := w.closing(id.Epoch)
 	if c.saved {
 		t.saved = protocol.Aborted
 	}
-	w.transactions, c.transactions, w.byID[m.ID] = append(w.transactions, t), append(c.transactions, t), t
+	w.transactions, c.transactions, w.byID[id] = append(w.transactions, t), append(c.transactions, t), t
 	return t
 }
 
-// onDurable reads a batch in the format that package wal documents.
+const batchHeaderBytes = 32
+
+// recordsOf and onDurable read a batch in the format that package wal documents.
+func recordsOf(batch []byte) []byte {
+	const lengthAt = 16
+	return batch[batchHeaderBytes:][:binary.LittleEndian.Uint64(batch[lengthAt:])]
+}
+
 func (w *world) onDurable(a *acceptor, batch []byte) {
-	const lengthAt, headerBytes = 16, 32
-	for records := batch[headerBytes:][:binary.LittleEndian.Uint64(batch[lengthAt:])]; len(records) > 0; {
+	const firstIndexAt = 8
+	index := binary.LittleEndian.Uint64(batch[firstIndexAt:])
+	for records := recordsOf(batch); len(records) > 0; index++ {
 		length, n := binary.Uvarint(records)
-		must(w.decoder.Decode(records[n:][:length], func(m protocol.Message) { w.onRecord(a, m) }))
+		must(w.decoder.Decode(records[n:][:length], func(m protocol.Message) {
+			if w.onRecord(a, m); !a.promises.keptBy(index, m) {
+				w.violate("an acceptor keeps its promises", "%s has accepted %s", a.name, show(m))
+			}
+		}))
 		records = records[n+int(length):]
 	}
 }
 
-func (w *world) onRecord(a *acceptor, record protocol.Message) {
+func (w *world) onRecord(a *acceptor, m protocol.Message) {
 	if w.trace != nil {
-		w.logf("%s has on disk %s", a.name, show(record))
+		w.logf("%s has on disk %s", a.name, show(m))
 	}
-	switch r := record.(type) {
+	switch r := m.(type) {
+	case protocol.SeriesRecord:
+		if marks := a.reaches[r.Series.ID]; len(marks) == 0 || marks[len(marks)-1].reach < r.Series.Reach {
+			a.reaches[r.Series.ID] = append(marks, mark{r.Series.Reach, w.now})
+		}
+		if len(r.Series.Seats) > 0 {
+			w.seats[r.Series.ID] = r.Series.Seats
+		}
 	case protocol.Phase2a:
-		t, outcome := w.byID[r.ID], r.Votes.Outcome()
+		t, outcome := w.transaction(r.ID), r.Votes.Outcome()
+		a.records = append(a.records, record{r.ID, w.now})
+		if len(r.Votes.Services) > 0 {
+			if !slices.EqualFunc(r.Votes.Services, t.Ops, func(name string, op protocol.Op) bool { return name == op.Service }) {
+				w.violate("an id certifies its participants", "%s takes those of %v to be %v", a.name, t.ID, r.Votes.Services)
+			}
+		}
 		if r.Ballot.IsZero() && outcome == protocol.Aborted {
-			t.vetoed.add(a, r.ID.Epoch.Series)
+			if !t.wasVetoed && !t.exposed {
+				w.violate("ballot 0 carries final votes", "%s has accepted an abort of %v, which no store has vetoed", a.name, t.ID)
+			}
+			t.vetoed.add(a, r.ID.Epoch.Series, r.Ballot)
 			w.save(t, outcome) // only a veto puts it there, and after that nothing else is possible
 			return
 		}
 		if t.ballots[r.Ballot] == nil {
 			t.ballots[r.Ballot] = &acceptance[protocol.Outcome]{value: outcome}
 		}
-		if t.ballots[r.Ballot].value != outcome {
+		if t.ballots[r.Ballot].value != outcome && !t.exposed {
 			w.violate("one value in a ballot", "%v has two in ballot %v", t.ID, r.Ballot)
 		}
-		if t.ballots[r.Ballot].add(a, r.ID.Epoch.Series) {
+		if t.ballots[r.Ballot].add(a, r.ID.Epoch.Series, r.Ballot) {
 			w.save(t, outcome)
 		}
 	case protocol.Close2a:
 		c := w.closing(r.Epoch)
+		a.records = append(a.records, record{protocol.ID{Epoch: r.Epoch}, w.now})
 		if c.ballots[r.Ballot] == nil {
 			c.ballots[r.Ballot] = &acceptance[[]protocol.Digest]{value: r.List.Committed}
 		}
 		if !slices.Equal(c.ballots[r.Ballot].value, r.List.Committed) {
 			w.violate("one value in a ballot", "epoch %v has two lists in ballot %v", r.Epoch, r.Ballot)
 		}
-		if c.ballots[r.Ballot].add(a, r.Epoch.Series) {
+		if c.ballots[r.Ballot].add(a, r.Epoch.Series, r.Ballot) {
 			w.saveList(c, r.List.Committed)
+		}
+		if c.savedAt == 0 && c.ballots[r.Ballot].wide {
+			c.savedAt = w.now
 		}
 		if a.group.onListAccepted != nil {
 			a.group.onListAccepted(a, r)
 		}
 	case protocol.Closed:
 		c, ok := w.closing(r.Epoch), false
+		c.exists, a.records = true, append(a.records, record{protocol.ID{Epoch: r.Epoch}, w.now})
 		for _, x := range c.ballots {
-			ok = ok || x.tellable && slices.Equal(x.value, r.List.Committed)
+			ok = ok || x.wide && slices.Equal(x.value, r.List.Committed)
 		}
 		if !ok {
-			w.violate("P2", "%s closed epoch %v with a list that F+1 disks never held", a.name, r.Epoch)
+			w.violate("P2", "%s closed epoch %v with a list that F+2 disks never held", a.name, r.Epoch)
 		}
 		w.saveList(c, r.List.Committed)
 	}
 }
 
 func (w *world) saveList(c *closing, list []protocol.Digest) {
-	if !c.saved {
-		c.saved, c.savedAt = true, w.now
-	}
+	c.saved = true
 	for _, t := range c.transactions {
 		w.save(t, listed(list, t))
 	}
@@ -164,13 +221,19 @@ func (w *world) saveList(c *closing, list []protocol.Digest) {
 
 // tell checks what a client or a participant is told.
 func (w *world) tell(who string, t *transaction, outcome protocol.Outcome) {
-	if !w.tellable(t, outcome) {
+	if !w.tellable(t, outcome) && !t.exposed {
 		w.violate("P2", "%s is told that %v %v, which F+1 disks never held", who, t.ID, outcome)
 	}
 	w.save(t, outcome)
 }
 
 func (w *world) save(t *transaction, outcome protocol.Outcome) {
+	if t.exposed {
+		return
+	}
+	if outcome == protocol.Committed && len(t.Ops) == 0 {
+		w.violate("P1", "%v committed, but it is no transaction", t.ID)
+	}
 	if t.saved != protocol.Undecided && t.saved != outcome {
 		w.violate("P1 and P2", "%v was saved as %v, and now as %v", t.ID, t.saved, outcome)
 	}
@@ -183,7 +246,10 @@ func (w *world) save(t *transaction, outcome protocol.Outcome) {
 }
 
 func (w *world) onPrepare(part protocol.Part) {
-	t := w.byID[part.ID]
+	t := w.transaction(part.ID)
+	if !slices.ContainsFunc(t.Ops, func(op protocol.Op) bool { return op.Service == part.Service }) || t.hostile && t.custody != shared {
+		w.violate("credentials", "%s is asked to prepare %v, which nobody with the right has submitted", part.Service, t.ID)
+	}
 	if t.reached = true; t.custody == refused {
 		w.violate("refused means nothing happens", "%s is asked to prepare %v", part.Service, t.ID)
 	}
@@ -203,8 +269,28 @@ func (w *world) onVote(s *store, part protocol.Part, prepared bool) {
 		w.count(votesChanged)
 	}
 	unsynced := slices.ContainsFunc(s.unsynced, func(c change) bool { return c.prepared == part })
-	if prepared && t.saved != protocol.Aborted && (unsynced || !s.holds(part) && s.applied[part] == 0) {
+	if prepared && !t.exposed && t.saved != protocol.Aborted && (unsynced || !s.holds(part) && s.applied[part] == 0) {
 		w.violate("a vote is durable", "%s votes prepared for %v, which its disk does not hold", part.Service, t.ID)
+	}
+}
+
+// onHeardFromStore checks that what an honest participant says of a veto or a register is on its disk.
+func (w *world) onHeardFromStore(m protocol.Message) {
+	var r protocol.Report
+	switch m := m.(type) {
+	case protocol.Report:
+		r = m
+	case protocol.Vote:
+		if r.ID, r.Service = m.ID, m.Service; m.Vetoed {
+			r.State = protocol.PartVetoed
+		}
+	}
+	if r.State != protocol.PartVetoed && r.State != protocol.PartHeld {
+		return
+	}
+	part, s := protocol.Part{ID: r.ID, Service: r.Service}, w.storeOf(r.Service)
+	if kept := s.durable(part); !s.belowFloor(part) && (r.State == protocol.PartVetoed && !kept.vetoed || kept.Max(r.Register) != kept.Register) {
+		w.violate("a report is durable", "%s says %+v, and its disk has %+v", r.Service, r, kept)
 	}
 }
 
@@ -221,7 +307,7 @@ func (w *world) onLearn(p *participant, part protocol.Part, outcome protocol.Out
 		return
 	}
 	w.tell(p.name, t, outcome)
-	if outcome == protocol.Committed && !s.holds(part) && s.applied[part] == 0 {
+	if outcome == protocol.Committed && !t.exposed && !s.holds(part) && s.applied[part] == 0 {
 		w.violate("applied once", "%v committed, but %s has lost its part", t.ID, part.Service)
 	}
 }
@@ -235,7 +321,7 @@ func (w *world) onTold(c *client, t *transaction, outcome protocol.Outcome) {
 		w.count(toldAborted)
 	case protocol.Expired:
 		w.count(toldExpired)
-		if e := w.closing(t.ID.Epoch); !e.saved || w.now < e.savedAt+w.retention {
+		if e := w.closing(t.ID.Epoch); e.savedAt == 0 || w.now < e.savedAt+w.retention {
 			w.violate("retention", "%s is told too soon that %v expired", c.name, t.ID)
 		}
 		return
@@ -248,9 +334,9 @@ func (w *world) checkStores() {
 	for _, t := range w.transactions {
 		for _, op := range t.Ops {
 			part := protocol.Part{ID: t.ID, Service: op.Service}
-			s := w.stores[slices.IndexFunc(w.stores, func(s *store) bool { return slices.Contains(s.services, op.Service) })]
+			s := w.storeOf(op.Service)
 			committed, applied := t.saved == protocol.Committed, s.applied[part] == 1
-			if committed != applied && (applied || !s.holds(part)) {
+			if !t.exposed && committed != applied && (applied || !s.holds(part)) {
 				w.violate("applied once", "%v is %v, and %s applied it %d times", t.ID, t.saved, op.Service, s.applied[part])
 			}
 		}

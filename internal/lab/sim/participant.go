@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/cluster"
@@ -14,24 +15,23 @@ type participant struct {
 	*process
 	store   *store
 	machine *protocol.Participant
-	hung    map[protocol.Part]bool // prepares that end only when they are interrupted
+	hung    []hold // prepares that end only when they are interrupted
 }
 
 func (w *world) addParticipant(s *store) {
 	p := &participant{store: s}
 	p.process = w.addProcess(p, cluster.RoleService, fmt.Sprintf("store-%d.%d", len(w.stores)-1, len(s.replicas)), s.services)
-	s.replicas = append(s.replicas, p)
+	s.replicas, s.processes = append(s.replicas, p), append(s.processes, p.process)
 }
 
 func (p *participant) start() {
 	n := node.New(p.transport())
 	p.machine = protocol.NewParticipant(p.w.size, n, p, func(part protocol.Part, prepared bool) { p.w.onVote(p.store, part, prepared) })
-	p.hung = map[protocol.Part]bool{}
-	p.begin(n, p.machine, p.w.profile())
+	p.begin(n, p.machine, p.w.youngestInProfile())
 }
 
 func (p *participant) stepped() {}
-func (p *participant) stop()    {}
+func (p *participant) stop()    { p.hung = nil }
 
 // losePower takes the store down, and with it the other replica: its next Sync would fail.
 func (p *participant) losePower() {
@@ -63,20 +63,24 @@ func (p *participant) Prepare(part protocol.Part, payload []byte, roster protoco
 	w := p.w
 	w.onPrepare(part)
 	var delay time.Duration
+	if w.chance(w.slowPrepares/5) || w.byID[part.ID].stuck == part.Service {
+		p.hung = append(p.hung, hold{Part: part, since: w.now})
+		return
+	}
 	if w.chance(w.slowPrepares) {
-		if w.chance(0.2) {
-			p.hung[part] = true
-			return
-		}
 		delay = w.between(5*ms, 4*time.Second)
 	}
+	key := sharedKey
+	if len(payload) > 0 {
+		key = int(payload[0])
+	}
 	var no *protocol.Why
-	p.job(delay, func() { no = p.store.prepare(part, payload[0], roster) }, func() { p.machine.Prepared(p.clock(), part, no) })
+	p.job(delay, func() { no = p.store.prepare(part, key, roster) }, func() { p.machine.Prepared(p.clock(), part, no) })
 }
 
 func (p *participant) Interrupt(part protocol.Part) {
-	if p.hung[part] {
-		delete(p.hung, part)
+	if i := slices.IndexFunc(p.hung, func(h hold) bool { return h.Part == part }); i >= 0 {
+		p.hung = slices.Delete(p.hung, i, i+1)
 		p.w.count(preparesInterrupted)
 		p.job(0, func() {}, func() { p.machine.Prepared(p.clock(), part, &protocol.Why{Cause: protocol.Failed}) })
 	}

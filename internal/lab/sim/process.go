@@ -36,14 +36,17 @@ type process struct {
 	listens     bool
 	processor   *processor // nil unless it is short of CPU
 
-	node    *node.Node // nil while it is down
-	machine machine
-	life    int // counts starts and stops
-	born    time.Duration
-	turnDue time.Duration
+	node         *node.Node // nil while it is down
+	machine      machine
+	life         int // counts starts and stops
+	born         time.Duration
+	turnDue      time.Duration
+	youngestSeed protocol.GroupID // its profile lists the groups up to this one
 
 	killed, paused bool
-	backlog        []func() // what happened while it was paused
+	downUntil      time.Duration // when the last of the faults that kill it ends
+	heldUntil      time.Duration // some message to it is held back until then
+	backlog        []func()      // what happened while it was paused
 	syncTime       time.Duration
 	diskFails      bool
 	switchedOff    bool // for good
@@ -62,7 +65,7 @@ func (w *world) addProcess(prog program, role cluster.Role, name string, service
 	}
 	p := &process{
 		w: w, program: prog, index: len(w.processes), name: name, listens: role == cluster.RoleAcceptor,
-		certificate: &x509.Certificate{URIs: []*url.URL{uri}},
+		certificate: &x509.Certificate{URIs: []*url.URL{uri}, RawSubjectPublicKeyInfo: []byte{byte(len(w.processes))}},
 	}
 	p.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(p.index)}), 1)
 	w.processes = append(w.processes, p)
@@ -79,16 +82,18 @@ func (p *process) transport() transport.Config {
 }
 
 // begin starts a life.
-func (p *process) begin(n *node.Node, m machine, seeds []cluster.Acceptor) {
+func (p *process) begin(n *node.Node, m machine, youngestSeed protocol.GroupID) {
 	p.w.logf("%s starts", p.name)
 	p.node, p.born, p.turnDue, p.peers = n, p.w.now, protocol.Never, map[protocol.Peer]identity{}
+	p.heldUntil = 0
 	p.life++
 	if !p.listens {
 		p.address = netip.AddrPortFrom(p.address.Addr(), p.address.Port()+1)
 	}
-	p.machine = m
+	p.machine, p.youngestSeed = m, youngestSeed
 	n.Attach(p.tap(m))
-	n.Follow(seeds, p.dial)
+	n.Follow(p.w.seeds(youngestSeed), p.dial)
+	p.w.noteWhoCanTalk()
 	p.turnIn(0)
 }
 
@@ -98,6 +103,7 @@ func (p *process) end() {
 		p.w.logf("%s stops", p.name)
 		p.program.stop()
 		p.node, p.backlog = nil, nil
+		p.w.noteWhoCanTalk()
 		p.life++
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/lab/netfault"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/wal"
 )
 
 // These replay what sweeps found, by script: a seed stops meaning the same thing as soon as the
@@ -14,16 +15,17 @@ import (
 // calmWorld is one group, connected, with no faults and no load.
 func calmWorld(t *testing.T, adjust func(*plan)) *world {
 	t.Helper()
-	w := newWorld(1, nil)
-	if len(w.groups) != 1 {
-		t.Fatal("this needs a seed that draws one group")
-	}
-	w.link, w.syncTime, w.stragglers, w.healing = netfault.Conditions{Delay: ms}, ms, 0, true
-	adjust(&w.plan)
-	for _, p := range w.processes {
-		p.spared = true
-	}
-	w.enforce()
+	w := newWorld(1, nil, func(p *plan) {
+		*p = plan{
+			size: 3, groupCount: 1, storeCount: 1, clientCount: 1,
+			voteDeadline: 3 * time.Second, retention: 3 * time.Second, checkpointInterval: 500 * ms,
+			epochs: protocol.EpochConfig{Length: 450 * ms, Transactions: 64, SubmitWindow: 4 * time.Second, LogRecords: 128},
+			log:    wal.Options{SegmentBytes: 4 << 10, BlockBytes: 128},
+			keys:   4, link: netfault.Conditions{Delay: ms}, syncTime: ms,
+		}
+		adjust(p)
+	})
+	w.healEverything()
 	w.runFor(2 * time.Second)
 	return w
 }
@@ -80,11 +82,40 @@ func TestSlowLinksBetweenAcceptorsSetOffNoDuels(t *testing.T) {
 			w.burst(perBurst)
 		}
 		w.runFor(10 * ms)
-		if since, what := w.longestWait(); w.now > since+settleTime {
-			t.Fatalf("%s since %v, and it is %v", what(), since, w.now)
+		if late := w.waits(w.now - settleTime); len(late) > 0 {
+			t.Fatalf("%v, and it is %v", late[0], w.now)
 		}
 		if w.now > time.Minute {
 			t.Fatalf("only %d of %d transactions were decided", w.counters[toldAborted], transactions)
 		}
 	}
+}
+
+// With a member away, the others have to believe a roster that names an epoch unknown to them.
+func TestAnInventedEpochDoesNotStayInMemoryOrTheLog(t *testing.T) {
+	w := calmWorld(t, func(p *plan) {
+		steadyLoad(p)
+		p.epochs.LogRecords = protocol.DefaultEpochs.LogRecords
+	})
+	w.play(t, func() {
+		away, old, c := w.acceptors[0], w.acceptors[1], w.clients[0]
+		away.spared, old.spared = false, false
+		w.inflict(fault{name: "kill", processes: []*process{away.process}, kill: true}, time.Hour)
+		old.group.victim = old
+		w.inflict(old.suffer((*acceptor).rollBack), ms)
+		w.runFor(time.Second)
+
+		invented := w.mint(protocol.Epoch{Series: 1}, w.services)
+		invented.custody = shared
+		c.do(func() { c.submit(invented) })
+		for range 1000 { // the status has to cope with a series that has no seats
+			if w.runFor(ms); !old.boot.Acceptor.Status().Old {
+				t.Fatal("the old disk does not show")
+			}
+		}
+		if invented.saved != protocol.Aborted {
+			t.Fatalf("the transaction is %v", invented.saved)
+		}
+		w.demandDraining()
+	})
 }

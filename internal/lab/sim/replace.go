@@ -16,7 +16,7 @@ const replacesEvery = 8
 
 func (w *world) planReplacement() {
 	old := w.groups[len(w.groups)-1].victim
-	spare := &acceptor{group: old.group, member: old.member, archive: newMemArchive(), replaces: old}
+	spare := &acceptor{group: old.group, member: old.member, disk: disk{archive: newMemArchive()}, replaces: old}
 	spare.process = w.addProcess(spare, cluster.RoleAcceptor, old.name, nil)
 	spare.certificate.URIs[0].RawQuery = "generation=1"
 	spare.name, spare.switchedOff = old.name+"-replacement", true
@@ -25,16 +25,16 @@ func (w *world) planReplacement() {
 }
 
 func (w *world) replace(old, spare *acceptor) {
-	if old.harmed() || w.healing {
+	g := old.group
+	if old != g.victim || w.healing || g.switchedOff {
 		return
 	}
 	w.logf("FAULT %s is replaced", old.name)
 	w.count(machinesReplaced)
-	g := old.group
-	g.members[old.member], w.acceptors[slices.Index(w.acceptors, old)] = spare, spare
-	g.victim, g.snapshots = spare, []snapshot{{spare.fs.clone(), spare.archive.clone()}}
-	old.soundFrom = len(old.boots)
-	spare.boots, spare.soundFrom, spare.switchedOff = slices.Clone(old.boots), old.soundFrom, false
+	g.members[old.member], w.acceptors[slices.Index(w.acceptors, old)], g.victim = spare, spare, spare
+	spare.boots, spare.snapshots, spare.switchedOff = slices.Clone(old.boots), []disk{spare.disk.clone()}, false
+	old.markBad()
+	spare.markBad()
 	w.inflict(fault{name: "kill", processes: []*process{old.process}, kill: true}, w.between(ms, 3*time.Second))
 
 	var tell func()
@@ -76,6 +76,6 @@ func (a *acceptor) stopIfSuperseded() {
 	a.w.count(oldMachinesTurnedAway)
 	a.later(0, func() {
 		a.end()
-		a.startAgainSoon()
+		a.startAgainIn(a.w.between(diskRetryInterval, 10*time.Second))
 	})
 }

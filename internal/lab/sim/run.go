@@ -1,59 +1,94 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 )
 
-const (
-	// settleTime is P4's.
-	settleTime   = 5 * time.Second
-	pollInterval = 50 * ms
-)
-
 func (w *world) run() {
-	w.loading, w.chaos = true, true
 	w.enforce()
+	w.startLoad()
 	w.takeSnapshots()
-	w.load()
+	w.watchCatchingUp()
 	w.after(w.between(10*ms, 2*time.Second), w.operate)
-	w.after(w.between(ms, time.Second), w.makeTrouble)
-	w.runFor(w.chaosTime)
-
-	if !w.manyWipes {
+	if len(w.hostiles) > 0 {
+		w.after(w.between(time.Second, w.chaosTime*time.Duration(w.rounds)+settleTime), w.revoke)
+	}
+	for w.round = 1; ; w.round++ {
+		w.chaos = true
+		w.makeTrouble(w.round, w.between(ms, time.Second))
+		if w.contentious {
+			w.heldShares = map[reflect.Type]float64{}
+			w.shiftQuorums(pick(w.dice, w.groups...), w.round)
+		}
+		w.runFor(w.chaosTime)
 		w.healMajority()
 		w.demandProgress()
+		w.checkStores()
+		if w.round == w.rounds {
+			break
+		}
+		w.healEverything()
+		w.demandCatchingUp()
+		w.spare(false)
 	}
-	w.checkStores()
-	if w.drains && !w.manyWipes {
+	if w.drains {
 		w.demandDraining()
 		w.checkStores()
 	}
 }
 
-// healMajority spares the clients, the participants, and the fewest acceptors that are owed
-// progress. The others die, or go on suffering.
-func (w *world) healMajority() {
-	w.healing = true
+func (w *world) startLoad() {
+	w.loading = true
+	w.load()
+	w.timeWaits()
+}
+
+func (w *world) spare(everybody bool) {
+	w.healing = everybody
 	for _, p := range w.processes {
-		p.spared = !p.listens
+		p.spared = everybody
 	}
+}
+
+func (w *world) healEverything() {
+	w.logf("HEAL everything")
+	w.chaos, w.faults = false, nil
+	w.spare(true)
+	w.enforce()
+}
+
+// healMajority spares the clients, a bare majority of the acceptors whatever their disks, and all or
+// all but one of the stores. The others die, or go on suffering. P4 is timed throughout a run, but
+// chance alone seldom leaves so few in peace for so long.
+func (w *world) healMajority() {
+	w.spare(true)
 	var rest []*process
 	for _, g := range w.groups {
-		members, enough := shuffled(w.dice, g.members), g.majority()
-		// A bad disk never counts towards a bare majority.
-		if slices.ContainsFunc(members[:enough], (*acceptor).harmed) {
-			enough++
+		members := shuffled(w.dice, g.members)
+		if w.chance(0.5) { // whoever is down already stays down
+			slices.SortStableFunc(members, func(a, b *acceptor) int { return cmp.Compare(a.downUntil, b.downUntil) })
 		}
-		for _, a := range members[:enough] {
-			w.logf("HEAL %s", a.name)
-			a.spared = true
-		}
-		for _, a := range members[enough:] {
+		for _, a := range members[g.majority():] {
 			rest = append(rest, a.process)
 		}
 	}
+	if len(w.stores) > 2 && w.chance(0.3) {
+		rest = append(rest, pick(w.dice, w.stores...).processes...)
+	}
+	for _, a := range w.acceptors {
+		if a.replaces != nil {
+			a.replaces.spared = false
+		}
+	}
+	for _, p := range rest {
+		w.logf("HEAL leaves out %s", p.name)
+		p.spared = false
+	}
+	w.logf("HEAL a majority")
 	w.enforce()
 	if w.chance(0.4) {
 		w.inflict(fault{name: "kill", processes: rest, kill: true}, time.Hour)
@@ -64,7 +99,7 @@ func (w *world) healMajority() {
 	}
 }
 
-// torment leaves an acceptor half alive, which can do the majority more harm than its death.
+// torment leaves a process half alive, which can do the majority more harm than its death.
 func (w *world) torment(p *process) {
 	alone := []*process{p}
 	for range 1 + w.rand.IntN(2) {
@@ -77,31 +112,29 @@ func (w *world) torment(p *process) {
 		if w.chance(0.5) {
 			w.inflict(f, time.Hour)
 		} else {
-			w.flap(f, w.between(20*ms, 2*time.Second), w.between(5*ms, time.Second))
+			w.flap(w.round, f, w.between(20*ms, 2*time.Second), w.between(5*ms, time.Second))
 		}
 	}
 }
 
-// demandProgress keeps up the load, and runs until everything that was pending has settled and
-// something new has committed. Nothing may wait longer than P4 allows.
+// demandProgress keeps up the load, and runs until everything that was pending and is owed an
+// outcome has one, and something new has committed.
 func (w *world) demandProgress() {
 	healed, metAt := w.now, w.now
 	for {
 		w.runFor(pollInterval)
-		since, what := w.longestWait()
+		pending := slices.ContainsFunc(w.waits(healed), func(x wait) bool { return w.owedSince(x) <= w.now })
 		apart := w.estranged()
 		if apart == "" {
 			metAt = w.now
 		}
 		switch {
-		case w.now > max(since, healed)+settleTime:
-			w.violate("P4", "%s since %v, and a majority was healed at %v", what(), since, healed)
 		case w.now > metAt+settleTime:
 			w.violate("P4", "%s since %v, and a majority was healed at %v", apart, metAt, healed)
-		case since > healed && w.lastCommit > healed && apart == "":
-			return
-		case w.now > healed+4*settleTime:
+		case w.lastCommit <= healed && w.now > healed+4*settleTime:
 			w.violate("P4", "nothing has committed since a majority was healed at %v", healed)
+		case w.lastCommit > healed && !pending && apart == "":
+			return
 		}
 	}
 }
@@ -120,22 +153,4 @@ func (w *world) estranged() string {
 		}
 	}
 	return ""
-}
-
-// longestWait finds the oldest lock or call.
-func (w *world) longestWait() (since time.Duration, what func() string) {
-	since = w.now
-	for _, s := range w.stores {
-		if len(s.held) > 0 && s.held[0].since < since {
-			h := s.held[0]
-			since, what = h.since, func() string { return fmt.Sprintf("%s holds %v", h.Service, h.ID) }
-		}
-	}
-	for _, c := range w.clients {
-		if len(c.calls) > 0 && c.calls[0].since < since {
-			call := c.calls[0]
-			since, what = call.since, func() string { return fmt.Sprintf("%s waits for %v", c.name, call.Submit.ID) }
-		}
-	}
-	return since, what
 }

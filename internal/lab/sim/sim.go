@@ -1,14 +1,17 @@
 // Package sim is a deterministic simulator. It runs the real acceptor, log, link, encoding,
 // client and participant on one goroutine, with seeded time, network, disks and stores.
 //
-// A seed draws a plan (plan.go) and then goes through up to three acts (run.go):
+// A seed draws a plan (plan.go) and then plays one or more rounds under load (run.go):
 //
-//  1. Load, under overlapping faults (faults.go, harm.go, closing.go), while groups and machines
-//     may come and go (growth.go, replace.go).
-//  2. Only a majority and the participants are healed, and P4 is demanded.
-//  3. Everything is healed, and all state must drain (drain.go).
+//  1. Faults overlap (faults.go, harm.go), and some are arranged (forgetting.go, closing.go). Groups
+//     and machines may come and go (growth.go, replace.go), and a credential may be in hostile
+//     hands (hostile.go).
+//  2. Only a bare majority is healed, until it has decided what was pending.
+//  3. Everything is healed until the bad disk has caught up, and another member's turn comes
+//     (catchup.go). After the last round, all state must drain instead (drain.go).
 //
-// P1 to P3 are checked throughout, against the records that really reached the disks (oracle.go).
+// Every promise is checked throughout: P1 to P3 against the records that really reached the disks
+// (oracle.go), and P4 against the faults in force (waits.go, talk.go).
 package sim
 
 import (
@@ -41,23 +44,32 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Promis
 
 // Run simulates one seed. If trace is not nil, it is sent every fault, message and outcome.
 func Run(seed uint64, trace io.Writer) (r Result) {
-	w := newWorld(seed, trace)
+	w := newWorld(seed, trace, nil)
+	r.Violation = cmp.Or(w.attempt(w.run), w.attempt(w.sumUp))
+	r.Seed, r.Fingerprint, r.Simulated, r.Counters = seed, w.fingerprint, w.now, w.counters
+	return r
+}
+
+// attempt returns the promise that was broken while f ran, if any.
+func (w *world) attempt(f func()) (broken *Violation) {
 	defer func() {
 		switch v := recover().(type) {
 		case nil:
 		case *Violation:
-			r.Violation = v
+			broken = v
 		default:
-			r.Violation = &Violation{w.now, "no panic", fmt.Sprintf("%v\n%s", v, debug.Stack())}
+			broken = &Violation{w.now, "no panic", fmt.Sprintf("%v\n%s", v, debug.Stack())}
 		}
-		w.describe()
-		for _, a := range w.acceptors {
-			a.collectStats()
-		}
-		r.Seed, r.Fingerprint, r.Simulated, r.Counters = seed, w.fingerprint, w.now, w.counters
 	}()
-	w.run()
-	return r
+	f()
+	return nil
+}
+
+func (w *world) sumUp() {
+	w.describe()
+	for _, a := range w.acceptors {
+		a.collectStats()
+	}
 }
 
 // violate ends the run.

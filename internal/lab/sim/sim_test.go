@@ -1,9 +1,10 @@
 package sim
 
 import (
-	"bytes"
+	"hash/crc32"
 	"maps"
 	"runtime"
+	"sync"
 	"testing"
 )
 
@@ -21,12 +22,17 @@ func TestSeeds(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	seen := map[uint32]bool{}
 	for seed := range uint64(8) {
-		var first, second bytes.Buffer
-		quiet, traced := Run(seed, nil), Run(seed, &first)
+		first, second := crc32.NewIEEE(), crc32.NewIEEE()
+		var quiet, traced Result
+		var wg sync.WaitGroup
+		wg.Go(func() { quiet = Run(seed, nil) })
+		wg.Go(func() { traced = Run(seed, first) })
+		wg.Go(func() { Run(seed, second) })
+		wg.Wait()
 		if quiet.Fingerprint != traced.Fingerprint || !maps.Equal(quiet.Counters, traced.Counters) {
 			t.Fatalf("seed %d ran in two ways:\n%+v\n%+v", seed, quiet, traced)
 		}
-		if Run(seed, &second); !bytes.Equal(first.Bytes(), second.Bytes()) {
+		if first.Sum32() != second.Sum32() {
 			t.Fatalf("seed %d left two different traces", seed)
 		}
 		if seen[quiet.Fingerprint] {

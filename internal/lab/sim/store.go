@@ -11,17 +11,17 @@ import (
 
 // A store is a model of the SDK's Store: locks, a fence and floors, behind a log.
 type store struct {
-	w        *world
-	services []string
-	replicas []*participant
-	power    int // counts power losses
+	w         *world
+	services  []string
+	replicas  []*participant
+	processes []*process // theirs
+	power     int        // counts power losses
 
-	held      []hold // never changed in place
-	fence     map[protocol.Part]bool
-	vetoes    map[protocol.Part]bool
-	registers map[protocol.Part]protocol.Register
-	floors    map[protocol.SeriesID]uint32
-	applied   map[protocol.Part]int // the service's data, which nothing prunes
+	held    []hold // never changed in place
+	fence   map[protocol.Part]bool
+	notes   map[protocol.Part]note
+	floors  map[protocol.SeriesID]uint32
+	applied map[protocol.Part]int // the service's data, which nothing prunes
 
 	unsynced []change
 	synced   int // changes before those
@@ -30,20 +30,36 @@ type store struct {
 // A hold is a prepared part and its lock.
 type hold struct {
 	protocol.Part
-	key    byte
+	key    int
 	roster protocol.Roster
 	since  time.Duration
 }
 
+// sharedKey can be held by any number of parts, so that locks which are not owed an outcome yet
+// cannot stop every new transaction.
+const sharedKey = -1
+
+// A note is what Recover keeps for a part.
+type note struct {
+	vetoed bool
+	protocol.Register
+}
+
 type change struct {
 	prepared protocol.Part // if it was a prepare
+	noted    protocol.Part // if it changed a note,
+	before   note          // which was this
 	undo     func()
 }
 
 func (w *world) addStore() {
 	s := &store{w: w, fence: map[protocol.Part]bool{}, floors: map[protocol.SeriesID]uint32{}, applied: map[protocol.Part]int{}}
-	s.vetoes, s.registers = map[protocol.Part]bool{}, map[protocol.Part]protocol.Register{}
-	for range pick(w.dice, 1, 2) {
+	s.notes = map[protocol.Part]note{}
+	count := 1
+	if w.chance(w.secondServices) {
+		count++
+	}
+	for range count {
 		name := fmt.Sprint("s", len(w.services))
 		s.services, w.services = append(s.services, name), append(w.services, name)
 	}
@@ -54,6 +70,10 @@ func (w *world) addStore() {
 	}
 }
 
+func (w *world) storeOf(service string) *store {
+	return w.stores[slices.IndexFunc(w.stores, func(s *store) bool { return slices.Contains(s.services, service) })]
+}
+
 func (s *store) holds(part protocol.Part) bool {
 	return slices.ContainsFunc(s.held, func(h hold) bool { return h.Part == part })
 }
@@ -62,7 +82,7 @@ func (s *store) belowFloor(part protocol.Part) bool {
 	return part.ID.Epoch.Number < s.floors[part.ID.Epoch.Series]
 }
 
-func (s *store) prepare(part protocol.Part, key byte, roster protocol.Roster) (no *protocol.Why) {
+func (s *store) prepare(part protocol.Part, key int, roster protocol.Roster) (no *protocol.Why) {
 	w, before := s.w, s.held
 	switch {
 	case s.holds(part):
@@ -74,42 +94,58 @@ func (s *store) prepare(part protocol.Part, key byte, roster protocol.Roster) (n
 	case s.belowFloor(part):
 		w.count(preparesBelowFloor)
 		return &protocol.Why{Cause: protocol.Stale}
-	case s.vetoes[part]:
+	case s.notes[part].vetoed:
+		w.count(preparesVetoed)
 		return &protocol.Why{Cause: protocol.Abandoned}
-	case slices.ContainsFunc(s.held, func(h hold) bool { return h.Service == part.Service && h.key == key }):
+	case key != sharedKey && slices.ContainsFunc(s.held, func(h hold) bool { return h.Service == part.Service && h.key == key }):
 		return &protocol.Why{Cause: protocol.Conflict}
 	case w.chance(w.declines):
 		return &protocol.Why{Cause: protocol.Declined}
 	}
 	s.held = append(slices.Clip(s.held), hold{part, key, roster, w.now})
-	s.unsynced = append(s.unsynced, change{part, func() { s.held = before }})
+	s.unsynced = append(s.unsynced, change{prepared: part, undo: func() { s.held = before }})
 	return nil
 }
 
 func (s *store) recover(part protocol.Part, raise protocol.Register) protocol.Record {
 	switch i := slices.IndexFunc(s.held, func(h hold) bool { return h.Part == part }); {
 	case i >= 0:
-		before := s.registers[part]
-		s.registers[part] = before.Max(raise)
-		s.unsynced = append(s.unsynced, change{undo: func() { s.registers[part] = before }})
-		return protocol.Record{State: protocol.PartHeld, Roster: s.held[i].roster, Register: s.registers[part]}
+		s.note(part, note{Register: s.notes[part].Max(raise)})
+		return protocol.Record{State: protocol.PartHeld, Roster: s.held[i].roster, Register: s.notes[part].Register}
 	case s.fence[part]:
+		s.w.count(recoveriesOfCommitted)
 		return protocol.Record{State: protocol.PartCommitted}
 	case s.belowFloor(part):
+		s.w.count(recoveriesBelowFloor)
 		return protocol.Record{State: protocol.PartForgotten}
-	case !s.vetoes[part]:
-		s.vetoes[part] = true
-		s.unsynced = append(s.unsynced, change{undo: func() { delete(s.vetoes, part) }})
 	}
+	s.w.transaction(part.ID).wasVetoed = true
+	s.note(part, note{true, s.notes[part].Register})
 	return protocol.Record{State: protocol.PartVetoed}
 }
 
+func (s *store) note(part protocol.Part, n note) {
+	before := s.notes[part]
+	s.notes[part] = n
+	s.unsynced = append(s.unsynced, change{noted: part, before: before, undo: func() { s.notes[part] = before }})
+}
+
+// durable is the note that a power loss could not take away.
+func (s *store) durable(part protocol.Part) note {
+	if i := slices.IndexFunc(s.unsynced, func(c change) bool { return c.noted == part }); i >= 0 {
+		return s.unsynced[i].before
+	}
+	return s.notes[part]
+}
+
 func (s *store) finish(part protocol.Part, outcome protocol.Outcome) {
-	if !s.holds(part) {
+	i := slices.IndexFunc(s.held, func(h hold) bool { return h.Part == part })
+	if i < 0 {
 		return
 	}
+	s.w.onWaitEnded(s.wait(s.held[i]))
 	before, commits := s.held, outcome == protocol.Committed
-	s.held = slices.DeleteFunc(slices.Clone(s.held), func(h hold) bool { return h.Part == part })
+	s.held = slices.Delete(slices.Clone(s.held), i, i+1)
 	if commits {
 		s.fence[part] = true
 		if s.applied[part]++; s.applied[part] > 1 {
@@ -129,12 +165,13 @@ func (s *store) forget(floors []protocol.Epoch) {
 	if len(floors) == 0 {
 		return
 	}
-	oldFloors, oldFence := maps.Clone(s.floors), maps.Clone(s.fence)
+	oldFloors, oldFence, oldNotes := maps.Clone(s.floors), maps.Clone(s.fence), maps.Clone(s.notes)
 	for _, floor := range floors {
 		s.floors[floor.Series] = max(s.floors[floor.Series], floor.Number)
 	}
 	maps.DeleteFunc(s.fence, func(part protocol.Part, _ bool) bool { return s.belowFloor(part) })
-	s.unsynced = append(s.unsynced, change{undo: func() { s.floors, s.fence = oldFloors, oldFence }})
+	maps.DeleteFunc(s.notes, func(part protocol.Part, _ note) bool { return s.belowFloor(part) && !s.holds(part) })
+	s.unsynced = append(s.unsynced, change{undo: func() { s.floors, s.fence, s.notes = oldFloors, oldFence, oldNotes }})
 }
 
 // syncThrough makes the first n changes ever made durable.

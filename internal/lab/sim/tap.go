@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/keelwright/keelwright/internal/cluster"
@@ -64,14 +66,41 @@ func (t tap) Suspected(now protocol.Time, peer protocol.Peer, suspect bool) {
 }
 
 func (t tap) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
+	if delay, held := t.p.holdsBack(m); held {
+		t.p.later(delay, func() {
+			if _, connected := t.p.peers[from]; connected {
+				t.deliver(t.p.clock(), from, m)
+			}
+		})
+		return
+	}
+	t.deliver(now, from, m)
+}
+
+func (t tap) deliver(now protocol.Time, from protocol.Peer, m protocol.Message) {
 	if t.p.w.trace != nil {
 		t.p.w.logf("%s <- %s %s", t.p.name, t.p.peers[from], show(m))
 	}
 	if t.p.processor != nil {
 		t.p.processor.messages++
 	}
+	w, sender := t.p.w, t.p.peers[from]
+	if len(w.hostiles) > 0 && w.now < w.revokedAt {
+		w.overhear(sender.Role, m)
+	}
+	if sender.Role == protocol.RoleParticipant && !slices.Contains(sender.Services, w.stolen) {
+		w.onHeardFromStore(m)
+	}
+	if sender.Role == protocol.RoleAcceptor {
+		if a := w.groups[sender.Group].members[sender.Member]; a.onHeard != nil {
+			a.onHeard(m)
+		}
+	}
 	t.machine.Receive(now, from, m)
 }
+
+// address is what a pointer prints as, which would differ from one run to the next.
+var address = regexp.MustCompile(`0x[0-9a-f]+`)
 
 func show(m protocol.Message) string {
 	var accepted *protocol.Proposal
@@ -80,6 +109,9 @@ func show(m protocol.Message) string {
 		m = reply
 	}
 	text := strings.TrimPrefix(fmt.Sprintf("%T%+v", m, m), "protocol.")
+	if strings.Contains(text, "0x") {
+		text = address.ReplaceAllString(text, "...")
+	}
 	if accepted != nil {
 		return strings.Replace(text, "<nil>", fmt.Sprintf("%+v", *accepted), 1)
 	}

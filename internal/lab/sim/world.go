@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -34,31 +35,42 @@ type world struct {
 	network
 	oracle
 	operator
-	faults  []*fault
-	loading bool // clients begin transactions
-	healing bool // a majority has been spared
-	chaos   bool // faults are drawn
+	hostility
+	heldShares map[reflect.Type]float64 // of each kind of message; see contention.go
+	round      int
+	faults     []*fault
+	loading    bool // clients begin transactions
+	healing    bool // a majority has been spared
+	chaos      bool // faults are drawn
 }
 
 // A group is 2F+1 acceptors.
 type group struct {
-	id          protocol.GroupID
-	members     []*acceptor
-	switchedOff bool
-	harm
+	id            protocol.GroupID
+	members       []*acceptor
+	heir          *group // once any member knows that the group has retired
+	switchedOff   bool
+	switchedOffAt time.Duration
+
+	victim  *acceptor     // the member whose disk may be harmed
+	apartAt time.Duration // when its status last showed a member away
 
 	onListAccepted func(*acceptor, protocol.Close2a) // a fault that lies in wait, if any
 }
 
 func (g *group) majority() int { return len(g.members)/2 + 1 }
 
-func newWorld(seed uint64, trace io.Writer) *world {
+// newWorld draws a plan and builds it. A test may adjust the plan first.
+func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, oracle: newOracle()}
-	w.plan = drawPlan(w.dice)
+	if w.plan = drawPlan(w.dice); adjust != nil {
+		adjust(&w.plan)
+	}
 	w.logf("plan %+v", w.plan)
 	for range w.storeCount {
 		w.addStore()
 	}
+	w.addHostiles()
 	for range w.groupCount {
 		w.addGroup()
 	}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// P4 is timed from the start of a run to its end, for every lock and every call. The clock runs
+// while a majority of the acceptors can talk to each other, to the transaction's participants and
+// to whoever waits. The one bad disk counts towards that majority like any other. The clock also
+// runs while F+2 acceptors can talk to whoever waits, even if the other participants are away.
+
+const (
+	// settleTime is P4's.
+	settleTime   = 5 * time.Second
+	pollInterval = 50 * ms
+)
+
+// A wait is a lock, a prepare that hangs (and may have taken locks), or a call.
+type wait struct {
+	t       *transaction
+	since   time.Duration
+	what    string
+	waiters []*process // any one of them will do
+	bareID  bool       // it is a lookup, which does not name the participants
+}
+
+func (x wait) String() string {
+	return fmt.Sprintf("%s %s %v since %v", x.waiters[0].name, x.what, x.t.ID, x.since)
+}
+
+// waits lists those that began before a time.
+func (w *world) waits(before time.Duration) (all []wait) {
+	add := func(x wait) {
+		if x.since < before {
+			all = append(all, x)
+		}
+	}
+	for _, s := range w.stores {
+		for _, h := range s.held {
+			add(s.wait(h))
+		}
+		for _, p := range s.replicas {
+			for _, h := range p.hung {
+				add(wait{t: w.byID[h.ID], since: h.since, what: "hangs in", waiters: []*process{p.process}})
+			}
+		}
+	}
+	for _, c := range w.clients {
+		for _, call := range c.calls {
+			add(c.wait(call))
+		}
+	}
+	return all
+}
+
+func (s *store) wait(h hold) wait {
+	return wait{t: s.w.byID[h.ID], since: h.since, what: "holds", waiters: s.processes}
+}
+
+func (c *client) wait(x *call) wait {
+	t, waiters := c.w.byID[x.Submit.ID], []*process{c.process}
+	if len(x.Submit.Ops) == 0 {
+		return wait{t: t, since: x.since, what: "looks up", waiters: waiters, bareID: true}
+	}
+	return wait{t: t, since: x.since, what: "waits for", waiters: waiters}
+}
+
+func (w *world) timeWaits() {
+	w.after(pollInterval, w.timeWaits)
+	w.noteWhoCanTalk()
+	w.noteRetirements()
+	for _, x := range w.waits(w.now - settleTime) {
+		w.demandP4(x)
+	}
+}
+
+func (w *world) demandP4(x wait) {
+	if owed := w.owedSince(x); owed < w.now-settleTime {
+		w.violate("P4", "%v, and an outcome has been owed since %v", x, owed)
+	}
+}
+
+// onWaitEnded times a wait exactly, where polling might miss its last moments.
+func (w *world) onWaitEnded(x wait) {
+	if x.since < w.now-settleTime {
+		w.demandP4(x)
+		w.count(waitsOutlastedByFaults)
+	}
+}
+
+// owedSince is when P4's clock started for a wait, or [protocol.Never] if it is not running.
+func (w *world) owedSince(x wait) time.Duration {
+	since := x.since
+	if x.t.exposed {
+		since = max(since, w.revokedAt)
+	}
+	// A group's heir answers for it once it has retired. Until the operator has seen that and
+	// switched it off, some may know of the retirement and some not, so it takes both groups.
+	for g := w.groups[x.t.ID.Epoch.Series.Group()]; g != nil; g = g.heir {
+		if g.switchedOff {
+			since = max(since, g.switchedOffAt)
+		} else {
+			since = max(since, w.owedBy(g, x))
+		}
+	}
+	return since
+}
+
+func (w *world) owedBy(g *group, x wait) time.Duration {
+	earliest := protocol.Never
+	for _, members := range g.subsets(g.majority() + 1) {
+		earliest = min(earliest, w.gatheredSince(members, x))
+	}
+	for _, members := range g.subsets(g.majority()) {
+		since := w.gatheredSince(members, x)
+		for _, op := range x.t.Ops {
+			since = max(since, w.anyTalkingToAll(w.storeOf(op.Service).processes, members))
+		}
+		if x.bareID {
+			since = max(since, w.knownSince(x.t, members))
+		}
+		earliest = min(earliest, since)
+	}
+	return earliest
+}
+
+// gatheredSince is since when some members have been able to talk to each other and to whoever waits.
+func (w *world) gatheredSince(members []*acceptor, x wait) time.Duration {
+	since, wiped := w.anyTalkingToAll(x.waiters, members), 0
+	for _, a := range members {
+		since = max(since, w.talkingToAll(a.process, members))
+		if !a.soundIn(x.t.ID.Epoch.Series) {
+			wiped++
+		}
+	}
+	if w.manyWipes && wiped > 1 {
+		return protocol.Never // the promises are for one bad disk at a time
+	}
+	return since
+}
+
+// knownSince is the one exemption from P4. It is for a lookup by id alone, put to a bare majority
+// that includes the bad disk, of a transaction that no participant holds. That waits for one more
+// acceptor if the bad disk was the majority's only record of the epoch, or of the commit.
+func (w *world) knownSince(t *transaction, members []*acceptor) time.Duration {
+	if !slices.ContainsFunc(members, func(a *acceptor) bool { return a.bad }) {
+		return 0
+	}
+	since, epoch := protocol.Never, t.ID.Epoch
+	for _, a := range members {
+		if i := slices.IndexFunc(a.records, func(r record) bool { return r.id == t.ID || r.id == protocol.ID{Epoch: epoch} }); i >= 0 {
+			since = min(since, a.records[i].at)
+		}
+		marks := a.reaches[epoch.Series]
+		if i := slices.IndexFunc(marks, func(m mark) bool { return m.reach > epoch.Number }); i >= 0 && t.saved != protocol.Committed {
+			since = min(since, marks[i].at)
+		}
+	}
+	for _, s := range w.stores {
+		if i := slices.IndexFunc(s.held, func(h hold) bool { return h.ID == t.ID }); i >= 0 {
+			since = min(since, s.held[i].since)
+		}
+	}
+	return since
+}
+
+// A record says that a disk has accepted a value for a transaction, or with no digest a list for an epoch.
+type record struct {
+	id protocol.ID
+	at time.Duration
+}
+
+// A mark says that a disk knows of a series' epochs below a number.
+type mark struct {
+	reach uint32
+	at    time.Duration
+}
