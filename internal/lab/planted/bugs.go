@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // A bug is a few edits that together break one rule.
 type bug struct {
 	name, what string
@@ -11,62 +13,56 @@ type edit struct{ pkg, old, new string }
 
 const (
 	protocol = "internal/protocol"
+	quorum   = "internal/quorum"
 	log      = "internal/wal"
 	store    = "store/embedded"
 )
 
-var bugs = []bug{
+var bugs = slices.Concat(basicBugs, recoveryBugs)
+
+var basicBugs = []bug{
 	// Paxos.
 	{"answer-before-sync", "An acceptor answers before its write is on disk.", []edit{
 		{protocol, "a.unsynced = append(a.unsynced, pendingSync{index: a.written, to: to, reply: m})", "a.send(to, m)"},
 	}},
 	{"quorum-of-f", "F acceptors make a quorum.", []edit{
-		{protocol, "majority := a.cfg.Size/2 + 1", "majority := a.cfg.Size / 2"},
+		{quorum, "a.Seated > a.Size/2", "a.Seated >= a.Size/2"},
 	}},
 	{"first-vote-commits", "One prepared vote is enough to commit.", []edit{
-		{protocol, "c.prepared == 1<<len(c.parts)-1", "c.prepared != 0"},
+		{protocol, "c.prepared == c.everyService()", "c.prepared != 0"},
 	}},
 	{"promise-broken", "An acceptor accepts below the ballot that it promised.", []edit{
-		{protocol, "e.sealed() || m.Ballot.Less(e.promised(m.ID.Digest))", "e.sealed()"},
+		{protocol, "m.Ballot.Less(e.promised(m.ID.Digest)) ||", "m.Ballot.Less(e.seal) ||"},
 	}},
 	{"accepted-value-ignored", "Phase 1 ignores what was accepted before.", []edit{
-		{protocol, "votes = c.best.Votes", ""},
+		{protocol, "accepted = c.best.Votes.Outcome()", ""},
 	}},
 	{"no-takeover", "Nobody runs a ballot for a dead coordinator.", []edit{
 		{protocol, "case len(c.parts) == 0 && a.now < c.graceUntil:", "case len(c.parts) == 0:\na.yield(c, a.now+a.backOff(c))\ncase false:"},
 	}},
 
 	// Closing and expiry.
-	{"seal-ignored", "An acceptor accepts in an epoch that is being closed.", []edit{
-		{protocol, "e.sealed() || m.Ballot.Less(e.promised(m.ID.Digest))", "m.Ballot.Less(e.promised(m.ID.Digest))"},
+	{"seal-ignored", "A promise to a closer does not bind an epoch's transactions.", []edit{
+		{protocol, "return higher(e.seal, c.Promised)\n\t}\n\treturn e.seal", "return c.Promised\n}\nreturn Ballot{}"},
 	}},
 	{"lists-merged", "A closer merges an accepted list with other answers.", []edit{
-		{protocol, "if !latest.Accepted.IsZero() {", "if false {"},
+		{protocol, "if p.Accepted == latest {", "if true {"},
 	}},
 	{"list-dropped-early", "A list expires while a participant still needs it.", []edit{
 		{protocol, "a.settledBelow(s, name) <= n", "false"},
 	}},
 
 	// Disks.
-	{"blank-acceptor-votes", "An acceptor that lost its disk counts like any other.", []edit{
-		{protocol, "case m.Boot == s.Seats[from]:", "case m.Boot == s.Seats[from], !m.descendsFrom(s.Seats[from]):"},
-	}},
-	{"witnesses-ignored", "An old disk is trusted though a witness contradicts it.", []edit{
-		{protocol, "a.disk.confront(p)", "false"},
-	}},
-	{"strict-ignored", "The strict setting does nothing.", []edit{
-		{protocol, "majority && !a.cfg.Strict", "majority"},
-	}},
 	{"log-never-syncs", "The log writes a batch and does not sync it.", []edit{
 		{log, "return f.SyncData()", "return nil"},
 	}},
 
 	// Participants.
 	{"vote-before-sync", "A participant votes before its prepare is on disk.", []edit{
-		{protocol, "p.unsynced = append(p.unsynced, s)", "p.cast(s, Vote{Prepared: true})"},
+		{protocol, "p.unsynced.prepared = append(p.unsynced.prepared, s)", "p.cast(s, Vote{Prepared: true})"},
 	}},
 	{"timer-releases-lock", "A participant that hears nothing for a second aborts.", []edit{
-		{protocol, "p.askAround(&tx.route, tx.id)", "p.onDecision(Decision{ID: tx.id, Outcome: Aborted})"},
+		{protocol, "p.askAround(&tx.route, p.ask(tx))", "p.onDecision(Decision{ID: tx.id, Outcome: Aborted})"},
 	}},
 	{"store-never-syncs", "The embedded store's Sync does nothing.", []edit{
 		{store, "_, err := db.log.Sync()\n\treturn db.check(err)", "return nil"},
@@ -126,14 +122,13 @@ var bugs = []bug{
 	}},
 	{"trap3-pruned-recreated", "A late message recreates a pruned transaction.", []edit{
 		{protocol, "if s.Dropped.has(id.Epoch.Number) {\n\t\treturn Expired,", "if false {\nreturn Expired,"},
-		{protocol, "name.Number >= s.Reach || s.Closed.has(name.Number)", "name.Number >= s.Reach || s.Closed.has(name.Number) && !s.Dropped.has(name.Number)"},
+		{protocol, "case n >= s.Reach, s.Closed.has(n) &&", "case n >= s.Reach, s.Closed.has(n) && !s.Dropped.has(n) &&"},
 	}},
 	{"trap4-no-record-aborts", "An acceptor with no record of a transaction says that it aborted.", []edit{
-		{protocol, "c = a.newCoordination(e, id)", `if e.find(id.Digest) == (entry{}) {
-			a.net.Send(from.peer, Decision{ID: id, Outcome: Aborted})
-			return
+		{protocol, "c.graceUntil = a.now +", `if c.epoch.find(m.ID.Digest) == (entry{}) {
+			a.net.Send(from.peer, Decision{ID: m.ID, Outcome: Aborted})
 		}
-		c = a.newCoordination(e, id)`},
+		c.graceUntil = a.now +`},
 	}},
 	{"trap4-expired-aborts", "A client is told that an expired transaction aborted.", []edit{
 		{protocol, "d := Decision{ID: id, Outcome: Expired}", "d := Decision{ID: id, Outcome: Aborted}"},
@@ -149,7 +144,7 @@ var bugs = []bug{
 		{protocol, "a.reply(from, a.phase1b(e, m.ID))\n}", "a.send(from, a.phase1b(e, m.ID))\n}"},
 	}},
 	{"trap7-unsynced-repeat", "A repeated Phase2a is answered before the first is on disk.", []edit{
-		{protocol, "if !e.hasAccepted(m.ID.Digest, m.Ballot) {", `if e.hasAccepted(m.ID.Digest, m.Ballot) {
+		{protocol, "if accepted == Undecided {", `if accepted != Undecided {
 			a.send(from, Phase2b{m.ID, m.Ballot})
 			return
 		} else {`},

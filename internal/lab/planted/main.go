@@ -1,8 +1,8 @@
-// Command planted shows that the checks can fail. It plants one bug at a time, runs every check
-// that could meet it, and prints a table of what each found. It fails if a bug goes uncaught, if
-// one no longer applies, or if a check finds fault with the code as it is.
+// Command planted shows that the checks can fail. It plants one bug at a time, runs the checks that
+// could meet it until one does, and prints a table of what each found. It fails if a bug goes
+// uncaught, if one no longer applies, or if a check finds fault with the code as it is.
 //
-//	go run ./internal/lab/planted [-real] [-only REGEXP] [-seeds 1..200]
+//	go run ./internal/lab/planted [-all] [-real] [-only REGEXP] [-seeds 1..200]
 //
 // A bug is a text substitution that the go command's -overlay flag applies while it compiles, so
 // the product holds no trace of any.
@@ -25,7 +25,8 @@ import (
 )
 
 var (
-	withReal = flag.Bool("real", false, "run the lab on real processes too")
+	all      = flag.Bool("all", false, "run every check, even after one has caught the bug")
+	withReal = flag.Bool("real", false, "run the lab on real processes too; implies -all")
 	only     = flag.String("only", "", "plant just the bugs whose names match this `regexp`")
 	seeds    = flag.String("seeds", "1..200", "the simulator's seeds")
 	parallel = flag.Int("parallel", max(1, runtime.GOMAXPROCS(0)/2), "bugs to work on at once")
@@ -92,7 +93,7 @@ func try(ctx context.Context, root string, b bug, checks []check) (row []string,
 	}
 	for _, c := range checks {
 		cell := notRun
-		if b.name == control.name || slices.ContainsFunc(b.edits, func(e edit) bool { return slices.Contains(c.runs, e.pkg) }) {
+		if wanted := *all || *withReal || !caught(row); b.name == control.name || wanted && slices.ContainsFunc(b.edits, func(e edit) bool { return slices.Contains(c.runs, e.pkg) }) {
 			if cell, err = c.run(ctx, t); err != nil {
 				return row, fmt.Errorf("%s, %s: %w", b.name, c.name, err)
 			} else if cell == "" {
@@ -104,8 +105,12 @@ func try(ctx context.Context, root string, b bug, checks []check) (row []string,
 	return row, nil
 }
 
+func caught(row []string) bool {
+	return slices.ContainsFunc(row, func(cell string) bool { return cell != missed && cell != notRun })
+}
+
 func judge(b bug, row []string) error {
-	switch caught := slices.ContainsFunc(row, func(cell string) bool { return cell != missed && cell != notRun }); {
+	switch caught := caught(row); {
 	case b.name == control.name && caught:
 		return errors.New("a check fails with no bug planted, so its findings mean nothing")
 	case b.name != control.name && !caught:

@@ -1,0 +1,118 @@
+package main
+
+// recoveryBugs each break one of the rules by which a group outvotes a bad disk.
+var recoveryBugs = []bug{
+	// Quorums.
+	{"restarted-counts-as-seated", "A restarted acceptor counts as if it had been running all along.", []edit{
+		{protocol, "case s.Seats != nil && m.Boot == s.Seats[from]:", "case s.Seats != nil && m.holds(s.Seats[from]):"},
+	}},
+	{"blank-acceptor-votes", "An acceptor that lost its disk counts like any other.", []edit{
+		{protocol, "case s.Seats != nil && m.Boot == s.Seats[from]:", "case s.Seats != nil && (m.Boot == s.Seats[from] || a.lost(from, s)):"},
+	}},
+	{"lost-disks-count-apart", "Two disks that are known to be lost count as two.", []edit{
+		{quorum, "min(a.Lost, 1, a.Size/2)", "a.Lost"},
+	}},
+	{"lost-disk-never-counts", "A lost disk does not count even with every participant.", []edit{
+		{quorum, "return a.Majority() && a.Participants == All", "return a.Seated+a.Unseated > a.Size/2 && a.Participants == All"},
+	}},
+	{"seated-without-participant", "F+1 running acceptors finish a higher ballot with no participant.", []edit{
+		{quorum, "a.seated() && a.Participants >= Some", "a.seated()"},
+	}},
+	{"bare-with-one-participant", "A majority with a restarted member makes do with one participant.", []edit{
+		{quorum, "a.Participants == All", "a.Participants >= Some"},
+	}},
+	{"participants-skip-phase-2", "Participants promise, and are then taken to have accepted.", []edit{
+		{protocol, "answers.Participants = c.participants(value)", "if answers.Participants = c.participants(value); c.phase == accepting && c.inquiring {\nanswers.Participants = 2\n}"},
+	}},
+	{"late-boot-counts", "A phase counts a boot that began after it did.", []edit{
+		{protocol, "case m.bootNumber > t.bootsKnown:", "case false:"},
+	}},
+	{"stale-seat", "A series names only the boot that its opener last saw of an absent member.", []edit{
+		{protocol, "s.Rumoured = append(s.Rumoured, b)", ""},
+	}},
+
+	// The participants' answers, and the value that follows from them.
+	{"register-promise-ignored", "A participant's answer counts though it has promised a higher ballot.", []edit{
+		{protocol, "if ballot.Less(m.Promised) {", "if m.Promised = ballot; false {"},
+	}},
+	{"register-value-ignored", "Phase 1 ignores what the participants have accepted.", []edit{
+		{protocol, "value = c.bestReported.Outcome", ""},
+	}},
+	{"held-parts-abort", "With nothing accepted, phase 1 aborts though every part is held.", []edit{
+		{protocol, "case value == Undecided && c.allPrepared():", "case false:"},
+	}},
+	{"veto-does-not-override", "Phase 1 prefers an accepted commit to a participant's veto.", []edit{
+		{protocol, "case c.vetoed:\n\t\tvalue = Aborted", "case false:"},
+	}},
+	{"veto-counts-for-commit", "A veto counts as an answer whatever is proposed.", []edit{
+		{protocol, "o == Aborted && e.vetoed ||", "e.vetoed ||"},
+	}},
+	{"applied-counts-for-abort", "So does a part that has committed.", []edit{
+		{protocol, "o == Committed && e.applied && !e.vetoed", "e.applied && !e.vetoed"},
+	}},
+	{"forgotten-aborts", "A part below the floor is taken for one that was never prepared.", []edit{
+		{protocol, "c.forgotten = true", "c.vetoed = true"},
+	}},
+	{"forgotten-counts-in-phase-2", "A part below the floor counts as accepting any proposal.", []edit{
+		{protocol, "c.forgotten && (c.phase == promising || c.forgottenFirst):", "c.forgotten:"},
+	}},
+	{"report-before-sync", "A participant reports a veto or a register before it is on disk.", []edit{
+		{protocol, "p.unsynced.findings = append(p.unsynced.findings, finding{r, part, job.askers})", "p.report(finding{r, part, job.askers})"},
+	}},
+
+	// An abort in ballot 0.
+	{"any-no-is-final", "A \"no\" that is not a veto is proposed in ballot 0.", []edit{
+		{protocol, "case m.Vetoed:", "case !m.Prepared:"},
+	}},
+	{"ballot-0-overwritten", "An acceptor accepts a second value in ballot 0.", []edit{
+		{protocol, " || accepted != Undecided && accepted != m.Votes.Outcome()", ""},
+	}},
+
+	// Closing.
+	{"closing-by-majority", "A bare majority closes an epoch.", []edit{
+		{protocol, "case !a.answers(c.tally, e.series).Wide():", "case !a.answers(c.tally, e.series).Majority():"},
+	}},
+	{"closing-ignores-promises", "A list is accepted below a transaction's own promise.", []edit{
+		{protocol, "return higher(e.seal, e.highest)", "return e.seal"},
+	}},
+	{"list-hides-later-values", "An accepted list outranks a transaction's higher ballot.", []edit{
+		{protocol, "if higher(latest, values[c.Digest].Ballot).Less(c.Ballot) {", "if latest.IsZero() && values[c.Digest].Ballot.Less(c.Ballot) {"},
+	}},
+	{"list-not-reported", "Phase 1 of a transaction does not report an accepted list.", []edit{
+		{protocol, "if e.listed.IsZero() || p != nil && !p.Ballot.Less(e.listed) {", "if true {"},
+	}},
+	{"closing-never-outbid", "A transaction waits for a closing that cannot finish.", []edit{
+		{protocol, "return !a.hasStandIn(c) || a.canGoWide(c.epoch.series) && a.now < c.sealedUntil", "return true"},
+	}},
+	{"lost-list-stays-out", "An acceptor that lost a list never acts in that epoch again.", []edit{
+		{protocol, "s.Closed.has(n) && (!s.Missing.has(n) ||", "s.Closed.has(n) && (true ||"},
+	}},
+	{"never-shelved", "Epochs that cannot close stay in memory.", []edit{
+		{protocol, "return len(e.coordinations) == 0 && e.closing == nil &&", "return false &&"},
+	}},
+	{"shelved-epoch-forgets", "An epoch comes back from the archive without its transactions.", []edit{
+		{protocol, "a.stats.EpochsUnshelved++", "r.Transactions = nil"},
+	}},
+
+	// Rosters, and the vote deadline.
+	{"roster-unchecked", "An acceptor believes a roster that does not match the id.", []edit{
+		{protocol, " || r.ID(id.Epoch) != id", ""},
+	}},
+	{"report-for-another", "A service may report on another's part.", []edit{
+		{protocol, "if !slices.Contains(from.Services, m.Service) {\n\t\ta.misconduct.Impersonations++", "if false {"},
+	}},
+	{"unknown-epoch-ignored", "A majority that never heard of an epoch does not recover its transactions.", []edit{
+		{protocol, "e != nil || !a.unheardOf(name) {", "true {"},
+	}},
+	{"invented-epoch-pins-log", "An epoch that a hostile peer invented stays in memory and in the log.", []edit{
+		{protocol, "e.name.Number >= s.Reach && a.idle(e)", "false"},
+	}},
+	{"deadline-restarts", "The participants' wait does not count against the vote deadline.", []edit{
+		{protocol, "return Ask{tx.id, tx.roster, p.now - tx.since}", "return Ask{tx.id, tx.roster, 0}"},
+		{protocol, "s.vote.Age = s.age", ""},
+	}},
+	{"caught-up-too-soon", "The status calls an old disk caught up before its epochs have closed.", []edit{
+		{protocol, "st.EpochsBeforeRestart += s.unclosed().count()", ""},
+		{protocol, "missing = missing.plus(s.unclosed())", ""},
+	}},
+}
