@@ -220,7 +220,7 @@ func (a *Acceptor) wakeClosing(c *closing) {
 		a.write(Close1a{e.name, c.ballot}) // so that we never use this ballot again
 		a.broadcast(Close1a{e.name, c.ballot}, 0)
 	case a.advanceClosing(c):
-	case c.tally.late != 0:
+	case c.tally.void(e.series) != 0:
 		c.phase = yielding // only a new ballot can count that member
 		a.closings.set(c, a.now+choreInterval)
 	case c.phase == promising:

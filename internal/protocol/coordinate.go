@@ -336,7 +336,7 @@ func (a *Acceptor) wakeCoordination(c *coordination) {
 		a.leaveBallotZero(c)
 	case a.isMajority(c.tally.heard) && c.outdated():
 		a.yield(c, a.now+a.backOff(c))
-	case c.tally.late != 0 && c.inquiring:
+	case c.tally.void(c.epoch.series) != 0 && c.inquiring:
 		a.beginBallot(c)
 	default:
 		var m Message = Phase2a{c.id, c.proposal}

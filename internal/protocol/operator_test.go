@@ -107,3 +107,22 @@ func TestABootThatIsYoungerThanAPhaseDoesNotCountInIt(t *testing.T) {
 		t.Errorf("it proposed %+v on a promise from before the loss", m)
 	}
 }
+
+// Answers that were counted before the seats were known may come from two disks that were lost.
+func TestAnswersFromBeforeASeriesWasKnownAreNoWideQuorum(t *testing.T) {
+	b := newBench()
+	b.own().Informed = true
+	b.hear(1, 1, Standing{Version: 1, Boot: 11, Informed: true})
+	b.hear(1, 2, Standing{Version: 1, Boot: 12, Informed: true})
+	id := ID{Epoch: Epoch{Series: SeriesID(GroupID(1).Acceptor(1))<<48 | 1}}
+	c := b.newCoordination(b.adoptEpoch(id.Epoch), id)
+	b.beginBallot(c)
+	b.run()
+	first := c.proposal.Ballot
+	b.hear(1, 1, Phase1b{ID: id, Promised: first})
+	b.merge(Series{ID: id.Epoch.Series, Seats: []Boot{b.disk.boot, 1, 2}, Reach: 4})
+	b.hear(1, 2, Phase1b{ID: id, Promised: first})
+	if m, ok := took[Phase2a](b); ok {
+		t.Errorf("it proposed %+v on the word of two lost disks", m)
+	}
+}

@@ -20,12 +20,24 @@ type tally struct {
 	// So the answer of a boot that we first heard of during the phase is late, and does not count.
 	late       members
 	bootsKnown uint64 // [Acceptor.bootsKnown] when the phase began
+
+	unchecked members // answered before we knew the series' seats, which show whose disks are lost
+}
+
+// void is the answers that only a new ballot can make good.
+func (t tally) void(s *series) members {
+	if s.Seats == nil {
+		return t.late
+	}
+	return t.late | t.unchecked
 }
 
 func (a *Acceptor) newTally() tally { return tally{bootsKnown: a.bootsKnown} }
 
 func (a *Acceptor) count(t *tally, s *series, from Member) {
-	t.heard.add(from)
+	if t.heard.add(from); s.Seats == nil {
+		t.unchecked.add(from)
+	}
 	switch m := &a.group[from]; {
 	case s.Seats != nil && m.Boot == s.Seats[from]:
 		t.seated.add(from)
@@ -37,7 +49,7 @@ func (a *Acceptor) count(t *tally, s *series, from Member) {
 }
 
 func (a *Acceptor) answers(t tally, s *series) quorum.Answers {
-	counted := t.heard&^t.late | t.seated
+	counted := t.heard&^t.void(s) | t.seated
 	seated, lost := t.seated.count(), (t.lost & counted &^ t.seated).count()
 	return quorum.Answers{
 		Size: a.cfg.Size, UnknownSeries: s.Seats == nil,
