@@ -49,19 +49,27 @@ func (a *Acceptor) hasStandIn(c *coordination) bool {
 	return len(c.services) > 0 || c.first != "" && a.services[c.first].routeUnderWay(a.now, c.id) != nil
 }
 
-// inquire sends the current phase's request to each participant that has not answered it.
+// inquire sends the current phase's request to each participant that has not answered it. A repeat
+// goes to all its replicas: one cannot answer while another is still preparing the part, and only
+// that other can stop.
 func (a *Acceptor) inquire(c *coordination) {
 	if c.proposal.Ballot.IsZero() {
 		return
 	}
+	repeat := c.inquiring && a.now-c.askedAt >= retryInterval
 	c.inquiring = true
 	raise := Register{Promised: c.proposal.Ballot}
 	if c.phase == accepting {
 		raise.Accepted, raise.Outcome = c.proposal.Ballot, c.proposal.Votes.Outcome()
 	}
 	for i, name := range c.standIns() {
-		if svc := a.services[name]; svc != nil && c.reported&(1<<i) == 0 {
-			if s := svc.routeUnderWay(a.now, c.id); s != nil {
+		svc := a.services[name]
+		if svc == nil || c.reported&(1<<i) != 0 {
+			continue
+		}
+		usual := svc.routeUnderWay(a.now, c.id)
+		for _, s := range svc.sessions {
+			if s == usual || repeat && !s.suspect {
 				c.watch(s.peer)
 				a.net.Send(s.peer, Inquiry{c.id, name, raise})
 			}

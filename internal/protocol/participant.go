@@ -365,10 +365,13 @@ func (p *Participant) wake(tx *enlistment) {
 	p.fetchRoster(tx)
 }
 
-// fetchRoster asks the store for the roster of a transaction that was found there.
+// fetchRoster asks the store for the roster of a transaction that was found there. It asks
+// about every part, since a replica may have finished some.
 func (p *Participant) fetchRoster(tx *enlistment) {
-	if part := tx.shares[0].part(); tx.roster == nil && tx.outcome == Undecided && p.recovering[part] == nil {
-		p.recover(part, Register{}, 0)
+	for _, s := range tx.shares {
+		if tx.roster == nil && tx.outcome == Undecided && p.recovering[s.part()] == nil {
+			p.recover(s.part(), Register{}, 0)
+		}
 	}
 }
 

@@ -1,0 +1,40 @@
+package protocol_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// A replica cannot answer for a part while another is preparing it, or while its own connection to
+// the store is broken. Its session looks healthy all the same.
+func TestEveryReplicaIsAskedBeforeATransactionWaitsForItsService(t *testing.T) {
+	w := newWorld(3)
+	w.holds = []filter{{kinds: []string{"Vote"}}}
+	for i := range 8 { // the id picks the replica that is asked first
+		m := protocol.Submit{Nonce: protocol.Nonce{byte(i)}, Ops: []protocol.Op{{Service: "port"}, {Service: "vessel"}}}
+		m.ID = protocol.Mint(w.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
+		w.names[m.ID] = fmt.Sprint("t", i)
+		w.call(m)
+	}
+	w.run(0)
+	if held := len(w.process("vessel").store.memory.held); held != 8 {
+		t.Fatalf("%d transactions hold locks", held)
+	}
+
+	for _, name := range []string{"A", "B", "C", "client"} {
+		w.crash(w.process(name))
+	}
+	w.held, w.holds = nil, []filter{{to: []string{"replica"}, kinds: []string{"Inquiry"}}}
+	replica := w.add("replica", w.process("port").who)
+	replica.store = &store{owner: replica}
+	for _, name := range []string{"replica", "B", "C"} {
+		w.start(w.process(name))
+	}
+	w.run(5 * time.Second)
+	if held := len(w.process("vessel").store.memory.held); held > 0 {
+		t.Errorf("%d transactions still hold locks", held)
+	}
+}
