@@ -164,7 +164,7 @@ func (a *Acceptor) closeOld(s *series) {
 		}
 	}
 	wait := time.Duration(a.rank(s.ID)) * closerWait
-	if busy >= maxClosings || a.unansweredClosings() >= maxUnanswered || a.now-s.closedOneAt < wait {
+	if busy >= maxClosings || a.unansweredClosings() >= maxUnanswered || a.now-s.copiedAt < wait {
 		return
 	}
 	due := min(reached(s.stoppedAt, a.uptime()-window-wait), s.Reach)

@@ -78,6 +78,7 @@ func (a *Acceptor) onClosed(m Closed) {
 	s.fetching = s.fetching.minus(only(n))
 	if !s.Closed.has(n) || s.Missing.has(n) {
 		a.stats.ListsCopied++
+		s.copiedAt = a.now
 		a.write(m)
 	}
 }

@@ -45,7 +45,7 @@ func (a *Acceptor) apply(record Message) {
 		a.storage.PutList(r.Epoch, r.List)
 		s := a.seriesNamed(r.Epoch.Series)
 		s.Closed, s.Missing = s.Closed.plus(only(r.Epoch.Number)), s.Missing.minus(only(r.Epoch.Number))
-		s.shelved, s.closedOneAt = s.shelved.minus(only(r.Epoch.Number)), a.now
+		s.shelved = s.shelved.minus(only(r.Epoch.Number))
 		if e := a.epoch(r.Epoch); e != nil {
 			a.free(e, r.List.outcome)
 		}
@@ -77,7 +77,7 @@ func (a *Acceptor) Start(now Time, archiveLost bool) {
 
 	for _, s := range a.history {
 		assert(len(s.Seats) == a.cfg.Size || s.Reach == 0, "a series is logged before its epochs, and again before the log is trimmed")
-		s.advancedAt, s.closedOneAt = now, now
+		s.advancedAt, s.copiedAt = now, now
 		if archiveLost {
 			a.findMissing(s)
 		}

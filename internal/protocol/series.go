@@ -18,9 +18,9 @@ type series struct {
 	shelved   Ranges // open too, but in the archive
 	reshelved Ranges // those that this boot has put there, as the replay does
 
-	stoppedAt   []Mark // when ids stopped being minted
-	advancedAt  Time   // when Current last rose
-	closedOneAt Time   // when an epoch last closed here
+	stoppedAt  []Mark // when ids stopped being minted
+	advancedAt Time   // when Current last rose
+	copiedAt   Time   // when we last took in a list from another member
 
 	held      []Ranges // for each member, the lists that it has
 	fetching  Ranges   // asked for since fetchedAt
@@ -60,7 +60,7 @@ func (a *Acceptor) seriesNamed(id SeriesID) *series {
 	s := a.series[id]
 	if s == nil {
 		s = &series{
-			Series: Series{ID: id}, advancedAt: a.now, closedOneAt: a.now,
+			Series: Series{ID: id}, advancedAt: a.now, copiedAt: a.now,
 			held: make([]Ranges, a.cfg.Size), expiry: newExpiry(),
 		}
 		a.series[id] = s

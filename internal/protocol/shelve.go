@@ -9,15 +9,22 @@ import (
 // hours. So an epoch that is overdue is shelved: its state moves from memory and the log to the
 // archive, and comes back when somebody asks. No other party can tell the difference.
 
-// shelveAfter is how long an overdue epoch stays in memory after it was last used.
-const shelveAfter = time.Second
+const (
+	// shelveAfter is how long an overdue epoch stays in memory after it was last used.
+	shelveAfter = time.Second
+
+	// closingBacklog is how much longer it stays if it could be closed. After a long cut the newest
+	// epochs wait their turn for minutes.
+	closingBacklog = 20 * time.Second
+)
 
 // shelveOld shelves one epoch of a series, if one is overdue.
 func (a *Acceptor) shelveOld(s *series) {
 	due := reached(s.stoppedAt, a.uptime()-a.cfg.Epochs.SubmitWindow)
 	stuck := !a.canGoWide(s)
 	if i := slices.IndexFunc(s.open, func(e *epoch) bool {
-		return e.name.Number < due && (stuck || e.wasShelved) && a.idle(e)
+		backlogged := a.now-e.usedAt >= a.cfg.Epochs.SubmitWindow+closingBacklog
+		return e.name.Number < due && (stuck || backlogged || e.wasShelved) && a.idle(e)
 	}); i >= 0 {
 		a.shelve(s.open[i])
 	}

@@ -13,6 +13,7 @@ import (
 type world struct {
 	now       protocol.Time
 	size      int
+	epochs    protocol.EpochConfig
 	services  []string
 	processes []*process
 	rand      *rand.Rand
@@ -101,11 +102,9 @@ func (w *world) process(name string) *process {
 func (w *world) start(p *process) {
 	switch p.who.Role {
 	case protocol.RoleAcceptor:
-		epochs := protocol.DefaultEpochs
-		epochs.Length, epochs.SubmitWindow = 2*time.Second, 20*time.Second
 		a := protocol.NewAcceptor(protocol.AcceptorConfig{
 			Self: p.who.Member, Size: w.size, Services: w.services,
-			VoteDeadline: 3 * time.Second, Retention: time.Minute, Epochs: epochs, Rand: w.rand,
+			VoteDeadline: 3 * time.Second, Retention: time.Minute, Epochs: w.epochs, Rand: w.rand,
 		}, p, p.log)
 		p.log.replay(a)
 		a.Start(w.now, p.log.archiveLost)
@@ -169,7 +168,10 @@ func (w *world) disconnect(l *link) {
 // run lets time pass.
 func (w *world) run(d time.Duration) {
 	for end := w.now + d; ; {
-		for w.turn() {
+		for turns := 0; w.turn(); turns++ {
+			if turns == 10_000 {
+				panic("the machines keep each other busy, and no time passes")
+			}
 		}
 		if w.now == end {
 			return
