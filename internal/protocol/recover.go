@@ -283,8 +283,9 @@ func (a *Acceptor) proposeValue(c *coordination, value Outcome) {
 	}
 	if value == Committed && len(c.services) == 0 && !c.exists() {
 		// It came from a list that may not have been chosen. A commit must then name its services,
-		// or the list that is chosen could leave them out.
-		a.probe(c)
+		// or the list that is chosen could leave them out. So the closing gets another turn.
+		c.sealedUntil = 0
+		a.yield(c, a.now+a.backOff(c))
 		return
 	}
 	c.forgottenFirst = c.forgotten
