@@ -262,6 +262,17 @@ func (a *Acceptor) leave(c *coordination) {
 	}
 }
 
+// makeRoom turns a transaction that has waited too long for a participant's answer into a recovery.
+// That may last until the service is started again, and must not keep new transactions out.
+func (a *Acceptor) makeRoom(c *coordination) {
+	if c.payer == nil || a.now-c.askedAt < OutageAfter {
+		return
+	}
+	a.leave(c)
+	c.reservation, c.payer, c.parts = reservation{asker: c.payer}, nil, nil
+	a.reserve(c.reservation, +1)
+}
+
 // charge adds a transaction to its submitter's part of each pool, or takes it off.
 func (a *Acceptor) charge(c *coordination, sign int) {
 	acct := c.payer

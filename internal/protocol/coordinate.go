@@ -346,6 +346,7 @@ func (a *Acceptor) wakeCoordination(c *coordination) {
 		a.broadcast(m, a.noUseAsking(c))
 		if a.isMajority(c.tally.heard) {
 			a.inquire(c)
+			a.makeRoom(c)
 		}
 		a.coordinations.set(c, a.now+a.backOff(c))
 	}

@@ -43,7 +43,7 @@ type recoveries struct {
 // A reservation is what a recovery holds of its asker's account.
 type reservation struct {
 	asker  *account // nil if the transaction was submitted
-	weight int
+	weight int      // 0 if it was submitted and has become a recovery; see [Acceptor.makeRoom]
 	bare   bool
 }
 
@@ -148,8 +148,8 @@ func (a *Acceptor) chargeRecovery(c *coordination) {
 		return
 	}
 	a.reserve(c.reservation, -1)
-	if len(c.parts) > 0 {
-		return // it was submitted again, and admitted
+	if len(c.parts) > 0 || c.weight == 0 {
+		return // it was admitted, as a new transaction is
 	}
 	if c.proposal.Ballot.Owner == a.disk.boot {
 		acct.ballots.spend(a.now, ballotRate, weigh(c.services))

@@ -108,3 +108,21 @@ func (g *group) wantOffender(at int, holder string) {
 		g.Errorf("the status has %+v and %+v, and should blame %s alone", st.Offenders, r, holder)
 	}
 }
+
+// While an acceptor is away, a transaction cannot be aborted without one of its services.
+func TestTransactionsThatWaitForDeadServicesLeaveRoomForOthers(t *testing.T) {
+	g := newGroup(t, production)
+	g.crash(2)
+	g.service(0, "yard", "yard").willing()
+	dead, web := g.service(0, "dead", services[3:7]...), g.client(0, "web")
+	for i := range 2000 {
+		web.submit(services[3+i%4])
+	}
+	g.run(10 * ms)
+	dead.leave()
+	g.run(3 * time.Second)
+	web.mustCommit(100, "yard")
+	if g.run(10 * time.Second); g.members[0].Status().InFlight > 0 {
+		t.Errorf("%d are still pending, though nobody asks about them", g.members[0].Status().InFlight)
+	}
+}
