@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // An epoch is an acceptor's state for the transactions of one epoch that is not closed here.
 //
@@ -83,14 +86,18 @@ func (a *Acceptor) adoptEpoch(name Epoch) *epoch {
 	if e := a.openEpoch(name); e != nil || !a.unheardOf(name) {
 		return e
 	}
+	s := a.seriesNamed(name.Series)
+	if s.shelved.has(name.Number) {
+		return nil // the archive has lost it
+	}
 	a.stats.EpochsAdopted++
-	return a.newEpoch(a.seriesNamed(name.Series), name)
+	return a.newEpoch(s, name)
 }
 
-// unheardOf reports whether an epoch could be one of our group's that we have not been told of.
+// unheardOf reports whether an epoch could be one of our group's that no member has told us of.
 func (a *Acceptor) unheardOf(name Epoch) bool {
 	s, n := a.series[name.Series], name.Number
-	return !a.inherited(name.Series) && n < maxReach+reachStep && (s == nil || n >= s.Reach && !s.Closed.has(n) && !s.shelved.has(n))
+	return !a.inherited(name.Series) && n < maxReach+reachStep && (s == nil || n >= s.Reach && !s.Closed.has(n))
 }
 
 // forget removes an epoch's state from memory.
@@ -185,8 +192,9 @@ func (e *epoch) acceptedIn(d Digest, b Ballot) Outcome {
 // accepted returns the proposal accepted in the highest ballot, on its own or in a list, or nil.
 func (e *epoch) accepted(d Digest) *Proposal {
 	p := e.contestedProposal(d)
-	if en := e.find(d); p == nil && en.rosterSize > 0 {
-		p = &Proposal{Votes: Votes{Services: make([]string, en.rosterSize)}}
+	if en := e.find(d); en.rosterSize > 0 && (p == nil || len(p.Votes.Services) == 0) {
+		p = new(*cmp.Or(p, &Proposal{})) // with no other, a commit in ballot 0
+		p.Votes.Services = make([]string, en.rosterSize)
 		for i := range p.Votes.Services {
 			p.Votes.Services[i] = e.services[e.rosters[int(en.rosterFrom)+i]]
 		}

@@ -107,6 +107,7 @@ func (e *epoch) record() EpochRecord {
 
 // maxDetailBytes keeps an epoch's record within what the log takes. The detail of an abort is its
 // reason and its services' names, which a client or a service chooses, and no outcome depends on.
+// That of a commit is its services' names, which the transaction's roster gives again.
 const maxDetailBytes = 4 << 20
 
 func (c *Contest) detailBytes() int {
@@ -122,8 +123,8 @@ func (c *Contest) detailBytes() int {
 
 func (c *Contest) dropDetail() {
 	c.Why = Why{Cause: c.Why.Cause}
-	if p := c.Accepted; p != nil && p.Votes.Outcome() == Aborted {
-		c.Accepted = &Proposal{p.Ballot, Votes{Aborted: ^uint64(0), Why: Why{Cause: p.Votes.Why.Cause}}}
+	if p := c.Accepted; p != nil {
+		c.Accepted = &Proposal{p.Ballot, Votes{Aborted: p.Votes.Aborted, Why: Why{Cause: p.Votes.Why.Cause}}}
 	}
 }
 

@@ -1,7 +1,9 @@
 package hostile
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -297,5 +299,56 @@ func TestARosterInAReportNobodyAskedForCausesNoVeto(t *testing.T) {
 	}
 	if got := rogue.lookUp(ask.ID); got != protocol.Aborted || len(yard.vetoed) > 0 {
 		t.Errorf("it is %v, and the yard has %d vetoes", got, len(yard.vetoed))
+	}
+}
+
+func TestShelvingInventedEpochsMakesNoRoomForMore(t *testing.T) {
+	s := production
+	s.epochs.LogRecords = 1 // so that a checkpoint shelves whatever is idle
+	g := newGroup(t, s)
+	g.blackout()
+	rogue := g.service(0, "rogue", "rogue")
+	for round := range 3 {
+		for i := range 100 {
+			rogue.say(g.askAbout(protocol.Epoch{Series: protocol.SeriesID(1 + 100*round + i)}, "rogue"))
+		}
+		g.run(8 * time.Second)
+		g.members[0].Checkpoint(g.now)
+		g.run(time.Second)
+	}
+	if st := g.members[0].Stats(); st.EpochsAdopted != 64 || st.EpochsShelved == 0 {
+		t.Errorf("%d epochs were opened, and %d shelved", st.EpochsAdopted, st.EpochsShelved)
+	}
+}
+
+func TestAnEpochFullOfRecoveredCommitsStillFitsInTheLog(t *testing.T) {
+	g := newGroup(t, production)
+	e, names := g.blackout(), make([]string, protocol.MaxServices)
+	for i := range names {
+		names[i] = fmt.Sprintf("%0*d", protocol.MaxNameBytes, i)
+	}
+	rogue := g.service(0, "rogue", names...)
+	rogue.react = func(m protocol.Message) {
+		if q, ok := m.(protocol.Inquiry); ok {
+			rogue.say(protocol.Report{ID: q.ID, Service: q.Service, State: protocol.PartHeld, Register: q.Raise})
+		}
+	}
+	var last protocol.Ask
+	for range 45 {
+		for range 100 {
+			last = g.askAbout(e, names...)
+			rogue.say(last)
+		}
+		g.run(time.Second)
+	}
+	g.run(30 * time.Second)
+	if n := len(g.members[1].shelved[e].Transactions); n < 4200 {
+		t.Fatalf("the epoch was shelved with %d transactions", n)
+	}
+	g.start(1)
+	g.run(100 * ms)
+	g.client(1, "web").lookUp(last.ID) // which brings the epoch back
+	if p := g.members[1].Inspect(last.ID).Accepted; p == nil || !slices.Equal(p.Votes.Services, names) {
+		t.Errorf("of the last of them it has accepted %+v", p)
 	}
 }
