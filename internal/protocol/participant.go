@@ -70,6 +70,10 @@ type enlistment struct {
 	since   Time
 	outcome Outcome
 	shares  []*share
+
+	// Nearly always there is one share, and then all of this is one allocation.
+	first     share
+	onlyFirst [1]*share
 }
 
 // A share is one service's part in it.
@@ -157,7 +161,13 @@ func (p *Participant) add(part Part, state shareState) *share {
 		p.pending[part.ID] = tx
 		p.schedule.set(tx, p.now+askInterval)
 	}
-	s := &share{tx: tx, service: part.Service, state: state}
+	s := &tx.first
+	if s.tx == nil {
+		tx.shares = tx.onlyFirst[:0]
+	} else {
+		s = new(share)
+	}
+	*s = share{tx: tx, service: part.Service, state: state}
 	tx.shares = append(tx.shares, s)
 	return s
 }
@@ -293,7 +303,7 @@ func (p *Participant) onDecision(m Decision) {
 		tx.outcome = Aborted
 	}
 	p.moveTo(&tx.route, nobody)
-	for _, s := range slices.Clone(tx.shares) {
+	for _, s := range tx.shares {
 		if s.state == waiting {
 			p.finish(s)
 		} else if s.state == preparing {

@@ -12,10 +12,12 @@ import (
 const (
 	formatVersion = 2
 
-	checkpointEvery  = 100 * time.Millisecond // often, so that each is a few milliseconds' work
-	flushBytes       = 8 << 20                // of log between flushes of the tables: what Open replays
-	flushCheckpoints = 600                    // at most between flushes, since a sync takes a block of log however little it holds
-	backlogFlushes   = 8                      // new work waits when the tables are this many flushes behind
+	maintainEvery    = 100 * time.Millisecond // as the log asks, while there is work
+	checkpointRounds = 5                      // of those to a checkpoint: the fewer checkpoints, the more changes of a hot row each absorbs
+	checkpointEvery  = checkpointRounds * maintainEvery
+	flushBytes       = 8 << 20 // of log between flushes of the tables: what Open replays
+	flushCheckpoints = 120     // at most between flushes, since a sync takes a block of log however little it holds
+	backlogFlushes   = 8       // new work waits when the tables are this many flushes behind
 )
 
 // A checkpoint is the net effect on the tables of a run of log records. It is filled as they are
@@ -132,6 +134,7 @@ type flushing struct {
 // work sets its timer, so an idle store never wakes.
 func (db *DB) maintain() {
 	var f flushing
+	round := 0
 	for {
 		var err error
 		select {
@@ -144,9 +147,15 @@ func (db *DB) maintain() {
 				err = db.log.Trim(f.through + 1)
 			}
 			db.backlog.Add(-int64(f.logBytes))
-			f = flushing{}
+			f, round = flushing{}, checkpointRounds
 			db.checkpointDue.Reset(0) // to free the log, and to see whether another flush is due
 		case <-db.checkpointDue.C:
+			if round++; round < checkpointRounds && db.backlog.Load() < int64(db.flushBytes) {
+				err = db.log.Maintain()
+				db.checkpointDue.Reset(maintainEvery)
+				break
+			}
+			round = 0
 			db.checkpointSet.Store(false)
 			if _, err = db.writeBehind(); err == nil {
 				err = db.log.Maintain()
@@ -198,7 +207,7 @@ func (db *DB) awaitRoom(ctx context.Context) error {
 			return ctx.Err()
 		case <-db.life.Done():
 			return db.err()
-		case <-time.After(checkpointEvery / 10):
+		case <-time.After(maintainEvery / 10):
 		}
 	}
 	return nil

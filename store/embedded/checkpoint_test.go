@@ -100,7 +100,7 @@ func TestReadingTheLedgerOftenHoldsNoWorkBack(t *testing.T) {
 			for _, err := range db.Ledger(0) {
 				check(t, err)
 			}
-			time.Sleep(checkpointEvery / 2)
+			time.Sleep(maintainEvery / 2)
 		}
 	})
 }

@@ -102,7 +102,7 @@ func Open(dir string, handler Handler, opts ...Option) (*DB, error) {
 	db := &DB{
 		census:        newCensus(),
 		handler:       handler,
-		checkpointDue: time.NewTimer(checkpointEvery),
+		checkpointDue: time.NewTimer(maintainEvery),
 		flushBytes:    s.flushBytes,
 		rows:          rows{byName: map[string]*row{}, budget: s.cacheBytes},
 		handling:      map[keelwright.Part]*Tx{},

@@ -184,7 +184,7 @@ func (db *DB) append(record []byte) { db.logged(db.log.Append(record), record) }
 
 func (db *DB) logged(index uint64, record []byte) {
 	if !db.checkpointSet.Swap(true) {
-		db.checkpointDue.Reset(checkpointEvery)
+		db.checkpointDue.Reset(maintainEvery)
 	}
 	db.pending.through = index
 	db.pending.logBytes += len(record)
