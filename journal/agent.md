@@ -67,6 +67,7 @@ an abort once, with a load average of 140 on 32 cores, and 420 more such steps d
 not kept, but stopping the coordinator just after the kill gives the same: for 20, 50 or 150 ms the
 booking committed, and for 400 ms it aborted with the killed service unreachable. A successor asks for
 the votes again, and a dead service cannot give its own. The same 400 ms with nobody killed committed.
-So a step still fails on any abort, unless an acceptor other than the coordinator began a ballot. Then
-the abort is checked against the books and the case is staged anew, at most twice: each victim must
-still see a commit.
+For a while a step was staged anew, up to twice, if another acceptor had begun a ballot. But that
+took the system's own word for the excuse, and so let through an acceptor that takes over and aborts
+for no reason. The steps demand a commit at the first try again. On a machine that stops the
+coordinator for 400 ms at just that moment they can still fail, and the failure prints the cause.

@@ -74,45 +74,19 @@ func TestHarborline(t *testing.T) {
 
 	for _, victim := range []string{"vessel", "billing", "customs", "customs-agent", "yard", "yard-agent", "desk-agent"} {
 		step(victim+" is killed between the votes and the outcome", func(t *testing.T) {
-			for try := 1; !h.killAfterVoting(t, victim, fmt.Sprint("gate-", victim, "-", try)); try++ {
-				if try == 3 {
-					t.Fatal("the coordinator never kept the booking")
-				}
-				h.checkBooks(t)
+			gate := "gate-" + victim
+			resume := h.gate(t, gate)
+			b, id := h.stall(t, append(slices.Clone(services), gate))
+			h.processes[victim].Kill()
+			resume()
+			if victim != "desk-agent" { // the outcome does not wait for the victim
+				h.want(t, b, id, pb.Answer_ANSWER_COMMITTED)
 			}
+			check(t, h.start(victim))
+			h.want(t, b, id, pb.Answer_ANSWER_COMMITTED)
 		})
 	}
 	step("each process is killed under load", h.underLoad)
-}
-
-// killAfterVoting demands a commit from the coordinator that has the victim's vote. If that one
-// stalls, another takes over, cannot get the vote again, and rightly aborts. Only then, shown by
-// the other's ballot, does it report false: the case has not been staged.
-func (h *trial) killAfterVoting(t *testing.T, victim, gate string) (staged bool) {
-	resume := h.gate(t, gate)
-	before := h.ballots(t)
-	b, id := h.stall(t, append(slices.Clone(services), gate))
-	h.processes[victim].Kill()
-	resume()
-	if victim == "desk-agent" { // only for this one does the answer wait
-		check(t, h.start(victim))
-	}
-	r, err := h.finish(t.Context(), b, id)
-	want := pb.Answer_ANSWER_COMMITTED
-	for acceptor, n := range h.ballots(t) {
-		if r.GetAnswer() == pb.Answer_ANSWER_ABORTED && acceptor != h.coordinator && n > before[acceptor] {
-			t.Logf("acceptor %d took %s over from %d", acceptor, b.Name, h.coordinator)
-			want = pb.Answer_ANSWER_ABORTED
-		}
-	}
-	if r.GetAnswer() != want {
-		t.Fatalf("told %v, %v, want %v\nthe first answer: %s", r, err, want, <-h.first)
-	}
-	if victim != "desk-agent" {
-		check(t, h.start(victim))
-	}
-	h.want(t, b, id, want)
-	return want == pb.Answer_ANSWER_COMMITTED
 }
 
 // The next two pause a service of the harbor. Each needs a new one, since a coordinator that has

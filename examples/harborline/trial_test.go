@@ -21,12 +21,11 @@ import (
 // A trial is a harbor, and what its desk has been told.
 type trial struct {
 	*harbor
-	first       <-chan string // the answer to the stalled submit, which alone has the cause of an abort
-	coordinator uint16        // of the stalled submit
-	listen      string
-	bookings    atomic.Int64
-	mu          sync.Mutex
-	committed   []string
+	first     <-chan string // the answer to the stalled submit, which alone has the cause of an abort
+	listen    string
+	bookings  atomic.Int64
+	mu        sync.Mutex
+	committed []string
 }
 
 func newTrial(t *testing.T) *trial {
@@ -97,25 +96,12 @@ func (h *trial) stall(t *testing.T, services []string) (b booking, id string) {
 		}
 		for _, a := range h.cluster.Inspector.Transaction(t.Context(), must(keelwright.ParseID(id))) {
 			if a.View != nil && len(slices.DeleteFunc(a.View.Votes, func(v admin.Vote) bool { return v.Vote != "prepared" })) == len(services)-1 {
-				h.coordinator = a.Acceptor
 				return nil
 			}
 		}
 		return fmt.Errorf("no acceptor has the other services' votes on %s", id)
 	}))
 	return b, id
-}
-
-// ballots is how many ballots above 0 each acceptor has begun.
-func (h *trial) ballots(t *testing.T) map[uint16]uint64 {
-	counts := map[uint16]uint64{}
-	for _, a := range h.cluster.Inspector.Status(t.Context()) {
-		if a.View == nil {
-			t.Fatalf("acceptor %d: %s", a.Acceptor, a.Error)
-		}
-		counts[a.Acceptor] = a.View.Ballots
-	}
-	return counts
 }
 
 func (h *trial) want(t *testing.T, b booking, id string, want pb.Answer) {
