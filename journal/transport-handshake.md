@@ -19,7 +19,7 @@ binding to certificates. These were weighed, not measured.
 
 ## Limits
 
-An idle dialer learns of a quick restart only at its next keepalive, up to 400 ms later (see simulator.md). One that has something to
+An idle dialer learns of a quick restart only at its next keepalive, up to a second later. (It was 400 ms while restarted acceptors waited for witnesses.) One that has something to
 send, or whose keepalive fell in the outage, reconnects within 100 ms (`TestRestartedListenerIsNoticed`).
 
 That is with few sessions. A process with many [repeats a keepalive at leisure](idle-sessions.md), so each loss costs that much: at first

@@ -99,15 +99,15 @@ func TestUnansweredKeepalivesAndHandshakesAreRepeatedAtLeisure(t *testing.T) {
 	}
 }
 
-func TestIdleSessionsFindARestartedListenerWithinASecond(t *testing.T) {
+func TestIdleSessionsFindARestartedListenerAtTheirNextKeepalive(t *testing.T) {
 	const peers = 60
 	n := newNetwork(1, netfault.Conditions{})
 	for range peers - 1 {
 		n.dialer.Dial(n.listener.addr, listenerName)
 	}
-	n.run(time.Second)
+	n.run(1100 * ms) // just after a keepalive
 	n.listener.boot()
-	n.await(t, "new sessions", 500*ms, func() bool { return n.dialer.connects == 2*peers })
+	n.await(t, "new sessions", time.Second, func() bool { return n.dialer.connects == 2*peers })
 }
 
 // A crowded listener repeats its first packet at leisure, but a dialer that still asks is answered.

@@ -111,7 +111,7 @@ func TestCleanBusyLinkWastesNothing(t *testing.T) {
 func TestIdleSessionIsCheapAndLasts(t *testing.T) {
 	n := connected(t, 1, netfault.Conditions{})
 	n.run(time.Minute)
-	if sent := n.dialer.Stats().PacketsSent + n.listener.Stats().PacketsSent; sent > 2*150+10 { // a ping and its answer every 400 ms
+	if sent := n.dialer.Stats().PacketsSent + n.listener.Stats().PacketsSent; sent > 2*60+10 {
 		t.Errorf("%d packets in an idle minute", sent)
 	}
 	n.set(hostile)

@@ -9,8 +9,8 @@ import (
 // keepalive is how long a dialer lets a session idle before it pings. The
 // listener waits half as long again, so normally only one end does. It is also
 // how late an idle dialer can be in finding a restarted listener, plus a leisure
-// for each loss, and the guarantee allows only five seconds to release a lock.
-const keepalive = 400 * time.Millisecond
+// for each loss.
+const keepalive = time.Second
 
 var (
 	errClosed       = errors.New("closed")
