@@ -22,6 +22,18 @@ Only the last was built. The same 750 processes then started in about 25 s, and 
 **Our first cap was too generous.** At 250 ms, a review found that it could miss P4, and made witnesses late; the figures are in
 [the handshake's entry](transport-handshake.md#limits). At 100 ms (`e384f05`) neither shows, and all 1,260 processes still start in about 30 s.
 
+**That cap also doubled what 60 silent peers are sent,** and the test's limit was raised from 300 packets a second to 650 to let it pass. The limit is 300 again. The gap now
+grows beyond 100 ms, up to 210, only when more than 28 peers are silent at once, and never for a dial that has had a session, since locks may be waiting for that one.
+These are from virtual time. The connections are the slowest of 500, among 58 dials that stay unanswered, with 20% loss in runs of four.
+
+| | packets in 2 s to 60 silent peers, on first dialling | seconds to connect after a cut | seconds to connect after a start |
+| --- | --: | --: | --: |
+| a cap of about 100 ms | 1,260 | 2.0 | not measured |
+| **210 ms while dozens are silent** | at most 600 | 2.0 | 4.3 |
+
+So the price is paid by a process that starts while some thirty of its acceptors are out of reach. No way round that was found: it cannot tell which of
+them will answer, and a run of losses that is counted in packets is outlasted only by sending.
+
 ## Smaller things
 
 - A keepalive is acknowledged at once. No reply will come for the acknowledgement to ride in, so waiting only cost a second wake-up.
@@ -29,5 +41,5 @@ Only the last was built. The same 750 processes then started in about 25 s, and 
   seemed to take a p99 of 29 ms to 21 on separate machines, but the next run showed that the machines varied by as much.
 - A session's loss is the mean of its first packets, and not a slow climb from zero (`e35a63c`). One that carries a few
   messages a second used to go without spare copies for its first several seconds. This was not measured alone.
-- The lab gives a service process one thread when there are more than two processes for each core (`073ba9b`). With 400 on one machine, at 5,000 bookings a
+- The lab used to give a service process one thread when there are more than two processes for each core (`073ba9b`). With 400 on one machine, at 5,000 bookings a
   second, the p99 was 56 and 67 ms, against 154 and 250 with four threads.

@@ -33,7 +33,8 @@ type dial struct {
 	attempt  *exchange
 	keys     *Keys // the attempt's, until the listener confirms it
 	retryAt  time.Duration
-	failures int // since the last session
+	failures int  // since the last session
+	redial   bool // there has been a session
 }
 
 // A Call is a dial, as its owner holds it. The zero Call is one that has been hung up.
@@ -165,7 +166,9 @@ func (d *dial) fail(now time.Duration, err error) {
 	d.failures++
 }
 
-func (d *dial) sessionEnded(now time.Duration) { d.session, d.retryAt = nil, now+minRedialGap }
+func (d *dial) sessionEnded(now time.Duration) {
+	d.session, d.redial, d.retryAt = nil, true, now+minRedialGap
+}
 
 func (d *dial) abandon() {
 	if d.attempt != nil {

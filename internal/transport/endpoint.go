@@ -31,6 +31,7 @@ type Endpoint struct {
 	byPeer   map[Peer]*session
 	byID     map[sessionID]*session
 	timers   sessionHeap
+	silent   int        // sessions with a probe that is unanswered
 	dirty    []*session // may have something to send
 	ended    []*session // the Handler has yet to hear
 	notified bool       // the Handler was called during this Flush
@@ -329,7 +330,11 @@ func (e *Endpoint) tickHandshakes(now time.Duration) (next time.Duration) {
 		if d.answered() { // listeners that are out of reach must not slow the way to one that is not
 			peers = answered
 		}
-		next = min(next, d.tick(now, leisure(peers)))
+		silent := peers
+		if d.redial { // locks may be waiting for it
+			silent = 0
+		}
+		next = min(next, d.tick(now, leisure(peers, silent)))
 	}
 	return next
 }
@@ -351,6 +356,7 @@ func (e *Endpoint) end(s *session, why error) {
 		return
 	}
 	s.over = why
+	s.endSilence(0)
 	if why == errBacklog || why == errAccount {
 		e.stats.Overflowed++
 	}

@@ -76,7 +76,7 @@ func TestALongHandshakeStepDoesNotHoldUpTheLoop(t *testing.T) {
 
 // A listener that is too busy to answer must not be sent more for it.
 func TestUnansweredKeepalivesAndHandshakesAreRepeatedAtLeisure(t *testing.T) {
-	const peers, mostPerSecond = 60, 650
+	const peers, mostPerSecond = 60, 300
 	for name, sessionsFirst := range map[string]bool{"keepalives": true, "handshakes": false} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(1, netfault.Conditions{})
@@ -133,4 +133,34 @@ func TestUnreachableListenersDoNotSlowAHandshakeThatIsUnderWay(t *testing.T) {
 	n.run(5 * ms)
 	n.listener.link.Cut = false
 	n.await(t, "a session", 30*ms, n.up)
+}
+
+// A run of losses is counted in packets here, so the slower a dial repeats, the longer the run lasts.
+func TestADialAmongManySilentOnesOutlastsRunsOfLosses(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		redial bool
+		limit  time.Duration
+	}{
+		{"after a cut", true, 2500 * ms},
+		{"after a start", false, 5 * time.Second},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			var worst time.Duration
+			for seed := range uint64(500) {
+				n := newNetwork(seed, netfault.Conditions{Cut: !c.redial})
+				for port := range uint16(58) {
+					n.dialer.Dial(netip.AddrPortFrom(netip.MustParseAddr("10.9.9.9"), port+1), listenerName)
+				}
+				n.run(10 * ms)
+				n.set(netfault.Conditions{Cut: true})
+				n.await(t, "both ends to give up", 5*time.Second, func() bool { return n.dialer.peer == 0 && n.listener.peer == 0 })
+				n.set(netfault.Conditions{Loss: 0.2, LossBurst: 4})
+				healed := n.now
+				n.await(t, "a session", c.limit, n.up)
+				worst = max(worst, n.now-healed)
+			}
+			t.Log("the slowest took", worst)
+		})
+	}
 }

@@ -141,8 +141,15 @@ func (s *session) acknowledge(now time.Duration, h *frameHeader) {
 		}
 	}
 	s.patience.note(now, &s.silence)
-	s.silence = silence{since: now}
+	s.endSilence(now)
 	s.setSuspect(now, false)
+}
+
+func (s *session) endSilence(now time.Duration) {
+	if s.silence.probes > 0 {
+		s.e.silent--
+	}
+	s.silence = silence{since: now}
 }
 
 func (s *session) setSuspect(now time.Duration, suspect bool) {
@@ -169,7 +176,9 @@ func (s *session) tick(now time.Duration) error {
 	if s.silence.suspicious(now, &s.rtt) && now-s.silence.since >= s.patience.at(now) {
 		s.setSuspect(now, true)
 	}
-	s.silence.probes++
+	if s.silence.probes++; s.silence.probes == 1 {
+		s.e.silent++
+	}
 	s.silence.lastProbe = now
 	s.probeDue = true
 	s.waitingLane().presumeLost()
@@ -198,7 +207,7 @@ func (s *session) probeAt() time.Duration {
 	if s.hurried() {
 		return next
 	}
-	return max(next, sentAt+leisure(len(s.e.byPeer)))
+	return max(next, sentAt+leisure(len(s.e.byPeer), s.e.silent))
 }
 
 // hurried reports whether silence is worth probing quickly. It is not if only a keepalive

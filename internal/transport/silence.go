@@ -22,13 +22,17 @@ const (
 	leisurePerPeer = 5 * time.Millisecond
 	// Any longer, and a run of losses could outlast the five seconds in which locks must be released.
 	maxLeisure = 100 * time.Millisecond
+
+	// When dozens of peers are silent at once, these hold the repeats to 300 a second, for up to 60 peers.
+	leisurePerSilentPeer = 3500 * time.Microsecond
+	maxSilentLeisure     = 60 * leisurePerSilentPeer
 )
 
-// leisure is the least gap before repeating a packet that no message waits for, a
-// keepalive or a handshake's, when so many peers may be sent one. It bounds their sum.
+// leisure is the least gap before repeating a packet that no message waits for, a keepalive or a
+// handshake's, when so many peers may be sent one and so many of them are silent. It bounds their sum.
 // Otherwise a busy listener that is late in answering is sent more, and is later still.
-func leisure(peers int) time.Duration {
-	return min(time.Duration(peers)*leisurePerPeer, maxLeisure)
+func leisure(peers, silent int) time.Duration {
+	return max(min(time.Duration(peers)*leisurePerPeer, maxLeisure), min(time.Duration(silent)*leisurePerSilentPeer, maxSilentLeisure))
 }
 
 // silence tracks a wait for acknowledgements. Its verdicts need unanswered

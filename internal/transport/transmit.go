@@ -20,7 +20,7 @@ const (
 // those a bare acknowledgement.
 func (s *session) transmit(now time.Duration, emit emitFunc) {
 	if s.waitingLane() == nil {
-		s.silence = silence{since: now}
+		s.endSilence(now)
 	}
 	for l := range laneCount {
 		s.out[l].date(now)
