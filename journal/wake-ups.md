@@ -52,7 +52,7 @@ consecutive runs:
 
 This comes of putting 19 logs on one disk, which only the lab does. So the lab, not the product, now keeps off such a core,
 for every system that it runs, and says so (`5b22044`; `--all-cores` undoes it). **The p99 that we publish depends on it.**
-It probably explains much of the tail in the first table, too.
+It probably explains much of the tail in the first table, too. (The lab has [since stopped pinning](modelled-disks.md), because a user would not.)
 
 ## Tried, and left out
 
