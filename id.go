@@ -7,9 +7,9 @@ import (
 	"strings"
 )
 
-// An ID names a transaction and certifies it: it is the name of an [Epoch] (12 bytes, big-endian)
-// and a digest of the transaction's services and payloads (16 bytes), so one ID never means
-// two things.
+// An ID names a transaction and certifies it. It is the name of an [Epoch] (12 bytes, big-endian),
+// a hash of the transaction's services and payloads (12 bytes), and a checksum of its first
+// service's name (4 bytes). Nobody can make a second transaction with the ID of somebody else's.
 type ID [28]byte
 
 // An Epoch is a short run of transactions that the acceptors prune together. Only a [Store]
