@@ -54,6 +54,10 @@ One acceptor in virtual time, with 400 services and five to a transaction, took 
 at best of nine runs each; the medians were 5.93 and 5.83. That leaves out the node's part. Short runs of `peak`, `overload` and `blackout-old`
 rationed nothing in the protocol, but the machine was too busy for their speeds to mean anything.
 
+The worst honest case for the turn's allowance is `overload` with one credential for all the clients and one for all the
+services. In three short runs of that, under 1% of envelopes had to wait for a later turn. They committed 240,342, 189,167 and
+240,102, against 225,871, 157,653 and 212,295 in the runs between them with no allowance, on the same busy machine.
+
 ## What it does not stop
 
 The stateful fuzz test first required that no outcome ever change, whatever a service said, and failed in 6 of 24 seeds.
