@@ -42,6 +42,8 @@ func TestMain(m *testing.M) { dialect.Main(m) }
 
 func TestConformance(t *testing.T) { dialect.Run(t) }
 
+func BenchmarkParts(b *testing.B) { dialect.Parts(b) }
+
 func TestWrongSetUpIsReportedWithTheFix(t *testing.T) {
 	dialect.WrongSetUp(t, []string{"innodb_flush_log_at_trx_commit=2", "log_bin=binlog", "sync_binlog=0"},
 		"SET GLOBAL innodb_flush_log_at_trx_commit = 1", "SET GLOBAL sync_binlog = 1")

@@ -46,6 +46,8 @@ func TestMain(m *testing.M) { dialect.Main(m) }
 
 func TestConformance(t *testing.T) { dialect.Run(t) }
 
+func BenchmarkParts(b *testing.B) { dialect.Parts(b) }
+
 func TestWrongSetUpIsReportedWithTheFix(t *testing.T) {
 	dialect.WrongSetUp(t, []string{"max_prepared_transactions=0", "fsync=off"},
 		"ALTER SYSTEM SET max_prepared_transactions", "ALTER SYSTEM SET fsync = on")

@@ -87,6 +87,8 @@ type Database struct {
 	name    string
 }
 
+const countsTable = `CREATE TABLE counts (k VARCHAR(200) PRIMARY KEY, n BIGINT NOT NULL)`
+
 // Database makes one with an empty table of counts.
 func (d *Dialect) Database(t *testing.T) *Database {
 	server, err := d.server()
@@ -104,7 +106,7 @@ func (d *Dialect) databaseOn(t *testing.T, server *localdb.Server) *Database {
 	Check(t, err)
 	db.SetMaxIdleConns(0) // a crash would break them
 	t.Cleanup(func() { Check(t, db.Close()) })
-	db.Do(`CREATE TABLE counts (k VARCHAR(200) PRIMARY KEY, n BIGINT NOT NULL)`)
+	db.Do(countsTable)
 	return db
 }
 
@@ -171,7 +173,7 @@ func (s subject) Crash() (storetest.Subject, error) {
 func (s subject) Replica() (storetest.Shared, error) { return s.db.Store(), nil }
 
 // Check fails the test on an error.
-func Check(t *testing.T, err error) {
+func Check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
