@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -53,7 +54,8 @@ func (p *Pair) startMariaDB() error {
 		return err
 	}
 	p.Primary, err = New(MariaDB, "server_id=1", "log_bin=binlog", "sync_binlog=1", "skip_networking=0", "bind_address=127.0.0.1", fmt.Sprint("port=", port),
-		"rpl_semi_sync_master_enabled=ON", "rpl_semi_sync_master_timeout=4294967295")
+		"rpl_semi_sync_master_enabled=ON", "rpl_semi_sync_master_timeout=4294967295",
+		"thread_cache_size=0") // or a test's own query can inherit a closed session's wait for the standby
 	if err != nil {
 		return err
 	}
@@ -97,15 +99,21 @@ func (p *Pair) FailOver() error {
 	if err := p.Cut(); err != nil {
 		return err
 	}
+	// The relay log may end with part of a transaction, which is never applied. Then all that shows is an idle applier.
+	lastBusy := time.Now()
 	for giveUp := time.Now().Add(startLimit); ; time.Sleep(10 * time.Millisecond) {
 		status, err := p.Standby.row(`SHOW SLAVE STATUS`)
+		if !strings.HasPrefix(status["Slave_SQL_Running_State"], "Slave has read all relay log") {
+			lastBusy = time.Now()
+		}
 		switch {
 		case err != nil:
 			return err
-		case status["Relay_Master_Log_File"] == status["Master_Log_File"] && status["Exec_Master_Log_Pos"] == status["Read_Master_Log_Pos"]:
+		case status["Relay_Master_Log_File"] == status["Master_Log_File"] && status["Exec_Master_Log_Pos"] == status["Read_Master_Log_Pos"],
+			time.Since(lastBusy) > 2*time.Second:
 			return p.Standby.do(`STOP SLAVE`, `RESET SLAVE ALL`, `SET GLOBAL read_only = OFF`)
 		case status["Slave_SQL_Running"] != "Yes" || time.Now().After(giveUp):
-			return fmt.Errorf("the standby has not applied its relay log: %s", status["Last_SQL_Error"])
+			return fmt.Errorf("the standby has not applied its relay log: %s %s", status["Slave_SQL_Running_State"], status["Last_SQL_Error"])
 		}
 	}
 }
