@@ -43,6 +43,8 @@ func (d *Dialect) AFailoverUnderLoadKeepsEveryClaim(t *testing.T) {
 				}
 				if both.Wait(); c.committed.Load() {
 					commits.Add(1)
+				} else if !c.vetoed.Load() {
+					time.Sleep(20 * time.Millisecond) // a dead server fails calls at once, and each part is checked later
 				}
 			}
 		})
