@@ -6,8 +6,9 @@ import (
 )
 
 // Each boot tells its peers which earlier boots' writes its disk holds. That shows an empty disk
-// for what it is. An old disk may look whole, so no rule relies on spotting one; see package
-// quorum. But peers remember how far each other's logs reached, and can often warn the operator.
+// for what it is. An old disk may look whole, and the group survives one without spotting it; see
+// package quorum. But peers remember how far each other's logs reached, and so often do spot it. That
+// warns the operator, and makes transactions wait rather than guess if a second disk is bad too.
 
 // A Position says that a boot's log was durable up to an index.
 type Position struct {
@@ -48,15 +49,23 @@ func (a *Acceptor) onPosition(from Member, p Position) {
 
 // compareDisk notes that our disk is old if a peer has seen it reach further.
 func (a *Acceptor) compareDisk(seen Position) {
-	d := &a.disk
-	if a.own().Old || len(d.lineage) == 0 || seen.Boot == 0 || seen.Boot == d.boot {
+	d, own := &a.disk, a.own()
+	if len(d.lineage) == 0 || seen.Boot == 0 || seen.Boot == d.boot {
 		return
 	}
-	if !slices.ContainsFunc(d.lineage, func(own Position) bool { return own.Boot == seen.Boot && own.Index >= seen.Index }) {
-		a.stats.OldDisksFound++
-		a.own().Old = true
-		a.restate()
+	switch i := slices.IndexFunc(d.lineage, func(p Position) bool { return p.Boot == seen.Boot }); {
+	case i >= 0 && d.lineage[i].Index < seen.Index:
+		// We have lost writes of that boot, and so count as lost in any series that is older than the next.
+		d.lineage, own.Lineage = d.lineage[i+1:], own.Lineage[i+1:]
+		a.log(a.diskRecord())
+	case i >= 0 || own.Old:
+		return
 	}
+	if !own.Old {
+		a.stats.OldDisksFound++
+	}
+	own.Old = true
+	a.restate()
 }
 
 func (a *Acceptor) reviewDisk() {

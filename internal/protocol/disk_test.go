@@ -6,6 +6,7 @@ func TestAClientCannotDiscreditADisk(t *testing.T) {
 	const client = 1000
 	b := newBench()
 	b.disk.lineage = []Position{{Boot: 5, Index: 10}}
+	b.own().Lineage = []Boot{5}
 	lie := Standing{Version: 1, Boot: 1, Seen: []Position{{Boot: 5, Index: 11}, {}, {}}}
 	b.Connected(b.now, client, Identity{Role: RoleClient})
 	b.Receive(b.now, client, lie)
