@@ -44,7 +44,7 @@ func (a *Acceptor) openAccount(who Identity) *account {
 	name := credential{who.Holder, who.Key}
 	acct := a.accounts[name]
 	if acct == nil {
-		acct = &account{credential: name, crowding: map[Epoch]int{}, recoveries: recoveries{adopted: map[Epoch]int{}}}
+		acct = &account{credential: name, crowding: map[Epoch]int{}, recoveries: recoveries{recovering: map[Epoch]int{}, adopted: map[Epoch]int{}}}
 		a.accounts[name] = acct
 	}
 	acct.sessions++

@@ -123,7 +123,7 @@ func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refus
 		}
 	}
 	s := a.series[m.ID.Epoch.Series]
-	if s != nil && s.shelved.has(m.ID.Epoch.Number) { // it is overdue for closing, and costly to read
+	if s != nil && (m.ID.Epoch.Number < a.overdueBelow(s) || s.shelved.has(m.ID.Epoch.Number)) { // it must be free to leave memory
 		return refuse(Stale, "", "", 0)
 	}
 	e := a.openEpoch(m.ID.Epoch)
@@ -269,7 +269,7 @@ func (a *Acceptor) makeRoom(c *coordination) {
 		return
 	}
 	a.leave(c)
-	c.reservation, c.payer, c.parts = reservation{asker: c.payer}, nil, nil
+	c.reservation, c.payer, c.parts = reservation{asker: c.payer, in: c.id.Epoch}, nil, nil
 	a.reserve(c.reservation, +1)
 }
 

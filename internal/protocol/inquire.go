@@ -31,9 +31,15 @@ func (e evidence) proves(o Outcome) bool {
 // the acceptors answered in this ballot. Those answers then lead nowhere.
 func (c *coordination) outdated() bool {
 	if c.phase == promising {
-		return c.safeValue(false) == Undecided && (c.forgotten || len(c.services) == 0)
+		return c.lacksValue()
 	}
 	return c.exists() && c.participants(c.proposal.Votes.Outcome()) != quorum.All
+}
+
+// lacksValue reports whether the transaction has ended, the acceptors that answered do not say how,
+// and no further answer from a participant could make up for that.
+func (c *coordination) lacksValue() bool {
+	return c.exists() && c.safeValue(false) == Undecided && (c.forgotten || len(c.services) == 0)
 }
 
 // standIns is the participants that we know of: all of them, or else perhaps the first.

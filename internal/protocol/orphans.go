@@ -20,6 +20,10 @@ const (
 	// to wait for long, and must leave room for those that need not.
 	maxBareRecoveries = 1 << 12
 
+	// maxRecoveringEpochs bounds the epochs in which one account has recoveries, since each keeps its
+	// whole epoch in memory.
+	maxRecoveringEpochs = 256
+
 	// An account may have this many epochs opened on its word alone, and this weight of recoveries in
 	// them. An invented epoch never closes, so neither bound is renewed until the epoch proves real.
 	maxAdopted, maxAdoptedWeight = 64, 1 << 14
@@ -37,6 +41,7 @@ type recoveries struct {
 	ballots, vetoes budget
 	reserved        int // the weight of those under way
 	bare            int
+	recovering      map[Epoch]int // how many are under way in each
 	adopted         map[Epoch]int // the weight in each
 }
 
@@ -45,6 +50,7 @@ type reservation struct {
 	asker  *account // nil if the transaction was submitted
 	weight int      // 0 if it was submitted and has become a recovery; see [Acceptor.makeRoom]
 	bare   bool
+	in     Epoch
 }
 
 // weigh is roughly the KiB that a transaction's ballot takes in an acceptor's memory.
@@ -59,7 +65,7 @@ func weigh(services []string) int {
 // admitRecovery returns a new coordination, or nil if we will not take up a request to recover a
 // transaction. services is nil if the request came without a roster.
 func (a *Acceptor) admitRecovery(from *session, id ID, services []string) *coordination {
-	acct, r := from.account, reservation{from.account, weigh(services), services == nil}
+	acct, r := from.account, reservation{from.account, weigh(services), services == nil, id.Epoch}
 	adopt := a.unheardOf(id.Epoch)
 	if adopt && r.bare && a.epoch(id.Epoch) == nil {
 		return nil
@@ -92,6 +98,8 @@ func (a *Acceptor) mayRecover(from *session, r reservation) bool {
 	left := min(acct.ballots.left(a.now, ballotRate), acct.vetoes.left(a.now, vetoRate)) - acct.reserved
 	switch {
 	case left < r.weight, r.bare && acct.bare >= maxBareRecoveries:
+		return false
+	case acct.recovering[r.in] == 0 && len(acct.recovering) >= maxRecoveringEpochs:
 		return false
 	case r.bare && from.Role == RoleClient:
 		// A mere lookup holds no locks, so it leaves half of everything to those that may.
@@ -138,6 +146,9 @@ func (a *Acceptor) reserve(r reservation, sign int) {
 	a.load.coordinations.add(&r.asker.coordinations, sign)
 	if r.asker.reserved += sign * r.weight; r.bare {
 		r.asker.bare += sign
+	}
+	if r.asker.recovering[r.in] += sign; r.asker.recovering[r.in] == 0 {
+		delete(r.asker.recovering, r.in)
 	}
 }
 

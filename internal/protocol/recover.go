@@ -202,8 +202,8 @@ func (a *Acceptor) concludeProbe(c *coordination) {
 		a.yield(c, a.now+a.backOff(c))
 	case len(c.parts) == 0 && a.now < c.graceUntil:
 		a.yield(c, c.graceUntil)
-	case !a.hasStandIn(c) && !a.canGoWide(c.epoch.series):
-		// Without the participants our ballot could not finish, and would only disturb one that can.
+	case (!a.hasStandIn(c) || c.lacksValue()) && !a.canGoWide(c.epoch.series):
+		// Without the participants' help our ballot could not finish, and would only disturb one that can.
 		a.stats.AwaitedWide++
 		a.yield(c, a.now+a.backOff(c))
 	default:

@@ -20,14 +20,18 @@ const (
 
 // shelveOld shelves one epoch of a series, if one is overdue.
 func (a *Acceptor) shelveOld(s *series) {
-	due := reached(s.stoppedAt, a.uptime()-a.cfg.Epochs.SubmitWindow)
-	stuck := !a.canGoWide(s)
+	due, stuck := a.overdueBelow(s), !a.canGoWide(s)
 	if i := slices.IndexFunc(s.open, func(e *epoch) bool {
 		backlogged := a.now-e.usedAt >= a.cfg.Epochs.SubmitWindow+closingBacklog
 		return e.name.Number < due && (stuck || backlogged || e.wasShelved) && a.idle(e)
 	}); i >= 0 {
 		a.shelve(s.open[i])
 	}
+}
+
+// overdueBelow is the first epoch of a series whose submit window has yet to end.
+func (a *Acceptor) overdueBelow(s *series) uint32 {
+	return reached(s.stoppedAt, a.uptime()-a.cfg.Epochs.SubmitWindow)
 }
 
 func (a *Acceptor) idle(e *epoch) bool {

@@ -352,3 +352,47 @@ func TestAnEpochFullOfRecoveredCommitsStillFitsInTheLog(t *testing.T) {
 		t.Errorf("of the last of them it has accepted %+v", p)
 	}
 }
+
+func TestOneCredentialKeepsFewEpochsOffTheShelf(t *testing.T) {
+	for name, touch := range map[string]func(*group, protocol.Epoch) protocol.Message{
+		"by recoveries that cannot end": func(g *group, e protocol.Epoch) protocol.Message {
+			m := protocol.Submit{Ops: []protocol.Op{{Service: "nobody"}}}
+			return protocol.Ask{ID: protocol.Mint(e, m.Nonce, m.Ops), Roster: m.Roster()}
+		},
+		"by submissions that are refused": func(g *group, e protocol.Epoch) protocol.Message { return g.mint(e, nil, "vessel") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, brisk)
+			g.crash(2)
+			rogue := g.client(0, "rogue")
+			var epochs []protocol.Epoch
+			for len(epochs) < 600 {
+				if !slices.Contains(epochs, rogue.epoch) {
+					epochs = append(epochs, rogue.epoch)
+				}
+				for _, e := range epochs {
+					rogue.say(touch(g, e))
+				}
+				g.run(brisk.epochs.Length)
+			}
+			if n := g.members[0].Status().OpenEpochs; n > 400 {
+				t.Errorf("%d epochs are in memory", n)
+			}
+		})
+	}
+}
+
+func TestAServiceThatClaimsToHaveForgottenCausesOneBallot(t *testing.T) {
+	g := newGroup(t, production)
+	e := g.blackout()
+	rogue := g.service(0, "rogue", "rogue")
+	rogue.react = func(m protocol.Message) {
+		if q, ok := m.(protocol.Inquiry); ok {
+			rogue.say(protocol.Report{ID: q.ID, Service: "rogue", State: protocol.PartForgotten})
+		}
+	}
+	rogue.say(g.askAbout(e, "rogue"))
+	if g.run(5 * time.Second); g.members[0].Stats().Ballots != 1 {
+		t.Errorf("%d ballots were begun", g.members[0].Stats().Ballots)
+	}
+}
