@@ -272,6 +272,10 @@ func (a *Acceptor) onPhase2b(from Member, m Phase2b) {
 
 // advance moves on from phase 1 or 2 if a quorum has answered.
 func (a *Acceptor) advance(c *coordination) {
+	if c.proposal.Ballot == forcedBallot {
+		a.advanceForce(c)
+		return
+	}
 	answers, value := a.answers(c.tally, c.epoch.series), c.proposal.Votes.Outcome()
 	if c.phase == promising {
 		value = c.safeValue(answers.Wide())

@@ -27,6 +27,15 @@ func (a *Acceptor) GiveUp(now Time, id ID) {
 // What the operator says is no decision. It goes to the participants alone, and nothing of it is
 // saved or repeated: a client that was once told an outcome is never told another.
 
+// forcedBallot is promised by a majority before the participants are told, and no transaction's
+// ballot goes above it. Otherwise a later ballot would take what a participant did on the operator's
+// word for proof of the outcome.
+var forcedBallot = Ballot{Round: 1 << 31}
+
+func (c *coordination) wasForced() bool {
+	return higher(c.highest, c.epoch.promised(c.id.Digest)) == forcedBallot
+}
+
 // undecidable reports whether, for all that we can tell, no acceptor will ever know a transaction's
 // outcome. It takes every member's word to be sure, since another may know the outcome already.
 func (a *Acceptor) undecidable(id ID) bool {
@@ -36,7 +45,7 @@ func (a *Acceptor) undecidable(id ID) bool {
 	if a.reachableMembers().count() < a.cfg.Size {
 		return false
 	}
-	if c := a.coordination(id); c != nil && a.participantsCanDecide(c) {
+	if c := a.coordination(id); c != nil && !c.wasForced() && a.participantsCanDecide(c) {
 		return false
 	}
 	s := a.series[id.Epoch.Series]
@@ -69,17 +78,33 @@ func (a *Acceptor) Force(now Time, id ID, commit bool) error {
 	if !a.undecidable(id) {
 		return errors.New("the acceptors know its outcome, or may yet decide it")
 	}
-	d := Decision{ID: id, Outcome: Aborted}
-	if commit {
-		d.Outcome = Committed
-	}
-	for _, s := range a.audience {
-		if s.Role == RoleParticipant {
-			a.net.Send(s.peer, d)
-		}
-	}
 	if c := a.coordination(id); c != nil {
 		a.end(c)
 	}
+	e := a.adoptEpoch(id.Epoch)
+	if e == nil {
+		return errors.New("no transaction of this group can have that id")
+	}
+	c := a.newCoordination(e, id)
+	if c.forced = Aborted; commit {
+		c.forced = Committed
+	}
+	a.begin(c, promising)
+	c.proposal.Ballot = forcedBallot
+	a.broadcast(Phase1a{id, forcedBallot}, 0)
+	a.coordinations.set(c, a.now+retryInterval)
 	return nil
+}
+
+// advanceForce tells the participants once a majority has promised forcedBallot.
+func (a *Acceptor) advanceForce(c *coordination) {
+	if !a.isMajority(c.tally.heard) {
+		return
+	}
+	for _, s := range a.audience {
+		if s.Role == RoleParticipant {
+			a.net.Send(s.peer, Decision{ID: c.id, Outcome: c.forced})
+		}
+	}
+	a.end(c)
 }

@@ -25,6 +25,7 @@ type recovery struct {
 	outbidAt    Time      // when we last heard of a higher ballot
 	graceUntil  Time      // a resubmission is awaited until then
 	waits       uint8
+	forced      Outcome // by an operator; see operator.go
 
 	// The participants' share in a ballot; see inquire.go.
 	inquiring    bool
@@ -254,6 +255,10 @@ func (a *Acceptor) leaveBallotZero(c *coordination) {
 
 // beginBallot begins phase 1.
 func (a *Acceptor) beginBallot(c *coordination) {
+	if c.wasForced() {
+		a.yield(c, a.now+a.backOff(c))
+		return
+	}
 	a.stats.Ballots++
 	if c.sealed {
 		a.stats.ClosingsOutbid++
