@@ -43,6 +43,7 @@ type errand struct {
 	began    Time
 	giveUpAt Time // when silence begins to count as an outage, and so as a reason to refuse it
 	copies   int  // sent and not refused
+	insists  bool // it would have been refused by now, if it could be
 	refusal  Result
 	absent   string  // the service for want of which it was last refused
 	missing  members // those that refused it for want of that one
@@ -119,7 +120,9 @@ func (c *Client) dispatch(e *errand) {
 		return
 	}
 	m := e.submit
-	m.Again, m.Age = !e.refusable(), c.now-e.began
+	// Even a transaction that cannot be refused is first offered in a way that can. Otherwise nothing
+	// could hold back a client that saves each one before submitting it.
+	m.Again, m.Age = e.copies > 0 || e.insists, c.now-e.began
 	e.copies++
 	c.send(e.at, m)
 }
@@ -164,15 +167,21 @@ func (c *Client) Receive(now Time, from Peer, m Message) {
 }
 
 func (c *Client) onRefusal(e *errand, from AcceptorID, m Refusal) {
-	if e.copies--; !e.refusable() {
-		if e.copies == 0 && e.place != queued {
-			c.dispatch(e)
-		}
+	if e.copies--; e.copies != 0 || e.place == queued || len(e.submit.Ops) == 0 {
 		return
 	}
 	if m.Why == (Why{Cause: Busy}) {
+		// The narrowest window must keep moving, or a coordinator that stays busy would never answer.
+		e.insists = !e.refusable() && c.window.inFlight <= minWindow
 		c.window.narrow()
 		c.enqueue(e)
+		return
+	}
+	if !e.refusable() {
+		// It does not wait for the cause to pass. A caller that kept giving up and submitting it
+		// again would never get as far as insisting.
+		e.insists = true
+		c.dispatch(e)
 		return
 	}
 	// These causes are one acceptor's view, and another may see better. An acceptor that has just

@@ -74,7 +74,7 @@ func (a *Acceptor) sheds(acct *account, m Submit) bool {
 		!a.load.coordinations.withinShare(acct.coordinations, 1, a.throttle.ceiling)
 }
 
-// shedsFor reports whether a service that is within reach is too far behind for a transaction.
+// shedsFor is the same for a service that is within reach.
 func (a *Acceptor) shedsFor(svc *service, acct *account, m Submit) bool {
 	return !m.Again && svc.inFlight >= leastWhenCongested && congested(a.net, a.now, svc.route(a.now, m.ID).peer) &&
 		!svc.shares.withinShare(*acct.partOf(svc), 1, leastWhenCongested)

@@ -15,7 +15,7 @@ type (
 		Ops     []Op
 		Retries uint8         // earlier transactions that tried the same work
 		Age     time.Duration // how long the client has waited; it counts against the vote deadline
-		Again   bool          // another copy may be under way, so this one must not be refused
+		Again   bool          // a refusal would be of no use, as when another copy may be under way
 		Span    *Span
 	}
 

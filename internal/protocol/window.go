@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Even a refusal costs an acceptor something, so under overload a client sheds its own work. It
 // keeps a window of transactions in flight, which narrows each time that an acceptor is too busy
@@ -27,7 +30,12 @@ const (
 	minWindow, maxWindow = 4, 4096
 	maxWindowBytes       = 8 << 20
 	standingLine         = 50 * time.Millisecond
-	maxTimeInLine        = 200 * time.Millisecond
+
+	// Only what cannot be refused waits for as long as staleLine. The newest then go first, or each
+	// would be sent just as its caller gave up.
+	staleLine = time.Second
+
+	maxTimeInLine = 200 * time.Millisecond
 )
 
 // MaxSubmissions is the most that a client holds, in its window and in line.
@@ -67,18 +75,28 @@ func (c *Client) enqueue(e *errand) {
 // admitQueued sends as many from the head of the line as the window has room for.
 func (c *Client) admitQueued() {
 	w := &c.window
-	for ; len(w.line) > 0; w.line[0], w.line = nil, w.line[1:] {
+	for len(w.line) > 0 {
 		e := w.line[0]
 		if e.place != queued {
+			w.line[0], w.line = nil, w.line[1:]
 			continue
 		}
 		if w.inFlight >= w.eighths/8 || w.bytes >= maxWindowBytes {
 			return
 		}
-		if c.holdsBack(e) {
-			if !e.refusable() {
-				return
-			}
+		if c.now-e.began >= staleLine {
+			e = w.newest()
+		}
+		heldBack := c.holdsBack(e)
+		if heldBack && !e.refusable() {
+			return
+		}
+		if e == w.line[0] {
+			w.line[0], w.line = nil, w.line[1:]
+		} else {
+			w.line = slices.Delete(w.line, len(w.line)-1, len(w.line))
+		}
+		if heldBack {
 			c.finish(e, Overloaded)
 			continue
 		}
@@ -87,4 +105,12 @@ func (c *Client) admitQueued() {
 		w.bytes += e.submit.payloadBytes()
 		c.dispatch(e)
 	}
+}
+
+// newest makes the last in line one that is still waiting, and returns it. There must be one.
+func (w *window) newest() *errand {
+	for w.line[len(w.line)-1].place != queued {
+		w.line = slices.Delete(w.line, len(w.line)-1, len(w.line))
+	}
+	return w.line[len(w.line)-1]
 }

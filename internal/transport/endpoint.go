@@ -143,11 +143,11 @@ func (e *Endpoint) LeastRTT(p Peer) time.Duration {
 }
 
 // Behind returns how long the oldest message that Send queued for p has gone unacknowledged, beyond
-// the least round trip. It includes the wait in our own queue, and in the sockets at both ends, so
+// the least recent round trip. It includes the wait in our own queue, and in the sockets at both ends, so
 // it grows as soon as either process falls behind. It is 0 if the session is over.
 func (e *Endpoint) Behind(now time.Duration, p Peer) time.Duration {
 	if s := e.byPeer[p]; s != nil {
-		return max(s.out[laneUrgent].age(now)-s.rtt.lowest(), 0)
+		return max(s.out[laneUrgent].age(now)-min(s.rtt.recent.value(), s.rtt.smoothed, maxDistance), 0)
 	}
 	return 0
 }

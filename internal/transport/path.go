@@ -13,7 +13,11 @@ const (
 	// The least round trip is forgotten after one to two of these, in case
 	// the route has changed.
 	baseRTTPeriod = 5 * time.Second
-	minRound      = 2 * time.Millisecond
+	// [Endpoint.Behind] forgets sooner, since work is shed while a longer route looks like a queue.
+	recentRTTPeriod = time.Second
+	// No route that the guarantees cover is longer than this, so the rest of a round trip is a queue.
+	maxDistance = 500 * time.Millisecond
+	minRound    = 2 * time.Millisecond
 )
 
 // roundTrip estimates a session's round trip, leaving out time that the peer
@@ -22,15 +26,30 @@ type roundTrip struct {
 	smoothed, deviation time.Duration
 	measured            bool
 
-	base     [2]time.Duration // the least in this period and the last
-	baseEnd  time.Duration
-	least    time.Duration // in this round
-	roundEnd time.Duration
+	base, recent minimum
+	least        time.Duration // in this round
+	roundEnd     time.Duration
 }
 
 func newRoundTrip() roundTrip {
-	return roundTrip{smoothed: initialRTT, base: [2]time.Duration{Never, Never}, least: Never}
+	return roundTrip{smoothed: initialRTT, base: newMinimum(baseRTTPeriod), recent: newMinimum(recentRTTPeriod), least: Never}
 }
+
+// A minimum is the least sample in this period and the last.
+type minimum struct{ this, last, period, end time.Duration }
+
+func newMinimum(period time.Duration) minimum {
+	return minimum{this: Never, last: Never, period: period}
+}
+
+func (m *minimum) observe(now, sample time.Duration) {
+	if now >= m.end {
+		m.this, m.last, m.end = Never, m.this, now+m.period
+	}
+	m.this = min(m.this, sample)
+}
+
+func (m *minimum) value() time.Duration { return min(m.this, m.last) }
 
 func (r *roundTrip) observe(sample time.Duration) {
 	if !r.measured {
@@ -51,7 +70,7 @@ func (r *roundTrip) observe(sample time.Duration) {
 }
 
 // lowest is the round trip when nothing is queued.
-func (r *roundTrip) lowest() time.Duration { return min(r.base[0], r.base[1], r.smoothed) }
+func (r *roundTrip) lowest() time.Duration { return min(r.base.value(), r.smoothed) }
 
 // timeout is how long an acknowledgement can take if nothing is lost.
 func (r *roundTrip) timeout() time.Duration {
@@ -62,15 +81,13 @@ func (r *roundTrip) timeout() time.Duration {
 // packet waited in queues. A busy host delays some packets; a standing queue
 // delays them all.
 func (r *roundTrip) queueing(now, sample time.Duration) (delay time.Duration, roundOver bool) {
-	if now >= r.baseEnd {
-		r.base, r.baseEnd = [2]time.Duration{Never, r.base[0]}, now+baseRTTPeriod
-	}
-	r.base[0] = min(r.base[0], sample)
+	r.base.observe(now, sample)
+	r.recent.observe(now, sample)
 	r.least = min(r.least, sample)
 	if now < r.roundEnd {
 		return 0, false
 	}
-	delay = r.least - min(r.base[0], r.base[1])
+	delay = r.least - r.base.value()
 	r.least, r.roundEnd = Never, now+max(r.smoothed, minRound)
 	return delay, true
 }

@@ -138,7 +138,8 @@ var basicBugs = []bug{
 	}},
 	{"trap6-copy-refused", "A resent copy is refused while the first may commit.", []edit{
 		{protocol, "refusal != nil && !m.Again && c == nil", "refusal != nil && c == nil"},
-		{protocol, "if e.copies--; !e.refusable() {", "if e.copies--; false {"},
+		{protocol, "if e.copies--; e.copies != 0 ||", "if e.copies--; false ||"},
+		{protocol, "if !e.refusable() {\n\t\t// It does not", "if false {\n\t\t// It does not"},
 	}},
 	{"trap7-unsynced-promise", "A phase 1 answer reports what is not on disk yet.", []edit{
 		{protocol, "a.reply(from, a.phase1b(e, m.ID))\n}", "a.send(from, a.phase1b(e, m.ID))\n}"},

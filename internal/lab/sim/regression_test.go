@@ -67,7 +67,7 @@ func TestSlowLinksBetweenAcceptorsSetOffNoDuels(t *testing.T) {
 	const transactions, perBurst = 1500, 5
 	w := calmWorld(t, func(p *plan) {
 		p.declines, p.meddling, p.slowPrepares, p.storeErrors = 1, 0, 0, 0
-		p.savedFirst = true // or most would be shed
+		p.savedFirst = true // or many would be refused
 		p.epochs, p.voteDeadline, p.retention = protocol.DefaultEpochs, 3*time.Second, time.Hour
 	})
 	for _, from := range w.acceptors {

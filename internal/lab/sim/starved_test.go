@@ -13,16 +13,23 @@ func TestProcessesShortOfCPUShedNewWorkAndDecideTheRest(t *testing.T) {
 		perSecond = 2000
 		loadTime  = 8 * time.Second
 	)
-	for name, slowdown := range map[string]struct{ acceptors, participants, clients int }{
+	for name, slowdown := range map[string]struct {
+		acceptors, participants, clients int
+		savedFirst                       bool
+	}{
 		"acceptors":    {acceptors: 150},
 		"participants": {participants: 300},
 		"clients":      {clients: 300},
-		"everybody":    {100, 100, 100},
+		"everybody":    {acceptors: 100, participants: 100, clients: 100},
+
+		// These cannot be refused, so they wait at the client until their callers give up.
+		"acceptors, with saved transactions": {acceptors: 150, savedFirst: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := calmWorld(t, func(p *plan) {
 				p.declines, p.meddling, p.slowPrepares, p.storeErrors, p.keys = 0, 0, 0, 0, 256
+				p.savedFirst = slowdown.savedFirst
 				p.epochs, p.voteDeadline, p.retention = protocol.DefaultEpochs, 3*time.Second, time.Hour
 			})
 			for _, p := range w.processes {
@@ -38,17 +45,26 @@ func TestProcessesShortOfCPUShedNewWorkAndDecideTheRest(t *testing.T) {
 				}
 			}
 			w.loading = true
-			end := w.now + loadTime
+			end, firstHalf := w.now+loadTime, uint64(0)
+			w.after(loadTime/2, func() { firstHalf = w.counters[toldCommitted] })
 			for w.now < end || w.oldestWait() < w.now {
 				if w.now < end {
 					w.burst(perSecond / 100)
+				}
+				for _, c := range w.clients {
+					for w.savedFirst && len(c.calls) > 0 && w.now > c.calls[0].since+2*time.Second {
+						c.do(func() { c.giveUp(w.byID[c.calls[0].Submit.ID]) })
+					}
 				}
 				if w.runFor(10 * ms); w.now > w.oldestWait()+settleTime {
 					t.Fatalf("a lock or a call has waited since %v, and it is %v", w.oldestWait(), w.now)
 				}
 			}
-			if w.counters[toldRefused] == 0 || w.lastCommit < end-time.Second {
-				t.Errorf("%d were refused, and the last commit was at %v of %v", w.counters[toldRefused], w.lastCommit, end)
+			if w.counters[toldRefused] == 0 && !w.savedFirst {
+				t.Error("nothing was refused, so the load was too light to show anything")
+			}
+			if later := w.counters[toldCommitted] - firstHalf; later == 0 || later < firstHalf/2 {
+				t.Errorf("%d committed in the first half of the load, and only %d after that", firstHalf, later)
 			}
 		})
 	}
