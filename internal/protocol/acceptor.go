@@ -166,6 +166,7 @@ func (a *Acceptor) chores() {
 			a.gossip(s)
 		}
 	}
+	a.continueCatalogs()
 	a.sendTombstones()
 	a.sendFloors()
 	a.serveLookups()

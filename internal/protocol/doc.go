@@ -26,6 +26,7 @@
 // The paper trusts every disk. Surviving one that is empty, damaged or old takes package quorum and:
 //
 //	quorum.go, disk.go, members.go   what is known of each member's disk
+//	catalog.go                       how a new disk learns which series are older than itself
 //	inquire.go, register.go          participants that stand in for an acceptor, and the value to propose
 //	roster.go                        how a transaction's participants are found
 //

@@ -24,6 +24,7 @@ type member struct {
 
 	bootNumber uint64    // [Acceptor.bootsKnown] when we heard of that boot
 	untold     []*series // those whose tombstones it may lack
+	catalog    catalog
 
 	answeredAt   Time // when it last answered one of our phases
 	answeredUpTo Time // when the latest phase that it has answered began
@@ -35,7 +36,7 @@ func (m *member) holds(b Boot) bool { return m.Boot == b || slices.Contains(m.Li
 // greet begins a session with a member.
 func (a *Acceptor) greet(s *session) {
 	m := &a.group[s.Member]
-	m.session, m.introduced, m.untold = s, false, nil
+	m.session, m.introduced, m.untold, m.catalog = s, false, nil, catalog{}
 	a.net.Send(s.peer, a.standing())
 	a.net.Send(s.peer, a.tombstones())
 }
@@ -49,7 +50,7 @@ func (a *Acceptor) onStanding(from Member, standing Standing) {
 		return
 	}
 	if !m.introduced {
-		a.sendCatalog(from, standing.Informed)
+		a.beginCatalog(from, standing.Informed)
 	}
 	if m.Boot != standing.Boot {
 		a.bootsKnown++
@@ -62,44 +63,6 @@ func (a *Acceptor) onStanding(from Member, standing Standing) {
 		a.restate()
 	}
 	a.retrySoon()
-}
-
-// sendCatalog includes the finished series for a new disk, which could otherwise take one of them
-// for a series that it has yet to hear of.
-func (a *Acceptor) sendCatalog(to Member, informed bool) {
-	known := a.history
-	if informed {
-		known = a.live
-	}
-	m := Catalog{Informed: a.own().Informed}
-	for _, s := range known {
-		m.Series = append(m.Series, s.Series)
-	}
-	a.send(to, m)
-}
-
-// onCatalog takes in a member's series. A new disk is informed once it has had them from F+1 others,
-// of whom F were informed themselves. It then knows of every series in which F+2 members have
-// decided anything, so it can have forgotten nothing that matters of any other.
-func (a *Acceptor) onCatalog(from Member, m Catalog) {
-	for _, s := range m.Series {
-		a.onSeries(from, s)
-	}
-	d := &a.disk
-	if d.catalogs.add(from); m.Informed {
-		d.informedCatalogs.add(from)
-	}
-	if !a.own().Informed && d.catalogs.count()+1 >= a.wide() && d.informedCatalogs.count() >= a.cfg.Size/2 {
-		a.own().Informed = true
-		a.log(a.diskRecord())
-		a.restate()
-	}
-}
-
-// joined reports whether we have heard from enough members to know which lists we lack.
-func (a *Acceptor) joined() bool {
-	heard := a.disk.catalogs.count() + 1
-	return heard >= a.wide() || a.own().Informed && heard > a.cfg.Size/2
 }
 
 func (a *Acceptor) reachable(i Member) bool {

@@ -218,9 +218,10 @@ type (
 		Seen     []Position // what the sender last heard from each member
 	}
 
-	// Catalog is the series that the sender knows of. It answers a session's first Standing.
+	// Catalog is some of the series that the sender knows of. They answer a session's first Standing.
 	Catalog struct {
-		Informed bool // as in Standing
+		Informed bool   // as in Standing
+		Total    uint32 // how many series there are in all the pieces
 		Series   []Series
 	}
 

@@ -93,3 +93,27 @@ func TestATombstoneIsOnlyANameAndAReach(t *testing.T) {
 		t.Errorf("every participant that connects is given the floors %v", floors)
 	}
 }
+
+// In one message, the series that a long crash loop leaves would be more than the transport takes.
+func TestANewDiskIsToldOfEverySeriesInPieces(t *testing.T) {
+	const peer, count = 1000, 3000
+	b, blank := manyRestarts(count), newBench()
+	b.own().Informed = true
+	b.Connected(b.now, peer, Identity{Role: RoleAcceptor, Group: 1, Member: 2})
+	b.sent = nil
+	b.Receive(b.now, peer, Standing{Boot: 12})
+	b.run()
+
+	blank.hear(1, 2, Catalog{})
+	for _, m := range slices.Backward(b.sent) { // the link does not keep order
+		if piece, ok := m.(Catalog); ok {
+			if len(piece.Series) > count/4 || blank.own().Informed {
+				t.Fatalf("%d series came at once, to a disk that was informed: %v", len(piece.Series), blank.own().Informed)
+			}
+			blank.hear(1, 1, piece)
+		}
+	}
+	if !blank.own().Informed || len(blank.history) < count {
+		t.Errorf("it knows of %d series, and is informed: %v", len(blank.history), blank.own().Informed)
+	}
+}

@@ -230,6 +230,7 @@ func (c *codec) standing(m *protocol.Standing) {
 
 func (c *codec) catalog(m *protocol.Catalog) {
 	c.bool(&m.Informed)
+	uvarint(c, &m.Total)
 	for i := range each(c, &m.Series, 16) {
 		c.series(&m.Series[i])
 	}

@@ -80,7 +80,7 @@ var samples = []protocol.Message{
 	protocol.Leaving{},
 	protocol.Ping{},
 	position,
-	protocol.Catalog{Informed: true, Series: []protocol.Series{series}},
+	protocol.Catalog{Informed: true, Total: 300, Series: []protocol.Series{series}},
 	epochRecord,
 	protocol.Phase1a{ID: id, Ballot: ballot},
 	protocol.Phase1b{ID: id, Driving: true},
