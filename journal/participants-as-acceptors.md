@@ -63,4 +63,5 @@ The first round's journal said that no change to the acceptors could decide a tr
 
 ## What is left of the witnesses
 
-Acceptors still tell each other how far their logs reach. No quorum reads that. It only produces the warning about an old disk, and has the affected epochs closed early.
+Acceptors still tell each other how far their logs reach. Surviving one bad disk does not depend on that. It produces the warning about an old disk, has the affected
+epochs closed early, and [makes the disk count as lost](beyond-one-bad-disk.md) if a second is bad too.

@@ -176,7 +176,8 @@ func (a *Acceptor) closeOld(s *series) {
 	}
 }
 
-// unansweredClosings leaves out those that everybody has answered, which may be stuck for good.
+// unansweredClosings counts the closings that wait for a reachable member. One that they have all
+// answered may be stuck for good, and must not hold up others.
 func (a *Acceptor) unansweredClosings() (n int) {
 	for _, c := range a.closings.items {
 		if c.phase == promising && a.reachableMembers()&^c.tally.heard != 0 || c.phase == accepting {

@@ -10,7 +10,8 @@ import (
 // away. Each then acts as an acceptor for that one transaction, with a register in its own store.
 // This is the coordinator's side of that; register.go is the participant's.
 
-// evidence is what a coordination has been told by participants, in any of its ballots.
+// evidence is what participants have shown, in any of a coordination's ballots, of how the
+// transaction must end.
 type evidence struct {
 	vetoed    bool // one holds nothing and never will, so the transaction can only abort
 	applied   bool // one has committed its part, so the transaction has committed
@@ -19,7 +20,7 @@ type evidence struct {
 	forgottenFirst bool // we knew that before we proposed, so every acceptance is later than the list
 }
 
-// exists reports whether there is any.
+// exists reports whether any participant has shown anything.
 func (e evidence) exists() bool { return e.vetoed || e.applied || e.forgotten }
 
 // proves reports whether no outcome but the given one is possible.

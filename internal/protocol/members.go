@@ -22,7 +22,7 @@ type member struct {
 	introduced bool     // Standing came from this session
 	Standing            // the latest heard, kept while it is away
 
-	bootNumber uint64    // [Acceptor.bootsKnown] when we heard of that boot
+	bootNumber uint64    // [Acceptor.bootsKnown] when we first heard of its present boot
 	untold     []*series // those whose tombstones it may lack
 	catalog    catalog
 

@@ -207,7 +207,7 @@ type Contested struct {
 
 // Between acceptors: who is there, and which epochs exist.
 type (
-	// Standing introduces a boot, and says what its disk is worth.
+	// Standing announces a boot, and says whether its disk is intact.
 	Standing struct {
 		Version  uint64
 		Boot     Boot
@@ -225,7 +225,7 @@ type (
 		Series   []Series
 	}
 
-	// Series is what an acceptor knows of a series. Every field but Missing only ever grows.
+	// Series is what an acceptor knows of a series. Its numbers, Closed and Dropped only ever grow.
 	Series struct {
 		ID       SeriesID
 		Seats    []Boot // for each member, its latest boot known to the opener
@@ -233,7 +233,7 @@ type (
 		Reach    uint32 // no epoch from here on exists yet
 		Current  uint32 // ids are no longer minted below this epoch
 		Expired  uint32 // clients are no longer told outcomes below this epoch
-		Closed   Ranges // epochs for which the sender has stopped being an acceptor
+		Closed   Ranges // epochs whose chosen list the sender holds, unless it is Dropped or Missing
 		Dropped  Ranges // those whose list nobody needs any more
 		Missing  Ranges // those whose list the sender has lost
 	}

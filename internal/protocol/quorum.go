@@ -24,7 +24,7 @@ type tally struct {
 	unchecked members // answered before we knew the series' seats, which show whose disks are lost
 }
 
-// void is the answers that only a new ballot can make good.
+// void is the members whose answers do not count, and who must be asked again in a new ballot.
 func (t tally) void(s *series) members {
 	if s.Seats == nil {
 		return t.late
@@ -90,7 +90,7 @@ func (a *Acceptor) lost(i Member, s *series) bool {
 	return !m.holds(s.Seats[i]) && !slices.ContainsFunc(s.Rumoured, m.holds)
 }
 
-// survivors is the members of which that is not known.
+// survivors is the members that are not known to have lost writes since a series opened.
 func (a *Acceptor) survivors(s *series) (set members) {
 	for i := range Member(a.cfg.Size) {
 		if !a.lost(i, s) {

@@ -96,8 +96,9 @@ func (a *Acceptor) Start(now Time, archiveLost bool) {
 	a.Checkpoint(now)
 }
 
-// findMissing looks for each list rather than give them all up. The replay has just put some
-// back, and after a crash before the archive's first flush those are the only copies anywhere.
+// findMissing follows the loss of the archive. It looks for each list rather than give them all up.
+// The replay has just put some back, and after a crash before the archive's first flush those are
+// the only copies anywhere.
 func (a *Acceptor) findMissing(s *series) {
 	missing := s.Missing.count()
 	for _, r := range s.Closed.minus(s.Dropped).minus(s.Missing) {

@@ -79,7 +79,7 @@ func (a *Acceptor) extend(s *series, reach uint32) {
 // changing reports whether some of a series' epochs have yet to close.
 func (s *series) changing() bool { return s.Closed.nextGap(0) < s.Reach }
 
-// unclosed is those epochs.
+// unclosed is the epochs of a series that have yet to close.
 func (s *series) unclosed() Ranges { return Ranges{{0, s.Reach}}.minus(s.Closed) }
 
 // mint keeps a series of ours open, and its epochs short.

@@ -18,7 +18,7 @@ const (
 	closingBacklog = 20 * time.Second
 )
 
-// shelveOld shelves one epoch of a series, if one is overdue.
+// shelveOld shelves one epoch of a series, if one is overdue and unlikely to close soon.
 func (a *Acceptor) shelveOld(s *series) {
 	due, stuck := a.overdueBelow(s), !a.canGoWide(s)
 	if i := slices.IndexFunc(s.open, func(e *epoch) bool {
