@@ -78,8 +78,8 @@ func (a *Acceptor) admitRecovery(from *session, id ID, services []string) *coord
 	switch {
 	case e == nil:
 		return nil
-	case r.bare && from.Role == RoleClient && a.ruined(e.series):
-		return nil // it would never end, and only a participant has a lock to show to the operator
+	case r.bare && from.Role == RoleClient && a.ruined(e.series) && a.tagged[id.firstService()] == "":
+		return nil // with no service to ask it would never end, and only a participant has a lock to show to the operator
 	case !a.mayAddTo(e, acct, epochShare) && e.find(id.Digest) == (entry{}):
 		a.turnAway(acct, &a.rationed.Recoveries)
 		return nil
