@@ -9,7 +9,7 @@ import (
 
 var (
 	large = flag.Bool("large", false, "also explore the models that take up to two minutes and 3 GB each")
-	huge  = flag.Bool("huge", false, "also explore the models that take many minutes and up to 30 GB each")
+	huge  = flag.Bool("huge", false, "also explore the models that take up to 12 minutes and 12 GB each")
 )
 
 var models = []Model{
@@ -61,7 +61,6 @@ var hugeModels = []Model{
 	{Acceptors: 3, Ballots: "TCT", Disks: OneOld},
 	{Acceptors: 3, Ballots: "CTT", Disks: OneOld},
 	{Acceptors: 3, Ballots: "CTC", Disks: OneOld},
-	{Acceptors: 5, Ballots: "CT", Disks: Moving},
 }
 
 func TestRulesAreSafeAndLive(t *testing.T) {
