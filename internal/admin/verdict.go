@@ -91,10 +91,12 @@ func (tx *Transaction) detail() int {
 		return 0
 	case tx.Outcome == keelwright.Expired.String():
 		return 1
-	case tx.Service == "":
+	case tx.Cause == "":
 		return 2
+	case tx.Service == "":
+		return 3
 	}
-	return 3
+	return 4
 }
 
 // Voters returns the services whose vote is the given one.

@@ -107,7 +107,8 @@ func (s *server) Transaction(ctx context.Context, id [28]byte) (admin.Transactio
 	if v.Outcome != protocol.Undecided {
 		out.Outcome = v.Outcome.String()
 	}
-	if v.Outcome == protocol.Aborted {
+	// A closed list keeps no causes, and a recovery may never learn one. Both leave the zero value.
+	if v.Outcome == protocol.Aborted && v.Why != (protocol.Why{}) {
 		out.Cause, out.Service, out.Reason = v.Why.Cause.String(), printable.String(v.Why.Service), printable.String(v.Why.Reason)
 	}
 	if !v.Promised.IsZero() {
