@@ -116,13 +116,14 @@ func TestConsoleInABrowser(t *testing.T) {
 	var dev listing
 	var console struct{ URL string }
 	s.start("dev --json", &dev)
-	for _, profile := range dev.Services {
-		defer s.participate(profile, nil)()
-	}
 	s.start("console --json", &console)
 	b := s.browse(program, strings.Split(console.URL, "#")[0])
 	b.see("health", "Open the whole address")
 	must(b.evaluate("location = %q", console.URL))
+	b.see("health", "Degraded: 4 services are down")
+	for _, profile := range dev.Services {
+		defer s.participate(profile, nil)()
+	}
 	b.see("health", "Healthy: all 3 acceptors are serving")
 	b.see("in-doubt", "No acceptor that answered has a transaction in doubt")
 	s.eventually("status --json", "\"name\": \"yard\",\n      \"state\": \"up\"")

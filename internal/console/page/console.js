@@ -16,15 +16,20 @@ async function get(path) {
   return response.json();
 }
 
-// health is that of the worst group. An acceptor serves only while it reaches a majority.
-function health({acceptors, majority}) {
+// health is that of the worst group, and then of the services. An acceptor serves only while it
+// reaches a majority.
+function health({acceptors, majority, services}) {
   const groups = Map.groupBy(acceptors, a => a.group);
   const [group, serving] = [...groups].map(([id, members]) => [id, members.filter(a => a.view?.serving).length])
     .reduce((worst, next) => next[1] < worst[1] ? next : worst);
   const size = 2 * majority - 1, where = groups.size > 1 ? ` in group ${group}` : '';
+  const down = services.filter(s => s.state === 'down');
+  const absent = down.length === 1 ? `${down[0].name} is down` : `${count(down.length)} services are down`;
+  if (serving === size && down.length) return pill('warn', `Degraded: ${absent}; all ${acceptors.length} acceptors are serving`);
   if (serving === size) return pill('good', `Healthy: all ${acceptors.length} acceptors are serving`);
   if (serving === 0) return pill('bad', `No majority${where}: nothing can be decided`);
-  return pill('warn', `Degraded: ${serving} of ${size} are serving${where}` + (serving <= majority ? ', with none to spare' : ''));
+  return pill('warn', `Degraded: ${serving} of ${size} are serving${where}` + (serving <= majority ? ', with none to spare' : '') +
+    (down.length ? `; ${absent}` : ''));
 }
 
 function showSeries(figures, picture, history, series, format, least) {
