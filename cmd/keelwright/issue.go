@@ -23,7 +23,8 @@ func issueCommand() *cobra.Command {
 
 A service's profile votes for the services that it names, and for no other. A client's may
 address those that it names, or all if it names none. No acceptor needs restarting: they
-trust whatever the cluster's authority has signed, and know a new service once it connects.`,
+trust whatever the cluster's authority has signed, and know a new service once it connects. They
+then remember it, until its credential is revoked and they restart.`,
 		Example: `  keelwright issue service reefer --authority prod/authority.toml
   keelwright issue client quotes vessel billing --authority prod/authority.toml
   keelwright issue admin on-call --authority prod/authority.toml --out on-call.toml`,

@@ -19,8 +19,9 @@ type AcceptorConfig struct {
 	Retention    time.Duration // how long clients can learn an outcome after its epoch closed
 	Epochs       EpochConfig
 
-	Rand     *rand.Rand
-	OnBallot func(ID) // optional: a ballot above 0 begins
+	Rand      *rand.Rand
+	OnService func(Identity) // optional: a participant has connected
+	OnBallot  func(ID)       // optional: a ballot above 0 begins
 
 	Revoked func(key string) bool // optional: reports whether a credential has been revoked
 }

@@ -40,6 +40,9 @@ func (a *Acceptor) Connected(now Time, p Peer, who Identity) {
 			a.service(name).attach(s)
 		}
 		a.net.Send(p, a.floors())
+		if a.cfg.OnService != nil {
+			a.cfg.OnService(who)
+		}
 	}
 }
 

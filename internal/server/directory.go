@@ -17,12 +17,13 @@ import (
 
 // What a data directory holds.
 const (
-	labelName   = "label"   // whose it is; written last
-	lockName    = "lock"    // held by the one process that uses it
-	logName     = "log"     // see package wal
-	archiveName = "archive" // see package archive
-	trustName   = "trust"   // the latest trust list, once there is one
-	asideName   = "log.set-aside"
+	labelName    = "label"    // whose it is; written last
+	lockName     = "lock"     // held by the one process that uses it
+	logName      = "log"      // see package wal
+	archiveName  = "archive"  // see package archive
+	trustName    = "trust"    // the latest trust list, once there is one
+	servicesName = "services" // those that have connected
+	asideName    = "log.set-aside"
 )
 
 // ErrNotFormatted means that a data directory is missing, empty or has no readable label.
@@ -167,4 +168,18 @@ func (d *directory) syncDir(path string) error {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close())
+}
+
+// replaceFile durably gives a small file new content. A [vfs.File] may change the slice that it is given.
+func (d *directory) replaceFile(name string, content []byte) error {
+	draft := d.join(name + ".new")
+	f, err := d.fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(content)
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(d.fs.Rename(draft, d.join(name)), d.syncDir(d.path))
 }

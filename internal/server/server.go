@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,12 +44,13 @@ const (
 
 type server struct {
 	Options
-	profile *cluster.Profile
-	dir     *directory
-	keyring *cluster.Keyring
-	trust   *trustFile
-	admins  *admin.Listener
-	state   atomic.Pointer[state]
+	profile  *cluster.Profile
+	dir      *directory
+	keyring  *cluster.Keyring
+	trust    *trustFile
+	services *servicesFile
+	admins   *admin.Listener
+	state    atomic.Pointer[state]
 }
 
 // Run serves until ctx ends. When the disk fails the acceptor leaves the cluster, and comes back
@@ -72,6 +74,9 @@ func Run(ctx context.Context, p *cluster.Profile, opts Options) error {
 	} else if err != nil {
 		s.Logger.Error("cannot read the trust list; using the profile's until a peer sends a later one", "err", err)
 	}
+	if s.services, err = readServices(dir); err != nil {
+		s.Logger.Warn("cannot read the list of services; those that are not in the profile are unknown until they connect", "file", dir.join(servicesName), "err", err)
+	}
 	s.state.Store(&state{failure: errors.New("reading the log")})
 	ln, err := net.Listen("tcp", p.Server.Listen)
 	if err != nil {
@@ -90,6 +95,7 @@ func Run(ctx context.Context, p *cluster.Profile, opts Options) error {
 	s.Logger.Info("starting; it serves once a majority of its group can talk", "acceptor", p.Identity.Acceptor)
 	g.Go(func() error { return admin.Serve(ctx, s.admins, s.keyring, s) })
 	g.Go(func() error { return s.trust.follow(ctx) })
+	g.Go(func() error { return s.services.follow(ctx) })
 	g.Go(func() error { return s.runBoots(ctx) })
 	return g.Wait()
 }
@@ -202,7 +208,7 @@ func (s *server) bootConfig(lists Archive) BootConfig {
 	cfg := BootConfig{
 		Acceptor: protocol.AcceptorConfig{
 			Self: p.Self().Member(), Size: p.GroupSize, Group: p.Self().Group(), Layout: p.Layout(),
-			Services:     p.Server.Services,
+			Services: slices.Concat(p.Server.Services, s.services.names(s.revoked)), OnService: s.services.note,
 			VoteDeadline: p.Server.VoteDeadline, Retention: p.Server.Retention, Epochs: protocol.DefaultEpochs,
 			Rand: rand.New(rand.NewChaCha8(seed)), Revoked: s.revoked,
 		},

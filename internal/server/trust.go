@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/cluster"
 )
@@ -50,16 +48,7 @@ func (t *trustFile) save() (*cluster.Trust, error) {
 	if trust == t.saved || trust.Signed == nil {
 		return trust, nil
 	}
-	d, draft := t.dir, t.dir.join(trustName+".new")
-	f, err := d.fs.Create(draft, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		_, err = f.Write(slices.Clone(trust.Signed)) // a vfs.File may change what it is given
-		err = errors.Join(err, f.Sync(), f.Close())
-	}
-	if err == nil {
-		err = errors.Join(d.fs.Rename(draft, d.join(trustName)), d.syncDir(d.path))
-	}
-	if err != nil {
+	if err := t.dir.replaceFile(trustName, slices.Clone(trust.Signed)); err != nil {
 		return nil, fmt.Errorf("the trust list is in force, but cannot be saved: %w", err)
 	}
 	t.saved = trust

@@ -1,0 +1,98 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// maxServicesBytes bounds what is read of the file. It has room for 100,000 services.
+const maxServicesBytes = 16 << 20
+
+// A servicesFile remembers each service that has connected, with the key that it last used. The
+// profile names only those of the cluster's founding. Without this, one that was issued later and
+// is down while the acceptors restart would seem not to exist, and its clients would be told that
+// trying again cannot help. Losing the file costs no more than that.
+type servicesFile struct {
+	dir     *directory
+	changed atomic.Bool // since it was saved
+
+	mu   sync.Mutex
+	keys map[string]string // by service
+}
+
+// readServices returns a usable value even with an error.
+func readServices(dir *directory) (*servicesFile, error) {
+	s := &servicesFile{dir: dir, keys: map[string]string{}}
+	f, err := dir.fs.Open(dir.join(servicesName))
+	if errors.Is(err, os.ErrNotExist) {
+		return s, nil
+	} else if err != nil {
+		return s, err
+	}
+	defer f.Close()
+	found, err := io.ReadAll(io.LimitReader(f, maxServicesBytes))
+	if err != nil {
+		return s, err
+	}
+	line, _, _ := strings.Cut(string(found), "\n")
+	if string(found) != withChecksum(line) {
+		return s, errors.New("its checksum is wrong")
+	}
+	return s, json.Unmarshal([]byte(line), &s.keys)
+}
+
+// names leaves out a service whose key has been revoked, which is how an operator is rid of one.
+func (s *servicesFile) names(revoked func(key string) bool) []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.keys, func(_, key string) bool { return revoked(key) })
+	return slices.Sorted(maps.Keys(s.keys))
+}
+
+// note is called in the acceptor's turns, so it leaves the disk to [servicesFile.follow].
+func (s *servicesFile) note(who protocol.Identity) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, name := range who.Services {
+		if s.keys[name] != who.Key {
+			s.keys[name] = who.Key
+			s.changed.Store(true)
+		}
+	}
+}
+
+// follow saves what has changed a few times a second, and once more when ctx ends. Hundreds of
+// services may connect at once, and a sync for each would compete with the log's.
+func (s *servicesFile) follow(ctx context.Context) error {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(diskRetryInterval):
+		}
+		if s.changed.Swap(false) && s.save() != nil { // the log will have said that the disk has failed
+			s.changed.Store(true)
+		}
+	}
+	return nil
+}
+
+func (s *servicesFile) save() error {
+	s.mu.Lock()
+	line, err := json.Marshal(s.keys)
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.dir.replaceFile(servicesName, []byte(withChecksum(string(line))))
+}
