@@ -17,29 +17,18 @@ const stall = 350 * time.Millisecond
 // A silencer drops all that one process sends, so that it and the acceptors find each other silent.
 type silencer struct {
 	transport.PacketWriter
-	transport.Handler
-	on       atomic.Bool
-	suspects atomic.Int32
+	on atomic.Bool
 }
 
 func (s *silencer) attach(ctx context.Context) context.Context {
 	return transport.WithEnv(ctx, transport.Env{
 		Intercept: func(w transport.PacketWriter) transport.PacketWriter { s.PacketWriter = w; return s },
-		Deliver:   func(_ *transport.Loop, h transport.Handler) transport.Handler { s.Handler = h; return s },
 	})
 }
 
 func (s *silencer) WritePackets(packets []transport.Packet) {
 	if !s.on.Load() {
 		s.PacketWriter.WritePackets(packets)
-	}
-}
-
-func (s *silencer) Suspected(now time.Duration, p transport.Peer, suspect bool) {
-	if s.Handler.Suspected(now, p, suspect); suspect {
-		s.suspects.Add(1)
-	} else {
-		s.suspects.Add(-1)
 	}
 }
 
@@ -54,7 +43,12 @@ func TestAStallOfEveryAcceptorRefusesNothing(t *testing.T) {
 
 	s.on.Store(true)
 	go client.Lookup(ctx, first) // which tries each acceptor in turn
-	for s.suspects.Load() < 3 {
+	impatient, cancel := context.WithCancel(ctx)
+	cancel()
+	for { // until Begin would have to wait
+		if _, err := client.Begin(impatient, p.op("")); err != nil {
+			break
+		}
 		if time.Sleep(time.Millisecond); ctx.Err() != nil {
 			t.Fatal("the acceptors never seemed silent")
 		}
