@@ -86,6 +86,9 @@ func (r statusReport) print(w io.Writer) {
 		if s.MissingLists > 0 {
 			disk += fmt.Sprintf(" (%d missing lists)", s.MissingLists)
 		}
+		if s.LostEpochs > 0 {
+			disk += fmt.Sprintf(" (%d epochs lost for good)", s.LostEpochs)
+		}
 		t.row(a.Acceptor, a.Address, state, disk, s.Clients, s.InFlight, s.Committed, s.Aborted, s.Refused, describePeers(s.Peers))
 	}
 	t.Flush()

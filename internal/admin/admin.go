@@ -50,6 +50,8 @@ type Status struct {
 	OpenEpochs   int `json:"open_epochs"`
 	MissingLists int `json:"missing_lists"` // lists that it has yet to copy or see closed; at least 1 until its peers have said what it lacks
 
+	// LostEpochs can never close, because a majority of their disks were lost.
+	LostEpochs int `json:"lost_epochs,omitempty"`
 	// EpochsBeforeRestart is 0 at every member once a disk that came back silently old has caught up.
 	EpochsBeforeRestart int `json:"epochs_before_restart"`
 
@@ -58,8 +60,9 @@ type Status struct {
 	VoteDeadline time.Duration `json:"vote_deadline_ns"`
 
 	// What is left to do while its group is retiring.
-	EpochsToClose   int `json:"epochs_to_close,omitempty"`
-	ListsToHandOver int `json:"lists_to_hand_over,omitempty"`
+	InDoubtInLostEpochs int `json:"in_doubt_in_lost_epochs,omitempty"`
+	EpochsToClose       int `json:"epochs_to_close,omitempty"`
+	ListsToHandOver     int `json:"lists_to_hand_over,omitempty"`
 
 	Committed uint64 `json:"committed"`
 	Aborted   uint64 `json:"aborted"`

@@ -23,10 +23,11 @@ func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 			}
 		}
 		o.Client.Amend(ctx, change)
-		var epochs, lists int
+		var epochs, lists, inDoubt int
 		for _, a := range s.Acceptors {
 			if a.Group() == id && a.View != nil {
 				epochs, lists = max(epochs, a.View.EpochsToClose), max(lists, a.View.ListsToHandOver)
+				inDoubt = max(inDoubt, a.View.InDoubtInLostEpochs)
 			}
 		}
 		switch heir := s.Successor(max(g.Heir, change.Heir), protocol.Retiring); {
@@ -34,6 +35,8 @@ func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 			o.say("retiring", "group %d takes no new transactions; its heir is group %d", id, heir)
 		case epochs > 0:
 			o.say("closing", "%d epochs to close, once the ids already minted have had their time to be submitted", epochs)
+		case inDoubt > 0:
+			o.say("closing", "%d transactions are in doubt since a majority of the disks were lost; see `keelwright pending` and `keelwright force --help`", inDoubt)
 		case s.serving(heir) < o.wide():
 			o.say("handing over", "waiting for %d of group %d's acceptors, and %d are serving", o.wide(), heir, s.serving(heir))
 		case lists > 0:

@@ -160,6 +160,7 @@ func (a *Acceptor) chores() {
 	gossip, remind := a.now >= a.gossipDue, a.now >= a.reminderDue
 	a.live = slices.DeleteFunc(a.live, (*series).finished)
 	for _, s := range a.live {
+		a.noteRuin(s)
 		a.closeOld(s)
 		a.shelveOld(s)
 		a.expire(s)

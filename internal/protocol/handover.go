@@ -15,7 +15,7 @@ import "time"
 // By the same argument, an heir that later retires hands on whatever it gave receipts for.
 
 type (
-	// Bequest offers a series whose epochs are all closed.
+	// Bequest offers a series whose epochs are all closed, or never can be.
 	Bequest struct {
 		Series  Series
 		Settled []ServiceFloor
@@ -74,7 +74,7 @@ func (a *Acceptor) handOver() {
 	pending, offered := 0, 0
 	for _, s := range a.history {
 		switch {
-		case s.changing():
+		case len(s.closable()) > 0, s.inDoubtInRuins() > 0:
 			pending++
 		case a.unreceipted(s) > 0:
 			pending++
@@ -145,7 +145,7 @@ func (a *Acceptor) onHanded(from Member, m Handed) {
 
 // onBequest takes a series in. Its retention starts again here, since uptimes do not compare.
 func (a *Acceptor) onBequest(from Peer, m Bequest) {
-	if !a.active() || m.Series.ID.Group() >= a.cfg.Group || m.Series.Closed.nextGap(0) < m.Series.Reach || len(a.unsynced) >= maxUnsynced {
+	if !a.active() || m.Series.ID.Group() >= a.cfg.Group || m.Series.Closed.nextGap(0) < m.Series.Reach && !m.Series.Ruined || len(a.unsynced) >= maxUnsynced {
 		return
 	}
 	s := a.merge(m.Series)
@@ -167,7 +167,7 @@ func (a *Acceptor) onBequest(from Peer, m Bequest) {
 }
 
 // closeInherited keeps us from ever acting as an acceptor in another group's epochs. They are all
-// closed, or the series would not have been bequeathed; we only lack their lists.
+// closed or lost, or the series would not have been bequeathed; we only lack their lists.
 func (a *Acceptor) closeInherited(s *series) {
 	if a.inherited(s.ID) {
 		added := s.unclosed()
@@ -208,6 +208,7 @@ func (a *Acceptor) fetchBequests() {
 type Handover struct {
 	EpochsToClose int
 	ListsToCopy   int
+	InDoubt       int // transactions in epochs that can never close
 }
 
 func (a *Acceptor) handoverLeft() (left Handover) {
@@ -215,7 +216,8 @@ func (a *Acceptor) handoverLeft() (left Handover) {
 		return left
 	}
 	for _, s := range a.history {
-		left.EpochsToClose += s.unclosed().count()
+		left.EpochsToClose += s.closable().count()
+		left.InDoubt += s.inDoubtInRuins()
 		left.ListsToCopy += a.unreceipted(s)
 	}
 	return left

@@ -75,6 +75,9 @@ type Status struct {
 	// EpochsBeforeRestart counts the epochs that are not closed here, and are from before some member
 	// last started. A disk that came back silently old has not caught up until there are none.
 	EpochsBeforeRestart int
+
+	// LostEpochs were lost with a majority of the disks, and do not count as missing.
+	LostEpochs int
 }
 
 // PeerStatus is another member as this one sees it.
@@ -133,10 +136,11 @@ func (a *Acceptor) Status() Status {
 		if a.mayHaveForgotten(a.cfg.Self, s) { // these lack our part until they are closed
 			missing = missing.plus(s.unclosed())
 		}
-		st.MissingLists += missing.count()
+		st.MissingLists += missing.minus(s.lostEpochs()).count()
+		st.LostEpochs += s.lostEpochs().count()
 		st.ShelvedEpochs += s.shelved.count()
 		if !slices.EqualFunc(a.group, s.Seats, func(m member, seat Boot) bool { return m.Boot == seat }) {
-			st.EpochsBeforeRestart += s.unclosed().count()
+			st.EpochsBeforeRestart += s.closable().count()
 		}
 	}
 	return st

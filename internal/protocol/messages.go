@@ -236,6 +236,7 @@ type (
 		Closed   Ranges // epochs whose chosen list the sender holds, unless it is Dropped or Missing
 		Dropped  Ranges // those whose list nobody needs any more
 		Missing  Ranges // those whose list the sender has lost
+		Ruined   bool   // a majority of its disks were lost before every epoch had closed; see ruin.go
 	}
 
 	// Extend asks an acceptor to save a series and its reach.

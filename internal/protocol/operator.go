@@ -39,11 +39,14 @@ func (c *coordination) wasForced() bool {
 // undecidable reports whether, for all that we can tell, no acceptor will ever know a transaction's
 // outcome. It takes every member's word to be sure, since another may know the outcome already.
 func (a *Acceptor) undecidable(id ID) bool {
-	if outcome, _ := a.outcome(id); outcome != Undecided || a.inherited(id.Epoch.Series) {
+	if outcome, _ := a.outcome(id); outcome != Undecided {
 		return false
 	}
 	if a.reachableMembers().count() < a.cfg.Size {
 		return false
+	}
+	if a.inherited(id.Epoch.Series) {
+		return a.inheritedInRuins(id.Epoch.Series)
 	}
 	if c := a.coordination(id); c != nil && !c.wasForced() && a.participantsCanDecide(c) {
 		return false
@@ -81,14 +84,20 @@ func (a *Acceptor) Force(now Time, id ID, commit bool) error {
 	if c := a.coordination(id); c != nil {
 		a.end(c)
 	}
+	outcome := Aborted
+	if commit {
+		outcome = Committed
+	}
+	if a.inherited(id.Epoch.Series) { // neither an heir nor a retired group runs a ballot in it
+		a.tellParticipants(Decision{ID: id, Outcome: outcome})
+		return nil
+	}
 	e := a.adoptEpoch(id.Epoch)
 	if e == nil {
 		return errors.New("no transaction of this group can have that id")
 	}
 	c := a.newCoordination(e, id)
-	if c.forced = Aborted; commit {
-		c.forced = Committed
-	}
+	c.forced = outcome
 	a.begin(c, promising)
 	c.proposal.Ballot = forcedBallot
 	a.broadcast(Phase1a{id, forcedBallot}, 0)
@@ -101,10 +110,14 @@ func (a *Acceptor) advanceForce(c *coordination) {
 	if !a.isMajority(c.tally.heard) {
 		return
 	}
+	a.tellParticipants(Decision{ID: c.id, Outcome: c.forced})
+	a.end(c)
+}
+
+func (a *Acceptor) tellParticipants(d Decision) {
 	for _, s := range a.audience {
 		if s.Role == RoleParticipant {
-			a.net.Send(s.peer, Decision{ID: c.id, Outcome: c.forced})
+			a.net.Send(s.peer, d)
 		}
 	}
-	a.end(c)
 }

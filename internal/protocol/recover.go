@@ -255,7 +255,7 @@ func (a *Acceptor) leaveBallotZero(c *coordination) {
 
 // beginBallot begins phase 1.
 func (a *Acceptor) beginBallot(c *coordination) {
-	if c.wasForced() {
+	if c.wasForced() || a.stage == Retired && c.epoch.series.Ruined { // where the heir may force it
 		a.yield(c, a.now+a.backOff(c))
 		return
 	}

@@ -217,6 +217,9 @@ func (a *Acceptor) merge(theirs Series) *series {
 		a.closeInherited(s)
 		a.log(s.record())
 	}
+	if theirs.Ruined && !s.Ruined {
+		a.markRuined(s)
+	}
 	a.drop(s, theirs.Dropped.minus(s.Dropped))
 	return s
 }

@@ -45,7 +45,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 		out.Epoch = st.Notice.Epoch.String()
 	}
 	out.Clients, out.InFlight, out.OpenEpochs, out.MissingLists = st.Clients, st.InFlight, st.OpenEpochs+st.ShelvedEpochs, st.MissingLists
-	out.EpochsBeforeRestart = st.EpochsBeforeRestart
+	out.EpochsBeforeRestart, out.LostEpochs, out.InDoubtInLostEpochs = st.EpochsBeforeRestart, st.LostEpochs, st.Handover.InDoubt
 	if !st.Joined { // it cannot know yet what it lacks, and an operator must not read "nothing"
 		out.MissingLists = max(out.MissingLists, 1)
 	}

@@ -252,6 +252,7 @@ func (c *codec) series(m *protocol.Series) {
 	c.ranges(&m.Closed)
 	c.ranges(&m.Dropped)
 	c.ranges(&m.Missing)
+	c.bool(&m.Ruined)
 }
 
 func (c *codec) ranges(list *protocol.Ranges) {

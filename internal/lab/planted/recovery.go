@@ -112,7 +112,7 @@ var recoveryBugs = []bug{
 		{protocol, "s.vote.Age = s.age", ""},
 	}},
 	{"caught-up-too-soon", "The status calls an old disk caught up before its epochs have closed.", []edit{
-		{protocol, "st.EpochsBeforeRestart += s.unclosed().count()", ""},
+		{protocol, "st.EpochsBeforeRestart += s.closable().count()", ""},
 		{protocol, "missing = missing.plus(s.unclosed())", ""},
 	}},
 }

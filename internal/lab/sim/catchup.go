@@ -31,6 +31,9 @@ func (g *group) survey() (away, behind string) {
 		if st.Stalled || !st.Joined || slices.ContainsFunc(st.Peers, func(p protocol.PeerStatus) bool { return !p.Reachable }) {
 			return a.name + " has a stalled disk, or has not heard from every peer", ""
 		}
+		if st.LostEpochs > 0 && !a.w.manyWipes {
+			a.w.violate("one bad disk loses nothing", "%s has given up on %d epochs", a.name, st.LostEpochs)
+		}
 		if st.MissingLists > 0 || st.EpochsBeforeRestart > 0 {
 			behind = fmt.Sprintf("%s misses %d lists, and has %d epochs open from before a restart", a.name, st.MissingLists, st.EpochsBeforeRestart)
 		}
