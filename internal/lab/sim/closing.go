@@ -13,7 +13,8 @@ import (
 // arranges it.
 
 // interruptClosing cuts a member and the clients off from the other members, so that it accepts
-// votes which they abort. The cut ends when they come to close that epoch, with the closer's death.
+// votes which they abort. When a list is accepted, most likely that epoch's, its closer dies and
+// any of the cut that is left ends.
 func (w *world) interruptClosing() fault {
 	g := pick(w.dice, w.groups...)
 	members := shuffled(w.dice, g.members)
@@ -26,10 +27,10 @@ func (w *world) interruptClosing() fault {
 		others = append(others, a.process)
 	}
 	w.burst(8)
-	mend := w.inflict(w.cut("partition", apart, others), w.longest)
+	mend := w.inflict(w.cut("partition", apart, others), w.between(w.longest/8, w.longest))
 	g.onListAccepted = func(a *acceptor, m protocol.Close2a) {
 		closer := slices.IndexFunc(members, func(a *acceptor) bool { return slices.Contains(a.boots, m.Ballot.Owner) })
-		if closer < 0 || members[closer] == a || !w.leavesOutVotes(m, absent) {
+		if closer < 0 || members[closer] == a || !w.leavesOutVotes(m, absent) && w.chance(0.9) {
 			return
 		}
 		g.onListAccepted = nil

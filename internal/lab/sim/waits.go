@@ -145,18 +145,20 @@ func (w *world) gatheredSince(members []*acceptor, x wait) time.Duration {
 
 // knownSince is the one exemption from P4. It is for a lookup by id alone, put to a bare majority
 // that includes the bad disk, of a transaction that no participant holds. That waits for one more
-// acceptor if the bad disk was the majority's only record of the epoch, or of the commit.
+// acceptor if the bad disk was the majority's only record of the epoch, or of a commit that the
+// first participant has applied.
 func (w *world) knownSince(t *transaction, members []*acceptor) time.Duration {
 	if !slices.ContainsFunc(members, func(a *acceptor) bool { return a.bad }) {
 		return 0
 	}
-	since, epoch := protocol.Never, t.ID.Epoch
+	since, epoch, first := protocol.Never, t.ID.Epoch, t.Ops[0].Service
+	applied := w.storeOf(first).applied[protocol.Part{ID: t.ID, Service: first}] > 0
 	for _, a := range members {
 		if i := slices.IndexFunc(a.records, func(r record) bool { return r.id == t.ID || r.id == protocol.ID{Epoch: epoch} }); i >= 0 {
 			since = min(since, a.records[i].at)
 		}
 		marks := a.reaches[epoch.Series]
-		if i := slices.IndexFunc(marks, func(m mark) bool { return m.reach > epoch.Number }); i >= 0 && t.saved != protocol.Committed {
+		if i := slices.IndexFunc(marks, func(m mark) bool { return m.reach > epoch.Number }); i >= 0 && !applied {
 			since = min(since, marks[i].at)
 		}
 	}
