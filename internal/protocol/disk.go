@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -30,6 +31,7 @@ type disk struct {
 	seen    []Position // for each member, the latest that we have heard from it; zero if nothing
 
 	catalogs, informedCatalogs members // who has sent this boot its Catalog
+	repaired                   bool    // nothing is left to make good of what the disk had lost
 
 	uptimeBase   Time // uptime minus the current boot's clock
 	waitingSince Time // when the disk last finished a sync, or was given work while idle
@@ -50,13 +52,14 @@ func (a *Acceptor) onPosition(from Member, p Position) {
 // compareDisk notes that our disk is old if a peer has seen it reach further.
 func (a *Acceptor) compareDisk(seen Position) {
 	d, own := &a.disk, a.own()
-	if len(d.lineage) == 0 || seen.Boot == 0 || seen.Boot == d.boot {
+	if d.beganEmpty() || seen.Boot == 0 || seen.Boot == d.boot {
 		return
 	}
 	switch i := slices.IndexFunc(d.lineage, func(p Position) bool { return p.Boot == seen.Boot }); {
 	case i >= 0 && d.lineage[i].Index < seen.Index:
 		// We have lost writes of that boot, and so count as lost in any series that is older than the next.
 		d.lineage, own.Lineage = d.lineage[i+1:], own.Lineage[i+1:]
+		d.repaired = false
 		a.log(a.diskRecord())
 	case i >= 0 || own.Old:
 		return
@@ -76,6 +79,48 @@ func (a *Acceptor) reviewDisk() {
 		a.own().Stalled = stalled
 		a.restate()
 	}
+	if !a.disk.repaired {
+		a.disk.repaired = a.claimLostBoots()
+	}
+}
+
+// madeGood stands for the end of the log of a boot whose writes were lost, and no longer matter.
+const madeGood = math.MaxUint64
+
+// claimLostBoots adds the boots whose writes we lost to our lineage, once we have the list of every
+// epoch in which they can have written, and reports whether we do. Otherwise we would count as lost for
+// good in a series that names one of them. Such a series can turn up at any time, on a peer's old disk,
+// if no majority ever saved it. With that peer lost in it too, it could never be closed.
+func (a *Acceptor) claimLostBoots() bool {
+	self, own := a.cfg.Self, a.own()
+	if !own.Informed || a.disk.catalogs.count()+1 < a.wide() {
+		return false
+	}
+	if slices.ContainsFunc(a.live, func(s *series) bool { return a.lost(self, s) && s.has().nextGap(0) < s.Reach && !a.inherited(s.ID) }) {
+		return false
+	}
+	before := len(own.Lineage)
+	claim := func(b Boot) {
+		if !a.group[self].holds(b) && len(own.Lineage) < maxLineage {
+			a.disk.lineage, own.Lineage = append([]Position{{b, madeGood}}, a.disk.lineage...), append([]Boot{b}, own.Lineage...)
+		}
+	}
+	claim(0)
+	for _, s := range slices.Backward(a.history) {
+		if s.Seats != nil && !a.inherited(s.ID) {
+			claim(s.Seats[self])
+		}
+	}
+	if len(own.Lineage) > before {
+		a.log(a.diskRecord())
+		a.restate()
+	}
+	return true
+}
+
+// beganEmpty reports whether the disk holds no writes of any earlier boot.
+func (d *disk) beganEmpty() bool {
+	return !slices.ContainsFunc(d.lineage, func(p Position) bool { return p.Index != madeGood })
 }
 
 // hung reports whether the disk has owed us a sync for the given time.

@@ -101,7 +101,7 @@ type ServiceStatus struct {
 // Status describes the acceptor.
 func (a *Acceptor) Status() Status {
 	st := Status{
-		Stats: a.stats, Misconduct: a.misconduct, Measures: a.measures, Standing: a.group[a.cfg.Self].Standing, Notice: a.notice, LostDisk: len(a.disk.lineage) == 0 && !a.own().Old,
+		Stats: a.stats, Misconduct: a.misconduct, Measures: a.measures, Standing: a.group[a.cfg.Self].Standing, Notice: a.notice, LostDisk: a.disk.beganEmpty() && !a.own().Old,
 		InFlight: a.coordinations.Len(), OpenEpochs: len(a.epochs), Layout: a.layout, Handover: a.handoverLeft(),
 		Joined: a.joined(),
 	}

@@ -43,7 +43,8 @@ const (
 	rivalPatience = 500 * time.Millisecond
 
 	// closingPatience is how long a transaction waits for the closing of its epoch to decide it.
-	closingPatience = time.Second
+	// Past the vote deadline it waits less, since it has little left of the 5 s that it may hold locks.
+	closingPatience, leastClosingPatience = time.Second, 200 * time.Millisecond
 
 	// unwantedAfter ends a recovery that nobody has asked about for so long. Whoever is waiting
 	// asks some member every second, and each in turn.
@@ -189,7 +190,11 @@ func (a *Acceptor) concludeProbe(c *coordination) {
 	case c.sealed && a.leaveToClosing(c):
 		a.stats.MetSeal++
 		a.hasten(c.epoch)
-		a.yield(c, a.now+a.backOff(c))
+		until := a.now + a.backOff(c)
+		if a.now < c.sealedUntil {
+			until = min(until, c.sealedUntil)
+		}
+		a.yield(c, until)
 	case a.rivalNeedsTime(c):
 		a.stats.Yielded++
 		a.yield(c, a.now+a.backOff(c))
@@ -228,7 +233,7 @@ func (a *Acceptor) canHelp(c *coordination) bool {
 // than outbid it.
 func (a *Acceptor) leaveToClosing(c *coordination) bool {
 	if c.sealedUntil == 0 {
-		c.sealedUntil = a.now + closingPatience
+		c.sealedUntil = max(min(a.now+closingPatience, c.deadline), a.now+a.overdue(leastClosingPatience))
 	}
 	return !a.hasStandIn(c) || a.canGoWide(c.epoch.series) && a.now < c.sealedUntil
 }
