@@ -56,7 +56,7 @@ func TestAQuietStoreTrimsItsLog(t *testing.T) {
 		check(t, err)
 		defer db.Close()
 		// This is all that an idle participant does to its store.
-		for n := range uint32(5 * flushCheckpoints) {
+		for n := range uint32(3000) {
 			check(t, errors.Join(db.Forget(ctx, []keelwright.Epoch{{Number: n}}), db.Sync(ctx)))
 			time.Sleep(2 * time.Second)
 		}
