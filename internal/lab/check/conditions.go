@@ -168,7 +168,7 @@ func (c *Conditions) alone(r *history.Recording) talker {
 }
 
 // awaitingAnswer is [Conditions.alone] for timing a client's answer, and nothing else. It cannot use
-// a link on which the lab's own delay of one question and its answer is more than SettleLimit.
+// a majority if the lab has delayed its round trip to every member by more than SettleLimit.
 func (c *Conditions) awaitingAnswer(r *history.Recording) talker {
 	if p := c.process(r.Process); p != unlisted {
 		return c.numbers[len(c.run.Processes)+p:][:1]
@@ -250,7 +250,7 @@ func (g *group) holds(ph *phase, began history.Time, talkers []talker) bool {
 	}
 	return slices.ContainsFunc(ph.majorities, func(m acceptorSet) bool {
 		for _, t := range talkers {
-			if len(t) > 0 && !slices.ContainsFunc(t, func(p int) bool { return m&^ph.reaches[p] == 0 }) {
+			if len(t) > 0 && !slices.ContainsFunc(t, func(p int) bool { return ph.serves(m, p) }) {
 				return false
 			}
 		}

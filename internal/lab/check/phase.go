@@ -16,6 +16,11 @@ type phase struct {
 	reaches []acceptorSet
 }
 
+// serves reports whether a process can talk to a majority. To answer it in time takes one member.
+func (ph *phase) serves(majority acceptorSet, process int) bool {
+	return majority&^ph.reaches[process%(len(ph.reaches)/2)] == 0 && majority&ph.reaches[process] != 0
+}
+
 // An effect is what a kind of fault does to its targets, as far as P4's condition cares.
 type effect struct{ stops, kills, losesDisk, cannotSync bool }
 

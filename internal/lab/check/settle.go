@@ -28,7 +28,7 @@ type Hold struct {
 //
 //   - While a service holds its lock. That is held against the system whatever became of the client.
 //   - While a living client awaits its answer. That counts only while the client too can talk to the
-//     majority, with a round trip that the lab has not itself made longer than SettleLimit. It ends
+//     majority, and the lab has left it a round trip to some member that is within SettleLimit. It ends
 //     when the client dies or gives up. Giving up after SettleLimit hides nothing.
 func (c *Checker) settle(events []history.Event) {
 	began := c.submit.At

@@ -30,11 +30,12 @@ func TestADelayedClientExcusesOnlyItsOwnAnswer(t *testing.T) {
 		{"no answer could come in time", lateAnswer, slowLinks(0.5, 20, 5.001, all...), 0},
 		{"an answer could just come in time", lateAnswer, slowLinks(0.5, 20, 5, all...), 10},
 		{"a majority is not delayed", lateAnswer, slowLinks(0.5, 20, 12, "a0"), 10},
-		{"a majority is delayed", lateAnswer, slowLinks(0.5, 20, 12, "a0", "a1"), 0},
+		{"one acceptor could pass the answer on", lateAnswer, slowLinks(0.5, 20, 12, "a0", "a1"), 10},
 		{"the answer was late before the delay", lateAnswer, slowLinks(6.5, 20, 12, all...), 5.5},
 		{"the answer is late after the delay", lateAnswer, slowLinks(0.5, 5.5, 12, all...), 5.5},
 		{"the answer is in time after the delay", lateAnswer, slowLinks(0.5, 6, 12, all...), 5},
 		{"a lock is not excused", lateLock, slowLinks(0.5, 20, 12, all...), 10},
+		{"a delay that comes and goes does not restart a lock's clock", lateLock, slowLinks(4, 7, 12, all...), 10},
 		{"a lock is still timed from the submit", lateSubmit, slowLinks(0.5, 20, 12, all...), 6.1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
