@@ -86,8 +86,9 @@ func TestInventedIDsStopCostingAnythingWhileTheirEpochIsOpen(t *testing.T) {
 		}
 		return len(m.log) - before
 	}
+	const most = 52_000 // two records for each id, until the epoch is crowded and the flooder has had its share
 	first := flood(19)
-	if second := flood(1); first < 2000 || second > 100 || m.Status().InFlight > 0 || m.Inspect(g.invent(e)).Epoch != "open" {
+	if second := flood(1); first < 2000 || first > most || second > 100 || m.Status().InFlight > 0 || m.Inspect(g.invent(e)).Epoch != "open" {
 		t.Errorf("two floods wrote %d and %d records, and left %d in flight in an epoch that is %s", first, second, m.Status().InFlight, m.Inspect(g.invent(e)).Epoch)
 	}
 }
