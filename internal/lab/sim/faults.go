@@ -109,7 +109,7 @@ func (w *world) lateFailover() fault {
 			return
 		}
 		t := w.mint(pick(w.dice, c.epochs...), shuffled(w.dice, w.services)[:min(2, len(w.services))])
-		t.stuck = t.Ops[0].Service
+		t.stuck, w.closing(t.ID.Epoch).exists = t.Ops[0].Service, true
 		late := w.between(w.voteDeadline*2/3, w.voteDeadline)
 		c.insist(t, c.submit(t), late)
 		series := t.ID.Epoch.Series

@@ -3,6 +3,7 @@ package sim
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -125,6 +126,10 @@ func (w *world) allSaved(groups []*group, subject *group, stage protocol.Stage) 
 func (w *world) switchOff(g *group) {
 	w.logf("group %d is switched off", g.id)
 	w.count(groupsRetired)
+	g.owedAtTheEnd = map[waitKey]time.Duration{}
+	for _, x := range w.waits(w.now) {
+		g.owedAtTheEnd[x.key()] = w.owedBy(g, x)
+	}
 	g.switchedOff, g.switchedOffAt, g.heir = true, w.now, w.groups[w.known.Successor(g.id, protocol.Retired)]
 	for _, a := range g.members {
 		a.switchedOff = true

@@ -16,7 +16,8 @@ import (
 // A hostile client is excused nothing: every promise holds even for the transactions that it
 // submits. A hostile service has a credential for a service that an honest store also serves. It
 // can lie about that service's part, so the transactions that name the service and were begun before
-// the revocation are exposed: their outcomes are not checked, and P4 is timed from the revocation.
+// the revocation are exposed: they may have two outcomes, and P4 is timed from the revocation. Even
+// they commit only if every other service voted prepared, and are told only what F+1 disks have held.
 
 // hostility is the world's side of that.
 type hostility struct {

@@ -36,14 +36,20 @@ type transaction struct {
 	ballots   map[protocol.Ballot]*acceptance[protocol.Outcome]
 	vetoed    acceptance[protocol.Outcome] // the abort that ballot 0 may carry beside its commit
 	saved     protocol.Outcome
+	holders   []holders // each time that F+1 sound disks have accepted an outcome in one ballot
+}
+
+type holders struct {
+	outcome protocol.Outcome
+	members uint16
 }
 
 type closing struct {
 	transactions []*transaction
 	ballots      map[protocol.Ballot]*acceptance[[]protocol.Digest]
-	exists       bool // it was offered to a client, or is on a disk
+	exists       bool // it was offered to a client, or a list of it is on a disk
 	saved        bool
-	savedAt      time.Duration // when F+2 disks first held a list, from which on retention counts
+	savedAt      time.Duration // from which on retention counts
 }
 
 // An acceptance is the one value of a ballot, and the members whose disks have held it.
@@ -181,9 +187,10 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		if t.ballots[r.Ballot].add(a, r.ID.Epoch.Series, r.Ballot) {
 			w.save(t, outcome)
 		}
+		w.noteHolders(t, outcome, t.ballots[r.Ballot].sound)
 	case protocol.Close2a:
 		c := w.closing(r.Epoch)
-		a.records = append(a.records, record{protocol.ID{Epoch: r.Epoch}, w.now})
+		c.exists, a.records = true, append(a.records, record{protocol.ID{Epoch: r.Epoch}, w.now})
 		if c.ballots[r.Ballot] == nil {
 			c.ballots[r.Ballot] = &acceptance[[]protocol.Digest]{value: r.List.Committed}
 		}
@@ -193,8 +200,8 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		if c.ballots[r.Ballot].add(a, r.Epoch.Series, r.Ballot) {
 			w.saveList(c, r.List.Committed)
 		}
-		if c.savedAt == 0 && c.ballots[r.Ballot].wide {
-			c.savedAt = w.now
+		for _, t := range c.transactions {
+			w.noteHolders(t, listed(r.List.Committed, t), c.ballots[r.Ballot].sound)
 		}
 		if a.group.onListAccepted != nil {
 			a.group.onListAccepted(a, r)
@@ -212,8 +219,37 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 	}
 }
 
+func (w *world) noteHolders(t *transaction, outcome protocol.Outcome, sound uint16) {
+	if h := (holders{outcome, sound}); bits.OnesCount16(sound) > w.size/2 && !t.exposed && !slices.Contains(t.holders, h) {
+		t.holders = append(t.holders, h)
+		w.checkHolders(t)
+	}
+}
+
+// checkHolders demands that an outcome which F+1 disks have accepted stands for as long as they all
+// keep it. One that nobody has been told may be overturned, but only through a bad disk.
+func (w *world) checkHolders(t *transaction) {
+	series := t.ID.Epoch.Series
+	for _, h := range t.holders {
+		if t.saved == protocol.Undecided || t.saved == h.outcome {
+			continue
+		}
+		kept := 0
+		for _, a := range w.groups[series.Group()].members {
+			if h.members&(1<<a.member) != 0 && a.soundIn(series) {
+				kept++
+			}
+		}
+		if kept > w.size/2 {
+			w.violate("P2", "%v is saved as %v, though F+1 sound disks have accepted %v", t.ID, t.saved, h.outcome)
+		}
+	}
+}
+
 func (w *world) saveList(c *closing, list []protocol.Digest) {
-	c.saved = true
+	if !c.saved {
+		c.saved, c.savedAt = true, w.now
+	}
 	for _, t := range c.transactions {
 		w.save(t, listed(list, t))
 	}
@@ -221,13 +257,18 @@ func (w *world) saveList(c *closing, list []protocol.Digest) {
 
 // tell checks what a client or a participant is told.
 func (w *world) tell(who string, t *transaction, outcome protocol.Outcome) {
-	if !w.tellable(t, outcome) && !t.exposed {
+	if !w.tellable(t, outcome) {
 		w.violate("P2", "%s is told that %v %v, which F+1 disks never held", who, t.ID, outcome)
 	}
 	w.save(t, outcome)
 }
 
 func (w *world) save(t *transaction, outcome protocol.Outcome) {
+	for _, op := range t.Ops {
+		if outcome == protocol.Committed && !t.votes[op.Service][1] && !(t.exposed && op.Service == w.stolen) {
+			w.violate("P1", "%v committed, but %s never voted prepared", t.ID, op.Service)
+		}
+	}
 	if t.exposed {
 		return
 	}
@@ -238,11 +279,7 @@ func (w *world) save(t *transaction, outcome protocol.Outcome) {
 		w.violate("P1 and P2", "%v was saved as %v, and now as %v", t.ID, t.saved, outcome)
 	}
 	t.saved = outcome
-	for _, op := range t.Ops {
-		if outcome == protocol.Committed && !t.votes[op.Service][1] {
-			w.violate("P1", "%v committed, but %s never voted prepared", t.ID, op.Service)
-		}
-	}
+	w.checkHolders(t)
 }
 
 func (w *world) onPrepare(part protocol.Part) {
@@ -321,7 +358,7 @@ func (w *world) onTold(c *client, t *transaction, outcome protocol.Outcome) {
 		w.count(toldAborted)
 	case protocol.Expired:
 		w.count(toldExpired)
-		if e := w.closing(t.ID.Epoch); e.savedAt == 0 || w.now < e.savedAt+w.retention {
+		if e := w.closing(t.ID.Epoch); !e.saved || w.now < e.savedAt+w.retention {
 			w.violate("retention", "%s is told too soon that %v expired", c.name, t.ID)
 		}
 		return

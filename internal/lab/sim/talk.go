@@ -14,8 +14,8 @@ import (
 // A link or a disk that is worse than this is as good as cut or hung.
 const (
 	worstLoss     = 0.2
-	worstJitter   = 50 * ms
-	worstSyncTime = 50 * ms
+	worstJitter   = 200 * ms
+	worstSyncTime = 200 * ms
 )
 
 func usable(l *netfault.Link) bool { return !l.Cut && l.Loss <= worstLoss && l.Jitter <= worstJitter }

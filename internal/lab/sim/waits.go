@@ -102,13 +102,29 @@ func (w *world) owedSince(x wait) time.Duration {
 	// switched it off, some may know of the retirement and some not, so it takes both groups.
 	for g := w.groups[x.t.ID.Epoch.Series.Group()]; g != nil; g = g.heir {
 		if g.switchedOff {
-			since = max(since, g.switchedOffAt)
+			since = max(since, g.owedWhenSwitchedOff(x))
 		} else {
 			since = max(since, w.owedBy(g, x))
 		}
 	}
 	return since
 }
+
+// owedWhenSwitchedOff lets a clock that was running go on when the group is switched off.
+func (g *group) owedWhenSwitchedOff(x wait) time.Duration {
+	if since, ok := g.owedAtTheEnd[x.key()]; ok {
+		return min(since, g.switchedOffAt)
+	}
+	return g.switchedOffAt
+}
+
+type waitKey struct {
+	t      *transaction
+	waiter *process
+	since  time.Duration
+}
+
+func (x wait) key() waitKey { return waitKey{x.t, x.waiters[0], x.since} }
 
 func (w *world) owedBy(g *group, x wait) time.Duration {
 	earliest := protocol.Never
@@ -143,7 +159,7 @@ func (w *world) gatheredSince(members []*acceptor, x wait) time.Duration {
 	return since
 }
 
-// knownSince is the one exemption from P4. It is for a lookup by id alone, put to a bare majority
+// knownSince exempts one kind of wait although everybody can talk. It is for a lookup by id alone, put to a bare majority
 // that includes the bad disk, of a transaction that no participant holds. That waits for one more
 // acceptor if the bad disk was the majority's only record of the epoch, or of a commit that the
 // first participant has applied.

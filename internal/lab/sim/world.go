@@ -51,6 +51,7 @@ type group struct {
 	heir          *group // once any member knows that the group has retired
 	switchedOff   bool
 	switchedOffAt time.Duration
+	owedAtTheEnd  map[waitKey]time.Duration // since when it had owed each wait an outcome, at that moment
 
 	victim  *acceptor     // the member whose disk may be harmed
 	apartAt time.Duration // when its status last showed a member away
