@@ -63,6 +63,10 @@ func TestProcessesShortOfCPUShedNewWorkAndDecideTheRest(t *testing.T) {
 			if w.counters[toldRefused] == 0 && !w.savedFirst {
 				t.Error("nothing was refused, so the load was too light to show anything")
 			}
+			// One turn of the slowest participant takes most of a second.
+			if silence := end - w.lastCommit; silence > 2*time.Second || silence > time.Second && name != "participants" {
+				t.Errorf("nothing committed in the last %v of the load", silence)
+			}
 			if later := w.counters[toldCommitted] - firstHalf; later == 0 || later < firstHalf/2 {
 				t.Errorf("%d committed in the first half of the load, and only %d after that", firstHalf, later)
 			}
