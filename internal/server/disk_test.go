@@ -12,10 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/server"
+	"github.com/keelwright/keelwright/internal/wal"
 )
 
 func (g *group) path(i int, elem ...string) string {
@@ -123,7 +125,7 @@ func TestALostArchiveIsCopiedAgain(t *testing.T) {
 				g.start(2)
 				g.awaitServing(2)
 			}
-			g.await("the lists to be in the archive alone", func() bool { return !anyID(g.path(2, "log", "*"), h) })
+			g.await("the lists to be in the archive alone", func() bool { return logLacks(g.path(2, "log"), h) })
 			g.members[2].stop()
 			harm(g, h)
 			g.start(2)
@@ -144,16 +146,23 @@ func removeAll(pattern string) {
 	}
 }
 
-func anyID(pattern string, h history) bool {
-	return slices.ContainsFunc(must(filepath.Glob(pattern)), func(path string) bool {
-		data, _ := os.ReadFile(path) // it may have been trimmed meanwhile
+// logLacks replays a copy of a log that is in use, and reports whether no record has any of the ids.
+// To search its files would not do, since one that is kept for reuse holds its old records.
+func logLacks(dir string, h history) bool {
+	time.Sleep(250 * time.Millisecond) // a copy is megabytes, and trimming is seconds away
+	fs := vfs.NewMem()
+	if _, err := vfs.Clone(vfs.Default, fs, dir, "log"); err != nil {
+		return false // it was trimmed meanwhile
+	}
+	log, err := wal.Open(fs, "log", wal.Options{}, func(_ uint64, record []byte) error {
 		for id := range h {
-			if bytes.Contains(data, id[12:]) {
-				return true
+			if bytes.Contains(record, id[12:]) {
+				return errors.New("it has one")
 			}
 		}
-		return false
+		return nil
 	})
+	return err == nil && log.Close() == nil
 }
 
 func TestAFailingDiskLeavesAndReturns(t *testing.T) {
