@@ -1,0 +1,94 @@
+# A review of the checks that changed after 42e4503
+
+Every change below was reviewed by someone who did not write the change. The list comes from the diff against 42e4503, of the tests,
+transcripts, checkers, scenarios, model and guarantees, and not from the commit messages. That matters: two tests had lost their point
+with no edit to them, because the code changed beneath them. "Planted" means that the fault was put in and the check was seen to fail.
+
+The corrections that the review made itself (df84e44, 0c55e77, e362c2e, eb921e6 and 8a37a89) only tighten. Nobody else has reviewed them.
+
+## Faults that it found in the system
+
+| | what happens | state |
+| --- | --- | --- |
+| 0b5b76b | To meet the restored limit of 300 packets a second, first dials slow down while dozens of peers are silent. Its new test passes because it stops at 500 seeds. Of 5,000, five take over 5 s just to connect, and the slowest 6.8 s. Without the change the slowest takes 3.3 s. So a service that restarts with locks, among 58 unreachable acceptors and 20% loss in runs, can miss P4. | Open. |
+| f2e204f | A transaction that was saved before it was submitted waits at the client with no bound. In `TestSlowLinksBetweenAcceptorsSetOffNoDuels`, with its higher ballots put back, a client waits 9.8 s while everybody can talk. Before that commit it waited 2.2 s. Locks are not affected. | Open. |
+| ac8d07c | Its own new rule, that one bad disk loses no epoch, failed in 8 of the simulator's 200 fixed seeds at ad6999d. | Open. |
+| 7895e2b | The simulator lets a store keep for good the fence entries of a service whose credential was stolen. Without that excuse, about 1% of runs with a hostile service fail. The entries hold no locks. | Open, and small. |
+
+## The checks that had become looser
+
+| loosened by | changed by | verdict |
+| --- | --- | --- |
+| c0cdcb7, 00eb237, c5061b5 | c56eee4, bdeb915 | **As strict as before.** A loss is dated against the id or later, for answers as for locks, and P4 has its first wording. |
+| fa7d401 | 8323c10, 7895e2b | **Restored, and then partly loosened again,** though 7895e2b calls it stricter. It counted retention from when any F+2 disks held a list, which is earlier than "saved" in runs that wipe many disks. eb921e6 restores it, and 600 such runs pass. Planted: half the retention fails 78 of 200 seeds. |
+| e384f05 | 0b5b76b | **The limit is as strict, at a price in P4;** see above. Planted: the earlier pace sends 1,260 packets and fails. |
+| 38fbe33 | 05eb7e7 | **As strict as before.** Planted: a keepalive of 400 ms fails. It does loosen another limit, from 500 ms to 1 s, and that is right. That one was added after 38fbe33 for the witnesses alone, and no keepalive can meet both. The test now also restarts the listener at the worst moment. |
+| 6ec7b10, 1ee6f0a | bf4c7e7 | **Gone with their mechanism.** The file that held both excuses is deleted, and no second outcome is conceded. |
+| 2aea848 | d0ccd20 | **As strict as before:** both files are byte for byte what they were. It demands more than P3 promises, so a stalled machine can fail it. |
+| 011b1d5, d95e367 | 73c4048, fce1f7c | **As strict as before,** in workload and in both limits. Planted: tables of 2 MB leave 16.3 MB and fail. |
+
+## The lab
+
+| | verdict |
+| --- | --- |
+| 9d82e92, a delayed client | **Right, but wider than it had to be.** It excused the answer once a majority's links were delayed, though one quick link is enough. With two links of three delayed by 3 s, no booking took more than 125 ms. 0c55e77 excuses it only if every member's link is delayed. Locks are timed exactly as before: their clock never reads the delays, and a new case shows that a delay's start and end do not restart it. |
+| 554d7c6, drawn faults | **Harder.** A storm is 14 s and not 9, but its faults are longer too, so they overlap about as much. A service counts as down while its crashed database recovers, which is the rule for any killed database. |
+| 0c91b2d | **No check is looser.** The test of pinning went with the pinning. |
+| 3256aac, kills at each step | **As strict.** There are 31 steps and not 20. No script now walks a higher ballot with one acceptor silent, which the simulator covers. |
+
+## The simulator (bf4c7e7, 3256aac, 7895e2b, 32cd65c)
+
+It is much stricter on the whole: it concedes nothing, and times P4 throughout. These are its exemptions.
+
+| | verdict |
+| --- | --- |
+| In a higher ballot, F+1 sound disks no longer made a value "saved". | **Looser than needed.** A value that nobody was told can now be overturned through a bad disk, but only so. eb921e6 demands that it stand while those disks keep it. Planted: ignoring accepted values trips that in 16 of 200 seeds. |
+| Nothing was checked of a transaction that names a hostile service. | **Wider than needed.** eb921e6 demands the other services' votes, F+1 disks, and that the other services' fences drain. Such a transaction may still have two outcomes even if no lie was told about it. Planted: 200 seeds do not notice a commit on one service's word, and `FuzzVisitors` does. |
+| Switching a retired group off restarted P4's clock. | **Looser than at 42e4503.** Mended in eb921e6. |
+| Only epochs that had been offered or closed had to drain. | **Slightly looser.** eb921e6 adds those with an accepted list. |
+| Over 50 ms of jitter or of sync time counted as a cut. | **Wider than the guarantee.** It is 200 ms since eb921e6. Over 20% loss still counts as one, and so does a single message that is held back. The lab allows neither. |
+| A lookup by id alone may wait if only the bad disk knew. | **As narrow as the guarantees' own words.** 32cd65c mended a false alarm in it, which the review met too, and is right. |
+| Runs that wipe many disks are owed P4 only by a majority with at most one of them. | **Stricter.** They were owed nothing. |
+
+It does not time a transaction that has a participant down while only F+1 acceptors can talk. P4 does not cover that, but the guarantees say that it is decided unless one of them has restarted.
+
+## Other tests
+
+| | verdict |
+| --- | --- |
+| `TestAQuietStoreTrimsItsLog`, through d32a7c5 | **It could no longer fail.** Its length was tied to a constant that fell from 600 to 120, and it passed with the periodic flush removed. df84e44 restores the length. Planted: it now fails. |
+| `TestSlowLinksBetweenAcceptorsSetOffNoDuels`, through bf4c7e7 | **It lost its point.** It ran 1,500 higher ballots at 42e4503, and none once a decline went in ballot 0. With them put back it fails; see above. The change of 97a1bbf, which keeps its load from being refused, was right. |
+| f2e204f, `TestProcessesShortOfCPU` | **Looser, after it failed.** A collapse near the end would have passed. 8a37a89 demands a commit in the last second again, and in the last two with starved participants, which is still looser than at first. Its case of saved transactions gives up on each call after 2 s, so it does not time them. |
+| fec81bc, `TestInventedIDsStopCostingAnything` | **Rightly changed, and looser in amount.** The early closing that it demanded was the defect. But a flood may now cost an open epoch 51,882 records, where 2,000 ids used to close it, and no limit said so. e362c2e adds one. Planted: a larger share fails. |
+| fec81bc, `FuzzVisitors` | **Its first draft was wrong for this design,** which believes a veto. The excuse covers one service's own transactions, and any report of that service counts as a lie. A commit without a vote is never excused. Planted: that fails. |
+| 7c8b466 | **Stricter.** A commit of a part that was never held must now be reported. |
+| 068212b | **As strict.** Planted: keeping forgotten epochs fails, in memory and in the tables. |
+| 1555180, `keelwright conform` | **Looser in two ways, both needed** to pass a correct service: failed calls are repeated for 3 s, and an overlapped prepare may fail. The repeats apply to cases with no overlap too, as the agent's do. The six earlier flaws are still caught, and eight more. |
+| bf4c7e7, transcripts | **As strict, but for one story.** Waits became decisions, and a closing now waits for F+2, which is the new design. The story of a commit that was told before a wipe was dropped; e362c2e puts it back. The operator's stories moved to `every_disk_lost`. |
+| bf4c7e7, other tests | **Sound.** `TestIsQuorum` moved to package `quorum`. `TestSafeList` follows the new order of ballots, and a list may name more services, which only keeps it longer. The deleted tests were of witnesses, vouching and `strict`. |
+| 3256aac and dfa399c, the console | **Stricter.** |
+| 8cfd60c | **As strict.** It expects another exact status, and the acceptor must still stand in. |
+| efb5150, 203feeb | **They change how a scene is set, and no demand.** The first was a wrong guess, as the second says, and its extra restart is harmless. |
+| 742f2cd, 54655c5, 1407cd1 | **No demand changes.** |
+
+## The model (94b9254, cf97b55)
+
+**It is stronger than before:** it has liveness, 47 mutations in place of 20, and a bad disk that may say anything. It now calls the real quorum
+rule, so a mistake there is explored and not copied. Its README names its assumptions. These deserve a reader's care:
+
+- It has one transaction, two participants and one series. What happens between series, such as catching up, is checked by the simulator alone.
+- It assumes that no ballot is used twice. Liveness means that one fresh ballot succeeds, so duels and timers are outside it.
+- Five acceptors with a moving bad disk are covered for one ballot only. The larger search was dropped when it did not finish, and the README says so.
+- The mutation in which a participant settles an epoch that it still holds is gone.
+
+## The guarantees
+
+P1, P2 and the rules for credentials, failover and a starved machine are as the customer asked. **6b14373 makes P3 stricter,** though its
+sentence is inexact: a service that has already been away for a second is refused at once. These are weaker than the customer's words:
+
+- **Two waits of a lookup are not proved necessary.** One is a stated choice. The other is for a first service that does not exist. 42e4503 answered that
+  lookup, and 5ec16cb added it to the guarantees after the audit had failed on it. Neither holds a lock.
+- **"Can talk" asks for a round trip well under a second,** where the lab asks only that processes run and are not cut off. That is older than this review.
+- **"Saved" is not quite final until it is told.** F+1 disks may hold an abort that nobody has heard of, and one bad disk can then let the transaction commit. No client or participant can see that.
+- **A service that lies can split a transaction in which it has a part,** and a client can split its own with 2^48 work, where it took 2^64. The rule for credentials allows both.
+- **A service behind the agent may keep a hung call's locks,** as before.
