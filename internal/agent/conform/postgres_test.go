@@ -99,15 +99,28 @@ type sqlService struct {
 
 func newSQLService(t *testing.T, server *localdb.Server, name string, statements map[string]string) *sqlService {
 	check(t, server.Create(name))
-	config, err := pgxpool.ParseConfig(server.DSN(name))
+	s := connectSQLService(t, server.DSN(name), statements)
+	_, err := s.pool.Exec(t.Context(), statements["once"]+"CREATE TABLE counts (service text, key text)")
+	check(t, err)
+	return s
+}
+
+// warned is a key in a connection's custom data.
+const warned = "warned"
+
+func connectSQLService(t *testing.T, dsn string, statements map[string]string) *sqlService {
+	config, err := pgxpool.ParseConfig(dsn)
 	check(t, err)
 	config.MaxConns = 16
+	config.ConnConfig.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
+		if notice.SeverityUnlocalized == "WARNING" {
+			conn.CustomData()[warned] = true
+		}
+	}
 	s := &sqlService{statements: statements}
 	s.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	check(t, err)
 	t.Cleanup(s.pool.Close)
-	_, err = s.pool.Exec(t.Context(), statements["once"]+"CREATE TABLE counts (service text, key text)")
-	check(t, err)
 	front := httptest.NewServer(s)
 	t.Cleanup(front.Close)
 	s.url = front.URL
@@ -117,7 +130,7 @@ func newSQLService(t *testing.T, server *localdb.Server, name string, statements
 func (s *sqlService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &sqlCall{statements: s.statements, message: decode(r)}
 	var reply any
-	err := pgx.BeginTxFunc(context.Background(), s.pool, pgx.TxOptions{BeginQuery: s.statements["begin"]}, func(tx pgx.Tx) error {
+	err := s.transact(func(tx pgx.Tx) error {
 		c.tx = tx
 		reply = c.answer(r.URL.Path)
 		return c.err
@@ -135,6 +148,22 @@ func (s *sqlService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	json.NewEncoder(w).Encode(reply)
+}
+
+// transact fails a transaction whose COMMIT brings a warning.
+func (s *sqlService) transact(work func(pgx.Tx) error) error {
+	ctx := context.Background()
+	return s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		data := conn.Conn().PgConn().CustomData()
+		err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: s.statements["begin"], CommitQuery: s.statements["commit"]}, func(tx pgx.Tx) error {
+			defer delete(data, warned)
+			return work(tx)
+		})
+		if err == nil && data[warned] != nil {
+			return errors.New("the standby may not have the change")
+		}
+		return err
+	})
 }
 
 type vote struct{ Vote string }
@@ -175,6 +204,7 @@ func (c *sqlCall) answer(endpoint string) any {
 	case "/held":
 		held, p := []part{}, part{}
 		c.query("list", func() { held = append(held, p) }, &p.Tx, &p.Service)
+		c.do("write something", nil)
 		return map[string]any{"held": held}
 	case "/forget":
 		for _, c.message = range c.Floors {
