@@ -32,4 +32,14 @@ There was a different hole. A goroutine that outlived the handler could run a st
 connection's return to the pool, and that statement committed. The `Tx` and its prepared statements now close when the handler returns.
 
 A write to a MyISAM table is kept whatever the outcome, since that engine has no transactions. The documents have always required InnoDB,
-and the store does not check it.
+but at first the store did not check it. We saw a write survive the rollback with MyISAM, MEMORY and Aria, even with Aria's default of
+`TRANSACTIONAL = 1`.
+
+| option | verdict |
+| --- | --- |
+| Have the server forbid the write | We know of no such setting. `enforce_storage_engine` governs only how tables are made. |
+| Look at each of the handler's statements | It needs a parser, misses triggers and procedures, and costs every commit. |
+| Refuse at `Open` a database that has such a table | Chosen. It prevents the usual case, for one query at start-up. |
+| Read the warning 1196 after `XA ROLLBACK` | Chosen too, for tables that are made later or are elsewhere. It adds a round trip to a rollback, and none to a commit. |
+
+The second check only reports the damage. The vote is then not a conflict, since the client would try again and repeat the write.

@@ -76,6 +76,9 @@ func (s *Store) take(part keelwright.Part) *sql.Conn {
 // finishAttached ends a transaction on the connection that began it, and gives that up.
 func (s *Store) finishAttached(ctx context.Context, conn *sql.Conn, verb string, part keelwright.Part) error {
 	err := exec(ctx, conn, verb+s.xid(part))
+	if err == nil && verb == rollback {
+		err = checkUndone(ctx, conn, part)
+	}
 	if err != nil || exec(ctx, conn, "DO RELEASE_LOCK("+s.tether(part)+")") != nil {
 		s.discard(conn)
 		return err

@@ -37,7 +37,7 @@ func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
 	return err
 }
 
-func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
+func (s *Store) attempt(wanted context.Context, req keelwright.Request) (err error) {
 	ctx, cancel := sqlstore.Linger(wanted)
 	defer cancel()
 	conn, err := s.connect(ctx)
@@ -59,7 +59,10 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 			s.discard(conn)
 		} else if !mayBeHeld {
 			_ = exec(ctx, conn, "XA END "+xid) // fails if it has ended, or a deadlock has undone it
-			_ = s.finishAttached(ctx, conn, rollback, req.Part)
+			if errors.Is(s.finishAttached(ctx, conn, rollback, req.Part), ErrNotUndone) {
+				// The first error is not wrapped: after a conflict the client would try again, and repeat the write.
+				err = fmt.Errorf("%w; the part had failed with: %v", ErrNotUndone, err)
+			}
 		}
 	}()
 	session, err := s.fence(ctx, conn, req)

@@ -73,7 +73,7 @@ func (s *Store) setUp(ctx context.Context) error {
 	if _, err := s.listed(ctx, conn); err != nil {
 		return fmt.Errorf("listing prepared transactions (on MySQL, grant XA_RECOVER_ADMIN): %w", err)
 	}
-	return nil
+	return checkEngines(ctx, conn)
 }
 
 func (s *Store) checkServer(ctx context.Context) error {

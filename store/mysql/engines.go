@@ -1,0 +1,52 @@
+package mysql
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/keelwright/keelwright"
+)
+
+// ErrNotUndone is the vote of a part whose handler failed after writing to a table that has no
+// transactions, such as one of MyISAM, Aria or MEMORY. That write is kept, and must be repaired by hand.
+// The store also logs this error, as it does when such a part is aborted later.
+var ErrNotUndone = errors.New("mysql: the handler wrote to a table that has no transactions, and that write was kept although the part was rolled back: " +
+	"repair the data, and convert the table with ALTER TABLE ... ENGINE = InnoDB")
+
+// incompleteRollback is the number of the server's warning that it could not undo everything.
+const incompleteRollback = 1196
+
+// checkEngines refuses a database in which a handler could make a change that no abort undoes. The
+// server has no setting that forbids such a write, and nothing can take it back.
+func checkEngines(ctx context.Context, conn *sql.Conn) error {
+	var name, engine string
+	var fixes []string
+	// A view has no engine, and a sequence is not meant to be rolled back.
+	err := read(ctx, conn, clean, `SELECT table_name, engine FROM information_schema.tables
+		WHERE table_schema = DATABASE() AND engine <> 'InnoDB' AND table_type <> 'SEQUENCE' ORDER BY table_name LIMIT 20`, []any{&name, &engine}, func() {
+		fixes = append(fixes, fmt.Sprintf("ALTER TABLE `%s` ENGINE = InnoDB (it is %s)", strings.ReplaceAll(name, "`", "``"), engine))
+	})
+	if err != nil || len(fixes) == 0 {
+		return err
+	}
+	return fmt.Errorf("the database has tables that are not InnoDB, so an abort might not undo a handler's writes: "+
+		"move them to a database that handlers do not write to, or run %s", strings.Join(fixes, ", "))
+}
+
+// checkUndone follows a rollback. It catches a table that checkEngines could not see, because it is in
+// another database or was made later.
+func checkUndone(ctx context.Context, conn *sql.Conn, part keelwright.Part) error {
+	var level, message string
+	var code int
+	var kept bool
+	err := read(ctx, conn, clean, `SHOW WARNINGS`, []any{&level, &code, &message}, func() { kept = kept || code == incompleteRollback })
+	if !kept {
+		return err
+	}
+	slog.ErrorContext(ctx, "keelwright: an aborted part was not wholly undone", "tx", part.Tx, "service", part.Service, "error", ErrNotUndone)
+	return ErrNotUndone
+}
