@@ -9,11 +9,12 @@ import (
 // one that it is waiting for falls silent.
 type Client struct {
 	contacts
-	pending  map[ID]*errand
-	schedule timers[*errand]
-	window   window
-	epochs   []Epoch
-	onEpochs func([]Epoch)
+	pending   map[ID]*errand
+	schedule  timers[*errand]
+	window    window
+	abandoned abandoned
+	epochs    []Epoch
+	onEpochs  func([]Epoch)
 }
 
 // A Call is one caller's wait for a transaction's outcome.
@@ -44,6 +45,7 @@ type errand struct {
 	giveUpAt Time // when silence begins to count as an outage, and so as a reason to refuse it
 	copies   int  // sent and not refused
 	insists  bool // it would have been refused by now, if it could be
+	resumes  bool // an earlier errand was given up on; see resume.go
 	refusal  Result
 	absent   string  // the service for want of which it was last refused
 	missing  members // those that refused it for want of that one
@@ -87,6 +89,9 @@ func (c *Client) Start(now Time, call *Call) {
 	}
 	e := &errand{route: route{at: nobody}, submit: m, began: now, calls: []*Call{call}}
 	e.giveUpAt = now + min(max(call.Patience, LeastPatience), OutageAfter)
+	if p, ok := c.abandoned.find(m.ID); ok {
+		e.resumes, e.asked, e.askedAt = true, p.asked, p.askedAt
+	}
 	c.pending[m.ID] = e
 	if len(m.Ops) == 0 {
 		c.dispatch(e)
@@ -99,6 +104,9 @@ func (c *Client) Start(now Time, call *Call) {
 func (c *Client) Cancel(call *Call) {
 	if e := c.pending[call.Submit.ID]; e != nil {
 		if e.calls = slices.DeleteFunc(e.calls, func(x *Call) bool { return x == call }); len(e.calls) == 0 {
+			if e.tried != 0 {
+				c.abandoned.add(e.submit.ID, askingProgress{e.asked, e.askedAt})
+			}
 			c.finish(e, Result{})
 		}
 	}
@@ -110,11 +118,15 @@ func (e *errand) refusable() bool { return len(e.submit.Ops) > 0 && !e.submit.Ag
 
 // dispatch sends an errand to the next serving acceptor.
 func (c *Client) dispatch(e *errand) {
+	askedAt := e.askedAt
 	if !c.moveOn(&e.route, e.submit.ID.Epoch.Series) {
 		c.schedule.set(e, c.now+LeastPatience)
 		return
 	}
-	c.schedule.set(e, c.now+askInterval)
+	if e.resumes {
+		e.askedAt = askedAt
+	}
+	c.schedule.set(e, max(e.askedAt+askInterval, c.now))
 	if len(e.submit.Ops) == 0 {
 		c.send(e.at, c.ask(e))
 		return

@@ -119,3 +119,23 @@ func TestAnInventedEpochDoesNotStayInMemoryOrTheLog(t *testing.T) {
 		w.demandDraining()
 	})
 }
+
+// The coordinator seems well to the client, but with a hung disk and one peer it cannot decide. The services have their outcome
+// from another acceptor, and the client has to ask one too.
+func TestAClientThatKeepsGivingUpStillAsksOtherAcceptors(t *testing.T) {
+	w := calmWorld(t, func(*plan) {})
+	w.play(t, func() {
+		w.timeWaits()
+		c := w.clients[0]
+		tx := w.mint(c.epochs[0], w.services)
+		coordinator := w.acceptors[tx.ID.Epoch.Series.Opener()]
+		coordinator.spared = false
+		w.inflict(fault{name: "slow disk", processes: []*process{coordinator.process}, syncTime: time.Hour}, time.Hour)
+		w.inflict(fault{name: "cut", links: [][2]*process{{w.acceptors[(coordinator.member+1)%3].process, coordinator.process}}, conditions: netfault.Conditions{Cut: true}}, time.Hour)
+		c.do(func() { c.insist(tx, c.submit(tx), 300*ms) })
+		w.runFor(settleTime)
+		if len(c.calls) > 0 || w.counters[callsRepeated] < 3 {
+			t.Errorf("%d calls wait, after %d were repeated", len(c.calls), w.counters[callsRepeated])
+		}
+	})
+}
