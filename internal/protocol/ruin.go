@@ -9,9 +9,19 @@ package protocol
 // The mark decides nothing. It is saved and gossiped only because a member that restarts cannot see
 // whose disks were lost until it has heard from them, and one of them may be the machine to replace.
 
-// noteRuin is a chore.
+// noteRuin is a chore. A boot that died before a series opened looks lost in it too, until we hear
+// from the next one. The mark is for good, so it counts only boots that have spoken of the series.
 func (a *Acceptor) noteRuin(s *series) {
-	if !s.Ruined && s.changing() && a.joined() && a.ruined(s) && len(s.listless()) > 0 {
+	if s.Ruined || !s.changing() || !a.joined() {
+		return
+	}
+	var lost members
+	for i := range Member(a.cfg.Size) {
+		if a.lost(i, s) && (i == a.cfg.Self || s.gossipedBy[i] == a.group[i].Boot) {
+			lost.add(i)
+		}
+	}
+	if a.isMajority(lost) && len(s.listless()) > 0 {
 		a.markRuined(s)
 	}
 }

@@ -22,9 +22,10 @@ type series struct {
 	advancedAt Time   // when Current last rose
 	copiedAt   Time   // when we last took in a list from another member
 
-	held      []Ranges // for each member, the lists that it has
-	fetching  Ranges   // asked for since fetchedAt
-	fetchedAt Time
+	held       []Ranges // for each member, the lists that it has
+	gossipedBy []Boot   // and the boot that said so
+	fetching   Ranges   // asked for since fetchedAt
+	fetchedAt  Time
 
 	expiry
 }
@@ -61,7 +62,7 @@ func (a *Acceptor) seriesNamed(id SeriesID) *series {
 	if s == nil {
 		s = &series{
 			Series: Series{ID: id}, advancedAt: a.now, copiedAt: a.now,
-			held: make([]Ranges, a.cfg.Size), expiry: newExpiry(),
+			held: make([]Ranges, a.cfg.Size), gossipedBy: make([]Boot, a.cfg.Size), expiry: newExpiry(),
 		}
 		a.series[id] = s
 		a.history, a.live = append(a.history, s), append(a.live, s)
@@ -194,6 +195,9 @@ func (a *Acceptor) onSeries(from Member, theirs Series) {
 	s := a.merge(theirs)
 	if s == nil {
 		return
+	}
+	if m := &a.group[from]; m.introduced {
+		s.gossipedBy[from] = m.Boot
 	}
 	s.held[from] = theirs.Closed.minus(theirs.Dropped).minus(theirs.Missing)
 	if s.finished() && theirs.Dropped.nextGap(0) < s.Reach {
