@@ -43,3 +43,7 @@ them will answer, and a run of losses that is counted in packets is outlasted on
   messages a second used to go without spare copies for its first several seconds. This was not measured alone.
 - The lab used to give a service process one thread when there are more than two processes for each core (`073ba9b`). With 400 on one machine, at 5,000 bookings a
   second, the p99 was 56 and 67 ms, against 154 and 250 with four threads.
+
+A longer search then found that 5 of 5,000 such starts took over five seconds, the worst 6.8 s. A majority is at least two acceptors, so the first to
+answer now hurries the dials to the rest of its group. A hurried dial took at most 3.3 s in 2,500 starts. The first contact is as slow as before, but it is
+the quickest of at least two. A group of one has no such help.

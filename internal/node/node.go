@@ -175,6 +175,7 @@ func (n *Node) Connected(now time.Duration, p transport.Peer, cert *x509.Certifi
 	case cluster.RoleAcceptor:
 		acceptor := protocol.AcceptorID(id.Acceptor)
 		who = protocol.Identity{Role: protocol.RoleAcceptor, Group: acceptor.Group(), Member: acceptor.Member(), Generation: id.Generation}
+		n.hurry(acceptor.Group())
 		n.supersede(machineOf{acceptor, id.Generation}, p)
 	case cluster.RoleService:
 		who.Role = protocol.RoleParticipant

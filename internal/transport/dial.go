@@ -34,7 +34,7 @@ type dial struct {
 	keys     *Keys // the attempt's, until the listener confirms it
 	retryAt  time.Duration
 	failures int  // since the last session
-	redial   bool // there has been a session
+	urgent   bool // locks may be waiting for it: it has had a session, or was hurried
 }
 
 // A Call is a dial, as its owner holds it. The zero Call is one that has been hung up.
@@ -61,6 +61,13 @@ func (c Call) HangUp() {
 		d.e.end(d.session, errClosed)
 	}
 	d.e.dials = slices.DeleteFunc(slices.Clone(d.e.dials), func(other *dial) bool { return other == d })
+}
+
+// Hurry has the dials to a listener repeat at their usual pace, however many others are silent.
+func (e *Endpoint) Hurry(name string) {
+	for _, d := range e.dials {
+		d.urgent = d.urgent || d.serverName == name
+	}
 }
 
 // answered reports whether an attempt is under way that the listener has given a cookie.
@@ -167,7 +174,7 @@ func (d *dial) fail(now time.Duration, err error) {
 }
 
 func (d *dial) sessionEnded(now time.Duration) {
-	d.session, d.redial, d.retryAt = nil, true, now+minRedialGap
+	d.session, d.urgent, d.retryAt = nil, true, now+minRedialGap
 }
 
 func (d *dial) abandon() {

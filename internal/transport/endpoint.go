@@ -331,7 +331,7 @@ func (e *Endpoint) tickHandshakes(now time.Duration) (next time.Duration) {
 			peers = answered
 		}
 		silent := peers
-		if d.redial { // locks may be waiting for it
+		if d.urgent {
 			silent = 0
 		}
 		next = min(next, d.tick(now, leisure(peers, silent)))

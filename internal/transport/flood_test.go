@@ -138,19 +138,24 @@ func TestUnreachableListenersDoNotSlowAHandshakeThatIsUnderWay(t *testing.T) {
 // A run of losses is counted in packets here, so the slower a dial repeats, the longer the run lasts.
 func TestADialAmongManySilentOnesOutlastsRunsOfLosses(t *testing.T) {
 	for _, c := range []struct {
-		name   string
-		redial bool
-		limit  time.Duration
+		name            string
+		redial, hurried bool
+		seeds           uint64
+		limit           time.Duration
 	}{
-		{"after a cut", true, 2500 * ms},
-		{"after a start", false, 5 * time.Second},
+		{"after a cut", true, false, 500, 2500 * ms},
+		{"after a start", false, false, 500, 5 * time.Second},
+		{"after a start, once a neighbour has answered", false, true, 2500, 4 * time.Second},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			var worst time.Duration
-			for seed := range uint64(500) {
+			for seed := range c.seeds {
 				n := newNetwork(seed, netfault.Conditions{Cut: !c.redial})
 				for port := range uint16(58) {
-					n.dialer.Dial(netip.AddrPortFrom(netip.MustParseAddr("10.9.9.9"), port+1), listenerName)
+					n.dialer.Dial(netip.AddrPortFrom(netip.MustParseAddr("10.9.9.9"), port+1), "another")
+				}
+				if c.hurried {
+					n.dialer.Hurry(listenerName)
 				}
 				n.run(10 * ms)
 				n.set(netfault.Conditions{Cut: true})
