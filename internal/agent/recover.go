@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/keelwright/keelwright"
 )
@@ -28,16 +29,36 @@ type (
 
 // Recover implements [keelwright.Store].
 func (s *Store) Recover(ctx context.Context, p keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
-	if _, ok := s.running.Load(p); ok {
-		// In most services the call would only wait for the prepare, and tie up a connection.
+	if _, ok := s.running.Load(p); !ok {
+		select {
+		case s.recovering <- struct{}{}:
+			defer func() { <-s.recovering }()
+		case <-ctx.Done():
+			return keelwright.Record{}, ctx.Err()
+		}
+		return s.recover(ctx, p, raise)
+	}
+	// A prepare that hangs may be all that a decision is waiting for, and a service can veto it unless
+	// it has locked the part's record. If it has, the call ties up a connection, so few may try.
+	select {
+	case s.vetoing <- struct{}{}:
+		defer func() { <-s.vetoing }()
+	default:
 		return keelwright.Record{}, keelwright.ErrConflict
 	}
-	select {
-	case s.recovering <- struct{}{}:
-		defer func() { <-s.recovering }()
-	case <-ctx.Done():
-		return keelwright.Record{}, ctx.Err()
+	ctx, cancel := context.WithTimeout(ctx, vetoTimeout)
+	defer cancel()
+	r, err := s.recover(ctx, p, raise)
+	if err != nil && ctx.Err() != nil {
+		return r, keelwright.ErrConflict
 	}
+	return r, err
+}
+
+// vetoTimeout bounds a /recover that overlaps a /prepare of the same part.
+const vetoTimeout = 250 * time.Millisecond
+
+func (s *Store) recover(ctx context.Context, p keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
 	var r record
 	if err := s.Call(ctx, "/recover", recovery{dated(p), register(raise)}, &r); err != nil {
 		return keelwright.Record{}, err

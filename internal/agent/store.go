@@ -16,8 +16,8 @@ type Store struct {
 	*Service
 	// Prepares and recoveries may wait for locks, so they must not be able to use up the
 	// connections of the calls that release them.
-	preparing, recovering chan struct{}
-	running               sync.Map // the parts whose /prepare has not been answered
+	preparing, recovering, vetoing chan struct{}
+	running                        sync.Map // the parts whose /prepare has not been answered
 }
 
 // NewStore returns the store at an address that [NewService] accepts.
@@ -26,7 +26,7 @@ func NewStore(address string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{Service: service, preparing: make(chan struct{}, maxConnections/2), recovering: make(chan struct{}, maxConnections/4)}, nil
+	return &Store{Service: service, preparing: make(chan struct{}, maxConnections/2), recovering: make(chan struct{}, maxConnections/4), vetoing: make(chan struct{}, maxConnections/16)}, nil
 }
 
 // The contract's messages. Numbers of 64 bits go as 16 hexadecimal digits, since JavaScript

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 )
@@ -131,9 +132,33 @@ func TestAnInterruptedPrepareWaitsForTheService(t *testing.T) {
 	}
 }
 
-func TestRecoveryDoesNotQueueBehindItsOwnPrepare(t *testing.T) {
+// With an acceptor away, no abort is possible until some participant has answered.
+func TestAPrepareThatHangsCanBeVetoed(t *testing.T) {
 	var s *Store
 	s = storeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		for began := time.Now(); r.URL.Path == "/base/prepare"; {
+			got, err := s.Recover(t.Context(), somePart, keelwright.Register{})
+			if got.State == keelwright.PartVetoed {
+				break
+			}
+			if time.Since(began) > 3*time.Second { // as a coordinator does, we have kept asking
+				t.Errorf("during the prepare, Recover = %+v, %v, want a veto", got, err)
+				break
+			}
+		}
+		io.WriteString(w, `{"vote": "vetoed", "state": "vetoed"}`)
+	})
+	if err := s.Prepare(t.Context(), keelwright.Request{Part: somePart}); !errors.Is(err, keelwright.ErrVetoed) {
+		t.Fatal(err)
+	}
+}
+
+func TestRecoveryDoesNotQueueBehindItsOwnPrepare(t *testing.T) {
+	var s *Store
+	var record sync.Mutex
+	s = storeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		record.Lock()
+		defer record.Unlock()
 		if r.URL.Path == "/base/prepare" {
 			if _, err := s.Recover(t.Context(), somePart, keelwright.Register{}); !errors.Is(err, keelwright.ErrConflict) {
 				t.Errorf("during the prepare, Recover = %v, want a conflict", err)

@@ -53,13 +53,16 @@ func (s *transactions) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.S
 	if err != nil {
 		return answer(err), nil
 	}
-	ctx, cancel := withWait(ctx, req.Wait)
+	wait, cancel := withWait(ctx, req.Wait)
 	defer cancel()
 	tx := s.begun.find(id)
 	if tx == nil {
-		return answer(s.settle(ctx, id)), nil
+		return answer(s.settle(wait, id)), nil
 	}
-	if err = s.client.Submit(ctx, tx); !errors.Is(err, keelwright.ErrUnknown) {
+	// A lookup can find an outcome again, but only the transaction can repeat a refusal to a caller
+	// who has hung up.
+	err = s.client.Submit(wait, tx)
+	if !errors.Is(err, keelwright.ErrUnknown) && ctx.Err() == nil {
 		s.begun.forget(id)
 	}
 	return answer(err), nil
