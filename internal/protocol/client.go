@@ -40,17 +40,19 @@ type Result struct {
 type errand struct {
 	timer
 	route
-	submit   Submit
-	began    Time
-	giveUpAt Time // when silence begins to count as an outage, and so as a reason to refuse it
-	copies   int  // sent and not refused
-	insists  bool // it would have been refused by now, if it could be
-	resumes  bool // an earlier errand was given up on; see resume.go
-	refusal  Result
-	absent   string  // the service for want of which it was last refused
-	missing  members // those that refused it for want of that one
-	calls    []*Call
-	place    place // in the window
+	submit    Submit
+	roster    Roster // of a lookup, if an earlier call submitted the transaction
+	began     Time
+	giveUpAt  Time // when silence begins to count as an outage, and so as a reason to refuse it
+	copies    int  // sent and not refused
+	insists   bool // it would have been refused by now, if it could be
+	overdraws bool // it was sent although the window was full
+	resumes   bool // an earlier errand was given up on; see resume.go
+	refusal   Result
+	absent    string  // the service for want of which it was last refused
+	missing   members // those that refused it for want of that one
+	calls     []*Call
+	place     place // in the window
 }
 
 const (
@@ -90,7 +92,7 @@ func (c *Client) Start(now Time, call *Call) {
 	e := &errand{route: route{at: nobody}, submit: m, began: now, calls: []*Call{call}}
 	e.giveUpAt = now + min(max(call.Patience, LeastPatience), OutageAfter)
 	if p, ok := c.abandoned.find(m.ID); ok {
-		e.resumes, e.asked, e.askedAt = true, p.asked, p.askedAt
+		e.resumes, e.asked, e.askedAt, e.roster = true, p.asked, p.askedAt, p.roster
 	}
 	c.pending[m.ID] = e
 	if len(m.Ops) == 0 {
@@ -105,7 +107,7 @@ func (c *Client) Cancel(call *Call) {
 	if e := c.pending[call.Submit.ID]; e != nil {
 		if e.calls = slices.DeleteFunc(e.calls, func(x *Call) bool { return x == call }); len(e.calls) == 0 {
 			if e.tried != 0 {
-				c.abandoned.add(e.submit.ID, askingProgress{e.asked, e.askedAt})
+				c.abandoned.add(e.submit.ID, askingProgress{e.asked, e.askedAt, c.ask(e).Roster})
 			}
 			c.finish(e, Result{})
 		}
@@ -143,7 +145,7 @@ func (c *Client) ask(e *errand) Ask {
 	if len(e.submit.Ops) > 0 {
 		return Ask{ID: e.submit.ID, Roster: e.submit.Roster()}
 	}
-	return Ask{ID: e.submit.ID}
+	return Ask{ID: e.submit.ID, Roster: e.roster}
 }
 
 func (c *Client) reroute() {
@@ -169,6 +171,7 @@ func (c *Client) Receive(now Time, from Peer, m Message) {
 	case Decision:
 		if e := c.pending[m.ID]; e != nil && m.Outcome != Undecided {
 			c.window.widen()
+			c.window.repay(e)
 			c.finish(e, Result{Outcome: m.Outcome, Why: m.Why})
 		}
 	case Refusal:
@@ -251,8 +254,10 @@ func (c *Client) Tick(now Time) Time {
 		switch {
 		case e.place == queued && e.refusable():
 			c.finish(e, Overloaded)
+		case e.place == queued && now < e.began+longestInLine:
+			c.schedule.set(e, e.began+longestInLine) // it cannot be refused, so it waits its turn
 		case e.place == queued:
-			c.schedule.set(e, now+askInterval) // it cannot be refused, so it waits its turn
+			c.insist(e)
 		case e.refusable() && now >= e.giveUpAt && c.next(e.submit.ID.Epoch.Series, 0) == nobody:
 			c.finish(e, e.refusal) // with anybody serving it gets a last try, for the stall may have been ours
 		case c.stranded(e.route):

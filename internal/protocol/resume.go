@@ -8,6 +8,7 @@ package protocol
 type askingProgress struct {
 	asked   members
 	askedAt Time
+	roster  Roster // so that a lookup which follows need not rely on the first service alone
 }
 
 // abandoned remembers that for the latest calls that were given up on: between one and two times

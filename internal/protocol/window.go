@@ -11,10 +11,11 @@ import (
 // not transactions; once the line has been standing for a while, newcomers are refused at once.
 
 type window struct {
-	eighths  int // of a transaction
-	inFlight int
-	bytes    int
-	line     []*errand
+	eighths   int // of a transaction
+	overdrawn int // eighths of transactions that went round the window; see insist
+	inFlight  int
+	bytes     int
+	line      []*errand
 }
 
 // A place is where an errand stands with the window. A lookup is always outside.
@@ -29,6 +30,7 @@ const (
 const (
 	minWindow, maxWindow = 4, 4096
 	maxWindowBytes       = 8 << 20
+	maxOverdrawn         = 512
 	standingLine         = 50 * time.Millisecond
 
 	// Only what cannot be refused waits for as long as staleLine. The newest then go first, or each
@@ -36,6 +38,9 @@ const (
 	staleLine = time.Second
 
 	maxTimeInLine = 200 * time.Millisecond
+
+	// After longestInLine it is sent whatever the window says, to have its answer within five seconds.
+	longestInLine = 2 * time.Second
 )
 
 // MaxSubmissions is the most that a client holds, in its window and in line.
@@ -100,11 +105,37 @@ func (c *Client) admitQueued() {
 			c.finish(e, Overloaded)
 			continue
 		}
-		e.place, e.refusal.Why = inside, Why{Cause: NoQuorum}
-		w.inFlight++
-		w.bytes += e.submit.payloadBytes()
-		c.dispatch(e)
+		c.letIn(e)
 	}
+}
+
+func (c *Client) letIn(e *errand) {
+	e.place, e.refusal.Why = inside, Why{Cause: NoQuorum}
+	c.window.inFlight++
+	c.window.bytes += e.submit.payloadBytes()
+	c.dispatch(e)
+}
+
+// insist lets in a transaction that has waited too long, unless too many others have been let in like
+// that and not answered. Those include any whose callers gave up, since the acceptors carry on with them.
+func (c *Client) insist(e *errand) {
+	w := &c.window
+	if w.overdrawn >= 8*maxOverdrawn || w.bytes >= maxWindowBytes {
+		c.schedule.set(e, c.now+retryInterval)
+		return
+	}
+	w.overdrawn += 8
+	e.insists, e.overdraws = true, true
+	c.letIn(e)
+}
+
+// repay follows each outcome. Any outcome repays a little, so that what was given up on is not owed for ever.
+func (w *window) repay(e *errand) {
+	eighths := 1
+	if e.overdraws {
+		eighths = 8
+	}
+	w.overdrawn = max(w.overdrawn-eighths, 0)
 }
 
 // newest makes the last in line one that is still waiting, and returns it. There must be one.

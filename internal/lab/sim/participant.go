@@ -98,7 +98,7 @@ func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 }
 
 func (p *participant) Recover(part protocol.Part, raise protocol.Register) {
-	ok := !p.w.chance(p.w.storeErrors)
+	ok := !p.w.chance(p.w.storeErrors) && !p.w.recoveriesFail
 	var r protocol.Record
 	p.job(0, func() {
 		if ok {

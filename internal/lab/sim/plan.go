@@ -29,6 +29,7 @@ type plan struct {
 	declines                      float64       // share of prepares that say no, each time afresh
 	slowPrepares                  float64
 	storeErrors                   float64 // share of commits, aborts and reviews that fail
+	recoveriesFail                bool    // so no "no" is final, and every abort takes a higher ballot
 	meddling                      float64 // share of transactions that are hedged, looked up or given up on
 	impatience                    float64 // share of submissions that are given up on and made again, until there is an answer
 	savedFirst                    bool    // transactions are saved before they are submitted, so none can be refused

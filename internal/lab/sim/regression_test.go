@@ -64,9 +64,15 @@ func TestLateHandshakeOfADeadBootDoesNotShutOutTheLiveOne(t *testing.T) {
 // Acceptors that are starved of CPU look to each other like this: round trips grow a hundredfold,
 // so the links' windows shrink to their floor, and each phase waits in a queue.
 func TestSlowLinksBetweenAcceptorsSetOffNoDuels(t *testing.T) {
+	t.Run("aborts in ballot 0", func(t *testing.T) { abortOverSlowLinks(t, false) })
+	t.Run("aborts in higher ballots", func(t *testing.T) { abortOverSlowLinks(t, true) })
+}
+
+func abortOverSlowLinks(t *testing.T, recoveriesFail bool) {
 	const transactions, perBurst = 1500, 5
 	w := calmWorld(t, func(p *plan) {
 		p.declines, p.meddling, p.slowPrepares, p.storeErrors = 1, 0, 0, 0
+		p.recoveriesFail = recoveriesFail
 		p.savedFirst = true // or many would be refused
 		p.epochs, p.voteDeadline, p.retention = protocol.DefaultEpochs, 3*time.Second, time.Hour
 	})
