@@ -34,14 +34,18 @@ func congested(net Network, now Time, p Peer) bool { return net.Behind(now, p) >
 type throttle struct {
 	ceiling int // 0 if there is none
 	cutAt   Time
+	warned  bool // the links were congested at the last look
 }
 
 func (t *throttle) allows(inFlight int) bool { return t.ceiling == 0 || inFlight < t.ceiling }
 
 // adjust is called with each round of chores.
 func (t *throttle) adjust(now Time, congested bool, inFlight int) {
+	// One look may follow a stall of our own, with the acknowledgements waiting in the socket.
+	twice := congested && t.warned
+	t.warned = congested
 	switch {
-	case congested && now >= t.cutAt+congestedAfter:
+	case twice && now >= t.cutAt+congestedAfter:
 		if t.allows(inFlight) {
 			t.ceiling = inFlight
 		}

@@ -37,3 +37,19 @@ func TestLossOnALongLinkIsNotBeingBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestOneStallIsNotBeingBehind(t *testing.T) {
+	n := connected(t, 1, netfault.Conditions{Delay: ms})
+	l := newLedger(t, n.dialer)
+	n.poisson(20_000, 2*time.Second, func() { l.send(1000) })
+	n.run(time.Second)
+	n.listener.paused = true
+	for i := range 300 {
+		if i == 250 {
+			n.listener.resume()
+		}
+		if n.run(ms); n.dialer.Behind(n.now, n.dialer.peer) > 60*ms {
+			t.Fatalf("%v behind, %d ms after a stall of 250 ms began", n.dialer.Behind(n.now, n.dialer.peer), i)
+		}
+	}
+}

@@ -145,9 +145,11 @@ func (e *Endpoint) LeastRTT(p Peer) time.Duration {
 // Behind returns how long the oldest message that Send queued for p has gone unacknowledged, beyond
 // the least recent round trip. It includes the wait in our own queue, and in the sockets at both ends, so
 // it grows as soon as either process falls behind. It is 0 if the session is over.
+//
+// Time for which p was suspected is left out. That was one stall, and no sign of too much work.
 func (e *Endpoint) Behind(now time.Duration, p Peer) time.Duration {
-	if s := e.byPeer[p]; s != nil {
-		return max(s.out[laneUrgent].age(now)-min(s.rtt.recent.value(), s.rtt.smoothed, maxDistance), 0)
+	if s := e.byPeer[p]; s != nil && !s.suspect {
+		return max(min(s.out[laneUrgent].age(now), now-s.trustedAt)-min(s.rtt.recent.value(), s.rtt.smoothed, maxDistance), 0)
 	}
 	return 0
 }

@@ -55,6 +55,7 @@ type session struct {
 	patience  patience
 	probeDue  bool
 	suspect   bool
+	trustedAt time.Duration // when it last ceased to be
 
 	deadline  time.Duration // its place in Endpoint.timers
 	heapIndex int
@@ -154,7 +155,7 @@ func (s *session) endSilence(now time.Duration) {
 
 func (s *session) setSuspect(now time.Duration, suspect bool) {
 	if s.suspect != suspect {
-		s.suspect, s.e.notified = suspect, true
+		s.suspect, s.trustedAt, s.e.notified = suspect, now, true
 		s.e.handler.Suspected(now, s.peer, suspect)
 	}
 }
