@@ -91,7 +91,7 @@ func (tx *Transaction) detail() int {
 		return 0
 	case tx.Outcome == keelwright.Expired.String():
 		return 1
-	case tx.Cause == "":
+	case tx.Cause == "" && tx.Service == "":
 		return 2
 	case tx.Service == "":
 		return 3
