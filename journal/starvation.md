@@ -16,7 +16,7 @@ We had every process log its turns, queues and messages twice a second, and trac
   service that looks slow are not counted at all. On a starved machine that is many of them.
 - So a transaction took about a second, which is when its client and its services begin to ask other acceptors about it. Waiting
   15 ms for a core also gets a process suspected, and then they ask at once. In one half second an acceptor received 24,276 such
-  questions, and 584 transactions.
+  questions, and 584 new transactions.
 - Each question to another acceptor begins a recovery, which probes all three, repeats the coordinator's phase 2, or runs a ballot.
   That is several times the work of a commit, and it waits in the same queues.
 
@@ -24,8 +24,8 @@ From there the queues grow with no new work at all. It is a metastable failure (
 three would tip over and commit a few thousand bookings in 20 s, beside another that committed 100,000.
 
 **Wrong guesses.** Before the traces we suspected lost packets at full sockets, but the kernel had dropped none. We also suspected
-outcomes queueing behind prepares in a participant's workers, but in the histories each lock went within a millisecond of its
-outcome being taken up, and the traces put the seconds at the acceptors. Stretching timers had been [tried before](patience.md),
+outcomes queueing behind prepares in a participant's workers, but the
+traces put the seconds at the acceptors and on the way to them. Stretching timers had been [tried before](patience.md),
 and had not been enough: an orphan's wait of four round trips had itself grown to over a second.
 
 ## What we tried
@@ -52,7 +52,7 @@ at both ends, so it shows whichever process is starved, and it needs no estimato
 **The numbers** came from the simulator, which can now give a process a fraction of a core. Our first model charged by the byte, so
 that a resent packet cost as much as new work, and it collapsed whatever we did. Charging by the packet and the message gave the same picture
 as the traces. With 2,000 transactions a second offered to acceptors with a 150th of a core, the slowest took 25 s before (the run ended) and 1.7 s after.
-A threshold of 100 ms did a little better than 150 ms there. But in the lab it cost two thirds of the commits, since short queues mean small batches.
+A threshold of 100 ms did a little better than 150 ms there. But in two trials in the lab it cost about two thirds of the commits, most likely because short queues mean small batches.
 
 **Saved transactions** cannot be refused, and at first were not shed, so a client that saved each one before submitting it still held locks for 16 s
 in that simulation. The client now offers such a transaction in the form that can be refused, and on "busy" keeps it in its own line.
