@@ -34,7 +34,7 @@ The corrections that the review made itself (df84e44, 0c55e77, e362c2e, eb921e6 
 | 9d82e92, a delayed client | **Right, but wider than it had to be.** It excused the answer once a majority's links were delayed, though one quick link is enough. With two links of three delayed by 3 s, no booking took more than 125 ms. 0c55e77 excuses it only if every member's link is delayed. Locks are timed exactly as before: their clock never reads the delays, and a new case shows that a delay's start and end do not restart it. |
 | 554d7c6, drawn faults | **Harder.** A storm is 14 s and not 9, but its faults are longer too, so they overlap about as much. A service counts as down while its crashed database recovers, which is the rule for any killed database. |
 | 0c91b2d | **No check is looser.** The test of pinning went with the pinning. |
-| 3256aac, kills at each step | **As strict.** There are 31 steps and not 20. No script now walks a higher ballot with one acceptor silent, which the simulator covers. |
+| 3256aac, kills at each step | **As strict.** There are 30 steps and not 20. No script now walks a higher ballot with one acceptor silent, which the simulator covers. |
 
 ## The simulator (bf4c7e7, 3256aac, 7895e2b, 32cd65c)
 
