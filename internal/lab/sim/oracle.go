@@ -343,6 +343,10 @@ func (w *world) onLearn(p *participant, part protocol.Part, outcome protocol.Out
 		// applied and can never hold again.
 		return
 	}
+	// A hostile service can claim to have settled, so that the list expires while a part is held.
+	if e := w.closing(t.ID.Epoch); t.exposed && outcome == protocol.Aborted && e.saved && w.now >= e.savedAt+w.retention {
+		return
+	}
 	w.tell(p.name, t, outcome)
 	if outcome == protocol.Committed && !t.exposed && !s.holds(part) && s.applied[part] == 0 {
 		w.violate("applied once", "%v committed, but %s has lost its part", t.ID, part.Service)
