@@ -4,15 +4,17 @@ Every change below was reviewed by someone who did not write the change. The lis
 transcripts, checkers, scenarios, model and guarantees, and not from the commit messages. That matters: two tests had lost their point
 with no edit to them, because the code changed beneath them. "Planted" means that the fault was put in and the check was seen to fail.
 
-The corrections that the review made itself (df84e44, 0c55e77, e362c2e, eb921e6 and 8a37a89) only tighten. Nobody else has reviewed them.
+The corrections that the review made itself (df84e44, 0c55e77, e362c2e, eb921e6 and 8a37a89) only tighten. One of them went too far: in seed 10777 a hostile
+service claimed to have settled, and its own honest store then aborted an expired commit, which [security.md](../docs/security.md) allows. That case is excused again,
+once the retention has passed. Nobody else has reviewed these corrections. The review covers everything up to 6acca55.
 
 ## Faults that it found in the system
 
 | | what happens | state |
 | --- | --- | --- |
-| 0b5b76b | To meet the restored limit of 300 packets a second, first dials slow down while dozens of peers are silent. Its new test passes because it stops at 500 seeds. Of 5,000, five take over 5 s just to connect, and the slowest 6.8 s. Without the change the slowest takes 3.3 s. So a service that restarts with locks, among 58 unreachable acceptors and 20% loss in runs, can miss P4. | Open. |
-| f2e204f | A transaction that was saved before it was submitted waits at the client with no bound. In `TestSlowLinksBetweenAcceptorsSetOffNoDuels`, with its higher ballots put back, a client waits 9.8 s while everybody can talk. Before that commit it waited 2.2 s. Locks are not affected. | Open. |
-| ac8d07c | Its own new rule, that one bad disk loses no epoch, failed in 8 of the simulator's 200 fixed seeds at ad6999d. | Open. |
+| 0b5b76b | To meet the restored limit of 300 packets a second, first dials slow down while dozens of peers are silent. Its new test passes because it stops at 500 seeds. Of 5,000, five take over 5 s just to connect, and the slowest 6.8 s. Without the change the slowest takes 3.3 s. So a service that restarts with locks, among 58 unreachable acceptors and 20% loss in runs, can miss P4. | Narrowed by f4fd6fe: once one member of a group answers, the others are dialled at the old pace. A group with only one member in reach, or none yet, is still dialled slowly, and no test times a whole group. |
+| f2e204f | A transaction that was saved before it was submitted waits at the client with no bound. In `TestSlowLinksBetweenAcceptorsSetOffNoDuels`, with its higher ballots put back, a client waits 9.8 s while everybody can talk. Before that commit it waited 2.2 s. Locks are not affected. | Fixed by 76913f9 for that load, and the test has its higher ballots again. Under lasting overload such transactions still wait without an answer; see [the guarantees](#the-guarantees). |
+| ac8d07c | Its own new rule, that one bad disk loses no epoch, failed in 8 of the simulator's 200 fixed seeds at ad6999d. | Fixed in the system by 442d213, with the rule unchanged. |
 | 7895e2b | The simulator lets a store keep for good the fence entries of a service whose credential was stolen. Without that excuse, about 1% of runs with a hostile service fail. The entries hold no locks. | Open, and small. |
 
 ## The checks that had become looser
@@ -57,7 +59,7 @@ It does not time a transaction that has a participant down while only F+1 accept
 | | verdict |
 | --- | --- |
 | `TestAQuietStoreTrimsItsLog`, through d32a7c5 | **It could no longer fail.** Its length was tied to a constant that fell from 600 to 120, and it passed with the periodic flush removed. df84e44 restores the length. Planted: it now fails. |
-| `TestSlowLinksBetweenAcceptorsSetOffNoDuels`, through bf4c7e7 | **It lost its point.** It ran 1,500 higher ballots at 42e4503, and none once a decline went in ballot 0. With them put back it fails; see above. The change of 97a1bbf, which keeps its load from being refused, was right. |
+| `TestSlowLinksBetweenAcceptorsSetOffNoDuels`, through bf4c7e7 | **It lost its point.** It ran 1,500 higher ballots at 42e4503, and none once a decline went in ballot 0. With them put back it failed, until 76913f9. The change of 97a1bbf, which keeps its load from being refused, was right. |
 | f2e204f, `TestProcessesShortOfCPU` | **Looser, after it failed.** A collapse near the end would have passed. 8a37a89 demands a commit in the last second again, and in the last two with starved participants, which is still looser than at first. Its case of saved transactions gives up on each call after 2 s, so it does not time them. |
 | fec81bc, `TestInventedIDsStopCostingAnything` | **Rightly changed, and looser in amount.** The early closing that it demanded was the defect. But a flood may now cost an open epoch 51,882 records, where 2,000 ids used to close it, and no limit said so. e362c2e adds one. Planted: a larger share fails. |
 | fec81bc, `FuzzVisitors` | **Its first draft was wrong for this design,** which believes a veto. The excuse covers one service's own transactions, and any report of that service counts as a lie. A commit without a vote is never excused. Planted: that fails. |
@@ -69,7 +71,8 @@ It does not time a transaction that has a participant down while only F+1 accept
 | 3256aac and dfa399c, the console | **Stricter.** |
 | 8cfd60c | **As strict.** It expects another exact status, and the acceptor must still stand in. |
 | efb5150, 203feeb | **They change how a scene is set, and no demand.** The first was a wrong guess, as the second says, and its extra restart is harmless. |
-| 742f2cd, 54655c5, 1407cd1 | **No demand changes.** |
+| f950824, `TestRecoveryDoesNotQueueBehindItsOwnPrepare` | **Rightly narrowed.** The conflict that it demanded of every prepare was the defect, and a new test demands the veto. |
+| 742f2cd, 54655c5, 1407cd1, ce8d3a6, f4fd6fe | **No demand changes.** |
 
 ## The model (94b9254, cf97b55)
 
@@ -91,4 +94,6 @@ sentence is inexact: a service that has already been away for a second is refuse
 - **"Can talk" asks for a round trip well under a second,** where the lab asks only that processes run and are not cut off. That is older than this review.
 - **"Saved" is not quite final until it is told.** F+1 disks may hold an abort that nobody has heard of, and one bad disk can then let the transaction commit. No client or participant can see that.
 - **A service that lies can split a transaction in which it has a part,** and a client can split its own with 2^48 work, where it took 2^64. The rule for credentials allows both.
-- **A service behind the agent may keep a hung call's locks,** as before.
+- **A service behind the agent may keep a hung call's locks,** as before. Since f950824 it also "counts as down" if that call has locked the part's record. That
+  sentence was added after the audit had failed, and it narrows P4, since the service runs and can talk.
+- **A saved transaction may get neither an answer nor a refusal under lasting overload** (a4bdbd7). It is unsent and holds no locks, but the lab's rule for a waiting client would report it.
