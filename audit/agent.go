@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -135,8 +136,8 @@ func dialAgent(node string) *http.Client {
 }
 
 type agentReply struct {
-	ID, Answer string
-	Expired    bool
+	ID, Answer, Outcome string
+	Expired             bool
 }
 
 // call returns an empty reply after any failure.
@@ -159,6 +160,18 @@ func (c *client) call(method string, request map[string]any, wait time.Duration)
 	return reply
 }
 
+// lookUpByAgent repeats its Lookup until it has an answer.
+func (c *client) lookUpByAgent(ctx context.Context, id keelwright.ID) {
+	for ; ctx.Err() == nil; sleep(ctx, 200*time.Millisecond) {
+		e := event{Kind: lookedUp, Tx: id.String(), Since: now()}
+		reply := c.call("Lookup", map[string]any{"id": id}, longWait)
+		e.Result = cmp.Or(strings.ToLower(strings.TrimPrefix(reply.Outcome, "OUTCOME_")), unknown)
+		if c.record.add(e); e.Result != unknown {
+			return
+		}
+	}
+}
+
 // bookByAgent repeats its Submit until it has an answer, and sometimes once more.
 func (c *client) bookByAgent(ctx context.Context, work string, ops []keelwright.Op, wait time.Duration, random *rand.Rand) {
 	var list []map[string]any
@@ -171,7 +184,10 @@ func (c *client) bookByAgent(ctx context.Context, work string, ops []keelwright.
 		return // "after an error nothing has happened"
 	}
 	c.began(id, work, ops, since)
-	for ; ; wait = longWait {
+	if c.Habits.leavesUnsent(random) {
+		c.lookUpByAgent(ctx, id)
+	}
+	for ; ; wait = c.Habits.patience(random) {
 		e := event{Kind: told, Tx: id.String(), Since: now(), Result: unknown}
 		if reply := c.call("Submit", map[string]any{"id": id}, wait); reply.Expired {
 			e.Result = expired

@@ -15,23 +15,30 @@ import (
 
 // The promises that the record is held to. docs/audit.md says where each is made.
 const (
-	oneOutcome   = "one-outcome"
-	unanimous    = "unanimous"
-	exactlyOnce  = "exactly-once"
-	syncedVote   = "synced-vote"
-	toldIsSaved  = "told-is-saved"
-	nobodyAsked  = "nobody-asked"
-	fairRefusal  = "fair-refusal"
-	locksFreed   = "locks-freed"
-	answered     = "answered"
-	retained     = "retained"
-	rightPayload = "right-payload"
-	honestAnswer = "honest-answer"
-	workOnce     = "work-once"
-	lastResort   = "last-resort"
-	drains       = "drains"
-	keepsRunning = "keeps-running"
-	exercised    = "exercised"
+	oneOutcome     = "one-outcome"
+	unanimous      = "unanimous"
+	exactlyOnce    = "exactly-once"
+	syncedVote     = "synced-vote"
+	finalNo        = "final-no"
+	nothingLost    = "nothing-lost"
+	toldIsSaved    = "told-is-saved"
+	nobodyAsked    = "nobody-asked"
+	fairRefusal    = "fair-refusal"
+	commitsAgain   = "commits-again"
+	locksFreed     = "locks-freed"
+	answered       = "answered"
+	answeredTypo   = "no-such-service" // either wait, for a transaction whose first service does not exist
+	noNeedlessWait = "no-needless-wait"
+	inTime         = "in-time"
+	shutOut        = "shut-out"
+	retained       = "retained"
+	rightPayload   = "right-payload"
+	honestAnswer   = "honest-answer"
+	workOnce       = "work-once"
+	lastResort     = "last-resort"
+	drains         = "drains"
+	keepsRunning   = "keeps-running"
+	exercised      = "exercised"
 )
 
 // drainLimit is how long Serve says that it waits for outcomes, once asked to stop.
@@ -63,6 +70,9 @@ type checker struct {
 	boots     map[string][]time.Duration
 	grants    map[string][]event       // of each service's keys
 	epochs    map[string]time.Duration // when the first id of each was seen
+
+	failedBegins []event
+	machine      []event // the samples of how starved it was
 }
 
 func check(events []event, s settings) verdict {
@@ -78,6 +88,7 @@ func check(events []event, s settings) verdict {
 	}
 	byID := map[string]*transaction{}
 	var all []*transaction
+	revokedAt := forever
 	for _, e := range events {
 		c.end = e.At
 		switch {
@@ -96,6 +107,15 @@ func check(events []event, s settings) verdict {
 			c.counts["disks "+e.Text]++
 		case e.Kind == slowSync || e.Kind == slowWake:
 			c.counts["machine "+string(e.Kind)]++
+		case e.Kind == revoked:
+			revokedAt = e.At
+		case e.Kind == served:
+			if c.counts["vandal served"]++; e.Since > revokedAt {
+				c.fail(shutOut, "", "%s was answered %v after it was revoked", e.Node, e.At-revokedAt)
+			}
+		case invented(e.Tx) && e.Kind != asked && e.Result != committed: // a service may hear of its abort
+		case e.Kind == sampled:
+			c.machine = append(c.machine, e)
 		case e.Kind == down && e.Node == network:
 			c.counts["machine stall"]++
 		case e.Kind == begun && byID[e.Tx] == nil:
@@ -114,6 +134,7 @@ func check(events []event, s settings) verdict {
 		case e.Tx != "":
 			c.fail(rightPayload, e.Tx, "%s %s a transaction that nobody began", e.Node, e.Kind)
 		case e.Kind == told: // Begin failed
+			c.failedBegins = append(c.failedBegins, e)
 			c.checkAnswer(&transaction{event: event{At: e.Since, Ops: e.Ops}}, e)
 		}
 	}
@@ -133,6 +154,7 @@ func check(events []event, s settings) verdict {
 		}
 	}
 	c.checkWork(all)
+	c.checkProgress(all, s.services())
 	for _, what := range append([]string{committed}, s.MustSee...) {
 		if c.counts[what] == 0 {
 			c.fail(exercised, "", "the run never saw %q", what)
@@ -202,7 +224,7 @@ func (c *checker) checkPart(tx *transaction, service string) {
 		}
 		lock = event{}
 	}
-	entries := 0
+	entries, saidNo := 0, false
 	for _, e := range tx.events {
 		if e.Node != service {
 			continue
@@ -217,7 +239,13 @@ func (c *checker) checkPart(tx *transaction, service string) {
 			c.checkLock(tx, service, e.At, min(c.nextGrant(tx, service, e.At), c.nextBoot(service, e.At)))
 		case released:
 			unlock(e.At)
+		case lostPart:
+			c.fail(nothingLost, tx.Tx, "%s was told to commit a part that it did not have", service)
 		case voted:
+			if e.Result == prepared && saidNo {
+				c.fail(finalNo, tx.Tx, "%s voted prepared after it had voted no", service)
+			}
+			saidNo = e.Result != prepared
 			if e.Result == prepared && lock.Kind == locked && e.At < c.nextBoot(service, lock.At) && !c.syncedBetween(service, lock.At, e.At) {
 				c.fail(syncedVote, tx.Tx, "%s voted prepared before a Sync covered its Prepare", service)
 			}
@@ -261,26 +289,6 @@ func (c *checker) syncedBetween(node string, from, to time.Duration) bool {
 	return false
 }
 
-// epochOf drops the digest from an id.
-func epochOf(id string) string { return id[:strings.LastIndex(id, "-")+1] }
-
-// minted dates a transaction, for the acceptors that have lost their disks since. Begin may wait for
-// an epoch, so it is the later of that call's start and the first sight of an id in the epoch.
-func (c *checker) minted(tx *transaction) time.Duration {
-	if tx.Tx == "" { // Begin failed
-		return tx.Since
-	}
-	return max(tx.Since, c.epochs[epochOf(tx.Tx)])
-}
-
-// waited returns how much of a wait came after P4's conditions were met.
-func (c *checker) waited(tx *transaction, from, to time.Duration, nodes []string) time.Duration {
-	if to-from < time.Second {
-		return 0 // not worth working out
-	}
-	return max(0, to-(c.due(from, c.minted(tx), nodes)-goodSpell))
-}
-
 func (c *checker) checkLock(tx *transaction, service string, from, to time.Duration) {
 	if to-from > goodSpell {
 		c.counts["locks held over 5 s"]++
@@ -293,10 +301,13 @@ func (c *checker) checkLock(tx *transaction, service string, from, to time.Durat
 			}
 		}
 	}
-	wait := c.waited(tx, from, to, tx.services())
+	n := need{asker: service, services: tx.services(), minted: c.minted(tx)}
+	wait := c.waited(from, to, n)
 	c.slowestLock = max(c.slowestLock, wait)
 	if wait > goodSpell {
-		c.fail(locksFreed, tx.Tx, "%s held its lock for %v, the last %v with a majority", service, to-from, wait)
+		c.fail(locksFreed, tx.Tx, "%s held its lock for %v, the last %v with a majority%s", service, to-from, wait, c.machineDuring(to-wait, to))
+	} else {
+		c.checkNeedless(tx, "kept its lock", from, to, n)
 	}
 }
 
@@ -308,11 +319,13 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 	if e.Kind == told && tx.Tx != "" && e.Node != tx.Node {
 		c.counts["resubmitted elsewhere"]++
 	}
-	nodes := append(tx.services(), e.Node)
-	wait := c.waited(tx, e.Since, e.At, nodes)
-	c.slowestAnswer = max(c.slowestAnswer, wait)
-	if wait > goodSpell {
-		c.fail(answered, tx.Tx, "%s %s %s after %v, the last %v with a majority", e.Node, e.Kind, e.Result, e.At-e.Since, wait)
+	if first, _ := tx.first(told, "", ""); e.Kind == lookedUp && e.Result == aborted && (first.At == 0 || first.Since > e.At) {
+		c.counts["settled unsent"]++
+	}
+	c.checkWait(tx, e)
+
+	if c.staleTooSoon(tx, e) {
+		c.fail(inTime, tx.Tx, "%s was told that it came too late, %v after Begin", e.Node, e.At-tx.Since)
 	}
 
 	_, malformed := tx.Ops[noSuchService]
@@ -327,7 +340,8 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 			c.fail(retained, tx.Tx, "%s %s expired when it was %v old", e.Node, e.Kind, age)
 		}
 	case aborted:
-		if e.Cause == keelwright.CauseDeclined.String() && (parseOrder(tx.Ops[e.Service]).then != decline || e.Text != declineReason(tx.Work)) {
+		then := parseOrder(tx.Ops[e.Service]).then
+		if e.Cause == keelwright.CauseDeclined.String() && (then != decline && then != declineOnce || e.Text != declineReason(tx.Work)) {
 			c.fail(honestAnswer, tx.Tx, "told that %q declined with %q, which it did not", e.Service, e.Text)
 		}
 	case refused, invalid:
@@ -337,8 +351,8 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		if e.Result == invalid && !malformed {
 			c.fail(honestAnswer, tx.Tx, "%s was told that a sound request is invalid: %s", e.Node, e.Text)
 		}
-		if !malformed && c.refusedUnfairly(e, nodes) {
-			c.fail(fairRefusal, tx.Tx, "%s was refused (%s %s) after five good seconds", e.Node, e.Cause, e.Service)
+		if !malformed && c.refusedUnfairly(tx, e) {
+			c.fail(fairRefusal, tx.Tx, "%s was refused (%s %s) after five good seconds%s", e.Node, e.Cause, e.Service, c.machineDuring(e.Since-time.Second, e.At))
 		}
 	default:
 		c.fail(honestAnswer, tx.Tx, "%s got an answer that is not one of the five: %s", e.Node, e.Text)
@@ -360,15 +374,6 @@ func (c *checker) checkForce(tx *transaction, force event) {
 			c.fail(lastResort, tx.Tx, "%s %s the forced outcome", e.Node, e.Kind)
 		}
 	}
-}
-
-// refusedUnfairly reports a refusal that blames an outage which had been over for five seconds.
-func (c *checker) refusedUnfairly(e event, nodes []string) bool {
-	if e.Cause != keelwright.CauseNoQuorum.String() && e.Cause != keelwright.CauseUnreachable.String() {
-		return false
-	}
-	from := e.Since - goodSpell
-	return !c.during(from, e.At)[fault{stuck, e.Service, ""}] && c.good(from, e.Since, nodes) && c.good(e.At-goodSpell, e.Since, nodes)
 }
 
 // checkWork checks that Client.Commit tries again only when the last try cannot commit.

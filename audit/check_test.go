@@ -30,7 +30,7 @@ func parse(t *testing.T, text string) []event {
 			continue
 		}
 		e := event{At: seconds(f[0]), Since: seconds(f[0]), Node: f[1], Kind: kind(f[2])}
-		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, restored, voted, learned, released, applied, stillHeld, forced}, e.Kind) {
+		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, restored, voted, learned, released, lostPart, applied, stillHeld, forced}, e.Kind) {
 			e.Tx, e.Work, e.Text = "t1", "w", "k agree w"
 			e.Ops = map[string]string{"s": e.Text}
 		}
@@ -44,6 +44,12 @@ func parse(t *testing.T, text string) []event {
 				e.Peer = value
 			case "text":
 				e.Text = value
+			case "first":
+				e.Service = value
+			case "typo":
+				e.Ops[noSuchService] = "k agree w"
+			case "stale":
+				e.Cause = keelwright.CauseStale.String()
 			case "z":
 				e.Ops["z"] = "k decline w"
 			case "noquorum":
@@ -62,15 +68,17 @@ func parse(t *testing.T, text string) []event {
 
 func TestChecker(t *testing.T) {
 	const (
-		cluster = "0 a0 joined; 0 a1 joined; 0 a2 joined;"
-		begin   = "10 c begun;"
-		vote    = begin + "10.1 s asked; 10.2 s locked; 10.3 s synced; 10.4 s voted prepared;"
-		commit  = vote + "10.5 c told committed; 10.5 s learned committed; 10.6 s released committed; 90 s applied;"
-		late    = vote + "20 s released aborted;" // a lock held for 9.8 s
-		waiting = begin + "18 c told unknown since=10;"
-		lost    = vote + "11 a0 disk-lost; 11 a1 disk-lost; 20 rig forced aborted; 20 s released aborted;"
-		rival   = "10.2 s hung; 9 c begun tx=t0; 9.1 c told aborted tx=t0; 20 s released aborted tx=t0;" + begin
-		earlier = "9 c begun tx=t0; 9.1 c told aborted tx=t0;" // in t1's epoch
+		cluster  = "0 a0 joined; 0 a1 joined; 0 a2 joined;"
+		begin    = "10 c begun;"
+		vote     = begin + "10.1 s asked; 10.2 s locked; 10.3 s synced; 10.4 s voted prepared;"
+		commit   = vote + "10.5 c told committed; 10.5 s learned committed; 10.6 s released committed; 90 s applied;"
+		late     = vote + "20 s released aborted;" // a lock held for 9.8 s
+		waiting  = begin + "18 c told unknown since=10;"
+		lateForZ = "10 c begun z=1; 10.2 s locked; 9 z down; 20 s released aborted;"
+		looking  = begin + "18 c looked-up unknown since=10;"
+		lost     = vote + "11 a0 disk-lost; 11 a1 disk-lost; 20 rig forced aborted; 20 s released aborted;"
+		rival    = "10.2 s hung; 9 c begun tx=t0; 9.1 c told aborted tx=t0; 20 s released aborted tx=t0;" + begin
+		earlier  = "9 c begun tx=t0; 9.1 c told aborted tx=t0;" // in t1's epoch
 	)
 	for _, c := range []struct {
 		name, record, want string
@@ -90,6 +98,8 @@ func TestChecker(t *testing.T) {
 		{name: "told with a minority out", record: commit + "9 a0 down"},
 		{name: "refused but asked", record: begin + "10.1 c told refused; 12 s asked", want: nobodyAsked},
 		{name: "refused for no reason", record: "10 c told refused noquorum tx= ; 1 a0 down", want: fairRefusal},
+		{name: "refused, with two disks lost since minting", record: begin + "11 a0 disk-lost; 11 a1 disk-lost; 20 c told refused noquorum", want: fairRefusal},
+		{name: "or all three", record: begin + "11 a0 disk-lost; 11 a1 disk-lost; 11 a2 disk-lost; 20 c told refused noquorum"},
 		{name: "refused for a reason", record: "10 c told refused noquorum tx= ; 1 a0 down; 1 a1 down; 6 a1 up"},
 		{name: "a sound request is invalid", record: begin + "11 c told invalid", want: honestAnswer},
 		{name: "the wrong service is blamed", record: "10 c begun z=1; 11 c told aborted declinedby=s", want: honestAnswer},
@@ -101,6 +111,28 @@ func TestChecker(t *testing.T) {
 		{name: "expired in time", record: commit + "71 d looked-up expired"},
 		{name: "retried after unknown", record: begin + "11 c told unknown; 12 c begun tx=t2", want: workOnce},
 		{name: "retried after aborted", record: begin + "11 c told aborted; 12 c begun tx=t2"},
+		{name: "a no that is taken back", record: commit + "10.15 s voted aborted", want: finalNo},
+		{name: "a no for a commit that has been forgotten", record: commit + "50 s voted aborted"},
+		{name: "a lost part", record: commit + "11 s lost-part", want: nothingLost},
+		{name: "nothing commits", record: strings.Repeat("11 c told refused tx= ;", 50), want: commitsAgain},
+		{name: "nothing commits just after an outage", record: strings.Repeat("11 c told refused tx= ;", 50) + "1 a0 down; 1 a1 down; 6 a1 up"},
+		{name: "something commits", record: strings.Repeat("11 c told refused tx= ;", 50) + commit},
+		{name: "a revoked client is answered", record: "11 v revoked; 12 v served", want: shutOut},
+		{name: "or was, before", record: "11 v revoked; 12 v served since=10.9"},
+		{name: "a service is down, with all the acceptors up", record: lateForZ, want: noNeedlessWait},
+		{name: "with a bare majority", record: lateForZ + "9 a0 down", want: noNeedlessWait},
+		{name: "with one that has restarted", record: lateForZ + "9 a0 down; 11 a1 booted"},
+		{name: "with all up, and one restarted", record: lateForZ + "11 a1 booted", want: noNeedlessWait},
+		{name: "a client whose services are all down", record: waiting + "9 a0 down; 9 s down"},
+		{name: "a lookup whose first service is down", record: "10 c begun z=1 first=z; 18 c looked-up unknown since=10; 9 a0 down; 9 z down"},
+		{name: "or another", record: "10 c begun z=1 first=s; 18 c looked-up unknown since=10; 9 a0 down; 9 z down", want: noNeedlessWait},
+		{name: "or does not exist", record: "10 c begun first=no-such-service; 18 c looked-up unknown since=10; 9 a0 down", want: answeredTypo},
+		{name: "a restart that was not over", record: lateForZ + "9 a0 down; 9.1 a1 booted"},
+		{name: "one that was", record: lateForZ + "9 a0 down; 8.9 a1 booted", want: noNeedlessWait},
+		{name: "called late too soon", record: begin + "24.9 c told refused stale", want: inTime},
+		{name: "called late, and late", record: begin + "25.1 c told refused stale"},
+		{name: "called late after a restart", record: begin + "12 a0 down; 13 a0 up; 20 c told refused stale"},
+		{name: "a client whose only real service is down", record: "10 c begun typo=1; 18 c told unknown since=10; 9 a0 down; 9 s down"},
 		{name: "a crash", record: "11 a0 broke", want: keepsRunning},
 
 		{name: "forced with two disks lost", record: lost + "30 inspector looked-up unknown since=22"},
@@ -128,7 +160,9 @@ func TestChecker(t *testing.T) {
 		{name: "a majority that cannot talk", record: late + "11 a0 down; 11 a1 cut to=a2"},
 		{name: "a participant cut off one way", record: late + "11 * cut to=s"},
 		{name: "a participant whose agent is dead", record: late + "11 s-agent down"},
-		{name: "a disk lost since minting", record: late + "11 a0 down; 11 a1 disk-lost"},
+		{name: "a disk lost since minting", record: late + "11 a0 down; 11 a1 disk-lost", want: locksFreed},
+		{name: "two disks lost since minting", record: late + "11 a0 disk-lost; 11 a1 disk-lost"},
+		{name: "two, one at a time", record: late + "11 a0 disk-lost; 11.5 rig caught-up; 12 a1 disk-lost; 12 a2 down", want: locksFreed},
 		{name: "a disk lost before minting", record: late + "11 a0 down; 9.9 a1 disk-lost", want: locksFreed},
 		{name: "a disk that caught up", record: late + "11 a0 down; 11 a1 disk-lost; 12 rig caught-up", want: locksFreed},
 		{name: "a restart", record: late + "11 a0 down; 11 a1 booted", want: locksFreed},
@@ -137,7 +171,16 @@ func TestChecker(t *testing.T) {
 		{name: "a client left waiting", record: begin + "18 c told unknown since=10", want: answered},
 		{name: "a client cut off", record: begin + "18 c told unknown since=10; 12 c cut to=*"},
 		{name: "a wait, with a disk lost between the epoch and the id", record: earlier + waiting + "9.2 a0 down; 9.01 a1 disk-lost", want: answered},
-		{name: "a wait, with a disk lost since minting", record: waiting + "9.2 a0 down; 11 a1 disk-lost"},
+		{name: "a wait, with a disk lost since minting", record: waiting + "9.2 a0 down; 11 a1 disk-lost", want: answered},
+		{name: "a lookup, with a disk lost since minting", record: looking + "9.2 a0 down; 11 a1 disk-lost"},
+		{name: "a lookup, with a disk lost before minting", record: earlier + looking + "9.2 a0 down; 9.5 a1 disk-lost", want: answered},
+		{name: "a lookup, with only that disk out", record: looking + "11 a1 disk-lost", want: answered},
+		{name: "a lookup, with a restart", record: looking + "9.2 a0 down; 11 a1 booted", want: answered},
+		{name: "a lookup of what a service has since learned", record: looking + "9.2 a0 down; 11 a1 disk-lost; 12 s learned aborted", want: answered},
+		{name: "a wait, through an agent that has the transaction", record: waiting + "1 c-agent booted; 9.2 a0 down; 11 a1 disk-lost", want: answered},
+		{name: "a wait, through one that has only its id", record: waiting + "10.5 c-agent booted; 9.2 a0 down; 11 a1 disk-lost"},
+		{name: "short waits that add up", record: begin + "13 c told unknown since=10; 15.2 c told aborted since=13.1", want: answered},
+		{name: "short waits far apart", record: begin + "13 c told unknown since=10; 17 c told aborted since=14"},
 		{name: "a wait, with a disk lost before the epoch began", record: earlier + waiting + "9.2 a0 down; 8.99 a1 disk-lost", want: answered},
 		{name: "a wait, with a disk lost in another epoch", record: "9 c begun tx=e-t0; 9.1 c told aborted tx=e-t0;" + waiting + "9.2 a0 down; 9.01 a1 disk-lost", want: answered},
 		{name: "a wait, with that disk caught up", record: waiting + "9.2 a0 down; 11 a1 disk-lost; 12 rig caught-up", want: answered},

@@ -31,6 +31,7 @@ const (
 const (
 	noSuchService = "no-such-service"
 	outbox        = "outbox"        // the file of saved transactions
+	backlog       = "backlog"       // and of those that only a restarted stranger submits
 	longWait      = 8 * time.Second // long enough to show P4 broken
 	floodSize     = 3000
 	keysEach      = 5000
@@ -43,11 +44,11 @@ var outcomes = map[keelwright.Outcome]string{
 type client struct {
 	*keelwright.Client
 	settings
-	record *recorder
-	random *rand.Rand // for the main goroutine alone
-	outbox *os.File
-	agent  *http.Client // in place of Client
-	calls  sync.WaitGroup
+	record          *recorder
+	random          *rand.Rand // for the main goroutine alone
+	outbox, backlog *os.File
+	agent           *http.Client // in place of Client
+	calls           sync.WaitGroup
 }
 
 // A try is the context of a call to Commit, through which the trace learns of its transactions.
@@ -65,6 +66,9 @@ func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (
 	if c.outbox, err = os.OpenFile(outbox, os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o666); err != nil {
 		return err
 	}
+	if c.backlog, err = os.OpenFile(backlog, os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o666); err != nil {
+		return err
+	}
 	record.add(event{Kind: up, Since: now()})
 	if slices.Contains(s.Agents, record.node) {
 		c.agent = dialAgent(record.node)
@@ -72,7 +76,11 @@ func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (
 		c.calls.Wait()
 		return nil
 	}
-	c.Client, err = keelwright.Dial(ctx, "cluster/client.toml", keelwright.WithTrace(keelwright.Trace{
+	profile := "cluster/client.toml"
+	if record.node == vandal {
+		profile = vandalProfile
+	}
+	c.Client, err = keelwright.Dial(ctx, profile, keelwright.WithTrace(keelwright.Trace{
 		Submit: func(ctx context.Context, id keelwright.ID, ops []keelwright.Op) {
 			if t, ok := ctx.Value(tryKey{}).(*try); ok {
 				c.began(id, t.work, ops, t.since)
@@ -93,7 +101,9 @@ func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (
 	}
 	switch record.node {
 	case stranger:
-		err = c.meddle(ctx)
+		err = errors.Join(c.submitBacklog(ctx), c.meddle(ctx))
+	case vandal:
+		c.vandalize(ctx)
 	case inspector:
 		err = c.inspect()
 	default:
@@ -144,6 +154,8 @@ func (c *client) ops(work string, random *rand.Rand) (ops []keelwright.Op) {
 			o.then = dawdle
 		case p < 0.03:
 			o.key = "hot"
+		default:
+			o.then = c.Habits.order(random)
 		}
 		ops = append(ops, keelwright.Op{Service: services[i], Payload: []byte(o.String())})
 	}
@@ -155,7 +167,7 @@ func (c *client) ops(work string, random *rand.Rand) (ops []keelwright.Op) {
 
 // book does one piece of work in one of the ways that the documents allow.
 func (c *client) book(ctx context.Context, work string, random *rand.Rand) {
-	ops, wait := c.ops(work, random), longWait
+	ops, wait := c.ops(work, random), c.Habits.patience(random)
 	if random.IntN(10) == 0 {
 		wait = time.Duration(random.Int64N(int64(10 * time.Millisecond)))
 	}
@@ -182,18 +194,24 @@ func (c *client) book(ctx context.Context, work string, random *rand.Rand) {
 		return
 	}
 	c.began(tx.ID(), work, ops, since)
+	if c.Habits.leavesUnsent(random) {
+		c.settleUnsent(ctx, tx, random)
+		return
+	}
+	if changesItsMind(ops) {
+		save(c.backlog, tx)
+	}
 	if random.IntN(5) == 0 {
-		saved, err := tx.MarshalBinary()
-		must(err)
-		_, err = fmt.Fprintf(c.outbox, "\n%x\n", saved)
-		must(err)
+		save(c.outbox, tx)
 	}
 	if random.IntN(200) == 0 { // either side of the 15 seconds that Begin allows
 		sleep(ctx, time.Duration(random.Int64N(int64(25*time.Second))))
 	}
 	result := c.submit(tx, wait)
 	for result == unknown && ctx.Err() == nil {
-		if random.IntN(2) == 0 {
+		if c.Habits.Impatient {
+			result = c.submit(tx, c.Habits.patience(random))
+		} else if random.IntN(2) == 0 {
 			result = c.submit(tx, longWait)
 		} else {
 			result = c.lookUp(tx.ID())
@@ -243,11 +261,9 @@ func (c *client) meddle(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		saved, _ := hex.DecodeString(strings.TrimSpace(line))
-		line = ""
-		tx := new(keelwright.Transaction)
-		if tx.UnmarshalBinary(saved) != nil {
-			continue // blank, or cut short by a kill
+		tx := restore(line)
+		if line = ""; tx == nil {
+			continue
 		}
 		for _, within := range []time.Duration{5 * time.Millisecond, 40 * time.Second} {
 			delay, submit := time.Duration(c.random.Int64N(int64(within))), c.random.IntN(3) > 0
@@ -263,6 +279,23 @@ func (c *client) meddle(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func save(file *os.File, tx *keelwright.Transaction) {
+	saved, err := tx.MarshalBinary()
+	must(err)
+	_, err = fmt.Fprintf(file, "\n%x\n", saved)
+	must(err)
+}
+
+// restore returns nil for a line that is blank, or was cut short by a kill.
+func restore(line string) *keelwright.Transaction {
+	saved, _ := hex.DecodeString(strings.TrimSpace(line))
+	tx := new(keelwright.Transaction)
+	if tx.UnmarshalBinary(saved) != nil {
+		return nil
+	}
+	return tx
 }
 
 func (c *client) inspect() error {
@@ -286,7 +319,7 @@ func (c *client) inspect() error {
 }
 
 func (c *client) began(id keelwright.ID, work string, ops []keelwright.Op, since time.Duration) {
-	c.record.add(event{Kind: begun, Tx: id.String(), Work: work, Ops: payloads(ops), Since: since})
+	c.record.add(event{Kind: begun, Tx: id.String(), Work: work, Ops: payloads(ops), Service: ops[0].Service, Since: since})
 }
 
 func (c *client) submit(tx *keelwright.Transaction, wait time.Duration) string {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -42,10 +43,15 @@ func (r *rig) startEmpty(name string) {
 	r.start(name)
 }
 
-// startDamaged spoils one file of a dead acceptor and starts it. If it will not serve, rejoin must help.
+// startDamaged spoils one file of a dead acceptor and starts it.
 func (r *rig) startDamaged(name string) {
 	r.record.add(event{Kind: noted, Node: name, Text: r.damage(r.disk(name))})
-	r.record.add(event{Kind: diskLost, Node: name, Text: "damaged"})
+	r.startSpoilt(name, "damaged")
+}
+
+// startSpoilt starts an acceptor whose files have been tampered with. If it will not serve, rejoin must help.
+func (r *rig) startSpoilt(name, how string) {
+	r.record.add(event{Kind: diskLost, Node: name, Text: how})
 	since := now()
 	p := r.launch(name, true)
 	select {
@@ -57,6 +63,41 @@ func (r *rig) startDamaged(name string) {
 	case <-time.After(2 * time.Second):
 		p.mayExit.Store(false)
 	}
+}
+
+// startFlipped starts a dead acceptor with one bit flipped in the last thing that it wrote to its
+// log, which no log can tell from a write that the crash tore. It needs a snapshot, to find that write.
+func (r *rig) startFlipped(name string) {
+	var file string
+	var at int
+	var newest time.Time
+	must(filepath.WalkDir(r.disk(name), func(path string, d fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".wal" {
+			return err
+		}
+		info, err := d.Info()
+		if err != nil || info.ModTime().Before(newest) {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		before, _ := os.ReadFile(r.disk(name) + ".old" + strings.TrimPrefix(path, r.disk(name))) // it may be new
+		for i, b := range slices.Backward(data) {
+			if b != 0 && (i >= len(before) || b != before[i]) {
+				file, at, newest = path, i, info.ModTime()
+				break
+			}
+		}
+		return err
+	}))
+	if file == "" {
+		panic(abandon{fmt.Errorf("%s has written nothing to its log since the snapshot", name)})
+	}
+	data, err := os.ReadFile(file)
+	must(err)
+	data[at] ^= 1 << r.random.IntN(8)
+	must(os.WriteFile(file, data, 0o666))
+	r.record.add(event{Kind: noted, Node: name, Text: fmt.Sprintf("flipped a bit of %s at byte %d", file, at)})
+	r.startSpoilt(name, "flipped")
 }
 
 // damage deletes, shortens or overwrites part of one file, and says what it did.

@@ -53,7 +53,8 @@ func (r *rig) forceTooSoon() {
 }
 
 // lostMajority tries force at each step on the way to losing a majority of the disks, and then
-// follows the runbook. The disk that is left has not heard of the last commits.
+// follows the runbook. The disk that is left has not heard of the last commits. Since the services
+// can then still decide what they hold, it goes on to lose every disk.
 func lostMajority(r *rig) {
 	a, service := r.shuffled(r.acceptors), r.anyOf(r.services())
 	whileSlow := func(hurt func()) {
@@ -73,28 +74,32 @@ func lostMajority(r *rig) {
 	r.forceTooSoon()
 	r.awaitSlack()
 
-	a = r.shuffled(a)
-	r.isolate(a[0])
-	r.sleep(2, 3)
-	r.jam(service)
-	r.sleep(0.2, 0.3)
-	r.cut(everyone, service) // it votes, and does not hear the outcomes
-	r.unjam(service)
-	r.sleep(0.2, 0.3)
-	r.kill(a[1], a[2])
-	r.mend()
-	r.startEmpty(a[1])
-	r.startEmpty(a[2])
-	r.sleep(7, 8)
-	r.await("force to release every lock", func() bool {
-		held := r.held(goodSpell)
-		for tx, outcome := range held {
-			r.force(tx, outcome)
+	for _, lost := range []int{2, 3} {
+		a = r.shuffled(a)
+		r.isolate(a[lost:]...)
+		r.sleep(2, 3)
+		r.jam(service)
+		r.sleep(0.2, 0.3)
+		r.cut(everyone, service) // it votes, and does not hear the outcomes
+		r.unjam(service)
+		r.sleep(0.2, 0.3)
+		r.kill(a[:lost]...)
+		r.mend()
+		for _, name := range a[:lost] {
+			r.startEmpty(name)
 		}
-		return len(held) == 0
-	})
+		r.sleep(7, 8)
+		r.await("force to release every lock", func() bool {
+			held := r.held(goodSpell)
+			for tx, outcome := range held {
+				r.force(tx, outcome)
+			}
+			return len(held) == 0
+		})
 
-	whileSlow(func() {}) // later transactions have a quorum again
-	r.kill(r.anyOf(a))
-	r.sleep(7, 8)
+		whileSlow(func() {}) // later transactions have a quorum again
+		r.kill(r.anyOf(a))
+		r.sleep(7, 8)
+		r.start(a...)
+	}
 }

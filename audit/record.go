@@ -31,8 +31,9 @@ type event struct {
 	Ops     map[string]string `json:",omitempty"` // payloads, by service
 	Result  string            `json:",omitempty"`
 	Cause   string            `json:",omitempty"`
-	Service string            `json:",omitempty"` // the one that an answer blames
+	Service string            `json:",omitempty"` // the one that an answer blames, or a transaction's first
 	Text    string            `json:",omitempty"`
+	Starved *starvation       `json:",omitempty"`
 }
 
 type kind string
@@ -42,16 +43,18 @@ const (
 	begun    kind = "begun"     // Tx was minted for Work, with Ops
 	told     kind = "told"      // Submit returned Result
 	lookedUp kind = "looked-up" // Lookup returned Result
+	served   kind = "served"    // one of the vandal's lookups was answered
 
 	// From participants. Each serves one service, and bears its name.
-	asked    kind = "asked"    // Prepare was called with the payload Text
-	locked   kind = "locked"   // Prepare took a lock
-	hung     kind = "hung"     // Prepare took a lock, and will not return for a long time
-	restored kind = "restored" // the store held Tx when it was opened
-	synced   kind = "synced"   // Sync returned
-	voted    kind = "voted"    // a vote of Result is about to be sent
-	learned  kind = "learned"  // the participant is about to act on the outcome Result
-	released kind = "released" // Commit or Abort returned
+	asked    kind = "asked"     // Prepare was called with the payload Text
+	locked   kind = "locked"    // Prepare took a lock
+	hung     kind = "hung"      // Prepare took a lock, and will not return for a long time
+	restored kind = "restored"  // the store held Tx when it was opened
+	synced   kind = "synced"    // Sync returned
+	voted    kind = "voted"     // a vote of Result is about to be sent
+	learned  kind = "learned"   // the participant is about to act on the outcome Result
+	released kind = "released"  // Commit or Abort returned
+	lostPart kind = "lost-part" // Commit returned ErrLost
 
 	// From the stores, after the run.
 	applied   kind = "applied" // one entry of a ledger, with the payload Text
@@ -68,12 +71,14 @@ const (
 	unstuck  kind = "unstuck"   // and no longer
 	booted   kind = "booted"    // a new process has taken Node's place
 	diskLost kind = "disk-lost" // Node came back with a disk that is Text
-	caughtUp kind = "caught-up" // status showed no missing lists
+	caughtUp kind = "caught-up" // the documents allow the next bad disk
 	drained  kind = "drained"   // Node, a service, was asked to stop at Since, and has
 	forced   kind = "forced"    // force gave Tx the outcome Result, or was refused
+	revoked  kind = "revoked"   // Node's credential has been shut out
 	broke    kind = "broke"     // something failed that a document says will not
 	slowSync kind = "slow-sync" // the rig's own fsync took long
 	slowWake kind = "slow-wake" // its own timer came late
+	sampled  kind = "sampled"   // how starved the processes were since the last sample
 	noted    kind = "noted"
 )
 

@@ -30,7 +30,8 @@ type settings struct {
 	Weather   weather
 	Stores    map[string]string // the kind of store, by service
 	Agents    []string          // the services and clients that use an agent
-	MustSee   []string          // counts without which the run tested nothing
+	Habits    habits
+	MustSee   []string // counts without which the run tested nothing
 }
 
 func (s settings) services() []string { return slices.Sorted(maps.Keys(s.Stores)) }
@@ -68,6 +69,7 @@ type abandon struct{ error }
 func play(binary, dir string, s settings, script func(*rig)) {
 	must(os.MkdirAll(filepath.Join(dir, "record"), 0o777))
 	must(os.MkdirAll(filepath.Join(dir, "logs"), 0o777))
+	must(os.MkdirAll(filepath.Join(dir, askedFolder), 0o777))
 	text, err := json.Marshal(s)
 	must(err)
 	must(os.WriteFile(filepath.Join(dir, "settings.json"), append(text, '\n'), 0o666))
@@ -149,6 +151,9 @@ func (r *rig) windDown() {
 	r.sleep(2, 2)
 	r.stop(append(r.clients, stranger)...)
 	time.Sleep(goodSpell)
+	if r.Habits.Impatient {
+		time.Sleep(hangTime) // or a mute handler would take its lock after its agent had been stopped
+	}
 	r.start(inspector)
 	r.reap(inspector, 2*time.Minute)
 	r.stop(r.agents()...)
@@ -253,13 +258,16 @@ func (r *rig) log(name string) string {
 	return string(text)
 }
 
-func (r *rig) owner(port uint16) *process {
+func (r *rig) running() []*process {
 	r.mu.Lock()
-	processes := slices.Collect(maps.Values(r.processes))
-	r.mu.Unlock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(r.processes)), (*process).exited)
+}
+
+func (r *rig) owner(port uint16) *process {
 	sockets := socketsOn(port)
-	for _, p := range processes {
-		if !p.exited() && p.hasAny(sockets) {
+	for _, p := range r.running() {
+		if p.hasAny(sockets) {
 			return p
 		}
 	}

@@ -27,8 +27,8 @@ var (
 
 var throughAgents = settings{Rate: 200, Agents: []string{"billing", "vessel", "client-1"}, MustSee: []string{"cause given by the agent"}}
 
-// scenarios has the longest first.
-var scenarios = []scenario{
+// scenarios has the longest first, roughly.
+var scenarios = slices.Concat(hardScenarios, []scenario{
 	{"groups", settings{}, growAndShrink},
 	{"groups-cancel", settings{}, mistypedGroup},
 	{"force", settings{MustSee: []string{"forced committed", "forced aborted", "forced refused"}}, lostMajority},
@@ -59,7 +59,7 @@ var scenarios = []scenario{
 	{"agent-restarts", throughAgents, restarts},
 	{"agent-rotation", throughAgents, rotation},
 	{"slice", settings{}, slice},
-}
+})
 
 // slice is the short run that is part of the tests.
 func slice(r *rig) {
@@ -260,13 +260,13 @@ func slack(seconds float64) func(*rig) {
 
 // loseDisk kills an acceptor, calls meanwhile, and brings it back with a bad disk.
 func (r *rig) loseDisk(name, way string, meanwhile func()) {
-	if way == "old" {
+	if way == "old" || way == "flipped" {
 		r.snapshot(name)
 		r.sleep(1, 3)
 	}
 	r.kill(name)
 	meanwhile()
-	map[string]func(string){"empty": r.startEmpty, "damaged": r.startDamaged, "old": r.startOld}[way](name)
+	map[string]func(string){"empty": r.startEmpty, "damaged": r.startDamaged, "old": r.startOld, "flipped": r.startFlipped}[way](name)
 }
 
 // badDiskAndOutage leaves the only good copies of recent decisions on acceptors that are down.

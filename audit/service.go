@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -27,7 +28,20 @@ const (
 	crash   = "panic"
 	dawdle  = "dawdle" // agree, but about when the vote is due
 	hang    = "hang"   // agree, but only after hangTime, whatever the context says
+	mute    = "mute"   // the same, but before it takes a lock
+
+	// These agree if they are asked again, so that only a saved abort keeps them from committing.
+	declineOnce = "decline-once"
+	lateOnce    = "late-once" // agree, but after the vote was due
 )
+
+// askedFolder has a file for each part that has had its "once", which so outlasts a crash.
+const askedFolder = "asked"
+
+func firstAsk(o order) bool {
+	f, err := os.OpenFile(filepath.Join(askedFolder, o.work+"-"+o.key), os.O_CREATE|os.O_EXCL, 0o666)
+	return err == nil && f.Close() == nil
+}
 
 const hangTime = 2 * goodSpell
 
@@ -51,6 +65,10 @@ func obey(ctx context.Context, o order, stall func(time.Duration)) error {
 	switch o.then {
 	case decline:
 		return keelwright.Decline("%s", declineReason(o.work))
+	case declineOnce:
+		if firstAsk(o) {
+			return keelwright.Decline("%s", declineReason(o.work))
+		}
 	case fail:
 		return errors.New("failed on purpose")
 	case crash:
@@ -73,13 +91,18 @@ func (w *watched) Prepare(ctx context.Context, req keelwright.Request) error {
 	for w.jammed.Load() {
 		time.Sleep(50 * time.Millisecond)
 	}
-	then := parseOrder(string(req.Payload)).then
-	if then == dawdle {
+	o := parseOrder(string(req.Payload))
+	switch {
+	case o.then == dawdle:
 		time.Sleep(2900*time.Millisecond + rand.N(200*time.Millisecond))
+	case o.then == lateOnce && firstAsk(o):
+		time.Sleep(3100*time.Millisecond + rand.N(time.Second))
+	case o.then == mute:
+		time.Sleep(hangTime)
 	}
 	ran := false // a Prepare that the fence answers takes no lock
 	err := w.Store.Prepare(context.WithValue(ctx, lockedKey{}, func() {
-		if ran = true; then == hang {
+		if ran = true; o.then == hang {
 			w.record.add(event{Kind: hung, Tx: req.Tx.String()})
 		}
 	}), req)
@@ -117,6 +140,9 @@ func (w *watched) finish(ctx context.Context, part keelwright.Part, outcome stri
 		return errors.New("failed on purpose, to be called again")
 	}
 	if err := call(ctx, part); err != nil {
+		if errors.Is(err, keelwright.ErrLost) {
+			w.record.add(event{Kind: lostPart, Tx: part.Tx.String()})
+		}
 		return err
 	}
 	w.record.add(event{Kind: released, Tx: part.Tx.String(), Result: outcome})

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	goodSpell = 5 * time.Second // P4's bound, with no allowance
-	forever   = time.Duration(math.MaxInt64)
+	goodSpell   = 5 * time.Second // P4's bound, with no allowance
+	restartTime = time.Second     // from when an acceptor is launched until its peers must know of it
+	forever     = time.Duration(math.MaxInt64)
 )
 
 // A fault names what is out: a node, the link from it to a peer, or its store.
@@ -30,7 +31,7 @@ type outage struct {
 type member struct {
 	name            string
 	joined, retired time.Duration
-	losses          []time.Duration
+	boots, losses   []time.Duration
 }
 
 // A timeline is what the rig did to the cluster, and so who could talk to whom at any moment.
@@ -64,6 +65,10 @@ func newTimeline(events []event) *timeline {
 			tl.groups[e.Group] = append(tl.groups[e.Group], members[e.Node])
 		case retired:
 			members[e.Node].retired = e.At
+		case booted:
+			if m := members[e.Node]; m != nil {
+				m.boots = append(m.boots, e.At)
+			}
 		case diskLost:
 			members[e.Node].losses = append(members[e.Node].losses, e.At)
 		case caughtUp:
@@ -93,16 +98,30 @@ func (fs faults) reaches(a, b string) bool {
 
 func (fs faults) talk(a, b string) bool { return fs.reaches(a, b) && fs.reaches(b, a) }
 
-// due returns when P4 falls due for a wait that began at from, in a transaction minted at the
-// given time that needs the given nodes.
-func (tl *timeline) due(from, minted time.Duration, nodes []string) time.Duration {
+// talkToAll reports whether a node, and its agent if it has one, can talk to each of the acceptors.
+func (fs faults) talkToAll(node string, acceptors []string) bool {
+	return !slices.ContainsFunc(acceptors, func(a string) bool { return !fs.talk(a, node) || !fs.talk(a, node+agentSuffix) })
+}
+
+// A need is what a wait depends on, besides a majority.
+type need struct {
+	asker     string // who waits
+	services  []string
+	fewest    bool          // not all the services, but only as many as the guarantees say that a quorum takes
+	first     string        // if the caller gave only an id, the one service that an id names
+	minted    time.Duration // a disk that is lost after this is bad, until it has caught up
+	mayBeLost bool          // the caller gave only an id, and a bad disk may have been the last to know of it
+}
+
+// due returns when P4 falls due for a wait that began at from.
+func (tl *timeline) due(from time.Duration, n need) time.Duration {
 	starts := append([]time.Duration{from}, tl.catchUps...)
 	for _, o := range tl.outages {
 		starts = append(starts, o.mayEnd)
 	}
 	slices.Sort(starts)
 	for _, s := range starts {
-		if s >= from && s != forever && tl.good(s, minted, nodes) {
+		if s >= from && s != forever && tl.good(s, n) {
 			return s + goodSpell
 		}
 	}
@@ -111,34 +130,50 @@ func (tl *timeline) due(from, minted time.Duration, nodes []string) time.Duratio
 
 // good reports whether, for five seconds from start, the nodes could talk to one majority. An
 // outsider cannot tell which group has a transaction, so every group must have one.
-func (tl *timeline) good(start, minted time.Duration, nodes []string) bool {
+func (tl *timeline) good(start time.Duration, n need) bool {
 	end := start + goodSpell
 	fs := tl.during(start, end)
 	for _, group := range tl.groups {
-		if group[0].joined < end && group[0].retired > start && !tl.hasMajority(group, fs, start, minted, nodes) {
+		if group[0].joined < end && group[0].retired > start && !tl.hasMajority(group, fs, start, n) {
 			return false
 		}
 	}
 	return true
 }
 
-func (tl *timeline) hasMajority(group []*member, fs faults, start, minted time.Duration, nodes []string) bool {
+// hasMajority counts a group's one bad disk like any other, since the participants make up for it.
+// They cannot if the caller does not name them, and nothing is promised of two bad disks.
+func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration, n need) bool {
+	bad := slices.DeleteFunc(slices.Clone(group), func(m *member) bool { return tl.hasDisk(m, n.minted, start) })
+	if len(bad) == 1 && !n.mayBeLost {
+		bad = nil
+	}
 	majority := len(group)/2 + 1
 	for set := uint(1); set < 1<<len(group); set++ {
-		ok := bits.OnesCount(set) >= majority
-		var others []string
-		for _, n := range nodes {
-			others = append(others, n, n+agentSuffix) // an agent that does not exist is never out
-		}
+		var names []string
+		ok, restarted := bits.OnesCount(set) >= majority, false
 		for i, m := range group {
-			if set&(1<<i) == 0 {
-				continue
+			if set&(1<<i) != 0 {
+				ok = ok && !slices.Contains(bad, m) && fs.talkToAll(m.name, names)
+				restarted = restarted || slices.ContainsFunc(m.boots, func(t time.Duration) bool { return n.minted < t+restartTime && t < start+goodSpell })
+				names = append(names, m.name)
 			}
-			ok = ok && tl.hasDisk(m, minted, start) &&
-				!slices.ContainsFunc(others, func(n string) bool { return !fs.talk(m.name, n) })
-			others = append(others, m.name)
 		}
-		if ok {
+		if !ok || !fs.talkToAll(n.asker, names) {
+			continue
+		}
+		present, wanted := 0, len(n.services)
+		for _, service := range n.services {
+			if fs.talkToAll(service, names) {
+				present++
+			}
+		}
+		if n.fewest && len(names) > majority {
+			wanted = 0
+		} else if n.fewest && !restarted && (n.first == "" || fs.talkToAll(n.first, names)) {
+			wanted = 1
+		}
+		if present >= wanted {
 			return true
 		}
 	}
@@ -156,6 +191,20 @@ func (tl *timeline) hasDisk(m *member, since, at time.Duration) bool {
 	return true
 }
 
+// lastLoss returns when a disk was last lost before the given time, or zero.
+func (tl *timeline) lastLoss(before time.Duration) (last time.Duration) {
+	for _, group := range tl.groups {
+		for _, m := range group {
+			for _, lost := range m.losses {
+				if lost < before {
+					last = max(last, lost)
+				}
+			}
+		}
+	}
+	return last
+}
+
 // majorityLost reports whether any group lost a majority of its disks in the stretch, and has not
 // caught up since. Disks that are lost one at a time do not add up.
 func (tl *timeline) majorityLost(from, to time.Duration) bool {
@@ -167,6 +216,16 @@ func (tl *timeline) majorityLost(from, to time.Duration) bool {
 	return tl.anyMajority(func(m *member) bool {
 		return slices.ContainsFunc(m.losses, func(t time.Duration) bool { return from < t && t < to })
 	})
+}
+
+// everyDiskLost reports whether any group lost all its disks in the stretch, with no catching up between.
+func (tl *timeline) everyDiskLost(from, to time.Duration) bool {
+	for _, group := range tl.groups {
+		if !slices.ContainsFunc(group, func(m *member) bool { return tl.hasDisk(m, from, to) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // couldSave reports whether any group had a majority that was, at some time in the stretch,

@@ -1,0 +1,80 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+// habits add to the usual load, in the scenarios that need them.
+type habits struct {
+	// Impatient clients give up on each Submit before the vote is due, and submit again until they
+	// have an answer. Some of their transactions have a service that never votes.
+	Impatient bool
+	// Fickle services decline or miss the deadline when they are first asked, and agree after that.
+	Fickle bool
+	// Unsent has clients look up some transactions that they have not submitted.
+	Unsent bool
+}
+
+func (h habits) order(random *rand.Rand) string {
+	switch p := random.Float64(); {
+	case h.Impatient && p < 0.002:
+		return mute
+	case h.Fickle && p > 0.98:
+		return declineOnce
+	case h.Fickle && p > 0.976:
+		return lateOnce
+	}
+	return agree
+}
+
+func changesItsMind(ops []keelwright.Op) bool {
+	return slices.ContainsFunc(ops, func(op keelwright.Op) bool {
+		then := parseOrder(string(op.Payload)).then
+		return then == declineOnce || then == lateOnce
+	})
+}
+
+// patience is how long a client waits for one Submit.
+func (h habits) patience(random *rand.Rand) time.Duration {
+	if h.Impatient {
+		return 45 * time.Millisecond << random.IntN(7)
+	}
+	return longWait
+}
+
+func (h habits) leavesUnsent(random *rand.Rand) bool { return h.Unsent && random.IntN(30) == 0 }
+
+// settleUnsent is a client that saved a transaction, crashed before it sent it, and now asks what
+// became of it. Whatever it is told must still hold when a stranger submits the saved copy.
+func (c *client) settleUnsent(ctx context.Context, tx *keelwright.Transaction, random *rand.Rand) {
+	if random.IntN(3) == 0 {
+		sleep(ctx, time.Duration(random.Int64N(int64(10*time.Second))))
+	}
+	for ctx.Err() == nil && c.lookUp(tx.ID()) == unknown {
+	}
+	save(c.backlog, tx)
+}
+
+// submitBacklog submits, within a second, the transactions that were put by before it started.
+func (c *client) submitBacklog(ctx context.Context) error {
+	text, err := io.ReadAll(c.backlog)
+	for line := range strings.Lines(string(text)) {
+		if tx, delay := restore(line), time.Duration(c.random.Int64N(int64(time.Second))); tx != nil {
+			c.calls.Go(func() {
+				if sleep(ctx, delay); ctx.Err() == nil {
+					c.submit(tx, longWait)
+				}
+			})
+		}
+	}
+	return err
+}

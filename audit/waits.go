@@ -1,0 +1,155 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+const (
+	// A call that begins this soon after the same call returned unknown goes on with the same wait.
+	repeatGap = 300 * time.Millisecond
+	// submitWithin is how long after Begin a transaction may be submitted.
+	submitWithin = 15 * time.Second
+	// agentHolds is how long an agent says that it keeps a transaction which has no answer.
+	agentHolds = 30 * time.Second
+)
+
+// epochOf drops the digest from an id.
+func epochOf(id string) string { return id[:strings.LastIndex(id, "-")+1] }
+
+// minted dates a transaction, for the acceptors that have lost their disks since. Begin may wait for
+// an epoch, so it is the later of that call's start and the first sight of an id in the epoch.
+func (c *checker) minted(tx *transaction) time.Duration {
+	if tx.Tx == "" { // Begin failed
+		return tx.Since
+	}
+	return max(tx.Since, c.epochs[epochOf(tx.Tx)])
+}
+
+// waited returns how much of a wait came after P4's conditions were met.
+func (c *checker) waited(from, to time.Duration, n need) time.Duration {
+	if to-from < time.Second {
+		return 0 // not worth working out
+	}
+	return max(0, to-(c.due(from, n)-goodSpell))
+}
+
+// checkWait times an answer. Asking again does not restart the five seconds.
+func (c *checker) checkWait(tx *transaction, e event) {
+	from := e.Since
+	for _, before := range slices.Backward(tx.events) {
+		if before.Kind == e.Kind && before.Node == e.Node && before.Result == unknown && before.At <= from && from-before.At < repeatGap {
+			from = before.Since
+		}
+	}
+	if e.Since-from > time.Second {
+		c.counts["asked again and again"]++
+	}
+	if e.At-from < time.Second {
+		return // not worth working out
+	}
+	n := need{asker: e.Node, services: tx.services(), minted: c.minted(tx)}
+	strictly := c.waited(from, e.At, n)
+	if c.gaveOnlyID(tx, e) {
+		n.first, n.mayBeLost = tx.Service, !c.learnedSinceLoss(tx, e.At)
+	}
+	wait := c.waited(from, e.At, n)
+	if wait <= goodSpell && strictly > goodSpell {
+		c.counts["lookups that waited for a bad disk"]++
+	}
+	c.slowestAnswer = max(c.slowestAnswer, wait)
+	if wait <= goodSpell {
+		c.checkNeedless(tx, fmt.Sprint(e.Kind, " ", e.Result), from, e.At, n)
+		return
+	}
+	c.fail(ruleFor(tx, answered), tx.Tx, "%s %s %s after %v, the last %v with a majority%s", e.Node, e.Kind, e.Result, e.At-from, wait, c.machineDuring(e.At-wait, e.At))
+}
+
+// ruleFor keeps the waits for a service that does not exist apart, so that they hide no others.
+func ruleFor(tx *transaction, rule string) string {
+	if tx.Service == noSuchService {
+		return answeredTypo
+	}
+	return rule
+}
+
+// checkNeedless holds a wait that P4 allows, because a service is out, to the guarantees' list of
+// the cases in which Keelwright waits.
+func (c *checker) checkNeedless(tx *transaction, what string, from, to time.Duration, n need) {
+	n.fewest = true
+	n.services = slices.DeleteFunc(n.services, func(service string) bool { return service == noSuchService })
+	if wait := c.waited(from, to, n); wait > goodSpell {
+		c.fail(ruleFor(tx, noNeedlessWait), tx.Tx, "%s %s after %v, the last %v with a quorum%s", n.asker, what, to-from, wait, c.machineDuring(to-wait, to))
+	}
+}
+
+// gaveOnlyID reports whether a call was a lookup. An agent looks up an id whose transaction it no longer holds.
+func (c *checker) gaveOnlyID(tx *transaction, e event) bool {
+	agent := e.Node + agentSuffix
+	if e.Kind == lookedUp || c.boots[agent] == nil {
+		return e.Kind == lookedUp
+	}
+	return c.nextBoot(agent, tx.Since) < e.At || e.Since-tx.At > agentHolds || slices.ContainsFunc(tx.events, func(before event) bool {
+		return before.Kind == told && before.Node == e.Node && before.Result != unknown && before.At <= e.Since
+	})
+}
+
+// learnedSinceLoss reports whether a service has been told the outcome since a disk was last lost,
+// which shows that the outcome did not go with the disk.
+func (c *checker) learnedSinceLoss(tx *transaction, by time.Duration) bool {
+	lost := c.lastLoss(by)
+	return slices.ContainsFunc(tx.events, func(e event) bool { return e.Kind == learned && lost < e.At && e.At < by })
+}
+
+// refusedUnfairly reports a refusal that blames an outage which had been over for five seconds.
+func (c *checker) refusedUnfairly(tx *transaction, e event) bool {
+	if e.Cause != keelwright.CauseNoQuorum.String() && e.Cause != keelwright.CauseUnreachable.String() {
+		return false
+	}
+	if c.everyDiskLost(c.minted(tx), e.At) {
+		return false // no acceptor is left that knew of the id's epoch
+	}
+	from, n := e.Since-goodSpell, need{asker: e.Node, services: tx.services(), minted: e.Since}
+	return !c.during(from, e.At)[fault{stuck, e.Service, ""}] && c.good(from, n) && c.good(e.At-goodSpell, n)
+}
+
+// staleTooSoon reports a transaction that was called late though it was in time, and nothing was
+// wrong. That is what others suffer when somebody makes an epoch close early.
+func (c *checker) staleTooSoon(tx *transaction, e event) bool {
+	return e.Cause == keelwright.CauseStale.String() && e.At-tx.Since < submitWithin &&
+		len(c.groups) == 1 && len(c.during(tx.Since-goodSpell, e.At)) == 0
+}
+
+// checkProgress catches a cluster that keeps every other promise by refusing or aborting all work.
+// After five good seconds, something that a client begins in the next five must commit.
+func (c *checker) checkProgress(all []*transaction, services []string) {
+	const enough = 50 // tries, so that it cannot be bad luck
+	type stretch struct {
+		client string
+		start  time.Duration
+	}
+	tries, commits := map[stretch]int{}, map[stretch]int{}
+	for _, tx := range all {
+		s := stretch{tx.Node, tx.At.Truncate(goodSpell)}
+		if tries[s]++; tx.outcome == committed {
+			commits[s]++
+		}
+	}
+	for _, e := range c.failedBegins {
+		tries[stretch{e.Node, e.At.Truncate(goodSpell)}]++
+	}
+	for s, count := range tries {
+		from, n := s.start-goodSpell, need{asker: s.client, services: services, minted: s.start}
+		fs := c.during(from, s.start+goodSpell)
+		if count >= enough && commits[s] == 0 && c.good(from, n) && c.good(s.start, n) &&
+			!slices.ContainsFunc(services, func(service string) bool { return fs[fault{stuck, service, ""}] }) {
+			c.fail(commitsAgain, "", "none of %s's %d tries committed in the five seconds from %v, though five good seconds had passed", s.client, count, s.start)
+		}
+	}
+}
