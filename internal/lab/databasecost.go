@@ -57,7 +57,9 @@ func (r *run) meterDatabases(ctx context.Context) (total child.Cost) {
 				}
 			})
 		}
-		if wg.Wait(); at == end {
+		if wg.Wait(); at == 0 {
+			end += r.now() // a first reading that a busy machine delays must not shorten the window
+		} else if at == end {
 			break
 		}
 	}
@@ -117,7 +119,7 @@ func (m *databaseMeter) pid() (pid int, ok bool) {
 }
 
 func (m *databaseMeter) syncs(ctx context.Context) (syncs uint64, ok bool) {
-	ctx, cancel := context.WithTimeout(ctx, meterInterval)
+	ctx, cancel := context.WithTimeout(ctx, 5*meterInterval)
 	defer cancel()
 	db, err := m.server.Open("")
 	if err != nil {

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,8 +52,9 @@ func TestDatabaseServersAreMetered(t *testing.T) {
 			r := &run{scenario: small(t, "3s", ""), databases: []*database{{Server: server}}}
 			r.origin.Store(int64(history.Now()))
 			var writer sync.WaitGroup
+			var metered atomic.Bool
 			writer.Go(func() {
-				for statement := "CREATE TABLE t (n int)"; r.now() < r.scenario.Duration.Duration; statement = "INSERT INTO t VALUES (1)" {
+				for statement := "CREATE TABLE t (n int)"; !metered.Load(); statement = "INSERT INTO t VALUES (1)" {
 					if _, err := db.Exec(statement); err != nil {
 						t.Error(err)
 						return
@@ -60,6 +62,7 @@ func TestDatabaseServersAreMetered(t *testing.T) {
 				}
 			})
 			cost := r.meterDatabases(t.Context())
+			metered.Store(true)
 			if writer.Wait(); cost.CPU == 0 || cost.ContextSwitches == 0 || cost.Syncs == 0 {
 				t.Errorf("three seconds of inserts cost %+v", cost)
 			}
