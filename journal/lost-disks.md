@@ -6,7 +6,7 @@ for the absent acceptor, and P4 has its original wording again.
 ## A transaction that began just after the loss
 
 **Problem.** A comes back empty, C dies, and B has no record of a transaction. If it began after the loss, A forgot nothing of it, and A and B
-could abort it. The lab holds us to that, and [a scenario](../docs/testing.md#a-known-gap) fails. But if it began before, A and C may have
+could abort it. The lab holds us to that, and [a scenario](../scenarios/short/quick-wipe.toml) fails. But if it began before, A and C may have
 committed it. The id says only which boots its opener knew of.
 
 | remedy | why not |
