@@ -242,7 +242,8 @@ func fiveAnswers(r *rig, c caller) {
 	if got := c.submit(id, pb.Answer_ANSWER_REFUSED); got.GetCause() != pb.Cause_CAUSE_UNREACHABLE || got.Service != "absent" || got.RetryAfter.AsDuration() <= 0 {
 		c.Errorf("refused as %v", got)
 	}
-	c.submit(id, pb.Answer_ANSWER_ABORTED)
+	c.submit(id, pb.Answer_ANSWER_REFUSED) // the first reply may have been lost
+	c.lookup(id, pb.Outcome_OUTCOME_ABORTED)
 
 	c.submit(c.begin("misspelt", "ok"), pb.Answer_ANSWER_INVALID)
 	c.submit("not an id", pb.Answer_ANSWER_INVALID)

@@ -27,9 +27,10 @@ type begun struct {
 }
 
 type entry struct {
-	tx     *keelwright.Transaction
-	bytes  int
-	expiry *time.Timer
+	tx      *keelwright.Transaction
+	refusal error // takes its place
+	bytes   int
+	expiry  *time.Timer
 }
 
 // add keeps a transaction, and reports whether there was room.
@@ -44,15 +45,33 @@ func (b *begun) add(tx *keelwright.Transaction) bool {
 		return false
 	}
 	b.room -= bytes
-	b.entries[tx.ID()] = entry{tx, bytes, time.AfterFunc(keepFor, func() { b.forget(tx.ID()) })}
+	id := tx.ID()
+	b.entries[id] = entry{tx: tx, bytes: bytes, expiry: time.AfterFunc(keepFor, func() { b.forget(id) })}
 	return true
 }
 
-// find returns nil if the transaction is not held.
-func (b *begun) find(id keelwright.ID) *keelwright.Transaction {
+func (b *begun) find(id keelwright.ID) (entry, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.entries[id].tx
+	e, ok := b.entries[id]
+	return e, ok
+}
+
+// refuse keeps a refusal in a transaction's place, since the reply may be lost. The acceptors have no
+// record of it, so a lookup could have to wait for the very service for want of which it was refused.
+// Refusals are not kept once they could crowd out new transactions.
+func (b *begun) refuse(id keelwright.ID, refusal error) {
+	b.mu.Lock()
+	e, ok := b.entries[id]
+	keep := ok && b.room >= maxBegunBytes/2
+	if keep {
+		b.room += e.bytes - overheadBytes
+		b.entries[id] = entry{refusal: refusal, bytes: overheadBytes, expiry: e.expiry}
+	}
+	b.mu.Unlock()
+	if !keep {
+		b.forget(id)
+	}
 }
 
 func (b *begun) forget(id keelwright.ID) {

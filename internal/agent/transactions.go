@@ -53,16 +53,19 @@ func (s *transactions) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.S
 	if err != nil {
 		return answer(err), nil
 	}
-	wait, cancel := withWait(ctx, req.Wait)
+	ctx, cancel := withWait(ctx, req.Wait)
 	defer cancel()
-	tx := s.begun.find(id)
-	if tx == nil {
-		return answer(s.settle(wait, id)), nil
+	held, ok := s.begun.find(id)
+	switch {
+	case !ok:
+		return answer(s.settle(ctx, id)), nil
+	case held.refusal != nil:
+		return answer(held.refusal), nil
 	}
-	// A lookup can find an outcome again, but only the transaction can repeat a refusal to a caller
-	// who has hung up.
-	err = s.client.Submit(wait, tx)
-	if !errors.Is(err, keelwright.ErrUnknown) && ctx.Err() == nil {
+	switch err = s.client.Submit(ctx, held.tx); {
+	case errors.Is(err, keelwright.ErrRefused), errors.Is(err, keelwright.ErrInvalid):
+		s.begun.refuse(id, err)
+	case !errors.Is(err, keelwright.ErrUnknown):
 		s.begun.forget(id)
 	}
 	return answer(err), nil
