@@ -206,6 +206,8 @@ func (a *Acceptor) concludeProbe(c *coordination) {
 	case c.rival && a.now < c.deadline+rivalPatience:
 		a.stats.Yielded++
 		a.yield(c, a.now+a.backOff(c))
+		// If the next probe misses it, that is more likely a stall than its death.
+		c.graceUntil = max(c.graceUntil, min(c.due, c.deadline)+rivalPatience)
 	case len(c.parts) == 0 && a.now < c.graceUntil:
 		a.yield(c, c.graceUntil)
 	case (!a.hasStandIn(c) || c.lacksValue()) && !a.canGoWide(c.epoch.series):
