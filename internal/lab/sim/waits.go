@@ -146,17 +146,29 @@ func (w *world) owedBy(g *group, x wait) time.Duration {
 
 // gatheredSince is since when some members have been able to talk to each other and to whoever waits.
 func (w *world) gatheredSince(members []*acceptor, x wait) time.Duration {
-	since, wiped := w.anyTalkingToAll(x.waiters, members), 0
+	since, series := w.anyTalkingToAll(x.waiters, members), x.t.ID.Epoch.Series
+	wiped, wipedSince, heardOf := 0, 0, protocol.Never
 	for _, a := range members {
 		since = max(since, w.talkingToAll(a.process, members))
-		if !a.soundIn(x.t.ID.Epoch.Series) {
+		if a.bad {
 			wiped++
 		}
+		if !a.soundIn(series) {
+			wipedSince++
+		}
+		if i := slices.IndexFunc(a.reaches[series], func(m mark) bool { return m.reach > 0 }); i >= 0 {
+			heardOf = min(heardOf, a.reaches[series][i].at)
+		}
 	}
-	if w.manyWipes && wiped > 1 {
-		return protocol.Never // the promises are for one bad disk at a time
+	// The promises are for one bad disk at a time. Of several, we excuse only those that were wiped
+	// since the series opened, unless none of the members knows when that was.
+	switch {
+	case !w.manyWipes || wiped <= 1:
+		return since
+	case wipedSince <= 1:
+		return max(since, heardOf)
 	}
-	return since
+	return protocol.Never
 }
 
 // knownSince exempts one kind of wait although everybody can talk. It is for a lookup by id alone, put to a bare majority
