@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/lab/netfault"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // A fault is a condition that lasts a while. Faults overlap freely.
@@ -105,16 +106,17 @@ func (w *world) crashLoop() fault {
 func (w *world) lateFailover() fault {
 	c := pick(w.dice, w.clients...)
 	c.do(func() {
-		if len(c.epochs) == 0 {
+		opener := func(e protocol.Epoch) *process { return w.groups[e.Series.Group()].members[e.Series.Opener()].process }
+		epochs := slices.DeleteFunc(slices.Clone(c.epochs), func(e protocol.Epoch) bool { return opener(e).spared })
+		if len(epochs) == 0 {
 			return
 		}
-		t := w.mint(pick(w.dice, c.epochs...), shuffled(w.dice, w.services)[:min(2, len(w.services))])
+		t := w.mint(pick(w.dice, epochs...), shuffled(w.dice, w.services)[:min(2, len(w.services))])
 		t.stuck, w.closing(t.ID.Epoch).exists = t.Ops[0].Service, true
 		late := w.between(w.voteDeadline*2/3, w.voteDeadline)
 		c.insist(t, c.submit(t), late)
-		series := t.ID.Epoch.Series
 		w.after(late+w.between(ms, 100*ms), func() {
-			w.inflict(fault{name: "kill", processes: []*process{w.groups[series.Group()].members[series.Opener()].process}, kill: true}, settleTime)
+			w.inflict(fault{name: "kill", processes: []*process{opener(t.ID.Epoch)}, kill: true}, settleTime)
 		})
 	})
 	return fault{name: "late failover"}

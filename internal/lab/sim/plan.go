@@ -109,6 +109,9 @@ func drawPlan(d dice) plan {
 	if p.rounds > 1 {
 		p.chaosTime = d.between(time.Second, 4*time.Second)
 	}
+	if p.rounds == 1 && p.voteDeadline > settleTime/2 && d.chance(0.2) {
+		p.epochs.SubmitWindow = 2 * settleTime // so that no closing ends a wait that nothing else would
+	}
 	for len(p.kinds) == 0 {
 		for i := range faultKinds {
 			for range pick(d, 0, 0, 1, 3) {

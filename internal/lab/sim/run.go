@@ -90,6 +90,15 @@ func (w *world) healMajority() {
 	}
 	w.logf("HEAL a majority")
 	w.enforce()
+	if w.epochs.SubmitWindow > settleTime && w.chance(0.5) {
+		// This fault needs five quiet seconds, in an epoch that stays open, and seldom gets them by chance.
+		w.chaos, w.faults = false, nil
+		w.enforce()
+		w.runFor(time.Second)
+		w.lateFailover()
+		w.runFor(pollInterval)
+		return
+	}
 	if w.chance(0.4) {
 		w.inflict(fault{name: "kill", processes: rest, kill: true}, time.Hour)
 		return
