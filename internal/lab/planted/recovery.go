@@ -30,6 +30,15 @@ var recoveryBugs = []bug{
 	{"stale-seat", "A series names only the boot that its opener last saw of an absent member.", []edit{
 		{protocol, "s.Rumoured = append(s.Rumoured, b)", ""},
 	}},
+	{"loss-never-made-good", "A disk that has caught up still counts as lost in an old series.", []edit{
+		{protocol, "a.disk.repaired = a.claimLostBoots()", ""},
+	}},
+	{"loss-made-good-at-once", "A disk claims the boots that it lost before it has caught up.", []edit{
+		{protocol, "a.lost(self, s) && s.has().nextGap(0) < s.Reach &&", "false &&"},
+	}},
+	{"ruin-from-a-dead-boot", "A boot that died before a series opened counts as a lost disk.", []edit{
+		{protocol, "(i == a.cfg.Self || s.gossipedBy[i] == a.group[i].Boot)", "true"},
+	}},
 
 	// The participants' answers, and the value that follows from them.
 	{"register-promise-ignored", "A participant's answer counts though it has promised a higher ballot.", []edit{
@@ -84,6 +93,9 @@ var recoveryBugs = []bug{
 	{"closing-never-outbid", "A transaction waits for a closing that cannot finish.", []edit{
 		{protocol, "return !a.hasStandIn(c) || a.canGoWide(c.epoch.series) && a.now < c.sealedUntil", "return true"},
 	}},
+	{"closing-awaited-past-deadline", "A transaction waits as long for a closing after its vote deadline as before.", []edit{
+		{protocol, "time.Second, 200 * time.Millisecond", "time.Second, time.Second"},
+	}},
 	{"lost-list-stays-out", "An acceptor that lost a list never acts in that epoch again.", []edit{
 		{protocol, "s.Closed.has(n) && (!s.Missing.has(n) ||", "s.Closed.has(n) && (true ||"},
 	}},
@@ -110,6 +122,9 @@ var recoveryBugs = []bug{
 	{"deadline-restarts", "The participants' wait does not count against the vote deadline.", []edit{
 		{protocol, "return Ask{tx.id, tx.roster, p.now - tx.since}", "return Ask{tx.id, tx.roster, 0}"},
 		{protocol, "s.vote.Age = s.age", ""},
+	}},
+	{"repeated-call-starts-afresh", "A client that keeps giving up never asks a second acceptor.", []edit{
+		{protocol, "c.abandoned.add(e.submit.ID, askingProgress{e.asked, e.askedAt})", ""},
 	}},
 	{"caught-up-too-soon", "The status calls an old disk caught up before its epochs have closed.", []edit{
 		{protocol, "st.EpochsBeforeRestart += s.closable().count()", ""},
