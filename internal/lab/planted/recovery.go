@@ -124,7 +124,7 @@ var recoveryBugs = []bug{
 		{protocol, "s.vote.Age = s.age", ""},
 	}},
 	{"repeated-call-starts-afresh", "A client that keeps giving up never asks a second acceptor.", []edit{
-		{protocol, "c.abandoned.add(e.submit.ID, askingProgress{e.asked, e.askedAt})", ""},
+		{protocol, "c.abandoned.find(m.ID); ok {", "c.abandoned.find(m.ID); ok && false {"},
 	}},
 	{"caught-up-too-soon", "The status calls an old disk caught up before its epochs have closed.", []edit{
 		{protocol, "st.EpochsBeforeRestart += s.closable().count()", ""},
