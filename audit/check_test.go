@@ -66,6 +66,12 @@ func parse(t *testing.T, text string) []event {
 	return events
 }
 
+// In these, t1's first service does not exist.
+const (
+	typo       = "10 c begun typo=1 first=no-such-service;"
+	typoLookup = typo + "18 c looked-up unknown since=10;"
+)
+
 func TestChecker(t *testing.T) {
 	const (
 		cluster  = "0 a0 joined; 0 a1 joined; 0 a2 joined;"
@@ -100,6 +106,7 @@ func TestChecker(t *testing.T) {
 		{name: "refused for no reason", record: "10 c told refused noquorum tx= ; 1 a0 down", want: fairRefusal},
 		{name: "refused, with two disks lost since minting", record: begin + "11 a0 disk-lost; 11 a1 disk-lost; 20 c told refused noquorum", want: fairRefusal},
 		{name: "or all three", record: begin + "11 a0 disk-lost; 11 a1 disk-lost; 11 a2 disk-lost; 20 c told refused noquorum"},
+		{name: "or all three, but only afterwards", record: begin + "20 c told refused noquorum; 21 a0 disk-lost; 21 a1 disk-lost; 21 a2 disk-lost", want: fairRefusal},
 		{name: "refused for a reason", record: "10 c told refused noquorum tx= ; 1 a0 down; 1 a1 down; 6 a1 up"},
 		{name: "a sound request is invalid", record: begin + "11 c told invalid", want: honestAnswer},
 		{name: "the wrong service is blamed", record: "10 c begun z=1; 11 c told aborted declinedby=s", want: honestAnswer},
@@ -126,7 +133,17 @@ func TestChecker(t *testing.T) {
 		{name: "a client whose services are all down", record: waiting + "9 a0 down; 9 s down"},
 		{name: "a lookup whose first service is down", record: "10 c begun z=1 first=z; 18 c looked-up unknown since=10; 9 a0 down; 9 z down"},
 		{name: "or another", record: "10 c begun z=1 first=s; 18 c looked-up unknown since=10; 9 a0 down; 9 z down", want: noNeedlessWait},
-		{name: "or does not exist", record: "10 c begun first=no-such-service; 18 c looked-up unknown since=10; 9 a0 down", want: answeredTypo},
+		{name: "or does not exist", record: typoLookup + "9 a0 down"},
+		{name: "that, with all the acceptors up", record: typoLookup, want: answeredTypo},
+		{name: "with all up, and a bad disk", record: typoLookup + "11 a0 disk-lost", want: answeredTypo},
+		{name: "with all up, and its other service down", record: typoLookup + "9 s down", want: answeredTypo},
+		{name: "with the last back for long enough", record: typoLookup + "9 a0 down; 12.9 a0 up", want: answeredTypo},
+		{name: "with the last back for less", record: typoLookup + "9 a0 down; 13.1 a0 up"},
+		{name: "a lookup whose second service does not exist", record: "10 c begun typo=1 first=s; 18 c looked-up unknown since=10; 9 a0 down", want: answered},
+		{name: "a submit whose first service does not exist", record: typo + "18 c told unknown since=10; 9 a0 down", want: answeredTypo},
+		{name: "repeated to an agent that has just refused it", record: typo + "1 c-agent booted; 10.1 c told invalid; 19 c told unknown since=11; 9 a0 down", want: answeredTypo},
+		{name: "or to one that has restarted", record: typo + "10.5 c-agent booted; 19 c told unknown since=11; 9 a0 down"},
+		{name: "a lock whose first service does not exist", record: typo + "10.2 s locked; 20 s released aborted; 9 a0 down", want: locksFreed},
 		{name: "a restart that was not over", record: lateForZ + "9 a0 down; 9.1 a1 booted"},
 		{name: "one that was", record: lateForZ + "9 a0 down; 8.9 a1 booted", want: noNeedlessWait},
 		{name: "called late too soon", record: begin + "24.9 c told refused stale", want: inTime},
@@ -201,6 +218,19 @@ func TestChecker(t *testing.T) {
 				t.Errorf("got %v, want %q", v.violations, c.want)
 			}
 		})
+	}
+}
+
+func TestEveryLookupThatIsExcusedForATypoIsCounted(t *testing.T) {
+	for record, want := range map[string]int{
+		typoLookup + "9 a0 down":            1,
+		typoLookup + "9 a0 down; 9 a1 down": 0, // it needs no such excuse
+		typoLookup:                          0, // it gets none
+	} {
+		v := check(parse(t, "0 a0 joined; 0 a1 joined; 0 a2 joined;"+record), settings{})
+		if got := v.counts[excusedTypos]; got != want {
+			t.Errorf("%s: counted %d, want %d", record, got, want)
+		}
 	}
 }
 

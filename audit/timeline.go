@@ -111,6 +111,7 @@ type need struct {
 	first     string        // if the caller gave only an id, the one service that an id names
 	minted    time.Duration // a disk that is lost after this is bad, until it has caught up
 	mayBeLost bool          // the caller gave only an id, and a bad disk may have been the last to know of it
+	noFirst   bool          // the caller gave only an id, and the service that it names does not exist
 }
 
 // due returns when P4 falls due for a wait that began at from.
@@ -143,9 +144,10 @@ func (tl *timeline) good(start time.Duration, n need) bool {
 
 // hasMajority counts a group's one bad disk like any other, since the participants make up for it.
 // They cannot if the caller does not name them, and nothing is promised of two bad disks.
+// One more acceptor, even one with the bad disk, makes up for a first service that does not exist.
 func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration, n need) bool {
 	bad := slices.DeleteFunc(slices.Clone(group), func(m *member) bool { return tl.hasDisk(m, n.minted, start) })
-	if len(bad) == 1 && !n.mayBeLost {
+	if len(bad) == 1 && (!n.mayBeLost || n.noFirst) {
 		bad = nil
 	}
 	majority := len(group)/2 + 1
@@ -159,7 +161,7 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 				names = append(names, m.name)
 			}
 		}
-		if !ok || !fs.talkToAll(n.asker, names) {
+		if !ok || !fs.talkToAll(n.asker, names) || n.noFirst && len(names) == majority {
 			continue
 		}
 		present, wanted := 0, len(n.services)
@@ -221,7 +223,10 @@ func (tl *timeline) majorityLost(from, to time.Duration) bool {
 // everyDiskLost reports whether any group lost all its disks in the stretch, with no catching up between.
 func (tl *timeline) everyDiskLost(from, to time.Duration) bool {
 	for _, group := range tl.groups {
-		if !slices.ContainsFunc(group, func(m *member) bool { return tl.hasDisk(m, from, to) }) {
+		if !slices.ContainsFunc(group, func(m *member) bool {
+			// hasDisk also looks five seconds ahead, and a loss that is still to come excuses nothing.
+			return tl.hasDisk(m, from, to) || !slices.ContainsFunc(m.losses, func(t time.Duration) bool { return from < t && t < to })
+		}) {
 			return true
 		}
 	}

@@ -16,8 +16,10 @@ const (
 	repeatGap = 300 * time.Millisecond
 	// submitWithin is how long after Begin a transaction may be submitted.
 	submitWithin = 15 * time.Second
-	// agentHolds is how long an agent says that it keeps a transaction which has no answer.
+	// agentHolds is how long an agent says that it keeps a transaction which has no outcome.
 	agentHolds = 30 * time.Second
+	// excusedTypos counts the calls that would have broken a rule if their first service had existed.
+	excusedTypos = "lookups that waited for a service that does not exist"
 )
 
 // epochOf drops the digest from an id.
@@ -63,6 +65,14 @@ func (c *checker) checkWait(tx *transaction, e event) {
 	if wait <= goodSpell && strictly > goodSpell {
 		c.counts["lookups that waited for a bad disk"]++
 	}
+	if n.first == noSuchService { // P4 asks that every participant can talk, and this one cannot
+		before := max(wait, c.waited(from, e.At, withFewest(n)))
+		n.noFirst = true
+		wait = c.waited(from, e.At, n)
+		if before > goodSpell && max(wait, c.waited(from, e.At, withFewest(n))) <= goodSpell {
+			c.counts[excusedTypos]++
+		}
+	}
 	c.slowestAnswer = max(c.slowestAnswer, wait)
 	if wait <= goodSpell {
 		c.checkNeedless(tx, fmt.Sprint(e.Kind, " ", e.Result), from, e.At, n)
@@ -82,11 +92,16 @@ func ruleFor(tx *transaction, rule string) string {
 // checkNeedless holds a wait that P4 allows, because a service is out, to the guarantees' list of
 // the cases in which Keelwright waits.
 func (c *checker) checkNeedless(tx *transaction, what string, from, to time.Duration, n need) {
-	n.fewest = true
-	n.services = slices.DeleteFunc(n.services, func(service string) bool { return service == noSuchService })
-	if wait := c.waited(from, to, n); wait > goodSpell {
+	if wait := c.waited(from, to, withFewest(n)); wait > goodSpell {
 		c.fail(ruleFor(tx, noNeedlessWait), tx.Tx, "%s %s after %v, the last %v with a quorum%s", n.asker, what, to-from, wait, c.machineDuring(to-wait, to))
 	}
+}
+
+// withFewest asks for no more services than a quorum takes, and only for ones that exist.
+func withFewest(n need) need {
+	n.fewest = true
+	n.services = slices.DeleteFunc(slices.Clone(n.services), func(service string) bool { return service == noSuchService })
+	return n
 }
 
 // gaveOnlyID reports whether a call was a lookup. An agent looks up an id whose transaction it no longer holds.
@@ -96,7 +111,7 @@ func (c *checker) gaveOnlyID(tx *transaction, e event) bool {
 		return e.Kind == lookedUp
 	}
 	return c.nextBoot(agent, tx.Since) < e.At || e.Since-tx.At > agentHolds || slices.ContainsFunc(tx.events, func(before event) bool {
-		return before.Kind == told && before.Node == e.Node && before.Result != unknown && before.At <= e.Since
+		return before.Kind == told && before.Node == e.Node && slices.Contains([]string{committed, aborted, expired}, before.Result) && before.At <= e.Since
 	})
 }
 
