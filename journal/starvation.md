@@ -69,6 +69,20 @@ Three runs of `peak` at once on eight cores, 20 s each. Two trials of each versi
 
 Five clusters on the same eight cores had no violation either, and their slowest took 4.2 s. After the rule about single stalls, one more trial of three gave 2.4 s.
 
+## A link that loss has made narrow
+
+The lab's `draw 9018` has payloads of 2 KB, and 30% loss in bursts. Three of its transactions were decided after 5.02 s, having spent 4.3 s in their client's queue.
+The age of the oldest message shows that too late: in the 150 ms before it counts, the client admits seconds' worth. Each row is 16 runs, on as many machines.
+
+| | slowest transaction of each run, s |
+| --- | --- |
+| Before | 3.3 to 4.8 |
+| Ask about a transaction on a link that is not congested | 2.9 to 4.4 |
+| Also count half the time that the queue will take to leave, at one window to a round trip | 2.6 to 4.3 |
+| Count all of it, but no more than the time since the peer was last suspected. Chosen. | 2.2 to 3.3 |
+
+Without that last bound, the queue that one stall leaves looked like lasting congestion.
+
 ## What is left
 
 - Shedding takes 150 ms to begin. In the simulator, when every process suddenly has a 300th of a core and some twenty times the

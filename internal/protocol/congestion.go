@@ -94,6 +94,18 @@ func (cs *contacts) congested(id AcceptorID) bool {
 	return id != nobody && congested(cs.net, cs.now, cs.contact(id).peer)
 }
 
+// roundCongestion returns the member to ask in place of one whose link is congested, or that one if
+// there is no better. A question would join the very queue that its transaction may be stuck in.
+func (cs *contacts) roundCongestion(s SeriesID, choice AcceptorID, except members) AcceptorID {
+	for m := choice; m != nobody; m = cs.next(s, except) {
+		if !cs.congested(m) {
+			return m
+		}
+		except.add(m.Member())
+	}
+	return choice
+}
+
 // putsOffAsking reports whether congestion explains why a route has had no answer, or would delay
 // the answer of the next acceptor.
 func (cs *contacts) putsOffAsking(r *route, next AcceptorID) bool {

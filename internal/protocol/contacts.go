@@ -202,6 +202,7 @@ func (cs *contacts) askAround(r *route, ask Ask) {
 		r.asked = 0
 		m = cs.next(id.Epoch.Series, 0)
 	}
+	m = cs.roundCongestion(id.Epoch.Series, m, r.asked)
 	if m != nobody && !cs.putsOffAsking(r, m) {
 		r.asked.add(m.Member())
 		r.askedAt = cs.now

@@ -53,3 +53,15 @@ func TestOneStallIsNotBeingBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstThatWillTakeSecondsIsBehindAtOnce(t *testing.T) {
+	n := connected(t, 1, netfault.Conditions{Delay: 10 * ms})
+	l := newLedger(t, n.dialer)
+	n.run(time.Second)
+	for range 400 {
+		l.send(10_000)
+	}
+	if behind := n.dialer.Behind(n.now, n.dialer.peer); behind < 200*ms {
+		t.Errorf("%v behind, with 4 MB queued on a link of 20 ms", behind)
+	}
+}

@@ -147,11 +147,18 @@ func (e *Endpoint) LeastRTT(p Peer) time.Duration {
 // it grows as soon as either process falls behind. It is 0 if the session is over.
 //
 // Time for which p was suspected is left out. That was one stall, and no sign of too much work.
+//
+// Age alone shows too late that seconds' worth of large messages were queued in a moment. So the wait
+// that the newest message faces, at one window to a round trip, counts if it is longer.
 func (e *Endpoint) Behind(now time.Duration, p Peer) time.Duration {
-	if s := e.byPeer[p]; s != nil && !s.suspect {
-		return max(min(s.out[laneUrgent].age(now), now-s.trustedAt)-min(s.rtt.recent.value(), s.rtt.smoothed, maxDistance), 0)
+	s := e.byPeer[p]
+	if s == nil || s.suspect {
+		return 0
 	}
-	return 0
+	o := &s.out[laneUrgent]
+	toWait := s.rtt.smoothed * time.Duration(o.backlog/o.window.bytes)
+	wait := min(max(o.age(now), toWait), now-s.trustedAt)
+	return max(wait-min(s.rtt.recent.value(), s.rtt.smoothed, maxDistance), 0)
 }
 
 // Origin reports whether this end dialled p's session, and when its handshake began.
