@@ -59,6 +59,10 @@ Each of these was in the design as first argued. The model, or reading the code 
 - **A phase can outlast "one bad disk at a time".** An early answer from one disk and a late one from a second made a quorum. A boot first heard of during a phase no longer counts in it.
 - **A ballot could be used twice,** by a transaction and a closing, or by two attempts of one boot.
 
+One more got past us, and the audit found it. An old disk that nobody notices has caught up only when its epochs have closed. We put that in a second field of `status`, and in
+the guarantees, while the operator's advice still said to wait for no missing lists. An operator cannot know which kind of restart it was, so there must be one signal: those epochs now count as missing
+lists. Closing them early after every restart would shorten the wait, but would abort saved transactions at every upgrade.
+
 The first round's journal said that no change to the acceptors could decide a transaction begun just after a lost disk. That was true, and beside the point: it takes a change to the participants.
 
 ## What is left of the witnesses

@@ -52,7 +52,7 @@ type Status struct {
 
 	// LostEpochs can never close, because a majority of their disks were lost.
 	LostEpochs int `json:"lost_epochs,omitempty"`
-	// EpochsBeforeRestart is 0 at every member once a disk that came back silently old has caught up.
+	// EpochsBeforeRestart are still open, and older than some member's last start. They count as missing.
 	EpochsBeforeRestart int `json:"epochs_before_restart"`
 
 	// Its settings, which a new acceptor copies.

@@ -51,7 +51,7 @@ func (c *collector) Collect(ch chan<- prometheus.Metric) {
 func (o output) standing(s admin.Status) {
 	o.gauge("serving", "1 while it takes new transactions.", bit(s.Serving))
 	o.gauge("disk_working", "1 while its disk takes writes.", bit(diskWorks(s)))
-	o.gauge("missing_lists", "Closed lists that it has yet to copy.", float64(s.MissingLists))
+	o.gauge("missing_lists", "Lists that it has yet to copy, or to see closed after a restart.", float64(s.MissingLists))
 	o.gauge("open_epochs", "Epochs that it holds in memory.", float64(s.OpenEpochs))
 	o.gauge("clients", "Clients connected.", float64(s.Clients))
 	o.histogram("sync_seconds", "How long the log's syncs take.", s.Sync)

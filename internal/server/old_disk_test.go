@@ -80,3 +80,23 @@ func TestAnAcceptorWarnsOfItsOldDisk(t *testing.T) {
 	}
 	g.awaitLists(2, h)
 }
+
+// Nobody can tell a silently old disk from a whole one, so status must not clear the way for the
+// next bad disk until what was decided before a restart is in closed lists.
+func TestStatusShowsListsMissingAfterAnyRestart(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t)
+	h := g.book(1)
+	g.members[2].stop()
+	g.start(2)
+	g.awaitServing(2)
+	g.await("no missing lists", func() bool {
+		st := g.status(2)
+		return st.Serving && st.MissingLists == 0
+	})
+	for id := range h {
+		if view := g.inspector.Transaction(g.Context(), id)[2].View; view == nil || view.Epoch != "closed" {
+			t.Errorf("no list is missing, but of %v it says %+v", id, view)
+		}
+	}
+}
