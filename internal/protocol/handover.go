@@ -83,11 +83,13 @@ func (a *Acceptor) handOver() {
 			}
 		}
 	}
-	if pending == 0 {
-		// As a reply, so that no restart can make us forget that we are retiring.
-		for m := range Member(a.cfg.Size) {
-			a.reply(m, Handed{a.heir})
-		}
+	if pending > 0 {
+		a.handed = 0 // what was said before we learned of these may not cover them
+		return
+	}
+	// As a reply, so that no restart can make us forget that we are retiring.
+	for m := range Member(a.cfg.Size) {
+		a.reply(m, Handed{a.heir})
 	}
 }
 

@@ -179,3 +179,17 @@ func TestAnOldMachineDoesNotDisplaceItsReplacement(t *testing.T) {
 		t.Errorf("member 1 is taken to be boot %d", got)
 	}
 }
+
+// Member 1 opened a series while its new disk did not know of the retirement, and then lost that disk too.
+func TestAMemberWithEpochsLeftDoesNotRetireItsGroup(t *testing.T) {
+	b := newBench()
+	b.hear(1, 1, layoutOf(1, Retiring, 2))
+	b.run()
+	b.hear(1, 2, Handed{Heir: 2})
+	b.hear(1, 1, Series{ID: SeriesID(GroupID(1).Acceptor(1))<<48 | 1, Seats: make([]Boot, 3), Reach: 32})
+	b.run()
+	b.hear(1, 1, Handed{Heir: 2})
+	if b.Layout().Retired(1) {
+		t.Error("it retired the group, with 32 epochs that the heir has never heard of")
+	}
+}
