@@ -50,6 +50,8 @@ type Status struct {
 	OpenEpochs   int `json:"open_epochs"`
 	MissingLists int `json:"missing_lists"` // lists that it has yet to copy or see closed; at least 1 until its peers have said what it lacks
 
+	// Recovering says that lists are missing because its disk is known to be lost, and not only for a restart.
+	Recovering bool `json:"recovering"`
 	// LostEpochs can never close, because a majority of their disks were lost.
 	LostEpochs int `json:"lost_epochs,omitempty"`
 	// EpochsBeforeRestart are still open, and older than some member's last start. They count as missing.

@@ -18,7 +18,7 @@ func (o *Operator) planReplacement(s survey, with cluster.Acceptor) (cluster.Acc
 		return with, refuse("there is no acceptor %d", with.ID)
 	}
 	old := g.Hosts[with.Member()]
-	catchingUp := func(st *admin.Status) bool { return st.Disk == admin.DiskLost && st.MissingLists > 0 }
+	catchingUp := func(st *admin.Status) bool { return st.Recovering }
 	switch {
 	case old.Address == with.Address:
 		return with, refuse("acceptor %d is already at %s; for a new disk at the same address, use `keelwright rejoin`", with.ID, old.Address)

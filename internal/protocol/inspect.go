@@ -139,7 +139,8 @@ func (a *Acceptor) Status() Status {
 		st.MissingLists += missing.minus(s.lostEpochs()).count()
 		st.LostEpochs += s.lostEpochs().count()
 		st.ShelvedEpochs += s.shelved.count()
-		if !slices.EqualFunc(a.group, s.Seats, func(m member, seat Boot) bool { return m.Boot == seat }) {
+		// A member that we have not heard from may be gone for good. If it has restarted, it says so itself.
+		if !slices.EqualFunc(a.group, s.Seats, func(m member, seat Boot) bool { return m.Boot == seat || m.Boot == 0 }) {
 			st.EpochsBeforeRestart += s.closable().count()
 		}
 	}
