@@ -56,7 +56,7 @@ func (d *demo) killMidVote(ctx context.Context) (killing, error) {
 	return k, nil
 }
 
-// catchCoordinator keeps some inspections under way until an acceptor is seen waiting for one. On a
+// catchCoordinator keeps some inspections under way until an acceptor is seen waiting for customs alone. On a
 // slow machine they may be refused, or meet the vote deadline, first.
 func (d *demo) catchCoordinator(ctx context.Context, clearance string) (killing, error) {
 	looking, cancel := context.WithTimeout(ctx, 6*patience)
@@ -93,7 +93,7 @@ func (d *demo) busiestCoordinator(ctx context.Context, submitted []inspection) (
 	waiting := make([][]inspection, len(d.cluster.Acceptors))
 	for _, in := range submitted {
 		for _, a := range d.cluster.Inspector.Transaction(ctx, in.id) {
-			if in.view = a.View; a.View != nil && a.View.Coordinating && len(a.View.Voters("waiting")) > 0 {
+			if in.view = a.View; a.View != nil && a.View.Coordinating && slices.Equal(a.View.Voters("waiting"), []string{"customs"}) {
 				waiting[a.Acceptor] = append(waiting[a.Acceptor], in)
 			}
 		}
