@@ -150,4 +150,43 @@ mistyped than for a real service that is down.
 So the audit now treats that service as down, for a call that gives only the id and for no other. It still demands the answer five seconds after F+2 acceptors can talk, even if one has a bad disk, and it counts each use of the excuse.
 
 **This makes the audit looser, after it failed, and the behaviour is worse than at 42e4503,** which answered. A client with a typo that follows the advice to "call `Lookup` until it answers" waits for as long as the acceptor is away.
-The reader who judged this also made the change, and nobody else has checked it yet.
+The reader who judged this also made the change. The next review checks it.
+
+## A third review
+
+This reader wrote none of the product, the audit or the earlier reviews, and read the code as well as the tests.
+
+### The excuse for a first service that does not exist (0dafa1f)
+
+**The rule is as strict as the brief requires. It is not as strict as the rule that it replaced.** P4 is owed only while all participants can talk, and the transaction names one that cannot.
+The excuse reaches no lock, no outcome and no call that names its services, and it ends five seconds after F+2 acceptors can talk. Planted: `TestChecker` fails if it is widened to a `Submit`,
+to every lookup, to when all acceptors are up, or to when F+2 include a bad disk. The commit's other two changes only tighten.
+
+**The excuse is a little wider than needed.** The guarantees allow the wait only if no acceptor has a record of the transaction. The audit also excuses a lookup that the same majority has
+already answered, which an outsider could see. And it excuses a repeated `Submit` to an agent that has restarted or has held it for 30 s, whose caller cannot follow the advice to name the services again.
+It was used 10 times in the run at f25a1db. The system is still worse here than at 42e4503.
+
+### The last fixes
+
+| | verdict |
+| --- | --- |
+| f8b1125, long queues | **No test or promise changes.** It adds two tests, and each fails with its part of the fix taken out. A link counts as congested sooner, so more work may be refused as busy, which P3 allows. |
+| f25a1db, missing lists | **No test is edited, and the guarantee is simpler and no weaker.** Its test fails with the fix taken out. The audit's scripts wait for that signal, so they now leave more time between bad disks, and none tries an unnoticed old disk with a second bad one ten seconds later. |
+| f25a1db, `replace` | **It broke `replace`, and no test noticed.** With two machines of five dead, the first replacement had not ended after 75 s, and the second was refused. With three, one that had once rejoined and another that had restarted, the dead one could not be replaced. And with one of five away, a restarted member still showed missing lists after 80 s. None of these happens at f8b1125. |
+| d946ed3 | **It mends those three,** as the same trials with real processes show. Its test covers the count, and none covers the refusal. It lengthens the documented wait after a lost disk from five seconds to half a minute. `replace` does not refuse while a disk that may be silently old is catching up, so there the operator must read `status`. |
+
+### Does f25a1db close finding 12?
+
+**Yes, for an operator who waits until every acceptor is serving and shows no missing lists.** Reading found no moment at which they all do while an old disk has yet to catch up. This is an argument, and not a proof.
+
+- The restarted acceptor shows at least one missing list until F others have told it their series.
+- Its boot is new and random, so it counts every open epoch of every series from before it started, and its peers always have some open.
+- Those close only with F+2 acceptors, of whom one besides itself was in any majority that decided something. That one knows the series, and counts it too once it hears of the new boot.
+
+d946ed3 stops counting for a member that has not been heard from, and the argument does not rely on that count. Three reservations remain.
+
+- **"Every" and "serving" matter.** An acceptor that is cut off from the restarted one shows none missing, and so does one whose disk has failed. The guarantees and `rejoin --help` say only "no missing lists".
+  The simulator asks for more: that all have reached each other for a second.
+- **The signal was fixed, and not the exposure.** A second disk that fails by itself within that half minute can still turn commits into aborts. The guarantees promise nothing there, but they say only
+  that two disks *known* to be bad make transactions wait, and never plainly that an unnoticed one can make an answer wrong.
+- **In finding 12 a sound acceptor that knew the commits was up.** A closing that knows of one lost disk could wait for every member that it can reach, and does not.
