@@ -190,9 +190,11 @@ func FreeAddresses(n int) (addresses []string, err error) {
 	if err := cluster.CheckGroupSize(n); err != nil {
 		return nil, err
 	}
+	span := portSpan()
 	for range 1000 {
-		port := 20000 + rand.IntN(10000)
-		if err = claim(port); err != nil {
+		twin := firstPort + rand.IntN(span)
+		port := twin + span
+		if err = claim(twin); err != nil {
 			continue
 		}
 		address := fmt.Sprintf("127.0.0.1:%d", port)
@@ -206,10 +208,24 @@ func FreeAddresses(n int) (addresses []string, err error) {
 	return nil, fmt.Errorf("found no free port: %w", err)
 }
 
+// Twins are the span of ports from firstPort, and acceptors get the span after that.
+const firstPort = 10000
+
+// portSpan is narrower where Linux has been set to hand out lower ports than it usually does.
+func portSpan() int {
+	const usual, least = 10000, 1000
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	var low int
+	if _, err := fmt.Sscan(string(setting), &low); err != nil || low < firstPort+2*least {
+		return usual
+	}
+	return min((low-firstPort)/2, usual)
+}
+
 // claim keeps other clusters, in any process, from choosing a port that is free only because its
 // acceptor has yet to start. The port itself must stay unbound, so it holds a twin for a minute.
-func claim(port int) error {
-	twin, err := net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", port-10000))
+func claim(twinPort int) error {
+	twin, err := net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", twinPort))
 	if err == nil {
 		time.AfterFunc(time.Minute, func() { twin.Close() })
 	}
