@@ -22,7 +22,7 @@ func rejoinCommand() *cobra.Command {
 The directory records that earlier votes were lost, so that their absence is never taken for
 "never voted". Once started, the acceptor takes part in new transactions and copies past
 outcomes from the others. Replace one disk at a time, and wait until "keelwright status"
-shows no missing lists.`,
+shows every acceptor serving, and no missing lists.`,
 		Example: `  keelwright rejoin --profile acceptor-1/acceptor.toml
   keelwright serve --profile acceptor-1/acceptor.toml`,
 		Args: cobra.NoArgs,
