@@ -79,7 +79,7 @@ func play(binary, dir string, s settings, script func(*rig)) {
 		record:    newRecorder(dir, "rig"),
 		random:    rand.New(rand.NewPCG(s.Seed, 0)),
 		host:      netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](250), rand.N[byte](250), 1 + rand.N[byte](250)}),
-		port:      23000,
+		port:      9200, // below any that a kernel hands out
 		clients:   []string{"client-0", "client-1"},
 		profiles:  map[string]string{},
 		processes: map[string]*process{},
