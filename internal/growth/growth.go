@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/quorum"
 )
 
 // ErrRefused means that a change was not begun, for the reason that follows it.
@@ -97,4 +98,4 @@ func (s survey) anyServing() (*admin.Status, error) {
 }
 
 // wide is how many of the heir's members must have what a group hands over.
-func (o *Operator) wide() int { return min(o.Client.Majority()+1, o.Client.GroupSize()) }
+func (o *Operator) wide() int { return quorum.WideSize(o.Client.GroupSize()) }

@@ -1,6 +1,10 @@
 package protocol
 
-import "time"
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/quorum"
+)
 
 // A retiring group opens no more epochs, and closes those that it has in the ordinary way. What
 // is left are facts: lists, floors, and how far each service has settled. Those it copies to its
@@ -60,7 +64,7 @@ const (
 func (a *Acceptor) inherited(s SeriesID) bool { return s.Group() != a.cfg.Group }
 
 // wide is how many members make a quorum that outvotes a bad disk.
-func (a *Acceptor) wide() int { return min(a.cfg.Size/2+2, a.cfg.Size) }
+func (a *Acceptor) wide() int { return quorum.WideSize(a.cfg.Size) }
 
 // handOver is a retiring member's chore.
 func (a *Acceptor) handOver() {

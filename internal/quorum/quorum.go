@@ -61,7 +61,10 @@ func (a Answers) Majority() bool { return a.acceptors() > a.Size/2 }
 
 // Wide reports whether the acceptors are a quorum without any participant. Closing an epoch needs
 // this, since it decides transactions whose participants nobody knows.
-func (a Answers) Wide() bool { return !a.UnknownSeries && a.acceptors() >= min(a.Size/2+2, a.Size) }
+func (a Answers) Wide() bool { return !a.UnknownSeries && a.acceptors() >= WideSize(a.Size) }
+
+// WideSize is how many acceptors of a group make a wide quorum: F+2, or all of a group of one.
+func WideSize(size int) int { return min(size/2+2, size) }
 
 // InBallotZero reports whether the answers are a quorum in ballot 0.
 func (a Answers) InBallotZero() bool { return a.Wide() || a.seated() || a.bare() }
