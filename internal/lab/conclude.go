@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,10 @@ import (
 const (
 	maxLookedUp   = 10000 // of the sampled transactions; those with no answer are all looked up
 	lookupsAtOnce = 256
+	timePerLookup = 200 * time.Microsecond // added to the patience for all of them
+
+	// lookUpAllBelow is the rate below which every transaction is looked up, and not only a sample.
+	lookUpAllBelow = 1000
 
 	storeRecording = "store-of-" // and the name of a process
 )
@@ -45,7 +50,7 @@ func (r *run) conclude(ctx context.Context) error {
 	if err := r.stop(scenario.Client); err != nil {
 		return err
 	}
-	ids, err := toLookUp(r.clientRecordings())
+	ids, err := r.toLookUp(r.clientRecordings())
 	if err != nil {
 		return err
 	}
@@ -94,12 +99,13 @@ func (r *run) stop(kind scenario.Kind) error {
 }
 
 // toLookUp returns the transactions whose client never had an answer, also because it died, and
-// then a sample of the rest from all through the run.
-func toLookUp(clientRecordings string) ([]keelwright.ID, error) {
+// then the rest: all of them at a low rate, and otherwise a sample from all through the run.
+func (r *run) toLookUp(clientRecordings string) ([]keelwright.ID, error) {
 	h, err := history.Open(clientRecordings)
 	if err != nil {
 		return nil, err
 	}
+	all := r.scenario.Load.Rate < lookUpAllBelow
 	var (
 		scans       errgroup.Group
 		mu          sync.Mutex
@@ -115,7 +121,7 @@ func toLookUp(clientRecordings string) ([]keelwright.ID, error) {
 					unanswered[e.Tx] = struct{}{}
 				case e.Kind == history.Told && e.Outcome != history.Unknown:
 					delete(unanswered, e.Tx)
-					if child.Sampled(e.Tx) {
+					if all || child.Sampled(e.Tx) {
 						sampled = append(sampled, e.Tx)
 					}
 				}
@@ -127,6 +133,9 @@ func toLookUp(clientRecordings string) ([]keelwright.ID, error) {
 		})
 	}
 	err = errors.Join(scans.Wait(), h.Close())
+	if all {
+		return append(ids, sample...), err
+	}
 	for i := 0; i < len(sample); i += 1 + len(sample)/maxLookedUp {
 		ids = append(ids, sample[i])
 	}
@@ -135,7 +144,8 @@ func toLookUp(clientRecordings string) ([]keelwright.ID, error) {
 
 // lookUp gives up in time, since a scenario may leave no majority to answer.
 func (r *run) lookUp(ctx context.Context, ids []keelwright.ID) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, child.Patience)
+	limit := child.Patience + time.Duration(len(ids))*timePerLookup
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	auditor := r.auditor()
 	env := netfault.New(auditor.Address.Addr(), 0).Env()
@@ -156,7 +166,7 @@ func (r *run) lookUp(ctx context.Context, ids []keelwright.ID) (err error) {
 	lookups.SetLimit(lookupsAtOnce)
 	for i, id := range ids {
 		if ctx.Err() != nil {
-			r.say("%d lookups were not made within %v", len(ids)-i, child.Patience)
+			r.say("%d lookups were not made within %v", len(ids)-i, limit)
 			break
 		}
 		lookups.Go(func() error { return child.Lookup(ctx, client, recorder, id) })

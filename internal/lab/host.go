@@ -266,7 +266,7 @@ func (h *host) lookUpOwn(ctx context.Context) error {
 	}
 	var ids []keelwright.ID
 	for _, folder := range folders {
-		more, err := toLookUp(folder)
+		more, err := h.toLookUp(folder)
 		if err != nil {
 			return err
 		}

@@ -64,6 +64,9 @@ func TestARunRecordsEverything(t *testing.T) {
 	if r.Offered != 100 || r.Declined == 0 {
 		t.Errorf("%d bookings were offered, of 100, and %d declined", r.Offered, r.Declined)
 	}
+	if r.LookedUp != r.Transactions {
+		t.Errorf("%d of %d transactions were looked up, want all at so low a rate", r.LookedUp, r.Transactions)
+	}
 	run, err := history.LoadRun(out)
 	if err != nil {
 		t.Fatal(err)

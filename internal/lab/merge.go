@@ -85,7 +85,7 @@ func Merge(ctx context.Context, dir string, bundles []string, opts MergeOptions)
 		return nil, err
 	}
 	m.addUp()
-	return report.Finish(m.Out, m.live, &m.record)
+	return m.judge()
 }
 
 // byProcess gives each process the offset of its machine's clock.

@@ -30,6 +30,8 @@ const (
 	drainLimit = child.Patience + time.Second
 )
 
+var errNoLookups = errors.New("the run has no verdict, because no lookup was answered")
+
 // Options say where a run's results go.
 type Options struct {
 	Out      string    // the run directory: reports, history, and each process's log
@@ -74,7 +76,17 @@ func (r *run) carryOut(ctx context.Context, stages ...stage) (_ *report.Report, 
 		return nil, err
 	}
 	r.say("checking the history")
-	return report.Finish(r.Out, r.live, &r.record)
+	return r.judge()
+}
+
+// judge checks the history. A run in which no lookup was answered has not tested that an outcome
+// never changes, so it must not pass.
+func (r *run) judge() (*report.Report, error) {
+	verdict, err := report.Finish(r.Out, r.live, &r.record)
+	if err == nil && verdict.ViolationsTotal == 0 && verdict.Transactions > 0 && verdict.LookedUp == 0 {
+		err = fmt.Errorf("%w for any of %d transactions; leave a majority of the acceptors running at the end", errNoLookups, verdict.Transactions)
+	}
+	return verdict, err
 }
 
 func (r *run) goThrough(ctx context.Context, stages ...stage) (err error) {

@@ -27,6 +27,7 @@ type Report struct {
 	Violations      []Violation `json:"violations"` // at most maxViolations
 	ViolationsTotal int         `json:"violations_total"`
 	Transactions    int         `json:"transactions"` // checked; the warm-up's and retries included
+	LookedUp        int         `json:"looked_up"`    // of those, the ones for which a lookup was answered
 	Unsettled       int         `json:"unsettled"`    // still pending at the end, rightly or not
 
 	Offered   int      `json:"offered"`
@@ -199,7 +200,7 @@ func (r *Report) verdict() string {
 	if r.ViolationsTotal > 0 {
 		return fmt.Sprintf("PROMISES BROKEN: %d violations in %d transactions", r.ViolationsTotal, r.Transactions)
 	}
-	return fmt.Sprintf("every promise held in %d transactions", r.Transactions)
+	return fmt.Sprintf("every promise held in %d transactions, of which %d were looked up", r.Transactions, r.LookedUp)
 }
 
 // Summary returns a few lines for a terminal.

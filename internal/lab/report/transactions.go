@@ -18,14 +18,14 @@ const maxViolations = 100
 type transactionTally struct {
 	checker *check.Checker
 
-	checked, unsettled, violated int
-	violations                   []datedViolation // the earliest, in order
-	settle                       time.Duration
-	lock                         *distribution
-	ballots                      Ballots
-	ballotsTotal                 int
-	doubts                       [][]edge // by second
-	spans                        []check.Span
+	checked, lookedUp, unsettled, violated int
+	violations                             []datedViolation // the earliest, in order
+	settle                                 time.Duration
+	lock                                   *distribution
+	ballots                                Ballots
+	ballotsTotal                           int
+	doubts                                 [][]edge // by second
+	spans                                  []check.Span
 }
 
 type datedViolation struct {
@@ -59,6 +59,7 @@ func (a *analysis) transactions(h *history.History) error {
 	lock, ballots := newDistribution(), 0
 	for _, t := range tallies {
 		r.Transactions += t.checked
+		r.LookedUp += t.lookedUp
 		r.Unsettled += t.unsettled
 		r.ViolationsTotal += t.violated
 		r.Settle = max(r.Settle, millis(t.settle))
@@ -84,6 +85,9 @@ func (t *transactionTally) addVerdict(verdict *check.Verdict, events []history.E
 	t.settle = max(t.settle, verdict.Settle)
 	if verdict.Unsettled {
 		t.unsettled++
+	}
+	if slices.ContainsFunc(events, func(e history.Event) bool { return e.Kind == history.Lookup && e.Outcome != history.Unknown }) {
+		t.lookedUp++
 	}
 	for _, v := range verdict.Violations {
 		began := events[0].At
