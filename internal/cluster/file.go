@@ -62,6 +62,9 @@ func Load(path string) (*Profile, error) {
 	return p, nil
 }
 
+// Parse is like [Load], for the text of a profile that is in no file.
+func Parse(text []byte) (*Profile, error) { return parseProfile(text) }
+
 func parseProfile(text []byte) (*Profile, error) {
 	var f profileFile
 	if err := decode(text, &f); err != nil {

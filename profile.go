@@ -1,0 +1,68 @@
+package keelwright
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright/internal/cluster"
+)
+
+// WithProfile gives the text of a profile, such as one fetched from a secret store, in place of
+// the path of its file. Only a profile in a file can be renewed while the process runs.
+//
+// With neither a path nor this option, the profile comes from the environment: a client's from
+// KEELWRIGHT_CLIENT_PROFILE, a service's from KEELWRIGHT_SERVICE_PROFILE, and failing that from
+// KEELWRIGHT_PROFILE. Each of these holds either a path or the text itself.
+func WithProfile(text []byte) Option {
+	return func(o *options) { o.profile = append([]byte{}, text...) }
+}
+
+// A profileSource is a file, or else some text. Errors use its name, and never quote the text,
+// which holds a private key.
+type profileSource struct {
+	name string
+	path string
+	text []byte
+}
+
+func findProfile(path string, text []byte, role cluster.Role) (profileSource, error) {
+	switch {
+	case path != "" && text != nil:
+		return profileSource{}, errors.New("give either the path of a profile or WithProfile, not both")
+	case looksLikeText(path):
+		return profileSource{}, errors.New("this is the text of a profile and not its path: pass it to WithProfile")
+	case path != "":
+		return profileSource{name: path, path: path}, nil
+	case text != nil:
+		return profileSource{name: "the profile given to WithProfile", text: text}, nil
+	}
+	variables := []string{"KEELWRIGHT_" + strings.ToUpper(role.String()) + "_PROFILE", "KEELWRIGHT_PROFILE"}
+	i := slices.IndexFunc(variables, func(name string) bool { return os.Getenv(name) != "" })
+	if i < 0 {
+		return profileSource{}, fmt.Errorf("there is no profile: give its path, use WithProfile, or set %s", variables[0])
+	}
+	value := os.Getenv(variables[i])
+	if looksLikeText(value) {
+		return profileSource{name: "the profile in " + variables[i], text: []byte(value)}, nil
+	}
+	return profileSource{name: value, path: value}, nil
+}
+
+// looksLikeText also catches a profile whose line breaks were lost on its way into a variable.
+func looksLikeText(s string) bool {
+	return strings.Contains(s, "\n") || strings.Contains(s, "PRIVATE KEY")
+}
+
+func (s profileSource) load() (*cluster.Profile, error) {
+	if s.path != "" {
+		return cluster.Load(s.path)
+	}
+	p, err := cluster.Parse(s.text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.name, err)
+	}
+	return p, nil
+}
