@@ -120,7 +120,7 @@ func (c *Cluster) Await(ctx context.Context, services ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
-		err := c.ready(ctx, services)
+		err := Ready(ctx, c.Inspector, services)
 		if err == nil {
 			return nil
 		}
@@ -135,8 +135,9 @@ func (c *Cluster) Await(ctx context.Context, services ...string) error {
 	}
 }
 
-func (c *Cluster) ready(ctx context.Context, services []string) error {
-	for _, a := range c.Inspector.Status(ctx) {
+// Ready returns nil if every acceptor serves and has each of the services connected, and otherwise what is missing.
+func Ready(ctx context.Context, inspector *admin.Client, services []string) error {
+	for _, a := range inspector.Status(ctx) {
 		if a.View == nil {
 			return fmt.Errorf("acceptor %d: %s", a.Acceptor, a.Error)
 		}
