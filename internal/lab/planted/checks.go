@@ -23,7 +23,7 @@ type check struct {
 }
 
 var checks = []check{
-	{"transcripts", []string{protocol, quorum}, false, goTest(protocol, "TestTranscripts|TestSafeList")},
+	{"transcripts", []string{protocol, quorum}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestOwnBallot.*")},
 	{"simulator", []string{protocol, quorum, log}, false, simulate},
 	{"simulator's scripts", []string{protocol}, false, goTest("internal/lab/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},

@@ -40,7 +40,23 @@ var recoveryBugs = []bug{
 		{protocol, "(i == a.cfg.Self || s.gossipedBy[i] == a.group[i].Boot)", "true"},
 	}},
 
+	{"unknown-series-goes-wide", "F+2 acceptors make a quorum in a series that none of them knows.", []edit{
+		{protocol, "UnknownSeries: s.Seats == nil", "UnknownSeries: false"},
+	}},
+	{"informed-by-a-majority", "A new disk takes one peer's catalog for all that it has lost.", []edit{
+		{protocol, "d.catalogs.count()+1 >= a.wide()", "d.catalogs.count()+1 > a.cfg.Size/2"},
+	}},
+	{"joined-by-a-majority", "The status does the same.", []edit{
+		{protocol, "heard >= a.wide() ||", "heard > a.cfg.Size/2 ||"},
+	}},
+	{"own-ballot-not-promised", "An acceptor that is ignoring requests can use one of its ballots twice.", []edit{
+		{protocol, "a.write(Phase1a{c.id, c.highest})", ""},
+	}},
+
 	// The participants' answers, and the value that follows from them.
+	{"earlier-report-counts", "A participant's answer to an earlier ballot counts.", []edit{
+		{protocol, "if m.Promised != ballot || c.phase", "if c.phase"},
+	}},
 	{"register-promise-ignored", "A participant's answer counts though it has promised a higher ballot.", []edit{
 		{protocol, "if ballot.Less(m.Promised) {", "if m.Promised = ballot; false {"},
 	}},
