@@ -33,8 +33,8 @@ type series struct {
 // minting is the series that this boot has opened.
 type minting struct {
 	series   *series
-	saved    uint32 // the reach that a majority has saved
-	tally    tally  // who has saved series.Reach
+	saved    uint32  // the reach that a majority has saved
+	savedBy  members // who has saved series.Reach
 	askedAt  Time
 	current  uint32
 	rolledAt Time
@@ -99,11 +99,11 @@ func (a *Acceptor) mint() {
 	s := m.series
 	if m.saved == s.Reach && m.current+reachStep/2 >= s.Reach {
 		a.extend(s, s.Reach+reachStep)
-		m.tally, m.askedAt = tally{}, a.now-retryInterval
+		m.savedBy, m.askedAt = 0, a.now-retryInterval
 	}
 	if m.saved < s.Reach && a.now-m.askedAt >= retryInterval {
 		m.askedAt = a.now
-		a.broadcast(Extend{s.Series}, m.tally.heard)
+		a.broadcast(Extend{s.Series}, m.savedBy)
 	}
 	e := a.epoch(Epoch{s.ID, m.current})
 	full := e != nil && (len(e.entries) >= a.cfg.Epochs.Transactions || e.sealed()) || s.Closed.has(m.current)
@@ -175,13 +175,14 @@ func (a *Acceptor) onExtend(from Member, m Extend) {
 	}
 }
 
+// onExtended counts any boot of a member, seated or not. All that rests on the answer is that the
+// member's disk holds the reach from now on, and a restart before that takes nothing from it.
 func (a *Acceptor) onExtended(from Member, reply Extended) {
 	m := &a.minting
 	if m.series == nil || reply.Series != m.series.ID || reply.Reach != m.series.Reach {
 		return
 	}
-	a.count(&m.tally, m.series, from)
-	if a.isMajority(m.tally.seated) {
+	if m.savedBy.add(from); a.isMajority(m.savedBy) {
 		m.saved = reply.Reach
 	}
 }
