@@ -80,4 +80,18 @@ func TestAGroupThatLostTwoDisksCanStillBeChanged(t *testing.T) {
 	s.eventually("tx "+committed+admin, "unknown for good")
 	awaitNoMissingLists()
 	s.eventually("force --commit "+committed+admin, "were told")
+
+	// If the heir then loses every disk, nobody is left to tell it that it was ever let in.
+	for id := 16; id < 19; id++ {
+		s.terminate(machines[id])
+		if err := os.RemoveAll(filepath.Join(s.dir, fmt.Sprintf("c/acceptor-%d/data", id))); err != nil {
+			t.Fatal(err)
+		}
+		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml", id))
+	}
+	for id := 16; id < 19; id++ {
+		serve(id, "")
+	}
+	s.eventually("status"+admin, "3 of 3")
+	s.ok(add, "group 1 is taking transactions")
 }

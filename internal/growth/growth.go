@@ -88,9 +88,13 @@ func (s survey) status(id uint16) *admin.Status {
 }
 
 // anyServing returns the status of some acceptor that is serving, or says why there is none.
+//
+// A group that is joining does not count, unless no older one is left. It must then have been let
+// in before, or the last of those would have had no heir, and it has lost every disk that said so.
 func (s survey) anyServing() (*admin.Status, error) {
 	for _, a := range s.Acceptors {
-		if g, _ := s.Group(a.Group()); a.View != nil && a.View.Serving && g.Stage != protocol.Joining {
+		g, _ := s.Group(a.Group())
+		if inService := g.Stage != protocol.Joining || a.Group() == s.Acceptors[0].Group(); inService && a.View != nil && a.View.Serving {
 			return a.View, nil
 		}
 	}

@@ -109,6 +109,31 @@ func (w *world) nextChange() (change []protocol.Group, done bool) {
 	return change, done
 }
 
+// addAgain is what docs/operating.md prescribes for the last group in service, when so many of its
+// disks are lost that no running member knows that it was let in. One bad disk must never need it.
+func (w *world) addAgain() {
+	i := slices.IndexFunc(w.groups, func(g *group) bool { return !g.switchedOff })
+	if i <= 0 || !w.manyWipes {
+		return
+	}
+	g := w.groups[i]
+	running := slices.DeleteFunc(slices.Clone(g.members), func(a *acceptor) bool { return !a.spared || !a.up() })
+	if slices.ContainsFunc(running, func(a *acceptor) bool {
+		own, _ := a.machine.Layout().Group(g.id)
+		return own.Stage != protocol.Joining
+	}) {
+		return
+	}
+	w.logf("group %d is added again", g.id)
+	entry := g.founding()
+	entry.Stage = protocol.Active
+	for _, a := range running {
+		a.do(func() {
+			must(a.boot.Acceptor.Amend(a.clock(), protocol.Layout{Groups: []protocol.Group{entry}}, func(protocol.Layout) {}))
+		})
+	}
+}
+
 // allSaved reports whether a majority of each of some groups has saved that one reached a stage.
 func (w *world) allSaved(groups []*group, subject *group, stage protocol.Stage) bool {
 	return !slices.ContainsFunc(groups, func(g *group) bool {

@@ -131,6 +131,7 @@ func (w *world) torment(p *process) {
 func (w *world) demandProgress() {
 	healed, metAt := w.now, w.now
 	for {
+		w.addAgain()
 		w.runFor(pollInterval)
 		pending := slices.ContainsFunc(w.waits(healed), func(x wait) bool { return w.owedSince(x) <= w.now })
 		apart := w.estranged()
