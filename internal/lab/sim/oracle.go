@@ -343,8 +343,9 @@ func (w *world) onLearn(p *participant, part protocol.Part, outcome protocol.Out
 		// applied and can never hold again.
 		return
 	}
-	// A hostile service can claim to have settled, so that the list expires while a part is held.
-	if e := w.closing(t.ID.Epoch); t.exposed && outcome == protocol.Aborted && e.saved && w.now >= e.savedAt+w.retention {
+	// A thief can claim that the stolen service has settled, so that the list expires while that
+	// service's own part is held. Every other service in the list still keeps it.
+	if t.exposed && part.Service == w.stolen && outcome == protocol.Aborted && c.saved && w.now >= c.savedAt+w.retention {
 		return
 	}
 	w.tell(p.name, t, outcome)
