@@ -124,6 +124,7 @@ func FuzzAcceptor(f *testing.F) {
 	f.Add(encode(protocol.Submit{ID: open, Ops: ops}, protocol.Ask{ID: open}), encode(
 		protocol.Vote{Service: "port", Cause: protocol.Declined, Reason: "full"}, protocol.Leaving{}))
 	f.Add(encode(protocol.Submit{ID: open, Ops: []protocol.Op{unprintable, unprintable}, Again: true}), []byte{})
+	f.Add(encode(protocol.Submit{ID: protocol.ID{Epoch: protocol.Epoch{Series: 1}}, Ops: ops, Again: true}), []byte{})
 
 	f.Fuzz(func(t *testing.T, fromClient, fromParticipant []byte) {
 		a := newTarget(t)
@@ -134,6 +135,17 @@ func FuzzAcceptor(f *testing.F) {
 			a.run(0)
 			a.hear(participant, bytes.ReplaceAll(fromParticipant, []byte(placeholder), live), &latest)
 			a.run(2 * time.Second)
+		}
+		// In an epoch that it has never heard of, an acceptor needs the participants' answers, which
+		// these need not give. It drops such a recovery once nobody has asked about it for 6 s.
+		pending, _ := a.Pending(a.now, 0, a.Status().InFlight)
+		for _, p := range pending {
+			if epoch := a.Inspect(p.ID).Epoch; epoch != "unknown" {
+				t.Errorf("%v is still in flight, in an epoch that is %s", p.ID, epoch)
+			}
+		}
+		if len(pending) > 0 {
+			a.run(4500 * time.Millisecond)
 		}
 		if n := a.Status().InFlight; n > 0 {
 			t.Errorf("%d transactions are still in flight", n)
