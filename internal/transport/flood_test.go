@@ -145,6 +145,8 @@ func TestADialAmongManySilentOnesOutlastsRunsOfLosses(t *testing.T) {
 	}{
 		{"after a cut", true, false, 500, 2500 * ms},
 		{"after a start", false, false, 500, 5 * time.Second},
+		// About one start in a thousand misses the five seconds, as docs/guarantees.md says. Seed 866 is the worst known.
+		{"after a start, counting the misses of P4", false, false, 2500, 7 * time.Second},
 		{"after a start, once a neighbour has answered", false, true, 2500, 4 * time.Second},
 	} {
 		t.Run(c.name, func(t *testing.T) {
