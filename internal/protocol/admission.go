@@ -122,15 +122,19 @@ func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refus
 			return refuse(Invalid, op.Service, "the acceptors know of no credential for it: check the name, or issue one and start the service", 0)
 		}
 	}
-	s := a.series[m.ID.Epoch.Series]
-	if s != nil && (m.ID.Epoch.Number < a.overdueBelow(s) || s.shelved.has(m.ID.Epoch.Number)) { // it must be free to leave memory
+	// A submission opens only an epoch that exists and is not overdue. Any other must be free to leave memory.
+	s, n := a.series[m.ID.Epoch.Series], m.ID.Epoch.Number
+	switch {
+	case s != nil && (n < a.overdueBelow(s) || s.Closed.has(n)):
 		return refuse(Stale, "", "", 0)
+	case s == nil || n >= s.Reach:
+		return refuse(NoQuorum, "", "", retryAfterPause)
 	}
 	e := a.openEpoch(m.ID.Epoch)
 	switch {
-	case e != nil && e.sealed(), s != nil && s.Closed.has(m.ID.Epoch.Number):
+	case e != nil && e.sealed():
 		return refuse(Stale, "", "", 0)
-	case e == nil, m.ID.Epoch.Number >= s.Reach, !a.notice.Serving, !a.hasMajority() && !a.hadMajorityJustNow(): // the notice lags by up to a turn
+	case e == nil, !a.notice.Serving, !a.hasMajority() && !a.hadMajorityJustNow(): // the notice lags by up to a turn
 		return refuse(NoQuorum, "", "", retryAfterPause)
 	case !a.canDecideIn(s):
 		return refuse(Stale, "", "", 0)

@@ -1,0 +1,43 @@
+package hostile
+
+import (
+	"testing"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// suspect has one member's link report that another member has fallen silent, or answers again.
+func (g *group) suspect(at, whom int, silent bool) {
+	for peer, other := range g.members[at].peers {
+		if other == g.members[whom] {
+			g.members[at].Suspected(g.now, peer, silent)
+		}
+	}
+}
+
+// While member 0 is silent for a moment, a client that may address no real service asks member 1
+// about epochs that member 0 has yet to open. Nothing confirms them, so a checkpoint shelves them.
+func TestEpochsAskedAboutInAdvanceStillTakeTransactions(t *testing.T) {
+	t.Parallel()
+	const first, count = 256, 8
+	g := newGroup(t, brisk)
+	g.service(0, "yard", "yard").willing()
+	client, rogue := g.client(0, "web"), g.client(1, "rogue", "nothing")
+	g.suspect(1, 0, true)
+	for n := range uint32(count) {
+		rogue.say(g.askAbout(protocol.Epoch{Series: client.epoch.Series, Number: first + n}, "nothing"))
+	}
+	g.run(20 * ms)
+	g.suspect(1, 0, false)
+	g.revoke("rogue")
+	g.run(2000 * ms)
+	for _, m := range g.members {
+		m.Checkpoint(g.now)
+	}
+	if n := len(g.members[0].shelved); n != count {
+		t.Fatalf("%d epochs were shelved in advance, and the test needs %d", n, count)
+	}
+	for client.epoch.Number < first+count {
+		client.mustCommit(1, "yard")
+	}
+}
