@@ -90,10 +90,11 @@ func (a *Acceptor) onReport(from *session, m Report) {
 		return
 	}
 	c := a.coordination(m.ID)
-	if c == nil || c.phase != promising && c.phase != accepting || c.proposal.Ballot.IsZero() {
+	// A report that nobody asked for would let a service commit a transaction that no client submitted.
+	if c == nil || !c.inquiring || c.phase != promising && c.phase != accepting || c.proposal.Ballot.IsZero() {
 		return
 	}
-	if len(c.services) == 0 && c.inquiring {
+	if len(c.services) == 0 {
 		if c.services = a.certify(from, m.ID, m.Roster); c.services != nil {
 			a.inquire(c)
 		}

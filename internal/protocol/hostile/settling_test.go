@@ -104,6 +104,35 @@ func TestAServiceThatNeverSettlesLeavesFewGaps(t *testing.T) {
 	}
 }
 
+// A service asks about a roster of itself alone in every epoch, says that it holds the part, and never
+// settles. Only a submission is refused when it keeps too many lists, so this would have no bound.
+func TestAServiceKeepsNoListsWithoutAClient(t *testing.T) {
+	t.Parallel()
+	s := brisk
+	s.retention, s.epochs.SubmitWindow = time.Second, 300*ms
+	g := newGroup(t, s)
+	rogue, m := g.service(0, "rogue", "rogue"), g.members[0]
+	m.onSend = func(m protocol.Message) {
+		if p, ok := m.(protocol.Phase1a); ok && !p.Ballot.IsZero() {
+			rogue.say(protocol.Report{ID: p.ID, Service: "rogue", State: protocol.PartHeld})
+		}
+	}
+	const asked = 100
+	for range asked {
+		rogue.say(g.askAbout(m.Status().Notice.Epoch, "rogue"))
+		g.run(s.epochs.Length)
+	}
+	g.run(5 * time.Second)
+	if st := m.Status(); st.Aborted != asked {
+		t.Errorf("of %d transactions that nobody submitted, %d aborted and %d committed", asked, st.Aborted, st.Committed)
+	}
+	for _, svc := range m.Status().Services {
+		if svc.KeptLists > 0 {
+			t.Errorf("%d lists are kept for %s", svc.KeptLists, svc.Name)
+		}
+	}
+}
+
 func TestAFloodOfClaimsIsIgnored(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, production)
