@@ -331,6 +331,10 @@ func (a *Acceptor) wakeCoordination(c *coordination) {
 		a.end(c)
 	case c.phase == voting:
 		a.collectVotes(c)
+	case slices.ContainsFunc(c.witnesses, a.revoked) && c.forced == Undecided:
+		// What it said may be a lie that no answer can fit. We start again, as a new coordinator would.
+		c.evidence = evidence{}
+		a.probe(c)
 	case c.phase == probing:
 		a.concludeProbe(c)
 	case c.phase == yielding:

@@ -18,6 +18,8 @@ type evidence struct {
 	forgotten bool // one has raised its floor past the epoch, so the epoch's list has been chosen
 
 	forgottenFirst bool // we knew that before we proposed, so every acceptance is later than the list
+
+	witnesses []string // the keys of the credentials that said any of this
 }
 
 // exists reports whether any participant has shown anything.
@@ -102,6 +104,9 @@ func (a *Acceptor) onReport(from *session, m Report) {
 	i := slices.Index(c.standIns(), m.Service)
 	if i < 0 {
 		return
+	}
+	if m.State != PartHeld && !slices.Contains(c.witnesses, from.Key) {
+		c.witnesses = append(c.witnesses, from.Key)
 	}
 	switch ballot := c.proposal.Ballot; m.State {
 	case PartVetoed: // this and the next two are facts, and no promise or acceptance

@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
@@ -39,5 +40,41 @@ func TestEpochsAskedAboutInAdvanceStillTakeTransactions(t *testing.T) {
 	}
 	for client.epoch.Number < first+count {
 		client.mustCommit(1, "yard")
+	}
+}
+
+// An acceptor is away and none has restarted, so the yard's answer is enough to abort, although the
+// vessel is down. But a third service says something that leaves no value safe to propose.
+func TestAFalseReportEndsWithItsRevocation(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]protocol.PartState{"forgotten": protocol.PartForgotten, "committed": protocol.PartCommitted} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, production)
+			g.crash(2)
+			yard, sessions := g.store("yard", 0, 1)
+			ask := g.askAbout(sessions[0].epoch, "rogue", "yard", "vessel")
+			yard.held[ask.ID] = protocol.Register{}
+			for i := range sessions {
+				rogue := g.service(i, "rogue", "rogue")
+				rogue.react = func(m protocol.Message) {
+					if _, ok := m.(protocol.Inquiry); ok {
+						rogue.say(protocol.Report{ID: ask.ID, Service: "rogue", State: lie})
+					}
+				}
+			}
+			keepAsking := func(seconds int) {
+				for i := range seconds {
+					sessions[i%2].say(ask)
+					g.run(time.Second)
+				}
+			}
+			if keepAsking(4); g.decided[ask.ID] != protocol.Undecided {
+				t.Fatal("the lie held nothing up, so this shows nothing")
+			}
+			g.revoke("rogue")
+			if keepAsking(2); g.decided[ask.ID] != protocol.Aborted {
+				t.Errorf("2 s after the revocation the transaction is %v", g.decided[ask.ID])
+			}
+		})
 	}
 }
