@@ -58,15 +58,15 @@ func (a *Acceptor) hasStandIn(c *coordination) bool {
 	return len(c.services) > 0 || c.first != "" && a.services[c.first].routeUnderWay(a.now, c.id) != nil
 }
 
-// inquire sends the current phase's request to each participant that has not answered it. A repeat
-// goes to all its replicas: one cannot answer while another is still preparing the part, and only
-// that other can stop.
+// inquire sends the current phase's request to each participant that has not answered it.
 func (a *Acceptor) inquire(c *coordination) {
 	if c.proposal.Ballot.IsZero() {
 		return
 	}
 	repeat := c.inquiring && a.now-c.askedAt >= retryInterval
-	c.inquiring = true
+	if c.inquiring = true; repeat {
+		c.repeats++
+	}
 	raise := Register{Promised: c.proposal.Ballot}
 	if c.phase == accepting {
 		raise.Accepted, raise.Outcome = c.proposal.Ballot, c.proposal.Votes.Outcome()
@@ -76,14 +76,43 @@ func (a *Acceptor) inquire(c *coordination) {
 		if svc == nil || c.reported&(1<<i) != 0 {
 			continue
 		}
-		usual := svc.routeUnderWay(a.now, c.id)
-		for _, s := range svc.sessions {
-			if s == usual || repeat && !s.suspect {
-				c.watch(s.peer)
-				a.net.Send(s.peer, Inquiry{c.id, name, raise})
-			}
+		var replicas []*session
+		if usual := svc.routeUnderWay(a.now, c.id); usual != nil {
+			c.watch(usual.peer)
+			replicas = append(replicas, usual)
+		}
+		if repeat {
+			replicas = a.addReplicas(replicas, c, name)
+		}
+		for _, s := range replicas {
+			a.net.Send(s.peer, Inquiry{c.id, name, raise})
 		}
 	}
+}
+
+// A repeated inquiry goes to at most this many replicas that wait for the outcome, and this many others.
+const maxWatchingReplicas, maxOtherReplicas = 3, 2
+
+// addReplicas adds the replicas of a service to which an inquiry is repeated. They are few, since a
+// service chooses how many sessions it has.
+//
+// No replica can answer while another is still preparing the part, and only that other can stop. It
+// is among the watchers, because we sent it the Prepare or it has asked for the outcome. The rest
+// take turns, in case the usual replica has lost its connection to the store.
+func (a *Acceptor) addReplicas(replicas []*session, c *coordination, service string) []*session {
+	add := func(s *session) {
+		if s != nil && !s.suspect && s.Role == RoleParticipant && s.has(service) && !slices.Contains(replicas, s) {
+			replicas = append(replicas, s)
+		}
+	}
+	for i := 0; i < len(c.watchers) && len(replicas) < maxWatchingReplicas; i++ {
+		add(a.sessions[c.watchers[i]])
+	}
+	all := a.services[service].sessions
+	for i := range min(len(all), maxOtherReplicas) {
+		add(all[(int(c.id.Digest[1])+c.repeats*maxOtherReplicas+i)%len(all)])
+	}
+	return replicas
 }
 
 func (a *Acceptor) onReport(from *session, m Report) {

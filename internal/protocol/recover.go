@@ -29,6 +29,7 @@ type recovery struct {
 
 	// The participants' share in a ballot; see inquire.go.
 	inquiring    bool
+	repeats      int      // of an inquiry
 	reported     uint64   // bit i is set once services[i] has answered in this phase
 	bestReported Register // the highest proposal among those answers
 	evidence

@@ -56,14 +56,15 @@ func Mint(epoch Epoch, nonce Nonce, ops []Op) ID {
 	return appendRoster(make([]byte, 0, 256), nonce, ops).ID(epoch)
 }
 
-// Services returns the participants of a transaction, or nil if this is not its roster.
+// Services returns the participants of a transaction, or nil if this is not its roster. Like
+// [CheckOps] it lets no service appear twice.
 func (r Roster) Services(id ID) (names []string) {
 	if len(r) <= len(Digest{}) || r.ID(id.Epoch) != id {
 		return nil
 	}
 	for rest := r[len(Digest{}):]; len(rest) > 0; {
 		name, after, ok := nextName(rest)
-		if !ok || len(names) == MaxServices || slices.ContainsFunc(name, unprintable) {
+		if !ok || len(names) == MaxServices || slices.ContainsFunc(name, unprintable) || slices.Contains(names, string(name)) {
 			return nil
 		}
 		names, rest = append(names, string(name)), after
