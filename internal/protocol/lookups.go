@@ -16,6 +16,8 @@ const (
 	digestsPerRead = 1024
 	// To bring an epoch back from the shelf also writes it to the log twice, at every member.
 	unshelveReads, unshelvedPerRead = 32, 128
+	// Aborts and higher ballots take more room than a plain commit, and are charged by their size.
+	contestBytes, contestBytesPerRead = 32, 512
 
 	maxReadsPerChore = 64
 
@@ -84,7 +86,11 @@ func (a *Acceptor) read(acct *account, name Epoch) {
 		list, _ := a.list(name)
 		cost += len(list.Committed) / digestsPerRead
 	} else if e := a.openEpoch(name); e != nil {
-		cost = unshelveReads + len(e.entries)/unshelvedPerRead
+		size := 0
+		for _, c := range e.contests {
+			size += contestBytes + c.detailBytes()
+		}
+		cost = unshelveReads + len(e.entries)/unshelvedPerRead + size/contestBytesPerRead
 	}
 	acct.reads.spend(a.now, readRate, cost)
 }

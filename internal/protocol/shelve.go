@@ -92,7 +92,7 @@ func (e *epoch) record() EpochRecord {
 		Epoch: e.name, Seal: e.seal, Listed: e.listed, List: e.list,
 		Services: slices.Clip(e.services), Transactions: make([]TransactionRecord, len(e.entries)),
 	}
-	detail := 0
+	var contests []*Contest
 	for i, en := range e.entries {
 		t := &r.Transactions[i]
 		t.Digest, t.Outcome = en.digest, en.outcome
@@ -101,18 +101,28 @@ func (e *epoch) record() EpochRecord {
 		}
 		if en.contested {
 			t.Contest = new(*e.contests[en.digest])
-			if detail += t.Contest.detailBytes(); detail > maxDetailBytes {
-				t.Contest.dropDetail()
-			}
+			contests = append(contests, t.Contest)
 		}
 	}
+	limitDetail(contests)
 	return r
 }
 
-// maxDetailBytes keeps an epoch's record within what the log takes. The detail of an abort is its
-// reason and its services' names, which a client or a service chooses, and no outcome depends on.
-// That of a commit is its services' names, which the transaction's roster gives again.
-const maxDetailBytes = 4 << 20
+// maxDetailBytes keeps one credential from making an epoch costly for everybody to read back. The
+// detail of an abort is its reason and its services' names, which a client or a service chooses, and no
+// outcome depends on. That of a commit is its services' names, which the transaction's roster gives again.
+const maxDetailBytes = 256 << 10
+
+// limitDetail drops the longest details first, so that ordinary transactions keep theirs.
+func limitDetail(contests []*Contest) {
+	slices.SortStableFunc(contests, func(x, y *Contest) int { return x.detailBytes() - y.detailBytes() })
+	total := 0
+	for _, c := range contests {
+		if total += c.detailBytes(); total > maxDetailBytes {
+			c.dropDetail()
+		}
+	}
+}
 
 func (c *Contest) detailBytes() int {
 	n := len(c.Why.Service) + len(c.Why.Reason)
