@@ -23,3 +23,19 @@ We argued these out and did not measure them. The coordinator already knows whic
 replica has asked for the outcome, and either way it is a watcher. So a repeat goes to three watchers, and to two other replicas in turn.
 
 The cost is that a service in which most replicas cannot reach the store answers later. One good replica among 16 is found within 3 s.
+
+## In which order they are answered
+
+A participant passed every inquiry straight to its store. Behind the agent, with a service that takes 5 ms over a call, the veto that
+makes a real "no" final waited 16 s behind invented ones.
+
+| option | why not |
+| --- | --- |
+| A second line in the agent, for parts that it has declined | The SQL stores have the same queue, in their connection pools. |
+| A window of inquiries for each credential, at the acceptor | An honest service's 16,384 recoveries after a blackout would take a round trip for each window. |
+| Known parts first, and the others in order | After a restart, a service that holds locks may need the veto of one that never got its `Prepare`. That would still wait behind the flood. |
+
+These too were argued and not measured. We took the third, with one line for each credential, for which an inquiry now carries a hash of
+the credential that its recovery is charged to. Parts that the participant knows go to the store at once, as before.
+
+The cost is that a store works on at most 16 unknown parts at once, where the agent allowed 32.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 // An account is what one credential is using.
 type account struct {
 	credential
+	tag        uint32 // a hash of the credential; see [Inquiry]
 	sessions   int
 	turnedAway uint64
 	shownUntil Time // as an offender
@@ -45,6 +47,7 @@ func (a *Acceptor) openAccount(who Identity) *account {
 	acct := a.accounts[name]
 	if acct == nil {
 		acct = &account{credential: name, crowding: map[Epoch]int{}, recoveries: recoveries{recovering: map[Epoch]int{}, adopted: map[Epoch]int{}}}
+		acct.tag = crc32.ChecksumIEEE([]byte(who.Holder + who.Key))
 		a.accounts[name] = acct
 	}
 	acct.sessions++

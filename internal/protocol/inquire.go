@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/quorum"
@@ -85,9 +86,17 @@ func (a *Acceptor) inquire(c *coordination) {
 			replicas = a.addReplicas(replicas, c, name)
 		}
 		for _, s := range replicas {
-			a.net.Send(s.peer, Inquiry{c.id, name, raise})
+			a.net.Send(s.peer, Inquiry{c.id, name, raise, c.accountTag()})
 		}
 	}
+}
+
+// accountTag stands for the credential that a coordination is charged to. It is the same at every acceptor.
+func (c *coordination) accountTag() uint32 {
+	if acct := cmp.Or(c.payer, c.asker); acct != nil {
+		return acct.tag
+	}
+	return 0 // an operator began it
 }
 
 // A repeated inquiry goes to at most this many replicas that wait for the outcome, and this many others.

@@ -60,6 +60,7 @@ type (
 		ID      ID
 		Service string
 		Raise   Register
+		Account uint32 // stands for the credential on whose behalf the coordinator asks
 	}
 
 	// Report answers an Inquiry with what is on the participant's disk.

@@ -42,7 +42,9 @@ type Record struct {
 // A recoveryJob is the running [Store.Recover] of a part, and the one to follow it. Any number of
 // requests that arrive meanwhile share that one.
 type recoveryJob struct {
-	askers members
+	askers  members
+	queued  bool // it has not begun; see inquiry_queue.go
+	limited bool // it counts against maxUnknownRecoveries
 
 	again      bool
 	nextRaise  Register
@@ -58,21 +60,42 @@ type finding struct {
 
 func (p *Participant) onInquiry(from AcceptorID, m Inquiry) {
 	part := Part{m.ID, m.Service}
-	if len(p.recovering)+len(p.unsynced.findings) >= maxPending {
+	if len(p.unsynced.findings) >= maxPending {
 		return // it will be asked again
 	}
-	if s := p.find(part); s != nil && s.state == preparing {
+	s := p.find(part)
+	if s == nil {
+		p.enqueue(part, m, 1<<from.Member())
+		return
+	}
+	if s.state == preparing {
 		p.interrupt(s) // the store cannot answer for a part that is half prepared
 	}
 	p.recover(part, m.Raise, 1<<from.Member())
 }
 
+// recover has the store recover a part at once, or as soon as its running job has ended.
 func (p *Participant) recover(part Part, raise Register, askers members) {
-	if job := p.recovering[part]; job != nil {
-		job.again, job.nextRaise, job.nextAskers = true, job.nextRaise.Max(raise), job.nextAskers|askers
-		return
+	job := p.request(part, raise, askers)
+	if job.queued {
+		p.startRecovery(part, job)
 	}
-	p.recovering[part] = &recoveryJob{askers: askers}
+}
+
+// request notes what the next job for a part is to do.
+func (p *Participant) request(part Part, raise Register, askers members) *recoveryJob {
+	job := p.recovering[part]
+	if job == nil {
+		job = &recoveryJob{queued: true}
+		p.recovering[part] = job
+	}
+	job.again, job.nextRaise, job.nextAskers = true, job.nextRaise.Max(raise), job.nextAskers|askers
+	return job
+}
+
+func (p *Participant) startRecovery(part Part, job *recoveryJob) {
+	raise := job.nextRaise
+	*job = recoveryJob{askers: job.nextAskers, limited: job.limited}
 	p.store.Recover(part, raise)
 }
 
@@ -80,9 +103,12 @@ func (p *Participant) recover(part Part, raise Register, askers members) {
 func (p *Participant) Recovered(now Time, part Part, r Record, ok bool) {
 	p.now = now
 	job := p.recovering[part]
-	delete(p.recovering, part)
+	askers := job.askers
 	if job.again {
-		p.recover(part, job.nextRaise, job.nextAskers)
+		p.startRecovery(part, job)
+	} else if delete(p.recovering, part); job.limited {
+		p.inquiries.running--
+		p.serveInquiries()
 	}
 	s := p.find(part)
 	if s != nil && s.tx.roster == nil && len(r.Roster) > 0 {
@@ -92,8 +118,8 @@ func (p *Participant) Recovered(now Time, part Part, r Record, ok bool) {
 	}
 	p.doubted = p.doubted || !ok
 	switch vetoing := s != nil && s.state == vetoing; {
-	case ok && (vetoing || job.askers != 0):
-		p.unsynced.findings = append(p.unsynced.findings, finding{r, part, job.askers})
+	case ok && (vetoing || askers != 0):
+		p.unsynced.findings = append(p.unsynced.findings, finding{r, part, askers})
 	case vetoing:
 		p.castNo(s, false) // a "no" that is not final still has the transaction aborted, only later
 	}

@@ -75,6 +75,7 @@ func (c *codec) inquiry(m *protocol.Inquiry) {
 	c.id(&m.ID)
 	c.name(&m.Service)
 	c.register(&m.Raise)
+	uvarint(c, &m.Account)
 }
 
 func (c *codec) report(m *protocol.Report) {

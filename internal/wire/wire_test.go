@@ -69,7 +69,7 @@ var samples = []protocol.Message{
 	protocol.Vote{ID: id, Service: "port", Prepared: true},
 	protocol.Vote{ID: id, Service: "port", Vetoed: true, Age: time.Second, Cause: protocol.Conflict, Reason: "taken"},
 	protocol.Ask{ID: id, Roster: roster, Age: time.Second},
-	protocol.Inquiry{ID: id, Service: "port", Raise: protocol.Register{Promised: ballot}},
+	protocol.Inquiry{ID: id, Service: "port", Raise: protocol.Register{Promised: ballot}, Account: 7},
 	protocol.Report{ID: id, Service: "port", State: protocol.PartHeld, Register: register, Roster: roster},
 	protocol.Ask{ID: protocol.ID{Epoch: protocol.Epoch{Series: 1}}},
 	protocol.Decision{ID: id, Outcome: protocol.Committed},
