@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -15,10 +16,14 @@ import (
 // stop taking messages in, so nothing is lost. Other acceptors are trusted, and have no account.
 
 const (
-	// workPerTurn is a credential's allowance. A unit of work is one message, or bytesPerWork of an
-	// envelope, and takes about a microsecond.
+	// workPerTurn is a credential's allowance. A unit of work is one message, bytesPerWork of an
+	// envelope or itemsPerWork of its lists' items, and takes about a microsecond.
 	workPerTurn  = 512
 	bytesPerWork = 512
+	itemsPerWork = 16
+	// maxItems bounds how long one envelope can hold the thread. No request has a longer list than a
+	// claim to have settled.
+	maxItems = 1 + protocol.MaxSettledSeries
 	// trustListWork pays for checking a signature.
 	trustListWork = 128
 

@@ -44,7 +44,11 @@ func (m machine) Connected(_ protocol.Time, p protocol.Peer, _ protocol.Identity
 }
 func (m machine) Disconnected(_ protocol.Time, p protocol.Peer) { delete(m.hall.present, p) }
 func (m machine) Receive(_ protocol.Time, _ protocol.Peer, msg protocol.Message) {
-	m.hall.heard = append(m.hall.heard, string(rune(msg.(protocol.Ask).ID.Digest[0])))
+	name := "?"
+	if ask, ok := msg.(protocol.Ask); ok {
+		name = string(rune(ask.ID.Digest[0]))
+	}
+	m.hall.heard = append(m.hall.heard, name)
 }
 
 var hallAddr = netip.MustParseAddrPort("127.0.0.1:1")
@@ -163,6 +167,50 @@ func TestALargeEnvelopeHoldsOneMessage(t *testing.T) {
 	h.run(time.Second)
 	if len(h.heard) > 1 || h.Ended().HungUp != 1 {
 		t.Errorf("%d messages were handled, and the node says %+v", len(h.heard), h.Ended())
+	}
+}
+
+func envelopeOf(m protocol.Message) []byte {
+	var e wire.Encoder
+	e.Add(m)
+	return e.Seal(nil)
+}
+
+// manyNames is a message that only an acceptor may send. Each name takes one byte, and has to be looked up.
+func manyNames(n int) []byte {
+	return envelopeOf(protocol.Closed{List: protocol.List{Services: make([]string, n)}})
+}
+
+func TestAMessageWithTooManyItemsIsNotDecoded(t *testing.T) {
+	h := newHall()
+	service, rogue := h.call("s", 1), h.call("r", 1)
+	h.run(time.Second)
+	service.Send(service.peers[0], envelopeOf(protocol.Settled{Below: make([]protocol.Epoch, protocol.MaxSettledSeries)}))
+	if h.run(time.Second); len(h.heard) != 1 || h.Ended().HungUp != 0 {
+		t.Fatalf("the longest honest request was not handled: %+v", h.Ended())
+	}
+	rogue.Send(rogue.peers[0], manyNames(100_000))
+	if h.run(time.Second); len(h.heard) != 1 || h.Ended().HungUp != 1 {
+		t.Errorf("%d of the rogue's messages were decoded, and the node says %+v", len(h.heard)-1, h.Ended())
+	}
+}
+
+func TestItemsCountAgainstTheAllowance(t *testing.T) {
+	const envelopes, names = 200, 1000
+	h := newHall()
+	c := h.call("c", 1)
+	h.run(time.Second)
+	for range envelopes {
+		c.Send(c.peers[0], manyNames(names))
+	}
+	for range 100 {
+		before := len(h.heard)
+		if h.turn(time.Millisecond); (len(h.heard)-before)*names > 20_000 {
+			t.Fatalf("one turn decoded %d lists of %d names", len(h.heard)-before, names)
+		}
+	}
+	if len(h.heard) != envelopes {
+		t.Errorf("%d of %d messages arrived", len(h.heard), envelopes)
 	}
 }
 

@@ -33,6 +33,9 @@ const (
 	settleInterval = 2 * time.Second
 )
 
+// MaxSettledSeries is how many series one [Settled] may name.
+const MaxSettledSeries = 1 << 13
+
 func (p *Participant) onFloors(m Floors) {
 	for _, floor := range m.Below {
 		if i := indexOfSeries(p.floors, floor.Series); i >= 0 {
@@ -115,7 +118,7 @@ func (p *Participant) settleSynced() {
 		claims[g] = append(claims[g], floor)
 	}
 	for _, m := range p.online {
-		if claim := claims[m.Group()]; claim != nil {
+		for claim := range slices.Chunk(claims[m.Group()], MaxSettledSeries) {
 			p.send(m, Settled{claim})
 		}
 	}

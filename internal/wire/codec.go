@@ -9,10 +9,12 @@ import (
 // A codec either appends fields to buf or consumes them from it, so that one function describes
 // a format in both directions. Writing never changes a field. After a failed read it yields zeros.
 type codec struct {
-	buf     []byte
-	reading bool
-	failed  bool
-	names   map[string]string
+	buf      []byte
+	reading  bool
+	failed   bool
+	names    map[string]string
+	items    int // the messages and list items that have been read
+	maxItems int // or 0 for any number
 
 	tagAt    int // of the message being written
 	same     bool
@@ -135,10 +137,17 @@ func each[S ~[]T, T any](c *codec, items *S, itemBytes int) S {
 
 // atMost is like each, with a fixed limit on the count.
 func atMost[S ~[]T, T any](c *codec, items *S, limit int) S {
-	if n := c.length(len(*items), limit); c.reading && n > 0 {
+	if n := c.length(len(*items), limit); c.reading && n > 0 && c.count(int(n)) {
 		*items = make(S, n)
 	}
 	return *items
+}
+
+// count notes that some items are about to be read, and reports whether they may be.
+func (c *codec) count(items int) bool {
+	c.items += items
+	c.require(c.maxItems == 0 || c.items <= c.maxItems)
+	return !c.failed
 }
 
 func (c *codec) epochName(e *protocol.Epoch) {

@@ -70,22 +70,31 @@ type Decoder struct{ c codec }
 // Decode passes each message to f, up to the first error. Payloads and rosters refer to the
 // envelope's bytes; nothing else does.
 func (d *Decoder) Decode(envelope []byte, f func(protocol.Message)) error {
+	_, err := d.DecodeAtMost(envelope, 0, f)
+	return err
+}
+
+// DecodeAtMost is like Decode, for a sender that is not trusted. The cost of decoding depends on an
+// envelope's items, which are its messages and the elements of their lists, far more than on its size.
+// So it returns how many it read, and fails before it reads more than maxItems, unless that is 0.
+func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Message)) (items int, err error) {
 	if err := checkVersion(envelope); err != nil {
-		return err
+		return 0, err
 	}
 	c := &d.c
 	if c.names == nil {
 		c.names = map[string]string{}
 	}
-	*c = codec{buf: envelope[1:], reading: true, names: c.names}
+	*c = codec{buf: envelope[1:], reading: true, names: c.names, maxItems: maxItems}
 	for len(c.buf) > 0 {
 		m := c.decode()
-		if c.failed || c.traced {
-			return ErrMalformed
+		if !c.count(1) || c.traced {
+			return items, ErrMalformed
 		}
+		items = c.items
 		f(m)
 	}
-	return nil
+	return items, nil
 }
 
 // EncodeList encodes a closed list for the archive.
