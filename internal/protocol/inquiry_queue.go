@@ -57,7 +57,7 @@ func (p *Participant) enqueue(part Part, m Inquiry, askers members) {
 		}
 		p.inquiries.push(m.Account, part)
 	}
-	p.request(part, m.Raise, askers)
+	p.request(part, m.Raise, askers).account = m.Account
 	p.serveInquiries()
 }
 

@@ -43,8 +43,9 @@ type Record struct {
 // requests that arrive meanwhile share that one.
 type recoveryJob struct {
 	askers  members
-	queued  bool // it has not begun; see inquiry_queue.go
-	limited bool // it counts against maxUnknownRecoveries
+	queued  bool   // it has not begun; see inquiry_queue.go
+	account uint32 // in whose line it waits
+	limited bool   // it counts against maxUnknownRecoveries
 
 	again      bool
 	nextRaise  Register
@@ -95,7 +96,7 @@ func (p *Participant) request(part Part, raise Register, askers members) *recove
 
 func (p *Participant) startRecovery(part Part, job *recoveryJob) {
 	raise := job.nextRaise
-	*job = recoveryJob{askers: job.nextAskers, limited: job.limited}
+	*job = recoveryJob{askers: job.nextAskers, account: job.account, limited: job.limited}
 	p.store.Recover(part, raise)
 }
 
@@ -104,12 +105,20 @@ func (p *Participant) Recovered(now Time, part Part, r Record, ok bool) {
 	p.now = now
 	job := p.recovering[part]
 	askers := job.askers
-	if job.again {
-		p.startRecovery(part, job)
-	} else if delete(p.recovering, part); job.limited {
+	if job.limited {
+		job.limited = false
 		p.inquiries.running--
-		p.serveInquiries()
 	}
+	switch {
+	case !job.again:
+		delete(p.recovering, part)
+	case p.find(part) == nil: // it waits its turn again, or a few that keep failing could take all the room
+		job.queued = true
+		p.inquiries.push(job.account, part)
+	default:
+		p.startRecovery(part, job)
+	}
+	p.serveInquiries()
 	s := p.find(part)
 	if s != nil && s.tx.roster == nil && len(r.Roster) > 0 {
 		if s.tx.roster = r.Roster; s.tx.at != nobody {
