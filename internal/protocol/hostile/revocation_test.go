@@ -68,7 +68,7 @@ func TestAFalseReportEndsWithItsRevocation(t *testing.T) {
 					g.run(time.Second)
 				}
 			}
-			if keepAsking(4); g.decided[ask.ID] != protocol.Undecided {
+			if keepAsking(20); g.decided[ask.ID] != protocol.Undecided {
 				t.Fatal("the lie held nothing up, so this shows nothing")
 			}
 			g.revoke("rogue")
