@@ -82,7 +82,7 @@ var recoveryBugs = []bug{
 		{protocol, "c.forgotten && (c.phase == promising || c.forgottenFirst):", "c.forgotten:"},
 	}},
 	{"report-before-sync", "A participant reports a veto or a register before it is on disk.", []edit{
-		{protocol, "p.unsynced.findings = append(p.unsynced.findings, finding{r, part, job.askers})", "p.report(finding{r, part, job.askers})"},
+		{protocol, "p.unsynced.findings = append(p.unsynced.findings, finding{r, part, askers})", "p.report(finding{r, part, askers})"},
 	}},
 
 	// An abort in ballot 0.
