@@ -90,9 +90,6 @@ func movingDisk(r *rig) {
 		if i == len(ways)-1 {
 			return
 		}
-		if way != "empty" {
-			r.awaitOldEpochs()
-		}
 		r.awaitSlack()
 	}
 }

@@ -39,7 +39,6 @@ type view struct {
 	Serving      bool
 	MissingLists int `json:"missing_lists"`
 	OpenEpochs   int `json:"open_epochs"`
-	OldEpochs    int `json:"epochs_before_restart"`
 	Disk         string
 	Services     []struct{ Connected bool }
 }
@@ -86,16 +85,7 @@ func (r *rig) awaitSlack() {
 	r.record.add(event{Kind: caughtUp, Since: since, Text: fmt.Sprintf("%+v", shown)})
 }
 
-// awaitOldEpochs is the further wait for a bad disk that nobody has noticed, of "about half a minute".
-func (r *rig) awaitOldEpochs() {
-	r.awaitWithin(2*patience, "the epochs from before the restart to close", func() bool {
-		return r.everyAcceptor(func(v view) bool { return v.OldEpochs == 0 })
-	})
-}
-
-func (r *rig) await(what string, done func() bool) { r.awaitWithin(patience, what, done) }
-
-func (r *rig) awaitWithin(patience time.Duration, what string, done func() bool) {
+func (r *rig) await(what string, done func() bool) {
 	for start := now(); !done(); time.Sleep(100 * time.Millisecond) {
 		if now()-start > patience {
 			panic(abandon{fmt.Errorf("waited %v for %s", patience, what)})

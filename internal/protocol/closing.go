@@ -127,9 +127,9 @@ const (
 	// closerWait is how long each rank lets those before it make no progress on a series.
 	closerWait = 2 * time.Second
 
-	// hastyWindow replaces the submit window in a series that has lost a disk: it has no slack
-	// for another until its lists are copied.
-	hastyWindow = time.Second
+	// windowAfterRestart replaces the submit window in a series that is older than some member's
+	// last start; see [Acceptor.mayHaveForgotten]. It lets the transactions under way finish.
+	windowAfterRestart = time.Second
 
 	// maxEpochGrowth is how many times its intended size an epoch may reach before it is closed
 	// early, so that its list still fits in a message. No one credential can add that much.
@@ -155,10 +155,10 @@ func (a *Acceptor) closeOld(s *series) {
 		}
 	}
 	window, skip := a.cfg.Epochs.SubmitWindow, s.Closed
+	if a.mayHaveForgotten(s) {
+		window = min(window, windowAfterRestart)
+	}
 	for i := range Member(a.cfg.Size) {
-		if a.mayHaveForgotten(i, s) {
-			window = min(window, hastyWindow)
-		}
 		if want := a.wanted(s, i); len(want) > 0 {
 			skip = skip.plus(want)
 		}

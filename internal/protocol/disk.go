@@ -8,8 +8,9 @@ import (
 
 // Each boot tells its peers which earlier boots' writes its disk holds. That shows an empty disk
 // for what it is. An old disk may look whole, and the group survives one without spotting it; see
-// package quorum. But peers remember how far each other's logs reached, and so often do spot it. That
-// warns the operator, and makes transactions wait rather than guess if a second disk is bad too.
+// package quorum. It also catches up in the same way after every restart. But peers remember how far
+// each other's logs reached, and so often do spot an old disk. That warns the operator, and makes
+// transactions wait rather than guess if a second disk is bad too.
 
 // A Position says that a boot's log was durable up to an index.
 type Position struct {
@@ -141,10 +142,12 @@ func (a *Acceptor) restate() {
 	a.retrySoon()
 }
 
-// mayHaveForgotten reports whether there is any sign that a member has lost writes in a series.
-// The series then has no slack for another bad disk until its epochs are closed.
-func (a *Acceptor) mayHaveForgotten(i Member, s *series) bool {
-	return a.lost(i, s) || a.group[i].Old && s.Seats != nil && a.group[i].Boot != s.Seats[i]
+// mayHaveForgotten reports whether any member has restarted since a series opened. An old disk can
+// look whole, so every restart is taken to have lost writes, and the series may not survive another
+// bad disk until its epochs are closed. A member that we have not heard from may be gone for good.
+// If it has restarted, it says so itself.
+func (a *Acceptor) mayHaveForgotten(s *series) bool {
+	return !slices.EqualFunc(a.group, s.Seats, func(m member, seat Boot) bool { return m.Boot == seat || m.Boot == 0 })
 }
 
 func (a *Acceptor) diskRecord() DiskRecord {

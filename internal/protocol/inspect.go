@@ -73,7 +73,7 @@ type Status struct {
 	Clients, InFlight, OpenEpochs, ShelvedEpochs, MissingLists int
 
 	// EpochsBeforeRestart counts the epochs that are not closed here, and are from before some member
-	// last started. A disk that came back silently old has not caught up until there are none.
+	// last started. The group has not caught up until there are none, and no missing lists.
 	EpochsBeforeRestart int
 
 	// LostEpochs were lost with a majority of the disks, and do not count as missing.
@@ -133,14 +133,10 @@ func (a *Acceptor) Status() Status {
 		for i := range Member(a.cfg.Size) {
 			missing = missing.plus(a.wanted(s, i))
 		}
-		if a.mayHaveForgotten(a.cfg.Self, s) { // these lack our part until they are closed
-			missing = missing.plus(s.unclosed())
-		}
 		st.MissingLists += missing.minus(s.lostEpochs()).count()
 		st.LostEpochs += s.lostEpochs().count()
 		st.ShelvedEpochs += s.shelved.count()
-		// A member that we have not heard from may be gone for good. If it has restarted, it says so itself.
-		if !slices.EqualFunc(a.group, s.Seats, func(m member, seat Boot) bool { return m.Boot == seat || m.Boot == 0 }) {
+		if a.mayHaveForgotten(s) {
 			st.EpochsBeforeRestart += s.closable().count()
 		}
 	}

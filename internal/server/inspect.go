@@ -49,9 +49,9 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	if !st.Joined { // it cannot know yet what it lacks, and an operator must not read "nothing"
 		out.MissingLists = max(out.MissingLists, 1)
 	}
-	out.Recovering = out.Disk == admin.DiskLost && out.MissingLists > 0
 	// Any restart may have been on an old disk that nobody noticed, and an operator cannot tell either.
 	out.MissingLists = max(out.MissingLists, st.EpochsBeforeRestart)
+	out.Recovering = out.Disk == admin.DiskLost && out.MissingLists > 0
 	out.Committed, out.Aborted, out.Refused, out.Ballots = st.Committed, st.Aborted, st.Refused, st.Ballots
 	out.EpochsToClose, out.ListsToHandOver = st.Handover.EpochsToClose, st.Handover.ListsToCopy
 	out.Aborts, out.Refusals = byCause(st.Aborts[:]), byCause(st.Refusals[:])

@@ -142,8 +142,10 @@ var recoveryBugs = []bug{
 	{"repeated-call-starts-afresh", "A client that keeps giving up never asks a second acceptor.", []edit{
 		{protocol, "c.abandoned.find(m.ID); ok {", "c.abandoned.find(m.ID); ok && false {"},
 	}},
+	{"restart-closes-nothing-early", "The epochs from before a restart stay open for their whole submit window.", []edit{
+		{protocol, "window = min(window, windowAfterRestart)", ""},
+	}},
 	{"caught-up-too-soon", "The status calls an old disk caught up before its epochs have closed.", []edit{
 		{protocol, "st.EpochsBeforeRestart += s.closable().count()", ""},
-		{protocol, "missing = missing.plus(s.unclosed())", ""},
 	}},
 }
