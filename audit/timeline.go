@@ -142,12 +142,12 @@ func (tl *timeline) good(start time.Duration, n need) bool {
 	return true
 }
 
-// hasMajority counts a group's one bad disk like any other, since the participants make up for it.
-// They cannot if the caller does not name them, and nothing is promised of two bad disks.
-// One more acceptor, even one with the bad disk, makes up for a first service that does not exist.
+// hasMajority counts up to F bad disks like any others, since the participants make up for them.
+// They cannot if the caller does not name them, and nothing is promised of more bad disks.
+// The whole group, even with its bad disks, makes up for a first service that does not exist.
 func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration, n need) bool {
 	bad := slices.DeleteFunc(slices.Clone(group), func(m *member) bool { return tl.hasDisk(m, n.minted, start) })
-	if len(bad) == 1 && (!n.mayBeLost || n.noFirst) {
+	if len(bad) <= len(group)/2 && (!n.mayBeLost || n.noFirst) {
 		bad = nil
 	}
 	majority := len(group)/2 + 1
@@ -161,7 +161,7 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 				names = append(names, m.name)
 			}
 		}
-		if !ok || !fs.talkToAll(n.asker, names) || n.noFirst && len(names) == majority {
+		if !ok || !fs.talkToAll(n.asker, names) || n.noFirst && len(names) < len(group) {
 			continue
 		}
 		present, wanted := 0, len(n.services)
@@ -170,7 +170,7 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 				present++
 			}
 		}
-		if n.fewest && len(names) > majority {
+		if n.fewest && len(names) == len(group) {
 			wanted = 0
 		} else if n.fewest && !restarted && (n.first == "" || fs.talkToAll(n.first, names)) {
 			wanted = 1

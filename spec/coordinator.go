@@ -61,7 +61,7 @@ func (m Model) proposalSteps(s *state, p slot, t tally, step stepFunc) {
 
 // conclusive reports whether the participants' final states speak for all of them. A veto or an
 // applied commit does, for the value that it proves. A participant that has forgotten proves that
-// F+2 acceptors chose a list, so one of any majority that answers afterwards speaks for that list.
+// all acceptors chose a list, so one of any majority that answers afterwards speaks for that list.
 func (m Model) conclusive(value, evidence outcome, forgotten bool) bool {
 	return evidence&value != 0 || forgotten && m.Mutation != ForgottenNeverCounts
 }

@@ -23,9 +23,9 @@ func (m Model) diskSteps(s *state, i int, step stepFunc) {
 		if a.boot == seatedBoot {
 			step(label{"gets a twin with an old disk", i, noSlot}, func(n *state) { n.acceptors[i].boot = twinBoots })
 		}
-	case OneOld, Moving:
+	case Old, Moving:
 		step(label{"restarts with an old disk", i, noSlot}, func(n *state) { m.lose(n, i, oldBoot) })
-	case OneEmpty, TwoEmpty:
+	case Empty, TooManyEmpty:
 		step(label{"restarts with an empty disk", i, noSlot}, func(n *state) { m.lose(n, i, emptyBoot) })
 	}
 	if a.hasList && a.boot == seatedBoot {
@@ -40,11 +40,11 @@ func (m Model) mayLoseADisk(s *state) bool {
 			bad++
 		}
 	}
-	return m.Disks != Whole && bad == 0 || m.Disks == TwoEmpty && bad == 1
+	return m.Disks != Whole && bad < m.tolerated() || m.Disks == TooManyEmpty && bad == m.tolerated()
 }
 
 // lose makes a member's disk bad. A phase that is under way will not count its answers from now
-// on. One bad disk that stays put does not need that rule, so those models do without it.
+// on. Bad disks that stay put do not need that rule, so those models do without it.
 func (m Model) lose(s *state, i int, next boot) {
 	a := &s.acceptors[i]
 	*a = acceptor{boot: next, answers: a.answers}

@@ -15,7 +15,7 @@ type attempt struct {
 }
 
 // stuck tries every majority with all the participants, every majority with the one participant
-// that a lookup can find from the id, and every F+2 members as a closing.
+// that a lookup can find from the id, and the whole group as a closing.
 func (m Model) stuck(s *state) string {
 	var attempts []attempt
 	for set := uint(1); set < 1<<m.Acceptors; set++ {
@@ -28,7 +28,7 @@ func (m Model) stuck(s *state) string {
 				}
 			}
 		}
-		if size == min(m.majority()+1, m.Acceptors) {
+		if size == m.Acceptors {
 			attempts = append(attempts, attempt{set, nil, neverCloses})
 		}
 	}
@@ -64,8 +64,8 @@ func (m Model) try(s state, at attempt) string {
 			m.hear(&s, p, a.accepted, a.named)
 		}
 	}
-	if known > 1 {
-		return "" // they count as one, so this is not a majority
+	if known > m.tolerated() {
+		return "" // only F of them count, so this is not a quorum
 	}
 	for report := range p {
 		if report != noSlot && (badDisks == 0 || s.value(report) == 0) {

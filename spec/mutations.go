@@ -24,6 +24,8 @@ const (
 	BallotOutlivesDisk
 	BallotOutlivesOldDisk
 	CloseWithSeated
+	WideLacksOne
+	OneBadDiskCounts
 	CloseWithoutBadDisk
 	NoStandIn
 	BadDiskNeverCounts

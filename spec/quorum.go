@@ -40,6 +40,12 @@ func (m Model) tally(s *state, p slot) tally {
 		t.Seated += min(t.Seated, 1)
 	case CountEveryBadDisk:
 		t.Unseated, t.Lost = t.Unseated+t.Lost, 0
+	case OneBadDiskCounts:
+		t.Lost = min(t.Lost, 1)
+	case WideLacksOne:
+		if t.Seated+t.Unseated+t.Lost == m.Acceptors-1 {
+			t.Unseated++
+		}
 	case BadDiskNeverCounts:
 		t.Lost = 0
 	}

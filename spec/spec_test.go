@@ -14,53 +14,54 @@ var (
 
 var models = []Model{
 	{Acceptors: 1, Ballots: "TC", Restarts: true},
-	{Acceptors: 3, Ballots: "T", Disks: OneOld, Restarts: true},
-	{Acceptors: 3, Ballots: "T", Disks: OneEmpty, Restarts: true},
-	{Acceptors: 3, Ballots: "C", Disks: OneOld, Restarts: true},
-	{Acceptors: 3, Ballots: "TT", Disks: OneOld},
-	{Acceptors: 3, Ballots: "TC", Disks: OneOld},
-	{Acceptors: 3, Ballots: "CT", Disks: OneOld},
-	{Acceptors: 3, Ballots: "CC", Disks: OneOld},
+	{Acceptors: 3, Ballots: "T", Disks: Old, Restarts: true},
+	{Acceptors: 3, Ballots: "T", Disks: Empty, Restarts: true},
+	{Acceptors: 3, Ballots: "C", Disks: Old, Restarts: true},
+	{Acceptors: 3, Ballots: "TT", Disks: Old},
+	{Acceptors: 3, Ballots: "TC", Disks: Old},
+	{Acceptors: 3, Ballots: "CT", Disks: Old},
+	{Acceptors: 3, Ballots: "CC", Disks: Old},
 	{Acceptors: 3, Ballots: "T", Disks: Twin},
 	{Acceptors: 3, Ballots: "C", Disks: Moving},
-	{Acceptors: 3, Ballots: "T", Disks: TwoEmpty},
-	{Acceptors: 3, Ballots: "C", Disks: TwoEmpty},
-	{Acceptors: 5, Ballots: "T", Disks: OneOld},
-	{Acceptors: 5, Ballots: "C", Disks: OneOld},
+	{Acceptors: 3, Ballots: "T", Disks: TooManyEmpty},
+	{Acceptors: 3, Ballots: "C", Disks: TooManyEmpty},
+	{Acceptors: 5, Ballots: "T", Disks: Old},
+	{Acceptors: 5, Ballots: "C", Disks: Old},
+	{Acceptors: 5, Ballots: "T", Disks: Empty},
 	{Acceptors: 5, Ballots: "T", Disks: Twin},
 }
 
 var largeModels = []Model{
-	{Acceptors: 3, Ballots: "TT", Disks: OneOld, Restarts: true},
-	{Acceptors: 3, Ballots: "TC", Disks: OneOld, Restarts: true},
-	{Acceptors: 3, Ballots: "CT", Disks: OneEmpty, Restarts: true},
+	{Acceptors: 3, Ballots: "TT", Disks: Old, Restarts: true},
+	{Acceptors: 3, Ballots: "TC", Disks: Old, Restarts: true},
+	{Acceptors: 3, Ballots: "CT", Disks: Empty, Restarts: true},
 	{Acceptors: 3, Ballots: "TT", Disks: Twin},
 	{Acceptors: 3, Ballots: "TC", Disks: Twin},
 	{Acceptors: 3, Ballots: "CT", Disks: Twin},
 	{Acceptors: 3, Ballots: "TC", Disks: Moving},
 	{Acceptors: 3, Ballots: "CT", Disks: Moving},
 	{Acceptors: 3, Ballots: "CC", Disks: Moving},
-	{Acceptors: 3, Ballots: "TT", Disks: TwoEmpty},
-	{Acceptors: 3, Ballots: "TC", Disks: TwoEmpty},
-	{Acceptors: 3, Ballots: "CT", Disks: TwoEmpty},
-	{Acceptors: 3, Ballots: "CC", Disks: TwoEmpty},
-	{Acceptors: 5, Ballots: "T", Disks: OneOld, Restarts: true},
-	{Acceptors: 5, Ballots: "TT", Disks: OneOld},
-	{Acceptors: 5, Ballots: "TC", Disks: OneOld},
-	{Acceptors: 5, Ballots: "CT", Disks: OneOld},
-	{Acceptors: 5, Ballots: "CC", Disks: OneOld},
+	{Acceptors: 3, Ballots: "TT", Disks: TooManyEmpty},
+	{Acceptors: 3, Ballots: "TC", Disks: TooManyEmpty},
+	{Acceptors: 3, Ballots: "CT", Disks: TooManyEmpty},
+	{Acceptors: 3, Ballots: "CC", Disks: TooManyEmpty},
+	{Acceptors: 5, Ballots: "T", Disks: Old, Restarts: true},
+	{Acceptors: 5, Ballots: "TT", Disks: Old},
+	{Acceptors: 5, Ballots: "TC", Disks: Old},
+	{Acceptors: 5, Ballots: "CT", Disks: Old},
+	{Acceptors: 5, Ballots: "CC", Disks: Old},
 	{Acceptors: 5, Ballots: "TT", Disks: Twin},
 	{Acceptors: 5, Ballots: "C", Disks: Moving},
-	{Acceptors: 5, Ballots: "T", Disks: TwoEmpty},
-	{Acceptors: 5, Ballots: "C", Disks: TwoEmpty},
+	{Acceptors: 5, Ballots: "T", Disks: TooManyEmpty},
+	{Acceptors: 5, Ballots: "C", Disks: TooManyEmpty},
 }
 
 var hugeModels = []Model{
-	{Acceptors: 3, Ballots: "TTT", Disks: OneOld},
-	{Acceptors: 3, Ballots: "TTC", Disks: OneOld},
-	{Acceptors: 3, Ballots: "TCT", Disks: OneOld},
-	{Acceptors: 3, Ballots: "CTT", Disks: OneOld},
-	{Acceptors: 3, Ballots: "CTC", Disks: OneOld},
+	{Acceptors: 3, Ballots: "TTT", Disks: Old},
+	{Acceptors: 3, Ballots: "TTC", Disks: Old},
+	{Acceptors: 3, Ballots: "TCT", Disks: Old},
+	{Acceptors: 3, Ballots: "CTT", Disks: Old},
+	{Acceptors: 3, Ballots: "CTC", Disks: Old},
 }
 
 func TestRulesAreSafeAndLive(t *testing.T) {
@@ -89,7 +90,7 @@ func TestRulesAreSafeAndLive(t *testing.T) {
 }
 
 func name(m Model) string {
-	disks := [...]string{"whole", "old", "empty", "twin", "moving", "two-empty"}[m.Disks]
+	disks := [...]string{"whole", "old", "empty", "twin", "moving", "too-many-empty"}[m.Disks]
 	if m.Restarts {
 		disks += "-restarts"
 	}

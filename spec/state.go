@@ -20,12 +20,12 @@ type Disks uint8
 
 // Where a disk may be lost, a closed epoch's list may be lost instead, without a restart.
 const (
-	Whole    Disks = iota
-	OneOld         // one goes back in time, as far and as often as it likes, and nobody can tell
-	OneEmpty       // the same, but it is known to be bad
-	Twin           // one member's seated boot carries on beside a replacement with an old disk
-	Moving         // like OneOld, but once the member has the epoch's list another may go bad
-	TwoEmpty       // two are known to be bad
+	Whole        Disks = iota
+	Old                // F go back in time, as far and as often as they like, and nobody can tell
+	Empty              // the same, but they are known to be bad
+	Twin               // F members' seated boots each carry on beside a replacement with an old disk
+	Moving             // like Old, but once such a member has the epoch's list another may go bad
+	TooManyEmpty       // F+1 are known to be bad
 )
 
 const (
@@ -177,7 +177,7 @@ const (
 	frozen      = "a majority and all the participants cannot decide"
 	wouldDiffer = "a fresh ballot would choose the outcome that was not told"
 	unanswered  = "a majority and the first participant cannot answer a lookup"
-	neverCloses = "F+2 members cannot close the epoch"
+	neverCloses = "the whole group cannot close the epoch"
 )
 
 // violation checks the guarantees P1 and P2.
@@ -210,5 +210,8 @@ func (m Model) copies(s *state) (n int) {
 	}
 	return n
 }
+
+// tolerated is F.
+func (m Model) tolerated() int { return m.Acceptors / 2 }
 
 func (m Model) majority() int { return m.Acceptors/2 + 1 }

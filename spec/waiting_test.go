@@ -58,7 +58,7 @@ func wantAllThreeHistories(t *testing.T, m Model, holding int) {
 func forEachSize(t *testing.T, test func(*testing.T, Model)) {
 	t.Parallel()
 	for _, size := range []int{3, 5} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) { test(t, Model{Acceptors: size, Ballots: "T", Disks: OneOld}) })
+		t.Run(fmt.Sprint(size), func(t *testing.T) { test(t, Model{Acceptors: size, Ballots: "T", Disks: Old}) })
 	}
 }
 

@@ -21,7 +21,8 @@ func rejoinCommand() *cobra.Command {
 
 The directory records that earlier votes were lost, so that their absence is never taken for
 "never voted". Once started, the acceptor takes part in new transactions and copies past
-outcomes from the others. Replace one disk at a time, and wait until "keelwright status"
+outcomes from the others. A group of three survives one lost disk at a time, and one of five
+survives two. Before you replace more, wait until "keelwright status"
 shows every acceptor serving, and no missing lists.`,
 		Example: `  keelwright rejoin --profile acceptor-1/acceptor.toml
   keelwright serve --profile acceptor-1/acceptor.toml`,

@@ -14,7 +14,6 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/quorum"
 )
 
 // ErrRefused means that a change was not begun, for the reason that follows it.
@@ -100,6 +99,3 @@ func (s survey) anyServing() (*admin.Status, error) {
 	}
 	return nil, refuse("no acceptor is serving, and only a running cluster can be changed; see `keelwright status`")
 }
-
-// wide is how many of the heir's members must have what a group hands over.
-func (o *Operator) wide() int { return quorum.WideSize(o.Client.GroupSize()) }

@@ -26,8 +26,8 @@ func (o *Operator) planReplacement(s survey, with cluster.Acceptor) (cluster.Acc
 		return with, refuse("acceptor %d is running at %s; stop it first", with.ID, old.Address)
 	case s.serving(g.ID) < o.Client.Majority():
 		return with, refuse("group %d has %d other acceptors serving and needs %d, or acceptor %d's disk may hold the only copy of a decision; bring one of its machines back", g.ID, s.serving(g.ID), o.Client.Majority(), with.ID)
-	case admin.Count(s.Acceptors, g.ID, catchingUp) > 0:
-		return with, refuse("another acceptor of group %d is still copying what it lost, and a group can outvote only one lost disk at a time", g.ID)
+	case admin.Count(s.Acceptors, g.ID, catchingUp) >= o.Client.GroupSize()/2:
+		return with, refuse("another acceptor of group %d is still copying what it lost, and a group of %d can outvote only %d of its disks at a time", g.ID, o.Client.GroupSize(), o.Client.GroupSize()/2)
 	}
 	if with.Zone == "" {
 		with.Zone = old.Zone
@@ -57,6 +57,8 @@ func (o *Operator) replace(ctx context.Context, with cluster.Acceptor) error {
 			g.Hosts = slices.Clone(g.Hosts)
 			g.Hosts[with.Member()] = with.Host()
 			o.Client.Amend(ctx, g)
+		case st.MissingLists > 0 && s.serving(g.ID) < o.Client.GroupSize():
+			o.say("copying", "acceptor %d is serving, but can catch up only once all of group %d is; start or replace the others", with.ID, g.ID)
 		case st.MissingLists > 0:
 			o.say("copying", "%d lists of outcomes to copy from the rest of group %d", st.MissingLists, g.ID)
 		case !before:

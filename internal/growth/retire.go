@@ -37,8 +37,8 @@ func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 			o.say("closing", "%d epochs to close, once the ids already minted have had their time to be submitted", epochs)
 		case inDoubt > 0:
 			o.say("closing", "%d transactions are in doubt since a majority of the disks were lost; see `keelwright pending` and `keelwright force --help`", inDoubt)
-		case s.serving(heir) < o.wide():
-			o.say("handing over", "waiting for %d of group %d's acceptors, and %d are serving", o.wide(), heir, s.serving(heir))
+		case s.serving(heir) < o.Client.GroupSize():
+			o.say("handing over", "waiting for %d of group %d's acceptors, and %d are serving", o.Client.GroupSize(), heir, s.serving(heir))
 		case lists > 0:
 			o.say("handing over", "%d lists of outcomes to copy to group %d", lists, heir)
 		default:
@@ -68,11 +68,11 @@ func (o *Operator) planRetirement(s survey, id protocol.GroupID) (protocol.Group
 		if heir.ID <= id || heir.Stage != protocol.Active {
 			continue
 		}
-		if s.serving(heir.ID) >= o.wide() {
+		if s.serving(heir.ID) >= o.Client.GroupSize() {
 			g.Stage, g.Heir = protocol.Retiring, max(g.Heir, heir.ID)
 			return g, nil
 		}
-		reason = refuse("group %d would be the heir, but has %d acceptors serving and needs %d to keep outcomes safe from a bad disk; repair or replace the others first", heir.ID, s.serving(heir.ID), o.wide())
+		reason = refuse("group %d would be the heir, but has %d acceptors serving and needs %d to keep outcomes safe from a bad disk; repair or replace the others first", heir.ID, s.serving(heir.ID), o.Client.GroupSize())
 	}
 	if g.Stage == protocol.Retiring {
 		return g, nil

@@ -44,8 +44,8 @@ func (a *Acceptor) sendPiece(to Member) {
 	a.send(to, piece)
 }
 
-// onCatalog takes in a member's series. A new disk is informed once it has had them from F+1 others,
-// of whom F were informed themselves. It then knows of every series in which F+2 members have
+// onCatalog takes in a member's series. A new disk is informed once it has had them from all the others,
+// of whom F were informed themselves. It then knows of every series in which a wide quorum has
 // decided anything, so it can have forgotten nothing that matters of any other.
 func (a *Acceptor) onCatalog(from Member, m Catalog) {
 	for _, s := range m.Series {
@@ -58,7 +58,7 @@ func (a *Acceptor) onCatalog(from Member, m Catalog) {
 	if d.catalogs.add(from); m.Informed {
 		d.informedCatalogs.add(from)
 	}
-	if !a.own().Informed && d.catalogs.count()+1 >= a.wide() && d.informedCatalogs.count() >= a.cfg.Size/2 {
+	if !a.own().Informed && d.catalogs.count()+1 >= a.cfg.Size && d.informedCatalogs.count() >= a.cfg.Size/2 {
 		a.own().Informed = true
 		a.log(a.diskRecord())
 		a.restate()
@@ -68,5 +68,5 @@ func (a *Acceptor) onCatalog(from Member, m Catalog) {
 // joined reports whether we have heard from enough members to know which lists we lack.
 func (a *Acceptor) joined() bool {
 	heard := a.disk.catalogs.count() + 1
-	return heard >= a.wide() || a.own().Informed && heard > a.cfg.Size/2
+	return heard >= a.cfg.Size || a.own().Informed && heard > a.cfg.Size/2
 }

@@ -10,7 +10,7 @@ import (
 // for what it is. An old disk may look whole, and the group survives one without spotting it; see
 // package quorum. It also catches up in the same way after every restart. But peers remember how far
 // each other's logs reached, and so often do spot an old disk. That warns the operator, and makes
-// transactions wait rather than guess if a second disk is bad too.
+// transactions wait rather than guess if too many disks are bad.
 
 // A Position says that a boot's log was durable up to an index.
 type Position struct {
@@ -94,7 +94,7 @@ const madeGood = math.MaxUint64
 // if no majority ever saved it. With that peer lost in it too, it could never be closed.
 func (a *Acceptor) claimLostBoots() bool {
 	self, own := a.cfg.Self, a.own()
-	if !own.Informed || a.disk.catalogs.count()+1 < a.wide() {
+	if !own.Informed || a.disk.catalogs.count()+1 < a.cfg.Size {
 		return false
 	}
 	if slices.ContainsFunc(a.live, func(s *series) bool { return a.lost(self, s) && s.has().nextGap(0) < s.Reach && !a.inherited(s.ID) }) {

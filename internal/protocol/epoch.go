@@ -76,7 +76,7 @@ func (a *Acceptor) openEpoch(name Epoch) *epoch {
 		return nil
 	}
 	// If we closed it and have lost the list, we take part again with nothing to report. The others
-	// may need our answer to learn the list, and a quorum allows for one disk that has forgotten.
+	// may need our answer to learn the list, and a quorum allows for disks that have forgotten.
 	return a.newEpoch(s, name)
 }
 

@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"time"
-
-	"github.com/keelwright/keelwright/internal/quorum"
-)
+import "time"
 
 // A retiring group opens no more epochs, and closes those that it has in the ordinary way. What
 // is left are facts: lists, floors, and how far each service has settled. Those it copies to its
@@ -12,10 +8,10 @@ import (
 //
 //	member --Bequest--> each of the heir's members, which fetch the lists that they lack
 //	member <--Receipt-- what one of them has on disk, given only while its own group is active
-//	member --Handed---> its own group: all that I know of is closed, and F+2 of the heir have it
+//	member --Handed---> its own group: all that I know of is closed, and all of the heir have it
 //
-// Handed from F+2 members retires the group, and nothing is lost. An id exists only in an epoch that
-// a majority saved before they were retiring, so two of those members knew of it, and one still does.
+// Handed from every member retires the group, and nothing is lost. An id exists only in an epoch that
+// a majority saved before they were retiring, and at least one of those members still knows of it.
 // By the same argument, an heir that later retires hands on whatever it gave receipts for.
 
 type (
@@ -63,9 +59,6 @@ const (
 
 func (a *Acceptor) inherited(s SeriesID) bool { return s.Group() != a.cfg.Group }
 
-// wide is how many members make a quorum that outvotes a bad disk.
-func (a *Acceptor) wide() int { return quorum.WideSize(a.cfg.Size) }
-
 // handOver is a retiring member's chore.
 func (a *Acceptor) handOver() {
 	if a.stage != Retiring || a.now < a.offerDue {
@@ -97,8 +90,8 @@ func (a *Acceptor) handOver() {
 	}
 }
 
-// unreceipted counts the lists of a series that the heir has yet to save. It is 0 only once F+2
-// of its members have them all.
+// unreceipted counts the lists of a series that the heir has yet to save. It is 0 only once each
+// of its members has them all.
 func (a *Acceptor) unreceipted(s *series) int {
 	fewest, complete := s.has().count(), 0
 	for _, theirs := range a.receipts[s.ID] {
@@ -108,7 +101,7 @@ func (a *Acceptor) unreceipted(s *series) int {
 			fewest = min(fewest, n)
 		}
 	}
-	if complete >= a.wide() {
+	if complete >= a.cfg.Size {
 		return 0
 	}
 	return fewest
@@ -134,7 +127,7 @@ func (a *Acceptor) onReceipt(from Identity, m Receipt) {
 	*theirs = theirs.plus(m.Has)
 }
 
-// onHanded retires the group on the word of F+2 members. Unlike a ballot it never makes do with a
+// onHanded retires the group on the word of every member. Unlike a ballot it never makes do with a
 // bare majority, in which an old disk may be the only one that knew of a series. No lock waits for
 // a retirement, but one in a series that was left behind would be held for ever.
 func (a *Acceptor) onHanded(from Member, m Handed) {
@@ -142,7 +135,7 @@ func (a *Acceptor) onHanded(from Member, m Handed) {
 		return
 	}
 	a.handed.add(from)
-	if a.handed.count() >= a.wide() {
+	if a.handed.count() >= a.cfg.Size {
 		own, _ := a.layout.Group(a.cfg.Group)
 		own.Stage, own.Heir = Retired, a.heir
 		a.onLayout(Layout{[]Group{own}})

@@ -7,7 +7,7 @@ import (
 	"github.com/keelwright/keelwright/internal/quorum"
 )
 
-// When fewer than F+2 acceptors can talk, a transaction's participants stand in for one that is
+// When not all acceptors can talk, a transaction's participants stand in for those that are
 // away. Each then acts as an acceptor for that one transaction, with a register in its own store.
 // This is the coordinator's side of that; register.go is the participant's.
 
@@ -54,7 +54,7 @@ func (c *coordination) standIns() []string {
 	return c.services
 }
 
-// hasStandIn reports whether a ballot could finish without F+2 acceptors, for all that we know.
+// hasStandIn reports whether a ballot could finish without a wide quorum, for all that we know.
 func (a *Acceptor) hasStandIn(c *coordination) bool {
 	return len(c.services) > 0 || c.first != "" && a.services[c.first].routeUnderWay(a.now, c.id) != nil
 }
@@ -180,7 +180,7 @@ func (c *coordination) participants(value Outcome) quorum.Participants {
 	case c.proposal.Ballot.IsZero() && value == Aborted, c.proves(value):
 		return quorum.All // only a veto puts an abort in ballot 0
 	case c.forgotten && (c.phase == promising || c.forgottenFirst):
-		// The list took F+2 acceptors, so one of any majority that answers afterwards speaks for it.
+		// The list took every acceptor, so one of any majority that answers afterwards speaks for it.
 		return quorum.All
 	case c.reported == 0:
 		return quorum.None

@@ -22,7 +22,7 @@ type Stats struct {
 	Adopted   uint64 // phase 1 found a value
 	MetSeal   uint64 // transactions overtaken by a closing
 
-	AwaitedWide uint64 // waits for F+2 acceptors, by a lookup that knows no participant
+	AwaitedWide uint64 // waits for all acceptors, by a lookup that knows no participant
 
 	// Phases of higher ballots, by the kind of quorum that ended them; see package quorum.
 	WideQuorums, SeatedQuorums, BareQuorums uint64

@@ -118,8 +118,8 @@ func (a *Acceptor) notBegun(name Epoch) bool {
 
 // mayAdopt reports whether we will believe an account that an epoch exists.
 //
-// A majority saved any epoch that does. So if F+2 members have told us what they know, and at most
-// one of them has ever been given a new disk, we would have heard of it or are about to.
+// A majority saved any epoch that does. So if all members have told us what they know, and at most
+// F of them have ever been given a new disk, we would have heard of it or are about to.
 func (a *Acceptor) mayAdopt(acct *account, name Epoch) bool {
 	founders, others := 0, 0
 	for i := range Member(a.cfg.Size) {
@@ -128,10 +128,10 @@ func (a *Acceptor) mayAdopt(acct *account, name Epoch) bool {
 		case a.group[i].holds(0):
 			founders++
 		default:
-			others = min(1, a.cfg.Size/2)
+			others = min(others+1, a.cfg.Size/2)
 		}
 	}
-	if founders+others >= a.wide() && a.cfg.Size > 1 {
+	if founders+others >= a.cfg.Size && a.cfg.Size > 1 {
 		return false
 	}
 	weight := 0

@@ -15,8 +15,8 @@ type tally struct {
 	seated members // answered from the very boot that the series names
 	lost   members // answered from a boot that is known to have lost writes
 
-	// The rule allows for one bad disk at a time, but a phase can outlast that: an early answer may be
-	// from a disk that has since gone bad and been repaired, and a later one from a second bad disk.
+	// The rule allows for F bad disks at a time, but a phase can outlast that: an early answer may be
+	// from a disk that has since gone bad and been repaired, and a later one from a further bad disk.
 	// So the answer of a boot that we first heard of during the phase is late, and does not count.
 	late       members
 	bootsKnown uint64 // [Acceptor.bootsKnown] when the phase began

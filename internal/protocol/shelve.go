@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// An epoch cannot close while fewer than F+2 acceptors can talk, and one of three may be away for
+// An epoch cannot close unless all acceptors can talk, and one of them may be away for
 // hours. So an epoch that is overdue is shelved: its state moves from memory and the log to the
 // archive, and comes back when somebody asks. No other party can tell the difference.
 

@@ -1,22 +1,22 @@
 // Package quorum says when enough parties have answered one phase of a Paxos ballot.
 //
 // Paxos is safe if any two quorums share a party that remembers what it said. A group has 2F+1
-// acceptors, and one of their disks may be empty, damaged or silently old, so two plain majorities
-// are not enough: the one member that they share may be the one that forgot. Three kinds of
+// acceptors, and F of their disks may be empty, damaged or silently old, so two plain majorities
+// are not enough: the members that they share may be the ones that forgot. Three kinds of
 // quorum are:
 //
-//	wide     F+2 acceptors
+//	wide     all 2F+1 acceptors
 //	seated   F+1 acceptors that have not restarted since the series opened, and one participant
 //	bare     any F+1 acceptors, and all of the transaction's participants
 //
 // Each pair meets in a party that remembers:
 //
 //	         wide            seated                  bare
-//	wide     two acceptors   two acceptors           two acceptors
+//	wide     every acceptor  F+1 acceptors           F+1 acceptors
 //	seated                   a running acceptor      a participant
 //	bare                                             every participant
 //
-// Of two acceptors only one can have a bad disk, a running process forgets nothing, and the
+// Of F+1 acceptors at least one has a sound disk, a running process forgets nothing, and the
 // guarantees already rely on the participants' disks.
 //
 // Ballot 0 needs no participant's answer, so a healthy commit costs nothing extra. Its commit is
@@ -52,19 +52,16 @@ type Answers struct {
 	Participants Participants
 }
 
-// acceptors counts all the lost ones as one, so that a second known loss makes a transaction wait
-// and never makes it guess. A group of one has nobody to outvote its disk.
-func (a Answers) acceptors() int { return a.Seated + a.Unseated + min(a.Lost, 1, a.Size/2) }
+// acceptors counts at most F of the lost ones, so that one more known loss makes a transaction wait
+// and never makes it guess.
+func (a Answers) acceptors() int { return a.Seated + a.Unseated + min(a.Lost, a.Size/2) }
 
 // Majority reports whether F+1 acceptors have answered, which is not yet a quorum.
 func (a Answers) Majority() bool { return a.acceptors() > a.Size/2 }
 
 // Wide reports whether the acceptors are a quorum without any participant. Closing an epoch needs
 // this, since it decides transactions whose participants nobody knows.
-func (a Answers) Wide() bool { return !a.UnknownSeries && a.acceptors() >= WideSize(a.Size) }
-
-// WideSize is how many acceptors of a group make a wide quorum: F+2, or all of a group of one.
-func WideSize(size int) int { return min(size/2+2, size) }
+func (a Answers) Wide() bool { return !a.UnknownSeries && a.acceptors() >= a.Size }
 
 // InBallotZero reports whether the answers are a quorum in ballot 0.
 func (a Answers) InBallotZero() bool { return a.Wide() || a.seated() || a.bare() }

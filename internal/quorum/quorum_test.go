@@ -19,10 +19,10 @@ func answers(members string, p quorum.Participants) quorum.Answers {
 func TestHowManyParticipantsAQuorumNeeds(t *testing.T) {
 	const never = quorum.All + 1
 	for needed, groups := range map[quorum.Participants][]string{
-		quorum.None: {"s", "u", "sss", "uuu", "sul", "ssuu-", "ssul-", "ssull"},
-		quorum.Some: {"ss-", "sss--"},
-		quorum.All:  {"su-", "uu-", "sl-", "sll", "ssu--", "ssll-", "sslll"},
-		never:       {"l", "s--", "ll-", "lll", "ss---", "sllll"},
+		quorum.None: {"s", "u", "sss", "uuu", "sul", "uuuuu", "ssuul", "ssull"},
+		quorum.Some: {"ss-", "sss--", "sssu-"},
+		quorum.All:  {"su-", "uu-", "sl-", "sll", "ssu--", "ssuu-", "ssul-", "ssll-", "sll--", "sslll", "sllll"},
+		never:       {"l", "s--", "ll-", "lll", "ss---", "lll--", "lllll"},
 	} {
 		for _, members := range groups {
 			for p := quorum.None; p <= quorum.All; p++ {

@@ -116,7 +116,7 @@ func Format(fs vfs.FS, p *cluster.Profile) error {
 }
 
 // Rejoin prepares the data directory of a member that has lost its disk. The member then copies
-// what it needs from the others, and until then it is the group's one bad disk.
+// what it needs from the others, and until then it counts as one of the group's bad disks.
 func Rejoin(fs vfs.FS, p *cluster.Profile) error {
 	d, err := lockDirectory(fs, p, true)
 	if err != nil {

@@ -9,8 +9,11 @@ var recoveryBugs = []bug{
 	{"blank-acceptor-votes", "An acceptor that lost its disk counts like any other.", []edit{
 		{protocol, "case s.Seats != nil && m.Boot == s.Seats[from]:", "case s.Seats != nil && (m.Boot == s.Seats[from] || a.lost(from, s)):"},
 	}},
+	{"four-of-five-go-wide", "F+2 acceptors make a quorum without any participant, so five survive only one bad disk.", []edit{
+		{quorum, "a.acceptors() >= a.Size }", "a.acceptors() >= min(a.Size/2+2, a.Size) }"},
+	}},
 	{"lost-disks-count-apart", "Two disks that are known to be lost count as two.", []edit{
-		{quorum, "min(a.Lost, 1, a.Size/2)", "a.Lost"},
+		{quorum, "min(a.Lost, a.Size/2)", "a.Lost"},
 	}},
 	{"lost-disk-never-counts", "A lost disk does not count even with every participant.", []edit{
 		{quorum, "return a.Majority() && a.Participants == All", "return a.Seated+a.Unseated > a.Size/2 && a.Participants == All"},
@@ -40,14 +43,14 @@ var recoveryBugs = []bug{
 		{protocol, "(i == a.cfg.Self || s.gossipedBy[i] == a.group[i].Boot)", "true"},
 	}},
 
-	{"unknown-series-goes-wide", "F+2 acceptors make a quorum in a series that none of them knows.", []edit{
+	{"unknown-series-goes-wide", "The acceptors alone make a quorum in a series that none of them knows.", []edit{
 		{protocol, "UnknownSeries: s.Seats == nil", "UnknownSeries: false"},
 	}},
 	{"informed-by-a-majority", "A new disk takes one peer's catalog for all that it has lost.", []edit{
-		{protocol, "d.catalogs.count()+1 >= a.wide()", "d.catalogs.count()+1 > a.cfg.Size/2"},
+		{protocol, "d.catalogs.count()+1 >= a.cfg.Size", "d.catalogs.count()+1 > a.cfg.Size/2"},
 	}},
 	{"joined-by-a-majority", "The status does the same.", []edit{
-		{protocol, "heard >= a.wide() ||", "heard > a.cfg.Size/2 ||"},
+		{protocol, "heard >= a.cfg.Size ||", "heard > a.cfg.Size/2 ||"},
 	}},
 	{"own-ballot-not-promised", "An acceptor that is ignoring requests can use one of its ballots twice.", []edit{
 		{protocol, "a.write(Phase1a{c.id, c.highest})", ""},

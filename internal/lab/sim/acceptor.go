@@ -52,7 +52,7 @@ func (w *world) addGroup() {
 		a.snapshots = []disk{a.disk.clone()}
 		g.members = append(g.members, a)
 	}
-	g.victim = pick(w.dice, g.members...)
+	w.chooseVictims(g, pick(w.dice, g.members...))
 	w.groups, w.acceptors = append(w.groups, g), append(w.acceptors, g.members...)
 }
 

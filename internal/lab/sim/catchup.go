@@ -32,7 +32,7 @@ func (g *group) survey() (away, behind string) {
 			return a.name + " has a stalled disk, or has not heard from every peer", ""
 		}
 		if st.LostEpochs > 0 && !a.w.manyWipes {
-			a.w.violate("one bad disk loses nothing", "%s has given up on %d epochs", a.name, st.LostEpochs)
+			a.w.violate("F bad disks lose nothing", "%s has given up on %d epochs", a.name, st.LostEpochs)
 		}
 		if st.MissingLists > 0 || st.EpochsBeforeRestart > 0 {
 			behind = fmt.Sprintf("%s misses %d lists, and has %d epochs open from before a restart", a.name, st.MissingLists, st.EpochsBeforeRestart)
@@ -47,7 +47,7 @@ func (w *world) watchCatchingUp() {
 	}
 	w.after(statusInterval, w.watchCatchingUp)
 	for _, g := range w.groups {
-		if !g.victim.bad {
+		if !g.hasBadDisk() {
 			continue
 		}
 		if away, behind := g.survey(); away != "" {
@@ -60,8 +60,10 @@ func (w *world) watchCatchingUp() {
 
 func (w *world) moveBadDisk(g *group) {
 	first := g.victim
-	first.bad = false
-	g.victim = pick(w.dice, slices.DeleteFunc(slices.Clone(g.members), func(a *acceptor) bool { return a == first })...)
+	for _, a := range g.members {
+		a.bad = false
+	}
+	w.chooseVictims(g, pick(w.dice, slices.DeleteFunc(slices.Clone(g.members), func(a *acceptor) bool { return a == first })...))
 	w.logf("%s has caught up, and %s is next", first.name, g.victim.name)
 	w.count(badDisksMoved)
 	// Two machines that play one member are a bad disk, so the old one has to be gone by now.
@@ -75,7 +77,7 @@ func (w *world) moveBadDisk(g *group) {
 func (w *world) demandCatchingUp() {
 	deadline := w.now + catchUpTime
 	for _, g := range w.groups {
-		for g.victim.bad && g.heir == nil {
+		for g.hasBadDisk() && g.heir == nil {
 			if w.runFor(statusInterval); w.now > deadline {
 				away, behind := g.survey()
 				w.violate("a bad disk catches up", "%s has not: %s", g.victim.name, away+behind)

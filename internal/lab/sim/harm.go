@@ -7,9 +7,9 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// The promises hold with one bad disk at a time in a group. So one member is the victim, and its
-// disk may be wiped, damaged or rolled back any number of times, until it has caught up and
-// another takes its turn (catchup.go). With more bad disks the design promises only not to guess,
+// The promises hold with F bad disks at a time in a group. So F members are the victims, and their
+// disks may be wiped, damaged or rolled back any number of times, until they have caught up and
+// others take their turn (catchup.go). With more bad disks the design promises only not to guess,
 // and only if they are known to be bad: that is plan.manyWipes.
 
 // A disk is all that an acceptor keeps from one boot to the next.
@@ -21,10 +21,27 @@ type disk struct {
 
 func (d disk) clone() disk { return disk{d.fs.clone(), d.archive.clone(), slices.Clip(d.records)} }
 
+func (w *world) chooseVictims(g *group, first *acceptor) {
+	g.victim, g.fellowVictims = first, nil
+	for len(g.fellowVictims) < w.size/2-1 {
+		if a := pick(w.dice, g.members...); !a.isVictim() {
+			g.fellowVictims = append(g.fellowVictims, a)
+		}
+	}
+}
+
+func (a *acceptor) isVictim() bool {
+	return a == a.group.victim || slices.Contains(a.group.fellowVictims, a)
+}
+
+func (g *group) hasBadDisk() bool {
+	return slices.ContainsFunc(g.members, func(a *acceptor) bool { return a.bad })
+}
+
 func (w *world) takeSnapshots() {
 	w.after(w.between(50*ms, 4*time.Second), w.takeSnapshots)
 	for _, a := range w.acceptors {
-		if w.chaos && (a == a.group.victim || w.chance(0.2)) {
+		if w.chaos && (a.isVictim() || w.chance(0.2)) {
 			a.snapshots = append(a.snapshots, a.disk.clone())
 		}
 	}
@@ -40,15 +57,21 @@ func (w *world) badDisk() fault {
 }
 
 // suffer kills an acceptor and harms its disk, unless its turn has passed since the fault was drawn.
+// The other victims often lose their disks at the same moment.
 func (a *acceptor) suffer(harm func(*acceptor)) fault {
 	return fault{name: "bad disk", processes: []*process{a.process}, kill: true, then: func() {
-		if a.spared || a != a.group.victim {
+		if a.spared || !a.isVictim() {
 			return
 		}
 		if a.markBad(); a.w.manyWipes {
 			a.wipe()
 		} else {
 			harm(a)
+		}
+		for _, fellow := range a.group.fellowVictims {
+			if w := a.w; a == a.group.victim && fellow != a && w.chance(0.5) {
+				w.inflict(fellow.suffer(pick(w.dice, (*acceptor).wipe, (*acceptor).damage, (*acceptor).rollBack, (*acceptor).rollBack)), w.between(ms, time.Second))
+			}
 		}
 	}}
 }

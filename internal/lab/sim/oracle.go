@@ -13,7 +13,7 @@ import (
 // The oracle knows what is saved without asking any acceptor. It reads each batch of a log at
 // the moment that the file system makes it durable. Nobody may be told a value until F+1 disks
 // have held it in one ballot. And a value is saved, never to change, once somebody has been told
-// it or it is on enough disks to outvote a bad one, whether or not any acceptor has noticed.
+// it or it is on enough disks to outvote the bad ones, whether or not any acceptor has noticed.
 type oracle struct {
 	transactions []*transaction
 	byID         map[protocol.ID]*transaction
@@ -58,7 +58,7 @@ type acceptance[T any] struct {
 	disks    uint16
 	sound    uint16 // those that had lost nothing since the series opened
 	tellable bool   // F+1 disks have held it
-	wide     bool   // F+2 have
+	wide     bool   // all have
 }
 
 // add reports whether the value is now saved, whether or not anybody has noticed. In a higher ballot
@@ -73,7 +73,7 @@ func (x *acceptance[T]) add(a *acceptor, s protocol.SeriesID, b protocol.Ballot)
 		x.sound |= 1 << a.member
 	}
 	disks, sound := bits.OnesCount16(x.disks), bits.OnesCount16(x.sound)
-	x.tellable, x.wide = disks >= majority, disks > majority
+	x.tellable, x.wide = disks >= majority, disks == w.size
 	return b.IsZero() && sound >= majority || x.wide && (!w.manyWipes || sound >= majority)
 }
 
@@ -213,7 +213,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 			ok = ok || x.wide && slices.Equal(x.value, r.List.Committed)
 		}
 		if !ok {
-			w.violate("P2", "%s closed epoch %v with a list that F+2 disks never held", a.name, r.Epoch)
+			w.violate("P2", "%s closed epoch %v with a list that some disk never held", a.name, r.Epoch)
 		}
 		w.saveList(c, r.List.Committed)
 	}

@@ -10,8 +10,8 @@ import (
 
 // P4 is timed from the start of a run to its end, for every lock and every call. The clock runs
 // while a majority of the acceptors can talk to each other, to the transaction's participants and
-// to whoever waits. The one bad disk counts towards that majority like any other. The clock also
-// runs while F+2 acceptors can talk to whoever waits, even if the other participants are away.
+// to whoever waits. Up to F bad disks count towards that majority like any others. The clock also
+// runs while all the acceptors can talk to whoever waits, even if the other participants are away.
 
 const (
 	// settleTime is P4's.
@@ -127,10 +127,7 @@ type waitKey struct {
 func (x wait) key() waitKey { return waitKey{x.t, x.waiters[0], x.since} }
 
 func (w *world) owedBy(g *group, x wait) time.Duration {
-	earliest := protocol.Never
-	for _, members := range g.subsets(g.majority() + 1) {
-		earliest = min(earliest, w.gatheredSince(members, x))
-	}
+	earliest := w.gatheredSince(g.members, x)
 	for _, members := range g.subsets(g.majority()) {
 		since := w.gatheredSince(members, x)
 		for _, op := range x.t.Ops {
@@ -160,20 +157,20 @@ func (w *world) gatheredSince(members []*acceptor, x wait) time.Duration {
 			heardOf = min(heardOf, a.reaches[series][i].at)
 		}
 	}
-	// The promises are for one bad disk at a time. Of several, we excuse only those that were wiped
+	// The promises are for F bad disks at a time. Of more, we excuse only those that were wiped
 	// since the series opened, unless none of the members knows when that was.
 	switch {
-	case !w.manyWipes || wiped <= 1:
+	case !w.manyWipes || wiped <= w.size/2:
 		return since
-	case wipedSince <= 1:
+	case wipedSince <= w.size/2:
 		return max(since, heardOf)
 	}
 	return protocol.Never
 }
 
 // knownSince exempts one kind of wait although everybody can talk. It is for a lookup by id alone, put to a bare majority
-// that includes the bad disk, of a transaction that no participant holds. That waits for one more
-// acceptor if the bad disk was the majority's only record of the epoch, or of a commit that the
+// that includes a bad disk, of a transaction that no participant holds. That waits for more
+// acceptors if the bad disks were the majority's only record of the epoch, or of a commit that the
 // first participant has applied.
 func (w *world) knownSince(t *transaction, members []*acceptor) time.Duration {
 	if !slices.ContainsFunc(members, func(a *acceptor) bool { return a.bad }) {

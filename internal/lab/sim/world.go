@@ -53,8 +53,9 @@ type group struct {
 	switchedOffAt time.Duration
 	owedAtTheEnd  map[waitKey]time.Duration // since when it had owed each wait an outcome, at that moment
 
-	victim  *acceptor     // the member whose disk may be harmed
-	apartAt time.Duration // when its status last showed a member away
+	victim        *acceptor     // the member whose disk the faults aim at
+	fellowVictims []*acceptor   // the F-1 others whose disks may be harmed too
+	apartAt       time.Duration // when its status last showed a member away
 
 	onListAccepted func(*acceptor, protocol.Close2a) // a fault that lies in wait, if any
 }

@@ -71,7 +71,7 @@ func TestAServiceRecoversAllThatItHoldsWhileAnotherFloods(t *testing.T) {
 	yard, sessions := g.store("yard", 0)
 	vessel, _ := g.store("vessel", 0)
 	rogue, curious := g.service(0, "rogue", "rogue"), g.client(0, "rogue")
-	for range 30_000 { // each waits for good: for F+2 acceptors, or for a service that is not there
+	for range 30_000 { // each waits for good: for all acceptors, or for a service that is not there
 		rogue.say(g.askAbout(e, "rogue", "s9"))
 		curious.say(protocol.Ask{ID: g.invent(e)})
 	}
