@@ -21,8 +21,8 @@ func replaceCommand() *cobra.Command {
 		Long: `Replace the machine of an acceptor that does not answer. FOLDER is the one that init made.
 
 It makes a folder for the new machine, tells the cluster the new address, and waits until the
-machine has been started and has copied past outcomes from its group. If the old machine comes
-back, it is turned away and stops. If this is interrupted, run it again.`,
+machine has been started and has copied past outcomes from its group. The old machine's key is
+revoked, and if it comes back, it is turned away and stops. If this is interrupted, run it again.`,
 		Example: `  keelwright replace prod --acceptor 1 --with 10.0.0.9:7400`,
 		Args:    oneArgument("the cluster's folder"),
 		RunE: flags.withProvisioner(func(ctx context.Context, p *growth.Provisioner) error {

@@ -37,7 +37,11 @@ func NewKeyring(p *Profile, clock func() time.Time) *Keyring {
 }
 
 // TLS is like [Profile.TLS], but every handshake uses the latest credential and list.
-func (k *Keyring) TLS() *tls.Config {
+func (k *Keyring) TLS() *tls.Config { return k.AcceptorTLS(func(Identity) bool { return false }) }
+
+// AcceptorTLS is like [Keyring.TLS], but a machine that has been replaced may finish its handshake
+// although its key is revoked. A refusal could not tell it to stop, and the listener must do no more.
+func (k *Keyring) AcceptorTLS(replaced func(Identity) bool) *tls.Config {
 	// crypto/tls takes only a fixed set of CAs, so VerifyConnection does all of the verifying.
 	listening := &tls.Config{
 		MinVersion:             tls.VersionTLS13,
@@ -46,6 +50,11 @@ func (k *Keyring) TLS() *tls.Config {
 		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &k.latest().credential, nil },
 		VerifyConnection: func(s tls.ConnectionState) error {
 			_, err := k.Verify(s.PeerCertificates[0], "")
+			if errors.Is(err, ErrRevoked) {
+				if id, _ := IdentityOf(s.PeerCertificates[0]); replaced(id) {
+					return nil
+				}
+			}
 			return err
 		},
 	}

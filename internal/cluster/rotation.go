@@ -69,6 +69,17 @@ func (a *Authority) Revoke(keys ...KeyID) error {
 	return a.sign(a.trust.CAs, append(keys, a.trust.Revoked...), a.known())
 }
 
+// RevokeAcceptor revokes every key that has been issued to an acceptor so far.
+func (a *Authority) RevokeAcceptor(id uint16) error {
+	var keys []KeyID
+	for _, issue := range a.Issued {
+		if issue.Holder == RoleAcceptor.String()+"/"+AcceptorName(id) {
+			keys = append(keys, issue.Key)
+		}
+	}
+	return a.Revoke(keys...)
+}
+
 func (a *Authority) sign(cas []*x509.Certificate, revoked []KeyID, signer *CA) error {
 	t, err := a.trust.next(cas, revoked, signer.key)
 	if err == nil {

@@ -109,7 +109,13 @@ func (p *Provisioner) equip(ctx context.Context, with cluster.Acceptor) (cluster
 	if with, err = p.operator.planReplacement(s, with); err != nil {
 		return with, err
 	}
-	return with, p.folder.Replace(ctx, s.Layout, with, settings)
+	var trustLists [][]byte
+	for _, answer := range p.operator.Client.Trust(ctx, nil) {
+		if answer.View != nil {
+			trustLists = append(trustLists, answer.View.Signed)
+		}
+	}
+	return with, p.folder.Replace(ctx, s.Layout, trustLists, with, settings)
 }
 
 // announce tells the operator what to do with a group's new machines.

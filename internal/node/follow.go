@@ -15,6 +15,7 @@ type layouts interface{ Layout() protocol.Layout }
 
 // choosy is a machine that dials only some acceptors, as an acceptor does.
 type choosy interface {
+	ID() protocol.AcceptorID
 	Dials(protocol.AcceptorID) bool
 }
 
@@ -24,6 +25,7 @@ type following struct {
 	dial   Dialer
 	layout protocol.Layout // the one that calls reflects
 	calls  []call
+	stale  bool // a session with an acceptor has begun or ended since
 }
 
 type call struct {
@@ -42,7 +44,7 @@ func (n *Node) followLayout() {
 	if n.dial == nil || n.layouts == nil {
 		return
 	}
-	if now, was := n.layouts.Layout().Groups, n.layout.Groups; len(now) != len(was) || len(now) > 0 && &now[0] != &was[0] {
+	if now, was := n.layouts.Layout().Groups, n.layout.Groups; n.stale || len(now) != len(was) || len(now) > 0 && &now[0] != &was[0] {
 		n.redial()
 	}
 }
@@ -50,10 +52,13 @@ func (n *Node) followLayout() {
 func (n *Node) redial() {
 	if n.layouts != nil {
 		n.layout = n.layouts.Layout()
+		n.known.Store(new(n.layout))
 	}
+	n.stale = false
 	wanted := slices.DeleteFunc(cluster.Acceptors(n.seeds, n.layout), func(to cluster.Acceptor) bool {
 		if m, ok := n.machine.(choosy); ok {
-			return !m.Dials(protocol.AcceptorID(to.ID))
+			id := protocol.AcceptorID(to.ID)
+			return !m.Dials(id) || id < m.ID() && n.dialedByLower(id, n.latest[machineOf{id, to.Generation}])
 		}
 		return n.layout.Retired(to.Group())
 	})

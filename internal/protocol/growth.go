@@ -32,11 +32,15 @@ func (a *Acceptor) Amend(now Time, change Layout, done func(Layout)) error {
 	return nil
 }
 
-// Dials reports whether the session with another acceptor is ours to open. Within a group the lower
-// member dials. Between groups the younger does, since it knows of the older from the start.
+// ID names the acceptor.
+func (a *Acceptor) ID() AcceptorID { return a.cfg.Group.Acceptor(a.cfg.Self) }
+
+// Dials reports whether we call another acceptor. Within a group everybody does, since after a
+// replacement only one of two machines may know the other's address. Between groups the younger
+// does, since it knows of the older from the start.
 func (a *Acceptor) Dials(other AcceptorID) bool {
 	if other.Group() == a.cfg.Group {
-		return other.Member() > a.cfg.Self
+		return other.Member() != a.cfg.Self
 	}
 	return other.Group() < a.cfg.Group && !a.layout.Retired(other.Group()) && a.stage != Retired
 }
@@ -49,7 +53,7 @@ func (a *Acceptor) onLayout(theirs Layout) {
 	}
 	a.log(a.layout)
 	for i := range a.group {
-		if m := &a.group[i]; m.session != nil && a.replaced(m.session.Identity) {
+		if m := &a.group[i]; m.session != nil && a.layout.Replaced(m.session.Identity) {
 			a.evict(m)
 		}
 	}
@@ -74,13 +78,6 @@ func (a *Acceptor) learnLayout(theirs Layout) (changed bool) {
 	return changed
 }
 
-// replaced reports whether another machine has taken an acceptor's place. Keeping the old one out
-// is for progress: to safety, two machines that play one member are one bad disk.
-func (a *Acceptor) replaced(who Identity) bool {
-	g, ok := a.layout.Group(who.Group)
-	return ok && int(who.Member) < len(g.Hosts) && who.Generation < g.Hosts[who.Member].Generation
-}
-
 // Superseded reports whether this machine has been replaced, or its group has lost its number to
 // another. It should then be stopped.
 func (a *Acceptor) Superseded() bool { return a.superseded }
@@ -96,7 +93,7 @@ func (a *Acceptor) welcome(s *session) (outsider bool) {
 	if s.Role != RoleAcceptor {
 		return false
 	}
-	outsider = s.Group != a.cfg.Group || a.replaced(s.Identity)
+	outsider = s.Group != a.cfg.Group || a.layout.Replaced(s.Identity)
 	// Both machines of a member may connect before the layout says which one counts.
 	if !outsider && int(s.Member) < a.cfg.Size && a.group[s.Member].session != nil {
 		m := &a.group[s.Member]
@@ -116,7 +113,7 @@ func (a *Acceptor) outsiderLeft(p Peer) {
 
 func (a *Acceptor) fromOutsider(from Peer, m Message) {
 	i := slices.IndexFunc(a.outsiders, func(s *session) bool { return s.peer == from })
-	if i < 0 || a.replaced(a.outsiders[i].Identity) {
+	if i < 0 || a.layout.Replaced(a.outsiders[i].Identity) {
 		return
 	}
 	switch m := m.(type) {

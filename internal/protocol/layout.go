@@ -96,6 +96,13 @@ func (l Layout) Retired(id GroupID) bool {
 	return g.Stage == Retired
 }
 
+// Replaced reports whether another machine has taken an acceptor's place. The old one has missed all
+// that its successor did, so wherever it is let in it is one more bad disk.
+func (l Layout) Replaced(who Identity) bool {
+	g, ok := l.Group(who.Group)
+	return ok && int(who.Member) < len(g.Hosts) && who.Generation < g.Hosts[who.Member].Generation
+}
+
 // Successor follows heirs from a group to the first that has not reached a stage.
 func (l Layout) Successor(id GroupID, stage Stage) GroupID {
 	for g, ok := l.Group(id); ok && g.Stage >= stage; g, ok = l.Group(id) {

@@ -78,8 +78,9 @@ func (f Folder) Withdraw(ctx context.Context, group []cluster.Acceptor) error {
 }
 
 // Replace issues the folder of a machine that takes a dead one's place, with a data directory
-// that says its earlier votes are lost.
-func (f Folder) Replace(ctx context.Context, layout protocol.Layout, with cluster.Acceptor, settings cluster.ServerSettings) error {
+// that says its earlier votes are lost. It revokes the old machine's keys, in a trust list that
+// follows on from the acceptors' lists. The new machine's profile carries that to all its peers.
+func (f Folder) Replace(ctx context.Context, layout protocol.Layout, trustLists [][]byte, with cluster.Acceptor, settings cluster.ServerSettings) error {
 	return f.Update(ctx, layout, func(a *cluster.Authority) error {
 		acceptors := slices.Clone(a.Acceptors)
 		i := slices.IndexFunc(acceptors, func(old cluster.Acceptor) bool { return old.ID == with.ID })
@@ -91,6 +92,14 @@ func (f Folder) Replace(ctx context.Context, layout protocol.Layout, with cluste
 		}
 		acceptors[i] = with
 		if err := a.SetAcceptors(acceptors); err != nil {
+			return err
+		}
+		for _, signed := range trustLists {
+			if err := a.Learn(signed); err != nil {
+				return err
+			}
+		}
+		if err := a.RevokeAcceptor(with.ID); err != nil {
 			return err
 		}
 		// Whatever is here is from a run that was interrupted before it told anybody.

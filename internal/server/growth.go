@@ -13,6 +13,12 @@ import (
 // ErrSuperseded ends a server whose place in the cluster has been taken.
 var ErrSuperseded = errors.New("another machine has taken this acceptor's place in the cluster; erase its data directory")
 
+// replaced is called by handshakes, outside the boot's turns.
+func (s *server) replaced(id cluster.Identity) bool {
+	b := s.state.Load().boot
+	return b != nil && b.Replaced(id)
+}
+
 // Layout implements [admin.Source].
 func (s *server) Layout(ctx context.Context) (protocol.Layout, error) {
 	return inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) protocol.Layout { return b.Acceptor.Layout() })

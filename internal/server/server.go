@@ -212,7 +212,7 @@ func (s *server) bootConfig(lists Archive) BootConfig {
 			VoteDeadline: p.Server.VoteDeadline, Retention: p.Server.Retention, Epochs: protocol.DefaultEpochs,
 			Rand: rand.New(rand.NewChaCha8(seed)), Revoked: s.revoked,
 		},
-		Transport: transport.Config{TLS: s.keyring.TLS(), Listen: true, Logger: s.Logger},
+		Transport: transport.Config{TLS: s.keyring.AcceptorTLS(s.replaced), Listen: true, Logger: s.Logger},
 		FS:        s.dir.fs, LogDir: s.dir.join(logName), Archive: lists,
 	}
 	if s.OnBallot != nil {

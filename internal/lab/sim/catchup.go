@@ -66,11 +66,6 @@ func (w *world) moveBadDisk(g *group) {
 	w.chooseVictims(g, pick(w.dice, slices.DeleteFunc(slices.Clone(g.members), func(a *acceptor) bool { return a == first })...))
 	w.logf("%s has caught up, and %s is next", first.name, g.victim.name)
 	w.count(badDisksMoved)
-	// Two machines that play one member are a bad disk, so the old one has to be gone by now.
-	if first.replaces != nil {
-		first.replaces.switchedOff = true
-		w.enforce()
-	}
 }
 
 // demandCatchingUp runs, with everything healed, until each bad disk has caught up.

@@ -9,7 +9,8 @@ import (
 )
 
 // In some runs the youngest group's victim is given a new machine, with an empty disk at another
-// address. The old one comes back and plays the same member, until it hears that it must not.
+// address. The old one comes back and plays the same member, until it hears that it must not, and a
+// supervisor keeps starting it again. Its key is not revoked here, so only the layout keeps it out.
 
 // replacesEvery picks those runs by their seed.
 const replacesEvery = 8
@@ -37,8 +38,12 @@ func (w *world) replace(old, spare *acceptor) {
 	spare.markBad()
 	w.inflict(fault{name: "kill", processes: []*process{old.process}, kill: true}, w.between(ms, 3*time.Second))
 
+	// As the real operator does, this one repeats the news only until the new machine serves.
 	var tell func()
 	tell = func() {
+		if spare.up() && spare.boot.Acceptor.Serving() {
+			return
+		}
 		w.after(operatorInterval, tell)
 		a := pick(w.dice, w.acceptors...)
 		a.do(func() { must(a.boot.Acceptor.Amend(a.clock(), spare.profile(), func(protocol.Layout) {})) })
@@ -65,7 +70,7 @@ func (a *acceptor) profile() protocol.Layout {
 	return protocol.Layout{Groups: []protocol.Group{own}}
 }
 
-// stopIfSuperseded does as the server does. A supervisor may start it again.
+// stopIfSuperseded does as the server does, which syncs its log as it closes it. A supervisor may start it again.
 func (a *acceptor) stopIfSuperseded() {
 	if !a.boot.Acceptor.Superseded() {
 		return
@@ -75,7 +80,9 @@ func (a *acceptor) stopIfSuperseded() {
 	}
 	a.w.count(oldMachinesTurnedAway)
 	a.later(0, func() {
-		a.end()
-		a.startAgainIn(a.w.between(diskRetryInterval, 10*time.Second))
+		if a.useDisk(func() error { _, err := a.boot.Log.Sync(); return err }); a.up() {
+			a.end()
+			a.startAgainIn(a.w.between(diskRetryInterval, 10*time.Second))
+		}
 	})
 }

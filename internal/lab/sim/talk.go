@@ -28,15 +28,11 @@ func (w *world) linked(a, b *process) bool {
 	return a.working() && b.working() && usable(w.links[a.index][b.index]) && usable(w.links[b.index][a.index])
 }
 
-// canTalk also asks that whoever has to dial can find out the address. That is in doubt only for a
-// group or a machine that was added after the dialer's profile was made.
+// canTalk also asks that a client or a participant can find out the address. That is in doubt only for
+// a group or a machine that was added after its profile was made. Members must always find each other.
 func (w *world) canTalk(p *process, a *acceptor) bool {
-	if other, ok := p.program.(*acceptor); ok && other.member > a.member {
-		p, a = a.process, other
-	}
-	return w.linked(p, a.process) && (p.hasAddress(a) || slices.ContainsFunc(w.acceptors, func(guide *acceptor) bool {
-		return guide != a && w.linked(p, guide.process) && p.hasAddress(guide) && guide.hasAddress(a) &&
-			(!p.listens || guide.group == a.group)
+	return w.linked(p, a.process) && (p.listens || p.hasAddress(a) || slices.ContainsFunc(w.acceptors, func(guide *acceptor) bool {
+		return guide != a && w.linked(p, guide.process) && p.hasAddress(guide) && guide.hasAddress(a)
 	}))
 }
 

@@ -27,6 +27,7 @@ type acceptorTap struct {
 	acceptor *protocol.Acceptor
 }
 
+func (t acceptorTap) ID() protocol.AcceptorID              { return t.acceptor.ID() }
 func (t acceptorTap) Dials(other protocol.AcceptorID) bool { return t.acceptor.Dials(other) }
 
 func (p *process) tap(m machine) protocol.Machine {
