@@ -23,6 +23,8 @@ type AcceptorConfig struct {
 	OnService func(Identity) // optional: a participant has connected
 	OnBallot  func(ID)       // optional: a ballot above 0 begins
 
+	OnUnrecorded func(Unrecorded) // optional: more disks than the group survives may have lost writes
+
 	Revoked func(key string) bool // optional: reports whether a credential has been revoked
 }
 

@@ -145,6 +145,9 @@ func (a *Acceptor) closeOld(s *series) {
 	if !a.canGoWide(s) {
 		return
 	}
+	if a.majorityRestarted(s) && a.now < a.reconnectedBy(s) {
+		return // a closing asks no participant; see unrecorded.go
+	}
 	busy := 0
 	for _, e := range s.open {
 		if len(e.entries) > maxEpochGrowth*a.cfg.Epochs.Transactions {
@@ -280,7 +283,9 @@ func (a *Acceptor) advanceClosing(c *closing) bool {
 func (a *Acceptor) free(e *epoch, outcome func(Digest) Outcome) {
 	for _, d := range slices.SortedFunc(maps.Keys(e.coordinations), Digest.compare) {
 		a.stats.DecidedByClosing++
-		a.decide(e.coordinations[d], outcome(d), Why{})
+		c := e.coordinations[d]
+		c.unrecorded = len(c.services) > 0 && !c.exists() && a.majorityRestarted(e.series)
+		a.decide(c, outcome(d), Why{})
 	}
 	if e.closing != nil {
 		a.closings.cancel(e.closing)

@@ -3,6 +3,8 @@ package protocol
 import (
 	"slices"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/quorum"
 )
 
 // A coordination is our attempt to get one transaction decided. It lasts until we know the
@@ -277,13 +279,18 @@ func (a *Acceptor) advance(c *coordination) {
 		return
 	}
 	answers, value := a.answers(c.tally, c.epoch.series), c.proposal.Votes.Outcome()
+	// See unrecorded.go.
+	inDoubt := c.phase == promising && c.best == nil && answers.Wide() && len(c.standIns()) > 0 && a.majorityRestarted(c.epoch.series)
+	asking := inDoubt && a.awaitsReports(c)
 	if c.phase == promising {
-		value = c.safeValue(answers.Wide())
+		value = c.safeValue(answers.Wide() && !asking)
 	}
 	answers.Participants = c.participants(value)
 	isQuorum := answers.InHigherBallot()
 	if c.proposal.Ballot.IsZero() {
 		isQuorum = answers.InBallotZero()
+	} else if asking {
+		isQuorum = answers.Participants == quorum.All
 	}
 	if !isQuorum || value == Undecided {
 		return
@@ -293,9 +300,13 @@ func (a *Acceptor) advance(c *coordination) {
 	}
 	if c.phase == promising {
 		a.proposeValue(c, value)
-	} else {
-		a.decide(c, value, c.proposal.Votes.Why)
+		c.unrecorded = inDoubt && (c.appliedBy != "" || value == Aborted && answers.Participants != quorum.All)
+		return
 	}
+	if c.unrecorded && value == Committed {
+		a.noteUnrecorded(Unrecorded{c.id, value, c.appliedBy}) // our ballot held, so no rival's came first
+	}
+	a.decide(c, value, c.proposal.Votes.Why)
 }
 
 // decide ends a coordination with an outcome that is saved.
@@ -305,6 +316,9 @@ func (a *Acceptor) decide(c *coordination, outcome Outcome, why Why) {
 		a.stats.Committed++
 	case Aborted:
 		a.stats.Aborted++
+		if c.unrecorded || c.appliedBy != "" {
+			a.noteUnrecorded(Unrecorded{c.id, outcome, c.appliedBy})
+		}
 	}
 	a.measureDecision(c, outcome, why)
 	if outcome != Expired {
@@ -357,6 +371,9 @@ func (a *Acceptor) wakeCoordination(c *coordination) {
 			a.makeRoom(c)
 		}
 		a.coordinations.set(c, a.now+a.backOff(c))
+		if c.phase == promising && c.reportsDue != 0 {
+			a.advance(c)
+		}
 	}
 }
 

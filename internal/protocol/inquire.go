@@ -14,9 +14,9 @@ import (
 // evidence is what participants have shown, in any of a coordination's ballots, of how the
 // transaction must end.
 type evidence struct {
-	vetoed    bool // one holds nothing and never will, so the transaction can only abort
-	applied   bool // one has committed its part, so the transaction has committed
-	forgotten bool // one has raised its floor past the epoch, so the epoch's list has been chosen
+	vetoed    bool   // one holds nothing and never will, so the transaction can only abort
+	appliedBy string // this one has committed its part, so the transaction has committed
+	forgotten bool   // one has raised its floor past the epoch, so the epoch's list has been chosen
 
 	forgottenFirst bool // we knew that before we proposed, so every acceptance is later than the list
 
@@ -24,11 +24,11 @@ type evidence struct {
 }
 
 // exists reports whether any participant has shown anything.
-func (e evidence) exists() bool { return e.vetoed || e.applied || e.forgotten }
+func (e evidence) exists() bool { return e.vetoed || e.appliedBy != "" || e.forgotten }
 
 // proves reports whether no outcome but the given one is possible.
 func (e evidence) proves(o Outcome) bool {
-	return o == Aborted && e.vetoed || o == Committed && e.applied && !e.vetoed
+	return o == Aborted && e.vetoed || o == Committed && e.appliedBy != "" && !e.vetoed
 }
 
 // outdated reports whether the participants have shown that the transaction has ended since some of
@@ -150,7 +150,7 @@ func (a *Acceptor) onReport(from *session, m Report) {
 	case PartVetoed: // this and the next two are facts, and no promise or acceptance
 		c.vetoed = true
 	case PartCommitted:
-		c.applied = true
+		c.appliedBy = m.Service
 		c.prepared |= 1 << i
 	case PartForgotten:
 		c.forgotten = true
@@ -206,7 +206,7 @@ func (c *coordination) safeValue(wide bool) Outcome {
 	case wide: // the acceptors know enough, so a service that has lost its data cannot mislead us
 	case c.vetoed:
 		value = Aborted
-	case c.applied:
+	case c.appliedBy != "":
 		value = Committed
 	case c.forgotten:
 		return accepted // the list that was chosen is among the acceptors' answers

@@ -33,6 +33,10 @@ type recovery struct {
 	reported     uint64   // bit i is set once services[i] has answered in this phase
 	bestReported Register // the highest proposal among those answers
 	evidence
+
+	// After a majority has restarted; see unrecorded.go.
+	reportsDue Time // a wide quorum waits for the participants until then
+	unrecorded bool // the operator is to hear how our proposal ended
 }
 
 const (
@@ -67,6 +71,9 @@ func (a *Acceptor) tell(to *session, id ID) bool {
 	}
 	if d.Outcome == Undecided {
 		return false
+	}
+	if d.Outcome == Aborted && to.Role == RoleParticipant && a.epoch(id.Epoch) == nil {
+		a.noteAbortByList(id)
 	}
 	a.net.Send(to.peer, d)
 	return true

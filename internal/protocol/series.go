@@ -22,6 +22,8 @@ type series struct {
 	advancedAt Time   // when Current last rose
 	copiedAt   Time   // when we last took in a list from another member
 
+	reconnectedBy Time // see [Acceptor.reconnectedBy]
+
 	held       []Ranges // for each member, the lists that it has
 	gossipedBy []Boot   // and the boot that said so
 	fetching   Ranges   // asked for since fetchedAt

@@ -105,6 +105,13 @@ func (w *world) start(p *process) {
 		a := protocol.NewAcceptor(protocol.AcceptorConfig{
 			Self: p.who.Member, Size: w.size, Services: w.services,
 			VoteDeadline: 3 * time.Second, Retention: time.Minute, Epochs: w.epochs, Rand: w.rand,
+			OnUnrecorded: func(u protocol.Unrecorded) {
+				if u.AppliedBy != "" {
+					w.note("%s logs an error: %s %v with no record, and %s had applied it", p.name, w.names[u.ID], u.Outcome, u.AppliedBy)
+				} else {
+					w.note("%s logs a warning: %s %v before all its services were asked", p.name, w.names[u.ID], u.Outcome)
+				}
+			},
 		}, p, p.log)
 		p.log.replay(a)
 		a.Start(w.now, p.log.archiveLost)

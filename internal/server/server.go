@@ -210,7 +210,7 @@ func (s *server) bootConfig(lists Archive) BootConfig {
 			Self: p.Self().Member(), Size: p.GroupSize, Group: p.Self().Group(), Layout: p.Layout(),
 			Services: slices.Concat(p.Server.Services, s.services.names(s.revoked)), OnService: s.services.note,
 			VoteDeadline: p.Server.VoteDeadline, Retention: p.Server.Retention, Epochs: protocol.DefaultEpochs,
-			Rand: rand.New(rand.NewChaCha8(seed)), Revoked: s.revoked,
+			Rand: rand.New(rand.NewChaCha8(seed)), Revoked: s.revoked, OnUnrecorded: (&unrecordedLog{logger: s.Logger}).note,
 		},
 		Transport: transport.Config{TLS: s.keyring.AcceptorTLS(s.replaced), Listen: true, Logger: s.Logger},
 		FS:        s.dir.fs, LogDir: s.dir.join(logName), Archive: lists,

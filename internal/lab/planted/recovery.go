@@ -76,7 +76,7 @@ var recoveryBugs = []bug{
 		{protocol, "o == Aborted && e.vetoed ||", "e.vetoed ||"},
 	}},
 	{"applied-counts-for-abort", "So does a part that has committed.", []edit{
-		{protocol, "o == Committed && e.applied && !e.vetoed", "e.applied && !e.vetoed"},
+		{protocol, `o == Committed && e.appliedBy != "" && !e.vetoed`, `e.appliedBy != "" && !e.vetoed`},
 	}},
 	{"forgotten-aborts", "A part below the floor is taken for one that was never prepared.", []edit{
 		{protocol, "c.forgotten = true", "c.vetoed = true"},

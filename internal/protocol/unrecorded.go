@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+// A wide quorum that finds no record of a transaction may abort it, provided that at most F disks
+// have lost writes. But one power cut can take the last writes of every disk that ignores a sync,
+// and nothing shows that afterwards except that a majority has restarted. So in such a series the
+// acceptors first give the participants a moment to say what they hold, and a bare quorum's rule
+// then finds any commit. This is beyond the guarantees and cannot always work, so the operator is
+// told whenever it may have failed.
+
+const (
+	// reconnectWait is how long participants get to turn up once the whole group is back. It is spent
+	// from the 5 s in which a group catches up after a restart.
+	reconnectWait = 2 * time.Second
+
+	// reportWait is how long participants get to answer after that. It is spent from the 5 s in which
+	// locks are released, and must be less than rivalPatience.
+	reportWait = 300 * time.Millisecond
+)
+
+// Unrecorded describes a transaction that was decided although the acceptors may have lost its record.
+type Unrecorded struct {
+	ID      ID
+	Outcome Outcome
+	// AppliedBy is a service that had applied its part. If the outcome is an abort, the transaction is
+	// split. If it is empty, some participant could not be asked, and probably nothing is wrong.
+	AppliedBy string
+}
+
+// majorityRestarted reports whether every member that saved some decision in a series may have lost it.
+func (a *Acceptor) majorityRestarted(s *series) bool {
+	var restarted members
+	for i, seat := range s.Seats {
+		if boot := a.group[i].Boot; boot != 0 && boot != seat {
+			restarted.add(Member(i))
+		}
+	}
+	return a.isMajority(restarted) && !a.inherited(s.ID)
+}
+
+// reconnectedBy is when the participants have had time to turn up. The first call starts that time,
+// so it is made only once a wide quorum is within reach.
+func (a *Acceptor) reconnectedBy(s *series) Time {
+	if s.reconnectedBy == 0 {
+		s.reconnectedBy = a.now + reconnectWait
+	}
+	return s.reconnectedBy
+}
+
+// awaitsReports reports whether a phase 1 that has found no record should still wait for the
+// participants, and sees to it that they have been asked. Only a participant that has yet to connect
+// prolongs the wait. A new ballot does not, or rivals could go on for ever.
+func (a *Acceptor) awaitsReports(c *coordination) bool {
+	if early := a.now < a.reconnectedBy(c.epoch.series); c.reportsDue == 0 || early && a.lacksParticipant(c) {
+		c.reportsDue = a.now + reportWait
+	}
+	if a.now >= c.reportsDue {
+		return false
+	}
+	if !c.inquiring {
+		a.inquire(c)
+	}
+	a.coordinations.set(c, min(c.due, c.reportsDue, a.now+retryInterval))
+	return true
+}
+
+// lacksParticipant reports whether some participant cannot be asked yet. One that has applied its part
+// no longer has the roster, so the others are then unknown until one of them asks.
+func (a *Acceptor) lacksParticipant(c *coordination) bool {
+	return len(c.services) == 0 && c.appliedBy != "" || slices.ContainsFunc(c.standIns(), func(name string) bool {
+		svc := a.services[name]
+		return svc == nil || svc.routeUnderWay(a.now, c.id) == nil
+	})
+}
+
+// noteAbortByList follows the abort of a part that a participant may hold, by the closing of its epoch.
+func (a *Acceptor) noteAbortByList(id ID) {
+	if s := a.series[id.Epoch.Series]; s != nil && a.majorityRestarted(s) {
+		a.noteUnrecorded(Unrecorded{ID: id, Outcome: Aborted})
+	}
+}
+
+func (a *Acceptor) noteUnrecorded(u Unrecorded) {
+	if a.cfg.OnUnrecorded != nil {
+		a.cfg.OnUnrecorded(u)
+	}
+}

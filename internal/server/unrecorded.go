@@ -1,0 +1,43 @@
+package server
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// maxUnrecordedLines is how many such transactions are named in a minute, at each level. A real loss
+// takes a moment's worth, and the bound keeps a service that invents them from filling the log.
+const maxUnrecordedLines = 2000
+
+// An unrecordedLog tells the operator of the transactions whose records every acceptor may have lost.
+type unrecordedLog struct {
+	logger           *slog.Logger
+	since            time.Time
+	errors, warnings int
+}
+
+func (l *unrecordedLog) note(u protocol.Unrecorded) {
+	if time.Since(l.since) >= time.Minute {
+		l.since, l.errors, l.warnings = time.Now(), 0, 0
+	}
+	count := &l.errors
+	if u.AppliedBy == "" {
+		count = &l.warnings
+	}
+	if *count++; *count > maxUnrecordedLines {
+		if *count == maxUnrecordedLines+1 {
+			l.logger.Error("too many transactions had no record to name them all; see the lines above")
+		}
+		return
+	}
+	switch {
+	case u.AppliedBy == "":
+		l.logger.Warn("a transaction was aborted after a majority of the acceptors restarted, before all its services could be asked. That is harmless unless their disks lost synced writes, in which case a service may have applied it", "tx", u.ID.String())
+	case u.Outcome == protocol.Committed:
+		l.logger.Error("a service had applied a transaction of which no acceptor had a record. It was committed again, but a majority of the disks have lost synced writes, and other outcomes may be lost", "tx", u.ID.String(), "service", u.AppliedBy)
+	default:
+		l.logger.Error("a transaction is split: a service says that it has applied its part, but no acceptor had a record of the commit, and the other services are told to abort. A majority of the disks have lost synced writes; repair the services' data by hand", "tx", u.ID.String(), "service", u.AppliedBy)
+	}
+}
