@@ -43,10 +43,12 @@ Curing the false suspicions is not enough, but it wins back most of the throughp
 
 **The signal** is the age of a link's oldest unacknowledged message, less the least recent round trip. A transaction's own wait
 would not do, since a slow service or a long link must be allowed thousands in flight. The age covers our own queue and the sockets
-at both ends, so it shows whichever process is starved, and it needs no estimator. Three things are left out of it, each after it had misled us:
+at both ends, so it shows whichever process is starved, and it needs no estimator. Four things are left out of it, each after it had misled us:
 
 - messages that later ones have overtaken, or loss on a long link looks like a queue;
 - the time for which the peer was suspected, or one pause of 250 ms refuses 1,700 bookings at 8,000 a second;
+- a pause of our own, unless another ended within two seconds before it. An acceptor that resumed after 2.5 s cut its ceiling to 86 with 172 transactions
+  still in flight, and refused all new work for 200 ms. That narrowed a client's window from 3,140 to 5, and 4,100 to 4,800 bookings were refused;
 - a route that has become longer, after two seconds.
 
 **The numbers** came from the simulator, which can now give a process a fraction of a core. Our first model charged by the byte, so

@@ -54,6 +54,34 @@ func TestOneStallIsNotBeingBehind(t *testing.T) {
 	}
 }
 
+// An acceptor that took its own pause for congestion refused the first work that came back to it.
+func TestOnlyRepeatedPausesOfOurOwnAreBeingBehind(t *testing.T) {
+	n := connected(t, 1, netfault.Conditions{Delay: ms})
+	l := newLedger(t, n.dialer)
+	behind := func() time.Duration { return n.dialer.Behind(n.now, n.dialer.peer) }
+	pause := func() {
+		n.listener.paused = true // so that the message is still unacknowledged afterwards
+		l.send(100)
+		n.run(ms)
+		n.dialer.paused = true
+		n.run(500 * ms)
+	}
+	n.run(time.Second)
+
+	if pause(); behind() != 0 {
+		t.Errorf("%v behind, in the first turn after a pause", behind())
+	}
+	n.dialer.resume()
+	if n.run(5 * ms); behind() > 5*ms {
+		t.Errorf("%v behind, 5 ms after a pause", behind())
+	}
+	n.listener.resume()
+	n.run(200 * ms)
+	if pause(); behind() < 400*ms {
+		t.Errorf("only %v behind, after a second stall within a second", behind())
+	}
+}
+
 func TestABurstThatWillTakeSecondsIsBehindAtOnce(t *testing.T) {
 	n := connected(t, 1, netfault.Conditions{Delay: 10 * ms})
 	l := newLedger(t, n.dialer)
