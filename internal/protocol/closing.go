@@ -118,7 +118,7 @@ type closing struct {
 const (
 	// Of the closings that no transaction is waiting for, this many may be under way in a series,
 	// and this many in all may be waiting for an answer.
-	maxClosings, maxUnanswered = 2, 8
+	maxClosings, maxUnanswered = 4, 8
 
 	// closingStride is the distance between closing rounds, which puts the first of them above the
 	// few that any transaction has used.
