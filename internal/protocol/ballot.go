@@ -2,8 +2,8 @@ package protocol
 
 import "fmt"
 
-// A Boot is a random number that an acceptor draws each time it starts. Boot 0 stands for the
-// formatting of a founding member's disk.
+// A Boot is a number that an acceptor draws at random each time it starts; see lineage.go. Boot 0
+// stands for the formatting of a founding member's disk.
 type Boot uint64
 
 // A Ballot numbers one attempt to choose. The zero value is ballot 0, which carries the

@@ -21,14 +21,13 @@ type Position struct {
 const (
 	stalledWait = time.Second      // a sync that takes this long is taken for a hung disk
 	hungWait    = 10 * time.Second // then we stop coordinating too, since we cannot prune what that leaves
-
-	maxLineage = 256 // beyond it an old boot is treated as lost, which is safe
 )
 
 // disk is what an acceptor knows about its own disk, and its peers'.
 type disk struct {
 	boot    Boot
 	lineage []Position // earlier boots and where each one's log ends here
+	earlier BootRange  // those that no longer fit in the lineage
 	seen    []Position // for each member, the latest that we have heard from it; zero if nothing
 
 	catalogs, informedCatalogs members // who has sent this boot its Catalog
@@ -53,14 +52,14 @@ func (a *Acceptor) onPosition(from Member, p Position) {
 // compareDisk notes that our disk is old if a peer has seen it reach further.
 func (a *Acceptor) compareDisk(seen Position) {
 	d, own := &a.disk, a.own()
-	if d.beganEmpty() || seen.Boot == 0 || seen.Boot == d.boot {
+	if d.beganEmpty() || seen.Boot == 0 || seen.Boot == d.boot || d.earlier.has(seen.Boot) {
 		return
 	}
 	switch i := slices.IndexFunc(d.lineage, func(p Position) bool { return p.Boot == seen.Boot }); {
 	case i >= 0 && d.lineage[i].Index < seen.Index:
 		// We have lost writes of that boot, and so count as lost in any series that is older than the next.
 		d.lineage, own.Lineage = d.lineage[i+1:], own.Lineage[i+1:]
-		d.repaired = false
+		d.earlier, own.Earlier, d.repaired = BootRange{}, BootRange{}, false
 		a.log(a.diskRecord())
 	case i >= 0 || own.Old:
 		return
@@ -154,6 +153,7 @@ func (a *Acceptor) diskRecord() DiskRecord {
 	d := &a.disk
 	return DiskRecord{
 		Boots:    append(slices.Clone(d.lineage), Position{Boot: d.boot}),
+		Earlier:  d.earlier,
 		Seen:     slices.Clone(d.seen),
 		Informed: a.own().Informed,
 		Uptime:   a.uptime(),

@@ -30,9 +30,6 @@ type member struct {
 	answeredUpTo Time // when the latest phase that it has answered began
 }
 
-// holds reports whether the member's disk claims to hold the writes of a boot.
-func (m *member) holds(b Boot) bool { return m.Boot == b || slices.Contains(m.Lineage, b) }
-
 // greet begins a session with a member.
 func (a *Acceptor) greet(s *session) {
 	m := &a.group[s.Member]

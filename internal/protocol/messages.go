@@ -213,6 +213,7 @@ type (
 		Version  uint64
 		Boot     Boot
 		Lineage  []Boot     // earlier boots whose writes the disk claims to hold
+		Earlier  BootRange  // and those that no longer fit in Lineage
 		Informed bool       // the disk has been told of every series that is older than it
 		Old      bool       // a peer has seen the disk hold more than it does now
 		Stalled  bool       // the disk has stopped answering
@@ -256,7 +257,8 @@ type (
 	// DiskRecord is the history of the disk that it is written on.
 	DiskRecord struct {
 		Boots    []Position    // the lineage with where each boot's log ended, then the current boot
-		Seen     []Position    // as in Standing
+		Earlier  BootRange     // as in Standing
+		Seen     []Position    // likewise
 		Informed bool          // likewise
 		Uptime   time.Duration // the sum over all boots: the only clock that outlives one
 	}

@@ -15,6 +15,7 @@ func (a *Acceptor) Replay(index uint64, record Message) {
 	switch r := record.(type) {
 	case DiskRecord:
 		a.disk.lineage, a.disk.uptimeBase, a.own().Informed = slices.Clone(r.Boots), r.Uptime, r.Informed
+		a.disk.earlier = r.Earlier
 		copy(a.disk.seen, r.Seen)
 	case SeriesRecord:
 		a.restoreSeries(r)
@@ -69,9 +70,8 @@ func (a *Acceptor) Start(now Time, archiveLost bool) {
 	d := &a.disk
 	if n := len(d.lineage); n > 0 {
 		d.lineage[n-1].Index = a.written
-		d.lineage = d.lineage[max(0, n-maxLineage):]
 	}
-	d.boot = Boot(a.cfg.Rand.Uint64() | 1)
+	d.drawBoot(a.cfg.Rand)
 	d.uptimeBase -= now
 	d.isolatedAt = now
 
@@ -86,7 +86,7 @@ func (a *Acceptor) Start(now Time, archiveLost bool) {
 		}
 	}
 	own := a.own()
-	own.Boot = d.boot
+	own.Boot, own.Earlier = d.boot, d.earlier
 	for _, p := range d.lineage {
 		own.Lineage = append(own.Lineage, p.Boot)
 	}
@@ -110,7 +110,7 @@ func (a *Acceptor) findMissing(s *series) {
 	}
 	// Lists and shelved epochs stand for promises and acceptances, so to lose one is to lose the disk.
 	if gone := s.shelved.minus(s.reshelved); len(gone) > 0 || s.Missing.count() > missing {
-		s.shelved, a.disk.lineage = s.shelved.minus(gone), nil
+		s.shelved, a.disk.lineage, a.disk.earlier = s.shelved.minus(gone), nil, BootRange{}
 	}
 }
 

@@ -223,6 +223,7 @@ func (c *codec) standing(m *protocol.Standing) {
 	uvarint(c, &m.Version)
 	random(c, &m.Boot)
 	c.boots(&m.Lineage)
+	c.bootRange(&m.Earlier)
 	c.bool(&m.Informed)
 	c.bool(&m.Old)
 	c.bool(&m.Stalled)
@@ -241,6 +242,11 @@ func (c *codec) boots(list *[]protocol.Boot) {
 	for i := range each(c, list, 8) {
 		random(c, &(*list)[i])
 	}
+}
+
+func (c *codec) bootRange(r *protocol.BootRange) {
+	uvarint(c, &r.First)
+	uvarint(c, &r.Last)
 }
 
 func (c *codec) series(m *protocol.Series) {
@@ -272,6 +278,7 @@ func (c *codec) extended(m *protocol.Extended) {
 
 func (c *codec) diskRecord(m *protocol.DiskRecord) {
 	c.positions(&m.Boots)
+	c.bootRange(&m.Earlier)
 	c.positions(&m.Seen)
 	c.bool(&m.Informed)
 	uvarint(c, &m.Uptime)

@@ -40,7 +40,7 @@ var (
 		ID: 1, Token: 7, Stage: protocol.Retiring, Heir: 2,
 		Hosts: []protocol.Host{{Address: "a:1", Zone: "z", Generation: 3}},
 	}}}
-	diskRecord   = protocol.DiskRecord{Boots: []protocol.Position{position}, Seen: []protocol.Position{{Boot: 9}}, Informed: true, Uptime: time.Minute}
+	diskRecord   = protocol.DiskRecord{Boots: []protocol.Position{position}, Earlier: protocol.BootRange{First: 3, Last: 5}, Seen: []protocol.Position{{Boot: 9}}, Informed: true, Uptime: time.Minute}
 	seriesRecord = protocol.SeriesRecord{
 		Series:    series,
 		StoppedAt: []protocol.Mark{{Below: 301, At: time.Second}},
@@ -96,7 +96,7 @@ var samples = []protocol.Message{
 	protocol.Close2b{Epoch: epoch, Ballot: ballot},
 	protocol.Fetch{Epoch: epoch},
 	protocol.Closed{Epoch: epoch, List: list},
-	protocol.Standing{Version: 4, Boot: 7, Lineage: []protocol.Boot{0, 5}, Informed: true, Old: true, Seen: []protocol.Position{position}},
+	protocol.Standing{Version: 4, Boot: 7, Lineage: []protocol.Boot{0, 5}, Earlier: protocol.BootRange{First: 1, Last: 3}, Informed: true, Old: true, Seen: []protocol.Position{position}},
 	protocol.Standing{Stalled: true},
 	series,
 	protocol.Extend{Series: series},
@@ -176,17 +176,17 @@ func TestLogFormat(t *testing.T) {
 		record protocol.Message
 		want   string
 	}{
-		{protocol.Founding(), "021b01000000000000000000000100"},
-		{diskRecord, "021b01c8c7c6c5c4c3c2c1e807010900000000000000000180b09dc2df01"},
-		{layout, "021d0101070000000000000002020103613a31017a03"},
-		{seriesRecord, "021ca6a5a4a3a2a1010003010000000000000002000000000000000300000000000000010400000000000000c002ad02070200980299029a0201000501090a0101ad028094ebdc0301980280a8d6b9070104706f72748e02083031323361626364019b02a202"},
-		{epochRecord, "0225a6a5a4a3a2a10100ac020102b8b7b6b5b4b3b2b102b8b7b6b5b4b3b2b101d00000000000000000000000000000df0204706f72740676657373656c0204706f72740676657373656c02d00000000000000000000000000000df02010001000000000000000000000000000000000000020102b8b7b6b5b4b3b2b10102b8b7b6b5b4b3b2b10204706f72740676657373656c010104706f72740466756c6c0104706f72740466756c6c"},
-		{protocol.Phase1a{ID: id, Ballot: ballot}, "020da6a5a4a3a2a10100ac02d00000000000000000000000000000df02b8b7b6b5b4b3b2b1"},
-		{protocol.Phase2a{ID: id, Proposal: commit}, "020fa6a5a4a3a2a10100ac02d00000000000000000000000000000df000204706f72740676657373656c00"},
-		{protocol.Phase2a{ID: id, Proposal: abort}, "020fa6a5a4a3a2a10100ac02d00000000000000000000000000000df02b8b7b6b5b4b3b2b10204706f72740676657373656c010104706f72740466756c6c"},
-		{protocol.Close1a{Epoch: epoch, Ballot: ballot}, "0211a6a5a4a3a2a10100ac0202b8b7b6b5b4b3b2b1"},
-		{protocol.Close2a{Epoch: epoch, Ballot: ballot, List: list}, "0213a6a5a4a3a2a10100ac0202b8b7b6b5b4b3b2b101d00000000000000000000000000000df0204706f72740676657373656c"},
-		{protocol.Closed{Epoch: epoch, List: list}, "0216a6a5a4a3a2a10100ac0201d00000000000000000000000000000df0204706f72740676657373656c"},
+		{protocol.Founding(), "031b010000000000000000000000000100"},
+		{diskRecord, "031b01c8c7c6c5c4c3c2c1e8070305010900000000000000000180b09dc2df01"},
+		{layout, "031d0101070000000000000002020103613a31017a03"},
+		{seriesRecord, "031ca6a5a4a3a2a1010003010000000000000002000000000000000300000000000000010400000000000000c002ad02070200980299029a0201000501090a0101ad028094ebdc0301980280a8d6b9070104706f72748e02083031323361626364019b02a202"},
+		{epochRecord, "0325a6a5a4a3a2a10100ac020102b8b7b6b5b4b3b2b102b8b7b6b5b4b3b2b101d00000000000000000000000000000df0204706f72740676657373656c0204706f72740676657373656c02d00000000000000000000000000000df02010001000000000000000000000000000000000000020102b8b7b6b5b4b3b2b10102b8b7b6b5b4b3b2b10204706f72740676657373656c010104706f72740466756c6c0104706f72740466756c6c"},
+		{protocol.Phase1a{ID: id, Ballot: ballot}, "030da6a5a4a3a2a10100ac02d00000000000000000000000000000df02b8b7b6b5b4b3b2b1"},
+		{protocol.Phase2a{ID: id, Proposal: commit}, "030fa6a5a4a3a2a10100ac02d00000000000000000000000000000df000204706f72740676657373656c00"},
+		{protocol.Phase2a{ID: id, Proposal: abort}, "030fa6a5a4a3a2a10100ac02d00000000000000000000000000000df02b8b7b6b5b4b3b2b10204706f72740676657373656c010104706f72740466756c6c"},
+		{protocol.Close1a{Epoch: epoch, Ballot: ballot}, "0311a6a5a4a3a2a10100ac0202b8b7b6b5b4b3b2b1"},
+		{protocol.Close2a{Epoch: epoch, Ballot: ballot, List: list}, "0313a6a5a4a3a2a10100ac0202b8b7b6b5b4b3b2b101d00000000000000000000000000000df0204706f72740676657373656c"},
+		{protocol.Closed{Epoch: epoch, List: list}, "0316a6a5a4a3a2a10100ac0201d00000000000000000000000000000df0204706f72740676657373656c"},
 	} {
 		if got := hex.EncodeToString(encode(tc.record)); got != tc.want {
 			t.Errorf("%T is written as\n%s, want\n%s", tc.record, got, tc.want)
@@ -195,7 +195,7 @@ func TestLogFormat(t *testing.T) {
 }
 
 func TestNoSpanTakesNoByte(t *testing.T) {
-	const want = "0203a6a5a4a3a2a10100ac02d00000000000000000000000000000df04706f727407626572746820340003"
+	const want = "0303a6a5a4a3a2a10100ac02d00000000000000000000000000000df04706f727407626572746820340003"
 	if got := hex.EncodeToString(encode(protocol.Prepare{ID: id, Op: op, Retries: 3})); got != want {
 		t.Errorf("a Prepare is written as\n%s, want\n%s", got, want)
 	}
@@ -207,7 +207,7 @@ func TestNoSpanTakesNoByte(t *testing.T) {
 }
 
 func TestArchiveFormat(t *testing.T) {
-	const want = "0201d00000000000000000000000000000df0204706f72740676657373656c"
+	const want = "0301d00000000000000000000000000000df0204706f72740676657373656c"
 	blob := wire.EncodeList(list)
 	if got := hex.EncodeToString(blob); got != want {
 		t.Errorf("a list is written as\n%s, want\n%s", got, want)
