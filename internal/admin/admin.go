@@ -50,7 +50,9 @@ type Status struct {
 	OpenEpochs   int `json:"open_epochs"`
 	MissingLists int `json:"missing_lists"` // lists that it has yet to copy or see closed; at least 1 until its peers have said what it lacks
 
-	// Recovering says that lists are missing because its disk is known to be lost, and not only for a restart.
+	// CatchingUp says that it is copying lists or closing epochs from before a restart, and needs nobody else for that.
+	CatchingUp bool `json:"catching_up"`
+	// Recovering says that lists are missing because its disk is known to have lost writes, and not only for a restart.
 	Recovering bool `json:"recovering"`
 	// LostEpochs can never close, because a majority of their disks were lost.
 	LostEpochs int `json:"lost_epochs,omitempty"`

@@ -96,7 +96,10 @@ func (p *Provisioner) equip(ctx context.Context, with cluster.Acceptor) (cluster
 	if err != nil {
 		return with, err
 	}
-	s := p.operator.survey(ctx)
+	s, err := p.operator.awaitCatchingUp(ctx, with.Group())
+	if err != nil {
+		return with, err
+	}
 	for _, a := range authority.Acceptors {
 		if a.ID == with.ID && a.Address == with.Address && a.Generation > 0 {
 			return a, nil

@@ -9,6 +9,21 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
+// awaitCatchingUp returns a survey from when a group has caught up with its restarts, since any may
+// have been on an old disk, and a replacement is another bad one. It does not wait for epochs that
+// the running members cannot close: only the replacement can end that wait.
+func (o *Operator) awaitCatchingUp(ctx context.Context, g protocol.GroupID) (last survey, err error) {
+	err = o.repeat(ctx, func(s survey) (bool, error) {
+		last = s
+		if admin.Count(s.Acceptors, g, func(st *admin.Status) bool { return st.CatchingUp }) == 0 {
+			return true, nil
+		}
+		o.say("waiting", "waiting for group %d to catch up after a restart", g)
+		return false, nil
+	})
+	return last, err
+}
+
 // planReplacement returns the entry of a machine that is to take a dead one's place. Only a
 // machine that does not answer may be replaced, so no number of replacements at once can take a
 // quorum away.
@@ -18,7 +33,7 @@ func (o *Operator) planReplacement(s survey, with cluster.Acceptor) (cluster.Acc
 		return with, refuse("there is no acceptor %d", with.ID)
 	}
 	old := g.Hosts[with.Member()]
-	catchingUp := func(st *admin.Status) bool { return st.Recovering }
+	recovering := func(st *admin.Status) bool { return st.Recovering }
 	switch {
 	case old.Address == with.Address:
 		return with, refuse("acceptor %d is already at %s; for a new disk at the same address, use `keelwright rejoin`", with.ID, old.Address)
@@ -26,8 +41,8 @@ func (o *Operator) planReplacement(s survey, with cluster.Acceptor) (cluster.Acc
 		return with, refuse("acceptor %d is running at %s; stop it first", with.ID, old.Address)
 	case s.serving(g.ID) < o.Client.Majority():
 		return with, refuse("group %d has %d other acceptors serving and needs %d, or acceptor %d's disk may hold the only copy of a decision; bring one of its machines back", g.ID, s.serving(g.ID), o.Client.Majority(), with.ID)
-	case admin.Count(s.Acceptors, g.ID, catchingUp) >= o.Client.GroupSize()/2:
-		return with, refuse("another acceptor of group %d is still copying what it lost, and a group of %d can outvote only %d of its disks at a time", g.ID, o.Client.GroupSize(), o.Client.GroupSize()/2)
+	case admin.Count(s.Acceptors, g.ID, recovering) >= o.Client.GroupSize()/2:
+		return with, refuse("another acceptor of group %d has lost writes and cannot catch up without acceptor %d, and a group of %d can outvote only %d of its disks at a time; bring acceptor %[2]d back until status shows no missing lists", g.ID, with.ID, o.Client.GroupSize(), o.Client.GroupSize()/2)
 	}
 	if with.Zone == "" {
 		with.Zone = old.Zone

@@ -76,6 +76,9 @@ type Status struct {
 	// last started. The group has not caught up until there are none, and no missing lists.
 	EpochsBeforeRestart int
 
+	CatchingUp bool // the members in reach can close or supply some epochs from before a restart
+	Recovering bool // it lacks lists from before its disk lost writes, in this boot or an earlier one
+
 	// LostEpochs were lost with a majority of the disks, and do not count as missing.
 	LostEpochs int
 }
@@ -129,15 +132,18 @@ func (a *Acceptor) Status() Status {
 		}
 	}
 	for _, s := range a.live {
-		missing := s.Missing
+		var offered Ranges
 		for i := range Member(a.cfg.Size) {
-			missing = missing.plus(a.wanted(s, i))
+			offered = offered.plus(a.wanted(s, i))
 		}
-		st.MissingLists += missing.minus(s.lostEpochs()).count()
+		missing, closable := s.Missing.plus(offered).minus(s.lostEpochs()).count(), s.closable().count()
+		st.MissingLists += missing
 		st.LostEpochs += s.lostEpochs().count()
 		st.ShelvedEpochs += s.shelved.count()
 		if a.mayHaveForgotten(s) {
-			st.EpochsBeforeRestart += s.closable().count()
+			st.EpochsBeforeRestart += closable
+			st.CatchingUp = st.CatchingUp || len(offered) > 0 || closable > 0 && a.canGoWide(s)
+			st.Recovering = st.Recovering || missing+closable > 0 && a.lost(a.cfg.Self, s)
 		}
 	}
 	return st

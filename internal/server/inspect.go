@@ -51,7 +51,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	}
 	// Any restart may have been on an old disk that nobody noticed, and an operator cannot tell either.
 	out.MissingLists = max(out.MissingLists, st.EpochsBeforeRestart)
-	out.Recovering = out.Disk == admin.DiskLost && out.MissingLists > 0
+	out.CatchingUp, out.Recovering = st.CatchingUp, st.Recovering || st.LostDisk && !st.Joined
 	out.Committed, out.Aborted, out.Refused, out.Ballots = st.Committed, st.Aborted, st.Refused, st.Ballots
 	out.EpochsToClose, out.ListsToHandOver = st.Handover.EpochsToClose, st.Handover.ListsToCopy
 	out.Aborts, out.Refusals = byCause(st.Aborts[:]), byCause(st.Refusals[:])

@@ -149,6 +149,6 @@ var recoveryBugs = []bug{
 		{protocol, "window = min(window, windowAfterRestart)", ""},
 	}},
 	{"caught-up-too-soon", "The status calls an old disk caught up before its epochs have closed.", []edit{
-		{protocol, "st.EpochsBeforeRestart += s.closable().count()", ""},
+		{protocol, "st.EpochsBeforeRestart += closable", ""},
 	}},
 }
