@@ -39,3 +39,17 @@ These too were argued and not measured. We took the third, with one line for eac
 the credential that its recovery is charged to. Parts that the participant knows go to the store at once, as before.
 
 The cost is that a store works on at most 16 unknown parts at once, where the agent allowed 32.
+
+## What is left
+
+We ran three real acceptors with one of them down, on a busy machine, while a client committed 200 transactions a second at one service.
+Another service invented 8,000 transactions that named it, twice a second. No honest transaction failed, before these changes or after. The
+client's p99 was 3 to 9 ms without the attack. With it, in five alternating pairs of runs:
+
+| build | p99 in each run (ms) |
+| --- | --- |
+| before | 187, 82, 57, 62, 85 |
+| after | 52, 27, 36, 40, 63 |
+
+An earlier run of the new build had 111 ms, and so missed the 100 ms that we had set as the limit. We think that the rest is the cost of the
+burst of recoveries that a credential is allowed, which an honest service needs after a blackout. We have not profiled it.
