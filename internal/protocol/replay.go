@@ -166,6 +166,11 @@ func (s *series) record() SeriesRecord {
 func (a *Acceptor) restoreSeries(r SeriesRecord) {
 	s := a.seriesNamed(r.Series.ID)
 	s.Series, s.stoppedAt, s.closedAt, s.shelved = r.Series, r.StoppedAt, r.ClosedAt, r.Shelved
+	// The record may be seconds younger than the last uptime that was saved. If its marks lay in the
+	// future, they would put off closing the epochs from before the restart.
+	for _, mark := range r.StoppedAt {
+		a.disk.uptimeBase = max(a.disk.uptimeBase, mark.At)
+	}
 	for _, floor := range r.Settled {
 		s.settled[floor.Service] = floor
 	}
