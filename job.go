@@ -60,7 +60,7 @@ func (p *participant) newJob(kind jobKind, part protocol.Part) *job {
 	return j
 }
 
-func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span) {
+func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span, _ string) {
 	j := p.newJob(prepareJob, part)
 	j.ctx.Context = withSpan(p.ctx, span)
 	j.request.Payload, j.request.Roster, j.request.Priority = payload, roster, priority

@@ -41,6 +41,7 @@ type Rejections struct {
 	Lookups     uint64 `json:"lookups"`     // left likewise, because too many were waiting for the archive
 	Reports     uint64 `json:"reports"`     // of a higher ballot at a participant
 	Claims      uint64 `json:"claims"`      // that a service has settled
+	Calls       uint64 `json:"calls"`       // and their replies, which were not relayed to a full link
 }
 
 // An Offender is a credential that has gone beyond its share of an acceptor in the last ten minutes.
@@ -50,7 +51,7 @@ type Offender struct {
 	Key        string `json:"key"`
 	Sessions   int    `json:"sessions"`
 	InFlight   int    `json:"in_flight"`
-	TurnedAway uint64 `json:"turned_away"` // its submissions, recoveries, lookups, reports and claims
+	TurnedAway uint64 `json:"turned_away"` // its submissions, recoveries, lookups, reports, claims and calls
 }
 
 func routeTrust(mux *http.ServeMux, keyring *cluster.Keyring, src Source) {

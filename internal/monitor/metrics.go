@@ -91,7 +91,7 @@ func (o output) rejections(r admin.Rejections) {
 		"foreign": r.Foreign, "expired": r.Expired, "revoked": r.Revoked, "shed": r.Shed,
 		"malformed": r.Malformed, "forbidden": r.Forbidden, "impersonation": r.Impersonations,
 		"connections": r.Connections, "sessions": r.Sessions, "backlogs": r.Backlogs, "packets": r.Packets,
-		"submissions": r.Submissions, "recoveries": r.Recoveries, "lookups": r.Lookups, "reports": r.Reports, "claims": r.Claims,
+		"submissions": r.Submissions, "recoveries": r.Recoveries, "lookups": r.Lookups, "reports": r.Reports, "claims": r.Claims, "calls": r.Calls,
 	} {
 		o.counter("rejections_total", "Certificates, handshakes and messages that were turned away.", float64(n), "reason", reason)
 	}

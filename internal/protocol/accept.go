@@ -48,7 +48,7 @@ func (a *Acceptor) phase1b(e *epoch, id ID) Phase1b {
 // freed its state we would report "nothing accepted", and let a late ballot abort a commit.
 func (a *Acceptor) acceptorFor(from Member, id ID) *epoch {
 	if outcome, why := a.outcome(id); outcome != Undecided {
-		a.send(from, Decision{id, outcome, why})
+		a.send(from, Decision{ID: id, Outcome: outcome, Why: why})
 		return nil
 	}
 	if len(a.unsynced) >= maxUnsynced {

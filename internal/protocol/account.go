@@ -26,6 +26,7 @@ type account struct {
 
 	crowding   map[Epoch]int // what it has added to each epoch since that became crowded
 	claims     budget        // see expiry.go
+	relays     budget        // see relay.go
 	recoveries               // see orphans.go
 	lookups                  // see lookups.go
 }
@@ -39,6 +40,7 @@ type Rationed struct {
 	Lookups     uint64 // ignored, because too many were waiting for the archive
 	Reports     uint64 // of a higher ballot, which were ignored
 	Claims      uint64 // Settled messages that were ignored
+	Calls       uint64 // requests and responses that were not passed on to a full link
 }
 
 // openAccount returns the account for a new session.
@@ -66,7 +68,7 @@ func (a *Acceptor) pruneAccounts() {
 	for name, acct := range a.accounts {
 		maps.DeleteFunc(acct.adopted, func(e Epoch, _ int) bool { return !a.unheardOf(e) })
 		maps.DeleteFunc(acct.crowding, func(e Epoch, _ int) bool { return a.series[e.Series].Closed.has(e.Number) })
-		keptUntil := max(acct.shownUntil, acct.claims.paidUntil, acct.ballots.paidUntil, acct.vetoes.paidUntil, acct.reads.paidUntil)
+		keptUntil := max(acct.shownUntil, acct.claims.paidUntil, acct.relays.paidUntil, acct.ballots.paidUntil, acct.vetoes.paidUntil, acct.reads.paidUntil)
 		if acct.sessions+acct.coordinations+acct.queued+len(acct.crowding)+len(acct.adopted) == 0 && keptUntil <= a.now {
 			delete(a.accounts, name)
 		}

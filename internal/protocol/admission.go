@@ -100,6 +100,12 @@ func (svc *service) awayFor(now Time) time.Duration {
 	return now - since
 }
 
+// Why a client's request names a service in vain.
+const (
+	mayNotAddress = "this client's credential may not address it"
+	noSuchService = "the acceptors know of no credential for it: check the name, or issue one and start the service"
+)
+
 // admit decides, before anybody takes a lock, whether we will coordinate a transaction.
 func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refusal) {
 	refuse := func(cause Cause, service, reason string, retryAfter time.Duration) ([]part, *Refusal) {
@@ -114,12 +120,12 @@ func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refus
 	parts := make([]part, len(m.Ops))
 	for i, op := range m.Ops {
 		parts[i] = part{Op: op, service: a.services[op.Service]}
-		if from.LookupsOnly || len(from.Services) > 0 && !slices.Contains(from.Services, op.Service) {
+		if !from.mayAddress(op.Service) {
 			a.misconduct.Forbidden++
-			return refuse(Invalid, op.Service, "this client's credential may not address it", 0)
+			return refuse(Invalid, op.Service, mayNotAddress, 0)
 		}
 		if parts[i].service == nil {
-			return refuse(Invalid, op.Service, "the acceptors know of no credential for it: check the name, or issue one and start the service", 0)
+			return refuse(Invalid, op.Service, noSuchService, 0)
 		}
 	}
 	// A submission opens only an epoch that exists and is not overdue. Any other must be free to leave memory.

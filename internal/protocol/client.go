@@ -34,6 +34,7 @@ type Result struct {
 	Outcome    Outcome
 	Why        Why
 	RetryAfter time.Duration
+	Results    *Results // those that came with the decision, if any
 }
 
 // An errand is the work behind all the calls for one transaction.
@@ -172,7 +173,7 @@ func (c *Client) Receive(now Time, from Peer, m Message) {
 		if e := c.pending[m.ID]; e != nil && m.Outcome != Undecided {
 			c.window.widen()
 			c.window.repay(e)
-			c.finish(e, Result{Outcome: m.Outcome, Why: m.Why})
+			c.finish(e, Result{Outcome: m.Outcome, Why: m.Why, Results: m.Results})
 		}
 	case Refusal:
 		if e := c.pending[m.ID]; e != nil {

@@ -25,9 +25,10 @@ type coordination struct {
 	roster   Roster
 	retries  uint8
 	span     *Span
-	prepared uint64 // bit i is set once services[i] has voted prepared
-	deferred uint64 // and while it is not to be asked until the slow ones have
-	why      Why    // the reason to give if we abort
+	stepped  *stepped // see relay.go
+	prepared uint64   // bit i is set once services[i] has voted prepared
+	deferred uint64   // and while it is not to be asked until the slow ones have
+	why      Why      // the reason to give if we abort
 
 	// Admission.
 	payer     *account // the submitter's
@@ -138,6 +139,7 @@ func (a *Acceptor) onSubmit(from *session, m Submit) {
 	}
 	c.watch(from.peer)
 	c.parts, c.roster, c.bytes, c.retries, c.span = parts, roster, m.payloadBytes(), m.Retries, m.Span
+	c.stepped = newStepped(from, m)
 	c.services = make([]string, len(parts))
 	for i, p := range parts {
 		c.services[i] = p.Service
@@ -175,7 +177,7 @@ func (a *Acceptor) collectVotes(c *coordination) {
 		if asked := a.sessions[p.askedOn]; asked != nil && !asked.suspect {
 			continue
 		}
-		s := p.service.routeUnderWay(a.now, c.id)
+		m, s := a.prepareFor(c, i)
 		if s == nil {
 			if p.service.awayFor(a.now) >= serviceWait {
 				a.abort(c, Why{Cause: Unreachable, Service: p.Service})
@@ -188,7 +190,7 @@ func (a *Acceptor) collectVotes(c *coordination) {
 			}
 			p.askedOn = s.peer
 			c.watch(s.peer)
-			a.net.Send(s.peer, Prepare{c.id, p.Op, c.roster, c.retries, c.span})
+			a.net.Send(s.peer, m)
 		}
 	}
 	a.coordinations.set(c, min(c.deadline, a.now+retryInterval))
@@ -213,6 +215,9 @@ func (a *Acceptor) onVote(from *session, m Vote) {
 	a.noteAge(c, m.Age)
 	if m.Prepared {
 		c.prepared |= 1 << i
+	}
+	if m.Result != "" && c.stepped != nil {
+		c.stepped.results.Values[i] = m.Result
 	}
 	if p := &c.parts[i]; p.awaited {
 		// A "no" is often quick where a "yes" would not be, and says little about the service.
@@ -325,9 +330,13 @@ func (a *Acceptor) decide(c *coordination, outcome Outcome, why Why) {
 		c.epoch.learn(c.id.Digest, outcome, why)
 	}
 	a.end(c)
-	var decision Message = Decision{c.id, outcome, why}
+	var decision Message = Decision{ID: c.id, Outcome: outcome, Why: why}
 	for _, p := range c.watchers {
-		a.net.Send(p, decision)
+		if s := c.stepped; s != nil && p == s.submitter && outcome == Committed {
+			a.net.Send(p, Decision{ID: c.id, Outcome: outcome, Results: &s.results})
+		} else {
+			a.net.Send(p, decision)
+		}
 	}
 }
 

@@ -101,7 +101,7 @@ func (c contents) isBelowFloor(part protocol.Part) bool {
 	})
 }
 
-func (s *store) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span) {
+func (s *store) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span, _ string) {
 	var no *protocol.Why
 	switch w := s.owner.world; {
 	case slices.Contains(s.memory.held, part), slices.Contains(s.memory.fence, part):

@@ -43,6 +43,7 @@
 //	shelve.go                              or put aside while they cannot be closed
 //	admission.go, limit.go, patience.go    what is refused, and what waits longer, under overload
 //	account.go, orphans.go, lookups.go     how much of all that one credential may use
+//	relay.go                               calls that a client makes before it submits, and results
 //	layout.go, growth.go, handover.go      many groups, and how one joins or retires
 //	inspect.go, pending.go, measure.go     what an operator sees,
 //	operator.go                            and may do

@@ -8,14 +8,14 @@ import (
 // syncCounter is a store whose jobs the test reports by hand, and a network that leads nowhere.
 type syncCounter struct{ syncs int }
 
-func (*syncCounter) Prepare(Part, []byte, Roster, uint64, *Span) {}
-func (*syncCounter) Interrupt(Part)                              {}
-func (*syncCounter) Finish(Part, Outcome)                        {}
-func (*syncCounter) Recover(Part, Register)                      {}
-func (*syncCounter) Review([]Epoch)                              {}
-func (s *syncCounter) Sync()                                     { s.syncs++ }
-func (*syncCounter) Send(Peer, Message)                          {}
-func (*syncCounter) RoundTrip(Peer) time.Duration                { return time.Millisecond }
+func (*syncCounter) Prepare(Part, []byte, Roster, uint64, *Span, string) {}
+func (*syncCounter) Interrupt(Part)                                      {}
+func (*syncCounter) Finish(Part, Outcome)                                {}
+func (*syncCounter) Recover(Part, Register)                              {}
+func (*syncCounter) Review([]Epoch)                                      {}
+func (s *syncCounter) Sync()                                             { s.syncs++ }
+func (*syncCounter) Send(Peer, Message)                                  {}
+func (*syncCounter) RoundTrip(Peer) time.Duration                        { return time.Millisecond }
 
 func (*syncCounter) Behind(Time, Peer) time.Duration { return 0 }
 

@@ -17,6 +17,10 @@ type (
 		Age     time.Duration // how long the client has waited; it counts against the vote deadline
 		Again   bool          // a refusal would be of no use, as when another copy may be under way
 		Span    *Span
+
+		// Replicas is nil for a transaction that is submitted whole. Otherwise each payload is an
+		// instruction of package steps, and this says which replica is to carry it out.
+		Replicas []Replica
 	}
 
 	// Refusal answers a Submit, and promises that this copy of it had no effect.
@@ -33,6 +37,7 @@ type (
 		Roster  Roster
 		Retries uint8
 		Span    *Span
+		Client  string // the holder of the submitter's credential, if and only if its Submit had Replicas
 	}
 
 	// Vote answers a Prepare. "Prepared" and "vetoed" are final, and are the participant's proposal
@@ -46,6 +51,7 @@ type (
 		Age      time.Duration // how long the participant had had the transaction when it was asked
 		Cause    Cause
 		Reason   string
+		Result   string // for the client, with a vote of prepared
 	}
 
 	// Ask requests a Decision, and the recovery of the transaction if nobody is driving it.
@@ -77,6 +83,7 @@ type (
 		ID      ID
 		Outcome Outcome
 		Why     Why
+		Results *Results // of a commit, if the sender collected the votes for the receiver
 	}
 
 	// Notice says whether an acceptor can decide now, and in which epoch to mint new ids.

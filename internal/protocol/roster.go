@@ -11,7 +11,7 @@ import (
 // Each participant keeps it with its part, so that any one of them can tell an acceptor who the
 // others are, and none can lie about that.
 //
-//	roster  digest of the nonce and payloads(16) name...
+//	roster  digest of the nonce, payloads and replicas(16) name...
 //	name    length(uvarint) byte...
 type Roster []byte
 
@@ -24,13 +24,16 @@ func (m *Submit) Roster() Roster {
 	for _, op := range m.Ops {
 		size += 1 + len(op.Service)
 	}
-	return appendRoster(make([]byte, 0, size), m.Nonce, m.Ops)
+	return appendRoster(make([]byte, 0, size), m.Nonce, m.Ops, m.Replicas)
 }
 
-func appendRoster(r []byte, nonce Nonce, ops []Op) Roster {
+func appendRoster(r []byte, nonce Nonce, ops []Op, replicas []Replica) Roster {
 	b := append(make([]byte, 0, 1024), nonce[:]...)
 	for _, op := range ops {
 		b = append(binary.AppendUvarint(b, uint64(len(op.Payload))), op.Payload...)
+	}
+	for _, replica := range replicas {
+		b = binary.BigEndian.AppendUint64(b, uint64(replica))
 	}
 	sum := sha256.Sum256(b)
 	r = append(r, sum[:len(Digest{})]...)
@@ -50,10 +53,10 @@ func (r Roster) ID(epoch Epoch) ID {
 	return ID{epoch, Digest(sum[:len(Digest{})])}
 }
 
-// Mint computes the ID of a transaction. Every coordinator checks it, so all of them agree on
+// Mint computes the ID of a whole transaction. Every coordinator checks it, so all of them agree on
 // who the participants are without the paper's registrar.
 func Mint(epoch Epoch, nonce Nonce, ops []Op) ID {
-	return appendRoster(make([]byte, 0, 256), nonce, ops).ID(epoch)
+	return appendRoster(make([]byte, 0, 256), nonce, ops, nil).ID(epoch)
 }
 
 // Services returns the participants of a transaction, or nil if this is not its roster. Like

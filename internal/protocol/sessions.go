@@ -13,10 +13,16 @@ type session struct {
 	suspect      bool
 	suspectSince Time
 	leaving      bool
+	replica      Replica // of a participant that has introduced itself
 }
 
 // has reports whether the session's credential names a service.
 func (s *session) has(service string) bool { return slices.Contains(s.Services, service) }
+
+// mayAddress reports whether a client's credential lets it send work to a service.
+func (s *session) mayAddress(service string) bool {
+	return !s.LookupsOnly && (len(s.Services) == 0 || s.has(service))
+}
 
 // Connected implements [Machine].
 func (a *Acceptor) Connected(now Time, p Peer, who Identity) {
@@ -121,6 +127,8 @@ func (a *Acceptor) fromClient(s *session, m Message) {
 	switch m := m.(type) {
 	case Submit:
 		a.onSubmit(s, m)
+	case Request:
+		a.onRequest(s, m)
 	case Ask:
 		a.onAsk(s, m)
 	case Ping:
@@ -139,6 +147,10 @@ func (a *Acceptor) fromParticipant(s *session, m Message) {
 		a.onReport(s, m)
 	case Settled:
 		a.onSettled(s, m)
+	case Introduce:
+		a.onIntroduce(s, m)
+	case Response:
+		a.onResponse(s, m)
 	case Leaving:
 		s.leaving = true
 	case Ping:

@@ -67,7 +67,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 		Malformed: st.ended.HungUp, Forbidden: st.Forbidden + rejected.WrongRole, Impersonations: st.Impersonations,
 		Connections: s.admins.Shed(), Sessions: st.ended.Refused, Backlogs: st.link.Overflowed, Packets: st.link.Deferred,
 		Submissions: st.Rationed.Submissions, Recoveries: st.Rationed.Recoveries, Lookups: st.Rationed.Lookups,
-		Reports: st.Rationed.Reports, Claims: st.Rationed.Claims,
+		Reports: st.Rationed.Reports, Claims: st.Rationed.Claims, Calls: st.Rationed.Calls,
 	}
 	for _, o := range st.Offenders {
 		out.Offenders = append(out.Offenders, admin.Offender(o))

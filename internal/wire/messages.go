@@ -7,11 +7,14 @@ func (c *codec) submit(m *protocol.Submit) {
 	c.array((*[16]byte)(&m.Nonce))
 	uvarint(c, &m.Retries)
 	uvarint(c, &m.Age)
-	c.bool(&m.Again)
+	stepped := c.boolAnnouncing(&m.Again, m.Replicas != nil)
 	// An op takes twenty times as much in memory as here, so their number is bounded before anything
 	// is allocated. The bound leaves an acceptor to tell a client that has a few too many.
 	for i := range atMost(c, &m.Ops, min(len(c.buf)/2, 4*protocol.MaxServices)) {
 		c.op(&m.Ops[i])
+	}
+	if stepped {
+		c.replicas(m)
 	}
 	c.span(&m.Span)
 }
@@ -48,7 +51,10 @@ func (c *codec) prepare(m *protocol.Prepare) {
 	c.id(&m.ID)
 	c.op(&m.Op)
 	c.roster(&m.Roster)
-	uvarint(c, &m.Retries)
+	if c.smallAnnouncing(&m.Retries, m.Client != "") {
+		c.text(&m.Client)
+		c.require(m.Client != "")
+	}
 	c.span(&m.Span)
 }
 
@@ -58,7 +64,10 @@ func (c *codec) vote(m *protocol.Vote) {
 	c.id(&m.ID)
 	c.name(&m.Service)
 	uvarint(c, &m.Age)
-	if c.bool(&m.Prepared); !m.Prepared {
+	if c.boolAnnouncing(&m.Prepared, m.Result != "") {
+		c.result(&m.Result)
+	}
+	if !m.Prepared {
 		c.bool(&m.Vetoed)
 		c.cause(&m.Cause)
 		c.text(&m.Reason)
@@ -97,7 +106,10 @@ func (c *codec) register(r *protocol.Register) {
 
 func (c *codec) decision(m *protocol.Decision) {
 	c.id(&m.ID)
-	if c.outcome(&m.Outcome); m.Outcome == protocol.Aborted {
+	if c.smallAnnouncing((*uint8)(&m.Outcome), m.Results != nil) {
+		c.results(&m.Results)
+	}
+	if c.require(m.Outcome >= protocol.Committed && m.Outcome <= protocol.Expired); m.Outcome == protocol.Aborted {
 		c.why(&m.Why)
 	}
 }

@@ -48,6 +48,10 @@ const (
 	tagReport
 	tagCatalog
 	tagEpochRecord
+	tagIntroduce
+	tagWelcome
+	tagRequest
+	tagResponse
 )
 
 func (c *codec) tag(tag byte) {
@@ -166,6 +170,18 @@ func (c *codec) encode(m protocol.Message) {
 	case protocol.Tombstones:
 		c.tag(tagTombstones)
 		random(c, &m.Sum)
+	case protocol.Introduce:
+		c.tag(tagIntroduce)
+		c.introduce(&m)
+	case protocol.Welcome:
+		c.tag(tagWelcome)
+		c.welcome(&m)
+	case protocol.Request:
+		c.tag(tagRequest)
+		c.request(&m)
+	case protocol.Response:
+		c.tag(tagResponse)
+		c.response(&m)
 	default:
 		panic(fmt.Sprintf("wire: no tag for %T", m))
 	}
@@ -263,6 +279,14 @@ func (c *codec) decode() protocol.Message {
 		return read(c, (*codec).receipt)
 	case tagHanded:
 		return read(c, (*codec).handed)
+	case tagIntroduce:
+		return read(c, (*codec).introduce)
+	case tagWelcome:
+		return read(c, (*codec).welcome)
+	case tagRequest:
+		return read(c, (*codec).request)
+	case tagResponse:
+		return read(c, (*codec).response)
 	case tagTombstones:
 		var m protocol.Tombstones
 		random(c, &m.Sum)

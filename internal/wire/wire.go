@@ -6,7 +6,7 @@
 //	message   tag(1) field...
 //	id        series(8) number(uvarint) digest(16)
 //	          or just digest(16), if the tag's top bit says "same epoch as the id before"
-//	span      trace(16) span(8) flags state, ending a Submit or Prepare whose tag has bit 0x40
+//	span      trace(16) span(8) flags state, ending a Submit, Prepare or Request whose tag has bit 0x40
 //	ballot    round(uvarint), then owner(8) unless the round is 0
 //	bytes     length(uvarint) byte...
 //	list      count(uvarint) item...
@@ -67,8 +67,8 @@ const maxKeptBytes = 64 << 10
 // returns. The zero value is ready to use.
 type Decoder struct{ c codec }
 
-// Decode passes each message to f, up to the first error. Payloads and rosters refer to the
-// envelope's bytes; nothing else does.
+// Decode passes each message to f, up to the first error. Payloads, bodies and rosters refer to
+// the envelope's bytes; nothing else does.
 func (d *Decoder) Decode(envelope []byte, f func(protocol.Message)) error {
 	_, err := d.DecodeAtMost(envelope, 0, f)
 	return err

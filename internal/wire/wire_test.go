@@ -108,6 +108,15 @@ var samples = []protocol.Message{
 	protocol.Receipt{Series: epoch.Series, Has: series.Closed},
 	protocol.Handed{Heir: 2},
 	protocol.Tombstones{Sum: 1<<63 + 5},
+	protocol.Submit{ID: id, Ops: []protocol.Op{op, op}, Again: true, Replicas: []protocol.Replica{0, 1 << 63}},
+	protocol.Prepare{ID: id, Op: op, Retries: 255, Client: "client/web"},
+	protocol.Vote{ID: id, Service: "port", Prepared: true, Result: "quay 9"},
+	protocol.Decision{ID: id, Outcome: protocol.Committed, Results: &protocol.Results{Values: []string{"quay 9", ""}}},
+	protocol.Introduce{Replica: 1 << 63},
+	protocol.Welcome{Retention: time.Hour},
+	protocol.Request{Tag: 1 << 63, Service: "port", Replica: 5, Affinity: 65535, Body: op.Payload, Span: &protocol.Span{Flags: 1}, Client: "client/web", From: 7},
+	protocol.Response{Tag: 1 << 63, Service: "port", To: 7, Body: op.Payload},
+	protocol.Response{Service: "port", Why: &why},
 }
 
 func encode(messages ...protocol.Message) []byte {

@@ -59,7 +59,7 @@ func (p *participant) job(delay time.Duration, effect, report func()) {
 }
 
 // Prepare and the methods after it implement [protocol.Store].
-func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span) {
+func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span, _ string) {
 	w := p.w
 	w.onPrepare(part)
 	var delay time.Duration

@@ -65,6 +65,7 @@ type member struct {
 	reads   int // from the archive
 
 	mostRanges int                    // in a gossiped series
+	behind     time.Duration          // on every link
 	onSend     func(protocol.Message) // optional
 }
 
@@ -158,7 +159,7 @@ func (g *group) decode(envelope []byte) (m protocol.Message) {
 
 func (m *member) RoundTrip(protocol.Peer) time.Duration { return ms }
 
-func (m *member) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
+func (m *member) Behind(protocol.Time, protocol.Peer) time.Duration { return m.behind }
 
 func (m *member) Send(to protocol.Peer, message protocol.Message) {
 	if m.g.rough {

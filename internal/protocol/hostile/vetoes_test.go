@@ -35,7 +35,7 @@ func (s *slowService) Send(to protocol.Peer, m protocol.Message)       { s.sessi
 func (*slowService) RoundTrip(protocol.Peer) time.Duration             { return ms }
 func (*slowService) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 
-func (s *slowService) Prepare(part protocol.Part, _ []byte, _ protocol.Roster, _ uint64, _ *protocol.Span) {
+func (s *slowService) Prepare(part protocol.Part, _ []byte, _ protocol.Roster, _ uint64, _ *protocol.Span, _ string) {
 	s.prepares = append(s.prepares, part)
 }
 
