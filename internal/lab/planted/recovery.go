@@ -12,6 +12,12 @@ var recoveryBugs = []bug{
 	{"four-of-five-go-wide", "F+2 acceptors make a quorum without any participant, so five survive only one bad disk.", []edit{
 		{quorum, "a.acceptors() >= a.Size }", "a.acceptors() >= min(a.Size/2+2, a.Size) }"},
 	}},
+	{"wide-quorum-asks-nobody", "After a majority has restarted, a transaction with no record is aborted at once.", []edit{
+		{protocol, "asking := inDoubt && a.awaitsReports(c)", "asking := false"},
+	}},
+	{"closing-waits-for-nobody", "After a majority has restarted, epochs close before the participants can turn up.", []edit{
+		{protocol, "if a.majorityRestarted(s) && a.now < a.reconnectedBy(s) {", "if false {"},
+	}},
 	{"lost-disks-count-apart", "Two disks that are known to be lost count as two.", []edit{
 		{quorum, "min(a.Lost, a.Size/2)", "a.Lost"},
 	}},
