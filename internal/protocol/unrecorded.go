@@ -26,8 +26,8 @@ const (
 type Unrecorded struct {
 	ID      ID
 	Outcome Outcome
-	// AppliedBy is a service that had applied its part. If the outcome is an abort, the transaction is
-	// split. If it is empty, some participant could not be asked, and probably nothing is wrong.
+	// AppliedBy is a service that had applied its part. If the outcome is an abort, the transaction has
+	// two outcomes. If it is empty, some participant could not be asked, and probably nothing is wrong.
 	AppliedBy string
 }
 
