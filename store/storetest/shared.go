@@ -48,15 +48,22 @@ var sharedCases = []sharedCase{
 	}},
 	{"a replica does not vote for a prepare that may still fail", func(a, b *trial) {
 		var twin error
+		var twinRan bool
 		err := a.prepareWith(first, "k", func() error {
-			twin = b.store.Prepare(b.Context(), request(first, "k"))
+			twin = b.prepareWith(first, "k", func() error { twinRan = true; return nil })
 			return keelwright.Decline("full")
 		})
-		if !errors.Is(err, keelwright.ErrDeclined) || !errors.Is(twin, keelwright.ErrConflict) {
-			a.Fatalf("the two prepares returned %v and %v, want a decline and a conflict", err, twin)
+		// A store whose handlers run before it locks anything lets the twin overtake. Its vote then rests
+		// on its own work, which the decline must neither undo nor contradict.
+		if twin == nil && twinRan && err == nil {
+			b.wantHeld(first)
+		} else if !errors.Is(err, keelwright.ErrDeclined) || !errors.Is(twin, keelwright.ErrConflict) {
+			a.Fatalf("the two prepares returned %v and %v, want a decline and a conflict, or two votes for the twin's own work", err, twin)
 		}
 		b.prepare(first, "k")
 		b.wantHeld(first)
+		b.must(b.insist(b.store.Commit, first))
+		b.wantCount("yard", "k", 1)
 	}},
 	{"a floor that rises during a prepare strands no lock", func(a, b *trial) {
 		if a.prepareWith(first, "k", func() error { b.forget(1, 6); return nil }) == nil {
