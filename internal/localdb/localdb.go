@@ -59,18 +59,23 @@ func create(kind Kind, installer func(Address) []string, settings []string) (*Se
 	return s, nil
 }
 
-func (s *Server) install(installer []string) error {
-	if os.Geteuid() == 0 {
-		nobody, err := user.Lookup("nobody")
-		if err != nil {
-			return err
-		}
-		uid, _ := strconv.Atoi(nobody.Uid) // always decimal on Unix
-		gid, _ := strconv.Atoi(nobody.Gid)
-		if err := os.Chown(s.Dir, uid, gid); err != nil {
-			return err
-		}
-		s.owner = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
+// disown gives a directory to nobody if we are root, as whom no server will run, and returns that user.
+func disown(dir string) (*syscall.Credential, error) {
+	if os.Geteuid() != 0 {
+		return nil, nil
+	}
+	nobody, err := user.Lookup("nobody")
+	if err != nil {
+		return nil, err
+	}
+	uid, _ := strconv.Atoi(nobody.Uid) // always decimal on Unix
+	gid, _ := strconv.Atoi(nobody.Gid)
+	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}, os.Chown(dir, uid, gid)
+}
+
+func (s *Server) install(installer []string) (err error) {
+	if s.owner, err = disown(s.Dir); err != nil {
+		return err
 	}
 	cmd, err := s.command(installer)
 	if err != nil {

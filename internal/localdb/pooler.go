@@ -1,0 +1,93 @@
+package localdb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// A Pooler is a PgBouncer in transaction mode, in front of one database of a PostgreSQL server. It has two
+// sessions for all its clients and uses them in turn, so whatever relies on keeping a session soon fails.
+type Pooler struct {
+	dir string
+	cmd *exec.Cmd
+}
+
+const poolerConfig = `[databases]
+pooled = host=%s port=5432 dbname=postgres user=postgres connect_query='SET search_path = %s'
+[pgbouncer]
+unix_socket_dir = %s
+listen_port = 5432
+auth_type = any
+pool_mode = transaction
+default_pool_size = 2
+server_round_robin = 1
+server_login_retry = 0
+`
+
+// NewPooler starts one, and returns once a client can reach the database through it.
+func NewPooler(server Address, database string) (_ *Pooler, err error) {
+	p := &Pooler{}
+	if p.dir, err = os.MkdirTemp("", "keelwright-pooler-"); err != nil {
+		return nil, err
+	}
+	if err := p.start(server, database); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+func (p *Pooler) start(server Address, database string) error {
+	program, err := exec.LookPath("pgbouncer")
+	if err != nil {
+		if program, err = exec.LookPath("/usr/sbin/pgbouncer"); err != nil {
+			return errors.New("pgbouncer is not installed: run scripts/test, or install the package pgbouncer")
+		}
+	}
+	owner, err := disown(p.dir)
+	if err != nil {
+		return err
+	}
+	config := filepath.Join(p.dir, "pgbouncer.ini")
+	if err := os.WriteFile(config, fmt.Appendf(nil, poolerConfig, server.Dir, database, p.dir), 0o644); err != nil {
+		return err
+	}
+	cmd := exec.Command(program, "--quiet", config)
+	cmd.SysProcAttr = attributes(owner, syscall.SIGKILL)
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	p.cmd = cmd
+
+	ctx, cancel := context.WithTimeout(context.Background(), startLimit)
+	defer cancel()
+	for ; ; time.Sleep(5 * time.Millisecond) {
+		conn, err := pgx.Connect(ctx, p.DSN())
+		if err == nil {
+			return conn.Close(ctx)
+		} else if ctx.Err() != nil {
+			return fmt.Errorf("pgbouncer did not start: %w", err)
+		}
+	}
+}
+
+// DSN names the database behind the pooler.
+func (p *Pooler) DSN() string {
+	return fmt.Sprintf("postgres://postgres@/pooled?host=%s&port=5432", p.dir)
+}
+
+// Close kills the pooler and removes its files.
+func (p *Pooler) Close() error {
+	if p.cmd != nil {
+		_ = p.cmd.Process.Kill() // fails only if it has already exited
+		_ = p.cmd.Wait()
+	}
+	return os.RemoveAll(p.dir)
+}
