@@ -1,0 +1,68 @@
+package reserve
+
+// A Counter is a column of numbers that [Hold.Take] takes from, such as a vessel's free slots.
+//
+// The column goes down when a part is reserved, and goes up again if the part aborts. So it always shows
+// what can still be sold, and the application may also change it directly, as long as it adds or
+// subtracts and does not write back a value that it read earlier.
+type Counter struct {
+	Table  string   // as it would be written in SQL, with or without a schema
+	Column string   // of an integer or numeric type
+	Key    []string // the columns of a primary key or a unique index
+	Min    int64    // the column is never taken below this
+}
+
+// A Unique is a table in which [Hold.Claim] inserts a row if its key is free, such as a berth on a day.
+//
+// The row is inserted when the part is reserved, and deleted if the part aborts. So the table's own
+// unique index also keeps out those who write to it directly.
+type Unique struct {
+	Table   string
+	Key     []string // the columns of a primary key or a unique index
+	Columns []string // any others that get a value
+
+	// Confirmed optionally names a boolean column that is false while the row is held, and true once it
+	// has committed, for readers who must tell the two apart.
+	Confirmed string
+}
+
+// Rows are what [Hold.Insert] adds to a table on a commit, such as bookings or an outbox's messages.
+// Nobody sees one sooner.
+//
+// A commit must not fail, so the store checks the row before it votes. If the table has constraints or
+// triggers, it does so by inserting the row and rolling that back. It also keeps other parts from holding a
+// row with the same values in a unique index of plain columns. It cannot stop the application from
+// inserting that key itself in the meantime, so use a [Unique] if that can happen.
+type Rows struct {
+	Table   string
+	Columns []string
+}
+
+// A Custom is a reservation whose SQL the application writes. [Hold.Run] gives it arguments, which each
+// statement may use as $1, $2 and so on. Each is one statement, and may be empty. For more than that, call
+// a function: SELECT reserve_cargo($1, $2).
+//
+// The statements run in the batch's transaction, at READ COMMITTED, and those of one store run one at a
+// time. One that fails is rolled back without harm to the other parts.
+type Custom struct {
+	// Name is saved with each held part, so that any replica can finish it, and must not change.
+	Name string
+
+	// Reserve runs before the vote. It must make sure that Confirm and Cancel will succeed, whatever other
+	// parts do meanwhile. The part is declined if the statement neither changes nor returns a row, or
+	// if it calls RAISE EXCEPTION, whose message the client then gets. RAISE lock_not_available makes the
+	// vote [keelwright.ErrConflict] instead, which the client retries.
+	Reserve string
+
+	// Declined is the reason that the client gets when Reserve finds no row.
+	Declined string
+
+	// Confirm takes effect exactly once if the part commits, and Cancel if it aborts. After an error the part
+	// stays held, and the statement is tried again.
+	Confirm, Cancel string
+}
+
+func (c *Counter) apply(s *settings) { s.declared = append(s.declared, c) }
+func (u *Unique) apply(s *settings)  { s.declared = append(s.declared, u) }
+func (r *Rows) apply(s *settings)    { s.declared = append(s.declared, r) }
+func (c *Custom) apply(s *settings)  { s.declared = append(s.declared, c) }

@@ -1,0 +1,131 @@
+package reserve
+
+import (
+	"context"
+	"crypto/sha256"
+	"embed"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"text/template"
+
+	"github.com/jackc/pgx/v5"
+)
+
+//go:embed batch.sql effects.sql
+var sqlFiles embed.FS
+
+// A program is the routines that are generated from one set of declarations. Their names end in a hash of their
+// text, so that during an upgrade the old replicas and the new each call their own.
+type program struct {
+	schema      string // quoted
+	hash        string
+	source      string
+	declared    map[declaration]*effect
+	lockTimeout string
+}
+
+// compile checks the declarations against the database, and generates their routines.
+func compile(ctx context.Context, conn *pgx.Conn, set settings) (*program, error) {
+	p := &program{declared: map[declaration]*effect{}, lockTimeout: strconv.FormatInt(set.lockTimeout.Milliseconds(), 10)}
+	var schemas []string
+	if err := conn.QueryRow(ctx, `SELECT current_schemas(false)::text[]`).Scan(&schemas); err != nil {
+		return nil, err
+	}
+	if len(schemas) == 0 {
+		return nil, errors.New("no schema of the search_path exists, so there is nowhere to keep the store's tables")
+	}
+	for i, name := range schemas {
+		schemas[i] = identifier(name)
+	}
+	p.schema = schemas[0]
+
+	var effects []*effect
+	for _, d := range append(set.declared, lockDeclaration{}) {
+		e, err := d.resolve(ctx, conn)
+		if err != nil {
+			return nil, err
+		}
+		// Two counters that differ only in their minimum are one effect.
+		if i := slices.IndexFunc(effects, func(other *effect) bool { return other.Name == e.Name }); i < 0 {
+			effects = append(effects, e)
+		} else if reflect.DeepEqual(e, effects[i]) {
+			e = effects[i]
+		} else {
+			return nil, fmt.Errorf("two different declarations are both %q", e.Name)
+		}
+		p.declared[d] = e
+	}
+	// A claimed row is in its table's indexes at once. It needs locks only against rows that are not yet.
+	for _, e := range effects {
+		if e.Kind == "claim" && !slices.ContainsFunc(effects, func(o *effect) bool { return o.Kind == "insert" && o.Table == e.Table }) {
+			e.Locks = nil
+		}
+	}
+
+	data := templateData{Schema: p.schema, SearchPath: strings.Join(schemas, ", "), Effects: effects}
+	text, err := render(data)
+	if err != nil {
+		return nil, err
+	}
+	sum := sha256.Sum256([]byte(text))
+	p.hash = hex.EncodeToString(sum[:8])
+	data.Hash = p.hash
+	p.source, err = render(data)
+	return p, err
+}
+
+// templateData is what batch.sql is filled in with.
+type templateData struct {
+	Schema, SearchPath, Hash string
+	Effects                  []*effect
+}
+
+// Quote delimits a routine's body. Nothing in the body can contain it, since it has the body's hash.
+func (d templateData) Quote() string { return "$body_" + d.Hash + "$" }
+
+// Backward returns the effects in the order in which they are undone.
+func (d templateData) Backward() []*effect {
+	backward := slices.Clone(d.Effects)
+	slices.Reverse(backward)
+	return backward
+}
+
+// Rehearsed returns the inserts to try before voting. They are tried together, since one row may refer to another.
+func (d templateData) Rehearsed() []*effect {
+	return slices.DeleteFunc(slices.Clone(d.Effects), func(e *effect) bool { return !e.Rehearse })
+}
+
+func render(data templateData) (string, error) {
+	t := template.New("batch.sql")
+	// statements returns an effect's statements for a step, to be run only if some part uses the effect.
+	statements := func(step string, e *effect) (string, error) {
+		var body strings.Builder
+		for _, name := range []string{e.Kind + " " + step, step} {
+			if t.Lookup(name) != nil {
+				if err := t.ExecuteTemplate(&body, name, e); err != nil {
+					return "", err
+				}
+			}
+		}
+		if body.Len() == 0 {
+			return "", nil
+		}
+		return fmt.Sprintf("\nIF %s = ANY (names) THEN%sEND IF;", literal(e.Name), &body), nil
+	}
+	t.Funcs(template.FuncMap{"statements": statements, "literal": literal, "position": func(i int) int { return i + 1 }})
+	if _, err := t.ParseFS(sqlFiles, "*.sql"); err != nil {
+		return "", err
+	}
+	var text strings.Builder
+	err := t.Execute(&text, data)
+	return text.String(), err
+}
+
+var escaper = strings.NewReplacer(`\`, `\\`, `'`, `''`)
+
+func literal(s string) string { return "E'" + escaper.Replace(s) + "'" }

@@ -1,0 +1,105 @@
+// Package reserve is a [keelwright.Store] for a busy service that keeps its data in PostgreSQL.
+//
+// The application declares the changes that it makes to its own tables, and supplies one [Handler],
+// which says which of them a request needs:
+//
+//   - [Hold.Take] takes from a [Counter], and never goes below its minimum.
+//   - [Hold.Claim] inserts a row of a [Unique], unless its key is taken.
+//   - [Hold.Insert] inserts one of some [Rows] when the transaction commits.
+//   - [Hold.Lock] keeps other transactions from locking the same name.
+//   - [Hold.Run] runs a [Custom] reservation, whose SQL the application writes.
+//
+// A held part is an ordinary committed row, which lists what to do on a commit and on an abort. So
+// hundreds of parts share one round trip and one flush, and no row stays locked between the vote and
+// the outcome. The server needs no max_prepared_transactions, and may be behind a pooler in
+// transaction mode. Any number of replicas may open the same schema at once.
+//
+// The price is isolation: other readers of a table see a reservation before its outcome is known.
+// docs/stores.md compares this store with the others, and batch.sql says why it is safe.
+package reserve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+// A Handler says what one service's part of a transaction needs, by calling the methods of hold.
+// When it returns nil the store reserves all of that or none of it, and votes accordingly. An error
+// votes no; see [keelwright.Decline].
+//
+// Handlers run concurrently and hold no locks. One may read the database through a connection of its
+// own, but must have no effects except through hold: it may run twice for a part, or for one that aborts.
+type Handler func(ctx context.Context, hold *Hold, req keelwright.Request) error
+
+// A Store implements [keelwright.Store] for all the services whose data is in one schema. It is safe
+// for concurrent use, and reconnects by itself. It keeps two connections.
+type Store struct {
+	handler Handler
+	program *program
+	batcher *batcher
+	janitor *janitor
+}
+
+var _ keelwright.Store = (*Store)(nil)
+
+// An Option is a [*Counter], [*Unique], [*Rows] or [*Custom] that the handler uses, or a setting.
+//
+// A part's changes are made in the order in which they were declared, and undone in the opposite order.
+// So declare a table before any that refer to it.
+type Option interface{ apply(*settings) }
+
+type settings struct {
+	declared    []declaration
+	lockTimeout time.Duration
+}
+
+type setting func(*settings)
+
+func (f setting) apply(s *settings) { f(s) }
+
+// WithLockTimeout sets how long the store waits for a row that one of the application's own
+// transactions has locked; the default is 10 ms. Keep it short, since the whole batch waits. After that
+// the part that needs the row gets [keelwright.ErrConflict], and the others go on.
+func WithLockTimeout(d time.Duration) Option {
+	return setting(func(s *settings) { s.lockTimeout = d })
+}
+
+// Open connects to the database that a pgx connection string names, and keeps its own tables in the
+// first schema of the search_path. It checks the server and each declaration, and its error says what
+// to change. Then it does what [Migrate] does, unless that has been done.
+func Open(ctx context.Context, connString string, handler Handler, opts ...Option) (*Store, error) {
+	if handler == nil {
+		return nil, errors.New("reserve: a store needs a handler")
+	}
+	config, program, err := setUp(ctx, connString, opts)
+	if err != nil {
+		return nil, fmt.Errorf("reserve: %w", err)
+	}
+	janitor := startJanitor(config, program.schema)
+	return &Store{handler: handler, program: program, janitor: janitor, batcher: startBatcher(config, program, janitor)}, nil
+}
+
+// Migrate creates the store's tables, and the routines that it generates from the declarations. Their
+// names begin with keelwright_. Call it as the schema's owner if the service's role may not create
+// them, and again whenever the declarations or the types of their columns change.
+func Migrate(ctx context.Context, connString string, opts ...Option) error {
+	if _, _, err := setUp(ctx, connString, opts); err != nil {
+		return fmt.Errorf("reserve: %w", err)
+	}
+	return nil
+}
+
+// Sync implements [keelwright.Store]. It has nothing to do: what the other methods have done or seen
+// is on the server's disk, and on its synchronous standby's, when they return.
+func (s *Store) Sync(context.Context) error { return nil }
+
+// Close fails the calls in progress, and disconnects. What is held stays held.
+func (s *Store) Close() error {
+	s.batcher.close()
+	s.janitor.close()
+	return nil
+}

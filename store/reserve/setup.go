@@ -1,0 +1,154 @@
+package reserve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// format is the version of the tables. Package postgres numbers its own from 1 in a table of the same name,
+// so that neither store starts afresh in a schema where the other has held parts and a fence.
+const format = 101
+
+// tables are made once. One that has gone must not come back empty, since a commit could then be applied twice.
+// Vacuum must not shorten them, which takes a lock that would stop the batches.
+const tables = `
+CREATE TABLE keelwright_held (part bytea PRIMARY KEY, roster bytea NOT NULL, effects jsonb NOT NULL,
+	promised text COLLATE "C" NOT NULL DEFAULT '', accepted text COLLATE "C" NOT NULL DEFAULT '') WITH (vacuum_truncate = false);
+CREATE TABLE keelwright_locks (key bigint PRIMARY KEY, part bytea NOT NULL) WITH (vacuum_truncate = false);
+CREATE INDEX ON keelwright_locks (part);
+CREATE TABLE keelwright_fence (part bytea PRIMARY KEY, vetoed boolean NOT NULL DEFAULT false) WITH (vacuum_truncate = false);
+CREATE TABLE keelwright_floor (series bytea PRIMARY KEY, below bytea NOT NULL) WITH (vacuum_truncate = false);
+CREATE TABLE keelwright_format (version) AS SELECT %d;`
+
+// setUp checks the server and the declarations, and creates whatever is missing.
+func setUp(ctx context.Context, connString string, opts []Option) (*pgx.ConnConfig, *program, error) {
+	set := settings{lockTimeout: 10 * time.Millisecond}
+	for _, opt := range opts {
+		if opt == nil || reflect.ValueOf(opt).IsNil() {
+			return nil, nil, errors.New("a declaration is nil")
+		}
+		opt.apply(&set)
+	}
+	if set.lockTimeout < time.Millisecond || set.lockTimeout >= timeLimit {
+		return nil, nil, fmt.Errorf("the lock time-out must be at least 1 ms, and less than %v", timeLimit)
+	}
+	config, err := configure(connString)
+	if err != nil {
+		return nil, nil, err
+	}
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer conn.Close(ctx)
+
+	// One transaction keeps a pooler to one session, and makes the tables all or none.
+	var p *program
+	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) (err error) {
+		if err := checkServer(ctx, conn); err != nil {
+			return err
+		}
+		if p, err = compile(ctx, conn, set); err != nil {
+			return err
+		}
+		return install(ctx, conn, p)
+	})
+	return config, p, err
+}
+
+func configure(connString string) (*pgx.ConnConfig, error) {
+	config, err := pgx.ParseConfig(connString)
+	if err != nil {
+		return nil, err
+	}
+	config.DefaultQueryExecMode = pgx.QueryExecModeExec // a named statement would not survive a pooler
+	config.RuntimeParams["client_encoding"] = "UTF8"
+	config.OnNotice = noteAbandonedWait
+	// Of several hosts, this picks the primary.
+	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		if err := pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, conn); err != nil {
+			return fmt.Errorf("connect to the primary, not to a standby: %w", err)
+		}
+		return nil
+	}
+	return config, nil
+}
+
+func checkServer(ctx context.Context, conn *pgx.Conn) error {
+	var unsynced, old, encoded, asynchronous bool
+	err := conn.QueryRow(ctx, `SELECT current_setting('fsync') = 'off', current_setting('server_version_num')::int < 140000,
+		current_setting('server_encoding') <> 'UTF8',
+		current_setting('synchronous_standby_names') = '' AND EXISTS (SELECT FROM pg_stat_replication)`,
+	).Scan(&unsynced, &old, &encoded, &asynchronous)
+	if err != nil {
+		return err
+	}
+	if asynchronous {
+		sqlstore.WarnOfAsynchronousStandby(ctx, "set synchronous_standby_names")
+	}
+	var problems []error
+	if unsynced {
+		problems = append(problems, errors.New("fsync is off, so a power cut could lose a vote: "+
+			"run ALTER SYSTEM SET fsync = on and SELECT pg_reload_conf()"))
+	}
+	if old {
+		problems = append(problems, errors.New("the server is too old: upgrade to PostgreSQL 14"))
+	}
+	if encoded {
+		problems = append(problems, errors.New("the database's encoding is not UTF8, so one part's text could fail a whole batch: use a UTF8 database"))
+	}
+	return errors.Join(problems...)
+}
+
+// install makes the tables and the program's routines, unless they exist.
+func install(ctx context.Context, conn *pgx.Conn, p *program) error {
+	// The lock keeps apart replicas that start together. The time-out frees it if this one freezes.
+	_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL idle_in_transaction_session_timeout = %d; SELECT pg_advisory_xact_lock(hashtext('keelwright'))`,
+		sqlstore.IdleLimit.Milliseconds()))
+	if err != nil {
+		return err
+	}
+	var haveTables, haveRoutines bool
+	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_tables WHERE schemaname = current_schema() AND tablename = 'keelwright_format'),
+		EXISTS (SELECT FROM pg_proc WHERE pronamespace = $1::text::regnamespace AND proname = $2)`,
+		p.schema, "keelwright_batch_"+p.hash).Scan(&haveTables, &haveRoutines)
+	if err != nil {
+		return err
+	}
+	var missing string
+	if haveTables {
+		if err := checkFormat(ctx, conn); err != nil {
+			return err
+		}
+	} else {
+		missing = fmt.Sprintf(tables, format)
+	}
+	if !haveRoutines {
+		missing += p.source
+	}
+	if _, err := conn.Exec(ctx, missing); err != nil {
+		return fmt.Errorf("creating the store's tables and routines (grant CREATE on the schema, or call Migrate as its owner): %w", err)
+	}
+	return nil
+}
+
+func checkFormat(ctx context.Context, conn *pgx.Conn) error {
+	var version int
+	switch err := conn.QueryRow(ctx, sqlstore.FormatQuery).Scan(&version); {
+	case err != nil:
+		return fmt.Errorf("reading the version of the store's tables from keelwright_format: %w", err)
+	case version < 100:
+		return errors.New("the schema has the tables of package postgres, and cannot be shared with it: docs/stores.md says how to change stores")
+	case version != format:
+		return fmt.Errorf("the store's tables have format %d, and this build knows only %d: run the release that made them", version, format)
+	}
+	return nil
+}
