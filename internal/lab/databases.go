@@ -49,6 +49,9 @@ func (r *run) startDatabases(context.Context) error {
 	}
 	r.say("starting %d %s servers", len(r.databases), r.scenario.Cluster.Store)
 	err := r.eachDatabase(func(db *database) (err error) {
+		if r.scenario.Cluster.Reserves() {
+			return db.startFilled()
+		}
 		if db.Server, err = localdb.New(localdb.Kind(r.scenario.Cluster.Store)); err != nil {
 			return err
 		}
@@ -64,6 +67,16 @@ func (r *run) startDatabases(context.Context) error {
 		}
 	}
 	return r.setup.Save()
+}
+
+// startFilled starts a server for the reservation store, sized as docs/stores.md advises.
+func (db *database) startFilled() (err error) {
+	services, items := db.first.Services, db.run.scenario.MostKeys()
+	settings := []string{"max_prepared_transactions=0", fmt.Sprintf("shared_buffers=%dMB", 256+len(services)*items/10_000)}
+	if db.Server, err = localdb.New(localdb.Postgres, settings...); err != nil {
+		return err
+	}
+	return errors.Join(db.Create(databaseName), child.FillStock(db.Address, databaseName, services, items))
 }
 
 func (r *run) eachDatabase(f func(*database) error) error {
@@ -137,7 +150,7 @@ func (r *run) readDatabases(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(child.RecordFinalSQL(ctx, db.Address, databaseName, recorder), recorder.Close())
+		return errors.Join(child.RecordFinalSQL(ctx, r.scenario.Cluster, db.Address, databaseName, recorder), recorder.Close())
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 // The lab itself fails a run whose rows do not balance.
 func TestPromisesHoldOnDatabases(t *testing.T) {
 	t.Parallel()
-	for _, store := range []string{"postgres", "mariadb"} {
+	for _, store := range []string{"postgres", "postgres-reserve", "mariadb"} {
 		t.Run(store, func(t *testing.T) {
 			t.Parallel()
 			s := small(t, "6s", `

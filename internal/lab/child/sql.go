@@ -12,9 +12,11 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/lab/history"
 	"github.com/keelwright/keelwright/internal/lab/load"
+	"github.com/keelwright/keelwright/internal/lab/scenario"
 	"github.com/keelwright/keelwright/internal/localdb"
 	"github.com/keelwright/keelwright/store/mysql"
 	"github.com/keelwright/keelwright/store/postgres"
+	"github.com/keelwright/keelwright/store/reserve"
 )
 
 // Under a SQL store, a unit is taken by counting it in a row of stock and adding a row to the
@@ -23,6 +25,8 @@ import (
 // An exclusive order uses lane 0 of its item. One in escrow uses any lane that is free, and opens
 // a new one if none is, since the lab's stock never runs out.
 
+const ledgerTable = `CREATE TABLE ledger (tx CHAR(58) NOT NULL, service INT NOT NULL, item BIGINT NOT NULL)`
+
 // CreateStock makes those tables.
 func CreateStock(server localdb.Address, database string) error {
 	db, err := server.Open(database)
@@ -30,7 +34,7 @@ func CreateStock(server localdb.Address, database string) error {
 		return err
 	}
 	_, err1 := db.Exec(`CREATE TABLE stock (service INT, item BIGINT, lane BIGINT, taken BIGINT NOT NULL, PRIMARY KEY (service, item, lane))`)
-	_, err2 := db.Exec(`CREATE TABLE ledger (tx CHAR(58) NOT NULL, service INT NOT NULL, item BIGINT NOT NULL)`)
+	_, err2 := db.Exec(ledgerTable)
 	return errors.Join(err1, err2, db.Close())
 }
 
@@ -64,8 +68,11 @@ func (s *stock) takeMySQL(ctx context.Context, tx mysql.Tx, req keelwright.Reque
 	})
 }
 
-func (s *stock) openSQL(ctx context.Context, kind localdb.Kind, dsn string) (store, error) {
-	if kind == localdb.Postgres {
+func (s *stock) openSQL(ctx context.Context, c scenario.Cluster, dsn string) (store, error) {
+	switch {
+	case c.Reserves():
+		return reserve.Open(ctx, dsn, s.takeReserved, freeUnits, ledger)
+	case c.Store == string(localdb.Postgres):
 		return postgres.Open(ctx, dsn, s.takePostgres)
 	}
 	return mysql.Open(ctx, dsn, s.takeMySQL)
@@ -76,7 +83,7 @@ func (s *stock) openSQL(ctx context.Context, kind localdb.Kind, dsn string) (sto
 func (s *stock) connect(ctx context.Context) {
 	c := s.child
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		opened, err := s.openSQL(ctx, localdb.Kind(c.setup.Scenario.Cluster.Store), c.setup.Databases[c.spec.Process])
+		opened, err := s.openSQL(ctx, c.setup.Scenario.Cluster, c.setup.Databases[c.spec.Process])
 		if err == nil {
 			s.store = &shared{store: opened, stock: s}
 			return
@@ -103,7 +110,10 @@ func (s *shared) Prepare(ctx context.Context, req keelwright.Request) error {
 	return err
 }
 
-func (s *shared) Evict(part keelwright.Part) bool { return s.store.(keelwright.Evictor).Evict(part) }
+func (s *shared) Evict(part keelwright.Part) bool {
+	store, ok := s.store.(keelwright.Evictor)
+	return ok && store.Evict(part)
+}
 
 func (s *shared) Held(ctx context.Context) ([]keelwright.Part, error) {
 	held, err := s.store.Held(ctx)
@@ -130,17 +140,24 @@ func (s *shared) Held(ctx context.Context) ([]keelwright.Part, error) {
 
 // RecordFinalSQL records what a database has applied and still holds, and fails unless its rows
 // balance. Its services must have exited.
-func RecordFinalSQL(ctx context.Context, server localdb.Address, database string, recorder *history.Recorder) error {
-	store, err := new(stock).openSQL(ctx, server.Kind, server.DSN(database))
+func RecordFinalSQL(ctx context.Context, c scenario.Cluster, server localdb.Address, database string, recorder *history.Recorder) error {
+	store, err := new(stock).openSQL(ctx, c, server.DSN(database))
 	if err != nil {
 		return err
 	}
 	held, err := store.Held(ctx)
-	if err := errors.Join(err, store.Close()); err != nil {
-		return err
+	taken := `SELECT service, item, taken FROM stock`
+	if c.Reserves() {
+		taken = reservedUnits
 	}
 	for _, part := range held {
 		recorder.Final(part.Tx, lockOf(part).service, 0, true)
+		if c.Reserves() { // its unit is missing from the stock until it is given back
+			err = errors.Join(err, store.Abort(ctx, part))
+		}
+	}
+	if err := errors.Join(err, store.Close()); err != nil {
+		return err
 	}
 
 	db, err := server.Open(database)
@@ -150,7 +167,7 @@ func RecordFinalSQL(ctx context.Context, server localdb.Address, database string
 	defer db.Close()
 	var unbalanced int
 	if err := db.QueryRowContext(ctx, `SELECT COUNT(*) FROM (
-			SELECT 1 AS one FROM (SELECT service, item, taken FROM stock UNION ALL SELECT service, item, -1 FROM ledger) AS entries
+			SELECT 1 AS one FROM (`+taken+` UNION ALL SELECT service, item, -1 FROM ledger) AS entries
 			GROUP BY service, item HAVING SUM(taken) <> 0) AS items`).Scan(&unbalanced); err != nil {
 		return err
 	}

@@ -78,12 +78,24 @@ func (s *Scenario) Validate() error {
 // SQL reports whether the services keep their data in database servers.
 func (c Cluster) SQL() bool { return c.Store != "embedded" }
 
+// Reserves reports whether they use the reservation store.
+func (c Cluster) Reserves() bool { return c.Store == "postgres-reserve" }
+
+// MostKeys returns how many keys a service needs for the load at any time.
+func (s *Scenario) MostKeys() int {
+	most := s.Load.Keys
+	for _, e := range s.Events {
+		most = max(most, s.Load.With(e.LoadChange).Keys)
+	}
+	return most
+}
+
 // Modelled reports whether each process has a modelled disk of its own in place of the machine's.
 func (c Cluster) Modelled() bool { return c.Disk == "own" }
 
 func (c Cluster) validate(p *problems) {
 	p.oneOf("system", c.System, "keelwright", "2pc", "2pc-etcd")
-	p.oneOf("store", c.Store, "embedded", "postgres", "mariadb")
+	p.oneOf("store", c.Store, "embedded", "postgres", "postgres-reserve", "mariadb")
 	p.oneOf("disk", c.Disk, "shared", "own")
 	p.require(!c.Modelled() || c.System != "2pc-etcd", `disk = "own" cannot be applied to 2pc-etcd: the lab cannot slow etcd's syncs`)
 	within(p, "sync_time", c.SyncTime.Duration, 0, time.Second)
@@ -110,6 +122,8 @@ func (l Load) validate(p *problems, c Cluster) {
 	}
 	within(p, "service_skew", l.ServiceSkew, 0, 100)
 	within(p, "keys", l.Keys, 1, maxKeys)
+	p.require(!c.Reserves() || l.Keys <= maxKeys/max(c.Services, 1),
+		"postgres-reserve makes a row for each key of each service, and can have %d in all", maxKeys)
 	within(p, "key_skew", l.KeySkew, 0, 100)
 	p.oneOf("locking", l.Locking, "escrow", "exclusive")
 	within(p, "payload_bytes", l.PayloadBytes, 0, maxPayloadBytes)
