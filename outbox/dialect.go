@@ -1,0 +1,51 @@
+package outbox
+
+import (
+	"strconv"
+	"strings"
+)
+
+// PostgresSchema makes the tables in PostgreSQL. The relay's row comes last, and shows that the rest is there.
+const PostgresSchema = `
+CREATE TABLE IF NOT EXISTS keelwright_outbox (seq bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+	id text NOT NULL, topic text NOT NULL, event_key bytea NOT NULL, payload bytea NOT NULL);
+CREATE TABLE IF NOT EXISTS keelwright_relay (id int PRIMARY KEY, holder text NOT NULL, expires timestamptz NOT NULL);
+INSERT INTO keelwright_relay VALUES (0, '', now()) ON CONFLICT DO NOTHING`
+
+// MariaDBSchema makes the tables in MariaDB.
+const MariaDBSchema = `
+CREATE TABLE IF NOT EXISTS keelwright_outbox (seq BIGINT AUTO_INCREMENT PRIMARY KEY,
+	id VARBINARY(32) NOT NULL, topic VARBINARY(255) NOT NULL, event_key VARBINARY(255) NOT NULL, payload MEDIUMBLOB NOT NULL) ENGINE = InnoDB;
+CREATE TABLE IF NOT EXISTS keelwright_relay (id INT PRIMARY KEY, holder VARBINARY(32) NOT NULL, expires DATETIME(6) NOT NULL) ENGINE = InnoDB;
+INSERT IGNORE INTO keelwright_relay VALUES (0, '', UTC_TIMESTAMP(6))`
+
+// A dialect holds the statements that differ between the databases.
+type dialect struct {
+	create []string
+	insert string
+	lease  string // takes the holder, the length of the lease in microseconds, and the holder again
+	delete string // comes before WHERE
+
+	placeholder func(n int) string
+}
+
+var postgres = dialect{
+	// One call is one transaction, and its lock keeps apart replicas that start together.
+	create: []string{`SELECT pg_advisory_xact_lock(hashtext('keelwright'));` + PostgresSchema},
+	insert: `INSERT INTO keelwright_outbox (id, topic, event_key, payload) VALUES ($1, $2, $3, $4)`,
+	lease:  `UPDATE keelwright_relay SET holder = $1, expires = now() + $2 * interval '1 microsecond' WHERE holder = $3 OR expires < now()`,
+	delete: `DELETE FROM keelwright_outbox`,
+
+	placeholder: func(n int) string { return "$" + strconv.Itoa(n) },
+}
+
+var mariaDB = dialect{
+	create: strings.Split(MariaDBSchema, ";"),
+	insert: `INSERT INTO keelwright_outbox (id, topic, event_key, payload) VALUES (?, ?, ?, ?)`,
+	lease: `UPDATE keelwright_relay SET holder = ?, expires = UTC_TIMESTAMP(6) + INTERVAL ? MICROSECOND
+		WHERE holder = ? OR expires < UTC_TIMESTAMP(6)`,
+	// The table is nearly always small enough to be scanned, and a scan would wait for the rows of undecided transactions.
+	delete: `DELETE keelwright_outbox FROM keelwright_outbox FORCE INDEX (PRIMARY)`,
+
+	placeholder: func(int) string { return "?" },
+}

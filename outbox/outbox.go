@@ -1,0 +1,99 @@
+// Package outbox publishes an event if and only if the transaction that added it commits.
+//
+// A broker cannot take part in a transaction, so [Outbox.Add] writes the event to a table in the
+// service's own database, beside the change that it tells of. [Outbox.Relay] sends what has been
+// committed there to the broker, and deletes an event only once the broker has acknowledged it.
+//
+// A relay that crashes between those two steps sends the event again, with the same [Event.ID].
+// NATS JetStream drops such a repeat by itself. A Kafka consumer does so by that id.
+//
+// The publishers for both are in the module github.com/keelwright/keelwright/outbox/brokers, so that
+// only those who use them depend on the brokers' clients.
+package outbox
+
+import (
+	"context"
+	"crypto/rand"
+	"database/sql"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// The limits of an event. The payload's leaves room for headers within the 1 MB that both NATS and Kafka accept by default.
+const (
+	MaxNameBytes    = 255 // of a topic, and of a key
+	MaxPayloadBytes = 900 << 10
+)
+
+// An Event is one message for a broker.
+type Event struct {
+	// ID is set by the outbox. It is random, and the same each time that the event is sent.
+	ID string
+	// Topic is a Kafka topic or a NATS subject.
+	Topic string
+	// Key, if it is not empty, orders the event after those of its topic and key that had been
+	// committed when it was added.
+	Key     string
+	Payload []byte
+}
+
+// An Outbox is a table of events in a PostgreSQL or MariaDB database. It is safe for concurrent use.
+type Outbox struct {
+	db *sql.DB
+	*dialect
+}
+
+// Open returns the outbox of a database, and creates its two tables if they are missing. A service
+// that may not create tables needs [PostgresSchema] or [MariaDBSchema] run as a migration.
+func Open(ctx context.Context, db *sql.DB) (*Outbox, error) {
+	var version string
+	if err := db.QueryRowContext(ctx, `SELECT VERSION()`).Scan(&version); err != nil {
+		return nil, fmt.Errorf("outbox: asking for the version of PostgreSQL or MariaDB: %w", err)
+	}
+	o := &Outbox{db, &mariaDB}
+	if strings.HasPrefix(version, "PostgreSQL") {
+		o.dialect = &postgres
+	}
+	if db.QueryRowContext(ctx, `SELECT holder FROM keelwright_relay`).Scan(new(string)) == nil {
+		return o, nil
+	}
+	for _, statement := range o.create {
+		if _, err := db.ExecContext(ctx, statement); err != nil {
+			return nil, fmt.Errorf("outbox: creating its tables: %w", err)
+		}
+	}
+	return o, nil
+}
+
+// An Execer runs a statement. [sql.DB], [sql.Tx] and the mysql store's Tx are all one. So is
+// tx.Statement.ConnPool in GORM.
+type Execer interface {
+	ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error)
+}
+
+// Add adds an event in the given transaction.
+func (o *Outbox) Add(ctx context.Context, tx Execer, e Event) error {
+	query, args, err := o.Statement(e)
+	if err == nil {
+		_, err = tx.ExecContext(ctx, query, args...)
+	}
+	return err
+}
+
+// Statement returns the statement that [Outbox.Add] runs, for a transaction that is not an [Execer],
+// such as one of pgx.
+func (o *Outbox) Statement(e Event) (query string, args []any, err error) {
+	// An event that no broker takes would hold up those behind it, so it is turned away here.
+	switch {
+	case e.ID != "":
+		return "", nil, errors.New("outbox: leave an event's ID empty, since the outbox sets it")
+	case e.Topic == "" || len(e.Topic) > MaxNameBytes || strings.ContainsAny(e.Topic, " \t\r\n*>"):
+		return "", nil, fmt.Errorf("outbox: the topic %.80q is not 1 to %d bytes without spaces and wildcards", e.Topic, MaxNameBytes)
+	case len(e.Key) > MaxNameBytes:
+		return "", nil, fmt.Errorf("outbox: the key has %d bytes, and the limit is %d", len(e.Key), MaxNameBytes)
+	case len(e.Payload) > MaxPayloadBytes:
+		return "", nil, fmt.Errorf("outbox: the payload has %d bytes, and the limit is %d", len(e.Payload), MaxPayloadBytes)
+	}
+	return o.insert, []any{rand.Text(), e.Topic, []byte(e.Key), append([]byte{}, e.Payload...)}, nil
+}
