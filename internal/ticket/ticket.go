@@ -1,0 +1,214 @@
+// Package ticket proves that a call which travels outside Keelwright's own links belongs to a transaction.
+//
+// A header can leak, so a ticket is not a bearer token for the transaction. It is a chain of links, each
+// signed with a credential of the cluster, and each good for one call of one service. The client signs
+// the first. A service that calls another adds a link to the ticket that it was called with, which only
+// the service named in the link before can do. So every call leads back to the client.
+//
+//	ticket  version(1) work(16) priority(8) link...
+//	link    issued(8) nonce(8) request(16) length(1) service length(4) certificate signature(64)
+//
+// Numbers are big-endian. issued is in Unix seconds, and request is the start of a SHA-256 hash. Each
+// signature covers all that comes before it. The whole is written in base64.
+package ticket
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/cluster"
+)
+
+const (
+	version = 1
+	domain  = "keelwright ticket\x00"
+
+	// MaxLinks is how deep calls may nest.
+	MaxLinks = 8
+	// MaxSkew is how far a link's time may be from the clock of the service that checks it. Only refusing
+	// old tickets depends on clocks, and no outcome does.
+	MaxSkew = 30 * time.Second
+
+	maxKnown = 4096 // certificates whose verification is remembered
+)
+
+type head struct {
+	Version  uint8
+	Work     [16]byte
+	Priority uint64
+}
+
+type linkHead struct {
+	Issued  int64
+	Nonce   uint64
+	Request [16]byte
+}
+
+// A Chain is a ticket in binary, to which a link can be added.
+type Chain []byte
+
+// Begin returns the chain to which a client adds its links.
+func Begin(work [16]byte, priority uint64) Chain {
+	chain, _ := binary.Append(nil, binary.BigEndian, head{version, work, priority})
+	return chain
+}
+
+// Sign returns a ticket for one call.
+func (c Chain) Sign(keyring *cluster.Keyring, service, request string) (string, error) {
+	if err := cluster.CheckServiceName(service); err != nil {
+		return "", err
+	}
+	certificate, key, err := keyring.Signer()
+	if err != nil {
+		return "", err
+	}
+	var nonce [8]byte
+	rand.Read(nonce[:])
+	b := append([]byte(domain), c...)
+	b, _ = binary.Append(b, binary.BigEndian, linkHead{keyring.Now().Unix(), binary.BigEndian.Uint64(nonce[:]) | 1, digest(request)})
+	b = append(append(b, byte(len(service))), service...)
+	b = append(binary.BigEndian.AppendUint32(b, uint32(len(certificate))), certificate...)
+	b = append(b, ed25519.Sign(key, b)...)
+	return base64.RawURLEncoding.EncodeToString(b[len(domain):]), nil
+}
+
+func digest(request string) [16]byte {
+	sum := sha256.Sum256([]byte(request))
+	return [16]byte(sum[:])
+}
+
+// A Call is what a good ticket allows.
+type Call struct {
+	Work     [16]byte
+	Priority uint64
+	Client   string // the name in the client's credential
+	Service  string
+	Nonce    uint64 // never 0
+	Chain    Chain  // for the calls that the service makes in turn
+}
+
+// A Checker checks tickets. It is safe for concurrent use, and its zero value is ready.
+type Checker struct {
+	mu    sync.Mutex
+	known map[string]signer // by certificate
+}
+
+type signer struct {
+	cluster.Identity
+	credential cluster.Credential
+	key        ed25519.PublicKey
+}
+
+var errMalformed = errors.New("it is malformed")
+
+// Check returns the call that a ticket allows, if that is the given request. The caller must still see
+// that it is the service, and that the nonce is new.
+func (c *Checker) Check(keyring *cluster.Keyring, ticket, request string) (Call, error) {
+	signed, err := base64.RawURLEncoding.AppendDecode([]byte(domain), []byte(ticket))
+	rest := bytes.NewBuffer(signed[len(domain):])
+	var h head
+	if err != nil || binary.Read(rest, binary.BigEndian, &h) != nil || rest.Len() == 0 {
+		return Call{}, errMalformed
+	}
+	if h.Version != version {
+		return Call{}, fmt.Errorf("it has version %d, and this release knows only %d", h.Version, version)
+	}
+	call := Call{Work: h.Work, Priority: h.Priority, Chain: signed[len(domain):]}
+	var client signer
+	var l link
+	for depth := 0; rest.Len() > 0; depth++ {
+		if depth == MaxLinks {
+			return Call{}, fmt.Errorf("its calls are nested more than %d deep", MaxLinks)
+		}
+		if l, err = readLink(rest); err != nil {
+			return Call{}, err
+		}
+		by, err := c.signer(keyring, l.certificate)
+		if err != nil {
+			return Call{}, err
+		}
+		if depth == 0 {
+			client = by
+		}
+		switch skew := keyring.Now().Sub(time.Unix(l.Issued, 0)).Abs(); {
+		case !ed25519.Verify(by.key, signed[:len(signed)-rest.Len()-ed25519.SignatureSize], l.signature):
+			return Call{}, errors.New("its signature is wrong")
+		case client.Role != cluster.RoleClient:
+			return Call{}, fmt.Errorf("it was begun by %s, which is not a client", by.credential.Holder)
+		case depth > 0 && (by.Role != cluster.RoleService || !slices.Contains(by.Services, call.Service)):
+			return Call{}, fmt.Errorf("it was passed on by %s, but had been given to %s", by.credential.Holder, call.Service)
+		case len(client.Services) > 0 && !slices.Contains(client.Services, l.service):
+			return Call{}, fmt.Errorf("the client %s may not address %s", client.Name, l.service)
+		case skew > MaxSkew:
+			return Call{}, fmt.Errorf("it is old, or the clocks of the two machines differ: by this one, it was signed %v away from now", skew.Round(time.Second))
+		}
+		call.Client, call.Service, call.Nonce = client.Name, l.service, l.Nonce
+	}
+	if l.Request != digest(request) {
+		return Call{}, fmt.Errorf("it is for another request than %.200q, which a proxy may have rewritten", request)
+	}
+	return call, nil
+}
+
+type link struct {
+	linkHead
+	service                string
+	certificate, signature []byte
+}
+
+func readLink(b *bytes.Buffer) (l link, _ error) {
+	var serviceBytes uint8
+	var certificateBytes uint32
+	if binary.Read(b, binary.BigEndian, &l.linkHead) != nil || binary.Read(b, binary.BigEndian, &serviceBytes) != nil {
+		return l, errMalformed
+	}
+	l.service = string(b.Next(int(serviceBytes)))
+	if binary.Read(b, binary.BigEndian, &certificateBytes) != nil || l.Nonce == 0 || int64(b.Len()) < int64(certificateBytes)+ed25519.SignatureSize {
+		return l, errMalformed
+	}
+	l.certificate = b.Next(int(certificateBytes))
+	l.signature = b.Next(ed25519.SignatureSize)
+	return l, nil
+}
+
+// signer verifies a certificate once. After that it only checks that it has not expired or been revoked.
+func (c *Checker) signer(keyring *cluster.Keyring, der []byte) (signer, error) {
+	c.mu.Lock()
+	s, ok := c.known[string(der)]
+	c.mu.Unlock()
+	if ok {
+		return s, keyring.Recheck(s.credential)
+	}
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		return s, errMalformed
+	}
+	if s.credential, err = keyring.Verify(certificate, ""); err != nil {
+		return s, err
+	}
+	if s.Identity, err = cluster.IdentityOf(certificate); err != nil {
+		return s, err
+	}
+	key, ok := certificate.PublicKey.(ed25519.PublicKey)
+	if !ok {
+		return s, errMalformed
+	}
+	s.key = slices.Clone(key)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.known == nil || len(c.known) == maxKnown {
+		c.known = map[string]signer{}
+	}
+	c.known[string(der)] = s
+	return s, nil
+}
