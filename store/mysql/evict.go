@@ -10,15 +10,15 @@ import (
 // Evict implements [keelwright.Evictor] by having the server end the handler's session.
 func (s *Store) Evict(part keelwright.Part) bool { return s.handlers.Evict(part) }
 
-// end kills a session if it still has the part's tether. A restarted server gives out the same ids
+// end kills a session if it still has a user lock, such as a part's tether. A restarted server gives out the same ids
 // again, so both statements use one connection, which a restart would break.
-func (s *Store) end(ctx context.Context, part keelwright.Part, session uint64) (gone bool, err error) {
+func (s *Store) end(ctx context.Context, lock string, session uint64) (gone bool, err error) {
 	conn, err := s.outcomes.Conn(ctx)
 	if err != nil {
 		return false, err
 	}
 	defer conn.Close()
-	err = conn.QueryRowContext(ctx, fmt.Sprintf("SELECT NOT (IS_USED_LOCK(%s) <=> %d)", s.tether(part), session)).Scan(&gone)
+	err = conn.QueryRowContext(ctx, fmt.Sprintf("SELECT NOT (IS_USED_LOCK(%s) <=> %d)", lock, session)).Scan(&gone)
 	if gone || err != nil {
 		return gone, err
 	}

@@ -44,42 +44,49 @@ func (s *Store) Abort(ctx context.Context, part keelwright.Part) error {
 func (s *Store) finish(ctx context.Context, verb string, part keelwright.Part) error {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
-	if conn := s.take(part); conn != nil && s.finishAttached(ctx, conn, verb, part) == nil && verb == commit && !s.replicated.Load() {
+	if b := s.take(part); b.conn != nil && s.finishAttached(ctx, b, verb, part) == nil && verb == commit && !s.replicated.Load() {
 		return nil
 	}
-	return s.inspector.Finish(ctx, part, verb == commit, func(string) error { return s.finishDetached(ctx, verb, part) })
+	return s.inspector.Finish(ctx, part, verb == commit, func(xid string) error { return s.finishDetached(ctx, verb, xid, part) })
+}
+
+// A branch is an XA transaction, and the connection that began it.
+type branch struct {
+	conn *sql.Conn
+	xid  string
 }
 
 // attach keeps the connection that prepared a part, for its outcome.
-func (s *Store) attach(part keelwright.Part, conn *sql.Conn) {
+func (s *Store) attach(part keelwright.Part, b branch) {
 	s.mu.Lock()
-	spare := conn
+	spare := b
 	if s.attached != nil {
 		// An earlier one can only be a connection that the server has dropped.
-		spare, s.attached[part] = s.attached[part], conn
+		spare, s.attached[part] = s.attached[part], b
 	}
 	s.mu.Unlock()
-	if spare != nil {
-		s.discard(spare)
+	if spare.conn != nil {
+		s.discard(spare.conn)
 	}
 }
 
-// take returns what attach kept, or nil.
-func (s *Store) take(part keelwright.Part) *sql.Conn {
+// take returns what attach kept, if anything.
+func (s *Store) take(part keelwright.Part) branch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	conn := s.attached[part]
+	b := s.attached[part]
 	delete(s.attached, part)
-	return conn
+	return b
 }
 
 // finishAttached ends a transaction on the connection that began it, and gives that up.
-func (s *Store) finishAttached(ctx context.Context, conn *sql.Conn, verb string, part keelwright.Part) error {
-	err := exec(ctx, conn, verb+s.xid(part))
+func (s *Store) finishAttached(ctx context.Context, b branch, verb string, part keelwright.Part) error {
+	conn := b.conn
+	err := exec(ctx, conn, verb+b.xid)
 	if err == nil && verb == rollback {
 		err = checkUndone(ctx, conn, part)
 	}
-	if err != nil || exec(ctx, conn, "DO RELEASE_LOCK("+s.tether(part)+")") != nil {
+	if err != nil || exec(ctx, conn, "DO RELEASE_ALL_LOCKS()") != nil {
 		s.discard(conn)
 		return err
 	}
@@ -90,7 +97,7 @@ func (s *Store) finishAttached(ctx context.Context, conn *sql.Conn, verb string,
 // finishDetached ends a transaction whose connection was lost or is another replica's. The server
 // says XAER_NOTA both of one that is over and of one that is attached elsewhere, and the inspection
 // that follows tells which.
-func (s *Store) finishDetached(ctx context.Context, verb string, part keelwright.Part) error {
+func (s *Store) finishDetached(ctx context.Context, verb, xid string, part keelwright.Part) error {
 	for _, wait := range []time.Duration{0, detachTime} {
 		if err := sqlstore.Sleep(ctx, wait); err != nil {
 			return err
@@ -103,7 +110,7 @@ func (s *Store) finishDetached(ctx context.Context, verb string, part keelwright
 			return errAttached
 		}
 	}
-	if _, err := s.outcomes.ExecContext(ctx, verb+s.xid(part)); number(err) != unknownXID {
+	if _, err := s.outcomes.ExecContext(ctx, verb+xid); number(err) != unknownXID {
 		return err
 	}
 	return nil

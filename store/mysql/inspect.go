@@ -60,12 +60,13 @@ func (s *Store) answer(ctx context.Context, conn *sql.Conn, questions []sqlstore
 
 	findings := make([]sqlstore.Finding, len(questions))
 	for i, q := range questions {
-		register, isHeld := held[q.Part]
+		found, isHeld := held[q.Part]
 		switch state := states[q.Part]; {
 		case state.fenced:
 			findings[i].State = sqlstore.Unheld(true, state.vetoed, state.belowFloor)
 		case isHeld:
-			findings[i] = sqlstore.Finding{State: sqlstore.Held, Roster: rosters[q.Part], Register: register}
+			findings[i] = found
+			findings[i].Roster = rosters[q.Part]
 		case present[q.Part], q.Veto: // if the veto is not there, an attempt may have been in its way
 			findings[i].State = sqlstore.Busy
 		default:
@@ -75,8 +76,8 @@ func (s *Store) answer(ctx context.Context, conn *sql.Conn, questions []sqlstore
 	return findings, nil
 }
 
-// raise raises the registers of those candidates that are held, and returns them. See rule 5 of package sqlstore.
-func (s *Store) raise(ctx context.Context, conn *sql.Conn, questions []sqlstore.Question, candidates map[keelwright.Part][]byte) (map[keelwright.Part]keelwright.Register, error) {
+// raise raises the registers of those candidates that are held, and returns what it finds of them. See rule 5 of package sqlstore.
+func (s *Store) raise(ctx context.Context, conn *sql.Conn, questions []sqlstore.Question, candidates map[keelwright.Part][]byte) (map[keelwright.Part]sqlstore.Finding, error) {
 	if len(candidates) == 0 {
 		return nil, nil
 	}
@@ -84,11 +85,11 @@ func (s *Store) raise(ctx context.Context, conn *sql.Conn, questions []sqlstore.
 	if err != nil {
 		return nil, err
 	}
-	held := map[keelwright.Part]keelwright.Register{}
+	held := map[keelwright.Part]sqlstore.Finding{}
 	var rows []string
 	for _, q := range questions {
-		if _, ok := candidates[q.Part]; ok && slices.Contains(listed, q.Part) {
-			held[q.Part] = keelwright.Register{}
+		if _, ok := candidates[q.Part]; ok && listed[q.Part] != "" {
+			held[q.Part] = sqlstore.Finding{State: sqlstore.Held, Name: listed[q.Part]}
 			if q.Raise != (keelwright.Register{}) {
 				rows = append(rows, fmt.Sprintf(`(X'%x', X'%x', X'%x')`, sqlstore.Key(q.Part), q.Raise.Promised, q.Raise.Accepted))
 			}
@@ -106,12 +107,15 @@ func (s *Store) raise(ctx context.Context, conn *sql.Conn, questions []sqlstore.
 	var key []byte
 	var register keelwright.Register
 	err = read(ctx, conn, clean, `SELECT part, promised, accepted FROM keelwright_register WHERE part IN `+keys(slices.Collect(maps.Keys(held))),
-		[]any{&key, &register.Promised, &register.Accepted}, func() { held[sqlstore.Part(key)] = register })
+		[]any{&key, &register.Promised, &register.Accepted}, func() {
+			part := sqlstore.Part(key)
+			held[part] = sqlstore.Finding{State: sqlstore.Held, Name: listed[part], Register: register}
+		})
 	if err != nil {
 		return nil, err
 	}
 	listed, err = s.listed(ctx, conn)
-	maps.DeleteFunc(held, func(part keelwright.Part, _ keelwright.Register) bool { return !slices.Contains(listed, part) })
+	maps.DeleteFunc(held, func(part keelwright.Part, found sqlstore.Finding) bool { return listed[part] != found.Name })
 	return held, err
 }
 

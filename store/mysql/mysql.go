@@ -6,7 +6,7 @@
 // after a crash of the service or the server. Any number of replicas may open the same database at
 // once, and each finishes what the others leave.
 //
-// The store keeps five small tables, whose names begin with keelwright_, and the first [Open] creates
+// The store keeps a few small tables, whose names begin with keelwright_, and the first [Open] creates
 // them. docs/stores.md has the rest, with a recipe for hot rows.
 package mysql
 
@@ -60,8 +60,8 @@ type Store struct {
 
 	mu sync.Mutex
 	// MariaDB ties a prepared transaction to its connection for as long as that lives.
-	attached map[keelwright.Part]*sql.Conn // nil once the store is closed
-	floors   []keelwright.Epoch            // those of the last Forget
+	attached map[keelwright.Part]branch // nil once the store is closed
+	floors   []keelwright.Epoch         // those of the last Forget
 }
 
 var (
@@ -122,7 +122,7 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 		prepares: pool(sessions{connector, set.lockTimeout}, set.connections),
 		outcomes: pool(sessions{connector, time.Second}, outcomeConnections),
 		inUse:    make(chan struct{}, set.connections),
-		attached: map[keelwright.Part]*sql.Conn{},
+		attached: map[keelwright.Part]branch{},
 	}
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	if err := s.setUp(ctx); err != nil {
@@ -149,8 +149,8 @@ func (s *Store) Close() error {
 	attached := s.attached
 	s.attached = nil
 	s.mu.Unlock()
-	for _, conn := range attached {
-		s.discard(conn)
+	for _, b := range attached {
+		s.discard(b.conn)
 	}
 	// These fail only for connections that were already broken.
 	_, _ = s.prepares.Close(), s.outcomes.Close()

@@ -59,7 +59,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) (err err
 			s.discard(conn)
 		} else if !mayBeHeld {
 			_ = exec(ctx, conn, "XA END "+xid) // fails if it has ended, or a deadlock has undone it
-			if errors.Is(s.finishAttached(ctx, conn, rollback, req.Part), ErrNotUndone) {
+			if errors.Is(s.finishAttached(ctx, branch{conn, xid}, rollback, req.Part), ErrNotUndone) {
 				// The first error is not wrapped: after a conflict the client would try again, and repeat the write.
 				err = fmt.Errorf("%w; the part had failed with: %v", ErrNotUndone, err)
 			}
@@ -71,7 +71,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) (err err
 	}
 	err = s.handlers.Run(req.Part,
 		func() error { return guarded(conn, func(tx Tx) error { return s.handler(ctx, tx, req) }) },
-		func(ctx context.Context) (bool, error) { return s.end(ctx, req.Part, session) },
+		func(ctx context.Context) (bool, error) { return s.end(ctx, s.tether(req.Part), session) },
 		func() { evicted = true })
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) (err err
 		s.discard(conn)
 		return err
 	}
-	s.attach(req.Part, conn)
+	s.attach(req.Part, branch{conn, xid})
 	if s.replicated.Load() {
 		return sqlstore.ErrInspect
 	}

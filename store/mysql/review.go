@@ -28,10 +28,11 @@ func (s *Store) Held(ctx context.Context) (held []keelwright.Part, err error) {
 }
 
 func (s *Store) held(ctx context.Context, conn *sql.Conn) ([]keelwright.Part, error) {
-	held, err := s.listed(ctx, conn)
+	listed, err := s.listed(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
+	held := slices.Collect(maps.Keys(listed))
 	// On the strength of this list the participant lets the acceptors forget what lies below the
 	// floors that it has just raised. So there it must not miss even a part that the server has
 	// mislaid; see detachTime.
@@ -59,13 +60,8 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 	}
 	for _, floor := range floors {
 		series, below := sqlstore.Range(floor)
-		// A plain DELETE would wait for the rows of held parts, and for the one after the range.
-		for deleted := int64(sqlstore.PruneBatch); deleted == sqlstore.PruneBatch; {
-			var err error
-			if deleted, err = s.change(ctx, `DELETE keelwright_fence FROM (
-					SELECT part FROM keelwright_fence WHERE part >= X'%x' AND part < X'%x' LIMIT %d FOR UPDATE SKIP LOCKED
-				) AS old STRAIGHT_JOIN keelwright_fence FORCE INDEX (PRIMARY) ON keelwright_fence.part = old.part`,
-				series, below, sqlstore.PruneBatch); err != nil {
+		for _, table := range []string{"keelwright_fence", "keelwright_work"} {
+			if err := s.prune(ctx, table, series, below); err != nil {
 				return err
 			}
 		}
@@ -77,6 +73,19 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 		}
 	}
 	return nil
+}
+
+// prune deletes a table's committed rows in [from, to). A plain DELETE would wait for the rows of held
+// parts, and for the one after the range.
+func (s *Store) prune(ctx context.Context, table string, from, to []byte) error {
+	for {
+		deleted, err := s.change(ctx, `DELETE %[1]s FROM (
+				SELECT part FROM %[1]s FORCE INDEX (PRIMARY) WHERE part >= X'%[2]x' AND part < X'%[3]x' LIMIT %[4]d FOR UPDATE SKIP LOCKED
+			) AS old STRAIGHT_JOIN %[1]s FORCE INDEX (PRIMARY) ON %[1]s.part = old.part`, table, from, to, sqlstore.PruneBatch)
+		if err != nil || deleted < sqlstore.PruneBatch {
+			return err
+		}
+	}
 }
 
 func (s *Store) raiseFloors(ctx context.Context, floors []keelwright.Epoch) error {

@@ -34,13 +34,22 @@ func number(err error) uint16 {
 	return 0
 }
 
-const formatID = 0x4b45454c // "KEEL"
+// The formats of our XA transactions' names.
+const (
+	formatID     = 0x4b45454c // "KEEL", for a part
+	workFormatID = 0x4b454557 // "KEEW", for work
+)
 
 // xid is a part's name in XA statements, which take no parameters. Its global part is the scope and
 // the id in hexadecimal, which fill the 64 bytes allowed, and its branch is the service.
 func (s *Store) xid(part keelwright.Part) string {
 	return fmt.Sprintf("'%s%x', X'%x', %d", s.scope, part.Tx[:], part.Service, formatID)
 }
+
+// workXID names work, which has to begin before its transaction has an id. The server cannot rename it,
+// so Prepare adds a row to keelwright_work that says which part it has become. The global part is the
+// scope and a random string that is never used again.
+func workXID(global string) string { return fmt.Sprintf("X'%x', '', %d", global, workFormatID) }
 
 // tether is the quoted name of a user lock, which a connection has for as long as the part is
 // attached to it. Nothing else tells other connections that.
@@ -49,28 +58,34 @@ func (s *Store) tether(part keelwright.Part) string {
 	return fmt.Sprintf("'keelwright:%s:%x'", s.scope, sum[:16])
 }
 
-// listed returns the store's prepared transactions, attached or not.
-func (s *Store) listed(ctx context.Context, conn *sql.Conn) (parts []keelwright.Part, err error) {
-	rows, err := conn.QueryContext(ctx, "XA RECOVER")
-	if err != nil {
-		return nil, err
-	}
-	defer rows.Close()
-	for rows.Next() {
-		var format, globalBytes, branchBytes int
-		var data string
-		if err := rows.Scan(&format, &globalBytes, &branchBytes, &data); err != nil {
-			return nil, err
-		}
+// listed returns the store's prepared transactions, attached or not, with the name of each.
+func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright.Part]string, err error) {
+	var format, globalBytes, branchBytes int
+	var data string
+	var works []string
+	var malformed error
+	xids = map[keelwright.Part]string{}
+	err = read(ctx, conn, clean, "XA RECOVER", []any{&format, &globalBytes, &branchBytes, &data}, func() {
 		text, ours := strings.CutPrefix(data[:globalBytes], s.scope)
-		if format != formatID || !ours {
-			continue
+		if ours && format == workFormatID {
+			works = append(works, fmt.Sprintf("X'%x'", data))
+		} else if ours && format == formatID {
+			id, err := hex.DecodeString(text)
+			if err != nil || len(id) != len(keelwright.ID{}) {
+				malformed = fmt.Errorf("mysql: the XA transaction %q has the store's format, but no transaction id", data)
+				return
+			}
+			part := keelwright.Part{Tx: keelwright.ID(id), Service: data[globalBytes:]}
+			xids[part] = s.xid(part)
 		}
-		id, err := hex.DecodeString(text)
-		if err != nil || len(id) != len(keelwright.ID{}) {
-			return nil, fmt.Errorf("mysql: the XA transaction %q has the store's format, but no transaction id", data)
-		}
-		parts = append(parts, keelwright.Part{Tx: keelwright.ID(id), Service: data[globalBytes:]})
+	})
+	if err = errors.Join(err, malformed); err != nil || len(works) == 0 {
+		return xids, err
 	}
-	return parts, rows.Err()
+	// Work whose row has gone has been finished since it was listed.
+	var key []byte
+	err = read(ctx, conn, dirty, `SELECT part, xid FROM keelwright_work WHERE xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
+		xids[sqlstore.Part(key)] = workXID(data)
+	})
+	return xids, err
 }

@@ -32,7 +32,7 @@ func (s *Store) finish(ctx context.Context, verb string, part keelwright.Part) e
 	end := func(name string) error {
 		return s.outcomes.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 			_, err := conn.Exec(ctx, verb+quote(name))
-			return confirmed(conn, err)
+			return confirmed(conn.Conn(), err)
 		})
 	}
 	if name, ok := s.names.LoadAndDelete(part); ok {

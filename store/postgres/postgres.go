@@ -5,7 +5,7 @@
 // recovers after a crash of the service or the server. Any number of replicas may open the same
 // schema at once, and each finishes what the others leave.
 //
-// The server needs max_prepared_transactions above 0. The store keeps four small tables, whose
+// The server needs max_prepared_transactions above 0. The store keeps a few small tables, whose
 // names begin with keelwright_, and the first [Open] creates them. docs/stores.md has the rest,
 // with a recipe for hot rows.
 package postgres

@@ -70,8 +70,13 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	if err := wanted.Err(); err != nil {
 		return err
 	}
+	return s.hold(ctx, conn.Conn(), req.Part, name)
+}
+
+// hold prepares a transaction that has the part's fence row.
+func (s *Store) hold(ctx context.Context, conn *pgx.Conn, part keelwright.Part, name string) error {
 	// The handler may have changed the settings on which the wait for the standby depends.
-	_, err = conn.Exec(ctx, "RESET synchronous_commit; RESET client_min_messages; "+liftGuard+"PREPARE TRANSACTION "+quote(name))
+	_, err := conn.Exec(ctx, "RESET synchronous_commit; RESET client_min_messages; "+liftGuard+"PREPARE TRANSACTION "+quote(name))
 	switch err = confirmed(conn, err); sqlState(err) {
 	case outOfMemory:
 		return fmt.Errorf("postgres: raise max_prepared_transactions: %w", err)
@@ -79,7 +84,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 		return fmt.Errorf("%w; it returned nil although a statement had failed", ErrEnded)
 	}
 	if err == nil {
-		s.names.Store(req.Part, name)
+		s.names.Store(part, name)
 	}
 	return err
 }

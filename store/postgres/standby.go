@@ -23,8 +23,8 @@ func noteAbandonedWait(conn *pgconn.PgConn, notice *pgconn.Notice) {
 }
 
 // confirmed takes the result of a statement that waits for the standby, and makes that warning an error.
-func confirmed(conn *pgxpool.Conn, err error) error {
-	data := conn.Conn().PgConn().CustomData()
+func confirmed(conn *pgx.Conn, err error) error {
+	data := conn.PgConn().CustomData()
 	_, abandoned := data[abandonedWait]
 	delete(data, abandonedWait)
 	if abandoned && err == nil {
@@ -39,5 +39,5 @@ func confirmed(conn *pgxpool.Conn, err error) error {
 // log before it shows anything that the store has done.
 func (s *Store) durably(ctx context.Context, b *pgx.Batch) error {
 	b.Queue(`SELECT pg_logical_emit_message(true, 'keelwright', '') WHERE current_setting('synchronous_standby_names') <> ''`)
-	return s.outcomes.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return confirmed(conn, conn.SendBatch(ctx, b).Close()) })
+	return s.outcomes.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return confirmed(conn.Conn(), conn.SendBatch(ctx, b).Close()) })
 }
