@@ -2,8 +2,8 @@
 //
 // It has no goroutines and reads no clock. Its owner appends from anywhere,
 // calls Sync from the goroutine that waits for the disk, and calls Maintain
-// from another, so that Sync is one write and one fdatasync into blocks that
-// already exist.
+// from another, so that Sync is one durable write into blocks that already
+// exist. Package direct makes that write without blocking a thread.
 //
 // # Format
 //

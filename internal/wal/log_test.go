@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelwright/keelwright/internal/wal/direct"
 )
 
 const dir = "data/log"
@@ -70,7 +72,7 @@ func overwrite(t testing.TB, fs vfs.FS, path string, offset int, data []byte) {
 	t.Helper()
 	f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	must(t, err)
-	must(t, errors.Join(writeAndSync(f, data, int64(offset)), f.Close()))
+	must(t, errors.Join(direct.WriteDurably(f, data, int64(offset)), f.Close()))
 }
 
 func TestMissingAndExisting(t *testing.T) {

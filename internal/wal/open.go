@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelwright/keelwright/internal/wal/direct"
 )
 
 // Create makes an empty log in dir, and dir itself if need be. If dir holds a
@@ -105,7 +107,7 @@ func (l *Log) resume(r *reader) error {
 		s.first = r.tailFirst
 		batch := s.seal(r.tail, s.first)
 		l.offset = int64(len(batch))
-		if err := writeAndSync(l.file, batch, 0); err != nil {
+		if err := direct.WriteDurably(l.file, batch, 0); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,197 @@
+//go:build amd64 || arm64
+
+package direct
+
+import (
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// alignment suits O_DIRECT on every common disk.
+	alignment = 4 << 10
+	// maxWrite is the size from which the cost of blocking is small beside that of the write.
+	maxWrite = 256 << 10
+
+	// Submitting a write does not wait for the disk, so Go's scheduler is not told of the call. But it
+	// can block when the file system is in trouble, and a garbage collection would then stop the whole
+	// process until it returned. So after one slow submission, writes are plain for a while.
+	slowSubmission = 50 * time.Millisecond
+	plainFor       = 5 * time.Second
+)
+
+// A writer is a second handle on a file, for asynchronous writes.
+type writer struct {
+	file       *os.File
+	fd         uint32
+	size       int64 // a write beyond it would have to allocate blocks, and so would block
+	queue      *queue
+	plainUntil time.Time
+}
+
+// openWriter returns nil if the kernel or the file system cannot do it.
+func openWriter(path string) *writer {
+	f, err := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0)
+	if err != nil {
+		return nil
+	}
+	if info, err := f.Stat(); err == nil {
+		if q := takeQueue(); q != nil {
+			return &writer{file: f, fd: uint32(f.Fd()), size: info.Size(), queue: q}
+		}
+	}
+	_ = f.Close() // nothing was written
+	return nil
+}
+
+func (w *writer) write(p []byte, offset int64) error {
+	length, began := int64(len(p)), time.Now()
+	if length > maxWrite || (length|offset)%alignment != 0 || offset+length > w.size || began.Before(w.plainUntil) {
+		return errUnsuitable
+	}
+	if !w.queue.submit(w.fd, p, offset) {
+		w.plainUntil = began.Add(plainFor)
+		return errUnsuitable
+	}
+	if time.Since(began) >= slowSubmission {
+		w.plainUntil = time.Now().Add(plainFor)
+	}
+	n, err := w.queue.await()
+	switch {
+	case err == unix.EINVAL: // the disk wants another alignment, and wrote nothing
+		w.size = 0
+		return errUnsuitable
+	case err == nil && n != length:
+		err = io.ErrShortWrite
+	}
+	if err != nil {
+		return &os.PathError{Op: "write", Path: w.file.Name(), Err: err}
+	}
+	return nil
+}
+
+func (w *writer) close() error {
+	w.queue.release()
+	return w.file.Close()
+}
+
+// A queue is a context of Linux's asynchronous I/O, for one write at a time.
+type queue struct {
+	context uintptr
+	buffer  []byte          // aligned, and outside the Go heap
+	poller  syscall.RawConn // of an eventfd that the kernel signals when a write ends
+	request request
+	pointer *request // io_submit takes an array of these
+	event   event
+	noWait  unix.Timespec
+	collect func(uintptr) bool
+	errno   unix.Errno // of io_getevents
+}
+
+// A request is the kernel's struct iocb.
+type request struct {
+	_                      [2]uint64
+	opcode                 uint16
+	_                      int16
+	fd                     uint32
+	buffer, length, offset uint64
+	_                      uint64
+	flags, eventFD         uint32
+}
+
+const opcodeWrite, flagSignalEventFD = 1, 1
+
+// An event is the kernel's struct io_event.
+type event struct {
+	_      [2]uint64
+	result int64 // the bytes written, or an errno negated
+	_      int64
+}
+
+// Destroying a context takes the kernel tens of milliseconds, so they are kept for reuse.
+var idleQueues struct {
+	sync.Mutex
+	queues []*queue
+}
+
+func takeQueue() *queue {
+	idleQueues.Lock()
+	defer idleQueues.Unlock()
+	last := len(idleQueues.queues) - 1
+	if last < 0 {
+		return newQueue()
+	}
+	q := idleQueues.queues[last]
+	idleQueues.queues = idleQueues.queues[:last]
+	return q
+}
+
+func (q *queue) release() {
+	idleQueues.Lock()
+	defer idleQueues.Unlock()
+	if q.errno == 0 { // otherwise the kernel may still be reading its buffer
+		idleQueues.queues = append(idleQueues.queues, q)
+	}
+}
+
+func newQueue() *queue {
+	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	eventFD := os.NewFile(uintptr(fd), "eventfd")
+	q := &queue{request: request{opcode: opcodeWrite, flags: flagSignalEventFD, eventFD: uint32(fd)}}
+	q.pointer, q.collect = &q.request, q.collectEvent
+	if q.poller, err = eventFD.SyscallConn(); err == nil {
+		q.buffer, err = unix.Mmap(-1, 0, maxWrite, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	}
+	if err == nil {
+		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&q.context)), 0); errno == 0 {
+			return q
+		}
+		_ = unix.Munmap(q.buffer) // it fails only for memory that Mmap did not return
+	}
+	_ = eventFD.Close()
+	return nil
+}
+
+// submit reports whether the kernel took the write.
+func (q *queue) submit(fd uint32, p []byte, offset int64) bool {
+	r := &q.request
+	r.fd, r.buffer = fd, uint64(uintptr(unsafe.Pointer(&q.buffer[0])))
+	r.length, r.offset = uint64(copy(q.buffer, p)), uint64(offset)
+	n, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.pointer)))
+	return errno == 0 && n == 1
+}
+
+// await returns the result of the write that was submitted.
+func (q *queue) await() (written int64, err error) {
+	switch err := q.poller.Read(q.collect); {
+	case err != nil:
+		q.errno = unix.EBADF
+		return 0, err
+	case q.errno != 0:
+		return 0, os.NewSyscallError("io_getevents", q.errno)
+	case q.event.result < 0:
+		return 0, unix.Errno(-q.event.result)
+	}
+	return q.event.result, nil
+}
+
+// collectEvent reports whether the wait is over. The poller reports every signal of the eventfd, so
+// there is no need to read it.
+func (q *queue) collectEvent(uintptr) bool {
+	for {
+		n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&q.event)), uintptr(unsafe.Pointer(&q.noWait)), 0)
+		if errno != unix.EINTR {
+			q.errno = errno
+			return errno != 0 || n == 1
+		}
+	}
+}
