@@ -76,10 +76,10 @@ func Open(dir string) (*Disk, error) {
 func (d *Disk) Close() error { return unix.Munmap(d.mapping) }
 
 // ForgoUndo spares this process the work that [Disk.PowerLoss] depends on, for a run in which
-// power is lost for real. Call it before [Disk.FS].
+// it never loses power, or does so for real. Call it before [Disk.FS].
 func (d *Disk) ForgoUndo() { d.noUndo = true }
 
-// Model makes each of this process's syncs block for at least syncTime, which turns a directory in
+// Model makes each of this process's syncs take at least syncTime, which turns a directory in
 // memory into a model of a disk. Call it before [Disk.FS].
 func (d *Disk) Model(syncTime time.Duration) { d.syncTime = syncTime }
 

@@ -229,6 +229,11 @@ func (p Process) standsFor(sel Selector) bool {
 	return sel.Kind == Database && p.Replica == 0 && p.matches(Selector{Service, sel.Index})
 }
 
+// Kills reports whether any fault ends the process.
+func (p *Plan) Kills(process int) bool {
+	return slices.ContainsFunc(p.Faults, func(f Fault) bool { return f.Event.Do.Kills() && f.Hits(process) })
+}
+
 // Hits reports whether the process is one of the fault's targets.
 func (f *Fault) Hits(process int) bool {
 	_, found := slices.BinarySearch(f.Targets, process)

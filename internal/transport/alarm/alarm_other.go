@@ -29,3 +29,15 @@ const CanNap = false
 
 // Nap waits for at least d.
 func Nap(d time.Duration) { time.Sleep(d) }
+
+// A Sleeper sleeps without blocking a thread.
+type Sleeper struct{}
+
+// NewSleeper returns a Sleeper, which must be closed.
+func NewSleeper() (*Sleeper, error) { return new(Sleeper), nil }
+
+// Sleep returns after at least d.
+func (*Sleeper) Sleep(d time.Duration) { time.Sleep(d) }
+
+// Close releases the Sleeper.
+func (*Sleeper) Close() error { return nil }
