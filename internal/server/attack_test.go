@@ -26,7 +26,7 @@ import (
 const knock, cookie, hello, data, headerSize = 1, 2, 3, 6, 10
 
 func packet(kind byte, session uint64, body ...[]byte) []byte {
-	return append(binary.BigEndian.AppendUint64([]byte{1, kind}, session<<1), slices.Concat(body...)...)
+	return append(binary.BigEndian.AppendUint64([]byte{2, kind}, session<<1), slices.Concat(body...)...)
 }
 
 // A socket is a stranger's, and counts its bytes each way.

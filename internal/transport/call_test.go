@@ -34,12 +34,12 @@ func TestBothEndsNameAnUnknownVersion(t *testing.T) {
 	var logs [2]bytes.Buffer
 	for i, h := range []*host{n.dialer, n.listener} {
 		h.config.Logger = slog.New(slog.NewTextHandler(&logs[i], nil))
-		h.onPacket = func(packet []byte) { packet[0] = 2 }
+		h.onPacket = func(packet []byte) { packet[0] = 3 }
 	}
 	n.boot()
 	n.run(5 * time.Second)
 	for _, log := range logs {
-		if n.up() || strings.Count(log.String(), "theirs=2 ours=1") != 1 {
+		if n.up() || strings.Count(log.String(), "theirs=3 ours=2") != 1 {
 			t.Errorf("want no session and one warning, and the log is:\n%s", &log)
 		}
 	}

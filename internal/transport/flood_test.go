@@ -14,7 +14,7 @@ import (
 
 // halfOpen begins a handshake from a real address, and sends one piece of a flight of many.
 func halfOpen(n *network, from netip.AddrPort, id uint64) {
-	header := func(kind byte) []byte { return binary.BigEndian.AppendUint64([]byte{1, kind}, id<<1) }
+	header := func(kind byte) []byte { return binary.BigEndian.AppendUint64([]byte{2, kind}, id<<1) }
 	var cookie []byte
 	n.listener.Receive(n.now, from, append(header(1), make([]byte, 16)...))
 	n.listener.Flush(n.now, func(_ netip.AddrPort, p []byte) { cookie = slices.Clone(p[10:]) })

@@ -18,7 +18,7 @@ import (
 //	data    either    counter:6 frame tag:16     see seal.go and frame.go
 //	reset   either    nothing           "I know no such session"
 const (
-	version    = 1
+	version    = 2
 	headerSize = 10
 )
 

@@ -1,0 +1,101 @@
+package transport
+
+import "time"
+
+// Between an acceptor and its hundreds of quiet services nearly every packet wakes a process, which
+// costs ten times what the packet does. Two things keep such a link to the packets that carry news.
+//
+// A thrifty session gives spare copies no packets of their own, and probes a silent peer less often.
+//
+// A lazy message needs no prompt acknowledgement, and starts no quick timer. It suits an answer,
+// whose receiver is waiting for it and will send something if it is late. Whatever that is shows
+// that the answer was lost.
+//
+// journal/thrifty-link.md has the measurements.
+
+const (
+	// lazyAckDelay is how long the acknowledgement of a lazy message waits for a packet to ride in.
+	lazyAckDelay = 200 * time.Millisecond
+	// With this many segments in transit no more are lazy, so that lazy ones never fill the window.
+	maxLazySegments = 16
+
+	// Loss leaves only a few of an Endpoint's peers silent at once. More than this means that a
+	// machine is short of CPU, and then each probe takes some more of it.
+	silentByLoss = 6
+	// The most by which that stretches the time between probes.
+	maxProbeStretch = 8
+)
+
+// MakeThrifty has p's session send as few packets as it can, at the price of taking longer to
+// repair a loss and to suspect the peer. It affects only this end.
+func (e *Endpoint) MakeThrifty(p Peer) {
+	if s := e.byPeer[p]; s != nil {
+		s.thrifty = true
+	}
+}
+
+// SendLazy is like Send, for a message that p is waiting for. If it is lost, it is sent again as
+// soon as anything else passes between the two ends, and otherwise within a quarter of a second.
+func (e *Endpoint) SendLazy(p Peer, msg []byte) { e.send(p, laneUrgent, formLazy, msg) }
+
+// OwesAck reports whether p is waiting for an acknowledgement from us. If it is, it will notice the
+// loss of our next packet by itself.
+func (e *Endpoint) OwesAck(p Peer) bool {
+	s := e.byPeer[p]
+	return s != nil && s.ackAwaited
+}
+
+// savesSpares reports whether spare copies only ride in packets that are going anyway. That is a
+// poor saving where a resend takes long, or is often needed.
+func (s *session) savesSpares() bool {
+	return s.thrifty && s.repeater.spares <= 1 && s.rtt.lowest() < longRoundTrip
+}
+
+// thriftyProbeAt is the earliest that a thrifty session probes, if the oldest segment that it waits
+// for last left at sentAt.
+func (s *session) thriftyProbeAt(sentAt time.Duration) time.Duration {
+	stretch := time.Duration(min(max(s.e.silent/silentByLoss, 1), maxProbeStretch))
+	if s.silence.probes == 0 {
+		return sentAt + stretch*s.rtt.timeout()
+	}
+	return s.silence.lastProbe + max(stretch, 1<<min(s.silence.probes-1, 2))*minProbeGap
+}
+
+// thriftyCopies is how many times a thrifty session sends a probe over a lossy link. The first few
+// go twice, so that one loss seldom costs a second timeout.
+func (s *session) thriftyCopies() int {
+	if s.e.silent <= silentByLoss && s.silence.probes <= 3 {
+		return 2
+	}
+	return 1
+}
+
+// markLazyLost marks the lazy segments that last left no later than sentBy, and are not acknowledged.
+func (o *outbox) markLazyLost(sentBy time.Duration) {
+	segments := o.inTransit()
+	for i := range min(len(segments), maxLazySegments) {
+		if s := &segments[i]; !s.acked && s.form == formLazy && s.sentAt <= sentBy {
+			o.setLost(s, true)
+		}
+	}
+}
+
+// lazyTimeoutAt is when lazy segments have waited too long, if nothing else would reveal their loss.
+func (s *session) lazyTimeoutAt() time.Duration {
+	o := &s.out[laneUrgent]
+	if o.sent == 0 || o.prompt > 0 {
+		return Never
+	}
+	return o.inTransit()[0].sentAt + lazyAckDelay + s.rtt.timeout()
+}
+
+// endLaziness makes the oldest segment an ordinary one, which is probed for like any other.
+func (s *session) endLaziness(now time.Duration) {
+	if s.waitingLane() == nil {
+		s.endSilence(now)
+	}
+	o := &s.out[laneUrgent]
+	oldest := &o.inTransit()[0]
+	oldest.form, oldest.queuedAt = formWhole, now
+	o.prompt++
+}

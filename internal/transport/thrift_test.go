@@ -1,0 +1,128 @@
+package transport_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/lab/netfault"
+)
+
+// thrifty returns a network whose session is thrifty at both ends, and has settled.
+func thrifty(t testing.TB, c netfault.Conditions) *network {
+	n := connected(t, 1, c)
+	n.dialer.MakeThrifty(n.dialer.peer)
+	n.listener.MakeThrifty(n.listener.peer)
+	n.run(100 * ms)
+	return n
+}
+
+func (h *host) sendLazy(msg []byte) { h.SendLazy(h.peer, msg); h.flushAt = h.net.now }
+
+func (n *network) packets() uint64 {
+	return n.dialer.Stats().PacketsSent + n.listener.Stats().PacketsSent
+}
+
+// exchanges has the listener ask, the dialer answer and the listener conclude, as with a prepare, a
+// vote and an outcome. It returns how long each answer took.
+func exchanges(n *network, rate float64, d time.Duration) (waits []time.Duration) {
+	var asked []time.Duration
+	n.dialer.onMessage = func(msg []byte) {
+		if len(msg) == 0 {
+			return
+		}
+		n.at(n.now+300*us, func() {
+			if n.dialer.OwesAck(n.dialer.peer) {
+				n.dialer.sendLazy([]byte("vote"))
+			} else {
+				n.dialer.send([]byte("vote"))
+			}
+		})
+	}
+	n.listener.onMessage = func([]byte) {
+		waits = append(waits, n.now-asked[len(waits)])
+		n.at(n.now+500*us, func() { n.listener.sendLazy(nil) })
+	}
+	n.poisson(rate, d, func() {
+		asked = append(asked, n.now)
+		n.listener.send([]byte("prepare"))
+	})
+	n.run(d + time.Second)
+	return waits
+}
+
+func TestAThriftyExchangeSendsLittleButItsMessages(t *testing.T) {
+	for loss, most := range map[float64]float64{0: 3.05, 0.05: 3.8} {
+		n := thrifty(t, netfault.Conditions{Loss: loss})
+		before := n.packets()
+		waits := exchanges(n, 50, 200*time.Second)
+		if each := float64(n.packets()-before) / float64(len(waits)); each > most {
+			t.Errorf("with loss %v, three messages took %.2f packets", loss, each)
+		}
+		late := 0
+		for _, wait := range waits {
+			if wait > 10*ms {
+				t.Fatalf("an answer took %v", wait)
+			} else if wait > 2500*us {
+				late++
+			}
+		}
+		if late > len(waits)/100 {
+			t.Errorf("with loss %v, %d of %d answers needed a second timeout", loss, late, len(waits))
+		}
+	}
+}
+
+func TestALostLazyMessageIsSentAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		ask   bool
+		limit time.Duration
+	}{"when its receiver asks": {true, 200 * us}, "when nobody asks": {false, 250 * ms}} {
+		t.Run(name, func(t *testing.T) {
+			n := thrifty(t, netfault.Conditions{})
+			l := newLedger(t, n.listener)
+			n.listener.link.Cut = true
+			n.listener.sendLazy(l.message(50))
+			n.run(3 * ms)
+			if n.listener.link.Cut = false; c.ask {
+				n.dialer.send([]byte("ping"))
+			}
+			n.await(t, "delivery", c.limit, l.settled)
+		})
+	}
+}
+
+func TestLazyMessagesDoNotStallTheWindowOrCountAsAQueue(t *testing.T) {
+	n := thrifty(t, netfault.Conditions{})
+	l := newLedger(t, n.listener)
+	n.listener.sendLazy(l.message(50))
+	if n.run(150 * ms); n.listener.Behind(n.now, n.listener.peer) > 0 {
+		t.Errorf("%v behind", n.listener.Behind(n.now, n.listener.peer))
+	}
+	for range 5000 {
+		n.listener.sendLazy(l.message(500))
+	}
+	n.await(t, "delivery", 50*ms, l.settled)
+}
+
+func TestEveryMessageArrivesOnceOnAThriftyLink(t *testing.T) {
+	for _, c := range []netfault.Conditions{{Loss: 0.05, LossBurst: 4}, {Loss: 0.05, Delay: 100 * ms}, hostile} {
+		n := thrifty(t, c)
+		for _, h := range []*host{n.dialer, n.listener} {
+			l := newLedger(t, h)
+			n.poisson(20, 10*time.Second, func() { l.send(100) })
+			n.poisson(300, 10*time.Second, func() { h.sendLazy(l.message(8 + n.rand.IntN(2000))) })
+			defer n.await(t, "delivery", 5*time.Second, func() bool { return l.settled() && h.Backlog(h.peer) == 0 })
+		}
+		if n.run(10 * time.Second); n.dialer.disconnects+n.listener.disconnects > 0 {
+			t.Errorf("%+v: the session broke", c)
+		}
+	}
+}
+
+func TestAThriftySessionSuspectsASilentPeer(t *testing.T) {
+	n := thrifty(t, netfault.Conditions{Loss: 0.05})
+	exchanges(n, 50, 10*time.Second)
+	n.set(netfault.Conditions{Cut: true})
+	n.listener.send([]byte("prepare"))
+	n.await(t, "suspicion", 50*ms, func() bool { return n.listener.suspect })
+}
