@@ -87,3 +87,34 @@ func TestASyncCoversOnlyWhatFinishedBeforeIt(t *testing.T) {
 		}
 	})
 }
+
+// A fakeLender lends a new goroutine whenever it is asked.
+type fakeLender struct{ lent, replaced int }
+
+func (l *fakeLender) Borrow(f func()) bool { l.lent++; go f(); return true }
+func (l *fakeLender) ReplaceWatcher()      { l.replaced++ }
+
+func TestQuickJobsNeedNoWorkerOfTheirOwn(t *testing.T) {
+	withCrew(t, func(t *testing.T, s *shift) {
+		l := new(fakeLender)
+		s.lender = l
+		for range 10 {
+			s.finish(0, s.job(prepareJob, quick), s.job(syncJob, quick))
+		}
+		if l.lent != 10 || l.replaced != 0 || s.idle != 0 {
+			t.Errorf("%+v, with %d workers", *l, s.idle)
+		}
+	})
+}
+
+func TestAJobThatBlocksABorrowedGoroutineHoldsUpNothing(t *testing.T) {
+	withCrew(t, func(t *testing.T, s *shift) {
+		l, release := new(fakeLender), make(chan struct{})
+		s.lender = l
+		defer close(release)
+		stuck, other := s.job(prepareJob, func(context.Context) { <-release }), s.job(prepareJob, quick)
+		if got := s.finish(2*reliefAfter, stuck, other); !slices.Equal(got, []*job{other}) || l.replaced != 1 {
+			t.Errorf("%d jobs finished, and the watcher was replaced %d times", len(got), l.replaced)
+		}
+	})
+}
