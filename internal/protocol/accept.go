@@ -8,7 +8,7 @@ func (a *Acceptor) onPhase1a(from Member, m Phase1a) {
 	if e == nil {
 		return
 	}
-	if e.promised(m.ID.Digest).Less(m.Ballot) {
+	if e.mayPromise(m.ID.Digest, m.Ballot) {
 		a.write(m)
 	}
 	a.reply(from, a.phase1b(e, m.ID))
@@ -19,17 +19,15 @@ func (a *Acceptor) onPhase2a(from Member, m Phase2a) {
 	if e == nil {
 		return
 	}
-	// Ballot 0 can have a second value, but only once the transaction has aborted in a higher one:
-	// a participant that has discarded its part may then veto it.
-	accepted := e.acceptedIn(m.ID.Digest, m.Ballot)
-	if m.Ballot.Less(e.promised(m.ID.Digest)) || accepted != Undecided && accepted != m.Votes.Outcome() {
+	switch e.judge(m.ID.Digest, m.Proposal) {
+	case Refuse:
 		a.reply(from, a.phase1b(e, m.ID))
-		return
-	}
-	if accepted == Undecided {
+	case Accept:
 		a.write(m)
+		fallthrough
+	case Repeat:
+		a.reply(from, Phase2b{m.ID, m.Ballot})
 	}
-	a.reply(from, Phase2b{m.ID, m.Ballot})
 }
 
 func (a *Acceptor) phase1b(e *epoch, id ID) Phase1b {
@@ -39,7 +37,7 @@ func (a *Acceptor) phase1b(e *epoch, id ID) Phase1b {
 		Promised: e.promised(id.Digest),
 		Accepted: e.accepted(id.Digest),
 		Sealed:   e.sealed(),
-		Driving:  c != nil && c.driving() && len(c.services) > 0 && a.hasMajority(),
+		Driving:  c != nil && c.driving() && len(c.knownServices()) > 0 && a.hasMajority(),
 	}
 }
 

@@ -66,11 +66,15 @@ type Acceptor struct {
 	misconduct Misconduct
 	rationed   Rationed
 
-	disk     disk
-	written  uint64        // index of the last record appended
-	synced   uint64        // index of the last record on disk
-	unsynced []pendingSync // what waits for the difference, oldest first
-	loopback []Message     // sent to ourselves
+	disk         disk
+	written      uint64        // index of the last record appended
+	synced       uint64        // index of the last record on disk
+	unsynced     []pendingSync // what waits for the difference, oldest first
+	waitingSince Time          // when the disk last finished a sync, or was given work while idle
+	uptimeBase   Time          // uptime minus the current boot's clock
+	isolatedAt   Time          // when we last lacked a majority
+	repaired     bool          // nothing is left to make good of what the disk had lost
+	loopback     []Message     // sent to ourselves
 
 	group      []member // indexed by Member, ourselves included
 	bootsKnown uint64   // counts the boots that we have heard of
@@ -93,7 +97,18 @@ type Acceptor struct {
 	recent      [MaxMembers + 1]*epoch // by opener
 	recentLists []Closed
 	minting     minting
-	growth
+
+	layout     Layout
+	stage      Stage // our group's
+	superseded bool
+	outsiders  []*session // members of other groups, and machines that have been replaced
+
+	heir     GroupID
+	receipts map[SeriesID][]Ranges // from each of the heir's members
+	handed   members
+	offerDue Time
+
+	offers []offer // made to us, and not yet copied
 
 	coordinations timers[*coordination]
 	closings      timers[*closing]
@@ -117,17 +132,16 @@ const (
 // then call [Acceptor.Start].
 func NewAcceptor(cfg AcceptorConfig, net Network, storage Storage) *Acceptor {
 	assert(cfg.Size%2 == 1 && cfg.Size <= MaxMembers && int(cfg.Self) < cfg.Size, "a group has 2F+1 members")
-	a := &Acceptor{
-		cfg: cfg, net: net, storage: storage,
-		group:    make([]member, cfg.Size),
-		sessions: map[Peer]*session{},
-		services: map[string]*service{},
-		tagged:   map[ServiceTag]string{},
-		accounts: map[credential]*account{},
-		series:   map[SeriesID]*series{},
-		epochs:   map[Epoch]*epoch{},
-	}
-	a.disk.seen = make([]Position, cfg.Size)
+	a := &Acceptor{}
+	a.cfg, a.net, a.storage = cfg, net, storage
+	a.group = make([]member, cfg.Size)
+	a.sessions = map[Peer]*session{}
+	a.services = map[string]*service{}
+	a.tagged = map[ServiceTag]string{}
+	a.accounts = map[credential]*account{}
+	a.series = map[SeriesID]*series{}
+	a.epochs = map[Epoch]*epoch{}
+	a.disk = newDisk(cfg.Size)
 	a.load.limit = newLimit(leastInFlight, restingInFlight)
 	a.stage, a.majorityAt = Active, Never
 	a.learnLayout(cfg.Layout)
@@ -179,7 +193,7 @@ func (a *Acceptor) chores() {
 	a.handOver()
 	if gossip {
 		a.gossipDue = a.now + gossipInterval
-		a.broadcast(Position{a.disk.boot, a.synced}, 1<<a.cfg.Self|^a.reachableMembers())
+		a.broadcast(Position{a.disk.currentBoot(), a.synced}, 1<<a.cfg.Self|^a.reachableMembers())
 	}
 	if remind {
 		a.reminderDue = a.now + reminderInterval

@@ -106,27 +106,36 @@ const (
 	noSuchService = "the acceptors know of no credential for it: check the name, or issue one and start the service"
 )
 
-// admit decides, before anybody takes a lock, whether we will coordinate a transaction.
-func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refusal) {
-	refuse := func(cause Cause, service, reason string, retryAfter time.Duration) ([]part, *Refusal) {
-		return nil, &Refusal{m.ID, Why{cause, service, reason}, retryAfter}
+// validate checks that a transaction is what its id says, and that its sender may submit it.
+func (a *Acceptor) validate(from *session, m Submit, roster Roster) ([]part, *Refusal) {
+	invalid := func(service, reason string) ([]part, *Refusal) {
+		return nil, &Refusal{ID: m.ID, Why: Why{Invalid, service, reason}}
 	}
 	if err := CheckOps(m.Ops); err != nil {
-		return refuse(Invalid, "", err.Error(), 0)
+		return invalid("", err.Error())
 	}
 	if roster.ID(m.ID.Epoch) != m.ID {
-		return refuse(Invalid, "", "the id does not match the transaction", 0)
+		return invalid("", "the id does not match the transaction")
 	}
 	parts := make([]part, len(m.Ops))
 	for i, op := range m.Ops {
 		parts[i] = part{Op: op, service: a.services[op.Service]}
 		if !from.mayAddress(op.Service) {
 			a.misconduct.Forbidden++
-			return refuse(Invalid, op.Service, mayNotAddress, 0)
+			return invalid(op.Service, mayNotAddress)
 		}
 		if parts[i].service == nil {
-			return refuse(Invalid, op.Service, noSuchService, 0)
+			return invalid(op.Service, noSuchService)
 		}
+	}
+	return parts, nil
+}
+
+// admit decides, before anybody takes a lock, whether we will coordinate a valid transaction. It
+// returns nil if we will.
+func (a *Acceptor) admit(from *session, m Submit, parts []part) *Refusal {
+	refuse := func(cause Cause, service, reason string, retryAfter time.Duration) *Refusal {
+		return &Refusal{m.ID, Why{cause, service, reason}, retryAfter}
 	}
 	// A submission opens only an epoch that exists and is not overdue. Any other must be free to leave memory.
 	s, n := a.series[m.ID.Epoch.Series], m.ID.Epoch.Number
@@ -159,7 +168,7 @@ func (a *Acceptor) admit(from *session, m Submit, roster Roster) ([]part, *Refus
 			return refuse(Busy, p.Service, "", max(p.service.expected(a.now), minRound))
 		}
 	}
-	return parts, nil
+	return nil
 }
 
 // mayAsk reports whether a service is within reach for a transaction. If it has just fallen silent,
@@ -215,7 +224,7 @@ func (acct *account) partOf(svc *service) *int {
 	return &acct.atService[svc.number]
 }
 
-func (e *epoch) crowded() bool { return len(e.entries)+len(e.coordinations) >= crowdedEpoch }
+func (e *epoch) crowded() bool { return e.size()+len(e.coordinations) >= crowdedEpoch }
 
 // mayAddTo reports whether an account has yet to use this member's part of a share of an epoch.
 func (a *Acceptor) mayAddTo(e *epoch, acct *account, share int) bool {
@@ -247,7 +256,7 @@ func (a *Acceptor) enter(c *coordination, from *session) {
 		}
 	}
 	c.payer, c.limited, c.enteredAt = from.account, c.deferred == 0, a.now
-	c.payer.addTo(c.epoch, weigh(c.services))
+	c.payer.addTo(c.epoch, weigh(c.knownServices()))
 	a.charge(c, +1)
 	if c.limited {
 		a.load.begin(a.now)

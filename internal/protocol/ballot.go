@@ -29,6 +29,7 @@ func (b Ballot) String() string {
 	return fmt.Sprintf("%d.%x", b.Round, uint64(b.Owner))
 }
 
+// higher returns the higher of two ballots.
 func higher(a, b Ballot) Ballot {
 	if a.Less(b) {
 		return b

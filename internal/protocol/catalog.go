@@ -44,21 +44,17 @@ func (a *Acceptor) sendPiece(to Member) {
 	a.send(to, piece)
 }
 
-// onCatalog takes in a member's series. A new disk is informed once it has had them from all the others,
-// of whom F were informed themselves. It then knows of every series in which a wide quorum has
-// decided anything, so it can have forgotten nothing that matters of any other.
+// onCatalog takes in a piece of a member's catalog.
 func (a *Acceptor) onCatalog(from Member, m Catalog) {
 	for _, s := range m.Series {
 		a.onSeries(from, s)
 	}
-	c, d := &a.group[from].catalog, &a.disk
+	c := &a.group[from].catalog
 	if c.received += len(m.Series); c.received < int(m.Total) {
 		return
 	}
-	if d.catalogs.add(from); m.Informed {
-		d.informedCatalogs.add(from)
-	}
-	if !a.own().Informed && d.catalogs.count()+1 >= a.cfg.Size && d.informedCatalogs.count() >= a.cfg.Size/2 {
+	a.disk.noteCatalog(from, m.Informed)
+	if !a.own().Informed && a.disk.isInformed() {
 		a.own().Informed = true
 		a.log(a.diskRecord())
 		a.restate()
@@ -66,7 +62,4 @@ func (a *Acceptor) onCatalog(from Member, m Catalog) {
 }
 
 // joined reports whether we have heard from enough members to know which lists we lack.
-func (a *Acceptor) joined() bool {
-	heard := a.disk.catalogs.count() + 1
-	return heard >= a.cfg.Size || a.own().Informed && heard > a.cfg.Size/2
-}
+func (a *Acceptor) joined() bool { return a.disk.joined(a.own().Informed) }

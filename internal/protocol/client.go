@@ -157,7 +157,7 @@ func (c *Client) reroute() {
 		case c.mayFlee(&e.route):
 			c.dispatch(e)
 		default:
-			c.schedule.set(e, min(e.due, e.fledAt+retryInterval))
+			c.schedule.set(e, min(e.dueAt(), e.fledAt+retryInterval))
 		}
 	}
 }
@@ -238,6 +238,7 @@ func (c *Client) mayPass(e *errand, m Refusal) bool {
 }
 
 func (c *Client) finish(e *errand, r Result) {
+	assert(r.Outcome != Undecided || len(e.calls) == 0 || e.refusable(), "a refusal means that nothing has happened or will")
 	delete(c.pending, e.submit.ID)
 	c.schedule.cancel(e)
 	c.window.vacate(e)

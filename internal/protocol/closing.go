@@ -23,10 +23,10 @@ func (a *Acceptor) onClose1a(from Member, m Close1a) {
 		a.sendList(from, m.Epoch)
 	case a.group[a.cfg.Self].Stalled:
 	default:
-		if e.promisedForAny().Less(m.Ballot) {
+		if e.mayPromiseClosing(m.Ballot) {
 			a.write(m)
 		}
-		a.reply(from, e.close1b())
+		a.reply(from, e.close1b(e.name))
 	}
 }
 
@@ -36,27 +36,28 @@ func (a *Acceptor) onClose2a(from Member, m Close2a) {
 	case e == nil:
 		a.sendList(from, m.Epoch)
 	case a.group[a.cfg.Self].Stalled:
-	case m.Ballot.Less(e.promisedForAny()):
-		a.reply(from, e.close1b())
+	case e.judgeList(m.Ballot) == Refuse:
+		a.reply(from, e.close1b(e.name))
 	default:
-		if e.listed != m.Ballot {
+		if e.judgeList(m.Ballot) == Accept {
 			a.write(m)
 		}
 		a.reply(from, Close2b{m.Epoch, m.Ballot})
 	}
 }
 
-func (e *epoch) close1b() Close1b {
-	m := Close1b{Epoch: e.name, Promised: e.promisedForAny(), Accepted: e.listed, List: e.list}
-	if e.listed.IsZero() {
-		m.List.Committed = make([]Digest, 0, len(e.entries))
+// close1b reports all that was promised and accepted in the epoch.
+func (in *instances) close1b(name Epoch) Close1b {
+	m := Close1b{Epoch: name, Promised: in.promisedForAny(), Accepted: in.listed, List: in.list}
+	if in.listed.IsZero() {
+		m.List.Committed = make([]Digest, 0, len(in.entries))
 	}
-	m.List.Services = union(e.list.Services, e.services)
-	for _, en := range e.entries {
-		switch p := e.contestedProposal(en.digest); {
-		case p != nil && !p.Ballot.Less(e.listed):
+	m.List.Services = union(in.list.Services, in.services)
+	for _, en := range in.entries {
+		switch p := in.contestedProposal(en.digest); {
+		case p != nil && !p.Ballot.Less(in.listed):
 			m.Contested = append(m.Contested, Contested{en.digest, p.Ballot, p.Votes.Outcome()})
-		case p == nil && en.rosterSize > 0 && e.listed.IsZero():
+		case p == nil && en.rosterSize > 0 && in.listed.IsZero():
 			m.List.Committed = append(m.List.Committed, en.digest)
 		}
 	}
@@ -73,6 +74,7 @@ func union(a, b []string) []string {
 // the value from the highest ballot, or an abort if there is none. An accepted list gives a value to
 // every transaction, so lists are never merged, and only a higher ballot can change the highest.
 func safeList(promises []Close1b) List {
+	assert(len(promises) > 0, "a list is chosen from a quorum's promises")
 	var latest Ballot // in which a list was accepted
 	var list List
 	for _, p := range promises {
@@ -120,10 +122,6 @@ const (
 	// and this many in all may be waiting for an answer.
 	maxClosings, maxUnanswered = 4, 8
 
-	// closingStride is the distance between closing rounds, which puts the first of them above the
-	// few that any transaction has used.
-	closingStride = 256
-
 	// closerWait is how long each rank lets those before it make no progress on a series.
 	closerWait = 2 * time.Second
 
@@ -150,7 +148,7 @@ func (a *Acceptor) closeOld(s *series) {
 	}
 	busy := 0
 	for _, e := range s.open {
-		if len(e.entries) > maxEpochGrowth*a.cfg.Epochs.Transactions {
+		if e.size() > maxEpochGrowth*a.cfg.Epochs.Transactions {
 			a.hasten(e)
 		}
 		if e.closing != nil {
@@ -182,8 +180,8 @@ func (a *Acceptor) closeOld(s *series) {
 // unansweredClosings counts the closings that wait for a reachable member. One that they have all
 // answered may be stuck for good, and must not hold up others.
 func (a *Acceptor) unansweredClosings() (n int) {
-	for _, c := range a.closings.items {
-		if c.phase == promising && a.reachableMembers()&^c.tally.heard != 0 || c.phase == accepting {
+	for _, c := range a.closings.scheduled() {
+		if c.phase == promising && a.reachableMembers()&^c.tally.heardFrom() != 0 || c.phase == accepting {
 			n++
 		}
 	}
@@ -201,7 +199,7 @@ func (a *Acceptor) hasten(e *epoch) {
 func (a *Acceptor) wakeClosing(c *closing) {
 	e := c.epoch
 	a.closings.set(c, a.now+maxBackOff)
-	skip := c.tally.heard | ^a.reachableMembers()
+	skip := c.tally.heardFrom() | ^a.reachableMembers()
 	switch {
 	case c.phase == yielding && !a.canGoWide(e.series):
 		a.closings.cancel(c) // it begins again when it can, and meanwhile the epoch can be shelved
@@ -211,27 +209,39 @@ func (a *Acceptor) wakeClosing(c *closing) {
 		// A rival that sealed or proposed a moment ago is making progress. Each rank waits longer.
 		// So do all as the ballots climb, for lists may be slow to travel; but not for the dead.
 		waits := 1 + a.rank(e.name.Series)
-		if a.isAlive(e.seal.Owner) {
-			waits += 1 << min(e.seal.Round/closingStride, 5)
+		if a.isAlive(e.closingBallot().Owner) {
+			waits += 1 << min(e.closingBallot().Round/closingStride, 5)
 		}
 		patience := time.Duration(waits) * retryInterval
 		if e.sealed() && a.now < e.sealedAt+patience {
-			a.closings.set(c, min(e.sealedAt+patience, c.due))
+			a.closings.set(c, min(e.sealedAt+patience, c.dueAt()))
 			return
 		}
-		c.ballot = Ballot{(higher(c.highest, e.promisedForAny()).Round/closingStride + 1) * closingStride, a.disk.boot}
-		c.phase, c.highest, c.tally, c.promises = promising, c.ballot, a.newTally(), nil
-		a.write(Close1a{e.name, c.ballot}) // so that we never use this ballot again
-		a.broadcast(Close1a{e.name, c.ballot}, 0)
+		a.beginClosingBallot(c)
 	case a.advanceClosing(c):
-	case c.tally.void(e.series) != 0:
+	case c.tally.void(&e.series.Series) != 0:
 		c.phase = yielding // only a new ballot can count that member
 		a.closings.set(c, a.now+choreInterval)
-	case c.phase == promising:
-		a.broadcast(Close1a{e.name, c.ballot}, skip)
 	default:
-		a.broadcast(Close2a{e.name, c.ballot, c.list}, skip)
+		a.broadcast(c.request(), skip)
 	}
+}
+
+// beginClosingBallot begins phase 1.
+func (a *Acceptor) beginClosingBallot(c *closing) {
+	c.ballot = c.epoch.nextClosingBallot(c.highest, a.disk.currentBoot())
+	c.phase, c.highest, c.tally, c.promises = promising, c.ballot, a.newTally(), nil
+	a.write(c.request()) // so that we never use this ballot again
+	a.broadcast(c.request(), 0)
+}
+
+// request is the message that the current phase sends to the acceptors.
+func (c *closing) request() Message {
+	if c.phase == promising {
+		return Close1a{c.epoch.name, c.ballot}
+	}
+	assert(c.phase == accepting, "a list is proposed only after phase 1")
+	return Close2a{c.epoch.name, c.ballot, c.list}
 }
 
 func (a *Acceptor) closing(name Epoch) *closing {
@@ -270,7 +280,7 @@ func (a *Acceptor) advanceClosing(c *closing) bool {
 		return false
 	case c.phase == promising:
 		c.phase, c.tally, c.list, c.promises = accepting, a.newTally(), safeList(c.promises), nil
-		a.broadcast(Close2a{e.name, c.ballot, c.list}, 0)
+		a.broadcast(c.request(), 0)
 	default:
 		a.stats.EpochsClosed++
 		a.write(Closed{e.name, c.list})
@@ -284,7 +294,7 @@ func (a *Acceptor) free(e *epoch, outcome func(Digest) Outcome) {
 	for _, d := range slices.SortedFunc(maps.Keys(e.coordinations), Digest.compare) {
 		a.stats.DecidedByClosing++
 		c := e.coordinations[d]
-		c.unrecorded = len(c.services) > 0 && !c.exists() && a.majorityRestarted(e.series)
+		c.unrecorded = len(c.knownServices()) > 0 && !c.hasEvidence() && a.majorityRestarted(e.series)
 		a.decide(c, outcome(d), Why{})
 	}
 	if e.closing != nil {

@@ -90,6 +90,7 @@ func (c *Client) holdsBack(e *errand) bool {
 	return c.window.inFlight >= leastWhenCongested && c.congested(c.next(e.submit.ID.Epoch.Series, 0))
 }
 
+// congested reports whether messages to an acceptor are waiting in queues.
 func (cs *contacts) congested(id AcceptorID) bool {
 	return id != nobody && congested(cs.net, cs.now, cs.contact(id).peer)
 }

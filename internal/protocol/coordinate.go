@@ -13,12 +13,10 @@ type coordination struct {
 	timer
 	id       ID
 	epoch    *epoch
-	phase    phase
-	watchers []Peer   // who is told the outcome
-	wantedAt Time     // when one of them last asked
-	services []string // the participants, once we know them
-	first    string   // the first of them, if the id is all that we have
-	deadline Time     // for the votes, whoever is collecting them
+	watchers []Peer // who is told the outcome
+	wantedAt Time   // when one of them last asked
+	first    string // the first participant, if the id is all that we have
+	deadline Time   // for the votes, whoever is collecting them
 
 	// Collecting votes. All empty if we were only asked about the transaction.
 	parts    []part
@@ -26,8 +24,7 @@ type coordination struct {
 	retries  uint8
 	span     *Span
 	stepped  *stepped // see relay.go
-	prepared uint64   // bit i is set once services[i] has voted prepared
-	deferred uint64   // and while it is not to be asked until the slow ones have
+	deferred uint64   // bit i is set while parts[i] is not to be asked until the slow ones have voted
 	why      Why      // the reason to give if we abort
 
 	// Admission.
@@ -38,14 +35,16 @@ type coordination struct {
 	reservation
 
 	// Paxos.
-	proposal Proposal // our ballot, and from phase 2 on its values
-	tally    tally
-	askedAt  Time // when the phase began
+	proposer
+	tally   tally
+	askedAt Time // when the phase began
 	recovery
 }
 
+// A phase is how far a leader has got.
 type phase uint8
 
+// The phases. Only the last two belong to a ballot.
 const (
 	voting    phase = iota // waiting for participants
 	probing                // asking the acceptors how things stand, without disturbing anybody
@@ -78,16 +77,17 @@ const (
 	maxWatchers = 2 * MaxServices
 )
 
-func (a *Acceptor) begin(c *coordination, p phase) {
-	c.phase, c.tally, c.reported, c.askedAt = p, a.newTally(), 0, a.now
-}
+// beginPhase starts counting and timing the acceptors' answers anew.
+func (a *Acceptor) beginPhase(c *coordination) { c.tally, c.askedAt = a.newTally(), a.now }
 
-func (c *coordination) driving() bool { return c.phase != probing && c.phase != yielding }
+// driving reports whether we are collecting votes or running a ballot.
+func (p *proposer) driving() bool { return p.phase != probing && p.phase != yielding }
 
-func (c *coordination) everyService() uint64 { return 1<<len(c.services) - 1 }
+func (p *proposer) everyService() uint64 { return 1<<len(p.services) - 1 }
 
-func (c *coordination) allPrepared() bool {
-	return len(c.services) > 0 && c.prepared == c.everyService()
+// allPrepared reports whether every participant is known to hold its part, or to have applied it.
+func (p *proposer) allPrepared() bool {
+	return len(p.services) > 0 && p.prepared == p.everyService()
 }
 
 func (c *coordination) watch(p Peer) {
@@ -115,7 +115,10 @@ func (a *Acceptor) onSubmit(from *session, m Submit) {
 		a.join(c, from, a.certify(from, m.ID, roster))
 		return
 	}
-	parts, refusal := a.admit(from, m, roster)
+	parts, refusal := a.validate(from, m, roster)
+	if refusal == nil {
+		refusal = a.admit(from, m, parts)
+	}
 	switch {
 	case refusal != nil && !m.Again && c == nil:
 		a.stats.Refused++
@@ -140,18 +143,19 @@ func (a *Acceptor) onSubmit(from *session, m Submit) {
 	c.watch(from.peer)
 	c.parts, c.roster, c.bytes, c.retries, c.span = parts, roster, m.payloadBytes(), m.Retries, m.Span
 	c.stepped = newStepped(from, m)
-	c.services = make([]string, len(parts))
+	services := make([]string, len(parts))
 	for i, p := range parts {
-		c.services[i] = p.Service
+		services[i] = p.Service
 	}
+	c.setServices(services)
 	a.enter(c, from)
 	c.deadline = max(c.deadline, a.now+min(a.cfg.VoteDeadline, minVoteTime))
 	a.noteAge(c, m.Age)
-	if !c.highest.IsZero() || c.epoch.find(m.ID.Digest) != (entry{}) {
+	if !c.highest.IsZero() || c.epoch.knows(m.ID.Digest) {
 		a.probe(c) // the voting is over
 		return
 	}
-	c.phase = voting
+	c.awaitVotes()
 	a.collectVotes(c)
 }
 
@@ -167,7 +171,7 @@ func (a *Acceptor) noteAge(c *coordination, age time.Duration) {
 func (a *Acceptor) collectVotes(c *coordination) {
 	for i := range c.parts {
 		p := &c.parts[i]
-		if (c.prepared|c.deferred)&(1<<i) != 0 {
+		if (c.preparedSet()|c.deferred)&(1<<i) != 0 {
 			continue
 		}
 		if a.now >= c.deadline {
@@ -214,7 +218,7 @@ func (a *Acceptor) onVote(from *session, m Vote) {
 	}
 	a.noteAge(c, m.Age)
 	if m.Prepared {
-		c.prepared |= 1 << i
+		c.notePrepared(i)
 	}
 	if m.Result != "" && c.stepped != nil {
 		c.stepped.results.Values[i] = m.Result
@@ -229,40 +233,40 @@ func (a *Acceptor) onVote(from *session, m Vote) {
 		}
 	}
 	switch {
-	case c.phase != voting:
+	case c.currentPhase() != voting:
 	case m.Vetoed:
 		c.why = Why{m.Cause, m.Service, m.Reason}
-		a.propose(c, Proposal{Votes: c.votes().with(Aborted)})
+		a.propose(c, Proposal{Votes: c.votes(c.why).with(Aborted)})
 	case !m.Prepared:
 		a.abort(c, Why{m.Cause, m.Service, m.Reason})
 	case c.allPrepared():
-		a.propose(c, Proposal{Votes: c.votes()})
-	case c.prepared|c.deferred == 1<<len(c.parts)-1:
+		a.propose(c, Proposal{Votes: c.votes(c.why)})
+	case c.preparedSet()|c.deferred == 1<<len(c.parts)-1:
 		c.deferred = 0
 		a.collectVotes(c)
 	}
 }
 
 // votes gives each instance the value that we would propose if it were free.
-func (c *coordination) votes() Votes {
-	v := Votes{Services: c.services}
-	if !c.allPrepared() {
-		v.Aborted, v.Why = ^c.prepared, c.why
+func (p *proposer) votes(why Why) Votes {
+	v := Votes{Services: p.services}
+	if !p.allPrepared() {
+		v.Aborted, v.Why = ^p.prepared, why
 	}
 	return v
 }
 
 // propose begins phase 2.
 func (a *Acceptor) propose(c *coordination, p Proposal) {
-	a.begin(c, accepting)
-	c.proposal = p
-	a.request(c, Phase2a{c.id, p})
+	c.beginPhase2(p)
+	a.beginPhase(c)
+	a.request(c)
 }
 
 // request sends a phase's request. Participants are troubled only if the acceptors will not do.
-func (a *Acceptor) request(c *coordination, m Message) {
-	a.broadcast(m, 0)
-	if !c.proposal.Ballot.IsZero() && (c.inquiring || !a.canGoWide(c.epoch.series)) {
+func (a *Acceptor) request(c *coordination) {
+	a.broadcast(c.request(c.id), 0)
+	if !c.ownBallot().IsZero() && (c.inquiring || !a.canGoWide(c.epoch.series)) {
 		a.inquire(c)
 	}
 	a.coordinations.set(c, a.now+a.overdue(retryInterval))
@@ -270,7 +274,7 @@ func (a *Acceptor) request(c *coordination, m Message) {
 
 func (a *Acceptor) onPhase2b(from Member, m Phase2b) {
 	c := a.coordination(m.ID)
-	if c == nil || c.phase != accepting || m.Ballot != c.proposal.Ballot {
+	if c == nil || c.currentPhase() != accepting || m.Ballot != c.ownBallot() {
 		return
 	}
 	a.answered(c, from)
@@ -279,39 +283,29 @@ func (a *Acceptor) onPhase2b(from Member, m Phase2b) {
 
 // advance moves on from phase 1 or 2 if a quorum has answered.
 func (a *Acceptor) advance(c *coordination) {
-	if c.proposal.Ballot == forcedBallot {
+	if c.ownBallot() == forcedBallot {
 		a.advanceForce(c)
 		return
 	}
-	answers, value := a.answers(c.tally, c.epoch.series), c.proposal.Votes.Outcome()
+	answers := a.answers(c.tally, c.epoch.series)
 	// See unrecorded.go.
-	inDoubt := c.phase == promising && c.best == nil && answers.Wide() && len(c.standIns()) > 0 && a.majorityRestarted(c.epoch.series)
-	asking := inDoubt && a.awaitsReports(c)
-	if c.phase == promising {
-		value = c.safeValue(answers.Wide() && !asking)
-	}
-	answers.Participants = c.participants(value)
-	isQuorum := answers.InHigherBallot()
-	if c.proposal.Ballot.IsZero() {
-		isQuorum = answers.InBallotZero()
-	} else if asking {
-		isQuorum = answers.Participants == quorum.All
-	}
-	if !isQuorum || value == Undecided {
+	inDoubt := c.foundNothing() && answers.Wide() && len(c.standIns()) > 0 && a.majorityRestarted(c.epoch.series)
+	value, answers := c.conclude(answers, inDoubt && a.awaitsReports(c))
+	if value == Undecided {
 		return
 	}
-	if !c.proposal.Ballot.IsZero() {
+	if !c.ownBallot().IsZero() {
 		a.stats.countQuorum(answers)
 	}
-	if c.phase == promising {
+	if c.currentPhase() == promising {
 		a.proposeValue(c, value)
-		c.unrecorded = inDoubt && (c.appliedBy != "" || value == Aborted && answers.Participants != quorum.All)
+		c.unrecorded = inDoubt && (c.firstApplied() != "" || value == Aborted && answers.Participants != quorum.All)
 		return
 	}
 	if c.unrecorded && value == Committed {
-		a.noteUnrecorded(Unrecorded{c.id, value, c.appliedBy}) // our ballot held, so no rival's came first
+		a.noteUnrecorded(Unrecorded{c.id, value, c.firstApplied()}) // our ballot held, so no rival's came first
 	}
-	a.decide(c, value, c.proposal.Votes.Why)
+	a.decide(c, value, c.ownProposal().Votes.Why)
 }
 
 // decide ends a coordination with an outcome that is saved.
@@ -321,8 +315,8 @@ func (a *Acceptor) decide(c *coordination, outcome Outcome, why Why) {
 		a.stats.Committed++
 	case Aborted:
 		a.stats.Aborted++
-		if c.unrecorded || c.appliedBy != "" {
-			a.noteUnrecorded(Unrecorded{c.id, outcome, c.appliedBy})
+		if c.unrecorded || c.firstApplied() != "" {
+			a.noteUnrecorded(Unrecorded{c.id, outcome, c.firstApplied()})
 		}
 	}
 	a.measureDecision(c, outcome, why)
@@ -352,35 +346,31 @@ func (a *Acceptor) wakeCoordination(c *coordination) {
 	switch {
 	case len(c.parts) == 0 && a.now-c.wantedAt >= unwantedAfter:
 		a.end(c)
-	case c.phase == voting:
+	case c.currentPhase() == voting:
 		a.collectVotes(c)
-	case slices.ContainsFunc(c.witnesses, a.revoked) && c.forced == Undecided:
+	case c.restsOn(a.revoked) && c.forced == Undecided:
 		// What it said may be a lie that no answer can fit. We start again, as a new coordinator would.
-		c.evidence = evidence{}
+		c.discardEvidence()
 		a.probe(c)
-	case c.phase == probing:
+	case c.currentPhase() == probing:
 		a.concludeProbe(c)
-	case c.phase == yielding:
+	case c.currentPhase() == yielding:
 		a.probe(c)
-	case c.proposal.Ballot.IsZero() && a.isMajority(c.tally.heard):
+	case c.ownBallot().IsZero() && a.isMajority(c.tally.heardFrom()):
 		// One of that majority has restarted, and only a higher ballot can call on the participants.
 		a.leaveBallotZero(c)
-	case a.isMajority(c.tally.heard) && c.outdated():
+	case a.isMajority(c.tally.heardFrom()) && c.outdated():
 		a.yield(c, a.now+a.backOff(c))
-	case c.tally.void(c.epoch.series) != 0 && c.inquiring:
+	case c.tally.void(&c.epoch.series.Series) != 0 && c.inquiring:
 		a.beginBallot(c)
 	default:
-		var m Message = Phase2a{c.id, c.proposal}
-		if c.phase == promising {
-			m = Phase1a{c.id, c.proposal.Ballot}
-		}
-		a.broadcast(m, a.noUseAsking(c))
-		if a.isMajority(c.tally.heard) {
+		a.broadcast(c.request(c.id), a.noUseAsking(c))
+		if a.isMajority(c.tally.heardFrom()) {
 			a.inquire(c)
 			a.makeRoom(c)
 		}
 		a.coordinations.set(c, a.now+a.backOff(c))
-		if c.phase == promising && c.reportsDue != 0 {
+		if c.currentPhase() == promising && c.reportsDue != 0 {
 			a.advance(c)
 		}
 	}
@@ -389,8 +379,8 @@ func (a *Acceptor) wakeCoordination(c *coordination) {
 // retrySoon follows a change in the group, so that no back-off earned earlier delays a decision.
 func (a *Acceptor) retrySoon() {
 	for _, c := range a.coordinations.all() {
-		if c.phase == promising || c.phase == accepting {
-			a.coordinations.set(c, min(c.due, a.now+choreInterval))
+		if c.inBallot() {
+			a.coordinations.set(c, min(c.dueAt(), a.now+choreInterval))
 		}
 	}
 }

@@ -5,8 +5,10 @@ import "testing"
 func TestAClientCannotDiscreditADisk(t *testing.T) {
 	const client = 1000
 	b := newBench()
-	b.disk.lineage = []Position{{Boot: 5, Index: 10}}
-	b.own().Lineage = []Boot{5}
+	b.disk = newDisk(3)
+	b.disk.restore(DiskRecord{Boots: []Position{{Boot: 5}}})
+	b.disk.start(10, b.cfg.Rand)
+	b.disk.describe(b.own())
 	lie := Standing{Version: 1, Boot: 1, Seen: []Position{{Boot: 5, Index: 11}, {}, {}}}
 	b.Connected(b.now, client, Identity{Role: RoleClient})
 	b.Receive(b.now, client, lie)

@@ -26,7 +26,7 @@ func (a *Acceptor) write(record Message) {
 // log appends a record of something that is already true in memory.
 func (a *Acceptor) log(record Message) {
 	if a.synced == a.written {
-		a.disk.waitingSince = a.now
+		a.waitingSince = a.now
 	}
 	a.written = a.storage.Append(record)
 }
@@ -57,8 +57,8 @@ func (a *Acceptor) Synced(now Time, index uint64) {
 	if index <= a.synced {
 		return
 	}
-	a.measures.Sync.add(now - a.disk.waitingSince)
-	a.now, a.synced, a.disk.waitingSince = now, index, now
+	a.measures.Sync.add(now - a.waitingSince)
+	a.now, a.synced, a.waitingSince = now, index, now
 	n := 0
 	for ; n < len(a.unsynced) && a.unsynced[n].index <= index; n++ {
 		if p := a.unsynced[n]; p.then != nil {

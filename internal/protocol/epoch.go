@@ -5,15 +5,27 @@ import (
 	"slices"
 )
 
-// An epoch is an acceptor's state for the transactions of one epoch that is not closed here.
+// An epoch is one that is not closed here: its Paxos state, and the work that we are doing in it.
+type epoch struct {
+	instances
+	name    Epoch
+	series  *series
+	logFrom uint64 // no earlier record of the log is needed to rebuild this
+
+	coordinations map[Digest]*coordination
+	closing       *closing
+
+	sealedAt   Time // when we last promised or accepted a closing ballot
+	usedAt     Time
+	wasShelved bool
+}
+
+// instances holds an acceptor's promises and acceptances for all the transactions of one epoch.
 //
 // Hundreds of thousands of transactions wait in memory for their epochs to close, and nearly
 // all of them were accepted in ballot 0 and never heard of again. So they are packed without
 // pointers, and only the few that saw an abort or a higher ballot get a [Contest].
-type epoch struct {
-	name     Epoch
-	series   *series
-	logFrom  uint64 // no earlier record of the log is needed to rebuild this
+type instances struct {
 	entries  []entry
 	index    map[Digest]int32
 	contests map[Digest]*Contest
@@ -22,17 +34,43 @@ type epoch struct {
 	numbers  map[string]uint32 // positions in services
 	rosters  []uint32          // each entry's services, end to end
 
-	highest  Ballot // the highest promised for any one transaction
-	seal     Ballot // the closing ballot promised; zero if none
-	sealedAt Time
-	listed   Ballot // the closing ballot in which list was accepted; zero if none
-	list     List
+	highest Ballot // the highest promised for any one transaction
+	seal    Ballot // the closing ballot promised; zero if none
+	listed  Ballot // the closing ballot in which list was accepted; zero if none
+	list    List
+}
 
-	coordinations map[Digest]*coordination
-	closing       *closing
+// newInstances returns the state of an epoch in which nothing has happened. It makes room for a
+// little more than like has, if that is not nil, because growing costs more than filling.
+func newInstances(like *instances) instances {
+	var size, rosters, services int
+	if like != nil {
+		size, rosters, services = len(like.entries)*9/8, len(like.rosters)*9/8, len(like.services)
+	}
+	return instances{
+		entries:  make([]entry, 0, size),
+		index:    make(map[Digest]int32, size),
+		rosters:  make([]uint32, 0, rosters),
+		contests: map[Digest]*Contest{},
+		numbers:  make(map[string]uint32, services),
+	}
+}
 
-	usedAt     Time
-	wasShelved bool
+// size is how many transactions have any state.
+func (in *instances) size() int { return len(in.entries) }
+
+// knows reports whether a transaction has any state.
+func (in *instances) knows(d Digest) bool { return in.find(d) != entry{} }
+
+// closingBallot is the closing ballot that was promised, or zero if none was.
+func (in *instances) closingBallot() Ballot { return in.seal }
+
+// contestSizes counts the transactions that did not simply commit, and the bytes of their details.
+func (in *instances) contestSizes() (contests, bytes int) {
+	for _, c := range in.contests {
+		bytes += detailBytes(c)
+	}
+	return len(in.contests), bytes
 }
 
 type entry struct {
@@ -108,17 +146,12 @@ func (a *Acceptor) forget(e *epoch) {
 }
 
 func (a *Acceptor) newEpoch(s *series, name Epoch) *epoch {
-	var size, rosters, services int // an epoch is much like the one before, and growing costs more than filling
+	var like *instances // an epoch is much like the one before
 	if before := a.epochs[Epoch{name.Series, name.Number - 1}]; before != nil {
-		size, rosters, services = len(before.entries)*9/8, len(before.rosters)*9/8, len(before.services)
+		like = &before.instances
 	}
 	e := &epoch{
-		name: name, series: s, logFrom: a.written, usedAt: a.now,
-		entries:       make([]entry, 0, size),
-		index:         make(map[Digest]int32, size),
-		rosters:       make([]uint32, 0, rosters),
-		contests:      map[Digest]*Contest{},
-		numbers:       make(map[string]uint32, services),
+		instances: newInstances(like), name: name, series: s, logFrom: a.written, usedAt: a.now,
 		coordinations: map[Digest]*coordination{},
 	}
 	a.epochs[name] = e
@@ -126,129 +159,137 @@ func (a *Acceptor) newEpoch(s *series, name Epoch) *epoch {
 	return e
 }
 
-func (e *epoch) sealed() bool { return !e.seal.IsZero() }
+// sealed reports whether somebody has begun to close the epoch.
+func (in *instances) sealed() bool { return !in.seal.IsZero() }
 
-func (e *epoch) find(d Digest) entry {
-	if i, ok := e.index[d]; ok {
-		return e.entries[i]
+func (in *instances) find(d Digest) entry {
+	if i, ok := in.index[d]; ok {
+		return in.entries[i]
 	}
 	return entry{}
 }
 
-func (e *epoch) entry(d Digest) *entry {
-	i, ok := e.index[d]
+func (in *instances) entry(d Digest) *entry {
+	i, ok := in.index[d]
 	if !ok {
-		i = int32(len(e.entries))
-		e.index[d] = i
-		e.entries = append(e.entries, entry{digest: d})
+		i = int32(len(in.entries))
+		in.index[d] = i
+		in.entries = append(in.entries, entry{digest: d})
 	}
-	return &e.entries[i]
+	return &in.entries[i]
 }
 
-func (e *epoch) contest(d Digest) *Contest {
-	if en := e.entry(d); !en.contested {
+func (in *instances) contest(d Digest) *Contest {
+	if en := in.entry(d); !en.contested {
 		en.contested = true
-		e.contests[d] = &Contest{}
+		in.contests[d] = &Contest{}
 	}
-	return e.contests[d]
+	return in.contests[d]
 }
 
 // promised is the highest ballot promised for a transaction, on its own or with its whole epoch.
-func (e *epoch) promised(d Digest) Ballot {
-	if c := e.contests[d]; c != nil {
-		return higher(e.seal, c.Promised)
+func (in *instances) promised(d Digest) Ballot {
+	if c := in.contests[d]; c != nil {
+		return higher(in.seal, c.Promised)
 	}
-	return e.seal
+	return in.seal
 }
 
 // promisedForAny is the ballot that a closing must reach, since it is a ballot in every instance.
-func (e *epoch) promisedForAny() Ballot { return higher(e.seal, e.highest) }
+func (in *instances) promisedForAny() Ballot { return higher(in.seal, in.highest) }
 
-func (e *epoch) promise(d Digest, b Ballot) {
-	c := e.contest(d)
-	c.Promised, e.highest = higher(c.Promised, b), higher(e.highest, b)
+// promise records a promise to accept nothing below a ballot.
+func (in *instances) promise(d Digest, b Ballot) {
+	c := in.contest(d)
+	c.Promised, in.highest = higher(c.Promised, b), higher(in.highest, b)
 }
 
 // contestedProposal is what was accepted for a transaction on its own, unless that is a commit in
 // ballot 0.
-func (e *epoch) contestedProposal(d Digest) *Proposal {
-	if c := e.contests[d]; c != nil {
+func (in *instances) contestedProposal(d Digest) *Proposal {
+	if c := in.contests[d]; c != nil {
 		return c.Accepted
 	}
 	return nil
 }
 
 // acceptedIn is the value that was accepted for a transaction on its own, if that was in a given ballot.
-func (e *epoch) acceptedIn(d Digest, b Ballot) Outcome {
-	switch p := e.contestedProposal(d); {
+func (in *instances) acceptedIn(d Digest, b Ballot) Outcome {
+	switch p := in.contestedProposal(d); {
 	case p != nil && p.Ballot == b:
 		return p.Votes.Outcome()
-	case p == nil && b.IsZero() && e.find(d).rosterSize > 0:
+	case p == nil && b.IsZero() && in.find(d).rosterSize > 0:
 		return Committed
 	}
 	return Undecided
 }
 
 // accepted returns the proposal accepted in the highest ballot, on its own or in a list, or nil.
-func (e *epoch) accepted(d Digest) *Proposal {
-	p := e.contestedProposal(d)
-	if en := e.find(d); en.rosterSize > 0 && (p == nil || len(p.Votes.Services) == 0) {
+func (in *instances) accepted(d Digest) *Proposal {
+	p := in.contestedProposal(d)
+	if en := in.find(d); en.rosterSize > 0 && (p == nil || len(p.Votes.Services) == 0) {
 		p = new(*cmp.Or(p, &Proposal{})) // with no other, a commit in ballot 0
 		p.Votes.Services = make([]string, en.rosterSize)
 		for i := range p.Votes.Services {
-			p.Votes.Services[i] = e.services[e.rosters[int(en.rosterFrom)+i]]
+			p.Votes.Services[i] = in.services[in.rosters[int(en.rosterFrom)+i]]
 		}
 	}
-	if e.listed.IsZero() || p != nil && !p.Ballot.Less(e.listed) {
+	if in.listed.IsZero() || p != nil && !p.Ballot.Less(in.listed) {
 		return p
 	}
-	listed := &Proposal{Ballot: e.listed}
+	listed := &Proposal{Ballot: in.listed}
 	if p != nil {
 		listed.Votes = p.Votes
 	}
-	listed.Votes = listed.Votes.with(e.list.outcome(d))
+	listed.Votes = listed.Votes.with(in.list.outcome(d))
 	return listed
 }
 
-func (e *epoch) accept(d Digest, p Proposal) {
-	if en := e.entry(d); p.Votes.Outcome() == Committed && en.rosterSize == 0 {
-		en.rosterFrom, en.rosterSize = uint32(len(e.rosters)), uint8(len(p.Votes.Services))
+// accept records a proposal that [instances.judge] has allowed.
+func (in *instances) accept(d Digest, p Proposal) {
+	assert(!p.Ballot.Less(in.promised(d)), "nothing is accepted below a promise")
+	if en := in.entry(d); p.Votes.Outcome() == Committed && en.rosterSize == 0 {
+		en.rosterFrom, en.rosterSize = uint32(len(in.rosters)), uint8(len(p.Votes.Services))
 		for _, name := range p.Votes.Services {
-			e.rosters = append(e.rosters, e.number(name))
+			in.rosters = append(in.rosters, in.number(name))
 		}
 	}
 	if !p.Ballot.IsZero() || p.Votes.Outcome() == Aborted {
-		e.promise(d, p.Ballot)
+		in.promise(d, p.Ballot)
 		accepted := p
-		e.contests[d].Accepted = &accepted
+		in.contests[d].Accepted = &accepted
 	}
 }
 
-func (e *epoch) number(service string) uint32 {
-	n, ok := e.numbers[service]
+func (in *instances) number(service string) uint32 {
+	n, ok := in.numbers[service]
 	if !ok {
-		n = uint32(len(e.services))
-		e.numbers[service] = n
-		e.services = append(e.services, service)
+		n = uint32(len(in.services))
+		in.numbers[service] = n
+		in.services = append(in.services, service)
 	}
 	return n
 }
 
-func (e *epoch) outcome(d Digest) (Outcome, Why) {
-	en := e.find(d)
+// outcome is what we have learned to be chosen, and Undecided otherwise.
+func (in *instances) outcome(d Digest) (Outcome, Why) {
+	en := in.find(d)
 	if en.outcome == Aborted {
-		return Aborted, e.contests[d].Why
+		return Aborted, in.contests[d].Why
 	}
 	return en.outcome, Why{}
 }
 
-func (e *epoch) learn(d Digest, outcome Outcome, why Why) {
-	e.entry(d).outcome = outcome
+// learn notes a chosen outcome. It need not be durable, since a ballot would find it again.
+func (in *instances) learn(d Digest, outcome Outcome, why Why) {
+	assert(outcome == Committed || outcome == Aborted, "only a commit or an abort is chosen")
+	in.entry(d).outcome = outcome
 	if outcome == Aborted {
-		e.contest(d).Why = why
+		in.contest(d).Why = why
 	}
 }
 
+// outcome is what a sorted list says of a transaction.
 func (l List) outcome(d Digest) Outcome {
 	if _, found := slices.BinarySearchFunc(l.Committed, d, Digest.compare); found {
 		return Committed

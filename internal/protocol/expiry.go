@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -11,7 +12,7 @@ import (
 // So a participant that still holds a transaction of a dropped epoch knows that it aborted, and
 // one that stays away pins only the few lists that it appears in.
 
-// expiry is the part of a series that decides when its lists go.
+// An expiry decides when the lists of one series go.
 type expiry struct {
 	closedAt []Mark
 	settled  map[string]ServiceFloor
@@ -21,6 +22,7 @@ type expiry struct {
 	ready    []uint32            // those to look at again
 }
 
+// newExpiry returns the state of a series in which nothing has closed.
 func newExpiry() expiry {
 	return expiry{settled: map[string]ServiceFloor{}, kept: map[string][]uint32{}}
 }
@@ -40,26 +42,85 @@ const (
 // claimRate is far above what a service's replicas need, since each repeats its claim every 2 s.
 var claimRate = rate{burst: 64, interval: 20 * time.Millisecond}
 
-func (a *Acceptor) expire(s *series) {
-	closed, uptime := s.Closed.nextGap(0), a.uptime()
-	last := Mark{Below: s.Expired, At: uptime - a.cfg.Retention}
-	if n := len(s.closedAt); n > 0 {
-		last = s.closedAt[n-1]
+// advance notes which epochs have closed by now, and returns the first whose retention has not passed.
+func (x *expiry) advance(s *Series, uptime, retention Time) (expired uint32) {
+	closed := s.Closed.nextGap(0)
+	last := Mark{Below: s.Expired, At: uptime - retention}
+	if n := len(x.closedAt); n > 0 {
+		last = x.closedAt[n-1]
 	}
-	if closed > last.Below && uptime-last.At >= a.cfg.Retention/retentionMarks {
-		s.closedAt = append(s.closedAt, Mark{closed, uptime})
+	if closed > last.Below && uptime-last.At >= retention/retentionMarks {
+		x.closedAt = append(x.closedAt, Mark{closed, uptime})
 	}
-	s.Expired = max(s.Expired, reached(s.closedAt, uptime-a.cfg.Retention))
-	s.closedAt = above(s.closedAt, s.Expired)
+	expired = max(s.Expired, reached(x.closedAt, uptime-retention))
+	x.closedAt = above(x.closedAt, expired)
+	return expired
+}
 
+// nextCandidate returns an epoch whose retention has passed, and whose list is due for a look.
+func (x *expiry) nextCandidate(s *Series) (n uint32, ok bool) {
+	n = s.Dropped.nextGap(x.examined)
+	switch {
+	case len(x.ready) > 0:
+		n, x.ready = x.ready[0], x.ready[1:]
+	case n < min(s.Expired, s.Closed.nextGap(0)) && !s.Missing.has(n):
+		x.examined = n + 1
+	default:
+		return 0, false
+	}
+	return n, true
+}
+
+// putBack has a candidate offered again, because its list could not be read.
+func (x *expiry) putBack(n uint32) { x.examined = min(x.examined, n) }
+
+// mayDrop reports whether nobody needs a candidate's list. Otherwise the list is kept, and offered
+// again once the service that needs it has settled. revoked says whose word no longer counts.
+func (x *expiry) mayDrop(s *Series, n uint32, list List, revoked func(key string) bool) bool {
+	assert(n < s.Expired && s.Closed.has(n), "a list is kept for the whole retention")
+	needs := func(name string) bool { return x.settledBelow(name, revoked) <= n }
+	if i := slices.IndexFunc(list.Services, needs); i >= 0 {
+		x.keptFor = list.Services[i]
+	} else if !x.wouldFragment(s, n) || !needs(x.keptFor) {
+		return true
+	}
+	x.kept[x.keptFor] = append(x.kept[x.keptFor], n)
+	return false
+}
+
+// keptLists yields each service that keeps lists past retention, and how many.
+func (x *expiry) keptLists(yield func(service string, lists int) bool) {
+	for name, kept := range x.kept {
+		if !yield(name, len(kept)) {
+			return
+		}
+	}
+}
+
+// marks says when the epochs that have yet to expire were closed.
+func (x *expiry) marks() []Mark { return x.closedAt }
+
+// settledFloors says how far each service has settled, in the order of their names.
+func (x *expiry) settledFloors() (floors []ServiceFloor) {
+	for _, name := range slices.Sorted(maps.Keys(x.settled)) {
+		floors = append(floors, x.settled[name])
+	}
+	return floors
+}
+
+// restore takes in the marks and floors from a record of the log.
+func (x *expiry) restore(r SeriesRecord) {
+	x.closedAt = r.ClosedAt
+	for _, floor := range r.Settled {
+		x.settled[floor.Service] = floor
+	}
+}
+
+func (a *Acceptor) expire(s *series) {
+	s.Expired = s.expiry.advance(&s.Series, a.uptime(), a.cfg.Retention)
 	for range listsPerChore {
-		n := s.Dropped.nextGap(s.examined)
-		switch {
-		case len(s.ready) > 0:
-			n, s.ready = s.ready[0], s.ready[1:]
-		case n < min(s.Expired, closed) && !s.Missing.has(n):
-			s.examined = n + 1
-		default:
+		n, ok := s.expiry.nextCandidate(&s.Series)
+		if !ok {
 			return
 		}
 		a.dropIfSettled(s, n)
@@ -70,35 +131,29 @@ func (a *Acceptor) dropIfSettled(s *series, n uint32) {
 	if s.Dropped.has(n) {
 		return // a peer got there first
 	}
-	list, ok := a.list(Epoch{s.ID, n})
-	if !ok {
-		s.examined = min(s.examined, n)
-		return
-	}
-	needs := func(name string) bool { return a.settledBelow(s, name) <= n }
-	if i := slices.IndexFunc(list.Services, needs); i >= 0 {
-		s.keptFor = list.Services[i]
-	} else if !s.wouldFragment(n) || !needs(s.keptFor) {
+	switch list, ok := a.list(Epoch{s.ID, n}); {
+	case !ok:
+		s.expiry.putBack(n)
+	case s.expiry.mayDrop(&s.Series, n, list, a.revoked):
 		a.drop(s, only(n))
-		return
+	default:
+		a.stats.ListsKept++
 	}
-	a.stats.ListsKept++
-	s.kept[s.keptFor] = append(s.kept[s.keptFor], n)
 }
 
 // wouldFragment reports whether a list that nobody needs should be kept with the one before it.
 // Every gap in Dropped is gossiped and logged for as long as it lasts, and a service that never
 // settles could leave one in every other epoch. So the more gaps there are, the fewer the places at
 // which another may end, and their number grows only with the logarithm of the series' length.
-func (s *series) wouldFragment(n uint32) bool {
-	kept := s.kept[s.keptFor]
+func (x *expiry) wouldFragment(s *Series, n uint32) bool {
+	kept := x.kept[x.keptFor]
 	return len(kept) > 0 && kept[len(kept)-1] == n-1 && bits.TrailingZeros32(n) < len(s.Dropped)/rangesPerDoubling
 }
 
 // settledBelow is the epoch below which a service holds nothing. The word of a credential that has
 // since been revoked does not count, and its successor will say again what was true of it.
-func (a *Acceptor) settledBelow(s *series, service string) uint32 {
-	if floor := s.settled[service]; !a.revoked(floor.Key) {
+func (x *expiry) settledBelow(service string, revoked func(key string) bool) uint32 {
+	if floor := x.settled[service]; !revoked(floor.Key) {
 		return floor.Below
 	}
 	return 0
@@ -112,9 +167,9 @@ func (a *Acceptor) countKeptLists() {
 		svc.keptLists = 0
 	}
 	for _, s := range a.live {
-		for name, kept := range s.kept {
+		for name, kept := range s.expiry.keptLists {
 			if svc := a.services[name]; svc != nil {
-				svc.keptLists += len(kept)
+				svc.keptLists += kept
 			}
 		}
 	}
@@ -129,7 +184,7 @@ func (a *Acceptor) drop(s *series, numbers Ranges) {
 	s.Dropped, s.Closed, s.Missing = s.Dropped.plus(numbers), s.Closed.plus(numbers), s.Missing.minus(numbers)
 	s.shelved = s.shelved.minus(numbers)
 	a.freeDropped(s)
-	a.log(SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.closedAt, Shelved: s.shelved})
+	a.log(SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.expiry.marks(), Shelved: s.shelved})
 	a.onceSynced(func() {
 		for _, r := range numbers {
 			a.storage.DropLists(s.ID, r)
@@ -170,28 +225,28 @@ func (a *Acceptor) onSettled(from *session, m Settled) {
 		seen[s.ID] = true
 		below := min(floor.Number, s.Closed.nextGap(0))
 		for _, name := range from.Services {
-			a.settle(s, ServiceFloor{name, below, from.Key})
+			s.expiry.settle(ServiceFloor{name, below, from.Key}, a.revoked)
 		}
 	}
 }
 
 // settle raises a service's floor, and has the lists that this frees looked at again. An equal
 // floor is taken too, so that a new credential takes over from the one that it replaces.
-func (a *Acceptor) settle(s *series, floor ServiceFloor) {
+func (x *expiry) settle(floor ServiceFloor, revoked func(key string) bool) {
 	name := floor.Service
-	if old := s.settled[name]; floor.Below < old.Below && !a.revoked(old.Key) {
+	if old := x.settled[name]; floor.Below < old.Below && !revoked(old.Key) {
 		return
 	}
-	s.settled[name] = floor
-	if kept, ok := s.kept[name]; ok {
-		s.kept[name] = slices.DeleteFunc(kept, func(n uint32) bool {
+	x.settled[name] = floor
+	if kept, ok := x.kept[name]; ok {
+		x.kept[name] = slices.DeleteFunc(kept, func(n uint32) bool {
 			if n < floor.Below {
-				s.ready = append(s.ready, n)
+				x.ready = append(x.ready, n)
 			}
 			return n < floor.Below
 		})
-		if len(s.kept[name]) == 0 {
-			delete(s.kept, name)
+		if len(x.kept[name]) == 0 {
+			delete(x.kept, name)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"slices"
+	"maps"
 	"testing"
 )
 
@@ -14,13 +14,14 @@ func TestAKeptListIsNotedOnce(t *testing.T) {
 	a := NewAcceptor(AcceptorConfig{Size: 1}, nil, listsOnly{})
 	s := a.seriesNamed(1)
 	s.Reach, s.Expired, s.Closed = 2, 2, Ranges{{0, 2}}
-	s.Dropped = only(0)
 	a.expire(s)
 
-	s.ready = []uint32{0} // the service that it waited for has settled, and a peer heard first
+	// The service that the first list waited for has settled, and a peer heard first.
+	s.Dropped = only(0)
+	s.expiry.settle(ServiceFloor{Service: "away", Below: 1}, a.revoked)
 	a.expire(s)
-	if got := s.kept["away"]; !slices.Equal(got, []uint32{1}) {
-		t.Errorf("kept %v, want [1]", got)
+	if got := maps.Collect(s.expiry.keptLists)["away"]; got != 1 {
+		t.Errorf("%d lists are kept, want 1", got)
 	}
 }
 
@@ -33,7 +34,7 @@ func TestAServiceThatKeepsTooManyListsIsGivenNoMoreTransactions(t *testing.T) {
 		a.countKeptLists()
 		return a.services[service].hasRoom(acct, Submit{})
 	}
-	for s.examined < maxKeptLists-listsPerChore {
+	for range maxKeptLists/listsPerChore - 1 {
 		a.expire(s)
 	}
 	if !admits("away") {
@@ -42,7 +43,7 @@ func TestAServiceThatKeepsTooManyListsIsGivenNoMoreTransactions(t *testing.T) {
 	if a.expire(s); admits("away") || !admits("yard") {
 		t.Errorf("admitted: away %v, yard %v", admits("away"), admits("yard"))
 	}
-	if a.settle(s, ServiceFloor{Service: "away", Below: 1}); !admits("away") {
+	if s.expiry.settle(ServiceFloor{Service: "away", Below: 1}, a.revoked); !admits("away") {
 		t.Error("it is refused after it has begun to settle")
 	}
 }

@@ -5,16 +5,6 @@ import (
 	"slices"
 )
 
-// growth is an acceptor's knowledge of the cluster beyond its own group. None of it is on the
-// commit path.
-type growth struct {
-	layout     Layout
-	stage      Stage // our group's
-	superseded bool
-	outsiders  []*session // members of other groups, and machines that have been replaced
-	handover
-}
-
 // Layout is what the acceptor knows of the groups.
 func (a *Acceptor) Layout() Layout { return a.layout }
 

@@ -35,16 +35,6 @@ func (Bequest) message() {}
 func (Receipt) message() {}
 func (Handed) message()  {}
 
-// handover is both sides of that.
-type handover struct {
-	heir     GroupID
-	receipts map[SeriesID][]Ranges // from each of the heir's members
-	handed   members
-	offerDue Time
-
-	offers []offer // made to us, and not yet copied
-}
-
 // An offer is where an inherited series' lists can be fetched.
 type offer struct {
 	series *series
@@ -108,7 +98,7 @@ func (a *Acceptor) unreceipted(s *series) int {
 }
 
 func (a *Acceptor) bequeath(s *series) {
-	m := Bequest{s.Series, s.record().Settled}
+	m := Bequest{s.Series, s.expiry.settledFloors()}
 	for _, to := range a.outsiders {
 		if to.Group == a.heir {
 			a.net.Send(to.peer, m)
@@ -153,7 +143,7 @@ func (a *Acceptor) onBequest(from Peer, m Bequest) {
 	}
 	for _, floor := range m.Settled {
 		if !s.finished() {
-			a.settle(s, floor)
+			s.expiry.settle(floor, a.revoked)
 		}
 	}
 	if lists := m.Series.Closed.minus(m.Series.Missing); len(lists.minus(s.has())) > 0 {

@@ -198,7 +198,7 @@ func TestAMemberWithEpochsLeftDoesNotRetireItsGroup(t *testing.T) {
 func TestAMemberNeverHeardFromIsNotTakenToHaveRestarted(t *testing.T) {
 	b := newBench()
 	b.group[2].Boot = 0
-	b.hear(1, 1, Series{ID: SeriesID(GroupID(1).Acceptor(1))<<48 | 1, Seats: []Boot{b.disk.boot, 1, 2}, Reach: 32})
+	b.hear(1, 1, Series{ID: SeriesID(GroupID(1).Acceptor(1))<<48 | 1, Seats: []Boot{b.disk.currentBoot(), 1, 2}, Reach: 32})
 	if n := b.Status().EpochsBeforeRestart; n > 0 {
 		t.Errorf("%d epochs are from before a restart, and there has been none", n)
 	}

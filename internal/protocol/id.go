@@ -40,6 +40,7 @@ func (e Epoch) String() string { return fmt.Sprintf("%016x-%08x", uint64(e.Serie
 // [Roster], and then a [ServiceTag].
 type Digest [16]byte
 
+// compare orders digests by their bytes.
 func (d Digest) compare(other Digest) int { return bytes.Compare(d[:], other[:]) }
 
 // An ID names a transaction and certifies its content.

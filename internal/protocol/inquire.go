@@ -11,7 +11,7 @@ import (
 // away. Each then acts as an acceptor for that one transaction, with a register in its own store.
 // This is the coordinator's side of that; register.go is the participant's.
 
-// evidence is what participants have shown, in any of a coordination's ballots, of how the
+// evidence is what participants have shown, in any of a leader's ballots, of how the
 // transaction must end.
 type evidence struct {
 	vetoed    bool   // one holds nothing and never will, so the transaction can only abort
@@ -33,48 +33,45 @@ func (e evidence) proves(o Outcome) bool {
 
 // outdated reports whether the participants have shown that the transaction has ended since some of
 // the acceptors answered in this ballot. Those answers then lead nowhere.
-func (c *coordination) outdated() bool {
-	if c.phase == promising {
-		return c.lacksValue()
+func (p *proposer) outdated() bool {
+	if p.phase == promising {
+		return p.lacksValue()
 	}
-	return c.exists() && c.participants(c.proposal.Votes.Outcome()) != quorum.All
+	return p.evidence.exists() && p.participants(p.proposal.Votes.Outcome()) != quorum.All
 }
 
 // lacksValue reports whether the transaction has ended, the acceptors that answered do not say how,
 // and no further answer from a participant could make up for that.
-func (c *coordination) lacksValue() bool {
-	return c.exists() && c.safeValue(false) == Undecided && (c.forgotten || len(c.services) == 0)
+func (p *proposer) lacksValue() bool {
+	return p.evidence.exists() && p.safeValue(false) == Undecided && (p.evidence.forgotten || len(p.services) == 0)
 }
 
 // standIns is the participants that we know of: all of them, or else perhaps the first.
 func (c *coordination) standIns() []string {
-	if len(c.services) == 0 && c.first != "" {
+	if len(c.knownServices()) == 0 && c.first != "" {
 		return []string{c.first}
 	}
-	return c.services
+	return c.knownServices()
 }
 
 // hasStandIn reports whether a ballot could finish without a wide quorum, for all that we know.
 func (a *Acceptor) hasStandIn(c *coordination) bool {
-	return len(c.services) > 0 || c.first != "" && a.services[c.first].routeUnderWay(a.now, c.id) != nil
+	return len(c.knownServices()) > 0 || c.first != "" && a.services[c.first].routeUnderWay(a.now, c.id) != nil
 }
 
 // inquire sends the current phase's request to each participant that has not answered it.
 func (a *Acceptor) inquire(c *coordination) {
-	if c.proposal.Ballot.IsZero() {
+	if c.ownBallot().IsZero() {
 		return
 	}
 	repeat := c.inquiring && a.now-c.askedAt >= retryInterval
 	if c.inquiring = true; repeat {
 		c.repeats++
 	}
-	raise := Register{Promised: c.proposal.Ballot}
-	if c.phase == accepting {
-		raise.Accepted, raise.Outcome = c.proposal.Ballot, c.proposal.Votes.Outcome()
-	}
+	raise := c.inquiry()
 	for i, name := range c.standIns() {
 		svc := a.services[name]
-		if svc == nil || c.reported&(1<<i) != 0 {
+		if svc == nil || c.hasReported(i) {
 			continue
 		}
 		var replicas []*session
@@ -131,11 +128,11 @@ func (a *Acceptor) onReport(from *session, m Report) {
 	}
 	c := a.coordination(m.ID)
 	// A report that nobody asked for would let a service commit a transaction that no client submitted.
-	if c == nil || !c.inquiring || c.phase != promising && c.phase != accepting || c.proposal.Ballot.IsZero() {
+	if c == nil || !c.inquiring || !c.inBallot() || c.ownBallot().IsZero() {
 		return
 	}
-	if len(c.services) == 0 {
-		if c.services = a.certify(from, m.ID, m.Roster); c.services != nil {
+	if len(c.knownServices()) == 0 {
+		if c.setServices(a.certify(from, m.ID, m.Roster)); c.knownServices() != nil {
 			a.inquire(c)
 		}
 	}
@@ -143,48 +140,25 @@ func (a *Acceptor) onReport(from *session, m Report) {
 	if i < 0 {
 		return
 	}
-	if m.State != PartHeld && !slices.Contains(c.witnesses, from.Key) {
-		c.witnesses = append(c.witnesses, from.Key)
+	switch c.onReport(i, from.Key, m) {
+	case Outbid:
+		a.outbidByParticipant(c, from.account, m.Promised)
+	case Counted:
+		a.advance(c)
 	}
-	switch ballot := c.proposal.Ballot; m.State {
-	case PartVetoed: // this and the next two are facts, and no promise or acceptance
-		c.vetoed = true
-	case PartCommitted:
-		c.appliedBy = m.Service
-		c.prepared |= 1 << i
-	case PartForgotten:
-		c.forgotten = true
-	case PartHeld:
-		if len(c.services) == 0 {
-			return
-		}
-		c.prepared |= 1 << i
-		if ballot.Less(m.Promised) {
-			a.outbidByParticipant(c, from.account, m.Promised)
-			return
-		}
-		if m.Promised != ballot || c.phase == accepting && m.Accepted != ballot {
-			return // an answer to an earlier question
-		}
-		if c.bestReported.Accepted.Less(m.Accepted) && !ballot.Less(m.Accepted) {
-			c.bestReported = m.Register
-		}
-		c.reported |= 1 << i
-	}
-	a.advance(c)
 }
 
 // participants is how many of them count as having answered, if the value is the given one.
-func (c *coordination) participants(value Outcome) quorum.Participants {
+func (p *proposer) participants(value Outcome) quorum.Participants {
 	switch {
-	case c.proposal.Ballot.IsZero() && value == Aborted, c.proves(value):
+	case p.proposal.Ballot.IsZero() && value == Aborted, p.evidence.proves(value):
 		return quorum.All // only a veto puts an abort in ballot 0
-	case c.forgotten && (c.phase == promising || c.forgottenFirst):
+	case p.evidence.forgotten && (p.phase == promising || p.evidence.forgottenFirst):
 		// The list took every acceptor, so one of any majority that answers afterwards speaks for it.
 		return quorum.All
-	case c.reported == 0:
+	case p.reported == 0:
 		return quorum.None
-	case c.reported == c.everyService():
+	case p.reported == p.everyService():
 		return quorum.All
 	}
 	return quorum.Some
@@ -196,30 +170,63 @@ func (c *coordination) participants(value Outcome) quorum.Participants {
 // since has repeated it: so the highest one reported is that value. If none is reported, a commit
 // may still have been chosen in ballot 0 and been lost with a disk. But then every participant
 // holds its part or has applied it, and in that case we commit.
-func (c *coordination) safeValue(wide bool) Outcome {
+func (p *proposer) safeValue(wide bool) Outcome {
 	accepted := Undecided // by the acceptors, in the highest ballot
-	if c.best != nil {
-		accepted = c.best.Votes.Outcome()
+	if p.best != nil {
+		accepted = p.best.Votes.Outcome()
 	}
 	value := accepted
 	switch {
 	case wide: // the acceptors know enough, so a service that has lost its data cannot mislead us
-	case c.vetoed:
+	case p.evidence.vetoed:
 		value = Aborted
-	case c.appliedBy != "":
+	case p.evidence.appliedBy != "":
 		value = Committed
-	case c.forgotten:
+	case p.evidence.forgotten:
 		return accepted // the list that was chosen is among the acceptors' answers
-	case !c.bestReported.Accepted.IsZero() && (c.best == nil || c.best.Ballot.Less(c.bestReported.Accepted)):
-		value = c.bestReported.Outcome
+	case !p.bestReported.Accepted.IsZero() && (p.best == nil || p.best.Ballot.Less(p.bestReported.Accepted)):
+		value = p.bestReported.Outcome
 	}
 	switch {
-	case value == Undecided && c.allPrepared():
+	case value == Undecided && p.allPrepared():
 		return Committed
 	case value == Undecided:
 		return Aborted
-	case value == Committed && accepted != Committed && !c.allPrepared():
+	case value == Committed && accepted != Committed && !p.allPrepared():
 		return Undecided // no service's word is enough to commit the others
 	}
 	return value
+}
+
+// onReport takes the answer of the i-th participant, which came from the credential with the given key.
+func (p *proposer) onReport(i int, key string, m Report) Answer {
+	assert(p.inBallot() && !p.proposal.Ballot.IsZero(), "participants answer only in a higher ballot")
+	if m.State != PartHeld && !slices.Contains(p.evidence.witnesses, key) {
+		p.evidence.witnesses = append(p.evidence.witnesses, key)
+	}
+	switch ballot := p.proposal.Ballot; m.State {
+	case PartVetoed: // this and the next two are facts, and no promise or acceptance
+		p.evidence.vetoed = true
+	case PartCommitted:
+		p.evidence.appliedBy = m.Service
+		p.prepared |= 1 << i
+	case PartForgotten:
+		p.evidence.forgotten = true
+	case PartHeld:
+		if len(p.services) == 0 {
+			return Ignored
+		}
+		p.prepared |= 1 << i
+		if ballot.Less(m.Promised) {
+			return Outbid
+		}
+		if m.Promised != ballot || p.phase == accepting && m.Accepted != ballot {
+			return Ignored // an answer to an earlier question
+		}
+		if p.bestReported.Accepted.Less(m.Accepted) && !ballot.Less(m.Accepted) {
+			p.bestReported = m.Register
+		}
+		p.reported |= 1 << i
+	}
+	return Counted
 }

@@ -123,7 +123,7 @@ func (a *Acceptor) Status() Status {
 		st.Services = append(st.Services, ServiceStatus{name, svc.route(a.now, ID{}) != nil, svc.expected(a.now) >= slowVote, svc.inFlight, svc.max, svc.expected(a.now), svc.measures, svc.keptLists})
 	}
 	st.Rationed, st.Offenders = a.rationed, a.offenders()
-	for _, c := range a.coordinations.items {
+	for _, c := range a.coordinations.scheduled() {
 		st.Oldest = max(st.Oldest, a.now-c.enteredAt)
 	}
 	for _, s := range a.audience {
@@ -191,7 +191,7 @@ func (a *Acceptor) Inspect(id ID) View {
 			v.Epoch = "closing"
 		}
 		if c := e.coordinations[id.Digest]; c != nil {
-			v.Coordinating, v.Votes, v.Progress = true, c.votes(), a.progress(a.now, c)
+			v.Coordinating, v.Votes, v.Progress = true, c.votes(c.why), a.progress(a.now, c)
 		}
 	}
 	return v

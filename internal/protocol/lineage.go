@@ -22,16 +22,17 @@ const (
 // A BootRange is the boots from First up to Last, which may wrap around. The zero value is empty.
 type BootRange struct{ First, Last Boot }
 
+// has reports whether a boot is in the range.
 func (r BootRange) has(b Boot) bool { return r.First != 0 && b != 0 && b-r.First <= r.Last-r.First }
 
 // ranHere reports whether an entry of a lineage is a boot that ran on this disk, and so not the
 // formatting, nor a lost boot that was made good.
-func (p Position) ranHere() bool { return p.Boot != 0 && p.Index != madeGood }
+func ranHere(p Position) bool { return p.Boot != 0 && p.Index != madeGood }
 
 // drawBoot begins a new boot, whose number is odd and so never 0.
 func (d *disk) drawBoot(random *rand.Rand) {
 	d.boot = Boot(random.Uint64() | 1)
-	oldest := slices.IndexFunc(d.lineage, Position.ranHere)
+	oldest := slices.IndexFunc(d.lineage, ranHere)
 	if oldest < 0 {
 		return
 	}
@@ -45,6 +46,6 @@ func (d *disk) drawBoot(random *rand.Rand) {
 }
 
 // holds reports whether the member's disk claims to hold the writes of a boot.
-func (m *member) holds(b Boot) bool {
+func (m *memberDisk) holds(b Boot) bool {
 	return m.Boot == b || slices.Contains(m.Lineage, b) || m.Earlier.has(b)
 }

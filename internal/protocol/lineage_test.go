@@ -14,7 +14,7 @@ func TestALineageHoldsEveryBootInBoundedSpace(t *testing.T) {
 			d.lineage, boots = append(d.lineage, Position{Boot: d.boot}), append(boots, d.boot)
 			d.drawBoot(random)
 		}
-		m := member{Standing: Standing{Boot: d.boot, Earlier: d.earlier}}
+		m := memberDisk{Standing: Standing{Boot: d.boot, Earlier: d.earlier}}
 		for _, p := range d.lineage {
 			m.Lineage = append(m.Lineage, p.Boot)
 		}

@@ -86,11 +86,8 @@ func (a *Acceptor) read(acct *account, name Epoch) {
 		list, _ := a.list(name)
 		cost += len(list.Committed) / digestsPerRead
 	} else if e := a.openEpoch(name); e != nil {
-		size := 0
-		for _, c := range e.contests {
-			size += contestBytes + c.detailBytes()
-		}
-		cost = unshelveReads + len(e.entries)/unshelvedPerRead + size/contestBytesPerRead
+		contests, bytes := e.contestSizes()
+		cost = unshelveReads + e.size()/unshelvedPerRead + (contests*contestBytes+bytes)/contestBytesPerRead
 	}
 	acct.reads.spend(a.now, readRate, cost)
 }

@@ -9,7 +9,7 @@ import (
 
 // BenchmarkMeasures is all that is counted for a commit of eight services that has a sync to itself.
 func BenchmarkMeasures(b *testing.B) {
-	a, svc, c := &Acceptor{}, &service{}, &coordination{parts: make([]part, 8)}
+	a, svc, c := NewAcceptor(AcceptorConfig{Size: 1}, nil, nil), &service{}, &coordination{parts: make([]part, 8)}
 	for b.Loop() {
 		a.now = rand.N(16 * time.Millisecond)
 		for range c.parts {

@@ -12,22 +12,43 @@ type members uint16
 // MaxMembers is the size of the largest group.
 const MaxMembers = 15
 
+// has reports whether a member is in the set.
 func (s members) has(m Member) bool { return s&(1<<m) != 0 }
-func (s *members) add(m Member)     { *s |= 1 << m }
-func (s members) count() int        { return bits.OnesCount16(uint16(s)) }
+
+// add puts a member in the set.
+func (s *members) add(m Member) { *s |= 1 << m }
+
+// count is the size of the set.
+func (s members) count() int { return bits.OnesCount16(uint16(s)) }
 
 // A member is what we know of an acceptor in our group.
 type member struct {
+	memberDisk
 	session    *session // nil while disconnected, and for ourselves
-	introduced bool     // Standing came from this session
-	Standing            // the latest heard, kept while it is away
+	introduced bool     // its Standing came from this session
 
-	bootNumber uint64    // [Acceptor.bootsKnown] when we first heard of its present boot
-	untold     []*series // those whose tombstones it may lack
-	catalog    catalog
+	untold  []*series // those whose tombstones it may lack
+	catalog catalog
 
 	answeredAt   Time // when it last answered one of our phases
 	answeredUpTo Time // when the latest phase that it has answered began
+}
+
+// A memberDisk is what a member last said of its boot and its disk. It is kept while the member is away.
+type memberDisk struct {
+	Standing
+	bootNumber uint64 // how many boots of all members we had heard of, once we had heard of this one
+}
+
+// update takes in what the member says. bootsKnown counts the boots of all members that we have heard
+// of, and its new value is returned.
+func (m *memberDisk) update(said Standing, bootsKnown uint64) uint64 {
+	if m.Boot != said.Boot {
+		bootsKnown++
+		m.bootNumber = bootsKnown
+	}
+	m.Standing = said
+	return bootsKnown
 }
 
 // greet begins a session with a member.
@@ -49,13 +70,8 @@ func (a *Acceptor) onStanding(from Member, standing Standing) {
 	if !m.introduced {
 		a.beginCatalog(from, standing.Informed)
 	}
-	if m.Boot != standing.Boot {
-		a.bootsKnown++
-		m.bootNumber = a.bootsKnown
-	}
-	m.Standing, m.introduced = standing, true
-	if seen := &a.disk.seen[from]; seen.Boot != standing.Boot {
-		*seen = Position{Boot: standing.Boot}
+	a.bootsKnown, m.introduced = m.update(standing, a.bootsKnown), true
+	if a.disk.noteBoot(from, standing.Boot) {
 		a.log(a.diskRecord())
 		a.restate()
 	}

@@ -106,6 +106,7 @@ type (
 	Ping struct{}
 )
 
+// payloadBytes is the size of all the payloads.
 func (m *Submit) payloadBytes() (n int) {
 	for _, op := range m.Ops {
 		n += len(op.Payload)

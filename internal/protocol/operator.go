@@ -11,7 +11,7 @@ import (
 // Like the deadline it decides nothing: it begins a higher ballot, which may find a commit.
 func (a *Acceptor) GiveUp(now Time, id ID) {
 	a.now = now
-	if c := a.coordination(id); c != nil && c.phase == voting {
+	if c := a.coordination(id); c != nil && c.currentPhase() == voting {
 		why := Why{Cause: Timeout, Reason: "an operator gave up waiting"}
 		if awaited := a.progress(now, c).Awaited; len(awaited) > 0 {
 			why.Service = awaited[0]
@@ -56,8 +56,8 @@ func (a *Acceptor) undecidable(id ID) bool {
 		return true // a majority saved the series before the id was minted, so they are lost
 	}
 	// What a disk answered before it was lost still counts, so a phase 2 under way may yet end.
-	mayEnd := func(p phase, t tally) bool { return p == accepting && a.isMajority(t.seated|a.survivors(s)) }
-	if c := a.coordination(id); c != nil && mayEnd(c.phase, c.tally) {
+	mayEnd := func(p phase, t tally) bool { return p == accepting && a.isMajority(t.seatedMembers()|a.survivors(s)) }
+	if c := a.coordination(id); c != nil && mayEnd(c.currentPhase(), c.tally) {
 		return false
 	}
 	if c := a.closing(id.Epoch); c != nil && mayEnd(c.phase, c.tally) {
@@ -71,7 +71,7 @@ func (a *Acceptor) participantsCanDecide(c *coordination) bool {
 	away := func(name string) bool {
 		return a.services[name] == nil || a.services[name].routeUnderWay(a.now, c.id) == nil
 	}
-	return len(c.services) > 0 && !slices.ContainsFunc(c.services, away) && a.answersFrom(a.reachableMembers(), c.epoch.series).Majority()
+	return len(c.knownServices()) > 0 && !slices.ContainsFunc(c.knownServices(), away) && a.answersFrom(a.reachableMembers(), c.epoch.series).Majority()
 }
 
 // Force has the participants that are connected commit or abort an undecidable transaction. The
@@ -98,8 +98,8 @@ func (a *Acceptor) Force(now Time, id ID, commit bool) error {
 	}
 	c := a.newCoordination(e, id)
 	c.forced = outcome
-	a.begin(c, promising)
-	c.proposal.Ballot = forcedBallot
+	c.beginPhase1(forcedBallot)
+	a.beginPhase(c)
 	a.broadcast(Phase1a{id, forcedBallot}, 0)
 	a.coordinations.set(c, a.now+retryInterval)
 	return nil
@@ -107,7 +107,7 @@ func (a *Acceptor) Force(now Time, id ID, commit bool) error {
 
 // advanceForce tells the participants once a majority has promised forcedBallot.
 func (a *Acceptor) advanceForce(c *coordination) {
-	if !a.isMajority(c.tally.heard) {
+	if !a.isMajority(c.tally.heardFrom()) {
 		return
 	}
 	a.tellParticipants(Decision{ID: c.id, Outcome: c.forced})

@@ -4,7 +4,7 @@ import "testing"
 
 // twoLostDisks has both other members come back empty. It returns a transaction from before.
 func (b *bench) twoLostDisks(before func(ID)) ID {
-	s := Series{ID: SeriesID(GroupID(1).Acceptor(1))<<48 | 1, Seats: []Boot{b.disk.boot, 1, 2}, Reach: 4}
+	s := Series{ID: SeriesID(GroupID(1).Acceptor(1))<<48 | 1, Seats: []Boot{b.disk.currentBoot(), 1, 2}, Reach: 4}
 	b.hear(1, 1, s)
 	id := ID{Epoch: Epoch{Series: s.ID}}
 	b.hear(1, 1, Phase2a{ID: id, Proposal: Proposal{Votes: Votes{Services: []string{"yard"}}}})
@@ -80,7 +80,7 @@ func TestALookupThatCanNeverEndIsNotTakenUp(t *testing.T) {
 
 func TestAMemberCountsOnceAndAsWhatItWasWhenItAnswered(t *testing.T) {
 	b := newBench()
-	s := &series{Series: Series{Seats: []Boot{b.disk.boot, 1, 2}}}
+	s := &series{Series: Series{Seats: []Boot{b.disk.currentBoot(), 1, 2}}}
 	answers := b.newTally()
 	b.count(&answers, s, 1)
 	b.hear(1, 1, Standing{Version: 1, Boot: 11})
@@ -93,13 +93,13 @@ func TestAMemberCountsOnceAndAsWhatItWasWhenItAnswered(t *testing.T) {
 // Member 1 may have promised and then lost its disk. With member 2's loss that makes two.
 func TestABootThatIsYoungerThanAPhaseDoesNotCountInIt(t *testing.T) {
 	b := newBench()
-	s := Series{ID: SeriesID(GroupID(1).Acceptor(1))<<48 | 1, Seats: []Boot{b.disk.boot, 1, 2}, Reach: 4}
+	s := Series{ID: SeriesID(GroupID(1).Acceptor(1))<<48 | 1, Seats: []Boot{b.disk.currentBoot(), 1, 2}, Reach: 4}
 	b.hear(1, 1, s)
 	id := ID{Epoch: Epoch{Series: s.ID}}
 	c := b.newCoordination(b.openEpoch(id.Epoch), id)
 	b.beginBallot(c)
 	b.run()
-	first := c.proposal.Ballot
+	first := c.ownBallot()
 	b.hear(1, 1, Phase1b{ID: id, Promised: first})
 	b.hear(1, 2, Standing{Version: 1, Boot: 12})
 	b.hear(1, 2, Phase1b{ID: id, Promised: first})
@@ -118,9 +118,9 @@ func TestAnswersFromBeforeASeriesWasKnownAreNoWideQuorum(t *testing.T) {
 	c := b.newCoordination(b.adoptEpoch(id.Epoch), id)
 	b.beginBallot(c)
 	b.run()
-	first := c.proposal.Ballot
+	first := c.ownBallot()
 	b.hear(1, 1, Phase1b{ID: id, Promised: first})
-	b.merge(Series{ID: id.Epoch.Series, Seats: []Boot{b.disk.boot, 1, 2}, Reach: 4})
+	b.merge(Series{ID: id.Epoch.Series, Seats: []Boot{b.disk.currentBoot(), 1, 2}, Reach: 4})
 	b.hear(1, 2, Phase1b{ID: id, Promised: first})
 	if m, ok := took[Phase2a](b); ok {
 		t.Errorf("it proposed %+v on the word of two lost disks", m)

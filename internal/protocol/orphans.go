@@ -80,7 +80,7 @@ func (a *Acceptor) admitRecovery(from *session, id ID, services []string) *coord
 		return nil
 	case r.bare && from.Role == RoleClient && a.ruined(e.series) && a.tagged[id.firstService()] == "":
 		return nil // with no service to ask it would never end, and only a participant has a lock to show to the operator
-	case !a.mayAddTo(e, acct, epochShare) && e.find(id.Digest) == (entry{}):
+	case !a.mayAddTo(e, acct, epochShare) && !e.knows(id.Digest):
 		a.turnAway(acct, &a.rationed.Recoveries)
 		return nil
 	}
@@ -124,7 +124,7 @@ func (a *Acceptor) mayAdopt(acct *account, name Epoch) bool {
 	founders, others := 0, 0
 	for i := range Member(a.cfg.Size) {
 		switch {
-		case !a.reachable(i) || i != a.cfg.Self && !a.disk.catalogs.has(i):
+		case !a.reachable(i) || i != a.cfg.Self && !a.disk.catalogsFrom().has(i):
 		case a.group[i].holds(0):
 			founders++
 		default:
@@ -162,8 +162,8 @@ func (a *Acceptor) chargeRecovery(c *coordination) {
 	if len(c.parts) > 0 || c.weight == 0 {
 		return // it was admitted, as a new transaction is
 	}
-	if c.proposal.Ballot.Owner == a.disk.boot {
-		acct.ballots.spend(a.now, ballotRate, weigh(c.services))
+	if c.ownBallot().Owner == a.disk.currentBoot() {
+		acct.ballots.spend(a.now, ballotRate, weigh(c.knownServices()))
 	}
 	if outcome, _ := c.epoch.outcome(c.id.Digest); c.inquiring && outcome != Committed {
 		acct.vetoes.spend(a.now, vetoRate, 1)

@@ -18,9 +18,9 @@ const (
 func (a *Acceptor) answered(c *coordination, from Member) {
 	m := &a.group[from]
 	m.answeredAt, m.answeredUpTo = a.now, max(m.answeredUpTo, c.askedAt)
-	before := a.isMajority(c.tally.heard)
+	before := a.isMajority(c.tally.heardFrom())
 	a.count(&c.tally, c.epoch.series, from)
-	if !before && a.isMajority(c.tally.heard) {
+	if !before && a.isMajority(c.tally.heardFrom()) {
 		a.lag = min(a.now-c.askedAt, maxLag)
 	}
 }
@@ -28,7 +28,7 @@ func (a *Acceptor) answered(c *coordination, from Member) {
 // noUseAsking is the members to whom a phase's request is not repeated. Links and disks work
 // roughly in order, so one that is busy answering earlier requests has yet to come to this one.
 func (a *Acceptor) noUseAsking(c *coordination) members {
-	set := c.tally.heard | ^a.reachableMembers()
+	set := c.tally.heardFrom() | ^a.reachableMembers()
 	for i, m := range a.group {
 		if m.answeredUpTo <= c.askedAt && a.now-m.answeredAt < a.lag {
 			set.add(Member(i))

@@ -34,19 +34,19 @@ func (a *Acceptor) Pending(now Time, atLeast time.Duration, most int) (oldest []
 }
 
 func (a *Acceptor) progress(now Time, c *coordination) Progress {
-	p := Progress{ID: c.id, Age: max(now-c.enteredAt, 0), Phase: c.phase.String(), Ballot: c.proposal.Ballot}
+	p := Progress{ID: c.id, Age: max(now-c.enteredAt, 0), Phase: c.currentPhase().String(), Ballot: c.ownBallot()}
 	for i, name := range c.standIns() {
-		if c.prepared&(1<<i) != 0 {
+		if c.preparedSet()&(1<<i) != 0 {
 			p.Prepared = append(p.Prepared, name)
 		}
-		owesVote := c.phase == voting && (c.prepared|c.deferred)&(1<<i) == 0
-		owesReport := c.inquiring && c.driving() && c.reported&(1<<i) == 0 || !a.hasStandIn(c) && !a.canGoWide(c.epoch.series)
+		owesVote := c.currentPhase() == voting && (c.preparedSet()|c.deferred)&(1<<i) == 0
+		owesReport := c.inquiring && c.driving() && !c.hasReported(i) || !a.hasStandIn(c) && !a.canGoWide(c.epoch.series)
 		if owesVote || owesReport {
 			p.Awaited = append(p.Awaited, name)
 		}
 	}
 	for m := range Member(a.cfg.Size) {
-		if c.phase != voting && c.phase != yielding && !c.tally.heard.has(m) {
+		if c.currentPhase() != voting && c.currentPhase() != yielding && !c.tally.heardFrom().has(m) {
 			p.Unheard = append(p.Unheard, m)
 		}
 	}

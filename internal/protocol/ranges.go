@@ -13,8 +13,10 @@ type Range struct{ From, To uint32 }
 // changed in place.
 type Ranges []Range
 
+// only returns the set of one number.
 func only(n uint32) Ranges { return Ranges{{n, n + 1}} }
 
+// has reports whether a number is in the set.
 func (r Ranges) has(n uint32) bool { return r.nextGap(n) != n }
 
 // nextGap returns the lowest number from n on that is not in the set.
@@ -25,6 +27,7 @@ func (r Ranges) nextGap(n uint32) uint32 {
 	return n
 }
 
+// count is the size of the set.
 func (r Ranges) count() (n int) {
 	for _, x := range r {
 		n += int(x.To - x.From)
@@ -32,6 +35,7 @@ func (r Ranges) count() (n int) {
 	return n
 }
 
+// plus returns the union of two sets.
 func (r Ranges) plus(other Ranges) Ranges {
 	all := slices.Concat(r, other)
 	slices.SortFunc(all, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
@@ -46,6 +50,7 @@ func (r Ranges) plus(other Ranges) Ranges {
 	return sum
 }
 
+// minus returns the numbers that are not in the other set.
 func (r Ranges) minus(other Ranges) (rest Ranges) {
 	for _, x := range r {
 		for len(other) > 0 && other[0].To <= x.From {

@@ -13,26 +13,22 @@ import (
 //	   |----the highest ballot has a value: help it along-----> accepting
 //	   '----otherwise-----------------------------------------> promising --> accepting
 //
-// None of that is needed for safety, which rests on [coordination.safeValue] and package quorum.
+// None of that is needed for safety, which rests on packages paxos and quorum.
 
 // recovery is the part of a coordination that a quiet transaction never uses.
 type recovery struct {
-	highest     Ballot    // the highest ballot seen or used
-	best        *Proposal // accepted in the highest ballot, among this phase's replies
-	rival       bool      // one of this phase's replies came from somebody driving
-	sealed      bool      // or from somebody who has begun to close the epoch
-	sealedUntil Time      // that closing is left alone until then
-	outbidAt    Time      // when we last heard of a higher ballot
-	graceUntil  Time      // a resubmission is awaited until then
+	highest     Ballot // the highest ballot seen or used
+	rival       bool   // one of this phase's replies came from somebody driving
+	sealed      bool   // or from somebody who has begun to close the epoch
+	sealedUntil Time   // that closing is left alone until then
+	outbidAt    Time   // when we last heard of a higher ballot
+	graceUntil  Time   // a resubmission is awaited until then
 	waits       uint8
 	forced      Outcome // by an operator; see operator.go
 
 	// The participants' share in a ballot; see inquire.go.
-	inquiring    bool
-	repeats      int      // of an inquiry
-	reported     uint64   // bit i is set once services[i] has answered in this phase
-	bestReported Register // the highest proposal among those answers
-	evidence
+	inquiring bool
+	repeats   int // of an inquiry
 
 	// After a majority has restarted; see unrecorded.go.
 	reportsDue Time // a wide quorum waits for the participants until then
@@ -99,7 +95,7 @@ func (a *Acceptor) answer(from *session, m Ask) {
 		a.probe(c)
 	}
 	a.join(c, from, services)
-	if from.Role == RoleParticipant && slices.ContainsFunc(c.services, from.has) {
+	if from.Role == RoleParticipant && slices.ContainsFunc(c.knownServices(), from.has) {
 		a.noteAge(c, m.Age)
 	}
 }
@@ -119,8 +115,8 @@ func (a *Acceptor) certify(from *session, id ID, roster Roster) []string {
 func (a *Acceptor) join(c *coordination, from *session, services []string) {
 	c.watch(from.peer)
 	c.wantedAt = a.now
-	if len(c.services) == 0 {
-		c.services = services
+	if len(c.knownServices()) == 0 {
+		c.setServices(services)
 	}
 	if first := a.tagged[c.id.firstService()]; from.Role == RoleParticipant && from.has(first) || from.Role == RoleClient && (len(from.Services) == 0 || from.has(first)) {
 		c.first = first
@@ -129,48 +125,38 @@ func (a *Acceptor) join(c *coordination, from *session, services []string) {
 
 // probe asks every acceptor for its state, with a ballot that promises nothing.
 func (a *Acceptor) probe(c *coordination) {
-	a.begin(c, probing)
-	c.best, c.rival, c.sealed = nil, false, false
+	c.beginProbe()
+	a.beginPhase(c)
+	c.rival, c.sealed = false, false
 	a.broadcast(Phase1a{ID: c.id}, ^a.reachableMembers())
 	a.coordinations.set(c, a.now+2*a.roundTrip()+a.backOff(c))
 }
 
 func (a *Acceptor) onPhase1b(from Member, m Phase1b) {
 	c := a.coordination(m.ID)
-	if c == nil || c.phase == voting || c.phase == yielding {
+	if c == nil || c.currentPhase() == voting || c.currentPhase() == yielding {
 		return
 	}
-	if len(c.services) == 0 && m.Accepted != nil {
-		c.services = m.Accepted.Votes.Services
-	}
-	switch ballot := c.proposal.Ballot; {
-	case c.phase == probing:
-		a.noteBallot(c, m.Promised)
-	case ballot.Less(m.Promised):
+	switch c.onPhase1b(m) {
+	case Outbid:
 		a.preempted(c, m.Promised)
-		return
-	case c.phase == accepting && ballot.IsZero() && m.Accepted != nil && m.Accepted.Votes.Outcome() != c.proposal.Votes.Outcome():
+	case Contradicted:
 		a.leaveBallotZero(c)
-		return
-	case c.phase == accepting, m.Promised != ballot:
-		return // an answer to an earlier question
-	}
-	if m.Accepted != nil && m.Accepted.outranks(c.best) {
-		c.best = m.Accepted
-	}
-	c.sealed = c.sealed || m.Sealed
-	c.rival = c.rival || m.Driving && from != a.cfg.Self
-	a.answered(c, from)
-	if c.phase == promising {
-		a.advance(c)
-	} else if a.reachableMembers()&^c.tally.heard == 0 {
-		a.concludeProbe(c)
+	case Counted:
+		c.sealed = c.sealed || m.Sealed
+		c.rival = c.rival || m.Driving && from != a.cfg.Self
+		a.answered(c, from)
+		if c.currentPhase() == promising {
+			a.advance(c)
+		} else if a.noteBallot(c, m.Promised); a.reachableMembers()&^c.tally.heardFrom() == 0 {
+			a.concludeProbe(c)
+		}
 	}
 }
 
 // outranks orders accepted proposals. Ballot 0 has two values only if a higher ballot has aborted
 // the transaction, or if a service vetoed a part that it had lost, and then its commit came first.
-func (p *Proposal) outranks(other *Proposal) bool {
+func outranks(p, other *Proposal) bool {
 	return other == nil || other.Ballot.Less(p.Ballot) || other.Ballot == p.Ballot && p.Votes.Outcome() == Committed
 }
 
@@ -190,11 +176,11 @@ func (a *Acceptor) preempted(c *coordination, by Ballot) {
 
 func (a *Acceptor) concludeProbe(c *coordination) {
 	switch {
-	case !a.isMajority(c.tally.heard) && c.due <= a.now:
+	case !a.isMajority(c.tally.heardFrom()) && c.dueAt() <= a.now:
 		// Keep what has come in: on slow disks every answer takes longer than our timer.
 		a.broadcast(Phase1a{ID: c.id}, a.noUseAsking(c))
 		a.coordinations.set(c, a.now+a.backOff(c))
-	case !a.isMajority(c.tally.heard):
+	case !a.isMajority(c.tally.heardFrom()):
 	case c.sealed && a.leaveToClosing(c):
 		a.stats.MetSeal++
 		a.hasten(c.epoch)
@@ -208,14 +194,12 @@ func (a *Acceptor) concludeProbe(c *coordination) {
 		a.yield(c, a.now+a.backOff(c))
 	case a.canHelp(c):
 		a.stats.Helped++
-		p := *c.best
-		p.Votes.Services = c.services
-		a.propose(c, p)
+		a.help(c)
 	case c.rival && a.now < c.deadline+rivalPatience:
 		a.stats.Yielded++
 		a.yield(c, a.now+a.backOff(c))
 		// If the next probe misses it, that is more likely a stall than its death.
-		c.graceUntil = max(c.graceUntil, min(c.due, c.deadline)+rivalPatience)
+		c.graceUntil = max(c.graceUntil, min(c.dueAt(), c.deadline)+rivalPatience)
 	case len(c.parts) == 0 && a.now < c.graceUntil:
 		a.yield(c, c.graceUntil)
 	case (!a.hasStandIn(c) || c.lacksValue()) && !a.canGoWide(c.epoch.series):
@@ -227,16 +211,18 @@ func (a *Acceptor) concludeProbe(c *coordination) {
 	}
 }
 
-// canHelp reports whether to repeat the Phase2a of the highest ballot, as anybody may. That saves a
-// phase, but only if it is likely to find a quorum.
+// canHelp reports whether to repeat the Phase2a of the highest ballot. That saves a phase, but only
+// if it is likely to find a quorum.
 func (a *Acceptor) canHelp(c *coordination) bool {
-	switch {
-	case c.best == nil || c.best.Ballot != c.highest || c.exists():
-		return false
-	case c.best.Votes.Outcome() == Committed && len(c.services) == 0:
-		return false // see proposeValue
-	}
-	return !c.highest.IsZero() || c.best.Votes.Outcome() == Aborted || a.canDecideIn(c.epoch.series)
+	p, ok := c.repeatable()
+	return ok && p.Ballot == c.highest && (!p.Ballot.IsZero() || p.Votes.Outcome() == Aborted || a.canDecideIn(c.epoch.series))
+}
+
+// help repeats a proposal that some acceptor has accepted, as anybody may.
+func (a *Acceptor) help(c *coordination) {
+	p, ok := c.repeatable()
+	assert(ok, "only an accepted proposal is repeated")
+	a.propose(c, p)
 }
 
 // leaveToClosing reports whether a transaction should wait for the closing of its epoch, rather
@@ -249,7 +235,7 @@ func (a *Acceptor) leaveToClosing(c *coordination) bool {
 }
 
 func (a *Acceptor) yield(c *coordination, until Time) {
-	c.phase = yielding
+	c.standBy()
 	a.coordinations.set(c, until)
 }
 
@@ -281,35 +267,27 @@ func (a *Acceptor) beginBallot(c *coordination) {
 	if a.cfg.OnBallot != nil {
 		a.cfg.OnBallot(c.id)
 	}
-	// A ballot must never be used twice. So it is none that a closing could use, and we promise it
-	// ourselves at once, where a later attempt of ours will find it.
-	c.highest = Ballot{higher(c.highest, c.epoch.promised(c.id.Digest)).Round + 1, a.disk.boot}
-	if c.highest.Round%closingStride == 0 {
-		c.highest.Round++
-	}
+	// A ballot must never be used twice. So we promise it ourselves at once, where a later attempt of
+	// ours will find it.
+	c.highest = c.epoch.nextBallot(c.id.Digest, c.highest, a.disk.currentBoot())
 	a.write(Phase1a{c.id, c.highest})
-	a.begin(c, promising)
-	c.proposal, c.best, c.bestReported = Proposal{Ballot: c.highest}, nil, Register{}
-	a.request(c, Phase1a{c.id, c.highest})
+	c.beginPhase1(c.highest)
+	a.beginPhase(c)
+	a.request(c)
 }
 
 // proposeValue ends phase 1.
 func (a *Acceptor) proposeValue(c *coordination, value Outcome) {
-	votes := c.votes()
-	if c.best != nil && c.best.Votes.Outcome() == value {
+	if c.adopts(value) {
 		a.stats.Adopted++
-		votes = c.best.Votes
-		votes.Services = c.services
 	}
-	if value == Committed && len(c.services) == 0 && !c.exists() {
-		// It came from a list that may not have been chosen. A commit must then name its services,
-		// or the list that is chosen could leave them out. So the closing gets another turn.
-		c.sealedUntil = 0
+	p, ok := c.endPhase1(value, c.why)
+	if !ok {
+		c.sealedUntil = 0 // the closing gets another turn
 		a.yield(c, a.now+a.backOff(c))
 		return
 	}
-	c.forgottenFirst = c.forgotten
-	a.propose(c, Proposal{c.proposal.Ballot, votes.with(value)})
+	a.propose(c, p)
 }
 
 // jitter returns between half of d and all of it.

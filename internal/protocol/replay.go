@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"maps"
 	"slices"
 )
 
@@ -14,9 +13,8 @@ func (a *Acceptor) Replay(index uint64, record Message) {
 	a.written = index
 	switch r := record.(type) {
 	case DiskRecord:
-		a.disk.lineage, a.disk.uptimeBase, a.own().Informed = slices.Clone(r.Boots), r.Uptime, r.Informed
-		a.disk.earlier = r.Earlier
-		copy(a.disk.seen, r.Seen)
+		a.disk.restore(r)
+		a.uptimeBase, a.own().Informed = r.Uptime, r.Informed
 	case SeriesRecord:
 		a.restoreSeries(r)
 	case Layout:
@@ -36,10 +34,12 @@ func (a *Acceptor) apply(record Message) {
 		a.loggedEpoch(r.ID.Epoch).accept(r.ID.Digest, r.Proposal)
 	case Close1a:
 		e := a.loggedEpoch(r.Epoch)
-		e.seal, e.sealedAt = r.Ballot, a.now
+		e.promiseClosing(r.Ballot)
+		e.sealedAt = a.now
 	case Close2a:
 		e := a.loggedEpoch(r.Epoch)
-		e.seal, e.sealedAt, e.listed, e.list = higher(e.seal, r.Ballot), a.now, r.Ballot, r.List
+		e.acceptList(r.Ballot, r.List)
+		e.sealedAt = a.now
 	case EpochRecord:
 		a.applyEpochRecord(r)
 	case Closed:
@@ -67,13 +67,9 @@ func (a *Acceptor) loggedEpoch(name Epoch) *epoch {
 // that nobody hears of a boot that the disk could forget.
 func (a *Acceptor) Start(now Time, archiveLost bool) {
 	a.now, a.synced = now, a.written
-	d := &a.disk
-	if n := len(d.lineage); n > 0 {
-		d.lineage[n-1].Index = a.written
-	}
-	d.drawBoot(a.cfg.Rand)
-	d.uptimeBase -= now
-	d.isolatedAt = now
+	a.disk.start(a.written, a.cfg.Rand)
+	a.uptimeBase -= now
+	a.isolatedAt = now
 
 	for _, s := range a.history {
 		assert(len(s.Seats) == a.cfg.Size || s.Reach == 0, "a series is logged before its epochs, and again before the log is trimmed")
@@ -85,11 +81,7 @@ func (a *Acceptor) Start(now Time, archiveLost bool) {
 			a.storage.DropLists(s.ID, r)
 		}
 	}
-	own := a.own()
-	own.Boot, own.Earlier = d.boot, d.earlier
-	for _, p := range d.lineage {
-		own.Lineage = append(own.Lineage, p.Boot)
-	}
+	a.disk.describe(a.own())
 	for _, svc := range a.services {
 		svc.detachedAt = now
 	}
@@ -110,7 +102,8 @@ func (a *Acceptor) findMissing(s *series) {
 	}
 	// Lists and shelved epochs stand for promises and acceptances, so to lose one is to lose the disk.
 	if gone := s.shelved.minus(s.reshelved); len(gone) > 0 || s.Missing.count() > missing {
-		s.shelved, a.disk.lineage, a.disk.earlier = s.shelved.minus(gone), nil, BootRange{}
+		s.shelved = s.shelved.minus(gone)
+		a.disk.disown()
 	}
 }
 
@@ -152,27 +145,23 @@ func (a *Acceptor) copyForward(e *epoch) {
 	}
 	a.stats.EpochsCopiedForward++
 	e.logFrom = a.written
-	a.log(e.record())
+	a.log(e.record(e.name))
 }
 
 func (s *series) record() SeriesRecord {
-	r := SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.closedAt, Shelved: s.shelved}
-	for _, name := range slices.Sorted(maps.Keys(s.settled)) {
-		r.Settled = append(r.Settled, s.settled[name])
-	}
+	r := SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.expiry.marks(), Shelved: s.shelved}
+	r.Settled = s.expiry.settledFloors()
 	return r
 }
 
 func (a *Acceptor) restoreSeries(r SeriesRecord) {
 	s := a.seriesNamed(r.Series.ID)
-	s.Series, s.stoppedAt, s.closedAt, s.shelved = r.Series, r.StoppedAt, r.ClosedAt, r.Shelved
+	s.Series, s.stoppedAt, s.shelved = r.Series, r.StoppedAt, r.Shelved
 	// The record may be seconds younger than the last uptime that was saved. If its marks lay in the
 	// future, they would put off closing the epochs from before the restart.
 	for _, mark := range r.StoppedAt {
-		a.disk.uptimeBase = max(a.disk.uptimeBase, mark.At)
+		a.uptimeBase = max(a.uptimeBase, mark.At)
 	}
-	for _, floor := range r.Settled {
-		s.settled[floor.Service] = floor
-	}
+	s.expiry.restore(r)
 	a.freeDropped(s)
 }

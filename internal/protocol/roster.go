@@ -98,6 +98,7 @@ func TagOf[T string | []byte](service T) (tag ServiceTag) {
 
 const tagOffset = len(Digest{}) - len(ServiceTag{})
 
+// firstService is the tag of the transaction's first service.
 func (id ID) firstService() ServiceTag { return ServiceTag(id.Digest[tagOffset:]) }
 
 func (a *Acceptor) noteTag(service string) {

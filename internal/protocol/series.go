@@ -29,7 +29,7 @@ type series struct {
 	fetching   Ranges   // asked for since fetchedAt
 	fetchedAt  Time
 
-	expiry
+	expiry expiry
 }
 
 // minting is the series that this boot has opened.
@@ -108,7 +108,7 @@ func (a *Acceptor) mint() {
 		a.broadcast(Extend{s.Series}, m.savedBy)
 	}
 	e := a.epoch(Epoch{s.ID, m.current})
-	full := e != nil && (len(e.entries) >= a.cfg.Epochs.Transactions || e.sealed()) || s.Closed.has(m.current)
+	full := e != nil && (e.size() >= a.cfg.Epochs.Transactions || e.sealed()) || s.Closed.has(m.current)
 	if (full || a.now-m.rolledAt >= a.cfg.Epochs.Length) && m.current+1 < m.saved {
 		m.current, m.rolledAt = m.current+1, a.now
 		a.stopMinting(s, m.current)
@@ -139,7 +139,7 @@ func (a *Acceptor) openSeries() {
 	}
 	s := a.seriesNamed(SeriesID(a.cfg.Group.Acceptor(a.cfg.Self))<<48 | SeriesID(a.cfg.Rand.Uint64()>>16|1))
 	for i := range Member(a.cfg.Size) {
-		seat := cmp.Or(a.group[i].Boot, a.disk.seen[i].Boot)
+		seat := cmp.Or(a.group[i].Boot, a.disk.lastSeen(i))
 		s.Seats = append(s.Seats, seat)
 		for _, peer := range a.group {
 			if a.reachable(i) || len(peer.Seen) != a.cfg.Size {
@@ -238,7 +238,7 @@ func (a *Acceptor) endIfAbandoned(s *series) {
 		return
 	}
 	restarted := a.reachable(opener) && a.group[opener].Boot != s.Seats[opener]
-	if restarted || a.now-max(s.advancedAt, a.disk.isolatedAt) >= openerWait*a.cfg.Epochs.Length {
+	if restarted || a.now-max(s.advancedAt, a.isolatedAt) >= openerWait*a.cfg.Epochs.Length {
 		a.stopMinting(s, s.Reach)
 	}
 }

@@ -108,7 +108,7 @@ func (a *Acceptor) Receive(now Time, from Peer, m Message) {
 		case Catalog:
 			a.onCatalog(s.Member, m)
 		case Position:
-			a.onPosition(s.Member, m)
+			a.disk.notePosition(s.Member, m)
 		case Series:
 			a.onSeries(s.Member, m)
 		case Tombstones:

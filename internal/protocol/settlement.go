@@ -17,8 +17,8 @@ import (
 
 // settlement is that side of a participant.
 type settlement struct {
-	floors    []Epoch // heard since the last review that raised any
-	raising   []Epoch // given to the running review
+	floors    floorSet // heard since the last review that raised any
+	raising   floorSet // given to the running review
 	reviewing bool
 	reviewed  bool
 	reviewDue Time
@@ -38,16 +38,33 @@ const MaxSettledSeries = 1 << 13
 
 func (p *Participant) onFloors(m Floors) {
 	for _, floor := range m.Below {
-		if i := indexOfSeries(p.floors, floor.Series); i >= 0 {
-			p.floors[i].Number = max(p.floors[i].Number, floor.Number)
-		} else {
-			p.floors = append(p.floors, floor)
-		}
+		p.floors.raise(floor)
 	}
 }
 
-func indexOfSeries(epochs []Epoch, s SeriesID) int {
-	return slices.IndexFunc(epochs, func(e Epoch) bool { return e.Series == s })
+// A floorSet has at most one epoch of each series, and stands for all the epochs below those. A
+// participant raises it to what the acceptors have closed, lowers it to what it still holds, and
+// claims the rest as settled.
+type floorSet []Epoch
+
+// raise adds the epochs below a floor.
+func (f *floorSet) raise(floor Epoch) {
+	if i := f.index(floor.Series); i >= 0 {
+		(*f)[i].Number = max((*f)[i].Number, floor.Number)
+	} else {
+		*f = append(*f, floor)
+	}
+}
+
+// withhold takes out an epoch, and all that follow it in its series.
+func (f floorSet) withhold(e Epoch) {
+	if i := f.index(e.Series); i >= 0 {
+		f[i].Number = min(f[i].Number, e.Number)
+	}
+}
+
+func (f floorSet) index(s SeriesID) int {
+	return slices.IndexFunc(f, func(e Epoch) bool { return e.Series == s })
 }
 
 // review starts a review if one is due, and returns when the next is.
@@ -73,17 +90,12 @@ func (p *Participant) Reviewed(now Time, held []Part, ok bool) {
 		return
 	}
 	claim, strays := slices.Clone(p.raising), map[Part]bool{}
-	withhold := func(e Epoch) {
-		if i := indexOfSeries(claim, e.Series); i >= 0 {
-			claim[i].Number = min(claim[i].Number, e.Number)
-		}
-	}
 	// A commit that is still running may be out of the list already, yet no sync covers it.
-	for _, tx := range p.schedule.items {
-		withhold(tx.id.Epoch)
+	for _, tx := range p.schedule.scheduled() {
+		claim.withhold(tx.id.Epoch)
 	}
 	for _, part := range held {
-		withhold(part.ID.Epoch)
+		claim.withhold(part.ID.Epoch)
 		switch {
 		case p.find(part) != nil:
 		case p.reviewed && !p.strays[part]:

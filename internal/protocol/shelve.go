@@ -40,7 +40,7 @@ func (a *Acceptor) idle(e *epoch) bool {
 
 func (a *Acceptor) shelve(e *epoch) {
 	a.stats.EpochsShelved++
-	r := e.record()
+	r := e.record(e.name)
 	r.Shelved = true
 	a.write(r)
 }
@@ -63,7 +63,7 @@ func (a *Acceptor) unshelve(name Epoch) *epoch {
 func (a *Acceptor) peekAtEpoch(name Epoch) *epoch {
 	if s := a.series[name.Series]; s != nil && s.shelved.has(name.Number) {
 		if r, ok := a.storage.Shelved(name); ok {
-			e := &epoch{index: map[Digest]int32{}, contests: map[Digest]*Contest{}, numbers: map[string]uint32{}}
+			e := &epoch{instances: newInstances(nil)}
 			e.restore(r)
 			return e
 		}
@@ -87,20 +87,21 @@ func (a *Acceptor) applyEpochRecord(r EpochRecord) {
 	a.newEpoch(s, r.Epoch).restore(r)
 }
 
-func (e *epoch) record() EpochRecord {
+// record returns all of the state, for the log or the archive.
+func (in *instances) record(name Epoch) EpochRecord {
 	r := EpochRecord{
-		Epoch: e.name, Seal: e.seal, Listed: e.listed, List: e.list,
-		Services: slices.Clip(e.services), Transactions: make([]TransactionRecord, len(e.entries)),
+		Epoch: name, Seal: in.seal, Listed: in.listed, List: in.list,
+		Services: slices.Clip(in.services), Transactions: make([]TransactionRecord, len(in.entries)),
 	}
 	var contests []*Contest
-	for i, en := range e.entries {
+	for i, en := range in.entries {
 		t := &r.Transactions[i]
 		t.Digest, t.Outcome = en.digest, en.outcome
 		if en.rosterSize > 0 {
-			t.Roster = e.rosters[en.rosterFrom:][:en.rosterSize]
+			t.Roster = in.rosters[en.rosterFrom:][:en.rosterSize]
 		}
 		if en.contested {
-			t.Contest = new(*e.contests[en.digest])
+			t.Contest = new(*in.contests[en.digest])
 			contests = append(contests, t.Contest)
 		}
 	}
@@ -115,16 +116,16 @@ const maxDetailBytes = 256 << 10
 
 // limitDetail drops the longest details first, so that ordinary transactions keep theirs.
 func limitDetail(contests []*Contest) {
-	slices.SortStableFunc(contests, func(x, y *Contest) int { return x.detailBytes() - y.detailBytes() })
+	slices.SortStableFunc(contests, func(x, y *Contest) int { return detailBytes(x) - detailBytes(y) })
 	total := 0
 	for _, c := range contests {
-		if total += c.detailBytes(); total > maxDetailBytes {
-			c.dropDetail()
+		if total += detailBytes(c); total > maxDetailBytes {
+			dropDetail(c)
 		}
 	}
 }
 
-func (c *Contest) detailBytes() int {
+func detailBytes(c *Contest) int {
 	n := len(c.Why.Service) + len(c.Why.Reason)
 	if p := c.Accepted; p != nil {
 		n += len(p.Votes.Why.Service) + len(p.Votes.Why.Reason)
@@ -135,7 +136,7 @@ func (c *Contest) detailBytes() int {
 	return n
 }
 
-func (c *Contest) dropDetail() {
+func dropDetail(c *Contest) {
 	c.Why = Why{Cause: c.Why.Cause}
 	if p := c.Accepted; p != nil {
 		c.Accepted = &Proposal{p.Ballot, Votes{Aborted: p.Votes.Aborted, Why: Why{Cause: p.Votes.Why.Cause}}}
@@ -143,18 +144,19 @@ func (c *Contest) dropDetail() {
 }
 
 // restore fills an empty epoch.
-func (e *epoch) restore(r EpochRecord) {
-	e.seal, e.listed, e.list = r.Seal, r.Listed, r.List
+func (in *instances) restore(r EpochRecord) {
+	assert(len(in.entries) == 0 && !in.sealed(), "a record replaces an epoch's state, and is never merged with it")
+	in.seal, in.listed, in.list = r.Seal, r.Listed, r.List
 	for _, name := range r.Services {
-		e.number(name)
+		in.number(name)
 	}
 	for _, t := range r.Transactions {
-		en := e.entry(t.Digest)
-		en.outcome, en.rosterFrom, en.rosterSize = t.Outcome, uint32(len(e.rosters)), uint8(len(t.Roster))
-		e.rosters = append(e.rosters, t.Roster...)
+		en := in.entry(t.Digest)
+		en.outcome, en.rosterFrom, en.rosterSize = t.Outcome, uint32(len(in.rosters)), uint8(len(t.Roster))
+		in.rosters = append(in.rosters, t.Roster...)
 		if t.Contest != nil {
-			*e.contest(t.Digest) = *t.Contest
-			e.promise(t.Digest, t.Contest.Promised)
+			*in.contest(t.Digest) = *t.Contest
+			in.promise(t.Digest, t.Contest.Promised)
 		}
 	}
 }

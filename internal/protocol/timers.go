@@ -13,9 +13,13 @@ type timer struct {
 
 func (t *timer) self() *timer { return t }
 
+// dueAt is the time for which the timer was last set.
+func (t *timer) dueAt() Time { return t.due }
+
 // timers is a schedule. Unlike a map, it can be walked in an order that a seed reproduces.
 type timers[T interface{ self() *timer }] struct{ items []T }
 
+// set schedules an item, or changes its time.
 func (s *timers[T]) set(item T, due Time) {
 	t := item.self()
 	t.due = due
@@ -26,12 +30,14 @@ func (s *timers[T]) set(item T, due Time) {
 	}
 }
 
+// cancel takes an item off the schedule, if it is on it.
 func (s *timers[T]) cancel(item T) {
 	if t := item.self(); t.slot != 0 {
 		heap.Remove(s, t.slot-1)
 	}
 }
 
+// next is when the first item is due.
 func (s *timers[T]) next() Time {
 	if len(s.items) == 0 {
 		return Never
@@ -71,3 +77,6 @@ func (s *timers[T]) Pop() any {
 	s.items = slices.Delete(s.items, last, last+1)
 	return nil
 }
+
+// scheduled returns the items in no particular order. The schedule must not change while they are in use.
+func (s *timers[T]) scheduled() []T { return s.items }

@@ -28,7 +28,7 @@ func manyRestarts(series int) *bench {
 		id := SeriesID(GroupID(1).Acceptor(1))<<48 | SeriesID(2*i+1)
 		known := Series{ID: id, Seats: make([]Boot, 3), Reach: 4, Current: 4}
 		b.hear(1, 1, known)
-		b.settle(b.series[id], ServiceFloor{Service: "yard", Below: 4})
+		b.series[id].expiry.settle(ServiceFloor{Service: "yard", Below: 4}, b.revoked)
 		known.Dropped = Ranges{{0, 4}}
 		b.hear(1, 1, known)
 	}

@@ -64,14 +64,14 @@ func (a *Acceptor) awaitsReports(c *coordination) bool {
 	if !c.inquiring {
 		a.inquire(c)
 	}
-	a.coordinations.set(c, min(c.due, c.reportsDue, a.now+retryInterval))
+	a.coordinations.set(c, min(c.dueAt(), c.reportsDue, a.now+retryInterval))
 	return true
 }
 
 // lacksParticipant reports whether some participant cannot be asked yet. One that has applied its part
 // no longer has the roster, so the others are then unknown until one of them asks.
 func (a *Acceptor) lacksParticipant(c *coordination) bool {
-	return len(c.services) == 0 && c.appliedBy != "" || slices.ContainsFunc(c.standIns(), func(name string) bool {
+	return len(c.knownServices()) == 0 && c.firstApplied() != "" || slices.ContainsFunc(c.standIns(), func(name string) bool {
 		svc := a.services[name]
 		return svc == nil || svc.routeUnderWay(a.now, c.id) == nil
 	})

@@ -29,13 +29,14 @@ var basicBugs = []bug{
 		{quorum, "a.Seated > a.Size/2", "a.Seated >= a.Size/2"},
 	}},
 	{"first-vote-commits", "One prepared vote is enough to commit.", []edit{
-		{protocol, "c.prepared == c.everyService()", "c.prepared != 0"},
+		{protocol, "p.prepared == p.everyService()", "p.prepared != 0"},
 	}},
 	{"promise-broken", "An acceptor accepts below the ballot that it promised.", []edit{
-		{protocol, "m.Ballot.Less(e.promised(m.ID.Digest)) ||", "m.Ballot.Less(e.seal) ||"},
+		{protocol, "case p.Ballot.Less(in.promised(d)):", "case p.Ballot.Less(in.seal):"},
+		{protocol, "!p.Ballot.Less(in.promised(d)),", "true,"}, // or an assertion would stop it
 	}},
 	{"accepted-value-ignored", "Phase 1 ignores what was accepted before.", []edit{
-		{protocol, "accepted = c.best.Votes.Outcome()", ""},
+		{protocol, "accepted = p.best.Votes.Outcome()", ""},
 	}},
 	{"no-takeover", "Nobody runs a ballot for a dead coordinator.", []edit{
 		{protocol, "case len(c.parts) == 0 && a.now < c.graceUntil:", "case len(c.parts) == 0:\na.yield(c, a.now+a.backOff(c))\ncase false:"},
@@ -43,13 +44,13 @@ var basicBugs = []bug{
 
 	// Closing and expiry.
 	{"seal-ignored", "A promise to a closer does not bind an epoch's transactions.", []edit{
-		{protocol, "return higher(e.seal, c.Promised)\n\t}\n\treturn e.seal", "return c.Promised\n}\nreturn Ballot{}"},
+		{protocol, "return higher(in.seal, c.Promised)\n\t}\n\treturn in.seal", "return c.Promised\n}\nreturn Ballot{}"},
 	}},
 	{"lists-merged", "A closer merges an accepted list with other answers.", []edit{
 		{protocol, "if p.Accepted == latest {", "if true {"},
 	}},
 	{"list-dropped-early", "A list expires while a participant still needs it.", []edit{
-		{protocol, "a.settledBelow(s, name) <= n", "false"},
+		{protocol, "x.settledBelow(name, revoked) <= n", "false"},
 	}},
 
 	// Disks.
@@ -125,7 +126,7 @@ var basicBugs = []bug{
 		{protocol, "case n >= s.Reach, s.Closed.has(n) &&", "case n >= s.Reach, s.Closed.has(n) && !s.Dropped.has(n) &&"},
 	}},
 	{"trap4-no-record-aborts", "An acceptor with no record of a transaction says that it aborted.", []edit{
-		{protocol, "c.graceUntil = a.now +", `if c.epoch.find(m.ID.Digest) == (entry{}) {
+		{protocol, "c.graceUntil = a.now +", `if !c.epoch.knows(m.ID.Digest) {
 			a.net.Send(from.peer, Decision{ID: m.ID, Outcome: Aborted})
 		}
 		c.graceUntil = a.now +`},
@@ -145,9 +146,6 @@ var basicBugs = []bug{
 		{protocol, "a.reply(from, a.phase1b(e, m.ID))\n}", "a.send(from, a.phase1b(e, m.ID))\n}"},
 	}},
 	{"trap7-unsynced-repeat", "A repeated Phase2a is answered before the first is on disk.", []edit{
-		{protocol, "if accepted == Undecided {", `if accepted != Undecided {
-			a.send(from, Phase2b{m.ID, m.Ballot})
-			return
-		} else {`},
+		{protocol, "fallthrough\n\tcase Repeat:\n\t\ta.reply(", "a.reply(from, Phase2b{ID: m.ID, Ballot: m.Ballot})\ncase Repeat:\na.send("},
 	}},
 }

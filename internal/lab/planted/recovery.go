@@ -7,13 +7,13 @@ var recoveryBugs = []bug{
 		{protocol, "case s.Seats != nil && m.Boot == s.Seats[from]:", "case s.Seats != nil && m.holds(s.Seats[from]):"},
 	}},
 	{"blank-acceptor-votes", "An acceptor that lost its disk counts like any other.", []edit{
-		{protocol, "case s.Seats != nil && m.Boot == s.Seats[from]:", "case s.Seats != nil && (m.Boot == s.Seats[from] || a.lost(from, s)):"},
+		{protocol, "case s.Seats != nil && m.Boot == s.Seats[from]:", "case s.Seats != nil && (m.Boot == s.Seats[from] || m.lostIn(s, from)):"},
 	}},
 	{"four-of-five-go-wide", "F+2 acceptors make a quorum without any participant, so five survive only one bad disk.", []edit{
 		{quorum, "a.acceptors() >= a.Size }", "a.acceptors() >= min(a.Size/2+2, a.Size) }"},
 	}},
 	{"wide-quorum-asks-nobody", "After a majority has restarted, a transaction with no record is aborted at once.", []edit{
-		{protocol, "asking := inDoubt && a.awaitsReports(c)", "asking := false"},
+		{protocol, "inDoubt && a.awaitsReports(c)", "false"},
 	}},
 	{"closing-waits-for-nobody", "After a majority has restarted, epochs close before the participants can turn up.", []edit{
 		{protocol, "if a.majorityRestarted(s) && a.now < a.reconnectedBy(s) {", "if false {"},
@@ -31,7 +31,9 @@ var recoveryBugs = []bug{
 		{quorum, "a.Participants == All", "a.Participants >= Some"},
 	}},
 	{"participants-skip-phase-2", "Participants promise, and are then taken to have accepted.", []edit{
-		{protocol, "answers.Participants = c.participants(value)", "if answers.Participants = c.participants(value); c.phase == accepting && c.inquiring {\nanswers.Participants = 2\n}"},
+		{protocol, "c.conclude(answers, ", "c.conclude(c.inquiring, answers, "},
+		{protocol, ") conclude(answers ", ") conclude(inquiring bool, answers "},
+		{protocol, "answers.Participants = p.participants(value)", "if answers.Participants = p.participants(value); p.phase == accepting && inquiring {\nanswers.Participants = 2\n}"},
 	}},
 	{"late-boot-counts", "A phase counts a boot that began after it did.", []edit{
 		{protocol, "case m.bootNumber > t.bootsKnown:", "case false:"},
@@ -40,7 +42,7 @@ var recoveryBugs = []bug{
 		{protocol, "s.Rumoured = append(s.Rumoured, b)", ""},
 	}},
 	{"loss-never-made-good", "A disk that has caught up still counts as lost in an old series.", []edit{
-		{protocol, "a.disk.repaired = a.claimLostBoots()", ""},
+		{protocol, "a.repaired = a.claimLostBoots()", ""},
 	}},
 	{"loss-made-good-at-once", "A disk claims the boots that it lost before it has caught up.", []edit{
 		{protocol, "a.lost(self, s) && s.has().nextGap(0) < s.Reach &&", "false &&"},
@@ -53,10 +55,10 @@ var recoveryBugs = []bug{
 		{protocol, "UnknownSeries: s.Seats == nil", "UnknownSeries: false"},
 	}},
 	{"informed-by-a-majority", "A new disk takes one peer's catalog for all that it has lost.", []edit{
-		{protocol, "d.catalogs.count()+1 >= a.cfg.Size", "d.catalogs.count()+1 > a.cfg.Size/2"},
+		{protocol, "d.hasEveryCatalog() &&", "d.catalogs.count()+1 > len(d.seen)/2 &&"},
 	}},
 	{"joined-by-a-majority", "The status does the same.", []edit{
-		{protocol, "heard >= a.cfg.Size ||", "heard > a.cfg.Size/2 ||"},
+		{protocol, "d.hasEveryCatalog() ||", "d.catalogs.count()+1 > len(d.seen)/2 ||"},
 	}},
 	{"own-ballot-not-promised", "An acceptor that is ignoring requests can use one of its ballots twice.", []edit{
 		{protocol, "a.write(Phase1a{c.id, c.highest})", ""},
@@ -64,19 +66,19 @@ var recoveryBugs = []bug{
 
 	// The participants' answers, and the value that follows from them.
 	{"earlier-report-counts", "A participant's answer to an earlier ballot counts.", []edit{
-		{protocol, "if m.Promised != ballot || c.phase", "if c.phase"},
+		{protocol, "if m.Promised != ballot || p.phase", "if p.phase"},
 	}},
 	{"register-promise-ignored", "A participant's answer counts though it has promised a higher ballot.", []edit{
 		{protocol, "if ballot.Less(m.Promised) {", "if m.Promised = ballot; false {"},
 	}},
 	{"register-value-ignored", "Phase 1 ignores what the participants have accepted.", []edit{
-		{protocol, "value = c.bestReported.Outcome", ""},
+		{protocol, "value = p.bestReported.Outcome", ""},
 	}},
 	{"held-parts-abort", "With nothing accepted, phase 1 aborts though every part is held.", []edit{
-		{protocol, "case value == Undecided && c.allPrepared():", "case false:"},
+		{protocol, "case value == Undecided && p.allPrepared():", "case false:"},
 	}},
 	{"veto-does-not-override", "Phase 1 prefers an accepted commit to a participant's veto.", []edit{
-		{protocol, "case c.vetoed:\n\t\tvalue = Aborted", "case false:"},
+		{protocol, "case p.evidence.vetoed:\n\t\tvalue = Aborted", "case false:"},
 	}},
 	{"veto-counts-for-commit", "A veto counts as an answer whatever is proposed.", []edit{
 		{protocol, "o == Aborted && e.vetoed ||", "e.vetoed ||"},
@@ -85,10 +87,10 @@ var recoveryBugs = []bug{
 		{protocol, `o == Committed && e.appliedBy != "" && !e.vetoed`, `e.appliedBy != "" && !e.vetoed`},
 	}},
 	{"forgotten-aborts", "A part below the floor is taken for one that was never prepared.", []edit{
-		{protocol, "c.forgotten = true", "c.vetoed = true"},
+		{protocol, "p.evidence.forgotten = true", "p.evidence.vetoed = true"},
 	}},
 	{"forgotten-counts-in-phase-2", "A part below the floor counts as accepting any proposal.", []edit{
-		{protocol, "c.forgotten && (c.phase == promising || c.forgottenFirst):", "c.forgotten:"},
+		{protocol, "p.evidence.forgotten && (p.phase == promising || p.evidence.forgottenFirst):", "p.evidence.forgotten:"},
 	}},
 	{"report-before-sync", "A participant reports a veto or a register before it is on disk.", []edit{
 		{protocol, "p.unsynced.findings = append(p.unsynced.findings, finding{r, part, askers})", "p.report(finding{r, part, askers})"},
@@ -99,7 +101,7 @@ var recoveryBugs = []bug{
 		{protocol, "case m.Vetoed:", "case !m.Prepared:"},
 	}},
 	{"ballot-0-overwritten", "An acceptor accepts a second value in ballot 0.", []edit{
-		{protocol, " || accepted != Undecided && accepted != m.Votes.Outcome()", ""},
+		{protocol, "case accepted != p.Votes.Outcome():", "case false:"},
 	}},
 
 	// Closing.
@@ -107,13 +109,13 @@ var recoveryBugs = []bug{
 		{protocol, "case !a.answers(c.tally, e.series).Wide():", "case !a.answers(c.tally, e.series).Majority():"},
 	}},
 	{"closing-ignores-promises", "A list is accepted below a transaction's own promise.", []edit{
-		{protocol, "return higher(e.seal, e.highest)", "return e.seal"},
+		{protocol, "return higher(in.seal, in.highest)", "return in.seal"},
 	}},
 	{"list-hides-later-values", "An accepted list outranks a transaction's higher ballot.", []edit{
 		{protocol, "if higher(latest, values[c.Digest].Ballot).Less(c.Ballot) {", "if latest.IsZero() && values[c.Digest].Ballot.Less(c.Ballot) {"},
 	}},
 	{"list-not-reported", "Phase 1 of a transaction does not report an accepted list.", []edit{
-		{protocol, "if e.listed.IsZero() || p != nil && !p.Ballot.Less(e.listed) {", "if true {"},
+		{protocol, "if in.listed.IsZero() || p != nil && !p.Ballot.Less(in.listed) {", "if true {"},
 	}},
 	{"closing-never-outbid", "A transaction waits for a closing that cannot finish.", []edit{
 		{protocol, "return !a.hasStandIn(c) || a.canGoWide(c.epoch.series) && a.now < c.sealedUntil", "return true"},
