@@ -5,17 +5,18 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/client"
 )
 
 // The client has no runner, so a submission that waited for a turn would panic.
 func TestAFullClientRefusesWithoutWaitingForATurn(t *testing.T) {
 	c := new(Client)
-	c.submissions.Store(protocol.MaxSubmissions)
+	c.submissions.Store(client.MaxSubmissions)
 	err := c.Submit(t.Context(), &Transaction{submit: protocol.Submit{Ops: []protocol.Op{{Service: "yard"}}}})
 	if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.Cause != CauseBusy {
 		t.Errorf("got %v, want a refusal for being busy", err)
 	}
-	if n := c.submissions.Load(); n != protocol.MaxSubmissions {
-		t.Errorf("%d submissions are counted, want %d", n, protocol.MaxSubmissions)
+	if n := c.submissions.Load(); n != client.MaxSubmissions {
+		t.Errorf("%d submissions are counted, want %d", n, client.MaxSubmissions)
 	}
 }

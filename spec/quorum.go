@@ -1,6 +1,6 @@
 package spec
 
-import "github.com/keelwright/keelwright/internal/quorum"
+import "github.com/keelwright/keelwright/internal/protocol/quorum"
 
 // The quorum rule is not copied: the model calls the one that the acceptors use. A mutation
 // weakens it by misreporting the answers.

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 // A Histogram counts durations by [protocol.Buckets]. The counts are not cumulative.
 type Histogram struct {
-	Counts  [len(protocol.Buckets) + 1]uint64 `json:"counts"`
+	Counts  [len(acceptor.Buckets) + 1]uint64 `json:"counts"`
 	Seconds float64                           `json:"seconds"`
 }
 
@@ -26,7 +26,7 @@ func (h Histogram) Count() (n uint64) {
 // It is 0 for an empty histogram.
 func (h Histogram) Quantile(q float64) time.Duration {
 	rank, below := q*float64(h.Count()), time.Duration(0)
-	for i, bound := range protocol.Buckets {
+	for i, bound := range acceptor.Buckets {
 		n := float64(h.Counts[i])
 		if rank <= n {
 			return below + time.Duration(float64(bound-below)*rank/max(n, 1))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 const (
@@ -155,7 +156,7 @@ func (o output) counter(name, help string, value float64, label ...string) {
 
 func (o output) histogram(name, help string, h admin.Histogram) {
 	buckets, n := map[float64]uint64{}, uint64(0)
-	for i, bound := range protocol.Buckets {
+	for i, bound := range acceptor.Buckets {
 		n += h.Counts[i]
 		buckets[bound.Seconds()] = n
 	}

@@ -1,17 +1,20 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
-// A Boot is a number that an acceptor draws at random each time it starts; see lineage.go. Boot 0
+// An Incarnation is a number that an acceptor draws at random each time it starts; see lineage.go. Incarnation 0
 // stands for the formatting of a founding member's disk.
-type Boot uint64
+type Incarnation uint64
 
 // A Ballot numbers one attempt to choose. The zero value is ballot 0, which carries the
-// participants' final votes and needs no phase 1. Every other ballot belongs to one boot of one
+// participants' final votes and needs no phase 1. Every other ballot belongs to one incarnation of one
 // acceptor, so not even a lost disk can make its owner propose two values in it.
 type Ballot struct {
 	Round uint32
-	Owner Boot
+	Owner Incarnation
 }
 
 // Less orders ballots.
@@ -29,8 +32,8 @@ func (b Ballot) String() string {
 	return fmt.Sprintf("%d.%x", b.Round, uint64(b.Owner))
 }
 
-// higher returns the higher of two ballots.
-func higher(a, b Ballot) Ballot {
+// Higher returns the higher of two ballots.
+func Higher(a, b Ballot) Ballot {
 	if a.Less(b) {
 		return b
 	}
@@ -54,8 +57,8 @@ func (v Votes) Outcome() Outcome {
 	return Aborted
 }
 
-// with returns the votes, changed if need be so that they give an outcome.
-func (v Votes) with(o Outcome) Votes {
+// With returns the votes, changed if need be so that they give an outcome.
+func (v Votes) With(o Outcome) Votes {
 	switch o {
 	case v.Outcome():
 		return v
@@ -109,4 +112,12 @@ const (
 func (c Cause) String() string {
 	return [...]string{"abandoned", "declined", "conflict", "failed", "timeout", "unreachable",
 		"busy", "no quorum", "stale", "contended", "invalid"}[c]
+}
+
+// Outcome is what a sorted list says of a transaction.
+func (l List) Outcome(d Digest) Outcome {
+	if _, found := slices.BinarySearchFunc(l.Committed, d, Digest.Compare); found {
+		return Committed
+	}
+	return Aborted
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
@@ -62,7 +64,7 @@ func (l *log) clone() *log {
 	return &log{records: slices.Clone(l.records[:l.synced]), synced: l.synced, lists: maps.Clone(l.lists), shelved: maps.Clone(l.shelved)}
 }
 
-func (l *log) replay(a *protocol.Acceptor) {
+func (l *log) replay(a *acceptor.Acceptor) {
 	var d wire.Decoder
 	for i, record := range l.records {
 		if record == nil {
@@ -78,9 +80,9 @@ func (l *log) replay(a *protocol.Acceptor) {
 type store struct {
 	owner        *process
 	memory, disk contents
-	jobs, syncs  []func(*protocol.Participant)
+	jobs, syncs  []func(*participant.Participant)
 	slowFinish   bool // Finish takes effect, but does not return
-	finishing    []func(*protocol.Participant)
+	finishing    []func(*participant.Participant)
 }
 
 type contents struct {
@@ -117,7 +119,7 @@ func (s *store) Prepare(part protocol.Part, payload []byte, roster protocol.Rost
 		s.memory.setRecord(part, roster, protocol.Register{})
 		w.note("%s takes locks for %s", part.Service, w.names[part.ID])
 	}
-	s.jobs = append(s.jobs, func(p *protocol.Participant) { p.Prepared(s.owner.world.now, part, no) })
+	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Prepared(s.owner.world.now, part, no) })
 }
 
 func (c *contents) setRecord(part protocol.Part, roster protocol.Roster, raise protocol.Register) protocol.Record {
@@ -140,7 +142,7 @@ func (s *store) Recover(part protocol.Part, raise protocol.Register) {
 	default:
 		r.State, c.vetoed = protocol.PartVetoed, append(c.vetoed, part)
 	}
-	s.jobs = append(s.jobs, func(p *protocol.Participant) { p.Recovered(s.owner.world.now, part, r, true) })
+	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Recovered(s.owner.world.now, part, r, true) })
 }
 
 func (s *store) Interrupt(protocol.Part) {}
@@ -156,7 +158,7 @@ func (s *store) Finish(part protocol.Part, outcome protocol.Outcome) {
 			w.note("%s discards %s", part.Service, w.names[part.ID])
 		}
 	}
-	s.finishing = append(s.finishing, func(p *protocol.Participant) { p.Finished(w.now, part, true) })
+	s.finishing = append(s.finishing, func(p *participant.Participant) { p.Finished(w.now, part, true) })
 }
 
 // Sync covers only the calls that have returned, which is all that a store promises.
@@ -165,7 +167,7 @@ func (s *store) Sync() {
 	if s.slowFinish && len(s.finishing) > 0 {
 		covered = s.disk
 	}
-	s.syncs = append(s.syncs, func(p *protocol.Participant) {
+	s.syncs = append(s.syncs, func(p *participant.Participant) {
 		s.disk = covered
 		p.Synced(s.owner.world.now)
 	})
@@ -175,7 +177,7 @@ func (s *store) Review(floors []protocol.Epoch) {
 	s.memory.floors = append(s.memory.floors, floors...)
 	s.memory.fence = slices.DeleteFunc(s.memory.fence, s.memory.isBelowFloor)
 	held := slices.Clone(s.memory.held)
-	s.jobs = append(s.jobs, func(p *protocol.Participant) { p.Reviewed(s.owner.world.now, held, true) })
+	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Reviewed(s.owner.world.now, held, true) })
 }
 
 // work reports the jobs that are done, and whether there were any.
@@ -188,7 +190,7 @@ func (s *store) work() bool {
 		done, s.syncs = append(done, s.syncs...), nil
 	}
 	for _, report := range done {
-		report(s.owner.machine.(*protocol.Participant))
+		report(s.owner.machine.(*participant.Participant))
 	}
 	return len(done) > 0
 }

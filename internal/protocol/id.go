@@ -40,8 +40,8 @@ func (e Epoch) String() string { return fmt.Sprintf("%016x-%08x", uint64(e.Serie
 // [Roster], and then a [ServiceTag].
 type Digest [16]byte
 
-// compare orders digests by their bytes.
-func (d Digest) compare(other Digest) int { return bytes.Compare(d[:], other[:]) }
+// Compare orders digests by their bytes.
+func (d Digest) Compare(other Digest) int { return bytes.Compare(d[:], other[:]) }
 
 // An ID names a transaction and certifies its content.
 type ID struct {
@@ -94,7 +94,19 @@ func CheckOps(ops []Op) error {
 	return nil
 }
 
-// priority orders transactions for locks: by how often the work was retried, then by chance.
-func (id ID) priority(retries uint8) uint64 {
+// Priority orders transactions for locks: by how often the work was retried, then by chance.
+func (id ID) Priority(retries uint8) uint64 {
 	return uint64(retries)<<56 | binary.BigEndian.Uint64(id.Digest[:])>>8
+}
+
+// A Part is one service's share of a transaction.
+type Part struct {
+	ID      ID
+	Service string
+}
+
+// Nth is the member with the given rank for a series. Clients, participants and acceptors all
+// turn to the members in this order, so they tend to meet at the same one.
+func (s SeriesID) Nth(rank, size int) Member {
+	return Member((int(s.Opener()) + rank) % size)
 }

@@ -76,8 +76,6 @@ type Group struct {
 // A Layout is what is known of the groups. It is never changed in place.
 type Layout struct{ Groups []Group } // by ID
 
-func (Layout) message() {}
-
 func (l Layout) search(id GroupID) (int, bool) {
 	return slices.BinarySearchFunc(l.Groups, id, func(g Group, id GroupID) int { return cmp.Compare(g.ID, id) })
 }
@@ -155,3 +153,5 @@ func (g *Group) learn(theirs Group) (changed bool) {
 	}
 	return changed
 }
+
+func (Layout) message() {}

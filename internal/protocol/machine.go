@@ -41,7 +41,7 @@ type Identity struct {
 	Generation uint64  // of an acceptor's machine; see [Host]
 }
 
-// A Machine is a [Client], a [Participant] or an [Acceptor], as the network sees it.
+// A Machine is a [client.Client], a [participant.Participant] or an [acceptor.Acceptor], as the network sees it.
 type Machine interface {
 	Connected(now Time, p Peer, who Identity)
 	Disconnected(now Time, p Peer)
@@ -60,8 +60,8 @@ type Network interface {
 	Behind(now Time, p Peer) time.Duration
 }
 
-// assert stops the process rather than let it go on from a state that should be impossible.
-func assert(holds bool, invariant string) {
+// Assert stops the process rather than let it go on from a state that should be impossible.
+func Assert(holds bool, invariant string) {
 	if !holds {
 		panic("protocol: invariant broken: " + invariant)
 	}

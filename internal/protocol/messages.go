@@ -106,8 +106,8 @@ type (
 	Ping struct{}
 )
 
-// payloadBytes is the size of all the payloads.
-func (m *Submit) payloadBytes() (n int) {
+// PayloadBytes is the size of all the payloads.
+func (m *Submit) PayloadBytes() (n int) {
 	for _, op := range m.Ops {
 		n += len(op.Payload)
 	}
@@ -137,7 +137,7 @@ type (
 		ID       ID
 		Promised Ballot
 		Accepted *Proposal
-		Sealed   bool // somebody has begun to close the epoch
+		Closing  bool // somebody has begun to close the epoch
 		Driving  bool // the sender is coordinating the transaction, and expects to finish
 	}
 
@@ -216,37 +216,37 @@ type Contested struct {
 
 // Between acceptors: who is there, and which epochs exist.
 type (
-	// Standing announces a boot, and says whether its disk is intact.
-	Standing struct {
-		Version  uint64
-		Boot     Boot
-		Lineage  []Boot     // earlier boots whose writes the disk claims to hold
-		Earlier  BootRange  // and those that no longer fit in Lineage
-		Informed bool       // the disk has been told of every series that is older than it
-		Old      bool       // a peer has seen the disk hold more than it does now
-		Stalled  bool       // the disk has stopped answering
-		Seen     []Position // what the sender last heard from each member
+	// Hello announces an incarnation, and says whether its disk is intact.
+	Hello struct {
+		Version     uint64
+		Incarnation Incarnation
+		Lineage     []Incarnation    // earlier incarnations whose writes the disk claims to hold
+		Earlier     IncarnationRange // and those that no longer fit in Lineage
+		Informed    bool             // the disk has been told of every series that is older than it
+		Old         bool             // a peer has seen the disk hold more than it does now
+		Stalled     bool             // the disk has stopped answering
+		Seen        []Position       // what the sender last heard from each member
 	}
 
-	// Catalog is some of the series that the sender knows of. They answer a session's first Standing.
+	// Catalog is some of the series that the sender knows of. They answer a session's first Hello.
 	Catalog struct {
-		Informed bool   // as in Standing
+		Informed bool   // as in Hello
 		Total    uint32 // how many series there are in all the pieces
 		Series   []Series
 	}
 
 	// Series is what an acceptor knows of a series. Its numbers, Closed and Dropped only ever grow.
 	Series struct {
-		ID       SeriesID
-		Seats    []Boot // for each member, its latest boot known to the opener
-		Rumoured []Boot // other boots, of members then away, that the opener's peers knew of
-		Reach    uint32 // no epoch from here on exists yet
-		Current  uint32 // ids are no longer minted below this epoch
-		Expired  uint32 // clients are no longer told outcomes below this epoch
-		Closed   Ranges // epochs whose chosen list the sender holds, unless it is Dropped or Missing
-		Dropped  Ranges // those whose list nobody needs any more
-		Missing  Ranges // those whose list the sender has lost
-		Ruined   bool   // a majority of its disks were lost before every epoch had closed; see ruin.go
+		ID            SeriesID
+		Seats         []Incarnation // for each member, its latest incarnation known to the opener
+		Unconfirmed   []Incarnation // other incarnations, of members then away, that the opener's peers knew of
+		Reach         uint32        // no epoch from here on exists yet
+		Current       uint32        // ids are no longer minted below this epoch
+		Expired       uint32        // clients are no longer told outcomes below this epoch
+		Closed        Ranges        // epochs whose chosen list the sender holds, unless it is Dropped or Missing
+		Dropped       Ranges        // those whose list nobody needs any more
+		Missing       Ranges        // those whose list the sender has lost
+		Unrecoverable bool          // a majority of its disks were lost before every epoch had closed; see acceptor/unrecoverable.go
 	}
 
 	// Extend asks an acceptor to save a series and its reach.
@@ -258,53 +258,6 @@ type (
 		Reach  uint32
 	}
 )
-
-// Only in the log, beside the Phase1a, Phase2a, Close1a, Close2a and Closed messages
-// that the acceptor acted on.
-type (
-	// DiskRecord is the history of the disk that it is written on.
-	DiskRecord struct {
-		Boots    []Position    // the lineage with where each boot's log ended, then the current boot
-		Earlier  BootRange     // as in Standing
-		Seen     []Position    // likewise
-		Informed bool          // likewise
-		Uptime   time.Duration // the sum over all boots: the only clock that outlives one
-	}
-
-	// SeriesRecord is a series with what its keeper needs to prune it.
-	SeriesRecord struct {
-		Series    Series
-		StoppedAt []Mark
-		ClosedAt  []Mark
-		Settled   []ServiceFloor
-		Shelved   Ranges // open epochs whose state is in the archive
-	}
-
-	// EpochRecord is all of an acceptor's state for an open epoch. It replaces the epoch's earlier records.
-	EpochRecord struct {
-		Epoch        Epoch
-		Shelved      bool // from here on the state is in the archive
-		Seal, Listed Ballot
-		List         List
-		Services     []string
-		Transactions []TransactionRecord
-	}
-)
-
-// A TransactionRecord is one transaction in an [EpochRecord].
-type TransactionRecord struct {
-	Digest  Digest
-	Roster  []uint32 // positions in the epoch's Services, if a commit was ever accepted
-	Outcome Outcome
-	Contest *Contest
-}
-
-// A ServiceFloor says that a service holds nothing below an epoch number.
-type ServiceFloor struct {
-	Service string
-	Below   uint32
-	Key     string // of the credential that said so
-}
 
 func (Submit) message()       {}
 func (Refusal) message()      {}
@@ -329,7 +282,7 @@ func (Close2a) message()      {}
 func (Close2b) message()      {}
 func (Fetch) message()        {}
 func (Closed) message()       {}
-func (Standing) message()     {}
+func (Hello) message()        {}
 func (Catalog) message()      {}
 func (Position) message()     {}
 func (Series) message()       {}
@@ -338,3 +291,11 @@ func (Extended) message()     {}
 func (DiskRecord) message()   {}
 func (SeriesRecord) message() {}
 func (EpochRecord) message()  {}
+
+// Tombstones is the sum of the sender's, so that members who have the same ones need send none.
+type Tombstones struct{ Sum uint64 }
+
+// MaxSettledSeries is how many series one [Settled] may name.
+const MaxSettledSeries = 1 << 13
+
+func (Tombstones) message() {}

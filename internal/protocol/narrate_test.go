@@ -15,7 +15,7 @@ type transcript struct {
 	submits map[string]protocol.Submit
 	names   map[protocol.ID]string
 	order   []string // of the transactions
-	boots   map[protocol.Boot]string
+	boots   map[protocol.Incarnation]string
 
 	show  filter
 	lines []string
@@ -68,7 +68,7 @@ func (t *transcript) describe(m protocol.Message) string {
 			accepted = t.proposal(*m.Accepted)
 		}
 		return fmt.Sprint(t.names[m.ID], " promised ", t.ballot(m.Promised), ", accepted ", accepted,
-			when(m.Sealed, ", sealed"), when(m.Driving, ", driving"))
+			when(m.Closing, ", sealed"), when(m.Driving, ", driving"))
 	case protocol.Phase2a:
 		return t.names[m.ID] + " " + t.proposal(m.Proposal)
 	case protocol.Phase2b:

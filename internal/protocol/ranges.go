@@ -13,30 +13,30 @@ type Range struct{ From, To uint32 }
 // changed in place.
 type Ranges []Range
 
-// only returns the set of one number.
-func only(n uint32) Ranges { return Ranges{{n, n + 1}} }
+// Only returns the set of one number.
+func Only(n uint32) Ranges { return Ranges{{n, n + 1}} }
 
-// has reports whether a number is in the set.
-func (r Ranges) has(n uint32) bool { return r.nextGap(n) != n }
+// Has reports whether a number is in the set.
+func (r Ranges) Has(n uint32) bool { return r.NextGap(n) != n }
 
-// nextGap returns the lowest number from n on that is not in the set.
-func (r Ranges) nextGap(n uint32) uint32 {
+// NextGap returns the lowest number from n on that is not in the set.
+func (r Ranges) NextGap(n uint32) uint32 {
 	if i := sort.Search(len(r), func(i int) bool { return r[i].To > n }); i < len(r) && r[i].From <= n {
 		return r[i].To
 	}
 	return n
 }
 
-// count is the size of the set.
-func (r Ranges) count() (n int) {
+// Count is the size of the set.
+func (r Ranges) Count() (n int) {
 	for _, x := range r {
 		n += int(x.To - x.From)
 	}
 	return n
 }
 
-// plus returns the union of two sets.
-func (r Ranges) plus(other Ranges) Ranges {
+// Plus returns the union of two sets.
+func (r Ranges) Plus(other Ranges) Ranges {
 	all := slices.Concat(r, other)
 	slices.SortFunc(all, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
 	sum := all[:0]
@@ -50,8 +50,8 @@ func (r Ranges) plus(other Ranges) Ranges {
 	return sum
 }
 
-// minus returns the numbers that are not in the other set.
-func (r Ranges) minus(other Ranges) (rest Ranges) {
+// Minus returns the numbers that are not in the other set.
+func (r Ranges) Minus(other Ranges) (rest Ranges) {
 	for _, x := range r {
 		for len(other) > 0 && other[0].To <= x.From {
 			other = other[1:]
@@ -76,23 +76,4 @@ func (r Ranges) minus(other Ranges) (rest Ranges) {
 type Mark struct {
 	Below uint32
 	At    Time
-}
-
-// reached returns the highest number marked by the given time.
-func reached(marks []Mark, by Time) (below uint32) {
-	for _, m := range marks {
-		if m.At > by {
-			break
-		}
-		below = m.Below
-	}
-	return below
-}
-
-// above drops the marks that say nothing about epochs from n on.
-func above(marks []Mark, n uint32) []Mark {
-	for len(marks) > 0 && marks[0].Below <= n {
-		marks = marks[1:]
-	}
-	return marks
 }

@@ -25,20 +25,20 @@ func rangesOf(set uint) (r Ranges) {
 func TestRangesAgreeWithBitSets(t *testing.T) {
 	for x := range uint(1 << universe) {
 		a := rangesOf(x)
-		if a.count() != bits.OnesCount(x) {
-			t.Errorf("%v counts %d", a, a.count())
+		if a.Count() != bits.OnesCount(x) {
+			t.Errorf("%v counts %d", a, a.Count())
 		}
 		for n := range uint32(universe + 1) {
-			if gap := n + uint32(bits.TrailingZeros(^(x >> n))); a.has(n) != (gap > n) || a.nextGap(n) != gap {
-				t.Errorf("%v at %d: has is %v, and the next gap is %d", a, n, a.has(n), a.nextGap(n))
+			if gap := n + uint32(bits.TrailingZeros(^(x >> n))); a.Has(n) != (gap > n) || a.NextGap(n) != gap {
+				t.Errorf("%v at %d: has is %v, and the next gap is %d", a, n, a.Has(n), a.NextGap(n))
 			}
 		}
 		for y := range uint(1 << universe) {
 			b := rangesOf(y)
-			if got := a.plus(b); !slices.Equal(got, rangesOf(x|y)) {
+			if got := a.Plus(b); !slices.Equal(got, rangesOf(x|y)) {
 				t.Errorf("%v plus %v is %v", a, b, got)
 			}
-			if got := a.minus(b); !slices.Equal(got, rangesOf(x&^y)) {
+			if got := a.Minus(b); !slices.Equal(got, rangesOf(x&^y)) {
 				t.Errorf("%v minus %v is %v", a, b, got)
 			}
 			if !slices.Equal(a, rangesOf(x)) || !slices.Equal(b, rangesOf(y)) {

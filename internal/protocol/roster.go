@@ -98,13 +98,5 @@ func TagOf[T string | []byte](service T) (tag ServiceTag) {
 
 const tagOffset = len(Digest{}) - len(ServiceTag{})
 
-// firstService is the tag of the transaction's first service.
-func (id ID) firstService() ServiceTag { return ServiceTag(id.Digest[tagOffset:]) }
-
-func (a *Acceptor) noteTag(service string) {
-	tag := TagOf(service)
-	if _, taken := a.tagged[tag]; taken {
-		service = ""
-	}
-	a.tagged[tag] = service
-}
+// FirstService is the tag of the transaction's first service.
+func (id ID) FirstService() ServiceTag { return ServiceTag(id.Digest[tagOffset:]) }

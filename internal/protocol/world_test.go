@@ -7,13 +7,16 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/protocol/client"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
 // A world is a few machines on a network with no delay and no loss but what a transcript asks for.
 type world struct {
 	now       protocol.Time
 	size      int
-	epochs    protocol.EpochConfig
+	epochs    acceptor.EpochConfig
 	services  []string
 	processes []*process
 	rand      *rand.Rand
@@ -83,7 +86,7 @@ func (p *process) Send(to protocol.Peer, m protocol.Message) {
 	w.queue = append(w.queue, delivery{l, p, l.other(p), m})
 }
 
-func (p *process) acceptor() *protocol.Acceptor { return p.machine.(*protocol.Acceptor) }
+func (p *process) acceptor() *acceptor.Acceptor { return p.machine.(*acceptor.Acceptor) }
 
 func (w *world) add(name string, who protocol.Identity) *process {
 	p := &process{world: w, name: name, who: who}
@@ -102,10 +105,10 @@ func (w *world) process(name string) *process {
 func (w *world) start(p *process) {
 	switch p.who.Role {
 	case protocol.RoleAcceptor:
-		a := protocol.NewAcceptor(protocol.AcceptorConfig{
+		a := acceptor.New(acceptor.Config{
 			Self: p.who.Member, Size: w.size, Services: w.services,
 			VoteDeadline: 3 * time.Second, Retention: time.Minute, Epochs: w.epochs, Rand: w.rand,
-			OnUnrecorded: func(u protocol.Unrecorded) {
+			OnUnrecorded: func(u acceptor.Unrecorded) {
 				if u.AppliedBy != "" {
 					w.note("%s logs an error: %s %v with no record, and %s had applied it", p.name, w.names[u.ID], u.Outcome, u.AppliedBy)
 				} else {
@@ -117,11 +120,11 @@ func (w *world) start(p *process) {
 		a.Start(w.now, p.log.archiveLost)
 		p.log.archiveLost = false
 		a.Synced(w.now, p.log.sync())
-		p.machine, w.boots[a.Status().Boot] = a, p.name
+		p.machine, w.boots[a.Status().Incarnation] = a, p.name
 	case protocol.RoleParticipant:
-		p.machine = protocol.NewParticipant(w.size, p, p.store, nil)
+		p.machine = participant.New(w.size, p, p.store, nil)
 	case protocol.RoleClient:
-		p.machine = protocol.NewClient(w.size, p, func([]protocol.Epoch) {})
+		p.machine = client.New(w.size, p, func([]protocol.Epoch) {})
 	}
 	w.rewire()
 }

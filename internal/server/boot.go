@@ -11,6 +11,7 @@ import (
 	"github.com/keelwright/keelwright/internal/archive"
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/wal"
 	"github.com/keelwright/keelwright/internal/wire"
@@ -20,7 +21,7 @@ import (
 // and reads no clock: [Run] drives it with real ones, and the simulator with its own.
 type Boot struct {
 	*node.Node
-	Acceptor *protocol.Acceptor
+	Acceptor *acceptor.Acceptor
 	Log      *wal.Log
 
 	storage storage
@@ -28,7 +29,7 @@ type Boot struct {
 
 // BootConfig is what a boot is made from.
 type BootConfig struct {
-	Acceptor  protocol.AcceptorConfig
+	Acceptor  acceptor.Config
 	Transport transport.Config
 	FS        vfs.FS
 	LogDir    string
@@ -60,7 +61,7 @@ func CreateLog(fs vfs.FS, dir string, opts wal.Options, founding bool) error {
 // OpenBoot replays the log and begins a new boot, which is on disk when it returns.
 func OpenBoot(now time.Duration, cfg BootConfig) (*Boot, error) {
 	b := &Boot{Node: node.New(cfg.Transport), storage: storage{archive: cfg.Archive}}
-	b.Acceptor = protocol.NewAcceptor(cfg.Acceptor, b.Node, &b.storage)
+	b.Acceptor = acceptor.New(cfg.Acceptor, b.Node, &b.storage)
 	b.Attach(b.Acceptor)
 
 	// No series is numbered 0, so that key can mark an archive as one that the log relies on.

@@ -19,7 +19,7 @@ import (
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/localcluster"
-	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/provision"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/transport"
@@ -84,7 +84,7 @@ func startGroup(t *testing.T) *group {
 
 // Epochs close within seconds here, so that there are closed lists to lose.
 func init() {
-	protocol.DefaultEpochs.Length, protocol.DefaultEpochs.SubmitWindow = 500*time.Millisecond, 2*time.Second
+	acceptor.DefaultEpochs.Length, acceptor.DefaultEpochs.SubmitWindow = 500*time.Millisecond, 2*time.Second
 }
 
 func (g *group) start(i int) {

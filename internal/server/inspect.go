@@ -9,6 +9,7 @@ import (
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/printable"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -17,7 +18,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	settings := s.profile.Server
 	out := admin.Status{Acceptor: s.profile.Identity.Acceptor, Retention: settings.Retention, VoteDeadline: settings.VoteDeadline}
 	type counts struct {
-		protocol.Status
+		acceptor.Status
 		link  transport.Stats
 		ended node.Stats
 	}
@@ -40,7 +41,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	default:
 		out.Disk = admin.DiskOK
 	}
-	out.Boot, out.Serving = fmt.Sprintf("%016x", uint64(st.Boot)), st.Notice.Serving
+	out.Boot, out.Serving = fmt.Sprintf("%016x", uint64(st.Incarnation)), st.Notice.Serving
 	if out.Serving && st.Notice.Epoch != (protocol.Epoch{}) {
 		out.Epoch = st.Notice.Epoch.String()
 	}
@@ -97,7 +98,7 @@ func byCause(counts []uint64) map[string]uint64 {
 
 // Transaction implements [admin.Source].
 func (s *server) Transaction(ctx context.Context, id [28]byte) (admin.Transaction, error) {
-	v, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) protocol.View {
+	v, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) acceptor.View {
 		return b.Acceptor.Inspect(protocol.IDFromBytes(id))
 	})
 	if err != nil {

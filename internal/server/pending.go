@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 // Pending implements [admin.Source].
@@ -21,7 +22,7 @@ func (s *server) Pending(ctx context.Context, atLeast time.Duration) (admin.Pend
 	})
 }
 
-func (s *server) progress(p protocol.Progress) admin.Progress {
+func (s *server) progress(p acceptor.Progress) admin.Progress {
 	out := admin.Progress{
 		ID: p.ID.Bytes(), Coordinator: s.profile.Identity.Acceptor, Age: p.Age,
 		Phase: p.Phase, Ballot: p.Ballot.String(), Prepared: p.Prepared, Awaited: p.Awaited,

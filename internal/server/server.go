@@ -22,6 +22,7 @@ import (
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/monitor"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/wal"
 	"github.com/keelwright/keelwright/internal/wire"
@@ -206,10 +207,10 @@ func (s *server) bootConfig(lists Archive) BootConfig {
 	crand.Read(seed[:])
 	p := s.profile
 	cfg := BootConfig{
-		Acceptor: protocol.AcceptorConfig{
+		Acceptor: acceptor.Config{
 			Self: p.Self().Member(), Size: p.GroupSize, Group: p.Self().Group(), Layout: p.Layout(),
 			Services: slices.Concat(p.Server.Services, s.services.names(s.revoked)), OnService: s.services.note,
-			VoteDeadline: p.Server.VoteDeadline, Retention: p.Server.Retention, Epochs: protocol.DefaultEpochs,
+			VoteDeadline: p.Server.VoteDeadline, Retention: p.Server.Retention, Epochs: acceptor.DefaultEpochs,
 			Rand: rand.New(rand.NewChaCha8(seed)), Revoked: s.revoked, OnUnrecorded: (&unrecordedLog{logger: s.Logger}).note,
 		},
 		Transport: transport.Config{TLS: s.keyring.AcceptorTLS(s.replaced), Listen: true, Logger: s.Logger},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 // maxUnrecordedLines is how many such transactions are named in a minute, at each level. A real loss
@@ -18,7 +19,7 @@ type unrecordedLog struct {
 	errors, warnings int
 }
 
-func (l *unrecordedLog) note(u protocol.Unrecorded) {
+func (l *unrecordedLog) note(u acceptor.Unrecorded) {
 	if time.Since(l.since) >= time.Minute {
 		l.since, l.errors, l.warnings = time.Now(), 0, 0
 	}

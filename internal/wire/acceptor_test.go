@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
@@ -18,7 +19,7 @@ import (
 // could never replay its log.
 type target struct {
 	t *testing.T
-	*protocol.Acceptor
+	*acceptor.Acceptor
 	now      protocol.Time
 	records  uint64
 	logBytes int
@@ -33,9 +34,9 @@ const (
 
 func newTarget(t *testing.T) *target {
 	a := &target{t: t, lists: map[protocol.Epoch]protocol.List{}, shelved: map[protocol.Epoch]protocol.EpochRecord{}}
-	a.Acceptor = protocol.NewAcceptor(protocol.AcceptorConfig{
+	a.Acceptor = acceptor.New(acceptor.Config{
 		Size: 1, Services: services, VoteDeadline: time.Second, Retention: time.Second,
-		Epochs: protocol.EpochConfig{Length: time.Second, Transactions: 64, SubmitWindow: time.Second, LogRecords: 1 << 20},
+		Epochs: acceptor.EpochConfig{Length: time.Second, Transactions: 64, SubmitWindow: time.Second, LogRecords: 1 << 20},
 		Rand:   rand.New(rand.NewPCG(1, 1)),
 	}, a, a)
 	a.Replay(a.Append(protocol.Founding()), protocol.Founding())

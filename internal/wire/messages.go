@@ -143,7 +143,7 @@ func (c *codec) epochs(list *[]protocol.Epoch) {
 }
 
 func (c *codec) position(p *protocol.Position) {
-	random(c, &p.Boot)
+	random(c, &p.Incarnation)
 	uvarint(c, &p.Index)
 }
 
@@ -160,7 +160,7 @@ func (c *codec) idAndBallot(id *protocol.ID, b *protocol.Ballot) {
 
 func (c *codec) phase1b(m *protocol.Phase1b) {
 	c.idAndBallot(&m.ID, &m.Promised)
-	c.bool(&m.Sealed)
+	c.bool(&m.Closing)
 	c.bool(&m.Driving)
 	optional(c, &m.Accepted, (*codec).proposal)
 }
@@ -231,9 +231,9 @@ func (c *codec) list(l *protocol.List) {
 	c.services(&l.Services)
 }
 
-func (c *codec) standing(m *protocol.Standing) {
+func (c *codec) standing(m *protocol.Hello) {
 	uvarint(c, &m.Version)
-	random(c, &m.Boot)
+	random(c, &m.Incarnation)
 	c.boots(&m.Lineage)
 	c.bootRange(&m.Earlier)
 	c.bool(&m.Informed)
@@ -250,13 +250,13 @@ func (c *codec) catalog(m *protocol.Catalog) {
 	}
 }
 
-func (c *codec) boots(list *[]protocol.Boot) {
+func (c *codec) boots(list *[]protocol.Incarnation) {
 	for i := range each(c, list, 8) {
 		random(c, &(*list)[i])
 	}
 }
 
-func (c *codec) bootRange(r *protocol.BootRange) {
+func (c *codec) bootRange(r *protocol.IncarnationRange) {
 	uvarint(c, &r.First)
 	uvarint(c, &r.Last)
 }
@@ -264,14 +264,14 @@ func (c *codec) bootRange(r *protocol.BootRange) {
 func (c *codec) series(m *protocol.Series) {
 	random(c, &m.ID)
 	c.boots(&m.Seats)
-	c.boots(&m.Rumoured)
+	c.boots(&m.Unconfirmed)
 	uvarint(c, &m.Reach)
 	uvarint(c, &m.Current)
 	uvarint(c, &m.Expired)
 	c.ranges(&m.Closed)
 	c.ranges(&m.Dropped)
 	c.ranges(&m.Missing)
-	c.bool(&m.Ruined)
+	c.bool(&m.Unrecoverable)
 }
 
 func (c *codec) ranges(list *protocol.Ranges) {
@@ -289,7 +289,7 @@ func (c *codec) extended(m *protocol.Extended) {
 }
 
 func (c *codec) diskRecord(m *protocol.DiskRecord) {
-	c.positions(&m.Boots)
+	c.positions(&m.Incarnations)
 	c.bootRange(&m.Earlier)
 	c.positions(&m.Seen)
 	c.bool(&m.Informed)
@@ -307,8 +307,8 @@ func (c *codec) seriesRecord(m *protocol.SeriesRecord) {
 func (c *codec) epochRecord(m *protocol.EpochRecord) {
 	c.epochName(&m.Epoch)
 	c.bool(&m.Shelved)
-	c.ballot(&m.Seal)
-	c.ballot(&m.Listed)
+	c.ballot(&m.Promised)
+	c.ballot(&m.Accepted)
 	c.list(&m.List)
 	c.services(&m.Services)
 	for i := range each(c, &m.Transactions, 19) {
@@ -361,14 +361,14 @@ func (c *codec) layout(m *protocol.Layout) {
 	}
 }
 
-func (c *codec) bequest(m *protocol.Bequest) {
+func (c *codec) bequest(m *protocol.HandoverOffer) {
 	c.series(&m.Series)
 	c.serviceFloors(&m.Settled)
 }
 
-func (c *codec) receipt(m *protocol.Receipt) {
+func (c *codec) receipt(m *protocol.HandoverAck) {
 	random(c, &m.Series)
 	c.ranges(&m.Has)
 }
 
-func (c *codec) handed(m *protocol.Handed) { uvarint(c, &m.Heir) }
+func (c *codec) handed(m *protocol.HandoverDone) { uvarint(c, &m.Heir) }

@@ -137,7 +137,7 @@ func (c *codec) encode(m protocol.Message) {
 	case protocol.Closed:
 		c.tag(tagClosed)
 		c.closed(&m)
-	case protocol.Standing:
+	case protocol.Hello:
 		c.tag(tagStanding)
 		c.standing(&m)
 	case protocol.Series:
@@ -158,13 +158,13 @@ func (c *codec) encode(m protocol.Message) {
 	case protocol.Layout:
 		c.tag(tagLayout)
 		c.layout(&m)
-	case protocol.Bequest:
+	case protocol.HandoverOffer:
 		c.tag(tagBequest)
 		c.bequest(&m)
-	case protocol.Receipt:
+	case protocol.HandoverAck:
 		c.tag(tagReceipt)
 		c.receipt(&m)
-	case protocol.Handed:
+	case protocol.HandoverDone:
 		c.tag(tagHanded)
 		c.handed(&m)
 	case protocol.Tombstones:

@@ -28,19 +28,19 @@ var (
 	commit   = protocol.Proposal{Votes: protocol.Votes{Services: services}}
 	abort    = protocol.Proposal{Ballot: ballot, Votes: protocol.Votes{Services: services, Aborted: 1, Why: why}}
 	list     = protocol.List{Committed: []protocol.Digest{digest}, Services: services}
-	position = protocol.Position{Boot: 0xc1c2_c3c4_c5c6_c7c8, Index: 1000}
+	position = protocol.Position{Incarnation: 0xc1c2_c3c4_c5c6_c7c8, Index: 1000}
 	series   = protocol.Series{
-		ID: epoch.Series, Seats: []protocol.Boot{1, 2, 3}, Rumoured: []protocol.Boot{4}, Reach: 320, Current: 301, Expired: 7,
-		Closed:  protocol.Ranges{{From: 0, To: 280}, {From: 281, To: 282}},
-		Dropped: protocol.Ranges{{From: 0, To: 5}},
-		Missing: protocol.Ranges{{From: 9, To: 10}},
-		Ruined:  true,
+		ID: epoch.Series, Seats: []protocol.Incarnation{1, 2, 3}, Unconfirmed: []protocol.Incarnation{4}, Reach: 320, Current: 301, Expired: 7,
+		Closed:        protocol.Ranges{{From: 0, To: 280}, {From: 281, To: 282}},
+		Dropped:       protocol.Ranges{{From: 0, To: 5}},
+		Missing:       protocol.Ranges{{From: 9, To: 10}},
+		Unrecoverable: true,
 	}
 	layout = protocol.Layout{Groups: []protocol.Group{{
 		ID: 1, Token: 7, Stage: protocol.Retiring, Heir: 2,
 		Hosts: []protocol.Host{{Address: "a:1", Zone: "z", Generation: 3}},
 	}}}
-	diskRecord   = protocol.DiskRecord{Boots: []protocol.Position{position}, Earlier: protocol.BootRange{First: 3, Last: 5}, Seen: []protocol.Position{{Boot: 9}}, Informed: true, Uptime: time.Minute}
+	diskRecord   = protocol.DiskRecord{Incarnations: []protocol.Position{position}, Earlier: protocol.IncarnationRange{First: 3, Last: 5}, Seen: []protocol.Position{{Incarnation: 9}}, Informed: true, Uptime: time.Minute}
 	seriesRecord = protocol.SeriesRecord{
 		Series:    series,
 		StoppedAt: []protocol.Mark{{Below: 301, At: time.Second}},
@@ -49,7 +49,7 @@ var (
 		Shelved:   protocol.Ranges{{From: 283, To: 290}},
 	}
 	epochRecord = protocol.EpochRecord{
-		Epoch: epoch, Shelved: true, Seal: ballot, Listed: ballot, List: list, Services: services,
+		Epoch: epoch, Shelved: true, Promised: ballot, Accepted: ballot, List: list, Services: services,
 		Transactions: []protocol.TransactionRecord{
 			{Digest: digest, Roster: []uint32{1, 0}, Outcome: protocol.Committed},
 			{Outcome: protocol.Aborted, Contest: &protocol.Contest{Promised: ballot, Accepted: &abort, Why: why}},
@@ -85,7 +85,7 @@ var samples = []protocol.Message{
 	epochRecord,
 	protocol.Phase1a{ID: id, Ballot: ballot},
 	protocol.Phase1b{ID: id, Driving: true},
-	protocol.Phase1b{ID: id, Promised: ballot, Accepted: &abort, Sealed: true},
+	protocol.Phase1b{ID: id, Promised: ballot, Accepted: &abort, Closing: true},
 	protocol.Phase2a{ID: id, Proposal: commit},
 	protocol.Phase2a{ID: id, Proposal: protocol.Proposal{Ballot: ballot, Votes: protocol.Votes{Aborted: 1<<64 - 1}}},
 	protocol.Phase2b{ID: id, Ballot: ballot},
@@ -96,17 +96,17 @@ var samples = []protocol.Message{
 	protocol.Close2b{Epoch: epoch, Ballot: ballot},
 	protocol.Fetch{Epoch: epoch},
 	protocol.Closed{Epoch: epoch, List: list},
-	protocol.Standing{Version: 4, Boot: 7, Lineage: []protocol.Boot{0, 5}, Earlier: protocol.BootRange{First: 1, Last: 3}, Informed: true, Old: true, Seen: []protocol.Position{position}},
-	protocol.Standing{Stalled: true},
+	protocol.Hello{Version: 4, Incarnation: 7, Lineage: []protocol.Incarnation{0, 5}, Earlier: protocol.IncarnationRange{First: 1, Last: 3}, Informed: true, Old: true, Seen: []protocol.Position{position}},
+	protocol.Hello{Stalled: true},
 	series,
 	protocol.Extend{Series: series},
 	protocol.Extended{Series: epoch.Series, Reach: 320},
 	diskRecord,
 	seriesRecord,
 	layout,
-	protocol.Bequest{Series: series, Settled: seriesRecord.Settled},
-	protocol.Receipt{Series: epoch.Series, Has: series.Closed},
-	protocol.Handed{Heir: 2},
+	protocol.HandoverOffer{Series: series, Settled: seriesRecord.Settled},
+	protocol.HandoverAck{Series: epoch.Series, Has: series.Closed},
+	protocol.HandoverDone{Heir: 2},
 	protocol.Tombstones{Sum: 1<<63 + 5},
 	protocol.Submit{ID: id, Ops: []protocol.Op{op, op}, Again: true, Replicas: []protocol.Replica{0, 1 << 63}},
 	protocol.Prepare{ID: id, Op: op, Retries: 255, Client: "client/web"},

@@ -8,12 +8,11 @@ type bug struct {
 	edits      []edit
 }
 
-// An edit replaces text that occurs exactly once in a package, tests aside.
+// An edit replaces text that occurs exactly once in a package and those below it, tests aside.
 type edit struct{ pkg, old, new string }
 
 const (
 	protocol = "internal/protocol"
-	quorum   = "internal/quorum"
 	log      = "internal/wal"
 	store    = "store/embedded"
 )
@@ -23,28 +22,28 @@ var bugs = slices.Concat(basicBugs, recoveryBugs)
 var basicBugs = []bug{
 	// Paxos.
 	{"answer-before-sync", "An acceptor answers before its write is on disk.", []edit{
-		{protocol, "a.unsynced = append(a.unsynced, pendingSync{index: a.written, to: to, reply: m})", "a.send(to, m)"},
+		{protocol, "dl.unsynced = append(dl.unsynced, pendingSync{index: dl.written, to: to, reply: m})", "dl.peers.send(to, m)"},
 	}},
 	{"quorum-of-f", "F acceptors make a quorum.", []edit{
-		{quorum, "a.Seated > a.Size/2", "a.Seated >= a.Size/2"},
+		{protocol, "a.Seated > a.Size/2", "a.Seated >= a.Size/2"},
 	}},
 	{"first-vote-commits", "One prepared vote is enough to commit.", []edit{
 		{protocol, "p.prepared == p.everyService()", "p.prepared != 0"},
 	}},
 	{"promise-broken", "An acceptor accepts below the ballot that it promised.", []edit{
-		{protocol, "case p.Ballot.Less(in.promised(d)):", "case p.Ballot.Less(in.seal):"},
-		{protocol, "!p.Ballot.Less(in.promised(d)),", "true,"}, // or an assertion would stop it
+		{protocol, "case p.Ballot.Less(in.Promised(d)):", "case p.Ballot.Less(in.closingPromised):"},
+		{protocol, "!p.Ballot.Less(in.Promised(d)),", "true,"}, // or an assertion would stop it
 	}},
 	{"accepted-value-ignored", "Phase 1 ignores what was accepted before.", []edit{
 		{protocol, "accepted = p.best.Votes.Outcome()", ""},
 	}},
 	{"no-takeover", "Nobody runs a ballot for a dead coordinator.", []edit{
-		{protocol, "case len(c.parts) == 0 && a.now < c.graceUntil:", "case len(c.parts) == 0:\na.yield(c, a.now+a.backOff(c))\ncase false:"},
+		{protocol, "case len(c.parts) == 0 && tk.now < c.graceUntil:", "case len(c.parts) == 0:\ntk.yield(c, tk.now+tk.backOff(c))\ncase false:"},
 	}},
 
 	// Closing and expiry.
 	{"seal-ignored", "A promise to a closer does not bind an epoch's transactions.", []edit{
-		{protocol, "return higher(in.seal, c.Promised)\n\t}\n\treturn in.seal", "return c.Promised\n}\nreturn Ballot{}"},
+		{protocol, "return protocol.Higher(in.closingPromised, c.Promised)\n\t}\n\treturn in.closingPromised", "return c.Promised\n}\nreturn protocol.Ballot{}"},
 	}},
 	{"lists-merged", "A closer merges an accepted list with other answers.", []edit{
 		{protocol, "if p.Accepted == latest {", "if true {"},
@@ -60,10 +59,10 @@ var basicBugs = []bug{
 
 	// Participants.
 	{"vote-before-sync", "A participant votes before its prepare is on disk.", []edit{
-		{protocol, "p.unsynced.prepared = append(p.unsynced.prepared, s)", "p.cast(s, Vote{Prepared: true})"},
+		{protocol, "p.unsynced.prepared = append(p.unsynced.prepared, s)", "p.cast(s, protocol.Vote{Prepared: true})"},
 	}},
 	{"timer-releases-lock", "A participant that hears nothing for a second aborts.", []edit{
-		{protocol, "p.askAround(&tx.route, p.ask(tx))", "p.onDecision(Decision{ID: tx.id, Outcome: Aborted})"},
+		{protocol, "p.AskInTurn(&tx.Route, p.ask(tx))", "p.onDecision(protocol.Decision{ID: tx.id, Outcome: protocol.Aborted})"},
 	}},
 	{"store-never-syncs", "The embedded store's Sync does nothing.", []edit{
 		{store, "_, err := db.log.Sync()\n\treturn db.check(err)", "return nil"},
@@ -118,21 +117,21 @@ var basicBugs = []bug{
 		{store, "case db.fence.forgot(part.Tx.Epoch()):", "case false:"},
 	}},
 	{"trap2-stranded-lock", "An abort that overtakes its prepare leaves the lock behind.", []edit{
-		{protocol, "p.cast(s, Vote{Cause: Abandoned})", "p.remove(s)"},
+		{protocol, "p.cast(s, protocol.Vote{Cause: protocol.Abandoned})", "p.remove(s)"},
 		{protocol, "case p.reviewed && !p.strays[part]:", "case p.reviewed:"}, // or a review would find it
 	}},
 	{"trap3-pruned-recreated", "A late message recreates a pruned transaction.", []edit{
-		{protocol, "if s.Dropped.has(id.Epoch.Number) {\n\t\treturn Expired,", "if false {\nreturn Expired,"},
-		{protocol, "case n >= s.Reach, s.Closed.has(n) &&", "case n >= s.Reach, s.Closed.has(n) && !s.Dropped.has(n) &&"},
+		{protocol, "if s.Dropped.Has(id.Epoch.Number) {\n\t\treturn protocol.Expired,", "if false {\nreturn protocol.Expired,"},
+		{protocol, "case n >= s.Reach, s.Closed.Has(n) &&", "case n >= s.Reach, s.Closed.Has(n) && !s.Dropped.Has(n) &&"},
 	}},
 	{"trap4-no-record-aborts", "An acceptor with no record of a transaction says that it aborted.", []edit{
-		{protocol, "c.graceUntil = a.now +", `if !c.epoch.knows(m.ID.Digest) {
-			a.net.Send(from.peer, Decision{ID: m.ID, Outcome: Aborted})
+		{protocol, "c.graceUntil = co.now +", `if !c.epoch.Knows(m.ID.Digest) {
+			co.net.Send(from.peer, protocol.Decision{ID: m.ID, Outcome: protocol.Aborted})
 		}
-		c.graceUntil = a.now +`},
+		c.graceUntil = co.now +`},
 	}},
 	{"trap4-expired-aborts", "A client is told that an expired transaction aborted.", []edit{
-		{protocol, "d := Decision{ID: id, Outcome: Expired}", "d := Decision{ID: id, Outcome: Aborted}"},
+		{protocol, "d := protocol.Decision{ID: id, Outcome: protocol.Expired}", "d := protocol.Decision{ID: id, Outcome: protocol.Aborted}"},
 	}},
 	{"trap5-settled-before-sync", "A participant gives up an outcome before its own commit is on disk.", []edit{
 		{protocol, "p.unsyncedClaim = claim", "p.syncingClaim = claim\np.settleSynced()"},
@@ -143,9 +142,9 @@ var basicBugs = []bug{
 		{protocol, "if !e.refusable() {\n\t\t// It does not", "if false {\n\t\t// It does not"},
 	}},
 	{"trap7-unsynced-promise", "A phase 1 answer reports what is not on disk yet.", []edit{
-		{protocol, "a.reply(from, a.phase1b(e, m.ID))\n}", "a.send(from, a.phase1b(e, m.ID))\n}"},
+		{protocol, "vt.log.reply(from, vt.phase1b(e, m.ID))\n}", "vt.peers.send(from, vt.phase1b(e, m.ID))\n}"},
 	}},
 	{"trap7-unsynced-repeat", "A repeated Phase2a is answered before the first is on disk.", []edit{
-		{protocol, "fallthrough\n\tcase Repeat:\n\t\ta.reply(", "a.reply(from, Phase2b{ID: m.ID, Ballot: m.Ballot})\ncase Repeat:\na.send("},
+		{protocol, "fallthrough\n\tcase paxos.Repeat:\n\t\tvt.log.reply(", "vt.log.reply(from, protocol.Phase2b{ID: m.ID, Ballot: m.Ballot})\ncase paxos.Repeat:\nvt.peers.send("},
 	}},
 }

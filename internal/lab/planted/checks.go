@@ -23,11 +23,11 @@ type check struct {
 }
 
 var checks = []check{
-	{"transcripts", []string{protocol, quorum}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestOwnBallot.*")},
-	{"simulator", []string{protocol, quorum, log}, false, simulate},
+	{"transcripts", []string{protocol}, false, goTest(protocol+"/...", "TestTranscripts|TestSafeList|TestOwnBallot.*")},
+	{"simulator", []string{protocol, log}, false, simulate},
 	{"simulator's scripts", []string{protocol}, false, goTest("internal/lab/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},
-	{"lab", []string{protocol, quorum, log, store}, true, runLab},
+	{"lab", []string{protocol, log, store}, true, runLab},
 }
 
 // A tree is the module with at most one bug in it.

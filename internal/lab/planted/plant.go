@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +13,7 @@ import (
 func (b bug) apply(root string) (map[string]string, error) {
 	changed := map[string]string{}
 	for _, e := range b.edits {
-		paths, err := filepath.Glob(filepath.Join(root, e.pkg, "*.go"))
+		paths, err := sources(filepath.Join(root, e.pkg))
 		if err != nil {
 			return nil, err
 		}
@@ -26,7 +27,7 @@ func (b bug) apply(root string) (map[string]string, error) {
 				}
 				text = string(data)
 			}
-			if n := strings.Count(text, e.old); n > 0 && !strings.HasSuffix(path, "_test.go") {
+			if n := strings.Count(text, e.old); n > 0 {
 				changed[path], found = strings.Replace(text, e.old, e.new, 1), found+n
 			}
 		}
@@ -36,6 +37,17 @@ func (b bug) apply(root string) (map[string]string, error) {
 		}
 	}
 	return changed, nil
+}
+
+// sources lists the Go files in and below a directory, tests aside.
+func sources(dir string) (paths []string, err error) {
+	err = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, ".go") && !strings.HasSuffix(path, "_test.go") {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	return paths, err
 }
 
 // plant writes the changed files into dir, and returns a file for the go command's -overlay flag.

@@ -8,6 +8,7 @@ import (
 	"github.com/keelwright/keelwright/internal/archive"
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/protocol"
+	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/wal"
 )
@@ -25,7 +26,7 @@ type acceptor struct {
 	snapshots       []disk
 
 	boot    *server.Boot
-	boots   []protocol.Boot // all that it ever had
+	boots   []protocol.Incarnation // all that it ever had
 	dirty   bool
 	syncing bool
 
@@ -45,7 +46,7 @@ const (
 func (w *world) addGroup() {
 	g := &group{id: protocol.GroupID(len(w.groups))}
 	for i := range w.size {
-		a := &acceptor{group: g, member: protocol.Member(i), disk: disk{archive: newMemArchive()}, boots: []protocol.Boot{0}}
+		a := &acceptor{group: g, member: protocol.Member(i), disk: disk{archive: newMemArchive()}, boots: []protocol.Incarnation{0}}
 		a.process = w.addProcess(a, cluster.RoleAcceptor, cluster.AcceptorName(uint16(g.id.Acceptor(a.member))), nil)
 		a.reaches, a.promises = map[protocol.SeriesID][]mark{}, newPromises()
 		a.newLog(true)
@@ -89,7 +90,7 @@ func (a *acceptor) start() {
 		a.fs.callsLeft = w.rand.IntN(14)
 	}
 	boot, err := server.OpenBoot(0, server.BootConfig{
-		Acceptor: protocol.AcceptorConfig{
+		Acceptor: coreacceptor.Config{
 			Self: a.member, Size: len(a.group.members), Services: w.services,
 			Group: a.group.id, Layout: a.profile(),
 			VoteDeadline: w.voteDeadline, Retention: w.retention, Epochs: w.epochs,
@@ -115,7 +116,7 @@ func (a *acceptor) start() {
 		a.fs.callsLeft = unlimited
 		a.directorySynced()
 		a.boot, a.dirty, a.syncing = boot, false, false
-		a.boots = append(a.boots, boot.Acceptor.Status().Boot)
+		a.boots = append(a.boots, boot.Acceptor.Status().Incarnation)
 		a.begin(boot.Node, boot.Acceptor, a.group.id)
 		a.every(maintainInterval, func() { a.useDisk(boot.Log.Maintain) })
 		a.every(w.checkpointInterval, a.checkpoint)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 // These check what takes longer to show than a seed lasts, or shows only when nothing else is wrong.
@@ -20,7 +21,7 @@ func (w *world) play(t *testing.T, f func()) {
 }
 
 // footprint estimates the bytes that an acceptor's own data takes up, whatever shape that has.
-func footprint(a *protocol.Acceptor) (bytes int) {
+func footprint(a *coreacceptor.Acceptor) (bytes int) {
 	seen := map[uintptr]bool{}
 	var walk func(v reflect.Value)
 	walk = func(v reflect.Value) {
@@ -71,7 +72,7 @@ func (w *world) peaks(d time.Duration) (memory, log int) {
 
 // steadyLoad is a plan under which nothing but a fault can abort a transaction.
 func steadyLoad(p *plan) {
-	p.epochs = protocol.EpochConfig{Length: 500 * ms, Transactions: 64, SubmitWindow: time.Second, LogRecords: 512}
+	p.epochs = coreacceptor.EpochConfig{Length: 500 * ms, Transactions: 64, SubmitWindow: time.Second, LogRecords: 512}
 	p.voteDeadline, p.retention, p.checkpointInterval = 3*time.Second, time.Second, 500*ms
 	p.transactionGap, p.keys, p.storeCount = 30*ms, 250, 3
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/protocol"
+	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 // The bad disk moves on to another member as soon as an operator would believe that the group has
@@ -28,7 +28,7 @@ func (g *group) survey() (away, behind string) {
 			return a.name + " does not answer", ""
 		}
 		st := a.boot.Acceptor.Status()
-		if st.Stalled || !st.Joined || slices.ContainsFunc(st.Peers, func(p protocol.PeerStatus) bool { return !p.Reachable }) {
+		if st.Stalled || !st.Joined || slices.ContainsFunc(st.Peers, func(p coreacceptor.PeerStatus) bool { return !p.Reachable }) {
 			return a.name + " has a stalled disk, or has not heard from every peer", ""
 		}
 		if st.LostEpochs > 0 && !a.w.manyWipes {

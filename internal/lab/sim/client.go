@@ -8,19 +8,20 @@ import (
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/protocol"
+	coreclient "github.com/keelwright/keelwright/internal/protocol/client"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
 // A client uses [protocol.Client] as the SDK does, and in every way that the SDK allows.
 type client struct {
 	*process
-	machine *protocol.Client
+	machine *coreclient.Client
 	epochs  []protocol.Epoch
 	calls   []*call
 }
 
 type call struct {
-	protocol.Call
+	coreclient.Call
 	since time.Duration
 }
 
@@ -42,7 +43,7 @@ func (w *world) addClient() {
 
 func (c *client) start() {
 	n := node.New(c.transport())
-	c.machine = protocol.NewClient(c.w.size, n, func(open []protocol.Epoch) { c.epochs = open })
+	c.machine = coreclient.New(c.w.size, n, func(open []protocol.Epoch) { c.epochs = open })
 	c.begin(n, c.machine, c.w.youngestInProfile())
 }
 
@@ -166,7 +167,7 @@ func (c *client) cancel(this *call) {
 func (c *client) call(t *transaction, m protocol.Submit) *call {
 	w, this := c.w, &call{since: c.w.now}
 	w.logf("%s calls for %v: ops %d, again %v", c.name, m.ID, len(m.Ops), m.Again)
-	this.Call = protocol.Call{Submit: m, Done: func(r protocol.Result) {
+	this.Call = coreclient.Call{Submit: m, Done: func(r coreclient.Result) {
 		w.logf("%s is told of %v: %+v", c.name, m.ID, r)
 		c.calls = slices.DeleteFunc(c.calls, func(x *call) bool { return x == this })
 		w.onWaitEnded(c.wait(this))

@@ -25,7 +25,7 @@ func (p *process) holdsBack(m protocol.Message) (delay time.Duration, held bool)
 		switch m.(type) {
 		case protocol.Decision:
 			share = pick(w.dice, 0.3, 0.6, 0.9)
-		case protocol.Standing, protocol.Catalog, protocol.Notice, protocol.Extend, protocol.Extended, protocol.Submit:
+		case protocol.Hello, protocol.Catalog, protocol.Notice, protocol.Extend, protocol.Extended, protocol.Submit:
 			share = pick(w.dice, 0, 0, 0.05) // or there would soon be nothing to decide
 		default:
 			share = pick(w.dice, 0, 0.1, 0.3, 0.5)

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/keelwright/keelwright/internal/protocol"
+	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 // Counters say how often each rare thing happened. A run that passes shows nothing about a
@@ -61,7 +61,7 @@ var (
 
 func (w *world) count(name string) { w.counters[name]++ }
 
-func (c Counters) addStats(stats protocol.Stats) {
+func (c Counters) addStats(stats coreacceptor.Stats) {
 	for field, value := range reflect.ValueOf(stats).Fields() {
 		if value.CanUint() {
 			c["acceptor."+field.Name] += value.Uint()
@@ -72,7 +72,7 @@ func (c Counters) addStats(stats protocol.Stats) {
 // Missing lists the counters, including all of [protocol.Stats], that have stayed at zero.
 func (c Counters) Missing() []string {
 	all := Counters{}
-	all.addStats(protocol.Stats{})
+	all.addStats(coreacceptor.Stats{})
 	names := slices.Clone(expected)
 	for name := range all {
 		names = append(names, name)

@@ -18,7 +18,7 @@ type oracle struct {
 	transactions []*transaction
 	byID         map[protocol.ID]*transaction
 	closings     map[protocol.Epoch]*closing
-	seats        map[protocol.SeriesID][]protocol.Boot
+	seats        map[protocol.SeriesID][]protocol.Incarnation
 	decoder      wire.Decoder
 	lastCommit   time.Duration // when the latest transaction told as committed was minted
 }
@@ -103,7 +103,7 @@ func listed(list []protocol.Digest, t *transaction) protocol.Outcome {
 }
 
 func newOracle() oracle {
-	return oracle{byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}, seats: map[protocol.SeriesID][]protocol.Boot{}}
+	return oracle{byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}, seats: map[protocol.SeriesID][]protocol.Incarnation{}}
 }
 
 func (o *oracle) closing(e protocol.Epoch) *closing {

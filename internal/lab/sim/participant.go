@@ -8,13 +8,14 @@ import (
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/protocol"
+	coreparticipant "github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
 // A participant runs the protocol's jobs on a model store, as the SDK's Serve does on a real one.
 type participant struct {
 	*process
 	store   *store
-	machine *protocol.Participant
+	machine *coreparticipant.Participant
 	hung    []hold // prepares that end only when they are interrupted
 }
 
@@ -26,7 +27,7 @@ func (w *world) addParticipant(s *store) {
 
 func (p *participant) start() {
 	n := node.New(p.transport())
-	p.machine = protocol.NewParticipant(p.w.size, n, p, func(part protocol.Part, prepared bool) { p.w.onVote(p.store, part, prepared) })
+	p.machine = coreparticipant.New(p.w.size, n, p, func(part protocol.Part, prepared bool) { p.w.onVote(p.store, part, prepared) })
 	p.begin(n, p.machine, p.w.youngestInProfile())
 }
 

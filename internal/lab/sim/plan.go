@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/lab/netfault"
-	"github.com/keelwright/keelwright/internal/protocol"
+	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/wal"
 )
 
@@ -16,7 +16,7 @@ type plan struct {
 	retirements        int // of the oldest groups
 	voteDeadline       time.Duration
 	retention          time.Duration
-	epochs             protocol.EpochConfig
+	epochs             coreacceptor.EpochConfig
 	log                wal.Options
 	checkpointInterval time.Duration
 
@@ -54,7 +54,7 @@ func drawPlan(d dice) plan {
 		size:         pick(d, 3, 3, 5),
 		voteDeadline: pick(d, 200*ms, time.Second, 3*time.Second),
 		retention:    d.between(50*ms, 4*time.Second),
-		epochs: protocol.EpochConfig{
+		epochs: coreacceptor.EpochConfig{
 			Length:       d.between(150*ms, time.Second),
 			Transactions: pick(d, 1, 4, 64),
 			SubmitWindow: d.between(10*ms, 4*time.Second),

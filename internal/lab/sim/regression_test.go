@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/lab/netfault"
 	"github.com/keelwright/keelwright/internal/protocol"
+	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/wal"
 )
 
@@ -19,7 +20,7 @@ func calmWorld(t *testing.T, adjust func(*plan)) *world {
 		*p = plan{
 			size: 3, groupCount: 1, storeCount: 1, clientCount: 1,
 			voteDeadline: 3 * time.Second, retention: 3 * time.Second, checkpointInterval: 500 * ms,
-			epochs: protocol.EpochConfig{Length: 450 * ms, Transactions: 64, SubmitWindow: 4 * time.Second, LogRecords: 128},
+			epochs: coreacceptor.EpochConfig{Length: 450 * ms, Transactions: 64, SubmitWindow: 4 * time.Second, LogRecords: 128},
 			log:    wal.Options{SegmentBytes: 4 << 10, BlockBytes: 128},
 			keys:   4, link: netfault.Conditions{Delay: ms}, syncTime: ms,
 		}
@@ -74,7 +75,7 @@ func abortOverSlowLinks(t *testing.T, recoveriesFail bool) {
 		p.declines, p.meddling, p.slowPrepares, p.storeErrors = 1, 0, 0, 0
 		p.recoveriesFail = recoveriesFail
 		p.savedFirst = true // or many would be refused
-		p.epochs, p.voteDeadline, p.retention = protocol.DefaultEpochs, 3*time.Second, time.Hour
+		p.epochs, p.voteDeadline, p.retention = coreacceptor.DefaultEpochs, 3*time.Second, time.Hour
 	})
 	for _, from := range w.acceptors {
 		for _, to := range w.acceptors {
@@ -101,7 +102,7 @@ func abortOverSlowLinks(t *testing.T, recoveriesFail bool) {
 func TestAnInventedEpochDoesNotStayInMemoryOrTheLog(t *testing.T) {
 	w := calmWorld(t, func(p *plan) {
 		steadyLoad(p)
-		p.epochs.LogRecords = protocol.DefaultEpochs.LogRecords
+		p.epochs.LogRecords = coreacceptor.DefaultEpochs.LogRecords
 	})
 	w.play(t, func() {
 		away, old, c := w.acceptors[0], w.acceptors[1], w.clients[0]

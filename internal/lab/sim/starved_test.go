@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/protocol"
+	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 // Some processes get a small fraction of a core, and are offered several times what they can do.
@@ -30,7 +30,7 @@ func TestProcessesShortOfCPUShedNewWorkAndDecideTheRest(t *testing.T) {
 			w := calmWorld(t, func(p *plan) {
 				p.declines, p.meddling, p.slowPrepares, p.storeErrors, p.keys = 0, 0, 0, 0, 256
 				p.savedFirst = slowdown.savedFirst
-				p.epochs, p.voteDeadline, p.retention = protocol.DefaultEpochs, 3*time.Second, time.Hour
+				p.epochs, p.voteDeadline, p.retention = coreacceptor.DefaultEpochs, 3*time.Second, time.Hour
 			})
 			for _, p := range w.processes {
 				by := slowdown.participants

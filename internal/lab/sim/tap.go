@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/protocol"
+	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 type machine interface {
@@ -24,14 +25,14 @@ type tap struct {
 // An acceptorTap keeps the methods by which a node knows that its machine is an acceptor.
 type acceptorTap struct {
 	tap
-	acceptor *protocol.Acceptor
+	acceptor *coreacceptor.Acceptor
 }
 
 func (t acceptorTap) ID() protocol.AcceptorID              { return t.acceptor.ID() }
 func (t acceptorTap) Dials(other protocol.AcceptorID) bool { return t.acceptor.Dials(other) }
 
 func (p *process) tap(m machine) protocol.Machine {
-	if a, ok := m.(*protocol.Acceptor); ok {
+	if a, ok := m.(*coreacceptor.Acceptor); ok {
 		return acceptorTap{tap{m, p}, a}
 	}
 	return tap{m, p}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
@@ -27,7 +28,7 @@ func FuzzVisitors(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
-		epochs := protocol.EpochConfig{Length: 300 * ms, Transactions: []int{1, 4, 64}[seed%3], SubmitWindow: time.Second, LogRecords: 200}
+		epochs := acceptor.EpochConfig{Length: 300 * ms, Transactions: []int{1, 4, 64}[seed%3], SubmitWindow: time.Second, LogRecords: 200}
 		g := newGroup(t, settings{seed: seed, epochs: epochs, retention: time.Second, rough: true})
 		r := &riot{group: g, allowed: map[protocol.ID][]protocol.Op{}, agreed: map[protocol.Part]bool{}, stores: map[string]*store{}}
 		for range 3000 {
@@ -258,7 +259,7 @@ func (r *riot) name() string {
 func (r *riot) age() time.Duration { return pick[time.Duration](r.rand, 0, time.Second, math.MaxInt64) }
 
 func (r *riot) ballot() protocol.Ballot {
-	return protocol.Ballot{Round: pick[uint32](r.rand, 0, 1, 2, 300, 1<<24, math.MaxUint32), Owner: protocol.Boot(r.rand.Uint64())}
+	return protocol.Ballot{Round: pick[uint32](r.rand, 0, 1, 2, 300, 1<<24, math.MaxUint32), Owner: protocol.Incarnation(r.rand.Uint64())}
 }
 
 func (r *riot) state() protocol.PartState {
@@ -312,11 +313,11 @@ func (r *riot) message() protocol.Message {
 	case k < 94:
 		return protocol.Settled{Below: []protocol.Epoch{r.epoch(), r.epoch()}}
 	}
-	series := protocol.Series{ID: r.epoch().Series, Seats: make([]protocol.Boot, 3), Reach: math.MaxUint32, Dropped: protocol.Ranges{{To: 99}}}
+	series := protocol.Series{ID: r.epoch().Series, Seats: make([]protocol.Incarnation, 3), Reach: math.MaxUint32, Dropped: protocol.Ranges{{To: 99}}}
 	return pick[protocol.Message](r.rand,
 		protocol.Ping{}, protocol.Leaving{}, protocol.Phase1a{ID: r.id(), Ballot: r.ballot()}, protocol.Decision{ID: r.id(), Outcome: protocol.Committed},
 		protocol.Phase2a{ID: r.id(), Proposal: protocol.Proposal{Votes: protocol.Votes{Services: services[:1]}}}, protocol.Phase2b{ID: r.id()},
 		protocol.Close1a{Epoch: r.epoch(), Ballot: r.ballot()}, protocol.Closed{Epoch: r.epoch()}, protocol.Fetch{Epoch: r.epoch()},
-		series, protocol.Extend{Series: series}, protocol.Bequest{Series: series}, protocol.Standing{}, protocol.Layout{}, protocol.Handed{}, protocol.DiskRecord{},
+		series, protocol.Extend{Series: series}, protocol.HandoverOffer{Series: series}, protocol.Hello{}, protocol.Layout{}, protocol.HandoverDone{}, protocol.DiskRecord{},
 	)
 }

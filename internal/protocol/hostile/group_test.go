@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/wal"
 	"github.com/keelwright/keelwright/internal/wire"
@@ -43,16 +44,16 @@ type group struct {
 
 type settings struct {
 	seed      uint64
-	epochs    protocol.EpochConfig
+	epochs    acceptor.EpochConfig
 	retention time.Duration
 	rough     bool // messages are reordered and cross the wire format, and syncs are late
 }
 
-var production = settings{epochs: protocol.DefaultEpochs, retention: time.Hour}
+var production = settings{epochs: acceptor.DefaultEpochs, retention: time.Hour}
 
 // A member is one boot of an acceptor, and its disk.
 type member struct {
-	*protocol.Acceptor // nil while it is down
+	*acceptor.Acceptor // nil while it is down
 	g                  *group
 	self               protocol.Member
 	peers              map[protocol.Peer]*member
@@ -125,7 +126,7 @@ func (g *group) start(i int) {
 	g.crash(i)
 	m := new(*g.members[i])
 	g.members[i], m.peers, m.visitors = m, map[protocol.Peer]*member{}, map[protocol.Peer]*visitor{}
-	m.Acceptor = protocol.NewAcceptor(protocol.AcceptorConfig{
+	m.Acceptor = acceptor.New(acceptor.Config{
 		Self: m.self, Size: len(g.members), Services: services, VoteDeadline: 3 * time.Second, Retention: g.retention, Epochs: g.epochs,
 		Rand: rand.New(rand.NewPCG(g.rand.Uint64(), 1)), Revoked: func(key string) bool { return g.revoked[key] },
 	}, m, m)

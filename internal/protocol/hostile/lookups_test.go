@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 // history commits one transaction in each of some short epochs, at member 0.
@@ -18,7 +19,7 @@ func (g *group) history(epochs int) (ids []protocol.ID) {
 	return ids
 }
 
-var brisk = settings{retention: time.Hour, epochs: protocol.EpochConfig{Length: 20 * ms, Transactions: 2048, SubmitWindow: 100 * ms, LogRecords: 1 << 30}}
+var brisk = settings{retention: time.Hour, epochs: acceptor.EpochConfig{Length: 20 * ms, Transactions: 2048, SubmitWindow: 100 * ms, LogRecords: 1 << 30}}
 
 func TestLookupsShareTheArchiveByCredential(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 // In each of these the real vessel votes, and is then away until retention has passed. If its list
@@ -42,7 +43,7 @@ func TestAStolenKeysClaimEndsWithItsRevocation(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newGroup(t, settings{epochs: protocol.DefaultEpochs, retention: 10 * time.Second})
+			g := newGroup(t, settings{epochs: acceptor.DefaultEpochs, retention: 10 * time.Second})
 			client := g.client(0, "web")
 			series := client.epoch.Series
 			if attack.before != nil {
@@ -72,7 +73,7 @@ func TestAStolenKeysClaimEndsWithItsRevocation(t *testing.T) {
 func TestAServiceThatNeverSettlesLeavesFewGaps(t *testing.T) {
 	t.Parallel()
 	const epochs = 2000
-	g := newGroup(t, settings{retention: time.Second, epochs: protocol.EpochConfig{Length: 20 * ms, Transactions: 2048, SubmitWindow: 100 * ms, LogRecords: 1 << 30}})
+	g := newGroup(t, settings{retention: time.Second, epochs: acceptor.EpochConfig{Length: 20 * ms, Transactions: 2048, SubmitWindow: 100 * ms, LogRecords: 1 << 30}})
 	client, rogue := g.client(0, "web"), g.service(0, "rogue", "rogue").willing()
 	for last := client.epoch; last.Number < epochs; g.step(10 * ms) {
 		if e := client.epoch; e != last {

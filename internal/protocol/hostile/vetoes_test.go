@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
 // A slowService is the real participant for the yard, with a store that declines everything. Like a
 // service behind the agent it takes its recoveries in order, a few in each step.
 type slowService struct {
-	*protocol.Participant
+	*participant.Participant
 	g        *group
 	sessions map[protocol.Peer]*visitor
 	prepares []protocol.Part
@@ -20,7 +21,7 @@ type slowService struct {
 
 func (g *group) slowService(at ...int) *slowService {
 	s := &slowService{g: g, sessions: map[protocol.Peer]*visitor{}}
-	s.Participant = protocol.NewParticipant(len(g.members), s, s, nil)
+	s.Participant = participant.New(len(g.members), s, s, nil)
 	for _, i := range at {
 		v := g.service(i, "yard", "yard")
 		s.sessions[v.peer] = v

@@ -1,0 +1,109 @@
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/protocol/membership"
+)
+
+// An Acceptor is one incarnation of one member of a group. It plays two of the paper's roles: acceptor
+// (accept.go), and leader for whichever transactions it is asked to coordinate.
+type Acceptor struct {
+	env
+	maintenanceDue protocol.Time
+	gossipDue      protocol.Time
+	reminderDue    protocol.Time
+
+	voter       voter
+	coordinator coordinator
+	takeover    takeover
+	closer      closer
+	ledger      ledger
+	log         durableLog
+	peers       peers
+	catchUp     catchUp
+	minter      minter
+	pruner      pruner
+	groups      groups
+	handover    handover
+	admission   admission
+	reader      archiveReader
+	calls       callRelay
+}
+
+// New returns an acceptor that knows nothing. Give it its log with [Acceptor.Replay],
+// then call [Acceptor.Start].
+func New(cfg Config, net protocol.Network, storage Storage) *Acceptor {
+	protocol.Assert(cfg.Size%2 == 1 && cfg.Size <= protocol.MaxMembers && int(cfg.Self) < cfg.Size, "a group has 2F+1 members")
+	a := &Acceptor{}
+	a.connectParts()
+	a.cfg, a.net, a.storage = cfg, net, storage
+	a.peers.members = make([]member, cfg.Size)
+	a.peers.sessions = map[protocol.Peer]*session{}
+	a.peers.services = map[string]*service{}
+	a.peers.tagged = map[protocol.ServiceTag]string{}
+	a.admission.accounts = map[credential]*account{}
+	a.ledger.series = map[protocol.SeriesID]*series{}
+	a.ledger.epochs = map[protocol.Epoch]*epoch{}
+	a.disk = membership.NewDisk(cfg.Size)
+	a.admission.load.Limit = flow.NewLimit(flow.LeastInFlight, flow.RestingInFlight)
+	a.stage, a.peers.majorityAt = protocol.Active, protocol.Never
+	a.groups.learnLayout(cfg.Layout)
+	for _, name := range cfg.Services {
+		a.peers.service(name)
+	}
+	return a
+}
+
+// Tick implements [protocol.Machine].
+func (a *Acceptor) Tick(now protocol.Time) protocol.Time {
+	a.now = now
+	a.coordinator.coordinations.Fire(now, a.takeover.wakeCoordination)
+	a.closer.closings.Fire(now, a.closer.wakeClosing)
+	if now >= a.maintenanceDue {
+		a.maintenanceDue = now + maintenanceInterval
+		a.maintain()
+	}
+	for i := 0; i < len(a.peers.loopback); i++ {
+		a.fromAcceptor(a.cfg.Self, a.peers.loopback[i])
+	}
+	a.peers.loopback = slices.Delete(a.peers.loopback, 0, len(a.peers.loopback))
+	a.minter.announce()
+	return min(a.maintenanceDue, a.coordinator.coordinations.Next(), a.closer.closings.Next())
+}
+
+// connectParts gives each part of the acceptor the others that it uses.
+func (a *Acceptor) connectParts() {
+	a.voter = voter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers, catchUp: &a.catchUp}
+	a.coordinator = coordinator{
+		env: &a.env, takeover: &a.takeover, closer: &a.closer, ledger: &a.ledger,
+		peers: &a.peers, admission: &a.admission, reader: &a.reader, calls: &a.calls,
+	}
+	a.takeover = takeover{env: &a.env, coordinator: &a.coordinator, closer: &a.closer, peers: &a.peers, admission: &a.admission}
+	a.closer = closer{
+		env: &a.env, coordinator: &a.coordinator, ledger: &a.ledger, log: &a.log,
+		peers: &a.peers, catchUp: &a.catchUp, minter: &a.minter,
+	}
+	a.ledger = ledger{
+		env: &a.env, closer: &a.closer, log: &a.log, peers: &a.peers,
+		catchUp: &a.catchUp, pruner: &a.pruner, handover: &a.handover,
+	}
+	a.log = durableLog{env: &a.env, peers: &a.peers}
+	a.peers = peers{env: &a.env}
+	a.catchUp = catchUp{env: &a.env, takeover: &a.takeover, ledger: &a.ledger, log: &a.log, peers: &a.peers}
+	a.minter = minter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
+	a.pruner = pruner{
+		env: &a.env, closer: &a.closer, ledger: &a.ledger, log: &a.log,
+		peers: &a.peers, admission: &a.admission,
+	}
+	a.groups = groups{env: &a.env, log: &a.log, peers: &a.peers}
+	a.handover = handover{env: &a.env, ledger: &a.ledger, log: &a.log, groups: &a.groups}
+	a.admission = admission{
+		env: &a.env, coordinator: &a.coordinator, takeover: &a.takeover, ledger: &a.ledger,
+		peers: &a.peers, minter: &a.minter,
+	}
+	a.reader = archiveReader{env: &a.env, coordinator: &a.coordinator, ledger: &a.ledger, peers: &a.peers, admission: &a.admission}
+	a.calls = callRelay{env: &a.env, peers: &a.peers, admission: &a.admission}
+}

@@ -1,0 +1,69 @@
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// A member that connects is told which series exist. That shows it which lists it lacks, and tells a
+// new disk which series are older than itself. Every restart adds series, so the catalog travels in
+// pieces, at a steady pace.
+
+const seriesPerPiece = 256
+
+// A catalog is how far that has got on one session, in each direction.
+type catalog struct {
+	header   protocol.Catalog // what each piece that we send has in common
+	unsent   []*series
+	received int // series
+}
+
+// beginCatalog includes the finished series for a new disk, which could otherwise take one of them
+// for a series that it has yet to hear of.
+func (cu *catchUp) beginCatalog(to protocol.Member, informed bool) {
+	c := &cu.peers.members[to].catalog
+	if c.unsent = cu.ledger.history; informed {
+		c.unsent = slices.Clone(cu.ledger.live)
+	}
+	c.header = protocol.Catalog{Informed: cu.peers.own().Informed, Total: uint32(len(c.unsent))}
+	cu.sendPiece(to)
+}
+
+func (cu *catchUp) continueCatalogs() {
+	for i := range protocol.Member(cu.cfg.Size) {
+		if m := &cu.peers.members[i]; len(m.catalog.unsent) > 0 && cu.peers.reachable(i) && !m.Stalled {
+			cu.sendPiece(i)
+		}
+	}
+}
+
+func (cu *catchUp) sendPiece(to protocol.Member) {
+	c := &cu.peers.members[to].catalog
+	piece, n := c.header, min(len(c.unsent), seriesPerPiece)
+	for _, s := range c.unsent[:n] {
+		piece.Series = append(piece.Series, s.Series)
+	}
+	c.unsent = c.unsent[n:]
+	cu.peers.send(to, piece)
+}
+
+// onCatalog takes in a piece of a member's catalog.
+func (cu *catchUp) onCatalog(from protocol.Member, m protocol.Catalog) {
+	for _, s := range m.Series {
+		cu.ledger.onSeries(from, s)
+	}
+	c := &cu.peers.members[from].catalog
+	if c.received += len(m.Series); c.received < int(m.Total) {
+		return
+	}
+	cu.disk.NoteCatalog(from, m.Informed)
+	if !cu.peers.own().Informed && cu.disk.IsInformed() {
+		cu.peers.own().Informed = true
+		cu.log.append(cu.diskRecord())
+		cu.broadcastHello()
+	}
+}
+
+// joined reports whether we have heard from enough members to know which lists we lack.
+func (cu *catchUp) joined() bool { return cu.disk.Joined(cu.peers.own().Informed) }

@@ -1,0 +1,120 @@
+package acceptor
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/protocol/membership"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
+)
+
+// Closing an epoch is one Paxos ballot over all its instances at once, including those that
+// nobody has used. It chooses a list: these transactions committed, and all others aborted. The
+// list then replaces the epoch's records.
+//
+// No participant can be asked about a transaction that nobody has heard of, so closing takes a wide
+// quorum, and may have to wait for one. Its ballots are in the same order as a transaction's own, so
+// a transaction that holds locks can outbid a closing that waits.
+
+// The closer is the leader for whole epochs.
+type closer struct {
+	*env
+	coordinator *coordinator
+	ledger      *ledger
+	log         *durableLog
+	peers       *peers
+	catchUp     *catchUp
+	minter      *minter
+
+	closings flow.Timers[*closing]
+}
+
+// A closing is our attempt to close one epoch. It lasts until the epoch is closed here.
+type closing struct {
+	flow.Timer
+	epoch    *epoch
+	phase    paxos.Phase // yielding, promising or accepting
+	ballot   protocol.Ballot
+	highest  protocol.Ballot
+	tally    membership.Tally
+	promises []protocol.Close1b
+	list     protocol.List
+}
+
+// beginClosingBallot begins phase 1.
+func (cl *closer) beginClosingBallot(c *closing) {
+	c.ballot = c.epoch.NextClosingBallot(c.highest, cl.disk.Incarnation())
+	c.phase, c.highest, c.tally, c.promises = paxos.Promising, c.ballot, cl.peers.newTally(), nil
+	cl.ledger.write(c.request()) // so that we never use this ballot again
+	cl.peers.broadcast(c.request(), 0)
+}
+
+// request is the message that the current phase sends to the acceptors.
+func (c *closing) request() protocol.Message {
+	if c.phase == paxos.Promising {
+		return protocol.Close1a{Epoch: c.epoch.name, Ballot: c.ballot}
+	}
+	protocol.Assert(c.phase == paxos.Accepting, "a list is proposed only after phase 1")
+	return protocol.Close2a{Epoch: c.epoch.name, Ballot: c.ballot, List: c.list}
+}
+
+func (cl *closer) underWay(name protocol.Epoch) *closing {
+	if e := cl.ledger.epoch(name); e != nil && e.closing != nil && e.closing.phase != paxos.Yielding {
+		return e.closing
+	}
+	return nil
+}
+
+func (cl *closer) onClose1b(from protocol.Member, m protocol.Close1b) {
+	switch c := cl.underWay(m.Epoch); {
+	case c == nil:
+	case c.ballot.Less(m.Promised):
+		cl.stats.ClosingsPreempted++
+		c.phase, c.highest = paxos.Yielding, m.Promised
+		cl.closings.Set(c, cl.now+cl.jitter(flow.MaxBackOff))
+	case c.phase == paxos.Promising && m.Promised == c.ballot:
+		c.promises = append(c.promises, m)
+		cl.peers.count(&c.tally, c.epoch.series, from)
+		cl.advanceClosing(c)
+	}
+}
+
+func (cl *closer) onClose2b(from protocol.Member, m protocol.Close2b) {
+	if c := cl.underWay(m.Epoch); c != nil && c.phase == paxos.Accepting && m.Ballot == c.ballot {
+		cl.peers.count(&c.tally, c.epoch.series, from)
+		cl.advanceClosing(c)
+	}
+}
+
+// advanceClosing moves on if a quorum has answered, and reports whether it did.
+func (cl *closer) advanceClosing(c *closing) bool {
+	e := c.epoch
+	switch {
+	case !cl.peers.answers(c.tally, e.series).Wide():
+		return false
+	case c.phase == paxos.Promising:
+		c.phase, c.tally, c.list, c.promises = paxos.Accepting, cl.peers.newTally(), paxos.SafeList(c.promises), nil
+		cl.peers.broadcast(c.request(), 0)
+	default:
+		cl.stats.EpochsClosed++
+		cl.ledger.write(protocol.Closed{Epoch: e.name, List: c.list})
+		cl.ledger.gossip(e.series) // the others fetch the list
+	}
+	return true
+}
+
+// free forgets an epoch that has closed, and answers whoever was still waiting in it.
+func (cl *closer) free(e *epoch, outcome func(protocol.Digest) protocol.Outcome) {
+	for _, d := range slices.SortedFunc(maps.Keys(e.coordinations), protocol.Digest.Compare) {
+		cl.stats.DecidedByClosing++
+		c := e.coordinations[d]
+		c.unrecorded = len(c.Services()) > 0 && !c.HasEvidence() && cl.peers.majorityRestarted(e.series)
+		cl.coordinator.decide(c, outcome(d), protocol.Why{})
+	}
+	if e.closing != nil {
+		cl.closings.Cancel(e.closing)
+	}
+	cl.ledger.forget(e)
+}

@@ -1,0 +1,120 @@
+package acceptor
+
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
+	"github.com/keelwright/keelwright/internal/protocol/retention"
+)
+
+const (
+	// Of the closings that no transaction is waiting for, this many may be under way in a series,
+	// and this many in all may be waiting for an answer.
+	maxClosings, maxUnanswered = 4, 8
+
+	// closerWait is how long each rank lets those before it make no progress on a series.
+	closerWait = 2 * time.Second
+
+	// windowAfterRestart replaces the submit window in a series that is older than some member's
+	// last start; see [peers.mayHaveForgotten]. It lets the transactions under way finish.
+	windowAfterRestart = time.Second
+
+	// maxEpochGrowth is how many times its intended size an epoch may reach before it is closed
+	// early, so that its list still fits in a message. No one credential can add that much.
+	maxEpochGrowth = 64
+)
+
+// closeOld starts closing the oldest epoch of a series that is due, if that falls to us.
+func (cl *closer) closeOld(s *series) {
+	if !s.changing() || !cl.peers.hasMajority() || cl.log.hung(stalledWait) {
+		return
+	}
+	cl.minter.endIfAbandoned(s)
+	if !cl.peers.canGoWide(s) {
+		return
+	}
+	if cl.peers.majorityRestarted(s) && cl.now < cl.coordinator.reconnectedBy(s) {
+		return // a closing asks no participant; see unrecorded.go
+	}
+	busy := 0
+	for _, e := range s.open {
+		if e.Size() > maxEpochGrowth*cl.cfg.Epochs.Transactions {
+			cl.startClosing(e)
+		}
+		if e.closing != nil {
+			busy++
+		}
+	}
+	window, skip := cl.cfg.Epochs.SubmitWindow, s.Closed
+	if cl.peers.mayHaveForgotten(s) {
+		window = min(window, windowAfterRestart)
+	}
+	for i := range protocol.Member(cl.cfg.Size) {
+		if want := cl.catchUp.listsToFetch(s, i); len(want) > 0 {
+			skip = skip.Plus(want)
+		}
+	}
+	wait := time.Duration(cl.peers.rank(s.ID)) * closerWait
+	if busy >= maxClosings || cl.unansweredClosings() >= maxUnanswered || cl.now-s.copiedAt < wait {
+		return
+	}
+	due := min(retention.Reached(s.stoppedAt, cl.uptime()-window-wait), s.Reach)
+	for n := skip.NextGap(0); n < due; n = skip.NextGap(n + 1) {
+		if e := cl.ledger.openEpoch(protocol.Epoch{Series: s.ID, Number: n}); e != nil && e.closing == nil {
+			cl.startClosing(e)
+			return
+		}
+	}
+}
+
+// unansweredClosings counts the closings that wait for a reachable member. One that they have all
+// answered may be stuck for good, and must not hold up others.
+func (cl *closer) unansweredClosings() (n int) {
+	for _, c := range cl.closings.Scheduled() {
+		if c.phase == paxos.Promising && cl.peers.reachableMembers()&^c.tally.Heard() != 0 || c.phase == paxos.Accepting {
+			n++
+		}
+	}
+	return n
+}
+
+// startClosing sees to it that an epoch gets closed, whether or not whoever began to is still alive.
+func (cl *closer) startClosing(e *epoch) {
+	if e.closing == nil {
+		e.closing = &closing{epoch: e, phase: paxos.Yielding}
+		cl.closings.Set(e.closing, cl.now)
+	}
+}
+
+func (cl *closer) wakeClosing(c *closing) {
+	e := c.epoch
+	cl.closings.Set(c, cl.now+flow.MaxBackOff)
+	skip := c.tally.Heard() | ^cl.peers.reachableMembers()
+	switch {
+	case c.phase == paxos.Yielding && !cl.peers.canGoWide(e.series):
+		cl.closings.Cancel(c) // it begins again when it can, and meanwhile the epoch can be shelved
+		e.closing = nil
+	case !cl.peers.hasMajority():
+	case c.phase == paxos.Yielding:
+		// A rival that began a ballot or proposed a moment ago is making progress. Each rank waits longer.
+		// So do all as the ballots climb, for lists may be slow to travel; but not for the dead.
+		waits := 1 + cl.peers.rank(e.name.Series)
+		if cl.peers.isAlive(e.ClosingBallot().Owner) {
+			waits += 1 << min(e.ClosingBallot().Round/paxos.ClosingStride, 5)
+		}
+		patience := time.Duration(waits) * flow.RetryInterval
+		if e.ClosingBegun() && cl.now < e.closingHeardAt+patience {
+			cl.closings.Set(c, min(e.closingHeardAt+patience, c.Due()))
+			return
+		}
+		cl.beginClosingBallot(c)
+	case cl.advanceClosing(c):
+	case c.tally.Uncounted(&e.series.Series) != 0:
+		c.phase = paxos.Yielding // only a new ballot can count that member
+		cl.closings.Set(c, cl.now+maintenanceInterval)
+	default:
+		cl.peers.broadcast(c.request(), skip)
+	}
+}

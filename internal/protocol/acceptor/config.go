@@ -1,0 +1,56 @@
+package acceptor
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// Config is what an [Acceptor] is told once.
+type Config struct {
+	Self     protocol.Member
+	Size     int      // members in the group: 2F+1
+	Services []string // those known to have a credential; any other is learned when it connects
+
+	Group  protocol.GroupID
+	Layout protocol.Layout // as it was when this machine was given its place; empty for a group on its own
+
+	VoteDeadline time.Duration
+	Retention    time.Duration // how long clients can learn an outcome after its epoch closed
+	Epochs       EpochConfig
+
+	Rand      *rand.Rand
+	OnService func(protocol.Identity) // optional: a participant has connected
+	OnBallot  func(protocol.ID)       // optional: a ballot above 0 begins
+
+	OnUnrecorded func(Unrecorded) // optional: more disks than the group survives may have lost writes
+
+	Revoked func(key string) bool // optional: reports whether a credential has been revoked
+}
+
+// EpochConfig sets the pace of pruning. Only tests have reason to depart from [DefaultEpochs].
+type EpochConfig struct {
+	Length       time.Duration // an epoch is replaced after this long...
+	Transactions int           // ...or this many, so that closing it is a small job
+	SubmitWindow time.Duration // and is closed this much later
+	LogRecords   uint64        // an epoch left open further back in the log than this is copied forward
+}
+
+// DefaultEpochs is the pace in production.
+var DefaultEpochs = EpochConfig{Length: 2 * time.Second, Transactions: 2048, SubmitWindow: 20 * time.Second, LogRecords: 8 << 20}
+
+// Storage is an acceptor's disk: a log, and an archive of closed lists and shelved epochs.
+type Storage interface {
+	// Append adds a record to the log and returns its index. It is durable once
+	// [Acceptor.Synced] says so.
+	Append(protocol.Message) (index uint64)
+	// List and Shelved read from the archive, and report false if what they want is not there.
+	// Once the acceptor has started, that means that the archive is damaged, and the incarnation must end.
+	List(protocol.Epoch) (protocol.List, bool)
+	Shelved(protocol.Epoch) (protocol.EpochRecord, bool)
+	// The other changes must be durable before the log is trimmed; see [Acceptor.Checkpoint].
+	PutList(protocol.Epoch, protocol.List)
+	Shelve(protocol.EpochRecord)
+	DropLists(protocol.SeriesID, protocol.Range) // and whatever was shelved of those epochs
+}

@@ -1,0 +1,39 @@
+package acceptor
+
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/membership"
+)
+
+// env is what all parts of an acceptor share.
+type env struct {
+	cfg        Config
+	net        protocol.Network
+	storage    Storage
+	now        protocol.Time
+	stats      Stats
+	measures   Measures
+	misconduct Misconduct
+	rationed   Rationed
+	disk       membership.Disk
+	uptimeBase protocol.Time // uptime minus the current incarnation's clock
+	layout     protocol.Layout
+	stage      protocol.Stage // our group's
+	superseded bool
+}
+
+func (ev *env) uptime() protocol.Time { return ev.uptimeBase + ev.now }
+
+func (ev *env) inherited(s protocol.SeriesID) bool { return s.Group() != ev.cfg.Group }
+
+// active reports whether we may open epochs, and inherit other groups' lists.
+func (ev *env) active() bool { return ev.stage == protocol.Active && !ev.superseded }
+
+func (ev *env) revoked(key string) bool { return ev.cfg.Revoked != nil && ev.cfg.Revoked(key) }
+
+// jitter returns between half of d and all of it.
+func (ev *env) jitter(d time.Duration) time.Duration {
+	return d/2 + time.Duration(ev.cfg.Rand.Int64N(int64(d/2)+1))
+}

@@ -1,0 +1,165 @@
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// A closed list is kept for clients until retention has passed, and for participants until each
+// service named in it has said that it durably holds nothing in that epoch. Then it is dropped.
+// So a participant that still holds a transaction of a dropped epoch knows that it aborted, and
+// one that stays away pins only the few lists that it appears in.
+
+// The pruner drops the lists that package retention finds to be needed by nobody.
+type pruner struct {
+	*env
+	closer    *closer
+	ledger    *ledger
+	log       *durableLog
+	peers     *peers
+	admission *admission
+
+	floorsTurn int // see sendFloors
+}
+
+const (
+	listsPerRound = 2
+
+	// maxKeptLists is how many lists a service may keep past retention before it is given no more
+	// transactions. At 2,048 commits each they take 2 GiB.
+	maxKeptLists = 1 << 16
+)
+
+// claimRate is far above what a service's replicas need, since each repeats its claim every 2 s.
+var claimRate = flow.Rate{Burst: 64, Interval: 20 * time.Millisecond}
+
+func (pr *pruner) expire(s *series) {
+	s.Expired = s.expiry.Advance(&s.Series, pr.uptime(), pr.cfg.Retention)
+	for range listsPerRound {
+		n, ok := s.expiry.NextCandidate(&s.Series)
+		if !ok {
+			return
+		}
+		pr.dropIfSettled(s, n)
+	}
+}
+
+func (pr *pruner) dropIfSettled(s *series, n uint32) {
+	if s.Dropped.Has(n) {
+		return // a peer got there first
+	}
+	switch list, ok := pr.ledger.list(protocol.Epoch{Series: s.ID, Number: n}); {
+	case !ok:
+		s.expiry.PutBack(n)
+	case s.expiry.MayDrop(&s.Series, n, list, pr.revoked):
+		pr.drop(s, protocol.Only(n))
+	default:
+		pr.stats.ListsKept++
+	}
+}
+
+// countKeptLists notes how many lists each service is keeping past retention.
+func (pr *pruner) countKeptLists() {
+	for _, svc := range pr.peers.services {
+		svc.keptLists = 0
+	}
+	for _, s := range pr.ledger.live {
+		for name, kept := range s.expiry.KeptLists {
+			if svc := pr.peers.services[name]; svc != nil {
+				svc.keptLists += kept
+			}
+		}
+	}
+}
+
+// drop forgets lists that we or a peer found to be needed by nobody.
+func (pr *pruner) drop(s *series, numbers protocol.Ranges) {
+	if len(numbers) == 0 {
+		return
+	}
+	pr.stats.ListsDropped += uint64(numbers.Count())
+	s.Dropped, s.Closed, s.Missing = s.Dropped.Plus(numbers), s.Closed.Plus(numbers), s.Missing.Minus(numbers)
+	s.shelved = s.shelved.Minus(numbers)
+	pr.freeDropped(s)
+	pr.log.append(protocol.SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.expiry.Marks(), Shelved: s.shelved})
+	pr.log.onceSynced(func() {
+		for _, r := range numbers {
+			pr.storage.DropLists(s.ID, r)
+		}
+	})
+	if s.finished() {
+		pr.ledger.gossip(s)
+	}
+}
+
+// freeDropped frees the epochs that closed and were dropped while we were not looking.
+func (pr *pruner) freeDropped(s *series) {
+	for _, e := range slices.Clone(s.open) {
+		if s.Dropped.Has(e.name.Number) {
+			pr.closer.free(e, func(protocol.Digest) protocol.Outcome { return protocol.Expired })
+		}
+	}
+	if s.finished() {
+		s.compact()
+	}
+}
+
+// onSettled believes a claim only as far as the series is closed. An honest one can go further only
+// if its sender has heard from another member first, and it will be repeated.
+func (pr *pruner) onSettled(from *session, m protocol.Settled) {
+	acct := from.account
+	if acct.claims.Left(pr.now, claimRate) <= 0 {
+		pr.admission.reject(acct, &pr.rationed.Claims)
+		return
+	}
+	acct.claims.Spend(pr.now, claimRate, 1)
+	seen := map[protocol.SeriesID]bool{}
+	for _, floor := range m.Below {
+		s := pr.ledger.series[floor.Series]
+		if s == nil || s.finished() || seen[s.ID] {
+			continue
+		}
+		seen[s.ID] = true
+		below := min(floor.Number, s.Closed.NextGap(0))
+		for _, name := range from.Services {
+			s.expiry.Settle(protocol.ServiceFloor{Service: name, Below: below, Key: from.Key}, pr.revoked)
+		}
+	}
+}
+
+// floors lists how far each series is closed. Nobody needs to hear of a finished one, however long
+// they were away: a list is dropped only once every service in it has raised its floor past it.
+func (pr *pruner) floors() (m protocol.Floors) {
+	for _, s := range pr.ledger.live {
+		if below := s.Closed.NextGap(0); below > 0 {
+			m.Below = append(m.Below, protocol.Epoch{Series: s.ID, Number: below})
+		}
+	}
+	return m
+}
+
+// sendFloors tells a few participants in each round of maintenance. To tell hundreds at once would put their
+// packets, and their answers, ahead of some transaction's. A participant hears from every group,
+// so a round takes longer the more of those there are.
+func (pr *pruner) sendFloors() {
+	const longestRound = 9 * floorsInterval
+	groups := 0
+	for _, g := range pr.layout.Groups {
+		if g.Stage != protocol.Retired {
+			groups++
+		}
+	}
+	round := min(floorsInterval*time.Duration(1+groups/2), longestRound)
+	turns := int(round / maintenanceInterval)
+	pr.floorsTurn = (pr.floorsTurn + 1) % turns
+	for i := pr.floorsTurn; i < len(pr.peers.subscribers); i += turns {
+		if s := pr.peers.subscribers[i]; s.Role == protocol.RoleParticipant {
+			if floors := pr.floors(); len(floors.Below) > 0 {
+				pr.net.Send(s.peer, floors)
+			}
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package acceptor
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// listsOnly is a Storage whose every list names one service.
+type listsOnly struct{ Storage }
+
+func (listsOnly) List(protocol.Epoch) (protocol.List, bool) {
+	return protocol.List{Services: []string{"away"}}, true
+}
+
+func TestAKeptListIsNotedOnce(t *testing.T) {
+	a := New(Config{Size: 1}, nil, listsOnly{})
+	s := a.ledger.seriesNamed(1)
+	s.Reach, s.Expired, s.Closed = 2, 2, protocol.Ranges{{From: 0, To: 2}}
+	a.pruner.expire(s)
+
+	// The service that the first list waited for has settled, and a peer heard first.
+	s.Dropped = protocol.Only(0)
+	s.expiry.Settle(protocol.ServiceFloor{Service: "away", Below: 1}, a.revoked)
+	a.pruner.expire(s)
+	if got := maps.Collect(s.expiry.KeptLists)["away"]; got != 1 {
+		t.Errorf("%d lists are kept, want 1", got)
+	}
+}
+
+func TestAServiceThatKeepsTooManyListsIsGivenNoMoreTransactions(t *testing.T) {
+	a := New(Config{Size: 1, Services: []string{"away", "yard"}}, nil, listsOnly{})
+	s := a.ledger.seriesNamed(1)
+	s.Reach, s.Expired, s.Closed = maxKeptLists, maxKeptLists, protocol.Ranges{{From: 0, To: maxKeptLists}}
+	acct := a.admission.openAccount(protocol.Identity{})
+	admits := func(service string) bool {
+		a.pruner.countKeptLists()
+		return a.peers.services[service].hasRoom(acct, protocol.Submit{})
+	}
+	for range maxKeptLists/listsPerRound - 1 {
+		a.pruner.expire(s)
+	}
+	if !admits("away") {
+		t.Error("it is refused too soon")
+	}
+	if a.pruner.expire(s); admits("away") || !admits("yard") {
+		t.Errorf("admitted: away %v, yard %v", admits("away"), admits("yard"))
+	}
+	if s.expiry.Settle(protocol.ServiceFloor{Service: "away", Below: 1}, a.revoked); !admits("away") {
+		t.Error("it is refused after it has begun to settle")
+	}
+}

@@ -1,0 +1,138 @@
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// To answer for an epoch that is closed or shelved takes a read from the archive, which costs a
+// hundred times what any other request does. So each credential has a budget of reads. Beyond it
+// its lookups wait in its own queue, where all those about one epoch share a read.
+
+// An archiveReader shares out the reads from the archive that lookups need.
+type archiveReader struct {
+	*env
+	coordinator *coordinator
+	ledger      *ledger
+	peers       *peers
+	admission   *admission
+
+	readers []*account // those whose lookups wait for the archive, in turn
+}
+
+// readRate gives an account about a tenth of the thread. A unit is one short list.
+var readRate = flow.Rate{Burst: 256, Interval: 250 * time.Microsecond}
+
+const (
+	digestsPerRead = 1024
+	// To bring an epoch back from the shelf also writes it to the log twice, at every member.
+	unshelveReads, unshelvedPerRead = 32, 128
+	// Aborts and higher ballots take more room than a plain commit, and are charged by their size.
+	contestBytes, contestBytesPerRead = 32, 512
+
+	maxReadsPerRound = 64
+
+	// maxQueuedLookups bounds an account's queue, in lookups of an ordinary size.
+	maxQueuedLookups = 1 << 14
+)
+
+// lookups is an account's share of the archive.
+type lookups struct {
+	reads   flow.Budget
+	queue   []protocol.Epoch // oldest first
+	waiting map[protocol.Epoch][]lookup
+	queued  int // the sum of their sizes
+}
+
+type lookup struct {
+	from protocol.Peer
+	protocol.Ask
+}
+
+func (l lookup) size() int { return 1 + len(l.Roster)/256 }
+
+// awaitRead reports whether a lookup has to wait for the archive, and if so sees to it. Otherwise
+// it can be answered from memory.
+func (rd *archiveReader) awaitRead(from *session, m protocol.Ask) bool {
+	acct, name := from.account, m.ID.Epoch
+	if !rd.needsRead(from, name) {
+		return false
+	}
+	if len(acct.queue) == 0 && acct.reads.Left(rd.now, readRate) > 0 {
+		rd.read(acct, name)
+		return false
+	}
+	if acct.queued >= maxQueuedLookups {
+		rd.admission.reject(acct, &rd.rationed.Lookups)
+		return true
+	}
+	if len(acct.queue) == 0 {
+		rd.readers, acct.waiting = append(rd.readers, acct), map[protocol.Epoch][]lookup{}
+	}
+	if acct.waiting[name] == nil {
+		acct.queue = append(acct.queue, name)
+	}
+	m.Roster = slices.Clone(m.Roster) // or it would keep its whole envelope
+	l := lookup{from.peer, m}
+	acct.waiting[name], acct.queued = append(acct.waiting[name], l), acct.queued+l.size()
+	return true
+}
+
+func (rd *archiveReader) needsRead(from *session, name protocol.Epoch) bool {
+	s, n := rd.ledger.series[name.Series], name.Number
+	if s == nil || from.Role == protocol.RoleClient && n < s.Expired {
+		return false
+	}
+	_, atHand := rd.ledger.cachedList(name)
+	return s.shelved.Has(n) || s.archived(n) && !atHand
+}
+
+// read brings an epoch, or its list, into memory.
+func (rd *archiveReader) read(acct *account, name protocol.Epoch) {
+	cost := 1
+	if !rd.ledger.series[name.Series].shelved.Has(name.Number) {
+		list, _ := rd.ledger.list(name)
+		cost += len(list.Committed) / digestsPerRead
+	} else if e := rd.ledger.openEpoch(name); e != nil {
+		contests, bytes := e.ContestSizes()
+		cost = unshelveReads + e.Size()/unshelvedPerRead + (contests*contestBytes+bytes)/contestBytesPerRead
+	}
+	acct.reads.Spend(rd.now, readRate, cost)
+}
+
+// serveLookups reads an epoch for each account in turn, while any can pay.
+func (rd *archiveReader) serveLookups() {
+	for reads, unable := 0, 0; reads < maxReadsPerRound && unable < len(rd.readers); {
+		acct := rd.readers[0]
+		if rd.readers = rd.readers[1:]; acct.reads.Left(rd.now, readRate) > 0 {
+			reads, unable = reads+1, 0
+			rd.serveEpoch(acct)
+		} else {
+			unable++
+		}
+		if len(acct.queue) > 0 {
+			rd.readers = append(rd.readers, acct)
+		}
+	}
+}
+
+func (rd *archiveReader) serveEpoch(acct *account) {
+	name := acct.queue[0]
+	waiting := acct.waiting[name]
+	if delete(acct.waiting, name); len(acct.queue) == 1 {
+		acct.waiting = nil
+	}
+	acct.queue = acct.queue[1:]
+	for _, l := range waiting {
+		acct.queued -= l.size()
+		if from := rd.peers.sessions[l.from]; from != nil {
+			if rd.needsRead(from, name) {
+				rd.read(acct, name)
+			}
+			rd.coordinator.answer(from, l.Ask)
+		}
+	}
+}

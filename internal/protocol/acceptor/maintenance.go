@@ -1,0 +1,70 @@
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+const (
+	maintenanceInterval = 10 * time.Millisecond
+	gossipInterval      = 50 * time.Millisecond
+	reminderInterval    = time.Second // between gossip about a series that is not changing
+	floorsInterval      = time.Second
+
+	// isolationWait keeps a moment's stall of our peers from sending everybody to look for them.
+	isolationWait = 20 * time.Millisecond
+)
+
+const (
+	stalledWait = time.Second      // a sync that takes this long is taken for a hung disk
+	hungWait    = 10 * time.Second // then we stop coordinating too, since we cannot prune what that leaves
+)
+
+// maintain does a bounded slice of everything that no transaction is waiting for.
+func (a *Acceptor) maintain() {
+	a.catchUp.reviewDisk()
+	a.admission.reviewThrottle()
+	a.minter.mint()
+	gossip, remind := a.now >= a.gossipDue, a.now >= a.reminderDue
+	a.ledger.live = slices.DeleteFunc(a.ledger.live, (*series).finished)
+	for _, s := range a.ledger.live {
+		a.ledger.noteUnrecoverable(s)
+		a.closer.closeOld(s)
+		a.ledger.shelveOld(s)
+		a.pruner.expire(s)
+		if remind || gossip && s.changing() {
+			a.ledger.gossip(s)
+		}
+	}
+	a.catchUp.continueCatalogs()
+	a.catchUp.sendTombstones()
+	a.pruner.sendFloors()
+	a.reader.serveLookups()
+	a.catchUp.fetchLists()
+	a.handover.fetchOffered()
+	a.handover.handOver()
+	if gossip {
+		a.gossipDue = a.now + gossipInterval
+		a.peers.broadcast(protocol.Position{Incarnation: a.disk.Incarnation(), Index: a.log.synced}, 1<<a.cfg.Self|^a.peers.reachableMembers())
+	}
+	if remind {
+		a.reminderDue = a.now + reminderInterval
+		a.admission.pruneAccounts()
+		a.pruner.countKeptLists()
+	}
+}
+
+func (cu *catchUp) reviewDisk() {
+	if !cu.peers.hasMajority() {
+		cu.peers.isolatedAt = cu.now
+	}
+	if stalled := cu.log.hung(stalledWait); stalled != cu.peers.own().Stalled {
+		cu.peers.own().Stalled = stalled
+		cu.broadcastHello()
+	}
+	if !cu.repaired {
+		cu.repaired = cu.claimLostIncarnations()
+	}
+}

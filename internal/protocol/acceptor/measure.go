@@ -1,0 +1,72 @@
+package acceptor
+
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// Buckets are the upper bounds of a [Histogram]'s buckets. They are closest together where a
+// healthy commit falls.
+var Buckets = [...]time.Duration{
+	100 * time.Microsecond, 250 * time.Microsecond, 500 * time.Microsecond, 750 * time.Microsecond,
+	time.Millisecond, 1500 * time.Microsecond, 2 * time.Millisecond, 3 * time.Millisecond,
+	4 * time.Millisecond, 6 * time.Millisecond, 8 * time.Millisecond, 12 * time.Millisecond,
+	16 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond,
+	250 * time.Millisecond, 500 * time.Millisecond, time.Second, 2500 * time.Millisecond, 5 * time.Second,
+}
+
+// A Histogram counts durations. Only its acceptor's turns touch it, so it needs no atomics.
+type Histogram struct {
+	Counts  [len(Buckets) + 1]uint64 // the last is for what exceeds every bound
+	Seconds float64                  // the sum, which would overflow a Duration within days
+}
+
+func (h *Histogram) add(d time.Duration) {
+	i := 0
+	for i < len(Buckets) && d > Buckets[i] {
+		i++
+	}
+	h.Counts[i]++
+	h.Seconds += float64(d) * 1e-9
+}
+
+// Measures is what an acceptor keeps for its operator. The protocol never reads it.
+type Measures struct {
+	Wait Histogram // from admitting a transaction until its outcome is saved
+	Sync Histogram // how long the log's syncs take
+
+	Aborts, Refusals [protocol.Invalid + 1]uint64 // by cause
+}
+
+// ServiceMeasures is the same for one service.
+type ServiceMeasures struct {
+	Votes            uint64  // prepared
+	VoteSeconds      float64 // how long those took, in all
+	Aborts, Refusals uint64  // that name this service
+}
+
+func (svc *service) measureVote(took time.Duration) {
+	svc.measures.Votes++
+	svc.measures.VoteSeconds += float64(took) * 1e-9
+}
+
+func (co *coordinator) measureDecision(c *coordination, outcome protocol.Outcome, why protocol.Why) {
+	if len(c.parts) > 0 {
+		co.measures.Wait.add(co.now - c.enteredAt)
+	}
+	if outcome != protocol.Aborted {
+		return
+	}
+	co.measures.Aborts[why.Cause]++
+	if svc := co.peers.services[why.Service]; svc != nil {
+		svc.measures.Aborts++
+	}
+}
+
+func (co *coordinator) measureRefusal(why protocol.Why) {
+	co.measures.Refusals[why.Cause]++
+	if svc := co.peers.services[why.Service]; svc != nil {
+		svc.measures.Refusals++
+	}
+}

@@ -1,0 +1,132 @@
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/membership"
+)
+
+// peers is who is connected, and what is known of each member of the group.
+type peers struct {
+	*env
+
+	isolatedAt        protocol.Time      // when we last lacked a majority
+	loopback          []protocol.Message // sent to ourselves
+	members           []member           // indexed by Member, ourselves included
+	incarnationsKnown uint64             // counts the incarnations that we have heard of
+	sessions          map[protocol.Peer]*session
+	subscribers       []*session // clients and participants, in a reproducible order
+	services          map[string]*service
+	tagged            map[protocol.ServiceTag]string // the name of each service; empty if two have the same tag
+	majorityAt        protocol.Time                  // when we last reached a majority
+}
+
+// A member is what we know of an acceptor in our group.
+type member struct {
+	membership.Member
+	session    *session // nil while disconnected, and for ourselves
+	introduced bool     // its Hello came from this session
+
+	untold  []*series // those whose tombstones it may lack
+	catalog catalog
+
+	answeredAt   protocol.Time // when it last answered one of our phases
+	answeredUpTo protocol.Time // when the latest phase that it has answered began
+}
+
+func (ps *peers) reachable(i protocol.Member) bool {
+	m := &ps.members[i]
+	return i == ps.cfg.Self || m.session != nil && m.introduced && !m.session.suspect
+}
+
+// isAlive reports whether an incarnation is that of another member whom we can reach.
+func (ps *peers) isAlive(incarnation protocol.Incarnation) bool {
+	i := slices.IndexFunc(ps.members, func(m member) bool { return m.Incarnation == incarnation })
+	return i >= 0 && protocol.Member(i) != ps.cfg.Self && ps.reachable(protocol.Member(i))
+}
+
+func (ps *peers) reachableMembers() (set protocol.Members) {
+	for i := range protocol.Member(ps.cfg.Size) {
+		if ps.reachable(i) {
+			set.Add(i)
+		}
+	}
+	return set
+}
+
+// workingMembers leaves out those whose disks have stopped answering.
+func (ps *peers) workingMembers() (set protocol.Members) {
+	for i := range protocol.Member(ps.cfg.Size) {
+		if ps.reachable(i) && !ps.members[i].Stalled {
+			set.Add(i)
+		}
+	}
+	return set
+}
+
+// recentlyReachableMembers adds those that have only just fallen silent. A member whose session has
+// ended is known to be gone, so it gets no such benefit of the doubt.
+func (ps *peers) recentlyReachableMembers() (set protocol.Members) {
+	for i := range protocol.Member(ps.cfg.Size) {
+		m := &ps.members[i]
+		if ps.reachable(i) || m.session != nil && m.introduced && ps.now-m.session.suspectSince < isolationWait {
+			set.Add(i)
+		}
+	}
+	return set
+}
+
+// hadMajorityJustNow reports whether our majority has only fallen silent, and only just.
+func (ps *peers) hadMajorityJustNow() bool {
+	return ps.now-ps.majorityAt < isolationWait && ps.isMajority(ps.recentlyReachableMembers())
+}
+
+func (ps *peers) isMajority(set protocol.Members) bool { return set.Count() > ps.cfg.Size/2 }
+
+func (ps *peers) hasMajority() bool { return ps.isMajority(ps.reachableMembers()) }
+
+// rank is how many reachable members come before us in a series' order.
+func (ps *peers) rank(s protocol.SeriesID) (rank int) {
+	for i := range ps.cfg.Size {
+		m := s.Nth(i, ps.cfg.Size)
+		if m == ps.cfg.Self {
+			break
+		}
+		if ps.reachable(m) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// roundTrip is that of the furthest member connected.
+func (ps *peers) roundTrip() (longest time.Duration) {
+	for _, m := range ps.members {
+		if m.session != nil {
+			longest = max(longest, ps.net.RoundTrip(m.session.peer))
+		}
+	}
+	return longest
+}
+
+func (ps *peers) own() *protocol.Hello { return &ps.members[ps.cfg.Self].Hello }
+
+// send passes a message to a member if it is connected. Whoever needs an answer asks again.
+func (ps *peers) send(to protocol.Member, m protocol.Message) {
+	if to == ps.cfg.Self {
+		ps.loopback = append(ps.loopback, m)
+	} else if s := ps.members[to].session; s != nil {
+		ps.net.Send(s.peer, m)
+	}
+}
+
+// broadcast sends to every member outside a set, ourselves included.
+func (ps *peers) broadcast(m protocol.Message, except protocol.Members) {
+	for to := range protocol.Member(ps.cfg.Size) {
+		if !except.Has(to) {
+			ps.send(to, m)
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package acceptor
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// The minter keeps a series of our own open, and tells clients in which epoch to mint ids.
+type minter struct {
+	*env
+	ledger *ledger
+	log    *durableLog
+	peers  *peers
+
+	notice  protocol.Notice
+	minting minting
+}
+
+// minting is the series that this incarnation has opened.
+type minting struct {
+	series   *series
+	saved    uint32           // the reach that a majority has saved
+	savedBy  protocol.Members // who has saved series.Reach
+	askedAt  protocol.Time
+	current  uint32
+	rolledAt protocol.Time
+	previous protocol.Epoch // serves until the first reach is saved
+}
+
+const (
+	reachStep = 32
+	maxReach  = 1 << 30
+
+	// openerWait is how many epoch lengths an opener may stand still before its series is ended.
+	openerWait = 5
+)
+
+// epoch is where ids are minted now.
+func (m *minting) epoch() (protocol.Epoch, bool) {
+	if m.saved == 0 {
+		return m.previous, m.previous != protocol.Epoch{}
+	}
+	return protocol.Epoch{Series: m.series.ID, Number: m.current}, true
+}
+
+// mint keeps a series of ours open, and its epochs short.
+func (mt *minter) mint() {
+	m := &mt.minting
+	if m.series != nil && !mt.active() {
+		mt.ledger.stopMinting(m.series, m.series.Reach)
+		*m = minting{}
+	}
+	if !mt.active() || !mt.peers.hasMajority() {
+		return
+	}
+	if mt.needsNewSeries() {
+		mt.openSeries()
+	}
+	s := m.series
+	if m.saved == s.Reach && m.current+reachStep/2 >= s.Reach {
+		mt.ledger.extend(s, s.Reach+reachStep)
+		m.savedBy, m.askedAt = 0, mt.now-flow.RetryInterval
+	}
+	if m.saved < s.Reach && mt.now-m.askedAt >= flow.RetryInterval {
+		m.askedAt = mt.now
+		mt.peers.broadcast(protocol.Extend{Series: s.Series}, m.savedBy)
+	}
+	e := mt.ledger.epoch(protocol.Epoch{Series: s.ID, Number: m.current})
+	full := e != nil && (e.Size() >= mt.cfg.Epochs.Transactions || e.ClosingBegun()) || s.Closed.Has(m.current)
+	if (full || mt.now-m.rolledAt >= mt.cfg.Epochs.Length) && m.current+1 < m.saved {
+		m.current, m.rolledAt = m.current+1, mt.now
+		mt.ledger.stopMinting(s, m.current)
+	}
+}
+
+func (mt *minter) needsNewSeries() bool {
+	s := mt.minting.series
+	if s == nil || s.Current > mt.minting.current /* the others gave us up */ || s.Reach >= maxReach {
+		return true
+	}
+	for i := range protocol.Member(mt.cfg.Size) {
+		if mt.peers.reachable(i) && mt.peers.members[i].Incarnation != s.Seats[i] {
+			return true
+		}
+	}
+	return false
+}
+
+// openSeries seats each member's latest incarnation. That of a member who is away may be dead already;
+// its successor then takes part as any restarted member does. But if we have lost a disk of our own,
+// what we last heard of that member may be from before it was given a new one. So the series also
+// names what our peers last heard, or the member's whole disk would count as lost.
+func (mt *minter) openSeries() {
+	previous, _ := mt.minting.epoch()
+	if old := mt.minting.series; old != nil {
+		mt.ledger.stopMinting(old, old.Reach)
+	}
+	s := mt.ledger.seriesNamed(protocol.SeriesID(mt.cfg.Group.Acceptor(mt.cfg.Self))<<48 | protocol.SeriesID(mt.cfg.Rand.Uint64()>>16|1))
+	for i := range protocol.Member(mt.cfg.Size) {
+		seat := cmp.Or(mt.peers.members[i].Incarnation, mt.disk.LastSeen(i))
+		s.Seats = append(s.Seats, seat)
+		for _, peer := range mt.peers.members {
+			if mt.peers.reachable(i) || len(peer.Seen) != mt.cfg.Size {
+				continue
+			}
+			if b := peer.Seen[i].Incarnation; b != 0 && b != seat && !slices.Contains(s.Unconfirmed, b) {
+				s.Unconfirmed = append(s.Unconfirmed, b)
+			}
+		}
+	}
+	mt.log.append(s.record())
+	mt.minting = minting{series: s, rolledAt: mt.now, previous: previous}
+}
+
+func (mt *minter) onExtend(from protocol.Member, m protocol.Extend) {
+	if mt.stage >= protocol.Retiring {
+		return // we may have told the group that we know of no more epochs; see handover.go
+	}
+	if s := mt.ledger.merge(m.Series); s != nil {
+		mt.log.append(s.record())
+		mt.log.reply(from, protocol.Extended{Series: s.ID, Reach: m.Series.Reach})
+	}
+}
+
+// onExtended counts any incarnation of a member, seated or not. All that rests on the answer is that the
+// member's disk holds the reach from now on, and a restart before that takes nothing from it.
+func (mt *minter) onExtended(from protocol.Member, reply protocol.Extended) {
+	m := &mt.minting
+	if m.series == nil || reply.Series != m.series.ID || reply.Reach != m.series.Reach {
+		return
+	}
+	if m.savedBy.Add(from); mt.peers.isMajority(m.savedBy) {
+		m.saved = reply.Reach
+	}
+}
+
+// endIfAbandoned stops all minting in a series whose opener has restarted or gone quiet.
+func (mt *minter) endIfAbandoned(s *series) {
+	opener := s.ID.Opener()
+	if s == mt.minting.series || int(opener) >= mt.cfg.Size {
+		return
+	}
+	restarted := mt.peers.reachable(opener) && mt.peers.members[opener].Incarnation != s.Seats[opener]
+	if restarted || mt.now-max(s.advancedAt, mt.peers.isolatedAt) >= openerWait*mt.cfg.Epochs.Length {
+		mt.ledger.stopMinting(s, s.Reach)
+	}
+}
+
+// announce tells clients and participants when we start or stop serving, and clients each new
+// epoch.
+func (mt *minter) announce() {
+	epoch, open := mt.minting.epoch()
+	hasMajority := mt.peers.hasMajority()
+	if hasMajority {
+		mt.peers.majorityAt = mt.now
+	}
+	serving := (open || mt.stage != protocol.Active) && !mt.log.hung(hungWait) && (hasMajority || mt.notice.Serving && mt.peers.hadMajorityJustNow())
+	if s := mt.ledger.series[epoch.Series]; s != nil && !mt.peers.canDecideIn(s) {
+		epoch = protocol.Epoch{} // a new series is on its way
+	}
+	changed := serving != mt.notice.Serving
+	if !changed && epoch == mt.notice.Epoch {
+		return
+	}
+	mt.notice = protocol.Notice{Version: mt.notice.Version + 1, Serving: serving, Epoch: epoch}
+	for _, s := range mt.peers.subscribers {
+		if changed || s.Role == protocol.RoleClient {
+			mt.net.Send(s.peer, mt.notice)
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package acceptor
+
+import (
+	"testing"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// twoLostDisks has both other members come back empty. It returns a transaction from before.
+func (b *bench) twoLostDisks(before func(protocol.ID)) protocol.ID {
+	s := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Seats: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4}
+	b.hear(1, 1, s)
+	id := protocol.ID{Epoch: protocol.Epoch{Series: s.ID}}
+	b.hear(1, 1, protocol.Phase2a{ID: id, Proposal: protocol.Proposal{Votes: protocol.Votes{Services: []string{"yard"}}}})
+	b.run()
+	before(id)
+	b.hear(1, 1, protocol.Hello{Version: 1, Incarnation: 11})
+	b.hear(1, 2, protocol.Hello{Version: 1, Incarnation: 12})
+	return id
+}
+
+func TestNothingIsForcedThatALostDisksAnswerMayYetDecide(t *testing.T) {
+	const service = 1000
+	for name, answer := range map[string]func(*bench, protocol.ID){
+		"a ballot": func(b *bench, id protocol.ID) {
+			b.Connected(b.now, service, protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"yard"}})
+			b.Receive(b.now, service, protocol.Ask{ID: id})
+			b.log.append(b.catchUp.diskRecord()) // our own answer waits for this
+			b.coordinator.propose(b.coordinator.find(id), *b.ledger.epoch(id.Epoch).Accepted(id.Digest))
+			b.hear(1, 1, protocol.Phase2b{ID: id})
+			b.Disconnected(b.now, service)
+		},
+		"a closing": func(b *bench, id protocol.ID) {
+			b.closer.startClosing(b.ledger.epoch(id.Epoch))
+			b.run()
+			ballot := b.closer.underWay(id.Epoch).ballot
+			for _, answer := range []protocol.Message{protocol.Close1b{Epoch: id.Epoch, Promised: ballot}, protocol.Close2b{Epoch: id.Epoch, Ballot: ballot}} {
+				b.hear(1, 1, answer)
+				b.hear(1, 2, answer)
+			}
+		},
+	} {
+		b := newBench()
+		id := b.twoLostDisks(func(id protocol.ID) { answer(b, id) })
+		if b.Inspect(id).Undecidable {
+			t.Errorf("%s lacks only our own answer, and the operator may force an abort", name)
+		}
+		b.run()
+		if got := b.Inspect(id).Outcome; got != protocol.Committed {
+			t.Errorf("%s ended as %v", name, got)
+		}
+	}
+}
+
+func TestAClosingUnderWayDoesNotEndOnTheWordOfLostDisks(t *testing.T) {
+	b := newBench()
+	var ballot protocol.Ballot
+	id := b.twoLostDisks(func(id protocol.ID) {
+		b.closer.startClosing(b.ledger.epoch(id.Epoch))
+		b.run()
+		ballot = b.closer.underWay(id.Epoch).ballot
+		b.hear(1, 1, protocol.Close1b{Epoch: id.Epoch, Promised: ballot})
+	})
+	b.hear(1, 2, protocol.Close1b{Epoch: id.Epoch, Promised: ballot})
+	b.run()
+	if m, ok := took[protocol.Close2a](b); ok {
+		t.Errorf("it proposed %+v", m)
+	}
+}
+
+// Enough of them would have the acceptor refuse all new work.
+func TestALookupThatCanNeverEndIsNotTakenUp(t *testing.T) {
+	const client = 1000
+	b := newBench()
+	id := b.twoLostDisks(func(protocol.ID) {})
+	b.Connected(b.now, client, protocol.Identity{Role: protocol.RoleClient})
+	b.Receive(b.now, client, protocol.Ask{ID: id})
+	b.Disconnected(b.now, client)
+	b.run()
+	if _, pending := b.Pending(b.now, 0, 1); pending > 0 {
+		t.Error("it is pending for good, though no service holds it")
+	}
+}
+
+func TestAMemberCountsOnceAndAsWhatItWasWhenItAnswered(t *testing.T) {
+	b := newBench()
+	s := &series{Series: protocol.Series{Seats: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}}}
+	answers := b.peers.newTally()
+	b.peers.count(&answers, s, 1)
+	b.hear(1, 1, protocol.Hello{Version: 1, Incarnation: 11})
+	b.peers.count(&answers, s, 1)
+	if got := b.peers.answers(answers, s); got.Seated != 1 || got.Unseated+got.Lost != 0 {
+		t.Errorf("a seated incarnation and its emptied successor count as %+v", got)
+	}
+}
+
+// Member 1 may have promised and then lost its disk. With member 2's loss that makes two.
+func TestABootThatIsYoungerThanAPhaseDoesNotCountInIt(t *testing.T) {
+	b := newBench()
+	s := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Seats: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4}
+	b.hear(1, 1, s)
+	id := protocol.ID{Epoch: protocol.Epoch{Series: s.ID}}
+	c := b.coordinator.newCoordination(b.ledger.openEpoch(id.Epoch), id)
+	b.coordinator.beginBallot(c)
+	b.run()
+	first := c.Ballot()
+	b.hear(1, 1, protocol.Phase1b{ID: id, Promised: first})
+	b.hear(1, 2, protocol.Hello{Version: 1, Incarnation: 12})
+	b.hear(1, 2, protocol.Phase1b{ID: id, Promised: first})
+	if m, ok := took[protocol.Phase2a](b); ok {
+		t.Errorf("it proposed %+v on a promise from before the loss", m)
+	}
+}
+
+// Answers that were counted before the seats were known may come from two disks that were lost.
+func TestAnswersFromBeforeASeriesWasKnownAreNoWideQuorum(t *testing.T) {
+	b := newBench()
+	b.peers.own().Informed = true
+	b.hear(1, 1, protocol.Hello{Version: 1, Incarnation: 11, Informed: true})
+	b.hear(1, 2, protocol.Hello{Version: 1, Incarnation: 12, Informed: true})
+	id := protocol.ID{Epoch: protocol.Epoch{Series: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1}}
+	c := b.coordinator.newCoordination(b.ledger.adoptEpoch(id.Epoch), id)
+	b.coordinator.beginBallot(c)
+	b.run()
+	first := c.Ballot()
+	b.hear(1, 1, protocol.Phase1b{ID: id, Promised: first})
+	b.ledger.merge(protocol.Series{ID: id.Epoch.Series, Seats: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4})
+	b.hear(1, 2, protocol.Phase1b{ID: id, Promised: first})
+	if m, ok := took[protocol.Phase2a](b); ok {
+		t.Errorf("it proposed %+v on the word of two lost disks", m)
+	}
+}

@@ -1,0 +1,191 @@
+package acceptor
+
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// Anybody with a credential may ask about any id, and an acceptor cannot tell an invented one from
+// that of a transaction which holds locks. To recover either costs a ballot, records at every member,
+// and perhaps a veto at each participant. So recoveries are rationed by credential. A large burst is
+// allowed, since after a blackout a service asks about all that it holds at once, but only a modest
+// rate after that. A request that is ignored is repeated by its sender, to each member in turn.
+
+var (
+	// A recovery reserves its weight from both of these. It is charged to the first only if it ran a
+	// ballot of its own, and to the second only if that may also have left a veto in some store.
+	ballotRate = flow.Rate{Burst: 1 << 14, Interval: time.Second / 1024}
+	vetoRate   = flow.Rate{Burst: 1 << 14, Interval: time.Second / 128}
+)
+
+const (
+	// maxBareRecoveries bounds one account's recoveries that began with no roster. They are the likeliest
+	// to wait for long, and must leave room for those that need not.
+	maxBareRecoveries = 1 << 12
+
+	// maxRecoveringEpochs bounds the epochs in which one account has recoveries, since each keeps its
+	// whole epoch in memory.
+	maxRecoveringEpochs = 256
+
+	// An account may have this many epochs opened on its word alone, and this weight of recoveries in
+	// them. An invented epoch never closes, so neither bound is renewed until the epoch proves real.
+	maxAdopted, maxAdoptedWeight = 64, 1 << 14
+
+	// maxEpochsAhead allows for gossip being late, in judging whether an epoch has begun.
+	maxEpochsAhead = 8
+
+	// A participant's promise raises a ballot by at most maxReportedStep at a time, and never past
+	// maxReportedRound. The rounds are shared with the whole epoch, which needs some left to close.
+	maxReportedStep, maxReportedRound = 1 << 12, 1 << 30
+)
+
+// recoveries is an account's share of them.
+type recoveries struct {
+	ballots, vetoes flow.Budget
+	reserved        int // the weight of those under way
+	bare            int
+	recovering      map[protocol.Epoch]int // how many are under way in each
+	adopted         map[protocol.Epoch]int // the weight in each
+}
+
+// A reservation is what a recovery holds of its asker's account.
+type reservation struct {
+	asker  *account // nil if the transaction was submitted
+	weight int      // 0 if it was submitted and has become a recovery; see [admission.makeRoom]
+	bare   bool
+	in     protocol.Epoch
+}
+
+// weigh is roughly the KiB that a transaction's ballot takes in an acceptor's memory.
+func weigh(services []string) int {
+	bytes := 0
+	for _, name := range services {
+		bytes += 16 + len(name)
+	}
+	return 1 + bytes/512
+}
+
+// admitRecovery returns a new coordination, or nil if we will not take up a request to recover a
+// transaction. services is nil if the request came without a roster.
+func (ad *admission) admitRecovery(from *session, id protocol.ID, services []string) *coordination {
+	acct, r := from.account, reservation{from.account, weigh(services), services == nil, id.Epoch}
+	adopt := ad.ledger.unheardOf(id.Epoch)
+	if adopt && r.bare && ad.ledger.epoch(id.Epoch) == nil {
+		return nil
+	}
+	if !ad.mayRecover(from, r) || ad.notBegun(id.Epoch) || adopt && !ad.mayAdopt(acct, id.Epoch) {
+		ad.reject(acct, &ad.rationed.Recoveries)
+		return nil
+	}
+	e := ad.ledger.adoptEpoch(id.Epoch)
+	switch {
+	case e == nil:
+		return nil
+	case r.bare && from.Role == protocol.RoleClient && ad.peers.lostMajority(e.series) && ad.peers.tagged[id.FirstService()] == "":
+		return nil // with no service to ask it would never end, and only a participant has a lock to show to the operator
+	case !ad.mayAddTo(e, acct, epochShare) && !e.Knows(id.Digest):
+		ad.reject(acct, &ad.rationed.Recoveries)
+		return nil
+	}
+	if acct.addTo(e, r.weight); adopt {
+		acct.adopted[id.Epoch] += r.weight
+	}
+	ad.reserve(r, +1)
+	c := ad.coordinator.newCoordination(e, id)
+	c.reservation = r
+	return c
+}
+
+func (ad *admission) mayRecover(from *session, r reservation) bool {
+	acct := from.account
+	left := min(acct.ballots.Left(ad.now, ballotRate), acct.vetoes.Left(ad.now, vetoRate)) - acct.reserved
+	switch {
+	case left < r.weight, r.bare && acct.bare >= maxBareRecoveries:
+		return false
+	case acct.recovering[r.in] == 0 && len(acct.recovering) >= maxRecoveringEpochs:
+		return false
+	case r.bare && from.Role == protocol.RoleClient:
+		// A mere lookup holds no locks, so it leaves half of everything to those that may.
+		return left > ballotRate.Burst/2 && ad.load.coordinations.Total < flow.MaxCoordinations/2
+	}
+	return ad.mayCoordinate(acct)
+}
+
+// notBegun reports whether an epoch's opener, which we can hear, has yet to mint in it. What was
+// invented there would stay in memory for several times as long as in the current epoch.
+func (ad *admission) notBegun(name protocol.Epoch) bool {
+	s, opener := ad.ledger.series[name.Series], name.Series.Opener()
+	return s != nil && int(opener) < len(s.Seats) && !ad.inherited(s.ID) && name.Number > s.Current+maxEpochsAhead &&
+		ad.peers.reachable(opener) && ad.peers.members[opener].Incarnation == s.Seats[opener]
+}
+
+// mayAdopt reports whether we will believe an account that an epoch exists.
+//
+// A majority saved any epoch that does. So if all members have told us what they know, and at most
+// F of them have ever been given a new disk, we would have heard of it or are about to.
+func (ad *admission) mayAdopt(acct *account, name protocol.Epoch) bool {
+	founders, others := 0, 0
+	for i := range protocol.Member(ad.cfg.Size) {
+		switch {
+		case !ad.peers.reachable(i) || i != ad.cfg.Self && !ad.disk.CatalogsFrom().Has(i):
+		case ad.peers.members[i].Holds(0):
+			founders++
+		default:
+			others = min(others+1, ad.cfg.Size/2)
+		}
+	}
+	if founders+others >= ad.cfg.Size && ad.cfg.Size > 1 {
+		return false
+	}
+	weight := 0
+	for _, w := range acct.adopted {
+		weight += w
+	}
+	return weight < maxAdoptedWeight && (acct.adopted[name] > 0 || len(acct.adopted) < maxAdopted)
+}
+
+// reserve takes a recovery's reservation, or gives it back.
+func (ad *admission) reserve(r reservation, sign int) {
+	ad.load.coordinations.Add(&r.asker.coordinations, sign)
+	if r.asker.reserved += sign * r.weight; r.bare {
+		r.asker.bare += sign
+	}
+	if r.asker.recovering[r.in] += sign; r.asker.recovering[r.in] == 0 {
+		delete(r.asker.recovering, r.in)
+	}
+}
+
+// chargeRecovery replaces the reservation of a coordination that has ended with what it cost.
+func (ad *admission) chargeRecovery(c *coordination) {
+	acct := c.asker
+	if acct == nil {
+		return
+	}
+	ad.reserve(c.reservation, -1)
+	if len(c.parts) > 0 || c.weight == 0 {
+		return // it was admitted, as a new transaction is
+	}
+	if c.Ballot().Owner == ad.disk.Incarnation() {
+		acct.ballots.Spend(ad.now, ballotRate, weigh(c.Services()))
+	}
+	if outcome, _ := c.epoch.Outcome(c.id.Digest); c.inquiring && outcome != protocol.Committed {
+		acct.vetoes.Spend(ad.now, vetoRate, 1)
+	}
+}
+
+// outbidByParticipant acts on a service's word that it has promised a higher ballot. Each ballot
+// that this begins may outbid the closing of the epoch, so the service is not heeded while the
+// acceptors are likely to finish without it, and it pays for the ballot when it is.
+func (ad *admission) outbidByParticipant(c *coordination, from *account, promised protocol.Ballot) {
+	switch {
+	case ad.peers.canGoWide(c.epoch.series) && ad.now-c.askedAt < ad.takeover.overdue(flow.RetryInterval):
+	case from.ballots.Left(ad.now, ballotRate) <= 0 || c.highest.Round >= maxReportedRound:
+		ad.reject(from, &ad.rationed.Reports)
+	default:
+		from.ballots.Spend(ad.now, ballotRate, 1)
+		promised.Round = min(promised.Round, c.highest.Round+maxReportedStep)
+		ad.takeover.preempted(c, promised)
+	}
+}

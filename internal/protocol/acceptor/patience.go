@@ -1,0 +1,45 @@
+package acceptor
+
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// Under overload a phase can take a second, most of it in queues. Timers that suit a quiet group
+// then feed the overload: requests are repeated behind originals that are still queued, and
+// ballots are preempted before they could have finished. So those timers stretch with the time
+// that a majority takes to answer. A slow minority does not stretch them.
+
+const (
+
+	// maxLag keeps a phase that spanned a partition from delaying those after it for long.
+	maxLag = time.Second
+)
+
+// skipRepeat is the members to whom a phase's request is not repeated. Links and disks work
+// roughly in order, so one that is busy answering earlier requests has yet to come to this one.
+func (tk *takeover) skipRepeat(c *coordination) protocol.Members {
+	set := c.tally.Heard() | ^tk.peers.reachableMembers()
+	for i, m := range tk.peers.members {
+		if m.answeredUpTo <= c.askedAt && tk.now-m.answeredAt < tk.lag {
+			set.Add(protocol.Member(i))
+		}
+	}
+	return set
+}
+
+// overdue is how long to wait for answers, given the wait that suits a quiet group.
+func (tk *takeover) overdue(quiet time.Duration) time.Duration { return max(quiet, tk.lag*3/2) }
+
+func (tk *takeover) backOff(c *coordination) time.Duration {
+	c.waits = min(c.waits+1, 8)
+	return tk.overdue(min(5*time.Millisecond<<c.waits, flow.MaxBackOff))
+}
+
+// rivalNeedsTime reports whether the highest ballot is that of a reachable member, and too young
+// to have been through both its phases. That member's own word may be in a queue.
+func (tk *takeover) rivalNeedsTime(c *coordination) bool {
+	return tk.peers.isAlive(c.highest.Owner) && tk.now < c.outbidAt+3*tk.lag
+}

@@ -1,0 +1,76 @@
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/membership"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
+)
+
+// This file applies packages membership and quorum to what we know of our group.
+
+func (ps *peers) newTally() membership.Tally { return membership.NewTally(ps.incarnationsKnown) }
+
+func (ps *peers) count(t *membership.Tally, s *series, from protocol.Member) {
+	t.Add(&s.Series, from, &ps.members[from].Member)
+}
+
+func (ps *peers) answers(t membership.Tally, s *series) quorum.Answers {
+	return t.Answers(&s.Series, ps.cfg.Size)
+}
+
+// answersFrom is what we would have if some members answered now.
+func (ps *peers) answersFrom(set protocol.Members, s *series) quorum.Answers {
+	t := ps.newTally()
+	for i := range protocol.Member(ps.cfg.Size) {
+		if set.Has(i) {
+			ps.count(&t, s, i)
+		}
+	}
+	return ps.answers(t, s)
+}
+
+// canGoWide reports whether the acceptors are likely to make a quorum without any participant.
+func (ps *peers) canGoWide(s *series) bool { return ps.answersFrom(ps.workingMembers(), s).Wide() }
+
+// canDecideIn reports whether ballot 0 is likely to find a quorum in a series. It is not if our
+// majority includes a member that has restarted since, and then a newer series serves better.
+func (ps *peers) canDecideIn(s *series) bool {
+	return ps.answersFrom(ps.recentlyReachableMembers(), s).InBallotZero()
+}
+
+// lost reports whether a member is known to have lost writes since a series opened.
+func (ps *peers) lost(i protocol.Member, s *series) bool { return ps.members[i].LostIn(&s.Series, i) }
+
+// survivors is the members that are not known to have lost writes since a series opened.
+func (ps *peers) survivors(s *series) (set protocol.Members) {
+	for i := range protocol.Member(ps.cfg.Size) {
+		if !ps.lost(i, s) {
+			set.Add(i)
+		}
+	}
+	return set
+}
+
+// lostMajority reports whether a series has lost a majority of its disks; see operator.go.
+func (ps *peers) lostMajority(s *series) bool { return !ps.isMajority(ps.survivors(s)) }
+
+// mayHaveForgotten reports whether any member has restarted since a series opened. An old disk can
+// look whole, so every restart is taken to have lost writes, and the series may not survive another
+// bad disk until its epochs are closed. A member that we have not heard from may be gone for good.
+// If it has restarted, it says so itself.
+func (ps *peers) mayHaveForgotten(s *series) bool {
+	return !slices.EqualFunc(ps.members, s.Seats, func(m member, seat protocol.Incarnation) bool { return m.Incarnation == seat || m.Incarnation == 0 })
+}
+
+// majorityRestarted reports whether every member that saved some decision in a series may have lost it.
+func (ps *peers) majorityRestarted(s *series) bool {
+	var restarted protocol.Members
+	for i, seat := range s.Seats {
+		if incarnation := ps.members[i].Incarnation; incarnation != 0 && incarnation != seat {
+			restarted.Add(protocol.Member(i))
+		}
+	}
+	return ps.isMajority(restarted) && !ps.inherited(s.ID)
+}

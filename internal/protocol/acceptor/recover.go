@@ -1,0 +1,164 @@
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
+)
+
+// recovery is the part of a coordination that a quiet transaction never uses.
+type recovery struct {
+	highest           protocol.Ballot // the highest ballot seen or used
+	rival             bool            // one of this phase's replies came from somebody driving
+	closingSeen       bool            // or from somebody who has begun to close the epoch
+	closingGraceUntil protocol.Time   // that closing is left alone until then
+	outbidAt          protocol.Time   // when we last heard of a higher ballot
+	graceUntil        protocol.Time   // a resubmission is awaited until then
+	waits             uint8
+	forced            protocol.Outcome // by an operator; see operator.go
+
+	// The participants' share in a ballot; see inquire.go.
+	inquiring bool
+	repeats   int // of an inquiry
+
+	// After a majority has restarted; see unrecorded.go.
+	reportsDue protocol.Time // a wide quorum waits for the participants until then
+	unrecorded bool          // the operator is to hear how our proposal ended
+}
+
+// tell sends the outcome if we know it.
+func (co *coordinator) tell(to *session, id protocol.ID) bool {
+	d := protocol.Decision{ID: id, Outcome: protocol.Expired}
+	// A list is kept past retention only for the participants that have not applied it.
+	if s := co.ledger.series[id.Epoch.Series]; to.Role != protocol.RoleClient || s == nil || id.Epoch.Number >= s.Expired {
+		d.Outcome, d.Why = co.ledger.outcome(id)
+	}
+	if d.Outcome == protocol.Undecided {
+		return false
+	}
+	if d.Outcome == protocol.Aborted && to.Role == protocol.RoleParticipant && co.ledger.epoch(id.Epoch) == nil {
+		co.noteAbortByList(id)
+	}
+	co.net.Send(to.peer, d)
+	return true
+}
+
+func (co *coordinator) onAsk(from *session, m protocol.Ask) {
+	if !co.reader.awaitRead(from, m) {
+		co.answer(from, m)
+	}
+}
+
+// answer tells the outcome, or else sees to it that the transaction gets one.
+func (co *coordinator) answer(from *session, m protocol.Ask) {
+	if co.tell(from, m.ID) {
+		return
+	}
+	c, services := co.find(m.ID), co.certify(from, m.ID, m.Roster)
+	if c == nil {
+		if c = co.admission.admitRecovery(from, m.ID, services); c == nil {
+			return
+		}
+		c.graceUntil = co.now + min(4*co.peers.roundTrip(), flow.MaxGraceForTravel) + resubmitGrace*time.Duration(1+co.peers.rank(m.ID.Epoch.Series))
+		co.takeover.probe(c)
+	}
+	co.join(c, from, services)
+	if from.Role == protocol.RoleParticipant && slices.ContainsFunc(c.Services(), from.has) {
+		co.noteAge(c, m.Age)
+	}
+}
+
+// join adds somebody who waits for the outcome, and who may have told us the participants.
+func (co *coordinator) join(c *coordination, from *session, services []string) {
+	c.watch(from.peer)
+	c.wantedAt = co.now
+	if len(c.Services()) == 0 {
+		c.SetServices(services)
+	}
+	if first := co.peers.tagged[c.id.FirstService()]; from.Role == protocol.RoleParticipant && from.has(first) || from.Role == protocol.RoleClient && (len(from.Services) == 0 || from.has(first)) {
+		c.first = first
+	}
+}
+
+// abort gives up on the votes. The transaction may still commit, if another coordinator got them.
+func (co *coordinator) abort(c *coordination, why protocol.Why) {
+	c.why = why
+	co.leaveBallotZero(c)
+}
+
+func (co *coordinator) leaveBallotZero(c *coordination) {
+	c.deadline = co.now
+	if c.epoch.Promised(c.id.Digest).IsZero() {
+		co.beginBallot(c)
+	} else {
+		co.takeover.probe(c) // somebody is already at it
+	}
+}
+
+// beginBallot begins phase 1.
+func (co *coordinator) beginBallot(c *coordination) {
+	if c.wasForced() || co.stage == protocol.Retired && c.epoch.series.Unrecoverable { // where the heir may force it
+		co.takeover.yield(c, co.now+co.takeover.backOff(c))
+		return
+	}
+	co.stats.Ballots++
+	if c.closingSeen {
+		co.stats.ClosingsOutbid++
+	}
+	if co.cfg.OnBallot != nil {
+		co.cfg.OnBallot(c.id)
+	}
+	// A ballot must never be used twice. So we promise it ourselves at once, where a later attempt of
+	// ours will find it.
+	c.highest = c.epoch.NextBallot(c.id.Digest, c.highest, co.disk.Incarnation())
+	co.ledger.write(protocol.Phase1a{ID: c.id, Ballot: c.highest})
+	c.BeginPhase1(c.highest)
+	co.beginPhase(c)
+	co.request(c)
+}
+
+func (co *coordinator) onPhase1b(from protocol.Member, m protocol.Phase1b) {
+	c := co.find(m.ID)
+	if c == nil || c.Phase() == paxos.Voting || c.Phase() == paxos.Yielding {
+		return
+	}
+	switch c.OnPhase1b(m) {
+	case paxos.Outbid:
+		co.takeover.preempted(c, m.Promised)
+	case paxos.Contradicted:
+		co.leaveBallotZero(c)
+	case paxos.Counted:
+		c.closingSeen = c.closingSeen || m.Closing
+		c.rival = c.rival || m.Driving && from != co.cfg.Self
+		co.answered(c, from)
+		if c.Phase() == paxos.Promising {
+			co.advance(c)
+		} else if co.takeover.noteBallot(c, m.Promised); co.peers.reachableMembers()&^c.tally.Heard() == 0 {
+			co.takeover.concludeProbe(c)
+		}
+	}
+}
+
+// proposeValue ends phase 1.
+func (co *coordinator) proposeValue(c *coordination, value protocol.Outcome) {
+	if c.Adopts(value) {
+		co.stats.Adopted++
+	}
+	p, ok := c.EndPhase1(value, c.why)
+	if !ok {
+		c.closingGraceUntil = 0 // the closing gets another turn
+		co.takeover.yield(c, co.now+co.takeover.backOff(c))
+		return
+	}
+	co.propose(c, p)
+}
+
+// help repeats a proposal that some acceptor has accepted, as anybody may.
+func (co *coordinator) help(c *coordination) {
+	p, ok := c.Repeatable()
+	protocol.Assert(ok, "only an accepted proposal is repeated")
+	co.propose(c, p)
+}

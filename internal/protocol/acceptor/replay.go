@@ -1,0 +1,171 @@
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// write applies a record and appends it to the log.
+func (lg *ledger) write(record protocol.Message) {
+	lg.log.append(record)
+	lg.apply(record)
+}
+
+// Replay gives the acceptor the next record of its log.
+func (a *Acceptor) Replay(index uint64, record protocol.Message) {
+	a.log.written = index
+	switch r := record.(type) {
+	case protocol.DiskRecord:
+		a.disk.Restore(r)
+		a.uptimeBase, a.peers.own().Informed = r.Uptime, r.Informed
+	case protocol.SeriesRecord:
+		a.ledger.restoreSeries(r)
+	case protocol.Layout:
+		a.groups.learnLayout(r)
+	default:
+		a.ledger.apply(record)
+	}
+}
+
+// apply changes our state as an acceptor. It is the same when a record is written and when it
+// is replayed.
+func (lg *ledger) apply(record protocol.Message) {
+	switch r := record.(type) {
+	case protocol.Phase1a:
+		lg.loggedEpoch(r.ID.Epoch).Promise(r.ID.Digest, r.Ballot)
+	case protocol.Phase2a:
+		lg.loggedEpoch(r.ID.Epoch).Accept(r.ID.Digest, r.Proposal)
+	case protocol.Close1a:
+		e := lg.loggedEpoch(r.Epoch)
+		e.PromiseClosing(r.Ballot)
+		e.closingHeardAt = lg.now
+	case protocol.Close2a:
+		e := lg.loggedEpoch(r.Epoch)
+		e.AcceptList(r.Ballot, r.List)
+		e.closingHeardAt = lg.now
+	case protocol.EpochRecord:
+		lg.applyEpochRecord(r)
+	case protocol.Closed:
+		lg.storage.PutList(r.Epoch, r.List)
+		s := lg.seriesNamed(r.Epoch.Series)
+		s.Closed, s.Missing = s.Closed.Plus(protocol.Only(r.Epoch.Number)), s.Missing.Minus(protocol.Only(r.Epoch.Number))
+		s.shelved = s.shelved.Minus(protocol.Only(r.Epoch.Number))
+		if e := lg.epoch(r.Epoch); e != nil {
+			lg.closer.free(e, r.List.Outcome)
+		}
+	}
+}
+
+// loggedEpoch returns the epoch of a record. In a trimmed log the record may come before the
+// checkpoint that describes its series.
+func (lg *ledger) loggedEpoch(name protocol.Epoch) *epoch {
+	if e := lg.epoch(name); e != nil {
+		return e
+	}
+	return lg.newEpoch(lg.seriesNamed(name.Series), name)
+}
+
+// Start begins a new incarnation after the replay. archiveLost says that the archive is not the one
+// that the log was trimmed against. The log must be synced before any peer is connected, so
+// that nobody hears of an incarnation that the disk could forget.
+func (a *Acceptor) Start(now protocol.Time, archiveLost bool) {
+	a.now, a.log.synced = now, a.log.written
+	a.disk.Start(a.log.written, a.cfg.Rand)
+	a.uptimeBase -= now
+	a.peers.isolatedAt = now
+
+	for _, s := range a.ledger.history {
+		protocol.Assert(len(s.Seats) == a.cfg.Size || s.Reach == 0, "a series is logged before its epochs, and again before the log is trimmed")
+		s.advancedAt, s.copiedAt = now, now
+		if archiveLost {
+			a.ledger.findMissing(s)
+		}
+		for _, r := range s.Dropped {
+			a.storage.DropLists(s.ID, r)
+		}
+	}
+	a.disk.Describe(a.peers.own())
+	for _, svc := range a.peers.services {
+		svc.detachedAt = now
+	}
+	a.Checkpoint(now)
+}
+
+// findMissing follows the loss of the archive. It looks for each list rather than give them all up.
+// The replay has just put some back, and after a crash before the archive's first flush those are
+// the only copies anywhere.
+func (lg *ledger) findMissing(s *series) {
+	missing := s.Missing.Count()
+	for _, r := range s.Closed.Minus(s.Dropped).Minus(s.Missing) {
+		for n := r.From; n < r.To; n++ {
+			if _, ok := lg.storage.List(protocol.Epoch{Series: s.ID, Number: n}); !ok {
+				s.Missing = s.Missing.Plus(protocol.Only(n))
+			}
+		}
+	}
+	// Lists and shelved epochs stand for promises and acceptances, so to lose one is to lose the disk.
+	if gone := s.shelved.Minus(s.reshelved); len(gone) > 0 || s.Missing.Count() > missing {
+		s.shelved = s.shelved.Minus(gone)
+		lg.disk.Disown()
+	}
+}
+
+// maxCopiedForward bounds the work of one checkpoint, in epochs.
+const maxCopiedForward = 16
+
+// Checkpoint writes what the acceptor would need if its older records were gone. Once that is
+// synced and the archive flushed, the records before keepFrom can be trimmed.
+func (a *Acceptor) Checkpoint(now protocol.Time) (keepFrom uint64) {
+	a.now = now
+	a.log.append(a.catchUp.diskRecord())
+	keepFrom = a.log.written
+	if len(a.layout.Groups) > 0 {
+		a.log.append(a.layout)
+	}
+	copied := 0
+	for _, s := range a.ledger.history {
+		a.log.append(s.record())
+		for _, e := range slices.Clone(s.open) {
+			// An epoch that we adopted may have been invented, and then it never closes or falls due.
+			unconfirmed := e.name.Number >= s.Reach && a.ledger.idle(e)
+			if (unconfirmed || a.log.written-e.logFrom > a.cfg.Epochs.LogRecords) && copied < maxCopiedForward {
+				a.ledger.copyForward(e)
+				copied++
+			}
+		}
+		for _, e := range s.open {
+			keepFrom = min(keepFrom, e.logFrom)
+		}
+	}
+	return keepFrom
+}
+
+// copyForward writes an epoch again, so that one which cannot be closed does not pin the log.
+func (lg *ledger) copyForward(e *epoch) {
+	if lg.idle(e) {
+		lg.shelve(e)
+		return
+	}
+	lg.stats.EpochsCopiedForward++
+	e.logFrom = lg.log.written
+	lg.log.append(e.Record(e.name))
+}
+
+func (s *series) record() protocol.SeriesRecord {
+	r := protocol.SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.expiry.Marks(), Shelved: s.shelved}
+	r.Settled = s.expiry.SettledFloors()
+	return r
+}
+
+func (lg *ledger) restoreSeries(r protocol.SeriesRecord) {
+	s := lg.seriesNamed(r.Series.ID)
+	s.Series, s.stoppedAt, s.shelved = r.Series, r.StoppedAt, r.Shelved
+	// The record may be seconds younger than the last uptime that was saved. If its marks lay in the
+	// future, they would put off closing the epochs from before the restart.
+	for _, mark := range r.StoppedAt {
+		lg.uptimeBase = max(lg.uptimeBase, mark.At)
+	}
+	s.expiry.Restore(r)
+	lg.pruner.freeDropped(s)
+}

@@ -1,0 +1,136 @@
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/retention"
+)
+
+// Every acceptor opens a series of its own, naming the incarnations that it can see, and opens another
+// whenever one of them changes. That needs no agreement, since series are independent. Within
+// a series the opener moves from epoch to epoch as it likes, up to a reach that a majority has
+// saved: so any majority knows of every epoch in which an id can exist.
+
+// The ledger holds all that we know of series and epochs, in memory and in the archive.
+type ledger struct {
+	*env
+	closer   *closer
+	log      *durableLog
+	peers    *peers
+	catchUp  *catchUp
+	pruner   *pruner
+	handover *handover
+
+	series      map[protocol.SeriesID]*series
+	history     []*series // every series, in a reproducible order
+	live        []*series // those not found finished, which are all that maintenance looks at
+	epochs      map[protocol.Epoch]*epoch
+	recent      [protocol.MaxMembers + 1]*epoch // by opener
+	cachedLists []protocol.Closed
+}
+
+// A series is our knowledge of one series.
+type series struct {
+	protocol.Series
+	open      []*epoch
+	shelved   protocol.Ranges // open too, but in the archive
+	reshelved protocol.Ranges // those that this incarnation has put there, as the replay does
+
+	stoppedAt  []protocol.Mark // when ids stopped being minted
+	advancedAt protocol.Time   // when Current last rose
+	copiedAt   protocol.Time   // when we last took in a list from another member
+
+	reconnectedBy protocol.Time // see [coordinator.reconnectedBy]
+
+	held       []protocol.Ranges      // for each member, the lists that it has
+	gossipedBy []protocol.Incarnation // and the incarnation that said so
+	fetching   protocol.Ranges        // asked for since fetchedAt
+	fetchedAt  protocol.Time
+
+	expiry retention.Expiry
+}
+
+func (lg *ledger) seriesNamed(id protocol.SeriesID) *series {
+	s := lg.series[id]
+	if s == nil {
+		s = &series{
+			Series: protocol.Series{ID: id}, advancedAt: lg.now, copiedAt: lg.now,
+			held: make([]protocol.Ranges, lg.cfg.Size), gossipedBy: make([]protocol.Incarnation, lg.cfg.Size), expiry: retention.NewExpiry(),
+		}
+		lg.series[id] = s
+		lg.history, lg.live = append(lg.history, s), append(lg.live, s)
+	}
+	return s
+}
+
+// extend raises a series' reach. A series that looked finished may thereby turn out not to be.
+func (lg *ledger) extend(s *series, reach uint32) {
+	if s.Reach = reach; !slices.Contains(lg.live, s) {
+		lg.live = append(lg.live, s)
+	}
+}
+
+// changing reports whether some of a series' epochs have yet to close.
+func (s *series) changing() bool { return s.Closed.NextGap(0) < s.Reach }
+
+// unclosed is the epochs of a series that have yet to close.
+func (s *series) unclosed() protocol.Ranges {
+	return protocol.Ranges{{From: 0, To: s.Reach}}.Minus(s.Closed)
+}
+
+// stopMinting notes that ids are no longer minted below an epoch, which starts its submit window.
+func (lg *ledger) stopMinting(s *series, below uint32) {
+	if below > s.Current {
+		s.Current, s.advancedAt = below, lg.now
+		s.stoppedAt = append(retention.Above(s.stoppedAt, s.Closed.NextGap(0)), protocol.Mark{Below: below, At: lg.uptime()})
+		// Of the marks that are overdue even for the last in rank, only the latest matters.
+		overdue := lg.uptime() - lg.cfg.Epochs.SubmitWindow - time.Duration(lg.cfg.Size)*closerWait
+		for len(s.stoppedAt) > 1 && s.stoppedAt[1].At <= overdue {
+			s.stoppedAt = s.stoppedAt[1:]
+		}
+	}
+}
+
+// gossip tells the group what we know of a series. It doubles as the heartbeat.
+func (lg *ledger) gossip(s *series) {
+	lg.peers.broadcast(s.Series, 1<<lg.cfg.Self|^lg.peers.reachableMembers())
+}
+
+func (lg *ledger) onSeries(from protocol.Member, theirs protocol.Series) {
+	s := lg.merge(theirs)
+	if s == nil {
+		return
+	}
+	if m := &lg.peers.members[from]; m.introduced {
+		s.gossipedBy[from] = m.Incarnation
+	}
+	s.held[from] = theirs.Closed.Minus(theirs.Dropped).Minus(theirs.Missing)
+	if s.finished() && theirs.Dropped.NextGap(0) < s.Reach {
+		lg.peers.send(from, s.Series) // we no longer gossip about it
+	}
+}
+
+// merge takes in another acceptor's facts about a series. That an epoch is closed is not among
+// them: we stop being an acceptor for it only when we have its list, since whoever knows the
+// list may die.
+func (lg *ledger) merge(theirs protocol.Series) *series {
+	if len(theirs.Seats) != lg.cfg.Size {
+		return nil
+	}
+	s := lg.seriesNamed(theirs.ID)
+	lg.stopMinting(s, theirs.Current)
+	s.Expired = max(s.Expired, theirs.Expired)
+	if s.Seats == nil || theirs.Reach > s.Reach {
+		s.Seats, s.Unconfirmed = theirs.Seats, theirs.Unconfirmed
+		lg.extend(s, theirs.Reach)
+		lg.handover.closeInherited(s)
+		lg.log.append(s.record())
+	}
+	if theirs.Unrecoverable && !s.Unrecoverable {
+		lg.markUnrecoverable(s)
+	}
+	lg.pruner.drop(s, theirs.Dropped.Minus(s.Dropped))
+	return s
+}

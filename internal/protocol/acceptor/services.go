@@ -1,0 +1,88 @@
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// A service is what a coordinator knows of one participant.
+type service struct {
+	sessions   []*session    // one for each replica
+	detachedAt protocol.Time // when it last lost one
+	flow.Limit               // on its unanswered Prepares
+	number     int           // in the order in which services became known
+	shares     flow.Pool     // of the admitted transactions that have a part in it
+	keptLists  int           // past retention, because it has not settled them
+	measures   ServiceMeasures
+}
+
+func (ps *peers) service(name string) *service {
+	svc := ps.services[name]
+	if svc == nil {
+		svc = &service{Limit: flow.NewLimit(flow.LeastPerService, flow.RestingPerService), number: len(ps.services)}
+		ps.services[name] = svc
+		ps.noteTag(name)
+	}
+	return svc
+}
+
+func (ps *peers) noteTag(service string) {
+	tag := protocol.TagOf(service)
+	if _, taken := ps.tagged[tag]; taken {
+		service = ""
+	}
+	ps.tagged[tag] = service
+}
+
+func (svc *service) attach(s *session) { svc.sessions = append(svc.sessions, s) }
+
+func (svc *service) detach(now protocol.Time, s *session) {
+	svc.sessions = slices.DeleteFunc(svc.sessions, func(x *session) bool { return x == s })
+	svc.detachedAt = now
+	if s.suspect {
+		svc.detachedAt = s.suspectSince
+	}
+}
+
+// route picks the replica that prepares a transaction, or nil if the service is away. A session
+// that has only just fallen silent is still worth a try: most likely it is a moment's stall.
+func (svc *service) route(now protocol.Time, id protocol.ID) (fallback *session) {
+	for i := range svc.sessions {
+		switch s := svc.sessions[(i+int(id.Digest[0]))%len(svc.sessions)]; {
+		case s.leaving:
+		case !s.suspect:
+			return s
+		case now-s.suspectSince < serviceWait:
+			fallback = s
+		}
+	}
+	return fallback
+}
+
+// routeUnderWay is route for a transaction that another coordinator may have begun. A replica that
+// is leaving takes nothing new, but stays for the very purpose of finishing what it holds.
+func (svc *service) routeUnderWay(now protocol.Time, id protocol.ID) *session {
+	if s := svc.route(now, id); s != nil {
+		return s
+	}
+	for _, s := range svc.sessions {
+		if s.leaving && (!s.suspect || now-s.suspectSince < serviceWait) {
+			return s
+		}
+	}
+	return nil
+}
+
+// awayFor is how long ago a service that cannot be reached last could.
+func (svc *service) awayFor(now protocol.Time) time.Duration {
+	since := svc.detachedAt
+	for _, s := range svc.sessions {
+		if s.suspect {
+			since = max(since, s.suspectSince)
+		}
+	}
+	return now - since
+}

@@ -1,0 +1,199 @@
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// This file is an acceptor's dealings with the network: who is connected, what each role may
+// say, and which handler hears it.
+
+// A session is a connected peer.
+type session struct {
+	peer protocol.Peer
+	protocol.Identity
+	account      *account // nil for an acceptor
+	suspect      bool
+	suspectSince protocol.Time
+	leaving      bool
+	replica      protocol.Replica // of a participant that has introduced itself
+}
+
+// has reports whether the session's credential names a service.
+func (s *session) has(service string) bool { return slices.Contains(s.Services, service) }
+
+// mayAddress reports whether a client's credential lets it send work to a service.
+func (s *session) mayAddress(service string) bool {
+	return !s.LookupsOnly && (len(s.Services) == 0 || s.has(service))
+}
+
+// Connected implements [protocol.Machine].
+func (a *Acceptor) Connected(now protocol.Time, p protocol.Peer, who protocol.Identity) {
+	a.now = now
+	s := &session{peer: p, Identity: who}
+	if outsider := a.groups.welcome(s); outsider {
+		return
+	}
+	if who.Role == protocol.RoleAcceptor {
+		if int(who.Member) < a.cfg.Size && who.Member != a.cfg.Self {
+			a.peers.sessions[p] = s
+			a.catchUp.greet(s)
+		}
+		return
+	}
+	a.peers.sessions[p], s.account = s, a.admission.openAccount(who)
+	a.peers.subscribers = append(a.peers.subscribers, s)
+	a.net.Send(p, a.minter.notice)
+	if who.Role == protocol.RoleParticipant {
+		for _, name := range who.Services {
+			a.peers.service(name).attach(s)
+		}
+		a.net.Send(p, a.pruner.floors())
+		if a.cfg.OnService != nil {
+			a.cfg.OnService(who)
+		}
+	}
+}
+
+// Disconnected implements [protocol.Machine].
+func (a *Acceptor) Disconnected(now protocol.Time, p protocol.Peer) {
+	a.now = now
+	s := a.peers.sessions[p]
+	if s == nil {
+		a.groups.outsiderLeft(p)
+		return
+	}
+	delete(a.peers.sessions, p)
+	a.peers.subscribers = slices.DeleteFunc(a.peers.subscribers, func(x *session) bool { return x == s })
+	if s.account != nil {
+		s.account.sessions--
+	}
+	switch s.Role {
+	case protocol.RoleAcceptor:
+		if m := &a.peers.members[s.Member]; m.session == s {
+			m.session = nil
+		}
+	case protocol.RoleParticipant:
+		for _, name := range s.Services {
+			a.peers.services[name].detach(now, s)
+		}
+	}
+}
+
+// Suspected implements [protocol.Machine].
+func (a *Acceptor) Suspected(now protocol.Time, p protocol.Peer, suspect bool) {
+	if s := a.peers.sessions[p]; s != nil {
+		s.suspect, s.suspectSince = suspect, now
+	}
+}
+
+// Receive implements [protocol.Machine]. A message that the sender's role does not allow is ignored.
+func (a *Acceptor) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
+	a.now = now
+	s := a.peers.sessions[from]
+	if s == nil {
+		a.fromOutsider(from, m)
+		return
+	}
+	switch s.Role {
+	case protocol.RoleClient:
+		a.fromClient(s, m)
+	case protocol.RoleParticipant:
+		a.fromParticipant(s, m)
+	case protocol.RoleAcceptor:
+		peer := &a.peers.members[s.Member]
+		if peer.session != s {
+			return
+		}
+		switch m := m.(type) {
+		case protocol.Hello:
+			a.catchUp.onHello(s.Member, m)
+		case protocol.Catalog:
+			a.catchUp.onCatalog(s.Member, m)
+		case protocol.Position:
+			a.disk.NotePosition(s.Member, m)
+		case protocol.Series:
+			a.ledger.onSeries(s.Member, m)
+		case protocol.Tombstones:
+			a.catchUp.onTombstones(s.Member, m)
+		case protocol.Layout:
+			a.groups.onLayout(m)
+		default:
+			if peer.introduced { // a reply cannot be counted before we know which incarnation gave it
+				a.fromAcceptor(s.Member, m)
+			}
+		}
+	}
+}
+
+func (a *Acceptor) fromClient(s *session, m protocol.Message) {
+	switch m := m.(type) {
+	case protocol.Submit:
+		a.coordinator.onSubmit(s, m)
+	case protocol.Request:
+		a.calls.onRequest(s, m)
+	case protocol.Ask:
+		a.coordinator.onAsk(s, m)
+	case protocol.Ping:
+	default:
+		a.misconduct.Forbidden++
+	}
+}
+
+func (a *Acceptor) fromParticipant(s *session, m protocol.Message) {
+	switch m := m.(type) {
+	case protocol.Vote:
+		a.coordinator.onVote(s, m)
+	case protocol.Ask:
+		a.coordinator.onAsk(s, m)
+	case protocol.Report:
+		a.coordinator.onReport(s, m)
+	case protocol.Settled:
+		a.pruner.onSettled(s, m)
+	case protocol.Introduce:
+		a.calls.onIntroduce(s, m)
+	case protocol.Response:
+		a.calls.onResponse(s, m)
+	case protocol.Leaving:
+		s.leaving = true
+	case protocol.Ping:
+	default:
+		a.misconduct.Forbidden++
+	}
+}
+
+func (a *Acceptor) fromAcceptor(from protocol.Member, m protocol.Message) {
+	switch m := m.(type) {
+	case protocol.Phase1a:
+		a.voter.onPhase1a(from, m)
+	case protocol.Phase1b:
+		a.coordinator.onPhase1b(from, m)
+	case protocol.Phase2a:
+		a.voter.onPhase2a(from, m)
+	case protocol.Phase2b:
+		a.coordinator.onPhase2b(from, m)
+	case protocol.Decision:
+		if c := a.coordinator.find(m.ID); c != nil {
+			a.coordinator.decide(c, m.Outcome, m.Why)
+		}
+	case protocol.Close1a:
+		a.voter.onClose1a(from, m)
+	case protocol.Close1b:
+		a.closer.onClose1b(from, m)
+	case protocol.Close2a:
+		a.voter.onClose2a(from, m)
+	case protocol.Close2b:
+		a.closer.onClose2b(from, m)
+	case protocol.Fetch:
+		a.catchUp.sendList(from, m.Epoch)
+	case protocol.Closed:
+		a.catchUp.onClosed(m)
+	case protocol.Extend:
+		a.minter.onExtend(from, m)
+	case protocol.Extended:
+		a.minter.onExtended(from, m)
+	case protocol.HandoverDone:
+		a.handover.onHandoverDone(from, m)
+	}
+}

@@ -1,0 +1,92 @@
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
+	"github.com/keelwright/keelwright/internal/protocol/retention"
+)
+
+// An epoch cannot close unless all acceptors can talk, and one of them may be away for
+// hours. So an epoch that is overdue is shelved: its state moves from memory and the log to the
+// archive, and comes back when somebody asks. No other party can tell the difference.
+
+const (
+	// shelveAfter is how long an overdue epoch stays in memory after it was last used.
+	shelveAfter = time.Second
+
+	// closingBacklog is how much longer it stays if it could be closed. After a long cut the newest
+	// epochs wait their turn for minutes.
+	closingBacklog = 20 * time.Second
+)
+
+// shelveOld shelves one epoch of a series, if one is overdue and unlikely to close soon.
+func (lg *ledger) shelveOld(s *series) {
+	due, stuck := lg.overdueBelow(s), !lg.peers.canGoWide(s)
+	if i := slices.IndexFunc(s.open, func(e *epoch) bool {
+		backlogged := lg.now-e.usedAt >= lg.cfg.Epochs.SubmitWindow+closingBacklog
+		return e.name.Number < due && (stuck || backlogged || e.wasShelved) && lg.idle(e)
+	}); i >= 0 {
+		lg.shelve(s.open[i])
+	}
+}
+
+// overdueBelow is the first epoch of a series whose submit window has yet to end.
+func (lg *ledger) overdueBelow(s *series) uint32 {
+	return retention.Reached(s.stoppedAt, lg.uptime()-lg.cfg.Epochs.SubmitWindow)
+}
+
+func (lg *ledger) idle(e *epoch) bool {
+	return len(e.coordinations) == 0 && e.closing == nil && lg.now-e.usedAt >= shelveAfter && !lg.peers.own().Stalled
+}
+
+func (lg *ledger) shelve(e *epoch) {
+	lg.stats.EpochsShelved++
+	r := e.Record(e.name)
+	r.Shelved = true
+	lg.write(r)
+}
+
+// unshelve returns nil if the archive has lost the epoch. The incarnation then ends; see [Storage].
+func (lg *ledger) unshelve(name protocol.Epoch) *epoch {
+	r, ok := lg.storage.Shelved(name)
+	if !ok {
+		return nil
+	}
+	lg.stats.EpochsUnshelved++
+	r.Shelved = false
+	lg.write(r)
+	e := lg.epoch(name)
+	e.wasShelved = true
+	return e
+}
+
+// peekAtEpoch returns an open epoch's state, or a copy of it if it is shelved, or nil.
+func (lg *ledger) peekAtEpoch(name protocol.Epoch) *epoch {
+	if s := lg.series[name.Series]; s != nil && s.shelved.Has(name.Number) {
+		if r, ok := lg.storage.Shelved(name); ok {
+			e := &epoch{Instances: paxos.NewInstances(nil)}
+			e.Restore(r)
+			return e
+		}
+	}
+	return lg.epoch(name)
+}
+
+// applyEpochRecord replaces an epoch's state. The record of a shelving holds all of it too, since
+// the archive is not durable until the log is trimmed.
+func (lg *ledger) applyEpochRecord(r protocol.EpochRecord) {
+	s := lg.seriesNamed(r.Epoch.Series)
+	if e := lg.epoch(r.Epoch); e != nil {
+		lg.forget(e)
+	}
+	if r.Shelved {
+		lg.storage.Shelve(r)
+		s.shelved, s.reshelved = s.shelved.Plus(protocol.Only(r.Epoch.Number)), s.reshelved.Plus(protocol.Only(r.Epoch.Number))
+		return
+	}
+	s.shelved = s.shelved.Minus(protocol.Only(r.Epoch.Number))
+	lg.newEpoch(s, r.Epoch).Restore(r)
+}

@@ -1,0 +1,172 @@
+package acceptor
+
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
+)
+
+// A higher ballot begins at the vote deadline, after a "no" that is not final, when somebody asks
+// about a transaction that nobody is driving, or when ballot 0 cannot find a quorum. Two acceptors
+// that both run ballots can preempt each other for ever, so one that may have a rival looks first:
+//
+//	probing --a rival is driving, or a resubmission may come--> yielding --> probing ...
+//	   |----the highest ballot has a value: help it along-----> accepting
+//	   '----otherwise-----------------------------------------> promising --> accepting
+//
+// None of that is needed for safety, which rests on packages paxos and quorum.
+
+// takeover decides when the coordinator repeats a request, leaves a rival alone, or begins a ballot.
+type takeover struct {
+	*env
+	coordinator *coordinator
+	closer      *closer
+	peers       *peers
+	admission   *admission
+
+	lag time.Duration // how long a majority last took to answer a phase; see patience.go
+}
+
+const (
+	// resubmitGrace is how long an orphan waits for its client to turn up with the payloads, beyond
+	// a few round trips. Each rank waits as much again, so that the first runs its ballot alone.
+	resubmitGrace = 40 * time.Millisecond
+
+	// rivalPatience is how long a rival may take over its ballot.
+	rivalPatience = 500 * time.Millisecond
+
+	// closingPatience is how long a transaction waits for the closing of its epoch to decide it.
+	// Past the vote deadline it waits less, since it has little left of the 5 s that it may hold locks.
+	closingPatience, leastClosingPatience = time.Second, 200 * time.Millisecond
+
+	// unwantedAfter ends a recovery that nobody has asked about for so long. Whoever is waiting
+	// asks some member every second, and each in turn.
+	unwantedAfter = 6 * time.Second
+)
+
+// probe asks every acceptor for its state, with a ballot that promises nothing.
+func (tk *takeover) probe(c *coordination) {
+	c.BeginProbe()
+	tk.coordinator.beginPhase(c)
+	c.rival, c.closingSeen = false, false
+	tk.peers.broadcast(protocol.Phase1a{ID: c.id}, ^tk.peers.reachableMembers())
+	tk.coordinator.coordinations.Set(c, tk.now+2*tk.peers.roundTrip()+tk.backOff(c))
+}
+
+func (tk *takeover) noteBallot(c *coordination, b protocol.Ballot) {
+	if c.highest.Less(b) {
+		c.highest, c.outbidAt = b, tk.now
+	}
+}
+
+// preempted leaves a rival time to finish a higher ballot.
+func (tk *takeover) preempted(c *coordination, by protocol.Ballot) {
+	tk.stats.Preempted++
+	tk.noteBallot(c, by)
+	c.deadline = tk.now
+	tk.yield(c, tk.now+tk.jitter(tk.backOff(c)))
+}
+
+func (tk *takeover) concludeProbe(c *coordination) {
+	switch {
+	case !tk.peers.isMajority(c.tally.Heard()) && c.Due() <= tk.now:
+		// Keep what has come in: on slow disks every answer takes longer than our timer.
+		tk.peers.broadcast(protocol.Phase1a{ID: c.id}, tk.skipRepeat(c))
+		tk.coordinator.coordinations.Set(c, tk.now+tk.backOff(c))
+	case !tk.peers.isMajority(c.tally.Heard()):
+	case c.closingSeen && tk.leaveToClosing(c):
+		tk.stats.MetClosing++
+		tk.closer.startClosing(c.epoch)
+		until := tk.now + tk.backOff(c)
+		if tk.now < c.closingGraceUntil {
+			until = min(until, c.closingGraceUntil)
+		}
+		tk.yield(c, until)
+	case tk.rivalNeedsTime(c):
+		tk.stats.Yielded++
+		tk.yield(c, tk.now+tk.backOff(c))
+	case tk.canHelp(c):
+		tk.stats.Helped++
+		tk.coordinator.help(c)
+	case c.rival && tk.now < c.deadline+rivalPatience:
+		tk.stats.Yielded++
+		tk.yield(c, tk.now+tk.backOff(c))
+		// If the next probe misses it, that is more likely a stall than its death.
+		c.graceUntil = max(c.graceUntil, min(c.Due(), c.deadline)+rivalPatience)
+	case len(c.parts) == 0 && tk.now < c.graceUntil:
+		tk.yield(c, c.graceUntil)
+	case (!tk.coordinator.canAskParticipant(c) || c.LacksValue()) && !tk.peers.canGoWide(c.epoch.series):
+		// Without the participants' help our ballot could not finish, and would only disturb one that can.
+		tk.stats.AwaitedWide++
+		tk.yield(c, tk.now+tk.backOff(c))
+	default:
+		tk.coordinator.beginBallot(c)
+	}
+}
+
+// canHelp reports whether to repeat the Phase2a of the highest ballot. That saves a phase, but only
+// if it is likely to find a quorum.
+func (tk *takeover) canHelp(c *coordination) bool {
+	p, ok := c.Repeatable()
+	return ok && p.Ballot == c.highest && (!p.Ballot.IsZero() || p.Votes.Outcome() == protocol.Aborted || tk.peers.canDecideIn(c.epoch.series))
+}
+
+// leaveToClosing reports whether a transaction should wait for the closing of its epoch, rather
+// than outbid it.
+func (tk *takeover) leaveToClosing(c *coordination) bool {
+	if c.closingGraceUntil == 0 {
+		c.closingGraceUntil = max(min(tk.now+closingPatience, c.deadline), tk.now+tk.overdue(leastClosingPatience))
+	}
+	return !tk.coordinator.canAskParticipant(c) || tk.peers.canGoWide(c.epoch.series) && tk.now < c.closingGraceUntil
+}
+
+func (tk *takeover) yield(c *coordination, until protocol.Time) {
+	c.StandBy()
+	tk.coordinator.coordinations.Set(c, until)
+}
+
+// wakeCoordination repeats the current step. Silence never earns a new ballot: the acceptors
+// may just be slow, and a new ballot would only give them more to write.
+func (tk *takeover) wakeCoordination(c *coordination) {
+	switch {
+	case len(c.parts) == 0 && tk.now-c.wantedAt >= unwantedAfter:
+		tk.coordinator.end(c)
+	case c.Phase() == paxos.Voting:
+		tk.coordinator.collectVotes(c)
+	case c.RestsOn(tk.revoked) && c.forced == protocol.Undecided:
+		// What it said may be a lie that no answer can fit. We start again, as a new coordinator would.
+		c.DiscardEvidence()
+		tk.probe(c)
+	case c.Phase() == paxos.Probing:
+		tk.concludeProbe(c)
+	case c.Phase() == paxos.Yielding:
+		tk.probe(c)
+	case c.Ballot().IsZero() && tk.peers.isMajority(c.tally.Heard()):
+		// One of that majority has restarted, and only a higher ballot can call on the participants.
+		tk.coordinator.leaveBallotZero(c)
+	case tk.peers.isMajority(c.tally.Heard()) && c.Outdated():
+		tk.yield(c, tk.now+tk.backOff(c))
+	case c.tally.Uncounted(&c.epoch.series.Series) != 0 && c.inquiring:
+		tk.coordinator.beginBallot(c)
+	default:
+		tk.peers.broadcast(c.Request(c.id), tk.skipRepeat(c))
+		if tk.peers.isMajority(c.tally.Heard()) {
+			tk.coordinator.inquire(c)
+			tk.admission.makeRoom(c)
+		}
+		tk.coordinator.coordinations.Set(c, tk.now+tk.backOff(c))
+		if c.Phase() == paxos.Promising && c.reportsDue != 0 {
+			tk.coordinator.advance(c)
+		}
+	}
+}
+
+// retrySoon follows a change in the group, so that no back-off earned earlier delays a decision.
+func (tk *takeover) retrySoon() {
+	for _, c := range tk.coordinator.coordinations.All() {
+		if c.InBallot() {
+			tk.coordinator.coordinations.Set(c, min(c.Due(), tk.now+maintenanceInterval))
+		}
+	}
+}

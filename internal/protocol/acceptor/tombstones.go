@@ -1,0 +1,55 @@
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/retention"
+)
+
+// A series whose lists have all been dropped leaves a tombstone: its name and reach. That is kept
+// for good. Without it a late question would go unanswered, and a member back from a long absence
+// could have the epochs decided afresh. Each restart leaves a few, so they must cost little:
+// maintenance skips them, and they travel only to a member that seems to lack some, at a steady pace.
+
+const tombstonesPerRound = 16
+
+// finished reports whether nothing is left of a series but its tombstone.
+func (s *series) finished() bool { return s.Dropped.NextGap(0) >= s.Reach }
+
+// compact frees what only served to close and drop a series' epochs.
+func (s *series) compact() { s.stoppedAt, s.expiry = nil, retention.NewExpiry() }
+
+// tombstones relies on ids being random. Equal sums by accident would cost an answer, as a lost
+// message does, and never change one: a tombstone only ever says "expired".
+func (cu *catchUp) tombstones() (m protocol.Tombstones) {
+	for _, s := range cu.ledger.history {
+		if s.finished() {
+			m.Sum += uint64(s.ID) * uint64(s.Reach)
+		}
+	}
+	return m
+}
+
+func (cu *catchUp) onTombstones(from protocol.Member, theirs protocol.Tombstones) {
+	if theirs != cu.tombstones() {
+		cu.peers.members[from].untold = cu.ledger.history
+	}
+}
+
+// sendTombstones goes from the newest, which are the likeliest to be missing and to be asked about.
+func (cu *catchUp) sendTombstones() {
+	for i := range protocol.Member(cu.cfg.Size) {
+		m := &cu.peers.members[i]
+		if !cu.peers.reachable(i) || m.Stalled {
+			continue
+		}
+		rest := max(0, len(m.untold)-tombstonesPerRound)
+		for _, s := range slices.Backward(m.untold[rest:]) {
+			if s.finished() {
+				cu.peers.send(i, s.Series)
+			}
+		}
+		m.untold = m.untold[:rest]
+	}
+}

@@ -1,0 +1,83 @@
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// A wide quorum that finds no record of a transaction may abort it, provided that at most F disks
+// have lost writes. But one power cut can take the last writes of every disk that ignores a sync,
+// and nothing shows that afterwards except that a majority has restarted. So in such a series the
+// acceptors first give the participants a moment to say what they hold, and a bare quorum's rule
+// then finds any commit. This is beyond the guarantees and cannot always work, so the operator is
+// told whenever it may have failed.
+
+const (
+	// reconnectWait is how long participants get to turn up once the whole group is back. It is spent
+	// from the 5 s in which a group catches up after a restart.
+	reconnectWait = 2 * time.Second
+
+	// reportWait is how long participants get to answer after that. It is spent from the 5 s in which
+	// locks are released, and must be less than rivalPatience.
+	reportWait = 300 * time.Millisecond
+)
+
+// Unrecorded describes a transaction that was decided although the acceptors may have lost its record.
+type Unrecorded struct {
+	ID      protocol.ID
+	Outcome protocol.Outcome
+	// AppliedBy is a service that had applied its part. If the outcome is an abort, the transaction has
+	// two outcomes. If it is empty, some participant could not be asked, and probably nothing is wrong.
+	AppliedBy string
+}
+
+// reconnectedBy is when the participants have had time to turn up. The first call starts that time,
+// so it is made only once a wide quorum is within reach.
+func (co *coordinator) reconnectedBy(s *series) protocol.Time {
+	if s.reconnectedBy == 0 {
+		s.reconnectedBy = co.now + reconnectWait
+	}
+	return s.reconnectedBy
+}
+
+// awaitsReports reports whether a phase 1 that has found no record should still wait for the
+// participants, and sees to it that they have been asked. Only a participant that has yet to connect
+// prolongs the wait. A new ballot does not, or rivals could go on for ever.
+func (co *coordinator) awaitsReports(c *coordination) bool {
+	if early := co.now < co.reconnectedBy(c.epoch.series); c.reportsDue == 0 || early && co.lacksParticipant(c) {
+		c.reportsDue = co.now + reportWait
+	}
+	if co.now >= c.reportsDue {
+		return false
+	}
+	if !c.inquiring {
+		co.inquire(c)
+	}
+	co.coordinations.Set(c, min(c.Due(), c.reportsDue, co.now+flow.RetryInterval))
+	return true
+}
+
+// lacksParticipant reports whether some participant cannot be asked yet. One that has applied its part
+// no longer has the roster, so the others are then unknown until one of them asks.
+func (co *coordinator) lacksParticipant(c *coordination) bool {
+	return len(c.Services()) == 0 && c.AppliedBy() != "" || slices.ContainsFunc(c.askableServices(), func(name string) bool {
+		svc := co.peers.services[name]
+		return svc == nil || svc.routeUnderWay(co.now, c.id) == nil
+	})
+}
+
+// noteAbortByList follows the abort of a part that a participant may hold, by the closing of its epoch.
+func (co *coordinator) noteAbortByList(id protocol.ID) {
+	if s := co.ledger.series[id.Epoch.Series]; s != nil && co.peers.majorityRestarted(s) {
+		co.noteUnrecorded(Unrecorded{ID: id, Outcome: protocol.Aborted})
+	}
+}
+
+func (ev *env) noteUnrecorded(u Unrecorded) {
+	if ev.cfg.OnUnrecorded != nil {
+		ev.cfg.OnUnrecorded(u)
+	}
+}

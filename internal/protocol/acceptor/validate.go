@@ -1,0 +1,49 @@
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// Why a client's request names a service in vain.
+const (
+	mayNotAddress = "this client's credential may not address it"
+	noSuchService = "the acceptors know of no credential for it: check the name, or issue one and start the service"
+)
+
+// validate checks that a transaction is what its id says, and that its sender may submit it.
+func (co *coordinator) validate(from *session, m protocol.Submit, roster protocol.Roster) ([]part, *protocol.Refusal) {
+	invalid := func(service, reason string) ([]part, *protocol.Refusal) {
+		return nil, &protocol.Refusal{ID: m.ID, Why: protocol.Why{Cause: protocol.Invalid, Service: service, Reason: reason}}
+	}
+	if err := protocol.CheckOps(m.Ops); err != nil {
+		return invalid("", err.Error())
+	}
+	if roster.ID(m.ID.Epoch) != m.ID {
+		return invalid("", "the id does not match the transaction")
+	}
+	parts := make([]part, len(m.Ops))
+	for i, op := range m.Ops {
+		parts[i] = part{Op: op, service: co.peers.services[op.Service]}
+		if !from.mayAddress(op.Service) {
+			co.misconduct.Forbidden++
+			return invalid(op.Service, mayNotAddress)
+		}
+		if parts[i].service == nil {
+			return invalid(op.Service, noSuchService)
+		}
+	}
+	return parts, nil
+}
+
+// certify returns the participants in a roster, if it is the transaction's and the sender's
+// credential gives it a part in that.
+func (co *coordinator) certify(from *session, id protocol.ID, roster protocol.Roster) []string {
+	services := roster.Services(id)
+	forbidden := func(name string) bool { return from.LookupsOnly || len(from.Services) > 0 && !from.has(name) }
+	if from.Role == protocol.RoleParticipant && !slices.ContainsFunc(services, from.has) || from.Role == protocol.RoleClient && slices.ContainsFunc(services, forbidden) {
+		return nil
+	}
+	return services
+}

@@ -1,0 +1,280 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
+)
+
+// A Client submits transactions and looks them up, turning to the next acceptor as soon as the
+// one that it is waiting for falls silent.
+type Client struct {
+	routing.Router
+	pending   map[protocol.ID]*request
+	schedule  flow.Timers[*request]
+	window    window
+	abandoned abandoned
+	epochs    []protocol.Epoch
+	onEpochs  func([]protocol.Epoch)
+}
+
+// A Call is one caller's wait for a transaction's outcome.
+type Call struct {
+	// Submit is the transaction. With no Ops, the call only looks Submit.ID up. Submit.Again must
+	// be set unless this is the one time that the transaction is ever submitted without it.
+	Submit protocol.Submit
+	// Patience is how long a new transaction may wait for a majority, or for one of its services,
+	// before it is refused. It is taken to be at least [flow.LeastPatience] and at most [flow.OutageAfter].
+	Patience time.Duration
+	// Done is called once, unless the call is cancelled.
+	Done func(Result)
+}
+
+// A Result is an outcome, or a refusal if Outcome is Undecided.
+type Result struct {
+	Outcome    protocol.Outcome
+	Why        protocol.Why
+	RetryAfter time.Duration
+	Results    *protocol.Results // those that came with the decision, if any
+}
+
+// A request is the work behind all the calls for one transaction.
+type request struct {
+	flow.Timer
+	routing.Route
+	submit        protocol.Submit
+	roster        protocol.Roster // of a lookup, if an earlier call submitted the transaction
+	began         protocol.Time
+	giveUpAt      protocol.Time // when silence begins to count as an outage, and so as a reason to refuse it
+	copies        int           // sent and not refused
+	unconditional bool          // it would have been refused by now, if it could be
+	bypassed      bool          // it was sent although the window was full
+	resumes       bool          // an earlier request was given up on; see resume.go
+	refusal       Result
+	absent        string           // the service for want of which it was last refused
+	missing       protocol.Members // those that refused it for want of that one
+	calls         []*Call
+	place         place // in the window
+}
+
+// New returns a client of groups of the given size. onEpochs is told the epochs in which
+// to mint, one for each serving acceptor, whenever they change.
+func New(size int, net protocol.Network, onEpochs func([]protocol.Epoch)) *Client {
+	c := &Client{pending: map[protocol.ID]*request{}, onEpochs: onEpochs, window: window{eighths: 8 * maxWindow}}
+	c.Router = routing.New(size, net, c.reroute)
+	return c
+}
+
+// Start begins a call.
+func (c *Client) Start(now protocol.Time, call *Call) {
+	c.Now = now
+	m := call.Submit
+	if e := c.pending[m.ID]; e != nil {
+		// A refusal would be no answer to the newcomer, so from now on it takes an outcome.
+		e.calls, e.submit.Again, m.Again = append(e.calls, call), true, true
+		if len(e.submit.Ops) == 0 && len(m.Ops) > 0 {
+			e.submit = m
+			c.enqueue(e)
+		}
+		return
+	}
+	e := &request{Route: routing.Route{At: routing.Nobody}, submit: m, began: now, calls: []*Call{call}}
+	e.giveUpAt = now + min(max(call.Patience, flow.LeastPatience), flow.OutageAfter)
+	if p, ok := c.abandoned.find(m.ID); ok {
+		e.resumes, e.Asked, e.AskedAt, e.roster = true, p.asked, p.askedAt, p.roster
+	}
+	c.pending[m.ID] = e
+	if len(m.Ops) == 0 {
+		c.dispatch(e)
+	} else {
+		c.enqueue(e)
+	}
+}
+
+// Cancel ends a call without a result. The acceptors carry on.
+func (c *Client) Cancel(call *Call) {
+	if e := c.pending[call.Submit.ID]; e != nil {
+		if e.calls = slices.DeleteFunc(e.calls, func(x *Call) bool { return x == call }); len(e.calls) == 0 {
+			if e.Tried != 0 {
+				c.abandoned.add(e.submit.ID, askingProgress{e.Asked, e.AskedAt, c.ask(e).Roster})
+			}
+			c.finish(e, Result{})
+		}
+	}
+}
+
+// refusable reports whether it is certain that nothing has come of a transaction or will: every
+// copy that was ever sent has been refused.
+func (e *request) refusable() bool { return len(e.submit.Ops) > 0 && !e.submit.Again && e.copies == 0 }
+
+// dispatch sends an request to the next serving acceptor.
+func (c *Client) dispatch(e *request) {
+	askedAt := e.AskedAt
+	if !c.MoveOn(&e.Route, e.submit.ID.Epoch.Series) {
+		c.schedule.Set(e, c.Now+flow.LeastPatience)
+		return
+	}
+	if e.resumes {
+		e.AskedAt = askedAt
+	}
+	c.schedule.Set(e, max(e.AskedAt+flow.AskInterval, c.Now))
+	if len(e.submit.Ops) == 0 {
+		c.Send(e.At, c.ask(e))
+		return
+	}
+	m := e.submit
+	// Even a transaction that cannot be refused is first offered in a way that can. Otherwise nothing
+	// could hold back a client that saves each one before submitting it.
+	m.Again, m.Age = e.copies > 0 || e.unconditional, c.Now-e.began
+	e.copies++
+	c.Send(e.At, m)
+}
+
+func (c *Client) ask(e *request) protocol.Ask {
+	if len(e.submit.Ops) > 0 {
+		return protocol.Ask{ID: e.submit.ID, Roster: e.submit.Roster()}
+	}
+	return protocol.Ask{ID: e.submit.ID, Roster: e.roster}
+}
+
+func (c *Client) reroute() {
+	for _, e := range c.schedule.All() {
+		switch {
+		case e.place == queued || !c.Stranded(e.Route):
+		case e.At == routing.Nobody && c.Next(e.submit.ID.Epoch.Series, 0) == routing.Nobody:
+		case c.MayFailOver(&e.Route):
+			c.dispatch(e)
+		default:
+			c.schedule.Set(e, min(e.Due(), e.FailedOverAt+flow.RetryInterval))
+		}
+	}
+}
+
+// Receive implements [protocol.Machine].
+func (c *Client) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
+	sender := c.Hear(now, from, m)
+	if sender == routing.Nobody {
+		return
+	}
+	switch m := m.(type) {
+	case protocol.Decision:
+		if e := c.pending[m.ID]; e != nil && m.Outcome != protocol.Undecided {
+			c.window.widen()
+			c.window.repay(e)
+			c.finish(e, Result{Outcome: m.Outcome, Why: m.Why, Results: m.Results})
+		}
+	case protocol.Refusal:
+		if e := c.pending[m.ID]; e != nil {
+			c.onRefusal(e, sender, m)
+		}
+	}
+}
+
+func (c *Client) onRefusal(e *request, from protocol.AcceptorID, m protocol.Refusal) {
+	if e.copies--; e.copies != 0 || e.place == queued || len(e.submit.Ops) == 0 {
+		return
+	}
+	if m.Why == (protocol.Why{Cause: protocol.Busy}) {
+		// The narrowest window must keep moving, or a coordinator that stays busy would never answer.
+		e.unconditional = !e.refusable() && c.window.inFlight <= minWindow
+		c.window.narrow()
+		c.enqueue(e)
+		return
+	}
+	if !e.refusable() {
+		// It does not wait for the cause to pass. A caller that kept giving up and submitting it
+		// again would never get as far as sending it unconditionally.
+		e.unconditional = true
+		c.dispatch(e)
+		return
+	}
+	// These causes are one acceptor's view, and another may see better. An acceptor that has just
+	// started may not have heard of a service yet.
+	local := m.Why.Cause == protocol.NoQuorum || m.Why.Cause == protocol.Unreachable || m.Why.Cause == protocol.Invalid
+	if m.Why.Cause != protocol.Invalid || e.refusal.Why.Cause == protocol.NoQuorum {
+		e.refusal = Result{Why: m.Why, RetryAfter: m.RetryAfter}
+	}
+	if m.Why.Cause == protocol.Unreachable {
+		if m.Why.Service != e.absent {
+			e.absent, e.missing = m.Why.Service, 0
+		}
+		e.missing.Add(from.Member())
+	}
+	switch {
+	case local && c.Next(m.ID.Epoch.Series, e.Tried) != routing.Nobody:
+		c.dispatch(e)
+	case c.Now < e.giveUpAt && c.mayPass(e, m):
+		// We may not hear when it has, so we ask again, less and less often. Until then the
+		// transaction must not keep those for other services out of the window.
+		c.MoveTo(&e.Route, routing.Nobody)
+		if m.Why.Cause == protocol.Unreachable {
+			c.window.vacate(e)
+		}
+		c.schedule.Set(e, min(c.Now+max(flow.RetryInterval, c.Now-e.began), e.giveUpAt))
+	default:
+		c.finish(e, e.refusal)
+	}
+}
+
+// mayPass reports whether the reason for a refusal is likely to be a moment's stall, or a session
+// that is being renewed. For a service that is away, RetryAfter says how long it has been.
+func (c *Client) mayPass(e *request, m protocol.Refusal) bool {
+	if m.Why.Cause == protocol.Unreachable {
+		return e.missing.Count() <= c.Size/2 || m.RetryAfter < e.giveUpAt-e.began
+	}
+	return m.Why.Cause == protocol.NoQuorum
+}
+
+func (c *Client) finish(e *request, r Result) {
+	protocol.Assert(r.Outcome != protocol.Undecided || len(e.calls) == 0 || e.refusable(), "a refusal means that nothing has happened or will")
+	delete(c.pending, e.submit.ID)
+	c.schedule.Cancel(e)
+	c.window.vacate(e)
+	c.MoveTo(&e.Route, routing.Nobody)
+	for _, call := range e.calls {
+		call.Done(r)
+	}
+}
+
+// Tick implements [protocol.Machine].
+func (c *Client) Tick(now protocol.Time) protocol.Time {
+	c.Now = now
+	c.admitQueued() // first, or a stall of our own would look like a full window
+	c.schedule.Fire(now, func(e *request) {
+		switch {
+		case e.place == queued && e.refusable():
+			c.finish(e, Overloaded)
+		case e.place == queued && now < e.began+longestInLine:
+			c.schedule.Set(e, e.began+longestInLine) // it cannot be refused, so it waits its turn
+		case e.place == queued:
+			c.bypassWindow(e)
+		case e.refusable() && now >= e.giveUpAt && c.Next(e.submit.ID.Epoch.Series, 0) == routing.Nobody:
+			c.finish(e, e.refusal) // with anybody serving it gets a last try, for the stall may have been ours
+		case c.Stranded(e.Route):
+			c.dispatch(e)
+		default:
+			// Its coordinator seems well, so a service is probably slow. Resubmitting would double
+			// that service's work; asking only makes sure that somebody is driving.
+			c.AskInTurn(&e.Route, c.ask(e))
+			c.schedule.Set(e, now+flow.AskInterval)
+		}
+	})
+	c.publishEpochs()
+	return min(c.Ping(), c.schedule.Next())
+}
+
+func (c *Client) publishEpochs() {
+	epochs := make([]protocol.Epoch, 0, 64)
+	for _, id := range c.Online {
+		if m := c.ContactOf(id); m.Serving() && m.Notice.Epoch != (protocol.Epoch{}) {
+			epochs = append(epochs, m.Notice.Epoch)
+		}
+	}
+	if !slices.Equal(epochs, c.epochs) {
+		c.epochs = slices.Clone(epochs)
+		c.onEpochs(c.epochs)
+	}
+}

@@ -1,0 +1,35 @@
+package client
+
+import "github.com/keelwright/keelwright/internal/protocol"
+
+// A caller with a short deadline gives up and calls again, over and over. Each call goes to the same
+// first choice of acceptor, and none lasts long enough to ask another. If that acceptor seems well but
+// cannot decide, the caller would never be answered. So a call carries on where the last one left off.
+
+// askingProgress is how far the calls for one transaction have got in asking around.
+type askingProgress struct {
+	asked   protocol.Members
+	askedAt protocol.Time
+	roster  protocol.Roster // so that a lookup which follows need not rely on the first service alone
+}
+
+// abandoned remembers that for the latest calls that were given up on: between one and two times
+// MaxSubmissions of them.
+type abandoned struct {
+	newer, older map[protocol.ID]askingProgress
+}
+
+func (a *abandoned) add(id protocol.ID, p askingProgress) {
+	if a.newer == nil || len(a.newer) >= MaxSubmissions {
+		a.newer, a.older = map[protocol.ID]askingProgress{}, a.newer
+	}
+	a.newer[id] = p
+}
+
+func (a *abandoned) find(id protocol.ID) (askingProgress, bool) {
+	if p, ok := a.newer[id]; ok {
+		return p, true
+	}
+	p, ok := a.older[id]
+	return p, ok
+}

@@ -1,0 +1,270 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// A Router is what a client or a participant knows of the acceptors: which of them are worth
+// asking.
+type Router struct {
+	Net       protocol.Network
+	Now       protocol.Time
+	Size      int // of every group
+	layout    protocol.Layout
+	groups    []*groupContacts // by GroupID; nil until it is needed
+	peers     map[protocol.Peer]protocol.AcceptorID
+	Online    []protocol.AcceptorID // the values of peers, sorted
+	FirstPing time.Duration         // in place of pingInterval, for the first since an acceptor was heard
+	onChange  func()                // an acceptor has become, or ceased to be, worth asking
+}
+
+type groupContacts struct {
+	members []Contact
+}
+
+// A Contact is what is known of one acceptor.
+type Contact struct {
+	peer    protocol.Peer // 0 while disconnected
+	suspect bool
+	Notice  protocol.Notice
+	waiting int           // transactions whose outcome we expect from it
+	heardAt protocol.Time // or pinged, or began to wait
+	pinged  bool          // which of those
+}
+
+// Nobody stands for no acceptor.
+const Nobody protocol.AcceptorID = protocol.MaxMembers
+
+// pingInterval, plus a round trip, is how long we wait on a silent acceptor before having the
+// link check that it is alive. Once it has acknowledged our request, nothing else would.
+const pingInterval = 8 * time.Millisecond
+
+// Serving reports whether the acceptor is worth asking.
+func (c *Contact) Serving() bool { return c.peer != 0 && !c.suspect && c.Notice.Serving }
+
+// New returns a router for groups of the given size. onChange is called when an acceptor
+// becomes, or ceases to be, worth asking.
+func New(size int, net protocol.Network, onChange func()) Router {
+	return Router{Net: net, Size: size, peers: map[protocol.Peer]protocol.AcceptorID{}, FirstPing: pingInterval, onChange: onChange}
+}
+
+func (rt *Router) group(g protocol.GroupID) *groupContacts {
+	if missing := int(g) + 1 - len(rt.groups); missing > 0 {
+		rt.groups = append(rt.groups, make([]*groupContacts, missing)...)
+	}
+	if rt.groups[g] == nil {
+		rt.groups[g] = &groupContacts{members: make([]Contact, rt.Size)}
+	}
+	return rt.groups[g]
+}
+
+// ContactOf returns what is known of an acceptor that has connected at some time.
+func (rt *Router) ContactOf(id protocol.AcceptorID) *Contact {
+	return &rt.groups[id.Group()].members[id.Member()]
+}
+
+// Peer is the session to an acceptor, or 0 if there is none.
+func (rt *Router) Peer(id protocol.AcceptorID) protocol.Peer {
+	if _, online := slices.BinarySearch(rt.Online, id); !online {
+		return 0
+	}
+	return rt.ContactOf(id).peer
+}
+
+// Layout is what the acceptors have told of the groups.
+func (rt *Router) Layout() protocol.Layout { return rt.layout }
+
+// Answering is the group to ask about a series: its own, or the heir once that has retired.
+func (rt *Router) Answering(s protocol.SeriesID) protocol.GroupID {
+	return rt.layout.Successor(s.Group(), protocol.Retired)
+}
+
+// update changes an acceptor's contact, and reports a change in its worth.
+func (rt *Router) update(m protocol.AcceptorID, change func(*Contact)) {
+	c := rt.ContactOf(m)
+	before := c.Serving()
+	change(c)
+	if c.Serving() != before {
+		rt.onChange()
+	}
+}
+
+func (rt *Router) member(p protocol.Peer) protocol.AcceptorID {
+	if m, ok := rt.peers[p]; ok {
+		return m
+	}
+	return Nobody
+}
+
+// Connected implements [protocol.Machine].
+func (rt *Router) Connected(now protocol.Time, p protocol.Peer, who protocol.Identity) {
+	rt.Now = now
+	if who.Role != protocol.RoleAcceptor || int(who.Member) >= rt.Size {
+		return
+	}
+	rt.group(who.Group)
+	m := who.Group.Acceptor(who.Member)
+	delete(rt.peers, rt.ContactOf(m).peer)
+	rt.peers[p] = m
+	if i, found := slices.BinarySearch(rt.Online, m); !found {
+		rt.Online = slices.Insert(rt.Online, i, m)
+	}
+	rt.update(m, func(c *Contact) { *c = Contact{peer: p, waiting: c.waiting, heardAt: now} })
+}
+
+// Disconnected implements [protocol.Machine].
+func (rt *Router) Disconnected(now protocol.Time, p protocol.Peer) {
+	rt.Now = now
+	if m := rt.member(p); m != Nobody {
+		delete(rt.peers, p)
+		rt.Online = slices.DeleteFunc(rt.Online, func(x protocol.AcceptorID) bool { return x == m })
+		rt.update(m, func(c *Contact) { c.peer = 0 })
+	}
+}
+
+// Suspected implements [protocol.Machine].
+func (rt *Router) Suspected(now protocol.Time, p protocol.Peer, suspect bool) {
+	rt.Now = now
+	if m := rt.member(p); m != Nobody {
+		rt.update(m, func(c *Contact) { c.suspect = suspect })
+	}
+}
+
+// Hear takes in what a message says about the acceptors, and returns its sender.
+func (rt *Router) Hear(now protocol.Time, from protocol.Peer, m protocol.Message) protocol.AcceptorID {
+	rt.Now = now
+	sender := rt.member(from)
+	if sender == Nobody {
+		return Nobody
+	}
+	rt.ContactOf(sender).heardAt, rt.ContactOf(sender).pinged = now, false
+	switch m := m.(type) {
+	case protocol.Notice:
+		if m.Version > rt.ContactOf(sender).Notice.Version {
+			rt.update(sender, func(c *Contact) { c.Notice = m })
+		}
+	case protocol.Layout:
+		if merged, changed := rt.layout.Merge(m, rt.Size); changed {
+			rt.layout = merged
+			rt.onChange()
+		}
+	}
+	return sender
+}
+
+// Next returns the first serving member in a series' order that is not in a set, or nobody.
+func (rt *Router) Next(s protocol.SeriesID, except protocol.Members) protocol.AcceptorID {
+	g := rt.Answering(s)
+	members := rt.group(g).members
+	for rank := range members {
+		if m := s.Nth(rank, rt.Size); !except.Has(m) && members[m].Serving() {
+			return g.Acceptor(m)
+		}
+	}
+	return Nobody
+}
+
+// A Route is where the outcome of one transaction is expected from.
+type Route struct {
+	At           protocol.AcceptorID
+	Tried        protocol.Members
+	Asked        protocol.Members // by AskInTurn
+	AskedAt      protocol.Time    // by that, or by moving
+	FailedOverAt protocol.Time    // when it last left an acceptor that fell silent; 0 if never
+}
+
+// MoveTo makes a member the one that a route waits for.
+func (rt *Router) MoveTo(r *Route, m protocol.AcceptorID) {
+	if r.At != Nobody {
+		rt.ContactOf(r.At).waiting--
+	}
+	if r.At = m; m == Nobody {
+		return
+	}
+	r.Tried.Add(m.Member())
+	r.AskedAt = rt.Now
+	c := rt.ContactOf(m)
+	if c.waiting++; c.waiting == 1 {
+		c.heardAt, c.pinged = rt.Now, false
+	}
+}
+
+// MoveOn points a route at the next serving member, starting over when all have been tried. It
+// reports false if none is serving.
+func (rt *Router) MoveOn(r *Route, s protocol.SeriesID) bool {
+	m := rt.Next(s, r.Tried)
+	if m == Nobody {
+		r.Tried = 0
+		m = rt.Next(s, 0)
+	}
+	rt.MoveTo(r, m)
+	return m != Nobody
+}
+
+// AskInTurn asks each serving member in turn about a transaction, without giving up on the one
+// that the route waits for.
+func (rt *Router) AskInTurn(r *Route, ask protocol.Ask) {
+	id := ask.ID
+	m := rt.Next(id.Epoch.Series, r.Asked)
+	if m == Nobody {
+		r.Asked = 0
+		m = rt.Next(id.Epoch.Series, 0)
+	}
+	m = rt.avoidCongestion(id.Epoch.Series, m, r.Asked)
+	if m != Nobody && !rt.postponesAsking(r, m) {
+		r.Asked.Add(m.Member())
+		r.AskedAt = rt.Now
+		rt.Send(m, ask)
+	}
+}
+
+// Stranded reports whether a route leads to no serving acceptor.
+func (rt *Router) Stranded(r Route) bool { return r.At == Nobody || !rt.ContactOf(r.At).Serving() }
+
+// MayFailOver reports whether a stranded route may move on now. Under overload every acceptor seems
+// to fall silent in turn, and to chase after each would multiply the load.
+func (rt *Router) MayFailOver(r *Route) bool {
+	if r.FailedOverAt != 0 && rt.Now < r.FailedOverAt+flow.RetryInterval {
+		return false
+	}
+	if r.At != Nobody {
+		r.FailedOverAt = rt.Now
+	}
+	return true
+}
+
+// Send passes a message to an acceptor, if it is connected.
+func (rt *Router) Send(to protocol.AcceptorID, m protocol.Message) {
+	if p := rt.ContactOf(to).peer; p != 0 {
+		rt.Net.Send(p, m)
+	}
+}
+
+// Ping keeps the link watching the acceptors that we are waiting for.
+func (rt *Router) Ping() (next protocol.Time) {
+	next = protocol.Never
+	for _, m := range rt.Online {
+		c := rt.ContactOf(m)
+		if c.waiting == 0 || !c.Serving() {
+			continue
+		}
+		if rt.Now >= rt.pingAt(c) {
+			c.heardAt, c.pinged = rt.Now, true
+			rt.Net.Send(c.peer, protocol.Ping{})
+		}
+		next = min(next, rt.pingAt(c))
+	}
+	return next
+}
+
+func (rt *Router) pingAt(c *Contact) protocol.Time {
+	interval := rt.FirstPing
+	if c.pinged {
+		interval = max(interval, pingInterval)
+	}
+	return c.heardAt + interval + rt.Net.RoundTrip(c.peer)
+}

@@ -1,0 +1,403 @@
+package participant
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
+)
+
+// A Store does a participant's slow work. Each method starts a job and returns at once; the job
+// reports back through the [Participant] method named.
+type Store interface {
+	// Prepare reports to [Participant.Prepared]. The client is as in the [protocol.Prepare] message.
+	Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span, client string)
+	// Interrupt says that a running Prepare's vote no longer matters.
+	Interrupt(protocol.Part)
+	// Finish commits or aborts a part if it is held, and reports to [Participant.Finished].
+	Finish(protocol.Part, protocol.Outcome)
+	// Recover vetoes a part that is not held, raises the register of one that is, and reports to
+	// [Participant.Recovered]. It may run beside another job for the same part.
+	Recover(part protocol.Part, raise protocol.Register)
+	// Sync makes the jobs that have reported durable, and reports to [Participant.Synced].
+	Sync()
+	// Review raises the given floors, lists what is held, and reports to [Participant.Reviewed].
+	Review(floors []protocol.Epoch)
+}
+
+// A Participant votes for the services of one store, and sees to it that whatever the store
+// holds gets its outcome. It keeps nothing that it needs after a restart.
+type Participant struct {
+	routing.Router
+	store    Store
+	onVote   func(protocol.Part, bool)
+	pending  map[protocol.ID]*transaction
+	schedule flow.Timers[*transaction]
+	leaving  bool
+
+	recovering map[protocol.Part]*recoveryJob
+	inquiries  inquiryQueue
+	usualWait  time.Duration // from a prepare to its outcome
+
+	unsynced  answers // finished since the running Sync began
+	syncing   answers // finished before it
+	inSync    bool
+	jobFailed bool // a job has failed, and only a Sync can say whether the store has for good
+
+	settlement
+}
+
+// answers is what may be sent once a sync has covered it.
+type answers struct {
+	prepared []*localPart
+	reports  []pendingReport
+}
+
+func (a *answers) empty() bool { return len(a.prepared) == 0 && len(a.reports) == 0 }
+
+func (a *answers) clear() {
+	a.prepared, a.reports = slices.Delete(a.prepared, 0, len(a.prepared)), slices.Delete(a.reports, 0, len(a.reports))
+}
+
+// A transaction is one transaction at a participant.
+type transaction struct {
+	flow.Timer
+	routing.Route
+	id      protocol.ID
+	roster  protocol.Roster // nil until the store has given it back, for a part that was found there
+	since   protocol.Time
+	outcome protocol.Outcome
+	parts   []*localPart
+
+	// Nearly always there is one share, and then all of this is one allocation.
+	first     localPart
+	onlyFirst [1]*localPart
+}
+
+// A localPart is one service's part in it.
+type localPart struct {
+	tx      *transaction
+	service string
+	state   localState
+	askers  protocol.Members // coordinators that are owed the vote
+	vote    *protocol.Vote
+	result  string        // for a vote of prepared
+	no      *protocol.Why // while vetoing
+	age     time.Duration // of the transaction here, when the vote was last asked for
+
+	interrupted bool
+}
+
+type localState uint8
+
+const (
+	preparing localState = iota // the store is working
+	syncing                     // prepared, but not yet durable
+	vetoing                     // not prepared, and that is being made final
+	waiting                     // for the outcome, having voted or been found in the store
+	finishing                   // the store is applying the outcome
+	stuck                       // and failed to, so it will be asked again
+)
+
+const (
+	maxPending     = 1 << 16
+	finishInterval = 100 * time.Millisecond
+)
+
+// New returns a participant in groups of the given size. onVote, if not nil, is told
+// of each vote before it is first sent.
+func New(size int, net protocol.Network, store Store, onVote func(part protocol.Part, prepared bool)) *Participant {
+	p := &Participant{store: store, onVote: onVote, pending: map[protocol.ID]*transaction{}, recovering: map[protocol.Part]*recoveryJob{}}
+	p.Router = routing.New(size, net, p.reroute)
+	return p
+}
+
+// Connected implements [protocol.Machine].
+func (p *Participant) Connected(now protocol.Time, peer protocol.Peer, who protocol.Identity) {
+	p.Router.Connected(now, peer, who)
+	if p.leaving {
+		p.Net.Send(peer, protocol.Leaving{})
+	}
+}
+
+// Receive implements [protocol.Machine].
+func (p *Participant) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
+	sender := p.Hear(now, from, m)
+	if sender == routing.Nobody {
+		return
+	}
+	switch m := m.(type) {
+	case protocol.Prepare:
+		if sender.Group() == m.ID.Epoch.Series.Group() {
+			p.onPrepare(sender, m)
+		}
+	case protocol.Inquiry:
+		if sender.Group() == m.ID.Epoch.Series.Group() {
+			p.onInquiry(sender, m)
+		}
+	case protocol.Decision:
+		p.onDecision(m)
+	case protocol.Floors:
+		p.onFloors(m)
+	}
+}
+
+func (p *Participant) find(part protocol.Part) *localPart {
+	if tx := p.pending[part.ID]; tx != nil {
+		for _, s := range tx.parts {
+			if s.service == part.Service {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Participant) add(part protocol.Part, state localState) *localPart {
+	tx := p.pending[part.ID]
+	if tx == nil {
+		tx = &transaction{Route: routing.Route{At: routing.Nobody}, id: part.ID, since: p.Now}
+		p.pending[part.ID] = tx
+		p.schedule.Set(tx, p.Now+flow.AskInterval)
+	}
+	s := &tx.first
+	if s.tx == nil {
+		tx.parts = tx.onlyFirst[:0]
+	} else {
+		s = new(localPart)
+	}
+	*s = localPart{tx: tx, service: part.Service, state: state}
+	tx.parts = append(tx.parts, s)
+	return s
+}
+
+func (s *localPart) part() protocol.Part { return protocol.Part{ID: s.tx.id, Service: s.service} }
+
+func (p *Participant) onPrepare(from protocol.AcceptorID, m protocol.Prepare) {
+	part := protocol.Part{ID: m.ID, Service: m.Op.Service}
+	s := p.find(part)
+	switch {
+	case s == nil && p.leaving:
+		p.Send(from, protocol.Vote{ID: m.ID, Service: part.Service, Cause: protocol.Unreachable})
+		return
+	case s == nil && len(p.pending) >= maxPending:
+		p.Send(from, protocol.Vote{ID: m.ID, Service: part.Service, Cause: protocol.Busy})
+		return
+	case s == nil, s.state == waiting && s.vote == nil:
+		// We may have committed and forgotten it: the store's fence knows. And what was found in
+		// the store after a crash is not known to be durable until it has been synced again.
+		if s == nil {
+			s = p.add(part, preparing)
+		}
+		s.state, s.interrupted, s.tx.roster = preparing, false, m.Roster
+		p.store.Prepare(part, m.Op.Payload, m.Roster, m.ID.Priority(m.Retries), m.Span, m.Client)
+		if s.tx.outcome != protocol.Undecided { // no further Decision will come to do it
+			p.interrupt(s)
+		}
+	}
+	s.askers.Add(from.Member())
+	s.age = p.Now - s.tx.since
+	if s.vote != nil {
+		p.sendVote(s)
+	}
+	if s.tx.outcome == protocol.Undecided {
+		p.MoveTo(&s.tx.Route, from)
+	}
+}
+
+func (p *Participant) interrupt(s *localPart) {
+	if !s.interrupted {
+		s.interrupted = true
+		p.store.Interrupt(s.part())
+	}
+}
+
+// Prepared takes the result of [Store.Prepare]: nil, or why the service says no. With cause
+// Stale, the transaction is below the store's floor.
+func (p *Participant) Prepared(now protocol.Time, part protocol.Part, no *protocol.Why) {
+	p.Now = now
+	s := p.find(part)
+	switch {
+	case no == nil && s.tx.outcome != protocol.Aborted:
+		s.state = syncing
+		p.unsynced.prepared = append(p.unsynced.prepared, s)
+	case no == nil:
+		p.cast(s, protocol.Vote{Cause: protocol.Abandoned})
+	case no.Cause == protocol.Stale:
+		// It may have committed here long ago, so "no" would be a lie. Its epoch is closed, and
+		// the coordinator will hear of that.
+		p.remove(s)
+	default:
+		p.jobFailed = p.jobFailed || no.Cause == protocol.Failed
+		if s.state, s.no = vetoing, no; s.tx.outcome == protocol.Undecided {
+			p.recover(part, protocol.Register{}, 0)
+		} else {
+			p.castNo(s, false)
+		}
+	}
+}
+
+// SetResult may come just before [Participant.Prepared], with a result for the client.
+func (p *Participant) SetResult(part protocol.Part, result string) {
+	if len(result) <= protocol.MaxVoteResultBytes {
+		p.find(part).result = result
+	}
+}
+
+func (p *Participant) castNo(s *localPart, vetoed bool) {
+	p.cast(s, protocol.Vote{Vetoed: vetoed, Cause: s.no.Cause, Reason: s.no.Reason[:min(len(s.no.Reason), protocol.MaxReasonBytes)]})
+}
+
+// SyncBegan says that the [Store.Sync] asked for earlier has only now begun, and so also covers
+// the jobs that have reported since. It is optional, and saves those a whole sync.
+func (p *Participant) SyncBegan() {
+	p.syncing.prepared = append(p.syncing.prepared, p.unsynced.prepared...)
+	p.syncing.reports = append(p.syncing.reports, p.unsynced.reports...)
+	p.unsynced.clear()
+}
+
+// Synced takes the result of [Store.Sync].
+func (p *Participant) Synced(now protocol.Time) {
+	p.Now, p.inSync = now, false
+	for _, s := range p.syncing.prepared {
+		p.cast(s, protocol.Vote{Prepared: true, Result: s.result})
+	}
+	for _, f := range p.syncing.reports {
+		p.report(f)
+	}
+	p.syncing.clear()
+	p.settleSynced()
+}
+
+func (p *Participant) cast(s *localPart, v protocol.Vote) {
+	v.ID, v.Service = s.tx.id, s.service
+	s.state, s.vote = waiting, &v
+	if p.onVote != nil && s.tx.outcome == protocol.Undecided {
+		p.onVote(s.part(), v.Prepared)
+	}
+	p.sendVote(s)
+	if s.tx.outcome != protocol.Undecided {
+		p.finish(s)
+	}
+}
+
+func (p *Participant) sendVote(s *localPart) {
+	s.vote.Age = s.age
+	p.sendToEach(s.askers, s.tx.id, *s.vote)
+	s.askers = 0
+}
+
+// sendToEach sends to some members of a transaction's group.
+func (p *Participant) sendToEach(set protocol.Members, id protocol.ID, m protocol.Message) {
+	for i := range protocol.Member(p.Size) {
+		if set.Has(i) {
+			p.Send(id.Epoch.Series.Group().Acceptor(i), m)
+		}
+	}
+}
+
+// onDecision ignores a transaction that we know nothing of. If its Prepare is yet to come, the
+// vote on that will fetch the outcome again.
+func (p *Participant) onDecision(m protocol.Decision) {
+	tx := p.pending[m.ID]
+	if tx == nil || tx.outcome != protocol.Undecided || m.Outcome == protocol.Undecided {
+		return
+	}
+	// A list is dropped only after we said that we hold nothing in its epoch. So whatever we hold
+	// there now was prepared too late to commit; and aborting what is not held does nothing.
+	if tx.outcome = m.Outcome; m.Outcome == protocol.Expired {
+		tx.outcome = protocol.Aborted
+	}
+	p.MoveTo(&tx.Route, routing.Nobody)
+	p.noteWait(p.Now - tx.since)
+	for _, s := range tx.parts {
+		if s.state == waiting {
+			p.finish(s)
+		} else if s.state == preparing {
+			p.interrupt(s)
+		}
+	}
+}
+
+func (p *Participant) finish(s *localPart) {
+	protocol.Assert(s.tx.outcome == protocol.Committed || s.tx.outcome == protocol.Aborted, "only an outcome releases a lock")
+	s.state = finishing
+	p.store.Finish(s.part(), s.tx.outcome)
+}
+
+// Finished takes the result of [Store.Finish].
+func (p *Participant) Finished(now protocol.Time, part protocol.Part, ok bool) {
+	p.Now = now
+	s := p.find(part)
+	if ok {
+		p.remove(s)
+		return
+	}
+	s.state, p.jobFailed = stuck, true
+	p.schedule.Set(s.tx, now+finishInterval)
+}
+
+func (p *Participant) remove(s *localPart) {
+	tx := s.tx
+	if tx.parts = slices.DeleteFunc(tx.parts, func(x *localPart) bool { return x == s }); len(tx.parts) == 0 {
+		delete(p.pending, tx.id)
+		p.schedule.Cancel(tx)
+		p.MoveTo(&tx.Route, routing.Nobody)
+	}
+}
+
+// wake goes on asking for an outcome. No timer ever releases a lock.
+func (p *Participant) wake(tx *transaction) {
+	p.schedule.Set(tx, p.Now+flow.AskInterval/2)
+	if tx.outcome == protocol.Undecided && p.Stranded(tx.Route) {
+		p.askNext(tx)
+	} else if tx.outcome == protocol.Undecided {
+		p.AskInTurn(&tx.Route, p.ask(tx))
+	}
+	for _, s := range tx.parts {
+		if s.state == stuck {
+			p.finish(s)
+		}
+	}
+	p.fetchRoster(tx)
+}
+
+// Tick implements [protocol.Machine].
+func (p *Participant) Tick(now protocol.Time) protocol.Time {
+	p.Now = now
+	p.schedule.Fire(now, p.wake)
+	reviewDue := p.review()
+	if !p.inSync && (!p.unsynced.empty() || p.unsyncedClaim != nil || p.jobFailed) {
+		p.inSync, p.jobFailed = true, false
+		p.syncing, p.unsynced = p.unsynced, p.syncing
+		p.syncingClaim, p.unsyncedClaim = p.unsyncedClaim, nil
+		p.store.Sync()
+	}
+	return min(p.Ping(), p.schedule.Next(), reviewDue)
+}
+
+// Leave makes the participant take no new transactions.
+func (p *Participant) Leave() {
+	p.leaving = true
+	for _, m := range p.Online {
+		p.Send(m, protocol.Leaving{})
+	}
+}
+
+// Idle reports whether the participant has looked in its store and waits for no outcome.
+func (p *Participant) Idle() bool { return p.reviewed && len(p.pending) == 0 }
+
+// Ready reports whether a majority of some group's acceptors are serving.
+func (p *Participant) Ready() bool {
+	serving := map[protocol.GroupID]int{}
+	for _, m := range p.Online {
+		if p.ContactOf(m).Serving() {
+			if serving[m.Group()]++; serving[m.Group()] > p.Size/2 {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,122 @@
+package participant
+
+import (
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
+)
+
+// A participant's store has a register for each part, with which the participant can promise and
+// accept as an acceptor does. It also makes a "no" final, by vetoing a part that is not held. Like
+// a vote, nothing that the store says of either is sent before a sync has covered it.
+
+// A recoveryJob is the running [Store.Recover] of a part, and the one to follow it. Any number of
+// requests that arrive meanwhile share that one.
+type recoveryJob struct {
+	askers  protocol.Members
+	queued  bool   // it has not begun; see inquiry_queue.go
+	account uint32 // in whose line it waits
+	limited bool   // it counts against maxUnknownRecoveries
+
+	again      bool
+	nextRaise  protocol.Register
+	nextAskers protocol.Members
+}
+
+// A pendingReport is a record that waits for a sync.
+type pendingReport struct {
+	protocol.Record
+	part   protocol.Part
+	askers protocol.Members
+}
+
+func (p *Participant) onInquiry(from protocol.AcceptorID, m protocol.Inquiry) {
+	part := protocol.Part{ID: m.ID, Service: m.Service}
+	if len(p.unsynced.reports) >= maxPending {
+		return // it will be asked again
+	}
+	s := p.find(part)
+	if s == nil {
+		p.enqueue(part, m, 1<<from.Member())
+		return
+	}
+	if s.state == preparing {
+		p.interrupt(s) // the store cannot answer for a part that is half prepared
+	}
+	p.recover(part, m.Raise, 1<<from.Member())
+}
+
+// recover has the store recover a part at once, or as soon as its running job has ended.
+func (p *Participant) recover(part protocol.Part, raise protocol.Register, askers protocol.Members) {
+	job := p.request(part, raise, askers)
+	if job.queued {
+		p.startRecovery(part, job)
+	}
+}
+
+// request notes what the next job for a part is to do.
+func (p *Participant) request(part protocol.Part, raise protocol.Register, askers protocol.Members) *recoveryJob {
+	job := p.recovering[part]
+	if job == nil {
+		job = &recoveryJob{queued: true}
+		p.recovering[part] = job
+	}
+	job.again, job.nextRaise, job.nextAskers = true, job.nextRaise.Max(raise), job.nextAskers|askers
+	return job
+}
+
+func (p *Participant) startRecovery(part protocol.Part, job *recoveryJob) {
+	raise := job.nextRaise
+	*job = recoveryJob{askers: job.nextAskers, account: job.account, limited: job.limited}
+	p.store.Recover(part, raise)
+}
+
+// Recovered takes the result of [Store.Recover].
+func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protocol.Record, ok bool) {
+	p.Now = now
+	job := p.recovering[part]
+	askers := job.askers
+	if job.limited {
+		job.limited = false
+		p.inquiries.running--
+	}
+	switch {
+	case !job.again:
+		delete(p.recovering, part)
+	case p.find(part) == nil: // it waits its turn again, or a few that keep failing could take all the room
+		job.queued = true
+		p.inquiries.push(job.account, part)
+	default:
+		p.startRecovery(part, job)
+	}
+	p.serveInquiries()
+	s := p.find(part)
+	if s != nil && s.tx.roster == nil && len(r.Roster) > 0 {
+		if s.tx.roster = r.Roster; s.tx.At != routing.Nobody {
+			p.Send(s.tx.At, p.ask(s.tx))
+		}
+	}
+	p.jobFailed = p.jobFailed || !ok
+	switch vetoing := s != nil && s.state == vetoing; {
+	case ok && (vetoing || askers != 0):
+		p.unsynced.reports = append(p.unsynced.reports, pendingReport{r, part, askers})
+	case vetoing:
+		p.castNo(s, false) // a "no" that is not final still has the transaction aborted, only later
+	}
+}
+
+// report sends a store's record, once it is durable.
+func (p *Participant) report(f pendingReport) {
+	s := p.find(f.part)
+	if s != nil && s.state == vetoing {
+		p.castNo(s, f.State == protocol.PartVetoed)
+	}
+	if f.askers == 0 {
+		return
+	}
+	// To say that a part is held is to vote prepared, perhaps for the first time.
+	known := s != nil && (s.tx.outcome != protocol.Undecided || s.vote != nil && s.vote.Prepared)
+	if f.State == protocol.PartHeld && !known && p.onVote != nil {
+		p.onVote(f.part, true)
+	}
+	p.sendToEach(f.askers, f.part.ID, protocol.Report{ID: f.part.ID, Service: f.part.Service, State: f.State, Register: f.Register, Roster: f.Roster})
+}

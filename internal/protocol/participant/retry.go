@@ -1,0 +1,51 @@
+package participant
+
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// reroute takes the transactions whose coordinator has fallen silent to the next acceptor.
+func (p *Participant) reroute() {
+	for _, tx := range p.schedule.All() {
+		switch {
+		case tx.outcome != protocol.Undecided || !p.Stranded(tx.Route):
+		case p.MayFailOver(&tx.Route):
+			p.askNext(tx)
+		default:
+			p.schedule.Set(tx, min(tx.Due(), tx.FailedOverAt+flow.RetryInterval))
+		}
+	}
+}
+
+func (p *Participant) askNext(tx *transaction) {
+	if p.MoveOn(&tx.Route, tx.id.Epoch.Series) {
+		p.Send(tx.At, p.ask(tx))
+	}
+}
+
+func (p *Participant) ask(tx *transaction) protocol.Ask {
+	return protocol.Ask{ID: tx.id, Roster: tx.roster, Age: p.Now - tx.since}
+}
+
+// fetchRoster asks the store for the roster of a transaction that was found there. It asks
+// about every part, since a replica may have finished some.
+func (p *Participant) fetchRoster(tx *transaction) {
+	for _, s := range tx.parts {
+		if job := p.recovering[s.part()]; tx.roster == nil && tx.outcome == protocol.Undecided && (job == nil || job.queued) {
+			p.recover(s.part(), protocol.Register{}, 0)
+		}
+	}
+}
+
+// The bounds on how long a participant waits for an outcome before it pings.
+const minOutcomeWait, maxOutcomeWait = 3 * time.Millisecond, 50 * time.Millisecond
+
+// noteWait sets the time of the first ping. A ping is what has the link resend a lost outcome, so it
+// should go soon, but it wakes two processes, so it should seldom go for one that is merely slow.
+func (p *Participant) noteWait(wait time.Duration) {
+	p.usualWait += (min(wait, maxOutcomeWait) - p.usualWait) / 16
+	p.FirstPing = min(max(p.usualWait*7/4, minOutcomeWait), maxOutcomeWait)
+}

@@ -1,0 +1,114 @@
+package participant
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
+	"github.com/keelwright/keelwright/internal/protocol/retention"
+)
+
+// A participant looks in its store twice a second. That finds what a crash or a dead replica
+// left prepared. Now and then it also prunes the fence of closed epochs, and tells the acceptors
+// which lists it no longer needs. The order is what makes that safe:
+//
+//  1. raise the floor, so that no commit is applied a second time once the fence is gone;
+//  2. list what is held, and claim no epoch that has any of it, or anything under way;
+//  3. sync, so that a power loss cannot bring back a part that the list did not show, even one
+//     that another replica was committing: the SDK's Store must cover what a call has seen;
+//  4. only then say Settled.
+
+// settlement is that side of a participant.
+type settlement struct {
+	floors    retention.Floors // heard since the last review that raised any
+	raising   retention.Floors // given to the running review
+	reviewing bool
+	reviewed  bool
+	reviewDue protocol.Time
+	settleDue protocol.Time
+	strays    map[protocol.Part]bool // held at the last review, and unknown to us
+
+	unsyncedClaim, syncingClaim []protocol.Epoch
+}
+
+const (
+	reviewInterval = 500 * time.Millisecond
+	settleInterval = 2 * time.Second
+)
+
+func (p *Participant) onFloors(m protocol.Floors) {
+	for _, floor := range m.Below {
+		p.floors.Raise(floor)
+	}
+}
+
+// review starts a review if one is due, and returns when the next is.
+func (p *Participant) review() protocol.Time {
+	if !p.reviewing && p.Now >= p.reviewDue {
+		p.reviewing, p.raising = true, nil
+		if p.Now >= p.settleDue {
+			p.raising, p.floors, p.settleDue = p.floors, nil, p.Now+settleInterval
+		}
+		p.store.Review(p.raising)
+	}
+	if p.reviewing {
+		return protocol.Never
+	}
+	return p.reviewDue
+}
+
+// Reviewed takes the result of [Store.Review].
+func (p *Participant) Reviewed(now protocol.Time, held []protocol.Part, ok bool) {
+	p.Now, p.reviewing, p.reviewDue = now, false, now+reviewInterval
+	if !ok {
+		p.jobFailed = true
+		return
+	}
+	claim, strays := slices.Clone(p.raising), map[protocol.Part]bool{}
+	// A commit that is still running may be out of the list already, yet no sync covers it.
+	for _, tx := range p.schedule.Scheduled() {
+		claim.Withhold(tx.id.Epoch)
+	}
+	for _, part := range held {
+		claim.Withhold(part.ID.Epoch)
+		switch {
+		case p.find(part) != nil:
+		case p.reviewed && !p.strays[part]:
+			strays[part] = true // most likely it finished after the list was made, or is a replica's
+		default:
+			p.adopt(part)
+		}
+	}
+	p.reviewed, p.strays = true, strays
+	if len(claim) > 0 {
+		p.unsyncedClaim = claim
+	}
+}
+
+func (p *Participant) adopt(part protocol.Part) {
+	s := p.add(part, waiting)
+	if s.tx.outcome != protocol.Undecided {
+		p.finish(s)
+	} else if s.tx.At == routing.Nobody {
+		p.askNext(s.tx)
+	}
+	p.fetchRoster(s.tx)
+}
+
+func (p *Participant) settleSynced() {
+	if p.syncingClaim == nil {
+		return
+	}
+	claims := map[protocol.GroupID][]protocol.Epoch{}
+	for _, floor := range p.syncingClaim {
+		g := p.Answering(floor.Series)
+		claims[g] = append(claims[g], floor)
+	}
+	for _, m := range p.Online {
+		for claim := range slices.Chunk(claims[m.Group()], protocol.MaxSettledSeries) {
+			p.Send(m, protocol.Settled{Below: claim})
+		}
+	}
+	p.syncingClaim = nil
+}

@@ -1,0 +1,192 @@
+package paxos
+
+import (
+	"cmp"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// Instances holds an acceptor's promises and acceptances for all the transactions of one epoch.
+//
+// Hundreds of thousands of transactions wait in memory for their epochs to close, and nearly
+// all of them were accepted in ballot 0 and never heard of again. So they are packed without
+// pointers, and only the few that saw an abort or a higher ballot get a [protocol.Contest].
+type Instances struct {
+	entries  []entry
+	index    map[protocol.Digest]int32
+	contests map[protocol.Digest]*protocol.Contest
+
+	services []string          // those with a part in an accepted commit
+	numbers  map[string]uint32 // positions in services
+	rosters  []uint32          // each entry's services, end to end
+
+	highest         protocol.Ballot // the highest promised for any one transaction
+	closingPromised protocol.Ballot // the closing ballot promised; zero if none
+	closingAccepted protocol.Ballot // the closing ballot in which list was accepted; zero if none
+	list            protocol.List
+}
+
+// NewInstances returns the state of an epoch in which nothing has happened. It makes room for a
+// little more than like has, if that is not nil, because growing costs more than filling.
+func NewInstances(like *Instances) Instances {
+	var size, rosters, services int
+	if like != nil {
+		size, rosters, services = len(like.entries)*9/8, len(like.rosters)*9/8, len(like.services)
+	}
+	return Instances{
+		entries:  make([]entry, 0, size),
+		index:    make(map[protocol.Digest]int32, size),
+		rosters:  make([]uint32, 0, rosters),
+		contests: map[protocol.Digest]*protocol.Contest{},
+		numbers:  make(map[string]uint32, services),
+	}
+}
+
+type entry struct {
+	digest     protocol.Digest
+	rosterFrom uint32
+	rosterSize uint8 // nonzero once "all prepared" has been accepted in some ballot
+	contested  bool
+	outcome    protocol.Outcome // known only to those who learned it
+}
+
+// Size is how many transactions have any state.
+func (in *Instances) Size() int { return len(in.entries) }
+
+// Knows reports whether a transaction has any state.
+func (in *Instances) Knows(d protocol.Digest) bool { return in.find(d) != entry{} }
+
+func (in *Instances) find(d protocol.Digest) entry {
+	if i, ok := in.index[d]; ok {
+		return in.entries[i]
+	}
+	return entry{}
+}
+
+func (in *Instances) entry(d protocol.Digest) *entry {
+	i, ok := in.index[d]
+	if !ok {
+		i = int32(len(in.entries))
+		in.index[d] = i
+		in.entries = append(in.entries, entry{digest: d})
+	}
+	return &in.entries[i]
+}
+
+func (in *Instances) contest(d protocol.Digest) *protocol.Contest {
+	if en := in.entry(d); !en.contested {
+		en.contested = true
+		in.contests[d] = &protocol.Contest{}
+	}
+	return in.contests[d]
+}
+
+// ClosingBegun reports whether somebody has begun to close the epoch.
+func (in *Instances) ClosingBegun() bool { return !in.closingPromised.IsZero() }
+
+// ClosingBallot is the closing ballot that was promised, or zero if none was.
+func (in *Instances) ClosingBallot() protocol.Ballot { return in.closingPromised }
+
+// Promised is the highest ballot promised for a transaction, on its own or with its whole epoch.
+func (in *Instances) Promised(d protocol.Digest) protocol.Ballot {
+	if c := in.contests[d]; c != nil {
+		return protocol.Higher(in.closingPromised, c.Promised)
+	}
+	return in.closingPromised
+}
+
+// promisedForAny is the ballot that a closing must reach, since it is a ballot in every instance.
+func (in *Instances) promisedForAny() protocol.Ballot {
+	return protocol.Higher(in.closingPromised, in.highest)
+}
+
+// Promise records a promise to accept nothing below a ballot.
+func (in *Instances) Promise(d protocol.Digest, b protocol.Ballot) {
+	c := in.contest(d)
+	c.Promised, in.highest = protocol.Higher(c.Promised, b), protocol.Higher(in.highest, b)
+}
+
+// contestedProposal is what was accepted for a transaction on its own, unless that is a commit in
+// ballot 0.
+func (in *Instances) contestedProposal(d protocol.Digest) *protocol.Proposal {
+	if c := in.contests[d]; c != nil {
+		return c.Accepted
+	}
+	return nil
+}
+
+// acceptedIn is the value that was accepted for a transaction on its own, if that was in a given ballot.
+func (in *Instances) acceptedIn(d protocol.Digest, b protocol.Ballot) protocol.Outcome {
+	switch p := in.contestedProposal(d); {
+	case p != nil && p.Ballot == b:
+		return p.Votes.Outcome()
+	case p == nil && b.IsZero() && in.find(d).rosterSize > 0:
+		return protocol.Committed
+	}
+	return protocol.Undecided
+}
+
+// Accepted returns the proposal accepted in the highest ballot, on its own or in a list, or nil.
+func (in *Instances) Accepted(d protocol.Digest) *protocol.Proposal {
+	p := in.contestedProposal(d)
+	if en := in.find(d); en.rosterSize > 0 && (p == nil || len(p.Votes.Services) == 0) {
+		p = new(*cmp.Or(p, &protocol.Proposal{})) // with no other, a commit in ballot 0
+		p.Votes.Services = make([]string, en.rosterSize)
+		for i := range p.Votes.Services {
+			p.Votes.Services[i] = in.services[in.rosters[int(en.rosterFrom)+i]]
+		}
+	}
+	if in.closingAccepted.IsZero() || p != nil && !p.Ballot.Less(in.closingAccepted) {
+		return p
+	}
+	listed := &protocol.Proposal{Ballot: in.closingAccepted}
+	if p != nil {
+		listed.Votes = p.Votes
+	}
+	listed.Votes = listed.Votes.With(in.list.Outcome(d))
+	return listed
+}
+
+// Accept records a proposal that [Instances.Judge] has allowed.
+func (in *Instances) Accept(d protocol.Digest, p protocol.Proposal) {
+	protocol.Assert(!p.Ballot.Less(in.Promised(d)), "nothing is accepted below a promise")
+	if en := in.entry(d); p.Votes.Outcome() == protocol.Committed && en.rosterSize == 0 {
+		en.rosterFrom, en.rosterSize = uint32(len(in.rosters)), uint8(len(p.Votes.Services))
+		for _, name := range p.Votes.Services {
+			in.rosters = append(in.rosters, in.number(name))
+		}
+	}
+	if !p.Ballot.IsZero() || p.Votes.Outcome() == protocol.Aborted {
+		in.Promise(d, p.Ballot)
+		accepted := p
+		in.contests[d].Accepted = &accepted
+	}
+}
+
+func (in *Instances) number(service string) uint32 {
+	n, ok := in.numbers[service]
+	if !ok {
+		n = uint32(len(in.services))
+		in.numbers[service] = n
+		in.services = append(in.services, service)
+	}
+	return n
+}
+
+// Outcome is what we have learned to be chosen, and Undecided otherwise.
+func (in *Instances) Outcome(d protocol.Digest) (protocol.Outcome, protocol.Why) {
+	en := in.find(d)
+	if en.outcome == protocol.Aborted {
+		return protocol.Aborted, in.contests[d].Why
+	}
+	return en.outcome, protocol.Why{}
+}
+
+// Learn notes a chosen outcome. It need not be durable, since a ballot would find it again.
+func (in *Instances) Learn(d protocol.Digest, outcome protocol.Outcome, why protocol.Why) {
+	protocol.Assert(outcome == protocol.Committed || outcome == protocol.Aborted, "only a commit or an abort is chosen")
+	in.entry(d).outcome = outcome
+	if outcome == protocol.Aborted {
+		in.contest(d).Why = why
+	}
+}

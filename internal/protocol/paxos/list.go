@@ -1,0 +1,66 @@
+package paxos
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// Close1b reports all that was promised and accepted in the epoch.
+func (in *Instances) Close1b(name protocol.Epoch) protocol.Close1b {
+	m := protocol.Close1b{Epoch: name, Promised: in.promisedForAny(), Accepted: in.closingAccepted, List: in.list}
+	if in.closingAccepted.IsZero() {
+		m.List.Committed = make([]protocol.Digest, 0, len(in.entries))
+	}
+	m.List.Services = union(in.list.Services, in.services)
+	for _, en := range in.entries {
+		switch p := in.contestedProposal(en.digest); {
+		case p != nil && !p.Ballot.Less(in.closingAccepted):
+			m.Contested = append(m.Contested, protocol.Contested{Digest: en.digest, Ballot: p.Ballot, Outcome: p.Votes.Outcome()})
+		case p == nil && en.rosterSize > 0 && in.closingAccepted.IsZero():
+			m.List.Committed = append(m.List.Committed, en.digest)
+		}
+	}
+	return m
+}
+
+// SafeList picks what a closing ballot may propose, given a quorum's promises: for each transaction
+// the value from the highest ballot, or an abort if there is none. An accepted list gives a value to
+// every transaction, so lists are never merged, and only a higher ballot can change the highest.
+func SafeList(promises []protocol.Close1b) protocol.List {
+	protocol.Assert(len(promises) > 0, "a list is chosen from a quorum's promises")
+	var latest protocol.Ballot // in which a list was accepted
+	var list protocol.List
+	for _, p := range promises {
+		latest, list.Services = protocol.Higher(latest, p.Accepted), union(list.Services, p.List.Services)
+	}
+	values := make(map[protocol.Digest]protocol.Contested, len(promises[0].List.Committed))
+	for _, p := range promises {
+		if p.Accepted == latest {
+			for _, d := range p.List.Committed {
+				values[d] = protocol.Contested{Ballot: latest, Outcome: protocol.Committed}
+			}
+		}
+	}
+	for _, p := range promises {
+		for _, c := range p.Contested {
+			if protocol.Higher(latest, values[c.Digest].Ballot).Less(c.Ballot) {
+				values[c.Digest] = c
+			}
+		}
+	}
+	list.Committed = make([]protocol.Digest, 0, len(values))
+	for d, value := range values {
+		if value.Outcome == protocol.Committed {
+			list.Committed = append(list.Committed, d)
+		}
+	}
+	slices.SortFunc(list.Committed, protocol.Digest.Compare)
+	return list
+}
+
+func union(a, b []string) []string {
+	all := slices.Concat(a, b)
+	slices.Sort(all)
+	return slices.Compact(all)
+}

@@ -1,0 +1,118 @@
+package paxos
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
+)
+
+// evidence is what participants have shown, in any of a leader's ballots, of how the
+// transaction must end.
+type evidence struct {
+	vetoed    bool   // one holds nothing and never will, so the transaction can only abort
+	appliedBy string // this one has committed its part, so the transaction has committed
+	forgotten bool   // one has raised its floor past the epoch, so the epoch's list has been chosen
+
+	forgottenFirst bool // we knew that before we proposed, so every acceptance is later than the list
+
+	witnesses []string // the keys of the credentials that said any of this
+}
+
+// exists reports whether any participant has shown anything.
+func (e evidence) exists() bool { return e.vetoed || e.appliedBy != "" || e.forgotten }
+
+// proves reports whether no outcome but the given one is possible.
+func (e evidence) proves(o protocol.Outcome) bool {
+	return o == protocol.Aborted && e.vetoed || o == protocol.Committed && e.appliedBy != "" && !e.vetoed
+}
+
+// Inquiry is what the current phase asks the participants to raise their registers to.
+func (p *Proposer) Inquiry() protocol.Register {
+	raise := protocol.Register{Promised: p.proposal.Ballot}
+	if p.phase == Accepting {
+		raise.Accepted, raise.Outcome = p.proposal.Ballot, p.proposal.Votes.Outcome()
+	}
+	return raise
+}
+
+// OnReport takes the answer of the i-th participant, which came from the credential with the given key.
+func (p *Proposer) OnReport(i int, key string, m protocol.Report) Answer {
+	protocol.Assert(p.InBallot() && !p.proposal.Ballot.IsZero(), "participants answer only in a higher ballot")
+	if m.State != protocol.PartHeld && !slices.Contains(p.evidence.witnesses, key) {
+		p.evidence.witnesses = append(p.evidence.witnesses, key)
+	}
+	switch ballot := p.proposal.Ballot; m.State {
+	case protocol.PartVetoed: // this and the next two are facts, and no promise or acceptance
+		p.evidence.vetoed = true
+	case protocol.PartCommitted:
+		p.evidence.appliedBy = m.Service
+		p.prepared |= 1 << i
+	case protocol.PartForgotten:
+		p.evidence.forgotten = true
+	case protocol.PartHeld:
+		if len(p.services) == 0 {
+			return Ignored
+		}
+		p.prepared |= 1 << i
+		if ballot.Less(m.Promised) {
+			return Outbid
+		}
+		if m.Promised != ballot || p.phase == Accepting && m.Accepted != ballot {
+			return Ignored // an answer to an earlier question
+		}
+		if p.bestReported.Accepted.Less(m.Accepted) && !ballot.Less(m.Accepted) {
+			p.bestReported = m.Register
+		}
+		p.reported |= 1 << i
+	}
+	return Counted
+}
+
+// HasReported reports whether the i-th participant has answered in this phase.
+func (p *Proposer) HasReported(i int) bool { return p.reported&(1<<i) != 0 }
+
+// participants is how many of them count as having answered, if the value is the given one.
+func (p *Proposer) participants(value protocol.Outcome) quorum.Participants {
+	switch {
+	case p.proposal.Ballot.IsZero() && value == protocol.Aborted, p.evidence.proves(value):
+		return quorum.All // only a veto puts an abort in ballot 0
+	case p.evidence.forgotten && (p.phase == Promising || p.evidence.forgottenFirst):
+		// The list took every acceptor, so one of any majority that answers afterwards speaks for it.
+		return quorum.All
+	case p.reported == 0:
+		return quorum.None
+	case p.reported == p.everyService():
+		return quorum.All
+	}
+	return quorum.Some
+}
+
+// Outdated reports whether the participants have shown that the transaction has ended since some of
+// the acceptors answered in this ballot. Those answers then lead nowhere.
+func (p *Proposer) Outdated() bool {
+	if p.phase == Promising {
+		return p.LacksValue()
+	}
+	return p.evidence.exists() && p.participants(p.proposal.Votes.Outcome()) != quorum.All
+}
+
+// LacksValue reports whether the transaction has ended, the acceptors that answered do not say how,
+// and no further answer from a participant could make up for that.
+func (p *Proposer) LacksValue() bool {
+	return p.evidence.exists() && p.safeValue(false) == protocol.Undecided && (p.evidence.forgotten || len(p.services) == 0)
+}
+
+// HasEvidence reports whether any participant has shown how the transaction must end.
+func (p *Proposer) HasEvidence() bool { return p.evidence.exists() }
+
+// AppliedBy is a participant that has said that it applied its part, or "" if none has.
+func (p *Proposer) AppliedBy() string { return p.evidence.appliedBy }
+
+// RestsOn reports whether any evidence came from a credential whose key matches.
+func (p *Proposer) RestsOn(match func(key string) bool) bool {
+	return slices.ContainsFunc(p.evidence.witnesses, match)
+}
+
+// DiscardEvidence forgets what the participants have shown, and abandons the phase that may rest on it.
+func (p *Proposer) DiscardEvidence() { p.phase, p.evidence = Yielding, evidence{} }

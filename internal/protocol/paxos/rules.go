@@ -1,0 +1,87 @@
+package paxos
+
+import "github.com/keelwright/keelwright/internal/protocol"
+
+// These are the acceptor's two rules, first for one transaction and then for a whole epoch. The
+// caller records what they allow, and answers only once that record is on disk.
+
+// A Verdict is an acceptor's answer to a proposal.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Refuse Verdict = iota // it would break a promise
+	Accept                // it is to be recorded
+	Repeat                // it has been recorded already
+)
+
+// MayPromise reports whether a ballot is above all that was promised for a transaction.
+func (in *Instances) MayPromise(d protocol.Digest, b protocol.Ballot) bool {
+	return in.Promised(d).Less(b)
+}
+
+// Judge says whether a proposal for a transaction may be accepted.
+func (in *Instances) Judge(d protocol.Digest, p protocol.Proposal) Verdict {
+	switch accepted := in.acceptedIn(d, p.Ballot); {
+	case p.Ballot.Less(in.Promised(d)):
+		return Refuse
+	case accepted == protocol.Undecided:
+		return Accept
+	case accepted != p.Votes.Outcome():
+		// Ballot 0 can have a second value, but only once the transaction has aborted in a higher one:
+		// a participant that has discarded its part may then veto it.
+		return Refuse
+	}
+	return Repeat
+}
+
+// MayPromiseClosing reports whether a ballot is above all that was promised for any transaction.
+func (in *Instances) MayPromiseClosing(b protocol.Ballot) bool { return in.promisedForAny().Less(b) }
+
+// JudgeList says whether the list that is proposed in a closing ballot may be accepted.
+func (in *Instances) JudgeList(b protocol.Ballot) Verdict {
+	switch {
+	case b.Less(in.promisedForAny()):
+		return Refuse
+	case b == in.closingAccepted:
+		return Repeat
+	}
+	return Accept
+}
+
+// PromiseClosing records a promise for every transaction of the epoch.
+func (in *Instances) PromiseClosing(b protocol.Ballot) {
+	protocol.Assert(!b.Less(in.closingPromised), "a promise never falls")
+	in.closingPromised = b
+}
+
+// AcceptList records a list that [Instances.JudgeList] has allowed.
+func (in *Instances) AcceptList(b protocol.Ballot, list protocol.List) {
+	protocol.Assert(!b.Less(in.promisedForAny()), "no list is accepted below a promise")
+	in.closingPromised, in.closingAccepted, in.list = b, b, list
+}
+
+// ClosingStride is the distance between closing rounds, which puts the first of them above the
+// few that any transaction has used.
+const ClosingStride = 256
+
+// NextBallot returns a ballot for a transaction that is above seen, and that its owner has never
+// used, provided that the owner promises each of its ballots before it sends it. It is none that a
+// closing could use.
+func (in *Instances) NextBallot(d protocol.Digest, seen protocol.Ballot, owner protocol.Incarnation) protocol.Ballot {
+	above := protocol.Higher(seen, in.Promised(d))
+	b := protocol.Ballot{Round: above.Round + 1, Owner: owner}
+	if b.Round%ClosingStride == 0 {
+		b.Round++
+	}
+	protocol.Assert(above.Round < b.Round, "rounds do not wrap around")
+	return b
+}
+
+// NextClosingBallot is [Instances.NextBallot] for the whole epoch.
+func (in *Instances) NextClosingBallot(seen protocol.Ballot, owner protocol.Incarnation) protocol.Ballot {
+	above := protocol.Higher(seen, in.promisedForAny())
+	b := protocol.Ballot{Round: (above.Round/ClosingStride + 1) * ClosingStride, Owner: owner}
+	protocol.Assert(above.Round < b.Round, "closing rounds do not wrap around")
+	return b
+}

@@ -1,0 +1,130 @@
+package paxos
+
+import (
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
+)
+
+// OnPhase1b takes an acceptor's state, during a probe or a ballot.
+func (p *Proposer) OnPhase1b(m protocol.Phase1b) Answer {
+	protocol.Assert(p.phase == Probing || p.InBallot(), "an answer follows a question")
+	if len(p.services) == 0 && m.Accepted != nil {
+		p.services = m.Accepted.Votes.Services
+	}
+	switch ballot := p.proposal.Ballot; {
+	case p.phase == Probing:
+	case ballot.Less(m.Promised):
+		return Outbid
+	case p.phase == Accepting && ballot.IsZero() && m.Accepted != nil && m.Accepted.Votes.Outcome() != p.proposal.Votes.Outcome():
+		return Contradicted
+	case p.phase == Accepting, m.Promised != ballot:
+		return Ignored
+	}
+	if m.Accepted != nil && outranks(m.Accepted, p.best) {
+		p.best = m.Accepted
+	}
+	return Counted
+}
+
+// outranks orders accepted proposals. Ballot 0 has two values only if a higher ballot has aborted
+// the transaction, or if a service vetoed a part that it had lost, and then its commit came first.
+func outranks(p, other *protocol.Proposal) bool {
+	return other == nil || other.Ballot.Less(p.Ballot) || other.Ballot == p.Ballot && p.Votes.Outcome() == protocol.Committed
+}
+
+// FoundNothing reports whether phase 1 is under way, and no acceptor has reported a value.
+func (p *Proposer) FoundNothing() bool { return p.phase == Promising && p.best == nil }
+
+// Conclude takes the acceptors that have answered in this phase, and adds the participants. If they
+// are a quorum it returns the value that may be proposed after phase 1, or that is chosen after
+// phase 2. Otherwise it returns Undecided.
+//
+// With needAll, phase 1 does not make do with the acceptors, and waits for every participant.
+func (p *Proposer) Conclude(answers quorum.Answers, needAll bool) (protocol.Outcome, quorum.Answers) {
+	protocol.Assert(p.InBallot(), "a quorum belongs to a ballot")
+	value := p.proposal.Votes.Outcome()
+	if p.phase == Promising {
+		value = p.safeValue(answers.Wide() && !needAll)
+	}
+	answers.Participants = p.participants(value)
+	isQuorum := answers.InHigherBallot()
+	if p.proposal.Ballot.IsZero() {
+		isQuorum = answers.InBallotZero()
+	} else if needAll {
+		isQuorum = answers.Participants == quorum.All
+	}
+	if !isQuorum {
+		return protocol.Undecided, answers
+	}
+	return value, answers
+}
+
+// safeValue is what may be proposed after phase 1, or Undecided if that takes more answers.
+//
+// If anything was chosen in a lower ballot, a party in our quorum accepted it, and every proposal
+// since has repeated it: so the highest one reported is that value. If none is reported, a commit
+// may still have been chosen in ballot 0 and been lost with a disk. But then every participant
+// holds its part or has applied it, and in that case we commit.
+func (p *Proposer) safeValue(wide bool) protocol.Outcome {
+	accepted := protocol.Undecided // by the acceptors, in the highest ballot
+	if p.best != nil {
+		accepted = p.best.Votes.Outcome()
+	}
+	value := accepted
+	switch {
+	case wide: // the acceptors know enough, so a service that has lost its data cannot mislead us
+	case p.evidence.vetoed:
+		value = protocol.Aborted
+	case p.evidence.appliedBy != "":
+		value = protocol.Committed
+	case p.evidence.forgotten:
+		return accepted // the list that was chosen is among the acceptors' answers
+	case !p.bestReported.Accepted.IsZero() && (p.best == nil || p.best.Ballot.Less(p.bestReported.Accepted)):
+		value = p.bestReported.Outcome
+	}
+	switch {
+	case value == protocol.Undecided && p.AllPrepared():
+		return protocol.Committed
+	case value == protocol.Undecided:
+		return protocol.Aborted
+	case value == protocol.Committed && accepted != protocol.Committed && !p.AllPrepared():
+		return protocol.Undecided // no service's word is enough to commit the others
+	}
+	return value
+}
+
+// Adopts reports whether a value is the one that the acceptors accepted in the highest ballot.
+func (p *Proposer) Adopts(value protocol.Outcome) bool {
+	return p.best != nil && p.best.Votes.Outcome() == value
+}
+
+// EndPhase1 returns the proposal for the value that [Proposer.Conclude] has found. why is the reason
+// to give for an abort of our own.
+//
+// It reports false for a commit that came from a list which may not have been chosen, if we cannot
+// name its services. The list that is chosen could then leave them out.
+func (p *Proposer) EndPhase1(value protocol.Outcome, why protocol.Why) (_ protocol.Proposal, ok bool) {
+	protocol.Assert(p.phase == Promising, "phase 1 ends once")
+	protocol.Assert(value == protocol.Aborted || p.Adopts(value) || p.AllPrepared(), "a commit rests on every vote, or on an earlier ballot")
+	if value == protocol.Committed && len(p.services) == 0 && !p.evidence.exists() {
+		return protocol.Proposal{}, false
+	}
+	votes := p.Votes(why)
+	if p.Adopts(value) {
+		votes = p.best.Votes
+		votes.Services = p.services
+	}
+	p.evidence.forgottenFirst = p.evidence.forgotten
+	return protocol.Proposal{Ballot: p.proposal.Ballot, Votes: votes.With(value)}, true
+}
+
+// Repeatable returns the highest proposal that a probe has found, if another leader may repeat it.
+// As in [Proposer.EndPhase1], a commit must name its services.
+func (p *Proposer) Repeatable() (_ protocol.Proposal, ok bool) {
+	if p.best == nil || p.evidence.exists() || p.best.Votes.Outcome() == protocol.Committed && len(p.services) == 0 {
+		return protocol.Proposal{}, false
+	}
+	proposal := *p.best
+	proposal.Votes.Services = p.services
+	return proposal, true
+}
