@@ -6,7 +6,7 @@
 plain integers (`measure.go`), and a collector copies them out in one turn of `Status`. That also makes the metrics,
 `keelwright status` and the console one source. Instruments in the protocol were not tried.
 
-| `go test ./internal/protocol -run - -bench 'Measures\|Status'`, three runs on shared cores | |
+| `go test ./internal/protocol/... -run - -bench 'Measures\|Status'`, three runs on shared cores | |
 | --- | --- |
 | all that is counted for one commit of eight services | 41 to 49 ns, no allocation |
 | the turn that a scrape takes, with 400 services and 1,000 transactions in flight | 0.25 to 0.31 ms |

@@ -80,7 +80,7 @@ func (m Model) proposal(s *state, p slot, t tally, k knowledge) outcome {
 	return 0
 }
 
-// safeValue follows the function of the same name in package protocol.
+// safeValue follows the function of the same name in package paxos.
 func (m Model) safeValue(s *state, r round, t tally, k knowledge) outcome {
 	accepted := s.value(r.best)
 	value := accepted

@@ -2,7 +2,7 @@
 // group. Each is a loop that looks at the cluster, takes the next step and reports. It keeps no
 // state, so one that is interrupted is simply run again; and all that it can do is move a fact of
 // the layout forward, so two at once do no harm. Its refusals protect progress. Safety is the
-// acceptors' business: see layout.go and handover.go in package protocol.
+// acceptors' business: see protocol/layout.go and protocol/acceptor/handover.go.
 package growth
 
 import (

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// An Incarnation is a number that an acceptor draws at random each time it starts; see lineage.go. Incarnation 0
-// stands for the formatting of a founding member's disk.
+// An Incarnation is a number that an acceptor draws at random each time it starts; see package
+// membership. Incarnation 0 stands for the formatting of a founding member's disk.
 type Incarnation uint64
 
 // A Ballot numbers one attempt to choose. The zero value is ballot 0, which carries the

@@ -1,6 +1,7 @@
-// Package protocol is Paxos Commit (Gray and Lamport, 2006) as three pure state machines:
-// [Client], [Acceptor] and [Participant]. Messages, time and randomness go in; messages and
-// writes come out. The server, the SDK and the simulator all run this code.
+// Package protocol has the ids, messages and log records of Paxos Commit (Gray and Lamport, 2006).
+// The packages below it run the protocol as three pure state machines: a client, an acceptor and a
+// participant. Messages, time and randomness go in; messages and writes come out. The server, the
+// SDK and the simulator all run this code.
 //
 // A transaction that meets no trouble takes six hops and waits for two disks:
 //
@@ -16,37 +17,49 @@
 // so any number of coordinators may drive one transaction at once. Higher ballots are for a vote
 // that does not come, and for a majority that includes a restarted member.
 //
-// The paper is in four files. Read them first:
+// # Where a mistake can give a wrong answer
 //
-//	ballot.go       ballots, and the values that they choose
-//	accept.go       the acceptor's two rules
-//	coordinate.go   ballot 0, from Submit to Decision
-//	recover.go      higher ballots, and how rivals keep apart
+// Anywhere in this package, and anywhere in the four that hold the rules. Those have no timers and
+// send nothing, their state is private, and they assert their invariants. Read them first:
 //
-// The paper trusts every disk. Surviving one that is empty, damaged or old takes package quorum and:
+//	paxos        what an acceptor may promise and accept, and what a leader may propose
+//	quorum       when enough parties have answered
+//	membership   which disks may have forgotten, and so how each answer counts
+//	retention    when a list of outcomes may be dropped
 //
-//	quorum.go, disk.go, members.go   what is known of each member's disk
-//	catalog.go                       how a new disk learns which series are older than itself
-//	inquire.go, register.go          participants that stand in for an acceptor, and the value to propose
-//	roster.go                        how a transaction's participants are found
+// Nowhere in these two, which none of the above may import:
 //
-// The rest is what the paper leaves out:
+//	flow           limits, shares and timers
+//	flow/routing   which acceptor a client or a participant turns to
 //
-//	messages.go, id.go, machine.go         the vocabulary
-//	client.go, window.go                   the end that submits,
-//	participant.go, settlement.go          the end that votes,
-//	contacts.go                            and how both choose an acceptor
-//	acceptor.go, sessions.go               an acceptor's state, its chores, and who may say what
-//	durable.go, replay.go                  what waits for the log, and what is rebuilt from it
-//	series.go, epoch.go, closing.go        how transactions are batched into epochs, reduced to a list,
-//	lists.go, expiry.go, tombstones.go     copied, and at last forgotten
-//	shelve.go                              or put aside while they cannot be closed
-//	admission.go, limit.go, patience.go    what is refused, and what waits longer, under overload
-//	account.go, orphans.go, lookups.go     how much of all that one credential may use
-//	relay.go                               calls that a client makes before it submits, and results
-//	layout.go, growth.go, handover.go      many groups, and how one joins or retires
-//	inspect.go, pending.go, measure.go     what an operator sees,
-//	operator.go                            and may do
+// The three roles apply the first kind at times that the second kind chooses. So the first line of
+// each of their files says "Safety" if a mistake there can give a wrong answer, and "Progress" if
+// it can only cost time. Each role's doc.go lists the files of the first kind.
+//
+//	acceptor      accepts, coordinates, and closes epochs
+//	participant   votes for the services of one store, and applies outcomes
+//	client        submits and looks up
+//
+// A role imports no other role. TestImportsPointDown and TestEveryFileOfARoleSaysWhatItProtects
+// keep all this true.
+//
+// # Words
+//
+//	incarnation   one run of an acceptor's process, from start to crash
+//	lineage       the earlier incarnations whose writes a disk holds
+//	roster        the list of a transaction's participants, which its id certifies
+//	part          one service's share of a transaction
+//	veto          a store's durable promise never to hold a part
+//	register      a participant's own promise and acceptance for a part
+//	epoch         a short run of transactions, which are closed and forgotten together
+//	series        a run of epochs that one incarnation has opened
+//	seat          the incarnation of a member that was current when a series was opened
+//	reach         the end of the epochs that a majority has allowed a series
+//	closing       one ballot for a whole epoch, which chooses its list
+//	list          the transactions of an epoch that committed; all others aborted
+//	shelving      moving an epoch that cannot be closed yet from memory to the archive
+//	floor         the epoch below which a participant holds nothing, and prepares nothing
+//	heir          the group that answers for one that has retired
 //
 // Safety needs nothing of time, and of the network only that it does not forge or duplicate
 // a message. For speed the machines expect a link that resends until its session ends and

@@ -106,6 +106,9 @@ type (
 	Ping struct{}
 )
 
+// MaxSettledSeries is how many series one [Settled] may name.
+const MaxSettledSeries = 1 << 13
+
 // PayloadBytes is the size of all the payloads.
 func (m *Submit) PayloadBytes() (n int) {
 	for _, op := range m.Ops {
@@ -249,6 +252,9 @@ type (
 		Unrecoverable bool          // a majority of its disks were lost before every epoch had closed; see acceptor/unrecoverable.go
 	}
 
+	// Tombstones is the sum of the sender's, so that members who have the same ones need send none.
+	Tombstones struct{ Sum uint64 }
+
 	// Extend asks an acceptor to save a series and its reach.
 	Extend struct{ Series Series }
 
@@ -291,11 +297,4 @@ func (Extended) message()     {}
 func (DiskRecord) message()   {}
 func (SeriesRecord) message() {}
 func (EpochRecord) message()  {}
-
-// Tombstones is the sum of the sender's, so that members who have the same ones need send none.
-type Tombstones struct{ Sum uint64 }
-
-// MaxSettledSeries is how many series one [Settled] may name.
-const MaxSettledSeries = 1 << 13
-
-func (Tombstones) message() {}
+func (Tombstones) message()   {}

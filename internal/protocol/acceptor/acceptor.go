@@ -1,3 +1,5 @@
+// Safety: a mistake in this file can give a wrong answer.
+
 package acceptor
 
 import (
@@ -8,8 +10,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/membership"
 )
 
-// An Acceptor is one incarnation of one member of a group. It plays two of the paper's roles: acceptor
-// (accept.go), and leader for whichever transactions it is asked to coordinate.
+// An Acceptor is one incarnation of one member of a group. Its parts do the work.
 type Acceptor struct {
 	env
 	maintenanceDue protocol.Time

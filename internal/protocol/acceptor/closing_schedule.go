@@ -1,3 +1,5 @@
+// Progress: a mistake in this file can only cost time.
+
 package acceptor
 
 import (
@@ -8,6 +10,10 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/paxos"
 	"github.com/keelwright/keelwright/internal/protocol/retention"
 )
+
+// This file decides when an epoch is closed. To close one early aborts transactions that are not
+// saved yet, which is allowed. To close one late after a restart leaves the group unable to survive
+// its next bad disk for longer, and the status shows that for as long as it lasts.
 
 const (
 	// Of the closings that no transaction is waiting for, this many may be under way in a series,

@@ -1,3 +1,5 @@
+// Safety: a mistake in this file can give a wrong answer.
+
 package acceptor
 
 import (
@@ -11,7 +13,7 @@ import (
 
 // When not all acceptors can talk, a transaction's participants stand in for those that are
 // away. Each then acts as an acceptor for that one transaction, with a register in its own store.
-// This is the coordinator's side of that; register.go is the participant's.
+// This is the coordinator's side of that; participant/register.go is the other.
 
 // askableServices is the participants that we know of: all of them, or else perhaps the first.
 func (c *coordination) askableServices() []string {

@@ -1,3 +1,5 @@
+// Progress: a mistake in this file can only cost time.
+
 package acceptor
 
 import (

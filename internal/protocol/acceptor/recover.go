@@ -1,3 +1,5 @@
+// Safety: a mistake in this file can give a wrong answer.
+
 package acceptor
 
 import (

@@ -1,0 +1,32 @@
+// Package acceptor is one member of a group. It is the paper's acceptor, and its leader for
+// whichever transactions it is asked to coordinate. [Acceptor] hands each message and timer to one
+// of its parts, and each part names the others that it uses.
+//
+// The paper is in three files, which apply the rules of package paxos. Read them first:
+//
+//	accept.go       the voter, which promises and accepts
+//	coordinate.go   the coordinator in ballot 0, from Submit to Decision
+//	recover.go      the coordinator in higher ballots
+//
+// A mistake can give a wrong answer in those, and in these:
+//
+//	acceptor.go, config.go, env.go    the parts, and what they share
+//	sessions.go, services.go          who is connected, and what each may say
+//	validate.go                       that an id certifies its transaction, and who may submit it
+//	durable.go, replay.go             what waits for the log, and what is rebuilt from it
+//	members.go, quorum.go             the group, and how its answers are counted
+//	disk.go, catalog.go               what members tell each other of their disks and series
+//	inquire.go, unrecorded.go         when and how participants stand in for acceptors
+//	mint.go, series.go, epoch.go      which epochs exist, and in which we may act
+//	closing.go, lists.go              how an epoch's list is chosen, and copied
+//	shelve.go                         how an epoch is put aside while it cannot be closed
+//	expiry.go, tombstones.go          how a list is dropped, and what is left of it
+//	growth.go, handover.go            many groups, and how one joins or retires
+//	relay.go                          calls that a client makes before it submits, and their results
+//	maintenance.go                    the periodic work of all the parts
+//	inspect.go                        what an operator relies on before taking a disk away
+//	operator.go, unrecoverable.go     what an operator may do once too many disks are lost
+//
+// The other files say "Progress" in their first line. They decide what to refuse, and when to repeat
+// a request, begin a ballot or close an epoch, all of which is safe at any time.
+package acceptor

@@ -1,0 +1,10 @@
+// Package participant votes for the services of one store, and applies their outcomes.
+//
+// A mistake can give a wrong answer in these files:
+//
+//	participant.go   a vote is sent only once it is durable, and only an outcome releases a lock
+//	register.go      the participant as a stand-in for an acceptor, and how a "no" is made final
+//	settlement.go    when it tells the acceptors that it no longer needs an outcome
+//
+// The other files say "Progress" in their first line. They decide when to ask, and in which order.
+package participant
