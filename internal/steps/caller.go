@@ -1,0 +1,189 @@
+package steps
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/client"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+const (
+	// The links resend what is lost, but a relay may die or drop a request. So it is repeated through the
+	// next acceptor after leastWait plus twice the usual wait for its service, and then less and less often.
+	leastWait = 3 * time.Millisecond
+	mostWait  = 100 * time.Millisecond
+
+	// serviceWait is how long the acceptors may find no way to a service before a call of it fails.
+	// The caller may hold locks elsewhere, so it is as short as a coordinator's wait for a vote.
+	serviceWait = 250 * time.Millisecond
+)
+
+// A Caller is a client that also sends requests to services, and repeats each until it is answered.
+type Caller struct {
+	*client.Client
+	net     protocol.Network
+	relays  []protocol.AcceptorID
+	pending map[uint64]*Outgoing
+	due     flow.Timers[*Outgoing]
+
+	usual      estimate // for any service, which follows the queues on the way
+	perService map[string]*estimate
+}
+
+// An Outgoing is one request, from [Caller.Call] until it is answered or cancelled.
+type Outgoing struct {
+	Service string
+	Replica protocol.Replica
+	Request Request
+	Span    *protocol.Span
+	Via     protocol.AcceptorID // the first choice of relay
+
+	// Patience is how long to wait for a reply. If it is 0 the wait has no end, even for a service that is away.
+	Patience time.Duration
+	// Done is called once, unless the request is cancelled. If no reply came, it gets a fatal failure.
+	Done func(Reply)
+
+	flow.Timer
+	tag     uint64
+	message protocol.Message
+	began   protocol.Time
+	wait    time.Duration
+	sent    int
+	bounced int // answers of acceptors that could not pass it on
+}
+
+// NewCaller returns a caller for a client and its network.
+func NewCaller(c *client.Client, net protocol.Network) *Caller {
+	return &Caller{Client: c, net: net, pending: map[uint64]*Outgoing{}, perService: map[string]*estimate{}}
+}
+
+// SetEpochs says which acceptors can relay: those that offer an epoch.
+func (c *Caller) SetEpochs(open []protocol.Epoch) {
+	c.relays = c.relays[:0]
+	for _, e := range open {
+		c.relays = append(c.relays, e.Series.Group().Acceptor(e.Series.Opener()))
+	}
+}
+
+// Seal encodes the request, after which its data may be changed. The tag must be random, and not 0.
+func (o *Outgoing) Seal(tag uint64) {
+	affinity := uint16(tag >> 8) // a query may go to any replica
+	if o.Request.Name != (Name{}) {
+		affinity = binary.BigEndian.Uint16(o.Request.Name[:])
+	}
+	o.tag = tag
+	o.message = protocol.Request{Tag: tag, Service: o.Service, Replica: o.Replica, Affinity: affinity, Body: o.Request.Encode(), Span: o.Span}
+}
+
+// Call sends a request that has been sealed.
+func (c *Caller) Call(now protocol.Time, o *Outgoing) {
+	usual := c.usual
+	if own := c.perService[o.Service]; own != nil {
+		usual = max(usual, *own)
+	}
+	o.began, o.wait = now, leastWait+2*time.Duration(usual)
+	c.pending[o.tag] = o
+	c.send(now, o)
+}
+
+// Abandon stops waiting for a reply. The service may still run the request.
+func (c *Caller) Abandon(o *Outgoing) {
+	if c.pending[o.tag] == o {
+		delete(c.pending, o.tag)
+		c.due.Cancel(o)
+	}
+}
+
+func (c *Caller) send(now protocol.Time, o *Outgoing) {
+	if len(c.relays) > 0 {
+		via := c.Peer(c.relays[(max(slices.Index(c.relays, o.Via), 0)+o.sent)%len(c.relays)])
+		// A repeat that would only join a queue adds to the load that made the reply late.
+		if o.sent == 0 || c.net.Behind(now, via) < o.wait {
+			c.net.Send(via, o.message)
+		}
+		o.sent++
+	}
+	c.due.Set(o, now+min(o.wait, mostWait))
+	o.wait = min(o.wait+o.wait/2, mostWait)
+}
+
+// Receive implements [protocol.Machine].
+func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
+	response, ok := m.(protocol.Response)
+	if !ok {
+		c.Client.Receive(now, from, m)
+		return
+	}
+	switch o := c.pending[response.Tag]; {
+	case o == nil || o.Service != response.Service:
+	case response.Why != nil:
+		c.onBounce(now, o, response.Why)
+	default:
+		r, err := DecodeReply(response.Body)
+		if err != nil {
+			r = Reply{Failure: &protocol.Why{Cause: protocol.Failed, Service: o.Service, Reason: err.Error()}, Fatal: true}
+		}
+		if o.Request.Kind == Step {
+			c.observe(o.Service, now-o.began)
+		}
+		c.finish(o, r)
+	}
+}
+
+// onBounce takes one acceptor's word that it cannot pass a request on. Another may see better, and
+// one that has just started may not have heard of the service yet.
+func (c *Caller) onBounce(now protocol.Time, o *Outgoing, why *protocol.Why) {
+	o.bounced++
+	fromMost := o.bounced >= len(c.relays) && 4*o.bounced >= 3*o.sent
+	if fromMost && now-o.began >= serviceWait && (o.Patience > 0 || why.Cause == protocol.Invalid) {
+		c.finish(o, Reply{Failure: why, Fatal: true})
+	}
+}
+
+func (c *Caller) finish(o *Outgoing, r Reply) {
+	c.Abandon(o)
+	o.Done(r)
+}
+
+// Tick implements [protocol.Machine].
+func (c *Caller) Tick(now protocol.Time) protocol.Time {
+	next := c.Client.Tick(now)
+	c.due.Fire(now, func(o *Outgoing) {
+		switch {
+		case o.Patience > 0 && o.sent == 0 && now-o.began >= min(o.Patience, flow.OutageAfter):
+			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.NoQuorum}, Fatal: true})
+		case o.Patience > 0 && now-o.began >= o.Patience:
+			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Timeout, Service: o.Service}, Fatal: true})
+		default:
+			c.send(now, o)
+		}
+	})
+	return min(next, c.due.Next())
+}
+
+func (c *Caller) observe(service string, wait time.Duration) {
+	own := c.perService[service]
+	if own == nil {
+		own = new(estimate)
+		c.perService[service] = own
+	}
+	own.observe(wait)
+	c.usual.observe(wait)
+}
+
+// An estimate falls quickly and rises slowly, so it follows the replies that no lost packet delayed.
+type estimate time.Duration
+
+func (e *estimate) observe(wait time.Duration) {
+	switch w := estimate(wait); {
+	case *e == 0:
+		*e = w
+	case w < *e:
+		*e -= (*e - w) / 4
+	default:
+		*e += min(w-*e, *e) / 8
+	}
+}

@@ -1,0 +1,196 @@
+package steps
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// The formats, in which text is a uvarint length and that many bytes, a list is a uvarint count and
+// that many items, and fixed-width numbers are big-endian:
+//
+//	request      kind(1) name(16) priority(8) after(8) data...
+//	receipt      service(text) replica(8) opening(8) call(uvarint)
+//	reply        flags(1) list of receipts [cause(1) service(text) reason(text)] value...
+//	instruction  flags(1) [name(16) opening(8) calls(uvarint)] [key(text) record(text)] payload...
+//	record       whole(1) list of services(text), list of name(text) value(text)
+//
+// Records are kept in stores, so their format must stay readable.
+const (
+	flagFailed = 1 << iota
+	flagFatal
+	flagConflict
+	flagFound
+	flagWhole
+	flagOpening
+	flagKey
+)
+
+// ErrMalformed means that bytes are not what they should be the encoding of.
+var ErrMalformed = errors.New("the message is malformed, or comes from a release with another format")
+
+func flag(bit byte, set bool) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+func appendText[T string | []byte](b []byte, text T) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}
+
+// Encode returns the request's bytes.
+func (r Request) Encode() []byte {
+	b := append(append(make([]byte, 0, 33+len(r.Data)), byte(r.Kind)), r.Name[:]...)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, r.Priority), uint64(r.After))
+	return append(b, r.Data...)
+}
+
+// DecodeRequest is the inverse of [Request.Encode]. Like the other decoders, it does not copy.
+func DecodeRequest(b []byte) (Request, error) {
+	d := decoder{rest: b}
+	r := Request{Kind: Kind(d.byte()), Name: Name(d.fixed(16)), Priority: d.uint64(), After: Opening(d.uint64())}
+	d.require(r.Kind >= Step && r.Kind <= Fetch)
+	d.require(r.Kind != Await && r.Kind != Fetch || len(d.rest) == len(protocol.ID{}.Bytes()))
+	r.Data = d.rest
+	return r, d.err
+}
+
+// Encode returns the reply's bytes.
+func (r Reply) Encode() []byte {
+	b := make([]byte, 1, 8+32*len(r.Receipts)+len(r.Value))
+	b[0] = flag(flagFailed, r.Failure != nil) | flag(flagFatal, r.Fatal) | flag(flagConflict, r.Conflict) | flag(flagFound, r.Found)
+	b = binary.AppendUvarint(b, uint64(len(r.Receipts)))
+	for _, x := range r.Receipts {
+		b = binary.BigEndian.AppendUint64(appendText(b, x.Service), uint64(x.Replica))
+		b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, uint64(x.Opening)), uint64(x.Call))
+	}
+	if why := r.Failure; why != nil {
+		b = appendText(appendText(append(b, byte(why.Cause)), why.Service), why.Reason[:min(len(why.Reason), protocol.MaxReasonBytes)])
+	}
+	return append(b, r.Value...)
+}
+
+// DecodeReply is the inverse of [Reply.Encode].
+func DecodeReply(b []byte) (Reply, error) {
+	d := decoder{rest: b}
+	flags := d.byte()
+	r := Reply{Fatal: flags&flagFatal != 0, Conflict: flags&flagConflict != 0, Found: flags&flagFound != 0}
+	for n := d.count(); n > 0 && d.err == nil; n-- {
+		x := Receipt{string(d.text()), protocol.Replica(d.uint64()), Opening(d.uint64()), d.count()}
+		d.require(x.Opening != 0 && x.Call != 0 && len(x.Service) <= protocol.MaxNameBytes)
+		r.Receipts = append(r.Receipts, x)
+	}
+	if flags&flagFailed != 0 {
+		r.Failure = &protocol.Why{Cause: protocol.Cause(d.byte()), Service: string(d.text()), Reason: string(d.text())}
+		d.require(r.Failure.Cause <= protocol.Invalid)
+	}
+	d.require(r.Failure != nil || !r.Fatal)
+	r.Value = d.rest
+	return r, d.err
+}
+
+// Encode returns the instruction's bytes.
+func (in Instruction) Encode() []byte {
+	b := make([]byte, 1, 32+len(in.Key)+len(in.Record)+len(in.Payload))
+	b[0] = flag(flagWhole, in.Whole) | flag(flagOpening, in.Opening != 0) | flag(flagKey, in.Key != "")
+	if in.Opening != 0 {
+		b = binary.AppendUvarint(binary.BigEndian.AppendUint64(append(b, in.Name[:]...), uint64(in.Opening)), uint64(in.Calls))
+	}
+	if in.Key != "" {
+		b = appendText(appendText(b, in.Key), in.Record)
+	}
+	return append(b, in.Payload...)
+}
+
+// DecodeInstruction is the inverse of [Instruction.Encode].
+func DecodeInstruction(b []byte) (Instruction, error) {
+	d := decoder{rest: b}
+	flags := d.byte()
+	in := Instruction{Whole: flags&flagWhole != 0}
+	if flags&flagOpening != 0 {
+		in.Name, in.Opening, in.Calls = Name(d.fixed(16)), Opening(d.uint64()), d.count()
+	}
+	if flags&flagKey != 0 {
+		in.Key, in.Record = string(d.text()), d.text()
+	}
+	d.require(in.Opening != 0 || in.Whole && in.Key == "")
+	in.Payload = d.rest
+	return in, d.err
+}
+
+// Encode returns the record's bytes.
+func (r Record) Encode() []byte {
+	b := binary.AppendUvarint([]byte{byte(r.Whole)}, uint64(len(r.Services)))
+	for _, service := range r.Services {
+		b = appendText(b, service)
+	}
+	b = binary.AppendUvarint(b, uint64(len(r.Values)))
+	for _, name := range slices.Sorted(maps.Keys(r.Values)) {
+		b = appendText(appendText(b, name), r.Values[name])
+	}
+	return b
+}
+
+// DecodeKept reads what a service keeps under a key: the transaction's id, and then its record.
+func DecodeKept(b []byte) (protocol.ID, Record, error) {
+	d := decoder{rest: b}
+	id := protocol.IDFromBytes([28]byte(d.fixed(28)))
+	r := Record{Whole: int(d.byte()), Values: map[string][]byte{}}
+	for n := d.count(); n > 0 && d.err == nil; n-- {
+		service := string(d.text())
+		d.require(len(service) <= protocol.MaxNameBytes)
+		r.Services = append(r.Services, service)
+	}
+	for n := d.count(); n > 0 && d.err == nil; n-- {
+		name := string(d.text())
+		r.Values[name] = d.text()
+	}
+	d.require(len(d.rest) == 0)
+	return id, r, d.err
+}
+
+// A decoder returns zeros once it has met bad bytes.
+type decoder struct {
+	rest []byte
+	err  error
+}
+
+func (d *decoder) require(ok bool) {
+	if !ok {
+		d.rest, d.err = nil, ErrMalformed
+	}
+}
+
+func (d *decoder) fixed(n int) []byte {
+	if d.require(n <= len(d.rest)); d.err != nil {
+		return make([]byte, n)
+	}
+	b := d.rest[:n:n]
+	d.rest = d.rest[n:]
+	return b
+}
+
+func (d *decoder) byte() byte     { return d.fixed(1)[0] }
+func (d *decoder) uint64() uint64 { return binary.BigEndian.Uint64(d.fixed(8)) }
+
+func (d *decoder) count() uint32 {
+	v, n := binary.Uvarint(d.rest)
+	if d.require(n > 0 && v < 1<<31); d.err != nil {
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return uint32(v)
+}
+
+func (d *decoder) text() []byte {
+	n := int(d.count())
+	if d.require(n <= len(d.rest)); d.err != nil {
+		return nil
+	}
+	return d.fixed(n)
+}

@@ -1,0 +1,25 @@
+// Package steps lets a client call its services before it commits, and make each call from the
+// results of the earlier ones. It does as XA does: the work first, and then an ordinary transaction
+// that prepares it. Paxos never sees a list of participants that grows.
+//
+//	client --call--> service A   opens work, takes locks, returns a result and a receipt
+//	       --call--> service B   the same, with a request made from A's result
+//	       --submit--> for each service, "prepare the work that these receipts name"
+//
+// Three rules keep that safe, and package spec/steps checks that each is needed:
+//
+//   - The lease. Work that is not prepared has promised nothing, so its service discards it alone
+//     after [Lease]. That frees the locks of a client that died, and of a call whose reply was lost.
+//   - The receipts. A service prepares work only if it holds exactly the calls in the receipts: those
+//     of the same opening, no more, and all finished.
+//   - The binding. The first prepare takes the work for its transaction. No later call can add to
+//     it, and no other transaction can have it.
+//
+// Like the protocol, the package has no sockets, files or clock, and the SDK and the simulator both run it.
+//
+//	table.go      a service's open work, and the three rules
+//	tally.go      the receipts that a caller has collected, and draft.go the transaction made of them
+//	messages.go   what is sent, and codec.go its bytes
+//	caller.go     the client's end of a call, which repeats it until it is answered
+//	host.go       the service's end
+package steps

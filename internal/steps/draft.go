@@ -1,0 +1,60 @@
+package steps
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// A Draft is the transaction that ends a try: one instruction for each service.
+type Draft struct {
+	services     []string
+	replicas     []protocol.Replica
+	instructions []Instruction
+}
+
+// NewDraft returns the draft that runs some whole operations, and prepares the work in a [Tally.Summary].
+// The services of the whole operations come first.
+func NewDraft(whole []protocol.Op, name Name, summary []Receipt) *Draft {
+	d := new(Draft)
+	for _, op := range whole {
+		i := d.index(op.Service)
+		d.instructions[i].Whole, d.instructions[i].Payload = true, op.Payload
+	}
+	for _, r := range summary {
+		i := d.index(r.Service)
+		in := &d.instructions[i]
+		d.replicas[i], in.Name, in.Opening, in.Calls = r.Replica, name, r.Opening, r.Call
+	}
+	return d
+}
+
+func (d *Draft) index(service string) int {
+	if i := slices.Index(d.services, service); i >= 0 {
+		return i
+	}
+	d.services, d.replicas, d.instructions = append(d.services, service), append(d.replicas, 0), append(d.instructions, Instruction{})
+	return len(d.services) - 1
+}
+
+// Services returns the transaction's services, in the order of its operations.
+func (d *Draft) Services() []string { return d.services }
+
+// SetKey has the service that has reserved a key keep a record under it.
+func (d *Draft) SetKey(service, key string, record Record) {
+	i := d.index(service)
+	d.instructions[i].Key, d.instructions[i].Record = key, record.Encode()
+}
+
+// Operations returns what goes in a [protocol.Submit], or why the draft cannot be a transaction.
+func (d *Draft) Operations() ([]protocol.Op, []protocol.Replica, error) {
+	ops := make([]protocol.Op, len(d.services))
+	for i, in := range d.instructions {
+		if ops[i] = (protocol.Op{Service: d.services[i], Payload: in.Encode()}); len(ops[i].Payload) > protocol.MaxPayloadBytes {
+			return nil, nil, fmt.Errorf("the payload for service %q, with any key and results that it is to keep, takes %d bytes, and the limit is %d",
+				d.services[i], len(ops[i].Payload), protocol.MaxPayloadBytes)
+		}
+	}
+	return ops, d.replicas, protocol.CheckOps(ops)
+}

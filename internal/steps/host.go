@@ -1,0 +1,77 @@
+package steps
+
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
+)
+
+// A Route is the way back to the sender of a request.
+type Route struct {
+	Tag     uint64
+	Service string
+	via     protocol.Peer // the acceptor
+	to      protocol.Peer // the client, as that acceptor knows it
+}
+
+// A Host is a participant that also takes requests.
+type Host struct {
+	*participant.Participant
+	Retention time.Duration // the longest that any acceptor has told of
+
+	net     protocol.Network
+	replica protocol.Replica
+	handle  Handler
+}
+
+// A Handler is given each request, and must not block. It may answer with [Host.Respond], now or
+// later. Any request may come again, and one that is not answered will.
+type Handler func(now protocol.Time, key Key, r Request, span *protocol.Span, route Route)
+
+// NewHost returns a host for a participant and its network.
+func NewHost(p *participant.Participant, net protocol.Network, replica protocol.Replica, handle Handler) *Host {
+	return &Host{Participant: p, net: net, replica: replica, handle: handle}
+}
+
+// Connected implements [protocol.Machine].
+func (h *Host) Connected(now protocol.Time, p protocol.Peer, who protocol.Identity) {
+	h.net.Send(p, protocol.Introduce{Replica: h.replica})
+	h.Participant.Connected(now, p, who)
+}
+
+// Receive implements [protocol.Machine]. A participant has sessions only with acceptors.
+func (h *Host) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
+	switch m := m.(type) {
+	case protocol.Welcome:
+		h.Retention = max(h.Retention, m.Retention)
+	case protocol.Request:
+		route := Route{m.Tag, m.Service, from, m.From}
+		if r, err := DecodeRequest(m.Body); err != nil {
+			h.Respond(route, Failed(&protocol.Why{Cause: protocol.Invalid, Service: m.Service, Reason: err.Error()}))
+		} else {
+			h.handle(now, Key{r.Name, m.Client, m.Service}, r, m.Span, route)
+		}
+	default:
+		h.Participant.Receive(now, from, m)
+	}
+}
+
+// Respond sends an encoded [Reply].
+func (h *Host) Respond(route Route, reply []byte) {
+	h.net.Send(route.via, protocol.Response{Tag: route.Tag, Service: route.Service, To: route.to, Body: reply})
+}
+
+// Failed returns the encoded reply to a request that could not be run.
+func Failed(why *protocol.Why) []byte { return Reply{Failure: why, Fatal: true}.Encode() }
+
+// WhyNot turns an error of [Table.Enter] into the call's failure.
+func WhyNot(service string, err error) *protocol.Why {
+	switch err {
+	case ErrEnded:
+		return WhyEnded(service)
+	case ErrFull:
+		return &protocol.Why{Cause: protocol.Busy, Service: service, Reason: err.Error()}
+	}
+	return &protocol.Why{Cause: protocol.Failed, Service: service, Reason: err.Error()}
+}

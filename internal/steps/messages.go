@@ -1,0 +1,73 @@
+package steps
+
+import "github.com/keelwright/keelwright/internal/protocol"
+
+// A Name is the random name of one try's work, at every service. It is not a transaction id.
+type Name [16]byte
+
+// An Opening names one local transaction of one replica. If work is discarded and a late copy of its
+// call opens it again, the result may differ, and so does the opening. It is never 0.
+type Opening uint64
+
+// A Receipt says that a call has succeeded, and where its effects are held.
+type Receipt struct {
+	Service string
+	Replica protocol.Replica
+	Opening Opening
+	Call    uint32 // counts the opening's calls from 1
+}
+
+// A Kind is what a [Request] asks of a service.
+type Kind uint8
+
+// The kinds.
+const (
+	Step    Kind = iota + 1 // run the handler within the work; Data is the payload
+	Reserve                 // claim an idempotency key within the work; Data is the key
+	Release                 // discard the work
+	Check                   // say what was committed under the key in Data, once no try has it reserved
+	Await                   // answer once the part of the transaction whose id is Data is applied
+	Fetch                   // the same, and with the result that the part has kept
+)
+
+// A Request is the body of a [protocol.Request].
+type Request struct {
+	Kind     Kind
+	Name     Name
+	Priority uint64
+	After    Opening // if not 0, the call builds on earlier ones and must not run without them
+	Data     []byte
+}
+
+// A Reply is the body of a [protocol.Response]. A call that came by HTTP or gRPC has one too.
+type Reply struct {
+	Receipts []Receipt     // of the call, and of those that it made in turn
+	Failure  *protocol.Why // nil if the call succeeded
+	Fatal    bool          // the failure has cost more than this call, so the try cannot commit
+	Conflict bool          // a lock conflict happened on the way, whatever the handler made of it
+	Found    bool          // Value is a result or a record, even if it is empty
+	Value    []byte
+}
+
+// An Instruction is the payload of each operation in a transaction that has steps or results.
+type Instruction struct {
+	// The work to prepare. With no opening the service begins some for the purpose.
+	Name    Name
+	Opening Opening
+	Calls   uint32
+
+	// Whole has the service run its handler on Payload first, and keep the result.
+	Whole   bool
+	Payload []byte
+
+	// Key, if not empty, was reserved in the work. The service keeps the id and the Record under it.
+	Key    string
+	Record []byte
+}
+
+// A Record is what a second try with the same key is told of the first.
+type Record struct {
+	Services []string
+	Whole    int // so many of them, the first, keep their own results
+	Values   map[string][]byte
+}

@@ -1,0 +1,252 @@
+package steps
+
+import (
+	"cmp"
+	"errors"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+const (
+	// Lease is how long a service keeps work that is not prepared, from its first call. Nothing renews
+	// it, so it leaves time within the guarantee that locks are released in 5 s.
+	Lease = 3 * time.Second
+
+	// MaxCalls bounds one try's calls of one service.
+	MaxCalls = 256
+
+	// maxWorkPerClient bounds what one credential can make a replica hold.
+	maxWorkPerClient = 1 << 15
+)
+
+// Why a call is turned away.
+var (
+	ErrEnded    = errors.New("the transaction's work at this service has ended: its lease ran out, it was given up or prepared, or its process has gone")
+	ErrRepeated = errors.New("this call has been made before")
+	ErrTooMany  = errors.New("the transaction has called this service too many times")
+	ErrFull     = errors.New("the service holds too much open work for this client")
+)
+
+// A Key says whose work is meant. It includes the client, so that no other can commit or release the work.
+type Key struct {
+	Name    Name
+	Client  string
+	Service string
+}
+
+// A Table is one replica's work that is not yet prepared. W is whatever holds it in the store: the
+// table makes one for each opening, and hands it back once, to be either prepared or discarded.
+// A Table is safe for concurrent use.
+type Table[W any] struct {
+	replica protocol.Replica
+	newWork func() W
+
+	mu        sync.Mutex
+	entries   map[Key]*entry[W]
+	perClient map[string]int
+	openings  uint64
+	ended     tombstones
+	closed    bool
+}
+
+// An entry outlives a failure of its work, so that a repeated call gets the same reply.
+type entry[W any] struct {
+	key     Key
+	serial  uint64
+	expires protocol.Time
+	calls   []*Call[W]
+	failed  bool // no further call may open work
+
+	opening Opening // 0 while there is no work
+	work    W
+	count   uint32 // of the opening's calls
+	running int
+}
+
+// A Call is one call that has entered some work.
+type Call[W any] struct {
+	Work W
+
+	entry   *entry[W]
+	receipt Receipt
+	nonce   uint64
+	route   Route
+	reply   []byte
+}
+
+// NewTable returns an empty table. The replica must be random, and new for each table.
+func NewTable[W any](replica protocol.Replica, newWork func() W) *Table[W] {
+	return &Table[W]{replica: replica, newWork: newWork, entries: map[Key]*entry[W]{}, perClient: map[string]int{}, ended: newTombstones()}
+}
+
+// Enter begins a call, and opens work if there is none. A nonce other than 0 may be used only once
+// in the work. For a repeat Enter returns [ErrRepeated], and the first call's reply if there is one
+// yet; if not, that reply will go by the repeat's route.
+func (t *Table[W]) Enter(now protocol.Time, key Key, nonce uint64, after Opening, route Route) (c *Call[W], reply []byte, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e := t.entries[key]
+	if e == nil {
+		switch {
+		case t.closed || after != 0 || t.ended.has(key):
+			return nil, nil, ErrEnded
+		case t.perClient[key.Client] >= maxWorkPerClient:
+			return nil, nil, ErrFull
+		}
+		e = &entry[W]{key: key, serial: t.openings, expires: now + Lease}
+		t.entries[key] = e
+		t.perClient[key.Client]++
+	}
+	for _, earlier := range e.calls {
+		if nonce != 0 && earlier.nonce == nonce {
+			earlier.route = route
+			return nil, earlier.reply, ErrRepeated
+		}
+	}
+	switch {
+	case e.failed || after != 0 && after != e.opening:
+		return nil, nil, ErrEnded
+	case len(e.calls) == MaxCalls:
+		return nil, nil, ErrTooMany
+	case e.opening == 0:
+		// Counting from the replica's random name tells its openings from every other replica's.
+		t.openings++
+		e.opening, e.work, e.count, e.running = Opening(uint64(t.replica)+t.openings), t.newWork(), 0, 0
+	}
+	e.count++
+	e.running++
+	c = &Call[W]{Work: e.work, entry: e, receipt: Receipt{key.Service, t.replica, e.opening, e.count}, nonce: nonce, route: route}
+	e.calls = append(e.calls, c)
+	return c, nil, nil
+}
+
+// Exit ends a call. It completes the reply, which has the call's failure if any, and the receipts
+// of the calls that it made. If it reports true, the caller must discard the work.
+//
+// A call that fails may have left half of its changes, so it takes the whole work with it.
+func (t *Table[W]) Exit(c *Call[W], r *Reply) (discard bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e := c.entry
+	switch {
+	case e.opening != c.receipt.Opening:
+		*r = Reply{Receipts: r.Receipts, Failure: WhyEnded(e.key.Service), Fatal: true}
+		return false
+	case r.Failure == nil:
+		e.running--
+		r.Receipts = append(r.Receipts, c.receipt)
+		return false
+	}
+	// After a plain "no" to the only call, the client may go on without this service.
+	r.Fatal = r.Fatal || r.Failure.Cause != protocol.Declined || e.count > 1 || len(r.Receipts) > 0
+	e.failed, e.opening = r.Fatal, 0
+	return true
+}
+
+// WhyEnded is the failure of a call that met [ErrEnded]. It counts as a conflict, since another try may do better.
+func WhyEnded(service string) *protocol.Why {
+	return &protocol.Why{Cause: protocol.Conflict, Service: service, Reason: ErrEnded.Error()}
+}
+
+// Remember keeps a call's encoded reply for its repeats, and returns the route of the latest.
+func (t *Table[W]) Remember(c *Call[W], reply []byte) Route {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c.reply = reply
+	return c.route
+}
+
+// Bind takes work out of the table for a transaction's prepare. If it is found, the caller must
+// prepare it if it is exactly what the client holds receipts for, and otherwise discard it.
+func (t *Table[W]) Bind(now protocol.Time, key Key, opening Opening, calls uint32) (work W, found, exact bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if e := t.entries[key]; e != nil {
+		exact = e.opening == opening && e.count == calls && e.running == 0
+	}
+	work, found = t.end(now, key)
+	return work, found, found && exact
+}
+
+// Release takes work out of the table, to be discarded. Work that a prepare has taken is not found.
+func (t *Table[W]) Release(now protocol.Time, key Key) (work W, found bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.end(now, key)
+}
+
+// Expire takes out the work whose lease has run out, to be discarded, and says when more will have.
+func (t *Table[W]) Expire(now protocol.Time) (expired []W, next protocol.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var due []*entry[W]
+	next = protocol.Never
+	for _, e := range t.entries {
+		if e.expires <= now || t.closed {
+			due = append(due, e)
+		} else {
+			next = min(next, e.expires)
+		}
+	}
+	slices.SortFunc(due, func(x, y *entry[W]) int { return cmp.Compare(x.serial, y.serial) }) // for the simulator
+	for _, e := range due {
+		if work, found := t.end(now, e.key); found {
+			expired = append(expired, work)
+		}
+	}
+	return expired, next
+}
+
+// Close turns all further calls away, and takes out all the work, to be discarded.
+func (t *Table[W]) Close(now protocol.Time) []W {
+	t.mu.Lock()
+	t.closed = true
+	t.mu.Unlock()
+	all, _ := t.Expire(now)
+	return all
+}
+
+func (t *Table[W]) end(now protocol.Time, key Key) (work W, found bool) {
+	t.ended.add(now, key)
+	e := t.entries[key]
+	if e == nil {
+		return work, false
+	}
+	delete(t.entries, key)
+	if t.perClient[key.Client]--; t.perClient[key.Client] == 0 {
+		delete(t.perClient, key.Client)
+	}
+	found, e.opening = e.opening != 0, 0
+	return e.work, found
+}
+
+// Tombstones remember for at least [Lease] which work has ended, so that a call that arrives late takes
+// no locks. One that comes later still opens new work, which is in no receipt and can only expire.
+// They hold hashes, so that the garbage collector has nothing in them to scan.
+type tombstones struct {
+	seed         maphash.Seed
+	newer, older map[uint64]struct{}
+	since        protocol.Time
+}
+
+func newTombstones() tombstones {
+	return tombstones{seed: maphash.MakeSeed(), newer: map[uint64]struct{}{}}
+}
+
+func (ts *tombstones) add(now protocol.Time, key Key) {
+	if now >= ts.since+Lease {
+		ts.newer, ts.older, ts.since = make(map[uint64]struct{}, len(ts.newer)), ts.newer, now
+	}
+	ts.newer[maphash.Comparable(ts.seed, key)] = struct{}{}
+}
+
+func (ts *tombstones) has(key Key) bool {
+	hash := maphash.Comparable(ts.seed, key)
+	_, inNewer := ts.newer[hash]
+	_, inOlder := ts.older[hash]
+	return inNewer || inOlder
+}
