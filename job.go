@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/steps"
 )
 
 // The protocol never waits, and a [Store] may. So a participant implements [protocol.Store] by
@@ -21,6 +22,7 @@ const (
 	finishJob
 	recoverJob
 	syncJob
+	requestJob // of a client; see hosting.go
 )
 
 // syncBegan marks a sync's start among the finished jobs: it covers all those before.
@@ -36,6 +38,11 @@ type job struct {
 	raise   protocol.Register
 	record  protocol.Record
 	err     error
+	client  string // of a prepare whose payload is an instruction; see hosting.go
+	result  string // of the same
+	answer  func(context.Context) (steps.Route, []byte)
+	route   steps.Route
+	reply   []byte
 
 	returned atomic.Bool
 }
@@ -60,17 +67,19 @@ func (p *participant) newJob(kind jobKind, part protocol.Part) *job {
 	return j
 }
 
-func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span, _ string) {
+func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span, client string) {
 	j := p.newJob(prepareJob, part)
 	j.ctx.Context = withSpan(p.ctx, span)
 	j.request.Payload, j.request.Roster, j.request.Priority = payload, roster, priority
-	p.preparing[part] = j
+	j.client, p.preparing[part] = client, j
 }
 
 func (p *participant) Interrupt(part protocol.Part) {
 	j := p.preparing[part]
 	j.ctx.end()
-	if store, ok := p.store.(Evictor); ok {
+	if j.client != "" {
+		p.evictLater(p.hosting, j)
+	} else if store, ok := p.store.(Evictor); ok {
 		p.evictLater(store, j)
 	}
 }
@@ -111,8 +120,14 @@ func (p *participant) run(j *job) {
 	}
 	j.err = p.guard(func() (err error) {
 		switch {
+		case j.kind == requestJob:
+			j.route, j.reply = j.answer(&j.ctx)
+			return nil
 		case j.kind == recoverJob:
 			j.record, err = recoverPart(&j.ctx, p.store, j.request.Part, j.raise)
+			return err
+		case j.kind == prepareJob && j.client != "":
+			j.result, err = p.hosting.prepare(&j.ctx, j.request, j.client)
 			return err
 		case j.kind == prepareJob:
 			return p.store.Prepare(&j.ctx, j.request)

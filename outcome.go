@@ -56,18 +56,28 @@ var (
 // An AbortedError reports a saved abort: no service applies its part. The work may be tried
 // again as a new transaction.
 type AbortedError struct {
-	ID      ID
+	ID      ID // zero if [Client.Run] gave the work up before it had one
 	Cause   Cause
 	Service string // the service that caused it, if one did
 	Reason  string // in that service's words
+	Err     error  // what the function of [Client.Run] returned, if that was the cause
 }
 
 func (e *AbortedError) Error() string {
+	switch {
+	case e.Err != nil:
+		return "transaction aborted, nothing was applied: " + e.Err.Error()
+	case e.ID == ID{}:
+		return "transaction aborted, nothing was applied: " + explain(e.Cause, e.Service, e.Reason)
+	}
 	return fmt.Sprintf("transaction %s aborted, nothing was applied: %s", e.ID, explain(e.Cause, e.Service, e.Reason))
 }
 
 // Is makes the error match [ErrAborted].
 func (*AbortedError) Is(target error) bool { return target == ErrAborted }
+
+// Unwrap returns Err.
+func (e *AbortedError) Unwrap() error { return e.Err }
 
 // A RefusedError reports that nothing happened and nothing will: no service was asked. The work
 // may be tried again as a new transaction.
@@ -87,11 +97,14 @@ func (*RefusedError) Is(target error) bool { return target == ErrRefused }
 // An UnknownError reports that the wait ended without an answer. The transaction may have
 // committed, or may still. Submit it again or look its ID up; do not begin the work anew.
 type UnknownError struct {
-	ID  ID
+	ID  ID    // zero if what is unknown is whether an earlier try with the same [Key] committed
 	Err error // why the wait ended: the context's error, [ErrClosed] or [ErrExpired]
 }
 
 func (e *UnknownError) Error() string {
+	if e.ID == (ID{}) {
+		return fmt.Sprintf("an earlier try with this key may have committed (%v): try again with the same key", e.Err)
+	}
 	return fmt.Sprintf("transaction %s may have committed (%v): look it up before repeating the work", e.ID, e.Err)
 }
 

@@ -26,6 +26,8 @@ type Request struct {
 	// saves it with the held part, and gives it back from Recover. It takes 16 bytes, and for
 	// each service one byte more than its name: about 70 in all, and at most [MaxRosterBytes].
 	Roster []byte
+
+	result *resultSlot // nil if the client wants none
 }
 
 // MaxRosterBytes is the size of the longest [Request.Roster].

@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
@@ -34,6 +35,8 @@ type Transaction struct {
 	// for good; any other use makes it shared, and a shared one is aborted rather than refused.
 	custody atomic.Uint32
 	refusal atomic.Pointer[error]
+
+	results atomic.Pointer[protocol.Results] // that came with its commit
 }
 
 const (
@@ -46,11 +49,15 @@ const (
 // ID returns the transaction's id.
 func (t *Transaction) ID() ID { return t.submit.ID.Bytes() }
 
-// Ops returns the transaction's operations. Their payloads must not be changed.
+// Ops returns the transaction's operations. Their payloads must not be changed. Those of
+// [Client.Run] have none, since the work was sent before.
 func (t *Transaction) Ops() []Op {
 	ops := make([]Op, len(t.submit.Ops))
 	for i, op := range t.submit.Ops {
-		ops[i] = Op(op)
+		if ops[i] = Op(op); t.submit.Replicas != nil {
+			in, _ := steps.DecodeInstruction(op.Payload) // one that is malformed has no payload
+			ops[i].Payload = in.Payload
+		}
 	}
 	return ops
 }
@@ -94,7 +101,7 @@ func (t *Transaction) UnmarshalBinary(data []byte) error {
 	if errors.Is(err, wire.ErrVersion) {
 		return fmt.Errorf("%w: these bytes are not a transaction that this release can read: %w", ErrInvalid, err)
 	}
-	if err != nil || protocol.CheckOps(m.Ops) != nil || protocol.Mint(m.ID.Epoch, m.Nonce, m.Ops) != m.ID {
+	if err != nil || protocol.CheckOps(m.Ops) != nil || m.Roster().ID(m.ID.Epoch) != m.ID {
 		return fmt.Errorf("%w: these bytes are not an intact transaction", ErrInvalid)
 	}
 	t.submit = m

@@ -1,0 +1,65 @@
+package keelwright
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// MaxKeyBytes is the size of the longest idempotency key.
+const MaxKeyBytes = 256
+
+// Key gives the work an idempotency key, which is claimed in one service's store as part of the
+// transaction. Within the cluster's retention at most one try with that key commits, whichever
+// process or client makes it. Every other applies nothing, and returns the first one's [Result].
+//
+// A try that aborts leaves no claim. An error other than [ErrUnknown] means that no earlier try with
+// the key has committed or can, even one whose client has crashed. After ErrUnknown, try again with the key.
+func Key(service, key string) TxOption {
+	return func(p *plan) { p.keyed, p.keyService, p.key = true, service, key }
+}
+
+func (p *plan) checkKey() error {
+	if !p.keyed {
+		return nil
+	}
+	if len(p.key) == 0 || len(p.key) > MaxKeyBytes {
+		return fmt.Errorf("%w: an idempotency key has 1 to %d bytes, and this one has %d", ErrInvalid, MaxKeyBytes, len(p.key))
+	}
+	if err := cluster.CheckServiceName(p.keyService); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
+}
+
+// firstTry looks for an earlier commit after our own tries have failed, perhaps because of it. If
+// there has been none, it returns their error. It waits while another try has the key reserved.
+func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, error) {
+	reply, err := c.request(ctx, &steps.Outgoing{
+		Service: p.keyService, Patience: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)},
+	})
+	switch why := reply.Failure; {
+	case err != nil:
+		return commit{}, &UnknownError{Err: err}
+	case why != nil && why.Cause == protocol.Invalid:
+		return commit{}, fmt.Errorf("%w: service %q, which is to keep the key: %s", ErrInvalid, why.Service, why.Reason)
+	case why != nil:
+		return commit{}, &UnknownError{Err: errors.New(newStepError(why).Error())}
+	case reply.Found:
+		return readKept(reply.Value)
+	}
+	return commit{}, failure
+}
+
+func readKept(kept []byte) (commit, error) {
+	id, record, err := steps.DecodeKept(kept)
+	if err != nil {
+		return commit{}, &UnknownError{Err: fmt.Errorf("what is kept under the key cannot be read: %w", err)}
+	}
+	return commit{Result: Result{id.Bytes(), record.Values, true}, services: record.Services, whole: record.Whole}, nil
+}

@@ -1,0 +1,267 @@
+package keelwright
+
+import (
+	"context"
+	crand "crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+const (
+	// maxRunning bounds a client's tries that are making calls. Further ones wait for runningWait, where
+	// they hold no locks, and are then refused.
+	maxRunning  = 1024
+	runningWait = 250 * time.Millisecond
+
+	// A try that has failed waits releaseWait for its services to free their locks, which the next try
+	// will want. The requests are repeated for releasePatience, and after that the lease does it.
+	releaseWait     = 20 * time.Millisecond
+	releasePatience = 500 * time.Millisecond
+)
+
+// A TxOption changes how [Client.Run] or [Client.Exec] works.
+type TxOption func(*plan)
+
+// A plan is what one call of Run or Exec is to do.
+type plan struct {
+	f   func(context.Context) error // nil for Exec
+	ops []protocol.Op               // nil for Run
+
+	keyed           bool
+	keyService, key string
+	readYourWrites  bool
+}
+
+// ReadYourWrites has the call return only once every service has applied its part, so that a read
+// which follows finds it. If the context ends first, the error is an [UnappliedError].
+func ReadYourWrites() TxOption { return func(p *plan) { p.readYourWrites = true } }
+
+// Run calls f, and commits all that the services do for it, or none of it. Through its context, f makes
+// calls with [Step], or with a client that carries the transaction over HTTP or gRPC. It must return
+// within [Lease] of its first call.
+//
+// If f returns an error, every service discards its work, and Run returns an [AbortedError] that wraps
+// that error. Otherwise Run has the errors of [Client.Commit]. Like Commit it tries again after a
+// conflict, by calling f again, so f must have no effects outside the transaction.
+func (c *Client) Run(ctx context.Context, f func(ctx context.Context) error, opts ...TxOption) (Result, error) {
+	switch {
+	case f == nil:
+		return Result{}, fmt.Errorf("%w: Run needs a function", ErrInvalid)
+	case From(ctx) != nil:
+		return Result{}, fmt.Errorf("%w: the context is in a transaction already; make the calls with it, without another Run", ErrInvalid)
+	}
+	return c.carryOut(ctx, plan{f: f}, opts)
+}
+
+// Exec is like [Client.Commit], but returns each service's result, and takes options. The services keep
+// the results for the cluster's retention, which costs each of them a row.
+func (c *Client) Exec(ctx context.Context, ops []Op, opts ...TxOption) (Result, error) {
+	own, err := copyOps(ops)
+	if err != nil {
+		return Result{}, err
+	}
+	return c.carryOut(ctx, plan{ops: own}, opts)
+}
+
+// BeginWithResults is like [Client.Begin], for a transaction whose services keep their results. Once it
+// has been submitted, from anywhere and however often, [Client.Await] returns them.
+func (c *Client) BeginWithResults(ctx context.Context, ops ...Op) (*Transaction, error) {
+	own, err := copyOps(ops)
+	if err != nil {
+		return nil, err
+	}
+	return c.beginDraft(ctx, steps.NewDraft(own, steps.Name{}, nil), 0, noGroup)
+}
+
+func (c *Client) beginDraft(ctx context.Context, d *steps.Draft, retries uint8, avoid protocol.GroupID) (*Transaction, error) {
+	ops, replicas, err := d.Operations()
+	for i := 0; err == nil && i < len(ops); i++ {
+		err = cluster.CheckServiceName(ops[i].Service) // it may come from a receipt
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	t, err := c.begin(ctx, ops, retries, avoid)
+	if err != nil {
+		return nil, err
+	}
+	t.submit.Replicas = replicas
+	t.submit.ID = t.submit.Roster().ID(t.submit.ID.Epoch)
+	return t, nil
+}
+
+func (c *Client) carryOut(ctx context.Context, p plan, opts []TxOption) (Result, error) {
+	for _, opt := range opts {
+		opt(&p)
+	}
+	if err := p.checkKey(); err != nil {
+		return Result{}, err
+	}
+	done, err := c.tryUntilDone(ctx, &p)
+	if err != nil && p.keyed && !errors.Is(err, ErrUnknown) {
+		done, err = c.firstTry(ctx, &p, err)
+	}
+	if err != nil {
+		return Result{ID: done.ID}, err
+	}
+	return c.conclude(ctx, done, p.readYourWrites)
+}
+
+// tryUntilDone is the loop of [Client.Commit], for work that may have to be done again.
+func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
+	c.retries.earn()
+	first, avoid := time.Now(), noGroup
+	for retries := uint8(0); ; retries++ {
+		began := time.Now()
+		done, conflict, err := c.try(ctx, p, retries, avoid)
+		if err == nil || retries+1 == maxTries || ctx.Err() != nil {
+			return done, err
+		}
+		if group := protocol.IDFromBytes(done.ID).Epoch.Series.Group(); done.ID != (ID{}) && avoid == noGroup && c.worthAnotherGroup(group, err) {
+			avoid = group
+			continue
+		}
+		var again bool
+		switch aborted, _ := errors.AsType[*AbortedError](err); {
+		case done.ID != ID{}:
+			again = c.worthRetrying(err, retries)
+		case aborted == nil:
+		case conflict || aborted.Cause == CauseConflict:
+			again = c.retries.spend(retries)
+		case aborted.Cause == CauseUnreachable:
+			again = time.Since(first) < flow.OutageAfter
+		}
+		if !again {
+			return done, err
+		}
+		select {
+		case <-ctx.Done():
+			return done, err
+		case <-time.After(rand.N(1 + min(time.Since(began), maxBackOff)*time.Duration(retries))):
+		}
+	}
+}
+
+// try does the work once and submits it. If it gets that far, the commit has the id even with an error.
+func (c *Client) try(ctx context.Context, p *plan, retries uint8, avoid protocol.GroupID) (done commit, conflict bool, err error) {
+	s := &Scope{client: c, info: WorkInfo{Client: c.name}}
+	crand.Read(s.info.Name[:])
+	s.info.Priority = uint64(retries)<<56 | binary.BigEndian.Uint64(s.info.Name[8:])>>8
+	if offers := c.market.Load().offers; len(offers) > 0 {
+		series := pick(offers).epoch.Series
+		s.via = series.Group().Acceptor(series.Opener())
+	}
+	var tally steps.Tally
+	release := true
+	defer func() { // also if the function panics
+		if release {
+			c.release(ctx, s, append(tally.Receipts, s.close().Receipts...))
+		}
+	}()
+
+	kept, err := c.makeCalls(ctx, p, s)
+	tally = s.close()
+	switch refused, isRefusal := err.(*RefusedError); {
+	case isRefusal && refused == errTooManyRunning:
+		return commit{}, false, new(*refused)
+	case err != nil || tally.Failure != nil:
+		return commit{}, tally.Conflict, abortedBy(err, tally.Failure)
+	case kept != nil:
+		done, err = readKept(kept)
+		return done, false, err
+	}
+
+	draft := steps.NewDraft(p.ops, s.info.Name, tally.Summary())
+	done = commit{Result: Result{Values: s.values}, services: draft.Services(), whole: len(p.ops)}
+	if len(done.services) == 0 {
+		return done, false, nil // no service has anything to commit
+	}
+	if p.keyed {
+		draft.SetKey(p.keyService, p.key, steps.Record{Services: done.services, Whole: done.whole, Values: done.Values})
+	}
+	t, err := c.beginDraft(ctx, draft, retries, avoid)
+	if err != nil {
+		return commit{}, false, err
+	}
+	err = c.Submit(ctx, t)
+	done.ID, done.rode = t.ID(), t.results.Load()
+	// A release cannot undo a prepare, but would spoil the chance of a transaction that is on its way.
+	release = err != nil && !errors.Is(err, ErrUnknown)
+	return done, false, err
+}
+
+var errTooManyRunning = &RefusedError{Cause: CauseBusy, RetryAfter: runningWait}
+
+// makeCalls runs the function, and then reserves the key: last, so that the reservation joins whatever
+// work its service has, at whichever replica. If the key has been committed, it returns what was kept.
+func (c *Client) makeCalls(ctx context.Context, p *plan, s *Scope) (kept []byte, err error) {
+	if p.f == nil && !p.keyed {
+		return nil, nil
+	}
+	select {
+	case c.running <- struct{}{}:
+	default:
+		select {
+		case c.running <- struct{}{}:
+		case <-ctx.Done():
+			return nil, errTooManyRunning
+		case <-time.After(runningWait):
+			return nil, errTooManyRunning
+		}
+	}
+	defer func() { <-c.running }()
+	if p.f != nil {
+		if err := p.f(s.attach(ctx)); err != nil || !p.keyed {
+			return nil, err
+		}
+	}
+	if reply, _ := s.step(ctx, steps.Reserve, p.keyService, []byte(p.key)); reply.Found { // a failure is in the tally
+		return reply.Value, nil
+	} else if reply.Failure != nil {
+		return nil, newStepError(reply.Failure)
+	}
+	return nil, nil
+}
+
+// release has every service that may hold some of a try's work discard it.
+func (c *Client) release(ctx context.Context, s *Scope, receipts []steps.Receipt) {
+	s.mu.Lock()
+	for _, service := range s.stepped {
+		if !slices.ContainsFunc(receipts, func(r steps.Receipt) bool { return r.Service == service }) {
+			receipts = append(receipts, steps.Receipt{Service: service})
+		}
+	}
+	s.mu.Unlock()
+	holders := (&steps.Tally{Receipts: receipts}).Summary()
+	if len(holders) == 0 {
+		return
+	}
+	left, done := len(holders), make(chan struct{})
+	requests := make([]*steps.Outgoing, len(holders))
+	for i, h := range holders {
+		requests[i] = &steps.Outgoing{
+			Service: h.Service, Replica: h.Replica, Via: s.via, Patience: releasePatience,
+			Request: steps.Request{Kind: steps.Release, Name: s.info.Name},
+			Done: func(steps.Reply) {
+				if left--; left == 0 {
+					close(done)
+				}
+			},
+		}
+	}
+	c.send(requests...)
+	select {
+	case <-done:
+	case <-ctx.Done():
+	case <-time.After(releaseWait):
+	}
+}

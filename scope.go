@@ -1,0 +1,119 @@
+package keelwright
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// A Scope is a caller's part in a transaction that is being built: the function of [Client.Run], or a
+// handler that has joined. It collects the receipts of the calls that they make. Only code that
+// carries transactions over another protocol needs it. It is safe for concurrent use.
+type Scope struct {
+	info   WorkInfo
+	client *Client             // nil in a handler
+	via    protocol.AcceptorID // the relay for its steps
+	call   *Call               // nil in the function of Run
+
+	mu      sync.Mutex
+	tally   steps.Tally
+	calling int      // calls that have not ended
+	stepped []string // the services that steps were sent to, answered or not
+	values  map[string][]byte
+	closed  bool
+}
+
+// Receipts are what a service that has joined a transaction passes back to its caller, also when the
+// call has failed. Only Keelwright reads them.
+type Receipts []byte
+
+type (
+	scopeKey  struct{}
+	clientKey struct{}
+)
+
+// From returns the context's scope, or nil if it is not in a transaction.
+func From(ctx context.Context) *Scope {
+	s, _ := ctx.Value(scopeKey{}).(*Scope)
+	return s
+}
+
+func (s *Scope) attach(ctx context.Context) context.Context {
+	return context.WithValue(ctx, scopeKey{}, s)
+}
+
+// ClientName returns the name of the credential of the client whose transaction a handler is working
+// for. It is empty outside a transaction, and for one of [Client.Commit] or [Client.Begin], whose
+// messages do not carry it.
+func ClientName(ctx context.Context) string {
+	if s := From(ctx); s != nil {
+		return s.info.Client
+	}
+	name, _ := ctx.Value(clientKey{}).(string)
+	return name
+}
+
+// Info describes the work, for [Service.Join].
+func (s *Scope) Info() WorkInfo { return s.info }
+
+// Calling notes that a call of another service is about to be made. The try cannot commit until done
+// has been called, once, with the receipts from that service, which are nil if it did not join. If it
+// is unknown what the call did, done takes an error, and then the try cannot commit at all.
+func (s *Scope) Calling() (done func(Receipts, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.calling++
+	return func(receipts Receipts, err error) {
+		var reply steps.Reply
+		if len(receipts) > 0 {
+			var malformed error
+			if reply, malformed = steps.DecodeReply(receipts); malformed != nil {
+				reply, err = steps.Reply{}, errors.Join(err, malformed)
+			}
+		}
+		if err != nil && !reply.Fatal {
+			reply.Failure, reply.Fatal = whyFailed("", err), true
+		}
+		s.called(reply)
+	}
+}
+
+func (s *Scope) called(reply steps.Reply) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.calling--
+	s.tally.Add(reply)
+}
+
+// NoteConflict says that a lock conflict has happened. If the function of [Client.Run] then returns any
+// error, it is tried again. That serves handlers which turn every error into a status.
+func (s *Scope) NoteConflict() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tally.Conflict = true
+}
+
+// close returns what the scope has collected. Later calls add nothing to that.
+func (s *Scope) close() steps.Tally {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed = true; s.calling > 0 {
+		s.tally.Fail(&protocol.Why{Cause: protocol.Failed, Reason: "a call of another service was still in progress when its caller returned"})
+	}
+	tally := s.tally
+	s.tally = steps.Tally{}
+	return tally
+}
+
+// whyFailed turns the error of a handler or a call into a failure.
+func whyFailed(service string, err error) *protocol.Why {
+	if step, ok := errors.AsType[*StepError](err); ok {
+		return &protocol.Why{Cause: step.cause, Service: step.Service, Reason: step.Reason}
+	}
+	why := whyNot(err)
+	why.Service = service
+	return why
+}

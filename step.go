@@ -1,0 +1,172 @@
+package keelwright
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// A StepError says why a call within a transaction failed. According to its cause it matches
+// [ErrDeclined], [ErrConflict], [ErrContended] or [ErrInvalid].
+type StepError struct {
+	Service string
+	Cause   Cause
+	Reason  string // in that service's words
+
+	cause protocol.Cause
+}
+
+func newStepError(why *protocol.Why) *StepError {
+	e := &StepError{why.Service, Cause(why.Cause), why.Reason, why.Cause}
+	if why.Cause == protocol.Invalid {
+		e.Cause = CauseFailed
+	}
+	return e
+}
+
+func (e *StepError) Error() string { return explain(e.Cause, e.Service, e.Reason) }
+
+// Is makes the error match the one for its cause.
+func (e *StepError) Is(target error) bool {
+	switch e.cause {
+	case protocol.Declined:
+		return target == ErrDeclined
+	case protocol.Conflict:
+		return target == ErrConflict
+	case protocol.Contended:
+		return target == ErrContended || target == ErrConflict
+	}
+	return e.cause == protocol.Invalid && target == ErrInvalid
+}
+
+var errNoRun = fmt.Errorf("%w: the context is not that of a function that Run is running", ErrInvalid)
+
+// Step has a service run its handler on a payload, within the transaction of [Client.Run] whose context
+// this is, and returns the handler's result. The service runs it once, however many packets are lost.
+// Steps may be made from several goroutines at once, and a service may be called more than once.
+//
+// If a step fails the try cannot commit, and the function should return the error. There is one
+// exception: when a service's only step so far is declined, the function may go on without it.
+func Step(ctx context.Context, service string, payload []byte) ([]byte, error) {
+	s := From(ctx)
+	if s == nil || s.client == nil {
+		return nil, errNoRun
+	}
+	reply, err := s.step(ctx, steps.Step, service, payload)
+	return reply.Value, err
+}
+
+func (s *Scope) step(ctx context.Context, kind steps.Kind, service string, data []byte) (steps.Reply, error) {
+	s.mu.Lock()
+	if s.closed {
+		s.mu.Unlock()
+		return steps.Reply{}, errNoRun
+	}
+	if err := checkStep(service, data); err != nil {
+		s.tally.Fail(&protocol.Why{Cause: protocol.Invalid, Service: service, Reason: err.Error()})
+	}
+	if why := s.tally.Failure; why != nil { // it would only take locks in vain
+		s.mu.Unlock()
+		return steps.Reply{}, newStepError(why)
+	}
+	earlier, _ := s.tally.Find(service)
+	if s.calling++; !slices.Contains(s.stepped, service) {
+		s.stepped = append(s.stepped, service)
+	}
+	s.mu.Unlock()
+
+	reply, err := s.client.request(ctx, &steps.Outgoing{
+		Service: service, Replica: earlier.Replica, Span: spanOf(ctx), Via: s.via, Patience: Lease,
+		Request: steps.Request{Kind: kind, Name: s.info.Name, Priority: s.info.Priority, After: earlier.Opening, Data: data},
+	})
+	if err != nil {
+		reply = steps.Reply{Failure: &protocol.Why{Cause: protocol.Timeout, Service: service, Reason: err.Error()}, Fatal: true}
+	} else if reply.Failure != nil {
+		err = newStepError(reply.Failure)
+	} else if kind == steps.Step {
+		s.keep(service, reply.Value)
+	}
+	s.called(reply)
+	return reply, err
+}
+
+func checkStep(service string, payload []byte) error {
+	if len(payload) > MaxPayloadBytes {
+		return fmt.Errorf("the payload has %d bytes, and the limit is %d", len(payload), MaxPayloadBytes)
+	}
+	return cluster.CheckServiceName(service)
+}
+
+// SetResult adds a value of the caller's own to the [Result] of the [Client.Run] whose context this
+// is. With a [Key], a later try gets it back. It replaces any value of the same name, or a step's if
+// the name is a service's.
+func SetResult(ctx context.Context, name string, value []byte) error {
+	s := From(ctx)
+	if s == nil || s.call != nil || !s.keep(name, value) {
+		return errNoRun
+	}
+	return nil
+}
+
+func (s *Scope) keep(name string, value []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return false
+	}
+	if s.values == nil {
+		s.values = map[string][]byte{}
+	}
+	s.values[name] = append([]byte{}, value...)
+	return true
+}
+
+// request sends a request and waits for its reply. An error says why the wait ended without one.
+func (c *Client) request(ctx context.Context, o *steps.Outgoing) (steps.Reply, error) {
+	if err := ctx.Err(); err != nil {
+		return steps.Reply{}, err
+	}
+	done := make(chan steps.Reply, 1)
+	o.Done = func(r steps.Reply) { done <- r }
+	c.send(o)
+	select {
+	case r := <-done:
+		return r, nil
+	case <-c.closed:
+		return steps.Reply{}, ErrClosed
+	case <-ctx.Done():
+		c.runner.Do(func(time.Duration) { c.caller.Abandon(o) })
+		return steps.Reply{}, ctx.Err()
+	}
+}
+
+// send starts requests, all in one turn.
+func (c *Client) send(requests ...*steps.Outgoing) {
+	for _, o := range requests {
+		o.Seal(randomTag())
+	}
+	c.runner.Do(func(now time.Duration) {
+		for _, o := range requests {
+			c.caller.Call(now, o)
+		}
+	})
+}
+
+// abortedBy returns the error of a try whose function returned err, or whose calls failed.
+func abortedBy(err error, failure *protocol.Why) error {
+	if step, ok := errors.AsType[*StepError](err); ok && (failure == nil || step.cause == protocol.Declined && failure.Cause == protocol.Timeout) {
+		failure = &protocol.Why{Cause: step.cause, Service: step.Service, Reason: step.Reason} // it may have had the others cancelled
+	} else if failure == nil {
+		failure = whyNot(err)
+	}
+	if failure.Cause == protocol.Invalid {
+		return fmt.Errorf("%w: service %q: %s", ErrInvalid, failure.Service, failure.Reason)
+	}
+	return &AbortedError{Cause: Cause(failure.Cause), Service: failure.Service, Reason: failure.Reason, Err: err}
+}

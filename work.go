@@ -1,0 +1,107 @@
+package keelwright
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// Lease is how long a service keeps work that has not been prepared, from the first call. So the
+// function of [Client.Run] must return within that time of its first call, and a client that dies
+// holds no lock for longer.
+const Lease = steps.Lease
+
+// WorkInfo describes one try of [Client.Run]. It is the same at every service.
+type WorkInfo struct {
+	Name     [16]byte // random, and not the transaction's id, which is minted when the work is complete
+	Client   string   // the name of the client's credential
+	Priority uint64   // as in [Request]
+}
+
+// A WorkStore is a [Store] that can do work before the transaction has an id. Steps, joined calls,
+// results and idempotency keys all need one.
+type WorkStore interface {
+	Store
+
+	// Begin opens a local transaction. The context bounds only this call.
+	Begin(ctx context.Context, service string, info WorkInfo) (Work, error)
+
+	// ExpireClaims may drop the claims that were committed longer ago than the retention. It must
+	// drop none sooner, whatever the wall clock does. It is called about once a minute.
+	ExpireClaims(ctx context.Context, retention time.Duration) error
+}
+
+// Work is a local transaction that holds locks and has promised nothing. None of it need survive a
+// crash until it is prepared.
+//
+// Call, Claim and Prepare are called one at a time. If Call or Claim fails, Discard follows.
+type Work interface {
+	// Call runs the store's handler within the work. For a step, the request's Tx is zero.
+	Call(ctx context.Context, req Request) error
+
+	// Claim adds a key and its value to the work, to be kept once that commits. If the key has been
+	// committed before, it changes nothing and returns the value that it has. If other work or a held
+	// part has claimed it, it returns [ErrConflict]. A value may be empty, and has at most 65 KiB.
+	Claim(ctx context.Context, key ClaimKey, value []byte) (earlier []byte, taken bool, err error)
+
+	// Prepare makes the work the request's part, as [Store.Prepare] would, and with the same fence.
+	// But it returns nil only if this very work is now held. If the part is held already, or committed,
+	// vetoed or below a floor, it discards the work and returns any error.
+	Prepare(ctx context.Context, req Request) error
+
+	// Discard rolls the work back. It may be called while Call or Claim is running, and then releases
+	// the locks without waiting for the handler. Every later use of the work fails. It may be
+	// repeated, and is not called once Prepare has been.
+	Discard()
+}
+
+// A ClaimKey names something that a store keeps for the cluster's retention: an idempotency key, or a
+// part's result. It is a hash, which covers the service's name.
+type ClaimKey [32]byte
+
+var (
+	// ErrWorkEnded means that a call came too late, or that the work of the earlier ones is lost.
+	// It matches [ErrConflict], so [Client.Run] tries again.
+	ErrWorkEnded error = workEnded{}
+
+	// ErrElsewhere is Begin's answer when another replica holds work of the same name. The call would
+	// only wait for that work's locks, and could not be part of the same local transaction.
+	ErrElsewhere = errors.New("another replica of the service holds this transaction's work; send all of one transaction's calls to the same replica")
+
+	// ErrReplayed means that the work has had a call with the same nonce.
+	ErrReplayed = steps.ErrRepeated
+
+	errPlainStore = errors.New("its store is not a keelwright.WorkStore, so it has no steps, results or keys")
+)
+
+type workEnded struct{}
+
+func (workEnded) Error() string        { return steps.ErrEnded.Error() }
+func (workEnded) Is(target error) bool { return target == ErrConflict }
+
+// MaxResultBytes is the size of the largest result.
+const MaxResultBytes = 32 << 10
+
+// A resultSlot is where a handler leaves its result.
+type resultSlot struct {
+	value  []byte
+	cannot bool // the store has nowhere to keep one
+}
+
+// SetResult gives the client a value, if the handler then succeeds: from [Step], or in the [Result] of
+// [Client.Exec]. If the client has asked for none, it does nothing. A handler should return its error.
+func (r Request) SetResult(value []byte) error {
+	switch {
+	case len(value) > MaxResultBytes:
+		return fmt.Errorf("the result has %d bytes, and the limit is %d", len(value), MaxResultBytes)
+	case r.result == nil:
+	case r.result.cannot:
+		return errPlainStore
+	default:
+		r.result.value = append([]byte(nil), value...)
+	}
+	return nil
+}
