@@ -48,7 +48,7 @@ var (
 // through tx, because the transaction may yet abort; see [Tx.Record].
 type Handler func(ctx context.Context, tx *Tx, req keelwright.Request) error
 
-// A DB holds the data of any number of services. It implements [keelwright.Store], and is safe
+// A DB holds the data of any number of services. It implements [keelwright.WorkStore], and is safe
 // for concurrent use. After a disk error every method fails until the store is opened again.
 type DB struct {
 	handler Handler
@@ -62,6 +62,7 @@ type DB struct {
 	close      func() error
 
 	updating      sync.Mutex // local transactions take turns, so they never conflict with each other
+	age           aging
 	checkpointer  checkpointer
 	checkpointDue *time.Timer
 	checkpointSet atomic.Bool // work has set the timer, and further work must not put it off

@@ -29,6 +29,9 @@ const (
 	recordForget   = 'F' // epoch
 )
 
+// keptRow is set in the mode of a claim whose key is not the service's, but one of those in kept.go.
+const keptRow = 0x80
+
 // A key in the tables is its kind and:
 const (
 	keyRow        = 'r' // service(text) key  → count(varint) value
@@ -81,7 +84,11 @@ func (tx *Tx) encode(kind byte, roster []byte) []byte {
 	b := appendText(appendPart(append(make([]byte, 0, 96+len(roster)), kind), tx.part), roster)
 	b = binary.AppendUvarint(b, uint64(len(tx.claims)))
 	for _, c := range tx.claims {
-		b = binary.AppendVarint(append(appendText(b, c.row.key()), byte(c.mode)), c.delta)
+		m := byte(c.mode)
+		if c.kept() {
+			m |= keptRow
+		}
+		b = binary.AppendVarint(append(appendText(b, c.row.key()), m), c.delta)
 		if c.written {
 			b = appendValue(append(b, 1), c.value)
 		} else {
@@ -110,8 +117,11 @@ func (db *DB) restore(record []byte) (*Tx, error) {
 	tx.part = d.part()
 	d.text() // the roster
 	for n := d.uvarint(); n > 0 && !d.bad; n-- {
-		c := &claim{tx: tx, row: db.rows.find(tx.part.Service, string(d.text()))}
-		m := mode(d.byte())
+		service, key, m := tx.part.Service, string(d.text()), mode(d.byte())
+		if m&keptRow != 0 {
+			service, m = keptService, m&^keptRow
+		}
+		c := &claim{tx: tx, row: db.rows.find(service, key)}
 		if m != shared && m != exclusive || !c.fits(m) {
 			return nil, fmt.Errorf("%w: transaction %s holds a lock that it cannot have", ErrDamaged, tx.part.Tx)
 		}

@@ -76,6 +76,9 @@ func (db *DB) loadCheckpoint() (through uint64, found bool, err error) {
 		return nil
 	})
 	if err == nil {
+		err = db.loadAge()
+	}
+	if err == nil {
 		err = db.fence.loadFloors(db.tables)
 	}
 	if err == nil {

@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	_ keelwright.Store   = (*DB)(nil)
-	_ keelwright.Evictor = (*DB)(nil)
+	_ keelwright.WorkStore = (*DB)(nil)
+	_ keelwright.Evictor   = (*DB)(nil)
 )
 
 // Prepare implements [keelwright.Store] by running the handler.
@@ -23,7 +23,7 @@ func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
 		return err
 	}
 	if db.handler == nil {
-		return errors.New("embedded: the store was opened without a handler")
+		return errNoHandler
 	}
 	if err := db.awaitRoom(ctx); err != nil {
 		return err
@@ -136,6 +136,9 @@ func (db *DB) apply(tx *Tx) {
 		s := state{c.row.count + c.delta, c.row.value}
 		if c.written {
 			s.value = c.value
+		}
+		if c.kept() {
+			s.count = db.age.row.count
 		}
 		db.rows.set(c.row, s)
 		db.pending.note(c.row)

@@ -19,7 +19,7 @@ var (
 
 // A Tx is one service's part of a transaction while it is being prepared. It sees its own
 // changes; nobody else sees them until it commits. It belongs to one goroutine, and only
-// until the handler returns.
+// until the handler returns. All the steps that one transaction makes at a service share a Tx.
 //
 // Every key has a value, at first nil, and a count, at first 0. Add, Take and TakeDownTo
 // share the key with other transactions that do the same. The other methods lock it for this
@@ -106,6 +106,10 @@ func (tx *Tx) Record(data []byte) {
 
 // with claims the key, and calls f under db.mu with the row's committed state loaded.
 func (tx *Tx) with(key string, m mode, f func(*claim) error) error {
+	return tx.withRow(tx.part.Service, key, m, f)
+}
+
+func (tx *Tx) withRow(service, key string, m mode, f func(*claim) error) error {
 	db := tx.db
 	db.mu.Lock()
 	defer db.mu.Unlock()
@@ -116,8 +120,12 @@ func (tx *Tx) with(key string, m mode, f func(*claim) error) error {
 		return errEvicted
 	}
 	tx.inCall = true
-	defer func() { tx.inCall = false }()
-	c, err := tx.acquire(db.rows.find(tx.part.Service, key), m)
+	defer func() {
+		if tx.inCall = false; tx.evicted {
+			tx.release()
+		}
+	}()
+	c, err := tx.acquire(db.rows.find(service, key), m)
 	if err != nil {
 		return err
 	}
@@ -141,6 +149,11 @@ func (tx *Tx) run(kind byte, roster []byte, f func() error) error {
 	if err := f(); err != nil {
 		return err
 	}
+	return tx.seal(kind, roster)
+}
+
+// seal encodes what the Tx has done as its record.
+func (tx *Tx) seal(kind byte, roster []byte) error {
 	record := tx.encode(kind, roster)
 	if len(record) > MaxTxBytes {
 		return fmt.Errorf("embedded: the changes take %d bytes, and the limit is %d", len(record), MaxTxBytes)

@@ -50,10 +50,26 @@ func Verdict(ctx context.Context) error {
 }
 
 // Run runs the suite. It calls open for an empty store at the start of each subtest; open should
-// arrange for that store, and those that Crash returns, to be cleaned up.
+// arrange for that store, and those that Crash returns, to be cleaned up. If the store is a
+// [keelwright.WorkStore], Run adds the cases for that.
 func Run(t *testing.T, open func(t *testing.T) Subject) {
+	var holdsWork bool
 	for name, run := range Cases() {
-		t.Run(name, func(t *testing.T) { run(t, open(t)) })
+		t.Run(name, func(t *testing.T) {
+			s := open(t)
+			_, holdsWork = s.(keelwright.WorkStore)
+			run(t, s)
+		})
+	}
+	if holdsWork {
+		RunWork(t, open)
+	}
+}
+
+// RunWork runs only the cases for a [keelwright.WorkStore].
+func RunWork(t *testing.T, open func(t *testing.T) Subject) {
+	for _, c := range workCases {
+		t.Run(c.name, func(t *testing.T) { c.run(&trial{t, open(t)}) })
 	}
 }
 

@@ -1,0 +1,142 @@
+package embedded
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keelwright/keelwright"
+)
+
+// What [keelwright.Work.Claim] keeps are rows of a service whose name no other can have. A row's count
+// is the store's age when it was committed. That age is a row too, which only running time advances,
+// so no jump of the wall clock can make a key expire early.
+const (
+	keptService = "\x00kept"
+	ageKey      = "age" // in milliseconds
+
+	// The age advances by at most ageStep at a time, and so a row is at most that much younger than it seems.
+	ageStep = time.Minute
+
+	sweepsPerRetention = 4
+	sweepBatch         = 512
+)
+
+// aging is the state of ExpireClaims.
+type aging struct {
+	sync.Mutex
+	row     *row      // pinned, and guarded by db.mu
+	since   time.Time // the age has yet to count the time from here on
+	sweptAt int64
+}
+
+var keptPrefix = string(appendRowName(nil, keptService, ""))
+
+// kept reports whether a service's claim is on one of these rows, and not on one of its own.
+func (c *claim) kept() bool {
+	return strings.HasPrefix(c.row.name, keptPrefix) && c.tx.part.Service != keptService
+}
+
+func (db *DB) loadAge() error {
+	db.age.row, db.age.since = db.rows.find(keptService, ageKey), time.Now()
+	db.age.row.pins++
+	return db.load(db.age.row)
+}
+
+// Claim implements [keelwright.Work].
+func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte) (earlier []byte, taken bool, err error) {
+	err = w.use(ctx, func(tx *Tx) error {
+		// What is committed needs no lock, so those who only read it do not conflict.
+		s, err := w.db.committed(keptService, string(key[:]))
+		if earlier = s.value; earlier != nil || err != nil {
+			return err
+		}
+		return tx.withRow(keptService, string(key[:]), exclusive, func(c *claim) error {
+			if earlier = c.row.value; earlier == nil {
+				c.written, c.value = true, append([]byte{}, value...)
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	return bytes.Clone(earlier), earlier != nil, nil
+}
+
+// ExpireClaims implements [keelwright.WorkStore].
+func (db *DB) ExpireClaims(ctx context.Context, retention time.Duration) error {
+	a := &db.age
+	a.Lock()
+	defer a.Unlock()
+	var age int64
+	now := time.Now()
+	err := db.update(ctx, keptService, func(tx *Tx) (err error) {
+		if err = tx.Add(ageKey, min(now.Sub(a.since), ageStep).Milliseconds()); err == nil {
+			age, err = tx.Count(ageKey)
+		}
+		return err
+	})
+	if a.since = now; err != nil || age < a.sweptAt+retention.Milliseconds()/sweepsPerRetention {
+		return err
+	}
+	before := age - (retention + ageStep).Milliseconds() - 1
+	for from := []byte(nil); before >= 0; {
+		var keys []string
+		if keys, from, err = db.keptBefore(from, before); err != nil {
+			return db.check(err)
+		}
+		if err := db.update(ctx, keptService, func(tx *Tx) error { return dropKept(tx, keys, before) }); err != nil {
+			return err
+		}
+		if from == nil {
+			break
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	a.sweptAt = age
+	return nil
+}
+
+// keptBefore looks at a batch of the tables' rows, and returns the old ones and where to go on, or nil.
+func (db *DB) keptBefore(from []byte, before int64) (keys []string, next []byte, err error) {
+	prefix := []byte(keptPrefix)
+	err = db.tables.iterate(slices.Concat(prefix, from), func(it *pebble.Iterator) error {
+		for it.First(); it.Valid() && bytes.HasPrefix(it.Key(), prefix); it.Next() {
+			key, value := it.Key()[len(prefix):], decoder{rest: it.Value()}
+			if len(keys) == sweepBatch {
+				next = bytes.Clone(key)
+				break
+			}
+			if string(key) != ageKey && value.varint() <= before {
+				keys = append(keys, string(key))
+			}
+		}
+		return nil
+	})
+	return keys, next, err
+}
+
+// dropKept looks at each row again, since the tables may be behind.
+func dropKept(tx *Tx, keys []string, before int64) error {
+	for _, key := range keys {
+		err := tx.with(key, exclusive, func(c *claim) error {
+			if c.row.count <= before {
+				c.written, c.value = true, nil
+				c.setDelta(-c.row.count)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
