@@ -19,6 +19,9 @@ The reason is short. A commit may rest on any F+1 acceptors, of which F may forg
 The seated and bare quorums needed no change, since they never relied on a disk: they meet in a running process or in a participant. The chosen rule also removes
 a number. `WideSize` is gone, and nothing changes for a group of three.
 
+With the old rule put back, the simulator that harms two disks of five found two outcomes in 3 of 445 seeds. With the new rule it found none in 7,000.
+In the lab, `two-disks-of-five` at 2,000 bookings a second gave 29 violations at fda8fb9, and none after the change.
+
 ## What it costs
 
 A group of five now closes epochs only while all five can talk, as a group of three always has. While one is away, the archives and the services' records of
@@ -44,3 +47,6 @@ Waiting changes nothing that the model checks: a wide quorum is also a bare majo
 A split is logged as an error only when it is certain, that is, when a service reports that it has applied a transaction which then aborts. A service that comes back after
 the epoch has closed cannot be helped, and by then the others may have pruned their records, so asking them would show nothing. That case gets a warning, which is a false alarm
 if the disks were honest. We chose the false alarm over silence.
+
+In one lab run at 2,000 bookings a second, all three disks lost their last 200 ms. No service disagreed with another. Two transactions were recovered and logged.
+Two that had been applied were looked up as aborted, and an error named each of them. The same run before the change had one such lookup, and no way to report it.

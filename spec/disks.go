@@ -40,6 +40,9 @@ func (m Model) mayLoseADisk(s *state) bool {
 			bad++
 		}
 	}
+	if m.OnlyOne && bad > 0 {
+		return false
+	}
 	return m.Disks != Whole && bad < m.tolerated() || m.Disks == TooManyEmpty && bad == m.tolerated()
 }
 

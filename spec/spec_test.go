@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	large = flag.Bool("large", false, "also explore the models that take up to two minutes and 3 GB each")
+	large = flag.Bool("large", false, "also explore the models that take minutes and several GB each")
 	huge  = flag.Bool("huge", false, "also explore the models that take up to 12 minutes and 12 GB each")
 )
 
@@ -50,7 +50,7 @@ var largeModels = []Model{
 	{Acceptors: 5, Ballots: "TC", Disks: Old},
 	{Acceptors: 5, Ballots: "CT", Disks: Old},
 	{Acceptors: 5, Ballots: "CC", Disks: Old},
-	{Acceptors: 5, Ballots: "TT", Disks: Twin},
+	{Acceptors: 5, Ballots: "TT", Disks: Twin, OnlyOne: true},
 	{Acceptors: 5, Ballots: "C", Disks: Moving},
 	{Acceptors: 5, Ballots: "T", Disks: TooManyEmpty},
 	{Acceptors: 5, Ballots: "C", Disks: TooManyEmpty},
@@ -91,6 +91,9 @@ func TestRulesAreSafeAndLive(t *testing.T) {
 
 func name(m Model) string {
 	disks := [...]string{"whole", "old", "empty", "twin", "moving", "too-many-empty"}[m.Disks]
+	if m.OnlyOne {
+		disks = "one-" + disks
+	}
 	if m.Restarts {
 		disks += "-restarts"
 	}

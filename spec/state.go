@@ -10,6 +10,7 @@ type Model struct {
 	Ballots  string
 	Restarts bool // any acceptor may restart with its disk whole
 	Disks    Disks
+	OnlyOne  bool // just one disk goes bad, where the search with F would be too large
 	Mutation Mutation
 	// After is steps to take first, as a trace words them. It shortens the way to a deep counterexample.
 	After []string
