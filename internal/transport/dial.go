@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ const (
 
 var (
 	errHandshakeReset   = errors.New("the listener refused our certificate, or restarted")
-	errHandshakeTimeout = errors.New("the handshake timed out")
+	errHandshakeTimeout = fmt.Errorf("the listener answered a small packet, but the handshake timed out; check that the network carries UDP payloads of %d bytes", MaxPacket)
 	errNoKeys           = errors.New("the handshake needs more than three flights")
 )
 

@@ -13,7 +13,7 @@ const (
 	cookieSize      = 16
 	flightPieceSize = MaxPacket - headerSize - cookieSize - 2
 	// Enough for a certificate that names a thousand services.
-	maxFlightPieces  = 64
+	maxFlightPieces  = 78
 	handshakeTimeout = 5 * time.Second
 )
 

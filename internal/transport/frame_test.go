@@ -7,13 +7,16 @@ import (
 	"time"
 )
 
-func TestFullSegmentFitsBesideFullAcks(t *testing.T) {
+func TestFullAcksFitInAFrameAndSoDoesAFullSegment(t *testing.T) {
 	h := frameHeader{largest: lastCounter}
 	for l := range h.acks {
 		h.acks[l] = ack{next: 1<<56 - 1, bitmap: make([]byte, laneSpan[l]/8)}
 	}
+	if n := len(h.append(nil)); n > maxFrame {
+		t.Errorf("the acknowledgements take %d bytes", n)
+	}
 	s := outgoing{segment: segment{form: formPiece, seq: 1<<56 - 1, index: maxPieces - 1, count: maxPieces, data: make([]byte, MaxUnfragmented)}}
-	if p := (draft{frame: h.append(nil)}); !p.add(&s) || len(p.frame) > maxFrame {
+	if p := (&session{e: new(Endpoint)}).draftWithoutAcks(0, 0); !p.add(&s) || len(p.frame) > maxFrame {
 		t.Errorf("the frame has %d bytes", len(p.frame))
 	}
 }

@@ -52,6 +52,7 @@ type host struct {
 
 	bytesPerSecond int // if set, a bottleneck with an endless queue
 	busyUntil      time.Duration
+	maxPayload     int // if set, larger packets vanish, as on a tunnel that drops fragments
 
 	peer                              transport.Peer
 	cert                              *x509.Certificate
@@ -179,7 +180,7 @@ func (h *host) emit(to netip.AddrPort, packet []byte) {
 			h.flushAt = h.net.now
 		})
 	}
-	if to != h.other.addr {
+	if to != h.other.addr || h.maxPayload > 0 && len(packet) > h.maxPayload {
 		return
 	}
 	leaves := h.net.now
