@@ -33,7 +33,7 @@ var recoveryBugs = []bug{
 	{"participants-skip-phase-2", "Participants promise, and are then taken to have accepted.", []edit{
 		{protocol, "c.Conclude(answers, ", "c.Conclude(c.inquiring, answers, "},
 		{protocol, ") Conclude(answers ", ") Conclude(inquiring bool, answers "},
-		{protocol, "answers.Participants = p.participants(value)", "if answers.Participants = p.participants(value); p.phase == accepting && inquiring {\nanswers.Participants = 2\n}"},
+		{protocol, "answers.Participants = p.participants(value)", "if answers.Participants = p.participants(value); p.phase == Accepting && inquiring {\nanswers.Participants = 2\n}"},
 	}},
 	{"late-boot-counts", "A phase counts a boot that began after it did.", []edit{
 		{protocol, "case m.ordinal > t.incarnationsKnown:", "case false:"},
