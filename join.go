@@ -16,7 +16,8 @@ type Call struct {
 	entered *steps.Call[*openWork]
 	service string
 	work    Work
-	stop    func() // ends its context
+	ctx     context.Context // its handler's
+	stop    func()          // ends that
 }
 
 // Join is for code that carries transactions over another protocol, such as HTTP. It makes a call part
@@ -51,9 +52,11 @@ func (s *Service) Join(ctx context.Context, service string, info WorkInfo, nonce
 		cancel()
 	}
 	ctx = call.scope.attach(ctx)
+	call.ctx = ctx
 	if err := h.p.guard(func() error { return call.begin(ctx) }); err != nil {
 		call.stop()
-		call.exit(steps.Reply{}, err)
+		h.table.Withdraw(entered)
+		h.discard(entered.Work)
 		return nil, nil, err
 	}
 	return ctx, call, nil

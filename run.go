@@ -223,6 +223,7 @@ func (c *Client) makeCalls(ctx context.Context, p *plan, s *Scope) (kept []byte,
 		if err := p.f(s.attach(ctx)); err != nil || !p.keyed {
 			return nil, err
 		}
+		s.dismiss() // the receipt of the caller's own database says which replica has its work
 	}
 	if reply, _ := s.step(ctx, steps.Reserve, p.keyService, []byte(p.key)); reply.Found { // a failure is in the tally
 		return reply.Value, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
+	"github.com/keelwright/keelwright/internal/ticket"
 )
 
 // A Scope is a caller's part in a transaction that is being built: the function of [Client.Run], or a
@@ -17,6 +18,7 @@ type Scope struct {
 	client *Client             // nil in a handler
 	via    protocol.AcceptorID // the relay for its steps
 	call   *Call               // nil in the function of Run
+	chain  ticket.Chain        // the ticket that the call came with, if any
 
 	mu      sync.Mutex
 	tally   steps.Tally
@@ -24,6 +26,9 @@ type Scope struct {
 	stepped []string // the services that steps were sent to, answered or not
 	values  map[string][]byte
 	closed  bool
+
+	enlisted  map[*Service]*enlistment
+	dismissed bool // no further service may be enlisted
 }
 
 // Receipts are what a service that has joined a transaction passes back to its caller, also when the
@@ -98,6 +103,7 @@ func (s *Scope) NoteConflict() {
 
 // close returns what the scope has collected. Later calls add nothing to that.
 func (s *Scope) close() steps.Tally {
+	s.dismiss()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed = true; s.calling > 0 {

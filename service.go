@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/ticket"
 )
 
 // A Service is a running participant, made by [Start]. It is safe for concurrent use.
 type Service struct {
 	hosting *hosting
 	keyring *cluster.Keyring
+	tickets ticket.Checker
 	cancel  context.CancelFunc
 	done    chan struct{}
 	err     error

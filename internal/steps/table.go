@@ -147,6 +147,23 @@ func (t *Table[W]) Exit(c *Call[W], r *Reply) (discard bool) {
 	return true
 }
 
+// Withdraw ends a call whose work the store could not begin, as though none of that work's calls had come.
+// A call that has reached the wrong replica may come again, and a stranger's replay of one must leave
+// nothing behind that turns the client's own calls away.
+func (t *Table[W]) Withdraw(c *Call[W]) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e := c.entry
+	if e.opening != c.receipt.Opening {
+		return
+	}
+	e.opening = 0
+	e.calls = slices.DeleteFunc(e.calls, func(other *Call[W]) bool { return other.receipt.Opening == c.receipt.Opening })
+	if len(e.calls) == 0 {
+		t.remove(e)
+	}
+}
+
 // WhyEnded is the failure of a call that met [ErrEnded]. It counts as a conflict, since another try may do better.
 func WhyEnded(service string) *protocol.Why {
 	return &protocol.Why{Cause: protocol.Conflict, Service: service, Reason: ErrEnded.Error()}
@@ -216,12 +233,16 @@ func (t *Table[W]) end(now protocol.Time, key Key) (work W, found bool) {
 	if e == nil {
 		return work, false
 	}
-	delete(t.entries, key)
-	if t.perClient[key.Client]--; t.perClient[key.Client] == 0 {
-		delete(t.perClient, key.Client)
-	}
+	t.remove(e)
 	found, e.opening = e.opening != 0, 0
 	return e.work, found
+}
+
+func (t *Table[W]) remove(e *entry[W]) {
+	delete(t.entries, e.key)
+	if t.perClient[e.key.Client]--; t.perClient[e.key.Client] == 0 {
+		delete(t.perClient, e.key.Client)
+	}
 }
 
 // Tombstones remember for at least [Lease] which work has ended, so that a call that arrives late takes
