@@ -24,6 +24,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // A Handler prepares one service's part of a transaction. Returning nil votes prepared; an error
@@ -52,6 +53,9 @@ type Store struct {
 	// waiters could take every connection.
 	prepares, outcomes *sql.DB
 	inUse              chan struct{} // a token for each connection taken from prepares
+
+	plain driver.Connector // as the application gave it
+	clock sqlwork.Clock
 
 	inspector *sqlstore.Inspector
 	// replicated is whether the server had a semi-synchronous standby at the last attempt. The success of a
@@ -119,6 +123,7 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 	}
 	s := &Store{
 		handler:  handler,
+		plain:    connector,
 		prepares: pool(sessions{connector, set.lockTimeout}, set.connections),
 		outcomes: pool(sessions{connector, time.Second}, outcomeConnections),
 		inUse:    make(chan struct{}, set.connections),

@@ -59,6 +59,11 @@ var restart = regexp.MustCompile(`(?is)(^|;)` + gap + `*(rollback|abort|commit|e
 
 const gap = `(\s|--[^\n]*|/\*.*\*/)`
 
+func restarts(sql string) bool {
+	lower := strings.ToLower(sql) // the expression is slow, and most statements have neither word
+	return (strings.Contains(lower, "chain") || strings.Contains(lower, "read")) && restart.MatchString(sql)
+}
+
 // guarded calls a handler with a [Tx] that works until the handler returns or the transaction ends.
 func guarded(conn *pgx.Conn, handler func(Tx) error) error {
 	tx := &guardedTx{conn: conn}
@@ -89,8 +94,7 @@ func (tx *guardedTx) ended() bool {
 
 // admits reports whether a call may be sent. If not, the transaction counts as ended.
 func (tx *guardedTx) admits(sql string) bool {
-	lower := strings.ToLower(sql) // the expression is slow, and most statements have neither word
-	if (strings.Contains(lower, "chain") || strings.Contains(lower, "read")) && restart.MatchString(sql) {
+	if restarts(sql) {
 		tx.over.Store(true)
 	}
 	return !tx.ended()

@@ -12,6 +12,7 @@ package postgres
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,9 +23,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // A Handler prepares one service's part of a transaction. Returning nil votes prepared; an error
@@ -54,6 +57,10 @@ type Store struct {
 	// waiters could take every connection.
 	prepares, outcomes *pgxpool.Pool
 	inspector          *sqlstore.Inspector
+
+	works *sql.DB         // draws on prepares
+	plain *pgx.ConnConfig // as the application gave it
+	clock sqlwork.Clock
 
 	// names has the name of each transaction that this replica has prepared and not finished. It saves
 	// asking the server, and is pruned by Forget.
@@ -96,12 +103,13 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	if err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
+	plain := config.ConnConfig.Copy()
 	config.MaxConns = int32(set.connections)
 	if err := configure(ctx, config.ConnConfig); err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
 
-	s := &Store{handler: handler}
+	s := &Store{handler: handler, plain: plain}
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	// The store's own statements are planned once, perhaps while its tables are empty.
 	if s.outcomes, err = pool(ctx, config, map[string]string{"enable_seqscan": "off", "jit": "off"}); err != nil {
@@ -115,6 +123,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		s.outcomes.Close()
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
+	s.works = stdlib.OpenDBFromPool(s.prepares)
 	return s, nil
 }
 
@@ -132,6 +141,7 @@ func (s *Store) Sync(context.Context) error { return nil }
 
 // Close waits for calls in progress, and disconnects. What is held stays held.
 func (s *Store) Close() error {
+	_ = s.works.Close() // it keeps no connections of its own
 	s.prepares.Close()
 	s.outcomes.Close()
 	return nil

@@ -93,18 +93,21 @@ func (s *Store) hold(ctx context.Context, conn *pgx.Conn, part keelwright.Part, 
 // that row, it can be tested without waiting.
 const attemptLock = `hashtextextended(encode(part, 'hex'), 'keelwright_fence'::regclass::oid::bigint)`
 
+// saveRoster is for one that does not fit in the part's name. Others must be able to read it, so it is
+// committed first. It needs no flush, since the part's covers it.
+const saveRoster = `INSERT INTO keelwright_register (part, roster) SELECT $1, $2 FROM set_config('synchronous_commit', 'off', true)
+	ON CONFLICT (part) DO UPDATE SET roster = excluded.roster WHERE keelwright_register.roster IS NULL`
+
 // begin starts a transaction, takes the part's fence row, and returns the session. The statements share
 // a round trip, but each has a snapshot of its own.
-func begin(ctx context.Context, conn *pgx.Conn, req keelwright.Request, saveRoster bool) (ours session, err error) {
+func begin(ctx context.Context, conn *pgx.Conn, req keelwright.Request, longRoster bool) (ours session, err error) {
 	var inserted, forgotten bool
 	key := sqlstore.Key(req.Part)
 	series, epoch := sqlstore.Range(req.Tx.Epoch())
 	var b pgx.Batch
-	if saveRoster {
-		// Others must be able to read it, so it is committed first. It needs no flush, since the part's covers it.
+	if longRoster {
 		b.Queue(`BEGIN READ WRITE`)
-		b.Queue(`INSERT INTO keelwright_register (part, roster) SELECT $1, $2 FROM set_config('synchronous_commit', 'off', true)
-			ON CONFLICT (part) DO UPDATE SET roster = excluded.roster WHERE keelwright_register.roster IS NULL`, key, req.Roster)
+		b.Queue(saveRoster, key, req.Roster)
 		b.Queue(`COMMIT`)
 	}
 	b.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE`)

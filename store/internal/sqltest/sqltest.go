@@ -149,7 +149,21 @@ func (db *Database) open(dsn string) storetest.Shared {
 	store, err := db.dialect.Open(db.t.Context(), dsn)
 	Check(db.t, err)
 	db.t.Cleanup(func() { Check(db.t, store.Close()) })
+	if works, ok := store.(workMethods); ok {
+		return workSubject{subject{store, db}, works}
+	}
 	return subject{store, db}
+}
+
+// A workSubject lets the suite see that its store is a [keelwright.WorkStore].
+type workSubject struct {
+	subject
+	workMethods
+}
+
+type workMethods interface {
+	Begin(context.Context, string, keelwright.WorkInfo) (keelwright.Work, error)
+	ExpireClaims(context.Context, time.Duration) error
 }
 
 type subject struct {

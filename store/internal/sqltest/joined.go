@@ -1,0 +1,315 @@
+package sqltest
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/keelwrighttest"
+)
+
+// An OpenDB is a store's function of that name.
+type OpenDB func(context.Context, string, ...keelwright.Option) (*sql.DB, *keelwright.Service, error)
+
+// An app is a client whose own database joins its transactions.
+type app struct {
+	*testing.T
+	db      *sql.DB   // joins
+	outside *Database // does not
+	client  *keelwright.Client
+	service string
+}
+
+// Joined tests a store's database/sql driver.
+func (d *Dialect) Joined(t *testing.T, open OpenDB) {
+	cluster := keelwrighttest.New(t)
+	for i, c := range joinedCases {
+		a := &app{client: cluster.Client(), service: fmt.Sprint("yard", i)}
+		profile, err := os.ReadFile(cluster.ServiceProfile(a.service))
+		Check(t, err)
+		t.Run(c.name, func(t *testing.T) {
+			a.T, a.outside = t, d.Database(t)
+			a.db, _, err = open(t.Context(), a.outside.DSN, keelwright.WithProfile(profile))
+			Check(t, err)
+			defer func() { Check(t, a.db.Close()) }()
+			cluster.Await(a.service)
+			c.run(a)
+		})
+	}
+}
+
+func (a *app) run(f func(context.Context) error, opts ...keelwright.TxOption) error {
+	ctx, cancel := context.WithTimeout(a.Context(), time.Minute)
+	defer cancel()
+	_, err := a.client.Run(ctx, f, append(opts, keelwright.ReadYourWrites())...)
+	return err
+}
+
+type execer interface {
+	ExecContext(context.Context, string, ...any) (sql.Result, error)
+}
+
+func (a *app) insertSQL() string {
+	return a.either(`INSERT INTO counts VALUES ($1, 1)`, `INSERT INTO counts VALUES (?, 1)`)
+}
+
+func (a *app) either(postgres, mariaDB string) string {
+	if a.outside.dialect.Kind == localdb.Postgres {
+		return postgres
+	}
+	return mariaDB
+}
+
+func (a *app) insert(ctx context.Context, via execer, key string) error {
+	_, err := via.ExecContext(ctx, a.insertSQL(), key)
+	return err
+}
+
+func (a *app) begin(ctx context.Context, key string) *sql.Tx {
+	a.Helper()
+	tx, err := a.db.BeginTx(ctx, nil)
+	Check(a, err)
+	Check(a, a.insert(context.Background(), tx, key)) // as tx.Exec does
+	return tx
+}
+
+// want checks the committed keys, which are single letters.
+func (a *app) want(keys string) {
+	a.Helper()
+	var got string
+	Check(a, a.outside.QueryRow(a.either(`SELECT coalesce(string_agg(k, '' ORDER BY k), '') FROM counts`,
+		`SELECT COALESCE(GROUP_CONCAT(k ORDER BY k SEPARATOR ''), '') FROM counts`)).Scan(&got))
+	if got != keys {
+		a.Fatalf("the committed keys are %q, want %q", got, keys)
+	}
+}
+
+func (a *app) wantAborted(err error) {
+	a.Helper()
+	if !errors.Is(err, keelwright.ErrAborted) {
+		a.Fatalf("Run = %v, want an abort", err)
+	}
+}
+
+var errChangedMind = errors.New("the caller has changed its mind")
+
+var joinedCases = []struct {
+	name string
+	run  func(*app)
+}{
+	{"commits and rollbacks are savepoints", func(a *app) {
+		work := func(ctx context.Context) error {
+			Check(a, a.begin(ctx, "a").Commit())
+			Check(a, a.begin(ctx, "b").Rollback())
+			Check(a, a.insert(ctx, a.db, "c"))
+			if a.insert(ctx, a.db, "a") == nil {
+				a.Error("a duplicate was inserted")
+			}
+			Check(a, a.insert(ctx, a.db, "d"))
+			a.begin(ctx, "e") // is left open
+			a.want("")
+			return nil
+		}
+		a.wantAborted(a.run(func(ctx context.Context) error { return errors.Join(work(ctx), errChangedMind) }))
+		a.want("")
+		Check(a, a.run(work))
+		a.want("acd")
+	}},
+	{"a transaction with a failed statement ends as it would alone", func(a *app) {
+		Check(a, a.run(func(ctx context.Context) error {
+			tx := a.begin(ctx, "a")
+			if a.insert(ctx, tx, "a") == nil {
+				a.Error("a duplicate was inserted")
+			}
+			if got := fmt.Sprint(tx.Commit() == nil); got != a.either("false", "true") {
+				a.Errorf("that Commit succeeded is %s", got)
+			}
+			return a.insert(ctx, a.db, "b")
+		}))
+		a.want(a.either("b", "ab"))
+	}},
+	{"outside a transaction it is the plain driver", func(a *app) {
+		ctx := a.Context()
+		Check(a, errors.Join(a.db.PingContext(ctx), a.insert(ctx, a.db, "a"), a.begin(ctx, "b").Rollback(), a.begin(ctx, "c").Commit()))
+		if _, err := a.db.Prepare(`SELECT * FROM missing`); err == nil {
+			a.Error("a wrong statement was prepared")
+		}
+		a.want("ac")
+	}},
+	{"a prepared statement goes where its context says", func(a *app) {
+		insert, err := a.db.Prepare(a.insertSQL())
+		Check(a, err)
+		defer insert.Close()
+		a.wantAborted(a.run(func(ctx context.Context) error {
+			_, joinedErr := insert.ExecContext(ctx, "a")
+			_, plainErr := insert.Exec(sql.NullString{String: "b", Valid: true})
+			tx := a.begin(ctx, "c")
+			_, txErr := tx.Stmt(insert).Exec(sql.NullString{String: "d", Valid: true})
+			Check(a, errors.Join(joinedErr, plainErr, txErr, tx.Commit()))
+			return errChangedMind
+		}))
+		a.want("b")
+	}},
+	{"statements run while rows are being read, and reads beside a transaction", func(a *app) {
+		a.outside.Do(`INSERT INTO counts VALUES ('a', 1), ('b', 1)`)
+		Check(a, a.run(func(ctx context.Context) error {
+			rows, err := a.db.QueryContext(ctx, `SELECT k, NULL FROM counts`)
+			Check(a, err)
+			for rows.Next() {
+				var key string
+				var null sql.NullInt64
+				Check(a, rows.Scan(&key, &null))
+				Check(a, a.insert(ctx, a.db, string(key[0]+2)))
+			}
+			tx := a.begin(ctx, "e")
+			Check(a, a.db.QueryRowContext(ctx, "-- name: Count\nSELECT COUNT(*) FROM counts").Scan(new(int)))
+			if a.db.QueryRowContext(ctx, `SELECT * FROM missing`).Err() == nil {
+				a.Error("a missing table was read")
+			}
+			return errors.Join(rows.Err(), a.insert(ctx, tx, "f"), tx.Commit())
+		}))
+		a.want("abcdef")
+	}},
+	{"concurrent transactions do not undo or overwrite each other", func(a *app) {
+		a.outside.Do(`INSERT INTO counts VALUES ('a', 0)`)
+		Check(a, a.run(func(ctx context.Context) error {
+			errs := make([]error, 9)
+			var all sync.WaitGroup
+			for i := range errs {
+				all.Go(func() { errs[i] = increment(ctx, a.db, i%3) })
+			}
+			all.Wait()
+			return errors.Join(errs...)
+		}))
+		a.outside.WantTotal(6)
+	}},
+	{"what cannot be kept apart is refused", func(a *app) {
+		plain := a.begin(a.Context(), "a")
+		Check(a, a.run(func(ctx context.Context) error {
+			if err := a.insert(ctx, plain, "b"); err == nil || !strings.Contains(err.Error(), "use BeginTx") {
+				a.Errorf("a statement in a transaction that was begun outside returned %v", err)
+			}
+			if _, err := a.db.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelSerializable}); err == nil {
+				a.Error("a serializable transaction was begun")
+			}
+			tx := a.begin(ctx, "c")
+			if err := a.insert(ctx, a.db, "d"); err == nil || !strings.Contains(err.Error(), "cannot overlap") {
+				a.Errorf("a write beside an open transaction returned %v", err)
+			}
+			return tx.Commit()
+		}))
+		Check(a, plain.Commit())
+		a.want("ac")
+	}},
+	{"a statement cannot end the work early", func(a *app) {
+		for _, statement := range []string{"COMMIT", "ROLLBACK", a.either("ROLLBACK AND CHAIN", "BEGIN"),
+			a.either("ROLLBACK; INSERT INTO counts VALUES ('x', 1)", "TRUNCATE counts")} {
+			a.wantAborted(a.run(func(ctx context.Context) error {
+				Check(a, a.insert(ctx, a.db, "a"))
+				_, _ = a.db.ExecContext(ctx, statement)
+				_ = a.insert(ctx, a.db, "b")
+				return nil
+			}))
+			a.want("")
+		}
+	}},
+	{"work that has lost its connection does not commit in part", func(a *app) {
+		a.wantAborted(a.run(func(ctx context.Context) error {
+			Check(a, a.insert(ctx, a.db, "a"))
+			_, _ = a.db.ExecContext(ctx, a.either(`SELECT pg_terminate_backend(pg_backend_pid())`, `KILL CONNECTION_ID()`))
+			_ = a.insert(ctx, a.db, "b")
+			return nil
+		}))
+		a.want("")
+	}},
+	{"a context that outlives its transaction runs nothing", func(a *app) {
+		var kept context.Context
+		for _, key := range []string{"a", ""} {
+			Check(a, a.run(func(ctx context.Context) error {
+				if kept = context.WithoutCancel(ctx); key == "" {
+					return nil
+				}
+				return a.insert(ctx, a.db, key)
+			}))
+			if a.insert(kept, a.db, "b") == nil {
+				a.Error("a late statement succeeded")
+			}
+		}
+		a.want("a")
+	}},
+	{"a lock conflict is tried again, whatever becomes of its error", func(a *app) {
+		holder, tries := a.begin(a.Context(), "a"), 0
+		Check(a, a.run(func(ctx context.Context) error {
+			if tries++; a.insert(ctx, a.db, "a") != nil {
+				return errors.Join(errors.New("500 Internal Server Error"), holder.Rollback())
+			}
+			return nil
+		}))
+		if a.want("a"); tries < 2 {
+			a.Error("there was no conflict")
+		}
+	}},
+	{"the lease frees the locks of a statement that hangs", func(a *app) {
+		locked, once := make(chan struct{}), sync.Once{}
+		ctx, cancel := context.WithCancel(a.Context())
+		ran := Go(func() error {
+			_, err := a.client.Run(ctx, func(ctx context.Context) error {
+				err := a.insert(ctx, a.db, "a")
+				once.Do(func() {
+					close(locked)
+					_, err = a.db.ExecContext(context.WithoutCancel(ctx), a.either(`SELECT pg_sleep(3600)`, `DO BENCHMARK(1e12, MD5(RAND()))`))
+					cancel()
+				})
+				return err
+			})
+			return err
+		})
+		<-locked
+		Check(a, a.insert(a.Context(), a.db, "a")) // waits for the lock
+		a.wantAborted(<-ran)
+	}},
+	{"settings for one transaction end with it", func(a *app) {
+		Check(a, a.run(func(ctx context.Context) error {
+			tx := a.begin(ctx, "a")
+			_, err := tx.Exec(a.either(`SET LOCAL search_path = tenant`, `DO 0`))
+			return errors.Join(err, tx.Commit(), a.insert(ctx, a.db, "b"))
+		}))
+		a.want("ab")
+	}},
+	{"a key commits once", func(a *app) {
+		for _, key := range []string{"a", "b"} {
+			Check(a, a.run(func(ctx context.Context) error { return a.insert(ctx, a.db, key) }, keelwright.Key(a.service, "order 7")))
+		}
+		a.want("a")
+	}},
+}
+
+// increment adds one to a count: by one statement, or by a transaction that commits, or by one that does not.
+func increment(ctx context.Context, db *sql.DB, way int) error {
+	if way == 0 {
+		_, err := db.ExecContext(ctx, `UPDATE counts SET n = n + 1`)
+		return err
+	}
+	tx, err := db.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback()
+	var n int
+	if err := tx.QueryRow(`SELECT n FROM counts FOR UPDATE`).Scan(&n); err != nil {
+		return err
+	}
+	time.Sleep(5 * time.Millisecond)
+	if _, err := tx.Exec(fmt.Sprint(`UPDATE counts SET n = `, n+1)); err != nil || way == 2 {
+		return err
+	}
+	return tx.Commit()
+}

@@ -1,0 +1,98 @@
+package sqltest
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+// Work tests what replicas that share a database add to [keelwright.WorkStore].
+func (d *Dialect) Work(t *testing.T) {
+	for name, test := range map[string]func(context.Context, *testing.T, *Database, keelwright.WorkStore, keelwright.WorkStore){
+		"work is at one replica":           workIsAtOneReplica,
+		"another replica finishes it":      anotherReplicaFinishesWork,
+		"claims expire, and none is early": claimsExpire,
+	} {
+		t.Run(name, func(t *testing.T) {
+			db := d.Database(t)
+			test(t.Context(), t, db, db.Store().(keelwright.WorkStore), db.Store().(keelwright.WorkStore))
+		})
+	}
+}
+
+func beginWork(t *testing.T, store keelwright.WorkStore, name byte, client string) keelwright.Work {
+	t.Helper()
+	work, err := store.Begin(t.Context(), "yard", keelwright.WorkInfo{Name: [16]byte{name}, Client: client})
+	Check(t, err)
+	return work
+}
+
+func workIsAtOneReplica(ctx context.Context, t *testing.T, _ *Database, one, other keelwright.WorkStore) {
+	wantElsewhere := func() {
+		t.Helper()
+		if _, err := other.Begin(ctx, "yard", keelwright.WorkInfo{Name: [16]byte{1}, Client: "desk"}); !errors.Is(err, keelwright.ErrElsewhere) {
+			t.Fatalf("Begin at another replica = %v", err)
+		}
+	}
+	work, req := beginWork(t, one, 1, "desk"), Request(1, "k")
+	wantElsewhere()
+	beginWork(t, other, 1, "another client").Discard()
+	Check(t, work.Prepare(ctx, req))
+	wantElsewhere()
+	Check(t, one.Commit(ctx, req.Part))
+	beginWork(t, other, 1, "desk").Discard()
+	beginWork(t, one, 1, "desk").Discard()
+}
+
+func anotherReplicaFinishesWork(ctx context.Context, t *testing.T, db *Database, one, _ keelwright.WorkStore) {
+	kept, dropped := Request(1, "kept"), Request(2, "dropped")
+	kept.Roster = make([]byte, keelwright.MaxRosterBytes)
+	for i, req := range []keelwright.Request{kept, dropped} {
+		work := beginWork(t, one, byte(i), "desk")
+		Check(t, errors.Join(work.Call(ctx, req), work.Prepare(ctx, req)))
+	}
+	db.server.Kill()
+	Check(t, db.server.Start())
+	other := db.Store().(keelwright.WorkStore)
+	Check(t, other.Forget(ctx, Above))
+	record, err := other.Recover(ctx, kept.Part, ballot)
+	if err != nil || record.State != keelwright.PartHeld || len(record.Roster) != len(kept.Roster) || !Holds(t, other, dropped.Part) {
+		t.Fatalf("after a crash, Recover = %v, %v", record.State, err)
+	}
+	Check(t, errors.Join(other.Commit(ctx, kept.Part), other.Abort(ctx, dropped.Part)))
+	db.WantTotal(1)
+	if Holds(t, other, kept.Part) || Holds(t, other, dropped.Part) {
+		t.Fatal("a finished part is still held")
+	}
+}
+
+func claimsExpire(ctx context.Context, t *testing.T, db *Database, one, other keelwright.WorkStore) {
+	const retention = 300 * time.Millisecond
+	claim := func(n byte) keelwright.Part {
+		work, req := beginWork(t, one, n, "desk"), Request(uint32(n), "")
+		_, _, err := work.Claim(ctx, keelwright.ClaimKey{n}, nil)
+		Check(t, errors.Join(err, work.Prepare(ctx, req)))
+		return req.Part
+	}
+	// The clock has been left alone for longer than the retention, and that time must not count.
+	Check(t, errors.Join(one.ExpireClaims(ctx, retention), other.ExpireClaims(ctx, retention)))
+	first := claim(1)
+	time.Sleep(retention)
+	held := claim(2)
+	committed := time.Now()
+	Check(t, one.Commit(ctx, first))
+	Eventually(t, "the claim expires", func() bool {
+		Check(t, errors.Join(one.ExpireClaims(ctx, retention), other.ExpireClaims(ctx, retention)))
+		return db.Number(`SELECT COUNT(*) FROM keelwright_claim`) == 0
+	})
+	if age := time.Since(committed); age < retention {
+		t.Errorf("a claim expired after %v", age)
+	}
+	Check(t, one.Commit(ctx, held))
+	if db.Number(`SELECT COUNT(*) FROM keelwright_claim`) != 1 {
+		t.Error("the claim that was held is gone")
+	}
+}

@@ -1,0 +1,126 @@
+package sqlwork
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// ClaimStatements are a store's SQL for the table keelwright_claim.
+type ClaimStatements struct {
+	// Before, if there is one, undoes any setting of the application's that could hide the table.
+	Before string
+	// Read takes a key, and Insert a key and a value. Insert affects no row if the key is there.
+	Read, Insert string
+	// Stamp and Delete are formats for a reading of the [Clock] and a number of rows. Neither waits for a
+	// claim that has not committed.
+	Stamp, Delete string
+}
+
+// Claim implements [keelwright.Work].
+func (c ClaimStatements) Claim(ctx context.Context, s *Session, key keelwright.ClaimKey, value []byte) (earlier []byte, taken bool, err error) {
+	err = s.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
+		if c.Before != "" {
+			if _, err := conn.ExecContext(ctx, c.Before); err != nil {
+				return err
+			}
+		}
+		read := func() error {
+			err := conn.QueryRowContext(ctx, c.Read, key[:]).Scan(&earlier)
+			if taken = err == nil; errors.Is(err, sql.ErrNoRows) {
+				return nil
+			}
+			return err
+		}
+		// Reading first takes no lock, so repeats do not get in each other's way.
+		if err := read(); taken || err != nil {
+			return err
+		}
+		if n, err := affected(conn.ExecContext(ctx, c.Insert, key[:], append([]byte{}, value...))); n == 1 || err != nil {
+			return err
+		}
+		if err := read(); taken || err != nil {
+			return err
+		}
+		return keelwright.ErrConflict // it was there, and has expired since
+	})
+	return earlier, taken, err
+}
+
+// A Clock tells the age of claims. Its zero value is ready.
+//
+// A claim must not go early if a wall clock jumps, so its age is counted in the one row of
+// keelwright_clock. A replica reads that, and later adds the time that has passed on its own monotonic
+// clock, provided that the value has not changed. So no stretch of time is counted twice. A claim is
+// stamped once it has committed, in a transaction that advances the clock, and with the new value. So
+// all the time that is added to that value has passed since the claim committed.
+type Clock struct {
+	mu      sync.Mutex
+	reading int64     // in microseconds
+	readAt  time.Time // just after that was read
+}
+
+// Expire is [keelwright.WorkStore.ExpireClaims].
+func (c *Clock) Expire(ctx context.Context, db *sql.DB, claims ClaimStatements, retention time.Duration) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for more := true; more; {
+		var err error
+		if more, err = c.tick(ctx, db, claims, retention); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tick advances the clock, stamps and deletes a batch of claims each, and reads the clock again.
+func (c *Clock) tick(ctx context.Context, db *sql.DB, claims ClaimStatements, retention time.Duration) (more bool, err error) {
+	ctx, cancel := sqlstore.Bound(ctx)
+	defer cancel()
+	if !c.readAt.IsZero() {
+		if more, err = c.advance(ctx, db, claims, retention); err != nil {
+			return false, err
+		}
+	}
+	c.readAt = time.Time{}
+	if err := db.QueryRowContext(ctx, `SELECT micros FROM keelwright_clock`).Scan(&c.reading); err != nil {
+		return false, err
+	}
+	c.readAt = time.Now()
+	return more, nil
+}
+
+func (c *Clock) advance(ctx context.Context, db *sql.DB, claims ClaimStatements, retention time.Duration) (more bool, err error) {
+	time.Sleep(time.Microsecond) // the value must change
+	now := c.reading + time.Since(c.readAt).Microseconds()
+	tx, err := db.BeginTx(ctx, nil)
+	if err != nil {
+		return false, err
+	}
+	defer tx.Rollback()
+	if n, err := affected(tx.ExecContext(ctx, fmt.Sprintf(`UPDATE keelwright_clock SET micros = %d WHERE micros = %d`, now, c.reading))); n == 0 {
+		return false, err // another replica has advanced it
+	}
+	deleted, err := affected(tx.ExecContext(ctx, fmt.Sprintf(claims.Delete, now-retention.Microseconds(), sqlstore.PruneBatch)))
+	if err != nil {
+		return false, err
+	}
+	stamped, err := affected(tx.ExecContext(ctx, fmt.Sprintf(claims.Stamp, now, sqlstore.PruneBatch)))
+	if err != nil {
+		return false, err
+	}
+	return max(deleted, stamped) == sqlstore.PruneBatch, tx.Commit()
+}
+
+func affected(result sql.Result, err error) (int64, error) {
+	if err != nil {
+		return 0, err
+	}
+	return result.RowsAffected()
+}

@@ -1,0 +1,215 @@
+package sqlwork
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+
+	"github.com/keelwright/keelwright"
+)
+
+// OpenDB returns a pool whose statements join the Keelwright transaction of their context, at the
+// given service. Any other statement goes to a connection of the plain driver. The pool's Close calls onClose.
+func OpenDB(plain driver.Connector, service *keelwright.Service, onClose func() error) *sql.DB {
+	return sql.OpenDB(connector{plain, service, onClose})
+}
+
+type connector struct {
+	driver.Connector
+	service *keelwright.Service
+	onClose func() error
+}
+
+func (c connector) Connect(context.Context) (driver.Conn, error) { return &conn{connector: c}, nil }
+
+func (c connector) Close() error { return c.onClose() }
+
+// plainConn is what both pgx's connections and go-sql-driver's can do.
+type plainConn interface {
+	driver.Conn
+	driver.ConnBeginTx
+	driver.ConnPrepareContext
+	driver.ExecerContext
+	driver.QueryerContext
+	driver.NamedValueChecker
+	driver.Pinger
+	driver.SessionResetter
+}
+
+// A conn sends each statement either to a work's session or to a plain connection. It opens that only
+// when it is needed, so joined calls take one connection each and not two. database/sql calls it from
+// one goroutine at a time.
+type conn struct {
+	connector connector
+	plain     plainConn
+	inPlainTx bool
+	tx        *tx
+}
+
+// route finds the session for a statement. Its result has no Session if the statement is a plain one.
+func (c *conn) route(ctx context.Context) (joined, error) {
+	switch {
+	case c.tx != nil:
+		return c.tx.joined, nil
+	case keelwright.From(ctx) == nil:
+		return joined{}, nil
+	case c.inPlainTx:
+		return joined{}, errors.New("this statement belongs to a Keelwright transaction, but its database transaction " +
+			"was begun without that context and would commit by itself: use BeginTx with the request's context")
+	}
+	ctx, call, err := c.connector.service.Enlist(ctx)
+	if err != nil {
+		return joined{}, err
+	}
+	work, ok := call.Work().(interface{ session() *Session })
+	if !ok {
+		return joined{}, fmt.Errorf("the service %s does not keep its data in this database", call.Service())
+	}
+	return joined{work.session(), call, ctx}, nil
+}
+
+func (c *conn) dial(ctx context.Context) error {
+	if c.plain != nil {
+		return nil
+	}
+	plain, err := c.connector.Connector.Connect(ctx)
+	if err == nil {
+		c.plain = plain.(plainConn)
+	}
+	return err
+}
+
+// CheckNamedValue leaves arguments as they are, until it is known which connection they go to.
+func (c *conn) CheckNamedValue(*driver.NamedValue) error { return nil }
+
+// ready dials, and has the plain driver convert the arguments.
+func (c *conn) ready(ctx context.Context, args []driver.NamedValue) error {
+	if err := c.dial(ctx); err != nil {
+		return err
+	}
+	for i := range args {
+		if err := c.plain.CheckNamedValue(&args[i]); err != nil {
+			return fmt.Errorf("converting argument %d: %w", args[i].Ordinal, err)
+		}
+	}
+	return nil
+}
+
+func values(args []driver.NamedValue) []any {
+	values := make([]any, len(args))
+	for i, arg := range args {
+		if values[i] = arg.Value; arg.Name != "" {
+			values[i] = sql.Named(arg.Name, arg.Value)
+		}
+	}
+	return values
+}
+
+func (c *conn) ExecContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Result, error) {
+	return c.exec(ctx, query, args, func() (driver.Result, error) { return c.plain.ExecContext(ctx, query, args) })
+}
+
+func (c *conn) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
+	return c.query(ctx, query, args, func() (driver.Rows, error) { return c.plain.QueryContext(ctx, query, args) })
+}
+
+func (c *conn) exec(ctx context.Context, query string, args []driver.NamedValue, plain func() (driver.Result, error)) (driver.Result, error) {
+	return dispatch(ctx, c, query, args, plain, func(ctx context.Context, session *sql.Conn) (driver.Result, error) {
+		return session.ExecContext(ctx, query, values(args)...)
+	})
+}
+
+func (c *conn) query(ctx context.Context, query string, args []driver.NamedValue, plain func() (driver.Rows, error)) (driver.Rows, error) {
+	return dispatch(ctx, c, query, args, plain, func(ctx context.Context, session *sql.Conn) (driver.Rows, error) {
+		rows, err := session.QueryContext(ctx, query, values(args)...)
+		if err != nil {
+			return nil, err
+		}
+		return readAll(rows)
+	})
+}
+
+func dispatch[T any](ctx context.Context, c *conn, query string, args []driver.NamedValue,
+	plain func() (T, error), inSession func(context.Context, *sql.Conn) (T, error)) (result T, _ error) {
+	j, err := c.route(ctx)
+	if err != nil {
+		return result, err
+	}
+	if j.Session == nil {
+		if err := c.ready(ctx, args); err != nil {
+			return result, err
+		}
+		return plain()
+	}
+	err = j.run(ctx, c.tx, query, func(ctx context.Context, session *sql.Conn) (err error) {
+		result, err = inSession(ctx, session)
+		return err
+	})
+	return result, err
+}
+
+func (c *conn) BeginTx(ctx context.Context, opts driver.TxOptions) (_ driver.Tx, err error) {
+	j, err := c.route(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if j.Session != nil {
+		if c.tx, err = j.begin(ctx, opts); err != nil {
+			return nil, err
+		}
+		return connTx{c, c.tx}, nil
+	}
+	if err := c.dial(ctx); err != nil {
+		return nil, err
+	}
+	plain, err := c.plain.BeginTx(ctx, opts)
+	if err != nil {
+		return nil, err
+	}
+	c.inPlainTx = true
+	return connTx{c, plain}, nil
+}
+
+// A connTx is a transaction of either kind, which frees its conn when it ends.
+type connTx struct {
+	conn *conn
+	tx   driver.Tx
+}
+
+func (t connTx) Commit() error   { return t.end(t.tx.Commit) }
+func (t connTx) Rollback() error { return t.end(t.tx.Rollback) }
+
+func (t connTx) end(end func() error) error {
+	t.conn.tx, t.conn.inPlainTx = nil, false
+	return end()
+}
+
+func (c *conn) Ping(ctx context.Context) error {
+	if err := c.dial(ctx); err != nil {
+		return err
+	}
+	return c.plain.Ping(ctx)
+}
+
+func (c *conn) ResetSession(ctx context.Context) error {
+	if c.plain == nil {
+		return nil
+	}
+	return c.plain.ResetSession(ctx)
+}
+
+func (c *conn) IsValid() bool {
+	v, ok := c.plain.(driver.Validator)
+	return !ok || v.IsValid()
+}
+
+func (c *conn) Close() error {
+	if c.plain == nil {
+		return nil
+	}
+	return c.plain.Close()
+}
+
+func (c *conn) Begin() (driver.Tx, error) { return c.BeginTx(context.Background(), driver.TxOptions{}) }

@@ -1,0 +1,235 @@
+package sqlwork
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+const (
+	setSavepoint     = "SAVEPOINT keelwright"
+	releaseSavepoint = "RELEASE SAVEPOINT keelwright"
+	undoSavepoint    = "ROLLBACK TO SAVEPOINT keelwright"
+
+	// txWait bounds the wait for another of the work's transactions, which may be waiting for the waiter.
+	txWait = time.Second
+)
+
+var errOverlap = errors.New("another database transaction is still open in the same Keelwright transaction, and they cannot overlap: " +
+	"write through that transaction, or finish it first")
+
+var errCallEnded = errors.New("the call that joined the Keelwright transaction has ended, so its context can run no more statements")
+
+// A tx is a transaction of the application, which is a savepoint of the session. Savepoints nest and
+// transactions do not, so the session has one at a time, and other writes wait for it. Otherwise its
+// rollback would undo them, and its locks would not keep them out.
+type tx struct {
+	joined
+	done chan struct{}
+}
+
+// joined is a call's access to its session.
+type joined struct {
+	*Session
+	call *keelwright.Call
+	ctx  context.Context // the call's own, which ends with it
+}
+
+// lockOutside is lock, at a moment when the application has no transaction open.
+func (s *Session) lockOutside(ctx context.Context) error {
+	var giveUp <-chan time.Time
+	for {
+		if err := s.lock(ctx); err != nil || s.open == nil {
+			return err
+		}
+		done, callEnded := s.open.done, s.open.ctx.Done()
+		s.unlock()
+		if giveUp == nil {
+			giveUp = time.After(txWait)
+		}
+		select {
+		case <-done:
+		case <-callEnded:
+		case <-giveUp:
+			return errOverlap
+		case <-ctx.Done():
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// control runs a statement about savepoints. If that fails, nothing is known of what the work holds.
+func (s *Session) control(ctx context.Context, statement string) error {
+	ctx, cancel := sqlstore.Bound(context.WithoutCancel(ctx))
+	defer cancel()
+	if _, err := s.conn.ExecContext(ctx, statement); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+// mark sets the savepoint. Releasing the last one can wait until now, and shares this round trip. In
+// MariaDB the new one replaces it.
+func (s *Session) mark(ctx context.Context) error {
+	statement := setSavepoint
+	if s.stale && s.dialect.FailureSpreads {
+		statement = releaseSavepoint + "; " + setSavepoint
+	}
+	s.stale = true
+	return s.control(ctx, statement)
+}
+
+// undo rolls the application's transaction back.
+func (s *Session) undo(ctx context.Context) error {
+	s.closeTx()
+	return s.control(ctx, undoSavepoint)
+}
+
+func (s *Session) closeTx() {
+	close(s.open.done)
+	s.open = nil
+}
+
+func (j joined) begin(ctx context.Context, opts driver.TxOptions) (*tx, error) {
+	if level := sql.IsolationLevel(opts.Isolation); level > sql.LevelReadCommitted {
+		return nil, fmt.Errorf("the work of a Keelwright transaction runs at READ COMMITTED, and cannot give %v: lock the rows that you read instead", level)
+	}
+	if err := j.lockOutside(ctx); err != nil {
+		return nil, err
+	}
+	defer j.unlock()
+	if err := j.ended(); err != nil {
+		return nil, err
+	}
+	if err := j.mark(ctx); err != nil {
+		return nil, err
+	}
+	j.open = &tx{j, make(chan struct{})}
+	return j.open, nil
+}
+
+// Commit implements [driver.Tx].
+func (t *tx) Commit() error {
+	if err := t.lock(context.Background()); err != nil {
+		return err
+	}
+	defer t.unlock()
+	if t.open != t {
+		return errCallEnded
+	}
+	if t.dialect.FailureSpreads {
+		// This fails if a statement has, and PostgreSQL's own COMMIT would then have rolled back.
+		ctx, cancel := sqlstore.Bound(context.Background())
+		defer cancel()
+		if _, err := t.conn.ExecContext(ctx, releaseSavepoint+"; "+t.dialect.AfterTx); err != nil {
+			return errors.Join(fmt.Errorf("the transaction was rolled back: %v", err), t.undo(ctx))
+		}
+		t.stale = false
+	}
+	t.closeTx()
+	return nil
+}
+
+// Rollback implements [driver.Tx].
+func (t *tx) Rollback() error {
+	if t.lock(context.Background()) != nil {
+		return nil // the work has ended, and that has rolled this back
+	}
+	defer t.unlock()
+	if t.open != t {
+		return nil
+	}
+	return t.undo(t.ctx)
+}
+
+// ended keeps out a goroutine that has outlived its handler, whose statements no receipt would cover.
+func (j joined) ended() error {
+	if j.ctx.Err() != nil {
+		return errCallEnded
+	}
+	return nil
+}
+
+// run runs one of the application's statements, inside the given transaction or by itself if that is nil.
+func (j joined) run(ctx context.Context, in *tx, query string, send func(context.Context, *sql.Conn) error) error {
+	if err := j.lock(ctx); err != nil {
+		return err
+	}
+	// Code often reads beside its own transaction, and would wait for itself.
+	beside := in == nil && j.open != nil && j.open.call == j.call && isSelect(query)
+	if in == nil && j.open != nil && !beside {
+		j.unlock()
+		if err := j.lockOutside(ctx); err != nil {
+			return err
+		}
+	}
+	defer j.unlock()
+	if err := j.ended(); err != nil {
+		return err
+	}
+	if j.dialect.Admit != nil {
+		if err := j.dialect.Admit(query); err != nil {
+			return j.fail(err)
+		}
+	}
+	switch {
+	case in != nil || !j.dialect.FailureSpreads:
+		return j.send(ctx, send)
+	case beside:
+		return j.readBeside(ctx, send)
+	}
+	if err := j.mark(ctx); err != nil {
+		return err
+	}
+	err := j.send(ctx, send)
+	if err != nil && j.Session.ctx.Err() == nil {
+		_ = j.control(ctx, undoSavepoint) // the statement's own error says more, and the next use reports this one
+	}
+	return err
+}
+
+// readBeside keeps a read's failure from spreading to the open transaction.
+func (j joined) readBeside(ctx context.Context, send func(context.Context, *sql.Conn) error) error {
+	bound, cancel := j.bind(ctx)
+	defer cancel()
+	if _, err := j.conn.ExecContext(bound, setSavepoint+"_read; "+j.dialect.ReadOnly); err != nil {
+		return fmt.Errorf("%w (%v)", errOverlap, err) // the open transaction has failed
+	}
+	err := j.send(ctx, send)
+	if undoErr := j.control(ctx, undoSavepoint+"_read; "+releaseSavepoint+"_read"); err == nil {
+		return undoErr
+	}
+	return err
+}
+
+func (j joined) send(ctx context.Context, send func(context.Context, *sql.Conn) error) error {
+	ctx, cancel := j.bind(ctx)
+	defer cancel()
+	err := send(ctx, j.conn)
+	if err != nil && j.dialect.IsConflict(err) {
+		keelwright.From(j.ctx).NoteConflict()
+	}
+	switch ended := j.dialect.Check(err); {
+	case errors.Is(err, driver.ErrBadConn), errors.Is(err, sql.ErrConnDone), err != nil && ctx.Err() != nil:
+		return j.fail(err)
+	case ended != nil:
+		return errors.Join(err, j.fail(ended))
+	}
+	return err
+}
+
+func isSelect(query string) bool {
+	query = strings.TrimSpace(query)
+	for strings.HasPrefix(query, "--") { // sqlc begins each query with its name
+		_, query, _ = strings.Cut(query, "\n")
+		query = strings.TrimSpace(query)
+	}
+	return len(query) > 6 && strings.EqualFold(query[:6], "SELECT")
+}

@@ -1,0 +1,203 @@
+// Package sqlwork is what the PostgreSQL and MySQL stores have in common for work that is not yet
+// prepared: the open transaction, the database/sql driver that runs a joined call's statements in it,
+// and the table of claims.
+//
+// Code that joins was written for a database to itself, where each statement or transaction commits
+// or fails alone. A [Session] keeps that appearance inside one transaction, by savepoints. Wherever it
+// cannot be sure that it has, it ends the work, and so the whole transaction aborts.
+package sqlwork
+
+import (
+	"context"
+	"crypto/sha256"
+	"database/sql"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// A Dialect is what a store supplies for one session.
+type Dialect struct {
+	// FailureSpreads is whether a failed statement fails the rest of its transaction, as in PostgreSQL.
+	FailureSpreads bool
+	// ReadOnly, if there is one, is a statement that forbids writes until the next rollback to a savepoint.
+	ReadOnly string
+	// AfterTx, if there is one, follows the commit of each of the application's transactions.
+	AfterTx string
+	// Admit refuses a statement that must not be sent. It may be nil.
+	Admit func(query string) error
+	// Check is called after each of the application's statements, with its error. It returns an error
+	// if the transaction has ended.
+	Check func(err error) error
+	// IsConflict reports whether an error is a lock time-out or a deadlock.
+	IsConflict func(error) bool
+	// Rollback ends the transaction and gives up the connection, and Abandon only closes the connection.
+	Rollback func(context.Context) error
+	Abandon  func()
+	// Kill has the server end the session, from another connection, if it is still in this transaction.
+	Kill func(context.Context)
+}
+
+// A Session is a connection with an open transaction. It is safe for concurrent use.
+type Session struct {
+	conn    *sql.Conn
+	dialect Dialect
+
+	// ctx ends, with the reason, when the work may no longer be used.
+	ctx context.Context
+	end context.CancelCauseFunc
+
+	discard sync.Once
+
+	turn  chan struct{} // holds a token while the connection is in use, and guards the fields below
+	given bool          // the connection has been given up, or handed to Prepare
+	stale bool          // the savepoint exists, and is no longer needed
+	open  *tx           // the application's transaction
+}
+
+// statementGrace is how long Discard waits for a running statement, since ending one costs a connection.
+const statementGrace = 50 * time.Millisecond
+
+var (
+	errDiscarded = fmt.Errorf("%w: it was rolled back, because the transaction has failed or its lease has run out", keelwright.ErrWorkEnded)
+	errPrepared  = errors.New("the transaction has gone on to commit, and takes no more statements")
+)
+
+// ErrNoHandler is the answer to a payload, of a store that takes only joined calls.
+var ErrNoHandler = errors.New("this service has no handler for payloads: call it over HTTP or gRPC, inside Client.Run")
+
+// LockName is the name of a lock that stands for some work in the database. It covers the client, so that
+// no other can take it first, and needs no escaping.
+func LockName(service string, info keelwright.WorkInfo) string {
+	sum := sha256.Sum256(fmt.Appendf(info.Name[:], "%s/%s", info.Client, service))
+	return fmt.Sprintf("keelwright:work:%x", sum[:16])
+}
+
+// NewSession takes a connection on which the store has begun a transaction.
+func NewSession(conn *sql.Conn, dialect Dialect) *Session {
+	s := &Session{conn: conn, dialect: dialect, turn: make(chan struct{}, 1)}
+	s.ctx, s.end = context.WithCancelCause(context.Background())
+	return s
+}
+
+// session lets the driver find the Session inside a store's work.
+func (s *Session) session() *Session { return s }
+
+// lock waits for the connection. It fails once the work has ended. A transaction that a handler left
+// open when it returned is rolled back here, as it would be in a database of its own.
+func (s *Session) lock(ctx context.Context) error {
+	select {
+	case s.turn <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+	if s.ctx.Err() == nil && s.open != nil && s.open.ended() != nil {
+		_ = s.undo(ctx) // a failure ends the work
+	}
+	if s.ctx.Err() != nil {
+		s.unlock()
+		return context.Cause(s.ctx)
+	}
+	return nil
+}
+
+func (s *Session) unlock() { <-s.turn }
+
+// bind returns the context for a statement: it ends a little after the caller's does, or the work.
+func (s *Session) bind(ctx context.Context) (context.Context, context.CancelFunc) {
+	either, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(s.ctx, cancel)
+	lingering, release := sqlstore.Linger(either)
+	return lingering, func() {
+		release()
+		stop()
+		cancel()
+	}
+}
+
+// Use gives the store the connection for statements of its own, or for its handler. An error ends the work.
+func (s *Session) Use(ctx context.Context, use func(context.Context, *sql.Conn) error) error {
+	if err := s.lockOutside(ctx); err != nil {
+		return err
+	}
+	defer s.unlock()
+	ctx, cancel := s.bind(ctx)
+	defer cancel()
+	err := use(ctx, s.conn)
+	if err == nil {
+		return context.Cause(s.ctx)
+	}
+	s.fail(err)
+	if s.dialect.IsConflict(err) {
+		return fmt.Errorf("%w: %w", keelwright.ErrConflict, err)
+	}
+	return err
+}
+
+// fail ends the work, which can then only be discarded. The reason is not wrapped, since database/sql
+// repeats a statement whose error matches driver.ErrBadConn.
+func (s *Session) fail(reason error) error {
+	s.end(fmt.Errorf("the work of this transaction is lost at this service, and none of it will be kept: %v", reason))
+	return context.Cause(s.ctx)
+}
+
+// Take ends the session and returns its connection, for the store to prepare. If it fails, the work
+// has been discarded.
+func (s *Session) Take(ctx context.Context) (*sql.Conn, error) {
+	err := s.lock(ctx)
+	if err == nil {
+		if s.open != nil { // its call has only just ended
+			err = s.undo(ctx)
+		}
+		s.end(errPrepared)
+		if err == nil && context.Cause(s.ctx) != errPrepared {
+			err = context.Cause(s.ctx)
+		}
+		s.given = err == nil
+		s.unlock()
+	}
+	if err != nil {
+		s.Discard()
+		return nil, err
+	}
+	return s.conn, nil
+}
+
+// Discard implements [keelwright.Work].
+func (s *Session) Discard() {
+	s.end(errDiscarded)
+	s.discard.Do(s.release)
+}
+
+func (s *Session) release() {
+	ctx, cancel := sqlstore.Bound(context.Background())
+	defer cancel()
+	select {
+	case s.turn <- struct{}{}:
+		defer s.unlock()
+		// If the connection is broken, the server may still be running a statement that holds locks.
+		if !s.given && s.dialect.Rollback(ctx) != nil {
+			s.dialect.Kill(ctx)
+		}
+		return
+	case <-time.After(statementGrace):
+	}
+	// Whoever has the connection may be hung, so only the server can free the locks. A session that
+	// Take ended first may be on its way to being held, and must be left alone.
+	if context.Cause(s.ctx) != errPrepared {
+		s.dialect.Kill(ctx)
+	}
+	go func() {
+		s.turn <- struct{}{}
+		defer s.unlock()
+		if !s.given {
+			s.dialect.Abandon()
+		}
+	}()
+}

@@ -1,0 +1,43 @@
+package postgres
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// OpenDB takes the place of sql.Open("pgx", connString) in a service that joins transactions through its
+// own HTTP or gRPC handlers, or in a client whose own database joins. It opens a store, serves it, and
+// returns its [Store.DB]. The profile comes from [keelwright.WithProfile] or the environment.
+//
+// The context bounds only the opening. Closing the pool stops the service and closes the store.
+func OpenDB(ctx context.Context, connString string, opts ...keelwright.Option) (*sql.DB, *keelwright.Service, error) {
+	store, err := Open(ctx, connString, NoHandler, WithConnections(joinedConnections))
+	if err != nil {
+		return nil, nil, err
+	}
+	service, err := keelwright.Start(context.WithoutCancel(ctx), "", store, opts...)
+	if err != nil {
+		return nil, nil, errors.Join(err, store.Close())
+	}
+	return sqlwork.OpenDB(stdlib.GetConnector(*store.plain), service, func() error { return errors.Join(service.Close(), store.Close()) }), service, nil
+}
+
+// joinedConnections is more than the default, since work keeps its connection between calls.
+const joinedConnections = 32
+
+// DB returns a pool for the application's own code, such as GORM's or sqlc's. The service must be the one
+// that serves this store. A statement whose context is in a Keelwright transaction becomes part of the
+// service's work, and a database transaction that is begun with such a context is a savepoint in that
+// work. Every other statement runs as it would with pgx's own driver. docs/joining.md has the differences.
+func (s *Store) DB(service *keelwright.Service) *sql.DB {
+	return sqlwork.OpenDB(stdlib.GetConnector(*s.plain), service, func() error { return nil })
+}
+
+// NoHandler is the [Handler] of a store that takes only joined calls.
+func NoHandler(context.Context, Tx, keelwright.Request) error { return sqlwork.ErrNoHandler }

@@ -1,0 +1,219 @@
+package postgres
+
+import (
+	"context"
+	"crypto/rand"
+	"database/sql"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+var _ keelwright.WorkStore = (*Store)(nil)
+
+// connectionWait bounds the wait for a connection. Work keeps its own while it calls other services, so
+// two services can each wait for one that the other's transaction has.
+const connectionWait = 500 * time.Millisecond
+
+// errNoConnection is not a conflict, because clients retry those, and that would add to the overload.
+var errNoConnection = errors.New("postgres: no connection is free; see postgres.WithConnections")
+
+// resetSettings ends what the application has set with SET LOCAL, which would otherwise outlive its
+// savepoint. That could hide the store's tables, or leave a later call with another tenant's role.
+const resetSettings = `RESET ALL; RESET ROLE; SET LOCAL ` + readOnlyDefault + ` = off`
+
+var claimStatements = sqlwork.ClaimStatements{
+	Before: resetSettings,
+	Read:   `SELECT value FROM keelwright_claim WHERE k = $1`,
+	Insert: `INSERT INTO keelwright_claim VALUES ($1, $2) ON CONFLICT DO NOTHING`,
+	Stamp:  `UPDATE keelwright_claim SET stamp = %d WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp IS NULL LIMIT %d))`,
+	Delete: `DELETE FROM keelwright_claim WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp < %d LIMIT %d))`,
+}
+
+// work is a transaction that is open, and not yet a part.
+type work struct {
+	*sqlwork.Session
+	store   *Store
+	backend session
+	// placeholder is the key of an uncommitted fence row. Its trigger keeps the application from committing,
+	// as the part's own row does for a transaction that is submitted whole.
+	placeholder string
+}
+
+// Begin implements [keelwright.WorkStore].
+func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	waiting, cancel := context.WithTimeoutCause(ctx, connectionWait, errNoConnection)
+	defer cancel()
+	conn, err := s.works.Conn(waiting)
+	if err != nil {
+		if context.Cause(waiting) == errNoConnection {
+			err = errNoConnection
+		}
+		return nil, err
+	}
+	w := &work{store: s, placeholder: "'work " + rand.Text() + "'"}
+	ctx, cancel = sqlstore.Linger(ctx)
+	defer cancel()
+	if err := withPgx(conn, func(conn *pgx.Conn) error { return w.begin(ctx, conn, sqlwork.LockName(service, info)) }); err != nil {
+		_ = giveUp(ctx, conn) // the first error says more
+		return nil, err
+	}
+	w.Session = sqlwork.NewSession(conn, w.dialect(conn))
+	return w, nil
+}
+
+// begin takes an advisory lock on the work's name, by which other replicas see at once that it is here.
+func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error {
+	row, err := lastRow(ctx, conn, `BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;
+		INSERT INTO keelwright_fence VALUES (`+w.placeholder+`);
+		SELECT pg_try_advisory_xact_lock(hashtextextended('`+lockName+`', 0)), pg_backend_pid(), txid_current() % 4294967296, `+markTransaction)
+	if err != nil {
+		return err
+	}
+	if row[0] != "t" {
+		return keelwright.ErrElsewhere
+	}
+	_, err = fmt.Sscan(row[1]+" "+row[2], &w.backend.pid, &w.backend.xid)
+	return err
+}
+
+func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
+	return sqlwork.Dialect{
+		FailureSpreads: true,
+		ReadOnly:       "SET LOCAL transaction_read_only = on",
+		AfterTx:        resetSettings,
+		Admit: func(query string) error {
+			if restarts(query) {
+				return ErrEnded
+			}
+			return nil
+		},
+		Check: func(error) error {
+			return withPgx(conn, func(conn *pgx.Conn) error {
+				switch tx := (guardedTx{conn: conn}); {
+				case conn.IsClosed():
+					return pgconn.ErrConnClosed
+				case tx.ended():
+					return ErrEnded
+				}
+				return nil
+			})
+		},
+		IsConflict: func(err error) bool {
+			state := sqlState(err)
+			return state == lockNotAvailable || state == deadlockDetected || state == serializationFailure
+		},
+		Rollback: func(ctx context.Context) error { return giveUp(ctx, conn) },
+		Abandon: func() {
+			_ = withPgx(conn, func(conn *pgx.Conn) error { return conn.Close(context.Background()) })
+			_ = conn.Close() // the server may have closed it first
+		},
+		Kill: func(ctx context.Context) { _, _ = w.store.end(ctx, w.backend) }, // failing that, the idle limit ends it
+	}
+}
+
+// Call implements [keelwright.Work].
+func (w *work) Call(ctx context.Context, req keelwright.Request) error {
+	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
+		return withPgx(conn, func(conn *pgx.Conn) error {
+			return guarded(conn, func(tx Tx) error { return w.store.handler(ctx, tx, req) })
+		})
+	})
+}
+
+// Claim implements [keelwright.Work].
+func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte) (earlier []byte, taken bool, err error) {
+	return claimStatements.Claim(ctx, w.Session, key, value)
+}
+
+// ExpireClaims implements [keelwright.WorkStore].
+func (s *Store) ExpireClaims(ctx context.Context, retention time.Duration) error {
+	db := stdlib.OpenDBFromPool(s.outcomes)
+	defer db.Close()
+	return s.clock.Expire(ctx, db, claimStatements, retention)
+}
+
+// Prepare implements [keelwright.Work]. The fence row comes after the changes here, and that is as safe:
+// nothing is held without it, and the floor is still read after it.
+func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
+	conn, err := w.Take(wanted)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := sqlstore.Linger(wanted)
+	defer cancel()
+	defer giveUp(ctx, conn) // cannot touch a transaction that was prepared
+	name := w.store.name(req)
+	if strings.HasSuffix(name, rosterInTable) {
+		if _, err := w.store.outcomes.Exec(ctx, saveRoster, sqlstore.Key(req.Part), req.Roster); err != nil {
+			return err
+		}
+	}
+	return withPgx(conn, func(conn *pgx.Conn) error {
+		if err := w.fence(ctx, conn, req.Part); err != nil {
+			return err
+		}
+		return w.store.hold(ctx, conn, req.Part, name)
+	})
+}
+
+// fence puts the part's fence row in the place of the placeholder. It fails if the part has a row.
+func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) error {
+	if conn.PgConn().TxStatus() != 'T' {
+		return ErrEnded
+	}
+	series, epoch := sqlstore.Range(part.Tx.Epoch())
+	row, err := lastRow(ctx, conn, fmt.Sprintf(resetSettings+`;
+		UPDATE keelwright_fence f SET part = ours.part FROM (SELECT part FROM (VALUES (decode('%x', 'hex'))) AS key (part),
+			pg_advisory_xact_lock(`+attemptLock+`)) AS ours WHERE f.part = %s;
+		SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = decode('%x', 'hex') AND below > decode('%x', 'hex')),
+			txid_current() %% 4294967296, (SELECT count(*) FROM keelwright_fence WHERE part = decode('%[1]x', 'hex') AND NOT vetoed)`,
+		sqlstore.Key(part), w.placeholder, series, epoch))
+	switch {
+	case err != nil:
+		return err
+	case row[0] == "t":
+		return keelwright.ErrForgotten
+	case row[1] != strconv.FormatInt(w.backend.xid, 10) || row[2] != "1":
+		return ErrEnded
+	}
+	return nil
+}
+
+// lastRow runs statements in one round trip, and returns the only row of the last. They are planned
+// afresh, since a plan that was made while the fence was empty would scan all of it.
+func lastRow(ctx context.Context, conn *pgx.Conn, statements string) (row []string, _ error) {
+	results, err := conn.PgConn().Exec(ctx, statements).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	for _, value := range results[len(results)-1].Rows[0] {
+		row = append(row, string(value))
+	}
+	return row, nil
+}
+
+func withPgx(conn *sql.Conn, use func(*pgx.Conn) error) error {
+	return conn.Raw(func(raw any) error { return use(raw.(*stdlib.Conn).Conn()) })
+}
+
+// giveUp rolls back any open transaction, and returns the connection to the pool.
+func giveUp(ctx context.Context, conn *sql.Conn) error {
+	defer conn.Close() // the pool closes one that is still in a transaction
+	return withPgx(conn, func(conn *pgx.Conn) (err error) {
+		if conn.PgConn().TxStatus() != 'I' {
+			_, err = conn.Exec(ctx, "ROLLBACK")
+		}
+		return err
+	})
+}
