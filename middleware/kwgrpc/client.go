@@ -1,0 +1,101 @@
+package kwgrpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/middleware/internal/carry"
+)
+
+// DialOptions returns the given options, followed by interceptors that have each call whose context is
+// in a transaction join it at the named service.
+//
+// A handler's own error is returned as usual, and the caller decides whether the transaction goes on.
+// If the service did not join, or its reply was lost, this try of the transaction aborts even if that
+// error is ignored. The receipts come last, so read a stream to its end. A stream cannot be sent again,
+// so it fails with [keelwright.ErrElsewhere] if it reaches a replica other than the one with the work.
+func DialOptions(service string, opts ...grpc.DialOption) []grpc.DialOption {
+	c := caller{service}
+	return append(opts[:len(opts):len(opts)], grpc.WithChainUnaryInterceptor(c.unary), grpc.WithChainStreamInterceptor(c.stream))
+}
+
+type caller struct{ service string }
+
+func (c caller) unary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+	scope := keelwright.From(ctx)
+	if scope == nil {
+		return invoke(ctx, method, request, reply, conn, opts...)
+	}
+	var answer error
+	err := carry.Call(scope, c.service, method, func(ticket string) carry.Reply {
+		var trailer metadata.MD
+		answer = invoke(withTicket(ctx, scope, ticket), method, request, reply, conn, append(opts[:len(opts):len(opts)], grpc.Trailer(&trailer))...)
+		return replyOf(trailer, answer)
+	})
+	return cmp.Or(err, answer)
+}
+
+func withTicket(ctx context.Context, scope *keelwright.Scope, ticket string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, carry.TicketHeader, ticket, carry.WorkHeader, carry.Work(scope))
+}
+
+var errSucceeded = errors.New("the call succeeded")
+
+func replyOf(trailer metadata.MD, err error) carry.Reply {
+	// A handler may have copied the trailer of a call of its own, and the middleware's comes after that.
+	last := func(key string) string {
+		if values := trailer.Get(key); len(values) > 0 {
+			return values[len(values)-1]
+		}
+		return ""
+	}
+	if err == nil || err == io.EOF {
+		err = errSucceeded
+	}
+	return carry.Reply{Receipts: last(carry.ReceiptsHeader), Refusal: carry.Refusal(last(carry.RefusalHeader)), Err: err}
+}
+
+func (c caller) stream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+	scope := keelwright.From(ctx)
+	if scope == nil {
+		return open(ctx, desc, conn, method, opts...)
+	}
+	s := &clientStream{service: c.service, oneReply: !desc.ServerStreams, done: scope.Calling()}
+	ticket, err := scope.Ticket(c.service, method)
+	if err == nil {
+		s.ClientStream, err = open(withTicket(ctx, scope, ticket), desc, conn, method, opts...)
+	}
+	if err != nil {
+		s.done(nil, err)
+		return nil, err
+	}
+	return s, nil
+}
+
+type clientStream struct {
+	grpc.ClientStream
+	service  string
+	oneReply bool
+	done     func(keelwright.Receipts, error)
+	end      sync.Once
+	failure  error
+}
+
+func (s *clientStream) RecvMsg(m any) error {
+	err := s.ClientStream.RecvMsg(m)
+	if err != nil || s.oneReply {
+		s.end.Do(func() {
+			var receipts keelwright.Receipts
+			receipts, s.failure = replyOf(s.Trailer(), err).Outcome(s.service)
+			s.done(receipts, s.failure)
+		})
+	}
+	return cmp.Or(s.failure, err)
+}

@@ -1,0 +1,92 @@
+package kwhttp
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/middleware/internal/carry"
+)
+
+// Client returns an HTTP client for calling one service. See [Transport].
+func Client(service string) *http.Client {
+	return &http.Client{Transport: Transport(service, nil)}
+}
+
+// Transport has each request whose context is in a transaction join it at the named service. Use it
+// for that service alone. If base is nil, [http.DefaultTransport] sends the requests.
+//
+// A response of any status is returned as usual, and the caller decides whether the transaction goes
+// on. If the service did not join, or its reply was lost, there is an error instead, and this try of
+// the transaction aborts even if that error is ignored.
+func Transport(service string, base http.RoundTripper) http.RoundTripper {
+	return transport{service, cmp.Or(base, http.DefaultTransport)}
+}
+
+type transport struct {
+	service string
+	base    http.RoundTripper
+}
+
+// maxRefusalBytes is how much of a response that has no receipts goes into the error.
+const maxRefusalBytes = 512
+
+func (t transport) RoundTrip(r *http.Request) (response *http.Response, err error) {
+	scope := keelwright.From(r.Context())
+	if scope == nil {
+		return t.base.RoundTrip(r)
+	}
+	body, err := readBody(r) // it may have to be sent to several replicas
+	if err != nil {
+		return nil, err
+	}
+	err = carry.Call(scope, t.service, describe(r), func(ticket string) carry.Reply {
+		try := r.Clone(r.Context())
+		try.Header.Set(carry.TicketHeader, ticket)
+		try.Header.Set(carry.WorkHeader, carry.Work(scope))
+		try.GetBody = func() (io.ReadCloser, error) {
+			if len(body) == 0 {
+				return http.NoBody, nil
+			}
+			return io.NopCloser(bytes.NewReader(body)), nil
+		}
+		try.Body, _ = try.GetBody()
+		try.ContentLength = int64(len(body))
+		var err error
+		if response, err = t.base.RoundTrip(try); err != nil {
+			return carry.Reply{Err: err}
+		}
+		return replyOf(response)
+	})
+	if err != nil {
+		if response != nil {
+			response.Body.Close()
+		}
+		return nil, err
+	}
+	return response, nil
+}
+
+func readBody(r *http.Request) ([]byte, error) {
+	if r.Body == nil {
+		return nil, nil
+	}
+	defer r.Body.Close()
+	return io.ReadAll(r.Body)
+}
+
+func replyOf(response *http.Response) carry.Reply {
+	if receipts := response.Header.Get(carry.ReceiptsHeader); receipts != "" {
+		response.Header.Del(carry.ReceiptsHeader) // a handler may copy the headers to its own response
+		return carry.Reply{Receipts: receipts}
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))
+	return carry.Reply{
+		Refusal: carry.Refusal(response.Header.Get(carry.RefusalHeader)),
+		Err:     fmt.Errorf("%s: %q", response.Status, bytes.TrimSpace(text)),
+	}
+}
