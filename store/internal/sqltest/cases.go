@@ -132,7 +132,7 @@ var cases = []struct {
 		Check(t, hung.Abort(ctx, Request(3, "k").Part))
 
 		proxied, proxy := db.Proxied()
-		store, caught := proxied.(subject), proxy.Catch(db.dialect.Prepare)
+		store, caught := proxied.(Store), proxy.Catch(db.dialect.Prepare)
 		vote = Go(func() error { return store.Prepare(ctx, req) })
 		statement := <-caught
 		early := store.Evict(req.Part)

@@ -118,7 +118,7 @@ func (p Pair) Promoted(db *Database) *Database {
 	return &moved
 }
 
-func (db *Database) replica() Store { return db.Store().(subject).Store }
+func (db *Database) replica() Store { return db.Store().(Store) }
 
 // Interrupt cancels the statements that wait for the standby, as an operator might, and counts them.
 func (db *Database) Interrupt() (n int) {
@@ -200,7 +200,7 @@ func (d *Dialect) AFailoverKeepsEveryVote(t *testing.T) {
 	pair, ctx := d.Pair(t), t.Context()
 	db := pair.Database(t)
 	proxied, proxy := db.Proxied()
-	store, other := proxied.(subject).Store, db.replica()
+	store, other := proxied.(Store), db.replica()
 	voted := []keelwright.Request{withRoster(Request(1, "a"), 8), withRoster(Request(2, "b"), keelwright.MaxRosterBytes)}
 	for _, req := range voted {
 		Check(t, store.Prepare(ctx, req))
