@@ -179,6 +179,14 @@ func (h *hosting) notHeld(waiting map[Part][]*query) map[Part][]*query {
 	for _, part := range held {
 		delete(rest, part)
 	}
+	if len(rest) == 0 {
+		return nil
+	}
+	// A commit that a power loss undid would be applied again, but a read could come in between.
+	if err := h.p.guard(func() error { return h.p.store.Sync(h.p.ctx) }); err != nil {
+		h.p.syncFailed(err)
+		return nil
+	}
 	return rest
 }
 
