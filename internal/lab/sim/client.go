@@ -9,6 +9,7 @@ import (
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/protocol"
 	coreclient "github.com/keelwright/keelwright/internal/protocol/client"
+	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -16,6 +17,8 @@ import (
 type client struct {
 	*process
 	machine *coreclient.Client
+	caller  *steps.Caller
+	queries int // that wait for an answer
 	epochs  []protocol.Epoch
 	calls   []*call
 }
@@ -43,12 +46,16 @@ func (w *world) addClient() {
 
 func (c *client) start() {
 	n := node.New(c.transport())
-	c.machine = coreclient.New(c.w.size, n, func(open []protocol.Epoch) { c.epochs = open })
-	c.begin(n, c.machine, c.w.youngestInProfile())
+	c.machine = coreclient.New(c.w.size, n, func(open []protocol.Epoch) {
+		c.epochs = open
+		c.caller.SetEpochs(open)
+	})
+	c.caller = steps.NewCaller(c.machine, n)
+	c.begin(n, c.caller, c.w.youngestInProfile())
 }
 
 func (c *client) stepped()   {}
-func (c *client) stop()      { c.epochs, c.calls = nil, nil }
+func (c *client) stop()      { c.epochs, c.calls, c.queries = nil, nil, 0 }
 func (c *client) losePower() {}
 
 // load begins transactions, now and then in a burst, for as long as the world is loading.
@@ -72,8 +79,17 @@ func (c *client) transact() {
 	if len(c.epochs) == 0 || !w.loading {
 		return
 	}
+	if w.steps > 0 && w.chance(w.steps) {
+		c.beginTry()
+		return
+	}
 	t := w.mint(pick(w.dice, c.epochs...), shuffled(w.dice, w.services)[:1+w.rand.IntN(min(3, len(w.services)))])
 	w.closing(t.ID.Epoch).exists = true
+	c.submitAndMeddle(t)
+}
+
+func (c *client) submitAndMeddle(t *transaction) {
+	w := c.w
 	if w.savedFirst {
 		t.custody = shared
 	}
@@ -168,7 +184,7 @@ func (c *client) call(t *transaction, m protocol.Submit) *call {
 	w, this := c.w, &call{since: c.w.now}
 	w.logf("%s calls for %v: ops %d, again %v", c.name, m.ID, len(m.Ops), m.Again)
 	this.Call = coreclient.Call{Submit: m, Done: func(r coreclient.Result) {
-		w.logf("%s is told of %v: %+v", c.name, m.ID, r)
+		w.logf("%s is told of %v: %+v", c.name, m.ID, coreclient.Result{Outcome: r.Outcome, Why: r.Why, RetryAfter: r.RetryAfter}) // with no address in it
 		c.calls = slices.DeleteFunc(c.calls, func(x *call) bool { return x == this })
 		w.onWaitEnded(c.wait(this))
 		switch {
@@ -181,6 +197,9 @@ func (c *client) call(t *transaction, m protocol.Submit) *call {
 		default:
 			t.custody = refused
 			w.onRefused(t)
+		}
+		if t.stepped != nil && r.Outcome != protocol.Expired {
+			t.onTold(c, r.Outcome == protocol.Committed, r.Results)
 		}
 	}}
 	c.calls = append(c.calls, this)

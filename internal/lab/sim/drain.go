@@ -50,6 +50,11 @@ func (w *world) leftOver(epochs []protocol.Epoch, written map[*acceptor]uint64) 
 	if waits := w.waits(w.now); len(waits) > 0 {
 		return waits[0].String()
 	}
+	for _, c := range w.clients {
+		if c.queries > 0 {
+			return c.name + " still waits for a service to answer about a commit or a key"
+		}
+	}
 	for _, g := range w.groups[:w.retirements] {
 		if !g.switchedOff {
 			return fmt.Sprintf("group %d has not retired", g.id)

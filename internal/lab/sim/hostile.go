@@ -126,7 +126,7 @@ func (h *hostile) send(to protocol.Peer, m protocol.Message) {
 }
 
 func (h *hostile) maySubmit(m protocol.Submit) bool {
-	return h.role == protocol.RoleClient && len(m.Ops) == 1 && m.Ops[0].Service == h.services[0] && m.ID == protocol.Mint(m.ID.Epoch, m.Nonce, m.Ops)
+	return h.role == protocol.RoleClient && len(m.Ops) == 1 && m.Ops[0].Service == h.services[0] && m.ID == m.Roster().ID(m.ID.Epoch)
 }
 
 // Receive and the methods after it implement [machine].

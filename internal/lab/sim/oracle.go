@@ -15,6 +15,7 @@ import (
 // have held it in one ballot. And a value is saved, never to change, once somebody has been told
 // it or it is on enough disks to outvote the bad ones, whether or not any acceptor has noticed.
 type oracle struct {
+	stepsOracle
 	transactions []*transaction
 	byID         map[protocol.ID]*transaction
 	closings     map[protocol.Epoch]*closing
@@ -25,6 +26,7 @@ type oracle struct {
 
 type transaction struct {
 	protocol.Submit
+	*stepped  // nil unless it has steps or results
 	mintedAt  time.Duration
 	custody   custody
 	hostile   bool               // a hostile peer made it up
@@ -103,7 +105,8 @@ func listed(list []protocol.Digest, t *transaction) protocol.Outcome {
 }
 
 func newOracle() oracle {
-	return oracle{byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}, seats: map[protocol.SeriesID][]protocol.Incarnation{}}
+	withSteps := stepsOracle{map[run]protocol.Part{}, map[string][]*transaction{}, map[string]protocol.ID{}}
+	return oracle{stepsOracle: withSteps, byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}, seats: map[protocol.SeriesID][]protocol.Incarnation{}}
 }
 
 func (o *oracle) closing(e protocol.Epoch) *closing {

@@ -14,6 +14,7 @@ import (
 // A participant runs the protocol's jobs on a model store, as the SDK's Serve does on a real one.
 type participant struct {
 	*process
+	hosting
 	store   *store
 	machine *coreparticipant.Participant
 	hung    []hold // prepares that end only when they are interrupted
@@ -28,11 +29,19 @@ func (w *world) addParticipant(s *store) {
 func (p *participant) start() {
 	n := node.New(p.transport())
 	p.machine = coreparticipant.New(p.w.size, n, p, func(part protocol.Part, prepared bool) { p.w.onVote(p.store, part, prepared) })
-	p.begin(n, p.machine, p.w.youngestInProfile())
+	if p.w.steps == 0 {
+		p.begin(n, p.machine, p.w.youngestInProfile())
+		return
+	}
+	p.begin(n, p.startHosting(n), p.w.youngestInProfile())
+	p.every(100*ms, p.expireLeases)
 }
 
 func (p *participant) stepped() {}
-func (p *participant) stop()    { p.hung = nil }
+func (p *participant) stop() {
+	p.hung = nil
+	p.stopHosting()
+}
 
 // losePower takes the store down, and with it the other replica: its next Sync would fail.
 func (p *participant) losePower() {
@@ -60,7 +69,7 @@ func (p *participant) job(delay time.Duration, effect, report func()) {
 }
 
 // Prepare and the methods after it implement [protocol.Store].
-func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span, _ string) {
+func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span, client string) {
 	w := p.w
 	w.onPrepare(part)
 	var delay time.Duration
@@ -70,6 +79,10 @@ func (p *participant) Prepare(part protocol.Part, payload []byte, roster protoco
 	}
 	if w.chance(w.slowPrepares) {
 		delay = w.between(5*ms, 4*time.Second)
+	}
+	if client != "" {
+		p.prepareWork(part, payload, roster, client, delay)
+		return
 	}
 	key := sharedKey
 	if len(payload) > 0 {

@@ -44,6 +44,8 @@ type plan struct {
 	longest    time.Duration // of one fault
 	kinds      []int         // indexes into faultKinds, repeated by weight
 
+	stepsPlan
+
 	contentious bool // see contention.go
 	manyWipes   bool // any number of disks are wiped, whether or not the last has caught up
 	drains      bool // all state must drain at the end

@@ -45,6 +45,9 @@ func (w *world) startLoad() {
 	w.loading = true
 	w.load()
 	w.timeWaits()
+	if w.steps > 0 {
+		w.timeLeases()
+	}
 }
 
 func (w *world) spare(everybody bool) {

@@ -11,7 +11,8 @@
 //     (catchup.go). After the last round, all state must drain instead (drain.go).
 //
 // Every promise is checked throughout: P1 to P3 against the records that really reached the disks
-// (oracle.go), and P4 against the faults in force (waits.go, talk.go).
+// (oracle.go), and P4 against the faults in force (waits.go, talk.go). Seeds from
+// [FirstStepsSeed] on add steps, results and keys (steps.go).
 package sim
 
 import (

@@ -23,6 +23,10 @@ type store struct {
 	floors  map[protocol.SeriesID]uint32
 	applied map[protocol.Part]int // the service's data, which nothing prunes
 
+	open      []*work                    // never changed in place
+	effects   map[protocol.Part]*effects // of the work that each part was last prepared from
+	claimants map[string][]protocol.Part // by key
+
 	unsynced []change
 	synced   int // changes before those
 }
@@ -46,15 +50,16 @@ type note struct {
 }
 
 type change struct {
-	prepared protocol.Part // if it was a prepare
-	noted    protocol.Part // if it changed a note,
-	before   note          // which was this
-	undo     func()
+	prepared  protocol.Part // if it was a prepare
+	committed protocol.Part // if it was a commit
+	noted     protocol.Part // if it changed a note,
+	before    note          // which was this
+	undo      func()
 }
 
 func (w *world) addStore() {
 	s := &store{w: w, fence: map[protocol.Part]bool{}, floors: map[protocol.SeriesID]uint32{}, applied: map[protocol.Part]int{}}
-	s.notes = map[protocol.Part]note{}
+	s.notes, s.effects, s.claimants = map[protocol.Part]note{}, map[protocol.Part]*effects{}, map[string][]protocol.Part{}
 	count := 1
 	if w.chance(w.secondServices) {
 		count++
@@ -97,7 +102,7 @@ func (s *store) prepare(part protocol.Part, key int, roster protocol.Roster) (no
 	case s.notes[part].vetoed:
 		w.count(preparesVetoed)
 		return &protocol.Why{Cause: protocol.Abandoned}
-	case key != sharedKey && slices.ContainsFunc(s.held, func(h hold) bool { return h.Service == part.Service && h.key == key }):
+	case s.locked(part.Service, key, nil):
 		return &protocol.Why{Cause: protocol.Conflict}
 	case w.chance(w.declines):
 		return &protocol.Why{Cause: protocol.Declined}
@@ -146,13 +151,16 @@ func (s *store) finish(part protocol.Part, outcome protocol.Outcome) {
 	s.w.onWaitEnded(s.wait(s.held[i]))
 	before, commits := s.held, outcome == protocol.Committed
 	s.held = slices.Delete(slices.Clone(s.held), i, i+1)
+	var committed protocol.Part
 	if commits {
 		s.fence[part] = true
 		if s.applied[part]++; s.applied[part] > 1 {
 			s.w.violate("applied once", "%s applied %v twice", part.Service, part.ID)
 		}
+		committed = part
+		s.w.onApplied(part, s.effects[part])
 	}
-	s.unsynced = append(s.unsynced, change{undo: func() {
+	s.unsynced = append(s.unsynced, change{committed: committed, undo: func() {
 		if s.held = before; commits {
 			s.w.count(commitsLostAndRedone)
 			delete(s.fence, part)
@@ -186,6 +194,9 @@ func (s *store) losePower() {
 	kept := pick(s.w.dice, 0, s.w.rand.IntN(len(s.unsynced)+1))
 	for _, c := range slices.Backward(s.unsynced[kept:]) {
 		c.undo()
+	}
+	for _, k := range s.open {
+		s.discard(k)
 	}
 	s.unsynced = nil
 	s.power++

@@ -65,7 +65,10 @@ func (g *group) majority() int { return len(g.members)/2 + 1 }
 // newWorld draws a plan and builds it. A test may adjust the plan first.
 func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, oracle: newOracle()}
-	if w.plan = drawPlan(w.dice); adjust != nil {
+	if w.plan = drawPlan(w.dice); seed >= FirstStepsSeed {
+		w.stepsPlan = drawStepsPlan(w.dice)
+	}
+	if adjust != nil {
 		adjust(&w.plan)
 	}
 	w.logf("plan %+v", w.plan)
