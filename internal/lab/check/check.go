@@ -2,7 +2,8 @@
 // and participants saw and which faults the lab applied, and shares no logic with the protocol.
 //
 // Every promise is about one transaction, so each is judged alone: safety.go has P1 to P3, and
-// settle.go has P4, with its condition in conditions.go and phase.go.
+// settle.go has P4, with its condition in conditions.go and phase.go. steps.go has the promises of
+// steps, results and keys.
 package check
 
 import (
@@ -80,6 +81,10 @@ func New(conditions *Conditions) *Checker {
 func (c *Checker) Transaction(events []history.Event) *Verdict {
 	c.verdict = Verdict{Violations: c.verdict.Violations[:0], Holds: c.verdict.Holds[:0]}
 	c.submit, c.parts = nil, c.parts[:0]
+	if !history.OfTransaction(events) {
+		c.workOrKey(events)
+		return &c.verdict
+	}
 	for i := range events {
 		if e := &events[i]; e.Kind == history.Submit {
 			c.submit = e
@@ -95,6 +100,7 @@ func (c *Checker) Transaction(events []history.Event) *Verdict {
 	if c.submit != nil {
 		c.settle(events)
 	}
+	c.steps(events)
 	return &c.verdict
 }
 

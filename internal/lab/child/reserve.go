@@ -40,8 +40,8 @@ func FillStock(server localdb.Address, database string, services []int, items in
 
 // takeReserved has the lock recorded when it is asked for, since the store grants it only after the handler has
 // returned. So the lock's time includes the wait for a batch.
-func (s *stock) takeReserved(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
-	return s.take(req, func(order load.Order) error {
+func (s *stock) takeReserved(ctx context.Context, hold *reserve.Hold, req keelwright.Request) error {
+	return s.take(ctx, req, func(order load.Order) error {
 		service, item := int32(lockOf(req.Part).service), int64(order.Key)
 		if order.Exclusive {
 			hold.Lock(strconv.FormatInt(item, 10))

@@ -91,21 +91,25 @@ func (s *stock) openEmbedded() (err error) {
 	return err
 }
 
-func (s *stock) takeEmbedded(_ context.Context, tx *embedded.Tx, req keelwright.Request) error {
-	return s.take(req, func(order load.Order) error {
+func (s *stock) takeEmbedded(ctx context.Context, tx *embedded.Tx, req keelwright.Request) error {
+	return s.take(ctx, req, func(order load.Order) error {
 		key := strconv.FormatUint(uint64(order.Key), 10)
 		if order.Exclusive {
 			if err := tx.Lock(key); err != nil {
 				return err
 			}
 		}
-		tx.Record(nil)
+		if w := workOf(ctx); w != nil {
+			tx.Record(w.run.bytes())
+		} else {
+			tx.Record(nil)
+		}
 		return tx.TakeDownTo(key, 1, math.MinInt64)
 	})
 }
 
 // take is every service's handler: it has the store take one unit of a key whose stock never runs out.
-func (s *stock) take(req keelwright.Request, fill func(load.Order) error) error {
+func (s *stock) take(ctx context.Context, req keelwright.Request, fill func(load.Order) error) error {
 	order, err := load.ParseOrder(req.Payload)
 	must(err)
 	if order.Decline {
@@ -114,7 +118,9 @@ func (s *stock) take(req keelwright.Request, fill func(load.Order) error) error 
 	if err := fill(order); err != nil {
 		return err
 	}
-	if l := lockOf(req.Part); s.mark(l, true) {
+	if w := workOf(ctx); w != nil {
+		w.granted()
+	} else if l := lockOf(req.Part); s.mark(l, true) {
 		s.child.recorder.Lock(l.tx, l.service)
 	}
 	// A slow service does not notice that its vote has stopped mattering.
@@ -193,6 +199,9 @@ func RecordFinal(dir string, recorder *history.Recorder) (err error) {
 			return fmt.Errorf("reading the ledger: %w", err)
 		}
 		recorder.Final(entry.Tx, lockOf(entry.Part).service, 1, false)
+		if len(entry.Data) > 0 {
+			recordKept(recorder, lockOf(entry.Part), parseRun(entry.Data))
+		}
 	}
 	held, err := db.Held(context.Background())
 	for _, part := range held {

@@ -3,6 +3,7 @@ package child
 import (
 	"context"
 	"database/sql"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,18 @@ import (
 
 const ledgerTable = `CREATE TABLE ledger (tx CHAR(58) NOT NULL, service INT NOT NULL, item BIGINT NOT NULL)`
 
+// A step puts the id of its work in the ledger, since the transaction has none yet. A row here, added
+// when the work is prepared, says which transaction that became.
+const ownersTable = `CREATE TABLE owners (work CHAR(58) PRIMARY KEY, tx CHAR(58) NOT NULL, run CHAR(32) NOT NULL)`
+
+// owner returns that row, if it is what a handler is being called to add.
+func owner(ctx context.Context, req keelwright.Request) []any {
+	if w := workOf(ctx); w != nil && len(req.Payload) == 0 {
+		return []any{w.lock.tx.String(), req.Tx.String(), hex.EncodeToString(w.run.bytes())}
+	}
+	return nil
+}
+
 // CreateStock makes those tables.
 func CreateStock(server localdb.Address, database string) error {
 	db, err := server.Open(database)
@@ -35,11 +48,16 @@ func CreateStock(server localdb.Address, database string) error {
 	}
 	_, err1 := db.Exec(`CREATE TABLE stock (service INT, item BIGINT, lane BIGINT, taken BIGINT NOT NULL, PRIMARY KEY (service, item, lane))`)
 	_, err2 := db.Exec(ledgerTable)
-	return errors.Join(err1, err2, db.Close())
+	_, err3 := db.Exec(ownersTable)
+	return errors.Join(err1, err2, err3, db.Close())
 }
 
 func (s *stock) takePostgres(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
-	return s.take(req, func(order load.Order) error {
+	if row := owner(ctx, req); row != nil {
+		_, err := tx.Exec(ctx, `INSERT INTO owners VALUES ($1, $2, $3)`, row...)
+		return err
+	}
+	return s.take(ctx, req, func(order load.Order) error {
 		_, err := tx.Exec(ctx, `WITH entry AS (INSERT INTO ledger VALUES ($1, $2, $3))
 			INSERT INTO stock VALUES ($2, $3, CASE WHEN $4 THEN 0 ELSE COALESCE(
 				(SELECT lane FROM stock WHERE service = $2 AND item = $3 LIMIT 1 FOR UPDATE SKIP LOCKED), $5::bigint) END, 1)
@@ -50,7 +68,11 @@ func (s *stock) takePostgres(ctx context.Context, tx postgres.Tx, req keelwright
 }
 
 func (s *stock) takeMySQL(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
-	return s.take(req, func(order load.Order) error {
+	if row := owner(ctx, req); row != nil {
+		_, err := tx.ExecContext(ctx, `INSERT INTO owners VALUES (?, ?, ?)`, row...)
+		return err
+	}
+	return s.take(ctx, req, func(order load.Order) error {
 		service, lane := int(lockOf(req.Part).service), int64(0)
 		if !order.Exclusive {
 			lane = rand.Int64()
@@ -174,19 +196,28 @@ func RecordFinalSQL(ctx context.Context, c scenario.Cluster, server localdb.Addr
 	if unbalanced > 0 {
 		return fmt.Errorf("the stock and the ledger disagree on %d items, so the server applied only some of a transaction", unbalanced)
 	}
-	rows, err := db.QueryContext(ctx, `SELECT tx, service FROM ledger`)
+	entries := `SELECT COALESCE(owners.tx, ledger.tx), service, COALESCE(run, '') FROM ledger LEFT JOIN owners ON work = ledger.tx`
+	if c.Reserves() {
+		entries = `SELECT tx, service, '' FROM ledger`
+	}
+	rows, err := db.QueryContext(ctx, entries)
 	if err != nil {
 		return err
 	}
 	defer rows.Close()
 	for rows.Next() {
-		var text []byte
+		var text, runText []byte
 		var id keelwright.ID
 		var service history.Service
-		if err := errors.Join(rows.Scan(&text, &service), id.UnmarshalText(text)); err != nil {
+		if err := errors.Join(rows.Scan(&text, &service, &runText), id.UnmarshalText(text)); err != nil {
 			return err
 		}
 		recorder.Final(id, service, 1, false)
+		if run, err := hex.DecodeString(string(runText)); err != nil {
+			return err
+		} else if len(run) > 0 {
+			recordKept(recorder, lock{id, service}, parseRun(run))
+		}
 	}
 	return rows.Err()
 }

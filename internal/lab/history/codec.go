@@ -19,8 +19,8 @@ const (
 
 var errDamaged = errors.New("damaged record")
 
-func (k Kind) hasTx() bool       { return k < Arrive }
-func (k Kind) hasBooking() bool  { return k == Submit || k >= Arrive }
+func (k Kind) hasTx() bool       { return k < Arrive || k == Step }
+func (k Kind) hasBooking() bool  { return k == Submit || k == Arrive || k == End }
 func (k Kind) hasServices() bool { return k == Submit || k == Arrive }
 
 // key spreads transactions evenly: the end of an id is a digest.
@@ -57,6 +57,9 @@ func (c *encoder) append(e *Event) {
 	if e.Kind.OfService() {
 		b = binary.AppendUvarint(b, uint64(e.Service))
 	}
+	if e.Kind == Step {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.Service)), e.Number)
+	}
 	if e.Kind.hasBooking() {
 		b = binary.AppendUvarint(b, e.Booking)
 	}
@@ -85,6 +88,8 @@ func (e *Event) value() byte {
 		return byte(min(e.Applied, maxApplied))<<1 | bit(e.Held)
 	case End:
 		return byte(e.Result)
+	case Step:
+		return byte(e.Sighting)
 	}
 	return 0
 }
@@ -101,8 +106,10 @@ func (e *Event) setValue(v byte) (ok bool) {
 		e.Applied, e.Held = int(v>>1), v&1 == 1
 	case End:
 		e.Result = Result(v)
+	case Step:
+		e.Sighting = Sighting(v)
 	}
-	return e.Kind >= Submit && e.Kind <= End && e.Outcome <= Refused && e.Result <= ResultUnknown
+	return e.Kind >= Submit && e.Kind <= Step && e.Sighting <= Keyed && e.Outcome <= Refused && e.Result <= ResultUnknown
 }
 
 func bit(b bool) byte {
@@ -131,6 +138,9 @@ func (d *decoder) next(e *Event) {
 	}
 	if e.Kind.OfService() {
 		e.Service = Service(d.uvarint())
+	}
+	if e.Kind == Step {
+		e.Service, e.Number = Service(d.uvarint()), d.uvarint()
 	}
 	if e.Kind.hasBooking() {
 		e.Booking = d.uvarint()

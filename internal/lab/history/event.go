@@ -12,6 +12,7 @@
 //
 //	tx        distance back to the id's bytes in this block:uvarint, or 0 and the 28 bytes
 //	service   uvarint
+//	number    uvarint
 //	booking   uvarint
 //	lateness  varint
 //	services  count:uvarint service:uvarint...
@@ -110,11 +111,12 @@ const (
 	Ballot
 	Arrive
 	End
+	Step
 )
 
 // Public reports whether the kind is something that a client or participant saw of a transaction.
 // The others only feed figures: ballots come from acceptors, and bookings have no id.
-func (k Kind) Public() bool { return k <= Final }
+func (k Kind) Public() bool { return k <= Final || k == Step }
 
 // OfService reports whether events of the kind are about one service's part.
 func (k Kind) OfService() bool { return k >= Lock && k <= Final }
@@ -135,4 +137,6 @@ type Event struct {
 	Prepared  bool          // Vote
 	Applied   int           // Final
 	Held      bool          // Final
+	Sighting  Sighting      // Step, which also has a Service
+	Number    uint64        // Step
 }

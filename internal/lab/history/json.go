@@ -9,7 +9,7 @@ import (
 
 var eventNames = [...]string{
 	Submit: "submit", Told: "told", Lookup: "told", Lock: "lock", Recover: "lock", Vote: "vote",
-	Learn: "learn", Release: "release", Final: "final",
+	Learn: "learn", Release: "release", Final: "final", Step: "step",
 }
 
 // AppendJSON appends a public event's line, without a newline. It is written by hand because a
@@ -20,7 +20,7 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	b = hex.AppendEncode(append(b, `,"tx":"`...), e.Tx[:8])
 	b = hex.AppendEncode(append(b, '-'), e.Tx[8:12])
 	b = append(hex.AppendEncode(append(b, '-'), e.Tx[12:]), '"')
-	if e.Kind.OfService() {
+	if e.Kind.OfService() || e.Kind == Step {
 		b = appendService(append(b, `,"service":`...), e.Service)
 	}
 	if e.Kind.hasServices() {
@@ -38,6 +38,9 @@ func (e *Event) AppendJSON(b []byte) []byte {
 		b = appendWord(b, "outcome", e.Outcome.String())
 	case Lookup:
 		b = append(appendWord(b, "outcome", e.Outcome.String()), `,"query":true`...)
+	case Step:
+		b = strconv.AppendUint(append(appendWord(b, "what", sightingNames[e.Sighting]), `,"number":"`...), e.Number, 16)
+		b = append(b, '"')
 	case Recover:
 		b = append(b, `,"recovered":true`...)
 	case Vote:

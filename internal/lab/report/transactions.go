@@ -80,7 +80,9 @@ func (a *analysis) transactions(h *history.History) error {
 }
 
 func (t *transactionTally) addVerdict(verdict *check.Verdict, events []history.Event) {
-	t.checked++
+	if history.OfTransaction(events) {
+		t.checked++
+	}
 	t.violated += len(verdict.Violations)
 	t.settle = max(t.settle, verdict.Settle)
 	if verdict.Unsettled {

@@ -55,7 +55,18 @@ type Load struct {
 	PayloadBytes int      `toml:"payload_bytes" json:"payload_bytes"`
 	VoteNo       float64  `toml:"vote_no" json:"vote_no"`
 	Work         Duration `toml:"work" json:"work"`
+
+	Style          string  `toml:"style" json:"style"`
+	Keyed          float64 `toml:"keyed" json:"keyed"`                       // the share of bookings that have an idempotency key
+	ReadYourWrites float64 `toml:"read_your_writes" json:"read_your_writes"` // and that wait until they are applied
 }
+
+// The styles of booking.
+const (
+	Batch   = "batch"   // submitted whole
+	Results = "results" // the same, and each service returns a result
+	Steps   = "steps"   // one service after another, each payload made from the last one's result
+)
 
 // Network describes one direction of a link.
 type Network struct {
@@ -93,7 +104,7 @@ func Default() *Scenario {
 		},
 		Load: Load{
 			Rate: 30000, Arrivals: "poisson", Participants: []int{2, 8}, ServiceSkew: 0.9,
-			Keys: 100000, KeySkew: 0.99, Locking: "escrow", PayloadBytes: 64, VoteNo: 0.01,
+			Keys: 100000, KeySkew: 0.99, Locking: "escrow", PayloadBytes: 64, VoteNo: 0.01, Style: Batch,
 		},
 		Network: Network{LossBurst: 1},
 	}

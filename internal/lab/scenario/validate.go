@@ -127,6 +127,11 @@ func (l Load) validate(p *problems, c Cluster) {
 	within(p, "key_skew", l.KeySkew, 0, 100)
 	p.oneOf("locking", l.Locking, "escrow", "exclusive")
 	within(p, "payload_bytes", l.PayloadBytes, 0, maxPayloadBytes)
+	p.oneOf("style", l.Style, Batch, Results, Steps)
+	p.require(l.Style == Batch || c.System == "keelwright" && !c.Reserves(), "the style %q needs the system keelwright, and a store other than postgres-reserve", l.Style)
+	within(p, "keyed", l.Keyed, 0, 1)
+	within(p, "read_your_writes", l.ReadYourWrites, 0, 1)
+	p.require(l.Style != Batch || l.Keyed+l.ReadYourWrites == 0, `keyed and read_your_writes need the style "results" or "steps"`)
 	within(p, "vote_no", l.VoteNo, 0, 1)
 	within(p, "work", l.Work.Duration, 0, time.Hour)
 }
