@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -59,6 +60,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		return nil, err
 	}
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
+		Admit: admit,
 		Check: func(err error) error {
 			switch number(err) {
 			case wrongXAState:
@@ -77,6 +79,16 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		Kill:     func(ctx context.Context) { _, _ = s.end(ctx, w.lock, w.id) }, // failing that, the idle limit ends it
 	})
 	return w, nil
+}
+
+var useCommand = regexp.MustCompile(`(?i)^\s*use\b`)
+
+// admit keeps the connection in the database that has the store's tables.
+func admit(query string) error {
+	if useCommand.MatchString(query) {
+		return errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
+	}
+	return nil
 }
 
 // rollback gives the connection up. If that was broken, the server has rolled back by itself or soon will.

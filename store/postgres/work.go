@@ -6,6 +6,8 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -92,12 +94,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		FailureSpreads: true,
 		ReadOnly:       "SET LOCAL transaction_read_only = on",
 		AfterTx:        resetSettings,
-		Admit: func(query string) error {
-			if restarts(query) {
-				return ErrEnded
-			}
-			return nil
-		},
+		Admit:          admit,
 		Check: func(error) error {
 			return withPgx(conn, func(conn *pgx.Conn) error {
 				switch tx := (guardedTx{conn: conn}); {
@@ -120,6 +117,26 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		},
 		Kill: func(ctx context.Context) { _, _ = w.store.end(ctx, w.backend) }, // failing that, the idle limit ends it
 	}
+}
+
+var (
+	setCommand       = regexp.MustCompile(`(?i)^\s*set\s+(\w+)`)
+	setConfigSession = regexp.MustCompile(`(?is)\bset_config\s*\(.*,\s*false\s*\)`)
+
+	errSessionSetting = errors.New("postgres: a statement in a Keelwright transaction has no session of its own to change: use SET LOCAL inside a database transaction")
+)
+
+// admit refuses a setting for the session, which resetSettings would undo behind the application's back.
+func admit(query string) error {
+	set := setCommand.FindStringSubmatch(query)
+	switch {
+	case restarts(query):
+		return ErrEnded
+	case set != nil && !slices.Contains([]string{"local", "constraints", "transaction"}, strings.ToLower(set[1])),
+		strings.Contains(strings.ToLower(query), "set_config") && setConfigSession.MatchString(query):
+		return errSessionSetting
+	}
+	return nil
 }
 
 // Call implements [keelwright.Work].

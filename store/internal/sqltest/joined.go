@@ -284,6 +284,18 @@ var joinedCases = []struct {
 		}))
 		a.want("ab")
 	}},
+	{"a setting for the session is refused", func(a *app) {
+		for _, statement := range []string{a.either(`SET search_path = tenant`, `USE mysql`), a.either(`SELECT set_config('app.tenant', 'x', false)`, " use`mysql`")} {
+			a.wantAborted(a.run(func(ctx context.Context) error {
+				Check(a, a.insert(ctx, a.db, "a"))
+				if _, err := a.db.ExecContext(ctx, statement); err == nil {
+					a.Errorf("%s succeeded", statement)
+				}
+				return nil
+			}))
+		}
+		a.want("")
+	}},
 	{"a key commits once", func(a *app) {
 		for _, key := range []string{"a", "b"} {
 			Check(a, a.run(func(ctx context.Context) error { return a.insert(ctx, a.db, key) }, keelwright.Key(a.service, "order 7")))
