@@ -31,8 +31,8 @@ func TestBeforeTheBooksDisagree(t *testing.T) {
 	}
 }
 
-// Every acceptor and every replica, the desk's among them, is killed in turn while customers book. At
-// the end all of them are killed at once.
+// Every acceptor and every replica, the desk's among them, is killed in turn while customers book, and so
+// is each database. At the end all the acceptors and replicas are killed at once.
 func TestAfterTheBooksAgreeThoughEverythingIsKilled(t *testing.T) {
 	t.Parallel()
 	h := startHarbor(t, "after")
@@ -70,6 +70,11 @@ func TestAfterTheBooksAgreeThoughEverythingIsKilled(t *testing.T) {
 			progress("without " + victims[i].name)
 			victims[i].start()
 			progress("after the return of " + victims[i].name)
+		}
+		for _, server := range h.servers {
+			server.Kill()
+			do(server.Start())
+			progress("after a crash of " + string(server.Kind))
 		}
 		for _, v := range victims {
 			v.kill()

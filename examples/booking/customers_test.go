@@ -90,10 +90,10 @@ func (c *crowd) ask(o *order) *booking {
 		case http.StatusUnprocessableEntity:
 			return nil
 		case http.StatusOK:
-			b, slots, invoices := new(booking), 0, 0
+			b := new(booking)
 			do(json.Unmarshal(body, b))
-			do(c.harbor.dbs["vessel"].QueryRow(`SELECT count(*) FROM slots WHERE booking = $1`, o.ref).Scan(&slots))
-			do(c.harbor.dbs["billing"].QueryRow(`SELECT COUNT(*) FROM invoices WHERE number = ?`, b.Invoice).Scan(&invoices))
+			slots := c.count("vessel", `SELECT count(*) FROM slots WHERE booking = $1`, o.ref)
+			invoices := c.count("billing", `SELECT COUNT(*) FROM invoices WHERE number = ?`, b.Invoice)
 			if slots < 2 || invoices == 0 {
 				c.complain("%s was confirmed while it had %d slots and %d invoices", o.ref, slots, invoices)
 			}
@@ -103,6 +103,15 @@ func (c *crowd) ask(o *order) *booking {
 	}
 	c.complain("%s got no answer; the last error was %s", o.ref, last)
 	return nil
+}
+
+// count takes the first answer that a database gives. It asks again only while that is down.
+func (c *crowd) count(service, query string, arg any) (n int) {
+	for giveUp := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+		if err := c.harbor.dbs[service].QueryRow(query, arg).Scan(&n); err == nil || time.Now().After(giveUp) {
+			return n
+		}
+	}
 }
 
 func (c *crowd) put(o *order) (status int, body []byte) {

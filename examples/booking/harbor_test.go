@@ -26,11 +26,12 @@ var services = []string{"desk", "vessel", "billing"}
 // A harbor is one version of the application, with two replicas of each service behind load balancers,
 // and all that they need. The services and the acceptors are processes of their own.
 type harbor struct {
-	t        *testing.T
+	t        testing.TB
 	cluster  *localcluster.Cluster
 	dbs      map[string]*sql.DB // by service
 	address  map[string]string  // of each service's load balancer
 	replicas []*replica
+	servers  []*localdb.Server
 	events   jetstream.Stream
 }
 
@@ -40,7 +41,7 @@ type replica struct {
 	process          *localcluster.Process
 }
 
-func startHarbor(t *testing.T, version string) *harbor {
+func startHarbor(t testing.TB, version string) *harbor {
 	dir := t.TempDir()
 	build(t, ".", dir, "./"+version+"/...")
 	build(t, "../..", dir, "./cmd/keelwright")
@@ -85,7 +86,7 @@ func startHarbor(t *testing.T, version string) *harbor {
 	return h
 }
 
-func build(t *testing.T, module, into, packages string) {
+func build(t testing.TB, module, into, packages string) {
 	cmd := exec.Command("go", "build", "-o", into, packages)
 	cmd.Dir = module
 	if out, err := cmd.CombinedOutput(); err != nil {
@@ -105,7 +106,7 @@ func (h *harbor) start(r *replica) {
 func (h *harbor) startDatabases(version string) (dsn map[string]string) {
 	postgres, mariaDB := get(localdb.New(localdb.Postgres)), get(localdb.New(localdb.MariaDB))
 	h.t.Cleanup(func() { do(postgres.Close()); do(mariaDB.Close()) })
-	dsn = map[string]string{}
+	dsn, h.servers = map[string]string{}, []*localdb.Server{postgres, mariaDB}
 	for _, db := range []struct {
 		service, schema string
 		server          *localdb.Server
@@ -136,7 +137,7 @@ func (h *harbor) startBroker() (url string) {
 }
 
 // balance is a load balancer that gives each connection to the next replica that is up.
-func balance(t *testing.T, replicas []string) (address string) {
+func balance(t testing.TB, replicas []string) (address string) {
 	listener := get(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
 	var turn atomic.Int64
