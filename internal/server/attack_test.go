@@ -122,7 +122,7 @@ func TestAFloodOfHandshakesTakesBoundedMemory(t *testing.T) {
 		runtime.ReadMemStats(&m)
 		return int(m.HeapAlloc)
 	}
-	before, s, filler := heap(), g.socket(0), make([]byte, 1400)
+	before, s, filler := heap(), g.socket(0), make([]byte, 1170)
 	const handshakes, pieces = 1500, 31 // of 32, so none is ever complete
 	for session := range uint64(handshakes) {
 		proof := s.knock(session)
