@@ -61,7 +61,7 @@ func (h *hosting) now() protocol.Time { return time.Since(h.origin) }
 func clientName(holder string) string { return strings.TrimPrefix(holder, "client/") }
 
 // spawn runs a query outside the protocol's turns.
-func (h *hosting) spawn(f func()) { h.p.crew.workers.Go(f) }
+func (h *hosting) spawn(f func()) { h.p.pool.Go(f) }
 
 // respond sends a reply from outside a turn.
 func (h *hosting) respond(route steps.Route, reply []byte) {

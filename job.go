@@ -10,10 +10,11 @@ import (
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
+	"github.com/keelwright/keelwright/internal/workerpool"
 )
 
 // The protocol never waits, and a [Store] may. So a participant implements [protocol.Store] by
-// noting each call as a job, which the crew runs outside the protocol's turns.
+// noting each call as a job, which a worker pool runs outside the protocol's turns.
 
 type jobKind uint8
 
@@ -31,7 +32,7 @@ var syncBegan = &job{kind: syncJob}
 // A job is one call of the store.
 type job struct {
 	kind    jobKind
-	ctx     jobContext
+	ctx     workerpool.Context
 	request Request
 	part    protocol.Part
 	outcome protocol.Outcome
@@ -46,6 +47,9 @@ type job struct {
 
 	returned atomic.Bool
 }
+
+// Context implements [workerpool.Job].
+func (j *job) Context() *workerpool.Context { return &j.ctx }
 
 func publicPart(part protocol.Part) Part { return Part{part.ID.Bytes(), part.Service} }
 
@@ -62,7 +66,7 @@ func (p *participant) guard(f func() error) (err error) {
 
 func (p *participant) newJob(kind jobKind, part protocol.Part) *job {
 	j := &job{kind: kind, request: Request{Part: publicPart(part)}, part: part}
-	j.ctx = jobContext{Context: p.ctx, crew: p.crew, job: j}
+	p.pool.Bind(j, kind == syncJob)
 	p.jobs = append(p.jobs, j)
 	return j
 }
@@ -76,7 +80,7 @@ func (p *participant) Prepare(part protocol.Part, payload []byte, roster protoco
 
 func (p *participant) Interrupt(part protocol.Part) {
 	j := p.preparing[part]
-	j.ctx.end()
+	j.ctx.Cancel()
 	if j.client != "" {
 		p.evictLater(p.hosting, j)
 	} else if store, ok := p.store.(Evictor); ok {
@@ -111,9 +115,9 @@ func (p *participant) Recover(part protocol.Part, raise protocol.Register) {
 
 func (p *participant) Sync() { p.newJob(syncJob, protocol.Part{}) }
 
-// run does a job, on one of the crew's workers.
+// run does a job, on one of the pool's workers.
 func (p *participant) run(j *job) {
-	defer j.ctx.end()
+	defer j.ctx.Cancel()
 	defer j.returned.Store(true)
 	if j.kind == finishJob && p.trace.Learn != nil {
 		p.trace.Learn(j.request.Part, Outcome(j.outcome))
@@ -173,7 +177,7 @@ func whyNot(err error) *protocol.Why {
 }
 
 func (p *participant) Review(floors []protocol.Epoch) {
-	p.crew.workers.Go(func() {
+	p.pool.Go(func() {
 		var held []protocol.Part
 		err := p.guard(func() (err error) {
 			held, err = p.review(floors)
@@ -202,49 +206,4 @@ func (p *participant) review(floors []protocol.Epoch) ([]protocol.Part, error) {
 		held[i] = protocol.Part{ID: protocol.IDFromBytes(part.Tx), Service: part.Service}
 	}
 	return held, err
-}
-
-// A jobContext is the context of one job. Most jobs never wait, so the real one is made on demand.
-type jobContext struct {
-	context.Context // the crew's
-	crew            *crew
-	job             *job
-
-	// Guarded by crew.mu.
-	real      context.Context
-	cancel    context.CancelFunc
-	cancelled bool
-}
-
-func (x *jobContext) Done() <-chan struct{} {
-	c := x.crew
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.current == x.job {
-		c.relieve()
-	}
-	if x.real == nil {
-		if x.real, x.cancel = context.WithCancel(x.Context); x.cancelled {
-			x.cancel()
-		}
-	}
-	return x.real.Done()
-}
-
-func (x *jobContext) Err() error {
-	x.crew.mu.Lock()
-	defer x.crew.mu.Unlock()
-	if x.cancelled {
-		return context.Canceled
-	}
-	return x.Context.Err()
-}
-
-// end cancels the context.
-func (x *jobContext) end() {
-	x.crew.mu.Lock()
-	defer x.crew.mu.Unlock()
-	if x.cancelled = true; x.cancel != nil {
-		x.cancel()
-	}
 }

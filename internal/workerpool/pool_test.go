@@ -1,4 +1,4 @@
-package keelwright
+package workerpool
 
 import (
 	"context"
@@ -8,35 +8,45 @@ import (
 	"time"
 )
 
-// A shift is a crew on a fake clock, supervised as a participant would.
-type shift struct {
-	*crew
-	began time.Time
-	work  map[*job]func(context.Context)
+type job struct {
+	ctx  Context
+	work func(context.Context)
 }
 
-func withCrew(t *testing.T, f func(*testing.T, *shift)) {
+func (j *job) Context() *Context { return &j.ctx }
+
+var syncBegan = new(job)
+
+// The kinds of job.
+const prepareJob, syncJob = false, true
+
+// A rig is a pool on a fake clock, supervised as a participant would.
+type rig struct {
+	*Pool[*job]
+	began time.Time
+}
+
+func withPool(t *testing.T, f func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &shift{began: time.Now(), work: map[*job]func(context.Context){}}
-		s.crew = newCrew(t.Context(), func(j *job) { s.work[j](&j.ctx) }, func() {})
+		s := &rig{began: time.Now()}
+		s.Pool = New(t.Context(), func(j *job) { j.work(&j.ctx) }, func() {}, syncBegan)
 		f(t, s)
 	})
 }
 
-func (s *shift) job(kind jobKind, work func(context.Context)) *job {
-	j := &job{kind: kind}
-	j.ctx = jobContext{Context: s.ctx, crew: s.crew, job: j}
-	s.work[j] = work
+func (s *rig) job(isSync bool, work func(context.Context)) *job {
+	j := &job{work: work}
+	s.Bind(j, isSync)
 	return j
 }
 
 // finish hands over jobs, and returns what has finished after a while.
-func (s *shift) finish(after time.Duration, jobs ...*job) []*job {
+func (s *rig) finish(after time.Duration, jobs ...*job) []*job {
 	for end := time.Now().Add(after); ; jobs = nil {
-		next, _ := s.supervise(time.Since(s.began), jobs)
+		next, _ := s.Supervise(time.Since(s.began), jobs)
 		synctest.Wait()
 		if !time.Now().Before(end) {
-			return s.collect(nil)
+			return s.Collect(nil)
 		}
 		time.Sleep(min(next-time.Since(s.began), time.Until(end)))
 	}
@@ -45,12 +55,12 @@ func (s *shift) finish(after time.Duration, jobs ...*job) []*job {
 func quick(context.Context) {}
 
 func TestAJobThatWaitsOnItsContextHoldsUpNothing(t *testing.T) {
-	withCrew(t, func(t *testing.T, s *shift) {
+	withPool(t, func(t *testing.T, s *rig) {
 		waiter, other := s.job(prepareJob, func(ctx context.Context) { <-ctx.Done() }), s.job(prepareJob, quick)
 		if got := s.finish(0, waiter, other); !slices.Equal(got, []*job{other}) {
 			t.Fatalf("%d jobs finished, want just the quick one", len(got))
 		}
-		waiter.ctx.end()
+		waiter.ctx.Cancel()
 		if got := s.finish(0); !slices.Equal(got, []*job{waiter}) || waiter.ctx.Err() == nil {
 			t.Fatal("the waiter was not interrupted")
 		}
@@ -59,13 +69,13 @@ func TestAJobThatWaitsOnItsContextHoldsUpNothing(t *testing.T) {
 
 func TestJobsThatTakeTimeUnannouncedRunSideBySide(t *testing.T) {
 	// Each of the shorter ones is too quick to look stuck.
-	for _, each := range []time.Duration{reliefAfter / 5, time.Second} {
-		withCrew(t, func(t *testing.T, s *shift) {
+	for _, each := range []time.Duration{replaceAfter / 5, time.Second} {
+		withPool(t, func(t *testing.T, s *rig) {
 			var jobs []*job
 			for range 1000 {
 				jobs = append(jobs, s.job(prepareJob, func(context.Context) { time.Sleep(each) }))
 			}
-			got := s.finish(each+20*reliefAfter, jobs...)
+			got := s.finish(each+20*replaceAfter, jobs...)
 			time.Sleep(time.Hour)
 			if len(got) != len(jobs) {
 				t.Errorf("%d of %d jobs of %v finished", len(got), len(jobs), each)
@@ -75,7 +85,7 @@ func TestJobsThatTakeTimeUnannouncedRunSideBySide(t *testing.T) {
 }
 
 func TestASyncCoversOnlyWhatFinishedBeforeIt(t *testing.T) {
-	withCrew(t, func(t *testing.T, s *shift) {
+	withPool(t, func(t *testing.T, s *rig) {
 		before := s.job(prepareJob, quick)
 		during := s.job(prepareJob, func(ctx context.Context) {
 			ctx.Done()
@@ -88,6 +98,21 @@ func TestASyncCoversOnlyWhatFinishedBeforeIt(t *testing.T) {
 	})
 }
 
+func TestADetachedJobFinishesOnlyWhenItIsHandedBack(t *testing.T) {
+	withPool(t, func(t *testing.T, s *rig) {
+		detached, other := s.job(prepareJob, func(ctx context.Context) { ctx.(*Context).Detach() }), s.job(prepareJob, quick)
+		if got := s.finish(time.Second, detached, other); !slices.Equal(got, []*job{other}) {
+			t.Fatalf("%d jobs finished, want just the quick one", len(got))
+		}
+		reported := make(chan []*job)
+		s.report = func() { reported <- s.Collect(nil) }
+		s.Finish(detached)
+		if got := <-reported; !slices.Equal(got, []*job{detached}) {
+			t.Errorf("%d jobs were reported, want the detached one", len(got))
+		}
+	})
+}
+
 // A fakeLender lends a new goroutine whenever it is asked.
 type fakeLender struct{ lent, replaced int }
 
@@ -95,9 +120,9 @@ func (l *fakeLender) Borrow(f func()) bool { l.lent++; go f(); return true }
 func (l *fakeLender) ReplaceWatcher()      { l.replaced++ }
 
 func TestQuickJobsNeedNoWorkerOfTheirOwn(t *testing.T) {
-	withCrew(t, func(t *testing.T, s *shift) {
+	withPool(t, func(t *testing.T, s *rig) {
 		l := new(fakeLender)
-		s.lender = l
+		s.Lender = l
 		for range 10 {
 			s.finish(0, s.job(prepareJob, quick), s.job(syncJob, quick))
 		}
@@ -108,12 +133,12 @@ func TestQuickJobsNeedNoWorkerOfTheirOwn(t *testing.T) {
 }
 
 func TestAJobThatBlocksABorrowedGoroutineHoldsUpNothing(t *testing.T) {
-	withCrew(t, func(t *testing.T, s *shift) {
+	withPool(t, func(t *testing.T, s *rig) {
 		l, release := new(fakeLender), make(chan struct{})
-		s.lender = l
+		s.Lender = l
 		defer close(release)
 		stuck, other := s.job(prepareJob, func(context.Context) { <-release }), s.job(prepareJob, quick)
-		if got := s.finish(2*reliefAfter, stuck, other); !slices.Equal(got, []*job{other}) || l.replaced != 1 {
+		if got := s.finish(2*replaceAfter, stuck, other); !slices.Equal(got, []*job{other}) || l.replaced != 1 {
 			t.Errorf("%d jobs finished, and the watcher was replaced %d times", len(got), l.replaced)
 		}
 	})

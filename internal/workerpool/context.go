@@ -1,0 +1,58 @@
+package workerpool
+
+import (
+	"context"
+	"sync"
+)
+
+// A Context is the context of one job. Most jobs never wait, so the real one is made on demand.
+type Context struct {
+	// The parent is the pool's context. The owner may put one derived from that in its place,
+	// until it hands the job over.
+	context.Context
+
+	pool     interface{ aboutToBlock(*Context) }
+	isSync   bool
+	detached bool // touched only by the job's worker
+
+	mu        *sync.Mutex // the pool's, which guards the rest
+	real      context.Context
+	cancel    context.CancelFunc
+	cancelled bool
+}
+
+// Done also has the job's worker replaced, since whoever asks for it is about to wait.
+func (x *Context) Done() <-chan struct{} {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.pool.aboutToBlock(x)
+	if x.real == nil {
+		if x.real, x.cancel = context.WithCancel(x.Context); x.cancelled {
+			x.cancel()
+		}
+	}
+	return x.real.Done()
+}
+
+// Err implements [context.Context].
+func (x *Context) Err() error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.cancelled {
+		return context.Canceled
+	}
+	return x.Context.Err()
+}
+
+// Cancel ends the context.
+func (x *Context) Cancel() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.cancelled = true; x.cancel != nil {
+		x.cancel()
+	}
+}
+
+// Detach is called by the job's worker. It says that the job goes on after the worker has left it,
+// until it is passed to [Pool.Finish].
+func (x *Context) Detach() { x.detached = true }
