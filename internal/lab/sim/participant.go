@@ -28,6 +28,7 @@ func (w *world) addParticipant(s *store) {
 
 func (p *participant) start() {
 	n := node.New(p.transport())
+	n.IsService = true
 	p.machine = coreparticipant.New(p.w.size, n, p, func(part protocol.Part, prepared bool) { p.w.onVote(p.store, part, prepared) })
 	if p.w.steps == 0 {
 		p.begin(n, p.machine, p.w.youngestInProfile())
