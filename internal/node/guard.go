@@ -94,8 +94,8 @@ func (n *Node) onGuardMessage(p transport.Peer, body []byte) error {
 }
 
 // reload has a goroutine to itself, since a disk that hangs must not hold up a revocation.
-func (n *Node) reload(ctx context.Context) {
-	for sleep(ctx, nil) {
+func (n *Node) reload(ctx context.Context, loop *transport.Loop) {
+	for sleep(ctx, loop, nil) {
 		if renewed, err := n.keyring.Reload(); err != nil {
 			n.logger.Warn("the profile has changed, and cannot be used; keeping the credential that it had", "err", err)
 		} else if renewed {
@@ -120,7 +120,7 @@ func (n *Node) guard(ctx context.Context, loop *transport.Loop) {
 		case visitors := <-snapshot:
 			n.sweep(loop, visitors, trust)
 		}
-		if !sleep(ctx, changed) {
+		if !sleep(ctx, loop, changed) {
 			return
 		}
 	}
@@ -159,11 +159,11 @@ func (n *Node) sweep(loop *transport.Loop, visitors map[transport.Peer]*visitor,
 }
 
 // sleep waits for an interval or for wake, and reports false if ctx has ended.
-func sleep(ctx context.Context, wake <-chan struct{}) bool {
+func sleep(ctx context.Context, loop *transport.Loop, wake <-chan struct{}) bool {
 	select {
 	case <-ctx.Done():
 	case <-wake:
-	case <-time.After(guardInterval):
+	case <-loop.After(guardInterval):
 	}
 	return ctx.Err() == nil
 }

@@ -36,7 +36,7 @@ func (n *Node) Run(ctx context.Context, addr string, seeds []cluster.Acceptor, s
 		go n.reseedWhenAlone(ctx, loop)
 	}
 	if n.keyring != nil {
-		go n.reload(ctx)
+		go n.reload(ctx, loop)
 		go n.guard(ctx, loop)
 	}
 	return &Runner{loop, cancel}, nil
@@ -100,7 +100,7 @@ func await(ctx context.Context, loop *transport.Loop, interval time.Duration, co
 		select {
 		case <-ctx.Done():
 			return false
-		case <-time.After(interval):
+		case <-loop.After(interval):
 			loop.Do(func(time.Duration) { result <- condition() })
 		}
 		select {

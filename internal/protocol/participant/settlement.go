@@ -62,7 +62,8 @@ func (p *Participant) review() protocol.Time {
 
 // Reviewed takes the result of [Store.Review].
 func (p *Participant) Reviewed(now protocol.Time, held []protocol.Part, ok bool) {
-	p.Now, p.reviewing, p.reviewDue = now, false, now+reviewInterval
+	// Rounding puts it on the beat of the process's other periodic work, which saves a wake-up.
+	p.Now, p.reviewing, p.reviewDue = now, false, (now + reviewInterval).Round(reviewInterval)
 	if !ok {
 		p.jobFailed = true
 		return
