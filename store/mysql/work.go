@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -83,12 +84,16 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 
 var useCommand = regexp.MustCompile(`(?i)^\s*use\b`)
 
-// admit keeps the connection in the database that has the store's tables.
-func admit(query string) error {
+// admit keeps the connection in the database that has the store's tables. It also adds [Patiently], of which
+// code that joins knows nothing.
+func admit(query string) (string, error) {
 	if useCommand.MatchString(query) {
-		return errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
+		return "", errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
 	}
-	return nil
+	if strings.Contains(strings.ToUpper(query), "SKIP LOCKED") && !strings.Contains(query, Patiently) {
+		query = Patiently + query
+	}
+	return query, nil
 }
 
 // rollback gives the connection up. If that was broken, the server has rolled back by itself or soon will.

@@ -127,16 +127,16 @@ var (
 )
 
 // admit refuses a setting for the session, which resetSettings would undo behind the application's back.
-func admit(query string) error {
+func admit(query string) (string, error) {
 	set := setCommand.FindStringSubmatch(query)
 	switch {
 	case restarts(query):
-		return ErrEnded
+		return "", ErrEnded
 	case set != nil && !slices.Contains([]string{"local", "constraints", "transaction"}, strings.ToLower(set[1])),
 		strings.Contains(strings.ToLower(query), "set_config") && setConfigSession.MatchString(query):
-		return errSessionSetting
+		return "", errSessionSetting
 	}
-	return nil
+	return query, nil
 }
 
 // Call implements [keelwright.Work].

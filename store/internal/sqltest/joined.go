@@ -296,6 +296,20 @@ var joinedCases = []struct {
 		}
 		a.want("")
 	}},
+	{"SKIP LOCKED skips", func(a *app) {
+		a.outside.Do(`INSERT INTO counts VALUES ('a', 1), ('b', 1)`)
+		holder := a.begin(a.Context(), "c")
+		defer holder.Rollback()
+		_, err := holder.Exec(`UPDATE counts SET n = 2 WHERE k = 'a'`)
+		Check(a, err)
+		var key string
+		Check(a, a.run(func(ctx context.Context) error {
+			return a.db.QueryRowContext(ctx, "-- name: Next\nSELECT k FROM counts ORDER BY k LIMIT 1 FOR UPDATE SKIP LOCKED").Scan(&key)
+		}))
+		if key != "b" {
+			a.Errorf("it found %q", key)
+		}
+	}},
 	{"a key commits once", func(a *app) {
 		for _, key := range []string{"a", "b"} {
 			Check(a, a.run(func(ctx context.Context) error { return a.insert(ctx, a.db, key) }, keelwright.Key(a.service, "order 7")))

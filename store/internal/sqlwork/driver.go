@@ -116,13 +116,13 @@ func (c *conn) QueryContext(ctx context.Context, query string, args []driver.Nam
 }
 
 func (c *conn) exec(ctx context.Context, query string, args []driver.NamedValue, plain func() (driver.Result, error)) (driver.Result, error) {
-	return dispatch(ctx, c, query, args, plain, func(ctx context.Context, session *sql.Conn) (driver.Result, error) {
+	return dispatch(ctx, c, query, args, plain, func(ctx context.Context, session *sql.Conn, query string) (driver.Result, error) {
 		return session.ExecContext(ctx, query, values(args)...)
 	})
 }
 
 func (c *conn) query(ctx context.Context, query string, args []driver.NamedValue, plain func() (driver.Rows, error)) (driver.Rows, error) {
-	return dispatch(ctx, c, query, args, plain, func(ctx context.Context, session *sql.Conn) (driver.Rows, error) {
+	return dispatch(ctx, c, query, args, plain, func(ctx context.Context, session *sql.Conn, query string) (driver.Rows, error) {
 		rows, err := session.QueryContext(ctx, query, values(args)...)
 		if err != nil {
 			return nil, err
@@ -132,7 +132,7 @@ func (c *conn) query(ctx context.Context, query string, args []driver.NamedValue
 }
 
 func dispatch[T any](ctx context.Context, c *conn, query string, args []driver.NamedValue,
-	plain func() (T, error), inSession func(context.Context, *sql.Conn) (T, error)) (result T, _ error) {
+	plain func() (T, error), inSession func(context.Context, *sql.Conn, string) (T, error)) (result T, _ error) {
 	j, err := c.route(ctx)
 	if err != nil {
 		return result, err
@@ -143,8 +143,8 @@ func dispatch[T any](ctx context.Context, c *conn, query string, args []driver.N
 		}
 		return plain()
 	}
-	err = j.run(ctx, c.tx, query, func(ctx context.Context, session *sql.Conn) (err error) {
-		result, err = inSession(ctx, session)
+	err = j.run(ctx, c.tx, query, func(ctx context.Context, session *sql.Conn, query string) (err error) {
+		result, err = inSession(ctx, session, query)
 		return err
 	})
 	return result, err

@@ -158,7 +158,7 @@ func (j joined) ended() error {
 }
 
 // run runs one of the application's statements, inside the given transaction or by itself if that is nil.
-func (j joined) run(ctx context.Context, in *tx, query string, send func(context.Context, *sql.Conn) error) error {
+func (j joined) run(ctx context.Context, in *tx, query string, exec func(context.Context, *sql.Conn, string) error) error {
 	if err := j.lock(ctx); err != nil {
 		return err
 	}
@@ -174,11 +174,11 @@ func (j joined) run(ctx context.Context, in *tx, query string, send func(context
 	if err := j.ended(); err != nil {
 		return err
 	}
-	if j.dialect.Admit != nil {
-		if err := j.dialect.Admit(query); err != nil {
-			return j.fail(err)
-		}
+	query, err := j.dialect.Admit(query)
+	if err != nil {
+		return j.fail(err)
 	}
+	send := func(ctx context.Context, conn *sql.Conn) error { return exec(ctx, conn, query) }
 	switch {
 	case in != nil || !j.dialect.FailureSpreads:
 		return j.send(ctx, send)
@@ -188,7 +188,7 @@ func (j joined) run(ctx context.Context, in *tx, query string, send func(context
 	if err := j.mark(ctx); err != nil {
 		return err
 	}
-	err := j.send(ctx, send)
+	err = j.send(ctx, send)
 	if err != nil && j.Session.ctx.Err() == nil {
 		_ = j.control(ctx, undoSavepoint) // the statement's own error says more, and the next use reports this one
 	}

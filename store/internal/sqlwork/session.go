@@ -28,8 +28,8 @@ type Dialect struct {
 	ReadOnly string
 	// AfterTx, if there is one, follows the commit of each of the application's transactions.
 	AfterTx string
-	// Admit refuses a statement that must not be sent. It may be nil.
-	Admit func(query string) error
+	// Admit returns the text to send for one of the application's statements, or refuses it.
+	Admit func(query string) (string, error)
 	// Check is called after each of the application's statements, with its error. It returns an error
 	// if the transaction has ended.
 	Check func(err error) error
