@@ -58,7 +58,7 @@ func (ho *handover) handOver() {
 	pending, offered := 0, 0
 	for _, s := range ho.ledger.history {
 		switch {
-		case len(s.closable()) > 0, s.inDoubtInLostEpochs() > 0:
+		case len(s.closable()) > 0, ho.ledger.inDoubtInLostEpochs(s) > 0:
 			pending++
 		case ho.unacknowledged(s) > 0:
 			pending++
@@ -203,7 +203,7 @@ func (ho *handover) handoverLeft() (left Handover) {
 	}
 	for _, s := range ho.ledger.history {
 		left.EpochsToClose += s.closable().Count()
-		left.InDoubt += s.inDoubtInLostEpochs()
+		left.InDoubt += ho.ledger.inDoubtInLostEpochs(s)
 		left.ListsToCopy += ho.unacknowledged(s)
 	}
 	return left

@@ -207,3 +207,32 @@ func TestAMemberNeverHeardFromIsNotTakenToHaveRestarted(t *testing.T) {
 		t.Errorf("%d epochs are from before a restart, and there has been none", n)
 	}
 }
+
+// Every disk is empty, so no member knows the series in which somebody is waiting. An heir could
+// neither decide that transaction nor show it to the operator.
+func TestAGroupDoesNotRetireWhileATransactionWaitsInASeriesThatEveryDiskLost(t *testing.T) {
+	const client = 100
+	b := newBench()
+	b.Connected(0, client, protocol.Identity{Role: protocol.RoleClient})
+	m := protocol.Submit{Ops: []protocol.Op{{Service: "port"}}}
+	m.ID = protocol.Mint(protocol.Epoch{Series: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1}, m.Nonce, m.Ops)
+	b.Receive(0, client, protocol.Ask{ID: m.ID, Roster: m.Roster()})
+	b.hear(1, 1, layoutOf(1, protocol.Retiring, 2))
+	retires := func() bool {
+		b.run()
+		b.hear(1, 1, protocol.HandoverDone{Heir: 2})
+		b.hear(1, 2, protocol.HandoverDone{Heir: 2})
+		return b.Layout().Retired(1)
+	}
+	if retires() {
+		t.Fatal("it retired while a client was waiting")
+	}
+	if n := b.Status().Handover.InDoubt; n != 1 {
+		t.Errorf("the operator is told of %d transactions in doubt, want 1", n)
+	}
+	for !retires() {
+		if b.now > 2*unwantedAfter {
+			t.Fatal("it never retired, although nobody waits any more")
+		}
+	}
+}

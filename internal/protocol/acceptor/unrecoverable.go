@@ -59,8 +59,10 @@ func (s *series) closable() protocol.Ranges { return s.unclosed().Minus(s.lostEp
 // inDoubtInLostEpochs counts the transactions in an unrecoverable series that somebody is asking about. They hold
 // up a retirement, since their own group may yet decide them with their participants, or at least
 // show them to the operator. An heir can do neither.
-func (s *series) inDoubtInLostEpochs() (n int) {
-	if s.Unrecoverable {
+//
+// A series that every disk has lost is never marked, since nobody knows its epochs, so it is judged by the disks.
+func (lg *ledger) inDoubtInLostEpochs(s *series) (n int) {
+	if s.Unrecoverable || s.Seats == nil && lg.peers.lostMajority(s) {
 		for _, e := range s.open {
 			n += len(e.coordinations)
 		}
