@@ -109,8 +109,8 @@ func (w *world) nextChange() (change []protocol.Group, done bool) {
 	return change, done
 }
 
-// addAgain is what docs/operating.md prescribes for the last group in service, when so many of its
-// disks are lost that no running member knows that it was let in. One bad disk must never need it.
+// addAgain is what docs/operating.md prescribes for the last group in service, when every running
+// member has lost its disk, and none knows that it was let in. A member that kept its disk must remember.
 func (w *world) addAgain() {
 	i := slices.IndexFunc(w.groups, func(g *group) bool { return !g.switchedOff })
 	if i <= 0 || !w.manyWipes {
@@ -120,7 +120,7 @@ func (w *world) addAgain() {
 	running := slices.DeleteFunc(slices.Clone(g.members), func(a *acceptor) bool { return !a.spared || !a.up() })
 	if slices.ContainsFunc(running, func(a *acceptor) bool {
 		own, _ := a.machine.Layout().Group(g.id)
-		return own.Stage != protocol.Joining
+		return own.Stage != protocol.Joining || !a.bad
 	}) {
 		return
 	}
@@ -154,6 +154,14 @@ func (w *world) switchOff(g *group) {
 	g.owedAtTheEnd = map[waitKey]time.Duration{}
 	for _, x := range w.waits(w.now) {
 		g.owedAtTheEnd[x.key()] = w.owedBy(g, x)
+	}
+	g.disksLostAtTheEnd = map[protocol.SeriesID]int{}
+	for series := range w.seats {
+		for _, a := range g.members {
+			if !a.soundIn(series) {
+				g.disksLostAtTheEnd[series]++
+			}
+		}
 	}
 	g.switchedOff, g.switchedOffAt, g.heir = true, w.now, w.groups[w.known.Successor(g.id, protocol.Retired)]
 	for _, a := range g.members {

@@ -146,3 +146,32 @@ func TestAClientThatKeepsGivingUpStillAsksOtherAcceptors(t *testing.T) {
 		}
 	})
 }
+
+// A client asks about a transaction for the first time after its group has retired.
+func TestAnHeirOwesWhateverItsPredecessorDidNotLose(t *testing.T) {
+	for _, wiped := range []int{0, 1, 3} {
+		w := calmWorld(t, func(p *plan) { p.groupCount, p.retirements, p.manyWipes = 2, 1, true })
+		w.play(t, func() {
+			g, c := w.groups[0], w.clients[0]
+			tx := w.mint(c.epochs[0], w.services)
+			tx.custody = shared
+			for _, a := range g.members[:wiped] {
+				a.end()
+				a.markBad()
+				a.wipe()
+			}
+			w.enforce()
+			w.timeWaits()
+			w.operate()
+			if w.runFor(2 * settleTime); !g.switchedOff {
+				t.Fatalf("with %d disks wiped, the group did not retire", wiped)
+			}
+			c.do(func() { c.submit(tx) })
+			owed := w.owedSince(wait{t: tx, since: w.now, waiters: []*process{c.process}}) != protocol.Never
+			w.runFor(2 * settleTime)
+			if answered, want := len(c.calls) == 0, wiped <= 1; owed != want || answered != want {
+				t.Errorf("with %d disks wiped, an answer is owed: %v, and was given: %v", wiped, owed, answered)
+			}
+		})
+	}
+}

@@ -102,12 +102,22 @@ func (w *world) owedSince(x wait) time.Duration {
 	// switched it off, some may know of the retirement and some not, so it takes both groups.
 	for g := w.groups[x.t.ID.Epoch.Series.Group()]; g != nil; g = g.heir {
 		if g.switchedOff {
+			if w.lostWith(g, x.t.ID.Epoch) {
+				return protocol.Never
+			}
 			since = max(since, g.owedWhenSwitchedOff(x))
 		} else {
 			since = max(since, w.owedBy(g, x))
 		}
 	}
 	return since
+}
+
+// lostWith reports whether a group that is switched off had lost an epoch, along with more than F disks.
+// It owed nothing there itself, and had no list to hand to its heir.
+func (w *world) lostWith(g *group, e protocol.Epoch) bool {
+	lost := g.disksLostAtTheEnd[e.Series]
+	return w.manyWipes && (lost == w.size || lost > w.size/2 && !w.closing(e).saved)
 }
 
 // owedWhenSwitchedOff lets a clock that was running go on when the group is switched off.

@@ -53,6 +53,8 @@ type group struct {
 	switchedOffAt time.Duration
 	owedAtTheEnd  map[waitKey]time.Duration // since when it had owed each wait an outcome, at that moment
 
+	disksLostAtTheEnd map[protocol.SeriesID]int // since each series opened
+
 	victim        *acceptor     // the member whose disk the faults aim at
 	fellowVictims []*acceptor   // the F-1 others whose disks may be harmed too
 	apartAt       time.Duration // when its status last showed a member away
