@@ -146,11 +146,12 @@ func TestADialAmongManySilentOnesOutlastsRunsOfLosses(t *testing.T) {
 		{"after a cut", true, false, 500, 2500 * ms},
 		{"after a start", false, false, 500, 5 * time.Second},
 		// About one start in a thousand misses the five seconds, as docs/guarantees.md says. Seed 866 is the worst known.
-		{"after a start, counting the misses of P4", false, false, 2500, 7 * time.Second},
+		{"after a start, counting the misses of P4", false, false, 10_000, 7 * time.Second},
 		{"after a start, once a neighbour has answered", false, true, 2500, 4 * time.Second},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			var worst time.Duration
+			var misses uint64
 			for seed := range c.seeds {
 				n := newNetwork(seed, netfault.Conditions{Cut: !c.redial})
 				for port := range uint16(58) {
@@ -165,9 +166,13 @@ func TestADialAmongManySilentOnesOutlastsRunsOfLosses(t *testing.T) {
 				n.set(netfault.Conditions{Loss: 0.2, LossBurst: 4})
 				healed := n.now
 				n.await(t, "a session", c.limit, n.up)
-				worst = max(worst, n.now-healed)
+				if worst = max(worst, n.now-healed); n.now-healed > 5*time.Second {
+					misses++
+				}
 			}
-			t.Log("the slowest took", worst)
+			if t.Logf("the slowest took %v, and %d took over 5 s", worst, misses); misses > c.seeds*8/10_000 {
+				t.Error("that is more than the 8 in 10,000 that docs/guarantees.md lists")
+			}
 		})
 	}
 }
