@@ -39,7 +39,7 @@ type Rejections struct {
 	Submissions uint64 `json:"submissions"` // refused, because it had filled an epoch; for the others see Status.Refusals
 	Recoveries  uint64 `json:"recoveries"`  // requests that would have begun a ballot, left for their sender to repeat
 	Lookups     uint64 `json:"lookups"`     // left likewise, because too many were waiting for the archive
-	Reports     uint64 `json:"reports"`     // of a higher ballot at a participant
+	Reports     uint64 `json:"reports"`     // from a participant, during a recovery
 	Claims      uint64 `json:"claims"`      // that a service has settled
 	Calls       uint64 `json:"calls"`       // and their replies, which were not relayed to a full link
 }

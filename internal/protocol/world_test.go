@@ -109,7 +109,9 @@ func (w *world) start(p *process) {
 			Self: p.who.Member, Size: w.size, Services: w.services,
 			VoteDeadline: 3 * time.Second, Retention: time.Minute, Epochs: w.epochs, Rand: w.rand,
 			OnUnrecorded: func(u acceptor.Unrecorded) {
-				if u.AppliedBy != "" {
+				if u.HeldBy != "" {
+					w.note("%s logs a warning: %s holds %s, whose epoch no acceptor knows", p.name, u.HeldBy, w.names[u.ID])
+				} else if u.AppliedBy != "" {
 					w.note("%s logs an error: %s %v with no record, and %s had applied it", p.name, w.names[u.ID], u.Outcome, u.AppliedBy)
 				} else {
 					w.note("%s logs a warning: %s %v before all its services were asked", p.name, w.names[u.ID], u.Outcome)

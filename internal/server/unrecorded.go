@@ -23,17 +23,19 @@ func (l *unrecordedLog) note(u acceptor.Unrecorded) {
 	if time.Since(l.since) >= time.Minute {
 		l.since, l.errors, l.warnings = time.Now(), 0, 0
 	}
-	count := &l.errors
+	count, log := &l.errors, l.logger.Error
 	if u.AppliedBy == "" {
-		count = &l.warnings
+		count, log = &l.warnings, l.logger.Warn
 	}
 	if *count++; *count > maxUnrecordedLines {
 		if *count == maxUnrecordedLines+1 {
-			l.logger.Error("too many transactions had no record to name them all; see the lines above")
+			log("too many transactions had no record to name them all; see the lines above")
 		}
 		return
 	}
 	switch {
+	case u.HeldBy != "":
+		l.logger.Warn("a service says that it holds locks for a transaction whose epoch no acceptor knows. Either it has invented the transaction, or a majority of the disks have lost synced writes, and then only `keelwright force` can release the locks", "tx", u.ID.String(), "service", u.HeldBy)
 	case u.AppliedBy == "":
 		l.logger.Warn("a transaction was aborted after a majority of the acceptors restarted, before all its services could be asked. That is harmless unless their disks lost synced writes, in which case a service may have applied it", "tx", u.ID.String())
 	case u.Outcome == protocol.Committed:

@@ -43,7 +43,7 @@ type Rationed struct {
 	Submissions uint64 // refused, because it had filled an epoch
 	Recoveries  uint64 // requests that would have begun one, and were ignored
 	Lookups     uint64 // ignored, because too many were waiting for the archive
-	Reports     uint64 // of a higher ballot, which were ignored
+	Reports     uint64 // from participants, which were ignored
 	Claims      uint64 // Settled messages that were ignored
 	Calls       uint64 // requests and responses that were not passed on to a full link
 }

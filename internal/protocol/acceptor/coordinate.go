@@ -289,7 +289,7 @@ func (co *coordinator) advance(c *coordination) {
 		return
 	}
 	if c.unrecorded && value == protocol.Committed {
-		co.noteUnrecorded(Unrecorded{c.id, value, c.AppliedBy()}) // our ballot held, so no rival's came first
+		co.noteUnrecorded(Unrecorded{ID: c.id, Outcome: value, AppliedBy: c.AppliedBy()}) // our ballot held, so no rival's came first
 	}
 	co.decide(c, value, c.Proposal().Votes.Why)
 }
@@ -302,7 +302,7 @@ func (co *coordinator) decide(c *coordination, outcome protocol.Outcome, why pro
 	case protocol.Aborted:
 		co.stats.Aborted++
 		if c.unrecorded || c.AppliedBy() != "" {
-			co.noteUnrecorded(Unrecorded{c.id, outcome, c.AppliedBy()})
+			co.noteUnrecorded(Unrecorded{ID: c.id, Outcome: outcome, AppliedBy: c.AppliedBy()})
 		}
 	}
 	co.measureDecision(c, outcome, why)

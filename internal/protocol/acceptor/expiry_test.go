@@ -2,6 +2,7 @@ package acceptor
 
 import (
 	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -49,5 +50,34 @@ func TestAServiceThatKeepsTooManyListsIsGivenNoMoreTransactions(t *testing.T) {
 	}
 	if s.expiry.Settle(protocol.ServiceFloor{Service: "away", Below: 1}, a.revoked); !admits("away") {
 		t.Error("it is refused after it has begun to settle")
+	}
+}
+
+// While participants are being asked, a service can claim to hold a part that no client submitted.
+func TestAServiceThatKeepsTooManyListsCommitsNothingByItself(t *testing.T) {
+	const peer = 100
+	for _, c := range []struct {
+		services []string
+		kept     int
+		heeded   bool
+	}{
+		{[]string{"rogue"}, maxKeptLists - 1, true},
+		{[]string{"rogue"}, maxKeptLists, false},
+		{[]string{"rogue", "yard"}, maxKeptLists, true}, // yard's locks must not wait
+	} {
+		b := &bench{}
+		b.Acceptor = New(Config{Size: 3, Services: []string{"rogue", "yard"}, Epochs: DefaultEpochs, Rand: rand.New(rand.NewPCG(1, 1))}, b, b)
+		b.Start(0, false)
+		b.Connected(0, peer, protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"rogue"}})
+		b.peers.services["rogue"].keptLists = c.kept
+
+		id := protocol.ID{Epoch: protocol.Epoch{Series: 1}}
+		tx := b.coordinator.newCoordination(b.ledger.adoptEpoch(id.Epoch), id)
+		tx.SetServices(c.services)
+		b.coordinator.beginBallot(tx)
+		b.Receive(0, peer, protocol.Report{ID: id, Service: "rogue", State: protocol.PartHeld, Register: protocol.Register{Promised: tx.Ballot()}})
+		if heeded := tx.Prepared() != 0; heeded != c.heeded {
+			t.Errorf("with %d lists kept, in a transaction of %v: its report was heeded: %v", c.kept, c.services, heeded)
+		}
 	}
 }

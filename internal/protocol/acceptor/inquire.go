@@ -109,6 +109,10 @@ func (co *coordinator) onReport(from *session, m protocol.Report) {
 	if i < 0 {
 		return
 	}
+	if co.admission.keepsTooManyAlone(c, from) {
+		co.admission.reject(from.account, &co.rationed.Reports)
+		return
+	}
 	switch c.OnReport(i, from.Key, m) {
 	case paxos.Outbid:
 		co.admission.outbidByParticipant(c, from.account, m.Promised)

@@ -123,11 +123,11 @@ func (ad *admission) notBegun(name protocol.Epoch) bool {
 		ad.peers.reachable(opener) && ad.peers.members[opener].Incarnation == s.Seats[opener]
 }
 
-// mayAdopt reports whether we will believe an account that an epoch exists.
+// knowsEveryEpoch reports whether an epoch that we have not heard of must be invented.
 //
-// A majority saved any epoch that does. So if all members have told us what they know, and at most
+// A majority saved any epoch that exists. So if all members have told us what they know, and at most
 // F of them have ever been given a new disk, we would have heard of it or are about to.
-func (ad *admission) mayAdopt(acct *account, name protocol.Epoch) bool {
+func (ad *admission) knowsEveryEpoch() bool {
 	founders, others := 0, 0
 	for i := range protocol.Member(ad.cfg.Size) {
 		switch {
@@ -138,7 +138,12 @@ func (ad *admission) mayAdopt(acct *account, name protocol.Epoch) bool {
 			others = min(others+1, ad.cfg.Size/2)
 		}
 	}
-	if founders+others >= ad.cfg.Size && ad.cfg.Size > 1 {
+	return founders+others >= ad.cfg.Size && ad.cfg.Size > 1
+}
+
+// mayAdopt reports whether we will believe an account that an epoch exists.
+func (ad *admission) mayAdopt(acct *account, name protocol.Epoch) bool {
+	if ad.knowsEveryEpoch() {
 		return false
 	}
 	weight := 0
@@ -190,4 +195,19 @@ func (ad *admission) outbidByParticipant(c *coordination, from *account, promise
 		promised.Round = min(promised.Round, c.highest.Round+maxReportedStep)
 		ad.takeover.preempted(c, promised)
 	}
+}
+
+// keepsTooManyAlone reports whether a service's word alone would commit a transaction, while it keeps
+// so many lists that its submissions are refused. It may have invented the transaction, to keep one
+// more. If not, only its own locks wait, and only until it settles or all the acceptors are there.
+func (ad *admission) keepsTooManyAlone(c *coordination, from *session) bool {
+	over := false
+	for _, name := range c.Services() {
+		if !from.has(name) {
+			return false
+		}
+		svc := ad.peers.services[name]
+		over = over || svc != nil && svc.keptLists >= maxKeptLists
+	}
+	return over && c.FoundNothing()
 }

@@ -41,8 +41,8 @@ func (co *coordinator) tell(to *session, id protocol.ID) bool {
 	if d.Outcome == protocol.Undecided {
 		return false
 	}
-	if d.Outcome == protocol.Aborted && to.Role == protocol.RoleParticipant && co.ledger.epoch(id.Epoch) == nil {
-		co.noteAbortByList(id)
+	if d.Outcome == protocol.Aborted && co.ledger.epoch(id.Epoch) == nil {
+		co.noteAbortByList(to, id)
 	}
 	co.net.Send(to.peer, d)
 	return true
@@ -62,6 +62,7 @@ func (co *coordinator) answer(from *session, m protocol.Ask) {
 	c, services := co.find(m.ID), co.certify(from, m.ID, m.Roster)
 	if c == nil {
 		if c = co.admission.admitRecovery(from, m.ID, services); c == nil {
+			co.noteUnknownEpoch(from, m, services)
 			return
 		}
 		c.graceUntil = co.now + min(4*co.peers.roundTrip(), flow.MaxGraceForTravel) + resubmitGrace*time.Duration(1+co.peers.rank(m.ID.Epoch.Series))

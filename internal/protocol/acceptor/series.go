@@ -44,7 +44,8 @@ type series struct {
 	advancedAt protocol.Time   // when Current last rose
 	copiedAt   protocol.Time   // when we last took in a list from another member
 
-	reconnectedBy protocol.Time // see [coordinator.reconnectedBy]
+	reconnectedBy protocol.Time   // see [coordinator.reconnectedBy]
+	openAtRestart protocol.Ranges // the epochs that had yet to close when that wait began
 
 	held       []protocol.Ranges      // for each member, the lists that it has
 	gossipedBy []protocol.Incarnation // and the incarnation that said so

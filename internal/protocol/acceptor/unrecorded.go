@@ -25,22 +25,28 @@ const (
 	// reportWait is how long participants get to answer after that. It is spent from the 5 s in which
 	// locks are released, and must be less than rivalPatience.
 	reportWait = 300 * time.Millisecond
+
+	// unknownEpochWait is how long a part is held in an unknown epoch before the operator is told.
+	// It matches the guarantee that locks are released within 5 s.
+	unknownEpochWait = 5 * time.Second
 )
 
-// Unrecorded describes a transaction that was decided although the acceptors may have lost its record.
+// Unrecorded describes a transaction whose record the acceptors may have lost.
 type Unrecorded struct {
 	ID      protocol.ID
 	Outcome protocol.Outcome
 	// AppliedBy is a service that had applied its part. If the outcome is an abort, the transaction has
 	// two outcomes. If it is empty, some participant could not be asked, and probably nothing is wrong.
 	AppliedBy string
+	// HeldBy is a service that says it holds a part, in an epoch that no acceptor knows. There is no outcome.
+	HeldBy string
 }
 
 // reconnectedBy is when the participants have had time to turn up. The first call starts that time,
 // so it is made only once a wide quorum is within reach.
 func (co *coordinator) reconnectedBy(s *series) protocol.Time {
 	if s.reconnectedBy == 0 {
-		s.reconnectedBy = co.now + reconnectWait
+		s.reconnectedBy, s.openAtRestart = co.now+reconnectWait, s.unclosed()
 	}
 	return s.reconnectedBy
 }
@@ -71,10 +77,21 @@ func (co *coordinator) lacksParticipant(c *coordination) bool {
 	})
 }
 
-// noteAbortByList follows the abort of a part that a participant may hold, by the closing of its epoch.
-func (co *coordinator) noteAbortByList(id protocol.ID) {
-	if s := co.ledger.series[id.Epoch.Series]; s != nil && co.peers.majorityRestarted(s) {
+// noteAbortByList follows an answer of aborted that rests on the closing of an epoch. Clients look up
+// ordinary aborts long after a rolling restart, so theirs count only if the epoch was still open then.
+func (co *coordinator) noteAbortByList(to *session, id protocol.ID) {
+	s := co.ledger.series[id.Epoch.Series]
+	if s != nil && co.peers.majorityRestarted(s) && (to.Role == protocol.RoleParticipant || s.openAtRestart.Has(id.Epoch.Number)) {
 		co.noteUnrecorded(Unrecorded{ID: id, Outcome: protocol.Aborted})
+	}
+}
+
+// noteUnknownEpoch follows a request for a recovery that we did not take up. If every disk has lost
+// the opening of an epoch, its transactions look invented, and their locks would be held in silence.
+func (co *coordinator) noteUnknownEpoch(from *session, m protocol.Ask, services []string) {
+	i := slices.IndexFunc(services, from.has)
+	if from.Role == protocol.RoleParticipant && i >= 0 && m.Age >= unknownEpochWait && co.ledger.unheardOf(m.ID.Epoch) && co.admission.knowsEveryEpoch() {
+		co.noteUnrecorded(Unrecorded{ID: m.ID, HeldBy: services[i]})
 	}
 }
 
