@@ -39,7 +39,7 @@ func (s *Service) Enlist(ctx context.Context) (context.Context, *Call, error) {
 	e.once.Do(func() {
 		e.done = scope.Calling()
 		// The call outlasts the statement that happens to be the first.
-		if _, e.call, e.err = s.Join(context.WithoutCancel(ctx), s.hosting.services[0], scope.info, 0); e.err != nil {
+		if _, e.call, e.err = s.Join(context.WithoutCancel(ctx), s.hosting.services[0], scope.Info(), 0); e.err != nil {
 			e.done(nil, e.err)
 		}
 	})

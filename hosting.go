@@ -104,7 +104,7 @@ func (h *hosting) enter(key steps.Key, nonce uint64, after steps.Opening, route 
 
 // step runs a call that came over our own link.
 func (h *hosting) step(ctx context.Context, entered *steps.Call[*openWork], key steps.Key, r steps.Request) (steps.Route, []byte) {
-	call, w := h.newCall(entered, key, r.Priority), entered.Work
+	call, w := h.newCall(entered, key.Service, WorkInfo{key.Name, key.Client, r.Priority, r.First}), entered.Work
 	ctx = call.scope.attach(ctx)
 	var reply steps.Reply
 	err := h.p.guard(func() error {

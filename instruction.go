@@ -58,7 +58,7 @@ func (h *hosting) prepareWork(ctx context.Context, req Request, client string, i
 	if in.Whole || in.Key != "" {
 		h.handling.Store(req.Part, w)
 		defer h.handling.Delete(req.Part)
-		work, err := w.begin(ctx, h.store, req.Service, WorkInfo{in.Name, client, req.Priority})
+		work, err := w.begin(ctx, h.store, req.Service, WorkInfo{Name: in.Name, Client: client, Priority: req.Priority})
 		if err != nil {
 			return "", err
 		}

@@ -166,6 +166,8 @@ func whyNot(err error) *protocol.Why {
 		return &protocol.Why{Cause: protocol.Stale}
 	case errors.Is(err, ErrVetoed):
 		return &protocol.Why{Cause: protocol.Abandoned}
+	case errors.Is(err, ErrNoRoom):
+		return &protocol.Why{Cause: protocol.Busy, Reason: err.Error()}
 	case errors.Is(err, ErrContended):
 		return &protocol.Why{Cause: protocol.Contended}
 	case errors.Is(err, ErrConflict):

@@ -41,8 +41,8 @@ func (s *Service) Join(ctx context.Context, service string, info WorkInfo, nonce
 	} else if err != nil {
 		return nil, nil, err
 	}
-	call := h.newCall(entered, key, info.Priority)
-	if outer := From(ctx); outer != nil && outer.info == info { // the caller's own database is joining
+	call := h.newCall(entered, service, info)
+	if outer := From(ctx); outer != nil && outer.info.Name == info.Name { // the caller's own database is joining
 		call.scope.client, call.scope.via = outer.client, outer.via
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -62,9 +62,9 @@ func (s *Service) Join(ctx context.Context, service string, info WorkInfo, nonce
 	return ctx, call, nil
 }
 
-func (h *hosting) newCall(entered *steps.Call[*openWork], key steps.Key, priority uint64) *Call {
-	c := &Call{hosting: h, entered: entered, service: key.Service}
-	c.scope.info, c.scope.call = WorkInfo{key.Name, key.Client, priority}, c
+func (h *hosting) newCall(entered *steps.Call[*openWork], service string, info WorkInfo) *Call {
+	c := &Call{hosting: h, entered: entered, service: service}
+	c.scope.info, c.scope.call = info, c
 	return c
 }
 

@@ -168,9 +168,11 @@ func (h *hosting) poll() {
 
 // notHeld returns those of the queries whose parts the store does not hold, or none if it cannot say.
 func (h *hosting) notHeld(waiting map[Part][]*query) map[Part][]*query {
+	ctx, cancel := context.WithTimeout(h.p.ctx, Lease) // one call that hangs must not hold up every later query
+	defer cancel()
 	var held []Part
 	if h.p.guard(func() (err error) {
-		held, err = h.p.store.Held(h.p.ctx)
+		held, err = h.p.store.Held(ctx)
 		return err
 	}) != nil {
 		return nil

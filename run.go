@@ -107,7 +107,7 @@ func (c *Client) carryOut(ctx context.Context, p plan, opts []TxOption) (Result,
 		return Result{}, err
 	}
 	done, err := c.tryUntilDone(ctx, &p)
-	if err != nil && p.keyed && !errors.Is(err, ErrUnknown) {
+	if _, unknown := err.(*UnknownError); err != nil && p.keyed && !unknown { // the function's own error may wrap one
 		done, err = c.firstTry(ctx, &p, err)
 	}
 	if err != nil {

@@ -62,7 +62,16 @@ func ClientName(ctx context.Context) string {
 }
 
 // Info describes the work, for [Service.Join].
-func (s *Scope) Info() WorkInfo { return s.info }
+func (s *Scope) Info() WorkInfo {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	info := s.info
+	info.First = s.first()
+	return info
+}
+
+// first reports whether the call that is being made is the only one so far.
+func (s *Scope) first() bool { return s.call == nil && s.calling <= 1 && len(s.tally.Receipts) == 0 }
 
 // Calling notes that a call of another service is about to be made. The try cannot commit until done
 // has been called, once, with the receipts from that service, which are nil if it did not join. If it

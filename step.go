@@ -79,11 +79,12 @@ func (s *Scope) step(ctx context.Context, kind steps.Kind, service string, data 
 	if s.calling++; !slices.Contains(s.stepped, service) {
 		s.stepped = append(s.stepped, service)
 	}
+	first := s.first()
 	s.mu.Unlock()
 
 	reply, err := s.client.request(ctx, &steps.Outgoing{
 		Service: service, Replica: earlier.Replica, Span: spanOf(ctx), Via: s.via, Patience: Lease,
-		Request: steps.Request{Kind: kind, Name: s.info.Name, Priority: s.info.Priority, After: earlier.Opening, Data: data},
+		Request: steps.Request{Kind: kind, Name: s.info.Name, Priority: s.info.Priority, First: first, After: earlier.Opening, Data: data},
 	})
 	if err != nil {
 		reply = steps.Reply{Failure: &protocol.Why{Cause: protocol.Timeout, Service: service, Reason: err.Error()}, Fatal: true}

@@ -396,6 +396,9 @@ func TestWorkCommitsOnlyIfEveryCallHasAReceipt(t *testing.T) {
 		if err := joined(ctx, service, p.services[0], "slot", 2, false); err != nil {
 			return err
 		}
+		if !last.First || keelwright.From(ctx).Info().First {
+			t.Error("First does not say whether the try holds work")
+		}
 		if err := joined(ctx, service, p.services[0], "slot", 2, false); !errors.Is(err, keelwright.ErrReplayed) {
 			t.Errorf("a replay gave %v", err)
 		}
@@ -408,5 +411,30 @@ func TestWorkCommitsOnlyIfEveryCallHasAReceipt(t *testing.T) {
 	p.wantCount(t, 0, "slot", 2)
 	if _, _, err := service.Join(ctx, p.services[0], last, 3); !errors.Is(err, keelwright.ErrWorkEnded) {
 		t.Errorf("a call after the decision gave %v", err)
+	}
+}
+
+// unsure is a store that cannot tell whether it has prepared some work, as when its connection breaks.
+// To the participant that is the same as a second prepare after a failover.
+type unsure struct{ *embedded.DB }
+
+type unsureWork struct{ keelwright.Work }
+
+func (s unsure) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	w, err := s.DB.Begin(ctx, service, info)
+	return unsureWork{w}, err
+}
+
+func (w unsureWork) Prepare(ctx context.Context, req keelwright.Request) error {
+	return errors.Join(w.Work.Prepare(ctx, req), errors.New("the connection broke"))
+}
+
+func TestResultsAreFetchedWhenTheVoteCannotCarryThem(t *testing.T) {
+	ctx, client := dial(t)
+	_, p := start(t, 1, counter, func(p *participant) keelwright.Store { return unsure{p.DB} })
+	for _, want := range []string{"1", "2"} {
+		if result, err := client.Exec(ctx, []keelwright.Op{p.op("slot")}); err != nil || string(result.Values[p.services[0]]) != want {
+			t.Fatalf("Exec = %+v, %v, want the result %s", result, err, want)
+		}
 	}
 }

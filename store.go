@@ -14,6 +14,7 @@ type Part struct {
 
 // A Request asks a service to prepare its part.
 type Request struct {
+	// In a step of [Client.Run] the transaction has no id yet, so Tx is zero and there is no Roster.
 	Part
 	// Payload is what the client addressed to this service. The store may keep it.
 	Payload []byte

@@ -20,7 +20,7 @@ func (s *Scope) Ticket(service, request string) (string, error) {
 	case s.chain != nil:
 		return s.chain.Sign(s.call.hosting.p.keyring, service, request)
 	case s.client != nil:
-		return ticket.Begin(s.info.Name, s.info.Priority).Sign(s.client.keyring, service, request)
+		return ticket.Begin(s.info.Name, s.info.Priority, s.Info().First).Sign(s.client.keyring, service, request)
 	}
 	return "", errors.New("only the function of Run, or a handler that was called with a ticket, can call further services over HTTP or gRPC")
 }
@@ -35,7 +35,7 @@ func (s *Service) Admit(ctx context.Context, text, request string) (context.Cont
 	if !slices.Contains(s.hosting.services, t.Service) {
 		return nil, nil, fmt.Errorf("%w: it is for the service %s, and this is not that", ErrBadTicket, t.Service)
 	}
-	ctx, call, err := s.Join(ctx, t.Service, WorkInfo{t.Work, t.Client, t.Priority}, t.Nonce)
+	ctx, call, err := s.Join(ctx, t.Service, WorkInfo{t.Work, t.Client, t.Priority, t.First}, t.Nonce)
 	if err == nil {
 		call.scope.chain = t.Chain
 	}

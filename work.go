@@ -14,11 +14,15 @@ import (
 // holds no lock for longer.
 const Lease = steps.Lease
 
-// WorkInfo describes one try of [Client.Run]. It is the same at every service.
+// WorkInfo describes one try of [Client.Run]. All but First is the same at every service.
 type WorkInfo struct {
 	Name     [16]byte // random, and not the transaction's id, which is minted when the work is complete
 	Client   string   // the name of the client's credential
 	Priority uint64   // as in [Request]
+
+	// First says that the try holds no work anywhere yet. A store that is short of room should make such
+	// a call wait, and keep the room for tries that are under way.
+	First bool
 }
 
 // A WorkStore is a [Store] that can do work before the transaction has an id. Steps, joined calls,
@@ -66,6 +70,10 @@ var (
 	// ErrWorkEnded means that a call came too late, or that the work of the earlier ones is lost.
 	// It matches [ErrConflict], so [Client.Run] tries again.
 	ErrWorkEnded error = workEnded{}
+
+	// ErrNoRoom is Begin's answer when the store has all the work that it can hold. [Client.Run] does not
+	// try again, since that would add to the overload.
+	ErrNoRoom = errors.New("the store has no room for more open work")
 
 	// ErrElsewhere is Begin's answer when another replica holds work of the same name. The call would
 	// only wait for that work's locks, and could not be part of the same local transaction.

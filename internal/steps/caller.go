@@ -13,7 +13,7 @@ import (
 const (
 	// The links resend what is lost, but a relay may die or drop a request. So it is repeated through the
 	// next acceptor after leastWait plus twice the usual wait for its service, and then less and less often.
-	leastWait = 3 * time.Millisecond
+	leastWait = 12 * time.Millisecond // about what a link takes to notice a dead peer
 	mostWait  = 100 * time.Millisecond
 
 	// serviceWait is how long the acceptors may find no way to a service before a call of it fails.

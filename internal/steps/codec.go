@@ -12,7 +12,7 @@ import (
 // The formats, in which text is a uvarint length and that many bytes, a list is a uvarint count and
 // that many items, and fixed-width numbers are big-endian:
 //
-//	request      kind(1) name(16) priority(8) after(8) data...
+//	request      kind(1) flags(1) name(16) priority(8) after(8) data...
 //	receipt      service(text) replica(8) opening(8) call(uvarint)
 //	reply        flags(1) list of receipts [cause(1) service(text) reason(text)] value...
 //	instruction  flags(1) [name(16) opening(8) calls(uvarint)] [key(text) record(text)] payload...
@@ -27,6 +27,7 @@ const (
 	flagWhole
 	flagOpening
 	flagKey
+	flagFirst
 )
 
 // ErrMalformed means that bytes are not what they should be the encoding of.
@@ -45,7 +46,7 @@ func appendText[T string | []byte](b []byte, text T) []byte {
 
 // Encode returns the request's bytes.
 func (r Request) Encode() []byte {
-	b := append(append(make([]byte, 0, 33+len(r.Data)), byte(r.Kind)), r.Name[:]...)
+	b := append(append(make([]byte, 0, 34+len(r.Data)), byte(r.Kind), flag(flagFirst, r.First)), r.Name[:]...)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, r.Priority), uint64(r.After))
 	return append(b, r.Data...)
 }
@@ -53,7 +54,7 @@ func (r Request) Encode() []byte {
 // DecodeRequest is the inverse of [Request.Encode]. Like the other decoders, it does not copy.
 func DecodeRequest(b []byte) (Request, error) {
 	d := decoder{rest: b}
-	r := Request{Kind: Kind(d.byte()), Name: Name(d.fixed(16)), Priority: d.uint64(), After: Opening(d.uint64())}
+	r := Request{Kind: Kind(d.byte()), First: d.byte()&flagFirst != 0, Name: Name(d.fixed(16)), Priority: d.uint64(), After: Opening(d.uint64())}
 	d.require(r.Kind >= Step && r.Kind <= Fetch)
 	d.require(r.Kind != Await && r.Kind != Fetch || len(d.rest) == len(protocol.ID{}.Bytes()))
 	r.Data = d.rest

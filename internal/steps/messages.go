@@ -35,6 +35,7 @@ type Request struct {
 	Kind     Kind
 	Name     Name
 	Priority uint64
+	First    bool    // the try has made no other call
 	After    Opening // if not 0, the call builds on earlier ones and must not run without them
 	Data     []byte
 }

@@ -5,7 +5,7 @@
 // the first. A service that calls another adds a link to the ticket that it was called with, which only
 // the service named in the link before can do. So every call leads back to the client.
 //
-//	ticket  version(1) work(16) priority(8) link...
+//	ticket  version(1) work(16) priority(8) first(1) link...
 //	link    issued(8) nonce(8) request(16) length(1) service length(4) certificate signature(64)
 //
 // Numbers are big-endian. issued is in Unix seconds, and request is the start of a SHA-256 hash. Each
@@ -46,6 +46,7 @@ type head struct {
 	Version  uint8
 	Work     [16]byte
 	Priority uint64
+	First    bool
 }
 
 type linkHead struct {
@@ -58,8 +59,8 @@ type linkHead struct {
 type Chain []byte
 
 // Begin returns the chain to which a client adds its links.
-func Begin(work [16]byte, priority uint64) Chain {
-	chain, _ := binary.Append(nil, binary.BigEndian, head{version, work, priority})
+func Begin(work [16]byte, priority uint64, first bool) Chain {
+	chain, _ := binary.Append(nil, binary.BigEndian, head{version, work, priority, first})
 	return chain
 }
 
@@ -91,6 +92,7 @@ func digest(request string) [16]byte {
 type Call struct {
 	Work     [16]byte
 	Priority uint64
+	First    bool   // the client had made no other call, and this is its own
 	Client   string // the name in the client's credential
 	Service  string
 	Nonce    uint64 // never 0
@@ -152,7 +154,7 @@ func (c *Checker) Check(keyring *cluster.Keyring, ticket, request string) (Call,
 		case skew > MaxSkew:
 			return Call{}, fmt.Errorf("it is old, or the clocks of the two machines differ: by this one, it was signed %v away from now", skew.Round(time.Second))
 		}
-		call.Client, call.Service, call.Nonce = client.Name, l.service, l.Nonce
+		call.Client, call.Service, call.Nonce, call.First = client.Name, l.service, l.Nonce, h.First && depth == 0
 	}
 	if l.Request != digest(request) {
 		return Call{}, fmt.Errorf("it is for another request than %.200q, which a proxy may have rewritten", request)

@@ -26,7 +26,7 @@ func ring(p *cluster.Profile, err error) *cluster.Keyring {
 }
 
 func TestOnlyAChainFromAClientIsGood(t *testing.T) {
-	authority, start := newAuthority(), ticket.Begin([16]byte{7}, 9)
+	authority, start := newAuthority(), ticket.Begin([16]byte{7}, 9, false)
 	desk, vessel, billing := ring(authority.Client("desk", "vessel", "billing")), ring(authority.Service("vessel")), ring(authority.Service("billing"))
 	var checker ticket.Checker
 	first := must(checker.Check(vessel, must(start.Sign(desk, "vessel", request)), request))
@@ -77,7 +77,7 @@ func TestEveryByteIsCovered(t *testing.T) {
 	authority := newAuthority()
 	vessel := ring(authority.Service("vessel"))
 	var checker ticket.Checker
-	good := must(checker.Check(vessel, must(ticket.Begin([16]byte{}, 0).Sign(ring(authority.Client("desk")), "vessel", request)), request)).Chain
+	good := must(checker.Check(vessel, must(ticket.Begin([16]byte{}, 0, false).Sign(ring(authority.Client("desk")), "vessel", request)), request)).Chain
 	for i := range good {
 		changed := append([]byte(nil), good...)
 		changed[i] ^= 0x80
@@ -95,7 +95,7 @@ func BenchmarkSignAndCheck(b *testing.B) {
 	var checker ticket.Checker
 	var text string
 	for b.Loop() {
-		text = must(ticket.Begin([16]byte{}, 0).Sign(desk, "vessel", request))
+		text = must(ticket.Begin([16]byte{}, 0, false).Sign(desk, "vessel", request))
 		must(checker.Check(vessel, text, request))
 	}
 	b.ReportMetric(float64(len(text)), "bytes/ticket")

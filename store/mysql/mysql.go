@@ -52,6 +52,7 @@ type Store struct {
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the
 	// waiters could take every connection.
 	prepares, outcomes *sql.DB
+	headroom           *sqlwork.Headroom
 	inUse              chan struct{} // a token for each connection taken from prepares
 
 	plain driver.Connector // as the application gave it
@@ -129,6 +130,7 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 		inUse:    make(chan struct{}, set.connections),
 		attached: map[keelwright.Part]branch{},
 	}
+	s.headroom = sqlwork.NewHeadroom(set.connections, func() int { return len(s.inUse) })
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	if err := s.setUp(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("mysql: %w", err), s.Close())

@@ -40,10 +40,14 @@ type work struct {
 
 // Begin implements [keelwright.WorkStore].
 func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	taken, ok := s.headroom.Await(ctx, info)
+	if !ok {
+		return nil, fmt.Errorf("mysql: %w; see mysql.WithConnections", keelwright.ErrNoRoom)
+	}
 	ctx, cancel := sqlstore.Linger(ctx)
 	defer cancel()
 	conn, err := s.connect(ctx)
-	if err != nil {
+	if taken(); err != nil {
 		return nil, err
 	}
 	w := &work{store: s, service: service, global: s.scope + rand.Text(), lock: "'" + sqlwork.LockName(service, info) + "'"}

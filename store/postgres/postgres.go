@@ -58,9 +58,10 @@ type Store struct {
 	prepares, outcomes *pgxpool.Pool
 	inspector          *sqlstore.Inspector
 
-	works *sql.DB         // draws on prepares
-	plain *pgx.ConnConfig // as the application gave it
-	clock sqlwork.Clock
+	headroom *sqlwork.Headroom
+	works    *sql.DB         // draws on prepares
+	plain    *pgx.ConnConfig // as the application gave it
+	clock    sqlwork.Clock
 
 	// names has the name of each transaction that this replica has prepared and not finished. It saves
 	// asking the server, and is pruned by Forget.
@@ -123,6 +124,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		s.outcomes.Close()
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
+	s.headroom = sqlwork.NewHeadroom(set.connections, func() int { return int(s.prepares.Stat().AcquiredConns()) })
 	s.works = stdlib.OpenDBFromPool(s.prepares)
 	return s, nil
 }

@@ -28,7 +28,7 @@ var _ keelwright.WorkStore = (*Store)(nil)
 const connectionWait = 500 * time.Millisecond
 
 // errNoConnection is not a conflict, because clients retry those, and that would add to the overload.
-var errNoConnection = errors.New("postgres: no connection is free; see postgres.WithConnections")
+var errNoConnection = fmt.Errorf("postgres: %w; see postgres.WithConnections", keelwright.ErrNoRoom)
 
 // resetSettings ends what the application has set with SET LOCAL, which would otherwise outlive its
 // savepoint. That could hide the store's tables, or leave a later call with another tenant's role.
@@ -54,10 +54,14 @@ type work struct {
 
 // Begin implements [keelwright.WorkStore].
 func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	taken, ok := s.headroom.Await(ctx, info)
+	if !ok {
+		return nil, errNoConnection
+	}
 	waiting, cancel := context.WithTimeoutCause(ctx, connectionWait, errNoConnection)
 	defer cancel()
 	conn, err := s.works.Conn(waiting)
-	if err != nil {
+	if taken(); err != nil {
 		if context.Cause(waiting) == errNoConnection {
 			err = errNoConnection
 		}
