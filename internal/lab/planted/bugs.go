@@ -15,9 +15,11 @@ const (
 	protocol = "internal/protocol"
 	log      = "internal/wal"
 	store    = "store/embedded"
+	steps    = "internal/steps"
+	sdk      = "."
 )
 
-var bugs = slices.Concat(basicBugs, recoveryBugs)
+var bugs = slices.Concat(basicBugs, recoveryBugs, stepsBugs)
 
 var basicBugs = []bug{
 	// Paxos.

@@ -24,9 +24,11 @@ type check struct {
 
 var checks = []check{
 	{"transcripts", []string{protocol}, false, goTest(protocol+"/...", "TestTranscripts|TestSafeList|TestOwnBallot.*")},
-	{"simulator", []string{protocol, log}, false, simulate},
+	{"simulator", []string{protocol, log}, false, simulate(seeds)},
 	{"simulator's scripts", []string{protocol}, false, goTest("internal/lab/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},
+	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
+	{"SDK's steps", []string{steps, sdk}, false, goTest(sdk, "TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
 	{"lab", []string{protocol, log, store}, true, runLab},
 }
 
@@ -75,10 +77,14 @@ func (t tree) lab(ctx context.Context, args ...string) (*exec.Cmd, error) {
 var failedSeed = regexp.MustCompile(`^(seed \d+): (.+?) at \d`)
 
 // simulate takes the seeds one by one, so that it always stops at the same.
-func simulate(ctx context.Context, t tree) (string, error) {
+func simulate(seeds *string) func(context.Context, tree) (string, error) {
+	return func(ctx context.Context, t tree) (string, error) { return t.simulate(ctx, *seeds) }
+}
+
+func (t tree) simulate(ctx context.Context, seeds string) (string, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	cmd, err := t.lab(ctx, "sim", "--seeds", *seeds, "--workers", "1")
+	cmd, err := t.lab(ctx, "sim", "--seeds", seeds, "--workers", "1")
 	if err != nil {
 		return "", err
 	}

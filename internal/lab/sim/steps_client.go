@@ -79,9 +79,29 @@ func (t *try) next() {
 			}
 		case t.key != "":
 			t.reserve()
+		case w.chance(w.thinking * w.strayCalls):
+			t.submitAfterLateCopies()
 		default:
 			t.submit()
 		}
+	})
+}
+
+// submitAfterLateCopies arranges what chance seldom does. The services have discarded the work and
+// forgotten it, and late copies of the calls have opened it again, just before the receipts arrive.
+func (t *try) submitAfterLateCopies() {
+	t.c.later(3*steps.Lease+100*ms, func() {
+		for _, r := range t.tally.Receipts {
+			t.stray(r.Service, nil)
+		}
+		t.c.later(100*ms, t.submit)
+	})
+}
+
+// stray makes a call of which the client knows nothing.
+func (t *try) stray(service string, payload []byte) {
+	t.c.request(&steps.Outgoing{
+		Service: service, Patience: steps.Lease, Request: steps.Request{Kind: steps.Step, Name: t.name, Data: payload}, Done: func(steps.Reply) {},
 	})
 }
 
@@ -103,11 +123,7 @@ func (t *try) call(kind steps.Kind, service string, data []byte, done func(steps
 func (t *try) step(service string, done func()) {
 	w, payload := t.c.w, t.payload()
 	if w.chance(w.strayCalls) {
-		t.c.later(w.between(50*us, 4*steps.Lease), func() {
-			t.c.request(&steps.Outgoing{
-				Service: service, Patience: steps.Lease, Request: steps.Request{Kind: steps.Step, Name: t.name, Data: payload}, Done: func(steps.Reply) {},
-			})
-		})
+		t.c.later(w.between(50*us, 4*steps.Lease), func() { t.stray(service, payload) })
 	}
 	t.call(steps.Step, service, payload, func(r steps.Reply) {
 		if r.Failure == nil && len(r.Value) == 8 {
