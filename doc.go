@@ -13,5 +13,8 @@
 //	ErrInvalid    nor could one be
 //	ErrUnknown    the wait ended first: submit it again or look it up, but do not redo the work
 //
+// [Client.Run] makes each request from the results of earlier ones, and [Client.Exec] returns the results
+// of requests that are sent together. Both take an idempotency [Key] and [ReadYourWrites]; see docs/steps.md.
+//
 // What is promised, and what cannot be, is in docs/guarantees.md.
 package keelwright
