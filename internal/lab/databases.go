@@ -18,13 +18,15 @@ import (
 	"github.com/keelwright/keelwright/internal/localdb"
 )
 
-const databaseName = "lab"
+// databaseOf names the database of a set of services, which is given as their first replica.
+func databaseOf(p *process) string { return fmt.Sprint("lab", p.index) }
 
-// A database is the server under one set of services and all their replicas.
+// A database is the server under one set of services and all their replicas, or with one_server under all the sets.
 type database struct {
 	*localdb.Server
 	run   *run
-	first *process // the first of those replicas
+	first *process   // the first of those replicas
+	sets  []*process // the first replica of each set
 	down  bool
 }
 
@@ -43,8 +45,12 @@ func (r *run) startDatabases(context.Context) error {
 		return nil
 	}
 	for _, p := range r.each(scenario.Service) {
-		if p.Replica == 0 {
-			r.databases = append(r.databases, &database{run: r, first: p})
+		switch {
+		case p.Replica > 0:
+		case r.scenario.Cluster.OneServer && len(r.databases) > 0:
+			r.databases[0].sets = append(r.databases[0].sets, p)
+		default:
+			r.databases = append(r.databases, &database{run: r, first: p, sets: []*process{p}})
 		}
 	}
 	r.say("starting %d %s servers", len(r.databases), r.scenario.Cluster.Store)
@@ -55,15 +61,20 @@ func (r *run) startDatabases(context.Context) error {
 		if db.Server, err = localdb.New(localdb.Kind(r.scenario.Cluster.Store)); err != nil {
 			return err
 		}
-		return errors.Join(db.Create(databaseName), child.CreateStock(db.Address, databaseName))
+		for _, set := range db.sets {
+			err = errors.Join(err, db.Create(databaseOf(set)), child.CreateStock(db.Address, databaseOf(set)))
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
 	r.setup.Databases = make(map[int]string)
 	for _, db := range r.databases {
-		for _, user := range r.usersOf([]int{db.first.index}) {
-			r.setup.Databases[user] = db.DSN(databaseName)
+		for _, set := range db.sets {
+			for _, user := range r.usersOf([]int{set.index}) {
+				r.setup.Databases[user] = db.DSN(databaseOf(set))
+			}
 		}
 	}
 	return r.setup.Save()
@@ -76,7 +87,7 @@ func (db *database) startFilled() (err error) {
 	if db.Server, err = localdb.New(localdb.Postgres, settings...); err != nil {
 		return err
 	}
-	return errors.Join(db.Create(databaseName), child.FillStock(db.Address, databaseName, services, items))
+	return errors.Join(db.Create(databaseOf(db.first)), child.FillStock(db.Address, databaseOf(db.first), services, items))
 }
 
 func (r *run) eachDatabase(f func(*database) error) error {
@@ -150,7 +161,10 @@ func (r *run) readDatabases(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(child.RecordFinalSQL(ctx, r.scenario.Cluster, db.Address, databaseName, recorder), recorder.Close())
+		for _, set := range db.sets {
+			err = errors.Join(err, child.RecordFinalSQL(ctx, r.scenario.Cluster, db.Address, databaseOf(set), recorder))
+		}
+		return errors.Join(err, recorder.Close())
 	})
 }
 

@@ -40,10 +40,10 @@ func TestDatabaseServersAreMetered(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer server.Close()
-			if err := server.Create(databaseName); err != nil {
+			if err := server.Create("lab"); err != nil {
 				t.Fatal(err)
 			}
-			db, err := server.Open(databaseName)
+			db, err := server.Open("lab")
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -36,6 +36,7 @@ type Cluster struct {
 	Services         int      `toml:"services" json:"services"`
 	Replicas         int      `toml:"replicas" json:"replicas"`
 	Store            string   `toml:"store" json:"store"`
+	OneServer        bool     `toml:"one_server,omitempty" json:"one_server,omitempty"`
 	Disk             string   `toml:"disk" json:"disk"`
 	SyncTime         Duration `toml:"sync_time" json:"sync_time"`
 	ServiceProcesses int      `toml:"service_processes" json:"service_processes"`

@@ -61,6 +61,8 @@ func (s *Scenario) Validate() error {
 	for i, e := range s.Events {
 		p.where = fmt.Sprintf("event %d (%s): ", i+1, e.Do)
 		e.validate(p, s)
+		crashes := e.Do == PowerLoss || slices.ContainsFunc(e.Target, func(sel Selector) bool { return sel.Kind == Database })
+		p.require(!crashes || !s.Cluster.OneServer, "with one_server there can be no power-loss, nor a fault in a database")
 		occurrences++
 		if e.Every != nil && e.Every.Duration > 0 {
 			occurrences += int64(max(s.Duration.Duration-e.At.Duration, 0) / e.Every.Duration)
@@ -107,6 +109,7 @@ func (c Cluster) validate(p *problems) {
 	within(p, "replicas", c.Replicas, 1, 64)
 	p.require(c.Replicas <= 1 || c.SQL(), "replicas above 1 need a SQL store")
 	p.require(c.Replicas <= 1 || c.System == "keelwright", "replicas above 1 cannot be applied to %s", c.System)
+	p.require(!c.OneServer || c.SQL() && !c.Reserves(), `one_server needs the store "postgres" or "mariadb"`)
 	within(p, "service_processes", c.ServiceProcesses, 1, maxProcesses)
 	within(p, "clients", c.Clients, 1, maxProcesses)
 	within(p, "zones", c.Zones, 1, maxProcesses)
