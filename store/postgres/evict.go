@@ -2,18 +2,40 @@ package postgres
 
 import (
 	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/keelwright/keelwright"
 )
 
-// A session names a backend and the transaction that it is in, since a process id alone may be reused.
-type session struct{ pid, xid int64 }
+// A session names a backend. A process id alone may be reused, so it has one of two things besides: the
+// transaction that the backend is in, or when it started. If a session of the second kind is told to end,
+// its connection must not be used again.
+type session struct {
+	pid, xid int64
+	started  time.Time
+}
+
+// sessionKey is a key in a connection's custom data.
+const sessionKey = "keelwright: session"
+
+// noteSession is for a new connection, since a handler may hang in the first round trip of its transaction.
+func noteSession(ctx context.Context, conn *pgx.Conn) error {
+	var s session
+	err := conn.QueryRow(ctx, `SELECT pid, backend_start FROM pg_stat_get_activity(pg_backend_pid())`).Scan(&s.pid, &s.started)
+	conn.PgConn().CustomData()[sessionKey] = s
+	return err
+}
+
+func sessionOf(conn *pgx.Conn) session { return conn.PgConn().CustomData()[sessionKey].(session) }
 
 // Evict implements [keelwright.Evictor] by having the server end the handler's session.
 func (s *Store) Evict(part keelwright.Part) bool { return s.handlers.Evict(part) }
 
 func (s *Store) end(ctx context.Context, victim session) (gone bool, err error) {
 	err = s.outcomes.QueryRow(ctx, `SELECT count(pg_terminate_backend(pid)) = 0
-		FROM pg_stat_activity WHERE pid = $1 AND backend_xid::text::bigint = $2`, victim.pid, victim.xid).Scan(&gone)
+		FROM pg_stat_activity WHERE pid = $1 AND (backend_xid::text::bigint = $2 OR backend_start = $3)`,
+		victim.pid, victim.xid, victim.started).Scan(&gone)
 	return gone, err
 }

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,8 +66,9 @@ func restarts(sql string) bool {
 }
 
 // guarded calls a handler with a [Tx] that works until the handler returns or the transaction ends.
-func guarded(conn *pgx.Conn, handler func(Tx) error) error {
-	tx := &guardedTx{conn: conn}
+// The opening is nil if the transaction has begun.
+func guarded(conn *pgx.Conn, open *opening, handler func(Tx) error) error {
+	tx := &guardedTx{conn: conn, opening: open}
 	defer tx.over.Store(true)
 	switch err := handler(tx); {
 	case conn.IsClosed(), !tx.ended() && sqlState(err) != readOnlyTransaction:
@@ -79,13 +81,17 @@ func guarded(conn *pgx.Conn, handler func(Tx) error) error {
 }
 
 type guardedTx struct {
-	conn *pgx.Conn
-	over atomic.Bool // the handler has returned, or a call was refused
+	conn    *pgx.Conn
+	opening *opening
+	over    atomic.Bool // the handler has returned, or a call was refused
 }
 
 func (tx *guardedTx) ended() bool {
 	if tx.over.Load() {
 		return true
+	}
+	if tx.unopened() {
+		return false
 	}
 	conn := tx.conn.PgConn()
 	// A failed transaction has lost its mark, but can do nothing more.
@@ -100,23 +106,58 @@ func (tx *guardedTx) admits(sql string) bool {
 	return !tx.ended()
 }
 
-func (tx *guardedTx) Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error) {
+func (tx *guardedTx) unopened() bool { return tx.opening != nil && !tx.opening.sent }
+
+// intercept looks at a call before it is sent. It returns results if it has refused the call, or has
+// sent it with the opening. Otherwise the transaction is open, and the call is the driver's to make.
+func (tx *guardedTx) intercept(ctx context.Context, sql string, queries []*pgx.QueuedQuery) pgx.BatchResults {
 	if !tx.admits(sql) {
-		return pgconn.CommandTag{}, ErrEnded
+		return refuse(ErrEnded)
+	}
+	if tx.opening == nil {
+		return nil
+	}
+	if tx.unopened() && len(queries) > 0 {
+		if results := tx.opening.sendWith(ctx, queries); results != nil {
+			return results
+		}
+	}
+	if err := tx.opening.sendAlone(ctx); err != nil {
+		return refuse(err)
+	}
+	return nil
+}
+
+func (tx *guardedTx) interceptOne(ctx context.Context, sql string, args []any) pgx.BatchResults {
+	if !batchable(args) {
+		return tx.intercept(ctx, sql, nil)
+	}
+	return tx.intercept(ctx, sql, []*pgx.QueuedQuery{{SQL: sql, Arguments: args}})
+}
+
+func (tx *guardedTx) Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error) {
+	if results := tx.interceptOne(ctx, sql, args); results != nil {
+		tag, err := results.Exec()
+		return tag, cmp.Or(err, results.Close())
 	}
 	return tx.conn.Exec(ctx, sql, args...)
 }
 
 func (tx *guardedTx) Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error) {
-	if !tx.admits(sql) {
-		return refuse().Query()
+	if results := tx.interceptOne(ctx, sql, args); results != nil {
+		rows, err := results.Query()
+		last := &closingRows{Rows: rows, batch: results}
+		if err != nil {
+			last.Close()
+		}
+		return last, err
 	}
 	return tx.conn.Query(ctx, sql, args...)
 }
 
 func (tx *guardedTx) QueryRow(ctx context.Context, sql string, args ...any) pgx.Row {
-	if !tx.admits(sql) {
-		return refuse().QueryRow()
+	if results := tx.interceptOne(ctx, sql, args); results != nil {
+		return closingRow{results.QueryRow(), results}
 	}
 	return tx.conn.QueryRow(ctx, sql, args...)
 }
@@ -126,18 +167,18 @@ func (tx *guardedTx) SendBatch(ctx context.Context, b *pgx.Batch) pgx.BatchResul
 	for _, query := range b.QueuedQueries {
 		sql.WriteString(query.SQL + "\n;")
 	}
-	if !tx.admits(sql.String()) {
-		return pgx.FailedBatchResults(b, ErrEnded)
+	if results := tx.intercept(ctx, sql.String(), b.QueuedQueries); results != nil {
+		return results
 	}
 	return tx.conn.SendBatch(ctx, b)
 }
 
 func (tx *guardedTx) CopyFrom(ctx context.Context, table pgx.Identifier, columns []string, rows pgx.CopyFromSource) (int64, error) {
-	if tx.ended() {
-		return 0, ErrEnded
+	if refusal := tx.intercept(ctx, "", nil); refusal != nil {
+		return 0, refusal.Close()
 	}
 	return tx.conn.CopyFrom(ctx, table, columns, rows)
 }
 
-// refuse returns results that hold only [ErrEnded].
-func refuse() pgx.BatchResults { return pgx.FailedBatchResults(&pgx.Batch{}, ErrEnded) }
+// refuse returns results that hold only an error.
+func refuse(err error) pgx.BatchResults { return pgx.FailedBatchResults(&pgx.Batch{}, err) }

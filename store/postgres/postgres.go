@@ -49,9 +49,10 @@ type Tx interface {
 // A Store implements [keelwright.Store] for all the services whose data is in one schema. It is
 // safe for concurrent use, and reconnects by itself.
 type Store struct {
-	handler  Handler
-	handlers sqlstore.Handlers
-	prefix   string // of the names of this schema's prepared transactions
+	handler     Handler
+	handlers    sqlstore.Handlers
+	lockTimeout time.Duration
+	prefix      string // of the names of this schema's prepared transactions
 
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the
 	// waiters could take every connection.
@@ -110,11 +111,14 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
 
-	s := &Store{handler: handler, plain: plain}
+	s := &Store{handler: handler, plain: plain, lockTimeout: set.lockTimeout}
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	// The store's own statements are planned once, perhaps while its tables are empty.
 	if s.outcomes, err = pool(ctx, config, map[string]string{"enable_seqscan": "off", "jit": "off"}); err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
+	}
+	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		return errors.Join(noteSession(ctx, conn), prepareOpening(ctx, conn))
 	}
 	if err = s.setUp(ctx); err == nil {
 		s.prepares, err = pool(ctx, config, map[string]string{

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ const (
 	serializationFailure = "40001"
 	deadlockDetected     = "40P01"
 	lockNotAvailable     = "55P03"
+	uniqueViolation      = "23505"
 	undefinedObject      = "42704"
 	readOnlyTransaction  = "25006"
 	inFailedTransaction  = "25P02"
@@ -56,15 +58,17 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	}()
 
 	name := s.name(req)
-	ours, err := begin(ctx, conn.Conn(), req, strings.HasSuffix(name, rosterInTable))
-	if err != nil {
-		return err
-	}
+	ours := sessionOf(conn.Conn())
+	open := &opening{conn: conn.Conn(), req: req, longRoster: strings.HasSuffix(name, rosterInTable), lockWait: s.lockTimeout}
 	err = s.handlers.Run(req.Part,
-		func() error { return guarded(conn.Conn(), func(tx Tx) error { return s.handler(ctx, tx, req) }) },
+		func() error { return guarded(conn.Conn(), open, func(tx Tx) error { return s.handler(ctx, tx, req) }) },
 		func(ctx context.Context) (bool, error) { return s.end(ctx, ours) },
 		func() { _ = conn.Conn().Close(ctx) }) // the server may have closed it first
-	if err != nil {
+	if errors.Is(err, sqlstore.ErrEvicted) {
+		return err
+	}
+	// Even a handler that declined without a statement needs the opening, since this may be a repeat.
+	if err := cmp.Or(open.sendAlone(ctx), err); err != nil {
 		return err
 	}
 	if err := wanted.Err(); err != nil {
@@ -87,42 +91,4 @@ func (s *Store) hold(ctx context.Context, conn *pgx.Conn, part keelwright.Part, 
 		s.names.Store(part, name)
 	}
 	return err
-}
-
-// attemptLock is the key of the advisory lock that goes with the uncommitted fence row of part. Unlike
-// that row, it can be tested without waiting.
-const attemptLock = `hashtextextended(encode(part, 'hex'), 'keelwright_fence'::regclass::oid::bigint)`
-
-// saveRoster is for one that does not fit in the part's name. Others must be able to read it, so it is
-// committed first. It needs no flush, since the part's covers it.
-const saveRoster = `INSERT INTO keelwright_register (part, roster) SELECT $1, $2 FROM set_config('synchronous_commit', 'off', true)
-	ON CONFLICT (part) DO UPDATE SET roster = excluded.roster WHERE keelwright_register.roster IS NULL`
-
-// begin starts a transaction, takes the part's fence row, and returns the session. The statements share
-// a round trip, but each has a snapshot of its own.
-func begin(ctx context.Context, conn *pgx.Conn, req keelwright.Request, longRoster bool) (ours session, err error) {
-	var inserted, forgotten bool
-	key := sqlstore.Key(req.Part)
-	series, epoch := sqlstore.Range(req.Tx.Epoch())
-	var b pgx.Batch
-	if longRoster {
-		b.Queue(`BEGIN READ WRITE`)
-		b.Queue(saveRoster, key, req.Roster)
-		b.Queue(`COMMIT`)
-	}
-	b.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE`)
-	b.Queue(`INSERT INTO keelwright_fence SELECT part FROM (VALUES ($1::bytea)) AS ours (part), pg_advisory_xact_lock(`+attemptLock+`)
-		ON CONFLICT DO NOTHING`, key).Exec(func(tag pgconn.CommandTag) error {
-		inserted = tag.RowsAffected() == 1
-		return nil
-	})
-	b.Queue(`SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = $1 AND below > $2),
-		pg_backend_pid(), coalesce(txid_current_if_assigned() % 4294967296, 0), `+markTransaction, series, epoch).QueryRow(func(row pgx.Row) error {
-		return row.Scan(&forgotten, &ours.pid, &ours.xid, nil)
-	})
-	err = conn.SendBatch(ctx, &b).Close()
-	if sqlState(err) == lockNotAvailable || err == nil && (!inserted || forgotten) {
-		return ours, sqlstore.ErrInspect
-	}
-	return ours, err
 }

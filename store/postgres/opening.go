@@ -1,0 +1,186 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// attemptLock is the key of the advisory lock that goes with the uncommitted fence row of part. Unlike
+// that row, it can be tested without waiting.
+const attemptLock = `hashtextextended(encode(part, 'hex'), 'keelwright_fence'::regclass::oid::bigint)`
+
+// saveRoster is for one that does not fit in the part's name. Others must be able to read it, so it is
+// committed first. It needs no flush, since the part's covers it.
+const saveRoster = `INSERT INTO keelwright_register (part, roster) SELECT $1, $2 FROM set_config('synchronous_commit', 'off', true)
+	ON CONFLICT (part) DO UPDATE SET roster = excluded.roster WHERE keelwright_register.roster IS NULL`
+
+// The statements of an opening, in order. They share a round trip, but each has a snapshot of its own.
+const (
+	beginPart = `BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE`
+
+	// This fails if the row is there, and the server then skips the rest of the round trip. So no
+	// statement of a handler ever runs without a fence row, whose trigger is what keeps it from committing.
+	takeFence = `INSERT INTO keelwright_fence SELECT part FROM (VALUES ($1::bytea)) AS ours (part)
+		WHERE pg_advisory_xact_lock(` + attemptLock + `)::text IS NOT NULL`
+
+	readFloor = `SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = $1 AND below > $2),
+		set_config('lock_timeout', $3, true), ` + markTransaction
+)
+
+// An opening begins a part's transaction, takes its fence row and reads the floor. It waits for the
+// handler's first statement and shares that round trip, which is a quarter of all that a part makes.
+type opening struct {
+	conn       *pgx.Conn
+	req        keelwright.Request
+	longRoster bool
+	lockWait   time.Duration
+
+	sent bool
+	err  error // outranks whatever the handler returns
+}
+
+// sendAlone sends the opening unless that has been done, and returns its result.
+func (o *opening) sendAlone(ctx context.Context) error {
+	if !o.sent {
+		if err := o.sendWith(ctx, nil).Close(); o.err == nil {
+			o.err = err
+		}
+	}
+	return o.err
+}
+
+// sendWith sends the opening and then some queries, and returns the results of those. If the server
+// cannot parse one of them nothing is run, and the result is nil.
+func (o *opening) sendWith(ctx context.Context, queries []*pgx.QueuedQuery) pgx.BatchResults {
+	b := o.batch()
+	before := b.Len() - 1           // the statements before readFloor
+	for _, query := range queries { // copies, since the driver marks even one that it does not send
+		b.Queue(query.SQL, query.Arguments...).Fn = query.Fn
+	}
+	results := o.conn.SendBatch(ctx, b)
+
+	var err error
+	var forgotten bool
+	for ; before > 0 && err == nil; before-- {
+		_, err = results.Exec()
+	}
+	if err == nil {
+		err = results.QueryRow().Scan(&forgotten, nil, nil)
+	}
+	if _, unsent := errors.AsType[pgx.ErrPreprocessingBatch](err); unsent && len(queries) > 0 && !o.conn.IsClosed() {
+		_ = results.Close() // repeats the error
+		return nil
+	}
+	o.sent, o.err = true, err
+	if forgotten || slices.Contains([]string{uniqueViolation, lockNotAvailable}, sqlState(err)) {
+		o.err = sqlstore.ErrInspect
+	}
+	if o.err != nil {
+		_ = results.Close() // the transaction is about to be rolled back
+		return refuse(o.err)
+	}
+	return results
+}
+
+func (o *opening) batch() *pgx.Batch {
+	b, key := &pgx.Batch{}, sqlstore.Key(o.req.Part)
+	if o.longRoster {
+		b.Queue(`BEGIN READ WRITE`)
+		b.Queue(saveRoster, key, o.req.Roster)
+		b.Queue(`COMMIT`)
+	}
+	series, epoch := sqlstore.Range(o.req.Tx.Epoch())
+	b.Queue(beginPart)
+	b.Queue(takeFence, key)
+	b.Queue(readFloor, series, epoch, milliseconds(o.lockWait))
+	return b
+}
+
+// prepareOpening keeps the statements prepared for the life of a connection. The driver would drop them
+// from its cache whenever a statement behind them failed, as one does in every conflict.
+func prepareOpening(ctx context.Context, conn *pgx.Conn) error {
+	for _, statement := range []string{beginPart, takeFence, readFloor} {
+		if _, err := conn.Prepare(ctx, statement, statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// batchable reports whether a call with these arguments means the same in a batch. Without any, it
+// may be several statements, and a batch takes none of the driver's options.
+func batchable(args []any) bool {
+	return len(args) > 0 && !slices.ContainsFunc(args, func(arg any) bool {
+		switch arg.(type) {
+		case pgx.QueryExecMode, pgx.QueryResultFormats, pgx.QueryResultFormatsByOID, pgx.QueryRewriter:
+			return true
+		}
+		return false
+	})
+}
+
+// closingRows are those of a batch's last query. They close the batch when they end, which frees the connection.
+type closingRows struct {
+	pgx.Rows
+	batch pgx.BatchResults
+	err   error
+}
+
+func (r *closingRows) Next() bool {
+	more := r.Rows.Next()
+	if !more {
+		r.Close()
+	}
+	return more
+}
+
+// Scan closes the rows if it fails, as the driver's does.
+func (r *closingRows) Scan(dest ...any) error {
+	err := r.Rows.Scan(dest...)
+	if err != nil {
+		r.Close()
+	}
+	return err
+}
+
+// Values does the same.
+func (r *closingRows) Values() ([]any, error) {
+	values, err := r.Rows.Values()
+	if err != nil {
+		r.Close()
+	}
+	return values, err
+}
+
+func (r *closingRows) Close() {
+	r.Rows.Close()
+	r.err = r.batch.Close()
+}
+
+func (r *closingRows) Err() error {
+	if err := r.Rows.Err(); err != nil {
+		return err
+	}
+	return r.err
+}
+
+// closingRow is the same for one row.
+type closingRow struct {
+	pgx.Row
+	batch pgx.BatchResults
+}
+
+func (r closingRow) Scan(dest ...any) error {
+	err := r.Row.Scan(dest...)
+	if closeErr := r.batch.Close(); closeErr != nil {
+		return closeErr
+	}
+	return err
+}
