@@ -81,16 +81,15 @@ func (s *Store) take(part keelwright.Part) branch {
 
 // finishAttached ends a transaction on the connection that began it, and gives that up.
 func (s *Store) finishAttached(ctx context.Context, b branch, verb string, part keelwright.Part) error {
-	conn := b.conn
-	err := exec(ctx, conn, verb+b.xid)
+	err := s.together(ctx, b.conn, []string{verb + b.xid, "DO RELEASE_ALL_LOCKS()"})
 	if err == nil && verb == rollback {
-		err = checkUndone(ctx, conn, part)
+		err = checkUndone(ctx, b.conn, part)
 	}
-	if err != nil || exec(ctx, conn, "DO RELEASE_ALL_LOCKS()") != nil {
-		s.discard(conn)
+	if err != nil {
+		s.discard(b.conn)
 		return err
 	}
-	s.release(conn)
+	s.release(b.conn)
 	return nil
 }
 

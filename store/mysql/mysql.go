@@ -47,6 +47,7 @@ type Tx interface {
 type Store struct {
 	handler  Handler
 	handlers sqlstore.Handlers
+	mariaDB  bool   // rather than MySQL
 	scope    string // tells this database's XA transactions from the rest of the server's
 
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the

@@ -45,11 +45,12 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) (err err
 		return err
 	}
 	xid := s.xid(req.Part)
-	if err := exec(ctx, conn, "XA START "+xid); number(err) == duplicateXID {
+	session, err := s.fence(ctx, conn, req, "XA START "+xid)
+	if number(err) == duplicateXID {
 		s.release(conn)
 		return sqlstore.ErrInspect
-	} else if err != nil {
-		s.discard(conn)
+	} else if session == 0 {
+		s.discard(conn) // if the transaction did not start, a rollback by name could reach another's
 		return err
 	}
 
@@ -65,7 +66,6 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) (err err
 			}
 		}
 	}()
-	session, err := s.fence(ctx, conn, req)
 	if err != nil {
 		return err
 	}
@@ -79,11 +79,8 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) (err err
 	if err := wanted.Err(); err != nil {
 		return err
 	}
-	if err := exec(ctx, conn, "XA END "+xid); err != nil {
-		return err
-	}
 	mayBeHeld = true
-	if err := exec(ctx, conn, "XA PREPARE "+xid); err != nil {
+	if err := s.together(ctx, conn, []string{"XA END " + xid, "XA PREPARE " + xid}); err != nil {
 		s.discard(conn)
 		return err
 	}
@@ -120,28 +117,26 @@ func (s *Store) discard(conn *sql.Conn) {
 	<-s.inUse
 }
 
-// fence takes the part's fence row and tether, and returns the session's id. The roster is in that row,
-// where others can see it by a dirty read.
-func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request) (session uint64, err error) {
-	err = exec(ctx, conn, fmt.Sprintf(`INSERT INTO keelwright_fence (part, roster) VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), req.Roster))
-	if n := number(err); n == duplicateKey || n == lockWaitTimeout || n == deadlock {
-		return 0, sqlstore.ErrInspect
-	} else if err != nil {
-		return 0, err
-	}
+// fence takes the part's fence row and tether, and returns the session's id unless a statement failed. The
+// roster is in that row, where others can see it by a dirty read. Statements that must come
+// first share the round trip.
+func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request, first ...string) (session uint64, err error) {
 	var tethered, forgotten, readOnly, replicated bool
 	series, epoch := sqlstore.Range(req.Tx.Epoch())
-	err = conn.QueryRowContext(ctx, fmt.Sprintf(
-		`SELECT CONNECTION_ID(), GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x'), %s`,
-		s.tether(req.Part), series, epoch, serverRole),
-	).Scan(&session, &tethered, &forgotten, &readOnly, &replicated)
-	switch {
+	err = s.together(ctx, conn, append(first,
+		fmt.Sprintf(`INSERT INTO keelwright_fence (part, roster) VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), req.Roster),
+		fmt.Sprintf(`SELECT CONNECTION_ID(), GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x'), %s`,
+			s.tether(req.Part), series, epoch, serverRole),
+	), &session, &tethered, &forgotten, &readOnly, &replicated)
+	switch n := number(err); {
+	case n == duplicateKey, n == lockWaitTimeout, n == deadlock:
+		return 0, sqlstore.ErrInspect
 	case err != nil:
 		return 0, err
 	case readOnly: // which does not stop a privileged user
-		return 0, errReadOnly
+		return session, errReadOnly
 	case forgotten || !tethered:
-		return 0, sqlstore.ErrInspect
+		return session, sqlstore.ErrInspect
 	}
 	s.replicated.Store(replicated)
 	return session, nil

@@ -99,6 +99,7 @@ func (s *Store) checkServer(ctx context.Context) error {
 	if asynchronous {
 		sqlstore.WarnOfAsynchronousStandby(ctx, "set rpl_semi_sync_master_enabled on the primary, and rpl_semi_sync_slave_enabled on a standby")
 	}
+	s.mariaDB = strings.Contains(release, "MariaDB")
 	problems := []error{checkRelease(release)}
 	if readOnly {
 		problems = append(problems, errReadOnly)

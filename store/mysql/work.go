@@ -133,16 +133,11 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 	s := w.store
 	ctx, cancel := sqlstore.Linger(wanted)
 	defer cancel()
-	if _, err = s.fence(ctx, conn, req); err == nil {
-		err = exec(ctx, conn, fmt.Sprintf(`INSERT INTO keelwright_work VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), w.global))
-	}
-	if err == nil {
-		err = exec(ctx, conn, "XA END "+w.xid)
-	}
-	if err != nil {
+	if _, err := s.fence(ctx, conn, req); err != nil {
 		return errors.Join(err, w.rollback(ctx))
 	}
-	if err := exec(ctx, conn, "XA PREPARE "+w.xid); err != nil {
+	name := fmt.Sprintf(`INSERT INTO keelwright_work VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), w.global)
+	if err := s.together(ctx, conn, []string{name, "XA END " + w.xid, "XA PREPARE " + w.xid}); err != nil {
 		s.discard(conn)
 		return err
 	}
