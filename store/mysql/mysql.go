@@ -47,8 +47,9 @@ type Tx interface {
 type Store struct {
 	handler  Handler
 	handlers sqlstore.Handlers
-	mariaDB  bool   // rather than MySQL
-	scope    string // tells this database's XA transactions from the rest of the server's
+	waits    sqlstore.Waits // its Longest is 0 if the server does the waiting, or there is none
+	mariaDB  bool           // rather than MySQL
+	scope    string         // tells this database's XA transactions from the rest of the server's
 
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the
 	// waiters could take every connection.
@@ -94,23 +95,27 @@ type settings struct {
 // connection until its outcome; the default is 64. The store opens up to 8 more.
 func WithConnections(n int) Option { return func(s *settings) { s.connections = n } }
 
-// WithLockTimeout sets how long a statement waits for a lock, which the server counts in whole
-// seconds. The default is not to wait at all (MySQL makes that a second). The waiter holds locks in
-// other services, and a deadlock that spans databases is one that no database can see.
+// WithLockTimeout sets the longest that a statement waits for a lock; the default is 20 ms. Keep it to a
+// few times as long as a row is usually held: the waiter holds locks in other services, and a deadlock
+// that spans databases is one that no database can see.
 //
-// Under the default, MariaDB fails a SKIP LOCKED that skips a row. Begin such a statement with
-// [Patiently].
+// The server counts in whole seconds. So below a second a handler first runs without waiting, and if it
+// meets a lock it is rolled back and run once more, with that time as the limit on each statement. The
+// time halves for each other handler that is waiting already. Steps and joined calls cannot be run again,
+// so they do not wait at all, and MySQL always waits for at least a second.
+//
+// Below a second, MariaDB fails a SKIP LOCKED that skips a row. Begin such a statement with [Patiently].
 func WithLockTimeout(d time.Duration) Option { return func(s *settings) { s.lockTimeout = d } }
 
 // Open connects to the database that a go-sql-driver/mysql data source name gives. If the server is
 // not fit to hold votes, the error says what to change.
 func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*Store, error) {
-	set := settings{connections: 64}
+	set := settings{connections: 64, lockTimeout: sqlstore.LongestWait}
 	for _, opt := range opts {
 		opt(&set)
 	}
-	if handler == nil || set.connections < 1 || set.lockTimeout < 0 || set.lockTimeout%time.Second != 0 {
-		return nil, errors.New("mysql: a store needs a handler, a connection, and a lock time-out in whole seconds")
+	if handler == nil || set.connections < 1 || set.lockTimeout < 0 || set.lockTimeout > time.Second && set.lockTimeout%time.Second != 0 {
+		return nil, errors.New("mysql: a store needs a handler, a connection, and a lock time-out that is below a second or in whole seconds")
 	}
 	config, err := mysql.ParseDSN(dsn)
 	if err != nil {
@@ -125,8 +130,9 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 	}
 	s := &Store{
 		handler:  handler,
+		waits:    sqlstore.Waits{Longest: set.lockTimeout % time.Second},
 		plain:    connector,
-		prepares: pool(sessions{connector, set.lockTimeout}, set.connections),
+		prepares: pool(sessions{connector, set.lockTimeout.Truncate(time.Second)}, set.connections),
 		outcomes: pool(sessions{connector, time.Second}, outcomeConnections),
 		inUse:    make(chan struct{}, set.connections),
 		attached: map[keelwright.Part]branch{},

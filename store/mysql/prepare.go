@@ -22,22 +22,28 @@ var errNoConnection = errors.New("mysql: no connection is free; see mysql.WithCo
 
 // Prepare implements [keelwright.Store] by running the handler. Package sqlstore says why it is safe.
 func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
-	err := s.inspector.Prepare(ctx, req.Part, func() error { return s.attempt(ctx, req) })
+	err := s.inspector.Prepare(ctx, req.Part, func() error { return s.attemptPatiently(ctx, req) })
 	if errors.Is(err, errNoConnection) { // it may be a repeat, whose first attempt has the last connection
 		if found, _ := s.inspector.Ask(ctx, sqlstore.Question{Part: req.Part}); found.State == sqlstore.Held || found.State == sqlstore.Committed {
 			return nil
 		}
 	}
-	switch number(err) {
-	case lockWaitTimeout, lockNowait, deadlock:
-		return fmt.Errorf("%w: %w", keelwright.ErrConflict, err)
-	case engineError:
+	if conflict := s.waits.Note(isConflict(err) || errors.Is(err, errWaitedInVain)); conflict != nil {
+		return fmt.Errorf("%w: %w", conflict, err)
+	}
+	if number(err) == engineError {
 		return fmt.Errorf("%w (if the statement uses SKIP LOCKED, begin it with mysql.Patiently)", err)
 	}
 	return err
 }
 
-func (s *Store) attempt(wanted context.Context, req keelwright.Request) (err error) {
+func isConflict(err error) bool {
+	n := number(err)
+	return n == lockWaitTimeout || n == lockNowait || n == deadlock
+}
+
+// attempt runs the handler once. With a wait above 0, its statements wait for locks, but may take only so long.
+func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait time.Duration) (err error) {
 	ctx, cancel := sqlstore.Linger(wanted)
 	defer cancel()
 	conn, err := s.connect(ctx)
@@ -70,7 +76,11 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) (err err
 		return err
 	}
 	err = s.handlers.Run(req.Part,
-		func() error { return guarded(conn, func(tx Tx) error { return s.handler(ctx, tx, req) }) },
+		func() error {
+			return waiting(ctx, conn, wait, func() error {
+				return guarded(conn, func(tx Tx) error { return s.handler(ctx, tx, req) })
+			})
+		},
 		func(ctx context.Context) (bool, error) { return s.end(ctx, s.tether(req.Part), session) },
 		func() { evicted = true })
 	if err != nil {

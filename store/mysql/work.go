@@ -75,13 +75,10 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 			}
 			return nil
 		},
-		IsConflict: func(err error) bool {
-			n := number(err)
-			return n == lockWaitTimeout || n == lockNowait || n == deadlock
-		},
-		Rollback: w.rollback,
-		Abandon:  func() { s.discard(conn) },
-		Kill:     func(ctx context.Context) { _, _ = s.end(ctx, w.lock, w.id) }, // failing that, the idle limit ends it
+		IsConflict: isConflict,
+		Rollback:   w.rollback,
+		Abandon:    func() { s.discard(conn) },
+		Kill:       func(ctx context.Context) { _, _ = s.end(ctx, w.lock, w.id) }, // failing that, the idle limit ends it
 	})
 	return w, nil
 }

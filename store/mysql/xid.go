@@ -17,14 +17,15 @@ import (
 
 // Server error numbers.
 const (
-	duplicateKey    = 1062
-	engineError     = 1180
-	lockWaitTimeout = 1205
-	deadlock        = 1213
-	unknownXID      = 1397 // XAER_NOTA
-	wrongXAState    = 1399 // XAER_RMFAIL
-	duplicateXID    = 1440 // XAER_DUPID
-	lockNowait      = 3572
+	duplicateKey     = 1062
+	engineError      = 1180
+	lockWaitTimeout  = 1205
+	deadlock         = 1213
+	unknownXID       = 1397 // XAER_NOTA
+	wrongXAState     = 1399 // XAER_RMFAIL
+	duplicateXID     = 1440 // XAER_DUPID
+	statementTimeout = 1969
+	lockNowait       = 3572
 )
 
 func number(err error) uint16 {

@@ -49,10 +49,10 @@ type Tx interface {
 // A Store implements [keelwright.Store] for all the services whose data is in one schema. It is
 // safe for concurrent use, and reconnects by itself.
 type Store struct {
-	handler     Handler
-	handlers    sqlstore.Handlers
-	lockTimeout time.Duration
-	prefix      string // of the names of this schema's prepared transactions
+	handler  Handler
+	handlers sqlstore.Handlers
+	waits    sqlstore.Waits
+	prefix   string // of the names of this schema's prepared transactions
 
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the
 	// waiters could take every connection.
@@ -79,22 +79,26 @@ type Option func(*settings)
 
 type settings struct {
 	connections int
-	lockTimeout time.Duration
+	longestWait time.Duration // in a transaction that is submitted whole
+	lockTimeout time.Duration // in work, which holds its rows for longer
 }
 
 // WithConnections sets how many handlers may run at once; the default is 16. The store opens up to
 // as many connections again, to apply outcomes. A held part needs none.
 func WithConnections(n int) Option { return func(s *settings) { s.connections = n } }
 
-// WithLockTimeout sets how long a statement waits for a lock; the default is 50 ms. Keep it short.
-// The waiter holds locks in other services, and a deadlock that spans databases is one that no
-// database can see, so only this ends it.
-func WithLockTimeout(d time.Duration) Option { return func(s *settings) { s.lockTimeout = d } }
+// WithLockTimeout sets the longest that a statement waits for a lock. The default is 20 ms, and 50 ms
+// in steps and joined calls. Keep it to a few times as long as a row is usually held: the waiter holds
+// locks in other services, and a deadlock that spans databases is one that no database can see. In a
+// transaction that is submitted whole, the wait halves for each other handler that is waiting already.
+func WithLockTimeout(d time.Duration) Option {
+	return func(s *settings) { s.longestWait, s.lockTimeout = d, d }
+}
 
 // Open connects to the database that a pgx connection string names, and uses the first schema of
 // its search_path. If the server is not fit to hold votes, the error says what to change.
 func Open(ctx context.Context, connString string, handler Handler, opts ...Option) (_ *Store, err error) {
-	set := settings{connections: 16, lockTimeout: 50 * time.Millisecond}
+	set := settings{connections: 16, longestWait: sqlstore.LongestWait, lockTimeout: 50 * time.Millisecond}
 	for _, opt := range opts {
 		opt(&set)
 	}
@@ -111,7 +115,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
 
-	s := &Store{handler: handler, plain: plain, lockTimeout: set.lockTimeout}
+	s := &Store{handler: handler, plain: plain, waits: sqlstore.Waits{Longest: set.longestWait}}
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	// The store's own statements are planned once, perhaps while its tables are empty.
 	if s.outcomes, err = pool(ctx, config, map[string]string{"enable_seqscan": "off", "jit": "off"}); err != nil {

@@ -36,11 +36,15 @@ func sqlState(err error) string {
 // Prepare implements [keelwright.Store] by running the handler. Package sqlstore says why it is safe.
 func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
 	err := s.inspector.Prepare(ctx, req.Part, func() error { return s.attempt(ctx, req) })
-	switch sqlState(err) {
-	case lockNotAvailable, deadlockDetected, serializationFailure:
-		return fmt.Errorf("%w: %w", keelwright.ErrConflict, err)
+	if conflict := s.waits.Note(isConflict(err)); conflict != nil {
+		return fmt.Errorf("%w: %w", conflict, err)
 	}
 	return err
+}
+
+func isConflict(err error) bool {
+	state := sqlState(err)
+	return state == lockNotAvailable || state == deadlockDetected || state == serializationFailure
 }
 
 func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
@@ -59,9 +63,14 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 
 	name := s.name(req)
 	ours := sessionOf(conn.Conn())
-	open := &opening{conn: conn.Conn(), req: req, longRoster: strings.HasSuffix(name, rosterInTable), lockWait: s.lockTimeout}
+	open := &opening{conn: conn.Conn(), req: req, longRoster: strings.HasSuffix(name, rosterInTable)}
 	err = s.handlers.Run(req.Part,
-		func() error { return guarded(conn.Conn(), open, func(tx Tx) error { return s.handler(ctx, tx, req) }) },
+		func() error {
+			var end func()
+			open.lockWait, end = s.waits.Begin()
+			defer end()
+			return guarded(conn.Conn(), open, func(tx Tx) error { return s.handler(ctx, tx, req) })
+		},
 		func(ctx context.Context) (bool, error) { return s.end(ctx, ours) },
 		func() { _ = conn.Conn().Close(ctx) }) // the server may have closed it first
 	if errors.Is(err, sqlstore.ErrEvicted) {

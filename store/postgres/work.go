@@ -110,11 +110,8 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 				return nil
 			})
 		},
-		IsConflict: func(err error) bool {
-			state := sqlState(err)
-			return state == lockNotAvailable || state == deadlockDetected || state == serializationFailure
-		},
-		Rollback: func(ctx context.Context) error { return giveUp(ctx, conn) },
+		IsConflict: isConflict,
+		Rollback:   func(ctx context.Context) error { return giveUp(ctx, conn) },
 		Abandon: func() {
 			_ = withPgx(conn, func(conn *pgx.Conn) error { return conn.Close(context.Background()) })
 			_ = conn.Close() // the server may have closed it first

@@ -1,0 +1,72 @@
+package sqlstore
+
+import (
+	"sync"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+const (
+	// LongestWait is the default for [Waits]. It is a few times as long as a row is usually held.
+	LongestWait = 20 * time.Millisecond
+
+	shortestWait = time.Millisecond     // the least that PostgreSQL takes
+	waitingAfter = 2 * time.Millisecond // a handler that has run for so long counts as a waiter
+	alertFor     = time.Second          // after a conflict
+)
+
+// Waits decides how long a part may wait for a row. A waiter holds rows in other services, so each
+// makes more, and a long fixed time-out lets a queue feed itself long after its cause has gone. A short
+// one aborts transactions that had only a moment to wait. So the wait halves for each part that is
+// waiting already, which bounds all the waiting in a store at about twice the longest wait, and ends
+// any deadlock between services. journal/row-locks.md compares the alternatives.
+//
+// The database does not say who waits, short of a costly query. So a handler that takes long is taken
+// for a waiter, but only if there has lately been a conflict: otherwise it is just slow.
+type Waits struct {
+	Longest time.Duration
+
+	mu           sync.Mutex
+	began        map[*time.Time]struct{} // of the handlers that are running
+	lastConflict time.Time
+	contention   contention
+}
+
+// Begin returns how long a handler that is about to run may wait. Call end when it has returned.
+func (w *Waits) Begin() (wait time.Duration, end func()) {
+	now := time.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	wait = w.Longest
+	if now.Sub(w.lastConflict) < alertFor {
+		for began := range w.began {
+			if now.Sub(*began) >= waitingAfter {
+				wait /= 2
+			}
+		}
+	}
+	if w.began == nil {
+		w.began = map[*time.Time]struct{}{}
+	}
+	w.began[&now] = struct{}{}
+	return max(wait, shortestWait), func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.began, &now)
+	}
+}
+
+// Note takes whether a prepare ended in a conflict. If so, it returns the error to vote with.
+func (w *Waits) Note(conflict bool) error {
+	now := time.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.contention.note(now, conflict); !conflict {
+		return nil
+	}
+	if w.lastConflict = now; w.contention.on {
+		return keelwright.ErrContended
+	}
+	return keelwright.ErrConflict
+}

@@ -1,0 +1,49 @@
+package mysql
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+var errWaitedInVain = errors.New("mysql: the row was not released in time")
+
+// attemptPatiently makes an attempt that waits for no lock, and after a conflict one that waits briefly.
+// The server counts a lock wait in whole seconds. Only its limit on a whole statement is finer, and that
+// must not end a statement that is merely slow, so it is for a part that would otherwise vote no anyway.
+func (s *Store) attemptPatiently(ctx context.Context, req keelwright.Request) error {
+	err := s.attempt(ctx, req, 0)
+	if number(err) != lockWaitTimeout || !s.mariaDB || s.waits.Longest == 0 || ctx.Err() != nil {
+		return err
+	}
+	wait, end := s.waits.Begin()
+	defer end()
+	if err = s.attempt(ctx, req, wait); number(err) == statementTimeout {
+		return fmt.Errorf("%w: %w", errWaitedInVain, err)
+	}
+	return err
+}
+
+// waiting calls a handler whose statements may wait for locks. A connection that cannot be put back as it
+// was is closed.
+func waiting(ctx context.Context, conn *sql.Conn, wait time.Duration, handler func() error) (err error) {
+	if wait == 0 {
+		return handler()
+	}
+	if err := exec(ctx, conn, fmt.Sprintf(`SET @keelwright_statement_time = @@max_statement_time,
+		innodb_lock_wait_timeout = 1, max_statement_time = %f`, wait.Seconds())); err != nil {
+		retire(conn)
+		return err
+	}
+	defer func() {
+		if failed := exec(ctx, conn, `SET innodb_lock_wait_timeout = 0, max_statement_time = @keelwright_statement_time`); failed != nil {
+			retire(conn)
+			err = errors.Join(err, failed)
+		}
+	}()
+	return handler()
+}
