@@ -63,6 +63,7 @@ func (in *Inspector) Recover(ctx context.Context, part keelwright.Part, raise ke
 			record.State = keelwright.PartCommitted
 		case found.State == Vetoed:
 			record.State = keelwright.PartVetoed
+			in.noteVeto(part)
 		case found.State == Forgotten:
 			return keelwright.ErrForgotten
 		default:
@@ -76,6 +77,9 @@ func (in *Inspector) Recover(ctx context.Context, part keelwright.Part, raise ke
 // Finish commits or aborts a part of which this replica knows nothing for sure. It calls end if the
 // part is held, and then believes only a second inspection.
 func (in *Inspector) Finish(ctx context.Context, part keelwright.Part, commit bool, end func(name string) error) error {
+	if !commit && in.takeVeto(part) {
+		return nil
+	}
 	err := persist(ctx, func() error {
 		found, err := in.Ask(ctx, Question{Part: part})
 		if err == nil && found.State == Held {
@@ -99,4 +103,25 @@ func (in *Inspector) Finish(ctx context.Context, part keelwright.Part, commit bo
 		return ErrUnlisted
 	}
 	return err
+}
+
+// maxVetoes bounds those that are remembered, since no Abort follows one that was for a stranger's inquiry.
+const maxVetoes = 4096
+
+// noteVeto saves an inspection for the Abort that follows each vote of no. A veto is final, and was durable
+// when it was found, so the part is not held and never will be.
+func (in *Inspector) noteVeto(part keelwright.Part) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.vetoed == nil || len(in.vetoed) >= maxVetoes {
+		in.vetoed = map[keelwright.Part]bool{}
+	}
+	in.vetoed[part] = true
+}
+
+func (in *Inspector) takeVeto(part keelwright.Part) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	defer delete(in.vetoed, part)
+	return in.vetoed[part]
 }

@@ -65,6 +65,7 @@ type Inspector struct {
 	mu      sync.Mutex
 	queue   []*inquiry
 	running bool
+	vetoed  map[keelwright.Part]bool // by Recover, and not yet aborted
 }
 
 type inquiry struct {

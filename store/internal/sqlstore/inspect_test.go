@@ -44,3 +44,24 @@ func TestCallersShareAnInspectionThatBeganAfterTheyAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAnAbortAfterAVetoNeedsNoInspection(t *testing.T) {
+	inspections, state := 0, Vetoed
+	in := NewInspector(func(context.Context, []Question) ([]Finding, error) {
+		inspections++
+		return []Finding{{State: state}}, nil
+	})
+	for _, c := range []struct {
+		state  State
+		commit bool
+		want   int
+	}{{Vetoed, false, 1}, {Committed, false, 2}, {Vetoed, true, 2}} {
+		inspections, state = 0, c.state
+		if _, err := in.Recover(t.Context(), keelwright.Part{}, keelwright.Register{}); err != nil {
+			t.Fatal(err)
+		}
+		if err := in.Finish(t.Context(), keelwright.Part{}, c.commit, nil); inspections != c.want || (err != nil) != c.commit {
+			t.Errorf("%+v: %d inspections, and Finish = %v", c, inspections, err)
+		}
+	}
+}
