@@ -17,6 +17,8 @@ func TestNothingIsReportedBeforeTheStandbyHasIt(t *testing.T) {
 
 func TestAFailoverKeepsEveryVote(t *testing.T) { dialect.AFailoverKeepsEveryVote(t) }
 
+func TestBookingsStayWholeAcrossAFailover(t *testing.T) { dialect.BookingsStayWholeAcrossAFailover(t) }
+
 func TestAFailoverUnderLoadKeepsEveryClaim(t *testing.T) {
 	dialect.AFailoverUnderLoadKeepsEveryClaim(t)
 }
