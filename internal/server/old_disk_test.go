@@ -43,7 +43,7 @@ func TestAFlippedBitInTheLastBatchUndoesNoCommit(t *testing.T) {
 
 	// A copy of a running acceptor's log is what a kill would leave. Then everything stops.
 	image := g.Join("image")
-	check(os.CopyFS(image, os.DirFS(g.path(1, "log"))))
+	copyRunningDisk(image, g.path(1, "log"))
 	g.members[0].stop()
 	g.members[1].stop()
 	check(client.Close())
