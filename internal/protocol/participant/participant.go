@@ -41,7 +41,6 @@ type Participant struct {
 
 	recovering map[protocol.Part]*recoveryJob
 	inquiries  inquiryQueue
-	usualWait  time.Duration // from a prepare to its outcome
 
 	unsynced  answers // finished since the running Sync began
 	syncing   answers // finished before it
@@ -313,7 +312,7 @@ func (p *Participant) onDecision(m protocol.Decision) {
 		tx.outcome = protocol.Aborted
 	}
 	p.MoveTo(&tx.Route, routing.Nobody)
-	p.noteWait(p.Now - tx.since)
+	p.Pings.NoteWait(p.Now - tx.since)
 	for _, s := range tx.parts {
 		if s.state == waiting {
 			p.finish(s)

@@ -3,8 +3,6 @@
 package participant
 
 import (
-	"time"
-
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
@@ -40,14 +38,4 @@ func (p *Participant) fetchRoster(tx *transaction) {
 			p.recover(s.part(), protocol.Register{}, 0)
 		}
 	}
-}
-
-// The bounds on how long a participant waits for an outcome before it pings.
-const minOutcomeWait, maxOutcomeWait = 3 * time.Millisecond, 50 * time.Millisecond
-
-// noteWait sets the time of the first ping. A ping is what has the link resend a lost outcome, so it
-// should go soon, but it wakes two processes, so it should seldom go for one that is merely slow.
-func (p *Participant) noteWait(wait time.Duration) {
-	p.usualWait += (min(wait, maxOutcomeWait) - p.usualWait) / 16
-	p.FirstPing = min(max(p.usualWait*7/4, minOutcomeWait), maxOutcomeWait)
 }

@@ -2,7 +2,6 @@ package routing
 
 import (
 	"slices"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
@@ -11,15 +10,15 @@ import (
 // A Router is what a client or a participant knows of the acceptors: which of them are worth
 // asking.
 type Router struct {
-	Net       protocol.Network
-	Now       protocol.Time
-	Size      int // of every group
-	layout    protocol.Layout
-	groups    []*groupContacts // by GroupID; nil until it is needed
-	peers     map[protocol.Peer]protocol.AcceptorID
-	Online    []protocol.AcceptorID // the values of peers, sorted
-	FirstPing time.Duration         // in place of pingInterval, for the first since an acceptor was heard
-	onChange  func()                // an acceptor has become, or ceased to be, worth asking
+	Net      protocol.Network
+	Now      protocol.Time
+	Size     int // of every group
+	layout   protocol.Layout
+	groups   []*groupContacts // by GroupID; nil until it is needed
+	peers    map[protocol.Peer]protocol.AcceptorID
+	Online   []protocol.AcceptorID // the values of peers, sorted
+	Pings    PingDelay
+	onChange func() // an acceptor has become, or ceased to be, worth asking
 }
 
 type groupContacts struct {
@@ -39,17 +38,13 @@ type Contact struct {
 // Nobody stands for no acceptor.
 const Nobody protocol.AcceptorID = protocol.MaxMembers
 
-// pingInterval, plus a round trip, is how long we wait on a silent acceptor before having the
-// link check that it is alive. Once it has acknowledged our request, nothing else would.
-const pingInterval = 8 * time.Millisecond
-
 // Serving reports whether the acceptor is worth asking.
 func (c *Contact) Serving() bool { return c.peer != 0 && !c.suspect && c.Notice.Serving }
 
 // New returns a router for groups of the given size. onChange is called when an acceptor
 // becomes, or ceases to be, worth asking.
 func New(size int, net protocol.Network, onChange func()) Router {
-	return Router{Net: net, Size: size, peers: map[protocol.Peer]protocol.AcceptorID{}, FirstPing: pingInterval, onChange: onChange}
+	return Router{Net: net, Size: size, peers: map[protocol.Peer]protocol.AcceptorID{}, onChange: onChange}
 }
 
 func (rt *Router) group(g protocol.GroupID) *groupContacts {
@@ -262,9 +257,5 @@ func (rt *Router) Ping() (next protocol.Time) {
 }
 
 func (rt *Router) pingAt(c *Contact) protocol.Time {
-	interval := rt.FirstPing
-	if c.pinged {
-		interval = max(interval, pingInterval)
-	}
-	return c.heardAt + interval + rt.Net.RoundTrip(c.peer)
+	return c.heardAt + rt.Pings.After(c.pinged) + rt.Net.RoundTrip(c.peer)
 }

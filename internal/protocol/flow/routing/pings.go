@@ -1,0 +1,32 @@
+package routing
+
+import "time"
+
+// pingInterval, plus a round trip, is how long we wait on a silent acceptor before having the
+// link check that it is alive. Once it has acknowledged our request, nothing else would.
+const pingInterval = 8 * time.Millisecond
+
+// The bounds on how long a participant waits for an outcome before it pings.
+const minOutcomeWait, maxOutcomeWait = 3 * time.Millisecond, 50 * time.Millisecond
+
+// A PingDelay says how long to wait on a silent acceptor before pinging it. A ping is what has the
+// link resend a lost outcome, so it should go soon, but it wakes two processes, so it should seldom
+// go for an outcome that is merely slow. The zero value is ready to use.
+type PingDelay struct {
+	usual time.Duration // from a prepare to its outcome
+	first time.Duration // for the first ping since the acceptor was heard; 0 until a wait is noted
+}
+
+// NoteWait takes in how long an outcome took to come.
+func (d *PingDelay) NoteWait(wait time.Duration) {
+	d.usual += (min(wait, maxOutcomeWait) - d.usual) / 16
+	d.first = min(max(d.usual*7/4, minOutcomeWait), maxOutcomeWait)
+}
+
+// After returns the delay, less the round trip, since the acceptor was last heard or pinged.
+func (d *PingDelay) After(pinged bool) time.Duration {
+	if pinged || d.first == 0 {
+		return max(d.first, pingInterval)
+	}
+	return d.first
+}
