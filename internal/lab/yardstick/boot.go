@@ -213,7 +213,7 @@ func (b *boot) saveBatches(ctx context.Context) error {
 		if err := b.decisions.save(ctx, batch); err != nil {
 			return err
 		}
-		b.loop.do(func() {
+		b.loop.turn(func() {
 			for _, d := range batch {
 				if d.outcome == keelwright.Committed {
 					b.tell(d.id, d.outcome, 0)

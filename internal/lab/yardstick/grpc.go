@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/lab/kernelnet"
+	"github.com/keelwright/keelwright/internal/transport"
 )
 
 const (
@@ -37,7 +38,8 @@ const serviceName = "yardstick.Coordinator"
 // OverGRPC keeps one two-way gRPC stream for each session, over mutual TLS. Whatever was sent
 // while the last write was going out makes the next one.
 func OverGRPC(ctx context.Context, p *cluster.Profile, r role) (loop, error) {
-	g := &streams{role: r}
+	g := &streams{role: r, origin: time.Now(), timerAt: transport.Never}
+	g.timer = time.AfterFunc(transport.Never, func() { g.do(func() { g.timerAt = transport.Never }) })
 	g.ctx, g.stop = context.WithCancel(context.WithoutCancel(ctx))
 	if p.Server != nil {
 		return g, g.listen(p)
@@ -55,19 +57,34 @@ type streams struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	turn    sync.Mutex
+	origin  time.Time
+
+	mu      sync.Mutex  // held for a turn
+	timer   *time.Timer // for a stepper
+	timerAt time.Duration
 }
 
 func (g *streams) do(f func()) {
-	g.turn.Lock()
-	defer g.turn.Unlock()
-	if g.ctx.Err() == nil {
-		f()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ctx.Err() != nil {
+		return
+	}
+	f()
+	if s, ok := g.role.(stepper); ok {
+		now := time.Since(g.origin)
+		if next := s.step(now); next < g.timerAt {
+			g.timerAt = next
+			g.timer.Reset(next - now)
+		}
 	}
 }
 
+func (g *streams) turn(f func()) { g.do(f) }
+
 func (g *streams) close() error {
 	g.do(g.stop)
+	g.timer.Stop()
 	g.running.Wait()
 	return nil
 }

@@ -17,6 +17,7 @@ const (
 	vote                 // participant to coordinator: service; outcome Aborted and a cause for a no
 	inquiry              // anyone to coordinator: a participant names its service
 	decision             // coordinator to anyone: outcome, cause, and the participant's service
+	ping                 // participant to coordinator, over UDP: an outcome is late
 )
 
 // A message is written as follows, with lengths as uvarints. Many travel in one batch.

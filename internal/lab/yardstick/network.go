@@ -18,6 +18,12 @@ type role interface {
 	receive(p peer, m message)
 }
 
+// A stepper is a role that has work to do at the end of every turn.
+type stepper interface {
+	// step returns when it must be called again at the latest, or transport.Never.
+	step(now time.Duration) (next time.Duration)
+}
+
 // A peer is a session. It delivers a message at most once, in any order, and batches as it can.
 type peer interface{ send(m message) }
 
@@ -25,6 +31,8 @@ type peer interface{ send(m message) }
 type loop interface {
 	// do runs f in turn with the role's methods, now or very soon. They must not call it.
 	do(f func())
+	// turn is like do, for a caller that holds no locks and can spare the time to run f itself.
+	turn(f func())
 	close() error
 }
 

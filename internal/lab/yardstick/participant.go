@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/workerpool"
 )
 
 // fenceEpochs is how long a store keeps its fence: about as long as under Keelwright.
@@ -23,78 +25,76 @@ func Serve(ctx context.Context, profile *cluster.Profile, network Network, store
 		return err
 	}
 	p := &participant{
-		contacts: make(contacts, len(profile.Acceptors)), store: store, trace: trace, started: make(chan struct{}),
-		unsynced: newQueue[*part](), parts: map[keelwright.Part]*part{}, floors: map[uint64]uint32{},
+		contacts: make(contacts, len(profile.Acceptors)), store: store, trace: trace,
+		parts: map[keelwright.Part]*part{}, floors: map[uint64]uint32{},
 	}
 	p.ctx, p.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, func() { p.fail(nil) })()
+	p.pool = workerpool.New(p.ctx, p.run, func() { p.loop.turn(func() {}) }, syncBegan)
 	for _, name := range held {
-		pt := p.admit(name, nil)
-		p.spawn(func() { p.finish(pt) })
+		p.admit(name, nil)
 	}
 	if p.loop, err = network(ctx, profile, p); err != nil {
 		p.fail(nil)
 		return err
 	}
-	close(p.started)
-	p.spawn(p.syncBatches)
-	tickUntil(p.ctx, p.loop, p.tick)
+	if u, ok := p.loop.(*udp); ok {
+		p.udp, p.pool.Lender = u, u.loop
+	}
+	p.started.Store(true)
+	p.loop.do(func() {}) // for a step, which finds what came before the start
+	<-p.ctx.Done()
 
 	err = p.loop.close()
-	p.jobs.Wait()
+	p.pool.Wait()
 	if cause := context.Cause(p.ctx); !errors.Is(cause, context.Canceled) {
 		return cause
 	}
 	return errors.Join(err, store.Sync(context.WithoutCancel(ctx)))
 }
 
+// A participant calls its store as Keelwright's does: through a worker pool, with one sync at a time.
 type participant struct {
-	store    keelwright.Store
-	trace    keelwright.Trace
-	loop     loop
-	started  chan struct{} // closed once loop is set
-	ctx      context.Context
-	fail     context.CancelCauseFunc
-	jobs     sync.WaitGroup
-	unsynced *queue[*part]
+	store   keelwright.Store
+	trace   keelwright.Trace
+	pool    *workerpool.Pool[*job]
+	loop    loop
+	udp     *udp        // the loop, if it is Keelwright's own
+	started atomic.Bool // those two are set
+	ctx     context.Context
+	fail    context.CancelCauseFunc
 
 	// Touched only in the loop's turns.
 	contacts
-	ready  bool
-	parts  map[keelwright.Part]*part
-	floors map[uint64]uint32 // by series
+	pings       pinger
+	ready       bool
+	parts       map[keelwright.Part]*part
+	floors      map[uint64]uint32 // by series
+	jobs, spare []*job            // asked for in this turn
+	unsynced    []*part           // prepared since the running sync began
+	syncing     []*part           // prepared before it
+	inSync      bool
+	tickAt      time.Duration
 }
 
-// A part has a goroutine to itself, from its prepare to its outcome.
+// A part is known from its prepare until its outcome has been applied.
 type part struct {
 	keelwright.Part
 	doubt
 	coordinator peer
-	undecided   context.Context
-	decide      context.CancelCauseFunc
-}
-
-// The causes with which a part's context ends.
-var errCommitted, errAborted = errors.New("committed"), errors.New("aborted")
-
-func (p *participant) spawn(job func()) {
-	p.jobs.Go(func() {
-		select {
-		case <-p.started:
-			job()
-		case <-p.ctx.Done():
-		}
-	})
+	preparing   *job // until that has finished
+	outcome     keelwright.Outcome
 }
 
 func (p *participant) admit(name keelwright.Part, coordinator peer) *part {
 	pt := &part{Part: name, coordinator: coordinator}
-	pt.undecided, pt.decide = context.WithCancelCause(p.ctx)
 	p.parts[name] = pt
+	p.pings.beginWait()
 	return pt
 }
 
 func (p *participant) receive(from peer, m message) {
+	p.pings.hear()
 	switch m.kind {
 	case hello:
 		p.greeted(from, m)
@@ -109,44 +109,120 @@ func (p *participant) receive(from peer, m message) {
 		pt.since = time.Now()
 		// As in Keelwright: by how often the work was retried, then by chance.
 		priority := uint64(m.retries)<<56 | binary.BigEndian.Uint64(m.id[12:])>>8
-		p.spawn(func() { p.prepare(pt, keelwright.Request{Part: pt.Part, Payload: op.Payload, Priority: priority}) })
+		pt.preparing = p.newJob(prepareJob, pt)
+		pt.preparing.request = keelwright.Request{Part: pt.Part, Payload: op.Payload, Priority: priority}
 	case decision:
-		switch pt := p.parts[keelwright.Part{Tx: m.id, Service: m.service}]; {
-		case pt == nil:
-		case m.outcome == keelwright.Committed:
-			pt.decide(errCommitted)
-		default:
-			pt.decide(errAborted)
+		if pt := p.parts[keelwright.Part{Tx: m.id, Service: m.service}]; pt != nil && pt.outcome == keelwright.Unknown {
+			p.learn(pt, m.outcome)
 		}
 	}
 }
 
-func (p *participant) tick(now time.Time) {
-	for _, pt := range p.parts {
-		p.pursue(now, &pt.doubt, pt.Part)
+// learn has an outcome applied. That needs no sync: after a crash the part is held again, and the
+// participant asks again.
+func (p *participant) learn(pt *part, outcome keelwright.Outcome) {
+	pt.outcome = outcome
+	p.pings.endWait()
+	if !pt.since.IsZero() {
+		p.pings.NoteWait(time.Since(pt.since))
 	}
+	if pt.preparing != nil {
+		pt.preparing.ctx.Cancel()
+	} else {
+		p.newJob(finishJob, pt)
+	}
+}
+
+// step ends a turn: it takes in what the store has done, and hands the pool what is to be done next.
+func (p *participant) step(now time.Duration) (next time.Duration) {
+	if !p.started.Load() {
+		return transport.Never
+	}
+	finished := p.pool.Collect(p.spare)
+	for _, j := range finished {
+		p.conclude(j)
+	}
+	p.spare = slices.Delete(finished, 0, len(finished))
+	if len(p.unsynced) > 0 && !p.inSync {
+		p.inSync = true
+		p.newJob(syncJob, nil)
+	}
+
+	next = p.tick(now)
+	due, busy := p.pool.Supervise(now, p.jobs)
+	p.jobs = slices.Delete(p.jobs, 0, len(p.jobs))
+	if busy {
+		next = min(next, due)
+	}
+	if p.udp != nil {
+		next = min(next, p.pings.step(now, p.contacts[0].peer))
+		if busy {
+			p.udp.loop.Occupied()
+		}
+	}
+	return next
+}
+
+func (p *participant) conclude(j *job) {
+	switch {
+	case j == syncBegan:
+		p.syncing, p.unsynced = p.unsynced, p.syncing
+	case j.kind == prepareJob:
+		p.prepared(j.part, j.err)
+	case j.err != nil:
+		p.fail(j.err)
+	case j.kind == finishJob:
+		delete(p.parts, j.part.Part)
+	default:
+		for _, pt := range p.syncing {
+			p.vote(pt, message{})
+		}
+		p.syncing, p.inSync = slices.Delete(p.syncing, 0, len(p.syncing)), false
+	}
+}
+
+func (p *participant) prepared(pt *part, err error) {
+	switch pt.preparing = nil; {
+	case err != nil:
+		p.vote(pt, message{outcome: keelwright.Aborted, cause: causeOf(err)})
+		if pt.outcome == keelwright.Unknown {
+			p.pings.endWait()
+		}
+		delete(p.parts, pt.Part)
+	case pt.outcome != keelwright.Unknown:
+		p.newJob(finishJob, pt)
+	default:
+		p.unsynced = append(p.unsynced, pt)
+	}
+}
+
+// tick asks about the outcomes that are overdue. A participant that holds nothing needs no timer.
+func (p *participant) tick(now time.Duration) (next time.Duration) {
+	if len(p.parts) == 0 {
+		return transport.Never
+	}
+	if now >= p.tickAt {
+		p.tickAt = now + tickInterval
+		wall := time.Now()
+		for _, pt := range p.parts {
+			if pt.outcome == keelwright.Unknown {
+				p.pursue(wall, &pt.doubt, pt.Part)
+			}
+		}
+	}
+	return p.tickAt
 }
 
 func (p *participant) forgetBefore(current keelwright.Epoch) {
 	if current.Number > p.floors[current.Series]+fenceEpochs {
 		floor := keelwright.Epoch{Series: current.Series, Number: current.Number - fenceEpochs}
 		p.floors[floor.Series] = floor.Number
-		p.spawn(func() { p.check(p.store.Forget(p.ctx, []keelwright.Epoch{floor})) })
+		p.pool.Go(func() {
+			if err := p.store.Forget(p.ctx, []keelwright.Epoch{floor}); err != nil {
+				p.fail(err)
+			}
+		})
 	}
-}
-
-func (p *participant) prepare(pt *part, req keelwright.Request) {
-	err := p.store.Prepare(pt.undecided, req)
-	if err == nil {
-		p.unsynced.add(pt)
-		p.finish(pt)
-		return
-	}
-	p.loop.do(func() {
-		p.vote(pt, message{outcome: keelwright.Aborted, cause: causeOf(err)})
-		pt.decide(errAborted)
-		delete(p.parts, pt.Part)
-	})
 }
 
 func causeOf(err error) keelwright.Cause {
@@ -161,46 +237,10 @@ func causeOf(err error) keelwright.Cause {
 	return keelwright.CauseFailed
 }
 
-// syncBatches has one sync cover all the prepares that finished during the last.
-func (p *participant) syncBatches() {
-	for batch := range p.unsynced.batches(p.ctx, math.MaxInt) {
-		if !p.check(p.store.Sync(p.ctx)) {
-			return
-		}
-		p.loop.do(func() {
-			for _, pt := range batch {
-				p.vote(pt, message{})
-			}
-		})
-	}
-}
-
 func (p *participant) vote(pt *part, m message) {
-	if pt.undecided.Err() == nil {
+	if pt.outcome == keelwright.Unknown && p.ctx.Err() == nil {
 		p.trace.Vote(pt.Part, m.outcome != keelwright.Aborted)
 		m.kind, m.id, m.service = vote, pt.Tx, pt.Service
 		pt.coordinator.send(m)
 	}
-}
-
-// finish waits for the outcome and applies it. That needs no sync: after a crash the part is held
-// again, and the participant asks again.
-func (p *participant) finish(pt *part) {
-	<-pt.undecided.Done()
-	switch context.Cause(pt.undecided) {
-	case errCommitted:
-		p.trace.Learn(pt.Part, keelwright.Committed)
-		p.check(p.store.Commit(p.ctx, pt.Part))
-	case errAborted:
-		p.trace.Learn(pt.Part, keelwright.Aborted)
-		p.check(p.store.Abort(p.ctx, pt.Part))
-	}
-	p.loop.do(func() { delete(p.parts, pt.Part) })
-}
-
-func (p *participant) check(err error) bool {
-	if err != nil {
-		p.fail(err)
-	}
-	return err == nil
 }

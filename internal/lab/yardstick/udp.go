@@ -12,9 +12,9 @@ import (
 )
 
 // OverUDP is Keelwright's own transport, used as Keelwright uses it: what a turn produces for a
-// peer is packed into as few packets as it fits.
+// peer is packed into as few packets as it fits, and a session with a service at one end is thrifty.
 func OverUDP(ctx context.Context, p *cluster.Profile, r role) (_ loop, err error) {
-	u := &udp{role: r, peers: map[transport.Peer]*udpPeer{}}
+	u := &udp{role: r, isService: p.Identity.Role == cluster.RoleService, peers: map[transport.Peer]*udpPeer{}}
 	u.endpoint = transport.NewEndpoint(transport.Config{TLS: p.TLS(), Listen: p.Server != nil}, u)
 	var listen string
 	if p.Server != nil {
@@ -33,17 +33,21 @@ func OverUDP(ctx context.Context, p *cluster.Profile, r role) (_ loop, err error
 }
 
 type udp struct {
-	role     role
-	endpoint *transport.Endpoint
-	loop     *transport.Loop
-	peers    map[transport.Peer]*udpPeer
-	filled   []*udpPeer
+	role      role
+	isService bool
+	endpoint  *transport.Endpoint
+	loop      *transport.Loop
+	peers     map[transport.Peer]*udpPeer
+	filled    []*udpPeer
 }
 
 type udpPeer struct {
 	network *udp
 	session transport.Peer
+	thrifty bool
+	suspect bool
 	batch   []byte
+	prompt  bool // a message in the batch cannot be sent lazily
 }
 
 func (p *udpPeer) send(m message) {
@@ -52,32 +56,64 @@ func (p *udpPeer) send(m message) {
 	if before == 0 {
 		p.network.filled = append(p.network.filled, p)
 	} else if len(p.batch) > transport.MaxUnfragmented {
-		p.network.endpoint.Send(p.session, p.batch[:before])
-		p.batch = append(p.batch[:0], p.batch[before:]...)
+		p.seal(before)
 	}
+	p.prompt = p.prompt || !p.mayBeLazy(m.kind)
 }
 
-func (u *udp) step(time.Duration) time.Duration {
+// mayBeLazy reports whether a message can do without a prompt acknowledgement. The cases are those
+// of Keelwright's own messages; see package node.
+func (p *udpPeer) mayBeLazy(k kind) bool {
+	switch k {
+	case decision: // a participant pings the coordinator if this is late
+		return p.thrifty
+	case vote: // it acknowledges the prepare, which is resent otherwise
+		return p.network.endpoint.OwesAck(p.session)
+	case hello: // no transaction waits for a service to hear this
+		return p.thrifty
+	}
+	return false
+}
+
+// seal hands the first so many bytes of the batch to the endpoint.
+func (p *udpPeer) seal(size int) {
+	if p.prompt {
+		p.network.endpoint.Send(p.session, p.batch[:size])
+	} else {
+		p.network.endpoint.SendLazy(p.session, p.batch[:size])
+	}
+	p.batch, p.prompt = append(p.batch[:0], p.batch[size:]...), false
+}
+
+func (u *udp) step(now time.Duration) time.Duration {
+	next := transport.Never
+	if s, ok := u.role.(stepper); ok {
+		next = s.step(now)
+	}
 	for _, p := range u.filled {
-		u.endpoint.Send(p.session, p.batch)
-		p.batch = p.batch[:0]
+		p.seal(len(p.batch))
 	}
 	u.filled = u.filled[:0]
-	return transport.Never
+	return next
 }
 
-func (u *udp) do(f func())  { u.loop.Do(func(time.Duration) { f() }) }
-func (u *udp) close() error { return u.loop.Close() }
+func (u *udp) do(f func())   { u.loop.Do(func(time.Duration) { f() }) }
+func (u *udp) turn(f func()) { u.loop.Turn(func(time.Duration) { f() }) }
+func (u *udp) close() error  { return u.loop.Close() }
 
 // Connected implements [transport.Handler].
 func (u *udp) Connected(_ time.Duration, session transport.Peer, cert *x509.Certificate) {
-	u.peers[session] = &udpPeer{network: u, session: session}
+	p := &udpPeer{network: u, session: session}
+	u.peers[session] = p
 	who, err := cluster.IdentityOf(cert)
 	if err != nil {
 		u.endpoint.Close(session)
 		return
 	}
-	u.role.connected(u.peers[session], who)
+	if p.thrifty = u.isService || who.Role == cluster.RoleService; p.thrifty {
+		u.endpoint.MakeThrifty(session)
+	}
+	u.role.connected(p, who)
 }
 
 // Disconnected implements [transport.Handler].
@@ -86,8 +122,13 @@ func (u *udp) Disconnected(_ time.Duration, session transport.Peer) {
 	delete(u.peers, session)
 }
 
-// Suspected implements [transport.Handler]. With one coordinator there is nobody else to turn to.
-func (*udp) Suspected(time.Duration, transport.Peer, bool) {}
+// Suspected implements [transport.Handler]. With one coordinator there is nobody else to turn to,
+// so this only spares it pings.
+func (u *udp) Suspected(_ time.Duration, session transport.Peer, suspect bool) {
+	if p := u.peers[session]; p != nil {
+		p.suspect = suspect
+	}
+}
 
 // Message implements [transport.Handler].
 func (u *udp) Message(_ time.Duration, session transport.Peer, batch []byte) {
