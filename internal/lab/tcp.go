@@ -20,7 +20,7 @@ func (r *run) isolate() (err error) {
 	for _, p := range r.processes {
 		hosts = append(hosts, p.Address.Addr())
 	}
-	if r.kernel, err = kernelnet.New(hosts); err != nil {
+	if r.kernel, err = kernelnet.New(hosts, r.scenario.Cluster.TCPRTOMin.Duration); err != nil {
 		return err
 	}
 	return r.setLosses(-scenario.WarmUp)

@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"time"
 )
 
 // A Network is a namespace in which each host is a loopback address.
@@ -31,8 +32,9 @@ type Link struct {
 	Loss     float64
 }
 
-// New returns a network that loses nothing.
-func New(hosts []netip.Addr) (*Network, error) {
+// New returns a network that loses nothing. If rtoMin is not 0, it replaces the kernel's least
+// retransmission timeout for every TCP connection there.
+func New(hosts []netip.Addr, rtoMin time.Duration) (*Network, error) {
 	n, made := &Network{calls: make(chan func()), closed: make(chan struct{}), hosts: hosts}, make(chan error)
 	go func() {
 		runtime.LockOSThread() // for good: the thread is in the namespace, and ends with it
@@ -48,7 +50,7 @@ func New(hosts []netip.Addr) (*Network, error) {
 	}()
 	err := <-made
 	if err == nil {
-		err = n.setUp()
+		err = n.setUp(rtoMin)
 	}
 	if err != nil {
 		n.Close()
@@ -63,10 +65,17 @@ func userOf(host netip.Addr) uint32 {
 	return 50000 + uint32(ip[2])<<8 + uint32(ip[3])
 }
 
-func (n *Network) setUp() error {
+func (n *Network) setUp(rtoMin time.Duration) error {
 	routes := "link set lo up mtu 1500\nrule add pref 2 lookup local\nrule del pref 0\n"
+	var metrics string // on the routes, since only Linux 6.11 and later have a sysctl for it
+	if rtoMin > 0 {
+		metrics = fmt.Sprintf(" rto_min %dms", rtoMin.Milliseconds())
+		for _, to := range []string{"127.0.0.0/8", "127.0.0.1"} {
+			routes += fmt.Sprintf("route replace local %s dev lo src 127.0.0.1 table local%s\n", to, metrics)
+		}
+	}
 	for _, host := range n.hosts {
-		routes += fmt.Sprintf("route add local 127.0.0.0/8 dev lo src %v table %d\nrule add pref 1 uidrange %[2]d-%[2]d lookup %[2]d\n", host, userOf(host))
+		routes += fmt.Sprintf("route add local 127.0.0.0/8 dev lo src %v table %d%s\nrule add pref 1 uidrange %[2]d-%[2]d lookup %[2]d\n", host, userOf(host), metrics)
 	}
 	_, ip := n.run(routes, "ip", "-batch", "-")
 	_, ethtool := n.run("", "ethtool", "-K", "lo", "tso", "off", "gso", "off", "gro", "off")

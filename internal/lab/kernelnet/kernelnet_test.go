@@ -21,16 +21,16 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newNetwork(t *testing.T) *Network {
+func newNetwork(t *testing.T, rtoMin time.Duration) *Network {
 	t.Helper()
-	n, err := New([]netip.Addr{a, b})
+	n, err := New([]netip.Addr{a, b}, rtoMin)
 	must(t, err)
 	t.Cleanup(n.Close)
 	return n
 }
 
 func TestTCPTravelsInEthernetSizedPackets(t *testing.T) {
-	n := newNetwork(t)
+	n := newNetwork(t, 0)
 	var listener net.Listener
 	must(t, n.Do(func() (err error) {
 		listener, err = net.Listen("tcp", b.String()+":0")
@@ -57,7 +57,7 @@ func TestTCPTravelsInEthernetSizedPackets(t *testing.T) {
 }
 
 func TestLossIsByDirection(t *testing.T) {
-	n := newNetwork(t)
+	n := newNetwork(t, 0)
 	sockets := map[netip.Addr]*net.UDPConn{}
 	for _, host := range []netip.Addr{a, b} {
 		must(t, n.Do(func() (err error) {

@@ -42,6 +42,9 @@ type Cluster struct {
 	ServiceProcesses int      `toml:"service_processes" json:"service_processes"`
 	Clients          int      `toml:"clients" json:"clients"`
 	Zones            int      `toml:"zones" json:"zones"`
+
+	// TCPRTOMin is TCP's least retransmission timeout, for 2pc-etcd. 0 leaves the kernel's 200 ms.
+	TCPRTOMin Duration `toml:"tcp_rto_min" json:"tcp_rto_min,omitzero"`
 }
 
 // Load describes the bookings.
