@@ -50,8 +50,42 @@ which member sent it, and a cut cannot be applied. A namespace for each process 
 `2pc-etcd` for a bridge that Keelwright does not cross. Each etcd runs as a user of its own instead, with a route that
 gives that user the host's address.
 
-TCP is left as the kernel sets it up. A shorter least retransmission timeout would probably help it under loss, and was
-not tried.
+By default TCP is left as the kernel sets it up, and then much of what is measured under loss is its least retransmission timeout
+of 200 ms. `cluster.tcp_rto_min` lowers that, for a second figure. It is a metric on the namespace's routes: the sysctl needs
+Linux 6.11, and a socket option would not reach etcd's own connections. A test reads the timeout back from both ends of a connection.
+
+One pair of runs, side by side, of `peak` at 200 bookings a second for 6 s, with 5% loss. The machine had 32 cores, a tick of
+4 ms and a load average above 100, so the figures show only that the setting matters.
+
+| least timeout | p50, ms | p99, ms | packets for each booking |
+| --- | --- | --- | --- |
+| 200 ms | 56.5 | 722 | 25.2 |
+| 5 ms | 23.4 | 96.1 | 37.9 |
+
+## The same participant and link
+
+Keelwright gained a participant that runs to completion, a thriftier link and an asynchronous log write. None of these has anything
+to do with Paxos, so `2pc` must have them too, or the comparison would credit the protocol with them.
+
+| what | how `2pc` gets it |
+| --- | --- |
+| the worker pool, and its borrowed goroutine | the same package, `internal/workerpool`, in place of a goroutine for each part |
+| thrifty sessions and lazy messages | the same transport calls, for the corresponding messages: votes, outcomes and the heartbeat to services |
+| a ping when an outcome is late | the same rule, `routing.PingDelay` |
+| the asynchronous write | it already used `internal/wal`, and now also takes the loop's turn itself after a sync |
+
+The participant also lost its 50 ms ticker while it holds nothing. `2pc-etcd` shares the participant, so it has the pool, but gRPC has
+no goroutine to lend and TCP needs no pings. Running Keelwright's own participant against a two-phase coordinator was rejected, because it would
+charge the yardstick for rosters, registers and pruning. What remains against `2pc` is a heartbeat to every service five times a second.
+
+One run of each, side by side, at the same load and on the same busy machine as above, with 16 service processes. The counts are
+for each booking, and are more to be trusted than the times.
+
+| `2pc` | packets | context switches | CPU, µs | lock p99, ms |
+| --- | --- | --- | --- | --- |
+| before | 41.4 | 108.7 | 4,892 | 17.7 |
+| with all of the above | 23.8 | 59.9 | 3,424 | 15.7 |
+| the same without the pings | 23.2 | 60.7 | 3,373 | 31.2 |
 
 ## Commits by arrival hid the freeze
 
