@@ -117,12 +117,14 @@ func (p *participant) Sync() { p.newJob(syncJob, protocol.Part{}) }
 
 // run does a job, on one of the pool's workers.
 func (p *participant) run(j *job) {
-	defer j.ctx.Cancel()
-	defer j.returned.Store(true)
 	if j.kind == finishJob && p.trace.Learn != nil {
 		p.trace.Learn(j.request.Part, Outcome(j.outcome))
 	}
-	j.err = p.guard(func() (err error) {
+	if store, ok := p.store.(AsyncStore); ok && (j.kind == finishJob || j.kind == prepareJob && j.client == "") {
+		p.start(store, j)
+		return
+	}
+	p.conclude(j, p.guard(func() (err error) {
 		switch {
 		case j.kind == requestJob:
 			j.route, j.reply = j.answer(&j.ctx)
@@ -141,8 +143,37 @@ func (p *participant) run(j *job) {
 			return p.store.Commit(&j.ctx, j.request.Part)
 		}
 		return p.store.Abort(&j.ctx, j.request.Part)
+	}))
+}
+
+// start begins a job, and leaves the worker free.
+func (p *participant) start(store AsyncStore, j *job) {
+	j.ctx.Detach()
+	done := func(err error) {
+		p.conclude(j, err)
+		p.pool.Finish(j)
+	}
+	err := p.guard(func() error {
+		switch {
+		case j.kind == prepareJob:
+			store.StartPrepare(&j.ctx, j.request, done)
+		case j.outcome == protocol.Committed:
+			store.StartCommit(&j.ctx, j.request.Part, done)
+		default:
+			store.StartAbort(&j.ctx, j.request.Part, done)
+		}
+		return nil
 	})
-	switch {
+	if err != nil {
+		done(err)
+	}
+}
+
+// conclude takes the store's result.
+func (p *participant) conclude(j *job, err error) {
+	defer j.ctx.Cancel()
+	defer j.returned.Store(true)
+	switch j.err = err; {
 	case j.err == nil || p.ctx.Err() != nil:
 	case j.kind == finishJob && errors.Is(j.err, ErrLost):
 		p.logger.Error("DATA LOST: this service voted for a transaction that has committed, and its store no longer has the part. The other services have applied theirs, so repair this one's data by hand",

@@ -132,6 +132,19 @@ type Store interface {
 	Sync(ctx context.Context) error
 }
 
+// An AsyncStore is a [Store] that can begin a call and report its result later. [Serve] then uses these
+// methods in place of Prepare, Commit and Abort, whose contracts they keep. It is for a store that sends its
+// calls to a server in batches, where a goroutine that waits for each would cost more than the call itself.
+//
+// Each method calls done exactly once, from any goroutine and perhaps before it returns, unless it panics.
+// The call is in progress until then. Done does not block.
+type AsyncStore interface {
+	Store
+	StartPrepare(ctx context.Context, req Request, done func(error))
+	StartCommit(ctx context.Context, part Part, done func(error))
+	StartAbort(ctx context.Context, part Part, done func(error))
+}
+
 // An Evictor is a [Store] whose locks do not wait for a handler that hangs. If a Prepare has not
 // returned a moment after its context ended, [Serve] calls Evict until it returns true or Prepare does.
 type Evictor interface {

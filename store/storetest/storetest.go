@@ -51,18 +51,24 @@ func Verdict(ctx context.Context) error {
 
 // Run runs the suite. It calls open for an empty store at the start of each subtest; open should
 // arrange for that store, and those that Crash returns, to be cleaned up. If the store is a
-// [keelwright.WorkStore], Run adds the cases for that.
+// [keelwright.WorkStore] or a [keelwright.AsyncStore], Run adds the cases for those.
 func Run(t *testing.T, open func(t *testing.T) Subject) {
-	var holdsWork bool
+	var holdsWork, async bool
 	for name, run := range Cases() {
 		t.Run(name, func(t *testing.T) {
 			s := open(t)
 			_, holdsWork = s.(keelwright.WorkStore)
+			_, async = s.(keelwright.AsyncStore)
 			run(t, s)
 		})
 	}
 	if holdsWork {
 		RunWork(t, open)
+	}
+	if async {
+		for _, c := range asyncCases {
+			t.Run(c.name, func(t *testing.T) { c.run(&trial{t, open(t)}) })
+		}
 	}
 }
 

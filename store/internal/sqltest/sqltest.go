@@ -150,6 +150,9 @@ func (db *Database) open(dsn string) storetest.Shared {
 	Check(db.t, err)
 	db.t.Cleanup(func() { Check(db.t, store.Close()) })
 	if works, ok := store.(workMethods); ok {
+		if async, ok := store.(asyncMethods); ok {
+			return asyncSubject{workSubject{subject{store, db}, works}, async}
+		}
 		return workSubject{subject{store, db}, works}
 	}
 	return subject{store, db}
@@ -164,6 +167,18 @@ type workSubject struct {
 type workMethods interface {
 	Begin(context.Context, string, keelwright.WorkInfo) (keelwright.Work, error)
 	ExpireClaims(context.Context, time.Duration) error
+}
+
+// An asyncSubject is a [keelwright.AsyncStore] too.
+type asyncSubject struct {
+	workSubject
+	asyncMethods
+}
+
+type asyncMethods interface {
+	StartPrepare(context.Context, keelwright.Request, func(error))
+	StartCommit(context.Context, keelwright.Part, func(error))
+	StartAbort(context.Context, keelwright.Part, func(error))
 }
 
 type subject struct {
