@@ -4,15 +4,15 @@ of declaration are in effects.sql.
 
 Why it is safe:
 
- 1. A batch is one transaction, which takes the store's advisory lock before it reads anything. So batches
-    run one at a time, whichever replica sends them, and each sees all that the others did.
+ 1. A batch is one transaction, which locks its services' shards before it reads anything. So the batches for a
+    service run one at a time, whichever replica sends them, and each sees all that the others did.
  2. Reserving a part makes its changes, adds it to keelwright_held and adds it to keelwright_fence, all or
     none. A part in the fence or below the floor is never reserved, so no part is reserved twice.
  3. Confirming or cancelling deletes the row of keelwright_held, and works from what that row said. So exactly
     one of them happens, once. Cancelling also marks the fence row as vetoed, so a fence row that is neither held
     nor vetoed records a commit.
- 4. Only fence rows that are below a committed floor are pruned. That needs no lock, since every later batch
-    sees the floor.
+ 4. Only fence rows that are below a committed floor are pruned, and a batch reads the floor after it has added to
+    the fence, in a statement of its own. So if it could add a part only because the row was pruned, it sees the floor.
  5. The commit waits for the disk and for a synchronous standby, even if the batch only read. Logs are copied
     in order, so that covers all that the batch saw.
 
@@ -24,15 +24,17 @@ An answer is a JSON object with a "part" and an "is". An operation that succeeds
 {{/*
 Takes some parts through one step, with one statement for each kind of change that they make. If that
 fails it is rolled back, the parts that cannot succeed are answered, and the rest are tried again: together if
-the cause was found, and otherwise one by one.
+the cause was found, and otherwise one by one. To reserve, oldest must have a key that is no higher than any of the
+parts', for each of their series.
 */}}
-CREATE FUNCTION {{.Schema}}.keelwright_step_{{.Hash}}(step text, parts bytea[], rosters bytea[], effects jsonb[])
+CREATE FUNCTION {{.Schema}}.keelwright_step_{{.Hash}}(step text, parts bytea[], rosters bytea[], effects jsonb[], oldest bytea[])
 RETURNS jsonb LANGUAGE plpgsql AS {{.Quote}}
 #variable_conflict use_variable
 DECLARE
 	asked CONSTANT bytea[] := parts;
 	names text[];
 	running bytea; -- the part whose custom statement is running
+	reasons jsonb := '[]';
 	refused bytea[];
 	answers jsonb := '[]';
 	one record;
@@ -42,6 +44,9 @@ BEGIN
 	BEGIN
 		IF step = 'reserve' THEN
 			INSERT INTO keelwright_fence (part) SELECT unnest(parts);
+			IF EXISTS (SELECT FROM unnest(oldest) AS p JOIN keelwright_floor l ON l.series = substr(p, 1, 8) WHERE p < l.below) THEN
+				RAISE 'a part is below the floor';
+			END IF;
 			INSERT INTO keelwright_held (part, roster, effects) SELECT unnest(parts), unnest(rosters), unnest(effects);
 		ELSE
 			WITH gone AS (DELETE FROM keelwright_held h WHERE h.part = ANY (asked) RETURNING h.part, h.effects)
@@ -55,7 +60,7 @@ BEGIN
 		END IF;
 
 		names := ARRAY(SELECT DISTINCT jsonb_object_keys(unnest(effects)));
-		IF NOT names <@ ARRAY[{{range $i, $e := .Effects}}{{if $i}}, {{end}}{{literal .Name}}{{end}}] THEN
+		IF NOT names <@ ARRAY[{{template "names" .Effects}}] THEN
 			RAISE undefined_object USING MESSAGE = format(
 				'the part was reserved with a declaration that this replica does not have; it uses %s', array_to_string(names, ' and '));
 		END IF;
@@ -64,7 +69,7 @@ BEGIN
 			{{- range .Effects}}{{statements "locks" .}}{{end}}
 			{{- range .Effects}}{{statements "reserve" .}}{{end}}
 			{{- with .Rehearsed}}
-			IF names && ARRAY[{{range $i, $e := .}}{{if $i}}, {{end}}{{literal .Name}}{{end}}] THEN
+			IF names && ARRAY[{{template "names" .}}] THEN
 				BEGIN
 					{{- range .}}{{statements "confirm" .}}{{end}}
 					RAISE SQLSTATE 'KW002'; -- undoes the inserts
@@ -92,17 +97,17 @@ BEGIN
 			ELSE 'failed' END));
 	END;
 
-	IF step = 'reserve' THEN
-		DECLARE
-			reasons jsonb := '[]';
+	IF step = 'reserve' AND names IS NULL THEN -- it got no further than the fence
+		reasons := jsonb_path_query_array(keelwright_look_{{.Hash}}(asked), '$[*] ? (@."is" != "absent")');
+	ELSIF step = 'reserve' THEN
 		BEGIN
 			{{- range .Effects}}{{statements "explain" .}}{{statements "explain locks" .}}{{end}}
-			IF reasons <> '[]' THEN
-				answers := reasons;
-				refused := ARRAY(SELECT (jsonb_array_elements(reasons) ->> 'part')::bytea);
-			END IF;
 		EXCEPTION WHEN OTHERS THEN -- a value that is not of its column's type, which is found below
 		END;
+	END IF;
+	IF reasons <> '[]' THEN
+		answers := reasons;
+		refused := ARRAY(SELECT (jsonb_array_elements(reasons) ->> 'part')::bytea);
 	END IF;
 
 	IF cardinality(asked) = 1 THEN
@@ -110,11 +115,11 @@ BEGIN
 	ELSIF refused IS NOT NULL THEN
 		SELECT array_agg(x.part), array_agg(x.roster), array_agg(x.effect) INTO parts, rosters, effects
 		FROM unnest(asked, rosters, effects) AS x (part, roster, effect) WHERE x.part <> ALL (refused);
-		RETURN answers || CASE WHEN parts IS NULL THEN '[]' ELSE keelwright_step_{{.Hash}}(step, parts, rosters, effects) END;
+		RETURN answers || CASE WHEN parts IS NULL THEN '[]' ELSE keelwright_step_{{.Hash}}(step, parts, rosters, effects, parts) END;
 	END IF;
 	answers := '[]';
 	FOR one IN SELECT * FROM unnest(asked, rosters, effects) AS x (part, roster, effect) LOOP
-		answers := answers || keelwright_step_{{.Hash}}(step, ARRAY[one.part], ARRAY[one.roster], ARRAY[one.effect]);
+		answers := answers || keelwright_step_{{.Hash}}(step, ARRAY[one.part], ARRAY[one.roster], ARRAY[one.effect], ARRAY[one.part]);
 	END LOOP;
 	RETURN answers;
 END {{.Quote}};
@@ -143,41 +148,48 @@ lookups in an index, which suit a table of any size.
 */}}
 CREATE FUNCTION {{.Schema}}.keelwright_work_{{.Hash}}({{template "parameters"}}) RETURNS jsonb LANGUAGE plpgsql
 SET search_path = {{.SearchPath}} SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
-SET enable_bitmapscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET enable_memoize = off
+SET enable_bitmapscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET enable_memoize = off SET enable_hashagg = off
 SET bytea_output = hex SET lock_timeout = 0 AS {{.Quote}}
 #variable_conflict use_variable
 DECLARE
 	answers jsonb := '[]';
-	known bytea[];
 BEGIN
 	IF pg_is_in_recovery() THEN -- a pooler can change servers under an open connection
 		RAISE read_only_sql_transaction USING MESSAGE = 'connect to the primary, not to a standby';
 	END IF;
-	PERFORM pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, 0), set_config('lock_timeout', lock_timeout, true);
-	SET CONSTRAINTS ALL IMMEDIATE; -- or one part could fail the commit of all
-
 	IF floors <> '{}' THEN
 		INSERT INTO keelwright_floor AS f SELECT DISTINCT ON (1) substr(b, 1, 8), b FROM unnest(floors) AS b ORDER BY 1, 2 DESC
 		ON CONFLICT ON CONSTRAINT keelwright_floor_pkey DO UPDATE SET below = excluded.below WHERE f.below < excluded.below;
 	END IF;
+
+	PERFORM pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, unnest(shards));
+	lock_timeout := set_config('lock_timeout', lock_timeout, true);
+	SET CONSTRAINTS ALL IMMEDIATE; -- or one part could fail the commit of all
+
 	IF commits <> '{}' THEN
-		answers := answers || keelwright_step_{{.Hash}}('confirm', commits, NULL, NULL);
+		answers := answers || keelwright_step_{{.Hash}}('confirm', commits, NULL, NULL, NULL);
 	END IF;
 	IF aborts <> '{}' THEN
-		answers := answers || keelwright_step_{{.Hash}}('cancel', aborts, NULL, NULL);
+		answers := answers || keelwright_step_{{.Hash}}('cancel', aborts, NULL, NULL, NULL);
 	END IF;
 
 	IF prepares <> '{}' THEN
-		known := ARRAY(SELECT f.part FROM keelwright_fence f WHERE f.part = ANY (prepares)
-			UNION ALL SELECT p FROM keelwright_floor l, unnest(prepares) AS p WHERE l.series = ANY (series) AND p >= l.series AND p < l.below);
-		IF known <> '{}' THEN
-			looks := looks || known;
-			SELECT array_agg(x.part), array_agg(x.roster), array_agg(x.effect) INTO prepares, rosters, effects
-			FROM unnest(prepares, rosters, effects) AS x (part, roster, effect) WHERE x.part <> ALL (known);
-		END IF;
-		IF prepares IS NOT NULL THEN
-			answers := answers || keelwright_step_{{.Hash}}('reserve', prepares, rosters, effects);
-		END IF;
+		answers := answers || keelwright_step_{{.Hash}}('reserve', prepares, rosters, effects, oldest);
+	END IF;
+
+	IF releases <> '{}' THEN
+		DELETE FROM keelwright_locks l WHERE l.part = ANY (releases);
+	END IF;
+	IF claimants <> '{}' THEN
+		-- A lock has a time only until its work is prepared, and may be taken over once that is a lease ago.
+		INSERT INTO keelwright_locks AS l (key, part, since) SELECT DISTINCT ON (x.lock) x.lock, x.name, clock_timestamp()
+		FROM unnest(claimants, keys, locks) AS x (name, k, lock) WHERE NOT EXISTS (SELECT FROM keelwright_claim c WHERE c.k = x.k)
+		ON CONFLICT (key) DO UPDATE SET part = excluded.part, since = excluded.since
+		WHERE abs(extract(epoch FROM excluded.since - l.since)) > {{.Lease}};
+		SELECT answers || coalesce(jsonb_agg(jsonb_build_object('part', x.name, 'value', c.value,
+			'is', CASE WHEN c.k IS NULL THEN 'conflict' ELSE 'committed' END, 'why', 'the key is claimed by another just now')), '[]') INTO answers
+		FROM unnest(claimants, keys, locks) AS x (name, k, lock) LEFT JOIN keelwright_claim c ON c.k = x.k
+		WHERE c.k IS NOT NULL OR NOT EXISTS (SELECT FROM keelwright_locks l WHERE l.key = x.lock AND l.part = x.name);
 	END IF;
 
 	IF recovers <> '{}' THEN
@@ -203,7 +215,7 @@ BEGIN
 END {{.Quote}};
 
 {{/*
-This is a procedure so that it can commit. The lock is then never held while the server waits for a replica,
+This is a procedure so that it can commit. The locks are then never held while the server waits for a replica,
 which may be frozen or cut off. Nothing here relies on the session, which a pooler may share with others.
 */}}
 CREATE PROCEDURE {{.Schema}}.keelwright_batch_{{.Hash}}({{template "parameters"}}, INOUT answers jsonb) LANGUAGE plpgsql AS {{.Quote}}
@@ -212,7 +224,8 @@ BEGIN
 		COMMIT;
 		SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
 	END IF;
-	answers := {{.Schema}}.keelwright_work_{{.Hash}}(commits, aborts, prepares, rosters, effects, series, recovers, promised, accepted, looks, floors, list, lock_timeout);
+	answers := {{.Schema}}.keelwright_work_{{.Hash}}(shards, commits, aborts, prepares, rosters, effects, oldest,
+		recovers, promised, accepted, looks, releases, claimants, keys, locks, floors, list, lock_timeout);
 
 	-- These come last, in case a custom statement has changed them. A wait for the standby that is cancelled shows only as a warning.
 	IF current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
@@ -224,7 +237,10 @@ BEGIN
 	COMMIT;
 END {{.Quote}};
 
+{{define "names"}}{{range $i, $e := .}}{{if $i}}, {{end}}{{literal .Name}}{{end}}{{end}}
+
 {{define "parameters" -}}
-	commits bytea[], aborts bytea[], prepares bytea[], rosters bytea[], effects jsonb[], series bytea[],
-	recovers bytea[], promised text[], accepted text[], looks bytea[], floors bytea[], list boolean, lock_timeout text
+	shards int[], commits bytea[], aborts bytea[], prepares bytea[], rosters bytea[], effects jsonb[], oldest bytea[],
+	recovers bytea[], promised text[], accepted text[], looks bytea[],
+	releases bytea[], claimants bytea[], keys bytea[], locks bigint[], floors bytea[], list boolean, lock_timeout text
 {{- end}}

@@ -3,6 +3,7 @@ package reserve
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"sync"
 
@@ -11,140 +12,179 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// These bound a batch, so that it takes far less than its time limit.
 const (
-	maxBatchOps   = 1024
-	maxBatchBytes = 1 << 20
+	// Services are divided into this many shards, each with a lock in the database. Replicas must agree on it.
+	shardCount = 8
+
+	// A batch costs the server as much as about twenty ops, so one session is best until it is the bottleneck.
+	// A second then takes some of the shards, if a batch would have more than splitAbove ops, but never for fewer
+	// than worthASession.
+	sessionCount  = 2
+	splitAbove    = 128
+	worthASession = 32
+
+	// These bound a shard's share of a batch, so that it takes far less than its time limit.
+	maxOps   = 512
+	maxBytes = 1 << 20
 )
+
+func shardOf(service string) int { return int(crc32.ChecksumIEEE([]byte(service)) % shardCount) }
 
 var errClosed = errors.New("reserve: the store is closed")
 
-type opKind uint8
-
-const (
-	prepareOp opKind = iota
-	commitOp
-	abortOp
-	recoverOp
-	lookOp
-	listOp   // these last two
-	forgetOp // have no part
-)
-
-// An op is one call of the store, waiting for its answer.
-type op struct {
-	kind            opKind
-	part            keelwright.Part
-	roster, effects []byte
-	raise           keelwright.Register
-	floors          []keelwright.Epoch
-
-	abandoned bool // the caller has stopped waiting; guarded by the batcher's mutex
-	done      chan struct{}
-	answer    answer
-	err       error
-}
-
-// A batcher sends one batch at a time, each with all the calls that came while the last was under way. So a
-// quiet store adds no wait, and a busy one does less work for each call. Its queue is bounded by the callers,
-// who each wait for their answer.
+// A batcher sends each batch with all the ops that came while the last was under way. So a quiet store adds no
+// wait, and a busy one does less work for each op. Its queues are bounded by the participant's limit on parts in progress.
 type batcher struct {
-	session *session
 	janitor *janitor
 	stop    context.CancelFunc
-	stopped chan struct{}
-	wake    chan struct{}
+	senders sync.WaitGroup
 
-	mu    sync.Mutex
+	mu      sync.Mutex
+	changed sync.Cond // a sender may have work
+	shards  []*shard  // by number
+	turns   []*shard  // the same, beginning with the one that was sent longest ago
+	sending int       // batches under way
+	closed  bool
+}
+
+// A shard is in at most one batch at a time, so the ops for a part take effect in the order in which they were started.
+type shard struct {
 	queue []*op
+	busy  bool
+	parts map[keelwright.Part]struct{} // in the latest batch
 }
 
 func startBatcher(config *pgx.ConnConfig, p *program, j *janitor) *batcher {
 	ctx, stop := context.WithCancel(context.Background())
-	b := &batcher{session: newSession(config, p), janitor: j, stop: stop, stopped: make(chan struct{}), wake: make(chan struct{}, 1)}
-	go b.run(ctx)
+	b := &batcher{janitor: j, stop: stop}
+	b.changed.L = &b.mu
+	for range shardCount {
+		b.shards = append(b.shards, &shard{parts: map[keelwright.Part]struct{}{}})
+	}
+	b.turns = slices.Clone(b.shards)
+	for range sessionCount {
+		b.senders.Go(func() { b.run(ctx, newSession(config, p, batchLimit)) })
+	}
 	return b
 }
 
-// do waits for an op's answer. If the context ends first, the op may or may not take effect, but it
-// is sent before any later op for its part.
-func (b *batcher) do(ctx context.Context, o *op) (answer, error) {
-	o.done = make(chan struct{})
+// start queues an op. If its context ends before it is sent, it is dropped.
+func (b *batcher) start(o *op) {
 	b.mu.Lock()
-	b.queue = append(b.queue, o)
+	if b.closed {
+		b.mu.Unlock()
+		o.done(errClosed)
+		return
+	}
+	s := b.shards[shardOf(o.part.Service)]
+	if s.queue = append(s.queue, o); b.ready() {
+		b.changed.Signal()
+	}
 	b.mu.Unlock()
-	select {
-	case b.wake <- struct{}{}:
-	default:
-	}
-	select {
-	case <-o.done:
-		return o.answer, o.err
-	case <-b.stopped:
-		return answer{}, errClosed
-	case <-ctx.Done():
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		o.abandoned = true
-		return answer{}, ctx.Err()
-	}
 }
 
-func (b *batcher) run(ctx context.Context) {
-	defer close(b.stopped)
-	defer b.session.close()
-	for ctx.Err() == nil {
-		batch := b.next()
-		if len(batch) == 0 {
-			select {
-			case <-b.wake:
-			case <-ctx.Done():
-			}
-			continue
+// ready reports whether another batch should begin.
+func (b *batcher) ready() bool {
+	waiting := 0
+	for _, s := range b.shards {
+		if !s.busy {
+			waiting += len(s.queue)
 		}
-		b.janitor.noteWrites(len(batch))
-		b.send(ctx, batch)
 	}
+	return b.sending == 0 && waiting > 0 || waiting >= worthASession
 }
 
-// next takes the oldest ops from the queue, and only the first for each part.
-func (b *batcher) next() (batch []*op) {
+func (b *batcher) run(ctx context.Context, s *session) {
+	defer s.close()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	size, taken := 0, make(map[keelwright.Part]bool, min(len(b.queue), maxBatchOps))
-	b.queue = slices.DeleteFunc(b.queue, func(o *op) bool {
-		if o.abandoned {
-			return true
+	for !b.closed {
+		if !b.ready() {
+			b.changed.Wait()
+			continue
 		}
-		if len(batch) == maxBatchOps || size >= maxBatchBytes || o.kind < listOp && taken[o.part] {
+		batch, taken := b.next()
+		if b.sending++; b.ready() {
+			b.changed.Signal()
+		}
+		b.mu.Unlock()
+		b.janitor.noteWrites(len(batch))
+		send(ctx, s, batch)
+		b.mu.Lock()
+		b.sending--
+		for _, s := range taken {
+			s.busy = false
+		}
+	}
+}
+
+// next takes a batch from the shards that are free.
+func (b *batcher) next() (batch []*op, taken []*shard) {
+	spare := b.sending+1 < sessionCount
+	b.turns = slices.DeleteFunc(b.turns, func(s *shard) bool {
+		if s.busy || len(s.queue) == 0 || spare && len(batch) > 0 && len(batch)+len(s.queue) > splitAbove {
 			return false
 		}
-		taken[o.part], batch, size = true, append(batch, o), size+len(o.effects)
+		batch, taken, s.busy = s.take(batch), append(taken, s), true
+		return true
+	})
+	b.turns = append(b.turns, taken...)
+	return batch, taken
+}
+
+// take appends the oldest ops to a batch, and only the first for each part.
+func (s *shard) take(batch []*op) []*op {
+	size, parts := 0, s.parts
+	clear(parts)
+	s.queue = slices.DeleteFunc(s.queue, func(o *op) bool {
+		if _, again := parts[o.part]; again || len(parts) == maxOps || size >= maxBytes {
+			return false
+		}
+		parts[o.part], batch, size = struct{}{}, append(batch, o), size+len(o.effects)
 		return true
 	})
 	return batch
 }
 
 // send answers every op of a batch. If one part's statement runs out of time, the rest are sent again without it.
-func (b *batcher) send(ctx context.Context, batch []*op) {
+func send(ctx context.Context, s *session, batch []*op) {
+	batch = slices.DeleteFunc(batch, func(o *op) bool {
+		err := o.ctx.Err()
+		if err != nil {
+			o.done(err)
+		}
+		return err != nil
+	})
 	for len(batch) > 0 {
-		err := b.session.run(ctx, batch)
+		err := s.run(ctx, batch)
 		slow, blamed := errors.AsType[*slowPartError](err)
 		blamed = blamed && slices.ContainsFunc(batch, func(o *op) bool { return o.part == slow.part })
 		batch = slices.DeleteFunc(batch, func(o *op) bool {
-			if blamed && o.part != slow.part {
+			switch {
+			case blamed && o.part != slow.part:
 				return false
+			case err != nil:
+				o.done(err)
+			default:
+				o.done(o.result())
 			}
-			if o.err = err; err != nil {
-				o.answer = answer{}
-			}
-			close(o.done)
 			return true
 		})
 	}
 }
 
 func (b *batcher) close() {
+	b.mu.Lock()
+	var unsent []*op
+	for _, s := range b.shards {
+		unsent, s.queue = append(unsent, s.queue...), nil
+	}
+	b.closed = true
+	b.changed.Broadcast()
+	b.mu.Unlock()
+	for _, o := range unsent {
+		o.done(errClosed)
+	}
 	b.stop()
-	<-b.stopped
+	b.senders.Wait()
 }

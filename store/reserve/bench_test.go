@@ -20,7 +20,7 @@ import (
 )
 
 // BenchmarkParts times the store alone. An operation is a part that takes from one of a million rows, chosen with
-// a skew, and commits with a new row. On Linux it also reports the CPU time of the session that runs the batches.
+// a skew, and commits with a new row. On Linux it also reports the CPU time of the store's sessions.
 func BenchmarkParts(b *testing.B) {
 	server, err := localdb.New(localdb.Postgres, "shared_buffers=512MB", "max_wal_size=8GB")
 	sqltest.Check(b, err)
@@ -63,10 +63,6 @@ func BenchmarkParts(b *testing.B) {
 				}, way.uses...)
 				sqltest.Check(b, err)
 				defer store.Close()
-				_, err = store.Held(b.Context())
-				sqltest.Check(b, err)
-				var pid int
-				sqltest.Check(b, db.QueryRow(`SELECT pid FROM pg_stat_activity WHERE application_name = $1 AND query LIKE 'CALL%'`, name).Scan(&pid))
 
 				last := serial.Load() + uint64(b.N)
 				group, ctx := errgroup.WithContext(b.Context())
@@ -83,11 +79,19 @@ func BenchmarkParts(b *testing.B) {
 				}
 				sqltest.Check(b, group.Wait())
 				b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "parts/s")
-				if process, err := procfs.NewProc(pid); err == nil {
-					spent, err := process.Schedstat()
-					sqltest.Check(b, err)
-					b.ReportMetric(float64(spent.RunningNanoseconds)/float64(b.N)/float64(time.Microsecond), "server-µs/op")
+				var spent time.Duration
+				sessions, err := db.Query(`SELECT pid FROM pg_stat_activity WHERE application_name = $1`, name)
+				sqltest.Check(b, err)
+				for pid := 0; sessions.Next(); {
+					sqltest.Check(b, sessions.Scan(&pid))
+					if process, err := procfs.NewProc(pid); err == nil {
+						stat, err := process.Schedstat()
+						sqltest.Check(b, err)
+						spent += time.Duration(stat.RunningNanoseconds)
+						b.ReportMetric(float64(spent.Microseconds())/float64(b.N), "server-µs/op")
+					}
 				}
+				sqltest.Check(b, sessions.Err())
 			})
 		}
 	}

@@ -3,7 +3,6 @@ package reserve
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
@@ -11,49 +10,51 @@ import (
 
 // Prepare implements [keelwright.Store]. It runs the handler, and then waits for a batch.
 func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
-	hold := &Hold{program: s.program, service: req.Service}
-	refusal := s.handler(ctx, hold, req)
-	if refusal == nil {
-		refusal = hold.err
+	return s.do(s.plan(ctx, req))
+}
+
+// StartPrepare implements [keelwright.AsyncStore].
+func (s *Store) StartPrepare(ctx context.Context, req keelwright.Request, done func(error)) {
+	o := s.plan(ctx, req)
+	o.done = done
+	s.batcher.start(o)
+}
+
+// plan runs the handler. Even a refusal has to ask the server, since the part may be held or committed from an earlier attempt.
+func (s *Store) plan(ctx context.Context, req keelwright.Request) *op {
+	hold, err := s.handle(ctx, req)
+	if err != nil {
+		return &op{ctx: ctx, kind: refuseOp, part: req.Part, refusal: err}
 	}
-	// Even a refusal has to ask, since the part may be held or committed from an earlier attempt.
-	o := &op{kind: lookOp, part: req.Part}
-	if refusal == nil {
-		o.kind, o.roster, o.effects = prepareOp, req.Roster, hold.encode()
+	return &op{ctx: ctx, kind: prepareOp, part: req.Part, roster: req.Roster, effects: hold.encode()}
+}
+
+func (s *Store) handle(ctx context.Context, req keelwright.Request) (*Hold, error) {
+	hold := newHold(s.program, req.Service)
+	if err := s.handler(ctx, hold, req); err != nil {
+		return nil, err
 	}
-	got, err := s.batcher.do(ctx, o)
-	switch {
-	case err != nil:
-		return err
-	case got.Is == isHeld, got.Is == isCommitted:
-		return nil
-	case got.Is == isAbsent:
-		return refusal
-	}
-	return got.err()
+	return hold, hold.err
 }
 
 // Commit implements [keelwright.Store].
 func (s *Store) Commit(ctx context.Context, part keelwright.Part) error {
-	got, err := s.batcher.do(ctx, &op{kind: commitOp, part: part})
-	switch {
-	case err != nil:
-		return err
-	case got.Is == isCommitted, got.Is == isForgotten:
-		return nil
-	case got.Is == isAbsent, got.Is == isVetoed:
-		return keelwright.ErrLost
-	}
-	return got.err()
+	return s.do(&op{ctx: ctx, kind: commitOp, part: part})
+}
+
+// StartCommit implements [keelwright.AsyncStore].
+func (s *Store) StartCommit(ctx context.Context, part keelwright.Part, done func(error)) {
+	s.batcher.start(&op{ctx: ctx, kind: commitOp, part: part, done: done})
 }
 
 // Abort implements [keelwright.Store]. It vetoes the part that it discards.
 func (s *Store) Abort(ctx context.Context, part keelwright.Part) error {
-	got, err := s.batcher.do(ctx, &op{kind: abortOp, part: part})
-	if err != nil {
-		return err
-	}
-	return got.err()
+	return s.do(&op{ctx: ctx, kind: abortOp, part: part})
+}
+
+// StartAbort implements [keelwright.AsyncStore].
+func (s *Store) StartAbort(ctx context.Context, part keelwright.Part, done func(error)) {
+	s.batcher.start(&op{ctx: ctx, kind: abortOp, part: part, done: done})
 }
 
 // Recover implements [keelwright.Store].
@@ -61,37 +62,67 @@ func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwri
 	if !validText(raise.Promised) || !validText(raise.Accepted) {
 		return keelwright.Record{}, errors.New("reserve: a register must be text")
 	}
-	got, err := s.batcher.do(ctx, &op{kind: recoverOp, part: part, raise: raise})
-	switch {
-	case err != nil:
+	o := &op{ctx: ctx, kind: recoverOp, part: part, raise: raise}
+	if err := s.do(o); err != nil {
 		return keelwright.Record{}, err
-	case got.Is == isHeld:
-		return keelwright.Record{State: keelwright.PartHeld, Roster: got.Roster, Register: keelwright.Register{Promised: got.Promised, Accepted: got.Accepted}}, nil
-	case got.Is == isCommitted:
-		return keelwright.Record{State: keelwright.PartCommitted}, nil
-	case got.Is == isVetoed:
-		return keelwright.Record{State: keelwright.PartVetoed}, nil
-	case got.Is == isForgotten:
-		return keelwright.Record{}, keelwright.ErrForgotten
 	}
-	return keelwright.Record{}, fmt.Errorf("reserve: the part is %q after it was recovered", got.Is)
+	switch a := o.answer; a.Is {
+	case isHeld:
+		return keelwright.Record{State: keelwright.PartHeld, Roster: a.Roster, Register: keelwright.Register{Promised: a.Promised, Accepted: a.Accepted}}, nil
+	case isCommitted:
+		return keelwright.Record{State: keelwright.PartCommitted}, nil
+	case isVetoed:
+		return keelwright.Record{State: keelwright.PartVetoed}, nil
+	}
+	return keelwright.Record{}, errors.New("reserve: the server did not say what has become of the part")
+}
+
+// do waits for an op. If its context ends first, it may or may not take effect.
+func (s *Store) do(o *op) error { return await(o.ctx, s.begin(o)) }
+
+func (s *Store) begin(o *op) <-chan error {
+	result := make(chan error, 1)
+	o.done = func(err error) { result <- err }
+	s.batcher.start(o)
+	return result
+}
+
+func await(ctx context.Context, result <-chan error) error {
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // Held implements [keelwright.Store]. It lists the parts of every replica.
-func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
-	got, err := s.batcher.do(ctx, &op{kind: listOp})
-	var held []keelwright.Part
-	for _, key := range got.Parts {
+func (s *Store) Held(ctx context.Context) (held []keelwright.Part, err error) {
+	o := &op{kind: listOp}
+	if err := s.review(ctx, o); err != nil {
+		return nil, err
+	}
+	for _, key := range o.answer.Parts {
 		held = append(held, sqlstore.Part(key))
 	}
-	return held, err
+	return held, nil
 }
 
 // Forget implements [keelwright.Store].
 func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
-	if _, err := s.batcher.do(ctx, &op{kind: forgetOp, floors: floors}); err != nil {
+	if err := s.review(ctx, &op{kind: forgetOp, floors: floors}); err != nil {
 		return err
 	}
 	s.janitor.noteFloors(floors)
 	return nil
+}
+
+// review runs an op on a session of its own, so that no vote waits while a long list is read.
+func (s *Store) review(ctx context.Context, o *op) error {
+	s.reviewing.Lock()
+	defer s.reviewing.Unlock()
+	if s.reviewer == nil {
+		return errClosed
+	}
+	return s.reviewer.run(ctx, []*op{o})
 }

@@ -45,30 +45,29 @@ func openDeclared(ctx context.Context, dsn string) (*reserve.Store, error) {
 	}, counts)
 }
 
-// openCustom counts with statements of its own. A row of 0 is the lock on a key, so a reservation that is
-// confirmed or cancelled twice, or not at all, shows in the count or in the lock.
+// openCustom counts with statements of its own. A second row has the number of reservations, which must never be negative.
 func openCustom(ctx context.Context, dsn string) (*reserve.Store, error) {
+	const release = `UPDATE counts SET n = (n - 1) / (n > 0)::int WHERE k = 'held ' || $1`
 	count := &reserve.Custom{
 		Name:    "count",
-		Reserve: `SELECT lock_count($1)`,
-		Confirm: `WITH unlocked AS (DELETE FROM counts WHERE k = 'lock ' || $1)
-			INSERT INTO counts VALUES ($1, 1) ON CONFLICT (k) DO UPDATE SET n = counts.n + 1`,
-		Cancel: `DELETE FROM counts WHERE k = 'lock ' || $1`,
-	}
-	if conn, err := pgx.Connect(ctx, dsn); err == nil { // if not, Open says why
-		_, _ = conn.Exec(ctx, `CREATE FUNCTION lock_count(key text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-			INSERT INTO counts VALUES ('lock ' || key, 0) ON CONFLICT DO NOTHING;
-			IF NOT FOUND THEN RAISE lock_not_available; END IF; END $$`) // fails for all replicas but the first
-		_ = conn.Close(ctx)
+		Reserve: `INSERT INTO counts VALUES ('held ' || $1, 1) ON CONFLICT (k) DO UPDATE SET n = counts.n + 1`,
+		Confirm: `WITH released AS (` + release + ` RETURNING 1) INSERT INTO counts SELECT $1, 1 FROM released ON CONFLICT (k) DO UPDATE SET n = counts.n + 1`,
+		Cancel:  release,
 	}
 	return reserve.Open(ctx, dsn, func(ctx context.Context, hold *reserve.Hold, req keelwright.Request) error {
+		hold.Lock(string(req.Payload))
 		hold.Run(count, sqltest.Row(req))
 		return storetest.Verdict(ctx)
 	}, count)
 }
 
 func conform(t *testing.T) {
-	storetest.RunShared(t, func(t *testing.T) storetest.Shared { return dialect.Database(t).Store() })
+	storetest.RunShared(t, func(t *testing.T) storetest.Shared {
+		db := dialect.Database(t)
+		// After each crash the server syncs every file that it has, so it is quicker to leave none.
+		t.Cleanup(func() { db.Do(`DO $$ BEGIN EXECUTE format('DROP SCHEMA %I CASCADE', current_schema()); END $$`) })
+		return db.Store()
+	})
 }
 
 func TestConformance(t *testing.T) { conform(t) }

@@ -42,7 +42,7 @@ type Rows struct {
 // statement may use as $1, $2 and so on. Each is one statement, and may be empty. For more than that, call
 // a function: SELECT reserve_cargo($1, $2).
 //
-// The statements run in the batch's transaction, at READ COMMITTED, and those of one store run one at a
+// The statements run in the batch's transaction, at READ COMMITTED, and those of one service run one at a
 // time. One that fails is rolled back without harm to the other parts.
 type Custom struct {
 	// Name is saved with each held part, so that any replica can finish it, and must not change.

@@ -172,15 +172,22 @@ func (c *Custom) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	return e, nil
 }
 
-// lockDeclaration is behind [Hold.Lock], and every store has it.
-type lockDeclaration struct{}
+// A builtIn is a declaration that every store has. Its arguments are text.
+type builtIn struct {
+	kind   string
+	params int
+}
 
-func (lockDeclaration) resolve(context.Context, *pgx.Conn) (*effect, error) {
-	e := &effect{Kind: "lock", Name: "lock", Label: "a lock"}
-	text := column{oid: pgtype.TextOID, baseType: "text", fullType: "text"}
-	service, name := text, text
-	service.name, name.name = "service", "name"
-	e.setParams([]column{service, name}, 0)
-	e.Locks = [][]value{e.Values}
+var (
+	lockDeclaration = builtIn{"lock", 2} // for [Hold.Lock]: a service and a name
+	keepDeclaration = builtIn{"keep", 3} // for a claim of some work: a key, a value and the work's name
+)
+
+func (b builtIn) resolve(context.Context, *pgx.Conn) (*effect, error) {
+	e := &effect{Kind: b.kind, Name: b.kind, Label: "a lock"}
+	e.setParams(slices.Repeat([]column{{name: "name", oid: pgtype.TextOID, baseType: "text", fullType: "text"}}, b.params), 0)
+	if b == lockDeclaration {
+		e.Locks = [][]value{e.Values}
+	}
 	return e, nil
 }

@@ -120,6 +120,20 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 
 {{define "using"}}{{range $i, $v := .Values}}{{if $i}},{{else}} USING{{end}} (one.u ->> {{$i}})::{{.BaseType}}{{end}}{{end}}
 
+{{/* The claim of an idempotency key or a result. Its lock passes from the work to the part. The arguments are in work.go. */}}
+{{define "keep reserve"}}
+	WITH w AS MATERIALIZED (SELECT DISTINCT uses.part, decode(u ->> 2, 'hex') AS name, (u ->> 3)::bigint AS key FROM {{template "uses" .}}),
+	passed AS (UPDATE keelwright_locks l SET part = w.part, since = NULL FROM w WHERE l.key = w.key AND l.part = w.name RETURNING 1)
+	SELECT (SELECT count(*) FROM w) = (SELECT count(*) FROM passed) INTO ok;
+	IF NOT ok THEN
+		RAISE lock_not_available USING MESSAGE = 'the work has lost the claim of its key';
+	END IF;
+{{end}}
+
+{{define "keep confirm"}}
+	INSERT INTO keelwright_claim (k, value) SELECT decode(u ->> 0, 'hex'), decode(u ->> 1, 'hex') FROM {{template "uses" .}} ON CONFLICT DO NOTHING;
+{{end}}
+
 {{/*
 Any kind may have locks. A lock's key is a hash, which is the same for values that the column's type holds to be
 equal. Two different values could share one, which would only cost a retry. A key with a null in it is never a duplicate.

@@ -89,7 +89,7 @@ func TestARowThatCouldNotBeInsertedGetsNoVote(t *testing.T) {
 	}, notes)
 	for text, bad := range map[string][]any{
 		"too long": {"four", 1, nil}, "positive_check": {"a", 0, nil}, "type date": {"a", 1, "soon"}, "must not be null": {nil, 1, nil},
-		"zero byte": {"a\x00", 1, nil}, "UTF-8": {"\xff", 1, nil}, "needs 3 values": {"a"}, "maximum": {"a", 1 << 40, nil},
+		"zero byte": {"a\x00", 1, nil}, "UTF-8": {"\xff", 1, nil}, "needs 3 values": {"a"}, "out of range": {"a", 1 << 40, nil},
 	} {
 		row = bad
 		h.want(h.prepare(3, order{}), errFailed, text)
@@ -155,17 +155,22 @@ func TestACustomStatementCannotHangOrEndTheBatch(t *testing.T) {
 		part(1): {Name: "hang", Reserve: `SELECT pg_sleep(60)`},
 		part(2): {Name: "commit", Reserve: `COMMIT`},
 		part(3): {Name: "call", Reserve: `CALL finish()`},
+		part(4): {Name: "busy", Reserve: `DO $$ BEGIN RAISE lock_not_available; END $$`},
+		part(5): {Name: "unwilling", Reserve: `DO $$ BEGIN RAISE 'no reefers today'; END $$`},
 	}
 	h.store = h.open(func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
 		if hold.Take(slots, 1, "aurora"); customs[req.Part] != nil {
 			hold.Run(customs[req.Part])
 		}
 		return nil
-	}, slots, customs[part(1)], customs[part(2)], customs[part(3)])
-	errs := h.together(h.preparing(0, order{}), h.preparing(1, order{}), h.preparing(2, order{}), h.preparing(3, order{}))
+	}, slots, customs[part(1)], customs[part(2)], customs[part(3)], customs[part(4)], customs[part(5)])
+	errs := h.together(h.preparing(0, order{}), h.preparing(1, order{}), h.preparing(2, order{}), h.preparing(3, order{}),
+		h.preparing(4, order{}), h.preparing(5, order{}))
 	h.want(errs[1], errFailed, "limit")
 	h.want(errs[2], errFailed, "transaction")
 	h.want(errs[3], errFailed, "transaction")
+	h.want(errs[4], conflict, "")
+	h.want(errs[5], declined, "no reefers today")
 	h.ok(errs[0])
 	h.wantNumber(freeOnAurora, 9)
 }

@@ -1,8 +1,11 @@
 package reserve
 
-// Queued returns how many calls are waiting for the next batch.
-func (s *Store) Queued() int {
+// Queued returns how many calls are waiting for a batch.
+func (s *Store) Queued() (n int) {
 	s.batcher.mu.Lock()
 	defer s.batcher.mu.Unlock()
-	return len(s.batcher.queue)
+	for _, shard := range s.batcher.shards {
+		n += len(shard.queue)
+	}
+	return n
 }

@@ -76,14 +76,14 @@ func (h *harbor) wantNumber(query string, want int64) {
 	}
 }
 
-// together makes the calls in one batch, in order. It holds the store's lock while they queue behind another call.
+// together makes the calls in one batch, in order. It holds the store's locks while they queue behind another call.
 func (h *harbor) together(calls ...func() error) (errs []error) {
 	h.t.Helper()
 	gate, err := h.BeginTx(h.t.Context(), nil)
 	h.ok(err)
-	_, err = gate.Exec(`SELECT pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, 0)`)
+	_, err = gate.Exec(`SELECT pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, generate_series(0, 7))`)
 	h.ok(err)
-	ahead := sqltest.Go(func() error { _, err := h.store.Held(h.t.Context()); return err })
+	ahead := sqltest.Go(func() error { return h.abort(999) })
 	sqltest.Eventually(h.t, "a batch waits", func() bool { return h.Number(`SELECT count(*) FROM pg_locks WHERE NOT granted`) == 1 })
 	var results []<-chan error
 	for i, call := range calls {

@@ -1,9 +1,11 @@
 package reserve
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +24,17 @@ type Hold struct {
 	service string
 	uses    []use
 	err     error
+
+	// Most parts need no more room than this, and then all of it is one allocation.
+	text      []byte // the arguments of the uses
+	firstUses [3]use
+	firstText [192]byte
+}
+
+func newHold(p *program, service string) *Hold {
+	h := &Hold{program: p, service: service}
+	h.uses, h.text = h.firstUses[:0], h.firstText[:0]
+	return h
 }
 
 // A use is one call of a Hold's method.
@@ -56,7 +69,7 @@ func (h *Hold) Run(custom *Custom, args ...any) { h.add(custom, nil, args) }
 // Lock holds a name until the outcome is known. Meanwhile any other part of the same service that locks
 // the name gets [keelwright.ErrConflict]. It does not lock anything in the application's tables.
 func (h *Hold) Lock(name string) {
-	h.add(lockDeclaration{}, nil, []any{h.service, hex.EncodeToString([]byte(name))})
+	h.add(lockDeclaration, nil, []any{h.service, hex.EncodeToString([]byte(name))})
 }
 
 var errUndeclared = errors.New("the handler used a declaration that was not given to Open")
@@ -78,7 +91,8 @@ func (h *Hold) add(d declaration, numbers []int64, values []any) {
 		h.fail(fmt.Errorf("%s needs %d values, and was given %d", e.Name, len(e.params), len(values)))
 		return
 	}
-	args := append(make([]byte, 0, 96), '[')
+	start := len(h.text)
+	args := append(h.text, '[')
 	for i, value := range values {
 		var err error
 		if args, err = appendValue(args, e.params[i], value); err != nil {
@@ -90,16 +104,18 @@ func (h *Hold) add(d declaration, numbers []int64, values []any) {
 	for _, n := range numbers {
 		args = append(appendNumber(args, n), ',')
 	}
-	if len(args) > 1 {
-		args = args[:len(args)-1]
-	}
-	h.uses = append(h.uses, use{e, append(args, ']')})
+	h.text = append(bytes.TrimSuffix(args, []byte(",")), ']')
+	h.uses = append(h.uses, use{e, h.text[start:]})
 }
 
 // encode returns the form that is saved with a held part: {"effect": [[argument, ...], ...], ...}.
 func (h *Hold) encode() []byte {
 	slices.SortStableFunc(h.uses, func(a, b use) int { return strings.Compare(a.effect.Name, b.effect.Name) })
-	out := append(make([]byte, 0, 256), '{')
+	size := len("{}")
+	for _, u := range h.uses {
+		size += len(`"":[],`) + len(u.effect.Name) + len(u.args)
+	}
+	out := append(make([]byte, 0, size), '{')
 	for i, u := range h.uses {
 		if i > 0 {
 			out = append(out, ',')
@@ -120,6 +136,15 @@ var typeMaps = sync.Pool{New: func() any { return pgtype.NewMap() }}
 // appendValue appends a value in PostgreSQL's text format. Whatever the server would reject while it
 // reads the JSON must be caught here, since that would fail the whole batch.
 func appendValue(out []byte, c column, value any) ([]byte, error) {
+	// pgx takes about a microsecond to choose an encoder, so the commonest cases go round it.
+	switch v := value.(type) {
+	case string:
+		return appendText(out, v)
+	case int, int32, int64:
+		if c.numeric {
+			return appendNumber(out, reflect.ValueOf(v).Int()), nil
+		}
+	}
 	types := typeMaps.Get().(*pgtype.Map)
 	defer typeMaps.Put(types)
 	text, err := types.Encode(c.oid, pgtype.TextFormatCode, value, []byte{})
@@ -130,10 +155,15 @@ func appendValue(out []byte, c column, value any) ([]byte, error) {
 		return nil, errors.New("it must not be null")
 	case text == nil:
 		return append(out, "null"...), nil
-	case !validText(string(text)):
+	}
+	return appendText(out, string(text))
+}
+
+func appendText(out []byte, text string) ([]byte, error) {
+	if !validText(text) {
 		return nil, errors.New("it is not valid UTF-8, or has a zero byte")
 	}
-	return appendString(out, string(text)), nil
+	return appendString(out, text), nil
 }
 
 func validText(s string) bool { return utf8.ValidString(s) && !strings.Contains(s, "\x00") }

@@ -146,7 +146,7 @@ func (j *janitor) vacuum(ctx context.Context, tables string) error {
 
 func (j *janitor) disconnect() {
 	if j.conn != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), timeLimit)
+		ctx, cancel := context.WithTimeout(context.Background(), batchLimit)
 		defer cancel()
 		_ = j.conn.Close(ctx) // the socket is closed even if the goodbye fails
 		j.conn = nil

@@ -45,7 +45,7 @@ func compile(ctx context.Context, conn *pgx.Conn, set settings) (*program, error
 	p.schema = schemas[0]
 
 	var effects []*effect
-	for _, d := range append(set.declared, lockDeclaration{}) {
+	for _, d := range append(set.declared, lockDeclaration, keepDeclaration) {
 		e, err := d.resolve(ctx, conn)
 		if err != nil {
 			return nil, err
@@ -87,6 +87,9 @@ type templateData struct {
 
 // Quote delimits a routine's body. Nothing in the body can contain it, since it has the body's hash.
 func (d templateData) Quote() string { return "$body_" + d.Hash + "$" }
+
+// Lease is [claimLease] in seconds.
+func (templateData) Lease() float64 { return claimLease.Seconds() }
 
 // Backward returns the effects in the order in which they are undone.
 func (d templateData) Backward() []*effect {

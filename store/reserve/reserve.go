@@ -22,9 +22,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // A Handler says what one service's part of a transaction needs, by calling the methods of hold.
@@ -36,15 +40,20 @@ import (
 type Handler func(ctx context.Context, hold *Hold, req keelwright.Request) error
 
 // A Store implements [keelwright.Store] for all the services whose data is in one schema. It is safe
-// for concurrent use, and reconnects by itself. It keeps two connections.
+// for concurrent use, and reconnects by itself. It keeps up to four connections.
 type Store struct {
 	handler Handler
 	program *program
 	batcher *batcher
 	janitor *janitor
+	config  *pgx.ConnConfig
+	clock   sqlwork.Clock
+
+	reviewing sync.Mutex
+	reviewer  *session // nil once the store is closed
 }
 
-var _ keelwright.Store = (*Store)(nil)
+var _ keelwright.AsyncStore = (*Store)(nil)
 
 // An Option is a [*Counter], [*Unique], [*Rows] or [*Custom] that the handler uses, or a setting.
 //
@@ -80,7 +89,8 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		return nil, fmt.Errorf("reserve: %w", err)
 	}
 	janitor := startJanitor(config, program.schema)
-	return &Store{handler: handler, program: program, janitor: janitor, batcher: startBatcher(config, program, janitor)}, nil
+	return &Store{handler: handler, program: program, config: config, janitor: janitor,
+		batcher: startBatcher(config, program, janitor), reviewer: newSession(config, program, reviewLimit)}, nil
 }
 
 // Migrate creates the store's tables, and the routines that it generates from the declarations. Their
@@ -97,9 +107,15 @@ func Migrate(ctx context.Context, connString string, opts ...Option) error {
 // is on the server's disk, and on its synchronous standby's, when they return.
 func (s *Store) Sync(context.Context) error { return nil }
 
-// Close fails the calls in progress, and disconnects. What is held stays held.
+// Close disconnects, which fails any call that is waiting for a batch. What is held stays held.
 func (s *Store) Close() error {
 	s.batcher.close()
 	s.janitor.close()
+	s.reviewing.Lock()
+	defer s.reviewing.Unlock()
+	if s.reviewer != nil {
+		s.reviewer.close()
+		s.reviewer = nil
+	}
 	return nil
 }

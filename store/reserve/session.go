@@ -2,11 +2,9 @@ package reserve
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -18,39 +16,51 @@ import (
 )
 
 const (
-	// timeLimit is how long the server lets a batch run. It frees the store's lock from a statement that hangs.
-	timeLimit = time.Second
-	// answerLimit is how long we wait for the server, which may have vanished.
-	answerLimit = 3 * timeLimit
+	// batchLimit is how long the server lets a batch run. It frees the shards' locks from a statement that hangs.
+	batchLimit = time.Second
+	// reviewLimit is the same for listing and forgetting, which hold up nothing.
+	reviewLimit = 8 * time.Second
+	// answerGrace is how much longer we wait for a server, which may have vanished.
+	answerGrace = 2 * time.Second
 
 	slowPartState = "KW003" // batch.sql raises it
 )
 
-var limitTime = fmt.Sprintf("SELECT set_config('statement_timeout', '%d', true)", timeLimit.Milliseconds())
+// With glibc, a server gives its heap back to the kernel after each batch, and faults it in again for the next. That
+// stops once it has freed one large block, as this statement makes it do. Behind a pooler it reaches each session in time.
+const (
+	keepHeap      = `SELECT length(repeat(repeat('x', 1000), 4000))`
+	keepHeapEvery = 10_000
+)
 
 // A slowPartError says that a batch was rolled back because it ran out of time in this part's custom statement.
 type slowPartError struct{ part keelwright.Part }
 
 func (*slowPartError) Error() string {
-	return fmt.Sprintf("reserve: a custom statement was cancelled, or ran past the batch's limit of %v", timeLimit)
+	return fmt.Sprintf("reserve: a custom statement was cancelled, or ran past the batch's limit of %v", batchLimit)
 }
 
-// A session is the connection that batches are sent on.
+// A session is a connection that batches are sent on.
 type session struct {
-	config  *pgx.ConnConfig
-	program *program
-	call    string
+	config          *pgx.ConnConfig
+	limit           time.Duration
+	limitTime, call string
+	lockTimeout     []byte
+
 	conn    *pgconn.PgConn // nil until it is needed
+	batches int            // sent on it
+	arguments
 }
 
-func newSession(config *pgx.ConnConfig, p *program) *session {
-	return &session{config: config, program: p,
-		call: fmt.Sprintf("CALL %s.keelwright_batch_%s($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, NULL)", p.schema, p.hash)}
+func newSession(config *pgx.ConnConfig, p *program, limit time.Duration) *session {
+	return &session{config: config, limit: limit, lockTimeout: []byte(p.lockTimeout),
+		limitTime: fmt.Sprintf("SELECT set_config('statement_timeout', '%d', true)", limit.Milliseconds()),
+		call:      fmt.Sprintf("CALL %s.keelwright_batch_%s($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, NULL)", p.schema, p.hash)}
 }
 
 // run sends a batch in one round trip, and fills in its answers. After an error it may or may not have taken effect.
 func (s *session) run(ctx context.Context, batch []*op) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, answerLimit)
+	ctx, cancel := context.WithTimeout(ctx, s.limit+answerGrace)
 	defer cancel()
 	if s.conn == nil {
 		if s.conn, err = pgconn.ConnectConfig(ctx, &s.config.Config); err != nil {
@@ -58,14 +68,17 @@ func (s *session) run(ctx context.Context, batch []*op) (err error) {
 		}
 	}
 	var b pgconn.Batch
-	b.ExecParams(limitTime, nil, nil, nil, nil)
-	b.ExecParams(s.call, s.arguments(batch), nil, []int16{pgtype.BinaryFormatCode}, nil)
+	if s.batches++; s.batches%keepHeapEvery == 1 {
+		b.ExecParams(keepHeap, nil, nil, nil, nil)
+	}
+	b.ExecParams(s.limitTime, nil, nil, nil, nil)
+	b.ExecParams(s.call, append(s.encode(batch), s.lockTimeout), nil, []int16{pgtype.BinaryFormatCode}, nil)
 	results, err := s.conn.ExecBatch(ctx, &b).ReadAll()
 	if _, abandoned := s.conn.CustomData()[abandonedWait]; abandoned && err == nil {
 		err = errUnconfirmed
 	}
 	if err == nil {
-		return deliver(results[1].Rows[0][0], batch)
+		return deliver(results[len(results)-1].Rows[0][0], batch)
 	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == slowPartState {
 		if key, _ := hex.DecodeString(e.Detail); len(key) >= len(keelwright.ID{}) {
@@ -76,81 +89,12 @@ func (s *session) run(ctx context.Context, batch []*op) (err error) {
 	return fmt.Errorf("reserve: %w", err)
 }
 
-// arguments returns those of keelwright_batch, in the binary format.
-func (s *session) arguments(batch []*op) [][]byte {
-	var commits, aborts, prepares, rosters, effects, series, recovers, promised, accepted, looks, floors array
-	var seen []uint64
-	list := []byte{0}
-	for _, o := range batch {
-		id, service := o.part.Tx[:], []byte(o.part.Service) // together, the part's key
-		switch o.kind {
-		case prepareOp:
-			prepares.add(id, service)
-			rosters.add(o.roster)
-			effects.add([]byte{1}, o.effects) // the version of jsonb's format
-			if epoch := o.part.Tx.Epoch(); !slices.Contains(seen, epoch.Series) {
-				seen = append(seen, epoch.Series)
-				series.add(id[:8])
-			}
-		case commitOp:
-			commits.add(id, service)
-		case abortOp:
-			aborts.add(id, service)
-		case recoverOp:
-			recovers.add(id, service)
-			promised.add([]byte(o.raise.Promised))
-			accepted.add([]byte(o.raise.Accepted))
-		case lookOp:
-			looks.add(id, service)
-		case listOp:
-			list[0] = 1
-		case forgetOp:
-			for _, floor := range o.floors {
-				_, below := sqlstore.Range(floor)
-				floors.add(below)
-			}
-		}
-	}
-	const bytea, text = pgtype.ByteaOID, pgtype.TextOID
-	return [][]byte{commits.of(bytea), aborts.of(bytea), prepares.of(bytea), rosters.of(bytea), effects.of(pgtype.JSONBOID), series.of(bytea),
-		recovers.of(bytea), promised.of(text), accepted.of(text), looks.of(bytea), floors.of(bytea), list, []byte(s.program.lockTimeout)}
-}
-
-// An array builds PostgreSQL's binary form of an array with one dimension and no nulls.
-type array struct {
-	elements []byte
-	length   uint32
-}
-
-// add appends one element, which is the pieces joined.
-func (a *array) add(pieces ...[]byte) {
-	size := 0
-	for _, piece := range pieces {
-		size += len(piece)
-	}
-	a.elements = binary.BigEndian.AppendUint32(a.elements, uint32(size))
-	for _, piece := range pieces {
-		a.elements = append(a.elements, piece...)
-	}
-	a.length++
-}
-
-// of returns the array, given the type of its elements.
-func (a *array) of(oid uint32) []byte {
-	const dimensions, hasNulls, firstIndex = 1, 0, 1
-	out := make([]byte, 0, 20+len(a.elements))
-	for _, n := range []uint32{dimensions, hasNulls, oid, a.length, firstIndex} {
-		out = binary.BigEndian.AppendUint32(out, n)
-	}
-	return append(out, a.elements...)
-}
-
 func (s *session) close() {
 	if s.conn != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), timeLimit)
+		ctx, cancel := context.WithTimeout(context.Background(), batchLimit)
 		defer cancel()
 		_ = s.conn.Close(ctx) // the socket is closed even if the goodbye fails
-		s.conn = nil
+		s.conn, s.batches = nil, 0
 	}
 }
 

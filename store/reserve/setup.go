@@ -15,17 +15,20 @@ import (
 
 // format is the version of the tables. Package postgres numbers its own from 1 in a table of the same name,
 // so that neither store starts afresh in a schema where the other has held parts and a fence.
-const format = 101
+const format = 102
 
 // tables are made once. One that has gone must not come back empty, since a commit could then be applied twice.
 // Vacuum must not shorten them, which takes a lock that would stop the batches.
 const tables = `
 CREATE TABLE keelwright_held (part bytea PRIMARY KEY, roster bytea NOT NULL, effects jsonb NOT NULL,
 	promised text COLLATE "C" NOT NULL DEFAULT '', accepted text COLLATE "C" NOT NULL DEFAULT '') WITH (vacuum_truncate = false);
-CREATE TABLE keelwright_locks (key bigint PRIMARY KEY, part bytea NOT NULL) WITH (vacuum_truncate = false);
+CREATE TABLE keelwright_locks (key bigint PRIMARY KEY, part bytea NOT NULL, since timestamptz) WITH (vacuum_truncate = false);
 CREATE INDEX ON keelwright_locks (part);
 CREATE TABLE keelwright_fence (part bytea PRIMARY KEY, vetoed boolean NOT NULL DEFAULT false) WITH (vacuum_truncate = false);
 CREATE TABLE keelwright_floor (series bytea PRIMARY KEY, below bytea NOT NULL) WITH (vacuum_truncate = false);
+CREATE TABLE keelwright_claim (k bytea PRIMARY KEY, value bytea NOT NULL, stamp bigint) WITH (vacuum_truncate = false);
+CREATE INDEX ON keelwright_claim (stamp);
+CREATE TABLE keelwright_clock (micros) AS SELECT 0::bigint;
 CREATE TABLE keelwright_format (version) AS SELECT %d;`
 
 // setUp checks the server and the declarations, and creates whatever is missing.
@@ -37,8 +40,8 @@ func setUp(ctx context.Context, connString string, opts []Option) (*pgx.ConnConf
 		}
 		opt.apply(&set)
 	}
-	if set.lockTimeout < time.Millisecond || set.lockTimeout >= timeLimit {
-		return nil, nil, fmt.Errorf("the lock time-out must be at least 1 ms, and less than %v", timeLimit)
+	if set.lockTimeout < time.Millisecond || set.lockTimeout >= batchLimit {
+		return nil, nil, fmt.Errorf("the lock time-out must be at least 1 ms, and less than %v", batchLimit)
 	}
 	config, err := configure(connString)
 	if err != nil {

@@ -1,0 +1,137 @@
+package reserve
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+type opKind uint8
+
+const (
+	prepareOp     opKind = iota
+	prepareWorkOp        // the same, but it fails if the part was already held or committed
+	refuseOp             // a vote of no, unless the part was already held or committed
+	commitOp
+	abortOp
+	recoverOp
+
+	// The part of these two is the name of some work.
+	claimOp
+	releaseOp
+
+	// These two have no part, and are not batched with the others.
+	listOp
+	forgetOp
+)
+
+// An op is one call of the store.
+type op struct {
+	ctx  context.Context
+	kind opKind
+	part keelwright.Part
+
+	roster, effects []byte // to prepare
+	refusal         error
+	raise           keelwright.Register
+	key             *keelwright.ClaimKey
+	floors          []keelwright.Epoch
+
+	answer *answer
+	done   func(error)
+}
+
+// An answer is what batch.sql says of an op.
+type answer struct {
+	Is   string
+	Part bytea
+	Why  string // for a refusal
+
+	Roster             bytea // for a held part
+	Promised, Accepted string
+
+	Value bytea   // for a claim that has been committed
+	Parts []bytea // for the list
+}
+
+// usual is the answer for an op that batch.sql does not mention, and so has succeeded. It is never changed.
+var usual answer
+
+// The values of Is: a part's states, the ways in which an op is refused, and the list of held parts.
+const (
+	isHeld      = "held"
+	isCommitted = "committed"
+	isVetoed    = "vetoed"
+	isForgotten = "forgotten"
+	isAbsent    = "absent"
+
+	isDeclined = "declined"
+	isConflict = "conflict"
+
+	isList = "list"
+)
+
+// result reads the answer as the op's method must return it.
+func (o *op) result() error {
+	a := o.answer
+	exists := a.Is == isHeld || a.Is == isCommitted
+	switch {
+	case a == &usual,
+		exists && o.kind != prepareWorkOp,
+		a.Is == isForgotten && o.kind == commitOp,
+		a.Is == isVetoed && o.kind == recoverOp:
+		return nil
+	case o.kind == commitOp && (a.Is == isAbsent || a.Is == isVetoed):
+		return keelwright.ErrLost
+	case o.kind == refuseOp && a.Is == isAbsent:
+		return o.refusal
+	case a.Is == isVetoed:
+		return keelwright.ErrVetoed
+	case a.Is == isForgotten:
+		return keelwright.ErrForgotten
+	case a.Is == isDeclined:
+		return keelwright.Decline("%s", a.Why)
+	case a.Is == isConflict:
+		return fmt.Errorf("%w: %s", keelwright.ErrConflict, a.Why)
+	case a.Why != "":
+		return fmt.Errorf("reserve: %s", a.Why)
+	}
+	return fmt.Errorf("reserve: the part is %s", a.Is)
+}
+
+// deliver gives each op its answer. A part may be refused for several reasons, and then one that is
+// final outranks a conflict, which the client would retry in vain.
+func deliver(encoded []byte, batch []*op) error {
+	var answers []answer
+	if err := json.Unmarshal(encoded, &answers); err != nil {
+		return fmt.Errorf("reserve: reading the batch's answers: %w", err)
+	}
+	list, byPart := &usual, make(map[keelwright.Part]*answer, len(answers))
+	for i := range answers {
+		if a := &answers[i]; a.Is == isList {
+			list = a
+		} else if part := sqlstore.Part(a.Part); byPart[part] == nil || byPart[part].Is == isConflict && a.Is != isConflict {
+			byPart[part] = a
+		}
+	}
+	for _, o := range batch {
+		if o.answer = cmp.Or(byPart[o.part], &usual); o.kind == listOp {
+			o.answer = list
+		}
+	}
+	return nil
+}
+
+// bytea is bytes as PostgreSQL writes them in JSON.
+type bytea []byte
+
+func (b *bytea) UnmarshalText(text []byte) (err error) {
+	*b, err = hex.DecodeString(strings.TrimPrefix(string(text), `\x`))
+	return err
+}

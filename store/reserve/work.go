@@ -1,0 +1,141 @@
+package reserve
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"hash/fnv"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+var _ keelwright.WorkStore = (*Store)(nil)
+
+// claimLease is how long a claim excludes others if its work is neither prepared nor discarded, as when the replica
+// has died. The server's clock times it. If that is wrong and another takes the claim early, the first work fails to prepare.
+const claimLease = keelwright.Lease + time.Second
+
+// work collects what its calls need, and reserves it when it is prepared. Until then only its claims are in the database,
+// each as a row of keelwright_locks under the work's name.
+type work struct {
+	store *Store
+	name  keelwright.Part // random
+
+	mu      sync.Mutex
+	hold    *Hold // nil once the work has ended
+	claimed bool  // it may have a lock
+}
+
+// Begin implements [keelwright.WorkStore].
+func (s *Store) Begin(_ context.Context, service string, _ keelwright.WorkInfo) (keelwright.Work, error) {
+	w := &work{store: s, name: keelwright.Part{Service: service}, hold: newHold(s.program, service)}
+	rand.Read(w.name.Tx[:])
+	return w, nil
+}
+
+// while calls f unless the work has ended.
+func (w *work) while(f func()) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.hold == nil {
+		return keelwright.ErrWorkEnded
+	}
+	f()
+	return nil
+}
+
+// Call implements [keelwright.Work].
+func (w *work) Call(ctx context.Context, req keelwright.Request) error {
+	if err := w.while(func() {}); err != nil {
+		return err
+	}
+	more, err := w.store.handle(ctx, req)
+	if err != nil {
+		return err
+	}
+	return w.while(func() { w.hold.uses = append(w.hold.uses, more.uses...) })
+}
+
+// Claim implements [keelwright.Work].
+func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte) (earlier []byte, taken bool, err error) {
+	o := &op{ctx: ctx, kind: claimOp, part: w.name, key: &key}
+	// It is queued under the mutex, so that it cannot come after the release.
+	var result <-chan error
+	if err := w.while(func() { w.claimed, result = true, w.store.begin(o) }); err != nil {
+		return nil, false, err
+	}
+	if err := await(ctx, result); err != nil {
+		return nil, false, err
+	}
+	if o.answer.Is == isCommitted {
+		return o.answer.Value, true, nil
+	}
+	return nil, false, w.while(func() {
+		w.hold.add(keepDeclaration, []int64{lockOf(&key)}, []any{hex.EncodeToString(key[:]), hex.EncodeToString(value), hex.EncodeToString(sqlstore.Key(w.name))})
+	})
+}
+
+// lockOf returns a claim's key in keelwright_locks.
+func lockOf(key *keelwright.ClaimKey) int64 {
+	h := fnv.New64a()
+	h.Write(key[:])
+	return int64(h.Sum64())
+}
+
+// end returns what the work needs, or nil if it had ended before.
+func (w *work) end() (hold *Hold) {
+	_ = w.while(func() { hold, w.hold = w.hold, nil })
+	return hold
+}
+
+// Prepare implements [keelwright.Work].
+func (w *work) Prepare(ctx context.Context, req keelwright.Request) error {
+	hold := w.end()
+	if hold == nil {
+		return keelwright.ErrWorkEnded
+	}
+	err := w.store.do(&op{ctx: ctx, kind: prepareWorkOp, part: req.Part, roster: req.Roster, effects: hold.encode()})
+	if err != nil {
+		w.release() // if the part is held after all, the locks are no longer under the work's name
+	}
+	return err
+}
+
+// Discard implements [keelwright.Work].
+func (w *work) Discard() {
+	if w.end() != nil {
+		w.release()
+	}
+}
+
+// release is for work that has ended. If it fails, the lease frees the locks.
+func (w *work) release() {
+	if w.claimed {
+		_ = w.store.do(&op{ctx: context.Background(), kind: releaseOp, part: w.name})
+	}
+}
+
+var claimStatements = sqlwork.ClaimStatements{
+	Stamp:  `UPDATE keelwright_claim SET stamp = %d WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp IS NULL LIMIT %d))`,
+	Delete: `DELETE FROM keelwright_claim WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp < %d LIMIT %d))`,
+}
+
+// ExpireClaims implements [keelwright.WorkStore]. It also deletes the locks of work whose replica has died.
+func (s *Store) ExpireClaims(ctx context.Context, retention time.Duration) error {
+	db := stdlib.OpenDB(*s.config)
+	defer db.Close()
+	if err := s.clock.Expire(ctx, db, claimStatements, retention); err != nil {
+		return fmt.Errorf("reserve: %w", err)
+	}
+	ctx, cancel := sqlstore.Bound(ctx)
+	defer cancel()
+	_, err := db.ExecContext(ctx, `DELETE FROM keelwright_locks WHERE since < now() - interval '1 minute'`)
+	return err
+}
