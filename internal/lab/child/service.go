@@ -58,7 +58,7 @@ func (c *child) serve(ctx context.Context) (err error) {
 
 	served := make(chan error, 1)
 	go func() {
-		served <- c.system.Serve(ctx, c.node, s, keelwright.Trace{
+		served <- c.system.Serve(ctx, c.node, s.served(), keelwright.Trace{
 			Ready: c.setReady,
 			Vote: func(part keelwright.Part, prepared bool) {
 				c.recorder.Vote(part.Tx, lockOf(part).service, prepared)

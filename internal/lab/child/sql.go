@@ -93,7 +93,7 @@ func (s *stock) takeMySQL(ctx context.Context, tx mysql.Tx, req keelwright.Reque
 func (s *stock) openSQL(ctx context.Context, c scenario.Cluster, dsn string) (store, error) {
 	switch {
 	case c.Reserves():
-		return reserve.Open(ctx, dsn, s.takeReserved, freeUnits, ledger)
+		return reserve.Open(ctx, dsn, s.takeReserved, freeUnits, ledger, owners)
 	case c.Store == string(localdb.Postgres) && c.OneServer: // the stores share 32 handlers, as docs/stores.md advises
 		stores := min(c.Services, c.ServiceProcesses) * c.Replicas
 		return postgres.Open(ctx, dsn, s.takePostgres, postgres.WithConnections(max(32/stores, 2)))
@@ -201,9 +201,6 @@ func RecordFinalSQL(ctx context.Context, c scenario.Cluster, server localdb.Addr
 		return fmt.Errorf("the stock and the ledger disagree on %d items, so the server applied only some of a transaction", unbalanced)
 	}
 	entries := `SELECT COALESCE(owners.tx, ledger.tx), service, COALESCE(run, '') FROM ledger LEFT JOIN owners ON work = ledger.tx`
-	if c.Reserves() {
-		entries = `SELECT tx, service, '' FROM ledger`
-	}
 	rows, err := db.QueryContext(ctx, entries)
 	if err != nil {
 		return err

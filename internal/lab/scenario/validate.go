@@ -134,7 +134,7 @@ func (l Load) validate(p *problems, c Cluster) {
 	p.oneOf("locking", l.Locking, "escrow", "exclusive")
 	within(p, "payload_bytes", l.PayloadBytes, 0, maxPayloadBytes)
 	p.oneOf("style", l.Style, Batch, Results, Steps)
-	p.require(l.Style == Batch || c.System == "keelwright" && !c.Reserves(), "the style %q needs the system keelwright, and a store other than postgres-reserve", l.Style)
+	p.require(l.Style == Batch || c.System == "keelwright", "the style %q needs the system keelwright", l.Style)
 	within(p, "keyed", l.Keyed, 0, 1)
 	within(p, "read_your_writes", l.ReadYourWrites, 0, 1)
 	p.require(l.Style != Batch || l.Keyed+l.ReadYourWrites == 0, `keyed and read_your_writes need the style "results" or "steps"`)
