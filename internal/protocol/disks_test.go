@@ -37,6 +37,8 @@ func (l *log) List(e protocol.Epoch) (protocol.List, bool) {
 
 func (l *log) PutList(e protocol.Epoch, list protocol.List) { l.lists[e] = list }
 
+func (l *log) DropShelved(e protocol.Epoch) { delete(l.shelved, e) }
+
 func (l *log) Shelve(r protocol.EpochRecord) { l.shelved[r.Epoch] = r }
 
 func (l *log) Shelved(e protocol.Epoch) (protocol.EpochRecord, bool) {

@@ -174,6 +174,10 @@ func (s *storage) Shelve(r protocol.EpochRecord) {
 	s.fail(s.archive.Put(uint64(r.Epoch.Series), shelvedKey(r.Epoch.Number), s.encoder.Seal(nil)))
 }
 
+func (s *storage) DropShelved(e protocol.Epoch) {
+	s.fail(s.archive.Drop(uint64(e.Series), shelvedKey(e.Number), shelvedKey(e.Number)+1))
+}
+
 func (s *storage) DropLists(series protocol.SeriesID, r protocol.Range) {
 	s.fail(s.archive.Drop(uint64(series), listKey(r.From), listKey(r.To)))
 }

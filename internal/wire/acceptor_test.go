@@ -77,7 +77,9 @@ func (a *target) Shelved(e protocol.Epoch) (protocol.EpochRecord, bool) {
 	r, ok := a.shelved[e]
 	return r, ok
 }
-func (a *target) PutList(e protocol.Epoch, l protocol.List)   { a.lists[e] = l }
+func (a *target) PutList(e protocol.Epoch, l protocol.List) { a.lists[e] = l }
+func (a *target) DropShelved(e protocol.Epoch)              { delete(a.shelved, e) }
+
 func (a *target) DropLists(protocol.SeriesID, protocol.Range) {}
 
 func (a *target) run(d time.Duration) {

@@ -101,7 +101,7 @@ func (cl *closer) advanceClosing(c *closing) bool {
 		cl.peers.broadcast(c.request(), 0)
 	default:
 		cl.stats.EpochsClosed++
-		cl.ledger.write(protocol.Closed{Epoch: e.name, List: c.list})
+		cl.ledger.writeClosed(protocol.Closed{Epoch: e.name, List: c.list})
 		cl.ledger.gossip(e.series) // the others fetch the list
 	}
 	return true

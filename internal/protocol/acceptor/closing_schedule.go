@@ -32,6 +32,11 @@ const (
 	maxEpochGrowth = 64
 )
 
+// backlogRate paces the closing of a series' shelved epochs, in transactions. Each is logged three times
+// over, so the backlog of a long absence would otherwise swell the log and crowd out new work. The burst
+// is what one member shelves in 17 s at Harborline's peak, so a restart does not wait for it.
+var backlogRate = flow.Rate{Burst: 1 << 18, Interval: time.Second / 20_000}
+
 // closeOld starts closing the oldest epoch of a series that is due, if that falls to us.
 func (cl *closer) closeOld(s *series) {
 	if !s.changing() || !cl.peers.hasMajority() || cl.log.hung(stalledWait) {
@@ -62,6 +67,9 @@ func (cl *closer) closeOld(s *series) {
 			skip = skip.Plus(want)
 		}
 	}
+	if s.backlog.Left(cl.now, backlogRate) <= 0 {
+		skip = skip.Plus(s.shelved)
+	}
 	wait := time.Duration(cl.peers.rank(s.ID)) * closerWait
 	if busy >= maxClosings || cl.unansweredClosings() >= maxUnanswered || cl.now-s.copiedAt < wait {
 		return
@@ -69,6 +77,9 @@ func (cl *closer) closeOld(s *series) {
 	due := min(retention.Reached(s.stoppedAt, cl.uptime()-window-wait), s.Reach)
 	for n := skip.NextGap(0); n < due; n = skip.NextGap(n + 1) {
 		if e := cl.ledger.openEpoch(protocol.Epoch{Series: s.ID, Number: n}); e != nil && e.closing == nil {
+			if e.wasShelved {
+				s.backlog.Spend(cl.now, backlogRate, e.Size())
+			}
 			cl.startClosing(e)
 			return
 		}

@@ -54,5 +54,6 @@ type Storage interface {
 	// The other changes must be durable before the log is trimmed; see [Acceptor.Checkpoint].
 	PutList(protocol.Epoch, protocol.List)
 	Shelve(protocol.EpochRecord)
+	DropShelved(protocol.Epoch)
 	DropLists(protocol.SeriesID, protocol.Range) // and whatever was shelved of those epochs
 }

@@ -22,6 +22,7 @@ func (b *bench) RoundTrip(protocol.Peer) time.Duration    { return 0 }
 func (b *bench) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 func (b *bench) Append(protocol.Message) uint64                    { return b.log.written + 1 }
 func (b *bench) DropLists(protocol.SeriesID, protocol.Range)       {}
+func (b *bench) DropShelved(protocol.Epoch)                        {}
 func (b *bench) Shelve(protocol.EpochRecord)                       {}
 func (b *bench) Shelved(protocol.Epoch) (protocol.EpochRecord, bool) {
 	return protocol.EpochRecord{}, false

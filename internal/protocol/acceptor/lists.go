@@ -83,7 +83,7 @@ func (cu *catchUp) onClosed(m protocol.Closed) {
 	if !s.Closed.Has(n) || s.Missing.Has(n) {
 		cu.stats.ListsCopied++
 		s.copiedAt = cu.now
-		cu.ledger.write(m)
+		cu.ledger.writeClosed(m)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/retention"
 )
 
@@ -39,6 +40,7 @@ type series struct {
 	open      []*epoch
 	shelved   protocol.Ranges // open too, but in the archive
 	reshelved protocol.Ranges // those that this incarnation has put there, as the replay does
+	backlog   flow.Budget     // for closing those; see [backlogRate]
 
 	stoppedAt  []protocol.Mark // when ids stopped being minted
 	advancedAt protocol.Time   // when Current last rose

@@ -65,6 +65,15 @@ func (lg *ledger) unshelve(name protocol.Epoch) *epoch {
 	return e
 }
 
+// writeClosed records an epoch's list. Once that is durable, no replay can need what was shelved.
+func (lg *ledger) writeClosed(m protocol.Closed) {
+	e := lg.epoch(m.Epoch)
+	wasShelved := e != nil && e.wasShelved || lg.series[m.Epoch.Series].shelved.Has(m.Epoch.Number)
+	if lg.write(m); wasShelved {
+		lg.log.onceSynced(func() { lg.storage.DropShelved(m.Epoch) })
+	}
+}
+
 // peekAtEpoch returns an open epoch's state, or a copy of it if it is shelved, or nil.
 func (lg *ledger) peekAtEpoch(name protocol.Epoch) *epoch {
 	if s := lg.series[name.Series]; s != nil && s.shelved.Has(name.Number) {

@@ -204,6 +204,7 @@ func (m *member) Shelved(e protocol.Epoch) (protocol.EpochRecord, bool) {
 }
 
 func (m *member) PutList(e protocol.Epoch, list protocol.List) { m.lists[e] = list }
+func (m *member) DropShelved(e protocol.Epoch)                 { delete(m.shelved, e) }
 func (m *member) Shelve(r protocol.EpochRecord)                { m.shelved[r.Epoch] = r }
 
 func (m *member) DropLists(s protocol.SeriesID, r protocol.Range) {

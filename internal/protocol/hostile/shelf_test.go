@@ -92,3 +92,17 @@ func TestABloatedEpochCostsOthersLittle(t *testing.T) {
 		t.Errorf("%d of 3 lookups were answered in half a second, and the yard's reason is %q", len(client.told), why.Reason)
 	}
 }
+
+func TestAnEpochLeavesTheShelfOnceItIsClosed(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, production)
+	g.crash(2)
+	ids := g.bloatEpochs(3, 10)
+	g.start(2)
+	g.run(5 * time.Second)
+	for i, m := range g.members {
+		if state := m.Inspect(ids[0]).Epoch; state != "closed" || len(m.shelved) > 0 {
+			t.Errorf("at member %d the first epoch is %s, and %d are still on the shelf", i, state, len(m.shelved))
+		}
+	}
+}
