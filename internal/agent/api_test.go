@@ -238,8 +238,13 @@ func fiveAnswers(r *rig, c caller) {
 	}
 	c.lookup(id, pb.Outcome_OUTCOME_ABORTED)
 
-	id = c.begin("absent", "ok")
-	if got := c.submit(id, pb.Answer_ANSWER_REFUSED); got.GetCause() != pb.Cause_CAUSE_UNREACHABLE || got.Service != "absent" || got.RetryAfter.AsDuration() <= 0 {
+	// If an acceptor stalls for 15 ms with the first copy, a second is sent, and then only an abort is certain.
+	var got *pb.SubmitResponse
+	for try := 0; try == 0 || try < 3 && got.GetAnswer() == pb.Answer_ANSWER_ABORTED; try++ {
+		id = c.begin("absent", "ok")
+		got = must(c.api.Submit(c.Context(), &pb.SubmitRequest{Id: id}))
+	}
+	if got.GetAnswer() != pb.Answer_ANSWER_REFUSED || got.GetCause() != pb.Cause_CAUSE_UNREACHABLE || got.Service != "absent" || got.RetryAfter.AsDuration() <= 0 {
 		c.Errorf("refused as %v", got)
 	}
 	c.submit(id, pb.Answer_ANSWER_REFUSED) // the first reply may have been lost
