@@ -171,7 +171,9 @@ func (c *client) lookUp(t *transaction) { c.call(t, protocol.Submit{ID: t.ID}) }
 
 func (c *client) giveUp(t *transaction) {
 	if i := slices.IndexFunc(c.calls, func(x *call) bool { return x.Submit.ID == t.ID }); i >= 0 {
-		c.cancel(c.calls[i])
+		this := c.calls[i]
+		c.machine.Withdraw(&this.Call)
+		c.calls = slices.DeleteFunc(c.calls, func(x *call) bool { return x == this })
 	}
 }
 

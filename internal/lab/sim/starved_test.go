@@ -46,6 +46,7 @@ func TestProcessesShortOfCPUShedNewWorkAndDecideTheRest(t *testing.T) {
 			}
 			w.loading = true
 			end, firstHalf := w.now+loadTime, uint64(0)
+			var longest time.Duration
 			w.after(loadTime/2, func() { firstHalf = w.counters[toldCommitted] })
 			for w.now < end || w.oldestWait() < w.now {
 				if w.now < end {
@@ -59,7 +60,9 @@ func TestProcessesShortOfCPUShedNewWorkAndDecideTheRest(t *testing.T) {
 				if w.runFor(10 * ms); w.now > w.oldestWait()+settleTime {
 					t.Fatalf("a lock or a call has waited since %v, and it is %v", w.oldestWait(), w.now)
 				}
+				longest = max(longest, w.now-w.oldestWait())
 			}
+			t.Logf("%d committed (%d in the first half), %d aborted and %d refused; the longest wait was %v", w.counters[toldCommitted], firstHalf, w.counters[toldAborted], w.counters[toldRefused], longest)
 			if w.counters[toldRefused] == 0 && !w.savedFirst {
 				t.Error("nothing was refused, so the load was too light to show anything")
 			}

@@ -49,7 +49,7 @@ func New(cfg Config, net protocol.Network, storage Storage) *Acceptor {
 	a.ledger.series = map[protocol.SeriesID]*series{}
 	a.ledger.epochs = map[protocol.Epoch]*epoch{}
 	a.disk = membership.NewDisk(cfg.Size)
-	a.admission.load.Limit = flow.NewLimit(flow.LeastInFlight, flow.RestingInFlight)
+	a.admission.limit = flow.NewLimit(flow.RestingPerCoordinator)
 	a.stage, a.peers.majorityAt = protocol.Active, protocol.Never
 	a.groups.learnLayout(cfg.Layout)
 	for _, name := range cfg.Services {

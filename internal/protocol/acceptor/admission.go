@@ -9,10 +9,9 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
 
-// Slowness is contained before locks are taken. A transaction is refused if one of its services
-// already has all that it can handle, or the coordinator has. And a service that is much slower
-// than the others is asked first, so that they hold nothing while it thinks. Each of these limits
-// is shared out by credential; see [flow.Pool].
+// Overload is contained before locks are taken. A transaction is sent back to its client if the
+// coordinator has no room for it, or one of its services has none; see [flow.Limit]. And a service that
+// is much slower than the others is asked first, so that they hold nothing while it thinks.
 
 // admission decides which new transactions and recoveries to take on, and charges them to credentials.
 type admission struct {
@@ -24,11 +23,14 @@ type admission struct {
 	minter      *minter
 
 	accounts map[credential]*account
-	load     load
-	throttle flow.Throttle
+
+	limit                flow.Limit // on the transactions that were submitted here
+	bytes, coordinations flow.Pool  // bounds on memory, which recoveries count against too
 }
 
 const (
+	// slowVote is the wait below which asking services in turn would cost more than it saves.
+	slowVote = 15 * time.Millisecond
 
 	// Beyond payloadLimit only an account within its share is let in. maxPayloadsInFlight keeps any
 	// one link's backlog within the transport's bound.
@@ -65,16 +67,16 @@ func (ad *admission) admit(from *session, m protocol.Submit, parts []part) *prot
 	case !ad.mayAddTo(e, from.account, epochShare*3/4):
 		ad.reject(from.account, &ad.rationed.Submissions)
 		return refuse(protocol.Stale, "", "", 0)
-	case ad.sheds(from.account, m), !ad.hasRoom(from.account, m):
-		return refuse(protocol.Busy, "", "", flow.RetryAfterPause)
+	case !ad.hasRoom(from.account, m):
+		return refuse(protocol.Busy, "", "", ad.limit.RetryAfter(ad.now))
 	}
 	for _, p := range parts {
 		if !ad.mayAsk(p.service, m) {
 			// The longer that it has been away, the longer it is likely to stay so.
 			return refuse(protocol.Unreachable, p.Service, "", min(max(p.service.awayFor(ad.now), flow.RetryAfterPause), flow.OutageAfter))
 		}
-		if ad.shedsFor(p.service, from.account, m) || !p.service.hasRoom(from.account, m) {
-			return refuse(protocol.Busy, p.Service, "", max(p.service.Expected(ad.now), flow.MinRound))
+		if !ad.hasRoomAt(p.service, from.account, m) {
+			return refuse(protocol.Busy, p.Service, "", p.service.limit.RetryAfter(ad.now))
 		}
 	}
 	return nil
@@ -92,40 +94,36 @@ func (ad *admission) mayAsk(svc *service, m protocol.Submit) bool {
 	return s != nil && !(s.suspect && passOn)
 }
 
-// allowance is how far into a limit a transaction may go, in eighths. One that has failed over
-// may hold locks already, so it comes before new ones.
-func allowance(m protocol.Submit) int {
-	if m.Again {
-		return 16
+// hasRoom applies the coordinator's bounds on memory, and its limit.
+func (ad *admission) hasRoom(acct *account, m protocol.Submit) bool {
+	switch bytes := m.PayloadBytes(); {
+	case ad.bytes.Total+bytes > maxPayloadsInFlight, !ad.bytes.Fits(acct.bytes, bytes, payloadLimit), !ad.mayCoordinate(acct):
+		return false
+	case m.Again:
+		return ad.limit.AdmitsBegun(acct.inFlight)
 	}
-	return 8
+	return ad.limit.Admits(ad.now, acct.inFlight, 0)
 }
 
-// hasRoom applies the coordinator's own limits.
-func (ad *admission) hasRoom(acct *account, m protocol.Submit) bool {
-	l, bytes := &ad.load, m.PayloadBytes()
-	switch total := l.bytes.Total + bytes; {
-	case total > maxPayloadsInFlight, total > payloadLimit && !l.bytes.WithinShare(acct.bytes, bytes, payloadLimit):
+// hasRoomAt is the same for a service that is within reach.
+func (ad *admission) hasRoomAt(svc *service, acct *account, m protocol.Submit) bool {
+	var behind time.Duration
+	switch {
+	case svc.keptLists >= maxKeptLists:
 		return false
-	case !ad.mayCoordinate(acct):
-		return false
+	case m.Again:
+		return svc.limit.AdmitsBegun(*acct.partOf(svc))
+	case svc.limit.Total >= flow.LeastInFlight:
+		behind = ad.net.Behind(ad.now, svc.route(ad.now, m.ID).peer)
 	}
-	return l.Allows(allowance(m)) || l.shares.WithinShare(acct.inFlight, 1, l.Max)
+	return svc.limit.Admits(ad.now, *acct.partOf(svc), behind)
 }
 
 func (ad *admission) mayCoordinate(acct *account) bool {
-	p := &ad.load.coordinations
-	return p.Total < flow.MaxCoordinations || p.Total < 2*flow.MaxCoordinations && p.WithinShare(acct.coordinations, 1, flow.MaxCoordinations)
+	return ad.coordinations.Total < 2*flow.MaxCoordinations && ad.coordinations.Fits(acct.coordinations, 1, flow.MaxCoordinations)
 }
 
-func (svc *service) hasRoom(acct *account, m protocol.Submit) bool {
-	if svc.keptLists >= maxKeptLists {
-		return false
-	}
-	return svc.Allows(allowance(m)) || svc.shares.WithinShare(*acct.partOf(svc), 1, svc.Max)
-}
-
-// partOf is an account's part of a service's pool.
+// partOf is an account's part of a service's limit.
 func (acct *account) partOf(svc *service) *int {
 	if missing := svc.number + 1 - len(acct.atService); missing > 0 {
 		acct.atService = append(acct.atService, make([]int, missing)...)
@@ -146,32 +144,55 @@ func (acct *account) addTo(e *epoch, weight int) {
 	}
 }
 
-// load is what a coordinator has admitted.
-type load struct {
-	flow.Limit                     // on transactions, leaving out those that wait for a slow service
-	shares               flow.Pool // of the same
-	bytes, coordinations flow.Pool
-}
-
 // enter counts a transaction that was admitted, and picks the services to ask first.
 func (ad *admission) enter(c *coordination, from *session) {
 	var slowest time.Duration
 	for _, p := range c.parts {
-		slowest = max(slowest, p.service.Expected(ad.now))
+		slowest = max(slowest, p.service.expected(ad.now))
 	}
 	for i, p := range c.parts {
-		if slowest >= flow.SlowVote && p.service.Expected(ad.now) < slowest/4 {
+		if slowest >= slowVote && p.service.expected(ad.now) < slowest/4 {
 			c.deferred |= 1 << i
 		}
 	}
-	c.payer, c.limited, c.enteredAt = from.account, c.deferred == 0, ad.now
+	c.payer, c.enteredAt = from.account, ad.now
 	c.payer.addTo(c.epoch, weigh(c.Services()))
 	ad.charge(c, +1)
-	if c.limited {
-		ad.load.Begin(ad.now)
-	} else {
+	if c.deferred != 0 {
 		ad.stats.SlowFirst++
 	}
+}
+
+// awaitVote counts a part against its service's limit, until endVote.
+func (ad *admission) awaitVote(c *coordination, p *part) {
+	p.awaited, p.askedAt = true, ad.now
+	if p.service.limit.Add(c.payer.partOf(p.service), +1); p.service.limit.Total == 1 {
+		p.service.progressAt = ad.now
+	}
+}
+
+// endVote follows a vote, or the end of the wait for one. Only "prepared" is timed: a "no" is often
+// quick where a "yes" would not be, and says little about the service.
+func (ad *admission) endVote(c *coordination, p *part, prepared bool) {
+	svc, took := p.service, ad.now-p.askedAt
+	p.awaited = false
+	svc.limit.Add(c.payer.partOf(svc), -1)
+	if prepared {
+		svc.limit.Answered(ad.now, p.askedAt, took)
+		svc.latency, svc.progressAt = svc.latency+(took-svc.latency)/8, ad.now
+		svc.measureVote(took)
+	} else if c.why.Cause == protocol.Timeout {
+		svc.limit.TimedOut(ad.now, p.askedAt)
+	}
+}
+
+// expected is how long a service's next vote is likely to take. It rises as soon as votes stop, long
+// before the first late one arrives.
+func (svc *service) expected(now protocol.Time) time.Duration {
+	if svc.limit.Total == 0 {
+		return svc.latency
+	}
+	return max(svc.latency, now-svc.progressAt)
 }
 
 // leave undoes enter, or admitRecovery.
@@ -181,13 +202,10 @@ func (ad *admission) leave(c *coordination) {
 	}
 	for i := range c.parts {
 		if p := &c.parts[i]; p.awaited {
-			p.service.Abandon(ad.now, c.why.Cause == protocol.Timeout)
+			ad.endVote(c, p, false)
 		}
 	}
 	ad.charge(c, -1)
-	if c.limited {
-		ad.load.Answered(ad.now, ad.now-c.enteredAt)
-	}
 }
 
 // makeRoom turns a transaction that has waited too long for a participant's answer into a recovery.
@@ -203,39 +221,7 @@ func (ad *admission) makeRoom(c *coordination) {
 
 // charge adds a transaction to its submitter's part of each pool, or takes it off.
 func (ad *admission) charge(c *coordination, sign int) {
-	acct := c.payer
-	ad.load.coordinations.Add(&acct.coordinations, sign)
-	ad.load.bytes.Add(&acct.bytes, sign*c.bytes)
-	if c.limited {
-		ad.load.shares.Add(&acct.inFlight, sign)
-	}
-	for _, p := range c.parts {
-		p.service.shares.Add(acct.partOf(p.service), sign)
-	}
-}
-
-func (ad *admission) reviewThrottle() {
-	connected, prompt := protocol.Members(1)<<ad.cfg.Self, protocol.Members(1)<<ad.cfg.Self
-	for i, m := range ad.peers.members {
-		if m.session == nil {
-			continue
-		}
-		if connected.Add(protocol.Member(i)); !flow.Congested(ad.net, ad.now, m.session.peer) {
-			prompt.Add(protocol.Member(i))
-		}
-	}
-	ad.throttle.Adjust(ad.now, ad.peers.isMajority(connected) && !ad.peers.isMajority(prompt), ad.coordinator.coordinations.Len())
-}
-
-// sheds reports whether the coordinator is too far behind for a transaction. One that has failed
-// over is never shed: it may hold locks, and to abort it costs more than to commit it.
-func (ad *admission) sheds(acct *account, m protocol.Submit) bool {
-	return !m.Again && !ad.throttle.Allows(ad.coordinator.coordinations.Len()) &&
-		!ad.load.coordinations.WithinShare(acct.coordinations, 1, ad.throttle.Ceiling)
-}
-
-// shedsFor is the same for a service that is within reach.
-func (ad *admission) shedsFor(svc *service, acct *account, m protocol.Submit) bool {
-	return !m.Again && svc.InFlight >= flow.LeastWhenCongested && flow.Congested(ad.net, ad.now, svc.route(ad.now, m.ID).peer) &&
-		!svc.shares.WithinShare(*acct.partOf(svc), 1, flow.LeastWhenCongested)
+	ad.limit.Add(&c.payer.inFlight, sign)
+	ad.coordinations.Add(&c.payer.coordinations, sign)
+	ad.bytes.Add(&c.payer.bytes, sign*c.bytes)
 }

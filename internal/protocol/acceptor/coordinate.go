@@ -49,7 +49,6 @@ type coordination struct {
 
 	// Admission.
 	payer     *account // the submitter's
-	limited   bool     // it counts against the coordinator's limit
 	bytes     int      // of its payloads
 	enteredAt protocol.Time
 	reservation
@@ -184,8 +183,7 @@ func (co *coordinator) collectVotes(c *coordination) {
 			}
 		} else if s.peer != p.askedOn {
 			if !p.awaited {
-				p.awaited, p.askedAt = true, co.now
-				p.service.Begin(co.now)
+				co.admission.awaitVote(c, p)
 			}
 			p.askedOn = s.peer
 			c.watch(s.peer)
@@ -219,13 +217,7 @@ func (co *coordinator) onVote(from *session, m protocol.Vote) {
 		c.stepped.results.Values[i] = m.Result
 	}
 	if p := &c.parts[i]; p.awaited {
-		// A "no" is often quick where a "yes" would not be, and says little about the service.
-		if p.awaited = false; m.Prepared {
-			p.service.Answered(co.now, co.now-p.askedAt)
-			p.service.measureVote(co.now - p.askedAt)
-		} else {
-			p.service.Abandon(co.now, false)
-		}
+		co.admission.endVote(c, p, m.Prepared)
 	}
 	switch {
 	case c.Phase() != paxos.Voting:
@@ -337,5 +329,6 @@ func (co *coordinator) answered(c *coordination, from protocol.Member) {
 	co.peers.count(&c.tally, c.epoch.series, from)
 	if !before && co.peers.isMajority(c.tally.Heard()) {
 		co.takeover.lag = min(co.now-c.askedAt, maxLag)
+		co.admission.limit.Answered(co.now, c.enteredAt, co.now-c.askedAt)
 	}
 }

@@ -37,7 +37,7 @@ func TestAServiceThatKeepsTooManyListsIsGivenNoMoreTransactions(t *testing.T) {
 	acct := a.admission.openAccount(protocol.Identity{})
 	admits := func(service string) bool {
 		a.pruner.countKeptLists()
-		return a.peers.services[service].hasRoom(acct, protocol.Submit{})
+		return a.admission.hasRoomAt(a.peers.services[service], acct, protocol.Submit{})
 	}
 	for range maxKeptLists/listsPerRound - 1 {
 		a.pruner.expire(s)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
@@ -124,7 +123,7 @@ func (a *Acceptor) Status() Status {
 	}
 	for _, name := range slices.Sorted(maps.Keys(a.peers.services)) {
 		svc := a.peers.services[name]
-		st.Services = append(st.Services, ServiceStatus{name, svc.route(a.now, protocol.ID{}) != nil, svc.Expected(a.now) >= flow.SlowVote, svc.InFlight, svc.Max, svc.Expected(a.now), svc.measures, svc.keptLists})
+		st.Services = append(st.Services, ServiceStatus{name, svc.route(a.now, protocol.ID{}) != nil, svc.expected(a.now) >= slowVote, svc.limit.Total, svc.limit.Max, svc.expected(a.now), svc.measures, svc.keptLists})
 	}
 	st.Rationed, st.Offenders = a.rationed, a.admission.offenders()
 	for _, c := range a.coordinator.coordinations.Scheduled() {

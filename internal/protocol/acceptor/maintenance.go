@@ -27,7 +27,6 @@ const (
 // maintain does a bounded slice of everything that no transaction is waiting for.
 func (a *Acceptor) maintain() {
 	a.catchUp.reviewDisk()
-	a.admission.reviewThrottle()
 	a.minter.mint()
 	gossip, remind := a.now >= a.gossipDue, a.now >= a.reminderDue
 	a.ledger.live = slices.DeleteFunc(a.ledger.live, (*series).finished)

@@ -110,7 +110,7 @@ func (ad *admission) mayRecover(from *session, r reservation) bool {
 		return false
 	case r.bare && from.Role == protocol.RoleClient:
 		// A mere lookup holds no locks, so it leaves half of everything to those that may.
-		return left > ballotRate.Burst/2 && ad.load.coordinations.Total < flow.MaxCoordinations/2
+		return left > ballotRate.Burst/2 && ad.coordinations.Total < flow.MaxCoordinations/2
 	}
 	return ad.mayCoordinate(acct)
 }
@@ -155,7 +155,7 @@ func (ad *admission) mayAdopt(acct *account, name protocol.Epoch) bool {
 
 // reserve takes a recovery's reservation, or gives it back.
 func (ad *admission) reserve(r reservation, sign int) {
-	ad.load.coordinations.Add(&r.asker.coordinations, sign)
+	ad.coordinations.Add(&r.asker.coordinations, sign)
 	if r.asker.reserved += sign * r.weight; r.bare {
 		r.asker.bare += sign
 	}

@@ -65,7 +65,7 @@ func (co *coordinator) answer(from *session, m protocol.Ask) {
 			co.noteUnknownEpoch(from, m, services)
 			return
 		}
-		c.graceUntil = co.now + min(4*co.peers.roundTrip(), flow.MaxGraceForTravel) + resubmitGrace*time.Duration(1+co.peers.rank(m.ID.Epoch.Series))
+		c.graceUntil = co.now + min(4*co.peers.roundTrip(), flow.MaxQueueTime) + resubmitGrace*time.Duration(1+co.peers.rank(m.ID.Epoch.Series))
 		co.takeover.probe(c)
 	}
 	co.join(c, from, services)

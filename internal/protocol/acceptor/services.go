@@ -14,9 +14,10 @@ import (
 type service struct {
 	sessions   []*session    // one for each replica
 	detachedAt protocol.Time // when it last lost one
-	flow.Limit               // on its unanswered Prepares
+	limit      flow.Limit    // on its unanswered Prepares
+	latency    time.Duration // of its votes, smoothed
+	progressAt protocol.Time // of its last vote, or the request that ended an idle spell
 	number     int           // in the order in which services became known
-	shares     flow.Pool     // of the admitted transactions that have a part in it
 	keptLists  int           // past retention, because it has not settled them
 	measures   ServiceMeasures
 }
@@ -24,7 +25,7 @@ type service struct {
 func (ps *peers) service(name string) *service {
 	svc := ps.services[name]
 	if svc == nil {
-		svc = &service{Limit: flow.NewLimit(flow.LeastPerService, flow.RestingPerService), number: len(ps.services)}
+		svc = &service{limit: flow.NewLimit(flow.RestingPerService), number: len(ps.services)}
 		ps.services[name] = svc
 		ps.noteTag(name)
 	}

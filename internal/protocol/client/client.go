@@ -3,6 +3,7 @@
 package client
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ type Call struct {
 	// Submit is the transaction. With no Ops, the call only looks Submit.ID up. Submit.Again must
 	// be set unless this is the one time that the transaction is ever submitted without it.
 	Submit protocol.Submit
-	// Patience is how long a new transaction may wait for a majority, or for one of its services,
+	// Patience is how long a new transaction may wait for room, for a majority or for one of its services,
 	// before it is refused. It is taken to be at least [flow.LeastPatience] and at most [flow.OutageAfter].
 	Patience time.Duration
 	// Done is called once, unless the call is cancelled.
@@ -50,7 +51,7 @@ type request struct {
 	submit        protocol.Submit
 	roster        protocol.Roster // of a lookup, if an earlier call submitted the transaction
 	began         protocol.Time
-	giveUpAt      protocol.Time // when silence begins to count as an outage, and so as a reason to refuse it
+	giveUpAt      protocol.Time // when its patience runs out
 	copies        int           // sent and not refused
 	unconditional bool          // it would have been refused by now, if it could be
 	bypassed      bool          // it was sent although the window was full
@@ -60,12 +61,14 @@ type request struct {
 	missing       protocol.Members // those that refused it for want of that one
 	calls         []*Call
 	place         place // in the window
+	inLine        *list.Element
+	letInAt       protocol.Time
 }
 
 // New returns a client of groups of the given size. onEpochs is told the epochs in which
 // to mint, one for each serving acceptor, whenever they change.
 func New(size int, net protocol.Network, onEpochs func([]protocol.Epoch)) *Client {
-	c := &Client{pending: map[protocol.ID]*request{}, onEpochs: onEpochs, window: window{eighths: 8 * maxWindow}}
+	c := &Client{pending: map[protocol.ID]*request{}, onEpochs: onEpochs, window: window{Limit: flow.NewLimit(flow.RestingPerClient)}}
 	c.Router = routing.New(size, net, c.reroute)
 	return c
 }
@@ -96,6 +99,15 @@ func (c *Client) Start(now protocol.Time, call *Call) {
 	}
 }
 
+// Withdraw is Cancel, except that a transaction of which nothing can come is refused.
+func (c *Client) Withdraw(call *Call) {
+	if e := c.pending[call.Submit.ID]; e != nil && e.refusable() && e.calls[0] == call {
+		c.finish(e, e.refusal)
+	} else {
+		c.Cancel(call)
+	}
+}
+
 // Cancel ends a call without a result. The acceptors carry on.
 func (c *Client) Cancel(call *Call) {
 	if e := c.pending[call.Submit.ID]; e != nil {
@@ -112,7 +124,7 @@ func (c *Client) Cancel(call *Call) {
 // copy that was ever sent has been refused.
 func (e *request) refusable() bool { return len(e.submit.Ops) > 0 && !e.submit.Again && e.copies == 0 }
 
-// dispatch sends an request to the next serving acceptor.
+// dispatch sends a request to the next serving acceptor.
 func (c *Client) dispatch(e *request) {
 	askedAt := e.AskedAt
 	if !c.MoveOn(&e.Route, e.submit.ID.Epoch.Series) {
@@ -145,7 +157,7 @@ func (c *Client) ask(e *request) protocol.Ask {
 func (c *Client) reroute() {
 	for _, e := range c.schedule.All() {
 		switch {
-		case e.place == queued || !c.Stranded(e.Route):
+		case e.place == queued || e.place == sentBack || !c.Stranded(e.Route):
 		case e.At == routing.Nobody && c.Next(e.submit.ID.Epoch.Series, 0) == routing.Nobody:
 		case c.MayFailOver(&e.Route):
 			c.dispatch(e)
@@ -164,8 +176,7 @@ func (c *Client) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 	switch m := m.(type) {
 	case protocol.Decision:
 		if e := c.pending[m.ID]; e != nil && m.Outcome != protocol.Undecided {
-			c.window.widen()
-			c.window.repay(e)
+			c.decided(e, from, m.Why)
 			c.finish(e, Result{Outcome: m.Outcome, Why: m.Why, Results: m.Results})
 		}
 	case protocol.Refusal:
@@ -176,14 +187,20 @@ func (c *Client) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 }
 
 func (c *Client) onRefusal(e *request, from protocol.AcceptorID, m protocol.Refusal) {
-	if e.copies--; e.copies != 0 || e.place == queued || len(e.submit.Ops) == 0 {
+	if e.copies--; e.copies != 0 || e.place != inside || len(e.submit.Ops) == 0 {
 		return
 	}
-	if m.Why == (protocol.Why{Cause: protocol.Busy}) {
-		// The narrowest window must keep moving, or a coordinator that stays busy would never answer.
-		e.unconditional = !e.refusable() && c.window.inFlight <= minWindow
-		c.window.narrow()
-		c.enqueue(e)
+	full := m.Why == protocol.Why{Cause: protocol.Busy} // the coordinator itself
+	if full && e.Tried.Count() == 1 && c.Next(m.ID.Epoch.Series, e.Tried) != routing.Nobody {
+		c.dispatch(e) // one other is worth a try; to try them all would multiply the load
+		return
+	}
+	if full {
+		c.window.SentBack()
+	}
+	// The narrowest window must keep moving, or a coordinator that stays full would never answer.
+	if full && !e.refusable() && c.window.inFlight > flow.LeastInFlight {
+		c.sendBack(e, c.Now+m.RetryAfter)
 		return
 	}
 	if !e.refusable() {
@@ -208,24 +225,31 @@ func (c *Client) onRefusal(e *request, from protocol.AcceptorID, m protocol.Refu
 	switch {
 	case local && c.Next(m.ID.Epoch.Series, e.Tried) != routing.Nobody:
 		c.dispatch(e)
-	case c.Now < e.giveUpAt && c.mayPass(e, m):
-		// We may not hear when it has, so we ask again, less and less often. Until then the
-		// transaction must not keep those for other services out of the window.
-		c.MoveTo(&e.Route, routing.Nobody)
-		if m.Why.Cause == protocol.Unreachable {
-			c.window.vacate(e)
-		}
-		c.schedule.Set(e, min(c.Now+max(flow.RetryInterval, c.Now-e.began), e.giveUpAt))
-	default:
+	case c.Now >= e.giveUpAt || !c.mayPass(e, m):
 		c.finish(e, e.refusal)
+	case m.Why.Cause == protocol.Busy:
+		c.sendBack(e, min(c.Now+m.RetryAfter, e.giveUpAt))
+	default: // we may not hear when it has passed, so we ask again, less and less often
+		c.sendBack(e, min(c.Now+max(flow.RetryInterval, c.Now-e.began), e.giveUpAt))
 	}
 }
 
+// sendBack has a transaction wait outside the window, so that it does not keep out those for other services.
+func (c *Client) sendBack(e *request, until protocol.Time) {
+	c.MoveTo(&e.Route, routing.Nobody)
+	c.window.vacate(e, sentBack)
+	c.schedule.Set(e, until)
+}
+
 // mayPass reports whether the reason for a refusal is likely to be a moment's stall, or a session
-// that is being renewed. For a service that is away, RetryAfter says how long it has been.
+// that is being renewed. RetryAfter says how long a service has been away, or a limit full.
 func (c *Client) mayPass(e *request, m protocol.Refusal) bool {
-	if m.Why.Cause == protocol.Unreachable {
-		return e.missing.Count() <= c.Size/2 || m.RetryAfter < e.giveUpAt-e.began
+	recent := m.RetryAfter < e.giveUpAt-e.began
+	switch m.Why.Cause {
+	case protocol.Unreachable:
+		return recent || e.missing.Count() <= c.Size/2
+	case protocol.Busy:
+		return recent
 	}
 	return m.Why.Cause == protocol.NoQuorum
 }
@@ -234,7 +258,7 @@ func (c *Client) finish(e *request, r Result) {
 	protocol.Assert(r.Outcome != protocol.Undecided || len(e.calls) == 0 || e.refusable(), "a refusal means that nothing has happened or will")
 	delete(c.pending, e.submit.ID)
 	c.schedule.Cancel(e)
-	c.window.vacate(e)
+	c.window.vacate(e, outside)
 	c.MoveTo(&e.Route, routing.Nobody)
 	for _, call := range e.calls {
 		call.Done(r)
@@ -248,13 +272,13 @@ func (c *Client) Tick(now protocol.Time) protocol.Time {
 	c.schedule.Fire(now, func(e *request) {
 		switch {
 		case e.place == queued && e.refusable():
-			c.finish(e, Overloaded)
-		case e.place == queued && now < e.began+longestInLine:
-			c.schedule.Set(e, e.began+longestInLine) // it cannot be refused, so it waits its turn
+			c.shed(e)
 		case e.place == queued:
 			c.bypassWindow(e)
 		case e.refusable() && now >= e.giveUpAt && c.Next(e.submit.ID.Epoch.Series, 0) == routing.Nobody:
 			c.finish(e, e.refusal) // with anybody serving it gets a last try, for the stall may have been ours
+		case e.place == sentBack:
+			c.enqueue(e)
 		case c.Stranded(e.Route):
 			c.dispatch(e)
 		default:

@@ -3,7 +3,7 @@
 package client
 
 import (
-	"slices"
+	"container/list"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -11,114 +11,115 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
 )
 
-// Even a refusal costs an acceptor something, so under overload a client sheds its own work. It
-// keeps a window of transactions in flight, which narrows each time that an acceptor is too busy
-// and widens with each outcome. What does not fit waits in line, so that a stall costs time and
-// not transactions; once the line has been standing for a while, newcomers are refused at once.
+// New work waits here and nowhere else, since here it holds no lock and can still be refused. A client
+// has a window of transactions in flight, and a line of those that do not fit. A transaction is refused
+// when its patience runs out in line. Once that has happened the overload is a lasting one, and
+// newcomers are refused at once, so that the line stays short.
 
 type window struct {
-	eighths   int // of a transaction
-	bypassing int // eighths of transactions that went round the window; see bypassWindow
-	inFlight  int
-	bytes     int
-	line      []*request
+	flow.Limit
+	inFlight, bytes int
+	line            list.List     // of *request, with those that have been sent back first
+	sheddingUntil   protocol.Time // newcomers do not join a standing line before then
+	bypassing       int           // eighths of transactions that went round the window; see bypassWindow
 }
 
-// A place is where an request stands with the window. A lookup is always outside.
+// A place is where a request stands with the window. A lookup is always outside.
 type place uint8
 
 const (
 	outside place = iota
 	queued
 	inside
+	sentBack // by an acceptor that had no room for it. It joins the line after a pause
 )
 
 const (
-	minWindow, maxWindow = 4, 4096
-	maxWindowBytes       = 8 << 20
-	maxBypassing         = 512
-	standingLine         = 50 * time.Millisecond
+	// MaxSubmissions is the most that a client holds, in its window and in line.
+	MaxSubmissions = 2 * flow.RestingPerClient
 
-	// Only what cannot be refused waits for as long as staleLine. The newest then go first, or each
-	// would be sent just as its caller gave up.
-	staleLine = time.Second
+	maxWindowBytes = 8 << 20
+	maxBypassing   = 512
+	standingLine   = 50 * time.Millisecond
 
-	maxTimeInLine = 200 * time.Millisecond
-
-	// After longestInLine it is sent whatever the window says, to have its answer within five seconds.
+	// What cannot be refused is sent after longestInLine whatever the window says, to have its answer
+	// within five seconds.
 	longestInLine = 2 * time.Second
 )
-
-// MaxSubmissions is the most that a client holds, in its window and in line.
-const MaxSubmissions = 2 * maxWindow
 
 // Overloaded is a client's own refusal of what it has no room for.
 var Overloaded = Result{Why: protocol.Why{Cause: protocol.Busy}, RetryAfter: flow.RetryAfterPause}
 
-// In a steady overload, one transaction is turned away for every eight decided.
-func (w *window) narrow() { w.eighths = max(min(w.eighths, 8*w.inFlight)-8, 8*minWindow) }
-func (w *window) widen()  { w.eighths = min(w.eighths+1, 8*maxWindow) }
-
-func (w *window) vacate(e *request) {
-	if e.place == inside {
-		w.inFlight--
+func (w *window) vacate(e *request, to place) {
+	switch e.place {
+	case inside:
+		w.Add(&w.inFlight, -1)
 		w.bytes -= e.submit.PayloadBytes()
+	case queued:
+		w.line.Remove(e.inLine)
 	}
-	e.place = outside
+	e.place = to
 }
 
-// enqueue puts a transaction in line, which is how even the first gets into the window.
+func (w *window) first() *request { return w.line.Front().Value.(*request) }
+
+// enqueue sends a transaction if there is room, and otherwise puts it in line or refuses it.
 func (c *Client) enqueue(e *request) {
-	w := &c.window
-	w.vacate(e)
+	w, returning := &c.window, e.place == sentBack
 	c.MoveTo(&e.Route, routing.Nobody)
 	e.Tried = 0
-	standing := len(w.line) >= MaxSubmissions || len(w.line) > 0 && c.Now-w.line[0].began >= standingLine
-	if e.refusable() && (standing || c.Now-e.began >= maxTimeInLine) {
-		c.finish(e, Overloaded)
+	if w.line.Len()+w.inFlight >= MaxSubmissions*3/4 {
+		w.sheddingUntil = c.Now + flow.OutageAfter
+	}
+	switch {
+	case (returning && e.refusable() || w.line.Len() == 0) && c.hasRoom(e):
+		c.letIn(e)
 		return
+	case returning:
+		e.inLine = w.line.PushFront(e)
+	case e.refusable() && c.Now < w.sheddingUntil && w.line.Len() > 0 && c.Now-w.first().began >= standingLine:
+		c.shed(e)
+		return
+	default:
+		e.inLine = w.line.PushBack(e)
 	}
 	e.place, e.refusal = queued, Overloaded
-	w.line = append(w.line, e)
-	c.schedule.Set(e, max(e.began+maxTimeInLine, c.Now))
+	c.schedule.Set(e, max(e.giveUpAt, c.Now))
 }
 
-// admitQueued sends as many from the head of the line as the window has room for.
-func (c *Client) admitQueued() {
+func (c *Client) shed(e *request) {
+	// A caller in a hurry, who gave up early, is no sign that the overload will last.
+	if c.Now < c.window.sheddingUntil || c.Now-e.began >= flow.OutageAfter {
+		c.window.sheddingUntil = c.Now + flow.OutageAfter
+	}
+	c.finish(e, Overloaded)
+}
+
+func (c *Client) hasRoom(e *request) bool {
 	w := &c.window
-	for len(w.line) > 0 {
-		e := w.line[0]
-		if e.place != queued {
-			w.line[0], w.line = nil, w.line[1:]
-			continue
+	return w.bytes < maxWindowBytes && w.Admits(c.Now, w.inFlight, c.Behind(c.Next(e.submit.ID.Epoch.Series, 0)))
+}
+
+// admitQueued sends as many from the line as the window has room for.
+func (c *Client) admitQueued() {
+	for w := &c.window; w.line.Len() > 0; {
+		e := w.first()
+		if !e.refusable() && c.Now-e.began >= flow.OutageAfter {
+			e = w.line.Back().Value.(*request) // or each would be sent just as its caller gave up
 		}
-		if w.inFlight >= w.eighths/8 || w.bytes >= maxWindowBytes {
+		if !c.hasRoom(e) {
 			return
-		}
-		if c.Now-e.began >= staleLine {
-			e = w.newest()
-		}
-		heldBack := c.holdsBack(e)
-		if heldBack && !e.refusable() {
-			return
-		}
-		if e == w.line[0] {
-			w.line[0], w.line = nil, w.line[1:]
-		} else {
-			w.line = slices.Delete(w.line, len(w.line)-1, len(w.line))
-		}
-		if heldBack {
-			c.finish(e, Overloaded)
-			continue
 		}
 		c.letIn(e)
 	}
 }
 
 func (c *Client) letIn(e *request) {
-	e.place, e.refusal.Why = inside, protocol.Why{Cause: protocol.NoQuorum}
-	c.window.inFlight++
-	c.window.bytes += e.submit.PayloadBytes()
+	w := &c.window
+	w.vacate(e, inside)
+	w.Add(&w.inFlight, 1)
+	w.bytes += e.submit.PayloadBytes()
+	e.letInAt, e.refusal.Why = c.Now, protocol.Why{Cause: protocol.NoQuorum}
 	c.dispatch(e)
 }
 
@@ -126,8 +127,8 @@ func (c *Client) letIn(e *request) {
 // that and not answered. Those include any whose callers gave up, since the acceptors carry on with them.
 func (c *Client) bypassWindow(e *request) {
 	w := &c.window
-	if w.bypassing >= 8*maxBypassing || w.bytes >= maxWindowBytes {
-		c.schedule.Set(e, c.Now+flow.RetryInterval)
+	if c.Now < e.began+longestInLine || w.bypassing >= 8*maxBypassing || w.bytes >= maxWindowBytes {
+		c.schedule.Set(e, max(e.began+longestInLine, c.Now+flow.RetryInterval))
 		return
 	}
 	w.bypassing += 8
@@ -135,25 +136,18 @@ func (c *Client) bypassWindow(e *request) {
 	c.letIn(e)
 }
 
-// repay follows each outcome. Any outcome repays a little, so that what was given up on is not owed for ever.
-func (w *window) repay(e *request) {
+// decided follows each outcome. Any outcome repays a little of what went round the window, so that what
+// was given up on is not owed for ever.
+func (c *Client) decided(e *request, from protocol.Peer, why protocol.Why) {
+	w := &c.window
+	if e.place == inside && why.Cause != protocol.Timeout {
+		// Queues at the client or the coordinator show in the round trip between them too. A wait
+		// of very many round trips is a slow service's doing, and the service has a limit of its own.
+		w.Answered(c.Now, e.letInAt, min(c.Now-e.letInAt, 64*c.Net.RoundTrip(from)))
+	}
 	eighths := 1
 	if e.bypassed {
 		eighths = 8
 	}
 	w.bypassing = max(w.bypassing-eighths, 0)
-}
-
-// newest makes the last in line one that is still waiting, and returns it. There must be one.
-func (w *window) newest() *request {
-	for w.line[len(w.line)-1].place != queued {
-		w.line = slices.Delete(w.line, len(w.line)-1, len(w.line))
-	}
-	return w.line[len(w.line)-1]
-}
-
-// holdsBack reports whether a transaction would only join a queue on the way to its coordinator.
-// There it could no longer be refused, and its wait would count against no deadline.
-func (c *Client) holdsBack(e *request) bool {
-	return c.window.inFlight >= flow.LeastWhenCongested && c.Congested(c.Next(e.submit.ID.Epoch.Series, 0))
 }

@@ -6,99 +6,141 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// A Limit bounds the requests in flight to something whose capacity is unknown and changes. It
-// tells slow from stuck by experiment, once a round trip. If the limit was reached and answers
-// came no later than in the round before, there is room: it rises by half. If they came later,
-// the extra requests only queued, and it halves. So something slow but healthy gets all that it
-// is offered, something saturated is drained, and something stuck gets no more.
-type Limit struct {
-	InFlight   int
-	Max        int
-	least      int           // it never falls below this
-	resting    int           // and returns to this while it is not reached
-	latency    time.Duration // smoothed
-	progressAt protocol.Time // of the last answer, or the request that ended an idle spell
-
-	// This round. A change shows only in requests made after it, so earlier ones are not timed.
-	beganAt  protocol.Time
-	endsAt   protocol.Time // set by its first answer
-	answers  int
-	sum      time.Duration
-	reached  bool
-	timedOut bool
-	previous time.Duration // the last round's mean
-}
-
 const (
-	MinRound = 10 * time.Millisecond
+	// MaxQueueTime is the longest that work in flight should wait in queues. A busy machine gets more
+	// done as its batches grow, so a shorter time would refuse work that it could have carried. A much
+	// longer one would reach AskInterval, and recoveries would then add to the overload.
+	MaxQueueTime = 250 * time.Millisecond
+
+	// CongestedAfter is the same for one link, which is only a part of the way.
+	CongestedAfter = 150 * time.Millisecond
+
+	// LeastInFlight is the floor of every limit. So little is taken to cause no queue.
+	LeastInFlight = 32
+
+	// The limits at rest, which are the largest bursts that are let in before anything is known.
+	RestingPerService, RestingPerCoordinator, RestingPerClient = 512, 1024, 4096
+
 	maxLimit = 1 << 14
+	minRound = 10 * time.Millisecond  // between rises
+	lateFor  = 100 * time.Millisecond // without a prompt answer, before a cut
 )
 
-func NewLimit(least, resting int) Limit { return Limit{Max: resting, least: least, resting: resting} }
+// A Limit bounds the work in flight through a client, a coordinator or a service, and shares it out
+// by credential. docs/overload.md explains the whole design.
+//
+// An answer is late if it took MaxQueueTime longer than it would have with no queue. Each round, one
+// prompt answer shows that there is room, and the limit rises. If only late ones come for a while,
+// the queue is a standing one (Nichols and Jacobson, 2012), and the limit is cut.
+type Limit struct {
+	Pool     // the work in flight
+	Max      int
+	resting  int
+	unloaded time.Duration // how long an answer takes with no queue
+	cutAt    protocol.Time // a cut shows only in requests made after it, so earlier ones are not timed
 
-// Allows reports whether one more request fits within some eighths of the limit.
-func (l *Limit) Allows(eighths int) bool {
-	ok := l.InFlight < l.Max*eighths/8
-	l.reached = l.reached || !ok
-	return ok
+	// This round, which lasts for one answer to fill the limit and for another to show the effect.
+	beganAt    protocol.Time
+	peak       int           // the most of the limit that was in use
+	lateSince  protocol.Time // 0 if no answer has been late
+	turnedAway bool
+	answers    int
+	sum        time.Duration
+
+	fullSince protocol.Time // 0 once a round has ended promptly with nothing turned away
 }
 
-func (l *Limit) Begin(now protocol.Time) {
-	if l.InFlight++; l.InFlight == 1 {
-		l.progressAt = now
+// NewLimit returns a limit that starts at resting, and returns there while answers are prompt.
+func NewLimit(resting int) Limit { return Limit{Max: resting, resting: resting} }
+
+// Admits reports whether an account that has part of the work in flight may add one more. behind is
+// how long the link that would carry it has been queueing, which shows before any answer is late.
+func (l *Limit) Admits(now protocol.Time, part int, behind time.Duration) bool {
+	limit := l.Max
+	if behind >= CongestedAfter {
+		limit = LeastInFlight
 	}
+	if l.Fits(part, 1, limit) {
+		return true
+	}
+	if l.turnedAway = true; l.fullSince == 0 {
+		l.fullSince = now
+	}
+	return false
 }
 
-// Abandon ends a request whose answer we have stopped waiting for.
-func (l *Limit) Abandon(now protocol.Time, timedOut bool) {
-	l.InFlight--
-	l.timedOut = l.timedOut || timedOut
-	l.adjust(now)
+// AdmitsBegun is Admits for work that may hold locks already. That is not shed under overload. But
+// anybody can claim that their work has begun, so it has a bound too.
+func (l *Limit) AdmitsBegun(part int) bool { return l.Fits(part, 1, 2*max(l.Max, l.resting)) }
+
+// RetryAfter is how long what was turned away should wait. The longer that a limit has been full, the
+// longer it is likely to stay so.
+func (l *Limit) RetryAfter(now protocol.Time) time.Duration {
+	if l.fullSince == 0 {
+		return RetryAfterPause
+	}
+	return min(max(now-l.fullSince, RetryAfterPause), OutageAfter)
 }
 
-func (l *Limit) Answered(now protocol.Time, took time.Duration) {
-	l.InFlight--
-	l.latency += (took - l.latency) / 8
-	if l.progressAt = now; now-took < l.beganAt {
+// Add changes an account's part of the work in flight.
+func (l *Limit) Add(part *int, n int) {
+	l.Pool.Add(part, n)
+	l.peak = min(max(l.peak, l.Total), l.Max)
+}
+
+// SentBack says that one request in flight found no room further on. Nothing takes its place, or is
+// added to the rest, until the next prompt answer.
+func (l *Limit) SentBack() { l.Max = max(min(l.Max, l.Total-1), LeastInFlight) }
+
+// Answered takes the time that a request spent in the bottleneck that this limit protects. Time that it
+// spent waiting for something else must be left out, or one stuck service would hold back all the others.
+func (l *Limit) Answered(now, askedAt protocol.Time, took time.Duration) {
+	if askedAt < l.cutAt {
 		return
 	}
-	if l.answers, l.sum = l.answers+1, l.sum+took; l.answers == 1 {
-		l.endsAt = now + min(max(took, MinRound), MaxBackOff)
+	// With so little in flight, a late answer means that it has become slower.
+	if took < l.unloaded || l.peak <= LeastInFlight && (l.unloaded == 0 || took > l.allowed()) {
+		l.unloaded = took
 	}
-	l.adjust(now)
-}
-
-func (l *Limit) adjust(now protocol.Time) {
-	if now < l.endsAt || l.answers == 0 && !l.timedOut {
+	l.answers, l.sum = l.answers+1, l.sum+took
+	if took > l.allowed() {
+		l.late(now, took)
 		return
 	}
-	mean := l.sum / time.Duration(max(l.answers, 1))
-	switch {
-	case l.reached && (l.timedOut || mean > l.previous*9/8):
-		l.Max = max(l.Max/2, l.least)
-	case l.reached:
-		l.Max = min(l.Max*3/2, maxLimit)
-	case l.Max < l.resting:
-		l.Max = min(l.Max*9/8, l.resting)
-	case l.Max > 2*l.InFlight:
-		l.Max = max(l.Max*7/8, l.resting)
+	if l.lateSince = 0; now < l.beganAt+max(2*took, minRound) {
+		return
 	}
-	l.beganAt, l.endsAt, l.previous = now, now+MaxBackOff, mean
-	l.answers, l.sum, l.reached, l.timedOut = 0, 0, false, false
+	if !l.turnedAway {
+		l.fullSince = 0
+	}
+	// By Little's law, so many times the work would take all the time that is allowed. But a queue that
+	// has just drained says nothing of how much it will take to fill it, so the rise is spread out too.
+	mean := max(l.sum/time.Duration(l.answers), 1)
+	times := min(max(float64(l.allowed())/float64(mean), 1.125), 1+float64(now-l.beganAt)/float64(MaxQueueTime), 2)
+	l.set(now, min(int(float64(l.Max)*times), max(2*l.peak, l.resting)))
 }
 
-// Expected is how long an answer is likely to take. It rises as soon as answers stop, long before
-// the first late one arrives.
-func (l *Limit) Expected(now protocol.Time) time.Duration {
-	if l.InFlight == 0 {
-		return l.latency
+// TimedOut says that a request was awaited in vain.
+func (l *Limit) TimedOut(now, askedAt protocol.Time) {
+	if askedAt >= l.cutAt {
+		l.late(now, now-askedAt)
 	}
-	return max(l.latency, now-l.progressAt)
 }
 
-const LeastPerService, RestingPerService = 32, 512
+func (l *Limit) allowed() time.Duration { return l.unloaded*3/2 + MaxQueueTime }
 
-const LeastInFlight, RestingInFlight = 512, 1024
+func (l *Limit) late(now protocol.Time, took time.Duration) {
+	if l.lateSince == 0 {
+		l.lateSince = now
+	} else if now >= l.lateSince+lateFor {
+		l.cutAt = now
+		l.set(now, int(float64(min(l.peak, l.Max))*min(float64(l.allowed())/float64(took), 0.5)))
+	}
+}
 
-// SlowVote is the wait below which asking services in turn would cost more than it saves.
-const SlowVote = 15 * time.Millisecond
+// set begins a round.
+func (l *Limit) set(now protocol.Time, limit int) {
+	l.Max = min(max(limit, LeastInFlight), maxLimit)
+	l.beganAt, l.peak, l.lateSince, l.turnedAway = now, min(l.Total, l.Max), 0, false
+	l.answers, l.sum = 0, 0
+}

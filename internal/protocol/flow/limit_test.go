@@ -13,19 +13,20 @@ func drive(l *Limit, server func(now protocol.Time) protocol.Time) (admitted flo
 	const deadline, gap = 3 * time.Second, 100 * time.Microsecond
 	type request struct{ asked, ends protocol.Time }
 	var waiting []request
-	var taken, answers int
+	var part, taken, answers int
 	for now := gap; now <= 20*time.Second; now += gap {
 		late := now > 15*time.Second
 		for len(waiting) > 0 && waiting[0].ends <= now {
+			l.Add(&part, -1)
 			if took := now - waiting[0].asked; took >= deadline {
-				l.Abandon(now, true)
-			} else if l.Answered(now, took); late {
+				l.TimedOut(now, now-took)
+			} else if l.Answered(now, now-took, took); late {
 				wait, answers = wait+took, answers+1
 			}
 			waiting = waiting[1:]
 		}
-		if l.Allows(8) {
-			l.Begin(now)
+		if l.Admits(now, part, 0) {
+			l.Add(&part, 1)
 			waiting = append(waiting, request{now, min(server(now), now+deadline)})
 			if late {
 				taken++
@@ -36,28 +37,74 @@ func drive(l *Limit, server func(now protocol.Time) protocol.Time) (admitted flo
 }
 
 func TestASlowHealthyServiceGetsAllThatItIsOffered(t *testing.T) {
-	l := NewLimit(LeastPerService, RestingPerService)
+	l := NewLimit(RestingPerService)
 	if admitted, _ := drive(&l, func(now protocol.Time) protocol.Time { return now + 300*time.Millisecond }); admitted < 0.999 {
 		t.Errorf("%.3f admitted, with a limit of %d", admitted, l.Max)
 	}
 }
 
 func TestASaturatedServiceIsKeptBusyAndDrained(t *testing.T) {
-	l := NewLimit(LeastPerService, RestingPerService)
+	l := NewLimit(RestingPerService)
 	var free protocol.Time
 	admitted, wait := drive(&l, func(now protocol.Time) protocol.Time { // it can do 2,000 a second
 		free = max(free, now) + 500*time.Microsecond
 		return free
 	})
-	if admitted < 0.19 || wait > 50*time.Millisecond {
+	if admitted < 0.19 || wait > MaxQueueTime*11/10 {
 		t.Errorf("%.3f admitted, and they waited %v", admitted, wait)
 	}
 }
 
 func TestAStuckServiceGetsLessAndLess(t *testing.T) {
-	l := NewLimit(LeastPerService, RestingPerService)
+	l := NewLimit(RestingPerService)
 	drive(&l, func(protocol.Time) protocol.Time { return protocol.Never })
-	if l.Max != LeastPerService || l.Expected(20*time.Second) < SlowVote {
-		t.Errorf("the limit is %d, and an answer is expected in %v", l.Max, l.Expected(20*time.Second))
+	if l.Max != LeastInFlight {
+		t.Errorf("the limit is %d", l.Max)
+	}
+}
+
+func TestAServiceThatBecomesSlowGetsAllThatItIsOfferedAgain(t *testing.T) {
+	l := NewLimit(RestingPerService)
+	if admitted, _ := drive(&l, func(now protocol.Time) protocol.Time {
+		if now < 2*time.Second {
+			return now + time.Millisecond
+		}
+		return now + 400*time.Millisecond
+	}); admitted < 0.999 {
+		t.Errorf("%.3f admitted, with a limit of %d", admitted, l.Max)
+	}
+}
+
+// Each batch has a large fixed cost, so the service keeps up only once requests wait for 200 ms or so.
+func TestAServiceThatNeedsLargeBatchesGetsThem(t *testing.T) {
+	l := NewLimit(RestingPerService)
+	var begins, ends protocol.Time
+	var size int
+	admitted, wait := drive(&l, func(now protocol.Time) protocol.Time {
+		if now < 2*time.Second {
+			return now + time.Millisecond
+		}
+		if now >= begins { // its cost is reckoned from the batch before
+			begins = max(ends, now)
+			ends, size = begins+40*time.Millisecond+time.Duration(size)*70*time.Microsecond, 0
+		}
+		size++
+		return ends
+	})
+	if admitted < 0.999 || wait < 150*time.Millisecond {
+		t.Errorf("%.3f admitted, and they waited %v", admitted, wait)
+	}
+}
+
+func TestAFullLimitAdmitsAnAccountThatIsWithinItsShare(t *testing.T) {
+	l := NewLimit(RestingPerService)
+	var flooder, other int
+	for _, part := range []*int{&flooder, &other} {
+		for l.Admits(time.Second, *part, 0) {
+			l.Add(part, 1)
+		}
+	}
+	if flooder != RestingPerService || other != RestingPerService/2 {
+		t.Errorf("the first account got %d in, and the second %d", flooder, other)
 	}
 }

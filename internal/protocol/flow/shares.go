@@ -25,13 +25,14 @@ func (p *Pool) Add(part *int, n int) {
 	}
 }
 
-// WithinShare reports whether an account's part may grow by n and be no more than an equal share.
-func (p *Pool) WithinShare(part, n, limit int) bool {
+// Fits reports whether an account's part may grow by n: if the total would stay within the limit, or
+// the part within an equal share of it.
+func (p *Pool) Fits(part, n, limit int) bool {
 	holders := p.holders
 	if part == 0 {
 		holders++
 	}
-	return part+n <= limit/holders
+	return p.Total+n <= limit || part+n <= limit/holders
 }
 
 // A Rate allows a burst of units at once, and after that one in each interval.

@@ -7,19 +7,27 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
 
+// A question to another acceptor starts a recovery, which is several times the work of the transaction.
+// Under overload that could keep the queues growing with no new work at all; see journal/starvation.md.
+
 // MaxAskInterval is the longest that congestion puts off asking about a transaction.
 const MaxAskInterval = 2 * time.Second
 
-// Congested reports whether messages to an acceptor are waiting in queues.
-func (rt *Router) Congested(id protocol.AcceptorID) bool {
-	return id != Nobody && flow.Congested(rt.Net, rt.Now, rt.ContactOf(id).peer)
+// Behind is how long messages to an acceptor have been waiting in queues.
+func (rt *Router) Behind(id protocol.AcceptorID) time.Duration {
+	if id == Nobody {
+		return 0
+	}
+	return rt.Net.Behind(rt.Now, rt.ContactOf(id).peer)
 }
+
+func (rt *Router) congested(id protocol.AcceptorID) bool { return rt.Behind(id) >= flow.CongestedAfter }
 
 // avoidCongestion returns the member to ask in place of one whose link is congested, or that one if
 // there is no better. A question would join the very queue that its transaction may be stuck in.
 func (rt *Router) avoidCongestion(s protocol.SeriesID, choice protocol.AcceptorID, except protocol.Members) protocol.AcceptorID {
 	for m := choice; m != Nobody; m = rt.Next(s, except) {
-		if !rt.Congested(m) {
+		if !rt.congested(m) {
 			return m
 		}
 		except.Add(m.Member())
@@ -30,5 +38,5 @@ func (rt *Router) avoidCongestion(s protocol.SeriesID, choice protocol.AcceptorI
 // postponesAsking reports whether congestion explains why a route has had no answer, or would delay
 // the answer of the next acceptor.
 func (rt *Router) postponesAsking(r *Route, next protocol.AcceptorID) bool {
-	return rt.Now < r.AskedAt+MaxAskInterval && (rt.Congested(r.At) || rt.Congested(next))
+	return rt.Now < r.AskedAt+MaxAskInterval && (rt.congested(r.At) || rt.congested(next))
 }

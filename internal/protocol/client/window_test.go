@@ -1,0 +1,146 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// A bench is a client, and three acceptors whose answers the test gives.
+type bench struct {
+	*Client
+	now  protocol.Time
+	sent []sentCopy // and not yet answered
+	told map[protocol.ID]Result
+	next uint32
+}
+
+type sentCopy struct {
+	to protocol.Peer
+	protocol.Submit
+}
+
+// RoundTrip is a millisecond for each copy that the acceptors have yet to come to.
+func (b *bench) RoundTrip(protocol.Peer) time.Duration {
+	return time.Duration(1+len(b.sent)) * time.Millisecond
+}
+
+func (b *bench) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
+
+func (b *bench) Send(to protocol.Peer, m protocol.Message) {
+	if s, ok := m.(protocol.Submit); ok {
+		b.sent = append(b.sent, sentCopy{to, s})
+	}
+}
+
+func newBench() *bench {
+	b := &bench{now: time.Second, told: map[protocol.ID]Result{}}
+	b.Client = New(3, b, func([]protocol.Epoch) {})
+	for m := range protocol.Member(3) {
+		b.Connected(b.now, protocol.Peer(m)+1, protocol.Identity{Role: protocol.RoleAcceptor, Member: m})
+		b.Receive(b.now, protocol.Peer(m)+1, protocol.Notice{Version: 1, Serving: true})
+	}
+	return b
+}
+
+func (b *bench) submit() *Call {
+	b.next++
+	id := protocol.ID{Epoch: protocol.Epoch{Number: b.next}}
+	call := &Call{Submit: protocol.Submit{ID: id, Ops: []protocol.Op{{Service: "yard"}}}, Patience: time.Hour, Done: func(r Result) { b.told[id] = r }}
+	b.Start(b.now, call)
+	return call
+}
+
+// step lets a millisecond pass, and answers the n oldest copies.
+func (b *bench) step(n int, answer func(protocol.ID) protocol.Message) {
+	b.now += time.Millisecond
+	n = min(n, len(b.sent))
+	copies := b.sent[:n]
+	b.sent = b.sent[n:]
+	for _, s := range copies {
+		b.Receive(b.now, s.to, answer(s.ID))
+	}
+	b.Tick(b.now)
+}
+
+func (b *bench) refused() (n int) {
+	for _, r := range b.told {
+		if r.Outcome == protocol.Undecided {
+			n++
+		}
+	}
+	return n
+}
+
+func commit(id protocol.ID) protocol.Message {
+	return protocol.Decision{ID: id, Outcome: protocol.Committed}
+}
+
+func noRoom(id protocol.ID) protocol.Message {
+	return protocol.Refusal{ID: id, Why: protocol.Why{Cause: protocol.Busy}, RetryAfter: flow.RetryAfterPause}
+}
+
+func TestHalfASecondWithNoRoomRefusesNothing(t *testing.T) {
+	b := newBench()
+	for i := range 2000 {
+		if i < 500 {
+			b.submit()
+			b.step(100, noRoom)
+		} else {
+			b.step(100, commit)
+		}
+	}
+	if len(b.told) != 500 || b.refused() != 0 {
+		t.Errorf("%d of 500 were answered, and %d of those refused", len(b.told), b.refused())
+	}
+}
+
+func TestLastingOverloadIsRefusedAtOnceAndEndsQuickly(t *testing.T) {
+	b := newBench()
+	for range 8000 {
+		for range 3 {
+			b.submit()
+		}
+		b.step(1, commit)
+	}
+	if committed := len(b.told) - b.refused(); committed < 7990 || len(b.pending) > 500 {
+		t.Errorf("%d of a possible 8000 committed, and %d are waiting", committed, len(b.pending))
+	}
+}
+
+// The first acceptor may yet commit its copy, whatever the second says of another.
+func TestNoRoomIsNoRefusalWhileACopyIsOut(t *testing.T) {
+	b := newBench()
+	call := b.submit()
+	b.step(1, noRoom)
+	if len(b.sent) != 1 || b.sent[0].to != 2 || b.sent[0].Again {
+		t.Fatalf("after one refusal it sent %+v", b.sent)
+	}
+	b.Suspected(b.now, 2, true)
+	if len(b.sent) != 2 || !b.sent[1].Again {
+		t.Fatalf("after a silence it sent %+v", b.sent)
+	}
+	b.step(1, noRoom)
+	for range 3000 {
+		b.step(0, nil)
+	}
+	if b.Withdraw(call); len(b.told) != 0 {
+		t.Errorf("it was told %+v", b.told)
+	}
+}
+
+func TestWhatIsWithdrawnWhileItWaitsIsRefusedAndNeverSent(t *testing.T) {
+	b := newBench()
+	call := b.submit()
+	b.step(1, noRoom)
+	b.step(1, noRoom)
+	b.Withdraw(call)
+	for range 2000 {
+		b.step(0, nil)
+	}
+	if b.refused() != 1 || len(b.sent) != 0 {
+		t.Errorf("it was told %+v, and then sent %+v", b.told, b.sent)
+	}
+}
