@@ -190,3 +190,61 @@ d946ed3 stops counting for a member that has not been heard from, and the argume
 - **The signal was fixed, and not the exposure.** A second disk that fails by itself within that half minute can still turn commits into aborts. The guarantees promise nothing there, but they say only
   that two disks *known* to be bad make transactions wait, and never plainly that an unnoticed one can make an answer wrong.
 - **In finding 12 a sound acceptor that knew the commits was up.** A closing that knows of one lost disk could wait for every member that it can reach, and does not.
+
+## The checks that changed after 136a0c2
+
+An independent reviewer, who wrote none of the code, read every changed test, checker, scenario and promise in the diff from 136a0c2 to 771cc87.
+"Planted" means that the fault was put in and the check was run. The other verdicts come from reading.
+
+### Tightened by this review
+
+| | verdict |
+| --- | --- |
+| 7446d65, the simulator adds a group again | **A documented step, but wider than its reason.** It went by what the members said, so it would also have helped a sound disk that had forgotten the layout. Since 173baa1 every running member must have lost its disk. 3,000 fresh seeds pass with that. |
+| 1162f82, the dial's limit of 7 s | **No older case changed, but the new one checked too little.** It would have passed if every start after the first 500 had missed P4. Since 346e8f8 it runs the 10,000 seeds that the guarantees cite, and allows their 8 misses. (A first draft applied that rate to 2,500 seeds, which hold 3 of the 8.) It is still a miss of P4. |
+| 9399552, the lab's durable write | **A power loss still loses what it should, with two blind spots.** Planted in the real lab: a vote before its sync, an acceptor's answer before its sync, a store that never syncs and a log that uses a plain write all fail. But a durable write forgave a file's earlier unsynced writes. ccf2eb3 refuses that, and a new segment that is never synced now fails. And the lab has to take the write's durability on trust: `log-never-syncs` passes there, since it edits a path that Linux no longer takes. The simulator and store conformance catch it, and `internal/wal/direct` catches a missing `O_DSYNC`. |
+| e6032d7, any incarnation's answer saves a reach | **Right.** A majority of the members hold the reach and at most F members have bad disks, whichever incarnations answered. But nothing guarded the condition that is left. Planted: taking the opener's own answer for enough passed the core's tests and 200 seeds. 0db7d7f catches it. |
+
+### Looser, for a stated reason
+
+| | verdict |
+| --- | --- |
+| 58d55bc, a wide quorum is all five | **Looser for five where P4 promises nothing, and stricter in P1 and P2.** Four of five no longer close an epoch, or decide without any participant. P4 as the customer words it is still demanded of every bare majority, now with two bad disks in it. Planted: a bare quorum that needs four of five fails the fixed seeds on P4, and a wide quorum of four fails `two_bad_disks_of_five`. In the lab at 900 a second and 5% loss, two of five stayed down for 22 s while the other three came back empty, old and restarted. All 31,552 transactions were looked up, no promise broke, and the slowest settled in 546 ms. The listed waits, and the miss of a hung `/prepare`, now begin when one of five is away. |
+| 8965adc, a twin prepare | **A second result is allowed, and the fault that the case is for still fails.** The twin must have run its own handler, and the part must be held and then applied once. |
+| 4545dce, `FuzzAcceptor` | **Longer only for an epoch that the acceptor does not know.** Planted: a recovery that lingers for 8 s fails. |
+| "flow: replace the nine limits with one that follows the time in queues" | **Looser by design, and not a promise:** a saturated service's mean wait may be 275 ms, where it was 50 ms. Other services hold their locks for that long, so `slow-participant` has to show what it costs. It was read before it landed. |
+| "agent: allow for a stalled acceptor in the test of the five answers" | **A little looser.** A fault that turned only some refusals into aborts could pass, which P3 allows. One that never refuses still fails. It was read before it landed. |
+
+### As strict, or stricter
+
+| | verdict |
+| --- | --- |
+| fda8fb9, the audit's `moving-disk` | **As strict.** The wait that went was redundant, because the count of missing lists includes those epochs. Planted: slow catching up that `status` hides fails the audit. Slow catching up that `status` shows passes, as before, since the audit does not time the five seconds. The transcript `second_bad_disk_5s_after_a_restart` does, and fails. |
+| b275ea9, lookups in the lab | **Stricter.** Planted: telling clients that every commit aborted fails the real lab on P2. |
+| 9399552, no undo log for a process that no fault kills | **As strict.** Only a fault that kills a process can take its power or harm its disk. |
+| 0a9f1ff, 288fa0d, b4c48cd, the simulator | **Stricter.** The replaced machine's last sync is what the server does as it stops. |
+| 7759e23 | **New tests only,** and the real one demands that the log name the transaction. |
+| 05e4ea2, the lab's record of adopted locks | **Right, though it followed a failure.** The participant lists its parts with a context that never has a deadline, and the poll for a client always has one. If the first ever gains a deadline, the lab will stop seeing adoptions. |
+| 6cde695, ed31d89, smaller packets | **As strict for the new format.** The flood must still be shed, and not dropped for its size. |
+| 10be914, 1545a80 | **As strict.** Each repeats a step only after an error, and takes the first answer. |
+| f047683, the reservation store | **As strict on the whole.** A double release still fails. A reservation that is never released no longer shows as a stuck lock, so the custom statement's cancel is checked less. |
+| fedb772, 494840a, 5e9ad08 | **Version numbers and set-up only.** Of all the tests at 136a0c2, only the one that 6cde695 renamed is gone, and no transcript's expected output changed. |
+
+### The tests of the fixes
+
+Copied into 136a0c2, the tests for all eight defects fail there, and for the right reason: the late catching up, two bad disks of five,
+the replaced machine, every disk's last writes, many restarts, the member that could not find a replacement, the early `replace`, and the pause taken for congestion.
+
+The review found no wrong answer within F bad disks. Beyond F it found three silences, mended by 32fcc44 and 1d1ea08 and listed in [the ledger](../docs/bugs.md).
+
+### Seed 3795
+
+With a prototype of the link on 136a0c2, this seed broke P4. The first guess was that the heir's bad disk mattered. It did not. All three disks of the
+*retiring* group had been wiped, so nobody knew the transaction's series, and the simulator demanded of the heir what it had not demanded of the group.
+
+The second guess was that the group should not have retired while a client waited. That was a defect, and 32fcc44 mends it, but the seed still failed: the
+client had asked just after its acceptor had said that it was done. Nothing can help a client that asks later still. Of 1,200 runs that were made to wipe many
+disks and retire a group, one failed in the same way, for a store that lost an unsynced commit after the retirement.
+
+So 173baa1 changes the simulator. An heir owes nothing in an epoch if its predecessor had lost more than F disks since the series opened, and either
+no list was chosen or no disk was left. Both runs pass with that. **It is a new excuse, written by the reviewer, and nobody else has checked it yet.**
