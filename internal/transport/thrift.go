@@ -19,11 +19,10 @@ const (
 	// With this many segments in transit no more are lazy, so that lazy ones never fill the window.
 	maxLazySegments = 16
 
-	// Loss leaves only a few of an Endpoint's peers silent at once. More than this means that a
-	// machine is short of CPU, and then each probe takes some more of it.
-	silentByLoss = 6
-	// The most by which that stretches the time between probes.
-	maxProbeStretch = 8
+	// A thrifty session sends its first few probes twice, so that one loss seldom costs a second
+	// timeout. It then slows down, since hundreds of such sessions may be waiting for the same peer.
+	doubledProbes      = 3
+	maxThriftyProbeGap = 4 * minProbeGap
 )
 
 // MakeThrifty has p's session send as few packets as it can, at the price of taking longer to
@@ -51,20 +50,14 @@ func (s *session) savesSpares() bool {
 	return s.thrifty && s.repeater.spares <= 1 && s.rtt.lowest() < longRoundTrip
 }
 
-// thriftyProbeAt is the earliest that a thrifty session probes, if the oldest segment that it waits
-// for last left at sentAt.
-func (s *session) thriftyProbeAt(sentAt time.Duration) time.Duration {
-	stretch := time.Duration(min(max(s.e.silent/silentByLoss, 1), maxProbeStretch))
-	if s.silence.probes == 0 {
-		return sentAt + stretch*s.rtt.timeout()
-	}
-	return s.silence.lastProbe + max(stretch, 1<<min(s.silence.probes-1, 2))*minProbeGap
+// nextThriftyProbe is the earliest that a thrifty session probes again.
+func (s *silence) nextThriftyProbe() time.Duration {
+	return s.lastProbe + min(time.Duration(s.probes)*minProbeGap, maxThriftyProbeGap)
 }
 
-// thriftyCopies is how many times a thrifty session sends a probe over a lossy link. The first few
-// go twice, so that one loss seldom costs a second timeout.
-func (s *session) thriftyCopies() int {
-	if s.e.silent <= silentByLoss && s.silence.probes <= 3 {
+// thriftyCopies is how many times a thrifty session sends the current probe over a lossy link.
+func (s *silence) thriftyCopies() int {
+	if s.probes <= doubledProbes {
 		return 2
 	}
 	return 1
