@@ -85,7 +85,9 @@ func (h *hosting) handle(_ protocol.Time, key steps.Key, r steps.Request, span *
 		case err == nil:
 			j := h.p.newJob(requestJob, protocol.Part{})
 			j.ctx.Context = withSpan(entered.Work.ctx, span)
-			j.answer = func(ctx context.Context) (steps.Route, []byte) { return h.step(ctx, entered, key, r) }
+			step := &stepJob{kind: r.Kind, data: r.Data}
+			step.call.init(h, entered, key.Service, WorkInfo{key.Name, key.Client, r.Priority, r.First})
+			j.hosted = step
 		case err != steps.ErrRepeated:
 			h.host.Respond(route, steps.Failed(steps.WhyNot(key.Service, err)))
 		case reply != nil:
@@ -102,30 +104,6 @@ func (h *hosting) enter(key steps.Key, nonce uint64, after steps.Opening, route 
 	return entered, reply, err
 }
 
-// step runs a call that came over our own link.
-func (h *hosting) step(ctx context.Context, entered *steps.Call[*openWork], key steps.Key, r steps.Request) (steps.Route, []byte) {
-	call, w := h.newCall(entered, key.Service, WorkInfo{key.Name, key.Client, r.Priority, r.First}), entered.Work
-	ctx = call.scope.attach(ctx)
-	var reply steps.Reply
-	err := h.p.guard(func() error {
-		w.turn.Lock()
-		defer w.turn.Unlock()
-		err := call.begin(ctx)
-		switch {
-		case err != nil:
-		case r.Kind == steps.Reserve:
-			reply.Value, reply.Found, err = reserve(ctx, call.work, key.Service, string(r.Data))
-		default:
-			var slot resultSlot
-			err = call.work.Call(ctx, Request{Part: Part{Service: key.Service}, Payload: r.Data, Priority: r.Priority, result: &slot})
-			reply.Value = slot.value
-		}
-		return err
-	})
-	encoded := call.exit(reply, err).Encode()
-	return h.table.Remember(entered, encoded), encoded
-}
-
 // release answers only when the locks are free, since the client's next try will want them.
 func (h *hosting) release(key steps.Key, route steps.Route) {
 	w, found := h.table.Release(h.now(), key)
@@ -133,10 +111,7 @@ func (h *hosting) release(key steps.Key, route steps.Route) {
 		h.host.Respond(route, steps.Reply{}.Encode())
 		return
 	}
-	h.p.newJob(requestJob, protocol.Part{}).answer = func(context.Context) (steps.Route, []byte) {
-		h.discard(w)
-		return route, steps.Reply{}.Encode()
-	}
+	h.p.newJob(requestJob, protocol.Part{}).hosted = &releaseJob{w, route}
 }
 
 func (h *hosting) discard(w *openWork) {

@@ -15,12 +15,11 @@ import (
 const hasResult = "="
 
 // prepare carries out a [steps.Instruction], and returns the result for the vote.
-func (h *hosting) prepare(ctx context.Context, req Request, holder string) (result string, err error) {
+func (h *hosting) prepare(ctx context.Context, req Request, client string) (result string, err error) {
 	in, err := steps.DecodeInstruction(req.Payload)
 	if err != nil {
 		return "", err
 	}
-	client := clientName(holder)
 	ctx, req.Payload = context.WithValue(ctx, clientKey{}, client), in.Payload
 	switch {
 	case h.store == nil && in.Opening != 0:

@@ -1,7 +1,6 @@
 package keelwright
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/workerpool"
 )
 
@@ -39,11 +37,7 @@ type job struct {
 	raise   protocol.Register
 	record  protocol.Record
 	err     error
-	client  string // of a prepare whose payload is an instruction; see hosting.go
-	result  string // of the same
-	answer  func(context.Context) (steps.Route, []byte)
-	route   steps.Route
-	reply   []byte
+	hosted  hostedJob // nil for a transaction that is submitted whole
 
 	returned atomic.Bool
 }
@@ -75,13 +69,15 @@ func (p *participant) Prepare(part protocol.Part, payload []byte, roster protoco
 	j := p.newJob(prepareJob, part)
 	j.ctx.Context = withSpan(p.ctx, span)
 	j.request.Payload, j.request.Roster, j.request.Priority = payload, roster, priority
-	j.client, p.preparing[part] = client, j
+	if p.preparing[part] = j; client != "" {
+		j.hosted = &instructionJob{client: clientName(client)}
+	}
 }
 
 func (p *participant) Interrupt(part protocol.Part) {
 	j := p.preparing[part]
 	j.ctx.Cancel()
-	if j.client != "" {
+	if j.hosted != nil {
 		p.evictLater(p.hosting, j)
 	} else if store, ok := p.store.(Evictor); ok {
 		p.evictLater(store, j)
@@ -120,20 +116,16 @@ func (p *participant) run(j *job) {
 	if j.kind == finishJob && p.trace.Learn != nil {
 		p.trace.Learn(j.request.Part, Outcome(j.outcome))
 	}
-	if store, ok := p.store.(AsyncStore); ok && (j.kind == finishJob || j.kind == prepareJob && j.client == "") {
+	if store, ok := p.store.(AsyncStore); ok && (j.kind == finishJob || j.kind == prepareJob && j.hosted == nil) {
 		p.start(store, j)
 		return
 	}
 	p.conclude(j, p.guard(func() (err error) {
 		switch {
-		case j.kind == requestJob:
-			j.route, j.reply = j.answer(&j.ctx)
-			return nil
+		case j.hosted != nil:
+			return j.hosted.run(p.hosting, j)
 		case j.kind == recoverJob:
 			j.record, err = recoverPart(&j.ctx, p.store, j.request.Part, j.raise)
-			return err
-		case j.kind == prepareJob && j.client != "":
-			j.result, err = p.hosting.prepare(&j.ctx, j.request, j.client)
 			return err
 		case j.kind == prepareJob:
 			return p.store.Prepare(&j.ctx, j.request)

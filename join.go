@@ -41,7 +41,8 @@ func (s *Service) Join(ctx context.Context, service string, info WorkInfo, nonce
 	} else if err != nil {
 		return nil, nil, err
 	}
-	call := h.newCall(entered, service, info)
+	call := new(Call)
+	call.init(h, entered, service, info)
 	if outer := From(ctx); outer != nil && outer.info.Name == info.Name { // the caller's own database is joining
 		call.scope.client, call.scope.via = outer.client, outer.via
 	}
@@ -62,10 +63,9 @@ func (s *Service) Join(ctx context.Context, service string, info WorkInfo, nonce
 	return ctx, call, nil
 }
 
-func (h *hosting) newCall(entered *steps.Call[*openWork], service string, info WorkInfo) *Call {
-	c := &Call{hosting: h, entered: entered, service: service}
+func (c *Call) init(h *hosting, entered *steps.Call[*openWork], service string, info WorkInfo) {
+	c.hosting, c.entered, c.service = h, entered, service
 	c.scope.info, c.scope.call = info, c
-	return c
 }
 
 func (c *Call) begin(ctx context.Context) (err error) {

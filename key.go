@@ -40,7 +40,7 @@ func (p *plan) checkKey() error {
 // firstTry looks for an earlier commit after our own tries have failed, perhaps because of it. If
 // there has been none, it returns their error. It waits while another try has the key reserved.
 func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, error) {
-	reply, err := c.request(ctx, &steps.Outgoing{
+	reply, err := c.request(ctx, steps.Outgoing{
 		Service: p.keyService, Patience: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)},
 	})
 	switch why := reply.Failure; {

@@ -26,6 +26,8 @@ const (
 	// will want. The requests are repeated for releasePatience, and after that the lease does it.
 	releaseWait     = 20 * time.Millisecond
 	releasePatience = 500 * time.Millisecond
+
+	usualCalls = 8 // that a try has room for at first
 )
 
 // A TxOption changes how [Client.Run] or [Client.Exec] works.
@@ -154,6 +156,7 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 // try does the work once and submits it. If it gets that far, the commit has the id even with an error.
 func (c *Client) try(ctx context.Context, p *plan, retries uint8, avoid protocol.GroupID) (done commit, conflict bool, err error) {
 	s := &Scope{client: c, info: WorkInfo{Client: c.name}}
+	s.tally.Receipts, s.stepped = make([]steps.Receipt, 0, usualCalls), make([]string, 0, usualCalls)
 	crand.Read(s.info.Name[:])
 	s.info.Priority = uint64(retries)<<56 | binary.BigEndian.Uint64(s.info.Name[8:])>>8
 	if offers := c.market.Load().offers; len(offers) > 0 {
@@ -178,6 +181,8 @@ func (c *Client) try(ctx context.Context, p *plan, retries uint8, avoid protocol
 	case kept != nil:
 		done, err = readKept(kept)
 		return done, false, err
+	case ctx.Err() != nil && len(tally.Receipts) > 0: // Submit would send nothing, and yet call the outcome unknown
+		return commit{}, false, abortedBy(ctx.Err(), &protocol.Why{Cause: protocol.Timeout})
 	}
 
 	draft := steps.NewDraft(p.ops, s.info.Name, tally.Summary())

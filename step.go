@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/cluster"
@@ -82,7 +83,7 @@ func (s *Scope) step(ctx context.Context, kind steps.Kind, service string, data 
 	first := s.first()
 	s.mu.Unlock()
 
-	reply, err := s.client.request(ctx, &steps.Outgoing{
+	reply, err := s.client.request(ctx, steps.Outgoing{
 		Service: service, Replica: earlier.Replica, Span: spanOf(ctx), Via: s.via, Patience: Lease,
 		Request: steps.Request{Kind: kind, Name: s.info.Name, Priority: s.info.Priority, First: first, After: earlier.Opening, Data: data},
 	})
@@ -128,21 +129,41 @@ func (s *Scope) keep(name string, value []byte) bool {
 	return true
 }
 
+// An exchange is one request and its reply. They are reused, since a client makes several for each transaction.
+type exchange struct {
+	steps.Outgoing
+	client *Client
+	reply  chan steps.Reply
+	start  func(now time.Duration)
+	done   func(steps.Reply)
+}
+
+var exchanges = sync.Pool{New: func() any {
+	x := &exchange{reply: make(chan steps.Reply, 1)}
+	x.start = func(now time.Duration) { x.client.caller.Call(now, &x.Outgoing) }
+	x.done = func(r steps.Reply) { x.reply <- r }
+	return x
+}}
+
 // request sends a request and waits for its reply. An error says why the wait ended without one.
-func (c *Client) request(ctx context.Context, o *steps.Outgoing) (steps.Reply, error) {
+func (c *Client) request(ctx context.Context, o steps.Outgoing) (steps.Reply, error) {
 	if err := ctx.Err(); err != nil {
 		return steps.Reply{}, err
 	}
-	done := make(chan steps.Reply, 1)
-	o.Done = func(r steps.Reply) { done <- r }
-	c.send(o)
+	x := exchanges.Get().(*exchange)
+	x.Outgoing, x.client = o, c
+	x.Done = x.done
+	x.Seal(randomTag())
+	c.runner.Do(x.start)
 	select {
-	case r := <-done:
+	case r := <-x.reply:
+		x.Outgoing, x.client = steps.Outgoing{}, nil
+		exchanges.Put(x) // only here is it certain that the caller has finished with it
 		return r, nil
 	case <-c.closed:
 		return steps.Reply{}, ErrClosed
 	case <-ctx.Done():
-		c.runner.Do(func(time.Duration) { c.caller.Abandon(o) })
+		c.runner.Do(func(time.Duration) { c.caller.Abandon(&x.Outgoing) })
 		return steps.Reply{}, ctx.Err()
 	}
 }

@@ -87,6 +87,7 @@ func TestATryThatFailsLeavesNothingAndFreesItsLocksAtOnce(t *testing.T) {
 	ctx, client := dial(t)
 	p := serve(t, 2, counter)
 	ours := errors.New("changed my mind")
+	var giveUp context.CancelFunc
 	for name, c := range map[string]struct {
 		then func(context.Context) error
 		want error
@@ -100,6 +101,7 @@ func TestATryThatFailsLeavesNothingAndFreesItsLocksAtOnce(t *testing.T) {
 		}, keelwright.ErrAborted},
 		"a service does not exist": {func(ctx context.Context) error { _, err := step(ctx, "no-such-service", ""); return err }, keelwright.ErrInvalid},
 		"a name is malformed":      {func(ctx context.Context) error { _, _ = step(ctx, "no name", ""); return nil }, keelwright.ErrInvalid},
+		"its context ends":         {func(context.Context) error { giveUp(); return nil }, keelwright.ErrAborted},
 		"a call is outstanding":    {func(ctx context.Context) error { keelwright.From(ctx).Calling(); return nil }, keelwright.ErrAborted},
 	} {
 		err := func() (err error) {
@@ -108,6 +110,9 @@ func TestATryThatFailsLeavesNothingAndFreesItsLocksAtOnce(t *testing.T) {
 					err = v.(error)
 				}
 			}()
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			giveUp = cancel
 			_, err = client.Run(ctx, func(ctx context.Context) error {
 				if _, err := step(ctx, p.services[0], name); err != nil {
 					return err

@@ -17,7 +17,8 @@ type Draft struct {
 // NewDraft returns the draft that runs some whole operations, and prepares the work in a [Tally.Summary].
 // The services of the whole operations come first.
 func NewDraft(whole []protocol.Op, name Name, summary []Receipt) *Draft {
-	d := new(Draft)
+	n := len(whole) + len(summary)
+	d := &Draft{make([]string, 0, n), make([]protocol.Replica, 0, n), make([]Instruction, 0, n)}
 	for _, op := range whole {
 		i := d.index(op.Service)
 		d.instructions[i].Whole, d.instructions[i].Payload = true, op.Payload
