@@ -193,7 +193,7 @@ d946ed3 stops counting for a member that has not been heard from, and the argume
 
 ## The checks that changed after 136a0c2
 
-An independent reviewer, who wrote none of the code, read every changed test, checker, scenario and promise in the diff from 136a0c2 to 771cc87.
+An independent reviewer, who wrote none of the code, read every changed test, checker, scenario and promise in the diff from 136a0c2 to c6805bc.
 "Planted" means that the fault was put in and the check was run. The other verdicts come from reading.
 
 ### Tightened by this review
@@ -212,8 +212,8 @@ An independent reviewer, who wrote none of the code, read every changed test, ch
 | 58d55bc, a wide quorum is all five | **Looser for five where P4 promises nothing, and stricter in P1 and P2.** Four of five no longer close an epoch, or decide without any participant. P4 as the customer words it is still demanded of every bare majority, now with two bad disks in it. Planted: a bare quorum that needs four of five fails the fixed seeds on P4, and a wide quorum of four fails `two_bad_disks_of_five`. In the lab at 900 a second and 5% loss, two of five stayed down for 22 s while the other three came back empty, old and restarted. All 31,552 transactions were looked up, no promise broke, and the slowest settled in 546 ms. The listed waits, and the miss of a hung `/prepare`, now begin when one of five is away. |
 | 8965adc, a twin prepare | **A second result is allowed, and the fault that the case is for still fails.** The twin must have run its own handler, and the part must be held and then applied once. |
 | 4545dce, `FuzzAcceptor` | **Longer only for an epoch that the acceptor does not know.** Planted: a recovery that lingers for 8 s fails. |
-| "flow: replace the nine limits with one that follows the time in queues" | **Looser by design, and not a promise:** a saturated service's mean wait may be 275 ms, where it was 50 ms. Other services hold their locks for that long, so `slow-participant` has to show what it costs. It was read before it landed. |
-| "agent: allow for a stalled acceptor in the test of the five answers" | **A little looser.** A fault that turned only some refusals into aborts could pass, which P3 allows. One that never refuses still fails. It was read before it landed. |
+| c6805bc, one limit | **Looser by design, and not a promise:** a saturated service's mean wait may be 275 ms, where it was 50 ms. Other services hold their locks for that long, so `slow-participant` has to show what it costs. The test took its limit from the constant that it guards, so it would have followed any rise, and it now has a number of its own. It also lost its check that a stuck service counts as slow. Planted: the transcript `slow_first` catches that. |
+| 17f5142, the agent's five answers | **A little looser.** A fault that turned only some refusals into aborts could pass, which P3 allows. One that never refuses still fails. |
 
 ### As strict, or stricter
 

@@ -50,7 +50,7 @@ func TestASaturatedServiceIsKeptBusyAndDrained(t *testing.T) {
 		free = max(free, now) + 500*time.Microsecond
 		return free
 	})
-	if admitted < 0.19 || wait > MaxQueueTime*11/10 {
+	if admitted < 0.19 || wait > 275*time.Millisecond {
 		t.Errorf("%.3f admitted, and they waited %v", admitted, wait)
 	}
 }
