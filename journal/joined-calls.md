@@ -66,7 +66,9 @@ The machine's 32 cores and its disk were overloaded by other work (load 57 to 14
 | 16 | after | 37 to 141 | 271 to 729 | 0 to 1.2 |
 
 "After" includes an idempotency key, and the wait until every service has applied its part. A booking takes about twice as long, and under contention its tail is five to thirteen times as long.
-We did not profile that. The likely reason is that a sailing's row is now locked from its call until the outcome, and that two voyages can lock their legs in opposite orders, which
-costs a lock time-out and a retry. That comes with holding row locks across services, and [hot rows](../docs/stores.md#hot-rows) need the same care here as anywhere.
+With 128 customers at once it is worse: 52% and 8% of orders failed in two runs (at a load of 180 to 290), where none did in one run before adoption. A failed order changes nothing, and can be sent again.
+
+We guessed that voyages which lock their legs in opposite orders were the cause, and sorted the legs. In one run that did not help: 18% failed. What remains is that a sailing's row is now locked from its call
+until the outcome, and that a waiter gives up after 50 ms where it used to queue. We have not shown that. [Hot rows](../docs/stores.md#hot-rows) need the same care here as anywhere.
 
 In six rounds of killing every acceptor, replica and database, 5,703 orders all agreed. With the key taken out of the desk, one round found 140 things wrong.
