@@ -17,11 +17,6 @@ import (
 )
 
 const (
-	// maxRunning bounds a client's tries that are making calls. Further ones wait for runningWait, where
-	// they hold no locks, and are then refused.
-	maxRunning  = 1024
-	runningWait = 250 * time.Millisecond
-
 	// A try that has failed waits releaseWait for its services to free their locks, which the next try
 	// will want. The requests are repeated for releasePatience, and after that the lease does it.
 	releaseWait     = 20 * time.Millisecond
@@ -155,6 +150,17 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 
 // try does the work once and submits it. If it gets that far, the commit has the id even with an error.
 func (c *Client) try(ctx context.Context, p *plan, retries uint8, avoid protocol.GroupID) (done commit, conflict bool, err error) {
+	if p.f != nil || p.keyed {
+		if !c.admit(ctx) {
+			return commit{}, false, &RefusedError{Cause: CauseBusy, RetryAfter: flow.RetryAfterPause}
+		}
+		began := time.Since(c.origin)
+		defer func() {
+			aborted, ok := err.(*AbortedError)
+			late := ok && (aborted.Cause == CauseTimeout || aborted.Cause == CauseBusy)
+			c.gate.Leave(time.Since(c.origin), began, err == nil && done.ID != ID{}, late)
+		}()
+	}
 	s := &Scope{client: c, info: WorkInfo{Client: c.name}}
 	s.tally.Receipts, s.stepped = make([]steps.Receipt, 0, usualCalls), make([]string, 0, usualCalls)
 	crand.Read(s.info.Name[:])
@@ -173,9 +179,7 @@ func (c *Client) try(ctx context.Context, p *plan, retries uint8, avoid protocol
 
 	kept, err := c.makeCalls(ctx, p, s)
 	tally = s.close()
-	switch refused, isRefusal := err.(*RefusedError); {
-	case isRefusal && refused == errTooManyRunning:
-		return commit{}, false, new(*refused)
+	switch {
 	case err != nil || tally.Failure != nil:
 		return commit{}, tally.Conflict, abortedBy(err, tally.Failure)
 	case kept != nil:
@@ -204,32 +208,31 @@ func (c *Client) try(ctx context.Context, p *plan, retries uint8, avoid protocol
 	return done, false, err
 }
 
-var errTooManyRunning = &RefusedError{Cause: CauseBusy, RetryAfter: runningWait}
+// admit waits for room for a try that will make calls, and reports whether there is any.
+func (c *Client) admit(ctx context.Context) bool {
+	waiter, ok := c.gate.Enter(time.Since(c.origin))
+	if waiter == nil {
+		return ok
+	}
+	select {
+	case <-waiter.Admitted:
+		return true
+	case <-ctx.Done():
+	case <-time.After(min(max(patience(ctx), flow.LeastPatience), flow.OutageAfter)):
+	}
+	return c.gate.GiveUp(time.Since(c.origin), waiter)
+}
 
 // makeCalls runs the function, and then reserves the key: last, so that the reservation joins whatever
 // work its service has, at whichever replica. If the key has been committed, it returns what was kept.
 func (c *Client) makeCalls(ctx context.Context, p *plan, s *Scope) (kept []byte, err error) {
-	if p.f == nil && !p.keyed {
-		return nil, nil
-	}
-	select {
-	case c.running <- struct{}{}:
-	default:
-		select {
-		case c.running <- struct{}{}:
-		case <-ctx.Done():
-			return nil, errTooManyRunning
-		case <-time.After(runningWait):
-			return nil, errTooManyRunning
-		}
-	}
-	defer func() { <-c.running }()
 	if p.f != nil {
-		if err := p.f(s.attach(ctx)); err != nil || !p.keyed {
-			return nil, err
-		}
-		s.dismiss() // the receipt of the caller's own database says which replica has its work
+		err = p.f(s.attach(ctx))
 	}
+	if err != nil || !p.keyed {
+		return nil, err
+	}
+	s.dismiss()                                                                           // the receipt of the caller's own database says which replica has its work
 	if reply, _ := s.step(ctx, steps.Reserve, p.keyService, []byte(p.key)); reply.Found { // a failure is in the tally
 		return reply.Value, nil
 	} else if reply.Failure != nil {

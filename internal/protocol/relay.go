@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A Replica names one run of one of a service's processes. Zero stands for any of them.
 type Replica uint64
@@ -36,6 +39,11 @@ type (
 		Why     *Why
 	}
 )
+
+// HoldsLocks reports whether some service already holds work for the transaction.
+func (m *Submit) HoldsLocks() bool {
+	return slices.ContainsFunc(m.Replicas, func(r Replica) bool { return r != 0 })
+}
 
 // Results holds the Result of each service's Vote, in the order of the transaction's operations.
 type Results struct{ Values []string }

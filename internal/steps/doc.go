@@ -21,5 +21,6 @@
 //	tally.go      the receipts that a caller has collected, and draft.go the transaction made of them
 //	messages.go   what is sent, and codec.go its bytes
 //	caller.go     the client's end of a call, which repeats it until it is answered
+//	gate.go       where tries wait under overload
 //	host.go       the service's end
 package steps

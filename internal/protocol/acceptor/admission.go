@@ -99,7 +99,7 @@ func (ad *admission) hasRoom(acct *account, m protocol.Submit) bool {
 	switch bytes := m.PayloadBytes(); {
 	case ad.bytes.Total+bytes > maxPayloadsInFlight, !ad.bytes.Fits(acct.bytes, bytes, payloadLimit), !ad.mayCoordinate(acct):
 		return false
-	case m.Again:
+	case m.Again, m.HoldsLocks():
 		return ad.limit.AdmitsBegun(acct.inFlight)
 	}
 	return ad.limit.Admits(ad.now, acct.inFlight, 0)
@@ -111,7 +111,7 @@ func (ad *admission) hasRoomAt(svc *service, acct *account, m protocol.Submit) b
 	switch {
 	case svc.keptLists >= maxKeptLists:
 		return false
-	case m.Again:
+	case m.Again, m.HoldsLocks():
 		return svc.limit.AdmitsBegun(*acct.partOf(svc))
 	case svc.limit.Total >= flow.LeastInFlight:
 		behind = ad.net.Behind(ad.now, svc.route(ad.now, m.ID).peer)
@@ -151,7 +151,8 @@ func (ad *admission) enter(c *coordination, from *session) {
 		slowest = max(slowest, p.service.expected(ad.now))
 	}
 	for i, p := range c.parts {
-		if slowest >= slowVote && p.service.expected(ad.now) < slowest/4 {
+		locked := c.stepped != nil && c.stepped.replicas[i] != 0 // so nothing is gained by asking it later
+		if slowest >= slowVote && p.service.expected(ad.now) < slowest/4 && !locked {
 			c.deferred |= 1 << i
 		}
 	}

@@ -72,6 +72,9 @@ func (c *Client) enqueue(e *request) {
 		w.sheddingUntil = c.Now + flow.OutageAfter
 	}
 	switch {
+	case e.submit.HoldsLocks() && !returning && w.bytes < maxWindowBytes: // it waited before its first step
+		c.letIn(e)
+		return
 	case (returning && e.refusable() || w.line.Len() == 0) && c.hasRoom(e):
 		c.letIn(e)
 		return
