@@ -14,6 +14,9 @@ func (m Model) coordinatorSteps(s *state, step stepFunc) {
 		if value != 0 && m.isQuorum(t, m.conclusive(value, s.evidence, s.rounds[p].forgottenFirst)) {
 			step(label{value.String() + " is told", nobody, p}, func(n *state) { n.told |= value })
 		}
+		if value != 0 && p < ballot1 && m.learns(s, p) {
+			step(label{value.String() + " is learned directly", nobody, p}, func(n *state) { n.told |= value })
+		}
 		if value != 0 && m.isClosing(p.ballot()) && m.closes(t) {
 			step(label{"the epoch closes", nobody, p}, func(n *state) {
 				n.told, n.list, n.named = n.told|value, value, s.rounds[p].named

@@ -30,6 +30,10 @@ const (
 	NoStandIn
 	BadDiskNeverCounts
 
+	// Clients and participants that count for themselves.
+	RestartedTellsLearners
+	LearnerBelievesOne
+
 	// The value to propose.
 	HighestBeatsEvidence
 	AbortThoughAllHold

@@ -61,6 +61,9 @@ var mutations = []struct {
 	{"participants never stand in", NoStandIn, three("T", Whole), frozen},
 	{"a known bad disk never counts", BadDiskNeverCounts, three("T", Empty), frozen},
 
+	{"a restarted member tells learners what it accepted", RestartedTellsLearners, three("T", Old), bothTold},
+	{"a learner believes one acceptance", LearnerBelievesOne, three("T", Whole), bothTold},
+
 	{"the highest accepted value overrides a veto or a commit", HighestBeatsEvidence, three("TT", Old, bothPrepare, abortProposedIn1), bothTold},
 	{"abort may be proposed though all hold their parts", AbortThoughAllHold, three("T", Old), bothTold},
 	{"commit may be proposed without the votes", CommitWithoutVotes, three("T", Whole), notPrepared},

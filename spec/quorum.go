@@ -52,6 +52,21 @@ func (m Model) tally(s *state, p slot) tally {
 	return t
 }
 
+// learns is the rule by which a client or a participant counts ballot 0 for itself. It hears only from
+// seated incarnations.
+func (m Model) learns(s *state, p slot) bool {
+	heard := quorum.Answers{Size: m.Acceptors}
+	for _, a := range s.acceptors[:m.Acceptors] {
+		if worth := a.answers[p]; worth == seated || worth == restarted && m.Mutation == RestartedTellsLearners {
+			heard.Seated++
+		}
+	}
+	if m.Mutation == LearnerBelievesOne {
+		return heard.Seated > 0
+	}
+	return heard.InBallotZero()
+}
+
 // closes is the quorum rule for both phases of a closing.
 func (m Model) closes(t tally) bool {
 	if m.Mutation == CloseWithoutBadDisk {
