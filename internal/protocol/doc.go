@@ -13,6 +13,8 @@
 //	  |            |<-------------Phase2b------------|
 //	  |<-Decision--|----Decision---->|               |
 //
+// Where the acceptors are far apart it takes four; see direct.go.
+//
 // The coordinator is whichever acceptor the client wrote to. Ballot 0 carries only final votes,
 // so any number of coordinators may drive one transaction at once. Higher ballots are for a vote
 // that does not come, and for a majority that includes a restarted member.

@@ -56,6 +56,8 @@ type Machine interface {
 type Network interface {
 	Send(to Peer, m Message)
 	RoundTrip(Peer) time.Duration
+	// Distance is the round trip when nothing is queued.
+	Distance(Peer) time.Duration
 	// Behind is how long the oldest message for a peer has been waiting in queues.
 	Behind(now Time, p Peer) time.Duration
 }

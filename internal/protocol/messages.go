@@ -38,6 +38,7 @@ type (
 		Retries uint8
 		Span    *Span
 		Client  string // the holder of the submitter's credential, if and only if its Submit had Replicas
+		Direct  bool   // every acceptor is gathering the votes; see direct.go
 	}
 
 	// Vote answers a Prepare. "Prepared" and "vetoed" are final, and are the participant's proposal
@@ -105,6 +106,9 @@ type (
 	// Ping gives the link something to have acknowledged, so that it notices a dead peer.
 	Ping struct{}
 )
+
+// Final reports whether a vote can never be contradicted, and so may be proposed in ballot 0.
+func (m *Vote) Final() bool { return m.Prepared || m.Vetoed }
 
 // MaxSettledSeries is how many series one [Settled] may name.
 const MaxSettledSeries = 1 << 13

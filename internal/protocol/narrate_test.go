@@ -49,6 +49,12 @@ func (t *transcript) describe(m protocol.Message) string {
 		return t.names[m.ID]
 	case protocol.Vote:
 		return t.names[m.ID] + when(m.Prepared, " prepared") + when(!m.Prepared, " no") + when(m.Vetoed, ", for good")
+	case protocol.Gather:
+		return t.names[m.ID]
+	case protocol.DirectVote:
+		return t.describe(m.Vote)
+	case protocol.Accepted:
+		return t.describe(protocol.Decision(m))
 	case protocol.Ask:
 		return t.names[m.ID]
 	case protocol.Inquiry:

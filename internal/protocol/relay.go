@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A Replica names one run of one of a service's processes. Zero stands for any of them.
+// A Replica names one run of one of a service's processes, or of a client's. Zero stands for any of them.
 type Replica uint64
 
 // Between clients, acceptors and participants.

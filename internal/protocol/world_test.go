@@ -17,6 +17,7 @@ type world struct {
 	now       protocol.Time
 	size      int
 	epochs    acceptor.EpochConfig
+	distance  time.Duration // what the machines are told of every link
 	services  []string
 	processes []*process
 	rand      *rand.Rand
@@ -74,6 +75,7 @@ func (f filter) matches(d delivery) bool {
 }
 
 func (p *process) RoundTrip(protocol.Peer) time.Duration { return time.Millisecond }
+func (p *process) Distance(protocol.Peer) time.Duration  { return p.world.distance }
 
 func (p *process) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 
@@ -127,6 +129,7 @@ func (w *world) start(p *process) {
 		p.machine = participant.New(w.size, p, p.store, nil)
 	case protocol.RoleClient:
 		p.machine = client.New(w.size, p, func([]protocol.Epoch) {})
+		p.machine.(*client.Client).Replica = 1
 	}
 	w.rewire()
 }

@@ -29,6 +29,7 @@ type Boot struct {
 
 // BootConfig is what a boot is made from.
 type BootConfig struct {
+	Network   func(protocol.Network) protocol.Network // as in [Options]
 	Acceptor  acceptor.Config
 	Transport transport.Config
 	FS        vfs.FS
@@ -61,7 +62,11 @@ func CreateLog(fs vfs.FS, dir string, opts wal.Options, founding bool) error {
 // OpenBoot replays the log and begins a new boot, which is on disk when it returns.
 func OpenBoot(now time.Duration, cfg BootConfig) (*Boot, error) {
 	b := &Boot{Node: node.New(cfg.Transport), storage: storage{archive: cfg.Archive}}
-	b.Acceptor = acceptor.New(cfg.Acceptor, b.Node, &b.storage)
+	var net protocol.Network = b.Node
+	if cfg.Network != nil {
+		net = cfg.Network(net)
+	}
+	b.Acceptor = acceptor.New(cfg.Acceptor, net, &b.storage)
 	b.Attach(b.Acceptor)
 
 	// No series is numbered 0, so that key can mark an archive as one that the log relies on.

@@ -35,6 +35,9 @@ type Options struct {
 	Metrics  string            // the address on which to serve package monitor
 	Ready    func()            // called each time that a boot first can serve
 	OnBallot func(id [28]byte) // called when a ballot above 0 begins
+
+	// Network returns what the protocol should use in place of its node, so that a test can say what its links measure.
+	Network func(protocol.Network) protocol.Network
 }
 
 const (
@@ -207,6 +210,7 @@ func (s *server) bootConfig(lists Archive) BootConfig {
 	crand.Read(seed[:])
 	p := s.profile
 	cfg := BootConfig{
+		Network: s.Network,
 		Acceptor: acceptor.Config{
 			Self: p.Self().Member(), Size: p.GroupSize, Group: p.Self().Group(), Layout: p.Layout(),
 			Services: slices.Concat(p.Server.Services, s.services.names(s.revoked)), OnService: s.services.note,

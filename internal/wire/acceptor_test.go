@@ -59,6 +59,7 @@ func (a *target) readable(m protocol.Message) (size int) {
 
 func (a *target) Send(_ protocol.Peer, m protocol.Message) { a.readable(m) }
 func (a *target) RoundTrip(protocol.Peer) time.Duration    { return time.Millisecond }
+func (a *target) Distance(protocol.Peer) time.Duration     { return 0 }
 
 func (a *target) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 

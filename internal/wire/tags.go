@@ -52,6 +52,10 @@ const (
 	tagWelcome
 	tagRequest
 	tagResponse
+	tagGather
+	tagDirectPrepare // a Prepare with Direct set, so that no other takes a byte for it
+	tagDirectVote
+	tagAccepted
 )
 
 func (c *codec) tag(tag byte) {
@@ -68,11 +72,24 @@ func (c *codec) encode(m protocol.Message) {
 		c.tag(tagRefusal)
 		c.refusal(&m)
 	case protocol.Prepare:
-		c.tag(tagPrepare)
+		if m.Direct {
+			c.tag(tagDirectPrepare)
+		} else {
+			c.tag(tagPrepare)
+		}
 		c.prepare(&m)
 	case protocol.Vote:
 		c.tag(tagVote)
 		c.vote(&m)
+	case protocol.Gather:
+		c.tag(tagGather)
+		c.gather(&m)
+	case protocol.DirectVote:
+		c.tag(tagDirectVote)
+		c.vote(&m.Vote)
+	case protocol.Accepted:
+		c.tag(tagAccepted)
+		c.accepted(&m)
 	case protocol.Ask:
 		c.tag(tagAsk)
 		c.ask(&m)
@@ -199,6 +216,18 @@ func (c *codec) decode() protocol.Message {
 		return read(c, (*codec).prepare)
 	case tagVote:
 		return read(c, (*codec).vote)
+	case tagGather:
+		return read(c, (*codec).gather)
+	case tagDirectPrepare:
+		m := protocol.Prepare{Direct: true}
+		c.prepare(&m)
+		return m
+	case tagDirectVote:
+		var m protocol.DirectVote
+		c.vote(&m.Vote)
+		return m
+	case tagAccepted:
+		return read(c, (*codec).accepted)
 	case tagAsk:
 		return read(c, (*codec).ask)
 	case tagDecision:

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/cluster"
@@ -23,6 +24,7 @@ import (
 const (
 	nameVariable   = "KILLSTEPS_NAME"
 	folderVariable = "KILLSTEPS_FOLDER"
+	farVariable    = "KILLSTEPS_FAR" // if "true", the acceptors take every link for a long one
 )
 
 func TestMain(m *testing.M) {
@@ -75,7 +77,11 @@ func play(name string, f provision.Folder) {
 		trace := keelwright.Trace{Learn: func(_ keelwright.Part, o keelwright.Outcome) { c.learn(o) }}
 		go func() { check(keelwright.Serve(ctx, f.Service(name), &store{DB: c.db}, keelwright.WithTrace(trace))) }()
 	default:
-		go func() { check(server.Run(ctx, must(cluster.Load(f.Join(name, "acceptor.toml"))), server.Options{})) }()
+		var opts server.Options
+		if os.Getenv(farVariable) == "true" {
+			opts.Network = func(n protocol.Network) protocol.Network { return longLinks{n} }
+		}
+		go func() { check(server.Run(ctx, must(cluster.Load(f.Join(name, "acceptor.toml"))), opts)) }()
 	}
 	g := <-gates
 
@@ -94,6 +100,13 @@ func play(name string, f provision.Folder) {
 		check(out.Encode(s))
 	}
 }
+
+// longLinks are long and never queue, so that votes take the direct path however busy the machine is.
+type longLinks struct{ protocol.Network }
+
+func (longLinks) RoundTrip(protocol.Peer) time.Duration             { return 10 * time.Millisecond }
+func (longLinks) Distance(protocol.Peer) time.Duration              { return 10 * time.Millisecond }
+func (longLinks) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 
 // A store fails the Recover that follows a Prepare, if the payload asks for that.
 type store struct {

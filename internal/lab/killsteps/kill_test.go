@@ -73,6 +73,33 @@ var higherBallotSteps = []step{
 	{"some decisions out", []hop{decision(vessel)}, []hop{decision(yard)}, 1, 3},
 }
 
+func directVote(service string) hop      { return hop{service, "DirectVote", second} }
+func firstAccepted(to string) hop        { return hop{coordinator, "Accepted", to} }
+func secondAccepted(to string) hop       { return hop{second, "Accepted", to} }
+func andClient(f func(string) hop) []hop { return append(each(f), f(client)) }
+
+// On the direct path no Phase2a, Phase2b or Decision is let in before the kill.
+var directCommitSteps = []step{
+	{"submit sent", nil, submit, 0, 0},
+	{"no prepares out", submit, slices.Concat(each(prepare), toSecond("Gather")), 0, 0},
+	{"all have voted", slices.Concat(each(prepare), toSecond("Gather")), slices.Concat(each(vote), each(directVote)), 3, 0},
+	{"votes on one disk", each(vote), append(andClient(firstAccepted), toSecond("Phase2a")...), 3, 1},
+	{"votes on a quorum", each(directVote), andClient(secondAccepted), 3, 2},
+	{"one acceptance in", andClient(firstAccepted), nil, 3, 2},
+	{"one has counted a quorum", []hop{secondAccepted(vessel)}, nil, 2, 2},
+}
+
+// The second acceptor has the votes before it is told to gather them.
+var directAbortSteps = []step{
+	{"submit sent", nil, submit, 0, 0},
+	{"no prepares out", submit, slices.Concat(each(prepare), toSecond("Gather")), 0, 0},
+	{"all have voted", each(prepare), slices.Concat(each(vote), each(directVote)), 2, 0},
+	{"votes on one disk", slices.Concat(each(directVote), each(vote)), append(andClient(firstAccepted), toSecond("Phase2a")...), 2, 1},
+	{"votes on a quorum", toSecond("Gather"), andClient(secondAccepted), 2, 2},
+	{"one acceptance in", andClient(firstAccepted), nil, 2, 2},
+	{"one has counted a quorum", []hop{secondAccepted(vessel)}, nil, 1, 2},
+}
+
 const (
 	accept, decline, declineWithoutVeto = "accept", "decline", "decline without a veto"
 	settleLimit                         = 5 * time.Second // P4
@@ -86,13 +113,17 @@ func TestKillAtEachStep(t *testing.T) {
 	for _, script := range []struct {
 		name, atCustoms string
 		steps           []step
-	}{{"commit", accept, commitSteps}, {"abort", decline, abortSteps}, {"higher ballot", declineWithoutVeto, higherBallotSteps}} {
+		far             bool
+	}{
+		{"commit", accept, commitSteps, false}, {"abort", decline, abortSteps, false}, {"higher ballot", declineWithoutVeto, higherBallotSteps, false},
+		{"direct commit", accept, directCommitSteps, true}, {"direct abort", decline, directAbortSteps, true},
+	} {
 		for i, last := range script.steps {
 			for _, victims := range [][]string{{coordinator}, {client}, {coordinator, client}} {
 				name := script.name + "/" + last.name + "/kill " + strings.Join(victims, " and ")
 				t.Run(strings.Replace(name, coordinator, "coordinator", 1), func(t *testing.T) {
 					t.Parallel()
-					s := newStage(t)
+					s := newStage(t, script.far)
 					id := s.ask(client, request{Submit: ops(script.atCustoms)}).ID
 					s.walk(script.steps[:i+1])
 

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -40,6 +41,7 @@ type stage struct {
 	*testing.T
 	folder provision.Folder
 	alive  map[string]*process
+	far    bool // the acceptors are far enough apart for votes to take the direct path
 }
 
 type process struct {
@@ -48,8 +50,8 @@ type process struct {
 	out *json.Decoder
 }
 
-func newStage(t *testing.T) *stage {
-	s := &stage{t, provision.Folder(t.TempDir()), map[string]*process{}}
+func newStage(t *testing.T, far bool) *stage {
+	s := &stage{t, provision.Folder(t.TempDir()), map[string]*process{}, far}
 	must(provision.Create(s.folder, must(localcluster.FreeAddresses(len(acceptors))), cluster.ServerSettings{Services: services}))
 	for _, name := range slices.Concat(acceptors, services) {
 		s.start(name)
@@ -69,7 +71,7 @@ func newStage(t *testing.T) *stage {
 func (s *stage) start(name string) {
 	var log bytes.Buffer
 	cmd := exec.Command(must(os.Executable()))
-	cmd.Env = append(os.Environ(), nameVariable+"="+name, folderVariable+"="+string(s.folder), "GOMAXPROCS=2", "GORACE=halt_on_error=1")
+	cmd.Env = append(os.Environ(), nameVariable+"="+name, folderVariable+"="+string(s.folder), farVariable+"="+strconv.FormatBool(s.far), "GOMAXPROCS=2", "GORACE=halt_on_error=1")
 	cmd.Stderr = &log
 	s.alive[name] = &process{cmd, json.NewEncoder(must(cmd.StdinPipe())), json.NewDecoder(must(cmd.StdoutPipe()))}
 	check(cmd.Start())

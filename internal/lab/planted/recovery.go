@@ -9,6 +9,27 @@ var recoveryBugs = []bug{
 	{"blank-acceptor-votes", "An acceptor that lost its disk counts like any other.", []edit{
 		{protocol, "case s.Seats != nil && m.Incarnation == s.Seats[from]:", "case s.Seats != nil && (m.Incarnation == s.Seats[from] || m.LostIn(s, from)):"},
 	}},
+	{"restarted-tells-learners", "A restarted acceptor tells clients and participants what it has accepted.", []edit{
+		{protocol, "e != nil && ga.seatedIn(e.series) {", "e != nil {"},
+	}},
+	{"learner-believes-one", "A client or a participant takes one acceptance for the outcome.", []edit{
+		{protocol, "Seated: heard.Count()}", "Seated: size}"},
+	}},
+	{"learners-told-before-sync", "An acceptor tells clients and participants of an acceptance that is not yet on disk.", []edit{
+		{protocol, "ga.log.onceSynced(func() { ga.report(g) })", "ga.report(g)"},
+	}},
+	{"gatherer-ignores-promise", "An acceptor that has all the votes says that it has accepted them, though it has promised a higher ballot.", []edit{
+		{protocol, "verdict = e.Judge(g.ID.Digest, proposal)", "if verdict = e.Judge(g.ID.Digest, proposal); verdict == paxos.Refuse {\nverdict = paxos.Repeat\n}"},
+	}},
+	{"gatherer-takes-any-no", "An acceptor accepts an abort in ballot 0 for a no that is not final.", []edit{
+		{protocol, "return m.Prepared || m.Vetoed }", "return true }"},
+	}},
+	{"gatherer-counts-twice", "A service that votes twice stands in for one that has not voted.", []edit{
+		{protocol, "i < 0 || g.voters[i] != 0 || ", "i < 0 || "},
+	}},
+	{"direct-vote-for-another", "A service may send a direct vote in another's name.", []edit{
+		{protocol, "case !from.has(m.Service): // a service votes only as itself", "case ga.peers.services[m.Service] == nil:"},
+	}},
 	{"four-of-five-go-wide", "F+2 acceptors make a quorum without any participant, so five survive only one bad disk.", []edit{
 		{protocol, "a.acceptors() >= a.Size }", "a.acceptors() >= min(a.Size/2+2, a.Size) }"},
 	}},

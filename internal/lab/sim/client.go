@@ -50,6 +50,7 @@ func (c *client) start() {
 		c.epochs = open
 		c.caller.SetEpochs(open)
 	})
+	c.machine.Replica = protocol.Replica(c.w.rand.Uint64())
 	c.caller = steps.NewCaller(c.machine, n)
 	c.begin(n, c.caller, c.w.youngestInProfile())
 }

@@ -316,6 +316,9 @@ func (w *world) onVote(s *store, part protocol.Part, prepared bool) {
 
 // onHeardFromStore checks that what an honest participant says of a veto or a register is on its disk.
 func (w *world) onHeardFromStore(m protocol.Message) {
+	if direct, ok := m.(protocol.DirectVote); ok {
+		m = direct.Vote
+	}
 	var r protocol.Report
 	switch m := m.(type) {
 	case protocol.Report:

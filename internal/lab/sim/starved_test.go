@@ -15,7 +15,7 @@ func TestProcessesShortOfCPUShedNewWorkAndDecideTheRest(t *testing.T) {
 	)
 	for name, slowdown := range map[string]struct {
 		acceptors, participants, clients int
-		savedFirst                       bool
+		savedFirst, longLinks            bool
 	}{
 		"acceptors":    {acceptors: 150},
 		"participants": {participants: 300},
@@ -24,12 +24,18 @@ func TestProcessesShortOfCPUShedNewWorkAndDecideTheRest(t *testing.T) {
 
 		// These cannot be refused, so they wait at the client until their callers give up.
 		"acceptors, with saved transactions": {acceptors: 150, savedFirst: true},
+
+		// The direct path would send them four messages for each outcome.
+		"clients, on long links": {clients: 300, longLinks: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := calmWorld(t, func(p *plan) {
 				p.declines, p.meddling, p.slowPrepares, p.storeErrors, p.keys = 0, 0, 0, 0, 256
 				p.savedFirst = slowdown.savedFirst
+				if slowdown.longLinks {
+					p.link.Delay = 5 * ms
+				}
 				p.epochs, p.voteDeadline, p.retention = coreacceptor.DefaultEpochs, 3*time.Second, time.Hour
 			})
 			for _, p := range w.processes {

@@ -18,6 +18,7 @@ type Acceptor struct {
 	reminderDue    protocol.Time
 
 	voter       voter
+	gatherer    gatherer
 	coordinator coordinator
 	takeover    takeover
 	closer      closer
@@ -43,6 +44,7 @@ func New(cfg Config, net protocol.Network, storage Storage) *Acceptor {
 	a.cfg, a.net, a.storage = cfg, net, storage
 	a.peers.members = make([]member, cfg.Size)
 	a.peers.sessions = map[protocol.Peer]*session{}
+	a.peers.clients = map[protocol.ClientName]*session{}
 	a.peers.services = map[string]*service{}
 	a.peers.tagged = map[protocol.ServiceTag]string{}
 	a.admission.accounts = map[credential]*account{}
@@ -78,6 +80,7 @@ func (a *Acceptor) Tick(now protocol.Time) protocol.Time {
 // connectParts gives each part of the acceptor the others that it uses.
 func (a *Acceptor) connectParts() {
 	a.voter = voter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers, catchUp: &a.catchUp}
+	a.gatherer = gatherer{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
 	a.coordinator = coordinator{
 		env: &a.env, takeover: &a.takeover, closer: &a.closer, ledger: &a.ledger,
 		peers: &a.peers, admission: &a.admission, reader: &a.reader, calls: &a.calls,

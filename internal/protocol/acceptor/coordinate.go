@@ -44,6 +44,7 @@ type coordination struct {
 	retries  uint8
 	span     *protocol.Span
 	stepped  *stepped     // see relay.go
+	direct   bool         // see direct.go
 	deferred uint64       // bit i is set while parts[i] is not to be asked until the slow ones have voted
 	why      protocol.Why // the reason to give if we abort
 
@@ -150,6 +151,7 @@ func (co *coordinator) onSubmit(from *session, m protocol.Submit) {
 		return
 	}
 	c.AwaitVotes()
+	co.chooseVotePath(c, from)
 	co.collectVotes(c)
 }
 

@@ -13,6 +13,7 @@
 //	acceptor.go, config.go, env.go    the parts, and what they share
 //	sessions.go, services.go          who is connected, and what each may say
 //	validate.go                       that an id certifies its transaction, and who may submit it
+//	gather.go                         how votes are accepted without the coordinator, on long links
 //	durable.go, replay.go             what waits for the log, and what is rebuilt from it
 //	members.go, quorum.go             the group, and how its answers are counted
 //	disk.go, catalog.go               what members tell each other of their disks and series

@@ -18,6 +18,7 @@ type bench struct {
 
 func (b *bench) Send(_ protocol.Peer, m protocol.Message) { b.sent = append(b.sent, m) }
 func (b *bench) RoundTrip(protocol.Peer) time.Duration    { return 0 }
+func (b *bench) Distance(protocol.Peer) time.Duration     { return 0 }
 
 func (b *bench) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 func (b *bench) Append(protocol.Message) uint64                    { return b.log.written + 1 }

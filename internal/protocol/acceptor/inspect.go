@@ -17,6 +17,8 @@ type Stats struct {
 	Committed, Aborted, Refused uint64 // as coordinator
 	Ballots                     uint64 // above 0
 
+	AcceptedDirectly uint64 // from votes that we gathered ourselves, on a long link
+
 	SlowFirst  uint64 // transactions whose slow services were asked first
 	Resumed    uint64 // orphans whose client resubmitted in time
 	Helped     uint64 // another's Phase2a repeated

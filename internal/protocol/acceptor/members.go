@@ -19,10 +19,12 @@ type peers struct {
 	members           []member           // indexed by Member, ourselves included
 	incarnationsKnown uint64             // counts the incarnations that we have heard of
 	sessions          map[protocol.Peer]*session
-	subscribers       []*session // clients and participants, in a reproducible order
+	subscribers       []*session                       // clients and participants, in a reproducible order
+	clients           map[protocol.ClientName]*session // those that have introduced themselves
 	services          map[string]*service
 	tagged            map[protocol.ServiceTag]string // the name of each service; empty if two have the same tag
 	majorityAt        protocol.Time                  // when we last reached a majority
+	far               bool                           // see [peers.majorityIsFar]
 }
 
 // A member is what we know of an acceptor in our group.

@@ -50,7 +50,7 @@ func newStepped(from *session, m protocol.Submit) *stepped {
 // which is nil if the service is away.
 func (cr *callRelay) prepareFor(c *coordination, i int) (protocol.Prepare, *session) {
 	p := &c.parts[i]
-	m := protocol.Prepare{ID: c.id, Op: p.Op, Roster: c.roster, Retries: c.retries, Span: c.span}
+	m := protocol.Prepare{ID: c.id, Op: p.Op, Roster: c.roster, Retries: c.retries, Span: c.span, Direct: c.direct}
 	if c.stepped != nil {
 		m.Client = c.stepped.client
 		if s := p.service.replica(cr.now, c.stepped.replicas[i]); s != nil {

@@ -20,6 +20,8 @@ type service struct {
 	number     int           // in the order in which services became known
 	keptLists  int           // past retention, because it has not settled them
 	measures   ServiceMeasures
+
+	earlyVotes recent[earlyVote] // see gather.go
 }
 
 func (ps *peers) service(name string) *service {

@@ -19,7 +19,7 @@ type session struct {
 	suspect      bool
 	suspectSince protocol.Time
 	leaving      bool
-	replica      protocol.Replica // of a participant that has introduced itself
+	replica      protocol.Replica // once it has introduced itself
 }
 
 // has reports whether the session's credential names a service.
@@ -75,6 +75,10 @@ func (a *Acceptor) Disconnected(now protocol.Time, p protocol.Peer) {
 	case protocol.RoleAcceptor:
 		if m := &a.peers.members[s.Member]; m.session == s {
 			m.session = nil
+		}
+	case protocol.RoleClient:
+		if a.peers.clients[s.clientName()] == s {
+			delete(a.peers.clients, s.clientName())
 		}
 	case protocol.RoleParticipant:
 		for _, name := range s.Services {
@@ -133,6 +137,8 @@ func (a *Acceptor) fromClient(s *session, m protocol.Message) {
 	switch m := m.(type) {
 	case protocol.Submit:
 		a.coordinator.onSubmit(s, m)
+	case protocol.Introduce:
+		a.peers.nameClient(s, m)
 	case protocol.Request:
 		a.calls.onRequest(s, m)
 	case protocol.Ask:
@@ -146,7 +152,10 @@ func (a *Acceptor) fromClient(s *session, m protocol.Message) {
 func (a *Acceptor) fromParticipant(s *session, m protocol.Message) {
 	switch m := m.(type) {
 	case protocol.Vote:
+		a.gatherer.onVote(s, m, false)
 		a.coordinator.onVote(s, m)
+	case protocol.DirectVote:
+		a.gatherer.onVote(s, m.Vote, true)
 	case protocol.Ask:
 		a.coordinator.onAsk(s, m)
 	case protocol.Report:
@@ -167,6 +176,8 @@ func (a *Acceptor) fromParticipant(s *session, m protocol.Message) {
 
 func (a *Acceptor) fromAcceptor(from protocol.Member, m protocol.Message) {
 	switch m := m.(type) {
+	case protocol.Gather:
+		a.gatherer.onGather(m)
 	case protocol.Phase1a:
 		a.voter.onPhase1a(from, m)
 	case protocol.Phase1b:

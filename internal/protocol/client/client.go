@@ -10,12 +10,17 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
 )
 
 // A Client submits transactions and looks them up, turning to the next acceptor as soon as the
 // one that it is waiting for falls silent.
 type Client struct {
 	routing.Router
+	// Replica is a random name, by which acceptors other than the coordinator can answer us. It is set
+	// before the first session begins. Without one, outcomes take longer on long links.
+	Replica protocol.Replica
+
 	pending   map[protocol.ID]*request
 	schedule  flow.Timers[*request]
 	window    window
@@ -56,6 +61,7 @@ type request struct {
 	unconditional bool          // it would have been refused by now, if it could be
 	bypassed      bool          // it was sent although the window was full
 	resumes       bool          // an earlier request was given up on; see resume.go
+	learner       paxos.Learner
 	refusal       Result
 	absent        string           // the service for want of which it was last refused
 	missing       protocol.Members // those that refused it for want of that one
@@ -71,6 +77,14 @@ func New(size int, net protocol.Network, onEpochs func([]protocol.Epoch)) *Clien
 	c := &Client{pending: map[protocol.ID]*request{}, onEpochs: onEpochs, window: window{Limit: flow.NewLimit(flow.RestingPerClient)}}
 	c.Router = routing.New(size, net, c.reroute)
 	return c
+}
+
+// Connected implements [protocol.Machine].
+func (c *Client) Connected(now protocol.Time, peer protocol.Peer, who protocol.Identity) {
+	if c.Replica != 0 {
+		c.Net.Send(peer, protocol.Introduce{Replica: c.Replica})
+	}
+	c.Router.Connected(now, peer, who)
 }
 
 // Start begins a call.
@@ -175,14 +189,22 @@ func (c *Client) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 	}
 	switch m := m.(type) {
 	case protocol.Decision:
-		if e := c.pending[m.ID]; e != nil && m.Outcome != protocol.Undecided {
-			c.decided(e, from, m.Why)
-			c.finish(e, Result{Outcome: m.Outcome, Why: m.Why, Results: m.Results})
+		c.onDecision(from, m)
+	case protocol.Accepted:
+		if e := c.pending[m.ID]; e != nil && e.learner.Add(sender, m, c.Size) {
+			c.onDecision(from, protocol.Decision(m))
 		}
 	case protocol.Refusal:
 		if e := c.pending[m.ID]; e != nil {
 			c.onRefusal(e, sender, m)
 		}
+	}
+}
+
+func (c *Client) onDecision(from protocol.Peer, m protocol.Decision) {
+	if e := c.pending[m.ID]; e != nil && m.Outcome != protocol.Undecided {
+		c.decided(e, from, m.Why)
+		c.finish(e, Result{Outcome: m.Outcome, Why: m.Why, Results: m.Results})
 	}
 }
 

@@ -15,6 +15,7 @@ type queuedLinks struct {
 }
 
 func (n *queuedLinks) RoundTrip(protocol.Peer) time.Duration { return time.Millisecond }
+func (n *queuedLinks) Distance(protocol.Peer) time.Duration  { return 0 }
 
 func (n *queuedLinks) Send(to protocol.Peer, m protocol.Message) {
 	if _, ok := m.(protocol.Ask); ok {

@@ -23,6 +23,8 @@ type sentCopy struct {
 }
 
 // RoundTrip is a millisecond for each copy that the acceptors have yet to come to.
+func (b *bench) Distance(protocol.Peer) time.Duration { return 0 }
+
 func (b *bench) RoundTrip(protocol.Peer) time.Duration {
 	return time.Duration(1+len(b.sent)) * time.Millisecond
 }

@@ -46,7 +46,8 @@ type settings struct {
 	seed      uint64
 	epochs    acceptor.EpochConfig
 	retention time.Duration
-	rough     bool // messages are reordered and cross the wire format, and syncs are late
+	distance  time.Duration // of every link
+	rough     bool          // messages are reordered and cross the wire format, and syncs are late
 }
 
 var production = settings{epochs: acceptor.DefaultEpochs, retention: time.Hour}
@@ -159,6 +160,7 @@ func (g *group) decode(envelope []byte) (m protocol.Message) {
 }
 
 func (m *member) RoundTrip(protocol.Peer) time.Duration { return ms }
+func (m *member) Distance(protocol.Peer) time.Duration  { return m.g.distance }
 
 func (m *member) Behind(protocol.Time, protocol.Peer) time.Duration { return m.behind }
 

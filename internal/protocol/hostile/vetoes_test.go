@@ -34,6 +34,7 @@ func (g *group) slowService(at ...int) *slowService {
 
 func (s *slowService) Send(to protocol.Peer, m protocol.Message)       { s.sessions[to].say(m) }
 func (*slowService) RoundTrip(protocol.Peer) time.Duration             { return ms }
+func (*slowService) Distance(protocol.Peer) time.Duration              { return 0 }
 func (*slowService) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 
 func (s *slowService) Prepare(part protocol.Part, _ []byte, _ protocol.Roster, _ uint64, _ *protocol.Span, _ string) {

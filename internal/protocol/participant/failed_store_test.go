@@ -18,6 +18,7 @@ func (*syncCounter) Review([]protocol.Epoch)                                    
 func (s *syncCounter) Sync()                                                                        { s.syncs++ }
 func (*syncCounter) Send(protocol.Peer, protocol.Message)                                           {}
 func (*syncCounter) RoundTrip(protocol.Peer) time.Duration                                          { return time.Millisecond }
+func (*syncCounter) Distance(protocol.Peer) time.Duration                                           { return 0 }
 
 func (*syncCounter) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
 )
 
 // A Store does a participant's slow work. Each method starts a job and returns at once; the job
@@ -70,6 +71,7 @@ type transaction struct {
 	roster  protocol.Roster // nil until the store has given it back, for a part that was found there
 	since   protocol.Time
 	outcome protocol.Outcome
+	learner paxos.Learner
 	parts   []*localPart
 
 	// Nearly always there is one share, and then all of this is one allocation.
@@ -89,6 +91,7 @@ type localPart struct {
 	age     time.Duration // of the transaction here, when the vote was last asked for
 
 	interrupted bool
+	direct      bool // the other acceptors are owed the vote too
 }
 
 type localState uint8
@@ -140,6 +143,10 @@ func (p *Participant) Receive(now protocol.Time, from protocol.Peer, m protocol.
 		}
 	case protocol.Decision:
 		p.onDecision(m)
+	case protocol.Accepted:
+		if tx := p.pending[m.ID]; tx != nil && tx.learner.Add(sender, m, p.Size) {
+			p.onDecision(protocol.Decision(m))
+		}
 	case protocol.Floors:
 		p.onFloors(m)
 	}
@@ -199,7 +206,7 @@ func (p *Participant) onPrepare(from protocol.AcceptorID, m protocol.Prepare) {
 		}
 	}
 	s.askers.Add(from.Member())
-	s.age = p.Now - s.tx.since
+	s.age, s.direct = p.Now-s.tx.since, s.direct || m.Direct
 	if s.vote != nil {
 		p.sendVote(s)
 	}
@@ -287,7 +294,10 @@ func (p *Participant) cast(s *localPart, v protocol.Vote) {
 func (p *Participant) sendVote(s *localPart) {
 	s.vote.Age = s.age
 	p.sendToEach(s.askers, s.tx.id, *s.vote)
-	s.askers = 0
+	if s.direct && s.vote.Final() && s.tx.outcome == protocol.Undecided {
+		p.sendToEach(^s.askers, s.tx.id, protocol.DirectVote{Vote: *s.vote})
+	}
+	s.askers, s.direct = 0, false
 }
 
 // sendToEach sends to some members of a transaction's group.

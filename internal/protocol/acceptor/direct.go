@@ -1,0 +1,87 @@
+// Progress: a mistake in this file can only cost time.
+
+package acceptor
+
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// farAway is the round trip to a majority from which the direct path is worth its messages, which are
+// more than twice as many. journal/vote-paths.md has the measurements.
+const farAway = 3 * time.Millisecond
+
+// backedUp is how long a link's messages wait in queues before the direct path leaves it alone.
+const backedUp = 20 * time.Millisecond
+
+// keepsUp reports whether a peer has time for messages that it can do without. To one that is short of
+// CPU, the direct path would be four messages for each outcome, and the slower way. Such a peer works in
+// long turns, and owes us nothing just after one, so its round trip counts too.
+func (ev *env) keepsUp(p protocol.Peer) bool {
+	return max(ev.net.Behind(ev.now, p), ev.net.RoundTrip(p)-ev.net.Distance(p)) < backedUp
+}
+
+// majorityIsFar reports whether relaying the votes would cost a long round trip, and the direct path
+// could save it. Distance leaves out queues, so load alone never makes us send more.
+func (ps *peers) majorityIsFar() bool {
+	var near, prompt protocol.Members
+	near.Add(ps.cfg.Self)
+	prompt.Add(ps.cfg.Self)
+	for i, m := range ps.members {
+		if m.session == nil || m.session.suspect {
+			continue
+		}
+		if ps.net.Distance(m.session.peer) < farAway {
+			near.Add(protocol.Member(i))
+		}
+		if ps.keepsUp(m.session.peer) {
+			prompt.Add(protocol.Member(i))
+		}
+	}
+	return !ps.isMajority(near) && ps.isMajority(prompt)
+}
+
+// chooseVotePath has every acceptor gather a transaction's votes, if that is the quicker way.
+func (co *coordinator) chooseVotePath(c *coordination, submitter *session) {
+	if c.direct = co.peers.far && co.keepsUp(submitter.peer); c.direct {
+		m := protocol.Gather{ID: c.id, Services: c.Services(), Client: submitter.clientName(), Results: c.stepped != nil}
+		co.peers.broadcast(m, ^co.peers.reachableMembers())
+	}
+}
+
+func (s *session) clientName() protocol.ClientName {
+	return protocol.ClientName{Account: s.account.tag, Replica: s.replica}
+}
+
+// nameClient takes a client's Introduce. Its latest session has the name.
+func (ps *peers) nameClient(s *session, m protocol.Introduce) {
+	if s.replica == 0 && m.Replica != 0 {
+		s.replica = m.Replica
+		ps.clients[s.clientName()] = s
+	}
+}
+
+// recent is a map that bounds itself by forgetting its oldest entries.
+type recent[V any] struct{ newer, older map[protocol.ID]V }
+
+func (r *recent[V]) get(id protocol.ID) (V, bool) {
+	v, ok := r.newer[id]
+	if !ok {
+		v, ok = r.older[id]
+	}
+	return v, ok
+}
+
+// put keeps at least the latest few entries, and at most twice as many.
+func (r *recent[V]) put(id protocol.ID, v V, few int) {
+	if r.newer == nil || len(r.newer) >= few {
+		r.newer, r.older = map[protocol.ID]V{}, r.newer
+	}
+	r.newer[id] = v
+}
+
+func (r *recent[V]) remove(id protocol.ID) {
+	delete(r.newer, id)
+	delete(r.older, id)
+}
