@@ -153,7 +153,7 @@ func (ad *admission) enter(c *coordination, from *session) {
 	for i, p := range c.parts {
 		locked := c.stepped != nil && c.stepped.replicas[i] != 0 // so nothing is gained by asking it later
 		if slowest >= slowVote && p.service.expected(ad.now) < slowest/4 && !locked {
-			_ = i // the order is fixed, so a slow service cannot be asked first
+			c.deferred |= 1 << i
 		}
 	}
 	c.payer, c.enteredAt = from.account, ad.now

@@ -167,7 +167,7 @@ func (co *coordinator) noteAge(c *coordination, age time.Duration) {
 func (co *coordinator) collectVotes(c *coordination) {
 	for i := range c.parts {
 		p := &c.parts[i]
-		if (c.Prepared()|c.deferred)&(1<<i) != 0 || !c.isNext(i) {
+		if (c.Prepared()|c.deferred)&(1<<i) != 0 {
 			continue
 		}
 		if co.now >= c.deadline {
@@ -230,7 +230,7 @@ func (co *coordinator) onVote(from *session, m protocol.Vote) {
 		co.abort(c, protocol.Why{Cause: m.Cause, Service: m.Service, Reason: m.Reason})
 	case c.AllPrepared():
 		co.propose(c, protocol.Proposal{Votes: c.Votes(c.why)})
-	default:
+	case c.Prepared()|c.deferred == 1<<len(c.parts)-1:
 		c.deferred = 0
 		co.collectVotes(c)
 	}
