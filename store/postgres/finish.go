@@ -29,7 +29,6 @@ func (s *Store) Abort(ctx context.Context, part keelwright.Part) error {
 func (s *Store) finish(ctx context.Context, verb string, part keelwright.Part) error {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
-	defer s.waitDie.End(part)
 	end := func(name string) error {
 		return s.outcomes.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 			_, err := conn.Exec(ctx, verb+quote(name))

@@ -51,7 +51,6 @@ type Tx interface {
 type Store struct {
 	handler  Handler
 	handlers sqlstore.Handlers
-	waitDie  sqlstore.WaitDie
 	waits    sqlstore.Waits
 	prefix   string // of the names of this schema's prepared transactions
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -67,9 +66,9 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	open := &opening{conn: conn.Conn(), req: req, longRoster: strings.HasSuffix(name, rosterInTable)}
 	err = s.handlers.Run(req.Part,
 		func() error {
-			if open.lockWait = time.Millisecond; s.waitDie.Begin(req) {
-				open.lockWait = s.waits.Longest
-			}
+			var end func()
+			open.lockWait, end = s.waits.Begin()
+			defer end()
 			return guarded(conn.Conn(), open, func(tx Tx) error { return s.handler(ctx, tx, req) })
 		},
 		func(ctx context.Context) (bool, error) { return s.end(ctx, ours) },
