@@ -37,10 +37,14 @@ func (p *participant) newJob(kind jobKind, pt *part) *job {
 
 // run does a job, on one of the pool's workers.
 func (p *participant) run(j *job) {
-	defer j.ctx.Cancel()
 	if j.kind == finishJob {
 		p.trace.Learn(j.part.Part, j.part.outcome)
 	}
+	if store, ok := p.store.(keelwright.AsyncStore); ok && j.kind != syncJob {
+		p.start(store, j)
+		return
+	}
+	defer j.ctx.Cancel()
 	switch {
 	case j.kind == prepareJob:
 		j.err = p.store.Prepare(&j.ctx, j.request)
@@ -50,5 +54,23 @@ func (p *participant) run(j *job) {
 		j.err = p.store.Commit(&j.ctx, j.part.Part)
 	default:
 		j.err = p.store.Abort(&j.ctx, j.part.Part)
+	}
+}
+
+// start begins a job, and leaves the worker free.
+func (p *participant) start(store keelwright.AsyncStore, j *job) {
+	j.ctx.Detach()
+	done := func(err error) {
+		j.err = err
+		j.ctx.Cancel()
+		p.pool.Finish(j)
+	}
+	switch {
+	case j.kind == prepareJob:
+		store.StartPrepare(&j.ctx, j.request, done)
+	case j.part.outcome == keelwright.Committed:
+		store.StartCommit(&j.ctx, j.part.Part, done)
+	default:
+		store.StartAbort(&j.ctx, j.part.Part, done)
 	}
 }
