@@ -9,12 +9,23 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
+// maxLooks is how many surveys must find no majority serving before a replacement is refused for
+// that. One may only have caught the machines, or the operator's own, at a busy moment.
+const maxLooks = 5
+
 // awaitCatchingUp returns a survey from when a group has caught up with its restarts, since any may
 // have been on an old disk, and a replacement is another bad one. It does not wait for epochs that
 // the running members cannot close: only the replacement can end that wait.
 func (o *Operator) awaitCatchingUp(ctx context.Context, g protocol.GroupID) (last survey, err error) {
+	looks := 0
 	err = o.repeat(ctx, func(s survey) (bool, error) {
 		last = s
+		if _, known := s.Group(g); s.serving(g) < o.Client.Majority() && (known || len(s.Groups) == 0) {
+			if looks++; looks < maxLooks {
+				o.say("waiting", "waiting for a majority of group %d to answer and serve", g)
+				return false, nil
+			}
+		}
 		if admin.Count(s.Acceptors, g, func(st *admin.Status) bool { return st.CatchingUp }) == 0 {
 			return true, nil
 		}
