@@ -38,8 +38,8 @@ func (x *stepJob) run(h *hosting, j *job) error {
 	ctx, w := call.scope.attach(&j.ctx), call.entered.Work
 	var reply steps.Reply
 	err := h.p.guard(func() error {
-		w.turn.Lock()
-		defer w.turn.Unlock()
+		w.Turn.Lock()
+		defer w.Turn.Unlock()
 		err := call.begin(ctx)
 		switch {
 		case err != nil:

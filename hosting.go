@@ -36,12 +36,24 @@ type hosting struct {
 	leaseArmed atomic.Bool
 
 	handling sync.Map // from Part to *openWork, while a prepare is running the handler
-	queries  queries
+	queries  steps.Queries
+}
+
+// An openWork is the holder of one of the store's works.
+type openWork = steps.Holder[Work]
+
+// begin returns the work in a holder, which the first caller begins.
+func (h *hosting) begin(ctx context.Context, w *openWork, service string, info WorkInfo) (Work, error) {
+	work, err := w.Begin(func() (Work, error) { return h.store.Begin(ctx, service, info) })
+	if err == steps.ErrEnded {
+		err = ErrWorkEnded
+	}
+	return work, err
 }
 
 func newHosting(p *participant, services []string) *hosting {
 	replica := protocol.Replica(randomTag())
-	h := &hosting{p: p, services: services, table: steps.NewTable(replica, newOpenWork), origin: time.Now()}
+	h := &hosting{p: p, services: services, table: steps.NewTable(replica, steps.NewHolder[Work]), origin: time.Now()}
 	h.store, _ = p.store.(WorkStore)
 	h.host = steps.NewHost(p.machine, p.node, replica, h.handle)
 	h.leaseTimer = time.AfterFunc(protocol.Never, h.expire)
@@ -73,18 +85,18 @@ func (h *hosting) handle(_ protocol.Time, key steps.Key, r steps.Request, span *
 	key.Client = clientName(key.Client)
 	switch {
 	case r.Kind == steps.Await || r.Kind == steps.Fetch:
-		h.await(key, r, route)
+		h.query(key, r, route)
 	case h.store == nil:
 		h.host.Respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: key.Service, Reason: errPlainStore.Error()}))
 	case r.Kind == steps.Check:
-		h.check(key, r, route)
+		h.query(key, r, route)
 	case r.Kind == steps.Release:
 		h.release(key, route)
 	default:
 		switch entered, reply, err := h.enter(key, route.Tag, r.After, route); {
 		case err == nil:
 			j := h.p.newJob(requestJob, protocol.Part{})
-			j.ctx.Context = withSpan(entered.Work.ctx, span)
+			j.ctx.Context = withSpan(entered.Work.Context(), span)
 			step := &stepJob{kind: r.Kind, data: r.Data}
 			step.call.init(h, entered, key.Service, WorkInfo{key.Name, key.Client, r.Priority, r.First})
 			j.hosted = step
@@ -116,7 +128,7 @@ func (h *hosting) release(key steps.Key, route steps.Route) {
 
 func (h *hosting) discard(w *openWork) {
 	_ = h.p.guard(func() error {
-		w.discard()
+		w.Discard()
 		return nil
 	})
 }

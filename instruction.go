@@ -45,19 +45,19 @@ func (h *hosting) prepare(ctx context.Context, req Request, client string) (resu
 func (h *hosting) prepareWork(ctx context.Context, req Request, client string, in steps.Instruction) (result string, err error) {
 	w, found, exact := (*openWork)(nil), true, true
 	if in.Opening == 0 {
-		w = newOpenWork()
+		w = steps.NewHolder[Work]()
 		crand.Read(in.Name[:])
 	} else if w, found, exact = h.table.Bind(h.now(), steps.Key{Name: in.Name, Client: client, Service: req.Service}, in.Opening, in.Calls); !found {
 		return "", ErrWorkEnded
 	}
-	defer w.discard() // unless it has been taken below
+	defer w.Discard() // unless it has been taken below
 	if !exact {
 		return "", errOtherCalls
 	}
 	if in.Whole || in.Key != "" {
 		h.handling.Store(req.Part, w)
 		defer h.handling.Delete(req.Part)
-		work, err := w.begin(ctx, h.store, req.Service, WorkInfo{Name: in.Name, Client: client, Priority: req.Priority})
+		work, err := h.begin(ctx, w, req.Service, WorkInfo{Name: in.Name, Client: client, Priority: req.Priority})
 		if err != nil {
 			return "", err
 		}
@@ -65,8 +65,8 @@ func (h *hosting) prepareWork(ctx context.Context, req Request, client string, i
 			return "", err
 		}
 	}
-	work := w.take()
-	if work == nil {
+	work, ok := w.Take()
+	if !ok {
 		return "", ErrWorkEnded
 	}
 	return result, work.Prepare(ctx, req)
@@ -103,7 +103,7 @@ func claimAnew(ctx context.Context, work Work, key ClaimKey, value []byte) error
 // Evict implements [Evictor] for a prepare that carries out an instruction.
 func (h *hosting) Evict(part Part) bool {
 	if w, ok := h.handling.Load(part); ok {
-		w.(*openWork).discard()
+		w.(*openWork).Discard()
 	}
 	store, ok := h.p.store.(Evictor)
 	return !ok || store.Evict(part)

@@ -47,7 +47,7 @@ func (s *Service) Join(ctx context.Context, service string, info WorkInfo, nonce
 		call.scope.client, call.scope.via = outer.client, outer.via
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	unhook := context.AfterFunc(entered.Work.ctx, cancel)
+	unhook := context.AfterFunc(entered.Work.Context(), cancel)
 	call.stop = func() {
 		unhook()
 		cancel()
@@ -69,7 +69,7 @@ func (c *Call) init(h *hosting, entered *steps.Call[*openWork], service string, 
 }
 
 func (c *Call) begin(ctx context.Context) (err error) {
-	c.work, err = c.entered.Work.begin(ctx, c.hosting.store, c.service, c.scope.info)
+	c.work, err = c.hosting.begin(ctx, c.entered.Work, c.service, c.scope.info)
 	return err
 }
 

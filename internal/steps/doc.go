@@ -16,6 +16,7 @@
 //     it, and no other transaction can have it.
 //
 // Like the protocol, the package has no sockets, files or clock, and the SDK and the simulator both run it.
+// The simulator does without the gate, the holder and the queries.
 //
 //	table.go      a service's open work, and the three rules
 //	tally.go      the receipts that a caller has collected, and draft.go the transaction made of them
@@ -23,4 +24,6 @@
 //	caller.go     the client's end of a call, which repeats it until it is answered
 //	gate.go       where tries wait under overload
 //	host.go       the service's end
+//	holder.go     one store's work, until it is prepared or discarded
+//	queries.go    questions about results, keys and what has been applied
 package steps

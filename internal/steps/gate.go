@@ -73,8 +73,8 @@ func (g *Gate) GiveUp(now protocol.Time, w *Waiter) (admitted bool) {
 	return false
 }
 
-// Leave ends a try that was admitted. Only one that committed is timed, or one that failed for want of
-// time or room: any other failure may be quick where a commit would not be.
+// Leave ends a try that was admitted. It is timed if it committed, or was late: it failed for want of time
+// or room. Any other failure may be quick where a commit would not be.
 func (g *Gate) Leave(now, began protocol.Time, committed, late bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

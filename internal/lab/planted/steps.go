@@ -26,7 +26,7 @@ var stepsBugs = []bug{
 		{protocol, "results.Values[i] = m.Result", "results.Values[0] = m.Result"},
 	}},
 	{"writes-not-awaited", "A service says that it has applied a part that it still holds.", []edit{
-		{sdk, "delete(rest, part)", "_ = part"},
+		{sdk, "delete(parts, protocol.Part{ID: protocol.IDFromBytes(part.Tx), Service: part.Service})", "_ = part"},
 	}},
 	{"first-try-forgotten", "A try that fails does not ask whether its key has committed.", []edit{
 		{sdk, "err != nil && p.keyed && ", "false && "},

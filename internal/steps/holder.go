@@ -1,0 +1,73 @@
+package steps
+
+import (
+	"context"
+	"sync"
+)
+
+// A Holder holds a store's work until it is prepared or discarded. The lease may run out at any moment,
+// even while the store is beginning the work, so the holder sees to it that exactly one of those happens.
+type Holder[W interface{ Discard() }] struct {
+	// Turn is held by a step while it uses the work.
+	Turn sync.Mutex
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	once   sync.Once
+	err    error // of beginning
+
+	mu    sync.Mutex
+	work  W
+	has   bool
+	ended bool
+}
+
+// NewHolder returns a holder whose work has yet to begin.
+func NewHolder[W interface{ Discard() }]() *Holder[W] {
+	h := new(Holder[W])
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	return h
+}
+
+// Context ends when the work does.
+func (h *Holder[W]) Context() context.Context { return h.ctx }
+
+// Begin returns the work, which the first caller begins. Once it has been taken, the error is [ErrEnded].
+func (h *Holder[W]) Begin(begin func() (W, error)) (work W, err error) {
+	h.once.Do(func() {
+		h.err = ErrEnded // in case begin panics
+		begun, err := begin()
+		if h.err = err; err != nil {
+			return
+		}
+		h.mu.Lock()
+		h.work, h.has = begun, true
+		late := h.ended
+		h.mu.Unlock()
+		if late {
+			h.Discard()
+		}
+	})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.err == nil && h.ended {
+		return work, ErrEnded
+	}
+	return h.work, h.err
+}
+
+// Take ends the holder's charge of the work, and returns that unless somebody else has taken it.
+func (h *Holder[W]) Take() (work W, ok bool) {
+	h.mu.Lock()
+	work, ok, h.has, h.ended = h.work, h.has, false, true
+	h.mu.Unlock()
+	h.cancel()
+	return work, ok
+}
+
+// Discard takes the work and discards it.
+func (h *Holder[W]) Discard() {
+	if work, ok := h.Take(); ok {
+		work.Discard()
+	}
+}
