@@ -82,12 +82,23 @@ func (r *run) startDatabases(context.Context) error {
 
 // startFilled starts a server for the reservation store, sized as docs/stores.md advises.
 func (db *database) startFilled() (err error) {
-	services, items := db.first.Services, db.run.scenario.MostKeys()
-	settings := []string{"max_prepared_transactions=0", fmt.Sprintf("shared_buffers=%dMB", 256+len(services)*items/10_000)}
-	if db.Server, err = localdb.New(localdb.Postgres, settings...); err != nil {
+	const bytesPerRow, logBytesPerPart, megabyte = 100, 1200, 1 << 20
+	s, services := db.run.scenario, 0
+	for _, set := range db.sets {
+		services += len(set.Services)
+	}
+	parts := float64(s.Load.Rate) * float64(s.Load.Participants[0]+s.Load.Participants[1]) / 2 * s.Duration.Seconds()
+	tableMB := services * s.MostKeys() * bytesPerRow / megabyte
+	logMB := min(32+tableMB+int(parts*logBytesPerPart/megabyte)/len(db.run.databases), 1024)
+	db.Server, err = localdb.New(localdb.Postgres, "max_prepared_transactions=0", fmt.Sprintf("shared_buffers=%dMB", 256+tableMB),
+		fmt.Sprintf("min_wal_size=%dMB", logMB), "max_wal_size=4GB")
+	if err != nil {
 		return err
 	}
-	return errors.Join(db.Create(databaseOf(db.first)), child.FillStock(db.Address, databaseOf(db.first), services, items))
+	for _, set := range db.sets {
+		err = errors.Join(err, db.Create(databaseOf(set)), child.FillStock(db.Address, databaseOf(set), set.Services, s.MostKeys()))
+	}
+	return errors.Join(err, db.GrowLog(logMB))
 }
 
 func (r *run) eachDatabase(f func(*database) error) error {

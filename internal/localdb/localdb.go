@@ -152,6 +152,15 @@ func (s *Server) Create(database string) error {
 	return s.exec(context.Background(), "CREATE SCHEMA "+database)
 }
 
+// GrowLog gives a new PostgreSQL server the write-ahead log files that it would have after running for a while, and
+// takes a checkpoint. Until then it stops all commits whenever it has to make another. Its min_wal_size must be as large.
+func (s *Server) GrowLog(megabytes int) error {
+	return s.do(fmt.Sprintf(`DO $$ BEGIN
+		WHILE (SELECT sum(size) FROM pg_ls_waldir()) < %d * 2^20 LOOP
+			PERFORM pg_logical_emit_message(false, 'filler', ''), pg_switch_wal();
+		END LOOP; END $$`, megabytes), `CHECKPOINT`)
+}
+
 // Open returns a pool of connections to a database, or with "" to the server's own.
 func (a Address) Open(database string) (*sql.DB, error) {
 	return sql.Open(a.driver(), a.DSN(database))

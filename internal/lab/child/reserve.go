@@ -35,7 +35,7 @@ func FillStock(server localdb.Address, database string, services []int, items in
 	_, err2 := db.Exec(`INSERT INTO stock SELECT service, generate_series(0, $2 - 1), $3 FROM unnest($1::int[]) AS service`, services, items, initialStock)
 	_, err3 := db.Exec(`ALTER TABLE stock ADD PRIMARY KEY (service, item)`)
 	_, err4 := db.Exec(`VACUUM (FREEZE, ANALYZE) stock`)
-	_, err5 := db.Exec(`CHECKPOINT`)
+	_, err5 := db.Exec(`SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT count(*) FROM stock`) // reads the index into the cache
 	return errors.Join(err1, err2, err3, err4, err5, db.Close())
 }
 
