@@ -47,7 +47,8 @@ BEGIN
 			IF EXISTS (SELECT FROM unnest(oldest) AS p JOIN keelwright_floor l ON l.series = substr(p, 1, 8) WHERE p < l.below) THEN
 				RAISE 'a part is below the floor';
 			END IF;
-			INSERT INTO keelwright_held (part, roster, effects) SELECT unnest(parts), unnest(rosters), unnest(effects);
+			INSERT INTO keelwright_held (part, roster, effects, born)
+			SELECT unnest(parts), unnest(rosters), unnest(effects), (SELECT greatest(txid_current(), {{template "horizon"}}));
 		ELSE
 			WITH gone AS (DELETE FROM keelwright_held h WHERE h.part = ANY (asked) RETURNING h.part, h.effects)
 			SELECT coalesce(array_agg(gone.part), '{}'), array_agg(gone.effects) INTO parts, effects FROM gone;
@@ -153,6 +154,7 @@ SET bytea_output = hex SET lock_timeout = 0 AS {{.Quote}}
 #variable_conflict use_variable
 DECLARE
 	answers jsonb := '[]';
+	horizon bigint;
 BEGIN
 	IF pg_is_in_recovery() THEN -- a pooler can change servers under an open connection
 		RAISE read_only_sql_transaction USING MESSAGE = 'connect to the primary, not to a standby';
@@ -160,6 +162,11 @@ BEGIN
 	IF floors <> '{}' THEN
 		INSERT INTO keelwright_floor AS f SELECT DISTINCT ON (1) substr(b, 1, 8), b FROM unnest(floors) AS b ORDER BY 1, 2 DESC
 		ON CONFLICT ON CONSTRAINT keelwright_floor_pkey DO UPDATE SET below = excluded.below WHERE f.below < excluded.below;
+	END IF;
+	IF list THEN
+		SELECT jsonb_build_array(jsonb_build_object('is', 'list', 'parts', array_agg(h.part))), least(min(h.born), txid_snapshot_xmin(txid_current_snapshot()))
+		INTO answers, horizon FROM keelwright_held h WHERE h.born >= {{template "horizon"}};
+		UPDATE keelwright_horizon z SET born = horizon WHERE abs(z.born - horizon) > 100; -- so an idle store writes nothing
 	END IF;
 
 	PERFORM pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, unnest(shards));
@@ -203,9 +210,6 @@ BEGIN
 	IF looks <> '{}' THEN
 		answers := answers || keelwright_look_{{.Hash}}(looks);
 	END IF;
-	IF list THEN
-		answers := answers || jsonb_build_object('is', 'list', 'parts', ARRAY(SELECT h.part FROM keelwright_held h ORDER BY h.part));
-	END IF;
 
 	-- A commit waits for the standby only if the transaction has written to the log.
 	IF current_setting('synchronous_standby_names') <> '' THEN
@@ -236,6 +240,15 @@ BEGIN
 	END IF;
 	COMMIT;
 END {{.Quote}};
+
+{{/*
+No held part was born before the horizon, so a search of them all begins there. Otherwise it would pass every row that
+vacuum has not removed, and during a long transaction elsewhere, such as a backup, vacuum removes none.
+
+A part is born at its transaction's id. A list moves the horizon to the oldest part that it sees, or to the oldest transaction
+that it cannot see yet. If the tables are restored on a server whose ids are lower, parts are born at the horizon until then.
+*/}}
+{{define "horizon"}}(SELECT coalesce(min(z.born), 0) FROM keelwright_horizon z){{end}}
 
 {{define "names"}}{{range $i, $e := .}}{{if $i}}, {{end}}{{literal .Name}}{{end}}{{end}}
 

@@ -117,3 +117,5 @@ func TestAFailoverKeepsEveryVote(t *testing.T) { dialect.AFailoverKeepsEveryVote
 func TestAFailoverUnderLoadKeepsEveryClaim(t *testing.T) {
 	dialect.AFailoverUnderLoadKeepsEveryClaim(t)
 }
+
+func TestBookingsStayWholeAcrossAFailover(t *testing.T) { dialect.BookingsStayWholeAcrossAFailover(t) }

@@ -8,7 +8,7 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 
 {{/* A row for each use of the effect by the parts of this step, and by all that are held. The arguments are in u. */}}
 {{define "uses"}}(SELECT x.part, jsonb_array_elements(x.effect -> {{literal .Name}}) AS u FROM (SELECT unnest(parts) AS part, unnest(effects) AS effect) AS x) AS uses{{end}}
-{{define "held uses"}}(SELECT jsonb_array_elements(h.effects -> {{literal .Name}}) AS u FROM keelwright_held h WHERE h.part > '') AS uses{{end}}
+{{define "held uses"}}(SELECT jsonb_array_elements(h.effects -> {{literal .Name}}) AS u FROM keelwright_held h WHERE h.born >= {{template "horizon"}}) AS uses{{end}}
 
 {{define "columns"}}{{range $i, $v := .Values}}{{if $i}}, {{end}}{{.Column}}{{end}}{{end}}
 {{define "values"}}{{range $i, $v := .Values}}{{if $i}}, {{end}}{{.SQL}}{{end}}{{end}}

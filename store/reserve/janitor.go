@@ -23,6 +23,9 @@ const (
 	heldVacuumAfter  = 20_000
 	fenceVacuumAfter = 100_000
 
+	// restFactor keeps vacuum to about a tenth of the time.
+	restFactor = 9
+
 	// choreLimit keeps a connection to a machine that has vanished from stopping the janitor for long.
 	choreLimit = time.Minute
 )
@@ -40,8 +43,9 @@ type janitor struct {
 	mu     sync.Mutex
 	series map[uint64]bool // those whose floors have risen since they were pruned
 
-	conn   *pgx.Conn
-	pruned int64 // since the last vacuum
+	conn      *pgx.Conn
+	pruned    int64     // since the last vacuum
+	restUntil time.Time // no vacuum begins before then
 }
 
 func startJanitor(config *pgx.ConnConfig, schema string) *janitor {
@@ -99,7 +103,7 @@ func (j *janitor) tidy(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if j.writes.Load() >= 2*heldVacuumAfter {
+	if j.writes.Load() >= 2*heldVacuumAfter && time.Now().After(j.restUntil) {
 		j.writes.Store(0)
 		if err := j.vacuum(ctx, j.schema+".keelwright_held, "+j.schema+".keelwright_locks"); err != nil {
 			return err
@@ -114,7 +118,7 @@ func (j *janitor) tidy(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if j.pruned >= fenceVacuumAfter {
+	if j.pruned >= fenceVacuumAfter && time.Now().After(j.restUntil) {
 		j.pruned = 0
 		return j.vacuum(ctx, j.schema+".keelwright_fence")
 	}
@@ -140,6 +144,8 @@ func (j *janitor) prune(ctx context.Context, series []byte) error {
 
 // vacuum does nothing but draw a warning if the service's role does not own the tables.
 func (j *janitor) vacuum(ctx context.Context, tables string) error {
+	// While a long transaction is open, each vacuum takes longer than the last, and removes nothing.
+	defer func(began time.Time) { j.restUntil = time.Now().Add(restFactor * time.Since(began)) }(time.Now())
 	_, err := j.conn.Exec(ctx, "VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, PARALLEL 0) "+tables)
 	return err
 }

@@ -15,13 +15,15 @@ import (
 
 // format is the version of the tables. Package postgres numbers its own from 1 in a table of the same name,
 // so that neither store starts afresh in a schema where the other has held parts and a fence.
-const format = 102
+const format = 103
 
 // tables are made once. One that has gone must not come back empty, since a commit could then be applied twice.
 // Vacuum must not shorten them, which takes a lock that would stop the batches.
 const tables = `
-CREATE TABLE keelwright_held (part bytea PRIMARY KEY, roster bytea NOT NULL, effects jsonb NOT NULL,
+CREATE TABLE keelwright_held (part bytea PRIMARY KEY, roster bytea NOT NULL, effects jsonb NOT NULL, born bigint NOT NULL,
 	promised text COLLATE "C" NOT NULL DEFAULT '', accepted text COLLATE "C" NOT NULL DEFAULT '') WITH (vacuum_truncate = false);
+CREATE INDEX ON keelwright_held (born);
+CREATE TABLE keelwright_horizon (born) AS SELECT 0::bigint;
 CREATE TABLE keelwright_locks (key bigint PRIMARY KEY, part bytea NOT NULL, since timestamptz) WITH (vacuum_truncate = false);
 CREATE INDEX ON keelwright_locks (part);
 CREATE TABLE keelwright_fence (part bytea PRIMARY KEY, vetoed boolean NOT NULL DEFAULT false) WITH (vacuum_truncate = false);
