@@ -135,8 +135,8 @@ BEGIN
 			WHEN f.vetoed THEN 'vetoed'
 			ELSE 'absent' END)), '[]')
 		FROM unnest(parts) AS p
-		LEFT JOIN keelwright_held h ON h.part = p
-		LEFT JOIN keelwright_fence f ON f.part = p
+		LEFT JOIN LATERAL (SELECT * FROM keelwright_held h WHERE h.part = p LIMIT 1) AS h ON true
+		LEFT JOIN LATERAL (SELECT * FROM keelwright_fence f WHERE f.part = p LIMIT 1) AS f ON true
 		LEFT JOIN keelwright_floor l ON l.series = substr(p, 1, 8));
 END {{.Quote}};
 
@@ -145,7 +145,8 @@ Does a batch's operations, of which no two are for the same part. Outcomes come 
 release can be reserved again at once.
 
 Plans are made once for each session, perhaps while the tables are empty. The settings leave the planner only
-lookups in an index, which suit a table of any size.
+lookups in an index, which suit a table of any size. LIMIT and OFFSET keep it from turning the lookups in the
+store's own tables into a join, which could read a whole index: those tables look small, but may be full of dead rows.
 */}}
 CREATE FUNCTION {{.Schema}}.keelwright_work_{{.Hash}}({{template "parameters"}}) RETURNS jsonb LANGUAGE plpgsql
 SET search_path = {{.SearchPath}} SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
@@ -155,6 +156,7 @@ SET bytea_output = hex SET lock_timeout = 0 AS {{.Quote}}
 DECLARE
 	answers jsonb := '[]';
 	horizon bigint;
+	one record;
 BEGIN
 	IF pg_is_in_recovery() THEN -- a pooler can change servers under an open connection
 		RAISE read_only_sql_transaction USING MESSAGE = 'connect to the primary, not to a standby';
@@ -190,21 +192,22 @@ BEGIN
 	IF claimants <> '{}' THEN
 		-- A lock has a time only until its work is prepared, and may be taken over once that is a lease ago.
 		INSERT INTO keelwright_locks AS l (key, part, since) SELECT DISTINCT ON (x.lock) x.lock, x.name, clock_timestamp()
-		FROM unnest(claimants, keys, locks) AS x (name, k, lock) WHERE NOT EXISTS (SELECT FROM keelwright_claim c WHERE c.k = x.k)
+		FROM unnest(claimants, keys, locks) AS x (name, k, lock) WHERE NOT EXISTS (SELECT FROM keelwright_claim c WHERE c.k = x.k OFFSET 0)
 		ON CONFLICT (key) DO UPDATE SET part = excluded.part, since = excluded.since
 		WHERE abs(extract(epoch FROM excluded.since - l.since)) > {{.Lease}};
 		SELECT answers || coalesce(jsonb_agg(jsonb_build_object('part', x.name, 'value', c.value,
 			'is', CASE WHEN c.k IS NULL THEN 'conflict' ELSE 'committed' END, 'why', 'the key is claimed by another just now')), '[]') INTO answers
-		FROM unnest(claimants, keys, locks) AS x (name, k, lock) LEFT JOIN keelwright_claim c ON c.k = x.k
-		WHERE c.k IS NOT NULL OR NOT EXISTS (SELECT FROM keelwright_locks l WHERE l.key = x.lock AND l.part = x.name);
+		FROM unnest(claimants, keys, locks) AS x (name, k, lock) LEFT JOIN LATERAL (SELECT * FROM keelwright_claim c WHERE c.k = x.k LIMIT 1) AS c ON true
+		WHERE c.k IS NOT NULL OR NOT EXISTS (SELECT FROM keelwright_locks l WHERE l.key = x.lock AND l.part = x.name OFFSET 0);
 	END IF;
 
 	IF recovers <> '{}' THEN
 		INSERT INTO keelwright_fence (part, vetoed) SELECT p, true FROM unnest(recovers) AS p
 		WHERE NOT EXISTS (SELECT FROM keelwright_floor l WHERE l.series = substr(p, 1, 8) AND p < l.below) ON CONFLICT DO NOTHING;
-		UPDATE keelwright_held h SET promised = greatest(h.promised, x.promised), accepted = greatest(h.accepted, x.accepted)
-		FROM unnest(recovers, promised, accepted) AS x (part, promised, accepted)
-		WHERE h.part = x.part AND (h.promised < x.promised OR h.accepted < x.accepted);
+		FOR one IN SELECT * FROM unnest(recovers, promised, accepted) AS x (part, promised, accepted) WHERE x.promised <> '' OR x.accepted <> '' LOOP
+			UPDATE keelwright_held h SET promised = greatest(h.promised, one.promised), accepted = greatest(h.accepted, one.accepted)
+			WHERE h.part = one.part AND (h.promised < one.promised OR h.accepted < one.accepted);
+		END LOOP;
 		looks := looks || recovers;
 	END IF;
 	IF looks <> '{}' THEN

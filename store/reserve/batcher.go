@@ -23,8 +23,10 @@ const (
 	splitAbove    = 128
 	worthASession = 32
 
-	// These bound a shard's share of a batch, so that it takes far less than its time limit.
-	maxOps   = 512
+	// These bound a batch, so that it takes far less than its time limit. On a server that is too slow for that, the
+	// bound on ops falls as far as leastOps. Otherwise the same batch would run out of time again and again.
+	maxOps   = 1024
+	leastOps = 16
 	maxBytes = 1 << 20
 )
 
@@ -40,26 +42,28 @@ type batcher struct {
 	senders sync.WaitGroup
 
 	mu      sync.Mutex
-	changed sync.Cond // a sender may have work
-	shards  []*shard  // by number
-	turns   []*shard  // the same, beginning with the one that was sent longest ago
-	sending int       // batches under way
+	changed sync.Cond                    // a sender may have work
+	shards  []*shard                     // by number
+	turns   []*shard                     // the same, beginning with the one that was sent longest ago
+	sending int                          // batches under way
+	parts   map[keelwright.Part]struct{} // in the latest batch
+	bound   int                          // on the ops in a batch
 	closed  bool
 }
 
-// A shard is in at most one batch at a time, so the ops for a part take effect in the order in which they were started.
+// A shard is in at most one batch at a time. Ops that finish what has begun go before those that begin more, so an
+// overloaded server still releases what it holds. It is safe for them to overtake a prepare: see [keelwright.Store].
 type shard struct {
-	queue []*op
-	busy  bool
-	parts map[keelwright.Part]struct{} // in the latest batch
+	finishing, beginning []*op
+	busy                 bool
 }
 
 func startBatcher(config *pgx.ConnConfig, p *program, j *janitor) *batcher {
 	ctx, stop := context.WithCancel(context.Background())
-	b := &batcher{janitor: j, stop: stop}
+	b := &batcher{janitor: j, stop: stop, bound: maxOps, parts: map[keelwright.Part]struct{}{}}
 	b.changed.L = &b.mu
 	for range shardCount {
-		b.shards = append(b.shards, &shard{parts: map[keelwright.Part]struct{}{}})
+		b.shards = append(b.shards, &shard{})
 	}
 	b.turns = slices.Clone(b.shards)
 	for range sessionCount {
@@ -77,7 +81,12 @@ func (b *batcher) start(o *op) {
 		return
 	}
 	s := b.shards[shardOf(o.part.Service)]
-	if s.queue = append(s.queue, o); b.ready() {
+	if o.kind == commitOp || o.kind == abortOp || o.kind == recoverOp {
+		s.finishing = append(s.finishing, o)
+	} else {
+		s.beginning = append(s.beginning, o)
+	}
+	if b.ready() {
 		b.changed.Signal()
 	}
 	b.mu.Unlock()
@@ -88,7 +97,7 @@ func (b *batcher) ready() bool {
 	waiting := 0
 	for _, s := range b.shards {
 		if !s.busy {
-			waiting += len(s.queue)
+			waiting += s.waiting()
 		}
 	}
 	return b.sending == 0 && waiting > 0 || waiting >= worthASession
@@ -109,8 +118,14 @@ func (b *batcher) run(ctx context.Context, s *session) {
 		}
 		b.mu.Unlock()
 		b.janitor.noteWrites(len(batch))
-		send(ctx, s, batch)
+		size := len(batch)
+		late := send(ctx, s, batch)
 		b.mu.Lock()
+		if late {
+			b.bound = max(min(b.bound, size)/4, leastOps)
+		} else if size >= b.bound {
+			b.bound = min(b.bound+b.bound/4, maxOps)
+		}
 		b.sending--
 		for _, s := range taken {
 			s.busy = false
@@ -120,34 +135,41 @@ func (b *batcher) run(ctx context.Context, s *session) {
 
 // next takes a batch from the shards that are free.
 func (b *batcher) next() (batch []*op, taken []*shard) {
-	spare := b.sending+1 < sessionCount
+	spare, waiting := b.sending+1 < sessionCount, 0
 	b.turns = slices.DeleteFunc(b.turns, func(s *shard) bool {
-		if s.busy || len(s.queue) == 0 || spare && len(batch) > 0 && len(batch)+len(s.queue) > splitAbove {
+		if s.busy || s.waiting() == 0 || waiting >= b.bound || spare && waiting > 0 && waiting+s.waiting() > splitAbove {
 			return false
 		}
-		batch, taken, s.busy = s.take(batch), append(taken, s), true
+		taken, waiting, s.busy = append(taken, s), waiting+s.waiting(), true
 		return true
 	})
 	b.turns = append(b.turns, taken...)
+
+	// A batch has only one op for a part.
+	size := 0
+	batch = make([]*op, 0, min(waiting, b.bound))
+	clear(b.parts)
+	take := func(o *op) bool {
+		if _, again := b.parts[o.part]; again || len(batch) == b.bound || size >= maxBytes {
+			return false
+		}
+		b.parts[o.part], batch, size = struct{}{}, append(batch, o), size+len(o.effects)
+		return true
+	}
+	for _, s := range taken {
+		s.finishing = slices.DeleteFunc(s.finishing, take)
+	}
+	for _, s := range taken {
+		s.beginning = slices.DeleteFunc(s.beginning, take)
+	}
 	return batch, taken
 }
 
-// take appends the oldest ops to a batch, and only the first for each part.
-func (s *shard) take(batch []*op) []*op {
-	size, parts := 0, s.parts
-	clear(parts)
-	s.queue = slices.DeleteFunc(s.queue, func(o *op) bool {
-		if _, again := parts[o.part]; again || len(parts) == maxOps || size >= maxBytes {
-			return false
-		}
-		parts[o.part], batch, size = struct{}{}, append(batch, o), size+len(o.effects)
-		return true
-	})
-	return batch
-}
+func (s *shard) waiting() int { return len(s.finishing) + len(s.beginning) }
 
 // send answers every op of a batch. If one part's statement runs out of time, the rest are sent again without it.
-func send(ctx context.Context, s *session, batch []*op) {
+// It reports whether the batch ran out of time.
+func send(ctx context.Context, s *session, batch []*op) (late bool) {
 	batch = slices.DeleteFunc(batch, func(o *op) bool {
 		err := o.ctx.Err()
 		if err != nil {
@@ -157,6 +179,7 @@ func send(ctx context.Context, s *session, batch []*op) {
 	})
 	for len(batch) > 0 {
 		err := s.run(ctx, batch)
+		late = late || ranOutOfTime(err)
 		slow, blamed := errors.AsType[*slowPartError](err)
 		blamed = blamed && slices.ContainsFunc(batch, func(o *op) bool { return o.part == slow.part })
 		batch = slices.DeleteFunc(batch, func(o *op) bool {
@@ -171,13 +194,14 @@ func send(ctx context.Context, s *session, batch []*op) {
 			return true
 		})
 	}
+	return late
 }
 
 func (b *batcher) close() {
 	b.mu.Lock()
 	var unsent []*op
 	for _, s := range b.shards {
-		unsent, s.queue = append(unsent, s.queue...), nil
+		unsent, s.finishing, s.beginning = slices.Concat(unsent, s.finishing, s.beginning), nil, nil
 	}
 	b.closed = true
 	b.changed.Broadcast()

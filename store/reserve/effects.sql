@@ -122,12 +122,12 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 
 {{/* The claim of an idempotency key or a result. Its lock passes from the work to the part. The arguments are in work.go. */}}
 {{define "keep reserve"}}
-	WITH w AS MATERIALIZED (SELECT DISTINCT uses.part, decode(u ->> 2, 'hex') AS name, (u ->> 3)::bigint AS key FROM {{template "uses" .}}),
-	passed AS (UPDATE keelwright_locks l SET part = w.part, since = NULL FROM w WHERE l.key = w.key AND l.part = w.name RETURNING 1)
-	SELECT (SELECT count(*) FROM w) = (SELECT count(*) FROM passed) INTO ok;
-	IF NOT ok THEN
-		RAISE lock_not_available USING MESSAGE = 'the work has lost the claim of its key';
-	END IF;
+	FOR one IN SELECT DISTINCT uses.part, decode(u ->> 2, 'hex') AS name, (u ->> 3)::bigint AS key FROM {{template "uses" .}} LOOP
+		UPDATE keelwright_locks l SET part = one.part, since = NULL WHERE l.key = one.key AND l.part = one.name;
+		IF NOT FOUND THEN
+			RAISE lock_not_available USING MESSAGE = 'the work has lost the claim of its key';
+		END IF;
+	END LOOP;
 {{end}}
 
 {{define "keep confirm"}}
@@ -151,5 +151,5 @@ equal. Two different values could share one, which would only cost a retry. A ke
 
 {{define "explain locks"}}{{if .Locks}}
 	{{template "add reasons"}} FROM (SELECT w.part, 'conflict' AS verdict, {{literal .Label}} || ' is held by another just now' AS why
-		FROM {{template "lock keys" .}} JOIN keelwright_locks l ON l.key = w.key) AS r;
+		FROM {{template "lock keys" .}} WHERE EXISTS (SELECT FROM keelwright_locks l WHERE l.key = w.key OFFSET 0)) AS r;
 {{end}}{{end}}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/reserve"
@@ -278,4 +280,44 @@ func TestTheHorizonPassesOnlyWhatIsGone(t *testing.T) {
 	h.ok(h.prepare(3, aurora(9)))
 	h.want(h.prepare(4, aurora(1)), conflict, "held by others")
 	list(3)
+}
+
+// Here a batch of all the commits would take longer than its limit, however often it was tried. New parts keep coming too.
+func TestASlowServerStillAppliesItsOutcomes(t *testing.T) {
+	const held = 400
+	h := newHarbor(t)
+	var preparing errgroup.Group
+	for n := range held {
+		preparing.Go(func() error { return h.prepare(n, order{Vessel: "borealis"}) })
+	}
+	h.ok(preparing.Wait())
+	h.Do(`CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(0.003); RETURN NEW; END $$`,
+		`CREATE TRIGGER slow BEFORE INSERT ON bookings FOR EACH ROW EXECUTE FUNCTION dawdle()`)
+
+	// Each call is made again as soon as it fails, and so is in the queue before the next batch is taken.
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var serial, committed atomic.Int64
+	var commit func(n int)
+	commit = func(n int) {
+		h.store.StartCommit(ctx, part(n), func(err error) {
+			if err == nil {
+				committed.Add(1)
+			} else if ctx.Err() == nil {
+				commit(n)
+			}
+		})
+	}
+	var prepare func(error)
+	prepare = func(error) {
+		if ctx.Err() == nil {
+			h.store.StartPrepare(ctx, request(held+int(serial.Add(1)), order{Vessel: "borealis"}), prepare)
+		}
+	}
+	for n := range held {
+		prepare(nil)
+		commit(n)
+	}
+	sqltest.Eventually(t, "every part has committed", func() bool { return committed.Load() == held })
+	h.wantNumber(booked, held)
 }

@@ -5,7 +5,7 @@ func (s *Store) Queued() (n int) {
 	s.batcher.mu.Lock()
 	defer s.batcher.mu.Unlock()
 	for _, shard := range s.batcher.shards {
-		n += len(shard.queue)
+		n += shard.waiting()
 	}
 	return n
 }

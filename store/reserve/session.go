@@ -23,6 +23,7 @@ const (
 	// answerGrace is how much longer we wait for a server, which may have vanished.
 	answerGrace = 2 * time.Second
 
+	queryCanceled = "57014"
 	slowPartState = "KW003" // batch.sql raises it
 )
 
@@ -38,6 +39,12 @@ type slowPartError struct{ part keelwright.Part }
 
 func (*slowPartError) Error() string {
 	return fmt.Sprintf("reserve: a custom statement was cancelled, or ran past the batch's limit of %v", batchLimit)
+}
+
+func ranOutOfTime(err error) bool {
+	_, blamed := errors.AsType[*slowPartError](err)
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return blamed || ok && e.Code == queryCanceled
 }
 
 // A session is a connection that batches are sent on.
@@ -74,7 +81,7 @@ func (s *session) run(ctx context.Context, batch []*op) (err error) {
 	b.ExecParams(s.limitTime, nil, nil, nil, nil)
 	b.ExecParams(s.call, append(s.encode(batch), s.lockTimeout), nil, []int16{pgtype.BinaryFormatCode}, nil)
 	results, err := s.conn.ExecBatch(ctx, &b).ReadAll()
-	if _, abandoned := s.conn.CustomData()[abandonedWait]; abandoned && err == nil {
+	if _, abandoned := s.conn.CustomData()[abandonedWait]; abandoned {
 		err = errUnconfirmed
 	}
 	if err == nil {
@@ -85,7 +92,9 @@ func (s *session) run(ctx context.Context, batch []*op) (err error) {
 			return &slowPartError{sqlstore.Part(key)}
 		}
 	}
-	s.close() // the server may no longer be the primary
+	if !ranOutOfTime(err) { // a new session would only add to the load on a slow server
+		s.close() // the server may no longer be the primary
+	}
 	return fmt.Errorf("reserve: %w", err)
 }
 
