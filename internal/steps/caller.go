@@ -16,7 +16,7 @@ const (
 	leastWait = 12 * time.Millisecond // about what a link takes to notice a dead peer
 	mostWait  = 100 * time.Millisecond
 
-	// serviceWait is how long the acceptors may find no way to a service before a call of it fails.
+	// serviceWait is how long the acceptors may find no way to a service, or a step no room at it, before the call fails.
 	// The caller may hold locks elsewhere, so it is as short as a coordinator's wait for a vote.
 	serviceWait = 250 * time.Millisecond
 )
@@ -30,7 +30,15 @@ type Caller struct {
 	due     flow.Timers[*Outgoing]
 
 	usual      estimate // for any service, which follows the queues on the way
-	perService map[string]*estimate
+	perService map[string]*callee
+}
+
+// A callee is what a caller knows of one service. A client cannot tell beforehand which services a try
+// will call. So when one of them is overloaded, it is the step that waits and then fails, and not the try.
+type callee struct {
+	usual    estimate
+	limit    flow.Limit // on the steps that have been sent and not answered
+	inFlight int
 }
 
 // An Outgoing is one request, from [Caller.Call] until it is answered or cancelled.
@@ -50,6 +58,8 @@ type Outgoing struct {
 	tag     uint64
 	message protocol.Message
 	began   protocol.Time
+	callee  *callee       // of a step
+	letIn   protocol.Time // by its limit; [protocol.Never] until then
 	wait    time.Duration
 	sent    int
 	bounced int // answers of acceptors that could not pass it on
@@ -57,7 +67,7 @@ type Outgoing struct {
 
 // NewCaller returns a caller for a client and its network.
 func NewCaller(c *client.Client, net protocol.Network) *Caller {
-	return &Caller{Client: c, net: net, pending: map[uint64]*Outgoing{}, perService: map[string]*estimate{}}
+	return &Caller{Client: c, net: net, pending: map[uint64]*Outgoing{}, perService: map[string]*callee{}}
 }
 
 // SetEpochs says which acceptors can relay: those that offer an epoch.
@@ -81,12 +91,31 @@ func (o *Outgoing) Seal(tag uint64) {
 // Call sends a request that has been sealed.
 func (c *Caller) Call(now protocol.Time, o *Outgoing) {
 	usual := c.usual
-	if own := c.perService[o.Service]; own != nil {
-		usual = max(usual, *own)
+	if o.letIn = protocol.Never; o.Request.Kind == Step {
+		o.callee = c.callee(o.Service)
+		usual = max(usual, o.callee.usual)
 	}
 	o.began, o.wait = now, leastWait+2*time.Duration(usual)
 	c.pending[o.tag] = o
 	c.send(now, o)
+}
+
+func (c *Caller) callee(service string) *callee {
+	if c.perService[service] == nil {
+		c.perService[service] = &callee{limit: flow.NewLimit(flow.RestingPerService)}
+	}
+	return c.perService[service]
+}
+
+// waitsForRoom reports whether a step is still held back by its service's limit.
+func (o *Outgoing) waitsForRoom() bool { return o.callee != nil && o.letIn == protocol.Never }
+
+// roomPatience is how long it may be. A try's first step holds no locks while it waits.
+func (o *Outgoing) roomPatience() time.Duration {
+	if o.Request.First {
+		return flow.OutageAfter
+	}
+	return serviceWait
 }
 
 // Abandon stops waiting for a reply. The service may still run the request.
@@ -94,11 +123,18 @@ func (c *Caller) Abandon(o *Outgoing) {
 	if c.pending[o.tag] == o {
 		delete(c.pending, o.tag)
 		c.due.Cancel(o)
+		if o.letIn != protocol.Never {
+			o.callee.limit.Add(&o.callee.inFlight, -1)
+		}
 	}
 }
 
 func (c *Caller) send(now protocol.Time, o *Outgoing) {
-	if len(c.relays) > 0 {
+	if to := o.callee; o.waitsForRoom() && to.limit.Admits(now, to.inFlight, 0) {
+		to.limit.Add(&to.inFlight, 1)
+		o.letIn = now
+	}
+	if len(c.relays) > 0 && !o.waitsForRoom() {
 		via := c.Peer(c.relays[(max(slices.Index(c.relays, o.Via), 0)+o.sent)%len(c.relays)])
 		// A repeat that would only join a queue adds to the load that made the reply late.
 		if o.sent == 0 || c.net.Behind(now, via) < o.wait {
@@ -126,8 +162,10 @@ func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 		if err != nil {
 			r = Reply{Failure: &protocol.Why{Cause: protocol.Failed, Service: o.Service, Reason: err.Error()}, Fatal: true}
 		}
-		if o.Request.Kind == Step {
-			c.observe(o.Service, now-o.began)
+		if o.letIn != protocol.Never && r.Failure == nil { // a "no" is often quick where a "yes" would not be
+			o.callee.limit.Answered(now, o.letIn, now-o.letIn)
+			o.callee.usual.observe(now - o.letIn)
+			c.usual.observe(now - o.letIn)
 		}
 		c.finish(o, r)
 	}
@@ -138,6 +176,9 @@ func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 func (c *Caller) onBounce(now protocol.Time, o *Outgoing, why *protocol.Why) {
 	o.bounced++
 	fromMost := o.bounced >= len(c.relays) && 4*o.bounced >= 3*o.sent
+	if fromMost && why.Cause == protocol.Invalid {
+		delete(c.perService, o.Service) // or mistyped names would be kept for ever
+	}
 	if fromMost && now-o.began >= serviceWait && (o.Patience > 0 || why.Cause == protocol.Invalid) {
 		c.finish(o, Reply{Failure: why, Fatal: true})
 	}
@@ -153,25 +194,20 @@ func (c *Caller) Tick(now protocol.Time) protocol.Time {
 	next := c.Client.Tick(now)
 	c.due.Fire(now, func(o *Outgoing) {
 		switch {
+		case o.waitsForRoom() && now-o.began >= o.roomPatience():
+			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Busy, Service: o.Service}, Fatal: true})
 		case o.Patience > 0 && o.sent == 0 && now-o.began >= min(o.Patience, flow.OutageAfter):
 			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.NoQuorum}, Fatal: true})
 		case o.Patience > 0 && now-o.began >= o.Patience:
+			if o.letIn != protocol.Never {
+				o.callee.limit.TimedOut(now, o.letIn)
+			}
 			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Timeout, Service: o.Service}, Fatal: true})
 		default:
 			c.send(now, o)
 		}
 	})
 	return min(next, c.due.Next())
-}
-
-func (c *Caller) observe(service string, wait time.Duration) {
-	own := c.perService[service]
-	if own == nil {
-		own = new(estimate)
-		c.perService[service] = own
-	}
-	own.observe(wait)
-	c.usual.observe(wait)
 }
 
 // An estimate falls quickly and rises slowly, so it follows the replies that no lost packet delayed.

@@ -1,0 +1,61 @@
+package steps
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/client"
+)
+
+// services is a network behind which each service answers one new request in a millisecond, in order.
+type services struct {
+	protocol.Network
+	queues map[string][]uint64
+	seen   map[uint64]bool
+}
+
+func (s *services) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
+
+func (s *services) Send(_ protocol.Peer, m protocol.Message) {
+	if r := m.(protocol.Request); !s.seen[r.Tag] {
+		s.seen[r.Tag], s.queues[r.Service] = true, append(s.queues[r.Service], r.Tag)
+	}
+}
+
+func TestAnOverloadedServiceGetsNoMoreStepsThanItCanAnswerInTime(t *testing.T) {
+	net := &services{queues: map[string][]uint64{}, seen: map[uint64]bool{}}
+	c := NewCaller(client.New(3, net, func([]protocol.Epoch) {}), net)
+	c.SetEpochs([]protocol.Epoch{{}})
+	answered, failed := map[string]int{}, map[protocol.Why]int{}
+	var tag uint64
+	var longest time.Duration
+	for now := time.Millisecond; now <= 20*time.Second; now += time.Millisecond {
+		for _, service := range []string{"hot", "hot", "cold"} {
+			o := &Outgoing{Service: service, Patience: Lease, Request: Request{Kind: Step}}
+			o.Done = func(r Reply) {
+				if r.Failure != nil {
+					failed[*r.Failure]++
+				} else {
+					answered[service]++
+				}
+			}
+			tag++
+			o.Seal(tag)
+			c.Call(now, o)
+		}
+		for service, queue := range net.queues {
+			if len(queue) > 0 {
+				net.queues[service], longest = queue[1:], max(longest, time.Duration(len(queue))*time.Millisecond)
+				c.Receive(now, 0, protocol.Response{Tag: queue[0], Service: service, Body: Reply{}.Encode()})
+			}
+		}
+		c.Tick(now)
+	}
+	if answered["hot"] < 19000 || answered["cold"] != 20000 || longest > Lease/4 {
+		t.Errorf("of the 20,000 that each service can do, %v were answered, and a queue took %v", answered, longest)
+	}
+	if len(failed) != 1 || failed[protocol.Why{Cause: protocol.Busy, Service: "hot"}] == 0 {
+		t.Errorf("the failures were %v", failed)
+	}
+}
