@@ -46,3 +46,14 @@ func TestAQuestionDoesNotQueueBehindItsOwnTransaction(t *testing.T) {
 		t.Errorf("it asked the peers %v, and only peer %d is congested", net.asked, net.stuck)
 	}
 }
+
+func TestOneCongestedAcceptorDoesNotHoldUpTheLine(t *testing.T) {
+	b := newBench()
+	b.stuck = 1
+	for range 1000 {
+		b.submit()
+	}
+	if len(b.sent) != 1000 || b.sent[999].to == b.stuck {
+		t.Errorf("%d of 1000 were sent, the last to peer %d", len(b.sent), b.sent[len(b.sent)-1].to)
+	}
+}

@@ -67,7 +67,6 @@ func (w *window) first() *request { return w.line.Front().Value.(*request) }
 func (c *Client) enqueue(e *request) {
 	w, returning := &c.window, e.place == sentBack
 	c.MoveTo(&e.Route, routing.Nobody)
-	e.Tried = 0
 	if w.line.Len()+w.inFlight >= MaxSubmissions*3/4 {
 		w.sheddingUntil = c.Now + flow.OutageAfter
 	}
@@ -100,7 +99,7 @@ func (c *Client) shed(e *request) {
 
 func (c *Client) hasRoom(e *request) bool {
 	w := &c.window
-	return w.bytes < maxWindowBytes && w.Admits(c.Now, w.inFlight, c.Behind(c.Next(e.submit.ID.Epoch.Series, 0)))
+	return w.bytes < maxWindowBytes && w.Admits(c.Now, w.inFlight, c.PassOver(&e.Route, e.submit.ID.Epoch.Series))
 }
 
 // admitQueued sends as many from the line as the window has room for.

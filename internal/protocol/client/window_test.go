@@ -11,10 +11,11 @@ import (
 // A bench is a client, and three acceptors whose answers the test gives.
 type bench struct {
 	*Client
-	now  protocol.Time
-	sent []sentCopy // and not yet answered
-	told map[protocol.ID]Result
-	next uint32
+	now   protocol.Time
+	sent  []sentCopy // and not yet answered
+	told  map[protocol.ID]Result
+	next  uint32
+	stuck protocol.Peer // whose link is congested
 }
 
 type sentCopy struct {
@@ -29,7 +30,12 @@ func (b *bench) RoundTrip(protocol.Peer) time.Duration {
 	return time.Duration(1+len(b.sent)) * time.Millisecond
 }
 
-func (b *bench) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
+func (b *bench) Behind(now protocol.Time, p protocol.Peer) time.Duration {
+	if p == b.stuck {
+		return now
+	}
+	return 0
+}
 
 func (b *bench) Send(to protocol.Peer, m protocol.Message) {
 	if s, ok := m.(protocol.Submit); ok {

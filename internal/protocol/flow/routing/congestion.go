@@ -13,15 +13,36 @@ import (
 // MaxAskInterval is the longest that congestion puts off asking about a transaction.
 const MaxAskInterval = 2 * time.Second
 
-// Behind is how long messages to an acceptor have been waiting in queues.
-func (rt *Router) Behind(id protocol.AcceptorID) time.Duration {
+// behind is how long messages to an acceptor have been waiting in queues.
+func (rt *Router) behind(id protocol.AcceptorID) time.Duration {
 	if id == Nobody {
 		return 0
 	}
 	return rt.Net.Behind(rt.Now, rt.ContactOf(id).peer)
 }
 
-func (rt *Router) congested(id protocol.AcceptorID) bool { return rt.Behind(id) >= flow.CongestedAfter }
+func (rt *Router) congested(id protocol.AcceptorID) bool { return rt.behind(id) >= flow.CongestedAfter }
+
+// PassOver starts a route afresh, and returns how far behind the link to its first choice is. A congested
+// minority is passed over. If a majority is behind at all, to spread the work would only add to an overload.
+func (rt *Router) PassOver(r *Route, s protocol.SeriesID) time.Duration {
+	r.Tried = 0
+	behind := rt.behind(rt.Next(s, 0))
+	if behind < flow.CongestedAfter {
+		return behind
+	}
+	var seen, prompt protocol.Members
+	for m := rt.Next(s, 0); m != Nobody; m = rt.Next(s, seen) {
+		if seen.Add(m.Member()); rt.behind(m) < flow.CongestedAfter/8 {
+			prompt.Add(m.Member())
+		}
+	}
+	if prompt.Count() <= rt.Size/2 {
+		return behind
+	}
+	r.Tried = seen &^ prompt
+	return 0
+}
 
 // avoidCongestion returns the member to ask in place of one whose link is congested, or that one if
 // there is no better. A question would join the very queue that its transaction may be stuck in.
