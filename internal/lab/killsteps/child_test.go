@@ -45,11 +45,12 @@ type request struct {
 
 // A state answers every request.
 type state struct {
-	Waiting []letter
-	ID      keelwright.ID      // client: what it submitted
-	Outcome keelwright.Outcome // what a client was told, or a participant learned first
-	Locks   int                // participant: the parts that its store holds
-	Applied int64              // participant: the parts that its store has committed
+	Waiting    []letter
+	FullSeries uint64             // acceptor: as in [gate]
+	ID         keelwright.ID      // client: what it submitted
+	Outcome    keelwright.Outcome // what a client was told, or a participant learned first
+	Locks      int                // participant: the parts that its store holds
+	Applied    int64              // participant: the parts that its store has committed
 }
 
 type child struct {
@@ -93,7 +94,7 @@ func play(name string, f provision.Folder) {
 		c.mu.Lock()
 		s := c.state
 		c.mu.Unlock()
-		s.Waiting = g.obey(r)
+		s.Waiting, s.FullSeries = g.obey(r), g.fullSeries.Load()
 		if c.db != nil {
 			s.Locks, s.Applied = len(must(c.db.Held(ctx))), must(c.db.Count(name, "booked"))
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/cluster"
@@ -31,6 +32,8 @@ type gate struct {
 	peers map[transport.Peer]string
 	held  []letter
 	open  bool
+
+	fullSeries atomic.Uint64 // the latest that the coordinator has opened with every acceptor seated
 }
 
 func (g *gate) Connected(now time.Duration, p transport.Peer, cert *x509.Certificate) {
@@ -47,6 +50,9 @@ func (g *gate) Connected(now time.Duration, p transport.Peer, cert *x509.Certifi
 
 func (g *gate) Message(now time.Duration, p transport.Peer, envelope []byte) {
 	check(new(wire.Decoder).Decode(envelope, func(m protocol.Message) {
+		if s, ok := m.(protocol.Series); ok && s.ID.Opener() == 0 && s.Current < s.Reach && !slices.Contains(s.Seats, 0) {
+			g.fullSeries.Store(uint64(s.ID))
+		}
 		var e wire.Encoder
 		e.Add(m)
 		l := letter{hop{g.peers[p], reflect.TypeOf(m).Name(), g.self}, e.Seal(nil), p}
