@@ -1,0 +1,66 @@
+# Waiting for a row in a SQL store
+
+**Problem.** The PostgreSQL store let every statement wait 50 ms for a lock, and the MariaDB store let none wait at all. In
+`scenarios/hot-rows.toml` the first was worse. Two bookings that want the same two rows deadlock across services, which no database sees.
+For 50 ms they hold hot rows, so others queue, each holding its own rows elsewhere. PostgreSQL starts its time-out again whenever the row
+changes hands. The waiters then take all 16 connections, and parts that want nothing hot wait too. At 700 bookings a second one run failed
+a quarter of them from the first second on, before any fault.
+
+The embedded store [allows one waiter for each key, by priority](lock-policy.md). A SQL store cannot copy that. It does not know
+which row a statement waits for, or who has it. `pg_locks` would say, but reading it stops every other use of the server's lock table.
+
+## What we tried
+
+Each row is one run on an idle 32-core machine, of `hot-rows` cut down to 10 s: 700 a second with an acceptor killed, 4 s at 2,500, and
+3 s at 700. The seeds differ. A second's p99 is ∞ when more than 1% failed.
+
+| who waits | commits in each second of the burst | p99 before it, ms | failed in the 3 s after |
+| --- | --- | --- | --- |
+| *with every conflict retried* | | | |
+| all, for 50 ms (before) | 1,882; 1,035; 376; 875 | ∞ | 599 |
+| all, for 5 ms | 961; 446; 529; 819 | 21 to 39 | 130 |
+| only the highest priority | 640; 707; 951; 896 | 28 to 37 | 38 |
+| services asked in a fixed order | 2,092; 1,337; 1,022; 1,153 | 76 to 148 | 960 |
+| a quarter as long for each waiter | 875; 394; 860; 826 | 14 to 22 | 30 |
+| *with no retries while contention lasts* | | | |
+| all, for 20 ms | 1,394; 1,562; 1,782; 1,801 | 11 to 15 | 1 |
+| all, for 8 ms | 1,053; 1,842; 1,852; 1,766 | 15 to 22 | 18 |
+| only the highest priority (`3f6f207`) | 1,316; 1,646; 1,728; 1,510 | 18 to 31 | 20 |
+| services asked in a fixed order (`96bccd7`) | 1,695; 1,652; 1,711; 1,747 | 43 to 60 | 13 |
+| half as long for each waiter (**kept**) | 1,127; 1,806; 1,914; 1,726 | 17 to 34 | 10 |
+| half as long for each waiter of higher priority | 1,065; 1,982; 1,894; 1,839 | 15 to 34 | 0 |
+
+**Retries mattered more than any rule for waiting.** We had guessed the opposite. A booking costs about 8 ms of CPU here, so 2,500 a second
+take 20 cores, and the retry budget adds two fifths to that. The machine saturates, a row is held for 50 ms instead of 10, and two bookings in three
+conflict. So the store counts conflicts, and votes `ErrContended` once more than one part in twelve has had one for 0.3 s. A throwaway
+simulation showed why the bar must be that high: at about one in twenty, retries still save nearly every booking. It also showed that without retries
+conflicts fall to about that level, so contention ends only below one in forty.
+
+**A fixed order** cannot deadlock. But a booking takes five prepares in a row, and the first service's rows are held through all of them.
+
+**Priority** (wait-die) cannot deadlock either. Since the holder is unknown, a part had to outrank everything in its replica, so few waited.
+
+**Halving** needs neither the row nor its holder, and the more there is to fear from waiting, the less it allows. It does not prevent
+a deadlock, but ends one within 20 ms. A fixed 20 ms did almost as well in these runs. It was not kept because it has no such feedback: in the
+simulation, when flushes were slower, its waiters filled the pool again and its p99 was 1.5 s against 60 ms.
+
+These lost in the simulation, and were not built:
+
+| | why |
+| --- | --- |
+| a wait in proportion to how long rows are usually held | Waiting lengthens that time, so at twice the median it ran away just as 50 ms did. |
+| a longer wait for each retry | It gained nothing, and slowed the burst. |
+
+These were built as experiments, and made no difference that we could measure: fewer connections, serving the queue for a connection by
+priority, and leaving that queue after 5 or 20 ms.
+
+## MariaDB
+
+Its lock wait is in whole seconds. `max_statement_time` is finer, but would also end a statement that is merely slow. Repeating only the statement
+that met a lock is wrong for a procedure, whose earlier writes would be made twice. So the first run of the handler waits for nothing, and after a
+conflict the part is rolled back and run again under that limit. Then it has nothing to lose by it.
+
+## Results
+
+The aim for the burst, no second under 1,800 commits, is **missed**: its first second has about 1,100, and the others 1,700 to 1,900.
+MariaDB's waiting is tested, but has not been timed.
