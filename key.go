@@ -46,9 +46,9 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 	switch why := reply.Failure; {
 	case err != nil:
 		return commit{}, &UnknownError{Err: err}
-	case why != nil && why.Cause == protocol.Invalid:
+	case why != nil && why.Cause == protocol.Invalid && why.Reason == errPlainStore.Error():
 		return commit{}, fmt.Errorf("%w: service %q, which is to keep the key: %s", ErrInvalid, why.Service, why.Reason)
-	case why != nil:
+	case why != nil: // even "no such service", which an acceptor also says if it has lost its disk while the service is away
 		return commit{}, &UnknownError{Err: errors.New(newStepError(why).Error())}
 	case reply.Found:
 		return readKept(reply.Value)

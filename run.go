@@ -33,6 +33,8 @@ type plan struct {
 	f   func(context.Context) error // nil for Exec
 	ops []protocol.Op               // nil for Run
 
+	invalid error // why the operations cannot be tried. An earlier try with the key may still have committed
+
 	keyed           bool
 	keyService, key string
 	readYourWrites  bool
@@ -63,10 +65,7 @@ func (c *Client) Run(ctx context.Context, f func(ctx context.Context) error, opt
 // the results for the cluster's retention, which costs each of them a row.
 func (c *Client) Exec(ctx context.Context, ops []Op, opts ...TxOption) (Result, error) {
 	own, err := copyOps(ops)
-	if err != nil {
-		return Result{}, err
-	}
-	return c.carryOut(ctx, plan{ops: own}, opts)
+	return c.carryOut(ctx, plan{ops: own, invalid: err}, opts)
 }
 
 // BeginWithResults is like [Client.Begin], for a transaction whose services keep their results. Once it
@@ -115,6 +114,9 @@ func (c *Client) carryOut(ctx context.Context, p plan, opts []TxOption) (Result,
 
 // tryUntilDone is the loop of [Client.Commit], for work that may have to be done again.
 func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
+	if p.invalid != nil {
+		return commit{}, p.invalid
+	}
 	c.retries.earn()
 	first, avoid := time.Now(), noGroup
 	for retries := uint8(0); ; retries++ {
