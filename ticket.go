@@ -16,7 +16,12 @@ var ErrBadTicket = errors.New("the call's Keelwright ticket is not accepted")
 // this process's credential, and is good for one call of the named service within 30 seconds. The request
 // is whatever both ends can see of the call, such as its method and path. Packages kwhttp and kwgrpc use this.
 func (s *Scope) Ticket(service, request string) (string, error) {
+	s.mu.Lock()
+	closed := s.closed
+	s.mu.Unlock()
 	switch {
+	case closed: // the call would seem to succeed, and its work could only be discarded
+		return "", errScopeEnded
 	case s.chain != nil:
 		return s.chain.Sign(s.call.hosting.p.keyring, service, request)
 	case s.client != nil:
@@ -35,7 +40,7 @@ func (s *Service) Admit(ctx context.Context, text, request string) (context.Cont
 	if !slices.Contains(s.hosting.services, t.Service) {
 		return nil, nil, fmt.Errorf("%w: it is for the service %s, and this is not that", ErrBadTicket, t.Service)
 	}
-	ctx, call, err := s.Join(ctx, t.Service, WorkInfo{t.Work, t.Client, t.Priority, t.First}, t.Nonce)
+	ctx, call, err := s.Join(ctx, t.Service, WorkInfo{Name: t.Work, Client: t.Client, Priority: t.Priority, First: t.First}, t.Nonce)
 	if err == nil {
 		call.scope.chain = t.Chain
 	}

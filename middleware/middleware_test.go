@@ -182,3 +182,26 @@ func TestACallWithNoReceiptAbortsEvenIfItsErrorIsIgnored(t *testing.T) {
 		}
 	})
 }
+
+// Such a call would be answered as usual, and its changes would be rolled back when the lease ran out.
+func TestACallThatOutlivesItsTransactionFails(t *testing.T) {
+	forEachProtocol(t, func(w *world) {
+		late := make(chan context.Context, 100)
+		billing := w.start("billing", 1, record)
+		vessel := w.start("vessel", 1, func(ctx context.Context, _ *sql.DB, _ string) error {
+			late <- context.WithoutCancel(ctx)
+			return nil
+		})
+		check(w.run(func(ctx context.Context) error {
+			late <- context.WithoutCancel(ctx)
+			return vessel.call(ctx, "slot")
+		}))
+		close(late)
+		for ctx := range late {
+			if err := billing.call(ctx, "in the background"); !errors.Is(err, keelwright.ErrInvalid) {
+				w.Errorf("a call with the context of a function or handler that had returned gave %v", err)
+			}
+		}
+		w.want(billing, "")
+	})
+}
