@@ -34,6 +34,7 @@ type hosting struct {
 
 	leaseTimer *time.Timer
 	leaseArmed atomic.Bool
+	arming     sync.Mutex // or new work could set the timer for its whole lease, just after a search had set it for less
 
 	handling sync.Map // from Part to *openWork, while a prepare is running the handler
 	queries  steps.Queries
@@ -98,7 +99,7 @@ func (h *hosting) handle(_ protocol.Time, key steps.Key, r steps.Request, span *
 			j := h.p.newJob(requestJob, protocol.Part{})
 			j.ctx.Context = withSpan(entered.Work.Context(), span)
 			step := &stepJob{kind: r.Kind, data: r.Data}
-			step.call.init(h, entered, key.Service, WorkInfo{key.Name, key.Client, r.Priority, r.First})
+			step.call.init(h, entered, key.Service, WorkInfo{Name: key.Name, Client: key.Client, Priority: r.Priority, First: r.First})
 			j.hosted = step
 		case err != steps.ErrRepeated:
 			h.host.Respond(route, steps.Failed(steps.WhyNot(key.Service, err)))
@@ -110,8 +111,12 @@ func (h *hosting) handle(_ protocol.Time, key steps.Key, r steps.Request, span *
 
 func (h *hosting) enter(key steps.Key, nonce uint64, after steps.Opening, route steps.Route) (*steps.Call[*openWork], []byte, error) {
 	entered, reply, err := h.table.Enter(h.now(), key, nonce, after, route)
-	if !h.leaseArmed.Load() && !h.leaseArmed.Swap(true) {
-		h.leaseTimer.Reset(Lease)
+	if !h.leaseArmed.Load() {
+		h.arming.Lock()
+		defer h.arming.Unlock()
+		if !h.leaseArmed.Swap(true) {
+			h.leaseTimer.Reset(Lease)
+		}
 	}
 	return entered, reply, err
 }
@@ -135,6 +140,8 @@ func (h *hosting) discard(w *openWork) {
 
 // expire discards the work whose lease has run out. Its timer runs only while there is work.
 func (h *hosting) expire() {
+	h.arming.Lock()
+	defer h.arming.Unlock()
 	h.leaseArmed.Store(false) // first, so that work which the search misses sets the timer again
 	expired, next := h.table.Expire(h.now())
 	for _, w := range expired {

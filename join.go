@@ -42,6 +42,7 @@ func (s *Service) Join(ctx context.Context, service string, info WorkInfo, nonce
 		return nil, nil, err
 	}
 	call := new(Call)
+	info.Joined = true
 	call.init(h, entered, service, info)
 	if outer := From(ctx); outer != nil && outer.info.Name == info.Name { // the caller's own database is joining
 		call.scope.client, call.scope.via = outer.client, outer.via

@@ -14,7 +14,7 @@ import (
 // holds no lock for longer.
 const Lease = steps.Lease
 
-// WorkInfo describes one try of [Client.Run]. All but First is the same at every service.
+// WorkInfo describes one try of [Client.Run]. All but First and Joined is the same at every service.
 type WorkInfo struct {
 	Name     [16]byte // random, and not the transaction's id, which is minted when the work is complete
 	Client   string   // the name of the client's credential
@@ -23,6 +23,10 @@ type WorkInfo struct {
 	// First says that the try holds no work anywhere yet. A store that is short of room should make such
 	// a call wait, and keep the room for tries that are under way.
 	First bool
+
+	// Joined says that the call came through [Service.Join], and so may have reached any replica. A store that
+	// replicas share must then answer [ErrElsewhere] where it applies, or a ticket could be used once at each.
+	Joined bool
 }
 
 // A WorkStore is a [Store] that can do work before the transaction has an id. Steps, joined calls,

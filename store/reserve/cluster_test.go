@@ -62,6 +62,37 @@ func TestAClientBooksThroughACluster(t *testing.T) {
 	h.wantNumber(booked, 6)
 }
 
+// The handler would run again there, and any call that it made would spoil the transaction's work at that service.
+func TestATicketCannotBeUsedAgainAtAnotherReplica(t *testing.T) {
+	h, cluster := newHarbor(t), keelwrighttest.New(t)
+	profile := cluster.ServiceProfile("vessel")
+	var replicas []*keelwright.Service
+	for range 2 {
+		service, err := keelwright.Start(t.Context(), profile, h.open(book, slots, berths, bookings, charge))
+		h.ok(err)
+		defer service.Close()
+		replicas = append(replicas, service)
+	}
+	cluster.Await("vessel")
+	var ticket string
+	replay := func() {
+		_, _, err := replicas[1].Admit(t.Context(), ticket, "POST /book")
+		h.want(err, keelwright.ErrElsewhere, "")
+	}
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) (err error) {
+		done := keelwright.From(ctx).Calling()
+		ticket, err = keelwright.From(ctx).Ticket("vessel", "POST /book")
+		h.ok(err)
+		ctx, call, err := replicas[0].Admit(t.Context(), ticket, "POST /book")
+		h.ok(err)
+		done(call.End(call.Work().Call(ctx, request(1, aurora(1)))))
+		replay()
+		return nil
+	}, keelwright.ReadYourWrites())
+	h.ok(err)
+	h.wantNumber(freeOnAurora, 9)
+}
+
 // The lease is cut short, as it would be by a jump of the server's clock.
 func TestWorkWhoseClaimWasTakenOverCannotBePrepared(t *testing.T) {
 	h, ctx := newHarbor(t), t.Context()

@@ -3,7 +3,9 @@ package reserve
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"sync"
@@ -34,10 +36,23 @@ type work struct {
 }
 
 // Begin implements [keelwright.WorkStore].
-func (s *Store) Begin(_ context.Context, service string, _ keelwright.WorkInfo) (keelwright.Work, error) {
-	w := &work{store: s, name: keelwright.Part{Service: service}, hold: newHold(s.program, service)}
+func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	w := &work{store: s, name: keelwright.Part{Service: service}, hold: newHold(s.program, service), claimed: info.Joined}
 	rand.Read(w.name.Tx[:])
-	return w, nil
+	if !info.Joined {
+		return w, nil
+	}
+	// Other replicas see by this lock that the work is here. Unless the work is discarded, it lasts for its lease.
+	key := keelwright.ClaimKey(sha256.Sum256([]byte(sqlwork.LockName(service, info))))
+	switch err := s.do(&op{ctx: ctx, kind: claimOp, part: w.name, key: &key}); {
+	case err == nil:
+		return w, nil
+	case errors.Is(err, keelwright.ErrConflict):
+		return nil, keelwright.ErrElsewhere
+	default:
+		w.Discard()
+		return nil, err
+	}
 }
 
 // while calls f unless the work has ended.
