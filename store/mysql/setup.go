@@ -35,13 +35,15 @@ type sessions struct {
 	lockTimeout time.Duration
 }
 
+const readCommitted = `SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED`
+
 func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 	conn, err := s.Connector.Connect(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, statement := range []string{
-		`SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED`,
+		readCommitted,
 		// The idle limit also detaches what a frozen replica has prepared, for another to finish.
 		// MySQL skips that comment, and detaches a transaction as soon as it is prepared.
 		fmt.Sprintf(`SET autocommit = 1, innodb_lock_wait_timeout = %.0f /*M! , idle_transaction_timeout = %.0f */`,

@@ -58,7 +58,9 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		return nil, keelwright.ErrElsewhere
 	}
 	if err == nil {
-		err = exec(ctx, conn, "XA START "+w.xid)
+		// The connection's last user may have changed the level. A claim must see only what has committed, and
+		// the floor, which is read last, must not come from an old snapshot.
+		err = s.together(ctx, conn, []string{readCommitted, "XA START " + w.xid})
 	}
 	if err != nil {
 		s.discard(conn)

@@ -1,11 +1,43 @@
 package mysql_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"
 )
 
 func TestWorkAmongReplicas(t *testing.T) { dialect.Work(t) }
 
 func TestJoinedStatements(t *testing.T) { dialect.Joined(t, mysql.OpenDB) }
+
+// The connection goes back to the pool as the application left it.
+func TestAnApplicationsIsolationLevelDoesNotReachLaterWork(t *testing.T) {
+	ctx, db := t.Context(), dialect.Database(t)
+	dirty, err := mysql.Open(ctx, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+		_, err := tx.ExecContext(ctx, `SET SESSION TRANSACTION ISOLATION LEVEL READ UNCOMMITTED`)
+		return err
+	}, mysql.WithConnections(1))
+	sqltest.Check(t, err)
+	defer dirty.Close()
+	begin := func(store keelwright.WorkStore, name byte) keelwright.Work {
+		work, err := store.Begin(ctx, "yard", keelwright.WorkInfo{Name: [16]byte{name}})
+		sqltest.Check(t, err)
+		return work
+	}
+	report := begin(dirty, 1)
+	sqltest.Check(t, report.Call(ctx, sqltest.Request(1, "")))
+	report.Discard()
+
+	first, second := begin(db.Store().(keelwright.WorkStore), 2), begin(dirty, 3)
+	defer first.Discard()
+	defer second.Discard()
+	_, _, err = first.Claim(ctx, keelwright.ClaimKey{1}, []byte("never committed"))
+	sqltest.Check(t, err)
+	if value, taken, err := second.Claim(ctx, keelwright.ClaimKey{1}, nil); !errors.Is(err, keelwright.ErrConflict) {
+		t.Errorf("Claim = %q, %v, %v; want a conflict", value, taken, err)
+	}
+}

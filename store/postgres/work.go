@@ -34,6 +34,9 @@ var errNoConnection = fmt.Errorf("postgres: %w; see postgres.WithConnections", k
 // savepoint. That could hide the store's tables, or leave a later call with another tenant's role.
 const resetSettings = `RESET ALL; RESET ROLE; SET LOCAL ` + readOnlyDefault + ` = off`
 
+// unlockSession frees the advisory locks that would otherwise stay with the connection when the work ends.
+const unlockSession = `SELECT pg_advisory_unlock_all()`
+
 var claimStatements = sqlwork.ClaimStatements{
 	Before: resetSettings,
 	Read:   `SELECT value FROM keelwright_claim WHERE k = $1`,
@@ -191,7 +194,7 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 		return ErrEnded
 	}
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
-	row, err := lastRow(ctx, conn, fmt.Sprintf(resetSettings+`;
+	row, err := lastRow(ctx, conn, fmt.Sprintf(resetSettings+"; "+unlockSession+`;
 		UPDATE keelwright_fence f SET part = ours.part FROM (SELECT part FROM (VALUES (decode('%x', 'hex'))) AS key (part),
 			pg_advisory_xact_lock(`+attemptLock+`)) AS ours WHERE f.part = %s;
 		SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = decode('%x', 'hex') AND below > decode('%x', 'hex')),
@@ -230,7 +233,7 @@ func giveUp(ctx context.Context, conn *sql.Conn) error {
 	defer conn.Close() // the pool closes one that is still in a transaction
 	return withPgx(conn, func(conn *pgx.Conn) (err error) {
 		if conn.PgConn().TxStatus() != 'I' {
-			_, err = conn.Exec(ctx, "ROLLBACK")
+			_, err = conn.Exec(ctx, "ROLLBACK; "+unlockSession)
 		}
 		return err
 	})

@@ -296,6 +296,21 @@ var joinedCases = []struct {
 		}
 		a.want("")
 	}},
+	// An application often frees such a lock with a context of its own, and so on another connection.
+	{"a lock for the session ends with the work", func(a *app) {
+		for _, outcome := range []error{errChangedMind, nil} {
+			err := a.run(func(ctx context.Context) error {
+				_, err := a.db.ExecContext(ctx, a.either(`SELECT pg_advisory_lock(7)`, `DO GET_LOCK('seven', 0)`))
+				return errors.Join(err, outcome)
+			})
+			if !errors.Is(err, outcome) {
+				a.Fatalf("Run = %v, want %v", err, outcome)
+			}
+			Eventually(a.T, "the lock is free", func() bool {
+				return a.outside.Number(a.either(`SELECT pg_try_advisory_xact_lock(7)::int`, `SELECT IS_FREE_LOCK('seven')`)) == 1
+			})
+		}
+	}},
 	{"SKIP LOCKED skips", func(a *app) {
 		a.outside.Do(`INSERT INTO counts VALUES ('a', 1), ('b', 1)`)
 		holder := a.begin(a.Context(), "c")
