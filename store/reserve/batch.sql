@@ -68,11 +68,11 @@ BEGIN
 
 		IF step = 'reserve' THEN
 			{{- range .Effects}}{{statements "locks" .}}{{end}}
-			{{- range .Effects}}{{statements "reserve" .}}{{end}}
+			{{- range .Effects}}{{statements "reserve" .}}{{if eq .Kind "claim"}}{{statements "references" .}}{{end}}{{end}}
 			{{- with .Rehearsed}}
 			IF names && ARRAY[{{template "names" .}}] THEN
 				BEGIN
-					{{- range .}}{{statements "confirm" .}}{{end}}
+					{{- range .}}{{statements "confirm" .}}{{statements "references" .}}{{end}}
 					RAISE SQLSTATE 'KW002'; -- undoes the inserts
 				EXCEPTION WHEN SQLSTATE 'KW002' THEN
 				END;

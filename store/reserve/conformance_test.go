@@ -61,11 +61,20 @@ func openCustom(ctx context.Context, dsn string) (*reserve.Store, error) {
 	}, count)
 }
 
+// unaccounted is 0 if each of openCustom's reservations is still held, or has been released once.
+const unaccounted = `SELECT (SELECT coalesce(sum(n), 0) FROM counts WHERE k LIKE 'held %')::bigint
+	- (SELECT coalesce(sum(jsonb_array_length(effects -> 'custom count')), 0) FROM keelwright_held)`
+
 func conform(t *testing.T) {
 	storetest.RunShared(t, func(t *testing.T) storetest.Shared {
 		db := dialect.Database(t)
 		// After each crash the server syncs every file that it has, so it is quicker to leave none.
 		t.Cleanup(func() { db.Do(`DO $$ BEGIN EXECUTE format('DROP SCHEMA %I CASCADE', current_schema()); END $$`) })
+		t.Cleanup(func() {
+			if n := db.Number(unaccounted); n != 0 {
+				t.Errorf("the custom statements count %d more reservations than are held", n)
+			}
+		})
 		return db.Store()
 	})
 }

@@ -15,7 +15,8 @@ type Counter struct {
 // A Unique is a table in which [Hold.Claim] inserts a row if its key is free, such as a berth on a day.
 //
 // The row is inserted when the part is reserved, and deleted if the part aborts. So the table's own
-// unique index also keeps out those who write to it directly.
+// unique index also keeps out those who write to it directly. While it is held, another part whose
+// row has a foreign key to it gets [keelwright.ErrConflict].
 type Unique struct {
 	Table   string
 	Key     []string // the columns of a primary key or a unique index
@@ -31,7 +32,8 @@ type Unique struct {
 //
 // A commit must not fail, so the store checks the row before it votes. If the table has constraints or
 // triggers, it does so by inserting the row and rolling that back. It also keeps other parts from holding a
-// row with the same values in a unique index of plain columns. It cannot stop the application from
+// row with the same values in a unique index of plain columns. It cannot do so for a partial index, an index of
+// expressions or an exclusion constraint, so [Open] refuses a table that has one. Nor can it stop the application from
 // inserting that key itself in the meantime, so use a [Unique] if that can happen.
 type Rows struct {
 	Table   string

@@ -1,6 +1,7 @@
 package reserve
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,33 @@ type effect struct {
 	Locks        [][]value // unique keys that no two held parts may share
 	Rehearse     bool      // try the insert before voting
 
+	foreign    []foreignKey
+	References []reference // the foreign keys that may lead to a claimed row
+
 	Custom *Custom
+}
+
+// A reference is a foreign key to a table in which rows are claimed. Each of its values has the name of that table's column.
+type reference struct {
+	Claim  *effect
+	Values []value
+}
+
+// findReferences keeps a part from depending on a row that another holds, and may yet take away.
+func (e *effect) findReferences(all []*effect) {
+	for _, key := range e.foreign {
+		var values []value
+		for n, name := range key.From {
+			if i := slices.IndexFunc(e.params, func(c column) bool { return c.name == name }); i >= 0 {
+				values = append(values, value{Column: identifier(key.To[n]), Stored: e.Values[i].Stored})
+			}
+		}
+		for _, claim := range all {
+			if claim.Kind == "claim" && claim.Table == key.Table && len(values) > 0 {
+				e.References = append(e.References, reference{claim, values})
+			}
+		}
+	}
 }
 
 // A value is one argument of a use.
@@ -48,7 +75,7 @@ func (e *effect) setParams(params []column, keyLength int) {
 	e.params = params
 	for i, c := range params {
 		sql := fmt.Sprintf("(u ->> %d)::%s", i, c.baseType)
-		e.Values = append(e.Values, value{Column: identifier(c.name), SQL: sql, Stored: sql + "::" + c.fullType, BaseType: c.baseType, Type: c.fullType})
+		e.Values = append(e.Values, value{Column: identifier(c.name), SQL: sql + c.collate, Stored: sql + "::" + c.fullType + c.collate, BaseType: c.baseType, Type: c.fullType})
 		e.params[i].notNull = c.notNull || i < keyLength
 	}
 	e.Key = e.Values[:keyLength]
@@ -79,7 +106,7 @@ func (u *Unique) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &effect{Kind: "claim", Table: t.sql, Label: t.name}
+	e := &effect{Kind: "claim", Table: t.sql, Label: t.name, foreign: t.foreign}
 	e.Name = fmt.Sprintf("claim %s(%s;%s;%s)", t.name, strings.Join(u.Key, ","), strings.Join(u.Columns, ","), u.Confirmed)
 	given := slices.Concat(u.Key, u.Columns)
 	written := given
@@ -110,17 +137,20 @@ func (r *Rows) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &effect{Kind: "insert", Table: t.sql, Label: t.name, Rehearse: t.guarded}
+	e := &effect{Kind: "insert", Table: t.sql, Label: t.name, Rehearse: t.guarded, foreign: t.foreign}
 	e.Name = fmt.Sprintf("insert %s(%s)", t.name, strings.Join(r.Columns, ","))
 	e.setParams(columns, 0)
-	e.lockKeys(t, r.Columns)
+	if unlocked := cmp.Or(t.irregular, e.lockKeys(t, r.Columns)); unlocked != "" {
+		return nil, fmt.Errorf("two held parts could have rows of %s that collide in %s, and then the second could not commit: "+
+			"declare it as a Unique, whose rows are inserted before the vote", t.name, unlocked)
+	}
 	return e, t.checkInsert(r.Columns)
 }
 
 // lockKeys has each use lock what the row will have in the table's unique indexes. A row that is inserted
 // only on a commit is in no index while it is held. A column that is not given has its default, which may be
-// the same for every row. If it is a sequence or a random id, the key needs no lock.
-func (e *effect) lockKeys(t *table, given []string) {
+// the same for every row. If it is a sequence or a random id, the key needs no lock. It returns a key that it cannot lock, if any.
+func (e *effect) lockKeys(t *table, given []string) (unlocked string) {
 	for _, key := range t.keys {
 		if slices.ContainsFunc(t.columns, func(c column) bool {
 			return c.serial && slices.Contains(key, c.name) && !slices.Contains(given, c.name)
@@ -135,8 +165,11 @@ func (e *effect) lockKeys(t *table, given []string) {
 		}
 		if len(values) > 0 {
 			e.Locks = append(e.Locks, values)
+		} else {
+			unlocked = "the key (" + strings.Join(key, ", ") + ")"
 		}
 	}
+	return unlocked
 }
 
 func (c *Custom) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {

@@ -3,12 +3,13 @@ The statements for each kind of declaration, as Go templates whose data is an ef
 keelwright_step in batch.sql, and use its variables. A kind has a template for each step in which it has work:
 
 	reserve, confirm, cancel   make the change for all the parts, or raise an error
+	references                 after a row is inserted or tried, raises an error if it refers to one that another part holds
 	explain                    after a failed reserve, adds to reasons the parts that could not succeed even alone
 */}}
 
 {{/* A row for each use of the effect by the parts of this step, and by all that are held. The arguments are in u. */}}
 {{define "uses"}}(SELECT x.part, jsonb_array_elements(x.effect -> {{literal .Name}}) AS u FROM (SELECT unnest(parts) AS part, unnest(effects) AS effect) AS x) AS uses{{end}}
-{{define "held uses"}}(SELECT jsonb_array_elements(h.effects -> {{literal .Name}}) AS u FROM keelwright_held h WHERE h.born >= {{template "horizon"}}) AS uses{{end}}
+{{define "held uses"}}(SELECT h.part, jsonb_array_elements(h.effects -> {{literal .Name}}) AS u FROM keelwright_held h WHERE h.born >= {{template "horizon"}}) AS uses{{end}}
 
 {{define "columns"}}{{range $i, $v := .Values}}{{if $i}}, {{end}}{{.Column}}{{end}}{{end}}
 {{define "values"}}{{range $i, $v := .Values}}{{if $i}}, {{end}}{{.SQL}}{{end}}{{end}}
@@ -152,4 +153,14 @@ equal. Two different values could share one, which would only cost a retry. A ke
 {{define "explain locks"}}{{if .Locks}}
 	{{template "add reasons"}} FROM (SELECT w.part, 'conflict' AS verdict, {{literal .Label}} || ' is held by another just now' AS why
 		FROM {{template "lock keys" .}} WHERE EXISTS (SELECT FROM keelwright_locks l WHERE l.key = w.key OFFSET 0)) AS r;
+{{end}}{{end}}
+
+{{/* The insert has locked the rows that it refers to, so none of them can be cancelled between it and this check. */}}
+{{define "references"}}{{range .References}}
+	IF EXISTS (WITH w AS MATERIALIZED (SELECT uses.part, {{template "key" .Claim}} FROM {{template "held uses" .Claim}}),
+		ours AS MATERIALIZED (SELECT uses.part{{range $i, $v := .Values}}, {{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" $}})
+		SELECT FROM w JOIN {{.Claim.Table}} t ON {{template "matches" .Claim}}
+		JOIN ours ON ours.part <> w.part{{range $i, $v := .Values}} AND t.{{.Column}} = ours.k{{$i}}{{end}}) THEN
+		RAISE lock_not_available USING MESSAGE = {{literal $.Label}} || ' refers to a row of ' || {{literal .Claim.Label}} || ' that is held by another just now';
+	END IF;
 {{end}}{{end}}

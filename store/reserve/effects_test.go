@@ -1,10 +1,13 @@
 package reserve_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -320,4 +323,97 @@ func TestASlowServerStillAppliesItsOutcomes(t *testing.T) {
 	}
 	sqltest.Eventually(t, "every part has committed", func() bool { return committed.Load() == held })
 	h.wantNumber(booked, held)
+}
+
+// To such a column, two spellings are one key.
+func TestAKeyIsComparedByItsColumnsCollation(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`CREATE COLLATION anycase (provider = icu, locale = 'und-u-ks-level2', deterministic = false)`,
+		`CREATE TABLE ships (name text COLLATE anycase PRIMARY KEY, free int)`, `INSERT INTO ships VALUES ('aurora', 10)`,
+		`CREATE TABLE tickets (ref varchar(9) COLLATE anycase PRIMARY KEY)`)
+	free := &reserve.Counter{Table: "ships", Column: "free", Key: []string{"name"}}
+	tickets := &reserve.Rows{Table: "tickets", Columns: []string{"ref"}}
+	h.store = h.open(func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
+		var o order
+		err := json.Unmarshal(req.Payload, &o)
+		hold.Take(free, 1, o.Vessel)
+		hold.Insert(tickets, o.Ref)
+		return err
+	}, free, tickets)
+
+	h.ok(h.prepare(1, order{Vessel: "aurora"}), h.prepare(2, order{Vessel: "AURORA"}))
+	h.ok(h.together(func() error { return h.abort(1) }, func() error { return h.abort(2) })...)
+	if n := h.Number(`SELECT free FROM ships`); n != 10 {
+		t.Errorf("after two aborts %d slots are free, want 10", n)
+	}
+	h.ok(h.prepare(3, order{Ref: "abc", Vessel: "aurora"}))
+	h.want(h.prepare(4, order{Ref: "ABC", Vessel: "aurora"}), conflict, "tickets is held")
+}
+
+// Two parts could each pass their trial and get a vote, and then the second could never commit.
+func TestRowsAreRefusedIfTwoHeldPartsCouldCollide(t *testing.T) {
+	h := newHarbor(t)
+	for i, rule := range []string{
+		`CREATE UNIQUE INDEX ON %s (lower(name))`,
+		`CREATE UNIQUE INDEX ON %s (name) WHERE active`,
+		`CREATE UNIQUE INDEX ON %s (active)`,
+		`CREATE UNIQUE INDEX ON %s (name) NULLS NOT DISTINCT`,
+		`ALTER TABLE %s ADD EXCLUDE (name WITH =)`,
+	} {
+		table := fmt.Sprint("guests", i)
+		h.Do(`CREATE TABLE `+table+` (id serial PRIMARY KEY, name text, active boolean DEFAULT true)`, fmt.Sprintf(rule, table))
+		guests := &reserve.Rows{Table: table, Columns: []string{"name"}}
+		store, err := reserve.Open(t.Context(), h.DSN, func(_ context.Context, hold *reserve.Hold, _ keelwright.Request) error {
+			if strings.Contains(rule, "NULLS") {
+				hold.Insert(guests, nil)
+			} else {
+				hold.Insert(guests, "ada")
+			}
+			return nil
+		}, guests)
+		if err != nil {
+			h.want(err, errFailed, "declare it as a Unique")
+			continue
+		}
+		h.store = store
+		h.ok(h.prepare(2*i, order{}))
+		if h.prepare(2*i+1, order{}) == nil {
+			t.Errorf("after %q, both parts got a vote, and their commits gave %v and %v", rule, h.commit(2*i), h.commit(2*i+1))
+		}
+		h.ok(store.Close())
+	}
+}
+
+// A claimed row is in its table before the outcome, and an abort takes it away again.
+func TestNoPartRefersToARowThatAnotherHolds(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`CREATE TABLE voyages (id int PRIMARY KEY, code text UNIQUE)`, `CREATE TABLE cargo (voyage bigint REFERENCES voyages)`,
+		`CREATE TABLE cabins (n int PRIMARY KEY, voyage text REFERENCES voyages (code) ON DELETE CASCADE)`)
+	voyages := &reserve.Unique{Table: "voyages", Key: []string{"id"}, Columns: []string{"code"}}
+	cargo := &reserve.Rows{Table: "cargo", Columns: []string{"voyage"}}
+	cabins := &reserve.Unique{Table: "cabins", Key: []string{"n"}, Columns: []string{"voyage"}}
+	cabin := 0
+	h.store = h.open(func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
+		if bytes.Contains(req.Payload, []byte("voyage")) {
+			hold.Claim(voyages, 1, "v1")
+		}
+		if bytes.Contains(req.Payload, []byte("cargo")) {
+			hold.Insert(cargo, 1)
+		}
+		if bytes.Contains(req.Payload, []byte("cabin")) {
+			cabin++
+			hold.Claim(cabins, cabin, "v1")
+		}
+		return nil
+	}, voyages, cargo, cabins)
+
+	errs := h.together(h.preparing(1, order{Ref: "voyage, cargo and cabin"}), h.preparing(2, order{Ref: "cargo"}))
+	h.ok(errs[0])
+	for _, err := range []error{errs[1], h.prepare(3, order{Ref: "cargo"}), h.prepare(4, order{Ref: "cabin"})} {
+		if !errors.Is(err, conflict) {
+			t.Errorf("a part that refers to a held row got %v, want a conflict", err)
+		}
+	}
+	h.ok(h.commit(1), h.prepare(5, order{Ref: "cargo and cabin"}), h.prepare(6, order{Ref: "cargo and cabin"}), h.commit(5), h.commit(6))
+	h.wantNumber(`SELECT (SELECT count(*) FROM cargo) + (SELECT count(*) FROM cabins)`, 6)
 }

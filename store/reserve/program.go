@@ -65,6 +65,7 @@ func compile(ctx context.Context, conn *pgx.Conn, set settings) (*program, error
 		if e.Kind == "claim" && !slices.ContainsFunc(effects, func(o *effect) bool { return o.Kind == "insert" && o.Table == e.Table }) {
 			e.Locks = nil
 		}
+		e.findReferences(effects)
 	}
 
 	data := templateData{Schema: p.schema, SearchPath: strings.Join(schemas, ", "), Effects: effects}
