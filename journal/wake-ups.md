@@ -72,3 +72,19 @@ It probably explains much of the tail in the first table, too. (The lab has [sin
 - A short scheduler slice (`sched_setattr`, 100 µs) made no difference that we could tell from noise.
 - With two threads the Go runtime takes a syncing thread's processor away at once, and its monitor woke 47,000 times a
   second across the lab. The lab now gives a service four, and a client one: 465 → 384 µs a booking.
+
+## A handler that spins
+
+A quiet participant runs its jobs on the thread that the packet woke, and an alarm has it replaced after 2 ms. But that thread was the only one in
+Go's poller, and the runtime's monitor sleeps until the next Go timer. So nobody heard the alarm while a handler kept computing. A handler that
+blocks in cgo or a system call should not have this effect, since entering one wakes the monitor, but that was not measured.
+
+A real service on the embedded store spun for 700 ms in one transaction, and a second was submitted 3 ms later, 20 times in each run, on a crowded machine.
+
+| the second's wait | median | worst |
+| --- | --: | --: |
+| before, three runs | 7 to 46 ms | 175, 515 and 955 ms |
+| with a watchdog, two runs | 6 to 10 ms | 18 and 45 ms |
+
+A Go timer for each job would wake the poller each time that it was set. The watchdog is a second timerfd, with a thread that blocks in reading it. It is set
+while the participant is occupied and cleared afterwards, which is two system calls and no wake-up.

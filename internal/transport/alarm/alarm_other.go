@@ -41,3 +41,18 @@ func (*Sleeper) Sleep(d time.Duration) { time.Sleep(d) }
 
 // Close releases the Sleeper.
 func (*Sleeper) Close() error { return nil }
+
+// A Watchdog does nothing here. An Alarm is a Go timer, which is heard whatever the other goroutines do.
+type Watchdog struct{}
+
+// NewWatchdog returns a Watchdog.
+func NewWatchdog(func()) (*Watchdog, error) { return new(Watchdog), nil }
+
+// Set does nothing.
+func (*Watchdog) Set(time.Duration) {}
+
+// Clear does nothing.
+func (*Watchdog) Clear() {}
+
+// Close does nothing.
+func (*Watchdog) Close() error { return nil }
