@@ -1,11 +1,12 @@
 # Votes relayed by the coordinator, or sent to every acceptor
 
-A commit takes six hops if votes go through the coordinator, and four if they go straight to the acceptors. We built both.
+A commit takes six hops if votes go through the coordinator, and four if they go straight to the acceptors. We built both, kept the
+first, and later [added the second for long links](#both-chosen-by-distance).
 
 - **Broadcast** (`a50b37c`). Participants vote to the whole group, and each acceptor reports to everybody. Only the first
   service's Prepare carries the list of participants, and the id certifies that list without the payloads. Every acceptor
   must know the client, and participants and clients count quorums. Its kill-step tests were adapted along with it, and
-  two of three runs of them failed, for reasons that were not run down. So it is less proven than its figures suggest.
+  two of three runs of them failed, for reasons that were not run down at the time; [see below](#why-the-kill-tests-failed).
 - **Relayed** (`09ab07a`, kept). The coordinator gathers the votes, proposes them together and announces the outcome.
 
 Three runs of 5 s each, in turn, on [an idle 32-core machine](../docs/comparisons.md), with 5% loss. Times are in ms, and
@@ -28,3 +29,60 @@ at this rate the extra messages share packets that were going anyway.
 
 We kept relaying: it is as fast where the acceptors are near, it is cheaper, and the quorum rule stays in the
 acceptors alone. For a cluster spread over regions the choice would be worth making again.
+
+## Both, chosen by distance
+
+**Problem.** With acceptors in several zones the hops are the wait, and on short links the extra messages are pure cost.
+
+**The direct path is laid over relaying, and replaces none of it** (`3313cc6`). A coordinator whose majority is at least 3 ms of round
+trip away sends each acceptor a Gather, and marks its Prepares. The participants copy their final votes to the whole group. Each
+acceptor accepts once it has them all, or one veto, and tells the client and the participants, who count F+1. The coordinator
+meanwhile goes through its six hops as ever. In zones, the vote reaches the participant's own acceptor at once, and that acceptor
+is one of the two that the participant then hears, so a booking crosses between zones three times and not four.
+
+| | `a50b37c` | now | why |
+| --- | --- | --- | --- |
+| what begins a gathering | any service's vote | only the coordinator | Services could have committed a transaction that no client submitted, and one could fill an epoch's gatherings for everybody. |
+| votes that come too early | shared one table | wait in their own service's | A flood then costs only its sender. |
+| when the coordinator relays | after a timer | always | The new path needs no timer, resend or recovery. It costs the messages that the timer saved. |
+| a "no" | relayed, with a phase 1 | direct, if it is a veto | A decline is as quick as a commit. |
+| results of steps | did not exist | ride on each acceptance, up to 1 KiB | Longer ones come once, from the coordinator. |
+
+**Old disks.** A client knows nothing of incarnations, so only a seated one speaks to it, and F+1 of those are a quorum in ballot 0
+by the existing rule. The model has that step. It gives two outcomes if a restarted member speaks, or if one acceptance is believed.
+We also expected two outcomes if ballot 0's commit and abort were counted together, and the model found none: that takes a
+service that contradicts itself, which it leaves out. They are counted apart anyway. Of seven planted bugs the simulator caught six
+within 200 seeds. It missed the restarted member that speaks, which has a test of its own.
+
+Such a service gains something. To have acceptors take both values in ballot 0 used to need a second coordinator, and now needs only
+a long link. It still reaches only its own transactions, as [the threat model](../docs/security.md) says.
+
+In simulated time, with 5% loss, 4,000 bookings a second and one seed (`go test -run '^$' -bench Distance -benchtime 1x ./internal/lab/sim`).
+The figures are round trips of 10 ms, of which the model's stores and disks take about 0.2 to 0.4.
+
+| | relayed, p50 | direct, p50 | relayed, p99 | direct, p99 |
+| --- | --: | --: | --: | --: |
+| 5 ms each way everywhere | 3.39 | 2.39 | 3.76 | 2.70 |
+| the same, with half declined | 3.34 | 2.34 | 3.71 | 2.68 |
+| three zones, 5 ms apart | 2.36 | 1.70 | 2.70 | 1.99 |
+| the same, with half declined | 2.29 | 1.41 | 2.69 | 1.95 |
+
+### What went wrong
+
+**It broke P4 for a client that is short of CPU.** Such a client got four messages for each outcome. In the simulator's test of
+starved processes, moved to 5 ms links, 20 seeds of 20 failed, nearly all with a wait of over five seconds, and none without the direct path. So an acceptor now
+leaves out a peer that is 20 ms behind. Our first measure was the age of the oldest unacknowledged message, and 12 seeds still failed: a starved client submits
+just after it has acknowledged everything. The round trip's excess over the distance left 3. With both, and with the new limits on work in flight, which came at the same time, none failed.
+
+### Not built
+
+With a Paxos record for each participant's vote, a booking in zones could cross only twice. But closing and recovery rest on a
+transaction's instances sharing one record, and each acceptor would write five records where it writes one.
+
+### Why the kill tests failed
+
+We could not make `a50b37c` fail as it stands, in some twenty runs on a busy machine, and the logs of the first failures are gone. We did find a race
+that fits them, since it touches only the four-hop version. The test began once all were connected. If the second acceptor had connected late, the coordinator
+needed up to 10 ms and a sync to open a series that seated it, and a quick client minted in the one before. An unseated acceptor rightly reports to no
+participant, so the script waited for ever. With that acceptor started late and the 10 ms made 400, `a50b37c` failed in just that way and its parent passed. So did the
+new scripts, until the set-up waited for a series that seats everybody (`e92a25f`). The protocol was not at fault in it.
