@@ -73,6 +73,9 @@ type Status struct {
 	Refused   uint64 `json:"refused"`
 	Ballots   uint64 `json:"ballots"` // begun above ballot 0
 
+	// AcceptedDirectly counts the outcomes that it accepted on the four-hop path, which only long links turn on.
+	AcceptedDirectly uint64 `json:"accepted_directly,omitempty"`
+
 	Aborts   map[string]uint64 `json:"aborts,omitempty"` // by cause
 	Refusals map[string]uint64 `json:"refusals,omitempty"`
 	Oldest   time.Duration     `json:"oldest_ns"` // the age of the oldest transaction in flight
