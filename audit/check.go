@@ -37,6 +37,8 @@ const (
 	workOnce       = "work-once"
 	lastResort     = "last-resort"
 	drains         = "drains"
+	catchesUp      = "catches-up"
+	stallsCostTime = "stalls-cost-time"
 	keepsRunning   = "keeps-running"
 	exercised      = "exercised"
 )
@@ -63,28 +65,31 @@ type transaction struct {
 type checker struct {
 	verdict
 	*timeline
-	retention time.Duration
-	end       time.Duration
-	syncs     map[string][]event
-	drains    map[string][]event
-	boots     map[string][]time.Duration
-	grants    map[string][]event       // of each service's keys
-	epochs    map[string]time.Duration // when the first id of each was seen
+	retention  time.Duration
+	replicated func(service string) bool
+	end        time.Duration
+	syncs      map[string][]event
+	drains     map[string][]event
+	boots      map[string][]time.Duration
+	grants     map[string][]event       // of each service's keys
+	epochs     map[string]time.Duration // when the first id of each was seen
 
 	failedBegins []event
-	machine      []event // the samples of how starved it was
+	upsets       []time.Duration // floods and restarts, which may leave a queue behind
+	machine      []event         // the samples of how starved it was
 }
 
 func check(events []event, s settings) verdict {
 	c := &checker{
-		verdict:   verdict{counts: map[string]int{}},
-		timeline:  newTimeline(events),
-		retention: s.Retention,
-		syncs:     map[string][]event{},
-		drains:    map[string][]event{},
-		boots:     map[string][]time.Duration{},
-		grants:    map[string][]event{},
-		epochs:    map[string]time.Duration{},
+		verdict:    verdict{counts: map[string]int{}},
+		timeline:   newTimeline(events),
+		retention:  s.Retention,
+		replicated: s.replicated,
+		syncs:      map[string][]event{},
+		drains:     map[string][]event{},
+		boots:      map[string][]time.Duration{},
+		grants:     map[string][]event{},
+		epochs:     map[string]time.Duration{},
 	}
 	byID := map[string]*transaction{}
 	var all []*transaction
@@ -103,6 +108,16 @@ func check(events []event, s settings) verdict {
 			}
 		case e.Kind == booted:
 			c.boots[e.Node] = append(c.boots[e.Node], e.At)
+			c.upsets = append(c.upsets, e.At)
+		case e.Kind == flooded:
+			c.upsets = append(c.upsets, e.Since)
+		case e.Kind == caughtUp && e.Result == behind:
+			c.fail(catchesUp, "", "status showed missing lists five seconds after every acceptor was serving%s", c.machineDuring(e.Since-goodSpell, e.Since))
+		case e.Kind == counted:
+			c.checkStock(e)
+		case e.Kind == direct:
+			c.counts["accepted in four hops"] += e.Count
+		case e.Kind == returned: // see checkBookings
 		case e.Kind == diskLost:
 			c.counts["disks "+e.Text]++
 		case e.Kind == slowSync || e.Kind == slowWake:
@@ -154,6 +169,8 @@ func check(events []event, s settings) verdict {
 		}
 	}
 	c.checkWork(all)
+	c.checkBookings(events, all)
+	c.checkLeases(events)
 	c.checkProgress(all, s.services())
 	for _, what := range append([]string{committed}, s.MustSee...) {
 		if c.counts[what] == 0 {
@@ -256,7 +273,8 @@ func (c *checker) checkPart(tx *transaction, service string) {
 		}
 	}
 	unlock(c.end)
-	if want := map[string]int{committed: 1}[tx.outcome]; entries != want {
+	// A booking's entries do not bear its id, and checkBookings counts them.
+	if want := map[string]int{committed: 1}[tx.outcome]; entries != want && tx.Booking == "" {
 		c.fail(exactlyOnce, tx.Tx, "its outcome is %q, and %s applied it %d times", tx.outcome, service, entries)
 	}
 }
@@ -341,7 +359,8 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		}
 	case aborted:
 		then := parseOrder(tx.Ops[e.Service]).then
-		if e.Cause == keelwright.CauseDeclined.String() && (then != decline && then != declineOnce || e.Text != declineReason(tx.Work)) {
+		soldOut := then == take && c.replicated(e.Service)
+		if e.Cause == keelwright.CauseDeclined.String() && !soldOut && (then != decline && then != declineOnce || e.Text != declineReason(tx.Work)) {
 			c.fail(honestAnswer, tx.Tx, "told that %q declined with %q, which it did not", e.Service, e.Text)
 		}
 	case refused, invalid:
@@ -350,6 +369,9 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		}
 		if e.Result == invalid && !malformed {
 			c.fail(honestAnswer, tx.Tx, "%s was told that a sound request is invalid: %s", e.Node, e.Text)
+		}
+		if !malformed && c.refusedForAStall(e) {
+			c.fail(stallsCostTime, tx.Tx, "%s was refused (%s %s) after %v%s", e.Node, e.Cause, e.Service, e.At-e.Since, c.machineDuring(e.Since-time.Second, e.At))
 		}
 		if !malformed && c.refusedUnfairly(tx, e) {
 			c.fail(fairRefusal, tx.Tx, "%s was refused (%s %s) after five good seconds%s", e.Node, e.Cause, e.Service, c.machineDuring(e.Since-time.Second, e.At))

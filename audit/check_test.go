@@ -50,6 +50,8 @@ func parse(t *testing.T, text string) []event {
 				e.Ops[noSuchService] = "k agree w"
 			case "stale":
 				e.Cause = keelwright.CauseStale.String()
+			case "wait":
+				e.Wait = seconds(value)
 			case "z":
 				e.Ops["z"] = "k decline w"
 			case "noquorum":
@@ -108,6 +110,13 @@ func TestChecker(t *testing.T) {
 		{name: "or all three", record: begin + "11 a0 disk-lost; 11 a1 disk-lost; 11 a2 disk-lost; 20 c told refused noquorum"},
 		{name: "or all three, but only afterwards", record: begin + "20 c told refused noquorum; 21 a0 disk-lost; 21 a1 disk-lost; 21 a2 disk-lost", want: fairRefusal},
 		{name: "refused for a reason", record: "10 c told refused noquorum tx= ; 1 a0 down; 1 a1 down; 6 a1 up"},
+		{name: "refused with no overload", record: "10 c told refused wait=8 tx=", want: stallsCostTime},
+		{name: "after a stall", record: "10 c told refused wait=8 tx= ; 9 s down; 9.6 s up", want: stallsCostTime},
+		{name: "after an outage", record: "10 c told refused wait=8 tx= ; 9 s down; 9.8 s up"},
+		{name: "after a flood", record: "10 c told refused wait=8 tx= ; 5.1 d flooded"},
+		{name: "long after a flood", record: "10 c told refused wait=8 tx= ; 4.9 d flooded", want: stallsCostTime},
+		{name: "to a caller that would not wait", record: "10 c told refused wait=1 tx="},
+		{name: "missing lists after five seconds", record: "10 rig caught-up behind", want: catchesUp},
 		{name: "a sound request is invalid", record: begin + "11 c told invalid", want: honestAnswer},
 		{name: "the wrong service is blamed", record: "10 c begun z=1; 11 c told aborted declinedby=s", want: honestAnswer},
 		{name: "two answers in one error", record: begin + "11 c told abortedunknown", want: honestAnswer},
@@ -176,6 +185,8 @@ func TestChecker(t *testing.T) {
 		{name: "a majority back for long enough", record: late + "11 a0 down; 11 a1 down; 14.9 a1 up", want: locksFreed},
 		{name: "a majority that cannot talk", record: late + "11 a0 down; 11 a1 cut to=a2"},
 		{name: "a participant cut off one way", record: late + "11 * cut to=s"},
+		{name: "one replica dead", record: late + "11 s-a down", want: locksFreed},
+		{name: "both replicas out", record: late + "11 s-a down; 11 * cut to=s-b"},
 		{name: "a participant whose agent is dead", record: late + "11 s-agent down"},
 		{name: "a disk lost since minting", record: late + "11 a0 down; 11 a1 disk-lost", want: locksFreed},
 		{name: "two disks lost since minting", record: late + "11 a0 disk-lost; 11 a1 disk-lost"},

@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"database/sql"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -47,7 +48,8 @@ type client struct {
 	record          *recorder
 	random          *rand.Rand // for the main goroutine alone
 	outbox, backlog *os.File
-	agent           *http.Client // in place of Client
+	agent           *http.Client       // in place of Client
+	databases       map[string]*sql.DB // by service, for reading what it has booked
 	calls           sync.WaitGroup
 }
 
@@ -69,6 +71,12 @@ func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (
 	if c.backlog, err = os.OpenFile(backlog, os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o666); err != nil {
 		return err
 	}
+	c.databases = map[string]*sql.DB{}
+	for service, kind := range s.Stores {
+		if d, ok := databases[kind]; ok {
+			c.databases[service] = d.connect(home(".", service))
+		}
+	}
 	record.add(event{Kind: up, Since: now()})
 	if slices.Contains(s.Agents, record.node) {
 		c.agent = dialAgent(record.node)
@@ -85,12 +93,17 @@ func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (
 			if t, ok := ctx.Value(tryKey{}).(*try); ok {
 				c.began(id, t.work, ops, t.since)
 				t.since = now()
+			} else if a, ok := ctx.Value(attemptKey{}).(*attempt); ok {
+				c.beganBooking(a, id, ops)
+				a.submitted = now()
 			}
 		},
 		Told: func(ctx context.Context, id keelwright.ID, err error) {
 			if t, ok := ctx.Value(tryKey{}).(*try); ok {
-				record.add(answer(id.String(), t.since, err))
+				record.add(answerWithin(ctx, id.String(), t.since, err))
 				t.since = now()
+			} else if a, ok := ctx.Value(attemptKey{}).(*attempt); ok {
+				record.add(answer(id.String(), a.submitted, err))
 			}
 		},
 	}))
@@ -175,6 +188,13 @@ func (c *client) book(ctx context.Context, work string, random *rand.Rand) {
 		c.bookByAgent(ctx, work, ops, wait, random)
 		return
 	}
+	if c.Habits.Bookings && random.IntN(2) == 0 {
+		if random.IntN(10) == 0 { // so that it gives up at any stage
+			wait = time.Duration(random.Int64N(int64(60 * time.Millisecond)))
+		}
+		c.pursue(ctx, c.booking(work), wait)
+		return
+	}
 	since := now()
 	call, cancel := context.WithTimeout(context.Background(), wait)
 	defer cancel()
@@ -188,7 +208,7 @@ func (c *client) book(ctx context.Context, work string, random *rand.Rand) {
 
 	tx, err := c.Begin(call, ops...)
 	if err != nil {
-		e := answer("", since, err)
+		e := answerWithin(call, "", since, err)
 		e.Ops = payloads(ops)
 		c.record.add(e)
 		return
@@ -201,7 +221,7 @@ func (c *client) book(ctx context.Context, work string, random *rand.Rand) {
 	if changesItsMind(ops) {
 		save(c.backlog, tx)
 	}
-	if random.IntN(5) == 0 {
+	if random.IntN(5) == 0 && !c.Habits.Unsaved {
 		save(c.outbox, tx)
 	}
 	if random.IntN(200) == 0 { // either side of the 15 seconds that Begin allows
@@ -262,7 +282,9 @@ func (c *client) meddle(ctx context.Context) error {
 			return err
 		}
 		tx := restore(line)
-		if line = ""; tx == nil {
+		name, keyed := strings.CutPrefix(line, keyPrefix)
+		name, whole := strings.CutSuffix(name, ".\n") // or a kill cut it short
+		if line = ""; tx == nil && !(keyed && whole) {
 			continue
 		}
 		for _, within := range []time.Duration{5 * time.Millisecond, 40 * time.Second} {
@@ -270,6 +292,8 @@ func (c *client) meddle(ctx context.Context) error {
 			c.calls.Go(func() {
 				if sleep(ctx, delay); ctx.Err() != nil {
 					return
+				} else if keyed {
+					c.attempt(c.booking(name), longWait)
 				} else if submit {
 					c.submit(tx, longWait)
 				} else {
@@ -300,7 +324,7 @@ func restore(line string) *keelwright.Transaction {
 
 func (c *client) inspect() error {
 	events, err := readRecord(".")
-	turns := make(chan struct{}, 256)
+	turns, revisits := make(chan struct{}, 256), make(chan struct{}, 12) // a SQL store has room for 16 new tries
 	for _, e := range events {
 		if e.Kind == begun {
 			id, err := keelwright.ParseID(e.Tx)
@@ -310,7 +334,11 @@ func (c *client) inspect() error {
 			time.AfterFunc(250*time.Millisecond, yield) // one that can have no answer holds up no others
 			c.calls.Go(func() {
 				defer yield()
-				c.lookUp(id)
+				if c.lookUp(id) == committed && e.Booking != "" {
+					revisits <- struct{}{}
+					c.revisit(e, id)
+					<-revisits
+				}
 			})
 		}
 	}
@@ -326,7 +354,7 @@ func (c *client) submit(tx *keelwright.Transaction, wait time.Duration) string {
 	ctx, cancel := context.WithTimeout(context.Background(), wait)
 	defer cancel()
 	since := now()
-	e := answer(tx.ID().String(), since, c.Submit(ctx, tx))
+	e := answerWithin(ctx, tx.ID().String(), since, c.Submit(ctx, tx))
 	c.record.add(e)
 	return e.Result
 }
@@ -342,6 +370,15 @@ func (c *client) lookUp(id keelwright.ID) string {
 	}
 	c.record.add(e)
 	return e.Result
+}
+
+// answerWithin is answer, with the time that the call's context allowed.
+func answerWithin(ctx context.Context, tx string, since time.Duration, err error) event {
+	e := answer(tx, since, err)
+	if deadline, ok := ctx.Deadline(); ok {
+		e.Wait = time.Until(deadline) + now() - since
+	}
+	return e
 }
 
 // answer describes what Submit returned. An error that matches two answers, or none, gets a

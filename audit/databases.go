@@ -28,17 +28,20 @@ type database struct {
 	create, serve func(home string) []string
 }
 
-var databases = map[string]database{
-	"postgres": {
-		driver: "pgx",
-		source: func(home string) string { return "user=audit dbname=postgres host=" + home },
-		create: func(home string) []string {
-			return []string{"initdb", "-N", "-U", "audit", "-A", "trust", home + "/data"}
-		},
-		serve: func(home string) []string {
-			return []string{"postgres", "-D", home + "/data", "-k", home, "-h", "", "-c", "max_prepared_transactions=1000"}
-		},
+var postgreSQL = database{
+	driver: "pgx",
+	source: func(home string) string { return "user=audit dbname=postgres host=" + home },
+	create: func(home string) []string {
+		return []string{"initdb", "-N", "-U", "audit", "-A", "trust", home + "/data"}
 	},
+	serve: func(home string) []string {
+		return []string{"postgres", "-D", home + "/data", "-k", home, "-h", "", "-c", "max_prepared_transactions=1000"}
+	},
+}
+
+var databases = map[string]database{
+	"postgres": postgreSQL,
+	"reserve":  postgreSQL,
 	"mariadb": {
 		driver: "mysql",
 		source: func(home string) string { return "root@unix(" + home + "/socket)/test" },
@@ -57,43 +60,67 @@ func home(dir, service string) string {
 	return path
 }
 
+const nobody = 65534 // neither server will run as root
+
 // startDatabase starts a service's server, which runs until the stores have been read.
 func (r *rig) startDatabase(service string, d database) {
-	const nobody = 65534 // neither server will run as root
-	dir, attr := home(r.dir, service), syscall.SysProcAttr{}
+	dir := home(r.dir, service)
 	must(os.Mkdir(dir, 0o755))
 	if os.Getuid() == 0 {
 		must(errors.Join(os.Chown(dir, nobody, nobody), os.Chmod(filepath.Dir(r.dir), 0o755)))
-		attr.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
 	}
-	run := func(name string, mayExit bool, args []string) *process {
-		for _, pattern := range []string{"/usr/lib/postgresql/*/bin/", "/usr/sbin/"} {
-			if found, _ := filepath.Glob(pattern + args[0]); found != nil {
-				args[0] = found[0]
-			}
-		}
-		cmd := exec.Command(args[0], args[1:]...)
-		if cmd.Err != nil {
-			panic(abandon{fmt.Errorf("%w: scripts/test installs it", cmd.Err)})
-		}
-		cmd.SysProcAttr = new(attr)
-		return r.spawn(name, mayExit, cmd, "TMPDIR="+dir)
-	}
-	run(service+"-setup", true, d.create(dir))
+	r.spawnTool(service+"-setup", true, dir, d.create(dir))
 	r.reap(service+"-setup", 4*patience)
-	r.servers = append(r.servers, run(service+"-server", false, d.serve(dir)))
+	r.startServer(service, d)
 
-	db, err := sql.Open(d.driver, d.source(dir))
-	must(err)
-	defer db.Close()
-	r.await(service+"'s database", func() bool { return db.Ping() == nil })
-	for _, statement := range []string{
+	statements := []string{
 		"CREATE TABLE stock (k varchar(16) PRIMARY KEY, n int)",
-		"CREATE TABLE ledger (tx text, payload text)", // no key, so that a second entry would show
-	} {
+		"CREATE TABLE ledger (tx text, payload varchar(128))", // no key, so that a second entry would show
+	}
+	if r.Habits.Bookings {
+		statements = append(statements, "CREATE INDEX by_payload ON ledger (payload)")
+	}
+	if r.replicated(service) {
+		statements = append(statements, forSales...)
+	}
+	db := d.connect(dir)
+	defer db.Close()
+	for _, statement := range statements {
 		_, err := db.Exec(statement)
 		must(err)
 	}
+}
+
+func (r *rig) startServer(service string, d database) {
+	dir := home(r.dir, service)
+	r.servers = append(r.servers, r.spawnTool(service+"-server", false, dir, d.serve(dir)))
+	db := d.connect(dir)
+	defer db.Close()
+	r.await(service+"'s database", func() bool { return db.Ping() == nil })
+}
+
+func (d database) connect(home string) *sql.DB {
+	db, err := sql.Open(d.driver, d.source(home))
+	must(err)
+	db.SetMaxOpenConns(2)
+	return db
+}
+
+// spawnTool starts one of a database's programs.
+func (r *rig) spawnTool(name string, mayExit bool, dir string, args []string) *process {
+	for _, pattern := range []string{"/usr/lib/postgresql/*/bin/", "/usr/sbin/"} {
+		if found, _ := filepath.Glob(pattern + args[0]); found != nil {
+			args[0] = found[0]
+		}
+	}
+	cmd := exec.Command(args[0], args[1:]...)
+	if cmd.Err != nil {
+		panic(abandon{fmt.Errorf("%w: scripts/test installs it", cmd.Err)})
+	}
+	if os.Getuid() == 0 {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+	}
+	return r.spawn(name, mayExit, cmd, "TMPDIR="+dir)
 }
 
 func (r *rig) stopDatabases() {
@@ -106,7 +133,7 @@ func (r *rig) stopDatabases() {
 
 // The handler of a sqlStore hangs in a statement, since the server ends a silent session by itself.
 type sqlStore struct {
-	keelwright.Store
+	keelwright.WorkStore
 	close        func() error
 	driver, from string
 }
@@ -118,7 +145,7 @@ func openPostgres(dir, service string) (store, error) {
 		if _, err := tx.Exec(ctx, "INSERT INTO stock VALUES ($1, 1) ON CONFLICT (k) DO UPDATE SET n = stock.n + 1", o.key); err != nil {
 			return err
 		}
-		if _, err := tx.Exec(ctx, "INSERT INTO ledger VALUES ($1, $2)", req.Tx.String(), o.String()); err != nil {
+		if _, err := tx.Exec(ctx, "INSERT INTO ledger VALUES ($1, $2)", req.Tx.String(), entry(req)); err != nil {
 			return err
 		}
 		return obey(ctx, o, func(d time.Duration) { tx.Exec(context.Background(), "SELECT pg_sleep($1)", d.Seconds()) })
@@ -133,7 +160,7 @@ func openMariaDB(dir, service string) (store, error) {
 		if _, err := tx.ExecContext(ctx, "INSERT INTO stock VALUES (?, 1) ON DUPLICATE KEY UPDATE n = n + 1", o.key); err != nil {
 			return err
 		}
-		if _, err := tx.ExecContext(ctx, "INSERT INTO ledger VALUES (?, ?)", req.Tx.String(), o.String()); err != nil {
+		if _, err := tx.ExecContext(ctx, "INSERT INTO ledger VALUES (?, ?)", req.Tx.String(), entry(req)); err != nil {
 			return err
 		}
 		return obey(ctx, o, func(d time.Duration) { tx.ExecContext(context.Background(), "SELECT SLEEP(?)", d.Seconds()) })
@@ -143,7 +170,7 @@ func openMariaDB(dir, service string) (store, error) {
 
 func (s sqlStore) Close() error { return s.close() }
 
-func (s sqlStore) Evict(part keelwright.Part) bool { return evict(s.Store, part) }
+func (s sqlStore) Evict(part keelwright.Part) bool { return evict(s.WorkStore, part) }
 
 func (s sqlStore) entries(each func(keelwright.ID, string)) error {
 	db, err := sql.Open(s.driver, s.from)

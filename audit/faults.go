@@ -66,7 +66,7 @@ func (r *rig) drain(service string, meanwhile func()) {
 }
 
 // flood makes a client submit thousands of transactions at once.
-func (r *rig) flood(client string) { r.tell(client, syscall.SIGUSR1, noted) }
+func (r *rig) flood(client string) { r.tell(client, syscall.SIGUSR1, flooded) }
 
 // hang makes a client send each service a transaction whose handler hangs with its key locked.
 func (r *rig) hang(client string) { r.tell(client, syscall.SIGUSR2, noted) }

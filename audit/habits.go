@@ -22,6 +22,12 @@ type habits struct {
 	Fickle bool
 	// Unsent has clients look up some transactions that they have not submitted.
 	Unsent bool
+	// Unsaved clients keep no copies, so that every transaction of theirs may be refused.
+	Unsaved bool
+	// Bookings makes half of the work with Run, Exec and Await.
+	Bookings bool
+	// Scarce has a quarter of the other orders ask for a slot.
+	Scarce bool
 }
 
 func (h habits) order(random *rand.Rand) string {
@@ -32,6 +38,8 @@ func (h habits) order(random *rand.Rand) string {
 		return declineOnce
 	case h.Fickle && p > 0.976:
 		return lateOnce
+	case h.Scarce && p < 0.25:
+		return take
 	}
 	return agree
 }

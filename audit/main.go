@@ -58,8 +58,8 @@ func playRole() error {
 		return err
 	}
 	name := os.Getenv(roleVariable)
-	if _, ok := s.Stores[name]; ok {
-		return serve(ctx, s, name, newRecorder(".", name))
+	if service, ok := s.participants()[name]; ok {
+		return serve(ctx, s, name, newRecorder(".", service))
 	}
 	seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64)
 	if err != nil {
@@ -76,7 +76,14 @@ func auditAll() error {
 	binary := flag.String("binary", "", "the keelwright `binary`; by default it is built")
 	kept := flag.String("check", "", "only check the record in this `directory`")
 	keep := flag.Bool("keep", false, "keep the records of scenarios that pass too")
+	list := flag.Bool("list", false, "only print the names of the scenarios")
 	flag.Parse()
+	if *list {
+		for _, sc := range scenarios {
+			fmt.Println(sc.name)
+		}
+		return nil
+	}
 	if *kept != "" {
 		report, passed := judge(*kept)
 		if fmt.Print(report); !passed {
@@ -155,7 +162,7 @@ func (sc scenario) complete(seed uint64, rate int) settings {
 	s.Scenario, s.Seed, s.Rate = sc.name, seed, cmp.Or(s.Rate, rate)
 	s.Acceptors = cmp.Or(s.Acceptors, 3)
 	s.Retention = cmp.Or(s.Retention, time.Hour)
-	s.Weather = weather{Loss: 0.05, Repeat: 0.01, Jitter: 2 * time.Millisecond}
+	s.Weather = weather{Loss: 0.05, Repeat: 0.01, Jitter: 2 * time.Millisecond, Delay: s.Weather.Delay}
 	if s.Stores == nil {
 		s.Stores = map[string]string{"billing": "plain", "customs": "embedded", "vessel": "plain", "yard": "embedded"}
 	}

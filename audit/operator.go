@@ -40,6 +40,7 @@ type view struct {
 	MissingLists int `json:"missing_lists"`
 	OpenEpochs   int `json:"open_epochs"`
 	Disk         string
+	Direct       int `json:"accepted_directly"`
 	Services     []struct{ Connected bool }
 }
 
@@ -66,6 +67,14 @@ func (r *rig) allConnected() bool {
 				return false
 			}
 		}
+		return true
+	})
+}
+
+// countDirect records how often the four-hop path was taken, so that a run on long links shows that it was.
+func (r *rig) countDirect() {
+	r.everyAcceptor(func(v view) bool {
+		r.record.add(event{Kind: direct, Count: v.Direct})
 		return true
 	})
 }

@@ -17,6 +17,7 @@ import (
 // weather is what the network does to packets that it does not cut.
 type weather struct {
 	Loss, Repeat float64
+	Delay        time.Duration // of every packet
 	Jitter       time.Duration // also reorders
 }
 
@@ -40,10 +41,10 @@ func (p *proxy) carry(from, to string, packet []byte, conn *net.UDPConn, addr ne
 	var delays []time.Duration
 	p.mu.Lock()
 	if p.cuts.reaches(from, to) && p.random.Float64() >= p.weather.Loss {
-		delays = append(delays, time.Duration(p.random.Float64()*float64(p.weather.Jitter)))
+		delays = append(delays, p.weather.Delay+time.Duration(p.random.Float64()*float64(p.weather.Jitter)))
 		if p.random.Float64() < p.weather.Repeat {
 			// Some copies come seconds late, and so outlive a cut or a process.
-			delays = append(delays, time.Millisecond<<p.random.IntN(13))
+			delays = append(delays, p.weather.Delay+time.Millisecond<<p.random.IntN(13))
 		}
 	}
 	p.mu.Unlock()

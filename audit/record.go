@@ -34,6 +34,16 @@ type event struct {
 	Service string            `json:",omitempty"` // the one that an answer blames, or a transaction's first
 	Text    string            `json:",omitempty"`
 	Starved *starvation       `json:",omitempty"`
+	Wait    time.Duration     `json:",omitempty"` // how long the caller was willing to wait
+	Count   int               `json:",omitempty"`
+	Left    int               `json:",omitempty"`
+
+	Booking  string   `json:",omitempty"`
+	Call     string   `json:",omitempty"` // names one call of Run, Exec or BeginWithResults
+	Runs     []string `json:",omitempty"` // the results that the client has been given
+	Callees  []string `json:",omitempty"` // the services that have work, and not just the key
+	Repeated bool     `json:",omitempty"`
+	Readable bool     `json:",omitempty"` // the call promises that every service has applied its part
 }
 
 type kind string
@@ -44,6 +54,8 @@ const (
 	told     kind = "told"      // Submit returned Result
 	lookedUp kind = "looked-up" // Lookup returned Result
 	served   kind = "served"    // one of the vandal's lookups was answered
+	returned kind = "returned"  // Run, Exec or Await returned Result, with the id Tx
+	read     kind = "read"      // and the client then found Count entries for one run in Service's ledger
 
 	// From participants. Each serves one service, and bears its name.
 	asked    kind = "asked"     // Prepare was called with the payload Text
@@ -55,10 +67,14 @@ const (
 	learned  kind = "learned"   // the participant is about to act on the outcome Result
 	released kind = "released"  // Commit or Abort returned
 	lostPart kind = "lost-part" // Commit returned ErrLost
+	opened   kind = "opened"    // the process Peer began Work in its store
+	closed   kind = "closed"    // Work has been discarded, or is about to be prepared
 
 	// From the stores, after the run.
 	applied   kind = "applied" // one entry of a ledger, with the payload Text
 	stillHeld kind = "still-held"
+	booked    kind = "booked"  // an entry for Booking, with the run Text
+	counted   kind = "counted" // the sailing Text has sold Count slots, and has Left
 
 	// From the rig.
 	joined   kind = "joined"    // Node is an acceptor of Group
@@ -79,6 +95,8 @@ const (
 	slowSync kind = "slow-sync" // the rig's own fsync took long
 	slowWake kind = "slow-wake" // its own timer came late
 	sampled  kind = "sampled"   // how starved the processes were since the last sample
+	flooded  kind = "flooded"   // Node was told to submit thousands at once
+	direct   kind = "direct"    // status showed Count outcomes accepted on the four-hop path
 	noted    kind = "noted"
 )
 
@@ -91,6 +109,8 @@ const (
 	unknown   = "unknown"
 	expired   = "expired"
 	prepared  = "prepared"
+	unapplied = "unapplied"
+	behind    = "behind" // status showed missing lists
 )
 
 const (

@@ -36,6 +36,8 @@ type settings struct {
 
 func (s settings) services() []string { return slices.Sorted(maps.Keys(s.Stores)) }
 
+func (s settings) serviceProcesses() []string { return slices.Sorted(maps.Keys(s.participants())) }
+
 func (s settings) agents() (names []string) {
 	for _, node := range s.Agents {
 		names = append(names, node+agentSuffix)
@@ -103,6 +105,11 @@ func play(binary, dir string, s settings, script func(*rig)) {
 		r.record.file.Close()
 	}()
 	if r.attempt(r.setUp) {
+		for _, service := range r.services() {
+			if r.replicated(service) {
+				watcher.Go(func() { r.watchHeld(ctx, service) })
+			}
+		}
 		// Even a script that gives up is wound down, or parts in flight would look lost.
 		r.attempt(func() { script(r) })
 		r.attempt(r.windDown)
@@ -136,7 +143,7 @@ func (r *rig) setUp() {
 		r.enrol(0, acceptorName(0, i), address)
 	}
 	r.start(r.acceptors...)
-	r.start(r.services()...)
+	r.start(r.serviceProcesses()...)
 	r.start(r.agents()...)
 	r.await("every service to connect", r.allConnected)
 	r.start(r.clients...)
@@ -151,13 +158,16 @@ func (r *rig) windDown() {
 	r.sleep(2, 2)
 	r.stop(append(r.clients, stranger)...)
 	time.Sleep(goodSpell)
+	if r.Weather.Delay > 0 {
+		r.countDirect()
+	}
 	if r.Habits.Impatient {
 		time.Sleep(hangTime) // or a mute handler would take its lock after its agent had been stopped
 	}
 	r.start(inspector)
 	r.reap(inspector, 2*time.Minute)
 	r.stop(r.agents()...)
-	r.stop(r.services()...)
+	r.stop(r.serviceProcesses()...)
 	r.stop(r.acceptors...)
 }
 
@@ -165,7 +175,7 @@ func (r *rig) everybody() []string { return slices.Concat(r.acceptors, r.users()
 
 // users are all the nodes but the acceptors.
 func (r *rig) users() []string {
-	return slices.Concat(r.services(), r.clients, r.agents(), []string{stranger})
+	return slices.Concat(r.serviceProcesses(), r.clients, r.agents(), []string{stranger})
 }
 
 // newAddresses returns addresses to advertise. The port after each is the acceptor's own.

@@ -28,7 +28,7 @@ var (
 var throughAgents = settings{Rate: 200, Agents: []string{"billing", "vessel", "client-1"}, MustSee: []string{"cause given by the agent"}}
 
 // scenarios has the longest first, roughly.
-var scenarios = slices.Concat(hardScenarios, []scenario{
+var scenarios = slices.Concat(hardScenarios, featureScenarios, []scenario{
 	{"groups", settings{}, growAndShrink},
 	{"groups-cancel", settings{}, mistypedGroup},
 	{"force", settings{MustSee: []string{"forced committed", "forced aborted", "forced refused"}}, lostMajority},
@@ -266,7 +266,11 @@ func (r *rig) loseDisk(name, way string, meanwhile func()) {
 	}
 	r.kill(name)
 	meanwhile()
-	map[string]func(string){"empty": r.startEmpty, "damaged": r.startDamaged, "old": r.startOld, "flipped": r.startFlipped}[way](name)
+	r.starter(way)(name)
+}
+
+func (r *rig) starter(way string) func(name string) {
+	return map[string]func(string){"empty": r.startEmpty, "damaged": r.startDamaged, "old": r.startOld, "flipped": r.startFlipped}[way]
 }
 
 // badDiskAndOutage leaves the only good copies of recent decisions on acceptors that are down.

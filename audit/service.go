@@ -29,6 +29,8 @@ const (
 	dawdle  = "dawdle" // agree, but about when the vote is due
 	hang    = "hang"   // agree, but only after hangTime, whatever the context says
 	mute    = "mute"   // the same, but before it takes a lock
+	book    = "book"   // agree, and return a result
+	take    = "take"   // agree, but in the reservation store only if a slot is left
 
 	// These agree if they are asked again, so that only a saved abort keeps them from committing.
 	declineOnce = "decline-once"
@@ -84,6 +86,15 @@ type watched struct {
 	keelwright.Store
 	record *recorder
 	jammed atomic.Bool
+
+	process string // which is not the service's name if it has replicas
+}
+
+// noteLock records that a lock was taken or freed, unless the rig does so for all the replicas.
+func (w *watched) noteLock(e event) {
+	if w.process == w.record.node {
+		w.record.add(e)
+	}
 }
 
 func (w *watched) Prepare(ctx context.Context, req keelwright.Request) error {
@@ -107,7 +118,7 @@ func (w *watched) Prepare(ctx context.Context, req keelwright.Request) error {
 		}
 	}), req)
 	if err == nil && ran {
-		w.record.add(event{Kind: locked, Tx: req.Tx.String()})
+		w.noteLock(event{Kind: locked, Tx: req.Tx.String()})
 	}
 	return err
 }
@@ -139,13 +150,17 @@ func (w *watched) finish(ctx context.Context, part keelwright.Part, outcome stri
 	if rand.N(500) == 0 {
 		return errors.New("failed on purpose, to be called again")
 	}
-	if err := call(ctx, part); err != nil {
+	return w.finished(part, outcome, call(ctx, part))
+}
+
+func (w *watched) finished(part keelwright.Part, outcome string, err error) error {
+	if err != nil {
 		if errors.Is(err, keelwright.ErrLost) {
 			w.record.add(event{Kind: lostPart, Tx: part.Tx.String()})
 		}
 		return err
 	}
-	w.record.add(event{Kind: released, Tx: part.Tx.String(), Result: outcome})
+	w.noteLock(event{Kind: released, Tx: part.Tx.String(), Result: outcome})
 	return nil
 }
 
@@ -161,12 +176,13 @@ func (w *watched) Sync(ctx context.Context) error {
 func serviceProfile(service string) string { return "cluster/services/" + service + ".toml" }
 
 // serve is a participant's process.
-func serve(ctx context.Context, s settings, service string, record *recorder) error {
+func serve(ctx context.Context, s settings, process string, record *recorder) error {
+	service := record.node
 	st, err := stores[s.Stores[service]](".", service)
 	if err != nil {
 		return err
 	}
-	w := &watched{Store: st, record: record}
+	w := &watched{Store: st, record: record, process: process}
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
 	go func() {
@@ -180,14 +196,17 @@ func serve(ctx context.Context, s settings, service string, record *recorder) er
 		return err
 	}
 	for _, part := range held {
-		record.add(event{Kind: restored, Tx: part.Tx.String()})
+		w.noteLock(event{Kind: restored, Tx: part.Tx.String()})
 	}
-	record.add(event{Kind: up, Since: now()})
+	record.add(event{Kind: up, Node: process, Since: now()})
 	if slices.Contains(s.Agents, service) {
 		return errors.Join(serveHTTP(ctx, service, w), st.Close())
 	}
-	err = keelwright.Serve(ctx, serviceProfile(service), w, keelwright.WithTrace(keelwright.Trace{
+	err = keelwright.Serve(ctx, serviceProfile(service), w.whole(), keelwright.WithTrace(keelwright.Trace{
 		Vote: func(part keelwright.Part, yes bool) {
+			if !yes && s.replicated(service) {
+				return // such a no is not final, since the other replica may hold the part
+			}
 			record.add(event{Kind: voted, Tx: part.Tx.String(), Result: map[bool]string{true: prepared, false: aborted}[yes]})
 		},
 		Learn: func(part keelwright.Part, outcome keelwright.Outcome) {

@@ -25,6 +25,7 @@ var stores = map[string]func(dir, service string) (store, error){
 	"embedded": openEmbedded,
 	"postgres": openPostgres,
 	"mariadb":  openMariaDB,
+	"reserve":  openReserve,
 }
 
 type embeddedStore struct{ *embedded.DB }
@@ -35,7 +36,7 @@ func openEmbedded(dir, service string) (store, error) {
 		if err := tx.Put(o.key, req.Payload); err != nil {
 			return err
 		}
-		tx.Record(req.Payload)
+		tx.Record([]byte(entry(req)))
 		return obey(ctx, o, time.Sleep)
 	})
 	return embeddedStore{db}, err
@@ -69,7 +70,14 @@ func (r *rig) readStore(service string) error {
 	for _, part := range held {
 		r.record.add(event{Kind: stillHeld, Node: service, Tx: part.Tx.String()})
 	}
+	if st, ok := st.(reserveStore); ok {
+		err = errors.Join(err, r.takeStock(service, st.source))
+	}
 	return errors.Join(err, st.entries(func(tx keelwright.ID, payload string) {
-		r.record.add(event{Kind: applied, Node: service, Tx: tx.String(), Text: payload})
+		if o := parseOrder(payload); o.then == book {
+			r.record.add(event{Kind: booked, Node: service, Booking: o.work, Text: payload})
+		} else {
+			r.record.add(event{Kind: applied, Node: service, Tx: tx.String(), Text: payload})
+		}
 	}), st.Close())
 }

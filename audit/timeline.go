@@ -98,9 +98,13 @@ func (fs faults) reaches(a, b string) bool {
 
 func (fs faults) talk(a, b string) bool { return fs.reaches(a, b) && fs.reaches(b, a) }
 
-// talkToAll reports whether a node, and its agent if it has one, can talk to each of the acceptors.
+// talkToAll reports whether a node can talk to each of the acceptors. So must its agent, and one of its
+// replicas. A process that does not exist is never out.
 func (fs faults) talkToAll(node string, acceptors []string) bool {
-	return !slices.ContainsFunc(acceptors, func(a string) bool { return !fs.talk(a, node) || !fs.talk(a, node+agentSuffix) })
+	talks := func(suffix string) bool {
+		return !slices.ContainsFunc(acceptors, func(a string) bool { return !fs.talk(a, node+suffix) })
+	}
+	return talks("") && talks(agentSuffix) && slices.ContainsFunc(replicaSuffixes, talks)
 }
 
 // A need is what a wait depends on, besides a majority.

@@ -18,6 +18,8 @@ const (
 	submitWithin = 15 * time.Second
 	// agentHolds is how long an agent says that it keeps a transaction which has no outcome.
 	agentHolds = 30 * time.Second
+	// longestStall leaves a transaction time to get through within the second that it waits.
+	longestStall = 700 * time.Millisecond
 	// excusedTypos counts the calls that would have broken a rule if their first service had existed.
 	excusedTypos = "lookups that waited for a service that does not exist"
 )
@@ -132,6 +134,23 @@ func (c *checker) refusedUnfairly(tx *transaction, e event) bool {
 	}
 	from, n := e.Since-goodSpell, need{asker: e.Node, services: tx.services(), minted: e.Since}
 	return !c.during(from, e.At)[fault{stuck, e.Service, ""}] && c.good(from, n) && c.good(e.At-goodSpell, n)
+}
+
+// refusedForAStall reports a refusal of a call that would have waited its full second, when the last five
+// have seen no flood, no restart, and no outage but a stall.
+func (c *checker) refusedForAStall(e event) bool {
+	from := e.Since - goodSpell
+	if e.Wait < 2*time.Second || e.Cause == keelwright.CauseStale.String() ||
+		slices.ContainsFunc(c.upsets, func(t time.Duration) bool { return from < t && t < e.At }) {
+		return false
+	}
+	first, last := forever, time.Duration(0)
+	for _, o := range c.outages {
+		if o.mayStart < e.At && o.mayEnd > from {
+			first, last = min(first, o.mayStart), max(last, o.mayEnd)
+		}
+	}
+	return last == 0 || last-first < longestStall
 }
 
 // staleTooSoon reports a transaction that was called late though it was in time, and nothing was

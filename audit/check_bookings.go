@@ -1,0 +1,182 @@
+//go:build linux
+
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+// The promises about steps, results, keys and reservations.
+const (
+	oneCommit      = "one-commit"
+	sawWhatCommits = "saw-what-commits"
+	errorIsFinal   = "error-is-final"
+	resultKept     = "result-kept"
+	readYourWrites = "read-your-writes"
+	leaseEnds      = "lease-ends"
+	neverOversold  = "never-oversold"
+)
+
+// leaseSlack is the time that a service has to notice that a lease has ended, and to roll the work back.
+// The function of Run may use the whole lease, so that cannot begin sooner.
+const leaseSlack = 250 * time.Millisecond
+
+// checkBookings holds what each call of Run, Exec or Await returned to the ledgers, and to the
+// outcomes that checkOutcome has found.
+func (c *checker) checkBookings(events []event, all []*transaction) {
+	winners, applied := map[string]*transaction{}, map[string][]string{}
+	for _, e := range events {
+		if e.Kind == booked {
+			applied[e.Booking] = append(applied[e.Booking], e.Text)
+		}
+	}
+	for _, tx := range all {
+		if tx.Booking == "" || tx.outcome != committed {
+			continue
+		}
+		if first := winners[tx.Booking]; first != nil {
+			c.fail(oneCommit, tx.Tx, "booking %s had already committed as %s", tx.Booking, first.Tx)
+			continue
+		}
+		winners[tx.Booking] = tx
+		c.checkRuns(tx, applied[tx.Booking])
+	}
+	for name, runs := range applied {
+		if winners[name] == nil {
+			c.fail(sawWhatCommits, "", "booking %s never committed, but %q were applied", name, runs)
+		}
+	}
+	for _, e := range events {
+		switch e.Kind {
+		case returned:
+			c.checkReturn(e, winners[e.Booking], applied[e.Booking])
+		case read:
+			if c.counts["writes read"]++; e.Count == 0 {
+				c.fail(readYourWrites, "", "%s did not find booking %s in %s's database", e.Node, e.Booking, e.Service)
+			}
+		}
+	}
+}
+
+func sameSet(a, b []string) bool {
+	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+}
+
+// checkRuns expects the ledgers to have the runs that the steps returned, or without steps one for each service.
+func (c *checker) checkRuns(tx *transaction, applied []string) {
+	c.counts["bookings committed"]++
+	if tx.Runs != nil {
+		if !sameSet(applied, tx.Runs) {
+			c.fail(sawWhatCommits, tx.Tx, "its steps returned %q, but %q were applied", tx.Runs, applied)
+		}
+		return
+	}
+	var services []string
+	for _, text := range applied {
+		services = append(services, parseRun(text).service)
+	}
+	if !sameSet(services, tx.Callees) {
+		c.fail(sawWhatCommits, tx.Tx, "it has work for %q, but %q were applied", tx.Callees, applied)
+	}
+}
+
+func (c *checker) checkReturn(e event, winner *transaction, applied []string) {
+	c.counts["returned "+e.Result]++
+	switch e.Result {
+	case committed, unapplied:
+		if e.Repeated {
+			c.counts["keys repeated"]++
+		}
+		switch {
+		case winner == nil || winner.Tx != e.Tx:
+			c.fail(oneCommit, e.Tx, "%s was given this id for booking %s, which did not commit under it", e.Node, e.Booking)
+		case e.Repeated == (winner.Call == e.Call):
+			c.fail(oneCommit, e.Tx, "%s was told that Repeated is %v", e.Node, e.Repeated)
+		case e.Result == committed && !sameSet(e.Runs, applied):
+			c.fail(sawWhatCommits, e.Tx, "%s was given %q, but %q were applied", e.Node, e.Runs, applied)
+		case e.Readable:
+			for service := range winner.Ops {
+				if !c.replicated(service) { // watchHeld is not that exact, but the client reads those
+					c.checkApplied(winner, service, e.At)
+				}
+			}
+		}
+	case aborted, refused:
+		if winner != nil && (winner.At < e.Since || winner.Call == e.Call) {
+			c.fail(errorIsFinal, winner.Tx, "it committed, but %s's try of booking %s returned %s (%s %s)", e.Node, e.Booking, e.Result, e.Cause, e.Text)
+		}
+	case unknown:
+	default:
+		c.fail(honestAnswer, "", "%s got %q for booking %s: %s", e.Node, e.Result, e.Booking, e.Text)
+	}
+	if e.Node == inspector && (e.Result == unknown || e.Result == unapplied) {
+		c.fail(resultKept, "", "booking %s returned %s with everything mended: %s", e.Booking, e.Result, e.Text)
+	}
+}
+
+// checkApplied expects a service to have applied its part, and synced that, by the given time. A service
+// that restarts holds the part again unless it had done both.
+func (c *checker) checkApplied(tx *transaction, service string, by time.Duration) {
+	var lock event
+	freed := forever
+	for _, e := range tx.events {
+		if e.Node == service && (e.Kind == locked || e.Kind == restored) {
+			lock, freed = e, forever
+		} else if e.Node == service && e.Kind == released {
+			freed = min(freed, e.At)
+		}
+	}
+	switch {
+	case lock.At == 0 || c.nextBoot(service, lock.At) < by:
+	case freed > by:
+		c.fail(readYourWrites, tx.Tx, "%s had not applied it when the call returned", service)
+	case !c.syncedBetween(service, freed, by):
+		c.fail(readYourWrites, tx.Tx, "%s had not synced it when the call returned", service)
+	default:
+		c.counts["parts applied in time"]++
+	}
+}
+
+// checkLeases times work from when it was opened until it was prepared or discarded. Only its own
+// process's being dead or paused is an excuse, or its database's.
+func (c *checker) checkLeases(events []event) {
+	closedAt := map[string]time.Duration{}
+	for _, e := range slices.Backward(events) {
+		if e.Kind == closed {
+			closedAt[e.Work] = e.At
+		}
+	}
+	for _, e := range events {
+		if e.Kind != opened {
+			continue
+		}
+		end, ok := closedAt[e.Work]
+		if !ok {
+			end = c.end
+		}
+		if end-e.At < keelwright.Lease-leaseSlack {
+			continue
+		}
+		due := e.At + keelwright.Lease
+		if fs := c.during(due-leaseSlack, due+leaseSlack); fs[fault{down, e.Peer, ""}] || fs[fault{down, e.Node, ""}] ||
+			fs[fault{down, network, ""}] || c.nextBoot(e.Peer, e.At) < due {
+			continue
+		}
+		if c.counts["leases ended"]++; end > due+leaseSlack {
+			c.fail(leaseEnds, "", "%s kept work open for %v%s", e.Peer, end-e.At, c.machineDuring(due, min(end, due+goodSpell)))
+		}
+	}
+}
+
+// checkStock expects every slot of a sailing to have been sold once, or to be on sale still.
+func (c *checker) checkStock(e event) {
+	if e.Left == 0 {
+		c.counts["sailings sold out"]++
+	}
+	if e.Left < 0 || e.Left+e.Count != slotsEach {
+		c.fail(neverOversold, "", "%s sold %d of sailing %s's %d slots, and has %d left", e.Node, e.Count, e.Text, slotsEach, e.Left)
+	}
+}

@@ -1,0 +1,96 @@
+//go:build linux
+
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// TestBookingRules changes one thing at a time in the record of a booking that went well.
+func TestBookingRules(t *testing.T) {
+	const (
+		run, other = "k book b s 1", "k book b s 2"
+		ms         = time.Millisecond
+		tx         = "10 c begun; 10.1 s locked; 10.2 s synced; 10.3 s voted prepared; 10.4 s learned committed; 10.5 s released; 10.6 s synced;"
+	)
+	type record struct {
+		text                 string
+		begun, entry, answer event
+		more                 []event
+	}
+	retry := func(result string, since time.Duration) event {
+		return event{Kind: returned, Node: "d", Since: since, At: 12000 * ms, Booking: "b", Call: "second", Tx: "t1", Result: result, Runs: []string{run}, Repeated: true}
+	}
+	work := func(closedAt time.Duration) []event {
+		return []event{{Kind: opened, Node: "s", Peer: "s", Work: "x", At: 20000 * ms}, {Kind: closed, Node: "s", Work: "x", At: closedAt}}
+	}
+	for _, c := range []struct {
+		name   string
+		change func(*record)
+		want   string
+	}{
+		{"all is well", func(r *record) {}, ""},
+		{"with Exec", func(r *record) { r.begun.Runs = nil }, ""},
+		{"Exec returns another run", func(r *record) { r.begun.Runs, r.answer.Runs = nil, []string{other} }, sawWhatCommits},
+		{"Exec returns no result", func(r *record) { r.begun.Runs, r.answer.Runs = nil, nil }, sawWhatCommits},
+		{"Exec is applied twice", func(r *record) { r.begun.Runs, r.answer.Result, r.more = nil, unknown, []event{r.entry} }, sawWhatCommits},
+		{"another run of a step is applied", func(r *record) { r.entry.Text, r.answer.Result = other, unknown }, sawWhatCommits},
+		{"an abort is applied", func(r *record) { r.text, r.answer.Result = "10 c begun; 10.4 c told aborted", aborted }, sawWhatCommits},
+		{"a key is repeated", func(r *record) { r.more = []event{retry(committed, 11000*ms)} }, ""},
+		{"a key commits twice", func(r *record) {
+			r.text += "11 d begun tx=t2; 11.1 s voted prepared tx=t2; 11.2 s learned committed tx=t2"
+		}, oneCommit},
+		{"another id is returned", func(r *record) { r.answer.Tx = "t2" }, oneCommit},
+		{"a first try is called a repeat", func(r *record) { r.answer.Repeated = true }, oneCommit},
+		{"a call that committed returns aborted", func(r *record) { r.answer.Result = aborted }, errorIsFinal},
+		{"a later try is refused", func(r *record) { r.more = []event{retry(refused, 10001*ms)} }, errorIsFinal},
+		{"a try that began sooner is refused", func(r *record) { r.more = []event{retry(refused, 9999*ms)} }, ""},
+		{"two answers in one error", func(r *record) { r.answer.Result = unknown + unapplied }, honestAnswer},
+		{"a result cannot be fetched", func(r *record) { r.answer.Node, r.answer.Result = inspector, unapplied }, resultKept},
+		{"success before the part is applied", func(r *record) { r.answer.At = 10450 * ms }, readYourWrites},
+		{"or synced", func(r *record) { r.answer.At = 10550 * ms }, readYourWrites},
+		{"which was not asked for", func(r *record) { r.answer.At, r.answer.Readable = 10450*ms, false }, ""},
+		{"a crash undoes it", func(r *record) { r.text += "12 s booted; 12.1 s restored; 12.2 s released" }, readYourWrites},
+		{"a read finds nothing", func(r *record) { r.more = []event{{Kind: read}} }, readYourWrites},
+		{"a lease ends", func(r *record) { r.more = work(23249 * ms) }, ""},
+		{"too late", func(r *record) { r.more = work(23251 * ms) }, leaseEnds},
+		{"never", func(r *record) { r.text, r.more = r.text+"30 rig noted", work(0)[:1] }, leaseEnds},
+		{"with the client and the acceptors gone", func(r *record) { r.text, r.more = r.text+"21 c down; 21 a0 down; 21 a1 down", work(25000*ms) }, leaseEnds},
+		{"with the service paused", func(r *record) { r.text, r.more = r.text+"21 s down; 24.9 s up", work(25000*ms) }, ""},
+		{"a sailing sells out", func(r *record) { r.more = []event{{Kind: counted, Count: slotsEach}} }, ""},
+		{"it is oversold", func(r *record) { r.more = []event{{Kind: counted, Count: slotsEach + 1, Left: -1}} }, neverOversold},
+		{"a slot is given back twice", func(r *record) { r.more = []event{{Kind: counted, Count: slotsEach, Left: 1}} }, neverOversold},
+		{"or never", func(r *record) { r.more = []event{{Kind: counted, Count: slotsEach - 1}} }, neverOversold},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := record{
+				text:   tx,
+				begun:  event{Runs: []string{run}},
+				entry:  event{Kind: booked, Node: "s", Booking: "b", Text: run},
+				answer: event{Kind: returned, Node: "c", Since: 9000 * ms, At: 11000 * ms, Booking: "b", Call: "first", Tx: "t1", Result: committed, Runs: []string{run}, Readable: true},
+			}
+			c.change(&r)
+			events := parse(t, "0 a0 joined; 0 a1 joined; 0 a2 joined;"+r.text)
+			for i := range events {
+				if e := &events[i]; e.Kind == begun {
+					e.Work, e.Booking, e.Call, e.Runs, e.Callees = e.Tx, "b", "first", r.begun.Runs, []string{"s"}
+				}
+			}
+			events = append(append(events, r.entry, r.answer), r.more...)
+			slices.SortStableFunc(events, func(a, b event) int { return int(a.At - b.At) })
+			v := check(events, settings{})
+			var got []string
+			for _, x := range v.violations {
+				if x.promise != exercised {
+					got = append(got, x.promise)
+				}
+			}
+			if !slices.Equal(got, strings.Fields(c.want)) {
+				t.Errorf("got %v, want %q", v.violations, c.want)
+			}
+		})
+	}
+}

@@ -1,0 +1,83 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+// whole returns the watched store with the optional interfaces that the real one has.
+func (w *watched) whole() keelwright.Store {
+	works, ok := w.Store.(keelwright.WorkStore)
+	if !ok {
+		return w
+	}
+	if async, ok := works.(keelwright.AsyncStore); ok {
+		return watchedAsync{watchedWorks{w, works}, async}
+	}
+	return watchedWorks{w, works}
+}
+
+type watchedWorks struct {
+	*watched
+	works keelwright.WorkStore
+}
+
+func (w watchedWorks) ExpireClaims(ctx context.Context, retention time.Duration) error {
+	return w.works.ExpireClaims(ctx, retention)
+}
+
+func (w watchedWorks) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	work, err := w.works.Begin(ctx, service, info)
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("%016x", rand.Uint64())
+	w.record.add(event{Kind: opened, Work: name, Peer: w.process})
+	return watchedWork{work, w.watched, name}, nil
+}
+
+// A watchedWork records how long it was open, and the part that it became.
+type watchedWork struct {
+	keelwright.Work
+	store *watched
+	name  string
+}
+
+func (w watchedWork) Prepare(ctx context.Context, req keelwright.Request) error {
+	w.store.record.add(event{Kind: closed, Work: w.name})
+	w.store.record.add(event{Kind: asked, Tx: req.Tx.String(), Text: stepped})
+	err := w.Work.Prepare(ctx, req)
+	if err == nil {
+		w.store.noteLock(event{Kind: locked, Tx: req.Tx.String()})
+	}
+	return err
+}
+
+func (w watchedWork) Discard() {
+	w.Work.Discard()
+	w.store.record.add(event{Kind: closed, Work: w.name})
+}
+
+type watchedAsync struct {
+	watchedWorks
+	async keelwright.AsyncStore
+}
+
+func (w watchedAsync) StartPrepare(ctx context.Context, req keelwright.Request, done func(error)) {
+	w.record.add(event{Kind: asked, Tx: req.Tx.String(), Text: string(req.Payload)})
+	w.async.StartPrepare(ctx, req, done)
+}
+
+func (w watchedAsync) StartCommit(ctx context.Context, part keelwright.Part, done func(error)) {
+	w.async.StartCommit(ctx, part, func(err error) { done(w.finished(part, committed, err)) })
+}
+
+func (w watchedAsync) StartAbort(ctx context.Context, part keelwright.Part, done func(error)) {
+	w.async.StartAbort(ctx, part, func(err error) { done(w.finished(part, aborted, err)) })
+}
