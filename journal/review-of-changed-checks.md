@@ -247,4 +247,17 @@ client had asked just after its acceptor had said that it was done. Nothing can 
 disks and retire a group, one failed in the same way, for a store that lost an unsynced commit after the retirement.
 
 So 173baa1 changes the simulator. An heir owes nothing in an epoch if its predecessor had lost more than F disks since the series opened, and either
-no list was chosen or no disk was left. Both runs pass with that. **It is a new excuse, written by the reviewer, and nobody else has checked it yet.**
+no list was chosen or no disk was left. Both runs pass with that. It is a new excuse, written by the reviewer, and the second review below has checked it.
+
+## The second review
+
+Another reviewer, who wrote none of this code, checked 173baa1 and the checks that changed after c6805bc.
+
+| | verdict |
+| --- | --- |
+| 173baa1, an heir's excuse | **Outside the promises, but wider than its stated reason.** It needs more than F lost disks, so it excuses nothing that P4 covers. With every disk lost it does mirror the group's own excuse. With two of three it does not: in a trial, a group that stayed in service owed an answer and gave it through the participants, and the heir of one that had retired gave none. So retiring such a group makes things worse, as [the operator's guide](../docs/operating.md#a-majority-of-disks-lost) already warned. That half of the excuse is needed: without it, 1 of 1,200 runs that were made to wipe many disks and retire a group fails. The comment and the guarantees now say so, and the test covers two lost disks. An heir that could ask the participants would remove the need, and is not built. |
+| f047683, the custom statement's cancel | **Restored.** After each conformance case, the reservations that the custom statements count must equal those that are held. Planted: a cancel that does nothing fails 12 cases. |
+| e92a25f, `killsteps` waits for a full series | **Set-up only.** No step, limit or demand changed. The scripts no longer start in a series with a missing seat, which they did only by accident. |
+| 3313cc6, the direct path | **Stricter.** It only adds cases, and the oracle checks a direct vote as it does any other. Its extra random draw moved every simulator seed, so a seed cited from before it no longer replays. |
+| the lab's order of a grant and a release | **As strict, though it followed a failure.** The same events are recorded under one more lock. A grant that comes after an eviction still needs a release of its own. |
+| 7176b1e, a saturated service's limit | **The same 275 ms,** which no longer follows the constant that it guards. |

@@ -149,7 +149,7 @@ func TestAClientThatKeepsGivingUpStillAsksOtherAcceptors(t *testing.T) {
 
 // A client asks about a transaction for the first time after its group has retired.
 func TestAnHeirOwesWhateverItsPredecessorDidNotLose(t *testing.T) {
-	for _, wiped := range []int{0, 1, 3} {
+	for _, wiped := range []int{0, 1, 2, 3} {
 		w := calmWorld(t, func(p *plan) { p.groupCount, p.retirements, p.manyWipes = 2, 1, true })
 		w.play(t, func() {
 			g, c := w.groups[0], w.clients[0]

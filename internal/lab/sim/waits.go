@@ -114,7 +114,8 @@ func (w *world) owedSince(x wait) time.Duration {
 }
 
 // lostWith reports whether a group that is switched off had lost an epoch, along with more than F disks.
-// It owed nothing there itself, and had no list to hand to its heir.
+// It had no list to hand to its heir. While it ran, it owed nothing there if every disk was lost, but with
+// F+1 lost it could still decide through the participants, which an heir cannot.
 func (w *world) lostWith(g *group, e protocol.Epoch) bool {
 	lost := g.disksLostAtTheEnd[e.Series]
 	return w.manyWipes && (lost == w.size || lost > w.size/2 && !w.closing(e).saved)
