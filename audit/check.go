@@ -65,14 +65,14 @@ type transaction struct {
 type checker struct {
 	verdict
 	*timeline
-	retention  time.Duration
-	replicated func(service string) bool
-	end        time.Duration
-	syncs      map[string][]event
-	drains     map[string][]event
-	boots      map[string][]time.Duration
-	grants     map[string][]event       // of each service's keys
-	epochs     map[string]time.Duration // when the first id of each was seen
+	retention time.Duration
+	stores    map[string]string
+	end       time.Duration
+	syncs     map[string][]event
+	drains    map[string][]event
+	boots     map[string][]time.Duration
+	grants    map[string][]event       // of each service's keys
+	epochs    map[string]time.Duration // when the first id of each was seen
 
 	failedBegins []event
 	upsets       []time.Duration // floods and restarts, which may leave a queue behind
@@ -81,15 +81,15 @@ type checker struct {
 
 func check(events []event, s settings) verdict {
 	c := &checker{
-		verdict:    verdict{counts: map[string]int{}},
-		timeline:   newTimeline(events),
-		retention:  s.Retention,
-		replicated: s.replicated,
-		syncs:      map[string][]event{},
-		drains:     map[string][]event{},
-		boots:      map[string][]time.Duration{},
-		grants:     map[string][]event{},
-		epochs:     map[string]time.Duration{},
+		verdict:   verdict{counts: map[string]int{}},
+		timeline:  newTimeline(events),
+		retention: s.Retention,
+		stores:    s.Stores,
+		syncs:     map[string][]event{},
+		drains:    map[string][]event{},
+		boots:     map[string][]time.Duration{},
+		grants:    map[string][]event{},
+		epochs:    map[string]time.Duration{},
 	}
 	byID := map[string]*transaction{}
 	var all []*transaction
@@ -359,7 +359,7 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		}
 	case aborted:
 		then := parseOrder(tx.Ops[e.Service]).then
-		soldOut := then == take && c.replicated(e.Service)
+		soldOut := then == take && c.stores[e.Service] == "reserve"
 		if e.Cause == keelwright.CauseDeclined.String() && !soldOut && (then != decline && then != declineOnce || e.Text != declineReason(tx.Work)) {
 			c.fail(honestAnswer, tx.Tx, "told that %q declined with %q, which it did not", e.Service, e.Text)
 		}

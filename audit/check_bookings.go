@@ -99,7 +99,7 @@ func (c *checker) checkReturn(e event, winner *transaction, applied []string) {
 			c.fail(sawWhatCommits, e.Tx, "%s was given %q, but %q were applied", e.Node, e.Runs, applied)
 		case e.Readable:
 			for service := range winner.Ops {
-				if !c.replicated(service) { // watchHeld is not that exact, but the client reads those
+				if _, sql := databases[c.stores[service]]; !sql { // the client reads those
 					c.checkApplied(winner, service, e.At)
 				}
 			}
@@ -126,7 +126,7 @@ func (c *checker) checkApplied(tx *transaction, service string, by time.Duration
 		if e.Node == service && (e.Kind == locked || e.Kind == restored) {
 			lock, freed = e, forever
 		} else if e.Node == service && e.Kind == released {
-			freed = min(freed, e.At)
+			freed = min(freed, e.Since) // the change shows before Commit returns
 		}
 	}
 	switch {

@@ -150,17 +150,18 @@ func (w *watched) finish(ctx context.Context, part keelwright.Part, outcome stri
 	if rand.N(500) == 0 {
 		return errors.New("failed on purpose, to be called again")
 	}
-	return w.finished(part, outcome, call(ctx, part))
+	since := now()
+	return w.finished(part, outcome, since, call(ctx, part))
 }
 
-func (w *watched) finished(part keelwright.Part, outcome string, err error) error {
+func (w *watched) finished(part keelwright.Part, outcome string, since time.Duration, err error) error {
 	if err != nil {
 		if errors.Is(err, keelwright.ErrLost) {
 			w.record.add(event{Kind: lostPart, Tx: part.Tx.String()})
 		}
 		return err
 	}
-	w.noteLock(event{Kind: released, Tx: part.Tx.String(), Result: outcome})
+	w.noteLock(event{Kind: released, Since: since, Tx: part.Tx.String(), Result: outcome})
 	return nil
 }
 

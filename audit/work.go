@@ -75,9 +75,11 @@ func (w watchedAsync) StartPrepare(ctx context.Context, req keelwright.Request, 
 }
 
 func (w watchedAsync) StartCommit(ctx context.Context, part keelwright.Part, done func(error)) {
-	w.async.StartCommit(ctx, part, func(err error) { done(w.finished(part, committed, err)) })
+	since := now()
+	w.async.StartCommit(ctx, part, func(err error) { done(w.finished(part, committed, since, err)) })
 }
 
 func (w watchedAsync) StartAbort(ctx context.Context, part keelwright.Part, done func(error)) {
-	w.async.StartAbort(ctx, part, func(err error) { done(w.finished(part, aborted, err)) })
+	since := now()
+	w.async.StartAbort(ctx, part, func(err error) { done(w.finished(part, aborted, since, err)) })
 }
