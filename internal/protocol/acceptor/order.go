@@ -4,8 +4,8 @@ package acceptor
 
 import "github.com/keelwright/keelwright/internal/protocol"
 
-// A service whose keys are contended is asked last, so that its locks are held for the least time, and
-// never for a transaction that another service turns down.
+// A service whose keys are contended is asked first, so that a transaction which loses there has
+// locked nothing anywhere else.
 
 // contendedShare is the share of a service's votes that must be conflicts for it to count as contended.
 const contendedShare = 0.02
@@ -25,6 +25,6 @@ func (c *coordination) orderByContention() {
 		}
 	}
 	if all := uint64(1)<<len(c.parts) - 1; c.deferred == 0 && contended != 0 && contended != all {
-		c.deferred = contended
+		c.deferred = all &^ contended
 	}
 }
