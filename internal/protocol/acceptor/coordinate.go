@@ -151,7 +151,6 @@ func (co *coordinator) onSubmit(from *session, m protocol.Submit) {
 		return
 	}
 	c.AwaitVotes()
-	c.orderByContention()
 	co.chooseVotePath(c, from)
 	co.collectVotes(c)
 }
@@ -221,7 +220,6 @@ func (co *coordinator) onVote(from *session, m protocol.Vote) {
 	}
 	if p := &c.parts[i]; p.awaited {
 		co.admission.endVote(c, p, m.Prepared)
-		p.service.noteVote(m)
 	}
 	switch {
 	case c.Phase() != paxos.Voting:

@@ -19,7 +19,6 @@ type service struct {
 	progressAt protocol.Time // of its last vote, or the request that ended an idle spell
 	number     int           // in the order in which services became known
 	keptLists  int           // past retention, because it has not settled them
-	conflicts  float64       // the share of its recent votes; see order.go
 	measures   ServiceMeasures
 
 	earlyVotes recent[earlyVote] // see gather.go
