@@ -170,7 +170,7 @@ func (db *DB) update(ctx context.Context, service string, f func(*Tx) error) err
 	if err := db.awaitRoom(ctx); err != nil {
 		return err
 	}
-	// With the top priority it may wait for anyone, and nobody waits for it.
+	// With the top priority it may wait for anyone, and nobody waits long for it.
 	tx := &Tx{db: db, ctx: ctx, part: keelwright.Part{Service: service}, priority: math.MaxUint64}
 	if err := tx.run(recordUpdate, nil, func() error { return f(tx) }); err != nil {
 		return err

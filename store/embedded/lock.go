@@ -1,6 +1,9 @@
 package embedded
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Everything in this file runs under db.mu. Who may wait is decided in policy.go.
 
@@ -37,7 +40,7 @@ func (tx *Tx) acquire(r *row, m mode) (*claim, error) {
 	c := tx.claimOn(r)
 	switch {
 	case c.mode >= m:
-	case c.fits(m) && (r.waiter == nil || c.mode != unheld): // the waiter waits for c anyway
+	case c.fits(m) && (len(r.waiters) == 0 || c.mode != unheld): // the waiters wait for c anyway
 		c.grant(m, time.Now())
 	default:
 		return c, c.wait(m)
@@ -82,15 +85,16 @@ func (c *claim) grant(m mode, now time.Time) {
 
 func (c *claim) wait(m mode) error {
 	r, db, ctx := c.row, c.tx.db, c.tx.ctx
-	if !c.mayWait(time.Now()) {
+	patience := c.patience(time.Now())
+	if patience == 0 {
 		return r.deny()
 	}
 	w := &waiter{c, m, make(chan struct{})}
-	r.waiter = w
+	r.waiters = append(r.waiters, w)
 
 	r.pins++
 	db.mu.Unlock()
-	timer := time.NewTimer(maxWait)
+	timer := time.NewTimer(patience)
 	select {
 	case <-w.granted:
 	case <-timer.C:
@@ -103,17 +107,19 @@ func (c *claim) wait(m mode) error {
 	if c.mode >= m {
 		return nil
 	}
-	r.waiter = nil
+	r.waiters = slices.DeleteFunc(r.waiters, func(x *waiter) bool { return x == w })
+	r.wake() // the next may have waited only for us
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	return r.deny()
 }
 
-// wake grants the row to its waiter, if that now fits.
+// wake grants the row to its waiters in turn, while they fit.
 func (r *row) wake() {
-	if w := r.waiter; w != nil && w.fits(w.wants) {
-		r.waiter = nil
+	for len(r.waiters) > 0 && r.waiters[0].fits(r.waiters[0].wants) {
+		w := r.waiters[0]
+		r.waiters = slices.Delete(r.waiters, 0, 1)
 		w.grant(w.wants, time.Now())
 		close(w.granted)
 	}
@@ -123,6 +129,9 @@ func (r *row) wake() {
 func (tx *Tx) release() {
 	for _, c := range tx.claims {
 		r := c.row
+		if c.mode == exclusive && !c.since.IsZero() {
+			r.noteHold(time.Since(c.since))
+		}
 		r.falling -= min(c.delta, 0)
 		r.rising -= max(c.delta, 0)
 		last := len(r.holders) - 1

@@ -140,3 +140,67 @@ func TestAKeyThatIsWantedTooOftenSaysSoUntilItIsNot(t *testing.T) {
 		}
 	})
 }
+
+// afterOneHold leaves part 50 holding a key that is usually held for a given time.
+func afterOneHold(t *testing.T, hold time.Duration, f func(q queue)) {
+	withHolder(t, lock, func(q queue) {
+		time.Sleep(hold)
+		q.commit(10)
+		check(q, prepare(q.Context(), q.db, 50, lock))
+		f(q)
+	})
+}
+
+func TestTwoOfAnyPriorityWaitInTurnForAKeyThatIsHeldBriefly(t *testing.T) {
+	afterOneHold(t, 2*time.Millisecond, func(q queue) {
+		q.start(q.Context(), 40, lock)
+		q.start(q.Context(), 30, lock)
+		q.start(q.Context(), 60, lock)
+		q.wantResult(60, keelwright.ErrConflict)
+		q.commit(50)
+		q.wantResult(40, nil)
+		q.wantWaiting(30)
+		q.commit(40)
+		q.wantResult(30, nil)
+	})
+}
+
+// If the two were in a cycle of waits, that is what would break it.
+func TestTheLowerGivesUpBeforeTheHigher(t *testing.T) {
+	afterOneHold(t, 2*time.Millisecond, func(q queue) {
+		q.start(q.Context(), 40, lock)
+		q.start(q.Context(), 60, lock)
+		time.Sleep(3 * time.Millisecond)
+		q.wantResult(40, keelwright.ErrConflict)
+		time.Sleep(maxBriefWait)
+		q.wantWaiting(60)
+		q.commit(50)
+		q.wantResult(60, nil)
+	})
+}
+
+func TestOnlyOneHigherWaitsForAKeyThatIsHeldForLong(t *testing.T) {
+	afterOneHold(t, maxBriefWait+1, func(q queue) {
+		q.start(q.Context(), 40, lock)
+		q.wantResult(40, keelwright.ErrConflict)
+		q.start(q.Context(), 60, lock)
+		q.start(q.Context(), 70, lock)
+		q.wantResult(70, keelwright.ErrConflict)
+		q.commit(50)
+		q.wantResult(60, nil)
+	})
+}
+
+func TestEscrowGoesAheadWhenTheLockBeforeItGivesUp(t *testing.T) {
+	afterOneHold(t, 2*time.Millisecond, func(q queue) {
+		q.commit(50)
+		check(q, prepare(q.Context(), q.db, 51, take(1)))
+		ctx, cancel := context.WithCancel(q.Context())
+		q.start(ctx, 60, lock)
+		q.start(q.Context(), 61, take(1))
+		q.wantWaiting(61)
+		cancel()
+		q.wantResult(60, context.Canceled)
+		q.wantResult(61, nil)
+	})
+}

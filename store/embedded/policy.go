@@ -6,29 +6,57 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// The lock policy is wait-die (Rosenkrantz, Stearns and Lewis, 1978), with bounds. A conflict
-// costs the client an abort and a retry, which takes about as long as a lock is usually held,
-// so a short wait is cheaper. A long one is not: the waiter holds locks in other services.
+// The lock policy is wait-die (Rosenkrantz, Stearns and Lewis, 1978), with bounds, and with a short
+// reprieve for the one that would die. A conflict costs the client an abort and a retry, which takes
+// about as long as a lock is usually held, so a short wait is cheaper. A long one is not: the waiter
+// holds locks in other services. journal/lock-policy.md has the measurements.
 const (
 	maxWait    = 20 * time.Millisecond // for one lock
 	stuckAfter = 20 * time.Millisecond // a holder this old is unlikely to let go within maxWait
+
+	// maxBriefWait leaves whoever waits in the other direction time to get the lock.
+	maxBriefWait = maxWait * 3 / 4
+
+	// Two waiters keep a hot key busy. Any more would only hold their other locks for longer.
+	maxWaiters = 2
 )
 
-// mayWait says whether a claim that cannot be granted may wait.
+// patience is how long a claim that cannot be granted may wait. It is 0 if it may not.
 //
-// A key has at most one waiter. That keeps a hot key busy, and any more would only hold their
-// other locks for longer (journal/lock-policy.md). A transaction only ever waits for ones of lower
-// priority, and has the same priority in every service, so no cycle of waits can form.
-func (c *claim) mayWait(now time.Time) bool {
-	if c.row.waiter != nil {
-		return false
+// A transaction has the same priority in every service, so any cycle of waits includes one that waits
+// for a higher priority. That one waits only about as long as its turn should take, and so breaks the
+// cycle. Most such waits are in no cycle, and to refuse them all would leave a hot key idle.
+func (c *claim) patience(now time.Time) time.Duration {
+	r, outranksAll := c.row, true
+	if len(r.waiters) == maxWaiters || len(r.waiters) > 0 && c.mode != unheld { // that waiter waits for c
+		return 0
 	}
-	for _, holder := range c.row.holders {
-		if holder != c && (holder.tx.priority >= c.tx.priority || now.Sub(holder.since) > stuckAfter) {
-			return false
+	for _, holder := range r.holders {
+		if holder != c && now.Sub(holder.since) > stuckAfter {
+			return 0
 		}
+		outranksAll = outranksAll && (holder == c || holder.tx.priority < c.tx.priority)
 	}
-	return true
+	for _, w := range r.waiters {
+		outranksAll = outranksAll && w.tx.priority < c.tx.priority
+	}
+	turn := r.usualHold * time.Duration(1+len(r.waiters))
+	switch soon := turn > 0 && turn <= maxBriefWait; {
+	case outranksAll && (soon || len(r.waiters) == 0):
+		return maxWait
+	case soon && c.tx.priority > 0: // the lowest priority is for those who must make nobody fail
+		return min(turn*3/2, maxBriefWait)
+	}
+	return 0
+}
+
+// noteHold takes the time for which a row was held exclusively. One long hold moves the estimate little.
+func (r *row) noteHold(hold time.Duration) {
+	if r.usualHold == 0 {
+		r.usualHold = min(hold, maxWait)
+	} else {
+		r.usualHold += (min(hold, 2*r.usualHold, maxWait) - r.usualHold) / 8
+	}
 }
 
 // contendedAt is how many more denials than grants show that a key is wanted more often than it

@@ -1,5 +1,7 @@
 package embedded
 
+import "time"
+
 const (
 	cacheBytes   = 16 << 20 // of rows that could be read back from the tables
 	rowOverhead  = 200      // bytes that a row costs besides its name and value
@@ -13,9 +15,10 @@ type row struct {
 	state
 
 	holders         []*claim
-	waiter          *waiter
-	pressure        int   // see policy.go
-	falling, rising int64 // sums of the holders' negative and positive deltas
+	waiters         []*waiter
+	pressure        int           // see policy.go
+	usualHold       time.Duration // likewise; 0 until it has been held exclusively
+	falling, rising int64         // sums of the holders' negative and positive deltas
 
 	changedIn uint64 // the checkpoint that carries its latest change
 	slot      int    // in that checkpoint's rows
