@@ -19,7 +19,7 @@ was noisier than the first, so compare within a half. "∞" means that more than
 | wait-die, 4 waiters | 19.5% | ∞ | 28 |
 | wait-die, 2 waiters | 18.0% | ∞ | 27 |
 | wait-die, 1 waiter | 17.3% | 31 | 15 |
-| the same, budget of a third (`9202883`, **kept**) | 16.6% | 32, and p99.9 60 | 16 |
+| the same, budget of a third (`9202883`, kept [at the time](#the-order-of-asking-and-who-may-wait-again)) | 16.6% | 32, and p99.9 60 | 16 |
 | no-wait (`0916f50`) | 21.2% | ∞ | 15 |
 | 4 waiters, ordered prepares (as in `21f5f36`) | 19.3% | ∞ | 28 |
 
@@ -35,3 +35,34 @@ lock from somebody else. `Commit` does not retry that.
 
 Priority rises with each retry and is the same in every service, so waits cannot form a cycle and a retry waits where a
 newcomer is turned away. On a key that is contended for good, some bookings fail whatever their age.
+
+## The order of asking, and who may wait, again
+
+**Problem.** 85% of `peak` committed with exclusive locks, and the target is 95%. We expected the answer to be asking the contended
+service last, so that its lock is not held while the others prepare.
+
+We built two orders. A service counts as contended if 2% of its votes are conflicts, and is asked last (`1808113`) or first
+(`56129db`). We also changed the store (`ed4a224`): two may wait, and one of lower priority waits for one and a half times its
+expected turn, where it used to be turned away at once.
+
+The machine was too busy to time a cluster, so **these figures are from a model**: the store's real lock code on a simulated clock, with
+`peak`'s traffic and the SDK's retries, and with random delays in place of the protocol. Each is one run of 45,000 bookings. Times are in ms, and
+waits are those of the commits.
+
+| waiting | order | failed | wait p50 | wait p99 | lock p99 | failed, on a machine 1.7 times slower |
+| --- | --- | --: | --: | --: | --: | --: |
+| wait-die | all at once | 5.7% | 2.9 | 11.7 | 4.7 | 10.3% |
+| wait-die | contended last | 5.6% | 3.8 | 15.9 | 5.7 | 10.1% |
+| wait-die | contended first | 8.7% | 3.8 | 14.1 | 5.9 | 13.6% |
+| two, the lower briefly | all at once (**kept**) | 2.9% | 3.0 | 10.7 | 6.5 | 6.0% |
+| two, the lower briefly | contended last | 2.6% | 3.7 | 15.5 | 8.5 | 5.8% |
+| two, the lower briefly | contended first | 6.0% | 3.7 | 13.9 | 7.3 | 9.7% |
+
+**Our guess was wrong.** A hot key passes from waiter to waiter, and a waiter's other services have voted by the time that it gets the key. So the key is already
+held for the least time, and asking last adds a round to most bookings for almost nothing. The loss was wait-die's: it turned away half of those who found a key taken.
+
+**Waiting with no regard to priority** did as well on `peak` in a cruder model. But where every booking wants the same three keys, each deadlock lasted 20 ms, and 17.5%
+failed against wait-die's 11.4%. So priority still says who gives up first. On that traffic the kept policy fails 0.6% in the model above, where wait-die fails 7.5%.
+
+**The price** is that a waiter's other locks are held for longer: their p99 rose by two fifths on `peak`, and doubled on the three keys. A third waiter saved
+another 0.3% of bookings in the cruder model, and raised it by a further quarter. Nothing changes for a key that is usually held for over 15 ms.
