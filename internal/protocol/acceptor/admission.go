@@ -3,6 +3,7 @@
 package acceptor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -102,7 +103,22 @@ func (ad *admission) hasRoom(acct *account, m protocol.Submit) bool {
 	case m.Again, m.HoldsLocks():
 		return ad.limit.AdmitsBegun(acct.inFlight)
 	}
-	return ad.limit.Admits(ad.now, acct.inFlight, 0)
+	return ad.limit.Admits(ad.now, acct.inFlight, ad.behindMajority())
+}
+
+// behindMajority is how long the links to the quickest majority have been queueing.
+func (ad *admission) behindMajority() time.Duration {
+	if ad.limit.Total < flow.LeastInFlight {
+		return 0 // it would make no difference
+	}
+	behind := make([]time.Duration, 1, protocol.MaxMembers) // the first is our own
+	for _, m := range ad.peers.members {
+		if m.session != nil {
+			behind = append(behind, ad.net.Behind(ad.now, m.session.peer))
+		}
+	}
+	slices.Sort(behind)
+	return behind[min(ad.cfg.Size/2, len(behind)-1)]
 }
 
 // hasRoomAt is the same for a service that is within reach.

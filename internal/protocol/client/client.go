@@ -213,7 +213,11 @@ func (c *Client) onRefusal(e *request, from protocol.AcceptorID, m protocol.Refu
 		return
 	}
 	full := m.Why == protocol.Why{Cause: protocol.Busy} // the coordinator itself
-	if full && e.Tried.Count() == 1 && c.Next(m.ID.Epoch.Series, e.Tried) != routing.Nobody {
+	late := c.Now-e.letInAt >= flow.MaxQueueTime
+	if late && m.Why.Cause == protocol.Busy {
+		c.window.TimedOut(c.Now, e.letInAt)
+	}
+	if full && !late && e.Tried.Count() == 1 && c.Next(m.ID.Epoch.Series, e.Tried) != routing.Nobody {
 		c.dispatch(e) // one other is worth a try; to try them all would multiply the load
 		return
 	}

@@ -70,6 +70,10 @@ func (c *Client) enqueue(e *request) {
 	if w.line.Len()+w.inFlight >= MaxSubmissions*3/4 {
 		w.sheddingUntil = c.Now + flow.OutageAfter
 	}
+	// Under lasting overload a long wait is unlikely to end in a commit.
+	if c.Now < w.sheddingUntil && !e.submit.HoldsLocks() {
+		e.giveUpAt = min(e.giveUpAt, e.began+flow.LeastPatience)
+	}
 	switch {
 	case e.submit.HoldsLocks() && !returning && w.bytes < maxWindowBytes: // it waited before its first step
 		c.letIn(e)

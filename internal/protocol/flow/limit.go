@@ -58,7 +58,8 @@ func NewLimit(resting int) Limit { return Limit{Max: resting, resting: resting} 
 func (l *Limit) Admits(now protocol.Time, part int, behind time.Duration) bool {
 	limit := l.Max
 	if behind >= CongestedAfter {
-		limit = LeastInFlight
+		// The limit comes down too, or all that has waited meanwhile would flood in when the link clears.
+		limit, l.Max = LeastInFlight, max(min(l.Max, l.Total), LeastInFlight)
 	}
 	if l.Fits(part, 1, limit) {
 		return true
@@ -120,7 +121,7 @@ func (l *Limit) Answered(now, askedAt protocol.Time, took time.Duration) {
 	l.set(now, min(int(float64(l.Max)*times), max(2*l.peak, l.resting)))
 }
 
-// TimedOut says that a request was awaited in vain.
+// TimedOut says that a request was awaited in vain, or was turned away only after a long wait.
 func (l *Limit) TimedOut(now, askedAt protocol.Time) {
 	if askedAt >= l.cutAt {
 		l.late(now, now-askedAt)
@@ -133,8 +134,8 @@ func (l *Limit) late(now protocol.Time, took time.Duration) {
 	if l.lateSince == 0 {
 		l.lateSince = now
 	} else if now >= l.lateSince+lateFor {
-		l.cutAt = now
-		l.set(now, int(float64(min(l.peak, l.Max))*min(float64(l.allowed())/float64(took), 0.5)))
+		l.cutAt = now // the cut aims a little below the time that is allowed
+		l.set(now, int(float64(min(l.peak, l.Max))*min(float64(l.allowed())/float64(took), 1)*7/8))
 	}
 }
 
