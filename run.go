@@ -129,7 +129,7 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 			avoid = group
 			continue
 		}
-		var again bool
+		again, pause := false, rand.N(1+min(time.Since(began), maxBackOff)*time.Duration(retries))
 		switch aborted, _ := errors.AsType[*AbortedError](err); {
 		case done.ID != ID{}:
 			again = c.worthRetrying(err, retries)
@@ -137,7 +137,7 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 		case conflict || aborted.Cause == CauseConflict:
 			again = c.retries.spend(retries)
 		case aborted.Cause == CauseUnreachable:
-			again = time.Since(first) < flow.OutageAfter
+			again, pause = time.Since(first) < flow.OutageAfter, flow.OutageAfter/maxTries // for it to restart, with no locks held
 		}
 		if !again {
 			return done, err
@@ -145,7 +145,7 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 		select {
 		case <-ctx.Done():
 			return done, err
-		case <-time.After(rand.N(1 + min(time.Since(began), maxBackOff)*time.Duration(retries))):
+		case <-time.After(pause):
 		}
 	}
 }

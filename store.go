@@ -115,6 +115,8 @@ type Store interface {
 	Recover(ctx context.Context, part Part, raise Register) (Record, error)
 
 	// Held lists the parts that are prepared, by any replica, and neither committed nor aborted.
+	// It is called twice a second, and more often while a client waits to read its writes. That client
+	// takes a part's absence to mean that its changes can be read.
 	Held(ctx context.Context) ([]Part, error)
 
 	// Forget raises a floor for each given epoch's series, never lowering one, and may then

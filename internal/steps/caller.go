@@ -39,6 +39,7 @@ type callee struct {
 	usual    estimate
 	limit    flow.Limit // on the steps that have been sent and not answered
 	inFlight int
+	lostAt   protocol.Time // when a step last found it out of reach, or 0 if one has been answered since
 }
 
 // An Outgoing is one request, from [Caller.Call] until it is answered or cancelled.
@@ -162,6 +163,9 @@ func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 		if err != nil {
 			r = Reply{Failure: &protocol.Why{Cause: protocol.Failed, Service: o.Service, Reason: err.Error()}, Fatal: true}
 		}
+		if o.callee != nil {
+			o.callee.lostAt = 0
+		}
 		if o.letIn != protocol.Never && r.Failure == nil { // a "no" is often quick where a "yes" would not be
 			o.callee.limit.Answered(now, o.letIn, now-o.letIn)
 			o.callee.usual.observe(now - o.letIn)
@@ -176,10 +180,19 @@ func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 func (c *Caller) onBounce(now protocol.Time, o *Outgoing, why *protocol.Why) {
 	o.bounced++
 	fromMost := o.bounced >= len(c.relays) && 4*o.bounced >= 3*o.sent
-	if fromMost && why.Cause == protocol.Invalid {
+	// Once one step has waited for a service in vain, those that follow do not hold their locks for it.
+	lost := o.callee != nil && o.callee.lostAt != 0 && now-o.callee.lostAt < flow.OutageAfter
+	switch {
+	case o.bounced < len(c.relays) && o.bounced == o.sent:
+		c.send(now, o)
+	case !fromMost, now-o.began < serviceWait && !lost:
+	case why.Cause == protocol.Invalid:
 		delete(c.perService, o.Service) // or mistyped names would be kept for ever
-	}
-	if fromMost && now-o.began >= serviceWait && (o.Patience > 0 || why.Cause == protocol.Invalid) {
+		c.finish(o, Reply{Failure: why, Fatal: true})
+	case o.Patience > 0:
+		if o.callee != nil {
+			o.callee.lostAt = now
+		}
 		c.finish(o, Reply{Failure: why, Fatal: true})
 	}
 }

@@ -59,3 +59,38 @@ func TestAnOverloadedServiceGetsNoMoreStepsThanItCanAnswerInTime(t *testing.T) {
 		t.Errorf("the failures were %v", failed)
 	}
 }
+
+// relays is a network whose acceptors can reach no service.
+type relays struct {
+	services
+	bounces []protocol.Response
+}
+
+func (r *relays) Send(_ protocol.Peer, m protocol.Message) {
+	request := m.(protocol.Request)
+	r.bounces = append(r.bounces, protocol.Response{Tag: request.Tag, Service: request.Service, Why: &protocol.Why{Cause: protocol.Unreachable}})
+}
+
+func TestOnlyTheFirstStepWaitsForAServiceThatIsDown(t *testing.T) {
+	net := new(relays)
+	c := NewCaller(client.New(3, net, func([]protocol.Epoch) {}), net)
+	c.SetEpochs([]protocol.Epoch{{}, {Series: 1 << 48}, {Series: 2 << 48}})
+	now := time.Millisecond
+	step := func() (took time.Duration) {
+		began, done := now, false
+		o := &Outgoing{Service: "yard", Patience: Lease, Request: Request{Kind: Step}, Done: func(r Reply) { done = r.Failure.Cause == protocol.Unreachable }}
+		o.Seal(uint64(now))
+		for c.Call(now, o); !done && now < began+2*Lease; c.Tick(now) {
+			now += time.Millisecond
+			bounces := net.bounces
+			net.bounces = nil
+			for _, m := range bounces {
+				c.Receive(now, 0, m)
+			}
+		}
+		return now - began
+	}
+	if first, second := step(), step(); first < serviceWait || first > serviceWait+mostWait+time.Millisecond || second != 3*time.Millisecond {
+		t.Errorf("the first step took %v, and the second %v to ask three acceptors", first, second)
+	}
+}
