@@ -102,14 +102,11 @@ func (c *Call) End(err error) (Receipts, error) {
 	return reply.Encode(), err
 }
 
-// maxReceipts keeps a reply within what a link carries, beside the largest result.
-const maxReceipts = 256
-
 // exit completes a call's reply. The locks of a call that failed are free before anybody hears of it.
 func (c *Call) exit(reply steps.Reply, err error) steps.Reply {
 	tally := c.scope.close()
-	if len(tally.Receipts) >= maxReceipts {
-		tally.Receipts = tally.Receipts[:maxReceipts]
+	if len(tally.Receipts) >= steps.MaxReceipts {
+		tally.Receipts = tally.Receipts[:steps.MaxReceipts]
 		tally.Fail(&protocol.Why{Cause: protocol.Failed, Service: c.service, Reason: "the call has made too many further calls"})
 	}
 	reply.Receipts, reply.Conflict = tally.Receipts, tally.Conflict

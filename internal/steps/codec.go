@@ -81,7 +81,8 @@ func DecodeReply(b []byte) (Reply, error) {
 	d := decoder{rest: b}
 	flags := d.byte()
 	r := Reply{Fatal: flags&flagFatal != 0, Conflict: flags&flagConflict != 0, Found: flags&flagFound != 0}
-	for n := d.count(); n > 0 && d.err == nil; n-- {
+	n := d.count()
+	for d.require(n <= MaxReceipts); n > 0 && d.err == nil; n-- {
 		x := Receipt{string(d.text()), protocol.Replica(d.uint64()), Opening(d.uint64()), d.count()}
 		d.require(x.Opening != 0 && x.Call != 0 && len(x.Service) <= protocol.MaxNameBytes)
 		r.Receipts = append(r.Receipts, x)

@@ -17,6 +17,9 @@ type Receipt struct {
 	Call    uint32 // counts the opening's calls from 1
 }
 
+// MaxReceipts keeps a reply within what a link carries, beside the largest result.
+const MaxReceipts = 256
+
 // A Kind is what a [Request] asks of a service.
 type Kind uint8
 
