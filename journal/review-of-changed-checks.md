@@ -261,3 +261,4 @@ Another reviewer, who wrote none of this code, checked 173baa1 and the checks th
 | 3313cc6, the direct path | **Stricter.** It only adds cases, and the oracle checks a direct vote as it does any other. Its extra random draw moved every simulator seed, so a seed cited from before it no longer replays. |
 | the lab's order of a grant and a release | **As strict, though it followed a failure.** The same events are recorded under one more lock. A grant that comes after an eviction still needs a release of its own. |
 | 7176b1e, a saturated service's limit | **The same 275 ms,** which no longer follows the constant that it guards. |
+| e04c791, the audit's read-your-writes | **Looser than the rule of the commit before, which was wrong.** A change shows before `Commit` returns, so the old date faulted right answers. The rule now misses only an answer given during the store's `Commit`, and it still demands a sync. It also skips every SQL store, and not just the replicated one, but there the client reads the row itself, which is the better evidence. |
