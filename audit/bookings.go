@@ -98,15 +98,15 @@ func (c *client) attempt(b booking, wait time.Duration) string {
 		result, err := c.Exec(ctx, b.ops, opts...)
 		return c.report(a, result, err, b.readYourWrites)
 	}
-	result, err := c.Run(ctx, func(ctx context.Context) error { return a.takeSteps(ctx, b.ops) }, opts...)
+	result, err := c.Run(ctx, func(ctx context.Context) error { return c.takeSteps(ctx, a, b.ops) }, opts...)
 	return c.report(a, result, err, b.readYourWrites)
 }
 
 // takeSteps sometimes waits after a step, so that a kill finds it there, or gives up.
-func (a *attempt) takeSteps(ctx context.Context, ops []keelwright.Op) error {
+func (c *client) takeSteps(ctx context.Context, a *attempt, ops []keelwright.Op) error {
 	a.runs = nil
 	for i, op := range ops {
-		value, err := keelwright.Step(ctx, op.Service, op.Payload)
+		value, err := c.step(ctx, op)
 		if err != nil {
 			return err
 		}
@@ -125,6 +125,13 @@ func (a *attempt) takeSteps(ctx context.Context, ops []keelwright.Op) error {
 		}
 	}
 	return nil
+}
+
+func (c *client) step(ctx context.Context, op keelwright.Op) ([]byte, error) {
+	if c.joins(op.Service) {
+		return callJoined(ctx, op)
+	}
+	return keelwright.Step(ctx, op.Service, op.Payload)
 }
 
 // submitAndAwait lets the stranger submit a saved copy too, so that a handler may run more than once.
@@ -203,6 +210,10 @@ type run struct {
 	service, nonce string
 }
 
+func runOf(payload []byte, service string) string {
+	return fmt.Sprintf("%s %s %016x", payload, service, rand.Uint64())
+}
+
 func parseRun(text string) (r run) {
 	fmt.Sscan(text, &r.key, &r.then, &r.work, &r.service, &r.nonce) // what is missing stays empty
 	return r
@@ -218,7 +229,7 @@ func entry(req keelwright.Request) string {
 	if parseOrder(string(req.Payload)).then != book {
 		return string(req.Payload)
 	}
-	text := fmt.Sprintf("%s %s %016x", req.Payload, req.Service, rand.Uint64())
+	text := runOf(req.Payload, req.Service)
 	if rand.N(5) == 0 {
 		must(req.SetResult([]byte(text + padding)))
 	} else {

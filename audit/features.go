@@ -23,6 +23,12 @@ var (
 		Habits:  habits{Bookings: true},
 		MustSee: slices.Concat(withBookings.MustSee, []string{"writes read"}),
 	}
+	withJoinedCalls = settings{
+		Rate:    200,
+		Stores:  withSQLBookings.Stores,
+		Habits:  habits{Bookings: true, Joined: true},
+		MustSee: withSQLBookings.MustSee,
+	}
 	withReservations = settings{
 		Rate:    400,
 		Stores:  map[string]string{"billing": "reserve", "vessel": "reserve", "yard": "embedded"},
@@ -48,6 +54,8 @@ var featureScenarios = []scenario{
 	{"sql-steps-clients", withSQLBookings, clientsDie},
 	{"sql-steps-chaos", withSQLBookings, chaos},
 	{"sql-steps-restarts", withSQLBookings, restarts},
+	{"joined-clients", withJoinedCalls, clientsDie},
+	{"joined-restarts", withJoinedCalls, restarts},
 	{"reserve-replicas", withReservations, replicasAndServers},
 	{"reserve-chaos", withReservations, chaos},
 	{"reserve-bad-disk-and-blackout", withReservations, badDiskAndBlackout},
@@ -57,6 +65,7 @@ var featureScenarios = []scenario{
 	{"next-bad-disk-5", settings{Acceptors: 5}, nextBadDisk},
 	{"replaced", settings{}, replacedReturns},
 	{"far-chaos", far(settings{}), chaos},
+	{"far-majority", far(settings{}), majority},
 	{"far-restarts", far(settings{}), restarts},
 	{"far-minority-5", far(settings{Acceptors: 5}), minority},
 	{"far-bad-disk-and-blackout", far(settings{}), badDiskAndBlackout},

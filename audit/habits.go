@@ -26,6 +26,8 @@ type habits struct {
 	Unsaved bool
 	// Bookings makes half of the work with Run, Exec and Await.
 	Bookings bool
+	// Joined makes the steps at services on PostgreSQL and MariaDB through HTTP calls.
+	Joined bool
 	// Scarce has a quarter of the other orders ask for a slot.
 	Scarce bool
 }

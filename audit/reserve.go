@@ -96,35 +96,6 @@ func (r *rig) takeStock(service, source string) error {
 	return rows.Err()
 }
 
-// watchHeld records a shared store's locks from outside, since one replica may take a lock and
-// another free it. Each is dated from the first look that found it to the last.
-func (r *rig) watchHeld(ctx context.Context, service string) {
-	st, err := openReserve(r.dir, service)
-	must(err)
-	defer st.Close()
-	var before map[keelwright.Part]time.Duration // when each was last known to be held
-	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		since := now()
-		parts, err := st.Held(ctx)
-		if err != nil {
-			continue // the server is down
-		}
-		held := map[keelwright.Part]time.Duration{}
-		for _, part := range parts {
-			if held[part] = since; before[part] == 0 {
-				r.record.add(event{Kind: restored, Node: service, Tx: part.Tx.String()})
-				held[part] = now()
-			}
-		}
-		for part, at := range before {
-			if held[part] == 0 {
-				r.record.add(event{Kind: released, Node: service, Tx: part.Tx.String(), At: at})
-			}
-		}
-		before = held
-	}
-}
-
 // crashServer ends a service's database without a checkpoint, and starts it again after meanwhile.
 func (r *rig) crashServer(service string, meanwhile func()) {
 	since, p := now(), r.processes[service+"-server"]

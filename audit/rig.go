@@ -106,7 +106,7 @@ func play(binary, dir string, s settings, script func(*rig)) {
 	}()
 	if r.attempt(r.setUp) {
 		for _, service := range r.services() {
-			if r.replicated(service) {
+			if r.watchedFromOutside(service) {
 				watcher.Go(func() { r.watchHeld(ctx, service) })
 			}
 		}

@@ -88,11 +88,12 @@ type watched struct {
 	jammed atomic.Bool
 
 	process string // which is not the service's name if it has replicas
+	outside bool   // the rig watches its locks
 }
 
-// noteLock records that a lock was taken or freed, unless the rig does so for all the replicas.
+// noteLock records that a lock was taken or freed, unless the rig does.
 func (w *watched) noteLock(e event) {
-	if w.process == w.record.node {
+	if !w.outside {
 		w.record.add(e)
 	}
 }
@@ -183,7 +184,7 @@ func serve(ctx context.Context, s settings, process string, record *recorder) er
 	if err != nil {
 		return err
 	}
-	w := &watched{Store: st, record: record, process: process}
+	w := &watched{Store: st, record: record, process: process, outside: s.watchedFromOutside(service)}
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
 	go func() {
@@ -203,7 +204,7 @@ func serve(ctx context.Context, s settings, process string, record *recorder) er
 	if slices.Contains(s.Agents, service) {
 		return errors.Join(serveHTTP(ctx, service, w), st.Close())
 	}
-	err = keelwright.Serve(ctx, serviceProfile(service), w.whole(), keelwright.WithTrace(keelwright.Trace{
+	running, err := keelwright.Start(ctx, serviceProfile(service), w.whole(s.joins(service)), keelwright.WithTrace(keelwright.Trace{
 		Vote: func(part keelwright.Part, yes bool) {
 			if !yes && s.replicated(service) {
 				return // such a no is not final, since the other replica may hold the part
@@ -214,5 +215,11 @@ func serve(ctx context.Context, s settings, process string, record *recorder) er
 			record.add(event{Kind: learned, Tx: part.Tx.String(), Result: outcomes[outcome]})
 		},
 	}))
+	if err == nil && s.joins(service) {
+		err = serveJoined(service, running, st.(sqlStore))
+	}
+	if err == nil {
+		err = running.Wait()
+	}
 	return errors.Join(err, st.Close())
 }

@@ -81,3 +81,37 @@ func (r *rig) readStore(service string) error {
 		}
 	}), st.Close())
 }
+
+// watchedFromOutside reports whether a service cannot record its own locks: one replica may take a lock
+// and another free it, and joined work is not seen at all.
+func (s settings) watchedFromOutside(service string) bool {
+	return s.replicated(service) || s.joins(service)
+}
+
+// watchHeld records such a service's locks. Each is dated from the first look that found it to the last.
+func (r *rig) watchHeld(ctx context.Context, service string) {
+	st, err := stores[r.Stores[service]](r.dir, service)
+	must(err)
+	defer st.Close()
+	var before map[keelwright.Part]time.Duration // when each was last known to be held
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		since := now()
+		parts, err := st.Held(ctx)
+		if err != nil {
+			continue // the server is down
+		}
+		held := map[keelwright.Part]time.Duration{}
+		for _, part := range parts {
+			if held[part] = since; before[part] == 0 {
+				r.record.add(event{Kind: restored, Node: service, Tx: part.Tx.String()})
+				held[part] = now()
+			}
+		}
+		for part, at := range before {
+			if held[part] == 0 {
+				r.record.add(event{Kind: released, Node: service, Tx: part.Tx.String(), At: at})
+			}
+		}
+		before = held
+	}
+}

@@ -11,21 +11,23 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// whole returns the watched store with the optional interfaces that the real one has.
-func (w *watched) whole() keelwright.Store {
+// whole returns the watched store with the optional interfaces that the real one has. The driver for
+// joined calls must find the store's own work, which then cannot be watched.
+func (w *watched) whole(joined bool) keelwright.Store {
 	works, ok := w.Store.(keelwright.WorkStore)
 	if !ok {
 		return w
 	}
 	if async, ok := works.(keelwright.AsyncStore); ok {
-		return watchedAsync{watchedWorks{w, works}, async}
+		return watchedAsync{watchedWorks{w, works, joined}, async}
 	}
-	return watchedWorks{w, works}
+	return watchedWorks{w, works, joined}
 }
 
 type watchedWorks struct {
 	*watched
-	works keelwright.WorkStore
+	works  keelwright.WorkStore
+	joined bool
 }
 
 func (w watchedWorks) ExpireClaims(ctx context.Context, retention time.Duration) error {
@@ -34,8 +36,8 @@ func (w watchedWorks) ExpireClaims(ctx context.Context, retention time.Duration)
 
 func (w watchedWorks) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
 	work, err := w.works.Begin(ctx, service, info)
-	if err != nil {
-		return nil, err
+	if err != nil || w.joined {
+		return work, err
 	}
 	name := fmt.Sprintf("%016x", rand.Uint64())
 	w.record.add(event{Kind: opened, Work: name, Peer: w.process})
