@@ -108,7 +108,7 @@ func (a *Archive) Flush() error {
 	a.flushMu.Lock()
 	defer a.flushMu.Unlock()
 	if !a.dirty.Swap(false) {
-		return a.db.Err()
+		return a.db.AwaitOpen()
 	}
 	return a.countedFlush()
 }

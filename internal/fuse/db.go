@@ -28,7 +28,8 @@ type DB struct {
 }
 
 // Open opens the database in dir, or creates one. The caller's options give the sizes; Open adds
-// the rest. A failure that is not the disk's is passed through describe.
+// the rest. A failure that is not the disk's is passed through describe. It waits for no
+// sync, so what it finds is certain to be durable only after [DB.AwaitOpen] or [DB.Flush].
 //
 // Writes never stall, because a stalled write cannot be interrupted and on a failed disk never
 // ends. The caller must bound what it has not flushed.
@@ -47,9 +48,13 @@ func Open(disk vfs.FS, dir string, opts *pebble.Options, describe func(error) er
 	opts.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { db.fail(info.Details) }
 
 	var err error
+	db.FS.opening.begin()
 	if db.pebble, err = pebble.Open(dir, opts); err != nil {
-		return nil, db.fail(err)
+		err = db.fail(err)
+		db.FS.opening.finish()
+		return nil, err
 	}
+	db.FS.opening.end()
 	if err := db.FS.Failure(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -96,8 +101,15 @@ func (db *DB) DeleteRange(from, to []byte) error {
 	return db.Use(func(p *pebble.DB) error { return p.DeleteRange(from, to, pebble.NoSync) })
 }
 
+// AwaitOpen waits until all that Open found is durable, and then is like [DB.Err].
+func (db *DB) AwaitOpen() error {
+	db.FS.opening.finish()
+	return db.Err()
+}
+
 // Flush makes all that was written durable.
 func (db *DB) Flush() error {
+	db.FS.opening.finish()
 	return db.Use(func(p *pebble.DB) error {
 		// Pebble retries a failed flush for ever, so its own Flush would never return.
 		done, err := p.AsyncFlush()
@@ -113,6 +125,7 @@ func (db *DB) Flush() error {
 
 // Close waits for the calls in progress. What has not been flushed may be lost.
 func (db *DB) Close() error {
+	db.FS.opening.finish()
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	p := db.pebble

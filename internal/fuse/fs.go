@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +26,8 @@ type FS struct {
 	once  sync.Once
 	blown chan struct{} // closed once err is set
 	err   error
+
+	opening opening
 }
 
 func newFS(fs vfs.FS) *FS { return &FS{FS: fs, blown: make(chan struct{})} }
@@ -68,21 +71,40 @@ func (fs *FS) change(f func() error) error {
 	return fs.note(f())
 }
 
+// quietly makes a change whose failure only blows the fuse. It returns nil.
+func (fs *FS) quietly(change func() error) error {
+	if fs.Failure() != nil {
+		return nil
+	}
+	if err := change(); err != nil {
+		fs.Blow(err)
+	}
+	return nil
+}
+
 func (fs *FS) Unwrap() vfs.FS { return fs.FS }
 
 // With neither a write-ahead log nor ingestion, Pebble changes files only by
 // the methods below.
 
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.isMarker(name) {
+		_ = fs.opening.postpone(func() error { return fs.createMarker(name, category) })
+		return vfs.NewMem().Create("nowhere", category) // Pebble only closes it
+	}
+	isTable := strings.HasSuffix(name, ".sst")
+	if isTable {
+		// Open has begun a compaction. The manifest must not list this table before it is synced.
+		fs.opening.end()
+	}
 	f := &fusedFile{fs: fs}
-	err := fs.change(func() (err error) {
-		if err := fs.syncBeforeMarker(name); err != nil {
+	err := fs.opening.overtake(func() error {
+		return fs.change(func() (err error) {
+			f.File, err = fs.FS.Create(name, category)
 			return err
-		}
-		f.File, err = fs.FS.Create(name, category)
-		return err
+		})
 	})
-	if err != nil && !strings.HasSuffix(name, ".sst") {
+	if err != nil && !isTable {
 		// Pebble's Open waits for a flush that begins a new manifest, and retries it until it
 		// seems to work. That flush has no tables to write; one that has may fail.
 		fs.Blow(err)
@@ -95,11 +117,15 @@ func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 }
 
 func (fs *FS) Remove(name string) error {
-	return fs.change(func() error {
-		if err := fs.syncBeforeMarker(name); err != nil {
-			return err
-		}
-		return fs.FS.Remove(name)
+	return fs.opening.postpone(func() error {
+		return fs.change(func() error {
+			if fs.isMarker(name) {
+				if err := fs.syncDirOf(name); err != nil {
+					return err
+				}
+			}
+			return fs.FS.Remove(name)
+		})
 	})
 }
 
@@ -107,10 +133,9 @@ func (fs *FS) Remove(name string) error {
 // if it fails then, it frees its caches without waiting: the compaction panics.
 
 func (fs *FS) Rename(oldname, newname string) error {
-	if err := fs.change(func() error { return fs.FS.Rename(oldname, newname) }); err != nil {
-		fs.Blow(err)
-	}
-	return nil
+	return fs.opening.postpone(func() error {
+		return fs.quietly(func() error { return fs.FS.Rename(oldname, newname) })
+	})
 }
 
 func (fs *FS) List(dir string) ([]string, error) {
@@ -153,7 +178,8 @@ func (fs *FS) OpenDir(name string) (vfs.File, error) {
 
 type fusedFile struct {
 	vfs.File
-	fs *FS
+	fs     *FS
+	synced atomic.Bool // it has been asked to, so the opening may still need it
 }
 
 func (f *fusedFile) Read(p []byte) (int, error) {
@@ -176,41 +202,37 @@ func (f *fusedFile) Stat() (vfs.FileInfo, error) {
 // them instead, and keeps whatever was to follow from reaching the disk.
 
 func (f *fusedFile) Write(p []byte) (int, error) {
-	f.quietly(func() error {
-		_, err := f.File.Write(p)
-		return err
+	return len(p), f.fs.opening.overtake(func() error {
+		return f.fs.quietly(func() error {
+			_, err := f.File.Write(p)
+			return err
+		})
 	})
-	return len(p), nil
 }
 
-func (f *fusedFile) Sync() error {
-	f.quietly(f.File.Sync)
-	return nil
-}
+func (f *fusedFile) Sync() error     { return f.sync(f.File.Sync) }
+func (f *fusedFile) SyncData() error { return f.sync(f.File.SyncData) }
 
-func (f *fusedFile) SyncData() error {
-	f.quietly(f.File.SyncData)
-	return nil
-}
-
+// SyncTo never claims a full sync, which is always allowed.
 func (f *fusedFile) SyncTo(length int64) (fullSync bool, _ error) {
-	f.quietly(func() (err error) {
-		fullSync, err = f.File.SyncTo(length)
+	return false, f.sync(func() error {
+		_, err := f.File.SyncTo(length)
 		return err
 	})
-	return fullSync, nil
+}
+
+func (f *fusedFile) sync(sync func() error) error {
+	f.synced.Store(true)
+	return f.fs.opening.postpone(func() error { return f.fs.quietly(sync) })
 }
 
 func (f *fusedFile) Close() error {
-	f.fs.note(f.File.Close())
-	return nil
-}
-
-func (f *fusedFile) quietly(change func() error) {
-	if f.fs.Failure() != nil {
-		return
+	closeFile := func() error {
+		f.fs.note(f.File.Close())
+		return nil
 	}
-	if err := change(); err != nil {
-		f.fs.Blow(err)
+	if f.synced.Load() {
+		return f.fs.opening.postpone(closeFile)
 	}
+	return closeFile() // a reader must not wait for the opening
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/keelwright/keelwright/internal/wal/direct"
 )
 
 // Create makes an empty log in dir, and dir itself if need be. If dir holds a
@@ -97,20 +95,27 @@ func (l *Log) open(replay func(uint64, []byte) error) error {
 
 // resume starts a new segment with a copy of the last batch. The log changes in
 // one step, when the manifest that lists the new segment replaces the old one.
+// The zeros and the copy share one sync, since on a slow disk the owner
+// waits for each while it answers nobody.
 func (l *Log) resume(r *reader) error {
-	s, err := l.createSegment(min(firstSegmentBytes, l.opts.SegmentBytes))
+	s, err := l.createFile(min(firstSegmentBytes, l.opts.SegmentBytes), func(s *spare) error {
+		if _, err := s.file.Write(make([]byte, s.size)); err != nil {
+			return err
+		}
+		if s.first = r.next; r.tail != nil {
+			s.first = r.tailFirst
+			batch := s.seal(r.tail, s.first)
+			l.offset = int64(len(batch))
+			if _, err := s.file.WriteAt(batch, 0); err != nil {
+				return err
+			}
+		}
+		return s.file.SyncData()
+	})
 	if err != nil {
 		return err
 	}
-	l.file, s.first = s.file, r.next
-	if r.tail != nil {
-		s.first = r.tailFirst
-		batch := s.seal(r.tail, s.first)
-		l.offset = int64(len(batch))
-		if err := direct.WriteDurably(l.file, batch, 0); err != nil {
-			return err
-		}
-	}
+	l.file = s.file
 	earlier := slices.DeleteFunc(r.segments, func(old segment) bool { return old.first >= s.first })
 	l.segments = append(earlier, s.segment)
 	l.last, l.synced = r.next-1, r.next-1
