@@ -135,10 +135,11 @@ func (cr *callRelay) onResponse(from *session, m protocol.Response) {
 	}
 }
 
-// relay passes a message on, unless the link is full and the sender has had its share of it.
+// relay passes a message on, unless the link is full and the sender has had its share of it. A
+// congested link takes nobody's. Loss can leave it narrower than one share, and outcomes queue on it too.
 func (cr *callRelay) relay(from, to *session, bytes int, m protocol.Message) {
-	if acct := from.account; cr.net.Behind(cr.now, to.peer) >= relayBacklog {
-		if acct.relays.Left(cr.now, relayRate) <= 0 {
+	if acct, behind := from.account, cr.net.Behind(cr.now, to.peer); behind >= relayBacklog {
+		if behind >= flow.CongestedAfter || acct.relays.Left(cr.now, relayRate) <= 0 {
 			cr.admission.reject(acct, &cr.rationed.Calls)
 			return
 		}

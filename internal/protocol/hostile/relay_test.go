@@ -131,3 +131,17 @@ func TestAFloodOfCallsLeavesRoomOnAFullLink(t *testing.T) {
 		t.Errorf("%d calls were relayed, the last from %q", n, (*requests)[n-1].Client)
 	}
 }
+
+// Outcomes queue on the same link, and loss can leave it narrower than one credential's share.
+func TestCallsAddNothingToACongestedLink(t *testing.T) {
+	g := newGroup(t, production)
+	requests := heard[protocol.Request](g.service(0, "yard", "yard"))
+	web := g.client(0, "web")
+	for want, behind := range []protocol.Time{150 * ms, 149 * ms} {
+		g.members[0].behind = behind
+		web.say(protocol.Request{Service: "yard"})
+		if g.run(10 * ms); len(*requests) != want {
+			t.Errorf("%d calls were relayed to a link that is %v behind, want %d", len(*requests), behind, want)
+		}
+	}
+}
