@@ -27,6 +27,10 @@ type stock struct {
 
 	mu     sync.Mutex
 	locked map[lock]struct{}
+
+	// recording keeps a lock's events in the order of its marks. An eviction runs beside the handler, and
+	// a release that was recorded before its grant would leave the lock held in the history for good.
+	recording sync.Mutex
 }
 
 type store interface {
@@ -120,8 +124,8 @@ func (s *stock) take(ctx context.Context, req keelwright.Request, fill func(load
 	}
 	if w := workOf(ctx); w != nil {
 		w.granted()
-	} else if l := lockOf(req.Part); s.mark(l, true) {
-		s.child.recorder.Lock(l.tx, l.service)
+	} else {
+		s.granted(req.Part)
 	}
 	// A slow service does not notice that its vote has stopped mattering.
 	time.Sleep(time.Duration(s.child.prepareTime.Load()))
@@ -166,7 +170,21 @@ func (s *stock) Abort(ctx context.Context, part keelwright.Part) error {
 	return err
 }
 
+// granted records a lock, and reports whether it is a new one.
+func (s *stock) granted(part keelwright.Part) bool {
+	s.recording.Lock()
+	defer s.recording.Unlock()
+	l := lockOf(part)
+	isNew := s.mark(l, true)
+	if isNew {
+		s.child.recorder.Lock(l.tx, l.service)
+	}
+	return isNew
+}
+
 func (s *stock) released(part keelwright.Part) {
+	s.recording.Lock()
+	defer s.recording.Unlock()
 	if l := lockOf(part); s.mark(l, false) {
 		s.child.recorder.Release(l.tx, l.service)
 	}

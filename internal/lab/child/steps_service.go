@@ -147,10 +147,7 @@ func (w *work) Prepare(ctx context.Context, req keelwright.Request) error {
 			return err
 		}
 	}
-	ours := s.mark(l, true)
-	if ours {
-		s.child.recorder.Lock(l.tx, l.service)
-	}
+	ours := s.granted(req.Part)
 	if lockedAt := w.close(); lockedAt != 0 {
 		s.child.recorder.Step(history.Worked, l.tx, l.service, uint64(history.Now().Sub(lockedAt)))
 	}
