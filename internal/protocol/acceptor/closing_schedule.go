@@ -116,12 +116,12 @@ func (cl *closer) wakeClosing(c *closing) {
 	case !cl.peers.hasMajority():
 	case c.phase == paxos.Yielding:
 		// A rival that began a ballot or proposed a moment ago is making progress. Each rank waits longer.
-		// So do all as the ballots climb, for lists may be slow to travel; but not for the dead.
-		waits := 1 + cl.peers.rank(e.name.Series)
-		if cl.peers.isAlive(e.ClosingBallot().Owner) {
-			waits += 1 << min(e.ClosingBallot().Round/paxos.ClosingStride, 5)
+		// So do all as the ballots climb and under load, but not for the dead: lists may be slow to travel,
+		// and a new ballot also outbids every transaction that has outbid the last one.
+		patience := time.Duration(1+cl.peers.rank(e.name.Series)) * flow.RetryInterval
+		if last := e.ClosingBallot(); cl.peers.isAlive(last.Owner) || last.Owner == cl.disk.Incarnation() {
+			patience += flow.RetryInterval<<min(last.Round/paxos.ClosingStride, 5) + cl.coordinator.takeover.closingDelay()
 		}
-		patience := time.Duration(waits) * flow.RetryInterval
 		if e.ClosingBegun() && cl.now < e.closingHeardAt+patience {
 			cl.closings.Set(c, min(e.closingHeardAt+patience, c.Due()))
 			return

@@ -15,9 +15,16 @@ import (
 // that a majority takes to answer. A slow minority does not stretch them.
 
 const (
-
 	// maxLag keeps a phase that spanned a partition from delaying those after it for long.
 	maxLag = time.Second
+
+	// After a blackout thousands of recoveries begin at once, before any phase has been timed, and
+	// their probes can use up a busy machine. Each coordination adds this much to the others' waits.
+	timePerCoordination, maxBacklogTime = 400 * time.Microsecond, 1500 * time.Millisecond
+
+	// A closing that was outbid waits this many lags more, for the transactions to finish their
+	// ballots. They begin at different times, and each has a probe, two phases and back-offs to go through.
+	outbidClosingLags, maxOutbidClosingWait = 16, 2 * time.Second
 )
 
 // skipRepeat is the members to whom a phase's request is not repeated. Links and disks work
@@ -37,7 +44,17 @@ func (tk *takeover) overdue(quiet time.Duration) time.Duration { return max(quie
 
 func (tk *takeover) backOff(c *coordination) time.Duration {
 	c.waits = min(c.waits+1, 8)
-	return tk.overdue(min(5*time.Millisecond<<c.waits, flow.MaxBackOff))
+	return max(tk.overdue(min(5*time.Millisecond<<c.waits, flow.MaxBackOff)), tk.backlogTime()*2/3)
+}
+
+// backlogTime is roughly how long a busy machine takes to give every coordination a turn.
+func (tk *takeover) backlogTime() time.Duration {
+	return min(time.Duration(tk.coordinator.coordinations.Len())*timePerCoordination, maxBacklogTime)
+}
+
+// closingDelay is what load adds to the time between two ballots that close the same epoch.
+func (tk *takeover) closingDelay() time.Duration {
+	return min(outbidClosingLags*tk.lag, maxOutbidClosingWait)
 }
 
 // rivalNeedsTime reports whether the highest ballot is that of a reachable member, and too young

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/paxos"
 )
 
@@ -118,7 +119,7 @@ func (tk *takeover) canHelp(c *coordination) bool {
 // than outbid it.
 func (tk *takeover) leaveToClosing(c *coordination) bool {
 	if c.closingGraceUntil == 0 {
-		c.closingGraceUntil = max(min(tk.now+closingPatience, c.deadline), tk.now+tk.overdue(leastClosingPatience))
+		c.closingGraceUntil = max(min(tk.now+closingPatience, c.deadline), tk.now+tk.overdue(leastClosingPatience), tk.now+tk.backlogTime())
 	}
 	return !tk.coordinator.canAskParticipant(c) || tk.peers.canGoWide(c.epoch.series) && tk.now < c.closingGraceUntil
 }
@@ -142,6 +143,10 @@ func (tk *takeover) wakeCoordination(c *coordination) {
 		tk.probe(c)
 	case c.Phase() == paxos.Probing:
 		tk.concludeProbe(c)
+	case c.Phase() == paxos.Yielding && c.closingSeen && tk.now < c.closingGraceUntil && tk.peers.canGoWide(c.epoch.series):
+		// Another probe would find the same closing, and only hold it up.
+		tk.closer.startClosing(c.epoch)
+		tk.yield(c, min(tk.now+flow.RetryInterval, c.closingGraceUntil))
 	case c.Phase() == paxos.Yielding:
 		tk.probe(c)
 	case c.Ballot().IsZero() && tk.peers.isMajority(c.tally.Heard()):

@@ -1,0 +1,37 @@
+# Closings and recoveries on a machine that is short of CPU
+
+Draws 52031, 52036 and 52041 have five acceptors, 10,000 bookings a second and 5 to 10% loss, and restart several acceptors. With two such clusters on one
+machine of eight cores they broke P4 in most runs, with locks held for up to 9.3 s. At 136a0c2 draw 52031 passed all six runs.
+
+Each acceptor's counters, logged four times a second, showed two things.
+
+- **A flood of probes.** After a blackout 8,000 transactions had 25,000 coordinations among them, and each probed every acceptor again whenever its timer ran out.
+- **A duel.** Since the group [catches up after every restart](catching-up.md), epochs are closed while they still have transactions under way. A closing took about a second,
+  and a transaction past its deadline waited 200 ms for it, and then outbid it. The closing came back as quickly, and outbid every transaction in the epoch.
+  Its back-off never grew, because an acceptor did not count the owner of its own ballot as alive. One epoch was still open after ten such rounds.
+
+## What was tried
+
+The table has the runs that broke P4. Each ran beside one other, on 14 machines whose speeds differ by up to a factor of two. "Lag" is the time that a majority last took to answer.
+
+| | draw 52031 | draw 52041 |
+| --- | --- | --- |
+| Before | 15 of 22 | 7 of 7 |
+| A. Back off for longer when there are many coordinations | 3 of 7 | |
+| B. Wait longer for a closing when there are many, and do not probe meanwhile | | 4 of 7 |
+| B, and a closing waits 3 lags more between ballots | 3 of 7 | |
+| A, B and 3 lags | 1 of 14 | 8 of 14 |
+| The same, and a transaction waits 12 lags for a closing | 2 of 9 | 6 of 9 |
+| A, B and 16 lags | 0 of 10 | 0 of 10 |
+| The same, and a transaction waits 12 lags for a closing | 2 of 9 | 2 of 9 |
+| A, B and 16 lags, and the back-off grows after an acceptor's own ballot too. Chosen. | 0 of 10 | 1 of 20 |
+
+Our first guess was that the closing should win, since it decides thousands of transactions at once. Making transactions wait for it did less than making it wait for them:
+they have a deadline, and there is always one more that has run out of patience.
+
+## What it costs, and what is left
+
+Under load, an epoch whose closing was outbid stays open for up to 2 s more in each round, and the group catches up that much later.
+The run of the chosen rule that failed took 5.3 s. And with less CPU still, a blackout breaks P4 with or without this change. In the simulator, five acceptors
+with a fortieth of a core each were offered 4,000 transactions a second, which is more than they can do, and all restarted. Some waits exceeded five seconds
+in both runs, with and without loss: the closings that began after 2 s still outbid ballots that were about to finish.
