@@ -94,7 +94,7 @@ func (p *Pair) FailOver() error {
 		if err := p.Heal(); err != nil {
 			return err
 		}
-		return p.Standby.do(`SELECT pg_promote()`)
+		return p.promotePostgres()
 	}
 	if err := p.Cut(); err != nil {
 		return err
@@ -163,4 +163,18 @@ func (s *Server) row(query string) (map[string]string, error) {
 		row[name] = string(values[i])
 	}
 	return row, err
+}
+
+// promotePostgres does not wait inside pg_promote. That statement's snapshot would hold up the replay of a
+// vacuum, which the promotion waits for, until the server cancelled it.
+func (p *Pair) promotePostgres() error {
+	if err := p.Standby.do(`SELECT pg_promote(wait => false)`); err != nil {
+		return err
+	}
+	for giveUp := time.Now().Add(time.Minute); time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
+		if status, err := p.Standby.row(`SELECT pg_is_in_recovery()::text AS recovering`); err != nil || status["recovering"] == "false" {
+			return err
+		}
+	}
+	return errors.New("the standby was not promoted in a minute")
 }
