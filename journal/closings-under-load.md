@@ -24,7 +24,7 @@ The table has the runs that broke P4. Each ran beside one other, on 14 machines 
 | The same, and a transaction waits 12 lags for a closing | 2 of 9 | 6 of 9 |
 | A, B and 16 lags | 0 of 10 | 0 of 10 |
 | The same, and a transaction waits 12 lags for a closing | 2 of 9 | 2 of 9 |
-| A, B and 16 lags, and the back-off grows after an acceptor's own ballot too. Chosen. | 0 of 10 | 1 of 20 |
+| A, B and 16 lags, and the back-off grows after an acceptor's own ballot too. Chosen. | 0 of 24 | 1 of 20 |
 
 Our first guess was that the closing should win, since it decides thousands of transactions at once. Making transactions wait for it did less than making it wait for them:
 they have a deadline, and there is always one more that has run out of patience.
@@ -32,6 +32,9 @@ they have a deadline, and there is always one more that has run out of patience.
 ## What it costs, and what is left
 
 Under load, an epoch whose closing was outbid stays open for up to 2 s more in each round, and the group catches up that much later.
-The run of the chosen rule that failed took 5.3 s. And with less CPU still, a blackout breaks P4 with or without this change. In the simulator, five acceptors
-with a fortieth of a core each were offered 4,000 transactions a second, which is more than they can do, and all restarted. Some waits exceeded five seconds
-in both runs, with and without loss: the closings that began after 2 s still outbid ballots that were about to finish.
+The run of the chosen rule that failed took 5.3 s, and one that passed took 4.8 s. Draw 52036 passed 14 runs of 14.
+
+With less CPU still, a blackout breaks P4 with or without this change. In the simulator we gave each of five acceptors between a 30th and an 80th of a core,
+offered 4,000 transactions a second, and restarted two or all of them, with no loss and with 10%. Of those 20 cases, six broke P4 before and four do now:
+the closings that begin after 2 s still outbid ballots that were about to finish. We also tried putting off every ballot of a closing, for up to 24 lags, while its epoch
+has coordinations. Two cases then broke. We did not keep that, since it delays catching up further and was never run on real machines.

@@ -21,6 +21,8 @@ We traced the syncs that a start waits for, one after another, before the accept
   `internal/fuse/opening.go` keeps their order, and makes that flush wait for them. The embedded store gains as much, since it opens its tables in the same way.
 
 With that, and one sync for the new segment's zeros and its copied batch, the draw's slowest transaction took 3.2 s in the first run, on a busy machine.
+In ten more runs it took 3.0 to 3.3 s. Draw 52042 restarts all five acceptors on disks as slow, at 10,000 bookings a second. It broke P4 in all six runs at 136a0c2, and now
+took 3.5 to 4.9 s in 23 runs.
 
 ## What is left
 
