@@ -443,3 +443,29 @@ func TestResultsAreFetchedWhenTheVoteCannotCarryThem(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkThatALateCallHasOpenedAgainDoesNotCommit(t *testing.T) {
+	ctx, client := dial(t)
+	service, p := start(t, 1, counter, func(p *participant) keelwright.Store { return p.DB })
+	name, tries := p.services[0], 0
+	_, err := client.Run(ctx, func(ctx context.Context) error {
+		if err := joined(ctx, service, name, "seen", 1, false); err != nil {
+			return err
+		}
+		if tries++; tries > 1 {
+			return nil
+		}
+		// The service restarts, and then runs a call whose reply nobody gets. It has one call, as in the receipts.
+		check(service.Close())
+		ready := make(chan struct{})
+		service = must(keelwright.Start(context.Background(), testCluster().Join(name+".toml"), p.DB, keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }})))
+		p.stop = service.Close
+		<-ready
+		return joined(ctx, service, name, "unseen", 2, true)
+	}, keelwright.ReadYourWrites())
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.wantCount(t, 0, "unseen", 0)
+	p.wantCount(t, 0, "seen", 1)
+}

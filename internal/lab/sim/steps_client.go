@@ -87,10 +87,15 @@ func (t *try) next() {
 	})
 }
 
-// submitAfterLateCopies arranges what chance seldom does. The services have discarded the work and
-// forgotten it, and late copies of the calls have opened it again, just before the receipts arrive.
+// submitAfterLateCopies arranges what chance seldom does. The services have forgotten the work, through
+// time or a restart, and late copies of the calls have opened it again, just before the receipts arrive.
 func (t *try) submitAfterLateCopies() {
-	t.c.later(3*steps.Lease+100*ms, func() {
+	w, wait := t.c.w, 3*steps.Lease+100*ms
+	if w.chaos && len(t.called) > 0 && w.chance(0.5) {
+		w.inflict(fault{name: "kill", processes: w.storeOf(t.called[0]).processes, kill: true}, ms)
+		wait = 300 * ms
+	}
+	t.c.later(wait, func() {
 		for _, r := range t.tally.Receipts {
 			t.stray(r.Service, nil)
 		}
