@@ -15,8 +15,12 @@ const (
 	// CongestedAfter is the same for one link, which is only a part of the way.
 	CongestedAfter = 150 * time.Millisecond
 
-	// LeastInFlight is the floor of every limit. So little is taken to cause no queue.
+	// LeastInFlight is the floor of every limit. Only a congested link or a time-out brings one so low.
 	LeastInFlight = 32
+
+	// leastWhenLate is the floor for late answers alone. With so little in flight they are more likely
+	// due to a slow disk or a slow handler than to a queue, and a lower limit would not hurry them.
+	leastWhenLate = 128
 
 	// The limits at rest, which are the largest bursts that are let in before anything is known.
 	RestingPerService, RestingPerCoordinator, RestingPerClient = 512, 1024, 4096
@@ -100,12 +104,12 @@ func (l *Limit) Answered(now, askedAt protocol.Time, took time.Duration) {
 		return
 	}
 	// With so little in flight, a late answer means that it has become slower.
-	if took < l.unloaded || l.peak <= LeastInFlight && (l.unloaded == 0 || took > l.allowed()) {
+	if took < l.unloaded || l.peak <= leastWhenLate && (l.unloaded == 0 || took > l.allowed()) {
 		l.unloaded = took
 	}
 	l.answers, l.sum = l.answers+1, l.sum+took
 	if took > l.allowed() {
-		l.late(now, took)
+		l.late(now, took, min(leastWhenLate, l.Max))
 		return
 	}
 	if l.lateSince = 0; now < l.beganAt+max(2*took, minRound) {
@@ -124,18 +128,18 @@ func (l *Limit) Answered(now, askedAt protocol.Time, took time.Duration) {
 // TimedOut says that a request was awaited in vain, or was turned away only after a long wait.
 func (l *Limit) TimedOut(now, askedAt protocol.Time) {
 	if askedAt >= l.cutAt {
-		l.late(now, now-askedAt)
+		l.late(now, now-askedAt, LeastInFlight)
 	}
 }
 
 func (l *Limit) allowed() time.Duration { return l.unloaded*3/2 + MaxQueueTime }
 
-func (l *Limit) late(now protocol.Time, took time.Duration) {
+func (l *Limit) late(now protocol.Time, took time.Duration, floor int) {
 	if l.lateSince == 0 {
 		l.lateSince = now
 	} else if now >= l.lateSince+lateFor {
 		l.cutAt = now // the cut aims a little below the time that is allowed
-		l.set(now, int(float64(min(l.peak, l.Max))*min(float64(l.allowed())/float64(took), 1)*7/8))
+		l.set(now, max(int(float64(min(l.peak, l.Max))*min(float64(l.allowed())/float64(took), 1)*7/8), floor))
 	}
 }
 
