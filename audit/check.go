@@ -242,6 +242,7 @@ func (c *checker) checkPart(tx *transaction, service string) {
 		lock = event{}
 	}
 	entries, saidNo := 0, false
+	foundAt := forever // a Recover can find the part held, and return, before its Prepare does
 	for _, e := range tx.events {
 		if e.Node != service {
 			continue
@@ -251,6 +252,10 @@ func (c *checker) checkPart(tx *transaction, service string) {
 			unlock(e.At)
 			lock = e
 			c.counts["parts "+string(e.Kind)]++
+		case asked:
+			foundAt = forever
+		case found:
+			foundAt = min(foundAt, e.At)
 		case hung:
 			c.counts["parts hung"]++
 			c.checkLock(tx, service, e.At, min(c.nextGrant(tx, service, e.At), c.nextBoot(service, e.At)))
@@ -263,7 +268,7 @@ func (c *checker) checkPart(tx *transaction, service string) {
 				c.fail(finalNo, tx.Tx, "%s voted prepared after it had voted no", service)
 			}
 			saidNo = e.Result != prepared
-			if e.Result == prepared && lock.Kind == locked && e.At < c.nextBoot(service, lock.At) && !c.syncedBetween(service, lock.At, e.At) {
+			if e.Result == prepared && lock.Kind == locked && e.At < c.nextBoot(service, lock.At) && !c.syncedBetween(service, min(lock.At, foundAt), e.At) {
 				c.fail(syncedVote, tx.Tx, "%s voted prepared before a Sync covered its Prepare", service)
 			}
 		case applied:
@@ -370,7 +375,7 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		if e.Result == invalid && !malformed {
 			c.fail(honestAnswer, tx.Tx, "%s was told that a sound request is invalid: %s", e.Node, e.Text)
 		}
-		if !malformed && c.refusedForAStall(e) {
+		if !malformed && c.refusedForAStall(tx, e) {
 			c.fail(stallsCostTime, tx.Tx, "%s was refused (%s %s) after %v%s", e.Node, e.Cause, e.Service, e.At-e.Since, c.machineDuring(e.Since-time.Second, e.At))
 		}
 		if !malformed && c.refusedUnfairly(tx, e) {

@@ -30,7 +30,7 @@ func parse(t *testing.T, text string) []event {
 			continue
 		}
 		e := event{At: seconds(f[0]), Since: seconds(f[0]), Node: f[1], Kind: kind(f[2])}
-		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, restored, voted, learned, released, lostPart, applied, stillHeld, forced}, e.Kind) {
+		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, found, restored, voted, learned, released, lostPart, applied, stillHeld, forced}, e.Kind) {
 			e.Tx, e.Work, e.Text = "t1", "w", "k agree w"
 			e.Ops = map[string]string{"s": e.Text}
 		}
@@ -101,6 +101,9 @@ func TestChecker(t *testing.T) {
 		{name: "never applied", record: vote + "11 s released committed", want: exactlyOnce},
 		{name: "an abort applied", record: vote + "11 s released aborted; 90 s applied", want: exactlyOnce},
 		{name: "a sync that began too early", record: begin + "10.2 s locked; 10.3 s synced since=10.1; 10.4 s voted prepared; 11 s released aborted", want: syncedVote},
+		{name: "a sync after a Recover that overtook the Prepare", record: begin + "10.05 s found; 10.2 s locked; 10.3 s synced since=10.1; 10.4 s voted prepared; 11 s released aborted"},
+		{name: "or before it", record: begin + "10.15 s found; 10.2 s locked; 10.3 s synced since=10.1; 10.4 s voted prepared; 11 s released aborted", want: syncedVote},
+		{name: "or after one of an earlier Prepare", record: begin + "10.05 s found; 10.06 s asked; 10.2 s locked; 10.3 s synced since=10.1; 10.4 s voted prepared; 11 s released aborted", want: syncedVote},
 		{name: "a sync that ended too late", record: begin + "10.2 s locked; 10.5 s synced since=10.3; 10.4 s voted prepared; 11 s released aborted", want: syncedVote},
 		{name: "told with a majority out", record: commit + "9 a0 down; 9 * cut to=a1", want: toldIsSaved},
 		{name: "told with a minority out", record: commit + "9 a0 down"},
@@ -115,6 +118,8 @@ func TestChecker(t *testing.T) {
 		{name: "after an outage", record: "10 c told refused wait=8 tx= ; 9 s down; 9.8 s up"},
 		{name: "after a flood", record: "10 c told refused wait=8 tx= ; 5.1 d flooded"},
 		{name: "long after a flood", record: "10 c told refused wait=8 tx= ; 4.9 d flooded", want: stallsCostTime},
+		{name: "with two disks lost since minting", record: begin + "11 a0 disk-lost; 11 a1 disk-lost; 20 c told refused wait=8", want: stallsCostTime},
+		{name: "with every disk lost since minting", record: begin + "11 a0 disk-lost; 11 a1 disk-lost; 11 a2 disk-lost; 20 c told refused wait=8"},
 		{name: "to a caller that would not wait", record: "10 c told refused wait=1 tx="},
 		{name: "missing lists after five seconds", record: "10 rig caught-up behind", want: catchesUp},
 		{name: "a sound request is invalid", record: begin + "11 c told invalid", want: honestAnswer},

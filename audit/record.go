@@ -61,6 +61,7 @@ const (
 	asked    kind = "asked"     // Prepare was called with the payload Text
 	locked   kind = "locked"    // Prepare took a lock
 	hung     kind = "hung"      // Prepare took a lock, and will not return for a long time
+	found    kind = "found"     // Recover returned, and had found Tx held
 	restored kind = "restored"  // the store held Tx when it was opened
 	synced   kind = "synced"    // Sync returned
 	voted    kind = "voted"     // a vote of Result is about to be sent

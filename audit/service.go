@@ -136,7 +136,11 @@ func (w *watched) Recover(ctx context.Context, part keelwright.Part, raise keelw
 	if rand.N(500) == 0 {
 		return keelwright.Record{}, keelwright.ErrConflict // as if a Prepare were running
 	}
-	return w.Store.Recover(ctx, part, raise)
+	record, err := w.Store.Recover(ctx, part, raise)
+	if err == nil && record.State == keelwright.PartHeld {
+		w.record.add(event{Kind: found, Tx: part.Tx.String()})
+	}
+	return record, err
 }
 
 func (w *watched) Commit(ctx context.Context, part keelwright.Part) error {

@@ -138,9 +138,9 @@ func (c *checker) refusedUnfairly(tx *transaction, e event) bool {
 
 // refusedForAStall reports a refusal of a call that would have waited its full second, when the last five
 // have seen no flood, no restart, and no outage but a stall.
-func (c *checker) refusedForAStall(e event) bool {
+func (c *checker) refusedForAStall(tx *transaction, e event) bool {
 	from := e.Since - goodSpell
-	if e.Wait < 2*time.Second || e.Cause == keelwright.CauseStale.String() ||
+	if e.Wait < 2*time.Second || e.Cause == keelwright.CauseStale.String() || c.everyDiskLost(c.minted(tx), e.At) ||
 		slices.ContainsFunc(c.upsets, func(t time.Duration) bool { return from < t && t < e.At }) {
 		return false
 	}
