@@ -13,7 +13,7 @@ import (
 // A service is what a coordinator knows of one participant.
 type service struct {
 	sessions   []*session    // one for each replica
-	detachedAt protocol.Time // when it last lost one
+	detachedAt protocol.Time // when it last lost one, or one began to leave
 	limit      flow.Limit    // on its unanswered Prepares
 	latency    time.Duration // of its votes, smoothed
 	progressAt protocol.Time // of its last vote, or the request that ended an idle spell
@@ -49,6 +49,14 @@ func (svc *service) detach(now protocol.Time, s *session) {
 	svc.detachedAt = now
 	if s.suspect {
 		svc.detachedAt = s.suspectSince
+	}
+}
+
+// onLeaving starts an outage of the session's services, which new transactions will wait out if it is short.
+func (ps *peers) onLeaving(s *session) {
+	s.leaving = true
+	for _, name := range s.Services {
+		ps.services[name].detachedAt = ps.now
 	}
 }
 

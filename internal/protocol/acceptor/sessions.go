@@ -167,7 +167,7 @@ func (a *Acceptor) fromParticipant(s *session, m protocol.Message) {
 	case protocol.Response:
 		a.calls.onResponse(s, m)
 	case protocol.Leaving:
-		s.leaving = true
+		a.peers.onLeaving(s)
 	case protocol.Ping:
 	default:
 		a.misconduct.Forbidden++
