@@ -34,6 +34,7 @@ DECLARE
 	asked CONSTANT bytea[] := parts;
 	names text[];
 	running bytea; -- the part whose custom statement is running
+	running_since timestamptz;
 	reasons jsonb := '[]';
 	refused bytea[];
 	answers jsonb := '[]';
@@ -86,8 +87,8 @@ BEGIN
 		RETURN answers;
 	EXCEPTION
 	WHEN query_canceled THEN
-		-- The time limit fires only once, so the batch cannot go on. Its sender leaves this part out, and tries again.
-		IF running IS NULL THEN
+		-- The time limit fires only once, so the batch cannot go on. If one part is to blame, the sender tries again without it.
+		IF running IS NULL OR clock_timestamp() - running_since < interval '{{.Slow}} s' THEN
 			RAISE;
 		END IF;
 		RAISE SQLSTATE 'KW003' USING MESSAGE = SQLERRM, DETAIL = encode(running, 'hex');
@@ -156,6 +157,7 @@ SET bytea_output = hex SET lock_timeout = 0 AS {{.Quote}}
 DECLARE
 	answers jsonb := '[]';
 	horizon bigint;
+	began timestamptz;
 	one record;
 BEGIN
 	IF pg_is_in_recovery() THEN -- a pooler can change servers under an open connection
@@ -172,6 +174,7 @@ BEGIN
 	END IF;
 
 	PERFORM pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, unnest(shards));
+	began := clock_timestamp();
 	lock_timeout := set_config('lock_timeout', lock_timeout, true);
 	SET CONSTRAINTS ALL IMMEDIATE; -- or one part could fail the commit of all
 
@@ -212,6 +215,11 @@ BEGIN
 	END IF;
 	IF looks <> '{}' THEN
 		answers := answers || keelwright_look_{{.Hash}}(looks);
+	END IF;
+
+	-- The sender sizes its batches by this. It leaves out the waits for locks and the disk, which a smaller batch would not shorten.
+	IF clock_timestamp() - began > interval '{{.Slow}} s' THEN
+		answers := answers || jsonb_build_object('is', 'slow', 'seconds', extract(epoch FROM clock_timestamp() - began));
 	END IF;
 
 	-- A commit waits for the standby only if the transaction has written to the log.

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -23,11 +24,12 @@ const (
 	splitAbove    = 128
 	worthASession = 32
 
-	// These bound a batch, so that it takes far less than its time limit. On a server that is too slow for that, the
-	// bound on ops falls as far as leastOps. Otherwise the same batch would run out of time again and again.
-	maxOps   = 1024
-	leastOps = 16
-	maxBytes = 1 << 20
+	// These bound a batch, so that it takes far less than its time limit. On a slow server the bound on ops falls,
+	// as far as leastOps, to what it can do in slowBatch. Outcomes would otherwise wait too long behind new parts.
+	maxOps    = 1024
+	leastOps  = 32
+	slowBatch = batchLimit / 4
+	maxBytes  = 1 << 20
 )
 
 func shardOf(service string) int { return int(crc32.ChecksumIEEE([]byte(service)) % shardCount) }
@@ -42,30 +44,27 @@ type batcher struct {
 	senders sync.WaitGroup
 
 	mu      sync.Mutex
-	changed sync.Cond                    // a sender may have work
-	shards  []*shard                     // by number
-	turns   []*shard                     // the same, beginning with the one that was sent longest ago
-	sending int                          // batches under way
-	parts   map[keelwright.Part]struct{} // in the latest batch
-	bound   int                          // on the ops in a batch
-	closed  bool
+	changed sync.Cond // a sender may have work
+	// Ops that finish what has begun go before those that begin more, so an overloaded server still releases what it holds.
+	// They can overtake only a prepare that has been given up, or one that Recover is free to veto.
+	finishing, beginning []*op
+	shards               [shardCount]shard
+	sending              int                          // batches under way
+	bound                int                          // on the ops in a batch
+	parts                map[keelwright.Part]struct{} // in the latest batch
+	closed               bool
 }
 
-// A shard is in at most one batch at a time. Ops that finish what has begun go before those that begin more, so an
-// overloaded server still releases what it holds. It is safe for them to overtake a prepare: see [keelwright.Store].
+// A shard is in at most one batch at a time.
 type shard struct {
-	finishing, beginning []*op
-	busy                 bool
+	waiting int // ops
+	busy    bool
 }
 
 func startBatcher(config *pgx.ConnConfig, p *program, j *janitor) *batcher {
 	ctx, stop := context.WithCancel(context.Background())
 	b := &batcher{janitor: j, stop: stop, bound: maxOps, parts: map[keelwright.Part]struct{}{}}
 	b.changed.L = &b.mu
-	for range shardCount {
-		b.shards = append(b.shards, &shard{})
-	}
-	b.turns = slices.Clone(b.shards)
 	for range sessionCount {
 		b.senders.Go(func() { b.run(ctx, newSession(config, p, batchLimit)) })
 	}
@@ -74,19 +73,19 @@ func startBatcher(config *pgx.ConnConfig, p *program, j *janitor) *batcher {
 
 // start queues an op. If its context ends before it is sent, it is dropped.
 func (b *batcher) start(o *op) {
+	o.shard = shardOf(o.part.Service)
 	b.mu.Lock()
 	if b.closed {
 		b.mu.Unlock()
 		o.done(errClosed)
 		return
 	}
-	s := b.shards[shardOf(o.part.Service)]
 	if o.kind == commitOp || o.kind == abortOp || o.kind == recoverOp {
-		s.finishing = append(s.finishing, o)
+		b.finishing = append(b.finishing, o)
 	} else {
-		s.beginning = append(s.beginning, o)
+		b.beginning = append(b.beginning, o)
 	}
-	if b.ready() {
+	if b.shards[o.shard].waiting++; b.ready() {
 		b.changed.Signal()
 	}
 	b.mu.Unlock()
@@ -97,7 +96,7 @@ func (b *batcher) ready() bool {
 	waiting := 0
 	for _, s := range b.shards {
 		if !s.busy {
-			waiting += s.waiting()
+			waiting += s.waiting
 		}
 	}
 	return b.sending == 0 && waiting > 0 || waiting >= worthASession
@@ -112,74 +111,76 @@ func (b *batcher) run(ctx context.Context, s *session) {
 			b.changed.Wait()
 			continue
 		}
-		batch, taken := b.next()
+		taken := b.pickShards()
+		batch, dropped := b.take(taken)
 		if b.sending++; b.ready() {
 			b.changed.Signal()
 		}
 		b.mu.Unlock()
-		b.janitor.noteWrites(len(batch))
+		for _, o := range dropped {
+			o.done(o.ctx.Err())
+		}
 		size := len(batch)
-		late := send(ctx, s, batch)
+		b.janitor.noteWrites(size)
+		worked := send(ctx, s, batch)
 		b.mu.Lock()
-		if late {
-			b.bound = max(min(b.bound, size)/4, leastOps)
-		} else if size >= b.bound {
+		b.sending--
+		for i := range b.shards {
+			b.shards[i].busy = b.shards[i].busy && !taken[i]
+		}
+		if worked > slowBatch {
+			b.bound = max(min(b.bound, int(float64(size)*float64(slowBatch)/float64(worked))), leastOps)
+		} else if size >= b.bound/2 {
 			b.bound = min(b.bound+b.bound/4, maxOps)
 		}
-		b.sending--
-		for _, s := range taken {
-			s.busy = false
-		}
 	}
 }
 
-// next takes a batch from the shards that are free.
-func (b *batcher) next() (batch []*op, taken []*shard) {
+// pickShards marks the shards of the next batch as busy, beginning with the one whose op is first in line.
+func (b *batcher) pickShards() (taken [shardCount]bool) {
 	spare, waiting := b.sending+1 < sessionCount, 0
-	b.turns = slices.DeleteFunc(b.turns, func(s *shard) bool {
-		if s.busy || s.waiting() == 0 || waiting >= b.bound || spare && waiting > 0 && waiting+s.waiting() > splitAbove {
-			return false
+	for _, queue := range [][]*op{b.finishing, b.beginning} {
+		for _, o := range queue {
+			if s := &b.shards[o.shard]; !s.busy && (!spare || waiting == 0 || waiting+s.waiting <= splitAbove) {
+				taken[o.shard], s.busy, waiting = true, true, waiting+s.waiting
+			}
 		}
-		taken, waiting, s.busy = append(taken, s), waiting+s.waiting(), true
-		return true
-	})
-	b.turns = append(b.turns, taken...)
-
-	// A batch has only one op for a part.
-	size := 0
-	batch = make([]*op, 0, min(waiting, b.bound))
-	clear(b.parts)
-	take := func(o *op) bool {
-		if _, again := b.parts[o.part]; again || len(batch) == b.bound || size >= maxBytes {
-			return false
-		}
-		b.parts[o.part], batch, size = struct{}{}, append(batch, o), size+len(o.effects)
-		return true
 	}
-	for _, s := range taken {
-		s.finishing = slices.DeleteFunc(s.finishing, take)
-	}
-	for _, s := range taken {
-		s.beginning = slices.DeleteFunc(s.beginning, take)
-	}
-	return batch, taken
+	return taken
 }
 
-func (s *shard) waiting() int { return len(s.finishing) + len(s.beginning) }
-
-// send answers every op of a batch. If one part's statement runs out of time, the rest are sent again without it.
-// It reports whether the batch ran out of time.
-func send(ctx context.Context, s *session, batch []*op) (late bool) {
-	batch = slices.DeleteFunc(batch, func(o *op) bool {
-		err := o.ctx.Err()
-		if err != nil {
-			o.done(err)
+// take makes a batch of the oldest ops of some shards, with only one for a part. A prepare costs the server more than an
+// outcome, so ops that begin work may fill only half of the bound. It also removes the ops whose contexts have ended.
+func (b *batcher) take(shards [shardCount]bool) (batch, dropped []*op) {
+	batch, size := make([]*op, 0, min(len(b.finishing)+len(b.beginning), b.bound)), 0
+	clear(b.parts)
+	upTo := func(bound int) func(*op) bool {
+		return func(o *op) bool {
+			if !shards[o.shard] {
+				return false
+			}
+			if o.ctx.Err() != nil {
+				dropped = append(dropped, o)
+			} else if _, again := b.parts[o.part]; again || len(batch) >= bound || size >= maxBytes {
+				return false
+			} else {
+				b.parts[o.part], batch, size = struct{}{}, append(batch, o), size+len(o.effects)
+			}
+			b.shards[o.shard].waiting--
+			return true
 		}
-		return err != nil
-	})
+	}
+	b.finishing = slices.DeleteFunc(b.finishing, upTo(b.bound))
+	b.beginning = slices.DeleteFunc(b.beginning, upTo(min(b.bound, len(batch)+b.bound/2)))
+	return batch, dropped
+}
+
+// send answers every op of a batch. If one part's statement hangs, the rest are sent again without it.
+// It returns how long the server worked on the batch, if that was slow.
+func send(ctx context.Context, s *session, batch []*op) (worked time.Duration) {
 	for len(batch) > 0 {
-		err := s.run(ctx, batch)
-		late = late || ranOutOfTime(err)
+		var err error
+		worked, err = s.run(ctx, batch)
 		slow, blamed := errors.AsType[*slowPartError](err)
 		blamed = blamed && slices.ContainsFunc(batch, func(o *op) bool { return o.part == slow.part })
 		batch = slices.DeleteFunc(batch, func(o *op) bool {
@@ -194,16 +195,13 @@ func send(ctx context.Context, s *session, batch []*op) (late bool) {
 			return true
 		})
 	}
-	return late
+	return worked
 }
 
 func (b *batcher) close() {
 	b.mu.Lock()
-	var unsent []*op
-	for _, s := range b.shards {
-		unsent, s.finishing, s.beginning = slices.Concat(unsent, s.finishing, s.beginning), nil, nil
-	}
-	b.closed = true
+	unsent := slices.Concat(b.finishing, b.beginning)
+	b.finishing, b.beginning, b.closed = nil, nil, true
 	b.changed.Broadcast()
 	b.mu.Unlock()
 	for _, o := range unsent {

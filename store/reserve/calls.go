@@ -124,5 +124,6 @@ func (s *Store) review(ctx context.Context, o *op) error {
 	if s.reviewer == nil {
 		return errClosed
 	}
-	return s.reviewer.run(ctx, []*op{o})
+	_, err := s.reviewer.run(ctx, []*op{o})
+	return err
 }

@@ -94,6 +94,7 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 {{define "custom reserve"}}{{with .Custom.Reserve}}
 	FOR one IN SELECT * FROM {{template "uses" $}} LOOP
 		running := one.part;
+		running_since := clock_timestamp();
 		EXECUTE {{literal .}}{{template "using" $}};
 		GET DIAGNOSTICS changed = ROW_COUNT;
 		IF changed = 0 THEN
@@ -106,6 +107,7 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 {{define "custom confirm"}}{{with .Custom.Confirm}}
 	FOR one IN SELECT * FROM {{template "uses" $}} LOOP
 		running := one.part;
+		running_since := clock_timestamp();
 		EXECUTE {{literal .}}{{template "using" $}};
 	END LOOP;
 	running := NULL;
@@ -114,6 +116,7 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 {{define "custom cancel"}}{{with .Custom.Cancel}}
 	FOR one IN SELECT * FROM {{template "uses" $}} LOOP
 		running := one.part;
+		running_since := clock_timestamp();
 		EXECUTE {{literal .}}{{template "using" $}};
 	END LOOP;
 	running := NULL;

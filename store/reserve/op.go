@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
@@ -33,9 +34,10 @@ const (
 
 // An op is one call of the store.
 type op struct {
-	ctx  context.Context
-	kind opKind
-	part keelwright.Part
+	ctx   context.Context
+	kind  opKind
+	part  keelwright.Part
+	shard int // set by the batcher
 
 	roster, effects []byte // to prepare
 	refusal         error
@@ -56,14 +58,15 @@ type answer struct {
 	Roster             bytea // for a held part
 	Promised, Accepted string
 
-	Value bytea   // for a claim that has been committed
-	Parts []bytea // for the list
+	Value   bytea   // for a claim that has been committed
+	Parts   []bytea // for the list
+	Seconds float64 // for a slow batch
 }
 
 // usual is the answer for an op that batch.sql does not mention, and so has succeeded. It is never changed.
 var usual answer
 
-// The values of Is: a part's states, the ways in which an op is refused, and the list of held parts.
+// The values of Is: a part's states, the ways in which an op is refused, the list of held parts, and the time of a slow batch.
 const (
 	isHeld      = "held"
 	isCommitted = "committed"
@@ -75,6 +78,7 @@ const (
 	isConflict = "conflict"
 
 	isList = "list"
+	isSlow = "slow"
 )
 
 // result reads the answer as the op's method must return it.
@@ -106,16 +110,18 @@ func (o *op) result() error {
 }
 
 // deliver gives each op its answer. A part may be refused for several reasons, and then one that is
-// final outranks a conflict, which the client would retry in vain.
-func deliver(encoded []byte, batch []*op) error {
+// final outranks a conflict, which the client would retry in vain. It returns how long the server worked, if that was slow.
+func deliver(encoded []byte, batch []*op) (worked time.Duration, _ error) {
 	var answers []answer
 	if err := json.Unmarshal(encoded, &answers); err != nil {
-		return fmt.Errorf("reserve: reading the batch's answers: %w", err)
+		return 0, fmt.Errorf("reserve: reading the batch's answers: %w", err)
 	}
 	list, byPart := &usual, make(map[keelwright.Part]*answer, len(answers))
 	for i := range answers {
 		if a := &answers[i]; a.Is == isList {
 			list = a
+		} else if a.Is == isSlow {
+			worked = time.Duration(a.Seconds * float64(time.Second))
 		} else if part := sqlstore.Part(a.Part); byPart[part] == nil || byPart[part].Is == isConflict && a.Is != isConflict {
 			byPart[part] = a
 		}
@@ -125,7 +131,7 @@ func deliver(encoded []byte, batch []*op) error {
 			o.answer = list
 		}
 	}
-	return nil
+	return worked, nil
 }
 
 // bytea is bytes as PostgreSQL writes them in JSON.

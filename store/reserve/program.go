@@ -92,6 +92,9 @@ func (d templateData) Quote() string { return "$body_" + d.Hash + "$" }
 // Lease is [claimLease] in seconds.
 func (templateData) Lease() float64 { return claimLease.Seconds() }
 
+// Slow is [slowBatch] in seconds.
+func (templateData) Slow() float64 { return slowBatch.Seconds() }
+
 // Backward returns the effects in the order in which they are undone.
 func (d templateData) Backward() []*effect {
 	backward := slices.Clone(d.Effects)

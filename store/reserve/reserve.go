@@ -15,7 +15,7 @@
 // transaction mode. Any number of replicas may open the same schema at once.
 //
 // The price is isolation: other readers of a table see a reservation before its outcome is known.
-// docs/stores.md compares this store with the others, and batch.sql says why it is safe.
+// docs/reservations.md is the guide, and batch.sql says why it is safe.
 package reserve
 
 import (
@@ -40,7 +40,7 @@ import (
 type Handler func(ctx context.Context, hold *Hold, req keelwright.Request) error
 
 // A Store implements [keelwright.Store] for all the services whose data is in one schema. It is safe
-// for concurrent use, and reconnects by itself. It keeps up to four connections.
+// for concurrent use, and reconnects by itself. It keeps four connections.
 type Store struct {
 	handler Handler
 	program *program

@@ -41,12 +41,6 @@ func (*slowPartError) Error() string {
 	return fmt.Sprintf("reserve: a custom statement was cancelled, or ran past the batch's limit of %v", batchLimit)
 }
 
-func ranOutOfTime(err error) bool {
-	_, blamed := errors.AsType[*slowPartError](err)
-	e, ok := errors.AsType[*pgconn.PgError](err)
-	return blamed || ok && e.Code == queryCanceled
-}
-
 // A session is a connection that batches are sent on.
 type session struct {
 	config          *pgx.ConnConfig
@@ -66,12 +60,13 @@ func newSession(config *pgx.ConnConfig, p *program, limit time.Duration) *sessio
 }
 
 // run sends a batch in one round trip, and fills in its answers. After an error it may or may not have taken effect.
-func (s *session) run(ctx context.Context, batch []*op) (err error) {
+// It returns how long the server worked on it, if that was slow.
+func (s *session) run(ctx context.Context, batch []*op) (worked time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s.limit+answerGrace)
 	defer cancel()
 	if s.conn == nil {
 		if s.conn, err = pgconn.ConnectConfig(ctx, &s.config.Config); err != nil {
-			return fmt.Errorf("reserve: %w", err)
+			return 0, fmt.Errorf("reserve: %w", err)
 		}
 	}
 	var b pgconn.Batch
@@ -87,15 +82,16 @@ func (s *session) run(ctx context.Context, batch []*op) (err error) {
 	if err == nil {
 		return deliver(results[len(results)-1].Rows[0][0], batch)
 	}
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == slowPartState {
+	switch e, _ := errors.AsType[*pgconn.PgError](err); {
+	case e != nil && e.Code == slowPartState:
 		if key, _ := hex.DecodeString(e.Detail); len(key) >= len(keelwright.ID{}) {
-			return &slowPartError{sqlstore.Part(key)}
+			return 0, &slowPartError{sqlstore.Part(key)}
 		}
+	case e != nil && e.Code == queryCanceled: // a new session would only add to the load on a slow server
+		return s.limit, fmt.Errorf("reserve: %w", err)
 	}
-	if !ranOutOfTime(err) { // a new session would only add to the load on a slow server
-		s.close() // the server may no longer be the primary
-	}
-	return fmt.Errorf("reserve: %w", err)
+	s.close() // the server may no longer be the primary
+	return 0, fmt.Errorf("reserve: %w", err)
 }
 
 func (s *session) close() {
