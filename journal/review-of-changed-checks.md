@@ -262,3 +262,6 @@ Another reviewer, who wrote none of this code, checked 173baa1 and the checks th
 | the lab's order of a grant and a release | **As strict, though it followed a failure.** The same events are recorded under one more lock. A grant that comes after an eviction still needs a release of its own. |
 | 7176b1e, a saturated service's limit | **The same 275 ms,** which no longer follows the constant that it guards. |
 | e04c791, the audit's read-your-writes | **Looser than the rule of the commit before, which was wrong.** A change shows before `Commit` returns, so the old date faulted right answers. The rule now misses only an answer given during the store's `Commit`, and it still demands a sync. It also skips every SQL store, and not just the replicated one, but there the client reads the row itself, which is the better evidence. |
+| d704249, two of the audit's rules | **Both right, though they followed a failure.** A sync that begins after a `Recover` has found the part held covers it, by the wording of `Store.Sync`, and the checker's tests have cases on both sides. That this is what happened in the failed run is inferred, since `Recover` was not yet recorded. The other rule now skips only an id whose group has lost every disk. |
+
+The second reviewer's own change to how `localdb` promotes a standby has not been checked by anybody else.
