@@ -66,3 +66,13 @@ failed against wait-die's 11.4%. So priority still says who gives up first. On t
 
 **The price** is that a waiter's other locks are held for longer: their p99 rose by two fifths on `peak`, and doubled on the three keys. A third waiter saved
 another 0.3% of bookings in the cruder model, and raised it by a further quarter. Nothing changes for a key that is usually held for over 15 ms.
+
+**On a cluster that was short of CPU nothing helped.** These are runs of 3 s of `peak`, on a 32-core virtual machine whose host was busy too, and where
+the median lock was held for 8 to 14 ms. The new policy did a little worse there, so its gain is shown only in the model, and only for shorter holds.
+
+| waiting | order | failed | lock p99 |
+| --- | --- | --: | --: |
+| wait-die | all at once | 23.2% and 24.9% | 37 and 42 |
+| two, the lower briefly | all at once | 25.0% and 25.4% | 45 and 53 |
+| two, the lower briefly | contended last | 25.3% | 45 |
+| two, the lower briefly | contended first | 24.6% | 36 |

@@ -67,6 +67,17 @@ The figures are round trips of 10 ms, of which the model's stores and disks take
 | three zones, 5 ms apart | 2.36 | 1.70 | 2.70 | 1.99 |
 | the same, with half declined | 2.29 | 1.41 | 2.69 | 1.95 |
 
+**On a cluster that was short of CPU it lost.** These are single runs of 3 s of `peak`, on a 32-core virtual machine whose host was busy too. Times are in ms.
+
+| | relayed, p50 | direct, p50 | relayed, p99 | direct, p99 | relayed, lock p50 | direct, lock p50 |
+| --- | --: | --: | --: | --: | --: | --: |
+| 5 ms each way everywhere | 49.1 | 47.8 | 70.7 | 100.0 | 35.1 | 29.3 |
+| three zones, 5 ms apart | 32.8 | 37.6 | 57.4 | 100.7 | 30.4 | 26.8 |
+| 1 ms each way, where it is not used | 17.8 | 18.3 | 38.0 | 53.2 | 13.4 | 12.5 |
+
+So a coordinator now also relays while queues add a quarter to its round trip to a majority. **That rule has not been timed on a cluster**, and nor has
+the direct path on one with CPU to spare.
+
 ### What went wrong
 
 **It broke P4 for a client that is short of CPU.** Such a client got four messages for each outcome. In the simulator's test of
@@ -81,7 +92,7 @@ transaction's instances sharing one record, and each acceptor would write five r
 
 ### Why the kill tests failed
 
-We could not make `a50b37c` fail as it stands, in some twenty runs on a busy machine, and the logs of the first failures are gone. We did find a race
+We could not make `a50b37c` fail as it stands, in over twenty runs on two busy machines, and the logs of the first failures are gone. We did find a race
 that fits them, since it touches only the four-hop version. The test began once all were connected. If the second acceptor had connected late, the coordinator
 needed up to 10 ms and a sync to open a series that seated it, and a quick client minted in the one before. An unseated acceptor rightly reports to no
 participant, so the script waited for ever. With that acceptor started late and the 10 ms made 400, `a50b37c` failed in just that way and its parent passed. So did the

@@ -32,10 +32,12 @@ func (ps *peers) majorityIsFar() bool {
 		if m.session == nil || m.session.suspect {
 			continue
 		}
-		if ps.net.Distance(m.session.peer) < farAway {
+		distance := ps.net.Distance(m.session.peer)
+		if distance < farAway {
 			near.Add(protocol.Member(i))
 		}
-		if ps.keepsUp(m.session.peer) {
+		// Acceptors that are busy enough to queue lose more by the extra messages than a round trip saves.
+		if ps.keepsUp(m.session.peer) && ps.net.RoundTrip(m.session.peer)-distance < distance/4 {
 			prompt.Add(protocol.Member(i))
 		}
 	}
