@@ -101,7 +101,7 @@ func WithConnections(n int) Option { return func(s *settings) { s.connections = 
 //
 // The server counts in whole seconds. So below a second a handler first runs without waiting, and if it
 // meets a lock it is rolled back and run once more, with that time as the limit on each statement. The
-// time halves for each other handler that is waiting already. Steps and joined calls cannot be run again,
+// time halves for each waiting handler of higher priority. Steps and joined calls cannot be run again,
 // so they do not wait at all, and MySQL always waits for at least a second.
 //
 // Below a second, MariaDB fails a SKIP LOCKED that skips a row. Begin such a statement with [Patiently].

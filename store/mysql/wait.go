@@ -20,7 +20,7 @@ func (s *Store) attemptPatiently(ctx context.Context, req keelwright.Request) er
 	if number(err) != lockWaitTimeout || !s.mariaDB || s.waits.Longest == 0 || ctx.Err() != nil {
 		return err
 	}
-	wait, end := s.waits.Begin()
+	wait, end := s.waits.Begin(req.Priority)
 	defer end()
 	if err = s.attempt(ctx, req, wait); number(err) == statementTimeout {
 		return fmt.Errorf("%w: %w", errWaitedInVain, err)

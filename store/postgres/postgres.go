@@ -90,7 +90,7 @@ func WithConnections(n int) Option { return func(s *settings) { s.connections = 
 // WithLockTimeout sets the longest that a statement waits for a lock. The default is 20 ms, and 50 ms
 // in steps and joined calls. Keep it to a few times as long as a row is usually held: the waiter holds
 // locks in other services, and a deadlock that spans databases is one that no database can see. In a
-// transaction that is submitted whole, the wait halves for each other handler that is waiting already.
+// transaction that is submitted whole, the wait halves for each handler of higher priority that is waiting.
 func WithLockTimeout(d time.Duration) Option {
 	return func(s *settings) { s.longestWait, s.lockTimeout = d, d }
 }

@@ -67,7 +67,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	err = s.handlers.Run(req.Part,
 		func() error {
 			var end func()
-			open.lockWait, end = s.waits.Begin()
+			open.lockWait, end = s.waits.Begin(req.Priority)
 			defer end()
 			return guarded(conn.Conn(), open, func(tx Tx) error { return s.handler(ctx, tx, req) })
 		},

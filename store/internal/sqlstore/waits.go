@@ -19,8 +19,9 @@ const (
 // Waits decides how long a part may wait for a row. A waiter holds rows in other services, so each
 // makes more, and a long fixed time-out lets a queue feed itself long after its cause has gone. A short
 // one aborts transactions that had only a moment to wait. So the wait halves for each part that is
-// waiting already, which bounds all the waiting in a store at about twice the longest wait, and ends
-// any deadlock between services. journal/row-locks.md compares the alternatives.
+// waiting already, unless that has a lower priority. A crowd then turns newcomers away, while a retry, which
+// outranks them, can outlast a holder whose coordinator has died. Any deadlock between services ends within
+// the longest wait. journal/row-locks.md compares the alternatives.
 //
 // The database does not say who waits, short of a costly query. So a handler that takes long is taken
 // for a waiter, but only if there has lately been a conflict: otherwise it is just slow.
@@ -28,28 +29,28 @@ type Waits struct {
 	Longest time.Duration
 
 	mu           sync.Mutex
-	began        map[*time.Time]struct{} // of the handlers that are running
+	began        map[*time.Time]uint64 // the priority of each running handler, by when it began
 	lastConflict time.Time
 	contention   contention
 }
 
 // Begin returns how long a handler that is about to run may wait. Call end when it has returned.
-func (w *Waits) Begin() (wait time.Duration, end func()) {
+func (w *Waits) Begin(priority uint64) (wait time.Duration, end func()) {
 	now := time.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	wait = w.Longest
 	if now.Sub(w.lastConflict) < alertFor {
-		for began := range w.began {
-			if now.Sub(*began) >= waitingAfter {
+		for began, other := range w.began {
+			if now.Sub(*began) >= waitingAfter && other >= priority {
 				wait /= 2
 			}
 		}
 	}
 	if w.began == nil {
-		w.began = map[*time.Time]struct{}{}
+		w.began = map[*time.Time]uint64{}
 	}
-	w.began[&now] = struct{}{}
+	w.began[&now] = priority
 	return max(wait, shortestWait), func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()

@@ -14,24 +14,28 @@ func TestTheWaitHalvesForEachWaiter(t *testing.T) {
 		w := Waits{Longest: 16 * time.Millisecond}
 		want := func(why string, want time.Duration) {
 			t.Helper()
-			wait, end := w.Begin()
+			wait, end := w.Begin(1)
 			if end(); wait != want {
 				t.Errorf("%s, the wait is %v, want %v", why, wait, want)
 			}
 		}
-		_, endFirst := w.Begin()
-		w.Begin()
+		_, endFirst := w.Begin(1)
+		w.Begin(1)
 		time.Sleep(waitingAfter)
 		want("with slow handlers and no conflict", 16*time.Millisecond)
 		_ = w.Note(true)
 		for range 5 {
-			w.Begin()
+			w.Begin(1)
 		}
 		want("with two waiters, and five that have just begun", 4*time.Millisecond)
 		endFirst()
 		want("with one waiter", 8*time.Millisecond)
 		time.Sleep(waitingAfter)
 		want("with six waiters", shortestWait)
+		wait, end := w.Begin(2)
+		if end(); wait != w.Longest {
+			t.Errorf("for a part that outranks them all, the wait is %v", wait)
+		}
 		time.Sleep(alertFor)
 		want("long after the conflict", 16*time.Millisecond)
 	})
