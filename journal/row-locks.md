@@ -27,8 +27,8 @@ Each row is one run on an idle 32-core machine, of `hot-rows` cut down to 10 s: 
 | all, for 8 ms | 1,053; 1,842; 1,852; 1,766 | 15 to 22 | 18 |
 | only the highest priority (`3f6f207`) | 1,316; 1,646; 1,728; 1,510 | 18 to 31 | 20 |
 | services asked in a fixed order (`96bccd7`) | 1,695; 1,652; 1,711; 1,747 | 43 to 60 | 13 |
-| half as long for each waiter (**kept**) | 1,127; 1,806; 1,914; 1,726 | 17 to 34 | 10 |
-| half as long for each waiter of higher priority | 1,065; 1,982; 1,894; 1,839 | 15 to 34 | 0 |
+| half as long for each waiter (`a6a3a41`) | 1,127; 1,806; 1,914; 1,726 | 17 to 34 | 10 |
+| half as long for each waiter of higher priority (**kept**) | 1,065; 1,982; 1,894; 1,839 | 15 to 34 | 0 |
 
 **Retries mattered more than any rule for waiting.** We had guessed the opposite. A booking costs about 8 ms of CPU here, so 2,500 a second
 take 20 cores, and the retry budget adds two fifths to that. The machine saturates, a row is held for 50 ms instead of 10, and two bookings in three
@@ -42,7 +42,11 @@ conflicts fall to about that level, so contention ends only below one in forty.
 
 **Halving** needs neither the row nor its holder, and the more there is to fear from waiting, the less it allows. It does not prevent
 a deadlock, but ends one within 20 ms. A fixed 20 ms did almost as well in these runs. It was not kept because it has no such feedback: in the
-simulation, when flushes were slower, its waiters filled the pool again and its p99 was 1.5 s against 60 ms.
+simulation, when flushes were slower, its waiters filled the pool again and its p99 was 1.5 s against 60 ms. The lower rows of the table are single
+runs that differ by little, so only the step between its halves is certain.
+
+We first counted every waiter. When a coordinator died the crowd then cut every wait to 1 ms, and eight tries could be over in about 70 ms. That is
+the likely cause of the two failures below, in a second whose p99 was 72 ms. So waiters of lower priority no longer count, and a retry waits in full.
 
 These lost in the simulation, and were not built:
 
@@ -62,5 +66,22 @@ conflict the part is rolled back and run again under that limit. Then it has not
 
 ## Results
 
-The aim for the burst, no second under 1,800 commits, is **missed**: its first second has about 1,100, and the others 1,700 to 1,900.
+These are three runs each on an idle 32-core machine, with fresh seeds and no violation. They were made while every waiter still counted. The
+version that was kept has had only the one short run above on an idle machine, in which one booking failed as the acceptor came back.
+
+| | aim | run 1 | run 2 | run 3 |
+| --- | --: | --: | --: | --: |
+| `hot-rows`, outside the burst and the second after it: failed | 0.1% | 0 | 0 | 0 |
+| the same: the worst second's p99, ms | 50 | 19 | 22 | 21 |
+| commits in the burst's first second | 1,800 | **940** | **1,204** | **986** |
+| in the worst of its other seven | 1,800 | **1,594** | **1,666** | **1,513** |
+| in the best of them | | 1,752 | 1,864 | 1,804 |
+| 1,000 a second for 7 s, with two coordinators killed in turn: failed | 0 | **2** | 0 | **134** |
+
+**The burst is missed.** A row is held for about 10 ms there, which is three flushes in a row on a disk that eight servers share, and the hottest is wanted
+every 8 ms. The first second also has the 0.3 s of retries. Reacting in 0.12 s, with all connections opened beforehand, gave 1,357 in one run.
+
+**So is the last row.** The 134 were all conflicts, and arrived in the second before the first kill. We did not find the cause. A slow start that was
+taken for contention would fit. Requiring 160 conflicts a second before contention begins made no difference on a busy machine, and was not kept.
+
 MariaDB's waiting is tested, but has not been timed.

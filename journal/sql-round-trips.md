@@ -34,17 +34,24 @@ by name might then reach another replica's held part, so the store closes the co
 
 ## Rate
 
-The aim was 1.3 times the rate of `42e4503` at a p99 of 25 ms, and it is **missed**. These are single runs of 6 s on idle 32-core machines, with
-`store = "postgres"`, eight services on a server each, and 5% loss. None had a failed booking.
+The aim was 1.3 times the rate of `42e4503` at a p99 of 25 ms, and it is **missed: we reach about 0.8 times**. These are single runs of 6 s with
+`store = "postgres"`, eight services on a server each, and 5% loss. None had a failed booking. Each letter is a different idle 32-core machine.
 
-| bookings a second | version | p50, ms | p99, ms |
-| --: | --- | --: | --: |
-| 1,500 | `42e4503` | 5.2 | 8.3 |
-| 2,000 | `42e4503` | 5.4 | 12 |
-| 2,000 | three round trips | 7.5 | 18 |
-| 2,600 | three round trips | 9.1 | 23 |
-| 3,000 | just before that change | 175 | 477 |
-| 3,000 | three round trips | 48 | 191 |
+| bookings a second | version | machine | p50, ms | p99, ms |
+| --: | --- | --- | --: | --: |
+| 2,000 | `42e4503` | A | 5.4 | 12 |
+| 2,300 | now | A | 7.9 | 21 |
+| 2,600 | now | A | 9.1 | 23 |
+| 2,600 | `42e4503`, in the machine's first run, which is often slow | B | 17 | 108 |
+| 2,600 | now | B | 11 | 35 |
+| 3,200 | `42e4503` | B | 11 | 27 |
+| 3,200 | now | B | 31 | 70 |
+| 3,000 | just before `1693266` | C | 175 | 477 |
+| 3,000 | three round trips | C | 48 | 191 |
+
+So the shorter path helps, but something else since `42e4503` has cost more, and we have not found it. It is not the thrifty link: without that, machine B
+had a p99 of 32 ms at 2,600. Each part has since gained a trigger, an advisory lock and four statements of settings, which guard against wrong answers. The lab has also
+begun to read every server's costs each second. Taking these out one at a time is the next experiment.
 
 ## Eight databases in one server
 
@@ -66,6 +73,10 @@ its last one queues. The list grew to 2,800, which halved the rate again, so the
 | before | 66% | 2,797 |
 | three round trips | 66% | 2,480 |
 | and `WithConnections(4)` in each store, in two runs | 14% and 0.4% | 832 and 81 |
+| and the [new limit on work in flight](../docs/overload.md) | 3.8% | not sampled |
+
+That is no collapse: in the last run every second committed at least 1,834, and the rest were refused. But 2,000 is all that this server can do, and
+the median wait was 257 ms.
 
 A store cannot see the others on its server, and 16 connections suit a store that has one to itself. So the default stays, [the guide](../docs/stores.md#setting-up) says how to
 share them out, and the lab follows it. A limit that adapts to the time of an outcome might do without that advice. But a slow disk looks the same, and needs
