@@ -38,9 +38,10 @@ var (
 	fiveFickle = settings{Acceptors: 5, Habits: habits{Fickle: true, Unsent: true}}
 )
 
-// far puts every process 2 ms or more from every acceptor, which turns the four-hop path on.
+// far puts every process 10 ms from every acceptor, which turns the four-hop path on. With much less,
+// the jitter would look like queues, which turn it off.
 func far(s settings) settings {
-	s.Weather.Delay = 2 * time.Millisecond
+	s.Weather.Delay = 10 * time.Millisecond
 	s.MustSee = slices.Concat(s.MustSee, []string{"accepted in four hops"})
 	return s
 }
