@@ -74,3 +74,33 @@ Eight services in four processes, steps of 2 ms, 5% loss, 8 s, one run each, on 
 | 600, which is more than these pools can carry | 98.5% | 75.6% |
 
 The cost is that transactions which call only one service can use only half of its pool.
+
+## Overload
+
+The first run at the peak rate, on a busy machine, refused 40% of its bookings. A try was queued like new work when it came to be submitted, after it had
+made all its steps. It now waits at a gate before its first call, and counts as begun from then on.
+
+The gate alone was not enough. It stays open while any tries are prompt, so steps piled up at the one busiest service until their leases ran out. The
+longest lock in three starved runs was 5.8, 1.5 and 5.2 s. With a limit on each client's steps to each service it was 1.6 and 2.8 s in two, and
+4.4 s in a later one. Those runs had load averages from 100 to 350, and show only a direction. A step that this limit turns away has wasted the
+steps before it, since a client cannot know beforehand whom a try will call.
+
+A service that was down made every step wait 250 ms, with its earlier locks held. Now only the first waits. In `two-disks` at 500 a second that took the
+transactions in doubt at once from 209 to 74.
+
+## Speed: the target is missed
+
+The target was `peak` in steps at 30,000 a second, with a p99 at most four times that of `peak`. The rate holds, but the p99 is 12 to 15 times as long.
+These are three alternating pairs of 8 s at ce213d1, begun when the 32-core machine had little other work. None failed a booking.
+
+| | p50, ms | p99, ms | CPU a booking, µs |
+| --- | --: | --: | --: |
+| `peak-steps` | 78, 80, 75 | 220, 188, 180 | 725, 749, 753 |
+| `peak` | 6.5, 6.0, 6.4 | 17.7, 12.9, 13.7 | 589, 611, 633 |
+
+With other work on the machine, steps failed up to half of their bookings at that rate, and `peak` up to 7%. Far from saturation the ratio is
+within the target. At 1,000 a second in `coordinator-dies`, the p99 was 19.7 ms against 10.2, in one run of each.
+
+So the wait is queueing. The busiest service process and each acceptor spend about 70% of the time on their one main thread, and a booking now passes
+through those queues 26 times where it did 6. We have not tried the two obvious remedies. A step shares its worker with the store's sync, which it does
+not need. And a client could call a service directly, which would halve the hops but need services to listen.
