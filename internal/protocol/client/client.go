@@ -75,6 +75,7 @@ type request struct {
 // to mint, one for each serving acceptor, whenever they change.
 func New(size int, net protocol.Network, onEpochs func([]protocol.Epoch)) *Client {
 	c := &Client{pending: map[protocol.ID]*request{}, onEpochs: onEpochs, window: window{Limit: flow.NewLimit(flow.RestingPerClient)}}
+	c.window.Max = firstWindow
 	c.Router = routing.New(size, net, c.reroute)
 	return c
 }

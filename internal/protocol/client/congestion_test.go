@@ -50,10 +50,10 @@ func TestAQuestionDoesNotQueueBehindItsOwnTransaction(t *testing.T) {
 func TestOneCongestedAcceptorDoesNotHoldUpTheLine(t *testing.T) {
 	b := newBench()
 	b.stuck = 1
-	for range 1000 {
+	for range 100 {
 		b.submit()
 	}
-	if len(b.sent) != 1000 || b.sent[999].to == b.stuck {
-		t.Errorf("%d of 1000 were sent, the last to peer %d", len(b.sent), b.sent[len(b.sent)-1].to)
+	if len(b.sent) != 100 || b.sent[99].to == b.stuck {
+		t.Errorf("%d of 100 were sent, the last to peer %d", len(b.sent), b.sent[len(b.sent)-1].to)
 	}
 }

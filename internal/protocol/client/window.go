@@ -38,6 +38,10 @@ const (
 	// MaxSubmissions is the most that a client holds, in its window and in line.
 	MaxSubmissions = 2 * flow.RestingPerClient
 
+	// firstWindow is small, so that clients which start together do not bury a cluster that is short of
+	// CPU before any has seen a late answer. Prompt answers open it fully in about a second.
+	firstWindow = 128
+
 	maxWindowBytes = 8 << 20
 	maxBypassing   = 512
 	standingLine   = 50 * time.Millisecond
