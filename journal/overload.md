@@ -47,3 +47,51 @@ With the participants at 1/300 it committed 2,959 against 3,442. At a 300th of a
 
 A booking that comes back may now go to another acceptor, or wait and go again. The argument in [refusals.md](refusals.md) is unchanged, since a further copy is sent in the refusable form only when all
 earlier ones have come back. Bookings now spend longer at the client, so one whose context ends there is refused. It used to be *unknown*, although nothing had been sent.
+
+## What real processes added
+
+The first version (`c6805bc`) passed the simulator and still had four faults.
+
+| fault | how it showed | repair |
+| --- | --- | --- |
+| One starved acceptor held up a client's whole line. | 6,799 of 16,000 were refused in the simulator, and 4,779 with the old limits. | A congested minority is passed over, and 12 are refused (`a67bb69`). To pass over any congested acceptor spread a general overload, and broke P4 in 5 runs of 16. |
+| A second's worth of waiting work flooded in when a link cleared. | Three runs of `peak` on eight busy cores took up to 10 s to settle, where the old limits took 3.3 s. | Congestion lowers the limit, and a late refusal is not sent round again (`a2b2d03`). |
+| Erratic disks brought the limits down to 32. | The audit was refused at 200 a second, and the simulator refused 368 of 4,000. | Late answers alone cut no lower than 128 (`318caec`). |
+| Clients that start together send 4,096 each before any answer. | See below. | A new client starts at 128. |
+
+The last was found with twelve runs of `peak` at once on 32 cores, where `318caec` broke P4 in two runs of six and the old limits in none, though they came within 30 ms.
+We then ran three clusters on each eight cores of a machine that had other work too, for 8 s. Each row is nine runs, and the rows of one trial ran side by side.
+
+| trial | | runs that broke P4 | slowest transaction, s | median commits |
+| --- | --- | --: | --: | --: |
+| 1 | the nine limits | 1 | 5.3 | 10,782 |
+| 1 | `318caec` | 2 | 5.2 | 13,405 |
+| 1 | and a congested link makes the client shed at once | 2 | 6.0 | 11,991 |
+| 2 | the nine limits | 1 | 9.5 | 15,322 |
+| 2 | **`318caec`, and a new client starts at 128** | 0 | 2.7 | 17,012 |
+| 2 | both changes | 0 | 2.5 | 17,294 |
+
+Shedding at once gained too little to be worth its refusals. A cluster that loses its CPU in mid-run gets no help from the small start, and is about as exposed as before.
+
+## Catching up
+
+The backlog of a long absence was closed as fast as the links allowed, oldest first, so the newest epochs waited in memory behind it. And what had been shelved stayed on disk beside its list.
+Now the epochs in memory close first, the shelved ones follow at 20,000 transactions a second in each series, and each leaves the shelf once its list is durable. The first 262,144 are not paced, which covers a restart.
+**The price** is that the group waits longer for its slack: by our arithmetic, three quarters as long as the absence at peak.
+
+## Results
+
+Single runs on a quiet machine of 32 cores, at 30,000 a second with 5% loss unless it says otherwise. None has the small first window.
+
+| scenario | commit | result | target |
+| --- | --- | --- | --- |
+| `hiccups` | `a67bb69` | none failed, against 1.9% before | met |
+| `hiccups`, 400 processes at 15,000 a second | `318caec` | 0.06% failed | **missed** |
+| `pauses` | `a67bb69` | none failed | met |
+| `machine-dies`, 54 s | `318caec` | 0.004% failed, all of them *unknown* | met |
+| `rolling-restart` | `318caec` | none failed | met |
+| `slow-participant` | `a67bb69` | 445 in doubt, and a p99 of 12.7 ms for bystanders, against about 12.5 ms before the fault | met |
+| `overload` | `318caec` | 46,000 to 64,000 commits a second, against 42,000 to 50,000 before. The p99 was normal a second after the end | recovery met; the worst second is 72% of the best, so **missed** |
+| an acceptor away for 72 s | `318caec` | none failed; memory rose by 16% and disk by 16% | met, but six minutes was not run |
+
+Under `overload`, 17,500 transactions were in doubt at once, where the old limits had 3,800. That is the price of the 250 ms.
