@@ -157,8 +157,11 @@ func (p *Pool[J]) aboutToBlock(job *Context) {
 // replace leaves the active worker to its job, and has another take over.
 func (p *Pool[J]) replace() {
 	if p.borrowed {
-		p.borrowed, p.skipBorrows = false, soloJobs
+		p.borrowed = false
 		p.Lender.ReplaceWatcher()
+		if !p.current.isSync { // a slow sync says nothing of the next jobs
+			p.skipBorrows = soloJobs
+		}
 	}
 	p.current, p.state = nil, vacant
 	p.wake()
