@@ -4,57 +4,66 @@ import "time"
 
 // A machine that runs hundreds of participants can spend all its CPU on waking them. Queues then
 // grow until the participants happen to find several packets at each wake-up, which takes a hundred
-// milliseconds or more. It is far cheaper to batch on purpose. So while its machine is short of CPU,
-// a participant with enough traffic reads its socket at intervals, and packets wake nobody. With CPU
-// to spare it answers each packet at once. journal/moderation.md has the measurements.
+// milliseconds or more. It is far cheaper to batch on purpose. So a participant with enough traffic
+// reads its socket at intervals, and packets wake nobody, while two things are true: its machine has
+// more threads to run than CPUs, and its round trips show a queue. Either alone may have a cause that
+// batching would not cure. journal/moderation.md has the measurements.
 
 const (
-	// The interval grows from 0 to its maximum as the pressure goes from the threshold to 1.
-	pressureThreshold = 0.2
-	maxReadInterval   = 8 * time.Millisecond
-
 	moderationWindow = 100 * time.Millisecond
+
+	// The interval tends to this multiple of the queueing beyond what an idle system shows.
+	intervalPerQueueing = 4
+	idleQueueing        = 500 * time.Microsecond
+	maxReadInterval     = 12 * time.Millisecond
 )
 
-// A moderator chooses how often a Loop reads its socket.
+// A moderator chooses how often a Loop reads its socket. The zero value reads it in every turn.
 type moderator struct {
-	// stalled returns how long, in all, threads on this machine have waited for a CPU. It is nil
-	// where the system does not say.
-	stalled func() time.Duration
+	demand   func() float64       // runnable threads for each CPU, at this instant
+	queueing func() time.Duration // in the Loop's round trips
 
 	interval time.Duration // between reads, or 0
 	readAt   time.Duration // the earliest for the next
 
-	began     time.Duration // this window
-	packets   int           // read in it
-	sampledAt time.Duration
-	sample    time.Duration // of stalled
-	pressure  float64       // the share of the time in which some thread waited
+	began      time.Duration // this window
+	packets    int           // read in it
+	meanDemand float64
+	wanted     time.Duration // the interval, if there is enough traffic
 }
 
 // noteRead follows a read that emptied the socket.
 func (m *moderator) noteRead(now time.Duration, packets int) {
 	m.packets += packets
-	if window := now - m.began; window >= moderationWindow {
-		m.interval = m.choose(now, window/time.Duration(max(m.packets, 1)))
+	if window := now - m.began; window >= moderationWindow && m.demand != nil {
+		m.adjust(window / time.Duration(max(m.packets, 1)))
 		m.began, m.packets = now, 0
 	}
 	m.readAt = now + m.interval
 }
 
-// choose returns the interval for packets that come so far apart. It is 0 unless that saves wake-ups.
-func (m *moderator) choose(now, gap time.Duration) time.Duration {
-	if m.stalled == nil || gap >= maxReadInterval {
-		return 0
+// adjust sets the interval, given the mean gap between packets.
+func (m *moderator) adjust(gap time.Duration) {
+	var target time.Duration
+	// A packet waits half an interval for us, which is no sign of a queue.
+	if excess := m.queueing() - m.interval/2 - idleQueueing; excess > 0 && gap < maxReadInterval {
+		if m.meanDemand += (m.demand() - m.meanDemand) / 4; m.meanDemand >= 1 {
+			target = intervalPerQueueing * excess
+		}
 	}
-	sample := m.stalled()
-	if m.sampledAt != 0 {
-		m.pressure += (float64(sample-m.sample)/float64(now-m.sampledAt) - m.pressure) / 2
+	m.wanted = min(m.wanted+(target-m.wanted)/8, maxReadInterval)
+	if m.interval = m.wanted; m.interval <= gap {
+		m.interval = 0 // it would wake us more often than the packets do
 	}
-	m.sample, m.sampledAt = sample, now
-	excess := min((m.pressure-pressureThreshold)/(1-pressureThreshold), 1)
-	if interval := time.Duration(excess * float64(maxReadInterval)); interval > gap {
-		return interval
+}
+
+// queueing is how much longer than their least the round trips to the peers that answer are, on average.
+func (e *Endpoint) queueing() time.Duration {
+	var sum, count time.Duration
+	for _, s := range e.timers {
+		if s.rtt.measured && !s.suspect {
+			sum, count = sum+s.rtt.smoothed-s.rtt.lowest(), count+1
+		}
 	}
-	return 0
+	return sum / max(count, 1)
 }
