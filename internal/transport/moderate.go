@@ -6,16 +6,19 @@ import "time"
 // grow until the participants happen to find several packets at each wake-up, which takes a hundred
 // milliseconds or more. It is far cheaper to batch on purpose. So a participant with enough traffic
 // reads its socket at intervals, and packets wake nobody, while two things are true: its machine has
-// more threads to run than CPUs, and its round trips show a queue. Either alone may have a cause that
+// about as many threads to run as CPUs, and its round trips show a queue. Either alone may have a cause that
 // batching would not cure. journal/moderation.md has the measurements.
 
 const (
 	moderationWindow = 100 * time.Millisecond
 
 	// The interval tends to this multiple of the queueing beyond what an idle system shows.
-	intervalPerQueueing = 4
-	idleQueueing        = 500 * time.Microsecond
+	intervalPerQueueing = 8
+	idleQueueing        = time.Millisecond
 	maxReadInterval     = 12 * time.Millisecond
+
+	// Threads wait for a CPU well before there is one runnable thread for each.
+	busyDemand = 0.75
 )
 
 // A moderator chooses how often a Loop reads its socket. The zero value reads it in every turn.
@@ -47,7 +50,7 @@ func (m *moderator) adjust(gap time.Duration) {
 	var target time.Duration
 	// A packet waits half an interval for us, which is no sign of a queue.
 	if excess := m.queueing() - m.interval/2 - idleQueueing; excess > 0 && gap < maxReadInterval {
-		if m.meanDemand += (m.demand() - m.meanDemand) / 4; m.meanDemand >= 1 {
+		if m.meanDemand += (m.demand() - m.meanDemand) / 4; m.meanDemand >= busyDemand {
 			target = intervalPerQueueing * excess
 		}
 	}
