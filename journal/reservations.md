@@ -57,7 +57,7 @@ one queue of outcomes, which goes first. The server also reports when its work o
 
 | with a fortieth of a core | longest time to settle, s |
 | --- | --: |
-| `ee4353c` | 6.8 |
+| `ee4353c`'s batches | 6.8 |
 | one queue, and a bound that follows the server's time | 4.99 |
 | and prepares that were given up are dropped at once, in two runs | 4.7 and 4.2 |
 
@@ -78,11 +78,13 @@ of 5,000 parts a second on one server, six million in all. Sizes are in MB, with
 
 | minute | held parts | fence | stock | vacuums of held parts | vacuums of the fence |
 | --: | --: | --: | --: | --: | --: |
-| 2 | 9.1 | 28.5 | 68.5 | 31 | 6 |
-| 6 | 9.8 | 33.0 | 68.6 | 95 | 20 |
-| 10 | 11.1 | 33.0 | 68.6 | 150 | 33 |
-| 14 | 11.1 | 33.0 | 68.7 | 213 | 46 |
-| 20 | 11.1 | 33.0 | 68.7 | 305 | 66 |
+| 2 | 9.8 | 28.4 | 68.5 | 32 | 6 |
+| 6 | 9.8 | 32.8 | 68.6 | 95 | 21 |
+| 10 | 10.2 | 32.8 | 68.7 | 158 | 36 |
+| 14 | 10.2 | 33.0 | 68.7 | 222 | 50 |
+| 20 | 10.2 | 33.0 | 68.8 | 313 | 70 |
+
+No booking failed. This was the second such run, with the same seed as the one that broke P4 above, whose sizes were as level.
 
 ## Results
 
@@ -97,5 +99,13 @@ The lab first gives each server its log files. Before it did, the hot rows' p99 
 | `databases`, 30,000 a second | 25 | 120 | 1,130 | 0.9% | 847 | **missed**: 25 ms, 0.01% and 700 µs |
 | | 25 | 71 | 166 | 0 | 858 | |
 | | 25 | 64 | 162 | 0 | 863 | |
+| the same, at `3e651b9` like all below | 40 | 93 | 309 | 0.08% | 852 | |
+| 15,000 a second | 15 | 21 | 44 | 0 | 1,565 | |
+| 10,000 a second | 15 | 12 | 24.9 | 0 | 2,298 | |
+| `machine-dies`, 30,000 a second | 60 | 120 | 953 | 0.8% | 860 | **missed**: in the worst second over 1% of bystanders failed, against a p99 of 100 ms |
+| `databases-fail`, 30,000 a second | 30 | 273 | ∞ | 14% | 847 | **missed** in the same way |
+
+Each of the two with faults was run once at the peak, and settled everything within 2.4 s. The 14% is 10% refused, and 4% that timed out. At 4,000 a second on a busy machine, and
+before the last change to the batches, their bystanders' worst seconds were 101 and 294 ms.
 
 At 30,000 a second the machine is short of CPU: even the load generator runs 12 ms late at its p99. The sixteen servers take about 390 µs of a booking.
