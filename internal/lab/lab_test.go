@@ -22,6 +22,9 @@ import (
 
 func TestMain(m *testing.M) {
 	child.Main()
+	// Or the race detector sleeps for a second as each child exits. On separate machines, the
+	// clients' second would come out of the fixed time that is left for the lookups.
+	os.Setenv("GORACE", "atexit_sleep_ms=0")
 	os.Exit(m.Run())
 }
 
