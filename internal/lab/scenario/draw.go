@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// A drawn scenario is two storms of overlapping faults, each followed by a calm. The cluster
-// promises to outvote one bad disk at a time, so a storm has at most one, and the calm between
+// A drawn scenario is two storms of overlapping faults, each followed by a calm. Even three acceptors
+// promise to outvote one bad disk at a time, so a storm has at most one, and the calm between
 // the storms is long enough for that acceptor to be made whole.
 const (
 	stormLength = 14 * time.Second

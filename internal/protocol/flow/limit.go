@@ -22,7 +22,7 @@ const (
 	// due to a slow disk or a slow handler than to a queue, and a lower limit would not hurry them.
 	leastWhenLate = 128
 
-	// The limits at rest, which are the largest bursts that are let in before anything is known.
+	// The limits at rest, which are the largest bursts that are let in while answers have been prompt.
 	RestingPerService, RestingPerCoordinator, RestingPerClient = 512, 1024, 4096
 
 	maxLimit = 1 << 14
