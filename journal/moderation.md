@@ -18,9 +18,9 @@ Single runs of 4 or 5 s at 30,000 a second, on 32-core machines whose hosts took
 | later acknowledgements, pings and replacement of workers | 43 | 104 | | no better |
 | a service reads its socket every 4 ms | 39 | 115 | 7.4 | too little |
 | every 8 ms | 20 | 46 | 5.6 | but 8 ms more for everybody, always |
-| an interval that follows the kernel's CPU pressure | 40 | 93 | 7.6 | never came on |
+| an interval that follows the kernel's CPU pressure (`71093be`) | 40 | 93 | 7.6 | never came on |
 | one that follows 4 times the queueing in its round trips | 38 | 123 | 5.9 | |
-| 8 times | 31 | 68 | 5.0 | **kept** |
+| 8 times (`0648242`) | 31 | 68 | 5.0 | **kept** |
 
 The fixed interval did best here, and would be wrong on any machine with CPU to spare. [The benchmarks](../docs/benchmarks.md) have longer runs of what we kept.
 

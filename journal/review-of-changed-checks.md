@@ -264,4 +264,17 @@ Another reviewer, who wrote none of this code, checked 173baa1 and the checks th
 | e04c791, the audit's read-your-writes | **Looser than the rule of the commit before, which was wrong.** A change shows before `Commit` returns, so the old date faulted right answers. The rule now misses only an answer given during the store's `Commit`, and it still demands a sync. It also skips every SQL store, and not just the replicated one, but there the client reads the row itself, which is the better evidence. |
 | d704249, two of the audit's rules | **Both right, though they followed a failure.** A sync that begins after a `Recover` has found the part held covers it, by the wording of `Store.Sync`, and the checker's tests have cases on both sides. That this is what happened in the failed run is inferred, since `Recover` was not yet recorded. The other rule now skips only an id whose group has lost every disk. |
 
-The second reviewer's own change to how `localdb` promotes a standby has not been checked by anybody else.
+## The last review
+
+A third reader, who wrote none of this code, checked the second reviewer's own change and those that came later, and read two earlier ones again.
+
+| | verdict |
+| --- | --- |
+| cf043a3, how `localdb` promotes a standby | **Set-up only, and stricter, though it followed a failure.** The primary is killed at the same moment, and the test still goes on only once recovery has ended. The limit is the minute that `pg_promote` has by default, and passing it is now an error. The cancelled statement was the test's own, so no fault of a store is hidden. |
+| 0e18be1, the audit's far links | **As strict.** No rule or limit reads the delay, and the run must still show that the four-hop path was taken. It did not follow a failure. But the audit no longer has links near the threshold, where the path turns on and off. |
+| 1cc45f0, a congested acceptor and the client's line | **As strict for the fault that it is for.** Planted: a client that never passes the congested acceptor over sends 32 of 100 and fails, and so does one that sends them all to that acceptor. It would no longer notice a limit that fell to between 100 and 1,000. |
+| ba41784, the lab's order of a grant and a release | **As strict,** as the second review found. The same events are recorded, and the checker is untouched. |
+| e92a25f, `killsteps` waits for a full series | **Set-up only,** as the second review found. The wait comes before the client starts, and fails the test if it does not end. |
+
+The same reader went through the deferred syncs of Pebble's opening, the four-hop path and reading at intervals, and found no wrong answer, lost data or stall.
+That was by reading alone.
