@@ -275,6 +275,8 @@ A third reader, who wrote none of this code, checked the second reviewer's own c
 | 1cc45f0, a congested acceptor and the client's line | **As strict for the fault that it is for.** Planted: a client that never passes the congested acceptor over sends 32 of 100 and fails, and so does one that sends them all to that acceptor. It would no longer notice a limit that fell to between 100 and 1,000. |
 | ba41784, the lab's order of a grant and a release | **As strict,** as the second review found. The same events are recorded, and the checker is untouched. |
 | e92a25f, `killsteps` waits for a full series | **Set-up only,** as the second review found. The wait comes before the client starts, and fails the test if it does not end. |
+| 38a4b43, no sleep as the lab's children exit | **As strict, though it followed a failure.** The second was the race detector's own, and not the system's. The time for lookups and the demand that one be answered are unchanged, and a child that exits with a race still fails the run. That the sleep caused the failure is likely, but was not shown. |
+| 14af092, half an hour for a package | **No demand changes.** A hang still fails, only later. |
 
 The same reader went through the deferred syncs of Pebble's opening, the four-hop path and reading at intervals, and found no wrong answer, lost data or stall.
 That was by reading alone.
