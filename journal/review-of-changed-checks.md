@@ -279,4 +279,4 @@ A third reader, who wrote none of this code, checked the second reviewer's own c
 | 14af092, half an hour for a package | **No demand changes.** A hang still fails, only later. |
 
 The same reader went through the deferred syncs of Pebble's opening, the four-hop path and reading at intervals, and found no wrong answer, lost data or stall.
-That was by reading alone.
+That was by reading, but for one trial: with every participant forced to read only every 12 ms, the SDK's tests of hung and panicking handlers, leases and draining passed.
