@@ -114,7 +114,7 @@ var recoveryBugs = []bug{
 		{protocol, "p.evidence.forgotten && (p.phase == Promising || p.evidence.forgottenFirst):", "p.evidence.forgotten:"},
 	}},
 	{"report-before-sync", "A participant reports a veto or a register before it is on disk.", []edit{
-		{protocol, "p.unsynced.reports = append(p.unsynced.reports, pendingReport{r, part, askers})", "p.report(pendingReport{r, part, askers})"},
+		{protocol, "p.unsynced.reports = append(p.unsynced.reports, pendingReport{r, part, askers, local})", "p.report(pendingReport{r, part, askers, local})"},
 	}},
 
 	// An abort in ballot 0.

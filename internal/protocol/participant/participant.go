@@ -343,6 +343,9 @@ func (p *Participant) Finished(now protocol.Time, part protocol.Part, ok bool) {
 	p.Now = now
 	s := p.find(part)
 	if ok {
+		if job := p.recovering[part]; job != nil {
+			job.finished = s
+		}
 		p.remove(s)
 		return
 	}

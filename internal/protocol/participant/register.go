@@ -3,6 +3,8 @@
 package participant
 
 import (
+	"cmp"
+
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
 )
@@ -19,6 +21,8 @@ type recoveryJob struct {
 	account uint32 // in whose line it waits
 	limited bool   // it counts against maxUnknownRecoveries
 
+	finished *localPart // the part, if its outcome was applied while the job ran
+
 	again      bool
 	nextRaise  protocol.Register
 	nextAskers protocol.Members
@@ -29,6 +33,7 @@ type pendingReport struct {
 	protocol.Record
 	part   protocol.Part
 	askers protocol.Members
+	local  *localPart // the one that the record speaks of, if any; a late Prepare may since have replaced it
 }
 
 func (p *Participant) onInquiry(from protocol.AcceptorID, m protocol.Inquiry) {
@@ -76,7 +81,7 @@ func (p *Participant) startRecovery(part protocol.Part, job *recoveryJob) {
 func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protocol.Record, ok bool) {
 	p.Now = now
 	job := p.recovering[part]
-	askers := job.askers
+	askers, local := job.askers, cmp.Or(job.finished, p.find(part))
 	if job.limited {
 		job.limited = false
 		p.inquiries.running--
@@ -100,7 +105,7 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 	p.jobFailed = p.jobFailed || !ok
 	switch vetoing := s != nil && s.state == vetoing; {
 	case ok && (vetoing || askers != 0):
-		p.unsynced.reports = append(p.unsynced.reports, pendingReport{r, part, askers})
+		p.unsynced.reports = append(p.unsynced.reports, pendingReport{r, part, askers, local})
 	case vetoing:
 		p.castNo(s, false) // a "no" that is not final still has the transaction aborted, only later
 	}
@@ -116,9 +121,13 @@ func (p *Participant) report(f pendingReport) {
 		return
 	}
 	// To say that a part is held is to vote prepared, perhaps for the first time.
-	known := s != nil && (s.tx.outcome != protocol.Undecided || s.vote != nil && s.vote.Prepared)
-	if f.State == protocol.PartHeld && !known && p.onVote != nil {
+	if f.State == protocol.PartHeld && !s.pastFirstVote() && !f.local.pastFirstVote() && p.onVote != nil {
 		p.onVote(f.part, true)
 	}
 	p.sendToEach(f.askers, f.part.ID, protocol.Report{ID: f.part.ID, Service: f.part.Service, State: f.State, Register: f.Register, Roster: f.Roster})
+}
+
+// pastFirstVote reports whether a part, which may be nil, has voted prepared or has its outcome.
+func (s *localPart) pastFirstVote() bool {
+	return s != nil && (s.tx.outcome != protocol.Undecided || s.vote != nil && s.vote.Prepared)
 }

@@ -30,3 +30,37 @@ func TestTheRosterIsSoughtInEveryPartOfATransaction(t *testing.T) {
 		t.Errorf("it looked only in %v", store.asked)
 	}
 }
+
+// A report can wait for its sync while the part is aborted and a late Prepare takes it again.
+// It speaks of the first hold, and must not be traced as a vote for the second, which no sync covers.
+func TestAReportOfAnAbortedPartIsNoVoteForItsNextPrepare(t *testing.T) {
+	part := protocol.Part{Service: "yard"}
+	recovered := func(p *Participant) { p.Recovered(0, part, protocol.Record{State: protocol.PartHeld}, true) }
+	finished := func(p *Participant) { p.Finished(0, part, true) }
+	for name, order := range map[string][]func(*Participant){
+		"recovered first": {recovered, finished},
+		"finished first":  {finished, recovered},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, votes := &syncCounter{}, 0
+			p := New(3, store, store, func(protocol.Part, bool) { votes++ })
+			p.Connected(0, 1, protocol.Identity{Role: protocol.RoleAcceptor})
+			p.add(part, waiting)
+			p.recover(part, protocol.Register{}, 1)
+			p.onDecision(protocol.Decision{ID: part.ID, Outcome: protocol.Aborted})
+			for _, step := range order {
+				step(p)
+			}
+			p.Tick(0)
+			p.add(part, preparing)
+			p.Prepared(0, part, nil)
+			if p.Synced(0); votes != 0 {
+				t.Fatalf("%d votes before a sync covered the second Prepare", votes)
+			}
+			p.Tick(0)
+			if p.Synced(0); votes != 1 {
+				t.Errorf("%d votes after it, want 1", votes)
+			}
+		})
+	}
+}
