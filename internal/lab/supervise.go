@@ -24,6 +24,10 @@ func (p *process) supervise(ctx context.Context) error {
 	if p.added() != scenario.Founded {
 		times = append(times, p.added())
 	} else if _, err := fmt.Fprintln(p.life.Load().stdin, r.at(0)); err != nil {
+		select {
+		case <-p.life.Load().exited: // by when watch has failed the run, with the child's last words
+		case <-time.After(stopLimit):
+		}
 		return fmt.Errorf("beginning %s: %w", p.Name, err)
 	}
 	for _, f := range r.plan.Faults {
