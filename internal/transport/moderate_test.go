@@ -11,15 +11,15 @@ func TestReadsAreSpacedOnlyWhenThatCanHelp(t *testing.T) {
 		demand              float64
 		queueing, gap, want time.Duration
 	}{
-		"a saturated machine":                  {2, 2 * ms, ms, 8 * ms},
+		"a saturated machine":                  {2, ms, ms, 8 * ms},
 		"a machine that is far beyond that":    {5, 50 * ms, ms, maxReadInterval},
 		"a jittery network, and CPU to spare":  {0.5, 5 * ms, ms, 0},
 		"a busy machine that serves us well":   {2, ms / 4, ms, 0},
-		"too few packets for it to save wakes": {2, 2 * ms, 10 * ms, 0},
+		"too few packets for it to save wakes": {2, ms, 10 * ms, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := moderator{demand: func() float64 { return c.demand }}
-			m.queueing = func() time.Duration { return c.queueing + m.interval/2 }
+			m.queueing = func() time.Duration { return c.queueing }
 			var now time.Duration
 			run := func() {
 				for end := now + 5*time.Second; now < end; now += c.gap {
