@@ -24,7 +24,7 @@ Single runs of 4 or 5 s at 30,000 a second, on 32-core machines whose hosts took
 
 The fixed interval did best here, and would be wrong on any machine with CPU to spare. [The benchmarks](../docs/benchmarks.md) have longer runs of what we kept.
 
-The interval applies only while two things are true: the round trips show a queue, and the machine has about as many runnable threads as CPUs. Queueing alone is also what a jittery network looks like, and a
+The interval applies only while two things are true: the service's packets queue on their way out, and the machine has about as many runnable threads as CPUs. Queueing alone is also what a jittery network looks like, and a
 long run queue alone is what a batch job beside us looks like. Batching cures neither, and would add up to 12 ms. A service with fewer packets than one an interval does not do it at all.
 
 ## Wrong guesses
@@ -32,6 +32,8 @@ long run queue alone is what a batch job beside us looks like. Batching cures ne
 - We chose Linux's pressure stall information as the signal, and it read zero. The kernel seems to weight it by whole clock ticks since the last read by *anybody*, so a few hundred readers erase it, for
   the machine's monitoring too. It also told `peak` (0.36) poorly from saturation (0.6).
 - We first required one runnable thread for each CPU. These machines' kernels left a quarter of the cores idle with 42 threads runnable, so the threshold is three for every four.
+- `0648242` measured the queue in round trips, which include the service's own wait for its next read. So the interval stayed at its maximum once it had begun, and at 10,000 a second
+  the p99 was 39 ms in place of 10. Since `f2fed31` it follows 16 times the wait on the way out alone. The table above is from before that.
 - Resting between syncs had been tried before, with no gain. An interval of 4 ms or less does gain nothing, since most services get a packet less often than that.
 
 ## What it costs
