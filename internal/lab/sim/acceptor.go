@@ -66,11 +66,11 @@ func (a *acceptor) newLog(founding bool) {
 // last batch, in a file that is no part of the log until the directory has a new manifest.
 func (a *acceptor) batchSynced(batch []byte) {
 	if a.tentative = append(a.tentative, batch); a.up() {
-		a.directorySynced()
+		a.manifestSynced()
 	}
 }
 
-func (a *acceptor) directorySynced() {
+func (a *acceptor) manifestSynced() {
 	for _, batch := range a.tentative {
 		a.beforeLastBatch = len(a.records)
 		a.w.onDurable(a, batch)
@@ -114,7 +114,7 @@ func (a *acceptor) start() {
 		w.violate("a sound disk is usable", "%s: %v", a.name, err)
 	default:
 		a.fs.callsLeft = unlimited
-		a.directorySynced()
+		a.manifestSynced()
 		a.boot, a.dirty, a.syncing = boot, false, false
 		a.boots = append(a.boots, boot.Acceptor.Status().Incarnation)
 		a.begin(boot.Node, boot.Acceptor, a.group.id)

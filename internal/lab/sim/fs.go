@@ -17,6 +17,8 @@ var errDisk = errors.New("simulated disk failure")
 // A memFS is one directory in memory, with as much of [vfs.FS] as the log uses. Pebble's own
 // MemFS crashes in blocks of 4 KiB and in map order, which suits neither tiny logs nor replay.
 type memFS struct {
+	renamed bool // a new manifest is in place, and the directory has not been synced since
+
 	vfs.FS
 	files    map[string]*inode
 	versions []map[string]*inode // the directory before each change since it was last synced
@@ -31,13 +33,13 @@ type memFS struct {
 
 type watcher interface {
 	batchSynced(batch []byte) // what was given to one WriteAt
-	directorySynced()
+	manifestSynced()
 }
 
 type unwatched struct{}
 
 func (unwatched) batchSynced([]byte) {}
-func (unwatched) directorySynced()   {}
+func (unwatched) manifestSynced()    {}
 
 const unlimited = -1
 
@@ -149,6 +151,7 @@ func (m *memFS) Remove(name string) error {
 
 func (m *memFS) Rename(from, to string) error {
 	return m.changeDirectory(func() {
+		m.renamed = true
 		m.files[path.Base(to)] = m.files[path.Base(from)]
 		delete(m.files, path.Base(from))
 	})
@@ -210,11 +213,15 @@ func (f *memFile) Sync() error {
 	}
 	if f.inode == nil {
 		f.fs.versions = nil
-		f.fs.watcher.directorySynced()
+		if f.fs.renamed {
+			f.fs.renamed = false
+			f.fs.watcher.manifestSynced()
+		}
 		return nil
 	}
 	for _, batch := range f.batches {
 		f.fs.last = f.last
+		f.fs.renamed = false // that manifest, if it is not durable yet, is older than this batch
 		f.fs.watcher.batchSynced(batch)
 	}
 	f.inode.unsynced, f.batches = nil, nil
