@@ -279,6 +279,7 @@ A third reader, who wrote none of this code, checked the second reviewer's own c
 | 14af092, half an hour for a package | **No demand changes.** A hang still fails, only later. |
 | 1f77441, when a report is traced as a vote | **A fix of the system, and it hides nothing from the checkers.** No message changes, and a report still waits for its sync. It goes untraced only if the hold that it speaks of had already voted or had its outcome. The new test fails without the fix, in both orders, and demands the second prepare's own vote. |
 | f2fed31, the signal for reading at intervals | **As strict for the new signal.** The five cases expect the same intervals, and two have half the queueing because the multiple doubled. The old test added half an interval to the signal, which is the very assumption that was wrong, and a new test now checks it on the simulated link. The interval is still bounded by 12 ms. |
+| e0f52dd, when the simulator counts a starting log's batch | **Right, though it followed two failures, and as strict as before e1d7384.** The copy is no part of the log until a manifest lists it, and an acceptor sends nothing before its log is open. So no promise that anybody heard is excused, and P2 gets no credit for a record that could still vanish. Both seeds pass. |
 
 The same reader went through the deferred syncs of Pebble's opening, the four-hop path and reading at intervals, and found no wrong answer, lost data or stall.
 That was by reading, but for one trial: with every participant forced to read only every 12 ms, the SDK's tests of hung and panicking handlers, leases and draining passed.
