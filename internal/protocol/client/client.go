@@ -116,11 +116,16 @@ func (c *Client) Start(now protocol.Time, call *Call) {
 
 // Withdraw is Cancel, except that a transaction of which nothing can come is refused.
 func (c *Client) Withdraw(call *Call) {
-	if e := c.pending[call.Submit.ID]; e != nil && e.refusable() && e.calls[0] == call {
-		c.finish(e, e.refusal)
-	} else {
+	e := c.pending[call.Submit.ID]
+	if e == nil || !e.refusable() || e.calls[0] != call {
 		c.Cancel(call)
+		return
 	}
+	// A moment's silence is no outage, so the reason is the caller's own deadline.
+	if cause := e.refusal.Why.Cause; (cause == protocol.NoQuorum || cause == protocol.Unreachable) && c.Now-e.began < flow.LeastPatience {
+		e.refusal = Result{Why: protocol.Why{Cause: protocol.Timeout}}
+	}
+	c.finish(e, e.refusal)
 }
 
 // Cancel ends a call without a result. The acceptors carry on.

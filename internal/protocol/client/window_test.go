@@ -152,3 +152,17 @@ func TestWhatIsWithdrawnWhileItWaitsIsRefusedAndNeverSent(t *testing.T) {
 		t.Errorf("it was told %+v, and then sent %+v", b.told, b.sent)
 	}
 }
+
+func TestACallThatEndsAtOnceBlamesNoOutage(t *testing.T) {
+	b := newBench()
+	call := b.submit()
+	unreachable := func(id protocol.ID) protocol.Message {
+		return protocol.Refusal{ID: id, Why: protocol.Why{Cause: protocol.Unreachable, Service: "yard"}}
+	}
+	for range 3 {
+		b.step(1, unreachable)
+	}
+	if b.Withdraw(call); len(b.told) != 1 || b.told[call.Submit.ID].Why.Cause != protocol.Timeout {
+		t.Errorf("after %v it was told %+v", b.now, b.told)
+	}
+}
