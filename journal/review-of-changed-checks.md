@@ -283,3 +283,20 @@ A third reader, who wrote none of this code, checked the second reviewer's own c
 
 The same reader went through the deferred syncs of Pebble's opening, the four-hop path and reading at intervals, and found no wrong answer, lost data or stall.
 That was by reading, but for one trial: with every participant forced to read only every 12 ms, the SDK's tests of hung and panicking handlers, leases and draining passed.
+
+## A change of the system that quiets a rule
+
+4ce47d0 changes no check, but it followed failures of the audit's `fair-refusal`, and it changes the very field that the rule reads. So a reader who did not write it checked it too.
+
+**It is true to P3's rule for waiting, and is more than a way round the audit. But it corrects only the reason given, and saves no call.**
+
+- P3 says that a transaction waits at least 200 ms before it is refused *for an outage*. Blaming one after 3 ms broke that. What ended the call was its own deadline, and it is now
+  told so, as `Begin` already did. No service was asked, so *refused* is still true. P3 was not reworded, and the new test fails without the change.
+- The same calls are refused at the same moments as before. A service that renews its key still closes the old session first, which is the likely cause of finding 17.
+- `fair-refusal` reads only refusals that blame an outage, and `stalls-cost-time` only calls that allow 2 s. So neither can now fault such a call, and
+  **a run that passes is no evidence that these refusals have become rarer.** No rule checks that a refusal for a time-out came only once the context had ended.
+- P3's list of when a request may be refused does not name the caller's deadline. If that list is read as complete, these refusals are still outside it.
+- `CauseTimeout` is documented as a context that "ended before anything was sent". It now also covers a transaction that was sent, and that an acceptor refused.
+- In a real outage, a caller that allows under 200 ms is no longer told which service is down, and its `RetryAfter` is zero.
+
+The new test covers an unreachable service. It does not cover a missing majority, or a call that ends after 200 ms.
