@@ -20,7 +20,16 @@ Single runs of 4 or 5 s at 30,000 a second, on 32-core machines whose hosts took
 | every 8 ms | 20 | 46 | 5.6 | but 8 ms more for everybody, always |
 | an interval that follows the kernel's CPU pressure (`71093be`) | 40 | 93 | 7.6 | never came on |
 | one that follows 4 times the queueing in its round trips | 38 | 123 | 5.9 | |
-| 8 times (`0648242`) | 31 | 68 | 5.0 | **kept** |
+| 8 times (`0648242`) | 31 | 68 | 5.0 | see below |
+
+The signal was then changed, for a reason given below, and the versions were run in turn on one machine. These are the p99s of three runs of 4 s; the first two rows' first run was in a cold machine.
+
+| the interval follows | at 15,000 a second | at 30,000 |
+| --- | --- | --- |
+| nothing | 40, 21, 17 | 280, 157, 107 |
+| 8 times the queueing in round trips (`0648242`) | 52, 41, 41 | 127, 60, 64 |
+| 8 times the wait on the way out, beyond 1 ms | 26, 18, 20 | 84, 79, 85 |
+| **16 times that wait, beyond 0.5 ms** (`f2fed31`, kept) | 26, 21, 22 | 63, 63, 56 |
 
 The fixed interval did best here, and would be wrong on any machine with CPU to spare. [The benchmarks](../docs/benchmarks.md) have longer runs of what we kept.
 
@@ -33,7 +42,7 @@ long run queue alone is what a batch job beside us looks like. Batching cures ne
   the machine's monitoring too. It also told `peak` (0.36) poorly from saturation (0.6).
 - We first required one runnable thread for each CPU. These machines' kernels left a quarter of the cores idle with 42 threads runnable, so the threshold is three for every four.
 - `0648242` measured the queue in round trips, which include the service's own wait for its next read. So the interval stayed at its maximum once it had begun, and at 10,000 a second
-  the p99 was 39 ms in place of 10. Since `f2fed31` it follows 16 times the wait on the way out alone. The table above is from before that.
+  the p99 was 39 ms in place of 10. Since `f2fed31` it follows 16 times the wait on the way out alone.
 - Resting between syncs had been tried before, with no gain. An interval of 4 ms or less does gain nothing, since most services get a packet less often than that.
 
 ## What it costs

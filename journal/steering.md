@@ -14,7 +14,7 @@ All figures are p99s in ms from single runs of 7 s at 5% loss, on 20 cores of a 
 | three zones, 5 ms apart | 47.0 | 36.4 |
 | nothing is wrong | 7.9 | 7.9 |
 
-Three alternating runs of each on a quiet machine [bear this out](../docs/benchmarks.md#against-the-version-before).
+Three alternating runs of each on a quiet machine [bear this out](earlier-benchmarks.md#against-the-version-before).
 
 ## Three rules
 
