@@ -32,7 +32,7 @@ const (
 	CauseDeclined                 // a service said no
 	CauseConflict                 // another transaction held a lock
 	CauseFailed                   // a service's Prepare failed or panicked
-	CauseTimeout                  // a service did not vote in time, or the context ended before anything was sent
+	CauseTimeout                  // a service did not vote in time, or the context ended before any service was asked
 	CauseUnreachable              // a service is down or cut off
 	CauseBusy                     // a service, the cluster or this client has too much in flight
 	CauseNoQuorum                 // no majority of acceptors is reachable
