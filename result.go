@@ -121,7 +121,7 @@ func (c *Client) ask(ctx context.Context, r Result, questions []question) (none 
 		silent = append(silent, q.service)
 		requests[i] = &steps.Outgoing{
 			Service: q.service, Request: steps.Request{Kind: q.kind, Data: r.ID[:]},
-			Via:  protocol.AcceptorID(r.ID.Epoch().Series >> 48), // so that it follows the decision
+			Via:  protocol.SeriesID(r.ID.Epoch().Series).OpeningAcceptor(), // so that it follows the decision
 			Done: func(reply steps.Reply) { answers <- answer{q, reply} },
 		}
 	}

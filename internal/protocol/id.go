@@ -23,10 +23,13 @@ type Member uint16
 type SeriesID uint64
 
 // Opener is the member that opened the series, and the first choice of coordinator in it.
-func (s SeriesID) Opener() Member { return AcceptorID(s >> 48).Member() }
+func (s SeriesID) Opener() Member { return s.OpeningAcceptor().Member() }
+
+// OpeningAcceptor is the series' opener, named across all groups.
+func (s SeriesID) OpeningAcceptor() AcceptorID { return AcceptorID(s >> 48) }
 
 // Group is the group that decides the series' transactions.
-func (s SeriesID) Group() GroupID { return AcceptorID(s >> 48).Group() }
+func (s SeriesID) Group() GroupID { return s.OpeningAcceptor().Group() }
 
 // An Epoch is a short run of transactions that are pruned together.
 type Epoch struct {

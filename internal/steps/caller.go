@@ -75,7 +75,7 @@ func NewCaller(c *client.Client, net protocol.Network) *Caller {
 func (c *Caller) SetEpochs(open []protocol.Epoch) {
 	c.relays = c.relays[:0]
 	for _, e := range open {
-		c.relays = append(c.relays, e.Series.Group().Acceptor(e.Series.Opener()))
+		c.relays = append(c.relays, e.Series.OpeningAcceptor())
 	}
 }
 

@@ -53,7 +53,7 @@ func (t *try) payload() []byte {
 func (c *client) request(o *steps.Outgoing) {
 	if len(c.epochs) > 0 {
 		series := pick(c.w.dice, c.epochs...).Series
-		o.Via = series.Group().Acceptor(series.Opener())
+		o.Via = series.OpeningAcceptor()
 	}
 	o.Seal(c.w.rand.Uint64() | 1)
 	c.caller.Call(c.clock(), o)
