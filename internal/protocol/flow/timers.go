@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"container/heap"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -19,24 +18,61 @@ func (t *Timer) self() *Timer { return t }
 func (t *Timer) Due() protocol.Time { return t.due }
 
 // Timers is a schedule. Unlike a map, it can be walked in an order that a seed reproduces.
-type Timers[T interface{ self() *Timer }] struct{ items []T }
+//
+// It is a binary heap, written out here so that the times can be in an array of their own. With thousands
+// of transactions in flight, to fetch each time from its item took a tenth of a coordinator's thread.
+type Timers[T interface{ self() *Timer }] struct {
+	items []T
+	dues  []protocol.Time // of the items
+}
 
 // Set schedules an item, or changes its time.
 func (s *Timers[T]) Set(item T, due protocol.Time) {
 	t := item.self()
 	t.due = due
 	if t.slot == 0 {
-		heap.Push(s, item)
-	} else {
-		heap.Fix(s, t.slot-1)
+		s.items, s.dues = append(s.items, item), append(s.dues, due)
+		t.slot = len(s.items)
 	}
+	s.settle(t.slot-1, item, due)
 }
 
 // Cancel takes an item off the schedule, if it is on it.
 func (s *Timers[T]) Cancel(item T) {
-	if t := item.self(); t.slot != 0 {
-		heap.Remove(s, t.slot-1)
+	t := item.self()
+	if t.slot == 0 {
+		return
 	}
+	hole, last := t.slot-1, len(s.items)-1
+	filler, due := s.items[last], s.dues[last]
+	s.items, s.dues, t.slot = slices.Delete(s.items, last, last+1), s.dues[:last], 0
+	if hole < last {
+		s.settle(hole, filler, due)
+	}
+}
+
+// settle puts an item in a hole in the heap, once the hole has moved down or up to where the item belongs.
+func (s *Timers[T]) settle(hole int, item T, due protocol.Time) {
+	for child := 2*hole + 1; child < len(s.dues); child = 2*hole + 1 {
+		if child+1 < len(s.dues) && s.dues[child+1] < s.dues[child] {
+			child++
+		}
+		if s.dues[child] >= due {
+			break
+		}
+		s.place(hole, s.items[child], s.dues[child])
+		hole = child
+	}
+	for hole > 0 && due < s.dues[(hole-1)/2] {
+		parent := (hole - 1) / 2
+		s.place(hole, s.items[parent], s.dues[parent])
+		hole = parent
+	}
+	s.place(hole, item, due)
+}
+
+func (s *Timers[T]) place(i int, item T, due protocol.Time) {
+	s.items[i], s.dues[i], item.self().slot = item, due, i+1
 }
 
 // Next is when the first item is due.
@@ -44,7 +80,7 @@ func (s *Timers[T]) Next() protocol.Time {
 	if len(s.items) == 0 {
 		return protocol.Never
 	}
-	return s.items[0].self().due
+	return s.dues[0]
 }
 
 // maxFiredAtOnce keeps a backlog from shutting out the messages that would clear it.
@@ -60,25 +96,8 @@ func (s *Timers[T]) Fire(now protocol.Time, f func(T)) {
 // All returns a copy, so that the caller may change the schedule while it walks.
 func (s *Timers[T]) All() []T { return slices.Clone(s.items) }
 
-func (s *Timers[T]) Len() int           { return len(s.items) }
-func (s *Timers[T]) Less(i, j int) bool { return s.items[i].self().due < s.items[j].self().due }
-
-func (s *Timers[T]) Swap(i, j int) {
-	s.items[i], s.items[j] = s.items[j], s.items[i]
-	s.items[i].self().slot, s.items[j].self().slot = i+1, j+1
-}
-
-func (s *Timers[T]) Push(x any) {
-	s.items = append(s.items, x.(T))
-	x.(T).self().slot = len(s.items)
-}
-
-func (s *Timers[T]) Pop() any {
-	last := len(s.items) - 1
-	s.items[last].self().slot = 0
-	s.items = slices.Delete(s.items, last, last+1)
-	return nil
-}
+// Len is how many items are scheduled.
+func (s *Timers[T]) Len() int { return len(s.items) }
 
 // Scheduled returns the items in no particular order. The schedule must not change while they are in use.
 func (s *Timers[T]) Scheduled() []T { return s.items }
