@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,9 @@ type Options struct {
 
 	// Network returns what the protocol should use in place of its node, so that a test can say what its links measure.
 	Network func(protocol.Network) protocol.Network
+	// Split, if set, is asked in each turn whether the state machine should have a thread of its own, so
+	// that a test need not make the load that would otherwise decide.
+	Split func() bool
 }
 
 const (
@@ -150,7 +154,8 @@ func (s *server) runBoot(ctx context.Context) error {
 		return err
 	}
 	defer lists.Close()
-	b, err := OpenBoot(0, s.bootConfig(lists))
+	pipe := newPipeline(s.splitRule())
+	b, err := OpenBoot(0, s.bootConfig(lists, pipe))
 	if err != nil {
 		return err
 	}
@@ -169,8 +174,7 @@ func (s *server) runBoot(ctx context.Context) error {
 	warnOfOldDisk := sync.OnceFunc(func() {
 		s.Logger.Warn("this disk is older than another acceptor last saw it: it was restored from a copy, or has lost synced writes. No answer is affected, but the group cannot survive another bad disk until status shows no missing lists", "dir", s.dir.path)
 	})
-	runner, err := b.Run(ctx, s.profile.Server.Listen, s.profile.Acceptors, func(now time.Duration) time.Duration {
-		next := b.Step(now)
+	pipe.attach(b.Acceptor, func() {
 		if b.NeedsSync() {
 			select {
 			case dirty <- struct{}{}:
@@ -187,12 +191,15 @@ func (s *server) runBoot(ctx context.Context) error {
 		if b.Acceptor.DiskIsOld() {
 			warnOfOldDisk()
 		}
-		return next
 	})
+	b.Attach(pipe)
+	runner, err := b.Run(ctx, s.profile.Server.Listen, s.profile.Acceptors, b.Step)
 	if err != nil {
 		return listenError{s.profile.Server.Listen, err}
 	}
-	st := &state{boot: b, runner: runner, ended: ctx.Done()}
+	pipe.start(runner)
+	defer pipe.stop()
+	st := &state{boot: b, runner: runner, pipe: pipe, ended: ctx.Done()}
 	s.state.Store(st)
 
 	var wg sync.WaitGroup
@@ -205,12 +212,12 @@ func (s *server) runBoot(ctx context.Context) error {
 	return err
 }
 
-func (s *server) bootConfig(lists Archive) BootConfig {
+func (s *server) bootConfig(lists Archive, pipe *pipeline) BootConfig {
 	var seed [32]byte
 	crand.Read(seed[:])
 	p := s.profile
 	cfg := BootConfig{
-		Network: s.Network,
+		Network: pipe.network,
 		Acceptor: acceptor.Config{
 			Self: p.Self().Member(), Size: p.GroupSize, Group: p.Self().Group(), Layout: p.Layout(),
 			Services: slices.Concat(p.Server.Services, s.services.names(s.revoked)), OnService: s.services.note,
@@ -220,8 +227,18 @@ func (s *server) bootConfig(lists Archive) BootConfig {
 		Transport: transport.Config{TLS: s.keyring.AcceptorTLS(s.replaced), Listen: true, Logger: s.Logger},
 		FS:        s.dir.fs, LogDir: s.dir.join(logName), Archive: lists,
 	}
+	if s.Network != nil {
+		cfg.Network = func(node protocol.Network) protocol.Network { return s.Network(pipe.network(node)) }
+	}
 	if s.OnBallot != nil {
 		cfg.Acceptor.OnBallot = func(id protocol.ID) { s.OnBallot(id.Bytes()) }
 	}
 	return cfg
+}
+
+func (s *server) splitRule() func(now, worked time.Duration) bool {
+	if s.Split != nil {
+		return func(_, _ time.Duration) bool { return s.Split() }
+	}
+	return (&loadMeter{threads: runtime.GOMAXPROCS(0)}).wantSplit
 }

@@ -12,6 +12,7 @@ import (
 type state struct {
 	boot    *Boot
 	runner  *node.Runner
+	pipe    *pipeline
 	ended   <-chan struct{}
 	failure error
 }
@@ -28,7 +29,7 @@ func (st *state) syncLog(dirty <-chan struct{}) error {
 		if err != nil {
 			return err
 		}
-		st.runner.Turn(func(now time.Duration) { st.boot.Acceptor.Synced(now, index) })
+		st.pipe.tellSynced(index)
 	}
 }
 
@@ -61,7 +62,9 @@ func inTurn[T any](ctx context.Context, st *state, f func(now time.Duration, b *
 		return result, st.failure
 	}
 	done := make(chan T, 1)
-	st.runner.Do(func(now time.Duration) { done <- f(now, st.boot) })
+	st.runner.Do(func(now time.Duration) {
+		st.pipe.exclusive(now, func(now time.Duration) { done <- f(now, st.boot) })
+	})
 	return await(ctx, st, done)
 }
 
