@@ -2,25 +2,62 @@ package mysql
 
 import (
 	"context"
+	"database/sql"
 	"fmt"
+	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
 // Evict implements [keelwright.Evictor] by having the server end the handler's session.
 func (s *Store) Evict(part keelwright.Part) bool { return s.handlers.Evict(part) }
 
+// If MariaDB is told to kill a session that is in SLEEP() just as another enters or leaves it, both
+// stall for two seconds, and keep their locks. Handlers that hung together are evicted together, so
+// all the stores of a server take turns, under one user lock. The waits are short, since a
+// turn that has stalled all the same must not hold up the others.
+const (
+	awaitTurnToKill = `DO GET_LOCK('keelwright_kill', 0.25)`
+	endTurnToKill   = `DO RELEASE_LOCK('keelwright_kill')`
+
+	exitPolls, exitPollInterval = 10, time.Millisecond
+)
+
 // end kills a session if it still has a user lock, such as a part's tether. A restarted server gives out the same ids
-// again, so both statements use one connection, which a restart would break.
+// again, so all the statements use one connection, which a restart would break.
 func (s *Store) end(ctx context.Context, lock string, session uint64) (gone bool, err error) {
 	conn, err := s.outcomes.Conn(ctx)
 	if err != nil {
 		return false, err
 	}
-	defer conn.Close()
-	err = conn.QueryRowContext(ctx, fmt.Sprintf("SELECT NOT (IS_USED_LOCK(%s) <=> %d)", lock, session)).Scan(&gone)
-	if gone || err != nil {
+	defer func() {
+		if exec(ctx, conn, endTurnToKill) != nil {
+			retire(conn)
+		}
+		_ = conn.Close() // fails only if it has been retired
+	}()
+	if err := exec(ctx, conn, awaitTurnToKill); err != nil {
+		return false, err
+	}
+	if gone, err := hasReleased(ctx, conn, lock, session); gone || err != nil {
 		return gone, err
 	}
-	return false, exec(ctx, conn, fmt.Sprint("KILL CONNECTION ", session))
+	if err := exec(ctx, conn, fmt.Sprint("KILL CONNECTION ", session)); err != nil {
+		return false, err
+	}
+	for range exitPolls { // the turn lasts until the session has left its statement
+		if gone, err := hasReleased(ctx, conn, lock, session); gone || err != nil {
+			return gone, err
+		}
+		if err := sqlstore.Sleep(ctx, exitPollInterval); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+func hasReleased(ctx context.Context, conn *sql.Conn, lock string, session uint64) (released bool, err error) {
+	err = conn.QueryRowContext(ctx, fmt.Sprintf("SELECT NOT (IS_USED_LOCK(%s) <=> %d)", lock, session)).Scan(&released)
+	return released, err
 }

@@ -52,7 +52,7 @@ func (h *Handlers) Run(part keelwright.Part, handler func() error, end func(cont
 }
 
 // Evict is that of [keelwright.Evictor]. It reports true only once the server shows that the locks
-// have gone, which usually takes a second call.
+// have gone, which may take a second call.
 func (h *Handlers) Evict(part keelwright.Part) bool {
 	h.mu.Lock()
 	s := h.running[part]
