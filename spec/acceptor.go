@@ -46,7 +46,7 @@ func (m Model) promise(s *state, i int, p slot, step stepFunc) {
 		a := &n.acceptors[i]
 		a.promised = max(a.promised, p.ballot())
 		a.record(p, a.standing())
-		m.hear(n, p, a.accepted, a.named)
+		m.hear(n, i, p, a.accepted, a.named)
 	})
 }
 
@@ -73,5 +73,5 @@ func (m Model) getList(a *acceptor) {
 	if a.isBad() {
 		a.boot = restartedBoot
 	}
-	*a = acceptor{boot: a.boot, answers: a.answers, hasList: m.Mutation != ActAfterClosing}
+	*a = acceptor{boot: a.boot, answers: a.answers, saidNo: a.saidNo, hasList: m.Mutation != ActAfterClosing}
 }

@@ -40,6 +40,9 @@ func (m Model) proposalSteps(s *state, p slot, t tally, step stepFunc) {
 	if !t.Majority() && m.Mutation == None {
 		return // this only saves time
 	}
+	if m.Lies == WhileAllAnswer && !t.Wide() {
+		return
+	}
 	forgot := s.parts[0].part == forgotten || s.parts[1].part == forgotten
 	for choice := range 16 {
 		k := knowledge{
@@ -47,7 +50,13 @@ func (m Model) proposalSteps(s *state, p slot, t tally, step stepFunc) {
 			forgotten:   forgot && choice&2 != 0 && !m.isClosing(p.ballot()),
 			allPrepared: t.held == participants || choice&4 != 0 && (s.allVoted() || m.Mutation == CommitWithoutVotes),
 		}
+		if k.evidence == committed|aborted {
+			k.evidence = aborted // one of them is a lie, and the code believes the veto
+		}
 		t.UnknownSeries = choice&8 != 0
+		if m.Lies == WhileAllAnswer && (k.evidence != 0 || k.forgotten || t.UnknownSeries) {
+			continue // no participant has been asked
+		}
 		v := m.proposal(s, p, t, k)
 		if v == 0 {
 			continue
@@ -75,17 +84,30 @@ func (m Model) proposal(s *state, p slot, t tally, k knowledge) outcome {
 		if !m.closes(t) {
 			return 0
 		}
-		return cmp.Or(s.value(s.rounds[p].best), aborted)
+		return cmp.Or(m.highestAccepted(s, p), aborted)
 	}
-	if v := m.safeValue(s, s.rounds[p], t, k); m.isQuorum(t, m.conclusive(v, k.evidence, k.forgotten)) {
+	if v := m.safeValue(s, p, t, k); m.isQuorum(t, m.conclusive(v, k.evidence, k.forgotten)) {
 		return v
 	}
 	return 0
 }
 
+// highestAccepted is the value of the highest proposal that the acceptors have reported. Of ballot 0's
+// two that is the commit, unless a majority has reported the abort.
+func (m Model) highestAccepted(s *state, p slot) outcome {
+	best, saidNo := s.rounds[p].best, 0
+	for _, a := range s.acceptors[:m.Acceptors] {
+		saidNo += int(a.saidNo >> p & 1)
+	}
+	if best == commitIn0 && (saidNo >= m.majority() && m.Mutation != CommitWinsBallot0 || saidNo > 0 && m.Mutation == AbortWinsBallot0) {
+		return aborted
+	}
+	return s.value(best)
+}
+
 // safeValue follows the function of the same name in package paxos.
-func (m Model) safeValue(s *state, r round, t tally, k knowledge) outcome {
-	accepted := s.value(r.best)
+func (m Model) safeValue(s *state, p slot, t tally, k knowledge) outcome {
+	r, accepted := s.rounds[p], m.highestAccepted(s, p)
 	value := accepted
 	switch {
 	case t.Wide(): // the acceptors know enough
@@ -107,9 +129,11 @@ func (m Model) safeValue(s *state, r round, t tally, k knowledge) outcome {
 	return value
 }
 
-// hear takes note of the proposal that an acceptor reports in phase 1. Of ballot 0's two, it keeps
-// the commit.
-func (m Model) hear(s *state, p, report slot, named bool) {
+// hear takes note of the proposal that member i reports in phase 1.
+func (m Model) hear(s *state, i int, p, report slot, named bool) {
+	if report == abortIn0 {
+		s.acceptors[i].saidNo |= 1 << p
+	}
 	r := &s.rounds[p]
 	r.named = r.named || named && m.isClosing(p.ballot())
 	switch {
@@ -128,6 +152,7 @@ func (s *state) propose(p slot, v outcome, k knowledge, named bool) {
 func (s *state) clearAnswers(p slot) {
 	for i := range s.acceptors {
 		s.acceptors[i].answers[p] = silent
+		s.acceptors[i].saidNo &^= 1 << p
 	}
 	for i := range s.parts {
 		s.parts[i].answers[p] = absent

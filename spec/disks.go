@@ -50,7 +50,7 @@ func (m Model) mayLoseADisk(s *state) bool {
 // on. Bad disks that stay put do not need that rule, so those models do without it.
 func (m Model) lose(s *state, i int, next boot) {
 	a := &s.acceptors[i]
-	*a = acceptor{boot: next, answers: a.answers}
+	*a = acceptor{boot: next, answers: a.answers, saidNo: a.saidNo}
 	if m.Disks < Moving || m.Mutation == BallotOutlivesDisk || m.Mutation == BallotOutlivesOldDisk && next == oldBoot {
 		return
 	}
@@ -82,7 +82,7 @@ func (m Model) answerFromBadDisk(s *state, i int, p slot, step stepFunc) {
 		if report == noSlot || s.value(report) != 0 {
 			step(label{promisesAndReports[report], i, p}, func(n *state) {
 				n.acceptors[i].record(p, worth)
-				m.hear(n, p, report, m.names(s, report))
+				m.hear(n, i, p, report, m.names(s, report))
 			})
 		}
 	}

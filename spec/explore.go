@@ -81,7 +81,7 @@ func (m Model) checker() func(*state) string {
 		if problem := m.violation(s); problem != "" {
 			return problem
 		}
-		if durable := s.durable(); live.add(&durable, 0) {
+		if durable := s.durable(); m.Lies == Honest && live.add(&durable, 0) {
 			return m.stuck(&durable)
 		}
 		return ""

@@ -50,32 +50,35 @@ func (m Model) try(s state, at attempt) string {
 	if at.failure == unanswered && m.Mutation == LookupAsksNobody {
 		at.asked = nil
 	}
-	var badDisks, known int
+	var badDisks []int
+	var known int
 	for i, a := range s.acceptors[:m.Acceptors] {
 		switch {
 		case at.members&(1<<i) == 0:
 		case a.hasList:
 			return "" // it answers with the fact
 		case a.boot >= emptyBoot:
-			badDisks, known = badDisks+1, known+1
+			badDisks, known = append(badDisks, i), known+1
 		case a.isBad():
-			badDisks++
+			badDisks = append(badDisks, i)
 		default:
-			m.hear(&s, p, a.accepted, a.named)
+			m.hear(&s, i, p, a.accepted, a.named)
 		}
 	}
 	if known > m.tolerated() {
 		return "" // only F of them count, so this is not a quorum
 	}
 	for report := range p {
-		if report != noSlot && (badDisks == 0 || s.value(report) == 0) {
+		if report != noSlot && (len(badDisks) == 0 || s.value(report) == 0) {
 			continue
 		}
 		n := s
-		m.hear(&n, p, report, false)
+		for _, i := range badDisks {
+			m.hear(&n, i, p, report, false)
+		}
 		t, k := m.askAll(&n, p, at)
 		value := m.proposal(&n, p, t, k)
-		if value == 0 && at.failure == unanswered && badDisks > 0 && k.evidence == committed {
+		if value == 0 && at.failure == unanswered && len(badDisks) > 0 && k.evidence == committed {
 			continue // only the bad disk had the commit, and one service's word is not taken for it
 		}
 		if value == 0 {

@@ -40,6 +40,8 @@ const (
 	CommitWithoutVotes
 	PreferCommit
 	RegisterIgnored
+	CommitWinsBallot0
+	AbortWinsBallot0
 
 	// Acceptors.
 	PromiseNotSynced

@@ -13,6 +13,9 @@ func (m Model) participantSteps(s *state, i int, step stepFunc) {
 	if part == absent {
 		do("vetoes", func(n *state, p *participant) { n.veto(p) }) // to say no, or because it is asked
 	}
+	if m.Lies != Honest {
+		do("claims a veto that it has not made", func(n *state, _ *participant) { n.evidence |= aborted })
+	}
 	if part == held && s.told == committed {
 		do("commits", func(n *state, p *participant) { n.commit(p) })
 	}

@@ -11,6 +11,7 @@ type Model struct {
 	Restarts bool // any acceptor may restart with its disk whole
 	Disks    Disks
 	OnlyOne  bool // just one disk goes bad, where the search with F would be too large
+	Lies     Lies
 	Mutation Mutation
 	// After is steps to take first, as a trace words them. It shortens the way to a deep counterexample.
 	After []string
@@ -27,6 +28,16 @@ const (
 	Twin               // F members' seated boots each carry on beside a replacement with an old disk
 	Moving             // like Old, but once such a member has the epoch's list another may go bad
 	TooManyEmpty       // F+1 are known to be bad
+)
+
+// Lies says whether a participant's credential may claim a veto that its store has not made.
+type Lies uint8
+
+// A liar is free to keep its transaction waiting, so these models are checked only for safety.
+const (
+	Honest         Lies = iota
+	WhileAllAnswer      // it may, but every phase 1 hears from all the acceptors and asks no participant
+	AtAnyTime
 )
 
 const (
@@ -100,6 +111,7 @@ type acceptor struct {
 	promised uint8 // the higher of the epoch's promise and the transaction's own
 	accepted slot  // the higher of the accepted list and the transaction's own value
 	answers  [slots]standing
+	saidNo   uint8 // bit p is set if it has reported ballot 0's abort in the phase 1 of slot p
 }
 
 // A boot is what runs as a member now.

@@ -59,7 +59,7 @@ func (a *acceptor) key() uint64 {
 	for _, answer := range a.answers {
 		k = k<<4 | uint64(answer)
 	}
-	return k
+	return k<<8 | uint64(a.saidNo)
 }
 
 // key orders the participants.
