@@ -41,7 +41,7 @@ type closing struct {
 	ballot   protocol.Ballot
 	highest  protocol.Ballot
 	tally    membership.Tally
-	promises []protocol.Close1b
+	promises []paxos.ClosingPromise
 	list     protocol.List
 }
 
@@ -77,7 +77,7 @@ func (cl *closer) onClose1b(from protocol.Member, m protocol.Close1b) {
 		c.phase, c.highest = paxos.Yielding, m.Promised
 		cl.closings.Set(c, cl.now+cl.jitter(flow.MaxBackOff))
 	case c.phase == paxos.Promising && m.Promised == c.ballot:
-		c.promises = append(c.promises, m)
+		c.promises = append(c.promises, paxos.ClosingPromise{From: from, Close1b: m})
 		cl.peers.count(&c.tally, c.epoch.series, from)
 		cl.advanceClosing(c)
 	}
@@ -97,7 +97,7 @@ func (cl *closer) advanceClosing(c *closing) bool {
 	case !cl.peers.answers(c.tally, e.series).Wide():
 		return false
 	case c.phase == paxos.Promising:
-		c.phase, c.tally, c.list, c.promises = paxos.Accepting, cl.peers.newTally(), paxos.SafeList(c.promises), nil
+		c.phase, c.tally, c.list, c.promises = paxos.Accepting, cl.peers.newTally(), paxos.SafeList(c.promises, cl.cfg.Size), nil
 		cl.peers.broadcast(c.request(), 0)
 	default:
 		cl.stats.EpochsClosed++

@@ -128,7 +128,7 @@ func (co *coordinator) onPhase1b(from protocol.Member, m protocol.Phase1b) {
 	if c == nil || c.Phase() == paxos.Voting || c.Phase() == paxos.Yielding {
 		return
 	}
-	switch c.OnPhase1b(m) {
+	switch c.OnPhase1b(from, m) {
 	case paxos.Outbid:
 		co.takeover.preempted(c, m.Promised)
 	case paxos.Contradicted:

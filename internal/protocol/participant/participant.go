@@ -270,7 +270,11 @@ func (p *Participant) SyncBegan() {
 func (p *Participant) Synced(now protocol.Time) {
 	p.Now, p.inSync = now, false
 	for _, s := range p.syncing.prepared {
-		p.cast(s, protocol.Vote{Prepared: true, Result: s.result})
+		vote := protocol.Vote{Prepared: true, Result: s.result}
+		if s.tx.outcome == protocol.Aborted { // learned during the sync, and a yes could only help to contradict it
+			vote = protocol.Vote{Cause: protocol.Abandoned}
+		}
+		p.cast(s, vote)
 	}
 	for _, f := range p.syncing.reports {
 		p.report(f)

@@ -120,7 +120,11 @@ func (p *Participant) report(f pendingReport) {
 	if f.askers == 0 {
 		return
 	}
-	// To say that a part is held is to vote prepared, perhaps for the first time.
+	// To say that a part is held is to vote prepared, perhaps for the first time. If it is too late for
+	// that, the inquiry is answered when it is repeated.
+	if f.State == protocol.PartHeld && (s.abortedWithoutVote() || f.local.abortedWithoutVote()) {
+		return
+	}
 	if f.State == protocol.PartHeld && !s.pastFirstVote() && !f.local.pastFirstVote() && p.onVote != nil {
 		p.onVote(f.part, true)
 	}
@@ -130,4 +134,10 @@ func (p *Participant) report(f pendingReport) {
 // pastFirstVote reports whether a part, which may be nil, has voted prepared or has its outcome.
 func (s *localPart) pastFirstVote() bool {
 	return s != nil && (s.tx.outcome != protocol.Undecided || s.vote != nil && s.vote.Prepared)
+}
+
+// abortedWithoutVote reports whether a part, which may be nil, learned of an abort before it had voted
+// prepared, and is about to be released. One that the store fails to release must not keep the others waiting.
+func (s *localPart) abortedWithoutVote() bool {
+	return s != nil && s.state != stuck && s.tx.outcome == protocol.Aborted && (s.vote == nil || !s.vote.Prepared)
 }

@@ -24,10 +24,17 @@ func (in *Instances) Close1b(name protocol.Epoch) protocol.Close1b {
 	return m
 }
 
+// A ClosingPromise is one member's answer in phase 1 of a closing. A member may give several.
+type ClosingPromise struct {
+	From protocol.Member
+	protocol.Close1b
+}
+
 // SafeList picks what a closing ballot may propose, given a quorum's promises: for each transaction
 // the value from the highest ballot, or an abort if there is none. An accepted list gives a value to
 // every transaction, so lists are never merged, and only a higher ballot can change the highest.
-func SafeList(promises []protocol.Close1b) protocol.List {
+// Between the two values of ballot 0 it chooses as [outranks] says, for a group of the given size.
+func SafeList(promises []ClosingPromise, size int) protocol.List {
 	protocol.Assert(len(promises) > 0, "a list is chosen from a quorum's promises")
 	var latest protocol.Ballot // in which a list was accepted
 	var list protocol.List
@@ -42,8 +49,12 @@ func SafeList(promises []protocol.Close1b) protocol.List {
 			}
 		}
 	}
+	abortedInZero := map[protocol.Digest]protocol.Members{}
 	for _, p := range promises {
 		for _, c := range p.Contested {
+			if c.Ballot.IsZero() && c.Outcome == protocol.Aborted {
+				abortedInZero[c.Digest] |= 1 << p.From
+			}
 			if protocol.Higher(latest, values[c.Digest].Ballot).Less(c.Ballot) {
 				values[c.Digest] = c
 			}
@@ -51,7 +62,8 @@ func SafeList(promises []protocol.Close1b) protocol.List {
 	}
 	list.Committed = make([]protocol.Digest, 0, len(values))
 	for d, value := range values {
-		if value.Outcome == protocol.Committed {
+		outvoted := value.Ballot.IsZero() && abortedInZero[d].Count() > size/2
+		if value.Outcome == protocol.Committed && !outvoted {
 			list.Committed = append(list.Committed, d)
 		}
 	}

@@ -45,11 +45,34 @@ func TestSafeList(t *testing.T) {
 			[]protocol.Close1b{{Accepted: protocol.Ballot{Round: 1, Owner: 1}, List: list("a", "x")}, {Accepted: protocol.Ballot{Round: 1, Owner: 2}, List: list("b", "y")}}, list("b", "x", "y")},
 	} {
 		for range 2 {
-			got := SafeList(tc.promises)
+			var promises []ClosingPromise
+			for i, m := range tc.promises {
+				promises = append(promises, ClosingPromise{protocol.Member(i), m})
+			}
+			got := SafeList(promises, len(promises))
 			if !slices.Equal(got.Committed, tc.want.Committed) || !slices.Equal(got.Services, tc.want.Services) {
 				t.Errorf("%s: got %v, want %v", tc.name, got, tc.want)
 			}
 			slices.Reverse(tc.promises)
+		}
+	}
+}
+
+// A service that lies has put both values in ballot 0, and the one that a majority accepted may have been told.
+func TestSafeListKeepsWhatAMajorityAcceptedInBallotZero(t *testing.T) {
+	commit := protocol.Close1b{List: protocol.List{Committed: []protocol.Digest{{'a'}}}}
+	abort := protocol.Close1b{Contested: []protocol.Contested{{Digest: protocol.Digest{'a'}, Outcome: protocol.Aborted}}}
+	for _, tc := range []struct {
+		name     string
+		promises []ClosingPromise
+		want     protocol.Outcome
+	}{
+		{"two aborts", []ClosingPromise{{0, commit}, {1, abort}, {2, abort}}, protocol.Aborted},
+		{"two commits", []ClosingPromise{{0, commit}, {1, abort}, {2, commit}}, protocol.Committed},
+		{"one abort, reported twice", []ClosingPromise{{0, commit}, {1, abort}, {1, abort}, {2, commit}}, protocol.Committed},
+	} {
+		if got := SafeList(tc.promises, 3).Outcome(protocol.Digest{'a'}); got != tc.want {
+			t.Errorf("%s: %v, want %v", tc.name, got, tc.want)
 		}
 	}
 }

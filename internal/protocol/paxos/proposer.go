@@ -28,10 +28,18 @@ type Proposer struct {
 	proposal protocol.Proposal  // our ballot, and from phase 2 on its values
 	best     *protocol.Proposal // accepted in the highest ballot, among the acceptors' answers
 
+	abortInZero abortInZero // among the same answers
+
 	// The participants' share in a ballot.
 	reported     uint64            // bit i is set once services[i] has answered in this phase
 	bestReported protocol.Register // the highest proposal among those answers
 	evidence     evidence
+}
+
+// abortInZero is the abort that a veto puts in ballot 0, and the members that have reported it.
+type abortInZero struct {
+	proposal   *protocol.Proposal
+	acceptedBy protocol.Members
 }
 
 // An Answer is what a reply from an acceptor or a participant means for the current phase.
@@ -88,7 +96,7 @@ func (p *Proposer) BeginProbe() { p.phase, p.reported, p.best = Probing, 0, nil 
 func (p *Proposer) BeginPhase1(b protocol.Ballot) {
 	protocol.Assert(!b.IsZero(), "ballot 0 has no phase 1")
 	p.phase, p.proposal, p.best = Promising, protocol.Proposal{Ballot: b}, nil
-	p.reported, p.bestReported = 0, protocol.Register{}
+	p.reported, p.bestReported, p.abortInZero = 0, protocol.Register{}, abortInZero{}
 }
 
 // BeginPhase2 proposes the participants' final votes in ballot 0, or what [Proposer.EndPhase1] or

@@ -6,7 +6,7 @@ import (
 )
 
 // OnPhase1b takes an acceptor's state, during a probe or a ballot.
-func (p *Proposer) OnPhase1b(m protocol.Phase1b) Answer {
+func (p *Proposer) OnPhase1b(from protocol.Member, m protocol.Phase1b) Answer {
 	protocol.Assert(p.phase == Probing || p.InBallot(), "an answer follows a question")
 	if len(p.services) == 0 && m.Accepted != nil {
 		p.services = m.Accepted.Votes.Services
@@ -23,11 +23,17 @@ func (p *Proposer) OnPhase1b(m protocol.Phase1b) Answer {
 	if m.Accepted != nil && outranks(m.Accepted, p.best) {
 		p.best = m.Accepted
 	}
+	if a := m.Accepted; a != nil && a.Ballot.IsZero() && a.Votes.Outcome() == protocol.Aborted {
+		p.abortInZero.proposal = a
+		p.abortInZero.acceptedBy.Add(from)
+	}
 	return Counted
 }
 
 // outranks orders accepted proposals. Ballot 0 has two values only if a higher ballot has aborted
-// the transaction, or if a service vetoed a part that it had lost, and then its commit came first.
+// the transaction, if a service vetoed a part that it had lost, or if it lied. The commit is then
+// preferred, unless a majority reports the abort. Each acceptor takes only one of the two, so when all
+// have answered this finds whichever may have been told.
 func outranks(p, other *protocol.Proposal) bool {
 	return other == nil || other.Ballot.Less(p.Ballot) || other.Ballot == p.Ballot && p.Votes.Outcome() == protocol.Committed
 }
@@ -44,6 +50,9 @@ func (p *Proposer) Conclude(answers quorum.Answers, needAll bool) (protocol.Outc
 	protocol.Assert(p.InBallot(), "a quorum belongs to a ballot")
 	value := p.proposal.Votes.Outcome()
 	if p.phase == Promising {
+		if p.abortInZero.acceptedBy.Count() > answers.Size/2 && p.best.Ballot.IsZero() {
+			p.best = p.abortInZero.proposal // see outranks
+		}
 		value = p.safeValue(answers.Wide() && !needAll)
 	}
 	answers.Participants = p.participants(value)
