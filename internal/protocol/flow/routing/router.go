@@ -25,6 +25,15 @@ type groupContacts struct {
 	members []Contact
 }
 
+func (g *groupContacts) anyServing() bool {
+	for i := range g.members {
+		if g.members[i].Serving() {
+			return true
+		}
+	}
+	return false
+}
+
 // A Contact is what is known of one acceptor.
 type Contact struct {
 	peer    protocol.Peer // 0 while disconnected
@@ -154,6 +163,15 @@ func (rt *Router) Hear(now protocol.Time, from protocol.Peer, m protocol.Message
 // Next returns the first serving member in a series' order that is not in a set, or nobody.
 func (rt *Router) Next(s protocol.SeriesID, except protocol.Members) protocol.AcceptorID {
 	g := rt.Answering(s)
+	// A retiring group that is silent may have been switched off. Those of its heir's members that knew
+	// that it had retired may be away or on old disks, but each was given every list before then.
+	for !rt.group(g).anyServing() {
+		entry, _ := rt.layout.Group(g)
+		if entry.Stage < protocol.Retiring {
+			return Nobody
+		}
+		g = entry.Heir
+	}
 	members := rt.group(g).members
 	for rank := range members {
 		if m := s.Nth(rank, rt.Size); !except.Has(m) && members[m].Serving() {

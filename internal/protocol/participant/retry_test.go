@@ -1,0 +1,43 @@
+package participant
+
+import (
+	"testing"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// askRecorder is a network that notes to whom an outcome is asked for.
+type askRecorder struct {
+	syncCounter
+	asked map[protocol.Peer]bool
+}
+
+func (n *askRecorder) Send(to protocol.Peer, m protocol.Message) {
+	if _, ok := m.(protocol.Ask); ok {
+		n.asked[to] = true
+	}
+}
+
+// After a blackout, the heir's members that knew that a group had retired may be dead or on old disks.
+func TestTheHeirIsAskedOnlyWhileARetiringGroupIsSilent(t *testing.T) {
+	const own, heir = protocol.Peer(1), protocol.Peer(2)
+	net := &askRecorder{asked: map[protocol.Peer]bool{}}
+	p := New(3, net, net, nil)
+	for peer, group := range map[protocol.Peer]protocol.GroupID{own: 0, heir: 1} {
+		p.Connected(0, peer, protocol.Identity{Role: protocol.RoleAcceptor, Group: group})
+		p.Receive(0, peer, protocol.Notice{Version: 1, Serving: true})
+	}
+	p.Receive(0, heir, protocol.Layout{Groups: []protocol.Group{
+		{ID: 0, Stage: protocol.Retiring, Heir: 1, Hosts: make([]protocol.Host, 3)},
+		{ID: 1, Stage: protocol.Active, Hosts: make([]protocol.Host, 3)},
+	}})
+	p.Reviewed(0, []protocol.Part{{Service: "yard"}}, true)
+	if p.Tick(flow.AskInterval); !net.asked[own] || net.asked[heir] {
+		t.Fatalf("with the group serving, it asked %v", net.asked)
+	}
+	p.Disconnected(flow.AskInterval, own)
+	if p.Tick(2 * flow.AskInterval); !net.asked[heir] {
+		t.Error("with the group gone, it did not ask the heir")
+	}
+}
