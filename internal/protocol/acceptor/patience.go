@@ -62,3 +62,13 @@ func (tk *takeover) closingDelay() time.Duration {
 func (tk *takeover) rivalNeedsTime(c *coordination) bool {
 	return tk.peers.isAlive(c.highest.Owner) && tk.now < c.outbidAt+3*tk.lag
 }
+
+// rivalDeadline is when we stop deferring to a rival that says that it is driving. It may be cut off
+// from the participants, and never finish. Our vote deadline may be seconds later than its own, since
+// a client does not say how long it has waited. But once it is in a higher ballot the voting is over.
+func (tk *takeover) rivalDeadline(c *coordination) protocol.Time {
+	if c.contestedAt == 0 {
+		return c.deadline + rivalPatience
+	}
+	return min(c.deadline, c.contestedAt+3*tk.lag+2*tk.backlogTime()) + rivalPatience
+}

@@ -18,6 +18,7 @@ type recovery struct {
 	closingSeen       bool            // or from somebody who has begun to close the epoch
 	closingGraceUntil protocol.Time   // that closing is left alone until then
 	outbidAt          protocol.Time   // when we last heard of a higher ballot
+	contestedAt       protocol.Time   // when we first heard of one, or were last outbid ourselves
 	graceUntil        protocol.Time   // a resubmission is awaited until then
 	waits             uint8
 	forced            protocol.Outcome // by an operator; see operator.go

@@ -3,6 +3,7 @@
 package acceptor
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -59,7 +60,7 @@ func (tk *takeover) probe(c *coordination) {
 
 func (tk *takeover) noteBallot(c *coordination, b protocol.Ballot) {
 	if c.highest.Less(b) {
-		c.highest, c.outbidAt = b, tk.now
+		c.highest, c.outbidAt, c.contestedAt = b, tk.now, cmp.Or(c.contestedAt, tk.now)
 	}
 }
 
@@ -67,7 +68,7 @@ func (tk *takeover) noteBallot(c *coordination, b protocol.Ballot) {
 func (tk *takeover) preempted(c *coordination, by protocol.Ballot) {
 	tk.stats.Preempted++
 	tk.noteBallot(c, by)
-	c.deadline = tk.now
+	c.deadline, c.contestedAt = tk.now, tk.now
 	tk.yield(c, tk.now+tk.jitter(tk.backOff(c)))
 }
 
@@ -92,11 +93,11 @@ func (tk *takeover) concludeProbe(c *coordination) {
 	case tk.canHelp(c):
 		tk.stats.Helped++
 		tk.coordinator.help(c)
-	case c.rival && tk.now < c.deadline+rivalPatience:
+	case c.rival && tk.now < tk.rivalDeadline(c):
 		tk.stats.Yielded++
-		tk.yield(c, tk.now+tk.backOff(c))
+		tk.yield(c, min(tk.now+tk.backOff(c), tk.rivalDeadline(c)))
 		// If the next probe misses it, that is more likely a stall than its death.
-		c.graceUntil = max(c.graceUntil, min(c.Due(), c.deadline)+rivalPatience)
+		c.graceUntil = max(c.graceUntil, min(c.Due()+rivalPatience, tk.rivalDeadline(c)))
 	case len(c.parts) == 0 && tk.now < c.graceUntil:
 		tk.yield(c, c.graceUntil)
 	case (!tk.coordinator.canAskParticipant(c) || c.LacksValue()) && !tk.peers.canGoWide(c.epoch.series):
