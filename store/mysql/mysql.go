@@ -137,7 +137,7 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 		inUse:    make(chan struct{}, set.connections),
 		attached: map[keelwright.Part]branch{},
 	}
-	s.headroom = sqlwork.NewHeadroom(set.connections, func() int { return len(s.inUse) })
+	s.headroom = sqlwork.NewHeadroom(set.connections, connectionWait, func() int { return len(s.inUse) })
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	if err := s.setUp(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("mysql: %w", err), s.Close())

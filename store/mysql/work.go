@@ -39,11 +39,16 @@ type work struct {
 }
 
 // Begin implements [keelwright.WorkStore].
-func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
-	taken, ok := s.headroom.Await(ctx, info)
+func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (_ keelwright.Work, err error) {
+	taken, leave, ok := s.headroom.Await(ctx, info)
 	if !ok {
 		return nil, fmt.Errorf("mysql: %w; see mysql.WithConnections", keelwright.ErrNoRoom)
 	}
+	defer func() {
+		if err != nil {
+			leave()
+		}
+	}()
 	ctx, cancel := sqlstore.Linger(ctx)
 	defer cancel()
 	conn, err := s.connect(ctx)
@@ -81,7 +86,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		Rollback:   w.rollback,
 		Abandon:    func() { s.discard(conn) },
 		Kill:       func(ctx context.Context) { _, _ = s.end(ctx, w.lock, w.id) }, // failing that, the idle limit ends it
-	})
+	}, leave)
 	return w, nil
 }
 

@@ -132,7 +132,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		s.outcomes.Close()
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
-	s.headroom = sqlwork.NewHeadroom(set.connections, func() int { return int(s.prepares.Stat().AcquiredConns()) })
+	s.headroom = sqlwork.NewHeadroom(set.connections, connectionWait, func() int { return int(s.prepares.Stat().AcquiredConns()) })
 	s.works = stdlib.OpenDBFromPool(s.prepares)
 	return s, nil
 }

@@ -56,11 +56,16 @@ type work struct {
 }
 
 // Begin implements [keelwright.WorkStore].
-func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
-	taken, ok := s.headroom.Await(ctx, info)
+func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (_ keelwright.Work, err error) {
+	taken, leave, ok := s.headroom.Await(ctx, info)
 	if !ok {
 		return nil, errNoConnection
 	}
+	defer func() {
+		if err != nil {
+			leave()
+		}
+	}()
 	waiting, cancel := context.WithTimeoutCause(ctx, connectionWait, errNoConnection)
 	defer cancel()
 	conn, err := s.works.Conn(waiting)
@@ -77,7 +82,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		_ = giveUp(ctx, conn) // the first error says more
 		return nil, err
 	}
-	w.Session = sqlwork.NewSession(conn, w.dialect(conn))
+	w.Session = sqlwork.NewSession(conn, w.dialect(conn), leave)
 	return w, nil
 }
 

@@ -2,7 +2,10 @@ package sqltest
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +18,7 @@ func (d *Dialect) Work(t *testing.T) {
 		"work is at one replica":           workIsAtOneReplica,
 		"another replica finishes it":      anotherReplicaFinishesWork,
 		"claims expire, and none is early": claimsExpire,
+		"one client cannot fill the pool":  oneClientCannotFillThePool,
 	} {
 		t.Run(name, func(t *testing.T) {
 			db := d.Database(t)
@@ -95,4 +99,44 @@ func claimsExpire(ctx context.Context, t *testing.T, db *Database, one, other ke
 	if db.Number(`SELECT COUNT(*) FROM keelwright_claim`) != 1 {
 		t.Error("the claim that was held is gone")
 	}
+}
+
+// The flood has more callers than either store has connections. Each keeps whatever work it gets, and
+// otherwise asks again, so there is a queue too.
+func oneClientCannotFillThePool(ctx context.Context, t *testing.T, db *Database, store, _ keelwright.WorkStore) {
+	var flood sync.WaitGroup
+	var refused atomic.Bool
+	flooding, stop := context.WithCancel(ctx)
+	defer flood.Wait()
+	defer stop()
+	for i := range 200 {
+		flood.Go(func() {
+			for flooding.Err() == nil {
+				info := keelwright.WorkInfo{Client: "flood", First: i%4 == 0}
+				rand.Read(info.Name[:])
+				work, err := store.Begin(flooding, "yard", info)
+				if err != nil {
+					refused.Store(true)
+					continue
+				}
+				<-flooding.Done()
+				work.Discard()
+			}
+		})
+	}
+	Eventually(t, "the flood is turned away", refused.Load)
+	for n := range uint32(9) {
+		req := Request(n, "k")
+		if n%3 == 0 {
+			brief, cancel := context.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			Check(t, store.Prepare(brief, req))
+		} else {
+			work, err := store.Begin(ctx, "yard", keelwright.WorkInfo{Name: [16]byte{byte(n)}, Client: "desk", First: n%3 == 1})
+			Check(t, err)
+			Check(t, errors.Join(work.Call(ctx, req), work.Prepare(ctx, req)))
+		}
+		Check(t, store.Commit(ctx, req.Part))
+	}
+	db.WantTotal(9)
 }

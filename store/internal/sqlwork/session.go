@@ -46,6 +46,7 @@ type Dialect struct {
 type Session struct {
 	conn    *sql.Conn
 	dialect Dialect
+	leave   func() // see [Headroom.Await]
 
 	// ctx ends, with the reason, when the work may no longer be used.
 	ctx context.Context
@@ -77,9 +78,10 @@ func LockName(service string, info keelwright.WorkInfo) string {
 	return fmt.Sprintf("keelwright:work:%x", sum[:16])
 }
 
-// NewSession takes a connection on which the store has begun a transaction.
-func NewSession(conn *sql.Conn, dialect Dialect) *Session {
-	s := &Session{conn: conn, dialect: dialect, turn: make(chan struct{}, 1)}
+// NewSession takes a connection on which the store has begun a transaction. It calls leave once that
+// connection has been given up, or taken to be prepared.
+func NewSession(conn *sql.Conn, dialect Dialect, leave func()) *Session {
+	s := &Session{conn: conn, dialect: dialect, leave: leave, turn: make(chan struct{}, 1)}
 	s.ctx, s.end = context.WithCancelCause(context.Background())
 	return s
 }
@@ -166,6 +168,7 @@ func (s *Session) Take(ctx context.Context) (*sql.Conn, error) {
 		s.Discard()
 		return nil, err
 	}
+	s.leave()
 	return s.conn, nil
 }
 
@@ -181,6 +184,7 @@ func (s *Session) release() {
 	select {
 	case s.turn <- struct{}{}:
 		defer s.unlock()
+		defer s.leave()
 		// If the connection is broken, the server may still be running a statement that holds locks.
 		if !s.given && s.dialect.Rollback(ctx) != nil {
 			s.dialect.Kill(ctx)
@@ -196,6 +200,7 @@ func (s *Session) release() {
 	go func() {
 		s.turn <- struct{}{}
 		defer s.unlock()
+		defer s.leave()
 		if !s.given {
 			s.dialect.Abandon()
 		}
