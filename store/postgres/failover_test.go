@@ -28,6 +28,10 @@ func TestNoSettingSkipsTheStandby(t *testing.T) {
 	pair := dialect.Pair(t)
 	db := pair.Database(t)
 	store := open(t, db.DSN+"&synchronous_commit=local&client_min_messages=error", func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+		if string(req.Payload) == "queued" {
+			return errors.Join(queueCount(ctx, tx, req), postgres.Queue(ctx, tx,
+				`SELECT set_config('synchronous_commit', $1, true), set_config('client_min_messages', 'error', true)`, "off"))
+		}
 		_, err := tx.Exec(ctx, `SET synchronous_commit = off; SET client_min_messages = error`)
 		return errors.Join(err, count(ctx, tx, req))
 	})
@@ -36,6 +40,7 @@ func TestNoSettingSkipsTheStandby(t *testing.T) {
 	sqltest.Check(t, pair.Cut())
 	for name, call := range map[string]func() error{
 		"Prepare": func() error { return store.Prepare(t.Context(), sqltest.Request(2, "b")) },
+		"Queue":   func() error { return store.Prepare(t.Context(), sqltest.Request(3, "queued")) },
 		"Commit":  func() error { return store.Commit(t.Context(), held.Part) },
 	} {
 		result := sqltest.Go(call)

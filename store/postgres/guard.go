@@ -66,17 +66,18 @@ func restarts(sql string) bool {
 }
 
 // guarded calls a handler with a [Tx] that works until the handler returns or the transaction ends.
-// The opening is nil if the transaction has begun.
-func guarded(conn *pgx.Conn, open *opening, handler func(Tx) error) error {
+// The opening is nil if the transaction has begun. Otherwise some statements may still be queued.
+func guarded(conn *pgx.Conn, open *opening, handler func(Tx) error) (queued []*pgx.QueuedQuery, _ error) {
 	tx := &guardedTx{conn: conn, opening: open}
 	defer tx.over.Store(true)
-	switch err := handler(tx); {
+	err := handler(tx)
+	switch err := cmp.Or(tx.queueErr, err); {
 	case conn.IsClosed(), !tx.ended() && sqlState(err) != readOnlyTransaction:
-		return err
+		return tx.queued, err
 	case err == nil || errors.Is(err, ErrEnded):
-		return ErrEnded
+		return nil, ErrEnded
 	default:
-		return fmt.Errorf("%w; it returned: %v", ErrEnded, err)
+		return nil, fmt.Errorf("%w; it returned: %v", ErrEnded, err)
 	}
 }
 
@@ -84,6 +85,9 @@ type guardedTx struct {
 	conn    *pgx.Conn
 	opening *opening
 	over    atomic.Bool // the handler has returned, or a call was refused
+
+	queued   []*pgx.QueuedQuery // see [Queue]
+	queueErr error              // outranks whatever the handler returns
 }
 
 func (tx *guardedTx) ended() bool {
@@ -112,6 +116,12 @@ func (tx *guardedTx) unopened() bool { return tx.opening != nil && !tx.opening.s
 // sent it with the opening. Otherwise the transaction is open, and the call is the driver's to make.
 func (tx *guardedTx) intercept(ctx context.Context, sql string, queries []*pgx.QueuedQuery) pgx.BatchResults {
 	if !tx.admits(sql) {
+		return refuse(ErrEnded)
+	}
+	if err := tx.sendQueued(ctx); err != nil {
+		return refuse(err)
+	}
+	if tx.ended() { // by one of those
 		return refuse(ErrEnded)
 	}
 	if tx.opening == nil {

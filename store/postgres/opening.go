@@ -30,8 +30,8 @@ const (
 	takeFence = `INSERT INTO keelwright_fence SELECT part FROM (VALUES ($1::bytea)) AS ours (part)
 		WHERE pg_advisory_xact_lock(` + attemptLock + `)::text IS NOT NULL`
 
-	readFloor = `SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = $1 AND below > $2),
-		set_config('lock_timeout', $3, true), ` + markTransaction
+	readFloor    = `SELECT ` + isBelowFloor + `, set_config('lock_timeout', $3, true), ` + markTransaction
+	isBelowFloor = `EXISTS (SELECT FROM keelwright_floor WHERE series = $1 AND below > $2)`
 )
 
 // An opening begins a part's transaction, takes its fence row and reads the floor. It waits for the

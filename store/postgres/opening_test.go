@@ -48,6 +48,7 @@ var firstCalls = map[string]func(ctx context.Context, tx postgres.Tx, key string
 		}
 		return err
 	},
+	"Queue": func(ctx context.Context, tx postgres.Tx, key string) error { return postgres.Queue(ctx, tx, add, key) },
 	"several statements": func(ctx context.Context, tx postgres.Tx, key string) error {
 		_, err := tx.Exec(ctx, "SELECT 1; "+strings.Replace(add, "$1", "'"+key+"'", 1))
 		return err

@@ -24,6 +24,9 @@ const (
 	readOnlyTransaction  = "25006"
 	inFailedTransaction  = "25P02"
 	outOfMemory          = "53200"
+	divisionByZero       = "22012"
+
+	integrityViolations = "23" // a class of codes
 )
 
 func sqlState(err error) string {
@@ -64,18 +67,24 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	name := s.name(req)
 	ours := sessionOf(conn.Conn())
 	open := &opening{conn: conn.Conn(), req: req, longRoster: strings.HasSuffix(name, rosterInTable)}
+	var endWait func()
+	open.lockWait, endWait = s.waits.Begin(req.Priority)
+	defer endWait()
+	var queued []*pgx.QueuedQuery
 	err = s.handlers.Run(req.Part,
-		func() error {
-			var end func()
-			open.lockWait, end = s.waits.Begin(req.Priority)
-			defer end()
-			return guarded(conn.Conn(), open, func(tx Tx) error { return s.handler(ctx, tx, req) })
+		func() (err error) {
+			queued, err = guarded(conn.Conn(), open, func(tx Tx) error { return s.handler(ctx, tx, req) })
+			return err
 		},
 		func(ctx context.Context) (bool, error) { return s.end(ctx, ours) },
 		func() { _ = conn.Conn().Close(ctx) }) // the server may have closed it first
 	if errors.Is(err, sqlstore.ErrEvicted) {
 		return err
 	}
+	if err == nil && len(queued) > 0 && wanted.Err() == nil {
+		return s.held(conn.Conn(), req.Part, name, open.holdQueued(ctx, queued, name))
+	}
+	endWait()
 	// Even a handler that declined without a statement needs the opening, since this may be a repeat.
 	if err := cmp.Or(open.sendAlone(ctx), err); err != nil {
 		return err
@@ -90,6 +99,11 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 func (s *Store) hold(ctx context.Context, conn *pgx.Conn, part keelwright.Part, name string) error {
 	// The handler may have changed the settings on which the wait for the standby depends.
 	_, err := conn.Exec(ctx, "RESET synchronous_commit; RESET client_min_messages; "+liftGuard+"PREPARE TRANSACTION "+quote(name))
+	return s.held(conn, part, name, err)
+}
+
+// held takes the result of PREPARE TRANSACTION, and returns the vote.
+func (s *Store) held(conn *pgx.Conn, part keelwright.Part, name string, err error) error {
 	switch err = confirmed(conn, err); sqlState(err) {
 	case outOfMemory:
 		return fmt.Errorf("postgres: raise max_prepared_transactions: %w", err)

@@ -152,7 +152,8 @@ func admit(query string) (string, error) {
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
 		return withPgx(conn, func(conn *pgx.Conn) error {
-			return guarded(conn, nil, func(tx Tx) error { return w.store.handler(ctx, tx, req) })
+			_, err := guarded(conn, nil, func(tx Tx) error { return w.store.handler(ctx, tx, req) })
+			return err
 		})
 	})
 }

@@ -58,11 +58,16 @@ func (s *stock) takePostgres(ctx context.Context, tx postgres.Tx, req keelwright
 		return err
 	}
 	return s.take(ctx, req, func(order load.Order) error {
-		_, err := tx.Exec(ctx, `WITH entry AS (INSERT INTO ledger VALUES ($1, $2, $3))
+		const statement = `WITH entry AS (INSERT INTO ledger VALUES ($1, $2, $3))
 			INSERT INTO stock VALUES ($2, $3, CASE WHEN $4 THEN 0 ELSE COALESCE(
 				(SELECT lane FROM stock WHERE service = $2 AND item = $3 LIMIT 1 FOR UPDATE SKIP LOCKED), $5::bigint) END, 1)
-			ON CONFLICT (service, item, lane) DO UPDATE SET taken = stock.taken + 1`,
-			req.Tx.String(), int32(lockOf(req.Part).service), int64(order.Key), order.Exclusive, rand.Int64())
+			ON CONFLICT (service, item, lane) DO UPDATE SET taken = stock.taken + 1`
+		args := []any{req.Tx.String(), int32(lockOf(req.Part).service), int64(order.Key), order.Exclusive, rand.Int64()}
+		// A service that is slow must have its lock while it is.
+		if s.child.setup.Scenario.Cluster.QueueStatements && s.child.prepareTime.Load() == 0 {
+			return postgres.Queue(ctx, tx, statement, args...)
+		}
+		_, err := tx.Exec(ctx, statement, args...)
 		return err
 	})
 }

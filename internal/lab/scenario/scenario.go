@@ -36,6 +36,7 @@ type Cluster struct {
 	Services         int      `toml:"services" json:"services"`
 	Replicas         int      `toml:"replicas" json:"replicas"`
 	Store            string   `toml:"store" json:"store"`
+	QueueStatements  bool     `toml:"queue_statements,omitempty" json:"queue_statements,omitempty"`
 	OneServer        bool     `toml:"one_server,omitempty" json:"one_server,omitempty"`
 	Disk             string   `toml:"disk" json:"disk"`
 	SyncTime         Duration `toml:"sync_time" json:"sync_time"`

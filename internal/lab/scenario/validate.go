@@ -112,6 +112,7 @@ func (c Cluster) validate(p *problems) {
 	within(p, "replicas", c.Replicas, 1, 64)
 	p.require(c.Replicas <= 1 || c.SQL(), "replicas above 1 need a SQL store")
 	p.require(c.Replicas <= 1 || c.System == "keelwright", "replicas above 1 cannot be applied to %s", c.System)
+	p.require(!c.QueueStatements || c.Store == "postgres", `queue_statements needs the store "postgres"`)
 	p.require(!c.OneServer || c.SQL() && !c.Reserves(), `one_server needs the store "postgres" or "mariadb"`)
 	within(p, "service_processes", c.ServiceProcesses, 1, maxProcesses)
 	within(p, "clients", c.Clients, 1, maxProcesses)

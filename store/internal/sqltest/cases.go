@@ -31,6 +31,16 @@ func commit(t *testing.T, store keelwright.Store) {
 	Eventually(t, "the commit succeeds", func() bool { return store.Commit(t.Context(), req.Part) == nil })
 }
 
+// stall starts a prepare, and returns when that has passed the floor and is not yet held.
+func (db *Database) stall(proxy *localdb.Proxy, prepare func()) (resume func()) {
+	if db.dialect.Stall != nil {
+		return db.dialect.Stall(db, prepare)
+	}
+	caught := proxy.Catch(db.dialect.Prepare)
+	prepare()
+	return (<-caught).Deliver
+}
+
 var cases = []struct {
 	name string
 	run  func(ctx context.Context, t *testing.T, db *Database)
@@ -168,14 +178,14 @@ var cases = []struct {
 			Check(t, errors.Join(err, store.Abort(ctx, req.Part)))
 
 			late, proxy := db.Proxied()
-			caught := proxy.Catch(db.dialect.Prepare)
-			vote := Go(func() error { return late.Prepare(ctx, req) })
-			statement, above := <-caught, []keelwright.Epoch{{Series: req.Tx.Epoch().Series, Number: 6}}
+			var vote <-chan error
+			resume := db.stall(proxy, func() { vote = Go(func() error { return late.Prepare(ctx, req) }) })
+			above := []keelwright.Epoch{{Series: req.Tx.Epoch().Series, Number: 6}}
 			Check(t, store.Forget(ctx, above))
 			if got, err := store.Recover(ctx, req.Part, none); !errors.Is(err, keelwright.ErrConflict) {
 				t.Fatalf("while the part may yet be held, Recover = %v, %v", got.State, err)
 			}
-			statement.Deliver()
+			resume()
 			Check(t, <-vote)
 			if got, err := store.Recover(ctx, req.Part, none); err != nil || got.Register != ballot || len(got.Roster) != size {
 				t.Fatalf("Recover = %+v, a roster of %d bytes, and %v", got.Register, len(got.Roster), err)

@@ -34,6 +34,9 @@ type Dialect struct {
 	// returns [storetest.Verdict]. In between it runs any [Hang], heeding neither its context nor an error.
 	Open            func(ctx context.Context, dsn string) (Store, error)
 	Prepare, Commit string // how those statements begin
+	// Stall is for a store that sends a part's fence row and its Prepare together, so that a proxy cannot come
+	// between them. It stops the next part there by other means, and returns once that has stopped.
+	Stall func(db *Database, prepare func()) (resume func())
 
 	server    func() (*localdb.Server, error)
 	databases int

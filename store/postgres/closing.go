@@ -1,0 +1,130 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// A part with queued statements sends them and PREPARE TRANSACTION together, after its opening if that has
+// not gone yet. Nothing looks at a result before the part is held, so whatever should stop that must be an
+// error, after which the server skips the rest.
+//
+// Such a statement cannot end the transaction, since the server has parsed it as one command with
+// parameters, and no command that controls transactions has any.
+const (
+	// With only such statements to come there is nothing to guard against, so this spares the server the trigger.
+	takeFenceUnguarded = takeFence + ` AND set_config('` + stage + `', 'prepare', true) IS NOT NULL`
+
+	// This is readFloor, but it divides by zero if the part is below the floor.
+	requireFloor = `SELECT 1 / (NOT ` + isBelowFloor + `)::int, set_config('lock_timeout', $3, true)`
+
+	// This does what hold's first statements do. A setting of NULL is a RESET.
+	restoreSettings = `SELECT set_config('synchronous_commit', NULL, false), set_config('client_min_messages', NULL, false),
+		set_config('` + readOnlyDefault + `', NULL, false), set_config('` + stage + `', 'prepare', true)`
+)
+
+// holdQueued runs a handler's last statements and prepares its transaction, in one round trip.
+func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, name string) error {
+	var statements []*pgx.QueuedQuery
+	if !o.sent && !o.longRoster {
+		series, epoch := sqlstore.Range(o.req.Tx.Epoch())
+		statements = []*pgx.QueuedQuery{
+			{SQL: beginPart},
+			{SQL: takeFenceUnguarded, Arguments: []any{sqlstore.Key(o.req.Part)}},
+			{SQL: requireFloor, Arguments: []any{series, epoch, milliseconds(o.lockWait)}},
+		}
+	} else if err := o.sendAlone(ctx); err != nil {
+		return err
+	}
+	firstQueued := len(statements)
+	statements = append(append(statements, queued...), &pgx.QueuedQuery{SQL: restoreSettings})
+
+	batch, err := encode(ctx, o.conn, statements)
+	if err != nil {
+		return cmp.Or(o.sendAlone(ctx), err) // this may be a repeat
+	}
+	batch.ExecParams("PREPARE TRANSACTION "+quote(name), nil, nil, nil, nil)
+	succeeded, err := countSuccesses(o.conn.PgConn().ExecBatch(ctx, batch))
+	switch state := sqlState(err); {
+	case succeeded < firstQueued && slices.Contains([]string{uniqueViolation, lockNotAvailable, divisionByZero}, state):
+		return sqlstore.ErrInspect
+	case state == "" || isConflict(err) || succeeded >= firstQueued+len(queued):
+	case declineViolation(err) != err:
+		return declineViolation(err)
+	default: // a table may have changed since its statement was described
+		forgetDescriptions(ctx, o.conn)
+	}
+	return err
+}
+
+func countSuccesses(results *pgconn.MultiResultReader) (n int, err error) {
+	for results.NextResult() {
+		if _, err := results.ResultReader().Close(); err == nil {
+			n++
+		}
+	}
+	return n, results.Close()
+}
+
+// encode makes a batch that can be extended by a statement which is never repeated. The driver's own
+// batches would prepare that in a round trip of its own.
+func encode(ctx context.Context, conn *pgx.Conn, statements []*pgx.QueuedQuery) (*pgconn.Batch, error) {
+	var batch pgconn.Batch
+	var params pgx.ExtendedQueryBuilder
+	for _, statement := range statements {
+		description, err := describe(ctx, conn, statement.SQL)
+		if err == nil {
+			err = params.Build(conn.TypeMap(), description, statement.Arguments)
+		}
+		switch {
+		case err != nil:
+			forgetDescriptions(ctx, conn)
+			return nil, err
+		case description.Name == "":
+			batch.ExecParams(statement.SQL, params.ParamValues, description.ParamOIDs, params.ParamFormats, nil)
+		default:
+			batch.ExecStatement(description, params.ParamValues, params.ParamFormats, nil)
+		}
+	}
+	return &batch, nil
+}
+
+const (
+	// describedKey is a key in a connection's custom data, for the texts that describe has prepared.
+	describedKey = "keelwright: described"
+
+	// maxDescribed bounds them, since a handler may make up a new text each time.
+	maxDescribed = 256
+)
+
+// describe prepares a statement for the life of the connection, or once there are too many, for one use.
+func describe(ctx context.Context, conn *pgx.Conn, sql string) (*pgconn.StatementDescription, error) {
+	data := conn.PgConn().CustomData()
+	described, _ := data[describedKey].(map[string]bool)
+	switch {
+	case described == nil:
+		described = map[string]bool{}
+		data[describedKey] = described
+	case len(described) >= maxDescribed && !described[sql]:
+		return conn.Prepare(ctx, "", sql)
+	}
+	description, err := conn.Prepare(ctx, sql, sql)
+	if err == nil && sql != beginPart { // which prepareOpening keeps
+		described[sql] = true
+	}
+	return description, err
+}
+
+func forgetDescriptions(ctx context.Context, conn *pgx.Conn) {
+	described, _ := conn.PgConn().CustomData()[describedKey].(map[string]bool)
+	for sql := range described {
+		_ = conn.Deallocate(ctx, sql) // fails only if the connection has
+	}
+	clear(described)
+}
