@@ -82,6 +82,7 @@ type Status struct {
 	Wait     Histogram         `json:"wait"`      // from admitting a transaction until its outcome is saved
 	Sync     Histogram         `json:"sync"`
 	Link     Link              `json:"link"`
+	Busy     Busy              `json:"busy"`
 
 	Rejected  Rejections `json:"rejected"`
 	Offenders []Offender `json:"offenders,omitempty"` // the worst few

@@ -90,3 +90,10 @@ func SummariseServices(answers []Answer[Status]) []ServiceSummary {
 	}
 	return summaries
 }
+
+// Busy is how long an acceptor's two main threads have worked since it started. Under a light load the
+// link's thread does the protocol's work too.
+type Busy struct {
+	Link     time.Duration `json:"link_ns"`
+	Protocol time.Duration `json:"protocol_ns"`
+}

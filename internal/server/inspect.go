@@ -21,9 +21,12 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 		acceptor.Status
 		link  transport.Stats
 		ended node.Stats
+		busy  admin.Busy
 	}
-	st, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) counts {
-		return counts{b.Acceptor.Status(), b.Endpoint.Stats(), b.Ended()}
+	current := s.state.Load()
+	st, err := inTurn(ctx, current, func(_ time.Duration, b *Boot) counts {
+		link, machine, _ := current.pipe.busy()
+		return counts{b.Acceptor.Status(), b.Endpoint.Stats(), b.Ended(), admin.Busy{Link: link, Protocol: machine}}
 	})
 	if err != nil {
 		out.Disk = err.Error()
@@ -58,6 +61,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	out.EpochsToClose, out.ListsToHandOver = st.Handover.EpochsToClose, st.Handover.ListsToCopy
 	out.Aborts, out.Refusals = byCause(st.Aborts[:]), byCause(st.Refusals[:])
 	out.Oldest, out.Wait, out.Sync = st.Oldest, admin.Histogram(st.Wait), admin.Histogram(st.Sync)
+	out.Busy = st.busy
 	out.Link = admin.Link{
 		Sessions: st.link.Sessions, PacketsSent: st.link.PacketsSent, PacketsReceived: st.link.PacketsReceived,
 		BytesSent: st.link.BytesSent, BytesReceived: st.link.BytesReceived, Resends: st.link.Resends, Repeats: st.link.Repeats,

@@ -21,3 +21,12 @@ func TestNoCauseIsGivenForAnAbortOnceItIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusCountsTheWorkOfBothThreads(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t)
+	g.await("both threads to have worked", func() bool {
+		busy := g.status(0).Busy
+		return busy.Link > 0 && busy.Protocol > 0
+	})
+}

@@ -53,6 +53,7 @@ type pipeline struct {
 	drained  []output
 	layout   protocol.Layout
 	gauges   gauges
+	waited   time.Duration // for the machine, in all
 
 	// While the pipeline is split, whoever uses the machine or net holds this. It is taken before mu.
 	owner sync.Mutex
@@ -161,13 +162,10 @@ func (p *pipeline) Receive(now protocol.Time, from protocol.Peer, m protocol.Mes
 
 // Tick implements [protocol.Machine].
 func (p *pipeline) Tick(now protocol.Time) (next protocol.Time) {
-	p.mu.Lock()
-	link, worked := p.link, p.worked
-	p.mu.Unlock()
-	if link != nil && p.wantSplit(now, worked+link.Worked()) != p.split {
+	if link, machine, started := p.busy(); started && p.wantSplit(now, link+machine) != p.split {
 		if p.split {
 			p.rejoin()
-			now = link.Now()
+			now = p.link.Now()
 		} else {
 			p.divide()
 		}
@@ -181,6 +179,16 @@ func (p *pipeline) Tick(now protocol.Time) (next protocol.Time) {
 	return next
 }
 
+// busy returns how long each thread has worked, in all. While the pipeline is joined, the link's does everything.
+func (p *pipeline) busy() (link, machine time.Duration, started bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link == nil {
+		return 0, 0, false
+	}
+	return p.link.Worked() - p.waited, p.worked, true
+}
+
 // exchange gives the machine's thread what this turn has gathered, and sends what that has produced.
 func (p *pipeline) exchange(now protocol.Time) (next protocol.Time) {
 	b := batch{inputs: p.gathered, readings: p.gauges.read(now, p.net.node)}
@@ -188,7 +196,9 @@ func (p *pipeline) exchange(now protocol.Time) (next protocol.Time) {
 	handed := len(b.inputs) > 0 || b.readings != nil || p.tickOwed || p.result.next <= now
 	if handed {
 		for len(p.queue) >= maxQueuedTurns {
+			began := p.link.Now()
 			p.hasRoom.Wait()
+			p.waited += p.link.Now() - began
 		}
 		p.queue, p.gathered, p.tickOwed = append(p.queue, b), nil, false
 		p.result.next = protocol.Never // until the machine has ticked again, and woken the link
