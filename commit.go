@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol/client"
 )
 
 const (
@@ -44,6 +46,9 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 	own, err := copyOps(ops)
 	if err != nil {
 		return ID{}, err
+	}
+	if c.submissions.Load() >= c.capacity.Load() { // before the id is made, which is most of a refusal's cost
+		return ID{}, &RefusedError{Cause: CauseBusy, RetryAfter: client.Overloaded.RetryAfter}
 	}
 	c.retries.earn()
 	avoid := noGroup

@@ -14,13 +14,13 @@ import (
 // New work waits here and nowhere else, since here it holds no lock and can still be refused. A client
 // has a window of transactions in flight, and a line of those that do not fit. A transaction is refused
 // when its patience runs out in line. Once that has happened the overload is a lasting one, and
-// newcomers are refused at once, so that the line stays short.
+// the line is kept short by refusing newcomers at once.
 
 type window struct {
 	flow.Limit
 	inFlight, bytes int
 	line            list.List     // of *request, with those that have been sent back first
-	sheddingUntil   protocol.Time // newcomers do not join a standing line before then
+	sheddingUntil   protocol.Time // the line is kept short until then
 	bypassing       int           // eighths of transactions that went round the window; see bypassWindow
 }
 
@@ -44,7 +44,6 @@ const (
 
 	maxWindowBytes = 8 << 20
 	maxBypassing   = 512
-	standingLine   = 50 * time.Millisecond
 
 	// What cannot be refused is sent after longestInLine whatever the window says, to have its answer
 	// within five seconds.
@@ -67,11 +66,24 @@ func (w *window) vacate(e *request, to place) {
 
 func (w *window) first() *request { return w.line.Front().Value.(*request) }
 
+// shortLine is the longest line under lasting overload. It is enough to refill the window between turns.
+func (w *window) shortLine() int { return max(w.Max/4, firstWindow) }
+
+// Capacity is how many calls the client would hold if it took on all that it has room for. Its owner can
+// refuse the rest without troubling it, which under overload is most of what would be asked of it.
+func (c *Client) Capacity() int {
+	w := &c.window
+	if c.Now >= w.sheddingUntil {
+		return MaxSubmissions
+	}
+	return min(len(c.pending)+max(w.Max-w.inFlight, 0)+w.shortLine()-w.line.Len(), MaxSubmissions)
+}
+
 // enqueue sends a transaction if there is room, and otherwise puts it in line or refuses it.
 func (c *Client) enqueue(e *request) {
 	w, returning := &c.window, e.place == sentBack
 	c.MoveTo(&e.Route, routing.Nobody)
-	if w.line.Len()+w.inFlight >= MaxSubmissions*3/4 {
+	if w.line.Len()+w.inFlight >= MaxSubmissions*3/4 || c.Now < w.sheddingUntil && w.line.Len() >= w.shortLine()/2 {
 		w.sheddingUntil = c.Now + flow.OutageAfter
 	}
 	// Under lasting overload a long wait is unlikely to end in a commit.
@@ -87,7 +99,7 @@ func (c *Client) enqueue(e *request) {
 		return
 	case returning:
 		e.inLine = w.line.PushFront(e)
-	case e.refusable() && c.Now < w.sheddingUntil && w.line.Len() > 0 && c.Now-w.first().began >= standingLine:
+	case e.refusable() && c.Now < w.sheddingUntil && w.line.Len() >= w.shortLine():
 		c.shed(e)
 		return
 	default:

@@ -118,6 +118,33 @@ func TestLastingOverloadIsRefusedAtOnceAndEndsQuickly(t *testing.T) {
 	}
 }
 
+func TestAnOwnerThatKeepsToTheCapacityLosesNoCommitsAndHasFewRefused(t *testing.T) {
+	b := newBench()
+	offer := func(millis, each int) (turnedAway int) {
+		for range millis {
+			for range each {
+				if len(b.pending) < b.Capacity() {
+					b.submit()
+				} else {
+					turnedAway++
+				}
+			}
+			b.step(2, commit)
+		}
+		return turnedAway
+	}
+	offer(4000, 20)
+	clear(b.told)
+	offer(4000, 20)
+	if committed := len(b.told) - b.refused(); committed < 7990 || b.refused() > 800 {
+		t.Errorf("%d of a possible 8000 committed, and the client itself refused %d", committed, b.refused())
+	}
+	offer(1000, 1)
+	if n := offer(1000, 1); n > 0 || b.Capacity() != MaxSubmissions {
+		t.Errorf("after the overload %d were turned away, and the capacity is %d", n, b.Capacity())
+	}
+}
+
 // The first acceptor may yet commit its copy, whatever the second says of another.
 func TestNoRoomIsNoRefusalWhileACopyIsOut(t *testing.T) {
 	b := newBench()
