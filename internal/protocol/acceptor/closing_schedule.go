@@ -110,8 +110,9 @@ func (cl *closer) wakeClosing(c *closing) {
 	cl.closings.Set(c, cl.now+flow.MaxBackOff)
 	skip := c.tally.Heard() | ^cl.peers.reachableMembers()
 	switch {
-	case c.phase == paxos.Yielding && !cl.peers.canGoWide(e.series):
-		cl.closings.Cancel(c) // it begins again when it can, and meanwhile the epoch can be shelved
+	case !cl.peers.canGoWide(e.series) && (c.phase == paxos.Yielding || cl.now-e.closingHeardAt >= cl.cfg.Epochs.SubmitWindow):
+		// It begins again when it can. Meanwhile the epoch can be shelved, and does not pin the log.
+		cl.closings.Cancel(c)
 		e.closing = nil
 	case !cl.peers.hasMajority():
 	case c.phase == paxos.Yielding:

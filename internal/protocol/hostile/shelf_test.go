@@ -106,3 +106,29 @@ func TestAnEpochLeavesTheShelfOnceItIsClosed(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosingThatLosesAMemberDoesNotPinTheLog(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, production)
+	m := g.members[0]
+	var closing *protocol.Close1a
+	m.onSend = func(sent protocol.Message) {
+		if request, ok := sent.(protocol.Close1a); ok && closing == nil {
+			closing = &request
+		}
+	}
+	for end := g.now + time.Minute; closing == nil; g.step(10 * ms) {
+		if g.now > end {
+			t.Fatal("no closing began")
+		}
+	}
+	g.crash(2)
+	written := uint64(len(m.log))
+	g.run(50 * time.Second)
+	if _, closed := m.lists[closing.Epoch]; closed {
+		t.Fatal("the epoch closed before the crash, so this shows nothing")
+	}
+	if keepFrom := m.Checkpoint(g.now); keepFrom < written {
+		t.Errorf("the log is still kept from record %d, and had %d at the crash", keepFrom, written)
+	}
+}
