@@ -85,6 +85,8 @@ func (c *Client) worthRetrying(err error, retries uint8) bool {
 			return c.retries.spend(retries)
 		case CauseAbandoned, CauseStale, CauseUnreachable, CauseNoQuorum: // it took a majority to abort it
 			return true
+		case CauseBusy: // it fled to a full coordinator, and the next try can wait for room
+			return aborted.Service == ""
 		}
 	}
 	return false

@@ -31,3 +31,13 @@ func TestRetriesStayWithinTheirBudget(t *testing.T) {
 		t.Errorf("first retries got only %d of %d", retries[0], total)
 	}
 }
+
+func TestOnlyAFullCoordinatorsAbortIsTriedAgain(t *testing.T) {
+	c := new(Client)
+	if !c.worthRetrying(&AbortedError{Cause: CauseBusy}, 0) {
+		t.Error("a transaction that failed over to a full coordinator is not tried again")
+	}
+	if c.worthRetrying(&AbortedError{Cause: CauseBusy, Service: "yard"}, 0) {
+		t.Error("a store that is busy is asked again")
+	}
+}

@@ -75,8 +75,9 @@ func (l *Limit) Admits(now protocol.Time, part int, behind time.Duration) bool {
 }
 
 // AdmitsBegun is Admits for work that may hold locks already. That is not shed under overload. But
-// anybody can claim that their work has begun, so it has a bound too.
-func (l *Limit) AdmitsBegun(part int) bool { return l.Fits(part, 1, 2*max(l.Max, l.resting)) }
+// anybody can claim that their work has begun, so it has a bound too. That leaves room for all that a
+// stalled peer had admitted, and for what was still queued on the way to it.
+func (l *Limit) AdmitsBegun(part int) bool { return l.Fits(part, 1, max(2*l.Max, 4*l.resting)) }
 
 // RetryAfter is how long what was turned away should wait. The longer that a limit has been full, the
 // longer it is likely to stay so.
