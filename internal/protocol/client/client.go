@@ -260,7 +260,8 @@ func (c *Client) onRefusal(e *request, from protocol.AcceptorID, m protocol.Refu
 	case c.Now >= e.giveUpAt || !c.mayPass(e, m):
 		c.finish(e, e.refusal)
 	case m.Why.Cause == protocol.Busy:
-		c.sendBack(e, min(c.Now+m.RetryAfter, e.giveUpAt))
+		// After a stall there is room long before RetryAfter, so time is left for more than one try.
+		c.sendBack(e, min(c.Now+m.RetryAfter, max((c.Now+e.giveUpAt)/2, c.Now+flow.RetryAfterPause), e.giveUpAt))
 	default: // we may not hear when it has passed, so we ask again, less and less often
 		c.sendBack(e, min(c.Now+max(flow.RetryInterval, c.Now-e.began), e.giveUpAt))
 	}
@@ -313,6 +314,8 @@ func (c *Client) Tick(now protocol.Time) protocol.Time {
 			c.enqueue(e)
 		case c.Stranded(e.Route):
 			c.dispatch(e)
+		case now < e.AskedAt+flow.AskInterval: // it was woken to fail over, but the silence has ended
+			c.schedule.Set(e, e.AskedAt+flow.AskInterval)
 		default:
 			// Its coordinator seems well, so a service is probably slow. Resubmitting would double
 			// that service's work; asking only makes sure that somebody is driving.

@@ -110,8 +110,8 @@ func (c *Client) enqueue(e *request) {
 }
 
 func (c *Client) shed(e *request) {
-	// A caller in a hurry, who gave up early, is no sign that the overload will last.
-	if c.Now < c.window.sheddingUntil || c.Now-e.began >= flow.OutageAfter {
+	// It is no sign that the line is too slow if a caller was in a hurry, or spent its time elsewhere.
+	if e.letInAt == 0 && (c.Now < c.window.sheddingUntil || c.Now-e.began >= flow.OutageAfter) {
 		c.window.sheddingUntil = c.Now + flow.OutageAfter
 	}
 	c.finish(e, Overloaded)

@@ -105,6 +105,23 @@ func TestHalfASecondWithNoRoomRefusesNothing(t *testing.T) {
 	}
 }
 
+func TestOneLongRetryAfterDoesNotUseUpAllOfTheWait(t *testing.T) {
+	b := newBench()
+	b.submit()
+	for range 3000 {
+		if b.now < 1700*time.Millisecond {
+			b.step(1, func(id protocol.ID) protocol.Message {
+				return protocol.Refusal{ID: id, Why: protocol.Why{Cause: protocol.Busy, Service: "yard"}, RetryAfter: 990 * time.Millisecond}
+			})
+		} else if b.now < 1900*time.Millisecond {
+			b.step(1, commit)
+		}
+	}
+	if len(b.told) != 1 || b.refused() != 0 {
+		t.Errorf("there was room for 200 ms of its second, and it was told %+v", b.told)
+	}
+}
+
 func TestLastingOverloadIsRefusedAtOnceAndEndsQuickly(t *testing.T) {
 	b := newBench()
 	for range 8000 {
