@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/middleware/internal/carry"
+	"github.com/keelwright/keelwright/internal/carry"
 )
 
 // DialOptions returns the given options, followed by interceptors that have each call whose context is

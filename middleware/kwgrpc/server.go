@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/middleware/internal/carry"
+	"github.com/keelwright/keelwright/internal/carry"
 )
 
 var statuses = map[carry.Refusal]codes.Code{

@@ -12,15 +12,8 @@ import (
 	"net/http"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/middleware/internal/carry"
+	"github.com/keelwright/keelwright/internal/carry"
 )
-
-var statuses = map[carry.Refusal]int{
-	carry.Denied:      http.StatusForbidden,
-	carry.Elsewhere:   http.StatusMisdirectedRequest,
-	carry.Conflict:    http.StatusConflict,
-	carry.Unavailable: http.StatusServiceUnavailable,
-}
 
 // Handler has a request that carries a transaction join it at the service, and passes any other
 // request on untouched. It does not replace the service's own authentication.
@@ -64,7 +57,7 @@ func refuse(w http.ResponseWriter, err error) {
 		// Behind a load balancer that works by connections, the next try needs a new one.
 		w.Header().Set("Connection", "close")
 	}
-	http.Error(w, err.Error(), statuses[refusal])
+	http.Error(w, err.Error(), refusal.Status())
 }
 
 // A heldResponse waits for the receipts, which go in the header but are known only when the handler returns.

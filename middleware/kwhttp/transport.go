@@ -8,7 +8,7 @@ import (
 	"net/http"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/middleware/internal/carry"
+	"github.com/keelwright/keelwright/internal/carry"
 )
 
 // Client returns an HTTP client for calling one service. See [Transport].

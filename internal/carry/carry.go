@@ -1,5 +1,5 @@
-// Package carry is what the middleware for HTTP and for gRPC have in common: the headers, and what each
-// end of a joined call does with them.
+// Package carry is what the middleware for HTTP, that for gRPC and the agent have in common: the headers,
+// and what each end of a joined call does with them.
 package carry
 
 import (
@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"github.com/keelwright/keelwright"
 )
@@ -31,9 +32,22 @@ const (
 	Unavailable Refusal = "unavailable" // the store could not begin the work
 )
 
-// maxTries is how often a call is sent in search of the replica that has the work. If each goes to one
+// Status returns the HTTP status that goes with the refusal.
+func (r Refusal) Status() int {
+	switch r {
+	case Denied:
+		return http.StatusForbidden
+	case Elsewhere:
+		return http.StatusMisdirectedRequest
+	case Conflict:
+		return http.StatusConflict
+	}
+	return http.StatusServiceUnavailable
+}
+
+// MaxTries is how often a call is sent in search of the replica that has the work. If each goes to one
 // of eight at random, all of them miss about once in 5,000 calls.
-const maxTries = 64
+const MaxTries = 64
 
 // RefusalOf classifies an error of [keelwright.Service.Admit].
 func RefusalOf(err error) Refusal {
@@ -108,7 +122,7 @@ func Call(scope *keelwright.Scope, service, request string, send func(ticket str
 		return ticketErr
 	}
 	reply := send(ticket)
-	for try := 1; reply.Refusal == Elsewhere && try < maxTries; try++ {
+	for try := 1; reply.Refusal == Elsewhere && try < MaxTries; try++ {
 		reply = send(ticket)
 	}
 	receipts, err = reply.Outcome(service)
