@@ -213,7 +213,7 @@ func (j joined) send(ctx context.Context, send func(context.Context, *sql.Conn) 
 	ctx, cancel := j.bind(ctx)
 	defer cancel()
 	err := send(ctx, j.conn)
-	if err != nil && j.dialect.IsConflict(err) {
+	if err != nil && j.call != nil && j.dialect.IsConflict(err) { // a guest may have no call
 		keelwright.From(j.ctx).NoteConflict()
 	}
 	switch ended := j.dialect.Check(err); {
