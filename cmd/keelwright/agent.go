@@ -2,11 +2,15 @@ package main
 
 import (
 	"errors"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/keelwright/keelwright/internal/agent"
 )
+
+// postgresVariable keeps a database's password off the command line.
+const postgresVariable = "KEELWRIGHT_POSTGRES"
 
 func agentCommand() *cobra.Command {
 	var (
@@ -18,21 +22,30 @@ func agentCommand() *cobra.Command {
 		Short: "Run a sidecar through which a process submits transactions, or takes part in them",
 		Long: `Speak the cluster's protocol for a process in any language, until SIGTERM or Ctrl-C.
 
-With --client, offer it an API to begin, submit and look up transactions, as gRPC and as HTTP
-with JSON. Whoever can connect acts as that client, so the agent listens beyond loopback only
-with TLS client authentication.
+With --socket, serve the process's Keelwright library. Given --client, it can submit
+transactions. Given --service and --postgres, it can take part in them, and the agent keeps all the
+records in its database. See docs/agent.md.
 
-With --service and --url, make it a participant, by calling its /prepare, /commit, /abort,
-/recover, /held and /forget. "keelwright conform" tests those.
+A process with no library can use HTTP. With --client and no --socket, or with --listen, the agent
+offers an API as gRPC and as JSON. With --service and --url, it calls six endpoints of a service
+that keeps its own records, in any store. See docs/agent-http.md.
 
-One agent can do both. It keeps nothing on disk, and may be killed at any time. See docs/agent.md.`,
-		Example: `  keelwright agent --client keelwright-dev/client.toml
-  keelwright agent --client client.toml --listen unix:/run/keelwright.sock
-  keelwright agent --service keelwright-dev/services/yard.toml --url http://127.0.0.1:8080/keelwright`,
+Whoever can connect acts with the agent's profiles. It keeps nothing on its own disk, and may be
+killed at any time.`,
+		Example: `  keelwright agent --socket /run/keelwright.sock --client client.toml
+  keelwright agent --socket /run/keelwright.sock --service yard.toml --postgres postgres://yard@db/yard
+  keelwright agent --client client.toml --listen 127.0.0.1:7420
+  keelwright agent --service yard.toml --url http://127.0.0.1:8080/keelwright`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if cfg.Client == "" && cfg.Service == "" {
-				return errors.New("give a profile with --client, --service or both (see `keelwright agent --help`)")
+			if cfg.Service != "" && cfg.URL == "" && cfg.Postgres == "" {
+				cfg.Postgres = os.Getenv(postgresVariable)
+			}
+			if cfg.Client != "" && cfg.Socket == "" && cfg.Listen == "" {
+				cfg.Listen = "127.0.0.1:7420"
+			}
+			if mistake := mistakeIn(cfg); mistake != "" {
+				return errors.New(mistake + " (see `keelwright agent --help`)")
 			}
 			return agent.Run(cmd.Context(), cfg, logs.logger(cmd))
 		},
@@ -40,14 +53,35 @@ One agent can do both. It keeps nothing on disk, and may be killed at any time. 
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&cfg.Client, "client", "", "a client's profile `FILE`")
-	flags.StringVar(&cfg.Listen, "listen", "127.0.0.1:7420", "the API's `ADDRESS`: host:port or unix:PATH")
+	flags.StringVar(&cfg.Service, "service", "", "a service's profile `FILE`")
+	flags.StringVar(&cfg.Socket, "socket", "", "the `PATH` of the Unix socket at which libraries connect")
+	flags.StringVar(&cfg.Postgres, "postgres", "", "the service's database, as a connection `STRING` (default $"+postgresVariable+")")
+	flags.IntVar(&cfg.Connections, "connections", 32, "how many transactions may have work open in that database at once")
+	flags.StringVar(&cfg.Listen, "listen", "", "the HTTP API's `ADDRESS`: host:port or unix:PATH (default 127.0.0.1:7420 if there is no --socket)")
 	flags.StringVar(&cfg.Cert, "tls-cert", "", "the API's certificate, a PEM `FILE`")
 	flags.StringVar(&cfg.Key, "tls-key", "", "that certificate's key, a PEM `FILE`")
 	flags.StringVar(&cfg.ClientCA, "tls-client-ca", "", "the CA whose certificates may call the API, a PEM `FILE`")
-	flags.StringVar(&cfg.Service, "service", "", "a service's profile `FILE`")
-	flags.StringVar(&cfg.URL, "url", "", "the service's `ADDRESS`: an http:// URL on loopback, or unix:PATH")
+	flags.StringVar(&cfg.URL, "url", "", "the `ADDRESS` of a service that keeps its own records: an http:// URL on loopback, or unix:PATH")
 	logs.register(cmd)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-client-ca")
-	cmd.MarkFlagsRequiredTogether("service", "url")
+	cmd.MarkFlagsMutuallyExclusive("postgres", "url")
 	return cmd
+}
+
+func mistakeIn(cfg agent.Config) string {
+	switch {
+	case cfg.Client == "" && cfg.Service == "":
+		return "give a profile with --client, --service or both"
+	case (cfg.Service != "") != (cfg.Postgres != "" || cfg.URL != ""):
+		return "--service goes with either --postgres or --url"
+	case cfg.Postgres != "" && cfg.Socket == "":
+		return "--postgres needs --socket, at which the service's library connects"
+	case cfg.Listen != "" && cfg.Client == "":
+		return "--listen needs --client"
+	case cfg.Cert != "" && cfg.Listen == "":
+		return "the TLS flags are for --listen"
+	case cfg.Connections < 2:
+		return "--connections must be at least 2"
+	}
+	return ""
 }

@@ -1,6 +1,8 @@
-// Package agent is the sidecar that joins a process in any language to a cluster. It has two
-// independent halves: [ServeAPI] takes the process's transactions, and a [Store] passes the
-// cluster's calls on to it. docs/agent.md is the contract of both.
+// Package agent is the sidecar that joins a process in any language to a cluster.
+//
+// A process with a library speaks package stream's protocol, and the agent keeps its records in PostgreSQL;
+// docs/agent.md has that. One without can use HTTP, as docs/agent-http.md says: [ServeAPI] takes its
+// transactions, and a [Store] passes the cluster's calls on to it, whatever it keeps its data in.
 package agent
 
 import (
@@ -8,63 +10,179 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"net"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/agent/stream"
+	"github.com/keelwright/keelwright/store/postgres"
+	"github.com/keelwright/keelwright/store/postgres/proxy"
 )
 
-// Config describes an agent. It has each half whose profile is given.
+// Config describes an agent. It needs at least one of the two profiles.
 type Config struct {
-	Client              string // a client's profile
-	Listen              string // the API's address; see [Listen]
+	Client  string // a client's profile
+	Service string // a service's profile; it needs either Postgres or URL
+
+	Socket      string // the path at which libraries connect, if any do
+	Postgres    string // the connection string of the service's database
+	Connections int    // see [postgres.WithConnections]
+
+	Listen              string // the HTTP API's address, if it is wanted; see [Listen]
 	Cert, Key, ClientCA string // all or none; see [MutualTLS]
-
-	Service string // a service's profile
-	URL     string // the service's address; see [NewService]
+	URL                 string // the address of a service that keeps its own records; see [NewService]
 }
 
-// Run runs an agent until ctx ends or either half fails.
+// Run runs an agent until ctx ends or some part of it fails.
 func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
-	halves, ctx := errgroup.WithContext(ctx)
-	if cfg.Client != "" {
-		halves.Go(func() error { return offerAPI(ctx, cfg, logger) })
+	a := &agent{Config: cfg, logger: logger, server: stream.NewServer(logger)}
+	running, stop := context.WithCancel(ctx)
+	a.parts, running = errgroup.WithContext(running)
+	err := a.start(running)
+	if err != nil {
+		stop()
 	}
-	if cfg.Service != "" {
-		halves.Go(func() error { return participate(ctx, cfg, logger) })
+	failure := a.parts.Wait()
+	stop()
+	for i := len(a.closers) - 1; i >= 0; i-- {
+		failure = errors.Join(failure, a.closers[i]())
 	}
-	return halves.Wait()
+	if errors.Is(err, context.Canceled) {
+		return failure
+	}
+	return errors.Join(err, failure)
 }
 
-func offerAPI(ctx context.Context, cfg Config, logger *slog.Logger) (err error) {
-	var mutual *tls.Config
-	if cfg.Cert != "" {
-		if mutual, err = MutualTLS(cfg.Cert, cfg.Key, cfg.ClientCA); err != nil {
+type agent struct {
+	Config
+	logger  *slog.Logger
+	server  *stream.Server
+	parts   *errgroup.Group
+	closers []func() error // called in reverse, once the parts have ended
+}
+
+// start opens the listeners first, so that a mistake in an address is reported even if the cluster is down.
+func (a *agent) start(ctx context.Context) (err error) {
+	var socket, api net.Listener
+	if a.Socket != "" {
+		if socket, err = a.listen(unixPrefix+a.Socket, nil); err != nil {
 			return err
 		}
 	}
-	ln, err := Listen(cfg.Listen, mutual)
-	if err != nil {
-		return err
+	if a.Listen != "" {
+		if api, err = a.listenForAPI(); err != nil {
+			return err
+		}
 	}
-	defer ln.Close()
-	logger.Info("connecting to the cluster; calls to the API wait until then")
-	client, err := keelwright.Dial(ctx, cfg.Client, keelwright.WithLogger(logger))
-	if errors.Is(err, context.Canceled) {
-		return nil
-	} else if err != nil {
-		return err
+	if a.URL != "" {
+		a.parts.Go(func() error { return a.forward(ctx) })
 	}
-	defer client.Close()
-	logger.Info("serving the API", "address", ln.Addr().String())
-	return ServeAPI(ctx, ln, client, logger)
+	a.logger.Info("connecting to the cluster; requests wait until then")
+	if a.Client != "" {
+		if a.server.Client, err = keelwright.Dial(ctx, a.Client, keelwright.WithLogger(a.logger), stream.ClientTrace()); err != nil {
+			return err
+		}
+		a.closers = append(a.closers, a.server.Client.Close)
+	}
+	if a.Postgres != "" {
+		if err := a.host(ctx); err != nil {
+			return err
+		}
+	}
+	if socket != nil {
+		a.logger.Info("serving libraries", "socket", a.Socket)
+		a.parts.Go(func() error {
+			a.server.Serve(ctx, socket)
+			return nil
+		})
+	}
+	if api != nil {
+		a.logger.Info("serving the API", "address", api.Addr().String())
+		a.parts.Go(func() error { return ServeAPI(ctx, api, a.server.Client, a.logger) })
+	}
+	return nil
 }
 
-func participate(ctx context.Context, cfg Config, logger *slog.Logger) error {
-	store, err := NewStore(cfg.URL)
+func (a *agent) listen(address string, mutual *tls.Config) (net.Listener, error) {
+	ln, err := Listen(address, mutual)
+	if err == nil {
+		a.closers = append(a.closers, func() error {
+			_ = ln.Close() // whatever served it has usually closed it
+			return nil
+		})
+	}
+	return ln, err
+}
+
+func (a *agent) listenForAPI() (_ net.Listener, err error) {
+	var mutual *tls.Config
+	if a.Cert != "" {
+		if mutual, err = MutualTLS(a.Cert, a.Key, a.ClientCA); err != nil {
+			return nil, err
+		}
+	}
+	return a.listen(a.Listen, mutual)
+}
+
+// forward serves a service that keeps its own records.
+func (a *agent) forward(ctx context.Context) error {
+	store, err := NewStore(a.URL)
 	if err != nil {
 		return err
 	}
-	ready := func() { logger.Info("taking part in transactions", "url", cfg.URL) }
-	return keelwright.Serve(ctx, cfg.Service, store, keelwright.WithLogger(logger), keelwright.WithTrace(keelwright.Trace{Ready: ready}))
+	ready := func() { a.logger.Info("taking part in transactions", "url", a.URL) }
+	return keelwright.Serve(ctx, a.Service, store, keelwright.WithLogger(a.logger), keelwright.WithTrace(keelwright.Trace{Ready: ready}))
+}
+
+// host serves a service whose records the agent keeps, and returns once clients can reach it. The service
+// and the proxy outlast ctx, since the requests that are still in progress then need them.
+func (a *agent) host(ctx context.Context) error {
+	records, err := postgres.Open(ctx, a.Postgres, postgres.NoHandler, postgres.WithConnections(a.Connections))
+	if err != nil {
+		return err
+	}
+	a.closers = append(a.closers, records.Close)
+	if err := a.startProxy(ctx); err != nil {
+		return err
+	}
+	ready := make(chan struct{})
+	service, err := keelwright.Start(context.WithoutCancel(ctx), a.Service, a.server.Store(records),
+		keelwright.WithLogger(a.logger), keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }}))
+	if err != nil {
+		return err
+	}
+	a.server.Service, a.closers = service, append(a.closers, service.Close)
+	select {
+	case <-ready:
+		a.logger.Info("taking part in transactions", "services", service.Services())
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// startProxy listens on TCP, because JDBC cannot use a Unix socket. Only those who can use the agent's
+// socket learn the password.
+func (a *agent) startProxy(ctx context.Context) error {
+	server, err := proxy.New(ctx, a.Postgres, a.server.FindScope)
+	if err != nil {
+		return err
+	}
+	ln, err := a.listen("127.0.0.1:0", nil)
+	if err != nil {
+		return err
+	}
+	a.server.Database = &stream.Database{Host: "127.0.0.1", Port: ln.Addr().(*net.TCPAddr).Port, User: "keelwright", Password: server.Password, Name: "keelwright"}
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var served errgroup.Group
+	served.Go(func() error {
+		server.Serve(serving, ln)
+		return nil
+	})
+	a.closers = append(a.closers, func() error {
+		stop()
+		return served.Wait()
+	})
+	return nil
 }

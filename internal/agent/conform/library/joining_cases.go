@@ -1,0 +1,108 @@
+package library
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"sync/atomic"
+
+	"github.com/keelwright/keelwright/internal/agent/stream"
+	"github.com/keelwright/keelwright/internal/carry"
+)
+
+// awkwardQuery is changed by anything that decodes a request's target and encodes it again.
+const awkwardQuery = "?b=%2F%20x+y&a=%C3%A9"
+
+var joiningCases = []testCase{
+	{"joining: a caller in Go reaches the library", func(t *trial) {
+		work := call(second, t.b.url()+awkwardQuery, t.add("x"), action{Do: "client"})
+		t.refuse(t.peer, run(work, fail("changed its mind")), stream.Aborted, "failed", "", "changed its mind")
+		t.succeed(t.peer, run(work, work), output, "1 "+clientName+" 2 "+clientName)
+		t.wantCount("x", 2, second)
+	}},
+	{"joining: the library reaches a service in Go", func(t *trial) {
+		work := call(native, t.peer.url()+awkwardQuery, t.add("x"))
+		t.refuse(t.a, run(work, fail("changed its mind")), stream.Aborted, "failed")
+		t.succeed(t.a, run(work, work, call(native, t.peer.url(), echo(longText))), output, "1 2 "+longText)
+		t.wantCount("x", 2, native)
+	}},
+	{"joining: the caller's own database joins, and handlers call further services", func(t *trial) {
+		work := []action{t.add("x"), call(native, t.peer.url(), t.add("x"), call(second, t.b.url(), t.add("x"), call(first, t.a.url(), t.add("y"))))}
+		t.refuse(t.a, run(append(work, fail("changed its mind"))...), stream.Aborted, "failed")
+		t.wantCount("x", 0, first, native, second)
+		t.succeed(t.a, run(work...), output, "1 1 1 1")
+		t.wantCount("x", 1, first, native, second)
+		t.wantCount("y", 1, first)
+	}},
+	{"joining: a handler's database transactions end as they would alone", func(t *trial) {
+		t.succeed(t.peer, run(call(second, t.b.url(), t.savepoints()...)), output, savepointsOutput)
+		t.wantCount("x", 3, second)
+	}},
+	{"joining: an error status aborts nothing by itself", func(t *trial) {
+		t.succeed(t.a, run(try(call(second, t.b.url(), t.add("x"), fail("not found")))), output, "caught")
+		t.wantCount("x", 1, second)
+	}},
+	{"joining: a conflict that a handler turns into a status is tried again", func(t *trial) {
+		t.succeed(t.a, run(call(second, t.b.url(), t.add("x"), t.conflictOnce())))
+		t.wantCount("x", 1, second)
+	}},
+	{"joining: a call with no receipt aborts, even if its error is ignored", func(t *trial) {
+		plain := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		defer plain.Close()
+		hangsUp := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+		defer hangsUp.Close()
+		for _, url := range []string{plain.URL + "/", hangsUp.URL + "/"} {
+			t.refuse(t.a, run(t.add("x"), try(call(native, url))), stream.Aborted)
+			t.refuse(t.peer, run(call(first, t.a.url(), t.add("x"), try(call(native, url)))), stream.Aborted)
+		}
+		t.wantCount("x", 0, first)
+	}},
+	{"joining: a request with no ticket is handled as before, and one with a bad ticket is not handled", func(t *trial) {
+		if status, body, err := send(t.ctx, http.MethodPost, t.b.url(), of(echo("hello"))); status != http.StatusOK || string(body) != "hello" {
+			t.fatalf("with no ticket, the reply was %d %q, and the error %v", status, body, err)
+		}
+		if status, body, err := send(t.ctx, http.MethodPost, t.b.url(), of(t.add("x")), carry.TicketHeader, "forged"); status != http.StatusForbidden {
+			t.fatalf("with a forged ticket, the reply was %d %q, and the error %v", status, body, err)
+		}
+		elsewhere := httptest.NewServer(&httputil.ReverseProxy{Transport: freshConnections, Director: func(r *http.Request) {
+			r.URL.Scheme, r.URL.Host, r.URL.RawQuery = "http", t.b.address, "another=request"
+		}})
+		defer elsewhere.Close()
+		t.refuse(t.peer, run(call(second, elsewhere.URL+"/script", t.add("x"))), stream.Aborted)
+		t.wantCount("x", 0, second)
+	}},
+	{"joining: a joined response may not be cached", func(t *trial) {
+		var caching atomic.Value
+		watcher := httptest.NewServer(&httputil.ReverseProxy{
+			Transport: freshConnections,
+			Director:  func(r *http.Request) { r.URL.Scheme, r.URL.Host = "http", t.b.address },
+			ModifyResponse: func(r *http.Response) error {
+				caching.Store(r.Header.Get("Cache-Control"))
+				return nil
+			},
+		})
+		defer watcher.Close()
+		if t.succeed(t.peer, run(call(second, watcher.URL+"/script"))); caching.Load() != "no-store" {
+			t.fatalf("its Cache-Control was %q", caching.Load())
+		}
+	}},
+	{"joining: calls find the replica that has the work", func(t *trial) {
+		replica, err := t.newNode("b2", second)
+		t.check(err)
+		t.check(replica.spawn())
+		defer replica.agent.Stop() // the cluster reports a bad end when it stops
+		defer replica.killApp()
+		t.check(replica.await(t.ctx))
+		var turn atomic.Int32
+		balancer := httptest.NewServer(&httputil.ReverseProxy{Transport: freshConnections, Director: func(r *http.Request) {
+			r.URL.Scheme, r.URL.Host = "http", []string{t.b.address, replica.address}[turn.Add(1)%2]
+		}})
+		defer balancer.Close()
+		work := call(second, balancer.URL+"/script", t.add("x"))
+		order := run(work, work, work)
+		order.ReadYourWrites = true
+		t.succeed(t.a, order, output, "1 2 3")
+		t.succeed(t.peer, order, output, "4 5 6")
+		t.wantCount("x", 6, second)
+	}},
+}

@@ -1,0 +1,159 @@
+package library
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/localdb"
+)
+
+// The services. Each has a schema of its own, of the same name.
+const (
+	first  = "a"  // the library; its process is also the client under test
+	second = "b"  // the library
+	native = "go" // the Go SDK
+)
+
+// patience is reached only when something is wrong.
+const patience = 30 * time.Second
+
+// A world is all that the cases share.
+type world struct {
+	cfg     Config
+	dir     string
+	server  *localdb.Server
+	db      *sql.DB
+	cluster *localcluster.Cluster
+	a, b    *node
+	peer    *peer
+}
+
+// A node is a test application and its agent.
+type node struct {
+	*world
+	name, service, address string
+	agent, app             *localcluster.Process
+}
+
+func (w *world) start(ctx context.Context) (err error) {
+	if w.dir, err = os.MkdirTemp("", "keelwright-conform-"); err != nil {
+		return err
+	}
+	if w.server, err = localdb.New(localdb.Postgres, "max_connections=400", "max_prepared_transactions=400"); err != nil {
+		return fmt.Errorf("starting a private PostgreSQL server, whose programs must be installed: %w", err)
+	}
+	if w.db, err = w.server.Open(""); err != nil {
+		return err
+	}
+	services := []string{first, second, native}
+	for _, s := range services {
+		if _, err := w.db.ExecContext(ctx, fmt.Sprintf(`CREATE SCHEMA %s; CREATE TABLE %[1]s.counts (k text PRIMARY KEY, n integer NOT NULL)`, s)); err != nil {
+			return err
+		}
+	}
+	if w.cluster, err = localcluster.Start(ctx, localcluster.Config{Binary: w.cfg.Binary, Dir: w.dir, Services: services}); err != nil {
+		return err
+	}
+	w.peer = new(peer)
+	if err := w.peer.start(ctx, w); err != nil {
+		return err
+	}
+	if w.a, err = w.newNode(first, first); err != nil {
+		return err
+	}
+	if w.b, err = w.newNode(second, second); err != nil {
+		return err
+	}
+	return w.revive(ctx)
+}
+
+func (w *world) newNode(name, service string) (*node, error) {
+	addresses, err := localcluster.FreeAddresses(1)
+	if err != nil {
+		return nil, err
+	}
+	return &node{world: w, name: name, service: service, address: addresses[0]}, nil
+}
+
+// revive starts whatever is down, and returns once all is ready.
+func (w *world) revive(ctx context.Context) error {
+	if err := errors.Join(w.a.spawn(), w.b.spawn()); err != nil {
+		return err
+	}
+	if err := errors.Join(w.a.await(ctx), w.b.await(ctx)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return w.cluster.Await(ctx, first, second, native)
+}
+
+func (n *node) spawn() (err error) {
+	socket := n.cluster.Join(n.name + ".sock")
+	if n.agent == nil || !n.agent.Running() {
+		n.agent, err = n.cluster.Spawn("agent-"+n.name, "agent", "--socket", socket, "--client", n.cluster.Client(),
+			"--service", n.cluster.Service(n.service), "--postgres", n.server.DSN(n.service))
+	}
+	if err == nil && (n.app == nil || !n.app.Running()) {
+		_, port, _ := net.SplitHostPort(n.address)
+		n.app, err = n.cluster.SpawnProgram("application-"+n.name, n.cfg.Command[0], slices.Concat(n.cfg.Command[1:], []string{socket, port})...)
+	}
+	return err
+}
+
+// await returns once the library is connected to the agent that is running now.
+func (n *node) await(ctx context.Context) error {
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		status, _, err := send(ctx, http.MethodGet, "http://"+n.address+"/ready", "")
+		if status == http.StatusOK {
+			return nil
+		}
+		for _, p := range []*localcluster.Process{n.app, n.agent} {
+			if !p.Running() || time.Since(began) > patience {
+				log, _ := os.ReadFile(p.Log) // the error says enough without it
+				return fmt.Errorf("%s is not ready: GET /ready gave status %d and error %v; its log ends:\n%s", p.Name, status, err, log[max(0, len(log)-2000):])
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// killApp kills the application's whole process group, since its command may be a wrapper.
+func (n *node) killApp() {
+	if n != nil && n.app != nil && n.app.Running() {
+		_ = syscall.Kill(-n.app.PID(), syscall.SIGKILL) // it fails only if they have all ended
+		n.app.Kill()
+	}
+}
+
+func (n *node) url() string { return "http://" + n.address + "/script" }
+
+func (w *world) close(keepLogs bool) (err error) {
+	w.a.killApp()
+	w.b.killApp()
+	if w.peer != nil {
+		err = w.peer.close()
+	}
+	if w.cluster != nil {
+		err = errors.Join(err, w.cluster.Stop())
+	}
+	if w.db != nil {
+		err = errors.Join(err, w.db.Close())
+	}
+	if w.server != nil {
+		err = errors.Join(err, w.server.Close())
+	}
+	if !keepLogs && err == nil {
+		return os.RemoveAll(w.dir)
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+package stream
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+const (
+	// MaxLineBytes has room for the largest transaction in base64.
+	MaxLineBytes = keelwright.MaxServices * keelwright.MaxPayloadBytes * 3 / 2
+
+	maxRequests = 1 << 14 // in progress on one connection
+
+	// lastWrite is how long a connection that is closing may take over its last replies.
+	lastWrite = time.Second
+)
+
+// A connection is one library's.
+type connection struct {
+	*Server
+	out      *Writer
+	ctx      context.Context // ends with the connection
+	cancel   context.CancelFunc
+	greeted  bool
+	requests atomic.Int32
+	running  sync.WaitGroup
+
+	announced sync.Map // from a transaction's id, as text, to the channel that its proceed closes
+}
+
+func (s *Server) serve(ctx context.Context, socket net.Conn) {
+	c := &connection{Server: s, out: NewWriter()}
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	context.AfterFunc(c.ctx, func() { _ = socket.SetWriteDeadline(time.Now().Add(lastWrite)) })
+	c.running.Go(func() {
+		defer socket.Close() // which ends the reading
+		defer c.cancel()
+		if err := c.out.Run(socket, c.ctx.Done()); errors.Is(c.out.Err(), errBacklog) {
+			s.logger.Warn("closed the connection of a library that has stopped reading", "err", err)
+		}
+	})
+	if err := c.read(socket); err != nil {
+		s.logger.Warn("closed a library's connection", "err", err)
+		c.send(&Message{Event: "error", Error: err})
+	}
+	s.handlers.set(c, nil)
+	c.cancel()
+	c.running.Wait()
+}
+
+func (c *connection) send(m *Message) {
+	if c.out.Send(m); c.out.Err() != nil {
+		c.cancel()
+	}
+}
+
+// read takes requests until the connection ends, or one is so malformed that it cannot be answered.
+func (c *connection) read(socket net.Conn) *Error {
+	lines := bufio.NewScanner(socket)
+	lines.Buffer(make([]byte, 64<<10), MaxLineBytes)
+	var line bytes.Reader
+	decoder := json.NewDecoder(&line)
+	decoder.DisallowUnknownFields() // a misspelt "error" or "key" must not pass for none
+	for lines.Scan() {
+		text := bytes.TrimSpace(lines.Bytes())
+		if len(text) == 0 {
+			continue
+		}
+		line.Reset(text)
+		r, before := new(Request), decoder.InputOffset()
+		err := decoder.Decode(r)
+		if text[0] != '{' || decoder.InputOffset()-before != int64(len(text)) {
+			return malformed("each line must be one JSON object, and this is not: %.80q", text)
+		}
+		if err != nil {
+			c.reject(r, malformed("the request is malformed: %s", strings.TrimPrefix(err.Error(), "json: ")))
+		} else if err := c.dispatch(r); err != nil {
+			c.reject(r, err)
+		}
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return malformed("a line may have at most %d bytes", MaxLineBytes)
+	}
+	return nil
+}
+
+// reject answers a request that was not carried out. If it was part of some scope's work, that work is now
+// incomplete, so the scope fails even if the application ignores the error.
+func (c *connection) reject(r *Request, err *Error) {
+	if s := c.scopes.take(r.Scope); s != nil {
+		s.ended <- ending{err: err}
+	}
+	if r.ID != 0 {
+		c.reply(r, &Message{Error: err})
+	} else if err.Kind == Protocol {
+		c.send(&Message{Event: "error", Error: err})
+	}
+}
+
+func (c *connection) reply(r *Request, m *Message) {
+	if m.ID = r.ID; r.ID != 0 {
+		c.send(m)
+	}
+}
+
+// dispatch runs on the goroutine that reads, so whatever may wait gets one of its own.
+func (c *connection) dispatch(r *Request) *Error {
+	switch {
+	case r.Op == "hello":
+		return c.hello(r)
+	case !c.greeted:
+		return malformed(`the first request must be {"id": 1, "op": "hello", "version": %d}`, Version)
+	case r.Op == "end":
+		return c.end(r)
+	case r.Op == "proceed":
+		return c.proceed(r)
+	case r.ID == 0:
+		return malformed(`the request %.40q needs an "id" above 0`, r.Op)
+	}
+	switch r.Op {
+	case "serve":
+		return c.offer(r)
+	case "commit", "exec", "run", "lookup", "await":
+		return c.transact(r)
+	case "join":
+		return c.join(r)
+	case "step":
+		return c.within(r, (*scope).step)
+	case "call":
+		return c.within(r, (*scope).call)
+	case "called":
+		return c.within(r, (*scope).called)
+	}
+	return malformed("there is no operation %.40q", r.Op)
+}
+
+func (c *connection) hello(r *Request) *Error {
+	if r.Version != Version {
+		return malformed("the library speaks version %d of the protocol, and this agent version %d", r.Version, Version)
+	}
+	c.greeted = true
+	m := &Message{Version: Version, Submits: c.Client != nil, Database: c.Database}
+	if c.Service != nil {
+		m.Services = c.Service.Services()
+	}
+	c.reply(r, m)
+	return nil
+}
+
+// hasRoom reports whether new work may begin.
+func (c *connection) hasRoom() bool { return c.requests.Load() < maxRequests && !c.stopping.Load() }
+
+func (c *connection) spawn(f func()) {
+	c.requests.Add(1)
+	c.busy.Add(1)
+	c.running.Go(func() {
+		defer c.busy.Add(-1)
+		defer c.requests.Add(-1)
+		f()
+	})
+}

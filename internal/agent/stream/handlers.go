@@ -1,0 +1,80 @@
+package stream
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// reconnectWait is how long payloads wait for a library, after the agent has started or one has left.
+	// Later they fail at once, since a wait holds locks in other services.
+	reconnectWait = time.Second
+	reconnectPoll = 2 * time.Millisecond
+)
+
+// handlers knows which connections take each service's payloads.
+type handlers struct {
+	mu      sync.Mutex
+	of      map[string][]*connection
+	turn    int
+	changed time.Time
+}
+
+// offer has a connection take the payloads of the services in a request, and of no others.
+func (c *connection) offer(r *Request) *Error {
+	if c.Service == nil {
+		return malformed("this agent has no handlers: start it with --service and --postgres")
+	}
+	for _, service := range r.Services {
+		if own := c.Service.Services(); !slices.Contains(own, service) {
+			return malformed("the agent's profile is for %q, and not for %.80q", own, service)
+		}
+	}
+	c.handlers.set(c, r.Services)
+	c.reply(r, &Message{})
+	return nil
+}
+
+// expect notes that libraries are about to connect.
+func (h *handlers) expect() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.changed = time.Now()
+}
+
+func (h *handlers) set(c *connection, services []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for service, takers := range h.of {
+		if slices.Contains(takers, c) {
+			h.of[service], h.changed = slices.DeleteFunc(takers, func(other *connection) bool { return other == c }), time.Now()
+		}
+	}
+	for _, service := range services {
+		h.of[service] = append(h.of[service], c)
+	}
+}
+
+// pick returns each of a service's connections in turn.
+func (h *handlers) pick(giveUp <-chan struct{}, service string) (*connection, error) {
+	for {
+		h.mu.Lock()
+		if takers := h.of[service]; len(takers) > 0 {
+			defer h.mu.Unlock()
+			h.turn++
+			return takers[h.turn%len(takers)], nil
+		}
+		patient := time.Since(h.changed) < reconnectWait
+		h.mu.Unlock()
+		if patient {
+			select {
+			case <-time.After(reconnectPoll):
+				continue
+			case <-giveUp:
+			}
+		}
+		return nil, fmt.Errorf("the agent of %s is up, but no application has connected to it to handle payloads", service)
+	}
+}

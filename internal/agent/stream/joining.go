@@ -1,0 +1,115 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/carry"
+)
+
+// joinLimit is how long the agent remembers a joined request. The lease frees its locks long before, but
+// a handler that is merely late should still get receipts, which tell its caller to try again.
+const joinLimit = time.Minute
+
+// join admits an HTTP request that carries a ticket, as kwhttp.Handler does.
+func (c *connection) join(r *Request) *Error {
+	if c.Service == nil {
+		return malformed("this agent takes no joined calls: start it with --service and --postgres")
+	} else if err := checkRequestLine(r); err != nil {
+		return err
+	} else if !c.hasRoom() {
+		c.reply(r, refusal(errors.New("the service's agent is stopping, or has too many requests in progress")))
+		return nil
+	}
+	c.spawn(func() {
+		limit, cancel := context.WithTimeout(c.ctx, joinLimit)
+		defer cancel()
+		ctx, call, err := c.Service.Admit(limit, r.Ticket, r.Request)
+		if err != nil {
+			c.reply(r, refusal(err))
+			return
+		}
+		s := c.scopes.add(ctx, joinedRequest, c.enlist(ctx))
+		c.reply(r, &Message{Scope: s.token, Service: call.Service(), Client: keelwright.ClientName(ctx)})
+		end := c.await(s, limit.Done())
+		receipts, _ := call.End(end.err) // they carry any error to the caller
+		if end.request != nil {
+			end.from.reply(end.request, &Message{Headers: map[string]string{
+				carry.ReceiptsHeader: base64.RawURLEncoding.EncodeToString(receipts),
+				"cache-control":      "no-store", // the response shows changes that may never commit
+			}})
+		}
+	})
+	return nil
+}
+
+func checkRequestLine(r *Request) *Error {
+	if method, target, _ := strings.Cut(r.Request, " "); method == "" || !strings.HasPrefix(target, "/") {
+		return malformed(`"request" must be a method, a space, and a path with its query, such as "POST /slots?n=3", and it is %.80q`, r.Request)
+	}
+	return nil
+}
+
+// refusal is the whole HTTP response to a request that did not join.
+func refusal(err error) *Message {
+	why := carry.RefusalOf(err)
+	m := &Message{Status: why.Status(), Body: err.Error() + "\n",
+		Headers: map[string]string{carry.RefusalHeader: string(why), "content-type": "text/plain; charset=utf-8"}}
+	if why == carry.Elsewhere { // behind a load balancer that works by connections, the next try needs a new one
+		m.Headers["connection"] = "close"
+	}
+	return m
+}
+
+// An outgoing is an HTTP call that the library is making.
+type outgoing struct {
+	service string
+	tries   int
+	done    func(keelwright.Receipts, error) // nil once it has been called
+}
+
+// call gives the headers for an HTTP call. From now on the try cannot commit without that call's receipts.
+func (s *scope) call(r *Request) *Message {
+	if err := checkRequestLine(r); err != nil {
+		return &Message{Error: err}
+	}
+	if s.kind == payloadHandler {
+		return &Message{Error: malformed("a handler of payloads cannot call further services")}
+	}
+	caller := keelwright.From(s.ctx)
+	done := caller.Calling()
+	ticket, err := caller.Ticket(r.Service, r.Request)
+	if err != nil {
+		done(nil, err)
+		return &Message{Error: callError(r.Service, err)}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.calls = append(s.calls, &outgoing{service: r.Service, done: done})
+	return &Message{Call: uint64(len(s.calls)), Headers: map[string]string{carry.TicketHeader: ticket, carry.WorkHeader: carry.Work(caller)}}
+}
+
+// called takes what came of sending a call.
+func (s *scope) called(r *Request) *Message {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.Call == 0 || r.Call > uint64(len(s.calls)) || s.calls[r.Call-1].done == nil {
+		return &Message{Error: malformed("the scope has no call %d in progress", r.Call)}
+	}
+	o := s.calls[r.Call-1]
+	reply := carry.Reply{Receipts: r.Receipts, Refusal: carry.Refusal(r.Refusal), Err: errors.New(cmp.Or(r.Detail, "no detail was given"))}
+	if o.tries++; reply.Receipts == "" && reply.Refusal == carry.Elsewhere && o.tries < carry.MaxTries {
+		return &Message{Again: true}
+	}
+	receipts, err := reply.Outcome(o.service)
+	o.done(receipts, err)
+	if o.done = nil; err != nil {
+		return &Message{Error: callError(o.service, err)}
+	}
+	return &Message{}
+}

@@ -1,0 +1,219 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"go.opentelemetry.io/otel/trace"
+
+	"github.com/keelwright/keelwright"
+)
+
+// Version is that of the protocol. Fields and events may be added without changing it.
+const Version = 1
+
+// A Request is a line from a library to the agent. docs/agent.md says which fields each operation takes.
+type Request struct {
+	ID uint64 `json:"id,omitempty"` // 0 if no reply is wanted
+	Op string `json:"op"`
+
+	Version  int      `json:"version,omitempty"`
+	Services []string `json:"services,omitempty"`
+
+	Ops            []Op   `json:"ops,omitempty"`
+	Key            *Key   `json:"key,omitempty"`
+	ReadYourWrites bool   `json:"readYourWrites,omitempty"`
+	Announce       bool   `json:"announce,omitempty"`
+	TimeoutMs      uint32 `json:"timeoutMs,omitempty"`
+	Tx             string `json:"tx,omitempty"`
+	Trace
+
+	Scope   string            `json:"scope,omitempty"`
+	Service string            `json:"service,omitempty"`
+	Payload []byte            `json:"payload,omitempty"`
+	Result  []byte            `json:"result,omitempty"`
+	Values  map[string][]byte `json:"values,omitempty"`
+	Error   *Error            `json:"error,omitempty"`
+
+	Request  string `json:"request,omitempty"`
+	Ticket   string `json:"ticket,omitempty"`
+	Call     uint64 `json:"call,omitempty"`
+	Receipts string `json:"receipts,omitempty"`
+	Refusal  string `json:"refusal,omitempty"`
+	Detail   string `json:"detail,omitempty"`
+}
+
+// A Message is a line from the agent to a library: an event if it has one, and otherwise a reply.
+type Message struct {
+	ID    uint64 `json:"id,omitempty"`
+	Event string `json:"event,omitempty"`
+	Error *Error `json:"error,omitempty"`
+
+	Version  int       `json:"version,omitempty"`
+	Submits  bool      `json:"submits,omitempty"`
+	Services []string  `json:"services,omitempty"`
+	Database *Database `json:"database,omitempty"`
+
+	Tx       string            `json:"tx,omitempty"`
+	Outcome  string            `json:"outcome,omitempty"`
+	Values   map[string][]byte `json:"values,omitempty"`
+	Repeated bool              `json:"repeated,omitempty"`
+
+	Scope   string `json:"scope,omitempty"`
+	Service string `json:"service,omitempty"`
+	Client  string `json:"client,omitempty"`
+	Payload []byte `json:"payload,omitempty"`
+	Result  []byte `json:"result,omitempty"`
+	Trace
+
+	Call    uint64            `json:"call,omitempty"`
+	Again   bool              `json:"again,omitempty"`
+	Headers map[string]string `json:"headers,omitempty"`
+	Status  int               `json:"status,omitempty"`
+	Body    string            `json:"body,omitempty"`
+}
+
+// An Op is one service's share of a transaction.
+type Op struct {
+	Service string `json:"service"`
+	Payload []byte `json:"payload,omitempty"`
+}
+
+// A Key is an idempotency key, and the service that keeps it.
+type Key struct {
+	Service string `json:"service"`
+	Key     string `json:"key"`
+}
+
+// A Database says how a driver reaches the agent's proxy.
+type Database struct {
+	Host     string `json:"host"`
+	Port     int    `json:"port"`
+	User     string `json:"user"`
+	Password string `json:"password"`
+	Name     string `json:"name"`
+}
+
+// The kinds of [Error].
+const (
+	Aborted   = "aborted"
+	Refused   = "refused"
+	Invalid   = "invalid"
+	Unknown   = "unknown"
+	Unapplied = "unapplied"
+	Call      = "call"     // a step or a joined call has failed
+	Ended     = "ended"    // the scope has
+	Protocol  = "protocol" // the request was malformed, and was not carried out
+)
+
+// An Error is the agent's answer to a request that failed, or a library's report of a scope that did.
+type Error struct {
+	Kind    string `json:"kind,omitempty"`
+	Message string `json:"message,omitempty"`
+	Cause   string `json:"cause,omitempty"`
+	Service string `json:"service,omitempty"`
+	Reason  string `json:"reason,omitempty"`
+
+	Tx           string   `json:"tx,omitempty"`
+	RetryAfterMs int64    `json:"retryAfterMs,omitempty"`
+	Expired      bool     `json:"expired,omitempty"`
+	Services     []string `json:"services,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func malformed(format string, args ...any) *Error {
+	return &Error{Kind: Protocol, Message: fmt.Sprintf(format, args...)}
+}
+
+var causes = map[keelwright.Cause]string{
+	keelwright.CauseAbandoned:   "abandoned",
+	keelwright.CauseDeclined:    "declined",
+	keelwright.CauseConflict:    "conflict",
+	keelwright.CauseFailed:      "failed",
+	keelwright.CauseTimeout:     "timeout",
+	keelwright.CauseUnreachable: "unreachable",
+	keelwright.CauseBusy:        "busy",
+	keelwright.CauseNoQuorum:    "no-quorum",
+	keelwright.CauseStale:       "stale",
+	keelwright.CauseContended:   "contended",
+}
+
+// ErrorOf translates the error of a transaction. It looks only at the outermost type, since an abort wraps
+// whatever ended it. What it does not recognise is unknown, the one answer that is never wrong.
+func ErrorOf(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	out := &Error{Kind: Unknown, Message: err.Error()}
+	switch e := err.(type) {
+	case *keelwright.AbortedError:
+		out.Kind, out.Tx, out.Cause, out.Service, out.Reason = Aborted, idText(e.ID), causes[e.Cause], e.Service, e.Reason
+	case *keelwright.RefusedError:
+		out.Kind, out.Cause, out.Service, out.RetryAfterMs = Refused, causes[e.Cause], e.Service, e.RetryAfter.Milliseconds()
+	case *keelwright.UnknownError:
+		out.Tx, out.Expired = idText(e.ID), errors.Is(e, keelwright.ErrExpired)
+	case *keelwright.UnappliedError:
+		out.Kind, out.Tx, out.Services, out.Expired = Unapplied, idText(e.ID), e.Services, errors.Is(e, keelwright.ErrExpired)
+	default:
+		if errors.Is(err, keelwright.ErrInvalid) {
+			out.Kind = Invalid
+		}
+	}
+	return out
+}
+
+// callError translates the error of a step or a joined call.
+func callError(service string, err error) *Error {
+	out := &Error{Kind: Call, Message: err.Error(), Cause: "failed", Service: service, Reason: err.Error()}
+	if step, ok := errors.AsType[*keelwright.StepError](err); ok {
+		out.Cause, out.Service, out.Reason = causes[step.Cause], step.Service, step.Reason
+	} else if errors.Is(err, keelwright.ErrConflict) {
+		out.Cause = "conflict"
+	}
+	return out
+}
+
+func idText(id keelwright.ID) string {
+	if id == (keelwright.ID{}) {
+		return ""
+	}
+	return id.String()
+}
+
+// A Trace is a W3C trace context.
+type Trace struct {
+	Parent string `json:"traceparent,omitempty"`
+	State  string `json:"tracestate,omitempty"`
+}
+
+// TraceOf returns that of the context's span, if it has one.
+func TraceOf(ctx context.Context) Trace {
+	span := trace.SpanContextFromContext(ctx)
+	if !span.IsValid() {
+		return Trace{}
+	}
+	return Trace{fmt.Sprintf("00-%s-%s-%s", span.TraceID(), span.SpanID(), span.TraceFlags()), span.TraceState().String()}
+}
+
+// Attach makes it the context's span. What is malformed is dropped, as the standard asks.
+func (t Trace) Attach(ctx context.Context) context.Context {
+	if t.Parent == "" {
+		return ctx
+	}
+	fields := strings.Split(t.Parent, "-")
+	if len(fields) < 4 {
+		return ctx
+	}
+	config := trace.SpanContextConfig{}
+	config.TraceID, _ = trace.TraceIDFromHex(fields[1]) // an error leaves the span invalid
+	config.SpanID, _ = trace.SpanIDFromHex(fields[2])
+	config.TraceState, _ = trace.ParseTraceState(t.State)
+	_, err := fmt.Sscanf(fields[3], "%02x", &config.TraceFlags)
+	if span := trace.NewSpanContext(config); err == nil && span.IsValid() {
+		return trace.ContextWithRemoteSpanContext(ctx, span)
+	}
+	return ctx
+}

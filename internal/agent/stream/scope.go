@@ -1,0 +1,206 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/postgres/proxy"
+)
+
+// A scope is one run of the application's code within a transaction: a try of a client's function, a handler
+// of a payload, or a joined HTTP request. One goroutine opens it, and waits for it to end.
+type scope struct {
+	token   string
+	ctx     context.Context // what a Go function would have been given
+	kind    scopeKind
+	sql     proxy.Scope
+	ended   chan ending  // from whoever took the scope out of the table
+	waiting atomic.Int32 // its requests that have not been answered
+
+	mu       sync.Mutex
+	declines map[string]error // by service
+	calls    []*outgoing
+}
+
+type scopeKind uint8
+
+const (
+	clientTry scopeKind = iota
+	payloadHandler
+	joinedRequest
+)
+
+// An ending is how a scope ended.
+type ending struct {
+	err     error
+	request *Request // the library's end, if there was one
+	from    *connection
+}
+
+// scopes is the table of those that are open.
+type scopes struct {
+	prefix string
+	count  atomic.Uint64
+
+	mu   sync.Mutex
+	open map[string]*scope
+}
+
+type enterFunc = func() (context.Context, *keelwright.Call, keelwright.Work, error)
+
+func (t *scopes) add(ctx context.Context, kind scopeKind, enter enterFunc) *scope {
+	s := &scope{token: t.prefix + strconv.FormatUint(t.count.Add(1), 36), ctx: ctx, kind: kind, ended: make(chan ending, 1)}
+	s.sql.Enter = enter
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.open[s.token] = s
+	return s
+}
+
+func (t *scopes) find(token string) *scope {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.open[token]
+}
+
+// take returns a scope to only one caller, who must send its ending.
+func (t *scopes) take(token string) *scope {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.open[token]
+	delete(t.open, token)
+	return s
+}
+
+// FindScope is for [proxy.New].
+func (s *Server) FindScope(token string) *proxy.Scope {
+	if found := s.scopes.find(token); found != nil {
+		return &found.sql
+	}
+	return nil
+}
+
+// enlist is how the statements of a try or a joined request reach their work.
+func (s *Server) enlist(ctx context.Context) enterFunc {
+	return func() (context.Context, *keelwright.Call, keelwright.Work, error) {
+		ctx, call, err := s.Service.Enlist(ctx)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		return ctx, call, call.Work().(*work).Work, nil
+	}
+}
+
+var (
+	errLibraryGone = fmt.Errorf("the application's connection to its agent has closed, so the work counts as %w", keelwright.ErrConflict)
+	errUnanswered  = errors.New("a step or a call was still in progress when its caller returned")
+	errAbandoned   = errors.New("the agent has stopped waiting for the application")
+)
+
+// await waits for a scope to end. It gives the scope up if the library goes, or giveUp is closed.
+func (c *connection) await(s *scope, giveUp <-chan struct{}) ending {
+	var err error
+	select {
+	case end := <-s.ended:
+		return end
+	case <-c.ctx.Done():
+		err = errLibraryGone
+	case <-giveUp:
+		err = cmp.Or(s.ctx.Err(), errAbandoned)
+	}
+	if c.scopes.take(s.token) == nil {
+		return <-s.ended
+	}
+	c.send(&Message{Event: "ended", Scope: s.token})
+	return ending{err: err}
+}
+
+func scopeEnded(r *Request) *Error {
+	if r.Scope == "" {
+		return malformed(`%s needs a "scope"`, r.Op)
+	}
+	return &Error{Kind: Ended, Message: fmt.Sprintf("the scope %.40q has ended, or was never this agent's", r.Scope)}
+}
+
+func (c *connection) end(r *Request) *Error {
+	s := c.scopes.take(r.Scope)
+	if s == nil {
+		return scopeEnded(r)
+	}
+	end := ending{s.failure(r.Error), r, c}
+	if end.err == nil && s.waiting.Load() > 0 {
+		end.err = errUnanswered
+	}
+	if s.kind != payloadHandler && r.Result != nil || s.kind != clientTry && r.Values != nil {
+		end.err = errors.New(`only a handler of payloads may end with a "result", and only a try with "values"`)
+	}
+	if s.ended <- end; s.kind != joinedRequest { // otherwise the reply has the receipts
+		c.reply(r, &Message{})
+	}
+	return nil
+}
+
+// failure returns the error that a Go function would have, in place of one that a library reports.
+func (s *scope) failure(e *Error) error {
+	if e == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch reason := cmp.Or(e.Reason, e.Message, "the application gave no reason"); {
+	case e.Cause == "declined" && s.declines[e.Service] != nil:
+		return s.declines[e.Service]
+	case e.Cause == "declined":
+		return keelwright.Decline("%s", reason)
+	case e.Cause == "conflict" || s.sql.Conflict.Load(): // so no library has to know the driver's errors
+		return fmt.Errorf("%w: %s", keelwright.ErrConflict, reason)
+	default:
+		return errors.New(reason)
+	}
+}
+
+// within begins a request that is part of a scope.
+func (c *connection) within(r *Request, do func(*scope, *Request) *Message) *Error {
+	s := c.scopes.find(r.Scope)
+	switch {
+	case s == nil:
+		return scopeEnded(r)
+	case c.requests.Load() >= 2*maxRequests: // work that has begun gets room that new work does not
+		return &Error{Kind: Call, Cause: "busy", Message: "the agent has too many requests in progress"}
+	}
+	s.waiting.Add(1)
+	c.spawn(func() {
+		m := do(s, r)
+		if s.waiting.Add(-1); m.Error != nil && m.Error.Kind == Protocol {
+			c.reject(r, m.Error)
+		} else {
+			c.reply(r, m)
+		}
+	})
+	return nil
+}
+
+func (s *scope) step(r *Request) *Message {
+	if s.kind != clientTry {
+		return &Message{Error: malformed("only the function of run can make steps")}
+	}
+	result, err := keelwright.Step(r.Attach(s.ctx), r.Service, r.Payload)
+	if errors.Is(err, keelwright.ErrDeclined) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.declines == nil {
+			s.declines = map[string]error{}
+		}
+		s.declines[r.Service] = err
+	}
+	if err != nil {
+		return &Message{Error: callError(r.Service, err)}
+	}
+	return &Message{Result: result}
+}

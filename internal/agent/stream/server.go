@@ -1,0 +1,87 @@
+// Package stream is the agent's end of its protocol with a library in another language: lines of JSON on one
+// long-lived connection, with many requests in flight in both directions. docs/agent.md is the specification.
+//
+// It decides nothing about transactions. Each request is a call of the Go SDK. Where the SDK would call the
+// application, in the function of Run or in a handler, it opens a scope instead, and waits for the library
+// to end that.
+package stream
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+const (
+	maxConnections = 1024
+	acceptPause    = 50 * time.Millisecond
+
+	// drainTimeout is how long an agent that is asked to stop waits for the requests in progress.
+	drainTimeout = 5 * time.Second
+	drainPoll    = 5 * time.Millisecond
+)
+
+// A Server serves libraries. Set its fields before Serve.
+type Server struct {
+	Client   *keelwright.Client  // nil if the agent submits nothing; dialled with [ClientTrace]
+	Service  *keelwright.Service // nil if it takes no part; serves the result of [Server.Store]
+	Database *Database           // nil without a proxy
+
+	logger   *slog.Logger
+	scopes   scopes
+	handlers handlers
+	busy     atomic.Int64 // requests in progress, on all connections
+	stopping atomic.Bool
+}
+
+// NewServer returns a server with neither a client nor a service.
+func NewServer(logger *slog.Logger) *Server {
+	s := &Server{logger: logger}
+	// A token that a library kept from before a restart must not name a new scope.
+	s.scopes.prefix, s.scopes.open = rand.Text()[:12]+"-", map[string]*scope{}
+	s.handlers.of, s.handlers.changed = map[string][]*connection{}, time.Now()
+	return s
+}
+
+// Serve accepts connections until ctx ends. It then gives the requests in progress a few seconds, and closes
+// the connections and the listener. Whoever can connect acts with the agent's credentials.
+func (s *Server) Serve(ctx context.Context, ln net.Listener) {
+	defer context.AfterFunc(ctx, func() { ln.Close() })()
+	s.handlers.expect()
+	open, closeAll := context.WithCancel(context.WithoutCancel(ctx))
+	var connections sync.WaitGroup
+	room := make(chan struct{}, maxConnections)
+	for {
+		socket, err := ln.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			break
+		} else if err != nil {
+			s.logger.Warn("could not accept a library's connection", "err", err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		select {
+		case room <- struct{}{}:
+			connections.Go(func() {
+				defer func() { <-room }()
+				s.serve(open, socket)
+			})
+		default:
+			s.logger.Warn("turned a library's connection away, since there are too many", "limit", maxConnections)
+			socket.Close()
+		}
+	}
+	s.stopping.Store(true)
+	for began := time.Now(); s.busy.Load() > 0 && time.Since(began) < drainTimeout; {
+		time.Sleep(drainPoll)
+	}
+	closeAll()
+	connections.Wait()
+}

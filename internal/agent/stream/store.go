@@ -1,0 +1,90 @@
+package stream
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"github.com/keelwright/keelwright"
+)
+
+// Store returns the store for the server's service. It is the given one, which keeps all the records, but
+// with its handler in the application.
+func (s *Server) Store(records keelwright.WorkStore) keelwright.WorkStore { return &store{records, s} }
+
+type store struct {
+	keelwright.WorkStore
+	server *Server
+}
+
+type work struct {
+	keelwright.Work
+	server *Server
+}
+
+// Begin implements [keelwright.WorkStore].
+func (s *store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	w, err := s.WorkStore.Begin(ctx, service, info)
+	if err != nil {
+		return nil, err
+	}
+	return &work{w, s.server}, nil
+}
+
+// Prepare implements [keelwright.Store] with work that has one call, as the SDK does for Exec. So the
+// application's statements reach the database in one way only.
+func (s *store) Prepare(ctx context.Context, req keelwright.Request) error {
+	err := s.attempt(ctx, req)
+	if err == nil {
+		return nil
+	}
+	// This may be a repeat, which has met the first attempt's locks or its record.
+	switch record, unsure := s.Recover(context.WithoutCancel(ctx), req.Part, keelwright.Register{}); {
+	case errors.Is(unsure, keelwright.ErrForgotten):
+		return unsure
+	case unsure == nil && record.State != keelwright.PartVetoed:
+		return nil
+	}
+	return err
+}
+
+func (s *store) attempt(ctx context.Context, req keelwright.Request) error {
+	info := keelwright.WorkInfo{Priority: req.Priority}
+	rand.Read(info.Name[:])
+	w, err := s.Begin(ctx, req.Service, info)
+	if err != nil {
+		return err
+	}
+	if err := w.Call(ctx, req); err != nil {
+		w.Discard()
+		return err
+	}
+	return w.Prepare(ctx, req)
+}
+
+var errLeftOpen = errors.New("the handler returned with a database transaction open, which would have lost its changes: commit it or roll it back")
+
+// Call implements [keelwright.Work] by having a library run its handler. It returns as soon as ctx ends,
+// whatever the application does, and the work is then discarded. So a handler that hangs keeps no locks.
+func (w *work) Call(ctx context.Context, req keelwright.Request) error {
+	giveUp := ctx.Done() // first, since asking for it tells the SDK's worker pool that this call blocks
+	c, err := w.server.handlers.pick(giveUp, req.Service)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // turns away any later statement
+	s := c.scopes.add(ctx, payloadHandler, func() (context.Context, *keelwright.Call, keelwright.Work, error) {
+		return ctx, keelwright.CallFrom(ctx), w.Work, nil
+	})
+	c.send(&Message{Event: "handle", Scope: s.token, Service: req.Service, Payload: req.Payload,
+		Tx: idText(req.Tx), Client: keelwright.ClientName(ctx), Trace: TraceOf(ctx)})
+	switch end := c.await(s, giveUp); {
+	case end.err != nil:
+		return end.err
+	case s.sql.Transactions.Load() > 0:
+		return errLeftOpen
+	default:
+		return req.SetResult(end.request.Result)
+	}
+}
