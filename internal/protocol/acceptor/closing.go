@@ -5,6 +5,7 @@ package acceptor
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
@@ -43,6 +44,23 @@ type closing struct {
 	tally    membership.Tally
 	promises []paxos.ClosingPromise
 	list     protocol.List
+}
+
+// windowAfterRestart replaces the submit window in a series that is older than some member's
+// last start. It lets the transactions under way finish.
+const windowAfterRestart = time.Second
+
+// submitWindow is how long a series' epochs stay open once minting in them has stopped, and whether
+// any may be closed yet. It is called only while a wide quorum is within reach.
+func (cl *closer) submitWindow(s *series) (window time.Duration, mayClose bool) {
+	if cl.peers.majorityRestarted(s) && cl.now < cl.coordinator.reconnectedBy(s) {
+		return 0, false // a closing asks no participant; see unrecorded.go
+	}
+	// Until they are closed, one more bad disk could turn a commit into an abort.
+	if window = cl.cfg.Epochs.SubmitWindow; cl.peers.mayHaveForgotten(s) {
+		window = min(window, windowAfterRestart)
+	}
+	return window, true
 }
 
 // beginClosingBallot begins phase 1.

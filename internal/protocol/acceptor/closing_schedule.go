@@ -12,8 +12,8 @@ import (
 )
 
 // This file decides when an epoch is closed. To close one early aborts transactions that are not
-// saved yet, which is allowed. To close one late after a restart leaves the group unable to survive
-// its next bad disk for longer, and the status shows that for as long as it lasts.
+// saved yet, which is allowed. The two rules that restarts add do protect answers, so they are in
+// [closer.submitWindow].
 
 const (
 	// Of the closings that no transaction is waiting for, this many may be under way in a series,
@@ -23,9 +23,8 @@ const (
 	// closerWait is how long each rank lets those before it make no progress on a series.
 	closerWait = 2 * time.Second
 
-	// windowAfterRestart replaces the submit window in a series that is older than some member's
-	// last start; see [peers.mayHaveForgotten]. It lets the transactions under way finish.
-	windowAfterRestart = time.Second
+	// openerWait is how many epoch lengths an opener may stand still before its series is ended.
+	openerWait = 5
 
 	// maxEpochGrowth is how many times its intended size an epoch may reach before it is closed
 	// early, so that its list still fits in a message. No one credential can add that much.
@@ -46,8 +45,9 @@ func (cl *closer) closeOld(s *series) {
 	if !cl.peers.canGoWide(s) {
 		return
 	}
-	if cl.peers.majorityRestarted(s) && cl.now < cl.coordinator.reconnectedBy(s) {
-		return // a closing asks no participant; see unrecorded.go
+	window, mayClose := cl.submitWindow(s)
+	if !mayClose {
+		return
 	}
 	busy := 0
 	for _, e := range s.open {
@@ -58,10 +58,7 @@ func (cl *closer) closeOld(s *series) {
 			busy++
 		}
 	}
-	window, skip := cl.cfg.Epochs.SubmitWindow, s.Closed
-	if cl.peers.mayHaveForgotten(s) {
-		window = min(window, windowAfterRestart)
-	}
+	skip := s.Closed
 	for i := range protocol.Member(cl.cfg.Size) {
 		if want := cl.catchUp.listsToFetch(s, i); len(want) > 0 {
 			skip = skip.Plus(want)
@@ -134,5 +131,17 @@ func (cl *closer) wakeClosing(c *closing) {
 		cl.closings.Set(c, cl.now+maintenanceInterval)
 	default:
 		cl.peers.broadcast(c.request(), skip)
+	}
+}
+
+// endIfAbandoned stops all minting in a series whose opener has restarted or gone quiet.
+func (mt *minter) endIfAbandoned(s *series) {
+	opener := s.ID.Opener()
+	if s == mt.minting.series || int(opener) >= mt.cfg.Size {
+		return
+	}
+	restarted := mt.peers.reachable(opener) && mt.peers.members[opener].Incarnation != s.Seats[opener]
+	if restarted || mt.now-max(s.advancedAt, mt.peers.isolatedAt) >= openerWait*mt.cfg.Epochs.Length {
+		mt.ledger.stopMinting(s, s.Reach)
 	}
 }

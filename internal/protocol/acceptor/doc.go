@@ -28,6 +28,6 @@
 //	inspect.go                        what an operator relies on before taking a disk away
 //	operator.go, unrecoverable.go     what an operator may do once too many disks are lost
 //
-// The other files say "Progress" in their first line. They decide what to refuse, and when to repeat
-// a request, begin a ballot or close an epoch, all of which is safe at any time.
+// The other files say "Progress" in their first line. They decide what to refuse, whom to ask, and when to
+// repeat a request, begin a ballot, close an epoch or copy a list, all of which is safe at any time.
 package acceptor

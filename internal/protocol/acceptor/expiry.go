@@ -27,13 +27,7 @@ type pruner struct {
 	floorsTurn int // see sendFloors
 }
 
-const (
-	listsPerRound = 2
-
-	// maxKeptLists is how many lists a service may keep past retention before it is given no more
-	// transactions. At 2,048 commits each they take 2 GiB.
-	maxKeptLists = 1 << 16
-)
+const listsPerRound = 2
 
 // claimRate is far above what a service's replicas need, since each repeats its claim every 2 s.
 var claimRate = flow.Rate{Burst: 64, Interval: 20 * time.Millisecond}
@@ -60,20 +54,6 @@ func (pr *pruner) dropIfSettled(s *series, n uint32) {
 		pr.drop(s, protocol.Only(n))
 	default:
 		pr.stats.ListsKept++
-	}
-}
-
-// countKeptLists notes how many lists each service is keeping past retention.
-func (pr *pruner) countKeptLists() {
-	for _, svc := range pr.peers.services {
-		svc.keptLists = 0
-	}
-	for _, s := range pr.ledger.live {
-		for name, kept := range s.expiry.KeptLists {
-			if svc := pr.peers.services[name]; svc != nil {
-				svc.keptLists += kept
-			}
-		}
 	}
 }
 
@@ -141,27 +121,4 @@ func (pr *pruner) floors() (m protocol.Floors) {
 		}
 	}
 	return m
-}
-
-// sendFloors tells a few participants in each round of maintenance. To tell hundreds at once would put their
-// packets, and their answers, ahead of some transaction's. A participant hears from every group,
-// so a round takes longer the more of those there are.
-func (pr *pruner) sendFloors() {
-	const longestRound = 9 * floorsInterval
-	groups := 0
-	for _, g := range pr.layout.Groups {
-		if g.Stage != protocol.Retired {
-			groups++
-		}
-	}
-	round := min(floorsInterval*time.Duration(1+groups/2), longestRound)
-	turns := int(round / maintenanceInterval)
-	pr.floorsTurn = (pr.floorsTurn + 1) % turns
-	for i := pr.floorsTurn; i < len(pr.peers.subscribers); i += turns {
-		if s := pr.peers.subscribers[i]; s.Role == protocol.RoleParticipant {
-			if floors := pr.floors(); len(floors.Below) > 0 {
-				pr.net.Send(s.peer, floors)
-			}
-		}
-	}
 }

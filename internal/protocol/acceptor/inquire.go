@@ -23,11 +23,6 @@ func (c *coordination) askableServices() []string {
 	return c.Services()
 }
 
-// canAskParticipant reports whether a ballot could finish without a wide quorum, for all that we know.
-func (co *coordinator) canAskParticipant(c *coordination) bool {
-	return len(c.Services()) > 0 || c.first != "" && co.peers.services[c.first].routeUnderWay(co.now, c.id) != nil
-}
-
 // inquire sends the current phase's request to each participant that has not answered it.
 func (co *coordinator) inquire(c *coordination) {
 	if c.Ballot().IsZero() {
@@ -63,31 +58,6 @@ func (c *coordination) accountTag() uint32 {
 		return acct.tag
 	}
 	return 0 // an operator began it
-}
-
-// A repeated inquiry goes to at most this many replicas that wait for the outcome, and this many others.
-const maxWatchingReplicas, maxOtherReplicas = 3, 2
-
-// addReplicas adds the replicas of a service to which an inquiry is repeated. They are few, since a
-// service chooses how many sessions it has.
-//
-// No replica can answer while another is still preparing the part, and only that other can stop. It
-// is among the watchers, because we sent it the Prepare or it has asked for the outcome. The rest
-// take turns, in case the usual replica has lost its connection to the store.
-func (co *coordinator) addReplicas(replicas []*session, c *coordination, service string) []*session {
-	add := func(s *session) {
-		if s != nil && !s.suspect && s.Role == protocol.RoleParticipant && s.has(service) && !slices.Contains(replicas, s) {
-			replicas = append(replicas, s)
-		}
-	}
-	for i := 0; i < len(c.watchers) && len(replicas) < maxWatchingReplicas; i++ {
-		add(co.peers.sessions[c.watchers[i]])
-	}
-	all := co.peers.services[service].sessions
-	for i := range min(len(all), maxOtherReplicas) {
-		add(all[(int(c.id.Digest[1])+c.repeats*maxOtherReplicas+i)%len(all)])
-	}
-	return replicas
 }
 
 func (co *coordinator) onReport(from *session, m protocol.Report) {

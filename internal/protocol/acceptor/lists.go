@@ -4,19 +4,12 @@ package acceptor
 
 import (
 	"slices"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // A closed list never changes, so it needs no ballot to travel: any member that has one gives it
 // to any that asks.
-
-const (
-	fetchesPerRound = 2
-	maxFetching     = 8
-	fetchWait       = 500 * time.Millisecond
-)
 
 // has is the epochs whose lists we hold, or know that nobody needs.
 func (s *series) has() protocol.Ranges { return s.Closed.Minus(s.Missing) }
@@ -27,29 +20,6 @@ func (cu *catchUp) listsToFetch(s *series, from protocol.Member) protocol.Ranges
 		return nil
 	}
 	return s.held[from].Minus(s.has())
-}
-
-// fetchLists copies closed lists from the members that have them, newest first. It is how we
-// learn of closings in the ordinary course, and how an empty disk is filled.
-func (cu *catchUp) fetchLists() {
-	budget := fetchesPerRound
-	for _, s := range slices.Backward(cu.ledger.live) {
-		if cu.now-s.fetchedAt >= fetchWait {
-			s.fetching, s.fetchedAt = nil, cu.now
-		}
-		for i := range cu.cfg.Size {
-			from := s.ID.Nth(i, cu.cfg.Size)
-			for want := cu.listsToFetch(s, from).Minus(s.fetching); len(want) > 0; want = want.Minus(s.fetching) {
-				if budget == 0 || s.fetching.Count() >= maxFetching || cu.peers.members[cu.cfg.Self].Stalled {
-					return
-				}
-				budget--
-				n := want[len(want)-1].To - 1
-				s.fetching = s.fetching.Plus(protocol.Only(n))
-				cu.peers.send(from, protocol.Fetch{Epoch: protocol.Epoch{Series: s.ID, Number: n}})
-			}
-		}
-	}
 }
 
 // list reads the list of an epoch that is closed here.

@@ -14,9 +14,6 @@ const (
 	gossipInterval      = 50 * time.Millisecond
 	reminderInterval    = time.Second // between gossip about a series that is not changing
 	floorsInterval      = time.Second
-
-	// isolationWait keeps a moment's stall of our peers from sending everybody to look for them.
-	isolationWait = 20 * time.Millisecond
 )
 
 const (

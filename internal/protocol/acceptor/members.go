@@ -3,9 +3,6 @@
 package acceptor
 
 import (
-	"slices"
-	"time"
-
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/membership"
 )
@@ -45,12 +42,6 @@ func (ps *peers) reachable(i protocol.Member) bool {
 	return i == ps.cfg.Self || m.session != nil && m.introduced && !m.session.suspect
 }
 
-// isAlive reports whether an incarnation is that of another member whom we can reach.
-func (ps *peers) isAlive(incarnation protocol.Incarnation) bool {
-	i := slices.IndexFunc(ps.members, func(m member) bool { return m.Incarnation == incarnation })
-	return i >= 0 && protocol.Member(i) != ps.cfg.Self && ps.reachable(protocol.Member(i))
-}
-
 func (ps *peers) reachableMembers() (set protocol.Members) {
 	for i := range protocol.Member(ps.cfg.Size) {
 		if ps.reachable(i) {
@@ -70,50 +61,9 @@ func (ps *peers) workingMembers() (set protocol.Members) {
 	return set
 }
 
-// recentlyReachableMembers adds those that have only just fallen silent. A member whose session has
-// ended is known to be gone, so it gets no such benefit of the doubt.
-func (ps *peers) recentlyReachableMembers() (set protocol.Members) {
-	for i := range protocol.Member(ps.cfg.Size) {
-		m := &ps.members[i]
-		if ps.reachable(i) || m.session != nil && m.introduced && ps.now-m.session.suspectSince < isolationWait {
-			set.Add(i)
-		}
-	}
-	return set
-}
-
-// hadMajorityJustNow reports whether our majority has only fallen silent, and only just.
-func (ps *peers) hadMajorityJustNow() bool {
-	return ps.now-ps.majorityAt < isolationWait && ps.isMajority(ps.recentlyReachableMembers())
-}
-
 func (ps *peers) isMajority(set protocol.Members) bool { return set.Count() > ps.cfg.Size/2 }
 
 func (ps *peers) hasMajority() bool { return ps.isMajority(ps.reachableMembers()) }
-
-// rank is how many reachable members come before us in a series' order.
-func (ps *peers) rank(s protocol.SeriesID) (rank int) {
-	for i := range ps.cfg.Size {
-		m := s.Nth(i, ps.cfg.Size)
-		if m == ps.cfg.Self {
-			break
-		}
-		if ps.reachable(m) {
-			rank++
-		}
-	}
-	return rank
-}
-
-// roundTrip is that of the furthest member connected.
-func (ps *peers) roundTrip() (longest time.Duration) {
-	for _, m := range ps.members {
-		if m.session != nil {
-			longest = max(longest, ps.net.RoundTrip(m.session.peer))
-		}
-	}
-	return longest
-}
 
 func (ps *peers) own() *protocol.Hello { return &ps.members[ps.cfg.Self].Hello }
 

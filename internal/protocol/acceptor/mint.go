@@ -35,9 +35,6 @@ type minting struct {
 const (
 	reachStep = 32
 	maxReach  = 1 << 30
-
-	// openerWait is how many epoch lengths an opener may stand still before its series is ended.
-	openerWait = 5
 )
 
 // epoch is where ids are minted now.
@@ -136,18 +133,6 @@ func (mt *minter) onExtended(from protocol.Member, reply protocol.Extended) {
 	}
 	if m.savedBy.Add(from); mt.peers.isMajority(m.savedBy) {
 		m.saved = reply.Reach
-	}
-}
-
-// endIfAbandoned stops all minting in a series whose opener has restarted or gone quiet.
-func (mt *minter) endIfAbandoned(s *series) {
-	opener := s.ID.Opener()
-	if s == mt.minting.series || int(opener) >= mt.cfg.Size {
-		return
-	}
-	restarted := mt.peers.reachable(opener) && mt.peers.members[opener].Incarnation != s.Seats[opener]
-	if restarted || mt.now-max(s.advancedAt, mt.peers.isolatedAt) >= openerWait*mt.cfg.Epochs.Length {
-		mt.ledger.stopMinting(s, s.Reach)
 	}
 }
 

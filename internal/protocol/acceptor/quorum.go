@@ -36,12 +36,6 @@ func (ps *peers) answersFrom(set protocol.Members, s *series) quorum.Answers {
 // canGoWide reports whether the acceptors are likely to make a quorum without any participant.
 func (ps *peers) canGoWide(s *series) bool { return ps.answersFrom(ps.workingMembers(), s).Wide() }
 
-// canDecideIn reports whether ballot 0 is likely to find a quorum in a series. It is not if our
-// majority includes a member that has restarted since, and then a newer series serves better.
-func (ps *peers) canDecideIn(s *series) bool {
-	return ps.answersFrom(ps.recentlyReachableMembers(), s).InBallotZero()
-}
-
 // lost reports whether a member is known to have lost writes since a series opened.
 func (ps *peers) lost(i protocol.Member, s *series) bool { return ps.members[i].LostIn(&s.Series, i) }
 

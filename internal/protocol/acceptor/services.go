@@ -10,6 +10,9 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
 
+// Which sessions belong to a service decides whose vote counts. Routing would only cost time, except
+// that an operator may force an outcome while a service is out of reach; see operator.go.
+
 // A service is what a coordinator knows of one participant.
 type service struct {
 	sessions   []*session    // one for each replica
@@ -87,15 +90,4 @@ func (svc *service) routeUnderWay(now protocol.Time, id protocol.ID) *session {
 		}
 	}
 	return nil
-}
-
-// awayFor is how long ago a service that cannot be reached last could.
-func (svc *service) awayFor(now protocol.Time) time.Duration {
-	since := svc.detachedAt
-	for _, s := range svc.sessions {
-		if s.suspect {
-			since = max(since, s.suspectSince)
-		}
-	}
-	return now - since
 }

@@ -3,7 +3,6 @@
 package acceptor
 
 import (
-	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -15,25 +14,8 @@ import (
 // hours. So an epoch that is overdue is shelved: its state moves from memory and the log to the
 // archive, and comes back when somebody asks. No other party can tell the difference.
 
-const (
-	// shelveAfter is how long an overdue epoch stays in memory after it was last used.
-	shelveAfter = time.Second
-
-	// closingBacklog is how much longer it stays if it could be closed. After a long cut the newest
-	// epochs wait their turn for minutes.
-	closingBacklog = 20 * time.Second
-)
-
-// shelveOld shelves one epoch of a series, if one is overdue and unlikely to close soon.
-func (lg *ledger) shelveOld(s *series) {
-	due, stuck := lg.overdueBelow(s), !lg.peers.canGoWide(s)
-	if i := slices.IndexFunc(s.open, func(e *epoch) bool {
-		backlogged := lg.now-e.usedAt >= lg.cfg.Epochs.SubmitWindow+closingBacklog
-		return e.name.Number < due && (stuck || backlogged || e.wasShelved) && lg.idle(e)
-	}); i >= 0 {
-		lg.shelve(s.open[i])
-	}
-}
+// shelveAfter is how long an overdue epoch stays in memory after it was last used.
+const shelveAfter = time.Second
 
 // overdueBelow is the first epoch of a series whose submit window has yet to end.
 func (lg *ledger) overdueBelow(s *series) uint32 {

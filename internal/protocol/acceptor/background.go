@@ -1,0 +1,98 @@
+// Progress: a mistake in this file can only cost time.
+
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// This file sets the pace of work that no transaction waits for: copying lists, shelving epochs, and
+// telling participants their floors. Each is safe at any time. closing_schedule.go does the same for closings.
+
+const (
+	fetchesPerRound = 2
+	maxFetching     = 8
+	fetchWait       = 500 * time.Millisecond
+
+	// closingBacklog is how much longer an overdue epoch stays in memory if it could be closed. After a
+	// long cut the newest epochs wait their turn for minutes.
+	closingBacklog = 20 * time.Second
+
+	// maxKeptLists is how many lists a service may keep past retention before it is given no more
+	// transactions. At 2,048 commits each they take 2 GiB.
+	maxKeptLists = 1 << 16
+)
+
+// fetchLists copies closed lists from the members that have them, newest first. It is how we
+// learn of closings in the ordinary course, and how an empty disk is filled.
+func (cu *catchUp) fetchLists() {
+	budget := fetchesPerRound
+	for _, s := range slices.Backward(cu.ledger.live) {
+		if cu.now-s.fetchedAt >= fetchWait {
+			s.fetching, s.fetchedAt = nil, cu.now
+		}
+		for i := range cu.cfg.Size {
+			from := s.ID.Nth(i, cu.cfg.Size)
+			for want := cu.listsToFetch(s, from).Minus(s.fetching); len(want) > 0; want = want.Minus(s.fetching) {
+				if budget == 0 || s.fetching.Count() >= maxFetching || cu.peers.members[cu.cfg.Self].Stalled {
+					return
+				}
+				budget--
+				n := want[len(want)-1].To - 1
+				s.fetching = s.fetching.Plus(protocol.Only(n))
+				cu.peers.send(from, protocol.Fetch{Epoch: protocol.Epoch{Series: s.ID, Number: n}})
+			}
+		}
+	}
+}
+
+// shelveOld shelves one epoch of a series, if one is overdue and unlikely to close soon.
+func (lg *ledger) shelveOld(s *series) {
+	due, stuck := lg.overdueBelow(s), !lg.peers.canGoWide(s)
+	if i := slices.IndexFunc(s.open, func(e *epoch) bool {
+		backlogged := lg.now-e.usedAt >= lg.cfg.Epochs.SubmitWindow+closingBacklog
+		return e.name.Number < due && (stuck || backlogged || e.wasShelved) && lg.idle(e)
+	}); i >= 0 {
+		lg.shelve(s.open[i])
+	}
+}
+
+// countKeptLists notes how many lists each service is keeping past retention.
+func (pr *pruner) countKeptLists() {
+	for _, svc := range pr.peers.services {
+		svc.keptLists = 0
+	}
+	for _, s := range pr.ledger.live {
+		for name, kept := range s.expiry.KeptLists {
+			if svc := pr.peers.services[name]; svc != nil {
+				svc.keptLists += kept
+			}
+		}
+	}
+}
+
+// sendFloors tells a few participants in each round of maintenance. To tell hundreds at once would put their
+// packets, and their answers, ahead of some transaction's. A participant hears from every group,
+// so a round takes longer the more of those there are.
+func (pr *pruner) sendFloors() {
+	const longestRound = 9 * floorsInterval
+	groups := 0
+	for _, g := range pr.layout.Groups {
+		if g.Stage != protocol.Retired {
+			groups++
+		}
+	}
+	round := min(floorsInterval*time.Duration(1+groups/2), longestRound)
+	turns := int(round / maintenanceInterval)
+	pr.floorsTurn = (pr.floorsTurn + 1) % turns
+	for i := pr.floorsTurn; i < len(pr.peers.subscribers); i += turns {
+		if s := pr.peers.subscribers[i]; s.Role == protocol.RoleParticipant {
+			if floors := pr.floors(); len(floors.Below) > 0 {
+				pr.net.Send(s.peer, floors)
+			}
+		}
+	}
+}

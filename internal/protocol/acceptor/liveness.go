@@ -1,0 +1,110 @@
+// Progress: a mistake in this file can only cost time.
+
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// These are guesses at who will answer, and how soon. They choose whom to ask and when to give up
+// waiting. No answer is counted by them; quorum.go does that.
+
+// isolationWait keeps a moment's stall of our peers from sending everybody to look for them.
+const isolationWait = 20 * time.Millisecond
+
+// isAlive reports whether an incarnation is that of another member whom we can reach.
+func (ps *peers) isAlive(incarnation protocol.Incarnation) bool {
+	i := slices.IndexFunc(ps.members, func(m member) bool { return m.Incarnation == incarnation })
+	return i >= 0 && protocol.Member(i) != ps.cfg.Self && ps.reachable(protocol.Member(i))
+}
+
+// recentlyReachableMembers adds those that have only just fallen silent. A member whose session has
+// ended is known to be gone, so it gets no such benefit of the doubt.
+func (ps *peers) recentlyReachableMembers() (set protocol.Members) {
+	for i := range protocol.Member(ps.cfg.Size) {
+		m := &ps.members[i]
+		if ps.reachable(i) || m.session != nil && m.introduced && ps.now-m.session.suspectSince < isolationWait {
+			set.Add(i)
+		}
+	}
+	return set
+}
+
+// hadMajorityJustNow reports whether our majority has only fallen silent, and only just.
+func (ps *peers) hadMajorityJustNow() bool {
+	return ps.now-ps.majorityAt < isolationWait && ps.isMajority(ps.recentlyReachableMembers())
+}
+
+// rank is how many reachable members come before us in a series' order.
+func (ps *peers) rank(s protocol.SeriesID) (rank int) {
+	for i := range ps.cfg.Size {
+		m := s.Nth(i, ps.cfg.Size)
+		if m == ps.cfg.Self {
+			break
+		}
+		if ps.reachable(m) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// roundTrip is that of the furthest member connected.
+func (ps *peers) roundTrip() (longest time.Duration) {
+	for _, m := range ps.members {
+		if m.session != nil {
+			longest = max(longest, ps.net.RoundTrip(m.session.peer))
+		}
+	}
+	return longest
+}
+
+// canDecideIn reports whether ballot 0 is likely to find a quorum in a series. It is not if our
+// majority includes a member that has restarted since, and then a newer series serves better.
+func (ps *peers) canDecideIn(s *series) bool {
+	return ps.answersFrom(ps.recentlyReachableMembers(), s).InBallotZero()
+}
+
+// awayFor is how long ago a service that cannot be reached last could.
+func (svc *service) awayFor(now protocol.Time) time.Duration {
+	since := svc.detachedAt
+	for _, s := range svc.sessions {
+		if s.suspect {
+			since = max(since, s.suspectSince)
+		}
+	}
+	return now - since
+}
+
+// canAskParticipant reports whether a ballot could finish without a wide quorum, for all that we know.
+func (co *coordinator) canAskParticipant(c *coordination) bool {
+	return len(c.Services()) > 0 || c.first != "" && co.peers.services[c.first].routeUnderWay(co.now, c.id) != nil
+}
+
+// A repeated inquiry goes to at most this many replicas that wait for the outcome, and this many others.
+const maxWatchingReplicas, maxOtherReplicas = 3, 2
+
+// addReplicas adds the replicas of a service to which an inquiry is repeated. They are few, since a
+// service chooses how many sessions it has.
+//
+// No replica can answer while another is still preparing the part, and only that other can stop. It
+// is among the watchers, because we sent it the Prepare or it has asked for the outcome. The rest
+// take turns, in case the usual replica has lost its connection to the store.
+func (co *coordinator) addReplicas(replicas []*session, c *coordination, service string) []*session {
+	add := func(s *session) {
+		if s != nil && !s.suspect && s.Role == protocol.RoleParticipant && s.has(service) && !slices.Contains(replicas, s) {
+			replicas = append(replicas, s)
+		}
+	}
+	for i := 0; i < len(c.watchers) && len(replicas) < maxWatchingReplicas; i++ {
+		add(co.peers.sessions[c.watchers[i]])
+	}
+	all := co.peers.services[service].sessions
+	for i := range min(len(all), maxOtherReplicas) {
+		add(all[(int(c.id.Digest[1])+c.repeats*maxOtherReplicas+i)%len(all)])
+	}
+	return replicas
+}
