@@ -40,6 +40,7 @@ type visitor struct {
 	shown      cluster.Credential // our own, when the session began
 	credential cluster.Credential // zero until the first sweep
 	outdated   atomic.Bool        // the listener has a new credential, and has told the dialer
+	renewing   bool               // used only by sweeps
 }
 
 // Guard has [Node.Run] keep the keyring up to date, and end the sessions that it no longer accepts.
@@ -129,7 +130,7 @@ func (n *Node) guard(ctx context.Context, loop *transport.Loop) {
 // sweep runs outside the turns, because it checks the signature of each new visitor.
 //
 // When either end has a new credential it is the dialer that renews the session, and only one in
-// an interval. Left to the acceptors, all of them could drop a service at the same moment.
+// an interval, since what is in flight on the old session is lost with it and has to be asked for again.
 func (n *Node) sweep(loop *transport.Loop, visitors map[transport.Peer]*visitor, trust *cluster.Trust) {
 	own, news := n.own.Key, trust != n.announced
 	mayRenew := !news // which has cut the interval short
@@ -149,9 +150,9 @@ func (n *Node) sweep(loop *transport.Loop, visitors map[transport.Peer]*visitor,
 			loop.Do(func(time.Duration) { n.Endpoint.Close(p) })
 		case news:
 			loop.Do(func(time.Duration) { n.sendTrust(p, trust) })
-		case v.dialed && mayRenew && (v.shown.Key != own || v.outdated.Load()):
-			mayRenew = false
-			loop.Do(func(time.Duration) { n.Endpoint.Close(p) })
+		case v.dialed && mayRenew && !v.renewing && (v.shown.Key != own || v.outdated.Load()):
+			mayRenew, v.renewing = false, true
+			loop.Do(func(time.Duration) { n.Endpoint.Renew(p) })
 		case !v.dialed && v.shown.Key != own && !v.outdated.Swap(true):
 			loop.Do(func(time.Duration) { n.Endpoint.Send(p, []byte{guardTag}) })
 		}

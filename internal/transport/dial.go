@@ -24,7 +24,7 @@ var (
 )
 
 // A dial keeps one session to one listener. It is connected, or has an attempt
-// under way, or waits to begin one.
+// under way, or waits to begin one. While it renews its session it does two of those at once.
 type dial struct {
 	e          *Endpoint
 	addr       netip.AddrPort
@@ -36,6 +36,7 @@ type dial struct {
 	retryAt  time.Duration
 	failures int  // since the last session
 	urgent   bool // locks may be waiting for it: it has had a session, or was hurried
+	renewing bool // the session is to be replaced
 }
 
 // A Call is a dial, as its owner holds it. The zero Call is one that has been hung up.
@@ -71,6 +72,13 @@ func (e *Endpoint) Hurry(name string) {
 	}
 }
 
+// Renew replaces a session that this end dialled. The old one carries on until the new one has begun.
+func (e *Endpoint) Renew(p Peer) {
+	if s := e.byPeer[p]; s != nil && s.dial != nil {
+		s.dial.renewing, s.dial.urgent = true, true
+	}
+}
+
 // answered reports whether an attempt is under way that the listener has given a cookie.
 func (d *dial) answered() bool { return d.attempt != nil && d.attempt.expects != kindCookie }
 
@@ -78,7 +86,7 @@ func (d *dial) tick(now, leastGap time.Duration) (next time.Duration) {
 	if d.answered() && now-d.attempt.began >= handshakeTimeout {
 		d.fail(now, errHandshakeTimeout)
 	}
-	if d.session != nil {
+	if d.session != nil && !d.renewing {
 		return Never
 	}
 	if d.attempt == nil {
@@ -158,9 +166,11 @@ func (d *dial) confirm(now time.Duration, packet []byte) bool {
 		return false
 	}
 	d.abandon()
-	s := newSession(d.e, now, id, d.addr, keys)
-	s.dial, s.began, d.session, d.failures = d, began, s, 0
-	d.e.establish(now, s, keys.Peer)
+	s, old := newSession(d.e, now, id, d.addr, keys), d.session
+	s.dial, s.began, d.session, d.failures, d.renewing = d, began, s, 0, false
+	if d.e.establish(now, s, keys.Peer); old != nil {
+		d.e.end(old, errClosed)
+	}
 	return s.over != nil || d.e.receiveData(now, s, packet)
 }
 
