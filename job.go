@@ -70,7 +70,9 @@ func (p *participant) Prepare(part protocol.Part, payload []byte, roster protoco
 	j.ctx.Context = withSpan(p.ctx, span)
 	j.request.Payload, j.request.Roster, j.request.Priority = payload, roster, priority
 	if p.preparing[part] = j; client != "" {
-		j.hosted = &instructionJob{client: clientName(client)}
+		h, name := p.hosting, clientName(client)
+		j.hosted = &instructionJob{client: name}
+		p.machine.SetWorkAge(part, h.table.Age(h.now(), name, part.Service, payload))
 	}
 }
 

@@ -469,3 +469,43 @@ func TestWorkThatALateCallHasOpenedAgainDoesNotCommit(t *testing.T) {
 	p.wantCount(t, 0, "unseen", 0)
 	p.wantCount(t, 0, "seen", 1)
 }
+
+// The vote deadline counts from the first call. From the submission, it would end after 5.4 s here.
+func TestALateSubmissionAndAHungServiceTogetherHoldNoLockForFiveSeconds(t *testing.T) {
+	ctx, client := dial(t)
+	p := serve(t, 1, counter)
+	_, hung := start(t, 1, counter, func(p *participant) keelwright.Store { return hangsInPrepare{p.DB} })
+	var lockedAt time.Time
+	_, err := client.Run(ctx, func(ctx context.Context) error {
+		if !lockedAt.IsZero() {
+			return errors.New("one try is enough")
+		}
+		_, err := step(ctx, p.services[0], "slot")
+		lockedAt = time.Now()
+		_, hungErr := step(ctx, hung.services[0], "slot")
+		time.Sleep(2400 * time.Millisecond)
+		return errors.Join(err, hungErr)
+	})
+	if err == nil {
+		t.Fatal("it committed without a vote")
+	}
+	p.wantFree(t, 0, "slot")
+	if held := time.Since(lockedAt); held > 5*time.Second {
+		t.Errorf("the lock was held for %v, until %v", held, err)
+	}
+}
+
+type hangsInPrepare struct{ *embedded.DB }
+
+type hungWork struct{ keelwright.Work }
+
+func (s hangsInPrepare) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	w, err := s.DB.Begin(ctx, service, info)
+	return hungWork{w}, err
+}
+
+func (w hungWork) Prepare(ctx context.Context, _ keelwright.Request) error {
+	<-ctx.Done()
+	w.Discard()
+	return ctx.Err()
+}

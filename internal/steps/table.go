@@ -177,6 +177,20 @@ func (t *Table[W]) Remember(c *Call[W], reply []byte) Route {
 	return c.route
 }
 
+// Age returns for how long the work that an encoded [Instruction] names has been open, or 0 if there is none.
+func (t *Table[W]) Age(now protocol.Time, client, service string, instruction []byte) time.Duration {
+	in, err := DecodeInstruction(instruction)
+	if err != nil || in.Opening == 0 {
+		return 0
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if e := t.entries[Key{in.Name, client, service}]; e != nil {
+		return now - (e.expires - Lease)
+	}
+	return 0
+}
+
 // Bind takes work out of the table for a transaction's prepare. If it is found, the caller must
 // prepare it if it is exactly what the client holds receipts for, and otherwise discard it.
 func (t *Table[W]) Bind(now protocol.Time, key Key, opening Opening, calls uint32) (work W, found, exact bool) {

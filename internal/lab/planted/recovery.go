@@ -168,7 +168,7 @@ var recoveryBugs = []bug{
 		{protocol, "e.name.Number >= s.Reach && a.ledger.idle(e)", "false"},
 	}},
 	{"deadline-restarts", "The participants' wait does not count against the vote deadline.", []edit{
-		{protocol, "return protocol.Ask{ID: tx.id, Roster: tx.roster, Age: p.Now - tx.since}", "return protocol.Ask{ID: tx.id, Roster: tx.roster}"},
+		{protocol, "return protocol.Ask{ID: tx.id, Roster: tx.roster, Age: tx.age(p.Now)}", "return protocol.Ask{ID: tx.id, Roster: tx.roster}"},
 		{protocol, "s.vote.Age = s.age", ""},
 	}},
 	{"repeated-call-starts-afresh", "A client that keeps giving up never asks a second acceptor.", []edit{

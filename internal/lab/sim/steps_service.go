@@ -146,6 +146,7 @@ func (p *participant) prepareWork(part protocol.Part, payload []byte, roster pro
 	w, s := p.w, p.store
 	in, err := steps.DecodeInstruction(payload)
 	must(err)
+	p.machine.SetWorkAge(part, p.table.Age(p.clock(), client, part.Service, payload))
 	k, found, exact := &work{replica: p, lock: sharedKey}, true, true
 	if in.Opening != 0 {
 		k, found, exact = p.table.Bind(p.clock(), steps.Key{Name: in.Name, Client: client, Service: part.Service}, in.Opening, in.Calls)

@@ -70,6 +70,7 @@ type transaction struct {
 	id      protocol.ID
 	roster  protocol.Roster // nil until the store has given it back, for a part that was found there
 	since   protocol.Time
+	earlier time.Duration // for which it had held locks here by then; see [Participant.SetWorkAge]
 	outcome protocol.Outcome
 	learner paxos.Learner
 	parts   []*localPart
@@ -206,7 +207,7 @@ func (p *Participant) onPrepare(from protocol.AcceptorID, m protocol.Prepare) {
 		}
 	}
 	s.askers.Add(from.Member())
-	s.age, s.direct = p.Now-s.tx.since, s.direct || m.Direct
+	s.age, s.direct = s.tx.age(p.Now), s.direct || m.Direct
 	if s.vote != nil {
 		p.sendVote(s)
 	}
@@ -246,6 +247,15 @@ func (p *Participant) Prepared(now protocol.Time, part protocol.Part, no *protoc
 		}
 	}
 }
+
+// SetWorkAge may come during [Store.Prepare], for work that has been open for some time. That time counts
+// against the vote deadline, or a lock could last for a whole lease and then a whole deadline.
+func (p *Participant) SetWorkAge(part protocol.Part, age time.Duration) {
+	tx := p.pending[part.ID]
+	tx.earlier = max(tx.earlier, age-(p.Now-tx.since))
+}
+
+func (tx *transaction) age(now protocol.Time) time.Duration { return tx.earlier + now - tx.since }
 
 // SetResult may come just before [Participant.Prepared], with a result for the client.
 func (p *Participant) SetResult(part protocol.Part, result string) {

@@ -27,7 +27,7 @@ func (p *Participant) askNext(tx *transaction) {
 }
 
 func (p *Participant) ask(tx *transaction) protocol.Ask {
-	return protocol.Ask{ID: tx.id, Roster: tx.roster, Age: p.Now - tx.since}
+	return protocol.Ask{ID: tx.id, Roster: tx.roster, Age: tx.age(p.Now)}
 }
 
 // fetchRoster asks the store for the roster of a transaction that was found there. It asks
