@@ -1,6 +1,7 @@
 package keelwright_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -508,4 +509,29 @@ func (w hungWork) Prepare(ctx context.Context, _ keelwright.Request) error {
 	<-ctx.Done()
 	w.Discard()
 	return ctx.Err()
+}
+
+func TestAUsedTicketRunsNothingOnceItsWorkIsForgotten(t *testing.T) {
+	ctx, client := dial(t)
+	service, p := start(t, 1, counter, func(p *participant) keelwright.Store { return p.DB })
+	var first string
+	book := func() {
+		must(client.Run(ctx, func(ctx context.Context) error {
+			scope := keelwright.From(ctx)
+			done, ticket := scope.Calling(), must(scope.Ticket(p.services[0], "POST /slots"))
+			first = cmp.Or(first, ticket)
+			_, call, err := service.Admit(context.Background(), ticket, "POST /slots")
+			check(err)
+			done(call.End(nil))
+			return nil
+		}))
+	}
+	book()
+	for range 2 { // a service forgets which work has ended after two leases in which other work has
+		time.Sleep(keelwright.Lease)
+		book()
+	}
+	if _, _, err := service.Admit(ctx, first, "POST /slots"); !errors.Is(err, keelwright.ErrReplayed) {
+		t.Errorf("Admit = %v, want ErrReplayed", err)
+	}
 }

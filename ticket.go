@@ -31,7 +31,7 @@ func (s *Scope) Ticket(service, request string) (string, error) {
 }
 
 // Admit is [Service.Join] for a call that carries a ticket, which it checks. A call that it turns away
-// has no effect on the transaction.
+// has no effect on the transaction. A ticket that this process has admitted before gets [ErrReplayed].
 func (s *Service) Admit(ctx context.Context, text, request string) (context.Context, *Call, error) {
 	t, err := s.tickets.Check(s.keyring, text, request)
 	if err != nil {
@@ -40,8 +40,12 @@ func (s *Service) Admit(ctx context.Context, text, request string) (context.Cont
 	if !slices.Contains(s.hosting.services, t.Service) {
 		return nil, nil, fmt.Errorf("%w: it is for the service %s, and this is not that", ErrBadTicket, t.Service)
 	}
+	if s.tickets.Used(t) {
+		return nil, nil, ErrReplayed
+	}
 	ctx, call, err := s.Join(ctx, t.Service, WorkInfo{Name: t.Work, Client: t.Client, Priority: t.Priority, First: t.First}, t.Nonce)
-	if err == nil {
+	if err == nil { // a call that was turned away may come again with the same ticket
+		s.tickets.NoteUsed(t, s.keyring.Now())
 		call.scope.chain = t.Chain
 	}
 	return ctx, call, err

@@ -97,12 +97,15 @@ type Call struct {
 	Service  string
 	Nonce    uint64 // never 0
 	Chain    Chain  // for the calls that the service makes in turn
+
+	issued int64 // the last link
 }
 
 // A Checker checks tickets. It is safe for concurrent use, and its zero value is ready.
 type Checker struct {
 	mu    sync.Mutex
 	known map[string]signer // by certificate
+	used  usedTickets
 }
 
 type signer struct {
@@ -114,7 +117,7 @@ type signer struct {
 var errMalformed = errors.New("it is malformed")
 
 // Check returns the call that a ticket allows, if that is the given request. The caller must still see
-// that it is the service, and that the nonce is new.
+// that it is the service, and that the call has not been [Checker.Used].
 func (c *Checker) Check(keyring *cluster.Keyring, ticket, request string) (Call, error) {
 	signed, err := base64.RawURLEncoding.AppendDecode([]byte(domain), []byte(ticket))
 	rest := bytes.NewBuffer(signed[len(domain):])
@@ -156,7 +159,7 @@ func (c *Checker) Check(keyring *cluster.Keyring, ticket, request string) (Call,
 		}
 		call.Client, call.Service, call.Nonce, call.First = client.Name, l.service, l.Nonce, h.First && depth == 0
 	}
-	if l.Request != digest(request) {
+	if call.issued = l.Issued; l.Request != digest(request) {
 		return Call{}, fmt.Errorf("it is for another request than %.200q, which a proxy may have rewritten", request)
 	}
 	return call, nil

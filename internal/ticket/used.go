@@ -1,0 +1,40 @@
+package ticket
+
+import (
+	"hash/maphash"
+	"maps"
+	"time"
+)
+
+// A ticket is good for longer than its work lasts, so the work's own record of nonces does not stop a
+// replay. usedTickets holds the hashes of those that have been admitted, by the second in which they
+// were signed, for as long as they would pass the check.
+type usedTickets map[int64]map[uint64]struct{}
+
+var usedSeed = maphash.MakeSeed()
+
+// Used reports whether a call has been given to [Checker.NoteUsed].
+func (c *Checker) Used(call Call) bool {
+	hash := maphash.Bytes(usedSeed, call.Chain)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, used := c.used[call.issued][hash]
+	return used
+}
+
+// NoteUsed remembers a call until its ticket is too old to be accepted.
+func (c *Checker) NoteUsed(call Call, now time.Time) {
+	hash := maphash.Bytes(usedSeed, call.Chain)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.used == nil {
+		c.used = usedTickets{}
+	}
+	if c.used[call.issued] == nil {
+		maps.DeleteFunc(c.used, func(issued int64, _ map[uint64]struct{}) bool {
+			return now.Sub(time.Unix(issued, 0)).Abs() > MaxSkew+time.Second // a check may be under way
+		})
+		c.used[call.issued] = map[uint64]struct{}{}
+	}
+	c.used[call.issued][hash] = struct{}{}
+}
