@@ -2,39 +2,59 @@ package embedded
 
 import (
 	"hash/maphash"
-	"sync/atomic"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
-	censusWords = 1 << 19 // 4 MiB
-	censusRows  = 1 << 24 // with two bits a row it would tell nothing
+	firstCensusWords = 1 << 12 // 32 KiB
+	censusGrowth     = 12
+	censusLevels     = 3 // the last has 4.5 MiB
+	rowsPerWord      = 3 // in a level that is full; about one new row in 200 then looks old
+
+	censusRows = 1 << 24 // with two bits a row it would tell nothing
 )
 
 // The census is a Bloom filter of every row that may be in the tables. It lets the first use of a
 // key skip a search that would find nothing, and that costs more than all the rest of a prepare.
 // It is rebuilt in the background after Open, and vouches for nothing until then.
+//
+// It grows by adding larger levels, since a small store would take a page fault for nearly every
+// row that it put in a large filter.
 type census struct {
-	seed     maphash.Seed
-	words    []atomic.Uint64
-	complete atomic.Bool
+	seed maphash.Seed
+
+	mu       sync.Mutex
+	levels   [][]uint64
+	room     int // rows that the newest level can still take
+	complete bool
 }
 
 func newCensus() *census {
-	return &census{seed: maphash.MakeSeed(), words: make([]atomic.Uint64, censusWords)}
+	return &census{seed: maphash.MakeSeed(), levels: [][]uint64{make([]uint64, firstCensusWords)}, room: firstCensusWords * rowsPerWord}
 }
 
 // add reports whether the row is certainly new.
-func (c *census) add(name string) bool {
-	complete := c.complete.Load() // first: the count may end between the two
-	return c.mark(maphash.String(c.seed, name)) && complete
-}
+func (c *census) add(name string) bool { return c.mark(maphash.String(c.seed, name)) }
 
-// mark sets three bits in one word, for one cache miss, and reports whether any was clear.
+// mark is add for a hash. A row is three bits in one word, for one cache miss in each level.
 func (c *census) mark(hash uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	bits := uint64(1)<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63)
-	return c.words[hash%censusWords].Or(bits)&bits != bits
+	var word *uint64
+	for _, level := range c.levels {
+		if word = &level[uint32(hash)%uint32(len(level))]; *word&bits == bits {
+			return false
+		}
+	}
+	*word |= bits
+	if c.room--; c.room == 0 && len(c.levels) < censusLevels {
+		words := censusGrowth * len(c.levels[len(c.levels)-1])
+		c.levels, c.room = append(c.levels, make([]uint64, words)), words*rowsPerWord
+	}
+	return c.complete
 }
 
 func (db *DB) takeCensus() {
@@ -48,5 +68,8 @@ func (db *DB) takeCensus() {
 		finished = !it.Valid()
 		return nil
 	})
-	db.census.complete.Store(db.check(err) == nil && finished)
+	finished = db.check(err) == nil && finished
+	db.census.mu.Lock()
+	defer db.census.mu.Unlock()
+	db.census.complete = finished
 }
