@@ -7,17 +7,18 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/wal"
 )
 
 const (
 	formatVersion = 2
 
-	maintainEvery    = 100 * time.Millisecond // as the log asks, while there is work
-	checkpointRounds = 5                      // of those to a checkpoint: the fewer checkpoints, the more changes of a hot row each absorbs
-	checkpointEvery  = checkpointRounds * maintainEvery
-	flushBytes       = 8 << 20 // of log between flushes of the tables: what Open replays
-	flushCheckpoints = 120     // at most between flushes, since a sync takes a block of log however little it holds
-	backlogFlushes   = 8       // new work waits when the tables are this many flushes behind
+	maintainEvery    = wal.MaintainEvery // while there is work, unless the log is quiet
+	checkpointEvery  = 5 * maintainEvery // the fewer checkpoints, the more changes of a hot row each absorbs
+	flushBytes       = 8 << 20           // of log between flushes of the tables: what Open replays
+	flushCheckpoints = 120               // at most between flushes, since a sync takes a block of log however little it holds
+	backlogFlushes   = 8                 // new work waits when the tables are this many flushes behind
 )
 
 // A checkpoint is the net effect on the tables of a run of log records. It is filled as they are
@@ -131,10 +132,10 @@ type flushing struct {
 }
 
 // maintain is the background goroutine. Any error stops the store, and with it this loop. Only
-// work sets its timer, so an idle store never wakes.
+// work sets its timer, so an idle store never wakes, and a quiet one wakes only for checkpoints.
 func (db *DB) maintain() {
 	var f flushing
-	round := 0
+	var waited time.Duration // since the last checkpoint
 	for {
 		var err error
 		select {
@@ -147,18 +148,18 @@ func (db *DB) maintain() {
 				err = db.log.Trim(f.through + 1)
 			}
 			db.backlog.Add(-int64(f.logBytes))
-			f, round = flushing{}, checkpointRounds
+			f, waited = flushing{}, checkpointEvery
 			db.checkpointDue.Reset(0) // to free the log, and to see whether another flush is due
 		case <-db.checkpointDue.C:
-			if round++; round < checkpointRounds && db.backlog.Load() < int64(db.flushBytes) {
-				err = db.log.Maintain()
-				db.checkpointDue.Reset(maintainEvery)
+			if waited += db.maintainIn(); waited < checkpointEvery && db.backlog.Load() < int64(db.flushBytes) {
+				err = db.maintainLog()
+				db.checkpointDue.Reset(db.maintainIn())
 				break
 			}
-			round = 0
+			waited = 0
 			db.checkpointSet.Store(false)
 			if _, err = db.writeBehind(); err == nil {
-				err = db.log.Maintain()
+				err = db.maintainLog()
 			}
 			if err == nil && f.done == nil {
 				f, err = db.beginFlush()
@@ -168,6 +169,20 @@ func (db *DB) maintain() {
 			return
 		}
 	}
+}
+
+// maintainIn is the time between rounds of maintenance.
+func (db *DB) maintainIn() time.Duration {
+	if db.quiet.Load() {
+		return checkpointEvery
+	}
+	return maintainEvery
+}
+
+func (db *DB) maintainLog() error {
+	quiet, err := db.log.MaintainAfter(db.maintainIn())
+	db.quiet.Store(quiet)
+	return err
 }
 
 // beginFlush begins one if one is due.

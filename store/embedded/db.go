@@ -66,6 +66,7 @@ type DB struct {
 	checkpointer  checkpointer
 	checkpointDue *time.Timer
 	checkpointSet atomic.Bool // work has set the timer, and further work must not put it off
+	quiet         atomic.Bool // the log was, in the last round of maintenance
 	flushBytes    int
 	backlog       atomic.Int64 // bytes logged that the tables have not flushed
 

@@ -78,12 +78,13 @@ const ledgerChunkBytes = 32 << 10
 type ledger struct {
 	last  uint64
 	chunk []byte
+	usual int // the length of the last chunk, which a quiet store's checkpoints cut short
 }
 
 func (l *ledger) add(part keelwright.Part, data []byte, cp *checkpoint) {
 	l.last++
 	if l.chunk == nil {
-		l.chunk = binary.BigEndian.AppendUint64(make([]byte, 0, ledgerChunkBytes), l.last)
+		l.chunk = binary.BigEndian.AppendUint64(make([]byte, 0, min(l.usual*5/4, ledgerChunkBytes)), l.last)
 	}
 	l.chunk = appendText(appendPart(l.chunk, part), data)
 	if len(l.chunk) > ledgerChunkBytes*15/16 { // before the next entry is likely to outgrow it
@@ -94,7 +95,7 @@ func (l *ledger) add(part keelwright.Part, data []byte, cp *checkpoint) {
 func (l *ledger) save(cp *checkpoint) {
 	if l.chunk != nil {
 		cp.set(ledgerKey(l.last), l.chunk)
-		l.chunk = nil
+		l.chunk, l.usual = nil, len(l.chunk)
 	}
 }
 

@@ -187,7 +187,7 @@ func (db *DB) append(record []byte) { db.logged(db.log.Append(record), record) }
 
 func (db *DB) logged(index uint64, record []byte) {
 	if !db.checkpointSet.Swap(true) {
-		db.checkpointDue.Reset(maintainEvery)
+		db.checkpointDue.Reset(db.maintainIn())
 	}
 	db.pending.through = index
 	db.pending.logBytes += len(record)
