@@ -27,19 +27,25 @@ const (
 // syncBegan marks a sync's start among the finished jobs: it covers all those before.
 var syncBegan = &job{kind: syncJob}
 
-// A job is one call of the store.
+// A job is one call of the store. Jobs are the larger part of what a service allocates, so what only a few
+// of them need is kept behind pointers.
 type job struct {
-	kind    jobKind
-	ctx     workerpool.Context
-	request Request
-	part    protocol.Part
-	outcome protocol.Outcome
-	raise   protocol.Register
-	record  protocol.Record
-	err     error
-	hosted  hostedJob // nil for a transaction that is submitted whole
-
+	kind     jobKind
+	outcome  protocol.Outcome
 	returned atomic.Bool
+
+	ctx      workerpool.Context
+	request  Request
+	part     protocol.Part
+	err      error
+	recovery *recovery // of a recoverJob
+	hosted   hostedJob // nil for a transaction that is submitted whole
+}
+
+// A recovery is the argument and the result of [Store.Recover].
+type recovery struct {
+	raise  protocol.Register
+	record protocol.Record
 }
 
 // Context implements [workerpool.Job].
@@ -108,7 +114,7 @@ func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 }
 
 func (p *participant) Recover(part protocol.Part, raise protocol.Register) {
-	p.newJob(recoverJob, part).raise = raise
+	p.newJob(recoverJob, part).recovery = &recovery{raise: raise}
 }
 
 func (p *participant) Sync() { p.newJob(syncJob, protocol.Part{}) }
@@ -127,7 +133,7 @@ func (p *participant) run(j *job) {
 		case j.hosted != nil:
 			return j.hosted.run(p.hosting, j)
 		case j.kind == recoverJob:
-			j.record, err = recoverPart(&j.ctx, p.store, j.request.Part, j.raise)
+			j.recovery.record, err = recoverPart(&j.ctx, p.store, j.request.Part, j.recovery.raise)
 			return err
 		case j.kind == prepareJob:
 			return p.store.Prepare(&j.ctx, j.request)
