@@ -220,7 +220,7 @@ func (c *Client) admit(ctx context.Context) bool {
 	case <-waiter.Admitted:
 		return true
 	case <-ctx.Done():
-	case <-time.After(min(max(patience(ctx), flow.LeastPatience), flow.OutageAfter)):
+	case <-time.After(min(max(patience(ctx), flow.LeastPatience), waiter.Patience)):
 	}
 	return c.gate.GiveUp(time.Since(c.origin), waiter)
 }

@@ -9,53 +9,48 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
 
-const (
-	restingTries = 1024
-	maxWaiting   = 2 * flow.RestingPerClient
-	standingLine = 50 * time.Millisecond
-)
+const restingTries = 1024
 
 // A Gate is where a client's tries wait under overload. A try holds locks from its first call, so it must
-// wait before that, and not in the client's line for submitting. The gate follows the same rules as that
-// line, with a [flow.Limit] that times whole tries. It is safe for concurrent use.
+// wait before that, and not in the client's line for submitting. The gate is a [flow.Line] of its own,
+// because its limit times whole tries, and so that a try can enter without waiting for the client's next
+// turn. It is safe for concurrent use.
 type Gate struct {
-	mu            sync.Mutex
-	limit         flow.Limit
-	inside        int
-	line          list.List // of *Waiter
-	sheddingUntil protocol.Time
+	mu   sync.Mutex
+	line flow.Line // of *Waiter
 }
 
 // A Waiter is a try in line.
 type Waiter struct {
 	Admitted chan struct{} // closed once it is
+	Patience time.Duration // the longest that it should wait for that
 	since    protocol.Time
-	place    *list.Element // nil from then on
+	place    *list.Element // nil once it is admitted
 }
 
 // NewGate returns a gate with nobody inside.
-func NewGate() *Gate { return &Gate{limit: flow.NewLimit(restingTries)} }
+func NewGate() *Gate { return &Gate{line: flow.Line{Limit: flow.NewLimit(restingTries)}} }
 
 // Enter admits a try, or returns its place in line, or with false refuses it.
 func (g *Gate) Enter(now protocol.Time) (w *Waiter, ok bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	switch first := g.line.Front(); {
-	case first == nil && g.admit(now):
+	patience := g.line.Arrive(now)
+	switch {
+	case g.line.Waiting.Len() == 0 && g.admit(now):
 		return nil, true
-	case g.line.Len() >= maxWaiting, first != nil && now < g.sheddingUntil && now-first.Value.(*Waiter).since >= standingLine:
-		g.sheddingUntil = now + flow.OutageAfter
+	case g.line.Room(now) <= 0:
 		return nil, false
 	}
-	w = &Waiter{Admitted: make(chan struct{}), since: now}
-	w.place = g.line.PushBack(w)
+	w = &Waiter{Admitted: make(chan struct{}), Patience: patience, since: now}
+	w.place = g.line.Waiting.PushBack(w)
 	return w, true
 }
 
 func (g *Gate) admit(now protocol.Time) bool {
-	ok := g.limit.Admits(now, g.inside, 0)
+	ok := g.line.Admits(now, g.line.InFlight, 0)
 	if ok {
-		g.limit.Add(&g.inside, 1)
+		g.line.Add(&g.line.InFlight, 1)
 	}
 	return ok
 }
@@ -67,9 +62,8 @@ func (g *Gate) GiveUp(now protocol.Time, w *Waiter) (admitted bool) {
 	if w.place == nil {
 		return true
 	}
-	if g.line.Remove(w.place); now-w.since >= flow.OutageAfter { // a caller in a hurry is no sign that the overload will last
-		g.sheddingUntil = now + flow.OutageAfter
-	}
+	g.line.Waiting.Remove(w.place)
+	g.line.Refused(now, now-w.since)
 	return false
 }
 
@@ -78,13 +72,14 @@ func (g *Gate) GiveUp(now protocol.Time, w *Waiter) (admitted bool) {
 func (g *Gate) Leave(now, began protocol.Time, committed, late bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.limit.Add(&g.inside, -1); committed {
-		g.limit.Answered(now, began, now-began)
+	l := &g.line
+	if l.Add(&l.InFlight, -1); committed {
+		l.Answered(now, began, now-began)
 	} else if late && now-began >= flow.MaxQueueTime {
-		g.limit.TimedOut(now, began)
+		l.TimedOut(now, began)
 	}
-	for g.line.Len() > 0 && g.admit(now) {
-		w := g.line.Remove(g.line.Front()).(*Waiter)
+	for l.Waiting.Len() > 0 && g.admit(now) {
+		w := l.Waiting.Remove(l.Waiting.Front()).(*Waiter)
 		w.place = nil
 		close(w.Admitted)
 	}

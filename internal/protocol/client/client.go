@@ -74,7 +74,7 @@ type request struct {
 // New returns a client of groups of the given size. onEpochs is told the epochs in which
 // to mint, one for each serving acceptor, whenever they change.
 func New(size int, net protocol.Network, onEpochs func([]protocol.Epoch)) *Client {
-	c := &Client{pending: map[protocol.ID]*request{}, onEpochs: onEpochs, window: window{Limit: flow.NewLimit(flow.RestingPerClient)}}
+	c := &Client{pending: map[protocol.ID]*request{}, onEpochs: onEpochs, window: window{Line: flow.Line{Limit: flow.NewLimit(flow.RestingPerClient)}}}
 	c.window.Max = firstWindow
 	c.Router = routing.New(size, net, c.reroute)
 	return c
@@ -231,7 +231,7 @@ func (c *Client) onRefusal(e *request, from protocol.AcceptorID, m protocol.Refu
 		c.window.SentBack()
 	}
 	// The narrowest window must keep moving, or a coordinator that stays full would never answer.
-	if full && !e.refusable() && c.window.inFlight > flow.LeastInFlight {
+	if full && !e.refusable() && c.window.InFlight > flow.LeastInFlight {
 		c.sendBack(e, c.Now+m.RetryAfter)
 		return
 	}

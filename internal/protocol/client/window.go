@@ -3,7 +3,6 @@
 package client
 
 import (
-	"container/list"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -11,17 +10,13 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
 )
 
-// New work waits here and nowhere else, since here it holds no lock and can still be refused. A client
-// has a window of transactions in flight, and a line of those that do not fit. A transaction is refused
-// when its patience runs out in line. Once that has happened the overload is a lasting one, and
-// the line is kept short by refusing newcomers at once.
+// New transactions wait here and nowhere else. A client has a window of transactions in flight, and a
+// [flow.Line] of those that do not fit.
 
 type window struct {
-	flow.Limit
-	inFlight, bytes int
-	line            list.List     // of *request, with those that have been sent back first
-	sheddingUntil   protocol.Time // the line is kept short until then
-	bypassing       int           // eighths of transactions that went round the window; see bypassWindow
+	flow.Line // of *request, with those that have been sent back first
+	bytes     int
+	bypassing int // eighths of transactions that went round the window; see bypassWindow
 }
 
 // A place is where a request stands with the window. A lookup is always outside.
@@ -36,7 +31,7 @@ const (
 
 const (
 	// MaxSubmissions is the most that a client holds, in its window and in line.
-	MaxSubmissions = 2 * flow.RestingPerClient
+	MaxSubmissions = flow.MaxHeld
 
 	// firstWindow is small, so that clients which start together do not bury a cluster that is short of
 	// CPU before any has seen a late answer. Prompt answers open it fully in about a second.
@@ -56,78 +51,70 @@ var Overloaded = Result{Why: protocol.Why{Cause: protocol.Busy}, RetryAfter: flo
 func (w *window) vacate(e *request, to place) {
 	switch e.place {
 	case inside:
-		w.Add(&w.inFlight, -1)
+		w.Add(&w.InFlight, -1)
 		w.bytes -= e.submit.PayloadBytes()
 	case queued:
-		w.line.Remove(e.inLine)
+		w.Waiting.Remove(e.inLine)
 	}
 	e.place = to
 }
 
-func (w *window) first() *request { return w.line.Front().Value.(*request) }
-
-// shortLine is the longest line under lasting overload. It is enough to refill the window between turns.
-func (w *window) shortLine() int { return max(w.Max/4, firstWindow) }
+func (w *window) first() *request { return w.Waiting.Front().Value.(*request) }
 
 // Capacity is how many calls the client would hold if it took on all that it has room for. Its owner can
 // refuse the rest without troubling it, which under overload is most of what would be asked of it.
 func (c *Client) Capacity() int {
 	w := &c.window
-	if c.Now >= w.sheddingUntil {
+	if !w.Shedding(c.Now) {
 		return MaxSubmissions
 	}
-	return min(len(c.pending)+max(w.Max-w.inFlight, 0)+w.shortLine()-w.line.Len(), MaxSubmissions)
+	return min(len(c.pending)+max(w.Max-w.InFlight, 0)+w.Room(c.Now), MaxSubmissions)
 }
 
 // enqueue sends a transaction if there is room, and otherwise puts it in line or refuses it.
 func (c *Client) enqueue(e *request) {
 	w, returning := &c.window, e.place == sentBack
 	c.MoveTo(&e.Route, routing.Nobody)
-	if w.line.Len()+w.inFlight >= MaxSubmissions*3/4 || c.Now < w.sheddingUntil && w.line.Len() >= w.shortLine()/2 {
-		w.sheddingUntil = c.Now + flow.OutageAfter
-	}
-	// Under lasting overload a long wait is unlikely to end in a commit.
-	if c.Now < w.sheddingUntil && !e.submit.HoldsLocks() {
-		e.giveUpAt = min(e.giveUpAt, e.began+flow.LeastPatience)
+	if patience := w.Arrive(c.Now); !e.submit.HoldsLocks() {
+		e.giveUpAt = min(e.giveUpAt, e.began+patience)
 	}
 	switch {
 	case e.submit.HoldsLocks() && !returning && w.bytes < maxWindowBytes: // it waited before its first step
 		c.letIn(e)
 		return
-	case (returning && e.refusable() || w.line.Len() == 0) && c.hasRoom(e):
+	case (returning && e.refusable() || w.Waiting.Len() == 0) && c.hasRoom(e):
 		c.letIn(e)
 		return
 	case returning:
-		e.inLine = w.line.PushFront(e)
-	case e.refusable() && c.Now < w.sheddingUntil && w.line.Len() >= w.shortLine():
+		e.inLine = w.Waiting.PushFront(e)
+	case e.refusable() && w.Room(c.Now) <= 0:
 		c.shed(e)
 		return
 	default:
-		e.inLine = w.line.PushBack(e)
+		e.inLine = w.Waiting.PushBack(e)
 	}
 	e.place, e.refusal = queued, Overloaded
 	c.schedule.Set(e, max(e.giveUpAt, c.Now))
 }
 
 func (c *Client) shed(e *request) {
-	// It is no sign that the line is too slow if a caller was in a hurry, or spent its time elsewhere.
-	if e.letInAt == 0 && (c.Now < c.window.sheddingUntil || c.Now-e.began >= flow.OutageAfter) {
-		c.window.sheddingUntil = c.Now + flow.OutageAfter
+	if e.letInAt == 0 { // otherwise it spent its time elsewhere than in line
+		c.window.Refused(c.Now, c.Now-e.began)
 	}
 	c.finish(e, Overloaded)
 }
 
 func (c *Client) hasRoom(e *request) bool {
 	w := &c.window
-	return w.bytes < maxWindowBytes && w.Admits(c.Now, w.inFlight, c.PassOver(&e.Route, e.submit.ID.Epoch.Series))
+	return w.bytes < maxWindowBytes && w.Admits(c.Now, w.InFlight, c.PassOver(&e.Route, e.submit.ID.Epoch.Series))
 }
 
 // admitQueued sends as many from the line as the window has room for.
 func (c *Client) admitQueued() {
-	for w := &c.window; w.line.Len() > 0; {
+	for w := &c.window; w.Waiting.Len() > 0; {
 		e := w.first()
 		if !e.refusable() && c.Now-e.began >= flow.OutageAfter {
-			e = w.line.Back().Value.(*request) // or each would be sent just as its caller gave up
+			e = w.Waiting.Back().Value.(*request) // or each would be sent just as its caller gave up
 		}
 		if !c.hasRoom(e) {
 			return
@@ -139,7 +126,7 @@ func (c *Client) admitQueued() {
 func (c *Client) letIn(e *request) {
 	w := &c.window
 	w.vacate(e, inside)
-	w.Add(&w.inFlight, 1)
+	w.Add(&w.InFlight, 1)
 	w.bytes += e.submit.PayloadBytes()
 	e.letInAt, e.refusal.Why = c.Now, protocol.Why{Cause: protocol.NoQuorum}
 	c.dispatch(e)
