@@ -25,6 +25,9 @@ const (
 	minLongFault, maxLongFault   = 6 * time.Second, 8 * time.Second
 )
 
+// FirstStepsSeed is the first seed whose bookings have steps or results, as in the simulator.
+const FirstStepsSeed = 1_000_000_000
+
 // Draw returns a random scenario whose faults are all within what the promises cover.
 func Draw(seed int64) *Scenario {
 	d := drawer{rand.New(rand.NewPCG(uint64(seed), 0))}
@@ -46,6 +49,10 @@ func Draw(seed int64) *Scenario {
 	s.Network.Duplicate = pick(d, 0, 0.02)
 	s.Network.Reorder = pick(d, 0, 0.05)
 	s.Network.ZoneDelay.Duration = pick(d, 0, time.Millisecond)
+	if seed >= FirstStepsSeed {
+		s.Load.Style = pick(d, Steps, Steps, Steps, Results)
+		s.Load.Keyed, s.Load.ReadYourWrites = pick(d, 0, 0.3), pick(d, 0, 0.5)
+	}
 
 	for _, start := range []time.Duration{time.Second, time.Second + stormLength + repairTime} {
 		s.Events = append(s.Events, d.storm(s, start)...)

@@ -195,6 +195,27 @@ func TestDrawnScenariosKeepToTheFaultModel(t *testing.T) {
 	}
 }
 
+func TestLaterSeedsDrawSteps(t *testing.T) {
+	var keyedSteps bool
+	for seed := range int64(20) {
+		if style := Draw(seed).Load.Style; style != Batch {
+			t.Errorf("seed %d has the style %s", seed, style)
+		}
+		text, err := Draw(FirstStepsSeed + seed).TOML()
+		if err != nil {
+			t.Fatal(err)
+		}
+		load := mustParse(t, string(text)).Load
+		if load.Style == Batch {
+			t.Errorf("seed %d has neither steps nor results", FirstStepsSeed+seed)
+		}
+		keyedSteps = keyedSteps || load.Style == Steps && load.Keyed > 0
+	}
+	if !keyedSteps {
+		t.Error("no seed has steps with keys")
+	}
+}
+
 // A freeze shows only if a majority can talk for 5 s while the fault that causes it is still in force.
 func TestDrawnScenariosHaveLongFaultsAndBlackouts(t *testing.T) {
 	const seeds, p4 = 200, 5 * time.Second
