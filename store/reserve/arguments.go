@@ -6,77 +6,79 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
-// arguments are the arrays that keelwright_batch takes. A session keeps them from one batch to the next.
+// arguments are what keelwright_batch takes. A session keeps their memory from one batch to the next.
 type arguments struct {
-	shards, commits, aborts            array
-	prepares, rosters, effects, oldest array
-	recovers, promised, accepted       array
-	looks, releases                    array
-	claimants, keys, locks             array
-	floors                             array
+	locking          bool  // the batch does more than list the held parts
+	seen, seenToken  int64 // the last row of the log that the batch was worked out from
+	token, horizon   int64 // for the batch's own row; the token is zero if it needs none
+	lockTimeout      string
+	names, epochs    array
+	commits, aborts  parts
+	prepares         parts
+	rewrites         parts // held parts that are written again, with a higher register or to let the horizon pass
+	vetoes, looks    array // the batch relies on the parts in looks, and does not change them
+	floors, releases array
+	claimants, keys  array
+	locks            array
+
+	rewritten []keelwright.Part // only to let the horizon pass
 }
 
-// encode returns all but the last of a batch's arguments, in the binary format. They are good until the next call.
-func (a *arguments) encode(batch []*op) [][]byte {
-	var shards [shardCount]bool
-	lowest := map[uint64]uint32{} // the lowest epoch to be prepared in each series
-	list := []byte{0}
-	for _, o := range batch {
-		if o.kind != listOp && o.kind != forgetOp {
-			shards[shardOf(o.part.Service)] = true
-		}
-		id, service := o.part.Tx[:], []byte(o.part.Service) // together, the part's key
-		switch o.kind {
-		case prepareOp, prepareWorkOp:
-			a.prepares.add(id, service)
-			a.rosters.add(o.roster)
-			a.effects.add([]byte{1}, o.effects) // the version of jsonb's format
-			epoch := o.part.Tx.Epoch()
-			if number, ok := lowest[epoch.Series]; !ok || epoch.Number < number {
-				lowest[epoch.Series] = epoch.Number
-			}
-		case refuseOp:
-			a.looks.add(id, service)
-		case commitOp:
-			a.commits.add(id, service)
-		case abortOp:
-			a.aborts.add(id, service)
-		case recoverOp:
-			a.recovers.add(id, service)
-			a.promised.add([]byte(o.raise.Promised))
-			a.accepted.add([]byte(o.raise.Accepted))
-		case claimOp:
-			a.claimants.add(id, service)
-			a.keys.add(o.key[:])
-			a.locks.add(binary.BigEndian.AppendUint64(nil, uint64(lockOf(o.key))))
-		case releaseOp:
-			a.releases.add(id, service)
-		case listOp:
-			list[0] = 1
-		case forgetOp:
-			for _, floor := range o.floors {
-				_, below := sqlstore.Range(floor)
-				a.floors.add(below)
-			}
-		}
+// parts are some parts' keys, and their reservations.
+type parts struct{ keys, details, effects array }
+
+func (p *parts) add(part keelwright.Part, r *reservation) {
+	p.keys.addPart(part)
+	p.effects.add([]byte{jsonbVersion}, r.effects)
+}
+
+func (p *parts) addWithDetails(part keelwright.Part, r *reservation) {
+	p.add(part, r)
+	p.details.add(r.details)
+}
+
+// jsonbVersion comes before the text in jsonb's binary format.
+const jsonbVersion = 1
+
+// A parameter is declared in batch.sql by its name and type.
+type parameter struct {
+	Name, Type string
+	value      []byte
+}
+
+// parameters returns the arguments in the binary format, and empties the arrays. The values are good until the next batch is worked out.
+func (a *arguments) parameters() []parameter {
+	number := func(name string, n int64) parameter {
+		return parameter{name, "bigint", binary.BigEndian.AppendUint64(nil, uint64(n))}
 	}
-	for number, used := range shards { // in one order, or two replicas could deadlock
-		if used {
-			a.shards.add([]byte{0, 0, 0, byte(number)})
-		}
+	byteas := func(name string, a *array) parameter { return parameter{name, "bytea[]", a.of(pgtype.ByteaOID)} }
+	jsons := func(name string, a *array) parameter { return parameter{name, "jsonb[]", a.of(pgtype.JSONBOID)} }
+	locking := []byte{0}
+	if a.locking {
+		locking[0] = 1
 	}
-	for series, number := range lowest {
-		_, epoch := sqlstore.Range(keelwright.Epoch{Series: series, Number: number})
-		a.oldest.add(epoch)
+	return []parameter{
+		{"locking", "boolean", locking}, {"lock_timeout", "text", []byte(a.lockTimeout)},
+		number("seen", a.seen), number("seen_token", a.seenToken), number("token", a.token), number("horizon", a.horizon),
+		{"names", "text[]", a.names.of(pgtype.TextOID)}, byteas("epochs", &a.epochs),
+		byteas("commits", &a.commits.keys), jsons("commit_effects", &a.commits.effects),
+		byteas("aborts", &a.aborts.keys), jsons("abort_effects", &a.aborts.effects),
+		byteas("prepares", &a.prepares.keys), byteas("prepare_details", &a.prepares.details), jsons("prepare_effects", &a.prepares.effects),
+		byteas("rewrites", &a.rewrites.keys), byteas("rewrite_details", &a.rewrites.details), jsons("rewrite_effects", &a.rewrites.effects),
+		byteas("vetoes", &a.vetoes), byteas("looks", &a.looks), byteas("floors", &a.floors), byteas("releases", &a.releases),
+		byteas("claimants", &a.claimants), byteas("keys", &a.keys), {"locks", "bigint[]", a.locks.of(pgtype.Int8OID)},
 	}
-	const bytea, text = pgtype.ByteaOID, pgtype.TextOID
-	return [][]byte{a.shards.of(pgtype.Int4OID), a.commits.of(bytea), a.aborts.of(bytea),
-		a.prepares.of(bytea), a.rosters.of(bytea), a.effects.of(pgtype.JSONBOID), a.oldest.of(bytea),
-		a.recovers.of(bytea), a.promised.of(text), a.accepted.of(text), a.looks.of(bytea),
-		a.releases.of(bytea), a.claimants.of(bytea), a.keys.of(bytea), a.locks.of(pgtype.Int8OID), a.floors.of(bytea), list}
+}
+
+func (a *arguments) encode() [][]byte {
+	parameters := a.parameters()
+	values := make([][]byte, len(parameters))
+	for i, p := range parameters {
+		values[i] = p.value
+	}
+	return values
 }
 
 // An array builds PostgreSQL's binary form of an array with one dimension and no nulls.
@@ -100,6 +102,9 @@ func (a *array) add(pieces ...[]byte) {
 	}
 	a.length++
 }
+
+// addPart appends a part's key.
+func (a *array) addPart(part keelwright.Part) { a.add(part.Tx[:], []byte(part.Service)) }
 
 func (a *array) begin() {
 	if a.length == 0 {

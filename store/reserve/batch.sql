@@ -2,21 +2,24 @@
 The routines that run a batch. This is a Go template, filled in by program.go. The statements for each kind
 of declaration are in effects.sql.
 
+The server keeps no row for a part. It keeps a log of batches (tables.sql), and each replica has a copy of what the log
+says (mirror.go). A replica works out from its copy what each call should do, and the server checks that the copy was good enough.
+
 Why it is safe:
 
- 1. A batch is one transaction, which locks its services' shards before it reads anything. So the batches for a
-    service run one at a time, whichever replica sends them, and each sees all that the others did.
- 2. Reserving a part makes its changes, adds it to keelwright_held and adds it to keelwright_fence, all or
-    none. A part in the fence or below the floor is never reserved, so no part is reserved twice.
- 3. Confirming or cancelling deletes the row of keelwright_held, and works from what that row said. So exactly
-    one of them happens, once. Cancelling also marks the fence row as vetoed, so a fence row that is neither held
-    nor vetoed records a commit.
- 4. Only fence rows that are below a committed floor are pruned, and a batch reads the floor after it has added to
-    the fence, in a statement of its own. So if it could add a part only because the row was pruned, it sees the floor.
+ 1. A batch is one transaction, which takes the store's lock before it reads anything. So batches run one at a
+    time, whichever replica sends them, and each sees all that the others did.
+ 2. A batch names the last row of the log that its sender has seen. It does nothing if that row is gone or different, or if
+    a later row is gone, raises a floor, or names one of the batch's parts. So what the sender knew of those parts is still true.
+ 3. The sender reserves only a part that is unknown and not below the floor, and confirms or cancels only one that is held. The changes
+    to the application's tables and the entry in the log are made together or not at all. So no part is reserved twice, and
+    exactly one of confirm and cancel happens, once.
+ 4. Only rows before the horizon are pruned, so no held part depends on them, and a row of the log only when all its parts are
+    below a committed floor. A replica that missed a row gets the floors and the horizon, which say all that it needs of those parts.
  5. The commit waits for the disk and for a synchronous standby, even if the batch only read. Logs are copied
-    in order, so that covers all that the batch saw.
+    in order, so that covers all that the batch saw. A replica's copy changes only after that.
 
-Every operation may be repeated, so it does no harm if an answer is lost, or if a batch arrives late.
+By the second rule it does no harm if an answer is lost, or if a batch arrives late.
 
 An answer is a JSON object with a "part" and an "is". An operation that succeeds in the usual way has none.
 */}}
@@ -24,15 +27,12 @@ An answer is a JSON object with a "part" and an "is". An operation that succeeds
 {{/*
 Takes some parts through one step, with one statement for each kind of change that they make. If that
 fails it is rolled back, the parts that cannot succeed are answered, and the rest are tried again: together if
-the cause was found, and otherwise one by one. To reserve, oldest must have a key that is no higher than any of the
-parts', for each of their series.
+the cause was found, and otherwise one by one. The names must include those of all the parts' effects.
 */}}
-CREATE FUNCTION {{.Schema}}.keelwright_step_{{.Hash}}(step text, parts bytea[], rosters bytea[], effects jsonb[], oldest bytea[])
+CREATE FUNCTION {{.Schema}}.keelwright_step_{{.Hash}}(step text, batch bigint, names text[], parts bytea[], details bytea[], effects jsonb[])
 RETURNS jsonb LANGUAGE plpgsql AS {{.Quote}}
 #variable_conflict use_variable
 DECLARE
-	asked CONSTANT bytea[] := parts;
-	names text[];
 	running bytea; -- the part whose custom statement is running
 	running_since timestamptz;
 	reasons jsonb := '[]';
@@ -44,30 +44,7 @@ DECLARE
 BEGIN
 	BEGIN
 		IF step = 'reserve' THEN
-			INSERT INTO keelwright_fence (part) SELECT unnest(parts);
-			IF EXISTS (SELECT FROM unnest(oldest) AS p JOIN keelwright_floor l ON l.series = substr(p, 1, 8) WHERE p < l.below) THEN
-				RAISE 'a part is below the floor';
-			END IF;
-			INSERT INTO keelwright_held (part, roster, effects, born)
-			SELECT unnest(parts), unnest(rosters), unnest(effects), (SELECT greatest(txid_current(), {{template "horizon"}}));
-		ELSE
-			WITH gone AS (DELETE FROM keelwright_held h WHERE h.part = ANY (asked) RETURNING h.part, h.effects)
-			SELECT coalesce(array_agg(gone.part), '{}'), array_agg(gone.effects) INTO parts, effects FROM gone;
-			DELETE FROM keelwright_locks l WHERE l.part = ANY (parts);
-			IF step = 'cancel' THEN
-				UPDATE keelwright_fence f SET vetoed = true WHERE f.part = ANY (parts);
-			ELSIF cardinality(parts) < cardinality(asked) THEN
-				answers := keelwright_look_{{.Hash}}(ARRAY(SELECT unnest(asked) EXCEPT SELECT unnest(parts)));
-			END IF;
-		END IF;
-
-		names := ARRAY(SELECT DISTINCT jsonb_object_keys(unnest(effects)));
-		IF NOT names <@ ARRAY[{{template "names" .Effects}}] THEN
-			RAISE undefined_object USING MESSAGE = format(
-				'the part was reserved with a declaration that this replica does not have; it uses %s', array_to_string(names, ' and '));
-		END IF;
-
-		IF step = 'reserve' THEN
+			INSERT INTO keelwright_reserved VALUES (batch, parts, details, effects);
 			{{- range .Effects}}{{statements "locks" .}}{{end}}
 			{{- range .Effects}}{{statements "reserve" .}}{{if eq .Kind "claim"}}{{statements "references" .}}{{end}}{{end}}
 			{{- with .Rehearsed}}
@@ -79,10 +56,13 @@ BEGIN
 				END;
 			END IF;
 			{{- end}}
-		ELSIF step = 'confirm' THEN
-			{{- range .Effects}}{{statements "confirm" .}}{{end}}
 		ELSE
-			{{- range .Backward}}{{statements "cancel" .}}{{end}}
+			DELETE FROM keelwright_locks l WHERE l.part = ANY (parts);
+			IF step = 'confirm' THEN
+				{{- range .Effects}}{{statements "confirm" .}}{{end}}
+			ELSE
+				{{- range .Backward}}{{statements "cancel" .}}{{end}}
+			END IF;
 		END IF;
 		RETURN answers;
 	EXCEPTION
@@ -93,15 +73,13 @@ BEGIN
 		END IF;
 		RAISE SQLSTATE 'KW003' USING MESSAGE = SQLERRM, DETAIL = encode(running, 'hex');
 	WHEN OTHERS OR assert_failure THEN -- this answer is used only if the part was alone
-		answers := jsonb_build_array(jsonb_build_object('part', asked[1], 'why', SQLERRM, 'is', CASE
+		answers := jsonb_build_array(jsonb_build_object('part', parts[1], 'why', SQLERRM, 'is', CASE
 			WHEN SQLSTATE IN ('55P03', '40001', '40P01') THEN 'conflict'
 			WHEN SQLSTATE = 'P0001' AND step = 'reserve' THEN 'declined'
 			ELSE 'failed' END));
 	END;
 
-	IF step = 'reserve' AND names IS NULL THEN -- it got no further than the fence
-		reasons := jsonb_path_query_array(keelwright_look_{{.Hash}}(asked), '$[*] ? (@."is" != "absent")');
-	ELSIF step = 'reserve' THEN
+	IF step = 'reserve' THEN
 		BEGIN
 			{{- range .Effects}}{{statements "explain" .}}{{statements "explain locks" .}}{{end}}
 		EXCEPTION WHEN OTHERS THEN -- a value that is not of its column's type, which is found below
@@ -112,33 +90,51 @@ BEGIN
 		refused := ARRAY(SELECT (jsonb_array_elements(reasons) ->> 'part')::bytea);
 	END IF;
 
-	IF cardinality(asked) = 1 THEN
+	IF cardinality(parts) = 1 THEN
 		RETURN answers;
 	ELSIF refused IS NOT NULL THEN
-		SELECT array_agg(x.part), array_agg(x.roster), array_agg(x.effect) INTO parts, rosters, effects
-		FROM unnest(asked, rosters, effects) AS x (part, roster, effect) WHERE x.part <> ALL (refused);
-		RETURN answers || CASE WHEN parts IS NULL THEN '[]' ELSE keelwright_step_{{.Hash}}(step, parts, rosters, effects, parts) END;
+		SELECT array_agg(x.part), array_agg(x.detail), array_agg(x.effect) INTO parts, details, effects
+		FROM unnest(parts, details, effects) AS x (part, detail, effect) WHERE x.part <> ALL (refused);
+		RETURN answers || CASE WHEN parts IS NULL THEN '[]' ELSE keelwright_step_{{.Hash}}(step, batch, names, parts, details, effects) END;
 	END IF;
 	answers := '[]';
-	FOR one IN SELECT * FROM unnest(asked, rosters, effects) AS x (part, roster, effect) LOOP
-		answers := answers || keelwright_step_{{.Hash}}(step, ARRAY[one.part], ARRAY[one.roster], ARRAY[one.effect], ARRAY[one.part]);
+	FOR one IN SELECT * FROM unnest(parts, details, effects) AS x (part, detail, effect) LOOP
+		answers := answers || keelwright_step_{{.Hash}}(step, batch, names, ARRAY[one.part], ARRAY[one.detail], ARRAY[one.effect]);
 	END LOOP;
 	RETURN answers;
 END {{.Quote}};
 
-{{/* Says what has become of some parts. Below the floor a veto means nothing, since the record of a commit may be gone. */}}
-CREATE FUNCTION {{.Schema}}.keelwright_look_{{.Hash}}(parts bytea[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS {{.Quote}}
+{{/*
+Returns what the log has after the row that the sender has seen, in the form that news.go reads, and says whether a batch
+for the given parts may go on. It is STABLE so that it sees one snapshot, although rows are being pruned.
+*/}}
+CREATE FUNCTION {{.Schema}}.keelwright_read_{{.Hash}}(seen bigint, seen_token bigint, touched bytea[], OUT verdict text, OUT news bytea)
+LANGUAGE plpgsql STABLE AS {{.Quote}}
+#variable_conflict use_variable
+DECLARE
+	head bigint;
+	horizon bigint;
+	upto bigint;
+	complete boolean;
 BEGIN
-	RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('part', p, 'roster', h.roster, 'promised', h.promised, 'accepted', h.accepted, 'is', CASE
-			WHEN h.part IS NOT NULL THEN 'held'
-			WHEN NOT f.vetoed THEN 'committed'
-			WHEN p < l.below THEN 'forgotten'
-			WHEN f.vetoed THEN 'vetoed'
-			ELSE 'absent' END)), '[]')
-		FROM unnest(parts) AS p
-		LEFT JOIN LATERAL (SELECT * FROM keelwright_held h WHERE h.part = p LIMIT 1) AS h ON true
-		LEFT JOIN LATERAL (SELECT * FROM keelwright_fence f WHERE f.part = p LIMIT 1) AS f ON true
-		LEFT JOIN keelwright_floor l ON l.series = substr(p, 1, 8));
+	IF seen > 0 AND NOT EXISTS (SELECT FROM keelwright_log l WHERE l.batch = seen AND l.token = seen_token) THEN
+		verdict := 'diverged';
+		RETURN;
+	END IF;
+	SELECT l.batch, l.horizon INTO head, horizon FROM keelwright_log l ORDER BY l.batch DESC LIMIT 1;
+	SELECT max(l.batch), count(*) = head - seen AND NOT bool_or(l.forgets), string_agg('e'::bytea || array_send(l.committed) || array_send(l.vetoed), '')
+	INTO upto, complete, news FROM (SELECT * FROM keelwright_log l WHERE l.batch > seen ORDER BY l.batch LIMIT {{.Page}}) AS l;
+	verdict := CASE WHEN upto < head THEN 'behind' WHEN NOT complete THEN 'stale' ELSE 'done' END;
+	IF verdict = 'done' AND EXISTS (SELECT unnest(touched) INTERSECT (
+		SELECT unnest(l.committed || l.vetoed) FROM keelwright_log l WHERE l.batch > seen UNION ALL
+		SELECT unnest(r.parts) FROM keelwright_reserved r WHERE r.batch > seen)) THEN
+		verdict := 'stale';
+	END IF;
+	SELECT int8send(upto) || int8send(l.token) || int8send(horizon) || array_send(ARRAY(SELECT f.below FROM keelwright_floor f WHERE NOT complete))
+		|| (SELECT coalesce(string_agg('r'::bytea || int8send(r.batch) || array_send(r.parts) || array_send(r.details) || array_send(r.effects), '' ORDER BY r.batch), '')
+			FROM keelwright_reserved r WHERE r.batch BETWEEN greatest(seen + 1, horizon) AND upto)
+		|| news
+	INTO STRICT news FROM keelwright_log l WHERE l.batch = upto;
 END {{.Quote}};
 
 {{/*
@@ -149,44 +145,56 @@ Plans are made once for each session, perhaps while the tables are empty. The se
 lookups in an index, which suit a table of any size. LIMIT and OFFSET keep it from turning the lookups in the
 store's own tables into a join, which could read a whole index: those tables look small, but may be full of dead rows.
 */}}
-CREATE FUNCTION {{.Schema}}.keelwright_work_{{.Hash}}({{template "parameters"}}) RETURNS jsonb LANGUAGE plpgsql
+CREATE FUNCTION {{.Schema}}.keelwright_work_{{.Hash}}({{template "parameters" .}}, OUT verdict text, OUT news bytea, OUT answers jsonb) LANGUAGE plpgsql
 SET search_path = {{.SearchPath}} SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
 SET enable_bitmapscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET enable_memoize = off SET enable_hashagg = off
 SET bytea_output = hex SET lock_timeout = 0 AS {{.Quote}}
 #variable_conflict use_variable
 DECLARE
-	answers jsonb := '[]';
-	horizon bigint;
+	head record;
 	began timestamptz;
-	one record;
 BEGIN
 	IF pg_is_in_recovery() THEN -- a pooler can change servers under an open connection
 		RAISE read_only_sql_transaction USING MESSAGE = 'connect to the primary, not to a standby';
+	END IF;
+	IF locking THEN
+		PERFORM pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, 0);
+	END IF;
+	began := clock_timestamp();
+	verdict := 'done';
+	answers := '[]';
+	SELECT l.batch, l.token, l.horizon INTO STRICT head FROM keelwright_log l ORDER BY l.batch DESC LIMIT 1;
+	IF head.batch <> seen OR head.token <> seen_token THEN
+		SELECT * INTO verdict, news FROM keelwright_read_{{.Hash}}(seen, seen_token, commits || aborts || prepares || vetoes || rewrites || looks);
+		IF verdict <> 'done' THEN
+			RETURN;
+		END IF;
+	END IF;
+
+	lock_timeout := set_config('lock_timeout', lock_timeout, true);
+	SET CONSTRAINTS ALL IMMEDIATE; -- or one part could fail the commit of all
+	IF commits <> '{}' THEN
+		answers := keelwright_step_{{.Hash}}('confirm', NULL, names, commits, NULL, commit_effects);
+	END IF;
+	IF aborts <> '{}' THEN
+		answers := answers || keelwright_step_{{.Hash}}('cancel', NULL, names, aborts, NULL, abort_effects);
+	END IF;
+	IF answers <> '[]' THEN -- those parts stay held
+		commits := ARRAY(SELECT unnest(commits) EXCEPT SELECT (jsonb_array_elements(answers) ->> 'part')::bytea);
+		aborts := ARRAY(SELECT unnest(aborts) EXCEPT SELECT (jsonb_array_elements(answers) ->> 'part')::bytea);
+	END IF;
+	IF token <> 0 THEN
+		INSERT INTO keelwright_log VALUES (head.batch + 1, token, greatest(head.horizon, horizon), floors <> '{}', epochs, commits, aborts || vetoes);
 	END IF;
 	IF floors <> '{}' THEN
 		INSERT INTO keelwright_floor AS f SELECT DISTINCT ON (1) substr(b, 1, 8), b FROM unnest(floors) AS b ORDER BY 1, 2 DESC
 		ON CONFLICT ON CONSTRAINT keelwright_floor_pkey DO UPDATE SET below = excluded.below WHERE f.below < excluded.below;
 	END IF;
-	IF list THEN
-		SELECT jsonb_build_array(jsonb_build_object('is', 'list', 'parts', array_agg(h.part))), least(min(h.born), txid_snapshot_xmin(txid_current_snapshot()))
-		INTO answers, horizon FROM keelwright_held h WHERE h.born >= {{template "horizon"}};
-		UPDATE keelwright_horizon z SET born = horizon WHERE abs(z.born - horizon) > 100; -- so an idle store writes nothing
+	IF rewrites <> '{}' THEN
+		INSERT INTO keelwright_reserved VALUES (head.batch + 1, rewrites, rewrite_details, rewrite_effects);
 	END IF;
-
-	PERFORM pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, unnest(shards));
-	began := clock_timestamp();
-	lock_timeout := set_config('lock_timeout', lock_timeout, true);
-	SET CONSTRAINTS ALL IMMEDIATE; -- or one part could fail the commit of all
-
-	IF commits <> '{}' THEN
-		answers := answers || keelwright_step_{{.Hash}}('confirm', commits, NULL, NULL, NULL);
-	END IF;
-	IF aborts <> '{}' THEN
-		answers := answers || keelwright_step_{{.Hash}}('cancel', aborts, NULL, NULL, NULL);
-	END IF;
-
 	IF prepares <> '{}' THEN
-		answers := answers || keelwright_step_{{.Hash}}('reserve', prepares, rosters, effects, oldest);
+		answers := answers || keelwright_step_{{.Hash}}('reserve', head.batch + 1, names, prepares, prepare_details, prepare_effects);
 	END IF;
 
 	IF releases <> '{}' THEN
@@ -204,43 +212,34 @@ BEGIN
 		WHERE c.k IS NOT NULL OR NOT EXISTS (SELECT FROM keelwright_locks l WHERE l.key = x.lock AND l.part = x.name OFFSET 0);
 	END IF;
 
-	IF recovers <> '{}' THEN
-		INSERT INTO keelwright_fence (part, vetoed) SELECT p, true FROM unnest(recovers) AS p
-		WHERE NOT EXISTS (SELECT FROM keelwright_floor l WHERE l.series = substr(p, 1, 8) AND p < l.below) ON CONFLICT DO NOTHING;
-		FOR one IN SELECT * FROM unnest(recovers, promised, accepted) AS x (part, promised, accepted) WHERE x.promised <> '' OR x.accepted <> '' LOOP
-			UPDATE keelwright_held h SET promised = greatest(h.promised, one.promised), accepted = greatest(h.accepted, one.accepted)
-			WHERE h.part = one.part AND (h.promised < one.promised OR h.accepted < one.accepted);
-		END LOOP;
-		looks := looks || recovers;
-	END IF;
-	IF looks <> '{}' THEN
-		answers := answers || keelwright_look_{{.Hash}}(looks);
-	END IF;
-
 	-- The sender sizes its batches by this. It leaves out the waits for locks and the disk, which a smaller batch would not shorten.
 	IF clock_timestamp() - began > interval '{{.Slow}} s' THEN
 		answers := answers || jsonb_build_object('is', 'slow', 'seconds', extract(epoch FROM clock_timestamp() - began));
 	END IF;
-
-	-- A commit waits for the standby only if the transaction has written to the log.
-	IF current_setting('synchronous_standby_names') <> '' THEN
-		PERFORM pg_logical_emit_message(true, 'keelwright', '');
-	END IF;
-	RETURN answers;
 END {{.Quote}};
 
 {{/*
 This is a procedure so that it can commit. The locks are then never held while the server waits for a replica,
 which may be frozen or cut off. Nothing here relies on the session, which a pooler may share with others.
 */}}
-CREATE PROCEDURE {{.Schema}}.keelwright_batch_{{.Hash}}({{template "parameters"}}, INOUT answers jsonb) LANGUAGE plpgsql AS {{.Quote}}
+CREATE PROCEDURE {{.Schema}}.keelwright_batch_{{.Hash}}({{template "parameters" .}}, INOUT verdict text, INOUT news bytea, INOUT answers text)
+LANGUAGE plpgsql AS {{.Quote}}
+DECLARE
+	result record;
 BEGIN
 	IF current_setting('transaction_isolation') <> 'read committed' THEN
 		COMMIT;
 		SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
 	END IF;
-	answers := {{.Schema}}.keelwright_work_{{.Hash}}(shards, commits, aborts, prepares, rosters, effects, oldest,
-		recovers, promised, accepted, looks, releases, claimants, keys, locks, floors, list, lock_timeout);
+	result := {{.Schema}}.keelwright_work_{{.Hash}}({{range $i, $p := .Parameters}}{{if $i}}, {{end}}{{.Name}}{{end}});
+	verdict := result.verdict;
+	news := result.news;
+	answers := result.answers;
+
+	-- A commit waits for the standby only if the transaction has written to the server's log.
+	IF current_setting('synchronous_standby_names') <> '' THEN
+		PERFORM pg_logical_emit_message(true, 'keelwright', '');
+	END IF;
 
 	-- These come last, in case a custom statement has changed them. A wait for the standby that is cancelled shows only as a warning.
 	IF current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
@@ -252,19 +251,6 @@ BEGIN
 	COMMIT;
 END {{.Quote}};
 
-{{/*
-No held part was born before the horizon, so a search of them all begins there. Otherwise it would pass every row that
-vacuum has not removed, and during a long transaction elsewhere, such as a backup, vacuum removes none.
-
-A part is born at its transaction's id. A list moves the horizon to the oldest part that it sees, or to the oldest transaction
-that it cannot see yet. If the tables are restored on a server whose ids are lower, parts are born at the horizon until then.
-*/}}
-{{define "horizon"}}(SELECT coalesce(min(z.born), 0) FROM keelwright_horizon z){{end}}
-
 {{define "names"}}{{range $i, $e := .}}{{if $i}}, {{end}}{{literal .Name}}{{end}}{{end}}
 
-{{define "parameters" -}}
-	shards int[], commits bytea[], aborts bytea[], prepares bytea[], rosters bytea[], effects jsonb[], oldest bytea[],
-	recovers bytea[], promised text[], accepted text[], looks bytea[],
-	releases bytea[], claimants bytea[], keys bytea[], locks bigint[], floors bytea[], list boolean, lock_timeout text
-{{- end}}
+{{define "parameters"}}{{range $i, $p := .Parameters}}{{if $i}}, {{end}}{{.Name}} {{.Type}}{{end}}{{end}}

@@ -1,9 +1,9 @@
 package reserve
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"hash/crc32"
 	"slices"
 	"sync"
 	"time"
@@ -14,16 +14,6 @@ import (
 )
 
 const (
-	// Services are divided into this many shards, each with a lock in the database. Replicas must agree on it.
-	shardCount = 8
-
-	// A batch costs the server as much as about twenty ops, so one session is best until it is the bottleneck.
-	// A second then takes some of the shards, if a batch would have more than splitAbove ops, but never for fewer
-	// than worthASession.
-	sessionCount  = 2
-	splitAbove    = 128
-	worthASession = 32
-
 	// These bound a batch, so that it takes far less than its time limit. On a slow server the bound on ops falls,
 	// as far as leastOps, to what it can do in slowBatch. Outcomes would otherwise wait too long behind new parts.
 	maxOps    = 1024
@@ -32,8 +22,6 @@ const (
 	maxBytes  = 1 << 20
 )
 
-func shardOf(service string) int { return int(crc32.ChecksumIEEE([]byte(service)) % shardCount) }
-
 var errClosed = errors.New("reserve: the store is closed")
 
 // A batcher sends each batch with all the ops that came while the last was under way. So a quiet store adds no
@@ -41,94 +29,57 @@ var errClosed = errors.New("reserve: the store is closed")
 type batcher struct {
 	janitor *janitor
 	stop    context.CancelFunc
-	senders sync.WaitGroup
+	sender  sync.WaitGroup
+
+	// Only the sender uses these.
+	session *session
+	bound   int                          // on the ops in a batch
+	parts   map[keelwright.Part]struct{} // in the latest batch
 
 	mu      sync.Mutex
-	changed sync.Cond // a sender may have work
+	changed sync.Cond // the sender may have work
 	// Ops that finish what has begun go before those that begin more, so an overloaded server still releases what it holds.
 	// They can overtake only a prepare that has been given up, or one that Recover is free to veto.
 	finishing, beginning []*op
-	shards               [shardCount]shard
-	sending              int                          // batches under way
-	bound                int                          // on the ops in a batch
-	parts                map[keelwright.Part]struct{} // in the latest batch
 	closed               bool
-}
-
-// A shard is in at most one batch at a time.
-type shard struct {
-	waiting int // ops
-	busy    bool
 }
 
 func startBatcher(config *pgx.ConnConfig, p *program, j *janitor) *batcher {
 	ctx, stop := context.WithCancel(context.Background())
-	b := &batcher{janitor: j, stop: stop, bound: maxOps, parts: map[keelwright.Part]struct{}{}}
+	b := &batcher{janitor: j, stop: stop, session: newSession(config, p), bound: maxOps, parts: map[keelwright.Part]struct{}{}}
 	b.changed.L = &b.mu
-	for range sessionCount {
-		b.senders.Go(func() { b.run(ctx, newSession(config, p, batchLimit)) })
-	}
+	b.sender.Go(func() { b.run(ctx) })
 	return b
 }
 
 // start queues an op. If its context ends before it is sent, it is dropped.
 func (b *batcher) start(o *op) {
-	o.shard = shardOf(o.part.Service)
 	b.mu.Lock()
 	if b.closed {
 		b.mu.Unlock()
 		o.done(errClosed)
 		return
 	}
-	if o.kind == commitOp || o.kind == abortOp || o.kind == recoverOp {
+	switch o.kind {
+	case commitOp, abortOp, recoverOp, listOp, forgetOp:
 		b.finishing = append(b.finishing, o)
-	} else {
+	default:
 		b.beginning = append(b.beginning, o)
 	}
-	if b.shards[o.shard].waiting++; b.ready() {
-		b.changed.Signal()
-	}
+	b.changed.Signal()
 	b.mu.Unlock()
 }
 
-// ready reports whether another batch should begin.
-func (b *batcher) ready() bool {
-	waiting := 0
-	for _, s := range b.shards {
-		if !s.busy {
-			waiting += s.waiting
-		}
-	}
-	return b.sending == 0 && waiting > 0 || waiting >= worthASession
-}
-
-func (b *batcher) run(ctx context.Context, s *session) {
-	defer s.close()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for !b.closed {
-		if !b.ready() {
-			b.changed.Wait()
-			continue
-		}
-		taken := b.pickShards()
-		batch, dropped := b.take(taken)
-		if b.sending++; b.ready() {
-			b.changed.Signal()
-		}
-		b.mu.Unlock()
+func (b *batcher) run(ctx context.Context) {
+	defer b.session.close()
+	for b.wait() {
+		batch, dropped := b.take()
 		for _, o := range dropped {
 			o.done(o.ctx.Err())
 		}
 		size := len(batch)
 		b.janitor.noteWrites(size)
-		worked := send(ctx, s, batch)
-		b.mu.Lock()
-		b.sending--
-		for i := range b.shards {
-			b.shards[i].busy = b.shards[i].busy && !taken[i]
-		}
-		if worked > slowBatch {
+		if worked := send(ctx, b.session, batch); worked > slowBatch {
 			b.bound = max(min(b.bound, int(float64(size)*float64(slowBatch)/float64(worked))), leastOps)
 		} else if size >= b.bound/2 {
 			b.bound = min(b.bound+b.bound/4, maxOps)
@@ -136,37 +87,39 @@ func (b *batcher) run(ctx context.Context, s *session) {
 	}
 }
 
-// pickShards marks the shards of the next batch as busy, beginning with the one whose op is first in line.
-func (b *batcher) pickShards() (taken [shardCount]bool) {
-	spare, waiting := b.sending+1 < sessionCount, 0
-	for _, queue := range [][]*op{b.finishing, b.beginning} {
-		for _, o := range queue {
-			if s := &b.shards[o.shard]; !s.busy && (!spare || waiting == 0 || waiting+s.waiting <= splitAbove) {
-				taken[o.shard], s.busy, waiting = true, true, waiting+s.waiting
-			}
-		}
+// wait returns true once an op is queued, or false once the batcher is closed.
+func (b *batcher) wait() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for !b.closed && len(b.finishing)+len(b.beginning) == 0 {
+		b.changed.Wait()
 	}
-	return taken
+	return !b.closed
 }
 
-// take makes a batch of the oldest ops of some shards, with only one for a part. A prepare costs the server more than an
+// take makes a batch of the oldest ops, with only one for a part. A prepare costs the server more than an
 // outcome, so ops that begin work may fill only half of the bound. It also removes the ops whose contexts have ended.
-func (b *batcher) take(shards [shardCount]bool) (batch, dropped []*op) {
+func (b *batcher) take() (batch, dropped []*op) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	batch, size := make([]*op, 0, min(len(b.finishing)+len(b.beginning), b.bound)), 0
 	clear(b.parts)
 	upTo := func(bound int) func(*op) bool {
 		return func(o *op) bool {
-			if !shards[o.shard] {
-				return false
-			}
 			if o.ctx.Err() != nil {
 				dropped = append(dropped, o)
-			} else if _, again := b.parts[o.part]; again || len(batch) >= bound || size >= maxBytes {
-				return false
-			} else {
-				b.parts[o.part], batch, size = struct{}{}, append(batch, o), size+len(o.effects)
+				return true
 			}
-			b.shards[o.shard].waiting--
+			if len(batch) >= bound || size >= maxBytes {
+				return false
+			}
+			if _, again := b.parts[o.part]; again && o.kind != listOp {
+				return false
+			}
+			if r := cmp.Or(o.reservation, b.session.mirror.held[o.part]); r != nil {
+				size += len(r.effects)
+			}
+			b.parts[o.part], batch = struct{}{}, append(batch, o)
 			return true
 		}
 	}
@@ -208,5 +161,5 @@ func (b *batcher) close() {
 		o.done(errClosed)
 	}
 	b.stop()
-	b.senders.Wait()
+	b.sender.Wait()
 }

@@ -3,9 +3,9 @@ package reserve
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
 // Prepare implements [keelwright.Store]. It runs the handler, and then waits for a batch.
@@ -26,7 +26,7 @@ func (s *Store) plan(ctx context.Context, req keelwright.Request) *op {
 	if err != nil {
 		return &op{ctx: ctx, kind: refuseOp, part: req.Part, refusal: err}
 	}
-	return &op{ctx: ctx, kind: prepareOp, part: req.Part, roster: req.Roster, effects: hold.encode()}
+	return &op{ctx: ctx, kind: prepareOp, part: req.Part, reservation: hold.encode(req.Roster)}
 }
 
 func (s *Store) handle(ctx context.Context, req keelwright.Request) (*Hold, error) {
@@ -66,15 +66,14 @@ func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwri
 	if err := s.do(o); err != nil {
 		return keelwright.Record{}, err
 	}
-	switch a := o.answer; a.Is {
+	switch o.answer.Is {
 	case isHeld:
-		return keelwright.Record{State: keelwright.PartHeld, Roster: a.Roster, Register: keelwright.Register{Promised: a.Promised, Accepted: a.Accepted}}, nil
+		register, roster := splitDetails(o.reservation.details)
+		return keelwright.Record{State: keelwright.PartHeld, Roster: slices.Clone(roster), Register: register}, nil
 	case isCommitted:
 		return keelwright.Record{State: keelwright.PartCommitted}, nil
-	case isVetoed:
-		return keelwright.Record{State: keelwright.PartVetoed}, nil
 	}
-	return keelwright.Record{}, errors.New("reserve: the server did not say what has become of the part")
+	return keelwright.Record{State: keelwright.PartVetoed}, nil
 }
 
 // do waits for an op. If its context ends first, it may or may not take effect.
@@ -97,33 +96,19 @@ func await(ctx context.Context, result <-chan error) error {
 }
 
 // Held implements [keelwright.Store]. It lists the parts of every replica.
-func (s *Store) Held(ctx context.Context) (held []keelwright.Part, err error) {
-	o := &op{kind: listOp}
-	if err := s.review(ctx, o); err != nil {
+func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
+	o := &op{ctx: ctx, kind: listOp}
+	if err := s.do(o); err != nil {
 		return nil, err
 	}
-	for _, key := range o.answer.Parts {
-		held = append(held, sqlstore.Part(key))
-	}
-	return held, nil
+	return o.held, nil
 }
 
 // Forget implements [keelwright.Store].
 func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
-	if err := s.review(ctx, &op{kind: forgetOp, floors: floors}); err != nil {
+	if err := s.do(&op{ctx: ctx, kind: forgetOp, floors: slices.Clone(floors)}); err != nil {
 		return err
 	}
-	s.janitor.noteFloors(floors)
+	s.janitor.summon()
 	return nil
-}
-
-// review runs an op on a session of its own, so that no vote waits while a long list is read.
-func (s *Store) review(ctx context.Context, o *op) error {
-	s.reviewing.Lock()
-	defer s.reviewing.Unlock()
-	if s.reviewer == nil {
-		return errClosed
-	}
-	_, err := s.reviewer.run(ctx, []*op{o})
-	return err
 }

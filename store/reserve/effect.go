@@ -39,6 +39,15 @@ type effect struct {
 	Custom *Custom
 }
 
+// A customRun is one of a custom effect's statements. If Declined is set, the statement must find a row.
+type customRun struct {
+	Effect        *effect
+	SQL, Declined string
+}
+
+// Run is for the templates, which can pass each other only one value.
+func (e *effect) Run(sql, declined string) customRun { return customRun{e, sql, declined} }
+
 // A reference is a foreign key to a table in which rows are claimed. Each of its values has the name of that table's column.
 type reference struct {
 	Claim  *effect

@@ -9,7 +9,7 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 
 {{/* A row for each use of the effect by the parts of this step, and by all that are held. The arguments are in u. */}}
 {{define "uses"}}(SELECT x.part, jsonb_array_elements(x.effect -> {{literal .Name}}) AS u FROM (SELECT unnest(parts) AS part, unnest(effects) AS effect) AS x) AS uses{{end}}
-{{define "held uses"}}(SELECT h.part, jsonb_array_elements(h.effects -> {{literal .Name}}) AS u FROM keelwright_held h WHERE h.born >= {{template "horizon"}}) AS uses{{end}}
+{{define "held uses"}}(SELECT h.part, jsonb_array_elements(h.effects -> {{literal .Name}}) AS u FROM keelwright_held h) AS uses{{end}}
 
 {{define "columns"}}{{range $i, $v := .Values}}{{if $i}}, {{end}}{{.Column}}{{end}}{{end}}
 {{define "values"}}{{range $i, $v := .Values}}{{if $i}}, {{end}}{{.SQL}}{{end}}{{end}}
@@ -91,38 +91,24 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 	INSERT INTO {{.Table}} ({{template "columns" .}}) SELECT {{template "values" .}} FROM {{template "uses" .}};
 {{end}}
 
-{{define "custom reserve"}}{{with .Custom.Reserve}}
-	FOR one IN SELECT * FROM {{template "uses" $}} LOOP
+{{define "custom reserve"}}{{template "run" .Run .Custom.Reserve .Custom.Declined}}{{end}}
+{{define "custom confirm"}}{{template "run" .Run .Custom.Confirm ""}}{{end}}
+{{define "custom cancel"}}{{template "run" .Run .Custom.Cancel ""}}{{end}}
+
+{{define "run"}}{{if .SQL}}
+	FOR one IN SELECT * FROM {{template "uses" .Effect}} LOOP
 		running := one.part;
 		running_since := clock_timestamp();
-		EXECUTE {{literal .}}{{template "using" $}};
+		EXECUTE {{literal .SQL}}{{range $i, $v := .Effect.Values}}{{if $i}},{{else}} USING{{end}} (one.u ->> {{$i}})::{{.BaseType}}{{end}};
+		{{- with .Declined}}
 		GET DIAGNOSTICS changed = ROW_COUNT;
 		IF changed = 0 THEN
-			RAISE raise_exception USING MESSAGE = {{literal $.Custom.Declined}};
+			RAISE raise_exception USING MESSAGE = {{literal .}};
 		END IF;
+		{{- end}}
 	END LOOP;
 	running := NULL;
 {{end}}{{end}}
-
-{{define "custom confirm"}}{{with .Custom.Confirm}}
-	FOR one IN SELECT * FROM {{template "uses" $}} LOOP
-		running := one.part;
-		running_since := clock_timestamp();
-		EXECUTE {{literal .}}{{template "using" $}};
-	END LOOP;
-	running := NULL;
-{{end}}{{end}}
-
-{{define "custom cancel"}}{{with .Custom.Cancel}}
-	FOR one IN SELECT * FROM {{template "uses" $}} LOOP
-		running := one.part;
-		running_since := clock_timestamp();
-		EXECUTE {{literal .}}{{template "using" $}};
-	END LOOP;
-	running := NULL;
-{{end}}{{end}}
-
-{{define "using"}}{{range $i, $v := .Values}}{{if $i}},{{else}} USING{{end}} (one.u ->> {{$i}})::{{.BaseType}}{{end}}{{end}}
 
 {{/* The claim of an idempotency key or a result. Its lock passes from the work to the part. The arguments are in work.go. */}}
 {{define "keep reserve"}}

@@ -228,63 +228,6 @@ func TestItNeverOversells(t *testing.T) {
 	h.wantNumber(`SELECT (SELECT count(*) FROM keelwright_held) + (SELECT count(*) FROM keelwright_locks)`, 0)
 }
 
-func TestTheFenceIsPrunedAndVacuumed(t *testing.T) {
-	h := newHarbor(t)
-	h.ok(h.prepare(1, aurora(1)))
-	id := part(1).Tx
-	h.Do(fmt.Sprintf(`INSERT INTO keelwright_fence SELECT '\x%x'::bytea || int8send(n) || int8send(n) FROM generate_series(1, 100001) AS n`, id[:12]))
-	next := request(2, aurora(1))
-	next.Tx[11]++ // the floor's own epoch
-	h.ok(h.store.Prepare(t.Context(), next), h.store.Forget(t.Context(), sqltest.Above))
-	sqltest.Eventually(t, "the fence is vacuumed", func() bool {
-		return h.Number(`SELECT pg_stat_get_vacuum_count('keelwright_fence'::regclass)`) > 0
-	})
-	h.wantNumber(`SELECT count(*) FROM keelwright_fence`, 1)
-	h.ok(h.prepare(1, aurora(1)), h.commit(1), h.commit(1))
-	h.wantNumber(booked, 1)
-	h.wantNumber(freeOnAurora, 8)
-}
-
-// The horizon must pass the rows that a backup keeps from vacuum, but never a held part, even one whose batch is still open.
-func TestTheHorizonPassesOnlyWhatIsGone(t *testing.T) {
-	h, ctx := newHarbor(t), t.Context()
-	const behind = `SELECT count(*) FROM keelwright_held WHERE born < (SELECT born FROM keelwright_horizon)`
-	list := func(want ...int) {
-		t.Helper()
-		for range 2 {
-			h.Do(`DO $$ BEGIN FOR i IN 1..101 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$`)
-			held, err := h.store.Held(ctx)
-			if h.ok(err); len(held) != len(want) {
-				t.Fatalf("Held() = %v, want the parts %v", held, want)
-			}
-		}
-		h.wantNumber(behind, 0)
-	}
-	h.ok(h.prepare(1, aurora(1)))
-	first := h.Number(`SELECT born FROM keelwright_held`)
-	list(1)
-	h.ok(h.commit(1))
-	list()
-	if horizon := h.Number(`SELECT born FROM keelwright_horizon`); horizon <= first {
-		t.Fatalf("the horizon is %d, and has not passed a part that was born at %d and is gone", horizon, first)
-	}
-
-	open, err := h.BeginTx(ctx, nil)
-	h.ok(err)
-	id := part(2).Tx
-	_, err = open.Exec(`INSERT INTO keelwright_held (part, roster, effects, born) VALUES ($1, '', '{}', txid_current())`, append(id[:], "yard"...))
-	h.ok(err)
-	list()
-	h.ok(open.Commit())
-	list(2)
-	h.ok(h.abort(2))
-
-	h.Do(`UPDATE keelwright_horizon SET born = 1e15`) // as restored from an older server
-	h.ok(h.prepare(3, aurora(9)))
-	h.want(h.prepare(4, aurora(1)), conflict, "held by others")
-	list(3)
-}
-
 // Here a batch of all the commits would take longer than its limit, however often it was tried. New parts keep coming too.
 func TestASlowServerStillAppliesItsOutcomes(t *testing.T) {
 	const held = 400

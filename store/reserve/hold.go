@@ -13,6 +13,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/keelwright/keelwright"
 )
 
 // A Hold collects what one part needs. Its methods only take note, and so return nothing: a mistake such
@@ -109,25 +111,29 @@ func (h *Hold) add(d declaration, numbers []int64, values []any) {
 }
 
 // encode returns the form that is saved with a held part: {"effect": [[argument, ...], ...], ...}.
-func (h *Hold) encode() []byte {
+func (h *Hold) encode(roster []byte) *reservation {
 	slices.SortStableFunc(h.uses, func(a, b use) int { return strings.Compare(a.effect.Name, b.effect.Name) })
 	size := len("{}")
 	for _, u := range h.uses {
 		size += len(`"":[],`) + len(u.effect.Name) + len(u.args)
 	}
-	out := append(make([]byte, 0, size), '{')
+	r := &reservation{names: make([]string, 0, len(h.uses))}
+	r.details = appendDetails(make([]byte, 0, len(roster)+2+size), keelwright.Register{}, roster)
+	out := append(r.details[len(r.details):], '{') // the two share an allocation
 	for i, u := range h.uses {
 		if i > 0 {
 			out = append(out, ',')
 		}
 		if i == 0 || h.uses[i-1].effect != u.effect {
 			out = append(appendString(out, u.effect.Name), ':', '[')
+			r.names = append(r.names, u.effect.Name)
 		}
 		if out = append(out, u.args...); i == len(h.uses)-1 || h.uses[i+1].effect != u.effect {
 			out = append(out, ']')
 		}
 	}
-	return append(out, '}')
+	r.effects = append(out, '}')
+	return r
 }
 
 // typeMaps has pgx's encoders, which are not safe for concurrent use.

@@ -2,28 +2,30 @@ package reserve
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
 const (
-	pruneBatch = 2000
+	pruneRows = 2000 // in one statement
 
-	// A table is vacuumed after about this many of its rows have died. Autovacuum comes at most once a minute,
-	// by when a busy store has left a million dead rows among the hundred that are held.
-	heldVacuumAfter  = 20_000
-	fenceVacuumAfter = 100_000
+	// A row of the log that no floor has to pass is kept for this many batches. Pruning the last row that a
+	// replica has seen would make it read the whole log again.
+	keepBatches = 4096
 
-	// restFactor keeps vacuum to about a tenth of the time.
+	// The tables are vacuumed after this many ops, or this many pruned rows. Autovacuum comes at most once a minute.
+	vacuumAfterOps  = 40_000
+	vacuumAfterRows = 4000
+
+	// After its work the janitor rests for minRest, and for restFactor times as long as it took. While a long transaction
+	// is open, each vacuum takes longer than the last, and removes nothing.
+	minRest    = 2 * time.Second
 	restFactor = 9
 
 	// choreLimit keeps a connection to a machine that has vanished from stopping the janitor for long.
@@ -38,35 +40,21 @@ type janitor struct {
 	stop    context.CancelFunc
 	stopped chan struct{}
 	wake    chan struct{}
-	writes  atomic.Int64 // ops since the last vacuum; a part has two
+	writes  atomic.Int64 // ops since the last vacuum
 
-	mu     sync.Mutex
-	series map[uint64]bool // those whose floors have risen since they were pruned
-
-	conn      *pgx.Conn
-	pruned    int64     // since the last vacuum
-	restUntil time.Time // no vacuum begins before then
+	conn   *pgx.Conn
+	pruned int64 // rows since the last vacuum
 }
 
 func startJanitor(config *pgx.ConnConfig, schema string) *janitor {
 	ctx, stop := context.WithCancel(context.Background())
-	j := &janitor{config: config, schema: schema, stop: stop, stopped: make(chan struct{}), wake: make(chan struct{}, 1), series: map[uint64]bool{}}
+	j := &janitor{config: config, schema: schema, stop: stop, stopped: make(chan struct{}), wake: make(chan struct{}, 1)}
 	go j.run(ctx)
 	return j
 }
 
-// noteFloors takes floors that have been committed.
-func (j *janitor) noteFloors(floors []keelwright.Epoch) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	for _, floor := range floors {
-		j.series[floor.Series] = true
-	}
-	j.summon()
-}
-
 func (j *janitor) noteWrites(n int) {
-	if j.writes.Add(int64(n)) >= 2*heldVacuumAfter {
+	if j.writes.Add(int64(n)) >= vacuumAfterOps {
 		j.summon()
 	}
 }
@@ -87,11 +75,12 @@ func (j *janitor) run(ctx context.Context) {
 			return
 		case <-j.wake:
 		}
+		began := time.Now()
 		if err := j.tidy(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("could not prune or vacuum the reservation store's tables; it will be tried again", "err", err)
 			j.disconnect()
-			_ = sqlstore.Sleep(ctx, time.Second)
 		}
+		_ = sqlstore.Sleep(ctx, minRest+restFactor*time.Since(began))
 	}
 }
 
@@ -103,51 +92,40 @@ func (j *janitor) tidy(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if j.writes.Load() >= 2*heldVacuumAfter && time.Now().After(j.restUntil) {
-		j.writes.Store(0)
-		if err := j.vacuum(ctx, j.schema+".keelwright_held, "+j.schema+".keelwright_locks"); err != nil {
-			return err
-		}
+	if err := j.prune(ctx, "keelwright_reserved", "true"); err != nil {
+		return err
 	}
-	j.mu.Lock()
-	risen := j.series
-	j.series = map[uint64]bool{}
-	j.mu.Unlock()
-	for series := range risen {
-		if err := j.prune(ctx, binary.BigEndian.AppendUint64(nil, series)); err != nil {
-			return err
-		}
+	forgotten := fmt.Sprintf(`(epochs <> '{}' OR batch < horizon_now - %d) AND NOT EXISTS (SELECT FROM unnest(epochs) AS e
+		WHERE NOT EXISTS (SELECT FROM %s.keelwright_floor f WHERE f.series = substr(e, 1, 8) AND e < f.below))`, keepBatches, j.schema)
+	if err := j.prune(ctx, "keelwright_log", forgotten); err != nil {
+		return err
 	}
-	if j.pruned >= fenceVacuumAfter && time.Now().After(j.restUntil) {
-		j.pruned = 0
-		return j.vacuum(ctx, j.schema+".keelwright_fence")
+	if j.writes.Load() < vacuumAfterOps && j.pruned < vacuumAfterRows {
+		return nil
 	}
-	return nil
+	j.writes.Store(0)
+	j.pruned = 0
+	// This does nothing but draw a warning if the service's role does not own the tables.
+	_, err = j.conn.Exec(ctx, fmt.Sprintf("VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, PARALLEL 0) %[1]s.keelwright_reserved, %[1]s.keelwright_log, %[1]s.keelwright_locks", j.schema))
+	return err
 }
 
-// prune deletes the fence rows below a series' floor, a few at a time. It stops if another replica is pruning.
-func (j *janitor) prune(ctx context.Context, series []byte) error {
-	statement := fmt.Sprintf(`WITH gone AS (DELETE FROM %[1]s.keelwright_fence WHERE ctid = ANY (ARRAY(
-			SELECT ctid FROM %[1]s.keelwright_fence WHERE part >= $2 AND part < (SELECT below FROM %[1]s.keelwright_floor WHERE series = $1)
-			AND (SELECT pg_try_advisory_xact_lock($3::text::regclass::oid::int, 0)) ORDER BY part LIMIT %[2]d)) RETURNING part)
-		SELECT count(*), (array_agg(part ORDER BY part DESC))[1] FROM gone`, j.schema, pruneBatch)
-	for from := series; ; {
+// prune deletes a table's rows that are before the horizon and meet a condition, a few at a time. It stops if another replica is pruning.
+func (j *janitor) prune(ctx context.Context, table, condition string) error {
+	statement := fmt.Sprintf(`WITH gone AS (DELETE FROM %[1]s.%[2]s WHERE ctid = ANY (ARRAY(
+			SELECT t.ctid FROM %[1]s.%[2]s t, (SELECT horizon AS horizon_now FROM %[1]s.keelwright_log ORDER BY batch DESC LIMIT 1) AS head
+			WHERE batch >= $1 AND batch < horizon_now AND %[3]s
+			AND (SELECT pg_try_advisory_xact_lock($2::text::regclass::oid::int, 0)) ORDER BY batch LIMIT %[4]d)) RETURNING batch)
+		SELECT count(*), coalesce(max(batch), 0) FROM gone`, j.schema, table, condition, pruneRows)
+	for from := int64(0); ; {
 		var n int64
-		if err := j.conn.QueryRow(ctx, statement, series, from, j.schema+".keelwright_fence").Scan(&n, &from); err != nil {
+		if err := j.conn.QueryRow(ctx, statement, from, j.schema+"."+table).Scan(&n, &from); err != nil {
 			return err
 		}
-		if j.pruned += n; n < pruneBatch {
+		if j.pruned += n; n < pruneRows {
 			return nil
 		}
 	}
-}
-
-// vacuum does nothing but draw a warning if the service's role does not own the tables.
-func (j *janitor) vacuum(ctx context.Context, tables string) error {
-	// While a long transaction is open, each vacuum takes longer than the last, and removes nothing.
-	defer func(began time.Time) { j.restUntil = time.Now().Add(restFactor * time.Since(began)) }(time.Now())
-	_, err := j.conn.Exec(ctx, "VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, PARALLEL 0) "+tables)
-	return err
 }
 
 func (j *janitor) disconnect() {

@@ -27,46 +27,42 @@ const (
 	claimOp
 	releaseOp
 
-	// These two have no part, and are not batched with the others.
+	// These two have no part.
 	listOp
 	forgetOp
 )
 
 // An op is one call of the store.
 type op struct {
-	ctx   context.Context
-	kind  opKind
-	part  keelwright.Part
-	shard int // set by the batcher
+	ctx  context.Context
+	kind opKind
+	part keelwright.Part
 
-	roster, effects []byte // to prepare
-	refusal         error
-	raise           keelwright.Register
-	key             *keelwright.ClaimKey
-	floors          []keelwright.Epoch
+	reservation *reservation // what a prepare would hold, or what Recover found
+	refusal     error
+	raise       keelwright.Register
+	key         *keelwright.ClaimKey
+	floors      []keelwright.Epoch
 
 	answer *answer
+	held   []keelwright.Part // the list
 	done   func(error)
 }
 
-// An answer is what batch.sql says of an op.
+// An answer is what the mirror or batch.sql says of an op.
 type answer struct {
 	Is   string
 	Part bytea
 	Why  string // for a refusal
 
-	Roster             bytea // for a held part
-	Promised, Accepted string
-
 	Value   bytea   // for a claim that has been committed
-	Parts   []bytea // for the list
 	Seconds float64 // for a slow batch
 }
 
 // usual is the answer for an op that batch.sql does not mention, and so has succeeded. It is never changed.
 var usual answer
 
-// The values of Is: a part's states, the ways in which an op is refused, the list of held parts, and the time of a slow batch.
+// The values of Is: a part's states, the ways in which an op is refused, and the time of a slow batch.
 const (
 	isHeld      = "held"
 	isCommitted = "committed"
@@ -76,8 +72,8 @@ const (
 
 	isDeclined = "declined"
 	isConflict = "conflict"
+	isFailed   = "failed"
 
-	isList = "list"
 	isSlow = "slow"
 )
 
@@ -88,6 +84,7 @@ func (o *op) result() error {
 	switch {
 	case a == &usual,
 		exists && o.kind != prepareWorkOp,
+		a.Why == "" && o.kind == abortOp,
 		a.Is == isForgotten && o.kind == commitOp,
 		a.Is == isVetoed && o.kind == recoverOp:
 		return nil
@@ -109,27 +106,23 @@ func (o *op) result() error {
 	return fmt.Errorf("reserve: the part is %s", a.Is)
 }
 
-// deliver gives each op its answer. A part may be refused for several reasons, and then one that is
+// deliver gives each op the server's answer, if there is one. A part may be refused for several reasons, and then one that is
 // final outranks a conflict, which the client would retry in vain. It returns how long the server worked, if that was slow.
 func deliver(encoded []byte, batch []*op) (worked time.Duration, _ error) {
 	var answers []answer
 	if err := json.Unmarshal(encoded, &answers); err != nil {
 		return 0, fmt.Errorf("reserve: reading the batch's answers: %w", err)
 	}
-	list, byPart := &usual, make(map[keelwright.Part]*answer, len(answers))
+	byPart := make(map[keelwright.Part]*answer, len(answers))
 	for i := range answers {
-		if a := &answers[i]; a.Is == isList {
-			list = a
-		} else if a.Is == isSlow {
+		if a := &answers[i]; a.Is == isSlow {
 			worked = time.Duration(a.Seconds * float64(time.Second))
 		} else if part := sqlstore.Part(a.Part); byPart[part] == nil || byPart[part].Is == isConflict && a.Is != isConflict {
 			byPart[part] = a
 		}
 	}
 	for _, o := range batch {
-		if o.answer = cmp.Or(byPart[o.part], &usual); o.kind == listOp {
-			o.answer = list
-		}
+		o.answer = cmp.Or(byPart[o.part], o.answer)
 	}
 	return worked, nil
 }

@@ -26,12 +26,13 @@ type program struct {
 	hash        string
 	source      string
 	declared    map[declaration]*effect
+	named       map[string]bool // the effects' names
 	lockTimeout string
 }
 
 // compile checks the declarations against the database, and generates their routines.
 func compile(ctx context.Context, conn *pgx.Conn, set settings) (*program, error) {
-	p := &program{declared: map[declaration]*effect{}, lockTimeout: strconv.FormatInt(set.lockTimeout.Milliseconds(), 10)}
+	p := &program{declared: map[declaration]*effect{}, named: map[string]bool{}, lockTimeout: strconv.FormatInt(set.lockTimeout.Milliseconds(), 10)}
 	var schemas []string
 	if err := conn.QueryRow(ctx, `SELECT current_schemas(false)::text[]`).Scan(&schemas); err != nil {
 		return nil, err
@@ -58,7 +59,7 @@ func compile(ctx context.Context, conn *pgx.Conn, set settings) (*program, error
 		} else {
 			return nil, fmt.Errorf("two different declarations are both %q", e.Name)
 		}
-		p.declared[d] = e
+		p.declared[d], p.named[e.Name] = e, true
 	}
 	// A claimed row is in its table's indexes at once. It needs locks only against rows that are not yet.
 	for _, e := range effects {
@@ -94,6 +95,12 @@ func (templateData) Lease() float64 { return claimLease.Seconds() }
 
 // Slow is [slowBatch] in seconds.
 func (templateData) Slow() float64 { return slowBatch.Seconds() }
+
+// Page is [pageRows].
+func (templateData) Page() int { return pageRows }
+
+// Parameters are those of keelwright_batch.
+func (templateData) Parameters() []parameter { return new(arguments).parameters() }
 
 // Backward returns the effects in the order in which they are undone.
 func (d templateData) Backward() []*effect {

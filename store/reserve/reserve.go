@@ -9,8 +9,8 @@
 //   - [Hold.Lock] keeps other transactions from locking the same name.
 //   - [Hold.Run] runs a [Custom] reservation, whose SQL the application writes.
 //
-// A held part is an ordinary committed row, which lists what to do on a commit and on an abort. So
-// hundreds of parts share one round trip and one flush, and no row stays locked between the vote and
+// A held part is an entry in an ordinary committed row, which lists what to do on a commit and on an abort. So
+// hundreds of parts share one row, one round trip and one flush, and no row stays locked between the vote and
 // the outcome. The server needs no max_prepared_transactions, and may be behind a pooler in
 // transaction mode. Any number of replicas may open the same schema at once.
 //
@@ -22,7 +22,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -40,7 +39,7 @@ import (
 type Handler func(ctx context.Context, hold *Hold, req keelwright.Request) error
 
 // A Store implements [keelwright.Store] for all the services whose data is in one schema. It is safe
-// for concurrent use, and reconnects by itself. It keeps four connections.
+// for concurrent use, and reconnects by itself. It keeps two connections.
 type Store struct {
 	handler Handler
 	program *program
@@ -48,9 +47,6 @@ type Store struct {
 	janitor *janitor
 	config  *pgx.ConnConfig
 	clock   sqlwork.Clock
-
-	reviewing sync.Mutex
-	reviewer  *session // nil once the store is closed
 }
 
 var _ keelwright.AsyncStore = (*Store)(nil)
@@ -89,8 +85,9 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		return nil, fmt.Errorf("reserve: %w", err)
 	}
 	janitor := startJanitor(config, program.schema)
-	return &Store{handler: handler, program: program, config: config, janitor: janitor,
-		batcher: startBatcher(config, program, janitor), reviewer: newSession(config, program, reviewLimit)}, nil
+	s := &Store{handler: handler, program: program, config: config, janitor: janitor, batcher: startBatcher(config, program, janitor)}
+	_, _ = s.Held(ctx) // reads the log, so that the first votes need not wait for that; if it fails, the next call tries again
+	return s, nil
 }
 
 // Migrate creates the store's tables, and the routines that it generates from the declarations. Their
@@ -111,11 +108,5 @@ func (s *Store) Sync(context.Context) error { return nil }
 func (s *Store) Close() error {
 	s.batcher.close()
 	s.janitor.close()
-	s.reviewing.Lock()
-	defer s.reviewing.Unlock()
-	if s.reviewer != nil {
-		s.reviewer.close()
-		s.reviewer = nil
-	}
 	return nil
 }

@@ -16,12 +16,13 @@ import (
 )
 
 const (
-	// batchLimit is how long the server lets a batch run. It frees the shards' locks from a statement that hangs.
+	// batchLimit is how long the server lets a batch run. It frees the store's lock from a statement that hangs.
 	batchLimit = time.Second
-	// reviewLimit is the same for listing and forgetting, which hold up nothing.
-	reviewLimit = 8 * time.Second
 	// answerGrace is how much longer we wait for a server, which may have vanished.
 	answerGrace = 2 * time.Second
+
+	// maxTries bounds how often a batch is worked out again because other replicas have changed its parts.
+	maxTries = 20
 
 	queryCanceled = "57014"
 	slowPartState = "KW003" // batch.sql raises it
@@ -41,57 +42,112 @@ func (*slowPartError) Error() string {
 	return fmt.Sprintf("reserve: a custom statement was cancelled, or ran past the batch's limit of %v", batchLimit)
 }
 
-// A session is a connection that batches are sent on.
+// A session is the connection that batches are sent on, and the copy of the log that they are worked out from.
 type session struct {
 	config          *pgx.ConnConfig
-	limit           time.Duration
+	program         *program
 	limitTime, call string
-	lockTimeout     []byte
 
 	conn    *pgconn.PgConn // nil until it is needed
 	batches int            // sent on it
+	mirror  *mirror
 	arguments
 }
 
-func newSession(config *pgx.ConnConfig, p *program, limit time.Duration) *session {
-	return &session{config: config, limit: limit, lockTimeout: []byte(p.lockTimeout),
-		limitTime: fmt.Sprintf("SELECT set_config('statement_timeout', '%d', true)", limit.Milliseconds()),
-		call:      fmt.Sprintf("CALL %s.keelwright_batch_%s($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, NULL)", p.schema, p.hash)}
+func newSession(config *pgx.ConnConfig, p *program) *session {
+	s := &session{config: config, program: p, mirror: newMirror(),
+		limitTime: fmt.Sprintf("SELECT set_config('statement_timeout', '%d', true)", batchLimit.Milliseconds()),
+		call:      fmt.Sprintf("CALL %s.keelwright_batch_%s(", p.schema, p.hash)}
+	for i := range s.parameters() {
+		s.call += fmt.Sprintf("$%d, ", i+1)
+	}
+	s.call += "NULL, NULL, NULL)"
+	return s
 }
 
-// run sends a batch in one round trip, and fills in its answers. After an error it may or may not have taken effect.
+// The verdicts of batch.sql. Unless it is done, the batch has had no effect.
+const (
+	verdictDone     = "done"
+	verdictStale    = "stale"    // the news may change what the batch should do
+	verdictBehind   = "behind"   // there is more news than fits in one answer
+	verdictDiverged = "diverged" // the mirror's last row is not in the log
+)
+
+// run does a batch, usually in one round trip, and fills in its answers. After an error it may or may not have taken effect.
 // It returns how long the server worked on it, if that was slow.
-func (s *session) run(ctx context.Context, batch []*op) (worked time.Duration, err error) {
-	ctx, cancel := context.WithTimeout(ctx, s.limit+answerGrace)
+func (s *session) run(ctx context.Context, batch []*op) (worked time.Duration, _ error) {
+	for tries := 0; tries < maxTries; {
+		// A replica that is far behind only reads, which takes no lock.
+		reading, ops := s.mirror.behind, batch
+		if reading {
+			ops = nil
+		} else {
+			tries++
+		}
+		s.decide(s.mirror, s.program, ops, tries == 1 && !reading)
+		verdict, news, answers, err := s.exchange(ctx, s.encode())
+		if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == queryCanceled {
+			return batchLimit, err
+		} else if err != nil {
+			return 0, err
+		}
+		if err := s.mirror.follow(news); err != nil || verdict == verdictDiverged {
+			if s.mirror = newMirror(); err != nil {
+				return 0, err
+			}
+			tries++
+			continue
+		}
+		s.mirror.behind = verdict == verdictBehind
+		if verdict == verdictDone && !reading {
+			if worked, err = deliver(answers, batch); err == nil {
+				s.record(s.mirror, batch)
+			}
+			return worked, err
+		}
+	}
+	return 0, fmt.Errorf("%w: other replicas keep changing the parts of this batch", keelwright.ErrConflict)
+}
+
+// exchange sends the arguments. Whatever it returns without an error is on the server's disk, and on its standby's.
+func (s *session) exchange(ctx context.Context, arguments [][]byte) (verdict string, news, answers []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, batchLimit+answerGrace)
 	defer cancel()
 	if s.conn == nil {
 		if s.conn, err = pgconn.ConnectConfig(ctx, &s.config.Config); err != nil {
-			return 0, fmt.Errorf("reserve: %w", err)
+			return "", nil, nil, fmt.Errorf("reserve: %w", err)
 		}
 	}
 	var b pgconn.Batch
 	if s.batches++; s.batches%keepHeapEvery == 1 {
 		b.ExecParams(keepHeap, nil, nil, nil, nil)
 	}
+	binary := []int16{pgtype.BinaryFormatCode}
 	b.ExecParams(s.limitTime, nil, nil, nil, nil)
-	b.ExecParams(s.call, append(s.encode(batch), s.lockTimeout), nil, []int16{pgtype.BinaryFormatCode}, nil)
+	b.ExecParams(s.call, arguments, nil, binary, binary)
 	results, err := s.conn.ExecBatch(ctx, &b).ReadAll()
 	if _, abandoned := s.conn.CustomData()[abandonedWait]; abandoned {
 		err = errUnconfirmed
 	}
-	if err == nil {
-		return deliver(results[len(results)-1].Rows[0][0], batch)
+	if err != nil {
+		return "", nil, nil, s.failed(err)
 	}
+	row := results[len(results)-1].Rows[0]
+	return string(row[0]), row[1], row[2], nil
+}
+
+// failed explains an error, and closes the connection unless it is known to be good.
+func (s *session) failed(err error) error {
 	switch e, _ := errors.AsType[*pgconn.PgError](err); {
 	case e != nil && e.Code == slowPartState:
 		if key, _ := hex.DecodeString(e.Detail); len(key) >= len(keelwright.ID{}) {
-			return 0, &slowPartError{sqlstore.Part(key)}
+			return &slowPartError{sqlstore.Part(key)}
 		}
 	case e != nil && e.Code == queryCanceled: // a new session would only add to the load on a slow server
-		return s.limit, fmt.Errorf("reserve: %w", err)
+		return fmt.Errorf("reserve: %w", err)
 	}
 	s.close() // the server may no longer be the primary
-	return 0, fmt.Errorf("reserve: %w", err)
+	return fmt.Errorf("reserve: %w", err)
 }
 
 func (s *session) close() {

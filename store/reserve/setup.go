@@ -2,6 +2,7 @@ package reserve
 
 import (
 	"context"
+	_ "embed"
 	"errors"
 	"fmt"
 	"reflect"
@@ -15,23 +16,10 @@ import (
 
 // format is the version of the tables. Package postgres numbers its own from 1 in a table of the same name,
 // so that neither store starts afresh in a schema where the other has held parts and a fence.
-const format = 103
+const format = 104
 
-// tables are made once. One that has gone must not come back empty, since a commit could then be applied twice.
-// Vacuum must not shorten them, which takes a lock that would stop the batches.
-const tables = `
-CREATE TABLE keelwright_held (part bytea PRIMARY KEY, roster bytea NOT NULL, effects jsonb NOT NULL, born bigint NOT NULL,
-	promised text COLLATE "C" NOT NULL DEFAULT '', accepted text COLLATE "C" NOT NULL DEFAULT '') WITH (vacuum_truncate = false);
-CREATE INDEX ON keelwright_held (born);
-CREATE TABLE keelwright_horizon (born) AS SELECT 0::bigint;
-CREATE TABLE keelwright_locks (key bigint PRIMARY KEY, part bytea NOT NULL, since timestamptz) WITH (vacuum_truncate = false);
-CREATE INDEX ON keelwright_locks (part);
-CREATE TABLE keelwright_fence (part bytea PRIMARY KEY, vetoed boolean NOT NULL DEFAULT false) WITH (vacuum_truncate = false);
-CREATE TABLE keelwright_floor (series bytea PRIMARY KEY, below bytea NOT NULL) WITH (vacuum_truncate = false);
-CREATE TABLE keelwright_claim (k bytea PRIMARY KEY, value bytea NOT NULL, stamp bigint) WITH (vacuum_truncate = false);
-CREATE INDEX ON keelwright_claim (stamp);
-CREATE TABLE keelwright_clock (micros) AS SELECT 0::bigint;
-CREATE TABLE keelwright_format (version) AS SELECT %d;`
+//go:embed tables.sql
+var tables string
 
 // setUp checks the server and the declarations, and creates whatever is missing.
 func setUp(ctx context.Context, connString string, opts []Option) (*pgx.ConnConfig, *program, error) {
@@ -134,7 +122,7 @@ func install(ctx context.Context, conn *pgx.Conn, p *program) error {
 			return err
 		}
 	} else {
-		missing = fmt.Sprintf(tables, format)
+		missing = tables + fmt.Sprintf("CREATE TABLE keelwright_format (version) AS SELECT %d;", format)
 	}
 	if !haveRoutines {
 		missing += p.source

@@ -116,7 +116,7 @@ func (w *work) Prepare(ctx context.Context, req keelwright.Request) error {
 	if hold == nil {
 		return keelwright.ErrWorkEnded
 	}
-	err := w.store.do(&op{ctx: ctx, kind: prepareWorkOp, part: req.Part, roster: req.Roster, effects: hold.encode()})
+	err := w.store.do(&op{ctx: ctx, kind: prepareWorkOp, part: req.Part, reservation: hold.encode(req.Roster)})
 	if err != nil {
 		w.release() // if the part is held after all, the locks are no longer under the work's name
 	}
