@@ -22,6 +22,10 @@ const (
 	releaseWait     = 20 * time.Millisecond
 	releasePatience = 500 * time.Millisecond
 
+	// A try that outlasts its lease may have met a stall, but a second means that the function is too slow.
+	// Each has held its locks for the whole lease, so there are no more.
+	maxOverruns = 2
+
 	usualCalls = 8 // that a try has room for at first
 )
 
@@ -38,6 +42,8 @@ type plan struct {
 	keyed           bool
 	keyService, key string
 	readYourWrites  bool
+
+	overruns int // tries whose calls have outlasted the lease
 }
 
 // ReadYourWrites has the call return only once every service has applied its part, so that a read
@@ -142,12 +148,24 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 		if !again {
 			return done, err
 		}
+		if aborted, ok := err.(*AbortedError); ok && p.overruns >= maxOverruns {
+			return done, overran(aborted)
+		}
 		select {
 		case <-ctx.Done():
 			return done, err
 		case <-time.After(pause):
 		}
 	}
+}
+
+// overran returns the error of a function that is too slow, given that of its last try.
+func overran(last *AbortedError) error {
+	e := &AbortedError{ID: last.ID, Cause: CauseTimeout, Reason: fmt.Sprintf("in %d tries, the function did not return within %v of its first call", maxOverruns, Lease)}
+	if last.Err != nil {
+		e.Err = fmt.Errorf("%s: %w", e.Reason, last.Err)
+	}
+	return e
 }
 
 // try does the work once and submits it. If it gets that far, the commit has the id even with an error.
@@ -181,6 +199,9 @@ func (c *Client) try(ctx context.Context, p *plan, retries uint8, avoid protocol
 
 	kept, err := c.makeCalls(ctx, p, s)
 	tally = s.close()
+	if s.overran() {
+		p.overruns++
+	}
 	switch {
 	case err != nil || tally.Failure != nil:
 		return commit{}, tally.Conflict, abortedBy(err, tally.Failure)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -22,8 +23,9 @@ type Scope struct {
 
 	mu      sync.Mutex
 	tally   steps.Tally
-	calling int      // calls that have not ended
-	stepped []string // the services that steps were sent to, answered or not
+	calling int       // calls that have not ended
+	firstAt time.Time // when the first of them began
+	stepped []string  // the services that steps were sent to, answered or not
 	values  map[string][]byte
 	closed  bool
 
@@ -79,7 +81,7 @@ func (s *Scope) first() bool { return s.call == nil && s.calling <= 1 && len(s.t
 func (s *Scope) Calling() (done func(Receipts, error)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.calling++
+	s.beginCall()
 	return func(receipts Receipts, err error) {
 		var reply steps.Reply
 		if len(receipts) > 0 {
@@ -93,6 +95,20 @@ func (s *Scope) Calling() (done func(Receipts, error)) {
 		}
 		s.called(reply)
 	}
+}
+
+// beginCall is called with the lock held.
+func (s *Scope) beginCall() {
+	if s.calling++; s.firstAt.IsZero() {
+		s.firstAt = time.Now()
+	}
+}
+
+// overran reports whether the lease of the first call has run out.
+func (s *Scope) overran() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.firstAt.IsZero() && time.Since(s.firstAt) >= Lease
 }
 
 func (s *Scope) called(reply steps.Reply) {

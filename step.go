@@ -46,7 +46,10 @@ func (e *StepError) Is(target error) bool {
 	return e.cause == protocol.Invalid && target == ErrInvalid
 }
 
-var errNoRun = fmt.Errorf("%w: the context is not that of a function that Run is running", ErrInvalid)
+var (
+	errNoRun         = fmt.Errorf("%w: the context is not that of a function that Run is running", ErrInvalid)
+	errStepInHandler = fmt.Errorf("%w: only the client can make a step; a handler that was called through the HTTP or gRPC middleware can call further services the same way", ErrInvalid)
+)
 
 // Step has a service run its handler on a payload, within the transaction of [Client.Run] whose context
 // this is, and returns the handler's result. The service runs it once, however many packets are lost.
@@ -56,8 +59,10 @@ var errNoRun = fmt.Errorf("%w: the context is not that of a function that Run is
 // exception: when a service's only step so far is declined, the function may go on without it.
 func Step(ctx context.Context, service string, payload []byte) ([]byte, error) {
 	s := From(ctx)
-	if s == nil || s.client == nil {
+	if s == nil {
 		return nil, errNoRun
+	} else if s.client == nil {
+		return nil, errStepInHandler
 	}
 	reply, err := s.step(ctx, steps.Step, service, payload)
 	return reply.Value, err
@@ -77,7 +82,7 @@ func (s *Scope) step(ctx context.Context, kind steps.Kind, service string, data 
 		return steps.Reply{}, newStepError(why)
 	}
 	earlier, _ := s.tally.Find(service)
-	if s.calling++; !slices.Contains(s.stepped, service) {
+	if s.beginCall(); !slices.Contains(s.stepped, service) {
 		s.stepped = append(s.stepped, service)
 	}
 	first := s.first()

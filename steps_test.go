@@ -210,6 +210,28 @@ func TestTheLeaseFreesTheLocksOfAClientThatStopsAndItCannotCommitThem(t *testing
 	p.wantCount(t, 0, "slot", 11)
 }
 
+func TestAFunctionThatKeepsOutlastingTheLeaseIsToldSo(t *testing.T) {
+	ctx, client := dial(t)
+	p := serve(t, 1, counter)
+	tries := 0
+	_, err := client.Run(ctx, func(ctx context.Context) error {
+		tries++
+		if _, err := step(ctx, p.services[0], "slot"); err != nil {
+			return err
+		}
+		// Only the service's discarding of the work frees the lock.
+		for p.Update(ctx, p.services[0], func(tx *embedded.Tx) error { return tx.Lock("slot") }) != nil && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return nil
+	})
+	aborted, ok := errors.AsType[*keelwright.AbortedError](err)
+	if !ok || aborted.Cause != keelwright.CauseTimeout || !strings.Contains(err.Error(), "within 3s of its first call") || tries != 2 {
+		t.Errorf("after %d tries, Run returned %v", tries, err)
+	}
+	p.wantCount(t, 0, "slot", 0)
+}
+
 func TestResultsComeBackFromAWholeTransactionHoweverItIsSubmitted(t *testing.T) {
 	ctx, client := dial(t)
 	large := strings.Repeat("x", keelwright.MaxResultBytes) // too large to ride on a vote
