@@ -113,6 +113,10 @@ func (c *Client) hasRoom(e *request) bool {
 func (c *Client) admitQueued() {
 	for w := &c.window; w.Waiting.Len() > 0; {
 		e := w.first()
+		if e.refusable() && c.Now > e.giveUpAt && w.Shedding(c.Now) {
+			c.shed(e) // its timer is behind thousands of others, and to send it now would take it near five seconds
+			continue
+		}
 		if !e.refusable() && c.Now-e.began >= flow.OutageAfter {
 			e = w.Waiting.Back().Value.(*request) // or each would be sent just as its caller gave up
 		}

@@ -162,6 +162,26 @@ func TestAnOwnerThatKeepsToTheCapacityLosesNoCommitsAndHasFewRefused(t *testing.
 	}
 }
 
+// A client that is short of CPU has few turns, and each fires only so many timers.
+func TestAStarvedClientSendsNothingWhosePatienceHasRunOut(t *testing.T) {
+	b := newBench()
+	for range MaxSubmissions * 3 / 4 {
+		b.submit()
+	}
+	for range 20 {
+		b.now += 400 * time.Millisecond
+		b.step(len(b.sent), commit)
+		for _, s := range b.sent {
+			if s.Age > 2*flow.OutageAfter {
+				t.Fatalf("a transaction was first sent after %v", s.Age)
+			}
+		}
+	}
+	if len(b.told) != MaxSubmissions*3/4 {
+		t.Errorf("only %d were answered", len(b.told))
+	}
+}
+
 // The first acceptor may yet commit its copy, whatever the second says of another.
 func TestNoRoomIsNoRefusalWhileACopyIsOut(t *testing.T) {
 	b := newBench()
