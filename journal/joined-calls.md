@@ -71,4 +71,21 @@ With 128 customers at once it is worse: 52% and 8% of orders failed in two runs 
 We guessed that voyages which lock their legs in opposite orders were the cause, and sorted the legs. In one run that did not help: 18% failed. What remains is that a sailing's row is now locked from its call
 until the outcome, and that a waiter gives up after 50 ms where it used to queue. We have not shown that. [Hot rows](../docs/stores.md#hot-rows) need the same care here as anywhere.
 
+**How long to wait.** We later ran "after" with 128 customers and other limits on a wait, at a load of 65 to 140. A statement in MariaDB had not waited at all.
+Now one that meets a lock is repeated once under `max_statement_time`, unless it is of a kind that the server would not have undone whole.
+
+| wait in PostgreSQL, ms | in MariaDB, ms | failed in each run, % | orders a second, failed ones included |
+| --: | --: | --- | --- |
+| 50 | 0 (before) | 8, 23, 33 | 155 to 206 |
+| 50 (**kept**) | 50 | 2, 2, 9, 21, 25, 26 | 166 to 229 |
+| 10 | 10 | 72, 75 | 358 to 396 |
+| 20 | 20 | 61, 63 | 311 to 338 |
+| 80 | 50 | 1, 9, 11 | 115 to 187 |
+| 50, and 50 more for each retry | 50 | 8, 15, 18 | 105 to 124 |
+| 200 | 200 | 16, 21 | 119 to 136 |
+| 900 | 900 | 58, 65 | 106 to 120 |
+
+The runs differ too much to say more than that the best wait is near 50 to 80 ms, and that no wait cures it. Longer ones fail fewer orders at first, but
+commit fewer a second, and by 200 ms the waiters have taken the pool and calls are refused. A row that many want needs lanes.
+
 In six rounds of killing every acceptor, replica and database, 5,703 orders all agreed. With the key taken out of the desk, one round found 140 things wrong.

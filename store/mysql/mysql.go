@@ -48,6 +48,7 @@ type Store struct {
 	handler  Handler
 	handlers sqlstore.Handlers
 	waits    sqlstore.Waits // its Longest is 0 if the server does the waiting, or there is none
+	workWait time.Duration  // the same for steps and joined calls
 	mariaDB  bool           // rather than MySQL
 	scope    string         // tells this database's XA transactions from the rest of the server's
 
@@ -88,29 +89,33 @@ type Option func(*settings)
 
 type settings struct {
 	connections int
-	lockTimeout time.Duration
+	lockTimeout time.Duration // in a transaction that is submitted whole
+	workWait    time.Duration // in work, which holds its rows for longer
 }
 
 // WithConnections sets how many parts may be in a handler or held at once, since each needs a
 // connection until its outcome; the default is 64. The store opens up to 8 more.
 func WithConnections(n int) Option { return func(s *settings) { s.connections = n } }
 
-// WithLockTimeout sets the longest that a statement waits for a lock; the default is 20 ms. Keep it to a
-// few times as long as a row is usually held: the waiter holds locks in other services, and a deadlock
+// WithLockTimeout sets the longest that a statement waits for a lock. The default is 20 ms, and 50 ms
+// in steps and joined calls. Keep it to a few times as long as a row is usually held: the waiter holds locks in other services, and a deadlock
 // that spans databases is one that no database can see.
 //
 // The server counts in whole seconds. So below a second a handler first runs without waiting, and if it
 // meets a lock it is rolled back and run once more, with that time as the limit on each statement. The
 // time halves for each waiting handler of higher priority. Steps and joined calls cannot be run again,
-// so they do not wait at all, and MySQL always waits for at least a second.
+// so there only the statement is, if it is a single SELECT, INSERT, UPDATE, DELETE or REPLACE, and in a step
+// only if it was sent with ExecContext. Others do not wait at all. MySQL always waits for at least a second.
 //
 // Below a second, MariaDB fails a SKIP LOCKED that skips a row. Begin such a statement with [Patiently].
-func WithLockTimeout(d time.Duration) Option { return func(s *settings) { s.lockTimeout = d } }
+func WithLockTimeout(d time.Duration) Option {
+	return func(s *settings) { s.lockTimeout, s.workWait = d, d }
+}
 
 // Open connects to the database that a go-sql-driver/mysql data source name gives. If the server is
 // not fit to hold votes, the error says what to change.
 func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*Store, error) {
-	set := settings{connections: 64, lockTimeout: sqlstore.LongestWait}
+	set := settings{connections: 64, lockTimeout: sqlstore.LongestWait, workWait: sqlstore.WorkWait}
 	for _, opt := range opts {
 		opt(&set)
 	}
@@ -131,6 +136,7 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 	s := &Store{
 		handler:  handler,
 		waits:    sqlstore.Waits{Longest: set.lockTimeout % time.Second},
+		workWait: set.workWait % time.Second,
 		plain:    connector,
 		prepares: pool(sessions{connector, set.lockTimeout.Truncate(time.Second)}, set.connections),
 		outcomes: pool(sessions{connector, time.Second}, outcomeConnections),

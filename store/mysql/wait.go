@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -46,4 +47,35 @@ func waiting(ctx context.Context, conn *sql.Conn, wait time.Duration, handler fu
 		}
 	}()
 	return handler()
+}
+
+// repeatable matches a statement that the server undoes whole if it fails, which a CALL or a compound statement is not.
+var repeatable = regexp.MustCompile(`(?i)^(\s|--\s[^\n]*\n)*(select|insert|update|delete|replace)\b[^;]*[;\s]*$`)
+
+// sendPatiently sends one of the work's statements. The work cannot be run again as a part can, so a statement that
+// meets a lock is itself repeated, with the wait as its limit. If it waits in vain, the error is the lock's.
+func (s *Store) sendPatiently(query string, send func(query string) error) error {
+	err := send(query)
+	if number(err) != lockWaitTimeout || !s.mariaDB || s.workWait == 0 || !repeatable.MatchString(query) {
+		return err
+	}
+	again := send(fmt.Sprintf("SET STATEMENT innodb_lock_wait_timeout = 1, max_statement_time = %f FOR %s", s.workWait.Seconds(), query))
+	if number(again) == statementTimeout {
+		return err
+	}
+	return again
+}
+
+// A patientTx does that for a step. A query is left out, since its error may come after some of its rows.
+type patientTx struct {
+	Tx
+	store *Store
+}
+
+func (tx patientTx) ExecContext(ctx context.Context, query string, args ...any) (result sql.Result, _ error) {
+	err := tx.store.sendPatiently(query, func(query string) (err error) {
+		result, err = tx.Tx.ExecContext(ctx, query, args...)
+		return err
+	})
+	return result, err
 }

@@ -3,6 +3,7 @@ package mysql_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -41,5 +42,48 @@ func TestAPartWaitsForLessThanASecond(t *testing.T) {
 	}
 	<-runs
 	sqltest.Check(t, errors.Join(holder.Commit(ctx, held.Part), <-vote, store.Commit(ctx, waiter.Part)))
+	db.WantTotal(3)
+}
+
+func TestAStepWaitsForLessThanASecond(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	const add = `INSERT INTO counts VALUES ('%s', 1) ON DUPLICATE KEY UPDATE n = n + 1`
+	both := fmt.Sprintf(add+"; "+add, "own", "yard/k")
+	db.Do(`CREATE PROCEDURE add_both() BEGIN ` + both + `; END`)
+	store := open(t, db.DSN+"&multiStatements=true", func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		_, err := tx.ExecContext(ctx, string(req.Payload))
+		return err
+	}, mysql.WithLockTimeout(900*time.Millisecond))
+	holder, held := db.Store(), sqltest.Request(1, "k")
+	sqltest.Check(t, holder.Prepare(ctx, held))
+	call := func(statement string) error {
+		work, err := store.Begin(ctx, "yard", keelwright.WorkInfo{})
+		if err != nil {
+			return err
+		}
+		req := sqltest.Request(2, statement)
+		if err := work.Call(ctx, req); err != nil {
+			work.Discard()
+			return err
+		}
+		return errors.Join(work.Prepare(ctx, req), store.Commit(ctx, req.Part))
+	}
+	repeats := func() int64 {
+		return db.Number(`SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'MAX_STATEMENT_TIME_EXCEEDED'`)
+	}
+
+	// To repeat either of the first two would repeat a write that has not been undone.
+	const twoRows = `INSERT INTO counts VALUES ('own', 1), ('yard/k', 1) ON DUPLICATE KEY UPDATE n = n + 1`
+	for statement, want := range map[string]int64{"CALL add_both()": 0, both: 0, twoRows: 1} {
+		before := repeats()
+		if err := call(statement); !errors.Is(err, keelwright.ErrConflict) || repeats()-before != want {
+			t.Errorf("%s was repeated %d times, and returned %v", statement, repeats()-before, err)
+		}
+	}
+	result := sqltest.Go(func() error { return call(twoRows) })
+	sqltest.Eventually(t, "the step waits", func() bool {
+		return db.Number(`SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'SET STATEMENT%'`) == 1
+	})
+	sqltest.Check(t, errors.Join(holder.Commit(ctx, held.Part), <-result))
 	db.WantTotal(3)
 }

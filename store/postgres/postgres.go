@@ -98,7 +98,7 @@ func WithLockTimeout(d time.Duration) Option {
 // Open connects to the database that a pgx connection string names, and uses the first schema of
 // its search_path. If the server is not fit to hold votes, the error says what to change.
 func Open(ctx context.Context, connString string, handler Handler, opts ...Option) (_ *Store, err error) {
-	set := settings{connections: 16, longestWait: sqlstore.LongestWait, lockTimeout: 50 * time.Millisecond}
+	set := settings{connections: 16, longestWait: sqlstore.LongestWait, lockTimeout: sqlstore.WorkWait}
 	for _, opt := range opts {
 		opt(&set)
 	}

@@ -10,6 +10,8 @@ import (
 const (
 	// LongestWait is the default for [Waits]. It is a few times as long as a row is usually held.
 	LongestWait = 20 * time.Millisecond
+	// WorkWait is the default wait in steps and joined calls, which hold their rows for longer.
+	WorkWait = 50 * time.Millisecond
 
 	shortestWait = time.Millisecond     // the least that PostgreSQL takes
 	waitingAfter = 2 * time.Millisecond // a handler that has run for so long counts as a waiter

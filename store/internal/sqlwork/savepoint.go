@@ -178,7 +178,12 @@ func (j joined) run(ctx context.Context, in *tx, query string, exec func(context
 	if err != nil {
 		return j.fail(err)
 	}
-	send := func(ctx context.Context, conn *sql.Conn) error { return exec(ctx, conn, query) }
+	send := func(ctx context.Context, conn *sql.Conn) error {
+		if j.dialect.Send == nil {
+			return exec(ctx, conn, query)
+		}
+		return j.dialect.Send(query, func(query string) error { return exec(ctx, conn, query) })
+	}
 	switch {
 	case in != nil || !j.dialect.FailureSpreads:
 		return j.send(ctx, send)

@@ -30,6 +30,8 @@ type Dialect struct {
 	AfterTx string
 	// Admit returns the text to send for one of the application's statements, or refuses it.
 	Admit func(query string) (string, error)
+	// Send, if there is one, comes between such a statement and the sending of it, and may repeat it.
+	Send func(query string, send func(query string) error) error
 	// Check is called after each of the application's statements, with its error. It returns an error
 	// if the transaction has ended.
 	Check func(err error) error
