@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,11 +44,8 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 	if err != nil {
 		stop()
 	}
-	failure := a.parts.Wait()
+	failure := errors.Join(a.parts.Wait(), a.close())
 	stop()
-	for i := len(a.closers) - 1; i >= 0; i-- {
-		failure = errors.Join(failure, a.closers[i]())
-	}
 	if errors.Is(err, context.Canceled) {
 		return failure
 	}
@@ -60,6 +58,13 @@ type agent struct {
 	server  *stream.Server
 	parts   *errgroup.Group
 	closers []func() error // called in reverse, once the parts have ended
+}
+
+func (a *agent) close() (err error) {
+	for _, closer := range slices.Backward(a.closers) {
+		err = errors.Join(err, closer())
+	}
+	return err
 }
 
 // start opens the listeners first, so that a mistake in an address is reported even if the cluster is down.

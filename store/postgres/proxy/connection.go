@@ -27,6 +27,7 @@ type connection struct {
 	pending    exchange
 	skipping   bool // a message has failed, so the rest are ignored until Sync
 
+	token  string
 	scope  *Scope
 	guest  *sqlwork.Guest // nil until the scope's first statement
 	status byte           // of the application's transaction
@@ -200,8 +201,10 @@ func (c *connection) statement(name string) (*statement, error) {
 func (c *connection) portal(name string) (portal, error) {
 	if p, ok := c.portals[name]; ok {
 		return p, nil
+	} else if name != "" { // it may be a cursor that was declared in SQL, which only the server knows of
+		return portal{new(statement), name}, nil
 	}
-	return portal{}, errors.Join(c.send(false), refusal(invalidCursorName, fmt.Sprintf("portal %q does not exist", name)))
+	return portal{}, errors.Join(c.send(false), refusal(invalidCursorName, `portal "" does not exist`))
 }
 
 // answer gives replies of the proxy's own, in their turn.

@@ -48,7 +48,8 @@ var patterns = []struct {
 	tag, reason string
 }{
 	{whole(`set\s+keelwright\.scope\s*(?:=|to)\s*'([^']*)'`), setScope, "SET", ""},
-	{whole(`(?:begin` + optional + `|start\s+transaction)` + mode + `*`), begin, "BEGIN", ""},
+	{whole(`begin` + optional + mode + `*`), begin, "BEGIN", ""},
+	{whole(`start\s+transaction` + mode + `*`), begin, "START TRANSACTION", ""},
 	{whole(`(?:commit|end)` + optional), commit, "COMMIT", ""},
 	{whole(`(?:rollback|abort)` + optional), rollback, "ROLLBACK", ""},
 	{whole(``), empty, "", ""},

@@ -67,7 +67,7 @@ func (c *connection) setScope(token string) error {
 		c.status = idle
 		c.abandon()
 	}
-	if c.scope, c.guest = scope, nil; scope == nil {
+	if c.token, c.scope, c.guest = token, scope, nil; scope == nil {
 		return errScopeEnded
 	}
 	return nil
@@ -79,6 +79,8 @@ func (c *connection) hasSavepoint() bool { return c.guest != nil && c.guest.InTr
 func (c *connection) enter(s *statement, alone bool) error {
 	if c.scope == nil {
 		return errNoScope
+	} else if c.server.find(c.token) == nil {
+		return errScopeEnded
 	}
 	// The server may not know of the failure, if the proxy or the store refused a statement.
 	if c.status == failed && !rollbackToSavepoint.MatchString(s.sql) {
@@ -107,6 +109,10 @@ func (c *connection) endTransaction(commit bool) error {
 	clear(c.portals)
 	if !c.hasSavepoint() {
 		return nil
+	}
+	if commit && c.server.find(c.token) == nil {
+		c.abandon()
+		return errScopeEnded
 	}
 	defer c.scope.Transactions.Add(-1)
 	return c.guest.End(commit)
