@@ -40,7 +40,8 @@ new suite both were given the stall and the reply to `/commit`. They have no rea
 | the old page, line for line | passes | two cases find a count of 2 |
 | correct, and answers "is busy" | fails the overlap case | passes it, and those two |
 
-`TestServicesOnPostgreSQL` keeps services of both kinds, and runs the whole suite on the SQL that it reads from the page itself.
+`TestServicesOnPostgreSQL` kept services of both kinds, and ran the whole suite on the SQL that it read from the page itself. Both went
+once [the agent could keep a service's records in PostgreSQL](agent-libraries.md). The rest of the page is now `docs/agent-http.md`.
 
 **Limit.** The stall is in the handler. A service that reads the floor *before* it locks the record has a window that the suite
 cannot widen, and is caught only by chance.
