@@ -29,12 +29,13 @@ import (
 // A hosted is the service "yard", whose records an agent keeps in PostgreSQL.
 type hosted struct {
 	*testing.T
-	cluster *keelwrighttest.Cluster
-	config  Config
-	between *localdb.Proxy // the agent and the database
-	db      *sql.DB
-	handler *atomic.Pointer[func(context.Context, *pgx.Conn) error]
-	library *reference.Library
+	cluster  *keelwrighttest.Cluster
+	config   Config
+	between  *localdb.Proxy // the agent and the database
+	db       *sql.DB
+	handler  *atomic.Pointer[func(context.Context, *pgx.Conn) error]
+	handling *atomic.Pointer[reference.Scope] // stored as each handler begins, and again as it ends
+	library  *reference.Library
 }
 
 func (h *hosted) check(err error) {
@@ -48,6 +49,7 @@ func newHosted(t *testing.T) *hosted {
 	server := must(localdb.New(localdb.Postgres))
 	h := &hosted{T: t, cluster: keelwrighttest.New(t), between: must(localdb.NewProxy(server.Address)), db: must(server.Open(""))}
 	h.handler = new(atomic.Pointer[func(context.Context, *pgx.Conn) error])
+	h.handling = new(atomic.Pointer[reference.Scope])
 	dir := must(os.MkdirTemp("", "")) // the path of a socket must be short
 	t.Cleanup(func() {
 		if err := errors.Join(h.db.Close(), h.between.Close(), server.Close(), os.RemoveAll(dir)); err != nil {
@@ -58,6 +60,8 @@ func newHosted(t *testing.T) *hosted {
 	h.config = Config{Client: h.cluster.ClientProfile("desk"), Service: h.cluster.ServiceProfile("yard"),
 		Socket: filepath.Join(dir, "agent"), Postgres: h.between.DSN(""), Connections: 8}
 	h.library = reference.Open(t.Context(), h.config.Socket, func(s *reference.Scope, _ []byte) ([]byte, error) {
+		h.handling.Store(s)
+		defer h.handling.Store(s)
 		conn, err := s.Database(t.Context())
 		if err != nil {
 			return nil, err
@@ -97,6 +101,7 @@ func (h *hosted) eventually(what string, holds func() bool) {
 func (h *hosted) exec(handler func(context.Context, *pgx.Conn) error) error {
 	h.handler.Store(&handler)
 	_, err := h.cluster.Client().Exec(h.Context(), []keelwright.Op{{Service: "yard"}}, keelwright.ReadYourWrites())
+	h.handling.Load() // the race detector cannot see that the sockets have ordered the handler before this
 	return err
 }
 
@@ -258,10 +263,13 @@ func TestTheProxy(t *testing.T) {
 
 	run("runs nothing without the password and a scope that is open", func(h *hosted) {
 		var kept *pgx.Conn
-		h.check(h.exec(func(_ context.Context, conn *pgx.Conn) error {
-			kept = conn
-			return nil
+		h.check(h.exec(func(ctx context.Context, conn *pgx.Conn) (err error) {
+			if kept, err = pgx.ConnectConfig(ctx, conn.Config()); err == nil {
+				_, err = kept.Exec(ctx, "SET keelwright.scope = '"+h.handling.Load().Token+"'")
+			}
+			return err
 		}))
+		defer kept.Close(h.Context())
 		config := kept.Config()
 		fresh := must(pgx.ConnectConfig(h.Context(), config))
 		defer fresh.Close(h.Context())

@@ -55,13 +55,13 @@ func (lib *Library) join(w http.ResponseWriter, r *http.Request, next http.Handl
 		_, _ = io.WriteString(w, joined.Body) // a caller that misses it fails its try
 		return nil
 	}
-	s := &Scope{link: l, token: joined.Scope, Client: joined.Client}
+	s := &Scope{link: l, Token: joined.Scope, Client: joined.Client}
 	defer s.release()
 	r = r.Clone(context.WithValue(r.Context(), scopeKey{}, s))
 	r.Header.Del(ticketHeader)
 	held := httptest.NewRecorder() // the receipts go in a header, and are known only when the handler has returned
 	next.ServeHTTP(held, r)
-	ended, err := l.ask(stream.Request{Op: "end", Scope: s.token})
+	ended, err := l.ask(stream.Request{Op: "end", Scope: s.Token})
 	if err != nil {
 		return err
 	}
@@ -84,13 +84,13 @@ func (s *Scope) Send(service, method, url string, body []byte) (status int, repl
 	if err != nil {
 		return 0, nil, err
 	}
-	call, err := s.link.ask(stream.Request{Op: "call", Scope: s.token, Service: service, Request: method + " " + request.URL.RequestURI()})
+	call, err := s.link.ask(stream.Request{Op: "call", Scope: s.Token, Service: service, Request: method + " " + request.URL.RequestURI()})
 	if err != nil {
 		return 0, nil, err
 	}
 	setHeaders(request.Header, call.Headers)
 	for {
-		called := stream.Request{Op: "called", Scope: s.token, Call: call.Call}
+		called := stream.Request{Op: "called", Scope: s.Token, Call: call.Call}
 		try := request.Clone(context.Background())
 		try.Body, try.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		response, err := http.DefaultTransport.RoundTrip(try)

@@ -98,7 +98,7 @@ func (lib *Library) Do(r stream.Request, function func(*Scope) error) *stream.Me
 				l.out.Send(&stream.Request{Op: "proceed", Tx: event.Tx})
 			case "try":
 				go func() {
-					s := &Scope{link: l, token: event.Scope}
+					s := &Scope{link: l, Token: event.Scope}
 					s.end(stream.Request{Error: report(function(s)), Values: s.values})
 				}()
 			}
@@ -114,7 +114,7 @@ func (lib *Library) Do(r stream.Request, function func(*Scope) error) *stream.Me
 }
 
 func (lib *Library) handle(l *link, event *stream.Message) {
-	s := &Scope{link: l, token: event.Scope, Client: event.Client, Trace: event.Trace}
+	s := &Scope{link: l, Token: event.Scope, Client: event.Client, Trace: event.Trace}
 	result, err := lib.handler(s, event.Payload)
 	s.end(stream.Request{Result: result, Error: report(err)})
 }

@@ -13,11 +13,11 @@ import (
 
 // A Scope is what a function or a handler is given. Only Step and Send are safe for concurrent use.
 type Scope struct {
+	Token  string
 	Client string       // in a handler
 	Trace  stream.Trace // in a handler of payloads
 
 	link   *link
-	token  string
 	conn   *pgxpool.Conn
 	values map[string][]byte
 }
@@ -37,7 +37,7 @@ func report(err error) *stream.Error {
 
 // Step has a service handle a payload.
 func (s *Scope) Step(service string, payload []byte) ([]byte, error) {
-	reply, err := s.link.ask(stream.Request{Op: "step", Scope: s.token, Service: service, Payload: payload})
+	reply, err := s.link.ask(stream.Request{Op: "step", Scope: s.Token, Service: service, Payload: payload})
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (s *Scope) Database(ctx context.Context) (*pgx.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if _, err := conn.Exec(ctx, fmt.Sprintf("SET keelwright.scope = '%s'", s.token)); err != nil {
+		if _, err := conn.Exec(ctx, fmt.Sprintf("SET keelwright.scope = '%s'", s.Token)); err != nil {
 			conn.Release()
 			return nil, err
 		}
@@ -78,7 +78,7 @@ func (s *Scope) release() {
 }
 
 func (s *Scope) end(r stream.Request) {
-	r.Op, r.Scope = "end", s.token
+	r.Op, r.Scope = "end", s.Token
 	s.link.out.Send(&r)
 	s.release()
 }

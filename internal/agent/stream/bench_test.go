@@ -3,35 +3,56 @@ package stream_test
 import (
 	"context"
 	"fmt"
+	"log"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/agent/stream"
-	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/internal/localcluster"
 )
 
 // BenchmarkAgent compares the Go SDK with the reference library and agents, at the client and at all of
-// three services, whose stores do nothing. One caller shows the wait, and many show the rate. Everything is
-// in this process, but talks through real sockets, and the acceptors sync their logs.
+// three services, whose stores do nothing. One caller shows the wait, and many show the rate. Each acceptor,
+// service, agent and application is a process of its own, and the callers are in this one.
 func BenchmarkAgent(b *testing.B) {
-	cluster := keelwrighttest.New(b)
+	dir := b.TempDir()
+	binary, err := localcluster.Build(dir)
+	check(b, err)
+	services := []string{"direct-0", "direct-1", "direct-2", "behind-0", "behind-1", "behind-2"}
+	cluster, err := localcluster.Start(b.Context(), localcluster.Config{Binary: binary, Dir: dir + "/c", Services: services})
+	check(b, err)
+	defer func() { check(b, cluster.Stop()) }()
+	spawn := func(role, profile, name string) {
+		_, err := cluster.SpawnProgram(role+"-"+name, os.Args[0], child, role, profile, cluster.Join(name))
+		check(b, err)
+	}
 	payload := make([]byte, 64)
 	var direct []keelwright.Op
 	var behind []stream.Op
-	for i := range 3 {
-		direct = append(direct, keelwright.Op{Service: fmt.Sprint("direct-", i), Payload: payload})
-		cluster.Serve(idleStore{}, direct[i].Service)
-		behind = append(behind, stream.Op{Service: fmt.Sprint("behind-", i), Payload: payload})
-		socket, _ := serve(b, cluster, behind[i].Service)
-		connect(b, socket, func(_ *reference.Scope, payload []byte) ([]byte, error) { return payload, nil })
+	for i, service := range services[:3] {
+		direct = append(direct, keelwright.Op{Service: service, Payload: payload})
+		spawn("service", cluster.Service(service), service)
+		service = services[3+i]
+		behind = append(behind, stream.Op{Service: service, Payload: payload})
+		spawn("service's agent", cluster.Service(service), service)
+		spawn("application", "", service)
 	}
-	socket, _ := serve(b, cluster)
-	client, lib := cluster.Client(), connect(b, socket, nil)
+	spawn("client's agent", cluster.Client(), "client")
+	check(b, cluster.Await(b.Context(), services...))
+	client, err := keelwright.Dial(b.Context(), cluster.Client())
+	check(b, err)
+	defer client.Close()
+	lib := connect(b, cluster.Join("client"), nil)
 
 	ways := []struct {
 		name string
@@ -90,4 +111,42 @@ func measure(b *testing.B, callers int, book func(context.Context) bool) {
 	b.ReportMetric(waits[b.N/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(waits[b.N*99/100].Seconds()*1e3, "p99-ms")
 	b.ReportMetric(float64(failed.Load()), "failed")
+}
+
+// child marks the arguments of a process that the benchmark has started.
+const child = "child"
+
+func TestMain(m *testing.M) {
+	if len(os.Args) != 5 || os.Args[1] != child {
+		os.Exit(m.Run())
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	if err := play(ctx, os.Args[2], os.Args[3], os.Args[4]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func play(ctx context.Context, role, profile, socket string) (err error) {
+	server := stream.NewServer(slog.Default())
+	switch role {
+	case "service":
+		return keelwright.Serve(ctx, profile, idleStore{})
+	case "application":
+		reference.Open(ctx, socket, func(_ *reference.Scope, payload []byte) ([]byte, error) { return payload, nil })
+		<-ctx.Done()
+		return nil
+	case "service's agent":
+		server.Service, err = keelwright.Start(ctx, profile, server.Store(idleStore{}))
+	case "client's agent":
+		server.Client, err = keelwright.Dial(ctx, profile, stream.ClientTrace())
+	}
+	if err != nil {
+		return err
+	}
+	ln, err := net.Listen("unix", socket)
+	if err == nil {
+		server.Serve(ctx, ln)
+	}
+	return err
 }

@@ -101,7 +101,7 @@ func (c *connection) ask(ctx context.Context, r *Request) *Message {
 
 // try has the library run the function of Run once.
 func (c *connection) try(ctx context.Context, run *Request) error {
-	s := c.scopes.add(ctx, clientTry, c.enlist(ctx))
+	s := c.scopes.add(ctx, c, clientTry, c.enlist(ctx))
 	c.send(&Message{ID: run.ID, Event: "try", Scope: s.token})
 	end := c.await(s, ctx.Done())
 	if end.err != nil {

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/keelwright/keelwright"
 )
@@ -20,9 +19,6 @@ const (
 	MaxLineBytes = keelwright.MaxServices * keelwright.MaxPayloadBytes * 3 / 2
 
 	maxRequests = 1 << 14 // in progress on one connection
-
-	// lastWrite is how long a connection that is closing may take over its last replies.
-	lastWrite = time.Second
 )
 
 // A connection is one library's.
@@ -41,12 +37,12 @@ type connection struct {
 func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	c := &connection{Server: s, out: NewWriter()}
 	c.ctx, c.cancel = context.WithCancel(ctx)
-	context.AfterFunc(c.ctx, func() { _ = socket.SetWriteDeadline(time.Now().Add(lastWrite)) })
+	context.AfterFunc(c.ctx, func() { s.scopes.abandon(c) })
 	c.running.Go(func() {
 		defer socket.Close() // which ends the reading
 		defer c.cancel()
-		if err := c.out.Run(socket, c.ctx.Done()); errors.Is(c.out.Err(), errBacklog) {
-			s.logger.Warn("closed the connection of a library that has stopped reading", "err", err)
+		if err := c.out.Run(socket, c.ctx.Done()); err != nil && c.ctx.Err() == nil {
+			s.logger.Warn("closed a library's connection, which could not be written to", "err", err)
 		}
 	})
 	if err := c.read(socket); err != nil {
@@ -58,11 +54,7 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	c.running.Wait()
 }
 
-func (c *connection) send(m *Message) {
-	if c.out.Send(m); c.out.Err() != nil {
-		c.cancel()
-	}
-}
+func (c *connection) send(m *Message) { c.out.Send(m) }
 
 // read takes requests until the connection ends, or one is so malformed that it cannot be answered.
 func (c *connection) read(socket net.Conn) *Error {

@@ -34,7 +34,7 @@ func (c *connection) join(r *Request) *Error {
 			c.reply(r, refusal(err))
 			return
 		}
-		s := c.scopes.add(ctx, joinedRequest, c.enlist(ctx))
+		s := c.scopes.add(ctx, c, joinedRequest, c.enlist(ctx))
 		c.reply(r, &Message{Scope: s.token, Service: call.Service(), Client: keelwright.ClientName(ctx)})
 		end := c.await(s, limit.Done())
 		receipts, _ := call.End(end.err) // they carry any error to the caller

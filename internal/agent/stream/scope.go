@@ -17,6 +17,7 @@ import (
 // of a payload, or a joined HTTP request. One goroutine opens it, and waits for it to end.
 type scope struct {
 	token   string
+	owner   *connection
 	ctx     context.Context // what a Go function would have been given
 	kind    scopeKind
 	sql     proxy.Scope
@@ -54,13 +55,29 @@ type scopes struct {
 
 type enterFunc = func() (context.Context, *keelwright.Call, keelwright.Work, error)
 
-func (t *scopes) add(ctx context.Context, kind scopeKind, enter enterFunc) *scope {
-	s := &scope{token: t.prefix + strconv.FormatUint(t.count.Add(1), 36), ctx: ctx, kind: kind, ended: make(chan ending, 1)}
+func (t *scopes) add(ctx context.Context, owner *connection, kind scopeKind, enter enterFunc) *scope {
+	s := &scope{token: t.prefix + strconv.FormatUint(t.count.Add(1), 36), ctx: ctx, owner: owner, kind: kind, ended: make(chan ending, 1)}
 	s.sql.Enter = enter
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.open[s.token] = s
+	if owner.ctx.Err() != nil { // abandon may have been and gone
+		s.ended <- ending{err: errLibraryGone}
+	} else {
+		t.open[s.token] = s
+	}
 	return s
+}
+
+// abandon ends the scopes of a connection that has closed.
+func (t *scopes) abandon(owner *connection) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for token, s := range t.open {
+		if s.owner == owner {
+			delete(t.open, token)
+			s.ended <- ending{err: errLibraryGone}
+		}
+	}
 }
 
 func (t *scopes) find(token string) *scope {
@@ -103,22 +120,18 @@ var (
 	errAbandoned   = errors.New("the agent has stopped waiting for the application")
 )
 
-// await waits for a scope to end. It gives the scope up if the library goes, or giveUp is closed.
+// await waits for a scope to end. It gives the scope up if giveUp is closed first.
 func (c *connection) await(s *scope, giveUp <-chan struct{}) ending {
-	var err error
 	select {
 	case end := <-s.ended:
 		return end
-	case <-c.ctx.Done():
-		err = errLibraryGone
 	case <-giveUp:
-		err = cmp.Or(s.ctx.Err(), errAbandoned)
 	}
 	if c.scopes.take(s.token) == nil {
 		return <-s.ended
 	}
 	c.send(&Message{Event: "ended", Scope: s.token})
-	return ending{err: err}
+	return ending{err: cmp.Or(s.ctx.Err(), errAbandoned)}
 }
 
 func scopeEnded(r *Request) *Error {

@@ -2,8 +2,9 @@ package stream
 
 import (
 	"context"
-	"crypto/rand"
+	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 
 	"github.com/keelwright/keelwright"
 )
@@ -48,9 +49,26 @@ func (s *store) Prepare(ctx context.Context, req keelwright.Request) error {
 	return err
 }
 
+// StartPrepare implements [keelwright.AsyncStore]. Every call of this store waits, so each gets a goroutine
+// at once, and the SDK can report many results together.
+func (s *store) StartPrepare(ctx context.Context, req keelwright.Request, done func(error)) {
+	go func() { done(s.Prepare(ctx, req)) }()
+}
+
+// StartCommit implements [keelwright.AsyncStore].
+func (s *store) StartCommit(ctx context.Context, part keelwright.Part, done func(error)) {
+	go func() { done(s.Commit(ctx, part)) }()
+}
+
+// StartAbort implements [keelwright.AsyncStore].
+func (s *store) StartAbort(ctx context.Context, part keelwright.Part, done func(error)) {
+	go func() { done(s.Abort(ctx, part)) }()
+}
+
 func (s *store) attempt(ctx context.Context, req keelwright.Request) error {
 	info := keelwright.WorkInfo{Priority: req.Priority}
-	rand.Read(info.Name[:])
+	binary.BigEndian.PutUint64(info.Name[:], rand.Uint64()) // nobody can call this work, so its name need not be secret
+	binary.BigEndian.PutUint64(info.Name[8:], rand.Uint64())
 	w, err := s.Begin(ctx, req.Service, info)
 	if err != nil {
 		return err
@@ -74,7 +92,7 @@ func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // turns away any later statement
-	s := c.scopes.add(ctx, payloadHandler, func() (context.Context, *keelwright.Call, keelwright.Work, error) {
+	s := c.scopes.add(ctx, c, payloadHandler, func() (context.Context, *keelwright.Call, keelwright.Work, error) {
 		return ctx, keelwright.CallFrom(ctx), w.Work, nil
 	})
 	c.send(&Message{Event: "handle", Scope: s.token, Service: req.Service, Payload: req.Payload,

@@ -1,69 +1,59 @@
 package stream
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
-	"io"
+	"net"
 	"runtime"
 	"sync"
+	"time"
 )
 
-// maxBacklogBytes bounds what waits for a peer that does not read.
-const maxBacklogBytes = 256 << 20
+const (
+	// These two bound what waits for a peer that does not read.
+	maxQueued    = 1 << 17
+	writeTimeout = 10 * time.Second
 
-var errBacklog = errors.New("the other end has stopped reading")
+	maxWriteBytes = 256 << 10
+)
 
 // A Writer sends lines of JSON. Whatever is sent during one write goes out together in the next, so
 // batches grow with the load and nothing waits for a timer.
 type Writer struct {
-	mu      sync.Mutex
-	backlog []byte
-	encoder *json.Encoder // appends to backlog
-	err     error
-	wake    chan struct{}
-}
-
-type appender struct{ to *[]byte }
-
-func (a appender) Write(p []byte) (int, error) {
-	*a.to = append(*a.to, p...)
-	return len(p), nil
+	mu     sync.Mutex
+	queue  []any
+	broken bool // a line has been dropped, so no later one may be sent
+	wake   chan struct{}
 }
 
 // NewWriter returns a writer, which holds its lines until Run is called.
-func NewWriter() *Writer {
-	w := &Writer{wake: make(chan struct{}, 1)}
-	w.encoder = json.NewEncoder(appender{&w.backlog})
-	w.encoder.SetEscapeHTML(false)
-	return w
-}
+func NewWriter() *Writer { return &Writer{wake: make(chan struct{}, 1)} }
 
-// Send queues a line. It never waits for the peer.
+// Send queues a value, which must not change afterwards. It never waits for the peer.
 func (w *Writer) Send(v any) {
 	w.mu.Lock()
-	if w.err == nil {
-		if w.err = w.encoder.Encode(v); len(w.backlog) > maxBacklogBytes {
-			w.err = errBacklog
+	if w.broken = w.broken || len(w.queue) == maxQueued; !w.broken {
+		w.queue = append(w.queue, v)
+	}
+	first := len(w.queue) == 1
+	w.mu.Unlock()
+	if first {
+		select {
+		case w.wake <- struct{}{}:
+		default:
 		}
 	}
-	w.mu.Unlock()
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
 }
 
-// Err returns the reason for which Send has begun to drop lines, if it has.
-func (w *Writer) Err() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.err
-}
-
-// Run writes until it fails, or until done is closed and what was queued by then has been written.
-func (w *Writer) Run(to io.Writer, done <-chan struct{}) (err error) {
-	var batch []byte
-	for last := false; !last && err == nil; {
+// Run writes until it fails, or until done is closed and what was queued by then has been written. It does
+// the encoding too, since senders that encoded would spend most of their time waiting for the lock.
+func (w *Writer) Run(to net.Conn, done <-chan struct{}) error {
+	var batch []any
+	var lines bytes.Buffer
+	encoder := json.NewEncoder(&lines)
+	encoder.SetEscapeHTML(false)
+	for last := false; !last; {
 		select {
 		case <-w.wake:
 			runtime.Gosched() // goroutines that are ready to send get into this batch
@@ -71,11 +61,23 @@ func (w *Writer) Run(to io.Writer, done <-chan struct{}) (err error) {
 			last = true
 		}
 		w.mu.Lock()
-		batch, w.backlog, err = w.backlog, batch[:0], w.err
+		batch, w.queue = w.queue, batch[:0]
+		broken := w.broken
 		w.mu.Unlock()
-		if err == nil && len(batch) > 0 {
-			_, err = to.Write(batch)
+		if broken {
+			return errors.New("the other end reads too slowly")
 		}
+		for i, v := range batch {
+			err := encoder.Encode(v)
+			if err == nil && (i == len(batch)-1 || lines.Len() >= maxWriteBytes) {
+				_ = to.SetWriteDeadline(time.Now().Add(writeTimeout)) // if this fails, so does the write
+				_, err = lines.WriteTo(to)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		clear(batch)
 	}
-	return err
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/url"
 	"sync/atomic"
 
 	"github.com/keelwright/keelwright/internal/agent/stream"
@@ -64,23 +65,19 @@ var joiningCases = []testCase{
 		if status, body, err := send(t.ctx, http.MethodPost, t.b.url(), of(t.add("x")), carry.TicketHeader, "forged"); status != http.StatusForbidden {
 			t.fatalf("with a forged ticket, the reply was %d %q, and the error %v", status, body, err)
 		}
-		elsewhere := httptest.NewServer(&httputil.ReverseProxy{Transport: freshConnections, Director: func(r *http.Request) {
-			r.URL.Scheme, r.URL.Host, r.URL.RawQuery = "http", t.b.address, "another=request"
-		}})
+		elsewhere := httptest.NewServer(forwardTo(func(u *url.URL) { u.Host, u.RawQuery = t.b.address, "another=request" }))
 		defer elsewhere.Close()
 		t.refuse(t.peer, run(call(second, elsewhere.URL+"/script", t.add("x"))), stream.Aborted)
 		t.wantCount("x", 0, second)
 	}},
 	{"joining: a joined response may not be cached", func(t *trial) {
 		var caching atomic.Value
-		watcher := httptest.NewServer(&httputil.ReverseProxy{
-			Transport: freshConnections,
-			Director:  func(r *http.Request) { r.URL.Scheme, r.URL.Host = "http", t.b.address },
-			ModifyResponse: func(r *http.Response) error {
-				caching.Store(r.Header.Get("Cache-Control"))
-				return nil
-			},
-		})
+		forwarder := forwardTo(func(u *url.URL) { u.Host = t.b.address })
+		forwarder.ModifyResponse = func(r *http.Response) error {
+			caching.Store(r.Header.Get("Cache-Control"))
+			return nil
+		}
+		watcher := httptest.NewServer(forwarder)
 		defer watcher.Close()
 		if t.succeed(t.peer, run(call(second, watcher.URL+"/script"))); caching.Load() != "no-store" {
 			t.fatalf("its Cache-Control was %q", caching.Load())
@@ -94,9 +91,7 @@ var joiningCases = []testCase{
 		defer replica.killApp()
 		t.check(replica.await(t.ctx))
 		var turn atomic.Int32
-		balancer := httptest.NewServer(&httputil.ReverseProxy{Transport: freshConnections, Director: func(r *http.Request) {
-			r.URL.Scheme, r.URL.Host = "http", []string{t.b.address, replica.address}[turn.Add(1)%2]
-		}})
+		balancer := httptest.NewServer(forwardTo(func(u *url.URL) { u.Host = []string{t.b.address, replica.address}[turn.Add(1)%2] }))
 		defer balancer.Close()
 		work := call(second, balancer.URL+"/script", t.add("x"))
 		order := run(work, work, work)
@@ -105,4 +100,11 @@ var joiningCases = []testCase{
 		t.succeed(t.peer, order, output, "4 5 6")
 		t.wantCount("x", 6, second)
 	}},
+}
+
+func forwardTo(rewrite func(*url.URL)) *httputil.ReverseProxy {
+	return &httputil.ReverseProxy{Transport: freshConnections, Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme = "http"
+		rewrite(r.Out.URL)
+	}}
 }
