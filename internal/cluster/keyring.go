@@ -10,8 +10,6 @@ import (
 	"reflect"
 	"sync"
 	"time"
-
-	"github.com/keelwright/keelwright/internal/direct"
 )
 
 // A Keyring is a running process's credential and trust list. Both can change while it runs: the
@@ -66,10 +64,6 @@ func (k *Keyring) AcceptorTLS(replaced func(Identity) bool) *tls.Config {
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &k.latest().credential, nil },
 		InsecureSkipVerify:   true,
 		VerifyConnection: func(s tls.ConnectionState) error {
-			if direct.Dir != "" && s.ServerName == direct.ServerName {
-				_, err := k.Verify(s.PeerCertificates[0], "")
-				return err
-			}
 			if s.ServerName == "" {
 				return errors.New("a dialer must name the acceptor that it expects")
 			}

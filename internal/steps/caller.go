@@ -29,9 +29,6 @@ type Caller struct {
 	pending map[uint64]*Outgoing
 	due     flow.Timers[*Outgoing]
 
-	direct   map[string]protocol.Peer
-	isDirect map[protocol.Peer]bool
-
 	usual      estimate // for any service, which follows the queues on the way
 	perService map[string]*callee
 }
@@ -71,7 +68,7 @@ type Outgoing struct {
 
 // NewCaller returns a caller for a client and its network.
 func NewCaller(c *client.Client, net protocol.Network) *Caller {
-	return &Caller{direct: map[string]protocol.Peer{}, isDirect: map[protocol.Peer]bool{}, Client: c, net: net, pending: map[uint64]*Outgoing{}, perService: map[string]*callee{}}
+	return &Caller{Client: c, net: net, pending: map[uint64]*Outgoing{}, perService: map[string]*callee{}}
 }
 
 // SetEpochs says which acceptors can relay: those that offer an epoch.
@@ -140,9 +137,6 @@ func (c *Caller) send(now protocol.Time, o *Outgoing) {
 	}
 	if len(c.relays) > 0 && !o.waitsForRoom() {
 		via := c.Peer(c.relays[(max(slices.Index(c.relays, o.Via), 0)+o.sent)%len(c.relays)])
-		if p, ok := c.direct[o.Service]; ok {
-			via = p
-		}
 		// A repeat that would only join a queue adds to the load that made the reply late.
 		if o.sent == 0 || c.net.Behind(now, via) < o.wait {
 			c.net.Send(via, o.message)
@@ -240,31 +234,5 @@ func (e *estimate) observe(wait time.Duration) {
 		*e -= (*e - w) / 4
 	default:
 		*e += min(w-*e, *e) / 8
-	}
-}
-
-// Connected implements [protocol.Machine].
-func (c *Caller) Connected(now protocol.Time, p protocol.Peer, who protocol.Identity) {
-	if who.Role != protocol.RoleParticipant {
-		c.Client.Connected(now, p, who)
-		return
-	}
-	c.isDirect[p] = true
-	for _, s := range who.Services {
-		c.direct[s] = p
-	}
-}
-
-// Disconnected implements [protocol.Machine].
-func (c *Caller) Disconnected(now protocol.Time, p protocol.Peer) {
-	if !c.isDirect[p] {
-		c.Client.Disconnected(now, p)
-	}
-}
-
-// Suspected implements [protocol.Machine].
-func (c *Caller) Suspected(now protocol.Time, p protocol.Peer, s bool) {
-	if !c.isDirect[p] {
-		c.Client.Suspected(now, p, s)
 	}
 }

@@ -20,7 +20,6 @@ type Host struct {
 	*participant.Participant
 	Retention time.Duration // the longest that any acceptor has told of
 
-	clients map[protocol.Peer]string
 	net     protocol.Network
 	replica protocol.Replica
 	handle  Handler
@@ -32,15 +31,11 @@ type Handler func(now protocol.Time, key Key, r Request, span *protocol.Span, ro
 
 // NewHost returns a host for a participant and its network.
 func NewHost(p *participant.Participant, net protocol.Network, replica protocol.Replica, handle Handler) *Host {
-	return &Host{clients: map[protocol.Peer]string{}, Participant: p, net: net, replica: replica, handle: handle}
+	return &Host{Participant: p, net: net, replica: replica, handle: handle}
 }
 
 // Connected implements [protocol.Machine].
 func (h *Host) Connected(now protocol.Time, p protocol.Peer, who protocol.Identity) {
-	if who.Role == protocol.RoleClient {
-		h.clients[p] = who.Holder
-		return
-	}
 	h.net.Send(p, protocol.Introduce{Replica: h.replica})
 	h.Participant.Connected(now, p, who)
 }
@@ -51,9 +46,6 @@ func (h *Host) Receive(now protocol.Time, from protocol.Peer, m protocol.Message
 	case protocol.Welcome:
 		h.Retention = max(h.Retention, m.Retention)
 	case protocol.Request:
-		if c, ok := h.clients[from]; ok {
-			m.Client = c
-		}
 		route := Route{m.Tag, m.Service, from, m.From}
 		if r, err := DecodeRequest(m.Body); err != nil {
 			h.Respond(route, Failed(&protocol.Why{Cause: protocol.Invalid, Service: m.Service, Reason: err.Error()}))
@@ -82,18 +74,4 @@ func WhyNot(service string, err error) *protocol.Why {
 		return &protocol.Why{Cause: protocol.Busy, Service: service, Reason: err.Error()}
 	}
 	return &protocol.Why{Cause: protocol.Failed, Service: service, Reason: err.Error()}
-}
-
-// Disconnected implements [protocol.Machine].
-func (h *Host) Disconnected(now protocol.Time, p protocol.Peer) {
-	if h.clients[p] == "" {
-		h.Participant.Disconnected(now, p)
-	}
-}
-
-// Suspected implements [protocol.Machine].
-func (h *Host) Suspected(now protocol.Time, p protocol.Peer, s bool) {
-	if h.clients[p] == "" {
-		h.Participant.Suspected(now, p, s)
-	}
 }
