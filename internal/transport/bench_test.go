@@ -53,7 +53,10 @@ type linkCost struct {
 }
 
 func measureLink(t testing.TB, c netfault.Conditions, rate, messages float64) linkCost {
-	n := connected(t, 1, c)
+	return measureTraffic(connected(t, 1, c), rate, messages)
+}
+
+func measureTraffic(n *network, rate, messages float64) linkCost {
 	var cost linkCost
 	duration := time.Duration(messages / 2 / rate * float64(time.Second))
 	hosts := []*host{n.dialer, n.listener}

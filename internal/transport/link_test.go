@@ -201,3 +201,19 @@ func TestALongLinkSeldomCostsARoundTrip(t *testing.T) {
 		t.Errorf("%d of %d messages waited for a resend", late, len(latencies))
 	}
 }
+
+func TestALongLinkKeepsItsSparesBehindAShortQueue(t *testing.T) {
+	const delay, queue = 5 * ms, 3500 * time.Microsecond // each way
+	n := connected(t, 1, netfault.Conditions{Loss: 0.05, Delay: delay})
+	measureTraffic(n, 2000, 2000) // so that both ends know the distance and the loss
+	n.set(netfault.Conditions{Loss: 0.05, Delay: delay + queue})
+	latencies, late := measureTraffic(n, 2000, 16_000).latencies, 0
+	for _, latency := range latencies {
+		if latency > 3*delay+queue {
+			late++
+		}
+	}
+	if late > len(latencies)/1200 { // no spares would leave one in 20
+		t.Errorf("%d of %d messages waited for a resend", late, len(latencies))
+	}
+}
