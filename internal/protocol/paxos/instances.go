@@ -10,7 +10,7 @@ import (
 //
 // Hundreds of thousands of transactions wait in memory for their epochs to close, and nearly
 // all of them were accepted in ballot 0 and never heard of again. So they are packed without
-// pointers, and only the few that saw an abort or a higher ballot get a [protocol.Contest].
+// pointers, and only the few to which more happened get a [protocol.Contest].
 type Instances struct {
 	entries  []entry
 	index    map[protocol.Digest]int32
@@ -19,6 +19,7 @@ type Instances struct {
 	services []string          // those with a part in an accepted commit
 	numbers  map[string]uint32 // positions in services
 	rosters  []uint32          // each entry's services, end to end
+	vetoes   []byte            // the votes of aborts in ballot 0; see vetoes.go
 
 	highest         protocol.Ballot // the highest promised for any one transaction
 	closingPromised protocol.Ballot // the closing ballot promised; zero if none
@@ -44,8 +45,9 @@ func NewInstances(like *Instances) Instances {
 
 type entry struct {
 	digest     protocol.Digest
-	rosterFrom uint32
-	rosterSize uint8 // nonzero once "all prepared" has been accepted in some ballot
+	from       uint32 // in rosters, or in vetoes
+	rosterSize uint8  // nonzero once "all prepared" has been accepted in some ballot
+	vetoed     bool   // an abort was accepted in ballot 0, and it has no Contest
 	contested  bool
 	outcome    protocol.Outcome // known only to those who learned it
 }
@@ -75,8 +77,11 @@ func (in *Instances) entry(d protocol.Digest) *entry {
 
 func (in *Instances) contest(d protocol.Digest) *protocol.Contest {
 	if en := in.entry(d); !en.contested {
-		en.contested = true
-		in.contests[d] = &protocol.Contest{}
+		c := &protocol.Contest{}
+		if en.vetoed {
+			c = in.unpackVeto(*en)
+		}
+		en.vetoed, en.contested, in.contests[d] = false, true, c
 	}
 	return in.contests[d]
 }
@@ -108,19 +113,31 @@ func (in *Instances) Promise(d protocol.Digest, b protocol.Ballot) {
 
 // contestedProposal is what was accepted for a transaction on its own, unless that is a commit in
 // ballot 0.
-func (in *Instances) contestedProposal(d protocol.Digest) *protocol.Proposal {
-	if c := in.contests[d]; c != nil {
+func (in *Instances) contestedProposal(en entry) *protocol.Proposal {
+	if c := in.contestOf(en); c != nil {
 		return c.Accepted
+	}
+	return nil
+}
+
+// contestOf is like contest, but changes nothing, and returns nil if there is none.
+func (in *Instances) contestOf(en entry) *protocol.Contest {
+	switch {
+	case en.vetoed:
+		return in.unpackVeto(en)
+	case en.contested:
+		return in.contests[en.digest]
 	}
 	return nil
 }
 
 // acceptedIn is the value that was accepted for a transaction on its own, if that was in a given ballot.
 func (in *Instances) acceptedIn(d protocol.Digest, b protocol.Ballot) protocol.Outcome {
-	switch p := in.contestedProposal(d); {
+	en := in.find(d)
+	switch p := in.contestedProposal(en); {
 	case p != nil && p.Ballot == b:
 		return p.Votes.Outcome()
-	case p == nil && b.IsZero() && in.find(d).rosterSize > 0:
+	case p == nil && b.IsZero() && en.rosterSize > 0:
 		return protocol.Committed
 	}
 	return protocol.Undecided
@@ -128,12 +145,13 @@ func (in *Instances) acceptedIn(d protocol.Digest, b protocol.Ballot) protocol.O
 
 // Accepted returns the proposal accepted in the highest ballot, on its own or in a list, or nil.
 func (in *Instances) Accepted(d protocol.Digest) *protocol.Proposal {
-	p := in.contestedProposal(d)
-	if en := in.find(d); en.rosterSize > 0 && (p == nil || len(p.Votes.Services) == 0) {
+	en := in.find(d)
+	p := in.contestedProposal(en)
+	if en.rosterSize > 0 && (p == nil || len(p.Votes.Services) == 0) {
 		p = new(*cmp.Or(p, &protocol.Proposal{})) // with no other, a commit in ballot 0
 		p.Votes.Services = make([]string, en.rosterSize)
 		for i := range p.Votes.Services {
-			p.Votes.Services[i] = in.services[in.rosters[int(en.rosterFrom)+i]]
+			p.Votes.Services[i] = in.services[in.rosters[int(en.from)+i]]
 		}
 	}
 	if in.closingAccepted.IsZero() || p != nil && !p.Ballot.Less(in.closingAccepted) {
@@ -150,8 +168,15 @@ func (in *Instances) Accepted(d protocol.Digest) *protocol.Proposal {
 // Accept records a proposal that [Instances.Judge] has allowed.
 func (in *Instances) Accept(d protocol.Digest, p protocol.Proposal) {
 	protocol.Assert(!p.Ballot.Less(in.Promised(d)), "nothing is accepted below a promise")
-	if en := in.entry(d); p.Votes.Outcome() == protocol.Committed && en.rosterSize == 0 {
-		en.rosterFrom, en.rosterSize = uint32(len(in.rosters)), uint8(len(p.Votes.Services))
+	en := in.entry(d)
+	if p.Ballot.IsZero() && p.Votes.Outcome() == protocol.Aborted && in.packVeto(en, p.Votes) {
+		return
+	}
+	if en.vetoed {
+		in.contest(d) // a roster may need the entry's position
+	}
+	if p.Votes.Outcome() == protocol.Committed && en.rosterSize == 0 {
+		en.from, en.rosterSize = uint32(len(in.rosters)), uint8(len(p.Votes.Services))
 		for _, name := range p.Votes.Services {
 			in.rosters = append(in.rosters, in.number(name))
 		}
@@ -176,17 +201,20 @@ func (in *Instances) number(service string) uint32 {
 // Outcome is what we have learned to be chosen, and Undecided otherwise.
 func (in *Instances) Outcome(d protocol.Digest) (protocol.Outcome, protocol.Why) {
 	en := in.find(d)
-	if en.outcome == protocol.Aborted {
-		return protocol.Aborted, in.contests[d].Why
+	switch {
+	case en.outcome != protocol.Aborted:
+		return en.outcome, protocol.Why{}
+	case en.vetoed:
+		return protocol.Aborted, in.vetoWhy(en)
 	}
-	return en.outcome, protocol.Why{}
+	return protocol.Aborted, in.contests[d].Why
 }
 
 // Learn notes a chosen outcome. It need not be durable, since a ballot would find it again.
 func (in *Instances) Learn(d protocol.Digest, outcome protocol.Outcome, why protocol.Why) {
 	protocol.Assert(outcome == protocol.Committed || outcome == protocol.Aborted, "only a commit or an abort is chosen")
-	in.entry(d).outcome = outcome
-	if outcome == protocol.Aborted {
+	en := in.entry(d)
+	if en.outcome = outcome; outcome == protocol.Aborted && (!en.vetoed || in.vetoWhy(*en) != why) {
 		in.contest(d).Why = why
 	}
 }

@@ -14,7 +14,13 @@ func (in *Instances) Close1b(name protocol.Epoch) protocol.Close1b {
 	}
 	m.List.Services = union(in.list.Services, in.services)
 	for _, en := range in.entries {
-		switch p := in.contestedProposal(en.digest); {
+		if en.vetoed { // as below, without unpacking it
+			if in.closingAccepted.IsZero() {
+				m.Contested = append(m.Contested, protocol.Contested{Digest: en.digest, Outcome: protocol.Aborted})
+			}
+			continue
+		}
+		switch p := in.contestedProposal(en); {
 		case p != nil && !p.Ballot.Less(in.closingAccepted):
 			m.Contested = append(m.Contested, protocol.Contested{Digest: en.digest, Ballot: p.Ballot, Outcome: p.Votes.Outcome()})
 		case p == nil && en.rosterSize > 0 && in.closingAccepted.IsZero():

@@ -17,10 +17,10 @@ func (in *Instances) Record(name protocol.Epoch) protocol.EpochRecord {
 		t := &r.Transactions[i]
 		t.Digest, t.Outcome = en.digest, en.outcome
 		if en.rosterSize > 0 {
-			t.Roster = in.rosters[en.rosterFrom:][:en.rosterSize]
+			t.Roster = in.rosters[en.from:][:en.rosterSize]
 		}
-		if en.contested {
-			t.Contest = new(*in.contests[en.digest])
+		if c := in.contestOf(en); c != nil {
+			t.Contest = new(*c)
 			contests = append(contests, t.Contest)
 		}
 	}
@@ -37,7 +37,7 @@ func (in *Instances) Restore(r protocol.EpochRecord) {
 	}
 	for _, t := range r.Transactions {
 		en := in.entry(t.Digest)
-		en.outcome, en.rosterFrom, en.rosterSize = t.Outcome, uint32(len(in.rosters)), uint8(len(t.Roster))
+		en.outcome, en.from, en.rosterSize = t.Outcome, uint32(len(in.rosters)), uint8(len(t.Roster))
 		in.rosters = append(in.rosters, t.Roster...)
 		if t.Contest != nil {
 			*in.contest(t.Digest) = *t.Contest
@@ -48,10 +48,12 @@ func (in *Instances) Restore(r protocol.EpochRecord) {
 
 // ContestSizes counts the transactions that did not simply commit, and the bytes of their details.
 func (in *Instances) ContestSizes() (contests, bytes int) {
-	for _, c := range in.contests {
-		bytes += detailBytes(c)
+	for _, en := range in.entries {
+		if c := in.contestOf(en); c != nil {
+			contests, bytes = contests+1, bytes+detailBytes(c)
+		}
 	}
-	return len(in.contests), bytes
+	return contests, bytes
 }
 
 // maxDetailBytes keeps one credential from making an epoch costly for everybody to read back. The
