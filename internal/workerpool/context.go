@@ -34,6 +34,9 @@ func (x *Context) Done() <-chan struct{} {
 	return x.real.Done()
 }
 
+// announcedWait reports whether the job has asked for Done. It is called with the lock held.
+func (x *Context) announcedWait() bool { return x.real != nil }
+
 // Err implements [context.Context].
 func (x *Context) Err() error {
 	x.mu.Lock()

@@ -251,7 +251,8 @@ func (p *Pool[J]) work(mayStay bool) (stay bool) {
 }
 
 // runUnlocked runs a job without the lock. While jobs get a worker each it has itself replaced
-// first, and each job that proves slow keeps them so.
+// first, and each job that proves slow keeps them so. One that said it would wait does not, since its
+// worker is replaced anyway: otherwise waits for a contended lock would keep them so for ever.
 func (p *Pool[J]) runUnlocked(j J, isSync bool) {
 	if p.solo == 0 || isSync {
 		p.mu.Unlock()
@@ -266,7 +267,7 @@ func (p *Pool[J]) runUnlocked(j J, isSync bool) {
 	p.run(j)
 	slow := time.Since(began) >= replaceAfter/8
 	p.mu.Lock()
-	if slow {
+	if slow && !j.Context().announcedWait() {
 		p.solo = soloJobs
 	}
 }

@@ -84,6 +84,24 @@ func TestJobsThatTakeTimeUnannouncedRunSideBySide(t *testing.T) {
 	}
 }
 
+func TestAnnouncedWaitsDoNotKeepEveryJobOnItsOwnWorker(t *testing.T) {
+	withPool(t, func(t *testing.T, s *rig) {
+		s.finish(3*replaceAfter, s.job(prepareJob, func(context.Context) { time.Sleep(2 * replaceAfter) }))
+		if s.solo == 0 {
+			t.Fatal("a stall did not give jobs a worker each")
+		}
+		for range soloJobs {
+			s.finish(replaceAfter, s.job(prepareJob, func(ctx context.Context) {
+				ctx.Done()
+				time.Sleep(replaceAfter / 2)
+			}))
+		}
+		if s.solo != 0 {
+			t.Errorf("%d more jobs will get a worker each", s.solo)
+		}
+	})
+}
+
 func TestASyncCoversOnlyWhatFinishedBeforeIt(t *testing.T) {
 	withPool(t, func(t *testing.T, s *rig) {
 		before := s.job(prepareJob, quick)
