@@ -17,6 +17,7 @@ type world struct {
 	now       protocol.Time
 	size      int
 	epochs    acceptor.EpochConfig
+	queueing  time.Duration // added to the round trip that they are told
 	distance  time.Duration // what the machines are told of every link
 	services  []string
 	processes []*process
@@ -74,7 +75,7 @@ func (f filter) matches(d delivery) bool {
 	return in(f.from, d.from.name) && in(f.to, d.to.name) && in(f.kinds, kind(d.message))
 }
 
-func (p *process) RoundTrip(protocol.Peer) time.Duration { return time.Millisecond }
+func (p *process) RoundTrip(protocol.Peer) time.Duration { return time.Millisecond + p.world.queueing }
 func (p *process) Distance(protocol.Peer) time.Duration  { return p.world.distance }
 
 func (p *process) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }

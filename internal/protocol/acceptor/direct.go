@@ -22,31 +22,47 @@ func (ev *env) keepsUp(p protocol.Peer) bool {
 	return max(ev.net.Behind(ev.now, p), ev.net.RoundTrip(p)-ev.net.Distance(p)) < backedUp
 }
 
-// majorityIsFar reports whether relaying the votes would cost a long round trip, and the direct path
-// could save it. Distance leaves out queues, so load alone never makes us send more.
-func (ps *peers) majorityIsFar() bool {
-	var near, prompt protocol.Members
+// standingQueue is how long the links between acceptors must have been queueing before that is put down
+// to a lack of CPU. A shorter queue is a stall, such as a garbage collection, which relaying would not cure.
+const standingQueue = 100 * time.Millisecond
+
+// A votePath is the choice between relaying the votes and the direct path.
+type votePath struct {
+	direct   bool
+	promptAt protocol.Time // when a majority's links last had only short queues
+}
+
+// reviewVotePath chooses the direct path if relaying the votes would cost a long round trip, and the
+// acceptors have time for the extra messages. Distance leaves out queues, so load alone never makes us send more.
+func (ps *peers) reviewVotePath() {
+	var near, keepingUp, prompt protocol.Members
 	near.Add(ps.cfg.Self)
+	keepingUp.Add(ps.cfg.Self)
 	prompt.Add(ps.cfg.Self)
 	for i, m := range ps.members {
 		if m.session == nil || m.session.suspect {
 			continue
 		}
-		distance := ps.net.Distance(m.session.peer)
+		member, distance := protocol.Member(i), ps.net.Distance(m.session.peer)
 		if distance < farAway {
-			near.Add(protocol.Member(i))
+			near.Add(member)
 		}
-		// Acceptors that are busy enough to queue lose more by the extra messages than a round trip saves.
-		if ps.keepsUp(m.session.peer) && ps.net.RoundTrip(m.session.peer)-distance < distance/4 {
-			prompt.Add(protocol.Member(i))
+		if ps.keepsUp(m.session.peer) {
+			keepingUp.Add(member)
+		}
+		if ps.net.RoundTrip(m.session.peer)-distance < distance/2 {
+			prompt.Add(member)
 		}
 	}
-	return !ps.isMajority(near) && ps.isMajority(prompt)
+	if ps.isMajority(prompt) {
+		ps.path.promptAt = ps.now
+	}
+	ps.path.direct = !ps.isMajority(near) && ps.isMajority(keepingUp) && ps.now-ps.path.promptAt < standingQueue
 }
 
 // chooseVotePath has every acceptor gather a transaction's votes, if that is the quicker way.
 func (co *coordinator) chooseVotePath(c *coordination, submitter *session) {
-	if c.direct = co.peers.far && co.keepsUp(submitter.peer); c.direct {
+	if c.direct = co.peers.path.direct && co.keepsUp(submitter.peer); c.direct {
 		m := protocol.Gather{ID: c.id, Services: c.Services(), Client: submitter.clientName(), Results: c.stepped != nil}
 		co.peers.broadcast(m, ^co.peers.reachableMembers())
 	}

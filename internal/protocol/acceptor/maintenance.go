@@ -24,7 +24,7 @@ const (
 // maintain does a bounded slice of everything that no transaction is waiting for.
 func (a *Acceptor) maintain() {
 	a.catchUp.reviewDisk()
-	a.peers.far = a.peers.majorityIsFar()
+	a.peers.reviewVotePath()
 	a.minter.mint()
 	gossip, remind := a.now >= a.gossipDue, a.now >= a.reminderDue
 	a.ledger.live = slices.DeleteFunc(a.ledger.live, (*series).finished)

@@ -21,7 +21,7 @@ type peers struct {
 	services          map[string]*service
 	tagged            map[protocol.ServiceTag]string // the name of each service; empty if two have the same tag
 	majorityAt        protocol.Time                  // when we last reached a majority
-	far               bool                           // see [peers.majorityIsFar]
+	path              votePath
 }
 
 // A member is what we know of an acceptor in our group.
