@@ -35,16 +35,6 @@ type (
 	}
 )
 
-// Gatherers returns the members that gather the votes for some coordinators: each of those, and the F that follow it.
-func Gatherers(coordinators Members, size int) (gatherers Members) {
-	for i := range size {
-		for step := 0; step <= size/2 && coordinators.Has(Member(i)); step++ {
-			gatherers.Add(Member((i + step) % size))
-		}
-	}
-	return gatherers
-}
-
 // A ClientName stands for one client at every acceptor. It includes the credential, so that nobody
 // can take the name of a client that has another.
 type ClientName struct {

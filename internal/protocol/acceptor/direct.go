@@ -64,7 +64,7 @@ func (ps *peers) reviewVotePath() {
 func (co *coordinator) chooseVotePath(c *coordination, submitter *session) {
 	if c.direct = co.peers.path.direct && co.keepsUp(submitter.peer); c.direct {
 		m := protocol.Gather{ID: c.id, Services: c.Services(), Client: submitter.clientName(), Results: c.stepped != nil}
-		co.peers.broadcast(m, ^(co.peers.reachableMembers() & protocol.Gatherers(1<<co.cfg.Self, co.cfg.Size)))
+		co.peers.broadcast(m, ^co.peers.reachableMembers())
 	}
 }
 

@@ -309,7 +309,7 @@ func (p *Participant) sendVote(s *localPart) {
 	s.vote.Age = s.age
 	p.sendToEach(s.askers, s.tx.id, *s.vote)
 	if s.direct && s.vote.Final() && s.tx.outcome == protocol.Undecided {
-		p.sendToEach(protocol.Gatherers(s.askers, p.Size)&^s.askers, s.tx.id, protocol.DirectVote{Vote: *s.vote})
+		p.sendToEach(^s.askers, s.tx.id, protocol.DirectVote{Vote: *s.vote})
 	}
 	s.askers, s.direct = 0, false
 }
