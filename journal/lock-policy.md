@@ -76,3 +76,32 @@ the median lock was held for 8 to 14 ms. The new policy did a little worse there
 | two, the lower briefly | all at once | 25.0% and 25.4% | 45 and 53 |
 | two, the lower briefly | contended last | 25.3% | 45 |
 | two, the lower briefly | contended first | 24.6% | 36 |
+
+## What the hottest keys allow
+
+A key that is held for *h* can be given at most 1/*h* times a second, and the hottest is wanted 1,060 times. Adding up the excess over all keys, for 150,000 bookings drawn as
+`peak` draws them, gives the share that must fail under any policy that does not let waits grow without bound:
+
+| mean hold, ms | at 30,000 a second | at 15,000 | at 10,000 |
+| --: | --: | --: | --: |
+| 2 | 2.4% | 0.2% | 0.0% |
+| 3 | 4.4% | 1.3% | 0.2% |
+| 4 | 6.3% | 2.4% | 1.0% |
+| 6 | 9.4% | 4.4% | 2.4% |
+
+So 95% at peak needs a hold of about 3 ms and a key that is never idle. On a quiet 32-core machine, even a holder whose other services have all voted
+takes 1.0 ms to vote and 4.2 more to hear the outcome, at the medians of `peak` with no contention at all. At least 8% must then fail.
+
+We tried to shorten the second part by using [the direct path](vote-paths.md) on short links too, so that an outcome takes two hops and not four. These are single runs of 3 s,
+each a change of a line or two:
+
+| | failed | last vote to outcome, p50 in ms | CPU, µs |
+| --- | --: | --: | --: |
+| relayed, in two runs | 15.9% and 17.3% | 5.2 and 5.5 | 750 and 755 |
+| direct | 17.1% | 4.9 | 789 |
+| direct, through a majority only | 18.6% | 5.2 | 782 |
+| relayed, with five waiters | 22.4% | 6.5 | 757 |
+
+The hops that it saves are paid for in queues, since the machine is short of CPU.
+
+Handing the key on before the holder's outcome is known was not built. The next holder could not vote until that outcome came, so it would save only the 1.0 ms, and one abort would undo others.

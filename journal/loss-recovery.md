@@ -84,7 +84,7 @@ that one run of losses does not take them all (`ec373a9`). Single runs of 7 s at
 We expected the first p99 to fall by the whole round trip. But one booking in a hundred is declined, an abort needs phase 1, and so
 it takes four round trips whatever is lost. The last row, which also sent a fifth more packets, set the threshold.
 
-A link that *becomes* long looks like a queue for up to ten seconds, and gets no spares meanwhile. We left that.
+The spacing, the allowance and the first threshold [changed later](long-links.md). A link that *becomes* long looks like a queue for up to ten seconds, and gets no spares meanwhile. We left that.
 
 ## What went wrong
 

@@ -75,8 +75,8 @@ The figures are round trips of 10 ms, of which the model's stores and disks take
 | three zones, 5 ms apart | 32.8 | 37.6 | 57.4 | 100.7 | 30.4 | 26.8 |
 | 1 ms each way, where it is not used | 17.8 | 18.3 | 38.0 | 53.2 | 13.4 | 12.5 |
 
-So a coordinator now also relays while queues add a quarter to its round trip to a majority. **That rule has not been timed on a cluster**, and nor has
-the direct path on one with CPU to spare.
+So a coordinator then also relayed while queues added a quarter to its round trip to a majority. Timed on a cluster, that rule proved too quick, and
+[it was replaced](long-links.md).
 
 ### What went wrong
 
