@@ -214,6 +214,16 @@ func TestTheProxy(t *testing.T) {
 		}
 	})
 
+	run("does not let the function of a client do so either", func(h *hosted) {
+		reply := h.library.Do(stream.Request{Op: "run"}, func(s *reference.Scope) error {
+			return statements(new(string), insert("a"), "BEGIN", insert("b"))(h.Context(), must(s.Database(h.Context())))
+		})
+		if reply.Error == nil || !strings.Contains(reply.Error.Message, "transaction open") {
+			h.Errorf("run gave %+v", reply)
+		}
+		h.want("")
+	})
+
 	run("commits or undoes a batch as one", func(h *hosted) {
 		h.check(h.exec(func(ctx context.Context, conn *pgx.Conn) error {
 			for keys, fails := range map[string]bool{"abc": false, "ded": true} {

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	strict "github.com/go-json-experiment/json"
+
 	"github.com/keelwright/keelwright"
 )
 
@@ -56,28 +58,28 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 
 func (c *connection) send(m *Message) { c.out.Send(m) }
 
+// A misspelt "error" or "key" must not pass for none. The strict decoder also refuses text that is not
+// Unicode, which encoding/json would mend, so that two different keys became one.
+var onlyKnownFields = strict.RejectUnknownMembers(true)
+
 // read takes requests until the connection ends, or one is so malformed that it cannot be answered.
 func (c *connection) read(socket net.Conn) *Error {
 	lines := bufio.NewScanner(socket)
 	lines.Buffer(make([]byte, 64<<10), MaxLineBytes)
-	var line bytes.Reader
-	decoder := json.NewDecoder(&line)
-	decoder.DisallowUnknownFields() // a misspelt "error" or "key" must not pass for none
 	for lines.Scan() {
-		text := bytes.TrimSpace(lines.Bytes())
-		if len(text) == 0 {
-			continue
-		}
-		line.Reset(text)
-		r, before := new(Request), decoder.InputOffset()
-		err := decoder.Decode(r)
-		if text[0] != '{' || decoder.InputOffset()-before != int64(len(text)) {
-			return malformed("each line must be one JSON object, and this is not: %.80q", text)
-		}
-		if err != nil {
-			c.reject(r, malformed("the request is malformed: %s", strings.TrimPrefix(err.Error(), "json: ")))
-		} else if err := c.dispatch(r); err != nil {
-			c.reject(r, err)
+		line, r := bytes.TrimSpace(lines.Bytes()), new(Request)
+		switch {
+		case len(line) == 0:
+		case line[0] == '{' && strict.Unmarshal(line, r, onlyKnownFields) == nil:
+			if err := c.dispatch(r); err != nil {
+				c.reject(r, err)
+			}
+		case line[0] == '{' && json.Valid(line):
+			why := strict.Unmarshal(line, new(Request), onlyKnownFields)
+			_ = json.Unmarshal(line, r) // unlike the strict decoder, this goes on to find the id and the scope
+			c.reject(r, malformed("the request is malformed: %s", strings.TrimPrefix(why.Error(), "json: ")))
+		default:
+			return malformed("each line must be one JSON object, and this is not: %.80q", line)
 		}
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {

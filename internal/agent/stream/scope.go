@@ -117,6 +117,7 @@ func (s *Server) enlist(ctx context.Context) enterFunc {
 var (
 	errLibraryGone = fmt.Errorf("the application's connection to its agent has closed, so the work counts as %w", keelwright.ErrConflict)
 	errUnanswered  = errors.New("a step or a call was still in progress when its caller returned")
+	errLeftOpen    = errors.New("the application returned with a database transaction open, which would have lost its changes: commit it or roll it back")
 	errAbandoned   = errors.New("the agent has stopped waiting for the application")
 )
 
@@ -147,10 +148,13 @@ func (c *connection) end(r *Request) *Error {
 		return scopeEnded(r)
 	}
 	end := ending{s.failure(r.Error), r, c}
-	if end.err == nil && s.waiting.Load() > 0 {
+	switch {
+	case end.err != nil:
+	case s.waiting.Load() > 0:
 		end.err = errUnanswered
-	}
-	if s.kind != payloadHandler && r.Result != nil || s.kind != clientTry && r.Values != nil {
+	case s.kind != joinedRequest && s.sql.Transactions.Load() > 0: // an HTTP handler is older code, and may rely on the rollback
+		end.err = errLeftOpen
+	case s.kind != payloadHandler && len(r.Result) > 0, s.kind != clientTry && len(r.Values) > 0:
 		end.err = errors.New(`only a handler of payloads may end with a "result", and only a try with "values"`)
 	}
 	if s.ended <- end; s.kind != joinedRequest { // otherwise the reply has the receipts

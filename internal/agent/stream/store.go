@@ -80,8 +80,6 @@ func (s *store) attempt(ctx context.Context, req keelwright.Request) error {
 	return w.Prepare(ctx, req)
 }
 
-var errLeftOpen = errors.New("the handler returned with a database transaction open, which would have lost its changes: commit it or roll it back")
-
 // Call implements [keelwright.Work] by having a library run its handler. It returns as soon as ctx ends,
 // whatever the application does, and the work is then discarded. So a handler that hangs keeps no locks.
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
@@ -97,12 +95,9 @@ func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	})
 	c.send(&Message{Event: "handle", Scope: s.token, Service: req.Service, Payload: req.Payload,
 		Tx: idText(req.Tx), Client: keelwright.ClientName(ctx), Trace: TraceOf(ctx)})
-	switch end := c.await(s, giveUp); {
-	case end.err != nil:
+	end := c.await(s, giveUp)
+	if end.err != nil {
 		return end.err
-	case s.sql.Transactions.Load() > 0:
-		return errLeftOpen
-	default:
-		return req.SetResult(end.request.Result)
 	}
+	return req.SetResult(end.request.Result)
 }

@@ -15,7 +15,7 @@ const (
 	maxQueued    = 1 << 17
 	writeTimeout = 10 * time.Second
 
-	maxWriteBytes = 256 << 10
+	maxWriteBytes = 8 << 10
 )
 
 // A Writer sends lines of JSON. Whatever is sent during one write goes out together in the next, so
