@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/transport"
 )
 
 // noGroup stands for no group to avoid.
@@ -26,12 +27,22 @@ func (o offer) group() protocol.GroupID { return o.epoch.Series.Group() }
 type record struct {
 	waiting atomic.Int32
 	usual   atomic.Int64 // the wait for a commit, as a time.Duration; 0 before the first
+
+	gathering   atomic.Bool  // it batches its messages to services, whose machines are short of CPU
+	sinceCommit atomic.Int32 // waits begun since the last commit
+}
+
+func (r *record) setGathering(gathering bool) {
+	if r.gathering.Load() != gathering {
+		r.gathering.Store(gathering)
+	}
 }
 
 // begin counts a wait, until end. A nil record counts nothing.
 func (r *record) begin() time.Time {
 	if r != nil {
 		r.waiting.Add(1)
+		r.sinceCommit.Add(1)
 	}
 	return time.Now()
 }
@@ -41,6 +52,7 @@ func (r *record) end(began time.Time, committed bool) {
 		return
 	}
 	if r.waiting.Add(-1); committed {
+		r.sinceCommit.Store(0)
 		r.observe(time.Since(began))
 	}
 }
@@ -66,6 +78,12 @@ const (
 	explorerEvery = 512
 	// nearer is the least difference in distance that is worth an uneven load.
 	nearer = 750 * time.Microsecond
+
+	// A group's sole coordinator is passed over once so many transactions have begun there with no
+	// commit, or if another is so much nearer. Both are generous, because a machine that is short of CPU
+	// makes it seem slow and far away, and to spread out then would deepen the shortage.
+	stalledAfter = 1024
+	muchNearer   = 4 * time.Millisecond
 )
 
 // pick chooses the coordinator of a new transaction: the best member of two groups drawn at random
@@ -77,10 +95,15 @@ func pick(offers []offer) offer {
 	}
 	a := best.group()
 	b := pickAny(offers, a).group()
+	soleOfA, soleOfB := soleCoordinator(offers, a), soleCoordinator(offers, b)
+	if soleOfA != nil {
+		best = *soleOfA
+	}
 	equals := 0
 	for _, o := range offers {
 		switch g := o.group(); {
 		case g != a && g != b:
+		case g == a && soleOfA != nil && o != *soleOfA, g == b && soleOfB != nil && o != *soleOfB:
 		case o.beats(best):
 			best, equals = o, 1
 		case !best.beats(o): // ties go by lot, or every client would favour the same acceptor
@@ -90,6 +113,27 @@ func pick(offers []offer) offer {
 		}
 	}
 	return best
+}
+
+// soleCoordinator returns the member that should coordinate all of a group's transactions, if there is
+// one. Services that are short of CPU wake a third as often for one acceptor as for three, so all
+// clients choose the first that is gathering, unless it has stalled or another is much better.
+func soleCoordinator(offers []offer, g protocol.GroupID) *offer {
+	i := slices.IndexFunc(offers, func(o offer) bool {
+		return o.group() == g && o.gathering.Load() && o.sinceCommit.Load() < stalledAfter
+	})
+	if i < 0 {
+		return nil
+	}
+	// The others, with next to nothing to do, are bound to be quicker by the time that it gathers for.
+	sole := &offers[i]
+	usual := sole.usual.Load() - int64(2*transport.MaxGathering)
+	for _, o := range offers {
+		if theirs := o.usual.Load(); o.group() == g && theirs > 0 && (4*theirs < usual || o.distance+muchNearer < sole.distance) {
+			return nil
+		}
+	}
+	return sole
 }
 
 // pickAny chooses at random, and keeps out of one group if it can.

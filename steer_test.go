@@ -28,6 +28,12 @@ func TestPick(t *testing.T) {
 		all      = share{0.99, 1}
 	)
 	farFrom := func(o []offer) { o[1].distance, o[2].distance = 2*time.Millisecond, 2*time.Millisecond }
+	gather := func(offers []offer, waitAtFirst time.Duration) {
+		for _, o := range offers {
+			o.setGathering(true)
+		}
+		offers[0].usual.Store(int64(waitAtFirst))
+	}
 	for _, c := range []struct {
 		name    string
 		groups  protocol.GroupID
@@ -53,6 +59,22 @@ func TestPick(t *testing.T) {
 				o[0].observe(4 * time.Millisecond)
 			}
 		}, 1, third},
+		{"the first member that gathers, though busy and slower", 1, func(o []offer) {
+			gather(o, 20*time.Millisecond)
+			o[0].begin()
+		}, 1, all},
+		{"such members of equal groups", 3, func(o []offer) { gather(o, 4*time.Millisecond) }, 1, third},
+		{"one that gathers, and has stalled", 1, func(o []offer) {
+			gather(o, 4*time.Millisecond)
+			for range stalledAfter {
+				o[0].begin()
+			}
+		}, 1, explored},
+		{"one that gathers, and is far slower", 1, func(o []offer) { gather(o, 100*time.Millisecond) }, 1, explored},
+		{"one that gathers, and is far away", 1, func(o []offer) {
+			gather(o, 8*time.Millisecond)
+			o[0].distance = 10 * time.Millisecond
+		}, 1, explored},
 		{"the near member, though busy", 1, func(o []offer) { farFrom(o); o[0].begin() }, 1, all},
 		{"the near member, once it falls behind", 1, func(o []offer) {
 			farFrom(o)

@@ -93,24 +93,3 @@ func TestABurstThatWillTakeSecondsIsBehindAtOnce(t *testing.T) {
 		t.Errorf("%v behind, with 4 MB queued on a link of 20 ms", behind)
 	}
 }
-
-// A participant that took its own slow reading for a queue went on reading slowly for ever.
-func TestQueueingCountsThePeersReadingAndNotOurOwn(t *testing.T) {
-	for _, ownReads := range []bool{true, false} {
-		n := connected(t, 1, netfault.Conditions{Delay: ms})
-		slow := n.listener
-		if ownReads {
-			slow = n.dialer
-		}
-		n.poisson(1000, 3*time.Second, func() { n.dialer.send([]byte("vote")) })
-		for range 200 {
-			slow.paused = true
-			n.run(10 * ms)
-			slow.resume()
-			n.run(us)
-		}
-		if q := n.dialer.Queueing(); ownReads && q > ms/10 || !ownReads && q < ms/2 {
-			t.Errorf("with slow reads of our own %v, the queueing is %v", ownReads, q)
-		}
-	}
-}

@@ -10,5 +10,7 @@ func (e *Endpoint) Backlog(p Peer) int {
 	return 0
 }
 
-// Queueing is what a moderator goes by.
-func (e *Endpoint) Queueing() time.Duration { return e.queueing() }
+// Gather sets the interval for gathering. It holds for as long as the given time.
+func (e *Endpoint) Gather(interval, until time.Duration) {
+	e.gatherer = gatherer{interval: interval, announced: true, windowEnd: until}
+}

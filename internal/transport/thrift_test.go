@@ -126,3 +126,61 @@ func TestAThriftySessionSuspectsASilentPeer(t *testing.T) {
 	n.listener.send([]byte("prepare"))
 	n.await(t, "suspicion", 50*ms, func() bool { return n.listener.suspect })
 }
+
+func TestGatheredMessagesShareAPacketAndLossesAreStillRepairedAtOnce(t *testing.T) {
+	const interval = 10 * ms
+	n := thrifty(t, netfault.Conditions{Loss: 0.05})
+	n.listener.Gather(interval, time.Hour)
+	before := n.listener.Stats().PacketsSent
+	var sent []time.Duration
+	got, late := 0, 0
+	n.dialer.onMessage = func([]byte) {
+		if n.now-sent[got] > interval+5*ms {
+			late++
+		}
+		got++
+	}
+	n.poisson(1000, 20*time.Second, func() {
+		sent = append(sent, n.now)
+		n.listener.send([]byte("prepare"))
+	})
+	n.run(21 * time.Second)
+	if packets := n.listener.Stats().PacketsSent - before; packets > 2600 {
+		t.Errorf("2,000 intervals took %d packets", packets)
+	}
+	if got != len(sent) || late > got/500 {
+		t.Errorf("%d of %d messages arrived, and %d of them long after their interval", got, len(sent), late)
+	}
+	if !n.dialer.IsGathering(n.dialer.peer) || n.listener.IsGathering(n.listener.peer) {
+		t.Error("the listener, and only the listener, should have said that it is gathering")
+	}
+}
+
+func TestWhatGatheringDoesNotHold(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(*network)
+		held    bool
+	}{
+		"a message soon after another": {func(*network) {}, true},
+		"the first after a pause":      {func(n *network) { n.run(10 * ms) }, false},
+		"one that is hastened":         {func(n *network) { n.listener.Hasten(n.listener.peer) }, false},
+		"one to a peer that is asking": {func(n *network) { n.dialer.send([]byte("ping")) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := thrifty(t, netfault.Conditions{})
+			n.listener.Gather(10*ms, time.Hour)
+			l := newLedger(t, n.listener)
+			l.send(50)
+			n.await(t, "the first message", ms, l.settled)
+			c.prepare(n)
+			l.send(50)
+			if n.run(5 * ms); l.settled() == c.held {
+				t.Errorf("delivered: %v", l.settled())
+			}
+			if behind := n.listener.Behind(n.now, n.listener.peer); behind > 0 {
+				t.Errorf("the link is %v behind", behind)
+			}
+			n.await(t, "the second", 6*ms, l.settled)
+		})
+	}
+}

@@ -1,0 +1,118 @@
+package transport
+
+import "time"
+
+// A machine that runs hundreds of participants can spend all its CPU on waking them. Queues then
+// grow until the participants happen to find several packets at each wake-up, which takes a hundred
+// milliseconds or more. It is far cheaper to batch on purpose. So a listener gathers its messages for
+// each thrifty session, and sends them no more often than once in an interval. The first after a
+// pause leaves at once, and so does every repair of a loss.
+//
+// It does that while three things are true: it has many peers, they say that their machines are short
+// of CPU, and its round trips to them show a queue. Any one alone may have a cause that gathering
+// would not cure. journal/gathering.md has the measurements.
+
+const (
+	// MaxGathering is the longest interval.
+	MaxGathering = 12 * time.Millisecond
+
+	leastPeersToGather = 48
+	// The interval tends to this multiple of the queueing beyond what an idle system shows.
+	intervalPerQueueing = 8
+	idleQueueing        = 500 * time.Microsecond
+	gatheringWindow     = 25 * time.Millisecond
+
+	// A listener says that it is gathering from when its interval passes the first of these until
+	// it falls below the second.
+	announceAbove, announceUntil = 2 * time.Millisecond, 100 * time.Microsecond
+	// It also stops if it hears from no thrifty peer for this long, since it may be cut off from them.
+	announceFor = 250 * time.Millisecond
+
+	// Threads wait for a CPU well before there is one runnable thread for each.
+	busyDemand   = 0.75
+	demandWindow = 100 * time.Millisecond
+)
+
+// A gatherer chooses a listener's interval. The zero value gathers nothing.
+type gatherer struct {
+	interval  time.Duration
+	announced bool
+
+	windowEnd time.Duration
+	samples   int
+	excess    time.Duration // the sum of theirs
+}
+
+// observe takes the queueing in a round trip to a thrifty peer, and whether that peer is short of CPU.
+func (g *gatherer) observe(now, queueing time.Duration, crowded bool, peers int) {
+	if g.samples++; crowded && peers >= leastPeersToGather {
+		g.excess += min(max(queueing-idleQueueing, 0), MaxGathering) // a peer that was paused yields seconds
+	}
+	if now < g.windowEnd {
+		return
+	}
+	target := intervalPerQueueing * g.excess / time.Duration(g.samples)
+	if target > g.interval {
+		g.interval = min(g.interval+(target-g.interval)/8, MaxGathering)
+	} else { // the queue comes back quickly, and takes long to clear
+		g.interval -= (g.interval - target) / 32
+	}
+	if g.interval < announceUntil {
+		g.interval = min(g.interval, target)
+	}
+	g.announced = g.interval > announceAbove || g.announced && g.interval > announceUntil
+	g.windowEnd, g.samples, g.excess = now+gatheringWindow, 0, 0
+}
+
+// gatherUntil is when the urgent messages that have yet to be sent may leave.
+func (s *session) gatherUntil() time.Duration {
+	if !s.thrifty || s.out[laneUrgent].lost > 0 || s.probesOwed > 0 || s.out[laneUrgent].backlog >= maxGatheredBytes {
+		return 0
+	}
+	return min(s.gatheredAt+s.e.gatherer.interval, s.ackAt) // an acknowledgement would wake the peer anyway
+}
+
+// maxGatheredBytes is enough to be worth a wake-up, and well within any window.
+const maxGatheredBytes = 8 * MaxPacket
+
+// Hasten has what is queued for p leave in the next Flush, even if the Endpoint is gathering.
+func (e *Endpoint) Hasten(p Peer) {
+	if s := e.byPeer[p]; s != nil {
+		s.hasten()
+	}
+}
+
+func (s *session) hasten() { s.gatheredAt = -MaxGathering }
+
+// IsGathering reports whether p, a listener, last said that it gathers its messages. Its thrifty peers
+// would then wake less often still if all their messages came from it.
+func (e *Endpoint) IsGathering(p Peer) bool {
+	s := e.byPeer[p]
+	return s != nil && s.peerFlags&flagGathering != 0
+}
+
+// stateFlags are those that every frame carries.
+func (e *Endpoint) stateFlags(now time.Duration) (flags uint8) {
+	if e.crowded {
+		flags |= flagCrowded
+	}
+	if g := &e.gatherer; g.announced && now < g.windowEnd+announceFor {
+		flags |= flagGathering
+	}
+	return flags
+}
+
+// A crowding tells whether this machine is short of CPU.
+type crowding struct {
+	demand func() float64 // runnable threads for each CPU, at this instant; nil if that is unknown
+	mean   float64
+	due    time.Duration
+}
+
+func (c *crowding) at(now time.Duration) bool {
+	if c.demand != nil && now >= c.due {
+		c.mean += (c.demand() - c.mean) / 2
+		c.due = now + demandWindow
+	}
+	return c.mean >= busyDemand
+}
