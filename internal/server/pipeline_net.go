@@ -26,15 +26,18 @@ type output struct {
 
 // Send implements [protocol.Network].
 func (n *machineNet) Send(to protocol.Peer, m protocol.Message) {
-	if n.deferred {
-		n.outputs = append(n.outputs, output{to, n.detach(m)})
-	} else {
+	if !n.deferred {
 		n.node.Send(to, m)
+	} else if m = n.detach(m); m != nil {
+		n.outputs = append(n.outputs, output{to, m})
 	}
 }
 
 // detach returns a message that another thread can encode while the machine goes on. Those of the commit
 // path refer only to memory that never changes again. Any other may refer to live state, so it is copied.
+//
+// It returns nil for a message that cannot be read back, which no peer would have accepted either. Some
+// quote what a peer has sent, so that must not stop the process.
 func (n *machineNet) detach(m protocol.Message) (detached protocol.Message) {
 	switch m.(type) {
 	case protocol.Prepare, protocol.Phase2a, protocol.Phase2b, protocol.Decision, protocol.Refusal,
@@ -42,8 +45,9 @@ func (n *machineNet) detach(m protocol.Message) (detached protocol.Message) {
 		return m
 	}
 	n.encoder.Add(m)
-	err := n.decoder.Decode(n.encoder.Seal(nil), func(m protocol.Message) { detached = m })
-	protocol.Assert(err == nil, "what we send can be read")
+	if n.decoder.Decode(n.encoder.Seal(nil), func(m protocol.Message) { detached = m }) != nil {
+		return nil
+	}
 	return detached
 }
 

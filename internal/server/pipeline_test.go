@@ -2,6 +2,7 @@ package server
 
 import (
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -187,6 +188,14 @@ func TestAMessageThatWaitsForTheLinkDoesNotChangeWithTheMachine(t *testing.T) {
 	floors[0].Number++
 	if got := n.outputs[0].message.(protocol.Floors).Below[0].Number; got != 5 {
 		t.Errorf("the message says %d, and said 5 when it was sent", got)
+	}
+}
+
+func TestAMessageThatNoPeerCouldReadIsDropped(t *testing.T) {
+	n := machineNet{deferred: true}
+	n.Send(1, protocol.Inquiry{Service: strings.Repeat("x", protocol.MaxNameBytes+1)})
+	if len(n.outputs) != 0 {
+		t.Errorf("it kept %v", n.outputs)
 	}
 }
 
