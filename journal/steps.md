@@ -85,6 +85,20 @@ longest lock in three starved runs was 5.8, 1.5 and 5.2 s. With a limit on each 
 4.4 s in a later one. Those runs had load averages from 100 to 350, and show only a direction. A step that this limit turns away has wasted the
 steps before it, since a client cannot know beforehand whom a try will call.
 
+The gate once had its own copy of the rules for the client's line. It now shares [them](../internal/protocol/flow/line.go), and so keeps its line short under
+lasting overload, which leaves the client more CPU for the tries inside. That raised the commits, but the queue moved to the busiest service, where it holds locks:
+the gate stayed open as long as any try was prompt, and one of two steps is prompt while one of eight takes most of its lease. So now no try counts as
+quicker than the median. These are `short/overload` in steps, at 8,000 a second with a burst of 300,000, on a machine whose other load changed threefold between runs.
+
+| the gate | committed in 7 s, thousands | lock p99, s | failed after making steps |
+| --- | --- | --- | --- |
+| with its own rules | 71, 77 | 1.0, 0.9 | 0, 0 |
+| with the shared line | 120, 141, 41, 118, 56 | 1.5, 1.8, 1.7, 2.2, 1.0 | 10,546, 22,940, 0, 10,897, 0 |
+| **and the median** | 55, 57, 103 | 1.5, 0.8, 0.5 | 0, 0, 0 |
+
+The first row alternated with the first two runs of the second, and the third with its last three. The price is that if most tries call one slow service, the gate takes that
+for a queue at first.
+
 A service that was down made every step wait 250 ms, with its earlier locks held. Now only the first waits. In `two-disks` at 500 a second that took the
 transactions in doubt at once from 209 to 74.
 

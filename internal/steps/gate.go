@@ -16,8 +16,9 @@ const restingTries = 1024
 // because its limit times whole tries, and so that a try can enter without waiting for the client's next
 // turn. It is safe for concurrent use.
 type Gate struct {
-	mu   sync.Mutex
-	line flow.Line // of *Waiter
+	mu    sync.Mutex
+	line  flow.Line // of *Waiter
+	usual median    // of the tries that commit
 }
 
 // A Waiter is a try in line.
@@ -74,7 +75,10 @@ func (g *Gate) Leave(now, began protocol.Time, committed, late bool) {
 	defer g.mu.Unlock()
 	l := &g.line
 	if l.Add(&l.InFlight, -1); committed {
-		l.Answered(now, began, now-began)
+		// A limit rises while any answer is prompt. But a try of two steps stays prompt while one of eight
+		// takes most of its lease, so none counts as quicker than the usual.
+		g.usual.observe(now - began)
+		l.Answered(now, began, max(now-began, time.Duration(g.usual)))
 	} else if late && now-began >= flow.MaxQueueTime {
 		l.TimedOut(now, began)
 	}
@@ -82,5 +86,20 @@ func (g *Gate) Leave(now, began protocol.Time, committed, late bool) {
 		w := l.Waiting.Remove(l.Waiting.Front()).(*Waiter)
 		w.place = nil
 		close(w.Admitted)
+	}
+}
+
+// A median moves a little towards each sample, and so settles where half of them are longer (Ma,
+// Muthukrishnan and Sandler, 2013). A minority that are slow do not move it, however slow they are.
+type median time.Duration
+
+func (m *median) observe(sample time.Duration) {
+	switch s, step := median(sample), *m/32+1; {
+	case *m == 0:
+		*m = s
+	case s > *m:
+		*m = min(*m+step, s)
+	default:
+		*m = max(*m-step, s)
 	}
 }

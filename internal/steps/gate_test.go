@@ -53,3 +53,50 @@ func TestTheGateKeepsTriesWellWithinTheLease(t *testing.T) {
 		t.Errorf("after the overload %d were refused, and one took %v", refused, longest)
 	}
 }
+
+// offer has two tries arrive in each millisecond for a while, and those that cannot enter at once go away.
+// How long each takes depends on its number, and on how many are inside. It returns what the last quarter met.
+func offer(takes func(n, inside int) time.Duration) (turnedAway int, longest time.Duration) {
+	const length = 40 * time.Second
+	g, inside, n := NewGate(), 0, 0
+	ending := map[protocol.Time][]protocol.Time{} // when each began
+	for now := time.Millisecond; now < length; now += time.Millisecond {
+		for _, began := range ending[now] {
+			g.Leave(now, began, true, false)
+			inside--
+		}
+		if now == length*3/4 {
+			turnedAway, longest = 0, 0
+		}
+		for range 2 {
+			if w, ok := g.Enter(now); !ok || w != nil && !g.GiveUp(now, w) {
+				turnedAway++
+				continue
+			}
+			n, inside = n+1, inside+1
+			took := takes(n, inside).Truncate(time.Millisecond) + time.Millisecond
+			ending[now+took], longest = append(ending[now+took], now), max(longest, took)
+		}
+	}
+	return turnedAway, longest
+}
+
+func TestShortTriesDoNotHoldTheGateOpenWhileLongOnesQueue(t *testing.T) {
+	// Tries have one to eight steps, and each step waits behind all the tries inside.
+	_, longest := offer(func(n, inside int) time.Duration { return time.Duration((1+n%8)*inside) * 250 * time.Microsecond })
+	if longest > Lease/2 {
+		t.Errorf("a try took %v", longest)
+	}
+}
+
+func TestASlowServiceDoesNotCloseTheGateToOtherTries(t *testing.T) {
+	turnedAway, _ := offer(func(n, _ int) time.Duration {
+		if n%3 == 0 {
+			return time.Second
+		}
+		return 5 * time.Millisecond
+	})
+	if turnedAway > 0 {
+		t.Errorf("%d tries found the gate closed", turnedAway)
+	}
+}
