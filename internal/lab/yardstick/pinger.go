@@ -13,7 +13,7 @@ type pinger struct {
 	routing.PingDelay
 	waiting int           // parts whose outcome is not known
 	since   time.Duration // when the coordinator was last heard or pinged, or the wait began
-	pinged  bool          // which of those
+	pings   int           // since it was heard, or the wait began
 	restart bool          // since is to be set at the end of this turn
 }
 
@@ -28,16 +28,16 @@ func (p *pinger) beginWait() {
 // step sends a ping if one is due, and returns when the next will be.
 func (p *pinger) step(now time.Duration, coordinator peer) (next time.Duration) {
 	if p.restart {
-		p.since, p.pinged, p.restart = now, false, false
+		p.since, p.pings, p.restart = now, 0, false
 	}
 	to, connected := coordinator.(*udpPeer)
 	if !connected || to.suspect || p.waiting == 0 {
 		return transport.Never
 	}
 	roundTrip := to.network.endpoint.RTT(to.session)
-	if now >= p.since+p.After(p.pinged)+roundTrip {
-		p.since, p.pinged = now, true
+	if now >= p.since+p.After(p.pings)+roundTrip {
+		p.since, p.pings = now, p.pings+1
 		to.send(message{kind: ping})
 	}
-	return p.since + p.After(p.pinged) + roundTrip
+	return p.since + p.After(p.pings) + roundTrip
 }

@@ -9,6 +9,10 @@ const pingInterval = 8 * time.Millisecond
 // The bounds on how long a participant waits for an outcome before it pings.
 const minOutcomeWait, maxOutcomeWait = 3 * time.Millisecond, 50 * time.Millisecond
 
+// A participant's further pings back off up to maxPingInterval. Hundreds of services that wait on a busy
+// machine would otherwise use it up with pings alone.
+const maxPingInterval = 400 * time.Millisecond
+
 // A PingDelay says how long to wait on a silent acceptor before pinging it. A ping is what has the
 // link resend a lost outcome, so it should go soon, but it wakes two processes, so it should seldom
 // go for an outcome that is merely slow. The zero value is ready to use.
@@ -23,10 +27,14 @@ func (d *PingDelay) NoteWait(wait time.Duration) {
 	d.first = min(max(d.usual*7/4, minOutcomeWait), maxOutcomeWait)
 }
 
-// After returns the delay, less the round trip, since the acceptor was last heard or pinged.
-func (d *PingDelay) After(pinged bool) time.Duration {
-	if pinged || d.first == 0 {
-		return max(d.first, pingInterval)
+// After returns the delay, less the round trip, since the acceptor was last heard or pinged. pings is
+// how many it has had since it was heard.
+func (d *PingDelay) After(pings int) time.Duration {
+	switch {
+	case d.first == 0:
+		return pingInterval
+	case pings == 0:
+		return d.first
 	}
-	return d.first
+	return min(max(d.first, pingInterval)<<min(pings-1, 6), maxPingInterval)
 }

@@ -41,7 +41,7 @@ type Contact struct {
 	Notice  protocol.Notice
 	waiting int           // transactions whose outcome we expect from it
 	heardAt protocol.Time // or pinged, or began to wait
-	pinged  bool          // which of those
+	pings   int           // since it was heard, or we began to wait
 }
 
 // Nobody stands for no acceptor.
@@ -145,7 +145,7 @@ func (rt *Router) Hear(now protocol.Time, from protocol.Peer, m protocol.Message
 	if sender == Nobody {
 		return Nobody
 	}
-	rt.ContactOf(sender).heardAt, rt.ContactOf(sender).pinged = now, false
+	rt.ContactOf(sender).heardAt, rt.ContactOf(sender).pings = now, 0
 	switch m := m.(type) {
 	case protocol.Notice:
 		if m.Version > rt.ContactOf(sender).Notice.Version {
@@ -202,7 +202,7 @@ func (rt *Router) MoveTo(r *Route, m protocol.AcceptorID) {
 	r.AskedAt = rt.Now
 	c := rt.ContactOf(m)
 	if c.waiting++; c.waiting == 1 {
-		c.heardAt, c.pinged = rt.Now, false
+		c.heardAt, c.pings = rt.Now, 0
 	}
 }
 
@@ -266,7 +266,7 @@ func (rt *Router) Ping() (next protocol.Time) {
 			continue
 		}
 		if rt.Now >= rt.pingAt(c) {
-			c.heardAt, c.pinged = rt.Now, true
+			c.heardAt, c.pings = rt.Now, c.pings+1
 			rt.Net.Send(c.peer, protocol.Ping{})
 		}
 		next = min(next, rt.pingAt(c))
@@ -275,5 +275,5 @@ func (rt *Router) Ping() (next protocol.Time) {
 }
 
 func (rt *Router) pingAt(c *Contact) protocol.Time {
-	return c.heardAt + rt.Pings.After(c.pinged) + rt.Net.RoundTrip(c.peer)
+	return c.heardAt + rt.Pings.After(c.pings) + rt.Net.RoundTrip(c.peer)
 }
