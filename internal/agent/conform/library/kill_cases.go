@@ -83,7 +83,10 @@ var killCases = []testCase{
 			t.fatalf("its transaction gave %s", encode(answer))
 		}
 	}},
-	{"kills: under load, every answer is true and every key commits once", (*trial).underLoad},
+	{"kills: under load, every answer is true and every key commits once", func(t *trial) {
+		t.underLoad(t.b.killApp, func() { t.b.agent.Kill() }, t.a.killApp, func() { t.a.agent.Kill() },
+			func() { t.a.agent.Kill(); t.b.agent.Kill(); t.b.killApp() })
+	}},
 }
 
 // A booking is one transaction of the load, which adds to a row of its own in each service.
@@ -108,7 +111,8 @@ func (t *trial) newBooking(n int) *booking {
 	return b
 }
 
-func (t *trial) underLoad() {
+// underLoad makes each fault in turn while transactions of every style commit, and then audits them.
+func (t *trial) underLoad(faults ...func()) {
 	var (
 		mu        sync.Mutex
 		bookings  []*booking
@@ -144,12 +148,9 @@ func (t *trial) underLoad() {
 		target := commits.Load() + 40
 		t.eventually("transactions commit", func() bool { return commits.Load() >= target })
 	}
-	for _, kill := range []func(){
-		t.b.killApp, func() { t.b.agent.Kill() }, t.a.killApp, func() { t.a.agent.Kill() },
-		func() { t.a.agent.Kill(); t.b.agent.Kill(); t.b.killApp() },
-	} {
+	for _, fault := range faults {
 		progress()
-		kill()
+		fault()
 		t.check(t.revive(t.ctx))
 	}
 	progress()

@@ -35,6 +35,10 @@ func Run(ctx context.Context, cfg Config, report func(conform.Result)) (logs str
 	if len(cases) == 0 {
 		return "", fmt.Errorf("no case matches %q", cfg.Only)
 	}
+	return runCases(ctx, cfg, cases, report)
+}
+
+func runCases(ctx context.Context, cfg Config, cases []testCase, report func(conform.Result)) (logs string, err error) {
 	w, keep := &world{cfg: cfg}, false
 	defer func() {
 		if keep = keep || err != nil && ctx.Err() == nil; keep {

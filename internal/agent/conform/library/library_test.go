@@ -3,6 +3,7 @@ package library
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"log"
 	"log/slog"
@@ -10,8 +11,11 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/conform"
 	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/localcluster"
@@ -34,28 +38,64 @@ func TestMain(m *testing.M) {
 	log.Fatal(reference.RunTestApplication(context.Background(), socket, os.Args[3]))
 }
 
-func runSuite(t *testing.T, role string, only *regexp.Regexp, report func(conform.Result)) (logs string) {
+func configure(t *testing.T, role string) Config {
 	binary, err := localcluster.Build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
-	logs, err = Run(t.Context(), Config{Binary: binary, Command: []string{os.Args[0], role}, Only: only, Logger: slog.New(slog.DiscardHandler)}, report)
-	if err != nil {
-		t.Fatalf("%v; the logs are in %s", err, logs)
-	}
-	return logs
+	return Config{Binary: binary, Command: []string{os.Args[0], role}, Logger: slog.New(slog.DiscardHandler)}
 }
 
-func TestTheReferenceLibraryConforms(t *testing.T) {
-	t.Parallel()
-	logs := runSuite(t, sound, nil, func(r conform.Result) {
+func wantPass(t *testing.T, run func(report func(conform.Result)) (logs string, err error)) {
+	logs, err := run(func(r conform.Result) {
 		if len(r.Failures) > 0 {
 			t.Errorf("%s: %s", r.Case, strings.Join(r.Failures, "\n"))
 		}
 	})
-	if logs != "" {
-		t.Log("the logs are in", logs)
+	if err != nil || logs != "" {
+		t.Errorf("the logs are in %s, and the error is %v", logs, err)
 	}
+}
+
+func TestTheReferenceLibraryConforms(t *testing.T) {
+	t.Parallel()
+	wantPass(t, func(report func(conform.Result)) (string, error) {
+		return Run(t.Context(), configure(t, sound), report)
+	})
+}
+
+// These faults are no test of a library, so they are not in the suite.
+func TestAnswersAreTrueThroughPausesAndCrashesAroundTheAgent(t *testing.T) {
+	t.Parallel()
+	faults := testCase{"under load", func(t *trial) {
+		pause := func(p *localcluster.Process) { // for longer than a lease, and than the deadline for a vote
+			t.check(syscall.Kill(p.PID(), syscall.SIGSTOP))
+			time.Sleep(keelwright.Lease + 500*time.Millisecond)
+			t.check(syscall.Kill(p.PID(), syscall.SIGCONT))
+		}
+		t.db.SetMaxIdleConns(0) // or the audit would meet connections from before the crash
+		t.underLoad(
+			func() { pause(t.b.app) },
+			func() { pause(t.b.agent) },
+			func() {
+				t.server.Kill()
+				t.check(t.server.Start())
+				t.db.SetMaxIdleConns(2)
+			},
+			func() {
+				for i, acceptor := range t.cluster.Issuer.Acceptors {
+					t.cluster.Acceptors[i].Kill()
+					t.a.agent.Kill()
+					t.check(t.cluster.StartAcceptor(acceptor.ID))
+					t.check(t.revive(t.ctx))
+				}
+			},
+			func() { t.check(t.b.agent.Stop()) },
+		)
+	}}
+	wantPass(t, func(report func(conform.Result)) (string, error) {
+		return runCases(t.Context(), configure(t, sound), []testCase{faults}, report)
+	})
 }
 
 // Each flaw changes what the reference library sends, and only the case that it names is run to catch it.
@@ -75,14 +115,15 @@ func TestEachFlawIsCaught(t *testing.T) {
 	for _, f := range flaws {
 		names = append(names, f.caughtBy)
 	}
-	caught := 0
-	logs := runSuite(t, flawed, regexp.MustCompile(strings.Join(names, "|")), func(r conform.Result) {
+	cfg, caught := configure(t, flawed), 0
+	cfg.Only = regexp.MustCompile(strings.Join(names, "|"))
+	logs, err := Run(t.Context(), cfg, func(r conform.Result) {
 		if t.Log(r); len(r.Failures) > 0 {
 			caught++
 		}
 	})
-	if err := os.RemoveAll(logs); caught != len(flaws) || err != nil {
-		t.Errorf("%d flaws of %d were caught, and removing the logs gave %v", caught, len(flaws), err)
+	if err := errors.Join(err, os.RemoveAll(logs)); caught != len(flaws) || err != nil {
+		t.Errorf("%d flaws of %d were caught, and the error is %v", caught, len(flaws), err)
 	}
 }
 
