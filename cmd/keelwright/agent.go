@@ -56,7 +56,7 @@ killed at any time.`,
 	flags.StringVar(&cfg.Service, "service", "", "a service's profile `FILE`")
 	flags.StringVar(&cfg.Socket, "socket", "", "the `PATH` of the Unix socket at which libraries connect")
 	flags.StringVar(&cfg.Postgres, "postgres", "", "the service's database, as a connection `STRING` (default $"+postgresVariable+")")
-	flags.IntVar(&cfg.Connections, "connections", 32, "how many transactions may have work open in that database at once")
+	flags.IntVar(&cfg.Connections, "connections", 32, "the size of the pool of connections for open transactions")
 	flags.StringVar(&cfg.Listen, "listen", "", "the HTTP API's `ADDRESS`: host:port or unix:PATH (default 127.0.0.1:7420 if there is no --socket)")
 	flags.StringVar(&cfg.Cert, "tls-cert", "", "the API's certificate, a PEM `FILE`")
 	flags.StringVar(&cfg.Key, "tls-key", "", "that certificate's key, a PEM `FILE`")
