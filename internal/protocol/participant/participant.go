@@ -250,9 +250,13 @@ func (p *Participant) Prepared(now protocol.Time, part protocol.Part, no *protoc
 
 // SetWorkAge may come during [Store.Prepare], for work that has been open for some time. That time counts
 // against the vote deadline, or a lock could last for a whole lease and then a whole deadline.
+// Old work also has less time left in which to find out that its coordinator is stuck, so it asks sooner.
 func (p *Participant) SetWorkAge(part protocol.Part, age time.Duration) {
 	tx := p.pending[part.ID]
 	tx.earlier = max(tx.earlier, age-(p.Now-tx.since))
+	if askAt := p.Now + max(2*flow.AskInterval-age, flow.AskInterval/4); askAt < tx.Due() {
+		p.schedule.Set(tx, askAt)
+	}
 }
 
 func (tx *transaction) age(now protocol.Time) time.Duration { return tx.earlier + now - tx.since }

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
@@ -39,5 +40,19 @@ func TestTheHeirIsAskedOnlyWhileARetiringGroupIsSilent(t *testing.T) {
 	p.Disconnected(flow.AskInterval, own)
 	if p.Tick(2 * flow.AskInterval); !net.asked[heir] {
 		t.Error("with the group gone, it did not ask the heir")
+	}
+}
+
+func TestOnlyWorkThatIsLateInItsLeaseAsksForItsOutcomeEarly(t *testing.T) {
+	for age, want := range map[time.Duration]bool{500 * time.Millisecond: false, 2900 * time.Millisecond: true} {
+		net := &askRecorder{asked: map[protocol.Peer]bool{}}
+		p := New(3, net, net, nil)
+		p.Connected(0, 1, protocol.Identity{Role: protocol.RoleAcceptor})
+		p.Receive(0, 1, protocol.Notice{Version: 1, Serving: true})
+		p.Receive(0, 1, protocol.Prepare{Op: protocol.Op{Service: "yard"}})
+		p.SetWorkAge(protocol.Part{Service: "yard"}, age)
+		if p.Tick(flow.AskInterval / 2); net.asked[1] != want {
+			t.Errorf("with work that was %v old, asked = %v", age, net.asked[1])
+		}
 	}
 }
