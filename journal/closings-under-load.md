@@ -38,3 +38,21 @@ With less CPU still, a blackout breaks P4 with or without this change. In the si
 offered 4,000 transactions a second, and restarted two or all of them, with no loss and with 10%. Of those 20 cases, six broke P4 before and four do now:
 the closings that begin after 2 s still outbid ballots that were about to finish. We also tried putting off every ballot of a closing, for up to 24 lags, while its epoch
 has coordinations. Two cases then broke. We did not keep that, since it delays catching up further and was never run on real machines.
+
+## A second attempt, which was not kept
+
+We repeated that simulation at d7a16c3 with 60 cases: a 30th to a 100th of a core, two, three or five acceptors restarted, and no loss or 10%. In a case that fails, about 1,500 transactions are recovered at once,
+each at several acceptors. A round trip then takes over a second, and few are decided before the closings begin. One closing would decide hundreds of them with a few messages, so we tried leaving them to it.
+
+| after a restart, with 100 coordinations or more | cases that broke P4 | others that took over 4 s |
+| --- | --: | --: |
+| As it is | 11 | 3 |
+| Stretch the timers by how far the links are behind | 14 | 3 |
+| Wait up to 2.5 s for a closing that has begun | 13 | 3 |
+| Send nothing for a transaction that holds no lock, and wait for the closing | 11 | 4 |
+| The same for every transaction | 4 | 1 |
+| The same, but for those with locks only once the participants have had their two seconds | 6 | 9 |
+| That, with no ballot after a probe either, and no delay for a closing that was outbid | 2 | 6 |
+
+The fifth row would abort parts without asking their services, which the guarantees rule out for when every disk has lost its last writes. The last is the most promising. But at peak it would make a healthy cluster's recoveries
+wait one or two seconds after any restart, and if the closing could not finish they would have only half a second left. It needs a better sign of starvation than the count of coordinations, and runs on real machines. The miss stands.

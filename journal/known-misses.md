@@ -39,3 +39,6 @@ The lease and the deadline were three seconds each, and ran one after the other.
 
 A shorter lease would have failed slow clients that do no harm. The client could have reported its age, but the locks are the service's, and P4 does not rely on the client. Participants already say how long they have waited,
 so they now count from when the work was opened. The price is that a transaction which has used 2.5 s of its lease has half a second for its votes, where it had three.
+
+Old work also asks for its outcome sooner, after 250 ms at the least. By argument, a coordinator that got stuck just after a late submission would otherwise have been replaced two seconds later, at the very end of the five.
+As a trial we had the simulator time each lock from when its work was opened. None broke P4 in 1,200 seeds with steps, before these changes or after, so it seldom draws these schedules. One lock lasted over 4 s before, and none after.
