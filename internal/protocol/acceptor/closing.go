@@ -44,6 +44,7 @@ type closing struct {
 	tally    membership.Tally
 	promises []paxos.ClosingPromise
 	list     protocol.List
+	readyAt  protocol.Time // since when its next ballot has been put off; 0 if it has not
 }
 
 // windowAfterRestart replaces the submit window in a series that is older than some member's

@@ -3,6 +3,7 @@
 package acceptor
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -124,6 +125,14 @@ func (cl *closer) wakeClosing(c *closing) {
 			cl.closings.Set(c, min(e.closingHeardAt+patience, c.Due()))
 			return
 		}
+		// The ballot would outbid those of the epoch's transactions, which hold locks and would outbid it in
+		// turn. When phases are slow, neither would finish.
+		c.readyAt = cmp.Or(c.readyAt, cl.now)
+		if len(e.coordinations) > 0 && cl.now < c.readyAt+cl.coordinator.takeover.closingDelay() {
+			cl.closings.Set(c, cl.now+flow.RetryInterval)
+			return
+		}
+		c.readyAt = 0
 		cl.beginClosingBallot(c)
 	case cl.advanceClosing(c):
 	case c.tally.Uncounted(&e.series.Series) != 0:

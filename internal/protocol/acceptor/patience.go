@@ -18,6 +18,9 @@ const (
 	// maxLag keeps a phase that spanned a partition from delaying those after it for long.
 	maxLag = time.Second
 
+	// A long lag is forgotten over this many times its length.
+	lagMemory = 4
+
 	// After a blackout thousands of recoveries begin at once, before any phase has been timed, and
 	// their probes can use up a busy machine. Each coordination adds this much to the others' waits.
 	timePerCoordination, maxBacklogTime = 400 * time.Microsecond, 1500 * time.Millisecond
@@ -26,6 +29,18 @@ const (
 	// ballots. They begin at different times, and each has a probe, two phases and back-offs to go through.
 	outbidClosingLags, maxOutbidClosingWait = 16, 2 * time.Second
 )
+
+func (tk *takeover) noteLag(lag time.Duration) {
+	if tk.lag = min(lag, maxLag); tk.lag >= tk.recentLag() {
+		tk.peakLag, tk.peakLagAt = tk.lag, tk.now
+	}
+}
+
+// recentLag is for the timers that keep ballots from outbidding each other. On slow disks one phase may
+// just catch a sync and the next wait for two, so the last lag alone says little about a rival's.
+func (tk *takeover) recentLag() time.Duration {
+	return max(tk.lag, tk.peakLag-(tk.now-tk.peakLagAt)/lagMemory)
+}
 
 // skipRepeat is the members to whom a phase's request is not repeated. Links and disks work
 // roughly in order, so one that is busy answering earlier requests has yet to come to this one.
@@ -52,15 +67,16 @@ func (tk *takeover) backlogTime() time.Duration {
 	return min(time.Duration(tk.coordinator.coordinations.Len())*timePerCoordination, maxBacklogTime)
 }
 
-// closingDelay is what load adds to the time between two ballots that close the same epoch.
+// closingDelay is what load adds to the time between two ballots that close the same epoch. It is
+// also the longest that such a ballot is put off for the epoch's transactions.
 func (tk *takeover) closingDelay() time.Duration {
-	return min(outbidClosingLags*tk.lag, maxOutbidClosingWait)
+	return min(outbidClosingLags*tk.recentLag(), maxOutbidClosingWait)
 }
 
 // rivalNeedsTime reports whether the highest ballot is that of a reachable member, and too young
 // to have been through both its phases. That member's own word may be in a queue.
 func (tk *takeover) rivalNeedsTime(c *coordination) bool {
-	return tk.peers.isAlive(c.highest.Owner) && tk.now < c.outbidAt+3*tk.lag
+	return tk.peers.isAlive(c.highest.Owner) && tk.now < c.outbidAt+3*tk.recentLag()
 }
 
 // rivalDeadline is when we stop deferring to a rival that says that it is driving. It may be cut off
@@ -70,5 +86,5 @@ func (tk *takeover) rivalDeadline(c *coordination) protocol.Time {
 	if c.contestedAt == 0 {
 		return c.deadline + rivalPatience
 	}
-	return min(c.deadline, c.contestedAt+3*tk.lag+2*tk.backlogTime()) + rivalPatience
+	return min(c.deadline, c.contestedAt+3*tk.recentLag()+2*tk.backlogTime()) + rivalPatience
 }

@@ -30,6 +30,9 @@ type takeover struct {
 	admission   *admission
 
 	lag time.Duration // how long a majority last took to answer a phase; see patience.go
+
+	peakLag   time.Duration // the longest of late
+	peakLagAt protocol.Time
 }
 
 const (
