@@ -39,7 +39,7 @@ offered 4,000 transactions a second, and restarted two or all of them, with no l
 the closings that begin after 2 s still outbid ballots that were about to finish. We also tried putting off every ballot of a closing, for up to 24 lags, while its epoch
 has coordinations. Two cases then broke. We did not keep that, since it delays catching up further and was never run on real machines.
 
-## A second attempt, which was not kept
+## Leaving the transactions to the closing, which lost again
 
 We repeated that simulation at d7a16c3 with 60 cases: a 30th to a 100th of a core, two, three or five acceptors restarted, and no loss or 10%. In a case that fails, about 1,500 transactions are recovered at once,
 each at several acceptors. A round trip then takes over a second, and few are decided before the closings begin. One closing would decide hundreds of them with a few messages, so we tried leaving them to it.
@@ -54,5 +54,34 @@ each at several acceptors. A round trip then takes over a second, and few are de
 | The same, but for those with locks only once the participants have had their two seconds | 6 | 9 |
 | That, with no ballot after a probe either, and no delay for a closing that was outbid | 2 | 6 |
 
-The fifth row would abort parts without asking their services, which the guarantees rule out for when every disk has lost its last writes. The last is the most promising. But at peak it would make a healthy cluster's recoveries
-wait one or two seconds after any restart, and if the closing could not finish they would have only half a second left. It needs a better sign of starvation than the count of coordinations, and runs on real machines. The miss stands.
+The fifth row would abort parts without asking their services, which the guarantees rule out for when every disk has lost its last writes. The last did well. But at peak it would make a healthy cluster's recoveries
+wait one or two seconds after any restart, and if the closing could not finish they would have only half a second left. We kept none of them.
+
+## The same duel on slow disks, and the rule that we kept
+
+We then simulated a blackout with plenty of CPU and slow disks: three or five acceptors, 100 to 1,000 transactions a second, and no loss or 5%. Some locks were held for over 9 s. The trace showed
+the same duel, with two causes. The first closing outbid ballots that were about to finish. And the delays were reckoned from the last lag alone, which was short whenever a phase had just caught a sync.
+
+| of 60 cases, with a mean sync of 300 to 600 ms | over 5 s | still waiting at 7 s |
+| --- | --: | --: |
+| Before | 17 | 14 |
+| Use the longest recent lag | 9 | 8 |
+| That, and a transaction waits four lags for a closing | 11 | 6 |
+| That lag, and a closing that was outbid waits for the epoch's coordinations | 9 | 7 |
+| That lag, and every ballot of a closing waits for them. Chosen. | 2 | 0 |
+
+Those rows allowed the wait 3 s. We kept the bound of 16 lags or 2 s that closings already had, which did as well. On a quiet group that is some tens of milliseconds.
+
+| mean sync, in ms | longest wait before, in s | after, in s | mean time to catch up before, in s | after, in s |
+| --: | --: | --: | --: | --: |
+| 20 | 0.4 | 0.4 | 3.0 | 3.0 |
+| 80 | 0.9 | 0.9 | 5.0 | 5.0 |
+| 150 | 1.6 | 1.7 | 7.3 | 7.4 |
+| 260 | 4.2 | 2.9 | 9.9 | 9.9 |
+| 350 | 8.3 | 3.0 | over 10 | over 10 |
+| 470 | 9.3 | 3.7 | over 10 | over 10 |
+
+Each row is 12 cases, watched for 10 s. So catching up, which was the reason not to keep this rule the first time, is no slower here. But it misses its own five seconds on slow disks, with or without the rule.
+The simulator does not charge for the syncs of a start, which add to these waits on a real machine.
+
+Of the 60 cases that are short of CPU, 15 broke P4 just before this change, and 4 do after it. That is still a miss, and we have not repeated the runs on starved real machines.
