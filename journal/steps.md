@@ -16,7 +16,7 @@ The first two were argued and not built. The core gained three things, none of w
 hint of which replica to ask, and a result in the vote. A transaction that is submitted whole takes the same bytes as before.
 
 Calls go through the acceptors because services listen on no port, and both ends already have encrypted, loss-tolerant sessions there.
-The price is four hops for each step, where two would do.
+The price is four hops for each step, where two would do. We later [built the direct way](speed-of-steps.md#calling-services-directly), and it gained little.
 
 ## What the rules are for
 
@@ -104,17 +104,5 @@ transactions in doubt at once from 209 to 74.
 
 ## Speed: the target is missed
 
-The target was `peak` in steps at 30,000 a second, with a p99 at most four times that of `peak`. The rate holds, but the p99 is 12 to 15 times as long.
-These are three alternating pairs of 8 s at ce213d1, begun when the 32-core machine had little other work. None failed a booking.
-
-| | p50, ms | p99, ms | CPU a booking, µs |
-| --- | --: | --: | --: |
-| `peak-steps` | 78, 80, 75 | 220, 188, 180 | 725, 749, 753 |
-| `peak` | 6.5, 6.0, 6.4 | 17.7, 12.9, 13.7 | 589, 611, 633 |
-
-With other work on the machine, steps failed up to half of their bookings at that rate, and `peak` up to 7%. Far from saturation the ratio is
-within the target. At 1,000 a second in `coordinator-dies`, the p99 was 19.7 ms against 10.2, in one run of each.
-
-So the wait is queueing. The busiest service process and each acceptor spend about 70% of the time on their one main thread, and a booking now passes
-through those queues 26 times where it did 6. We have not tried the two obvious remedies. A step shares its worker with the store's sync, which it does
-not need. And a client could call a service directly, which would halve the hops but need services to listen.
+The target was `peak` in steps at 30,000 a second, with a p99 at most four times that of `peak`. The rate holds.
+[Another entry](speed-of-steps.md) has the ratio, where a step's time goes, and the designs that we tried.

@@ -1,0 +1,77 @@
+# Where a step's time goes
+
+**Problem.** `peak-steps` should have a p99 at most four times that of `peak`. At ce213d1 it had 220, 188 and 180 ms against 17.7, 12.9 and 13.7, on a shared machine.
+Its p99 is that of a booking with eight steps and then a commit, so a step may take little more than 3 ms.
+
+Unless it says otherwise, each figure here is from one run of 3 s at 30,000 a second with 5% loss, on a 32-core virtual machine that ran nothing else.
+The builds had timestamps added at each stage, for one step in 32. No run failed a booking or broke a promise.
+
+## The stages
+
+These are means in ms, at ea3cd28. The first run was made while the machine's host was taking CPU from it.
+
+| stage | first run | second run | at half the rate |
+| --- | --: | --: | --: |
+| waiting for the client's turn | 0.4 | 0.3 | 0.2 |
+| client to acceptor | 0.9 | 0.5 | 0.3 |
+| acceptor to service | 2.8 | 1.2 | 0.8 |
+| in the service | 1.3 | 0.7 | 0.3 |
+| service to acceptor | 1.0 | 0.5 | 0.3 |
+| acceptor to client | 0.9 | 0.5 | 0.4 |
+| waking the caller | 0.2 | 0.2 | 0.1 |
+| **a step** | 7.7 | 3.8 | 2.5 |
+| the commit | 17.7 | 8.8 | 6.3 |
+| **a booking's p99** | 108 | 54 | 37 |
+| the p99 of `peak`, just before | 17.7 | 12.5 | |
+
+The last column had no moderation, and sent replies before the sync; see below.
+
+No stage stands out by much, and no function does in the profiles. The machine uses 23 of its cores, and at half the rate it still uses 19: whatever is
+not spent on messages is spent on waking threads for smaller batches.
+
+The figure of 12 to 15 times probably came largely from [moderation](moderation.md), which had a service read its socket at intervals of up to 12 ms when its machine
+looked busy. A booking in steps paid that up to nine times. [Gathering](gathering.md) has replaced it, and never holds a step.
+
+## Calling services directly
+
+In 3bc0de7 each service listens, and a client keeps a session to each service's process. That halves a step's hops.
+
+| | a step, ms | the commit, ms | p99, ms | CPU a booking, µs |
+| --- | --- | --- | --- | --- |
+| through an acceptor | 5.6, 4.3 | 12.8, 9.6 | 84, 60 | 765, 783 |
+| directly | 3.7, 2.9 | 14.8, 11.7 | 72, 57 | 799, 830 |
+
+A step is a third quicker, but the commit loses much of that. The acceptors were merging eight clients' steps into one packet for each service, and without that
+the services wake more often. It is quicker where CPU is spare: 10.8 ms against 13.6 at 1,000 a second, in one pair of runs on a shared machine.
+
+We kept the relay. The direct way needs an open port at every service, a server's certificate, a way to learn addresses, and the acceptors' defences against
+floods in every service's process. With 400 service processes each client would also keep 400 sessions.
+
+## What else we tried
+
+All of these had no moderation, and all but the first three also sent replies before the sync.
+
+| option | p99, ms |
+| --- | --- |
+| nothing else | 84, 60 |
+| a service syncs on a second goroutine, and runs steps meanwhile | 85, 72 |
+| a service sends its replies before it syncs | 70, 74 |
+| a service reads its socket every 1.5 ms | 84, 70 |
+| clients take a turn every 600 µs in place of 150 | 86, 59 |
+| spare copies get packets of their own on the links to services | 103, 67 |
+| each client keeps to one relay | 73 |
+| each service has one relay | 82 |
+| a request is repeated after 50 ms in place of 12 | 64 |
+| *no packet loss* | 68 |
+| *no skew among the services* | 69 |
+| *`GOMAXPROCS=4`* | 63 |
+| *`GOMAXPROCS=2`* | 52 |
+
+The first run of each pair was made while the host was the busier. The rows in italics are not options, and only show where the time is.
+
+## Wrong guesses
+
+- We expected loss to matter, with up to 32 hops in a booking. With none the p99 was the same.
+- We blamed the busiest service, and then the store's sync. Removing the skew changed nothing, and steps took as long to reach a service that was not waiting for its disk.
+- With two threads for each process in place of 32, a booking took 620 µs of CPU in place of 780. So about a fifth goes to Go's scheduler, and to threads that
+  each of 27 processes starts as though it had the machine to itself. The lab sets nothing that a user would not, so the figures keep that cost.
