@@ -20,8 +20,8 @@ type Request struct {
 	Payload []byte
 	// Priority orders transactions that want the same lock. It is the same in every service,
 	// so stores in which only the higher waits for the lower cannot deadlock each other. It is
-	// higher for each of [Client.Commit]'s retries, and otherwise random. That favours work
-	// which has lost before, but does not promise it a turn.
+	// higher for each of [Client.Commit]'s retries, which its top byte counts, and otherwise
+	// random. That favours work which has lost before, but does not promise it a turn.
 	Priority uint64
 	// Roster lists the transaction's services, in a form that only Keelwright reads. The store
 	// saves it with the held part, and gives it back from Recover. It takes 16 bytes, and for

@@ -26,7 +26,9 @@ type contention struct {
 	parts, conflicts int
 }
 
-func (c *contention) note(now time.Time, conflict bool) {
+// Conflicts that come with a surge of new work will not pass by themselves, so they need not have lasted. Waiting
+// until they had would let the retries overload the servers, which then take a second to recover.
+func (c *contention) note(now time.Time, conflict, surging bool) {
 	if since := now.Sub(c.began); since >= lasting*window {
 		*c = contention{began: now} // idle, or stalled
 	} else if since >= window {
@@ -35,6 +37,9 @@ func (c *contention) note(now time.Time, conflict bool) {
 	}
 	if c.parts++; conflict {
 		c.conflicts++
+	}
+	if surging && c.conflicts >= leastConflicts && c.conflicts*endShare >= c.parts {
+		c.on, c.streak = true, 0
 	}
 }
 

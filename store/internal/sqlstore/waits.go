@@ -34,6 +34,16 @@ type Waits struct {
 	began        map[*time.Time]uint64 // the priority of each running handler, by when it began
 	lastConflict time.Time
 	contention   contention
+	surge        surge
+}
+
+// Arrive counts a part that is about to be prepared, unless it is a retry.
+func (w *Waits) Arrive(priority uint64) {
+	if retries := priority >> 56; retries == 0 {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.surge.arrive(time.Now())
+	}
 }
 
 // Begin returns how long a handler that is about to run may wait. Call end when it has returned.
@@ -65,7 +75,7 @@ func (w *Waits) Note(conflict bool) error {
 	now := time.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.contention.note(now, conflict); !conflict {
+	if w.contention.note(now, conflict, conflict && w.surge.on()); !conflict {
 		return nil
 	}
 	if w.lastConflict = now; w.contention.on {

@@ -69,3 +69,37 @@ func TestOnlyLastingContentionStopsRetries(t *testing.T) {
 		run("after an idle spell", time.Millisecond, 1, false)
 	})
 }
+
+func TestConflictsInASurgeStopRetriesAtOnce(t *testing.T) {
+	const retry = 1 << 56
+	for name, c := range map[string]struct {
+		calm, stall time.Duration
+		priority    uint64 // of three parts in four, when the load rises
+		lasts       time.Duration
+		want        bool
+	}{
+		"a burst":                   {calm: 5 * time.Second, lasts: 150 * time.Millisecond, want: true},
+		"as many retries":           {calm: 5 * time.Second, lasts: 150 * time.Millisecond, priority: retry},
+		"the backlog after a stall": {calm: 5 * time.Second, lasts: 60 * time.Millisecond, stall: 180 * time.Millisecond},
+		"the store's start":         {lasts: 150 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var w Waits
+			for end := time.Now().Add(c.calm); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+				w.Arrive(0)
+				_ = w.Note(false)
+			}
+			time.Sleep(c.stall)
+			var got bool
+			for end := time.Now().Add(c.lasts); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+				for i, priority := range []uint64{0, c.priority, c.priority, c.priority} {
+					w.Arrive(priority)
+					got = errors.Is(w.Note(i == 0), keelwright.ErrContended) || got
+				}
+			}
+			if got != c.want {
+				t.Errorf("in %s, contention began: %v", name, got)
+			}
+		})
+	}
+}
