@@ -42,7 +42,6 @@ type Pool[J Job] struct {
 	workers  sync.WaitGroup
 	borrower func()        // what a borrowed goroutine runs
 	calls    chan struct{} // to an idle worker
-	alone    chan J        // to one of those that take a job each; see blocking.go
 
 	mu        sync.Mutex
 	queue     []J
@@ -52,9 +51,6 @@ type Pool[J Job] struct {
 	idle      int      // workers waiting for a call
 	solo      int      // this many more jobs get a worker each, because one worker fell behind
 	reportDue bool     // a report is on its way for detached jobs
-
-	blocked   int // jobs in a row that announced a wait
-	idleAlone int // workers waiting for a job of their own
 
 	borrowed    bool // the active worker is the lender's goroutine
 	skipBorrows int  // this many more chances to borrow are passed up, because a borrowed goroutine blocked
@@ -90,7 +86,7 @@ const (
 // New returns a pool whose workers call run for each job, and report when there are jobs to collect.
 // The start of each sync is marked among the finished jobs by syncBegan: it covers all those before.
 func New[J Job](ctx context.Context, run func(J), report func(), syncBegan J) *Pool[J] {
-	p := &Pool[J]{ctx: ctx, run: run, report: report, syncBegan: syncBegan, calls: make(chan struct{}, maxIdle), alone: make(chan J, maxIdle)}
+	p := &Pool[J]{ctx: ctx, run: run, report: report, syncBegan: syncBegan, calls: make(chan struct{}, maxIdle)}
 	p.borrower = func() {
 		defer p.workers.Done()
 		p.work(false)
@@ -108,9 +104,7 @@ func (p *Pool[J]) Bind(j J, isSync bool) {
 func (p *Pool[J]) Supervise(now time.Duration, jobs []J) (next time.Duration, busy bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, j := range jobs {
-		p.add(j)
-	}
+	p.queue = append(p.queue, jobs...)
 	if p.current != nil && p.taken <= p.owed && now-p.owedSince >= replaceAfter {
 		if p.current.isSync {
 			p.replace()
@@ -223,7 +217,7 @@ func (p *Pool[J]) work(mayStay bool) (stay bool) {
 			p.finished = append(p.finished, p.syncBegan)
 		}
 		p.runUnlocked(j, x.isSync)
-		if p.noteWait(x); !x.detached {
+		if !x.detached {
 			p.finished = append(p.finished, j)
 		}
 		if active = p.current == x; active {

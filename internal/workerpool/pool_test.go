@@ -161,35 +161,3 @@ func TestAJobThatBlocksABorrowedGoroutineHoldsUpNothing(t *testing.T) {
 		}
 	})
 }
-
-func TestOnceEveryJobBlocksTheLoopKeepsListening(t *testing.T) {
-	withPool(t, func(t *testing.T, s *rig) {
-		call := func(ctx context.Context) {
-			ctx.Done()
-			time.Sleep(time.Millisecond)
-		}
-		occupies := func(work func(context.Context)) bool {
-			j := s.job(prepareJob, work)
-			_, busy := s.Supervise(time.Since(s.began), []*job{j})
-			if got := s.finish(replaceAfter); !slices.Equal(got, []*job{j}) {
-				t.Fatalf("%d jobs finished", len(got))
-			}
-			return busy
-		}
-		for range blockingJobs {
-			if !occupies(call) {
-				t.Fatal("a few waits ended the batches")
-			}
-		}
-		if occupies(call) {
-			t.Error("the loop waits for a job that is expected to block")
-		}
-		slow, sync := s.job(prepareJob, call), s.job(syncJob, quick)
-		if got := s.finish(replaceAfter, slow, sync); !slices.Equal(got, []*job{syncBegan, sync, slow}) {
-			t.Error("a sync was taken to cover a job that finished after it began")
-		}
-		if occupies(quick); !occupies(quick) {
-			t.Error("a quick job did not bring the batches back")
-		}
-	})
-}
