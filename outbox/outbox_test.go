@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	_ "github.com/go-sql-driver/mysql"
+	_ "github.com/jackc/pgx/v5/stdlib"
+
 	"github.com/keelwright/keelwright/internal/localdb"
 	"github.com/keelwright/keelwright/outbox"
 )

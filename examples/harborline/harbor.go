@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	_ "github.com/go-sql-driver/mysql"
+	_ "github.com/jackc/pgx/v5/stdlib"
 
 	pb "github.com/keelwright/keelwright/api/keelwright/v1"
 	"github.com/keelwright/keelwright/internal/cluster"

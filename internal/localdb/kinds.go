@@ -7,9 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-
-	_ "github.com/go-sql-driver/mysql" // for Address.Open
-	_ "github.com/jackc/pgx/v5/stdlib"
 )
 
 // An Address says how to reach a server, or a [Proxy] for one.

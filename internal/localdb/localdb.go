@@ -2,6 +2,9 @@
 // temporary directory of its own and listens only on a socket in it, except that the primary of a
 // MariaDB [Pair] also listens on the loopback address. The programs are those of
 // Debian's postgresql and mariadb-server packages; their system services are not used.
+//
+// The caller imports the database/sql driver of each kind that it starts, so that the tests of one
+// store do not depend on the other's driver.
 package localdb
 
 import (
@@ -46,6 +49,9 @@ func New(kind Kind, settings ...string) (*Server, error) {
 
 func create(kind Kind, installer func(Address) []string, settings []string) (*Server, error) {
 	s := &Server{Address: Address{Kind: kind}, settings: settings}
+	if !slices.Contains(sql.Drivers(), s.driver()) {
+		return nil, fmt.Errorf("starting %s needs the database/sql driver %q, which this program does not import", kind, s.driver())
+	}
 	var err error
 	if s.Dir, err = os.MkdirTemp("", "keelwright-db-"); err != nil {
 		return nil, err

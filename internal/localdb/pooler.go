@@ -2,6 +2,7 @@ package localdb
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"os"
@@ -9,8 +10,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // A Pooler is a PgBouncer in transaction mode, in front of one database of a PostgreSQL server. It has two
@@ -66,12 +65,16 @@ func (p *Pooler) start(server Address, database string) error {
 	}
 	p.cmd = cmd
 
+	db, err := sql.Open(server.driver(), p.DSN())
+	if err != nil {
+		return err
+	}
+	defer db.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), startLimit)
 	defer cancel()
 	for ; ; time.Sleep(5 * time.Millisecond) {
-		conn, err := pgx.Connect(ctx, p.DSN())
-		if err == nil {
-			return conn.Close(ctx)
+		if err := db.PingContext(ctx); err == nil {
+			return nil
 		} else if ctx.Err() != nil {
 			return fmt.Errorf("pgbouncer did not start: %w", err)
 		}
