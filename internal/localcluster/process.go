@@ -128,10 +128,18 @@ func tail(path string) string {
 // Build compiles the keelwright command into dir for a test, with the race detector if the test
 // has it, and returns the binary's path.
 func Build(dir string) (string, error) {
-	binary := filepath.Join(dir, "keelwright")
+	binary, err := filepath.Abs(filepath.Join(dir, "keelwright"))
+	if err != nil {
+		return "", err
+	}
 	info, ok := debug.ReadBuildInfo()
 	race := ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	out, err := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", binary, "github.com/keelwright/keelwright/cmd/keelwright").CombinedOutput()
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/keelwright/keelwright").Output()
+	if err != nil {
+		return "", fmt.Errorf("building keelwright needs Go, and must be done in a clone of its repository: %w", err)
+	}
+	source := filepath.Join(strings.TrimSpace(string(root)), "cmd", "keelwright")
+	out, err := exec.Command("go", "-C", source, "build", fmt.Sprint("-race=", race), "-o", binary).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("building keelwright: %w\n%s", err, out)
 	}

@@ -132,6 +132,6 @@ func printTable(bugs []bug, checks []check, rows [][]string) {
 }
 
 func moduleRoot() (string, error) {
-	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/keelwright/keelwright").Output()
 	return strings.TrimSpace(string(out)), err
 }
