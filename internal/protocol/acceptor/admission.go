@@ -164,7 +164,9 @@ func (acct *account) addTo(e *epoch, weight int) {
 func (ad *admission) enter(c *coordination, from *session) {
 	var slowest time.Duration
 	for _, p := range c.parts {
-		slowest = max(slowest, p.service.expected(ad.now))
+		if expected := p.service.expected(ad.now); expected >= slowVote {
+			slowest = max(slowest, expected-ad.distanceTo(p.service, c.id))
+		}
 	}
 	for i, p := range c.parts {
 		locked := c.stepped != nil && c.stepped.replicas[i] != 0 // so nothing is gained by asking it later
@@ -178,6 +180,15 @@ func (ad *admission) enter(c *coordination, from *session) {
 	if c.deferred != 0 {
 		ad.stats.SlowFirst++
 	}
+}
+
+// distanceTo is the least round trip to a service. One that is merely far away is not slow: to ask
+// it first would add the others' hops to every transaction between zones.
+func (ad *admission) distanceTo(svc *service, id protocol.ID) time.Duration {
+	if s := svc.route(ad.now, id); s != nil {
+		return ad.net.Distance(s.peer)
+	}
+	return 0
 }
 
 // awaitVote counts a part against its service's limit, until endVote.
