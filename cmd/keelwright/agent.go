@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelwright/keelwright/internal/agent"
+	"github.com/keelwright/keelwright/internal/agent/stream"
 )
 
 // postgresVariable keeps a database's password off the command line.
@@ -46,6 +47,9 @@ killed at any time.`,
 			}
 			if mistake := mistakeIn(cfg); mistake != "" {
 				return errors.New(mistake + " (see `keelwright agent --help`)")
+			}
+			if cfg.Socket != "" {
+				stream.LimitThreads()
 			}
 			return agent.Run(cmd.Context(), cfg, logs.logger(cmd))
 		},

@@ -137,8 +137,10 @@ func play(ctx context.Context, role, profile, socket string) (err error) {
 		<-ctx.Done()
 		return nil
 	case "service's agent":
+		stream.LimitThreads()
 		server.Service, err = keelwright.Start(ctx, profile, server.Store(idleStore{}))
 	case "client's agent":
+		stream.LimitThreads()
 		server.Client, err = keelwright.Dial(ctx, profile, stream.ClientTrace())
 	}
 	if err != nil {

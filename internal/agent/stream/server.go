@@ -12,6 +12,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +29,17 @@ const (
 	drainTimeout = 5 * time.Second
 	drainPoll    = 5 * time.Millisecond
 )
+
+// maxThreads is enough for one agent. Each request passes through several goroutines, and with more threads
+// the time goes into waking them.
+const maxThreads = 4
+
+// LimitThreads is for a process that is only an agent. It respects GOMAXPROCS in the environment.
+func LimitThreads() {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
+		runtime.GOMAXPROCS(maxThreads)
+	}
+}
 
 // A Server serves libraries. Set its fields before Serve.
 type Server struct {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -56,7 +55,6 @@ func (w *Writer) Run(to net.Conn, done <-chan struct{}) error {
 	for last := false; !last; {
 		select {
 		case <-w.wake:
-			runtime.Gosched() // goroutines that are ready to send get into this batch
 		case <-done:
 			last = true
 		}
