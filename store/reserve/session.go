@@ -21,6 +21,9 @@ const (
 	// answerGrace is how much longer we wait for a server, which may have vanished.
 	answerGrace = 2 * time.Second
 
+	// reconnectPause follows a failed attempt to connect. A server that is recovering starts a process for each, only to refuse it.
+	reconnectPause = 10 * time.Millisecond
+
 	// maxTries bounds how often a batch is worked out again because other replicas have changed its parts.
 	maxTries = 20
 
@@ -50,6 +53,7 @@ type session struct {
 
 	conn    *pgconn.PgConn // nil until it is needed
 	batches int            // sent on it
+	refused time.Time      // when an attempt to connect last failed
 	mirror  *mirror
 	arguments
 }
@@ -114,7 +118,9 @@ func (s *session) exchange(ctx context.Context, arguments [][]byte) (verdict str
 	ctx, cancel := context.WithTimeout(ctx, batchLimit+answerGrace)
 	defer cancel()
 	if s.conn == nil {
+		time.Sleep(reconnectPause - time.Since(s.refused))
 		if s.conn, err = pgconn.ConnectConfig(ctx, &s.config.Config); err != nil {
+			s.refused = time.Now()
 			return "", nil, nil, fmt.Errorf("reserve: %w", err)
 		}
 	}
