@@ -4,6 +4,8 @@
 lab held about 4,000 bookings a second that way, and a hot row served a few hundred. Parts cannot share a prepared transaction, since their outcomes differ.
 So `store/reserve` makes a held part an ordinary row, and one ordinary transaction settles the last batch and reserves the next.
 
+The rows for each part have since been replaced by [a log of batches](reservation-log.md), which has the current figures.
+
 Everything here was on PostgreSQL 15. The machines were 32-core virtual ones, on which inserting a row with one index costs 6 µs. Lab figures are from one that
 ran nothing else. Figures for the store alone are from a busy one, and compare only with each other.
 
@@ -16,7 +18,7 @@ ran nothing else. Figures for the store alone are from a busy one, and compare o
 | when a counter goes down | at the reservation | at the commit | The column then keeps out programs that write to the table directly. The price is that readers see reservations. |
 | one part's failure | try all together; on failure find the cause and try the rest, or else each alone | a savepoint for each part | A hot row is updated once for the batch, and "sold out" for a thousand parts is one query. |
 | replicas | one batch at a time for a service | row locks only | Two batches nearly always share a hot row, so they would wait for each other anyway, and sometimes deadlock. |
-| the fence | a row for each part | a row for each batch, with an index in each replica's memory | That would have saved perhaps half of the server's time. But every replica would have to follow every other, and its memory would grow while an acceptor is away. It was not built, and is the next thing to try. |
+| the fence | a row for each part | a row for each batch, with an index in each replica's memory | That would have saved perhaps half of the server's time. But every replica would have to follow every other, and its memory would grow while an acceptor is away. It was [built later](reservation-log.md). |
 
 ## Following the bottleneck
 
