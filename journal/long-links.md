@@ -13,6 +13,8 @@ Unless they say otherwise, the figures are in ms, from single runs of 3 s with 5
 - **Spare copies were withdrawn when they mattered most.** A round trip that met 5 ms of queueing took them all away, which on a machine that had other work left 67% of messages with none.
   On the quiet one that was 1%, but spares for another 7% were dropped for want of credit. A link now tolerates a queue as long as its own round trip, up to 20 ms, and a long link's allowance covers
   whole copies (`78e12d9`). Links under 4 ms are as they were.
+- **A far service was taken for a slow one.** One whose votes take 15 ms is asked before the quick ones. Between zones the distance alone is 10 of those, so under load the near services waited for
+  the far ones. The distance no longer counts (`43a42a6`).
 - **The lab stalled what it measured.** It wrote delayed packets while holding a lock that senders need, and copied each to the heap (`ee4fd0d`, `68ac595`). Its delay is also late: by 0.1 ms a hop
   at 5,000 a second, and by 0.2 at 30,000, where 3% of an acceptor's packets were over 1 ms late. That remains in every figure here.
 
@@ -45,6 +47,7 @@ With 5 ms each way, and the direct path always on:
 
 A p50 of 2.4 round trips leaves 4 ms for four hops, two syncs and the slowest of five services. On this machine `peak` takes 7.1 ms with no distance at all, and the direct path's messages
 raise its CPU from 17 cores to 22. The tail is mostly in the first stage, where one coordinator's stall has nothing to hide it.
+In a run on a machine that had other work, each acceptor's queue rose by 5 to 20 ms a few times a second, about as often as it collected garbage.
 
 In three zones a booking usually crosses three times, which is 15 ms of the 16 that the target allows. At 5,000 a second its p50 was 18.4 and its p99 21.4. Two crossings would need
 [a Paxos record for each vote](vote-paths.md#not-built).
@@ -52,4 +55,6 @@ In three zones a booking usually crosses three times, which is 15 ms of the 16 t
 ## Wrong guesses
 
 - We blamed the thrifty link. It already gives spares their own packets from a round trip of 4 ms.
+- We took the long first stage in zones for clients that turn to a far coordinator whenever the near one stalls. Making them far more loyal changed nothing: in two runs each, on a machine that had
+  other work, the p50 was 28.3 and 24.4 before, and 28.5 and 24.7 after.
 - We expected a thread of its own to make the lab's delay punctual. It helped the quiet processes, made the acceptors' packets later, and cost context switches.
