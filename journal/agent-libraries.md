@@ -52,3 +52,24 @@ and waits for the library to answer. We first meant only to write the id to the 
 and report an abort for work that had committed. A request with a key needs no announcement.
 
 The HTTP API and the six endpoints stay, for processes with no library and for other stores. The guide's PostgreSQL statements for those endpoints have gone.
+
+## Speed
+
+The target is half the SDK's rate, and under 1 ms more wait, with stores that do nothing. `go test ./internal/agent/stream -run '^$' -bench Agent` has the reference library and an agent at the client
+and at each of three services, all in processes of their own. These are three runs at `32709ba`, on a 32-core VM that other work had at a load of 55 to 75.
+
+| transaction | SDK, commits/s | agent, commits/s | SDK, median wait in ms | agent, median wait in ms |
+| --- | --- | --- | --- | --- |
+| whole | 56,600 | 27,100 | 1.08 | 2.56 |
+| whole | 64,300 | 27,000 | 1.13 | 2.33 |
+| whole | 59,000 | 24,100 | 1.41 | 2.61 |
+| three steps | 23,300 | 12,800 | 2.55 | 5.43 |
+| three steps | 27,200 | 13,800 | 2.44 | 6.20 |
+| three steps | 27,500 | 14,100 | 2.42 | 6.08 |
+
+The rates are with 512 callers, and the waits with one. A whole transaction crosses a Unix socket six times in a row, and one of three steps eighteen times. Each crossing wakes a thread.
+
+We tried these in single runs on the same busy machine, where the agent had 0.37 to 0.47 of the SDK's rate for whole transactions.
+
+- Starting the store's calls without blocking the SDK's worker (`ee33d4b`), yielding before each write, and larger writes each changed nothing that we could see. Nor did leaving out the announcement.
+- Four threads for each agent, in place of 32, gave 0.56 to 0.65 in four runs, and is kept. The runs in the table did not repeat that gain.
