@@ -69,6 +69,7 @@ func Run(ctx context.Context, p *cluster.Profile, opts Options) error {
 		return err
 	}
 	defer dir.lock.Close()
+	ballast()
 	if err := dir.checkLabel(); err != nil {
 		return err
 	}
