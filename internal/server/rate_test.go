@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/lab/netfault"
 	"github.com/keelwright/keelwright/internal/localcluster"
@@ -92,6 +93,9 @@ func measureRate(b *testing.B, inFlight int) {
 	b.ReportMetric(float64(len(waits))/b.Elapsed().Seconds(), "commits/s")
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
 	b.ReportMetric(float64(failed), "failed")
+	status := must(admin.NewClient(must(cluster.Load(folder.Admin())))).Status(ctx)[0].View
+	b.ReportMetric(100*status.Busy.Link.Seconds()/b.Elapsed().Seconds(), "link-busy-%")
+	b.ReportMetric(100*status.Busy.Protocol.Seconds()/b.Elapsed().Seconds(), "protocol-busy-%")
 }
 
 func lossy(ctx context.Context) context.Context {
