@@ -39,7 +39,41 @@ Its messages are encoded later by the other thread. Those of the commit path nev
 
 ## Results
 
-In one quiet run of `BenchmarkTopRate`, one thread carried 102,000 bookings a second with a p99 of 34 ms, and the pipeline 140,000 with 19 ms.
+**The target was twice the rate of `42e4503`, and it is missed.** We measured a quarter more on a quiet machine, with a shorter tail, and from a tenth less to a third more on busy ones.
+
+On one machine the lab's clients and services run out of CPU first. So [`BenchmarkTopRate`](../internal/server/rate_test.go) gives three real acceptors the cheapest clients and services that speak
+the protocol, all in one process, with 5% loss. The runs kept 1,200 bookings in flight, and lasted 3 to 14 s. Only the first row's machine was quiet. Each row's runs were made in turn.
+
+| machine | `42e4503`, a second | its p99, ms | now on one thread, a second | its p99, ms | the pipeline, a second | its p99, ms |
+| --- | --: | --: | --: | --: | --: | --: |
+| quiet | 112,000 | 34 | 102,000 | 34 | 140,000 | 19 |
+| a busy host | 51,000 | 85 | 51,000 | 58 | 69,000 | 59 |
+| shared with builds | 109,000 | 31 | 74,000 | 44 | 130,000 | 28 |
+| the same | 109,000 | 45 | 91,000 | 35 | 114,000 | 37 |
+| the same | 107,000 | 38 | 87,000 | 33 | 99,000 | 34 |
+| the same, with files in memory | 107,000 | 31 | 79,000 | 40 | 97,000 | 39 |
+
+Those are without the change to garbage collection below. With it and 2,400 in flight, one run on the shared machine carried 160,000 a second, with a p99 of 40 ms and 321 of 500,000 not committed. The state
+machine's thread was then 93% busy, which is 5.8 µs for each booking of the group, and the link's was 83% busy. On one thread it had been 12 µs.
+
+Part of the gain only makes up for lost ground. In one pair of profiles the state machine took 30% longer than at `42e4503`, and no one function accounted for that.
+
+In the lab, `peak` at 90,000 a second on a busy host failed 14% and 28% of its bookings with the pipeline, against 22% and 42% on one thread. At 30,000, that host was too unsteady to tell the two apart,
+in `peak` or in `harborline`. As the sole coordinator of `harborline`, an acceptor used 1.5 cores: 0.55 for the link, 0.3 for the state machine and about 0.5 for sending to the services.
+
+## Garbage collection
+
+An acceptor's live heap is small, so under load it collected several times a second. Each collection stops every thread twice, and must wait for any that is waiting for a CPU. It now
+allocates at least 96 MiB between two collections. These are one acceptor's first 8 s in `harborline` at 15,000 a second, on a machine that was also busy with builds:
+
+| | collections | stopped in all, ms | longest for one, ms | most memory, MB |
+| --- | --: | --: | --: | --: |
+| before | 25 | 203 | 30 | 99 |
+| after | 5 | 5 | 1 | 203 |
+| after | 5 | 18 | 12 | 205 |
+| before | 32 | 227 | 21 | 108 |
+
+The two runs before failed 53% and 7% of their bookings, and the two after failed none, but the machine's other load was changing too. `BenchmarkTopRate` was faster in five pairs of seven.
 
 ## What failed, and our wrong guesses
 
@@ -54,5 +88,5 @@ In one quiet run of `BenchmarkTopRate`, one thread carried 102,000 bookings a se
 
 ## What it costs
 
-Under load an acceptor uses more CPU for each booking, since every message crosses between two cores' caches. The state machine is still one thread, and is the next limit.
+Under load an acceptor uses more CPU for each booking, since every message crosses between two cores' caches, and about 100 MB more memory. The state machine is still one thread, and is the next limit.
 `keelwright_busy_seconds_total` shows how near it is.
