@@ -84,4 +84,35 @@ every 8 ms. The first second also has the 0.3 s of retries. Reacting in 0.12 s, 
 **So is the last row.** The 134 were all conflicts, and arrived in the second before the first kill. We did not find the cause. A slow start that was
 taken for contention would fit. Requiring 160 conflicts a second before contention begins made no difference on a busy machine, and was not kept.
 
-MariaDB's waiting is tested, but has not been timed.
+## A second look at the burst
+
+**What the rows allow.** A throwaway simulation with no retries and no limit on CPU gave these commits a second, of 2,500 offered. So 1,800 needs a row to be held for
+no more than about 11 ms, and waiting for longer than 20 ms gains next to nothing.
+
+| a row is held for, ms | no wait | 5 ms | 20 ms | 40 ms |
+| --: | --: | --: | --: | --: |
+| 6 | 1,792 | 2,063 | 2,278 | 2,274 |
+| 10 | 1,579 | 1,714 | 1,908 | 1,886 |
+| 12 | 1,492 | 1,595 | 1,760 | 1,778 |
+| 15 | 1,400 | 1,466 | 1,604 | 1,636 |
+
+**The first second** is lost to the 0.3 s of retries. We could not simply shorten that, since a failover makes as large a share of conflicts. But a failover brings no more
+new work than usual. So the store now compares the last 0.2 s of first tries with the last 3 s, and in a surge a few conflicts are enough. The surge must be 1.75 times the usual rate,
+which is just above what a replica sees when its only partner dies.
+
+These are single runs on a 32-core machine of their own, cut down to 4 s at 700 a second with an acceptor killed, 3 s of burst, and 2 s at 700. Its host was busy during the first three.
+
+| | commits in each second of the burst | median lock, ms | failed outside it and the next second |
+| --- | --- | --: | --: |
+| before | 817; 815; 961 | 37 | 0 |
+| a surge stops retries (**kept**) | 990; 1,159; 1,240 | 24 | 15 |
+| and [queued statements](sql-rate.md#queued-statements), with all connections opened beforehand | 1,402; 1,800; 1,769 | 11 | 0 |
+| the same, and the wait never halves | 1,672; 1,611; 1,660 | 13 | 0 |
+| the same, but a waiter counts only after 10 ms | 1,481; 1,697; 1,722 | 12 | 0 |
+| that, with connections opened on demand | 1,562; 1,891; 1,807 | 10 | 0 |
+| that, with connections opened beforehand, `commit_delay = 300` and `commit_siblings = 3` | 1,709; 1,948; 1,944 | 10 | 0 |
+| MariaDB | 492; 405; 379 | 18 | 0 |
+
+**The burst is still missed,** though the first second has gone from about 1,000 to about 1,500 for a handler that queues. The later seconds are what the simulation gives for such holds.
+Neither other rule for halving nor opening connections early did better, so they were not kept. The 15 failures came in the second before the acceptor returned, and we do not know why.
+MariaDB needs 12 ms of CPU for a booking, so this burst takes the whole machine. It had recovered two seconds later.

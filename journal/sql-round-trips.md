@@ -51,7 +51,7 @@ The aim was 1.3 times the rate of `42e4503` at a p99 of 25 ms, and it is **misse
 
 So the shorter path helps, but something else since `42e4503` has cost more, and we have not found it. It is not the thrifty link: without that, machine B
 had a p99 of 32 ms at 2,600. Each part has since gained a trigger, an advisory lock and four statements of settings, which guard against wrong answers. The lab has also
-begun to read every server's costs each second. Taking these out one at a time is the next experiment.
+begun to read every server's costs each second. [A later entry](sql-rate.md) has what each costs, and shows that the old lab was tuned and the new one is not.
 
 ## Eight databases in one server
 
