@@ -86,7 +86,19 @@ This is twenty minutes of 5,000 parts a second, through two replicas, on a busy 
 | 20 | 14.5 | 11.6 | 74.7 | 282 | 17 |
 
 No call failed, and the stock and the ledger agreed on 5,940,023 commits. The store's tables are level. The application's stock table, which is left to autovacuum, grew by 4%, steadily.
-With the old design and one replica it had grown by 0.4%. We did not find out why, nor repeat the trial with a long snapshot.
+With the old design and one replica it had grown by 0.4%. We did not find out why.
+
+## A long snapshot
+
+With the same load, another transaction kept a snapshot for two minutes. The two designs ran side by side, once, on a busy machine. These are the times of a prepare, in ms.
+
+| | first minute, p50 | first minute, p99 | second minute, p50 | second minute, p99 |
+| --- | --: | --: | --: | --: |
+| rows for each part | 57 | 194 | 308 | 4,074 |
+| log | 49 | 182 | 296 | 5,900 |
+
+No call failed, since these had no deadline, but **by the second minute the store cannot keep the five seconds within which locks are released.** The server spends its time
+walking chains of row versions, most likely those of the hot rows of stock, which both designs update in every batch. In another run the p50 was back to 6 ms in the minute after the snapshot ended.
 
 ## A mistake
 
