@@ -156,6 +156,7 @@ func (c *Client) decided(e *request, from protocol.Peer, why protocol.Why) {
 	if e.place == inside && why.Cause != protocol.Timeout {
 		// Queues at the client or the coordinator show in the round trip between them too. A wait
 		// of very many round trips is a slow service's doing, and the service has a limit of its own.
+		w.Strict = w.Shedding(c.Now)
 		w.Answered(c.Now, e.letInAt, min(c.Now-e.letInAt, 64*c.Net.RoundTrip(from)))
 	}
 	eighths := 1

@@ -39,6 +39,7 @@ const (
 type Limit struct {
 	Pool     // the work in flight
 	Max      int
+	Strict   bool // work is being refused anyway, so queues may take only a third of MaxQueueTime
 	resting  int
 	unloaded time.Duration // how long an answer takes with no queue
 	cutAt    protocol.Time // a cut shows only in requests made after it, so earlier ones are not timed
@@ -133,7 +134,12 @@ func (l *Limit) TimedOut(now, askedAt protocol.Time) {
 	}
 }
 
-func (l *Limit) allowed() time.Duration { return l.unloaded*3/2 + MaxQueueTime }
+func (l *Limit) allowed() time.Duration {
+	if l.Strict {
+		return l.unloaded*3/2 + MaxQueueTime/3
+	}
+	return l.unloaded*3/2 + MaxQueueTime
+}
 
 func (l *Limit) late(now protocol.Time, took time.Duration, floor int) {
 	if l.lateSince == 0 {

@@ -108,3 +108,17 @@ func TestAFullLimitAdmitsAnAccountThatIsWithinItsShare(t *testing.T) {
 		t.Errorf("the first account got %d in, and the second %d", flooder, other)
 	}
 }
+
+func TestOnlyAStrictLimitIsCutForAModestQueue(t *testing.T) {
+	for _, strict := range []bool{false, true} {
+		l, inFlight := NewLimit(1000), 0
+		l.Strict = strict
+		l.Add(&inFlight, 1000)
+		for now := time.Second; now < 2*time.Second; now += time.Millisecond {
+			l.Answered(now, now-MaxQueueTime/2, MaxQueueTime/2)
+		}
+		if cut := l.Max < 1000; cut != strict {
+			t.Errorf("with Strict %v, the limit went from 1000 to %d", strict, l.Max)
+		}
+	}
+}
