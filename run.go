@@ -186,7 +186,7 @@ func (c *Client) try(ctx context.Context, p *plan, retries uint8, avoid protocol
 	crand.Read(s.info.Name[:])
 	s.info.Priority = uint64(retries)<<56 | binary.BigEndian.Uint64(s.info.Name[8:])>>8
 	if offers := c.market.Load().offers; len(offers) > 0 {
-		series := pick(offers).epoch.Series
+		series := pickRelay(offers).epoch.Series
 		s.via = series.OpeningAcceptor()
 	}
 	var tally steps.Tally

@@ -136,6 +136,23 @@ func soleCoordinator(offers []offer, g protocol.GroupID) *offer {
 	return sole
 }
 
+// pickRelay chooses the acceptor for a try's steps. It spares a sole coordinator, which has no time for
+// them, unless the group's other members are much farther away. journal/speed-of-steps.md has the measurements.
+func pickRelay(offers []offer) offer {
+	best := pick(offers)
+	if sole := soleCoordinator(offers, best.group()); sole != nil && *sole == best {
+		others := 0
+		for _, o := range offers {
+			if o != *sole && o.group() == sole.group() && o.distance < sole.distance+nearer {
+				if others++; rand.IntN(others) == 0 {
+					best = o
+				}
+			}
+		}
+	}
+	return best
+}
+
 // pickAny chooses at random, and keeps out of one group if it can.
 func pickAny(offers []offer, avoid protocol.GroupID) offer {
 	for {

@@ -111,3 +111,18 @@ func TestPickAnyAvoidsAGroupIfItCan(t *testing.T) {
 		t.Error("the only group must be picked even if it is to be avoided")
 	}
 }
+
+func TestStepsSpareASoleCoordinatorIfAnotherAcceptorIsAsNear(t *testing.T) {
+	for _, othersAt := range []time.Duration{0, 10 * time.Millisecond} {
+		offers := []offer{{record: new(record)}, {distance: othersAt, record: new(record)}, {distance: othersAt, record: new(record)}}
+		offers[0].setGathering(true)
+		picked := map[*record]int{}
+		for range 1000 {
+			picked[pickRelay(offers).record]++
+		}
+		sole, second, third := picked[offers[0].record], picked[offers[1].record], picked[offers[2].record]
+		if othersAt == 0 && (sole > 0 || second < 300 || third < 300) || othersAt > 0 && sole < 950 {
+			t.Errorf("with the others %v away, the three relayed %d, %d and %d tries", othersAt, sole, second, third)
+		}
+	}
+}

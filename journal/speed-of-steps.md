@@ -69,6 +69,35 @@ All of these had no moderation, and all but the first three also sent replies be
 
 The first run of each pair was made while the host was the busier. The rows in italics are not options, and only show where the time is.
 
+## Where it stands: about five times
+
+At 20ac1a7, on another machine of the same kind, in the order that they ran:
+
+| `peak` p99, ms | `peak-steps` p99, ms | ratio | |
+| --: | --: | --: | --- |
+| 13.6 | 71.6 | 5.3 | |
+| 17.3 | 161.5 | 9.3 | the host was taking CPU |
+| 14.1 | 78.1 | 5.5 | |
+| 14.0 | 71.5 | 5.1 | |
+
+So the target is still missed. Between those runs we tried six more changes in 16 combinations, with each change on in half of them.
+
+| change | median p99 with it, ms | without, ms |
+| --- | --: | --: |
+| an acceptor never gives its state machine a thread of its own | 70 | 89 |
+| an acceptor has no sending threads | 85 | 79 |
+| a service sends its replies before it syncs | 83 | 76 |
+| a client wakes all its callers at the end of a turn | 84 | 75 |
+| a client waits for its alarm, and does not nap | 79 | 83 |
+| each client keeps to one relay | 85 | 77 |
+
+Only the first stands out from the noise. A second thread adds two hand-overs to each of a step's two passes through the acceptor. We left it, since that thread is
+what lets a group go beyond this rate, and we did not measure a higher threshold for it.
+
+We also tried dividing the acceptors' roles, once or twice each. One relay for all gave 81 and 85 ms. One coordinator gave 68 ms with one other acceptor as the relay, 64 with
+the other two, and 154 when it relayed too. So while a group is gathering, and has a sole coordinator, clients relay through its other members.
+That takes 48 peers or more, so `peak-steps` does not meet it, and we have not measured steps with 400 service processes.
+
 ## Wrong guesses
 
 - We expected loss to matter, with up to 32 hops in a booking. With none the p99 was the same.
