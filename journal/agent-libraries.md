@@ -56,20 +56,22 @@ The HTTP API and the six endpoints stay, for processes with no library and for o
 ## Speed
 
 The target is half the SDK's rate, and under 1 ms more wait, with stores that do nothing. `go test ./internal/agent/stream -run '^$' -bench Agent` has the reference library and an agent at the client
-and at each of three services, all in processes of their own. These are three runs at `32709ba`, on a 32-core VM that other work had at a load of 55 to 75.
+and at each of three services, all in processes of their own. These are three runs at `32709ba`, on a quiet 32-core VM. No transaction failed.
 
 | transaction | SDK, commits/s | agent, commits/s | SDK, median wait in ms | agent, median wait in ms |
 | --- | --- | --- | --- | --- |
-| whole | 56,600 | 27,100 | 1.08 | 2.56 |
-| whole | 64,300 | 27,000 | 1.13 | 2.33 |
-| whole | 59,000 | 24,100 | 1.41 | 2.61 |
-| three steps | 23,300 | 12,800 | 2.55 | 5.43 |
-| three steps | 27,200 | 13,800 | 2.44 | 6.20 |
-| three steps | 27,500 | 14,100 | 2.42 | 6.08 |
+| whole | 61,200 | 30,200 | 1.12 | 2.19 |
+| whole | 67,500 | 31,600 | 1.08 | 2.21 |
+| whole | 64,300 | 30,700 | 1.09 | 2.05 |
+| three steps | 27,600 | 15,400 | 2.03 | 5.22 |
+| three steps | 30,800 | 16,800 | 2.11 | 4.65 |
+| three steps | 28,400 | 15,600 | 1.93 | 4.66 |
 
-The rates are with 512 callers, and the waits with one. A whole transaction crosses a Unix socket six times in a row, and one of three steps eighteen times. Each crossing wakes a thread.
+The rates are with 512 callers, and the waits with one. **The wait misses its target,** by a little for a whole transaction and by far for steps. The first crosses a Unix socket six times in a
+row, and the second eighteen times, and each crossing seems to cost about 0.15 ms, in waking a thread. With other work keeping the machine at a load of 55 to 75, whole transactions had 0.41 to 0.48 of
+the SDK's rate, and 1.2 to 1.5 ms more wait.
 
-We tried these in single runs on the same busy machine, where the agent had 0.37 to 0.47 of the SDK's rate for whole transactions.
-
-- Starting the store's calls without blocking the SDK's worker (`ee33d4b`), yielding before each write, and larger writes each changed nothing that we could see. Nor did leaving out the announcement.
-- Four threads for each agent, in place of 32, gave 0.56 to 0.65 in four runs, and is kept. The runs in the table did not repeat that gain.
+- **Four threads for each agent,** in place of 32, are kept. In single runs on the busy machine they gave 0.56 to 0.65 of the SDK's rate, against 0.37 to 0.47. Later runs there did not repeat so large a gain.
+- **Starting the store's calls without blocking the SDK's worker, and yielding before each write,** seemed to gain nothing on the busy machine, and `32709ba` removed them. That was wrong. On the quiet one, three runs
+  with both gave 32,100, 33,200 and 33,300 whole transactions a second, or 0.51, 0.50 and 0.54 of the SDK's rate. Three without gave 0.47 each. They are back, and the table has not been measured again with them.
+- Larger writes, and leaving out the announcement, changed the rate by less than the noise.

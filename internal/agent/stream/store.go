@@ -49,6 +49,22 @@ func (s *store) Prepare(ctx context.Context, req keelwright.Request) error {
 	return err
 }
 
+// StartPrepare implements [keelwright.AsyncStore]. Every call of this store waits, so each gets a goroutine
+// at once, and the SDK can report many results together.
+func (s *store) StartPrepare(ctx context.Context, req keelwright.Request, done func(error)) {
+	go func() { done(s.Prepare(ctx, req)) }()
+}
+
+// StartCommit implements [keelwright.AsyncStore].
+func (s *store) StartCommit(ctx context.Context, part keelwright.Part, done func(error)) {
+	go func() { done(s.Commit(ctx, part)) }()
+}
+
+// StartAbort implements [keelwright.AsyncStore].
+func (s *store) StartAbort(ctx context.Context, part keelwright.Part, done func(error)) {
+	go func() { done(s.Abort(ctx, part)) }()
+}
+
 func (s *store) attempt(ctx context.Context, req keelwright.Request) error {
 	info := keelwright.WorkInfo{Priority: req.Priority}
 	binary.BigEndian.PutUint64(info.Name[:], rand.Uint64()) // nobody can call this work, so its name need not be secret

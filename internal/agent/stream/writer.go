@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -55,6 +56,7 @@ func (w *Writer) Run(to net.Conn, done <-chan struct{}) error {
 	for last := false; !last; {
 		select {
 		case <-w.wake:
+			runtime.Gosched() // goroutines that are ready to send get into this batch
 		case <-done:
 			last = true
 		}
