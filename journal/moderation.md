@@ -1,5 +1,7 @@
 # Batching on purpose when a machine is short of CPU
 
+This was replaced by [gathering at the acceptor](gathering.md).
+
 **Problem.** With [the thrifty link](thrifty-link.md) and [one thread from packet to vote](run-to-completion.md), one 32-core machine carried 400 service processes at 30,000 bookings a
 second, but with a p99 of 100 to 200 ms. Three measurements said why.
 
