@@ -105,3 +105,6 @@ each a change of a line or two:
 The hops that it saves are paid for in queues, since the machine is short of CPU.
 
 Handing the key on before the holder's outcome is known was not built. The next holder could not vote until that outcome came, so it would save only the 1.0 ms, and one abort would undo others.
+
+Waits for a lock also kept a service giving every job a worker of its own (`2084837`), but mending that showed no gain: on a busy host 20% failed. One waiter in place of two failed 15.4% against 17.5%
+in one pair of runs on a machine that had other work, and 18.5% against 18.5% in another, so we left it at two.

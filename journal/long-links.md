@@ -58,3 +58,19 @@ In three zones a booking usually crosses three times, which is 15 ms of the 16 t
 - We took the long first stage in zones for clients that turn to a far coordinator whenever the near one stalls. Making them far more loyal changed nothing: in two runs each, on a machine that had
   other work, the p50 was 28.3 and 24.4 before, and 28.5 and 24.7 after.
 - We expected a thread of its own to make the lab's delay punctual. It helped the quiet processes, made the acceptors' packets later, and cost context switches.
+
+## With all of it
+
+These are every run of `0198998`, which also has other changes to the acceptor. **The host was busy**: `peak` itself had a p99 of 17 to 20 ms, where it had 12.5 above. No run of the old code
+alternated with them. Every target for long links is still missed at peak.
+
+| | p50 | p99 | lock p99 |
+| --- | --- | --- | --- |
+| 5 ms each way | 29.2, 34.5, 29.9 | 39.9, 50.9, 50.2 | 25.1, 32.5, 26.1 |
+| the same, at 5,000 a second | 26.6 | 33.0 | 20.1 |
+| three zones | 25.2, 24.7, 22.8 | 40.0, 40.8, 41.3 | 30.5, 31.9, 28.8 |
+| `peak` | 9.3, 8.2 | 20.4, 16.8 | 18.0, 14.3 |
+| `peak` with half declined | 8.3, 8.1 | 18.9, 18.4 | 16.1, 15.1 |
+
+With half declined, the acceptors had used 5 to 10% more CPU than in `peak`, and the p99 was 12 to 17% higher. Each abort was five objects for the garbage collector to visit, and is now packed into
+bytes (`beb46f9`). The acceptors' CPU is now the same in both, but these runs are too noisy to show the p99's target as met.
