@@ -5,6 +5,7 @@
 //
 //	GET /v1/status             a [Status]
 //	GET /v1/pending/{age}      what has been [Pending] for at least an age, such as 100ms
+//	GET /v1/recent             the [Recent] transactions; its query is a [Filter]
 //	GET /v1/tx/{id}            a [Transaction]
 //	POST /v1/tx/{id}/give-up   stops waiting for its votes
 //	POST /v1/tx/{id}/force/{o} tells the services that an undecidable one "committed" or "aborted"
@@ -26,6 +27,7 @@ type Source interface {
 	Status(ctx context.Context) (Status, error)
 	Transaction(ctx context.Context, id [28]byte) (Transaction, error)
 	Pending(ctx context.Context, atLeast time.Duration) (Pending, error)
+	Recent(Filter) Recent
 	GiveUp(ctx context.Context, id [28]byte) error
 	Force(ctx context.Context, id [28]byte, commit bool) error
 	Layout(ctx context.Context) (protocol.Layout, error)

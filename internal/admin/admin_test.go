@@ -33,6 +33,8 @@ func (source) Status(context.Context) (Status, error) { return someStatus, nil }
 
 func (source) Pending(context.Context, time.Duration) (Pending, error) { return Pending{}, nil }
 
+func (source) Recent(Filter) Recent { return Recent{} }
+
 func (source) GiveUp(context.Context, [28]byte) error { return nil }
 
 func (source) Force(context.Context, [28]byte, bool) error { return nil }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/keelwright/keelwright/internal/cluster"
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -115,7 +116,8 @@ func (c *Client) link(id uint16) *http.Transport {
 }
 
 func (c *Client) request(ctx context.Context, a cluster.Acceptor, path string, content []byte, into any) error {
-	target := url.URL{Scheme: "https", Host: a.Address, Path: path}
+	target := url.URL{Scheme: "https", Host: a.Address}
+	target.Path, target.RawQuery, _ = strings.Cut(path, "?")
 	method := http.MethodGet
 	if content != nil {
 		method = http.MethodPost

@@ -30,6 +30,9 @@ type Progress struct {
 	Phase  string `json:"phase"`
 	Ballot string `json:"ballot"`
 
+	Services []string `json:"services,omitempty"` // empty if the coordinator was only asked about its id
+	Key      string   `json:"key,omitempty"`      // its idempotency key
+
 	Prepared []string `json:"prepared,omitempty"` // the services known to hold locks for it
 	Awaited  []string `json:"awaited,omitempty"`  // the services that owe a vote, or an answer in an acceptor's place
 	Unheard  []uint16 `json:"unheard,omitempty"`  // the acceptors that owe an answer

@@ -61,6 +61,7 @@ func routes(keyring *cluster.Keyring, src Source) http.Handler {
 		return struct{}{}, src.GiveUp(ctx, id)
 	}))
 	routePending(mux, src)
+	routeRecent(mux, src)
 	routeForce(mux, src)
 	routeGroups(mux, src)
 	routeTrust(mux, keyring, src)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/printable"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
@@ -26,6 +27,7 @@ func (s *server) progress(p acceptor.Progress) admin.Progress {
 	out := admin.Progress{
 		ID: p.ID.Bytes(), Coordinator: s.profile.Identity.Acceptor, Age: p.Age,
 		Phase: p.Phase, Ballot: p.Ballot.String(), Prepared: p.Prepared, Awaited: p.Awaited,
+		Services: p.Services, Key: printable.String(string(keyIn(p.Instructions))),
 	}
 	for _, m := range p.Unheard {
 		out.Unheard = append(out.Unheard, uint16(s.profile.Self().Group().Acceptor(m)))

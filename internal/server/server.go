@@ -21,6 +21,7 @@ import (
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/archive"
 	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/history"
 	"github.com/keelwright/keelwright/internal/monitor"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
@@ -58,6 +59,7 @@ type server struct {
 	trust    *trustFile
 	services *servicesFile
 	admins   *admin.Listener
+	history  *history.History
 	state    atomic.Pointer[state]
 }
 
@@ -77,6 +79,7 @@ func Run(ctx context.Context, p *cluster.Profile, opts Options) error {
 		opts.Logger = slog.Default()
 	}
 	s := &server{Options: opts, profile: p, dir: dir, keyring: cluster.NewKeyring(p, transport.EnvFrom(ctx).WallClock)}
+	s.history = history.New()
 	s.trust = &trustFile{dir: dir, keyring: s.keyring}
 	if err := s.trust.restore(); errors.Is(err, cluster.ErrVersion) {
 		return fmt.Errorf("%s: %w", dir.join(trustName), err) // going on would readmit whom it revokes, and write over it
@@ -224,6 +227,7 @@ func (s *server) bootConfig(lists Archive, pipe *pipeline) BootConfig {
 			Services: slices.Concat(p.Server.Services, s.services.names(s.revoked)), OnService: s.services.note,
 			VoteDeadline: p.Server.VoteDeadline, Retention: p.Server.Retention, Epochs: acceptor.DefaultEpochs,
 			Rand: rand.New(rand.NewChaCha8(seed)), Revoked: s.revoked, OnUnrecorded: (&unrecordedLog{logger: s.Logger}).note,
+			OnDecided: s.noteDecided,
 		},
 		Transport: transport.Config{TLS: s.keyring.AcceptorTLS(s.replaced), Listen: true, Logger: s.Logger},
 		FS:        s.dir.fs, LogDir: s.dir.join(logName), Archive: lists,

@@ -125,6 +125,21 @@ func DecodeInstruction(b []byte) (Instruction, error) {
 	return in, d.err
 }
 
+// KeyIn returns the idempotency key in an instruction's bytes, or nil. It allocates nothing for a
+// well-formed instruction, since an acceptor calls it for each part of a transaction.
+func KeyIn(instruction []byte) []byte {
+	if len(instruction) == 0 || instruction[0]&flagKey == 0 {
+		return nil
+	}
+	d := decoder{rest: instruction}
+	if d.byte()&flagOpening != 0 {
+		d.fixed(len(Name{}))
+		d.uint64()
+		d.count()
+	}
+	return d.text()
+}
+
 // Encode returns the record's bytes.
 func (r Record) Encode() []byte {
 	b := binary.AppendUvarint([]byte{byte(r.Whole)}, uint64(len(r.Services)))

@@ -25,6 +25,7 @@ type Config struct {
 	Rand      *rand.Rand
 	OnService func(protocol.Identity) // optional: a participant has connected
 	OnBallot  func(protocol.ID)       // optional: a ballot above 0 begins
+	OnDecided func(*Decided)          // optional: we have learned the outcome of a transaction that we coordinate
 
 	OnUnrecorded func(Unrecorded) // optional: more disks than the group survives may have lost writes
 

@@ -25,6 +25,7 @@ type coordinator struct {
 	calls     *callRelay
 
 	coordinations flow.Timers[*coordination]
+	decided       Decided // reused, so that reporting a decision allocates nothing
 }
 
 // A coordination is our attempt to get one transaction decided. It lasts until we know the

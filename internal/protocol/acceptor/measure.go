@@ -48,6 +48,23 @@ type ServiceMeasures struct {
 	Aborts, Refusals uint64  // that name this service
 }
 
+// Decided describes a transaction to [Config.OnDecided], and is valid only during that call.
+type Decided struct {
+	ID           protocol.ID
+	Outcome      protocol.Outcome
+	Why          protocol.Why
+	Took         time.Duration
+	Services     []string // empty if we were only asked about its id
+	Instructions [][]byte // its payloads, if they are those of package steps
+}
+
+func (c *coordination) instructions(into [][]byte) [][]byte {
+	for i := 0; c.stepped != nil && i < len(c.parts); i++ {
+		into = append(into, c.parts[i].Payload)
+	}
+	return into
+}
+
 func (svc *service) measureVote(took time.Duration) {
 	svc.measures.Votes++
 	svc.measures.VoteSeconds += float64(took) * 1e-9
@@ -56,6 +73,10 @@ func (svc *service) measureVote(took time.Duration) {
 func (co *coordinator) measureDecision(c *coordination, outcome protocol.Outcome, why protocol.Why) {
 	if len(c.parts) > 0 {
 		co.measures.Wait.add(co.now - c.enteredAt)
+	}
+	if co.cfg.OnDecided != nil && outcome != protocol.Expired {
+		co.decided = Decided{c.id, outcome, why, co.now - c.enteredAt, c.Services(), c.instructions(co.decided.Instructions[:0])}
+		co.cfg.OnDecided(&co.decided)
 	}
 	if outcome != protocol.Aborted {
 		return

@@ -21,6 +21,9 @@ type Progress struct {
 	Prepared []string          // the services known to hold their parts
 	Awaited  []string          // those that owe a vote, or an answer in place of an acceptor that is away
 	Unheard  []protocol.Member // later, the acceptors that owe an answer
+
+	Services     []string // as in [Decided]
+	Instructions [][]byte
 }
 
 // Pending describes the oldest of the transactions that we have been coordinating for at least a
@@ -35,7 +38,7 @@ func (a *Acceptor) Pending(now protocol.Time, atLeast time.Duration, most int) (
 }
 
 func (co *coordinator) progress(now protocol.Time, c *coordination) Progress {
-	p := Progress{ID: c.id, Age: max(now-c.enteredAt, 0), Phase: c.Phase().String(), Ballot: c.Ballot()}
+	p := Progress{ID: c.id, Age: max(now-c.enteredAt, 0), Phase: c.Phase().String(), Ballot: c.Ballot(), Services: c.Services(), Instructions: c.instructions(nil)}
 	for i, name := range c.askableServices() {
 		if c.Prepared()&(1<<i) != 0 {
 			p.Prepared = append(p.Prepared, name)
