@@ -1,15 +1,13 @@
-// Package console shows a cluster in a browser. It runs on the operator's machine, and asks the
-// acceptors with the operator's credential, which the browser never sees. It changes nothing.
+// Package console shows a cluster in a browser. It asks the acceptors with an admin's credential,
+// which the browser never sees. It changes nothing.
 //
 // That credential must not be lent to other users of the machine, nor to pages that the browser has
-// open. So the data is served only on loopback, only under a loopback name (against DNS rebinding),
-// and only to whoever sends the token that is in the fragment of the console's URL.
+// open. So the data is served only to whoever sends the token, and only under the console's own names
+// (against DNS rebinding). It listens on loopback, unless it is told the address of a proxy that ends TLS.
 package console
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/subtle"
 	"embed"
 	"encoding/json"
 	"fmt"
@@ -19,7 +17,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
 )
 
@@ -29,29 +26,33 @@ var files embed.FS
 // A Console is listening, and answers once it is run.
 type Console struct {
 	watcher
+	access
 	listener net.Listener
-	token    string
 }
 
-// Listen binds a loopback address. The client needs a Timeout, or one silent acceptor would stop the page.
-func Listen(address string, client *admin.Client) (*Console, error) {
-	if !isLoopback(address) {
-		return nil, fmt.Errorf("the console listens only on loopback, such as 127.0.0.1:7480, not on %q: to see it from another machine, use ssh -L", address)
-	}
-	ln, err := net.Listen("tcp", address)
+// Listen binds the console's address. The client needs a Timeout, or one silent acceptor would stop the page.
+func Listen(cfg Config, client *admin.Client) (*Console, error) {
+	a, err := newAccess(cfg)
 	if err != nil {
 		return nil, err
 	}
-	return &Console{watcher: watcher{client: client}, listener: ln, token: rand.Text()}, nil
+	ln, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return nil, err
+	}
+	return &Console{watcher{client: client}, a, ln}, nil
 }
 
-func isLoopback(address string) bool {
-	host, _, err := net.SplitHostPort(address)
-	return err == nil && (host == "localhost" || net.ParseIP(host).IsLoopback())
+// URL is what to open. It holds the token, unless that is in a file.
+func (c *Console) URL() string {
+	switch {
+	case c.public != nil:
+		return c.public.String() + "/"
+	case c.tokenFile != "":
+		return fmt.Sprintf("http://%s/", c.listener.Addr())
+	}
+	return fmt.Sprintf("http://%s/#token=%s", c.listener.Addr(), c.token)
 }
-
-// URL is what to open. Whoever has it can read the console.
-func (c *Console) URL() string { return fmt.Sprintf("http://%s/#token=%s", c.listener.Addr(), c.token) }
 
 // Run serves until ctx ends, and then returns nil.
 func (c *Console) Run(ctx context.Context) error {
@@ -76,38 +77,23 @@ func (c *Console) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.Handle("GET /api/overview", c.withToken(func(w http.ResponseWriter, _ *http.Request) { reply(w, c.latest.Load()) }))
+	mux.Handle("GET /api/transactions", c.withToken(c.transactions))
 	mux.Handle("GET /api/tx/{id}", c.withToken(c.transaction))
+	site := c.underPrefix(mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !isLoopback(r.Host) && !isLoopback(r.Host+":80") {
-			http.Error(w, "the console answers only as localhost", http.StatusForbidden)
+		if r.URL.Path == "/healthz" { // a probe dials the machine's address, and has no token
+			fmt.Fprintln(w, "ok")
+			return
+		}
+		if !c.knowsHost(r) {
+			http.Error(w, "the console answers only as localhost, or as the host in its --url", http.StatusForbidden)
 			return
 		}
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
-		mux.ServeHTTP(w, r)
+		site.ServeHTTP(w, r)
 	})
-}
-
-func (c *Console) withToken(next http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.token)) == 0 {
-			http.Error(w, "Open the whole address that `keelwright console` printed.", http.StatusUnauthorized)
-			return
-		}
-		next(w, r)
-	}
-}
-
-func (c *Console) transaction(w http.ResponseWriter, r *http.Request) {
-	id, err := keelwright.ParseID(r.PathValue("id"))
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	views := c.client.Transaction(r.Context(), id)
-	verdict := admin.Conclude(views)
-	reply(w, map[string]any{"outcome": verdict.Outcome, "summary": verdict.Summary(), "acceptors": views})
 }
 
 func reply(w http.ResponseWriter, body any) {

@@ -3,6 +3,9 @@ package console
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +13,7 @@ import (
 )
 
 func TestOnlyThePageThatWasGivenTheTokenIsAnswered(t *testing.T) {
-	routes := (&Console{token: "secret"}).routes()
+	routes := (&Console{access: access{token: "secret"}}).routes()
 	for _, c := range []struct {
 		url, authorization string
 		want               int
@@ -30,10 +33,60 @@ func TestOnlyThePageThatWasGivenTheTokenIsAnswered(t *testing.T) {
 		}
 	}
 	for _, address := range []string{":0", "0.0.0.0:0", "192.0.2.1:0"} {
-		if _, err := Listen(address, nil); err == nil {
+		if _, err := Listen(Config{Listen: address}, nil); err == nil {
 			t.Errorf("listened on %s", address)
 		}
 	}
+}
+
+func TestBehindAProxy(t *testing.T) {
+	const first, second = "0123456789abcdef", "fedcba9876543210"
+	file := filepath.Join(t.TempDir(), "token")
+	setToken := func(token string) {
+		if err := os.WriteFile(file, []byte(token+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	setToken(first)
+	a, err := newAccess(Config{":7480", "https://ops.example/kw/", file})
+	if err != nil {
+		t.Fatal(err)
+	}
+	routes := (&Console{access: a}).routes()
+	expect := func(url, forwardedHost, token string, want int) {
+		t.Helper()
+		r, w := httptest.NewRequest(http.MethodGet, url, nil), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer "+token)
+		r.Header.Set("X-Forwarded-Host", forwardedHost)
+		if routes.ServeHTTP(w, r); w.Code != want {
+			t.Errorf("%s, forwarded from %q, with the token %q: %d, want %d", url, forwardedHost, token, w.Code, want)
+		}
+	}
+	expect("http://ops.example/kw", "", "", http.StatusFound)
+	expect("http://ops.example/kw/console.js", "", "", http.StatusOK)
+	expect("http://ops.example/api/overview", "", first, http.StatusOK)
+	expect("http://10.0.0.7:7480/kw/api/overview", "OPS.example:443, inner", first, http.StatusOK)
+	expect("http://10.0.0.7:7480/kw/api/overview", "other.example", first, http.StatusForbidden)
+	expect("http://10.0.0.7:7480/healthz", "", "", http.StatusOK)
+	expect("http://ops.example/kw/api/transactions", "", "", http.StatusUnauthorized)
+	expect("http://ops.example/kw/api/transactions?outcome=maybe", "", first, http.StatusBadRequest)
+	setToken(second)
+	expect("http://ops.example/kw/api/overview", "", first, http.StatusUnauthorized)
+	expect("http://ops.example/kw/api/overview", "", second, http.StatusOK)
+
+	for cfg, want := range map[Config]string{
+		{":7480", "https://ops.example", ""}:             "needs --token-file",
+		{":7480", "http://ops.example", file}:            "must begin with https://",
+		{":7480", "ops.example/kw", file}:                "is not an address",
+		{":7480", "", file}:                              "only on loopback",
+		{":7480", "https://ops.example", file + ".gone"}: "reading the console's token",
+	} {
+		if _, err := newAccess(cfg); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v: %v, want an error that says %q", cfg, err, want)
+		}
+	}
+	setToken("")
+	expect("http://ops.example/kw/api/overview", "", "", http.StatusServiceUnavailable)
 }
 
 func TestRatesLeaveOutAnAcceptorThatRestarted(t *testing.T) {

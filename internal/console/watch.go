@@ -23,15 +23,16 @@ type watcher struct {
 	latest atomic.Pointer[overview]
 }
 
-// An overview is all that the page shows but for one transaction. It is never changed.
+// An overview is the cluster at one moment. It is never changed.
 type overview struct {
 	At        time.Time              `json:"at"`
 	Majority  int                    `json:"majority"`
 	Acceptors []acceptor             `json:"acceptors"`
 	Services  []admin.ServiceSummary `json:"services"` // worst first
-	InDoubt   []inDoubt              `json:"in_doubt"`
-	More      bool                   `json:"more"`
 	History   []point                `json:"history"`
+
+	inDoubt []inDoubt // oldest first
+	more    bool      // some acceptor has more than it described
 }
 
 type acceptor struct {
@@ -72,7 +73,7 @@ func (w *watcher) sample(ctx context.Context) {
 		wg      sync.WaitGroup
 		pending []admin.Answer[admin.Pending]
 	)
-	o := &overview{At: time.Now(), Majority: w.client.Majority(), InDoubt: []inDoubt{}, History: []point{}}
+	o := &overview{At: time.Now(), Majority: w.client.Majority(), History: []point{}}
 	wg.Go(func() { pending = w.client.Pending(ctx, inDoubtAfter) })
 	statuses := w.client.Status(ctx)
 	wg.Wait()
@@ -85,9 +86,9 @@ func (w *watcher) sample(ctx context.Context) {
 		return cmp.Or(cmp.Compare(min(len(x.ConnectedTo), 1), min(len(y.ConnectedTo), 1)), cmp.Compare(y.Latency, x.Latency))
 	})
 	var oldest []admin.Progress
-	oldest, o.More = admin.MergePending(pending)
+	oldest, o.more = admin.MergePending(pending)
 	for _, p := range oldest {
-		o.InDoubt = append(o.InDoubt, inDoubt{p, p.WaitingFor()})
+		o.inDoubt = append(o.inDoubt, inDoubt{p, p.WaitingFor()})
 	}
 	if before := w.latest.Load(); before != nil {
 		o.follow(before)

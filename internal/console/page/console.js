@@ -4,16 +4,31 @@ const shownRows = 6;
 const byId = id => document.getElementById(id);
 const show = (id, ...content) => byId(id).replaceChildren(...content);
 
-// The fragment holds the token and the open transaction. A browser never sends it anywhere.
-const fragment = name => new URLSearchParams(location.hash.slice(1)).get(name) ?? '';
-const linkTo = tx => '#' + new URLSearchParams({token: fragment('token'), ...tx && {tx}});
+// The fragment holds the filters and the open transaction, so that a link to them can be shared.
+const filters = ['service', 'outcome', 'key'];
+const parameters = () => new URLSearchParams(location.hash.slice(1));
+const fragment = name => parameters().get(name) ?? '';
+const linkTo = changes =>
+  '#' + new URLSearchParams(Object.entries({...Object.fromEntries(parameters()), ...changes}).filter(([, value]) => value));
+const query = () => new URLSearchParams(filters.map(name => [name, fragment(name)])).toString();
+
+// A token may come in the fragment too, which a browser never sends anywhere. It is moved out, so that no link has it.
+function readFragment() {
+  if (fragment('token')) {
+    sessionStorage.setItem('token', fragment('token'));
+    history.replaceState(null, '', linkTo({token: ''}));
+  }
+  for (const name of filters) byId('filter')[name].value = fragment(name);
+}
 
 async function get(path) {
-  const response = await fetch(path, {headers: {Authorization: `Bearer ${fragment('token')}`}}).catch(() => {
-    throw new Error('`keelwright console` has stopped.');
+  const response = await fetch(path, {headers: {Authorization: `Bearer ${sessionStorage.getItem('token') ?? ''}`}}).catch(() => {
+    throw new Error('`keelwright console` has stopped, or cannot be reached.');
   });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  if (response.ok) return response.json();
+  const fromProxy = !response.headers.get('Content-Type')?.startsWith('text/plain');
+  const message = fromProxy ? `The proxy before the console answered with status ${response.status}.` : await response.text();
+  throw Object.assign(new Error(message), {status: response.status});
 }
 
 // health is that of the worst group, and then of the services. An acceptor serves only while it
@@ -54,10 +69,44 @@ function serviceRow({name, state, latency_ns, in_flight, limit}, slowest) {
     [count(in_flight), muted(` / ${count(limit)}`)]];
 }
 
+const idLink = id => html('a', {href: linkTo({tx: id}), title: id}, `…${id.slice(-12)}`);
+
 const doubtRow = ({id, age_ns, prepared, waiting_for}) => [
-  html('a', {href: linkTo(id), title: id}, `…${id.slice(-12)}`), duration(age_ns), waiting_for,
-  html('span', {title: prepared?.join(', ') ?? ''}, prepared?.length ?? '–'),
+  idLink(id), duration(age_ns), waiting_for, html('span', {title: prepared?.join(', ') ?? ''}, prepared?.length ?? '–'),
 ];
+
+const recentRow = ({id, outcome, age_ns, took_ns, services, key, service, cause, reason}) => [
+  idLink(id), pill(outcome === 'committed' ? 'good' : 'bad', outcome), `${duration(age_ns)} ago`, duration(took_ns),
+  services?.join(', ') ?? muted('not known'), key ? html('a', {href: linkTo({key})}, key) : muted('–'),
+  [service, cause, reason].filter(Boolean).join(': '),
+];
+
+// showTransactions leaves the recent ones alone while they are paused or pointed at, unless the filter has changed.
+let shownQuery;
+async function showTransactions() {
+  const asked = query();
+  const list = await get(`api/transactions?${asked}`).catch(error => ({error}));
+  if (asked !== query()) return;
+  const held = asked === shownQuery && (byId('pause').checked || byId('recent').querySelector('tr:hover td'));
+  shownQuery = list.error ? undefined : asked;
+  if (list.error) {
+    for (const id of ['in-doubt', 'recent']) show(id, html('p', {class: 'empty'}, list.error.message));
+    for (const id of ['doubt-count', 'reach']) show(id);
+    return;
+  }
+  const narrowed = [fragment('service') && ` for ${fragment('service')}`, fragment('key') && ' with that key'].join('');
+  show('doubt-count', list.in_doubt.length ? `${count(list.in_doubt.length)}${list.more ? ' and more' : ''} undecided after 250 ms${narrowed}` : '');
+  show('in-doubt', table(
+    ['Transaction', ['Age', 'number'], ['Waiting for', 'prose'], ['Services locked', 'number']], list.in_doubt.map(doubtRow),
+    list.more ? `None of the oldest stuck transactions is one${narrowed}, but there are more than can be listed.`
+      : `No acceptor that answered has a transaction in doubt${narrowed}.`));
+  if (held) return;
+  show('reach', list.reach_ns ? `the acceptors remember at least the last ${duration(list.reach_ns)} ` : '',
+    list.silent ? pill('warn', `no answer from acceptor ${list.silent.join(', ')}`) : '');
+  show('recent', table(
+    ['Transaction', 'Outcome', ['Decided', 'number'], ['Took', 'number'], ['Services', 'prose'], ['Idempotency key', 'prose'], ['Why it aborted', 'prose']],
+    list.newest.map(recentRow), 'No recent transaction matches. An older one may have been forgotten, so this does not show that none committed.'));
+}
 
 function showOverview(o) {
   show('health', health(o));
@@ -81,11 +130,8 @@ function showOverview(o) {
   show('services', table(
     ['Service', 'State', ['Votes in', 'number'], '', ['In flight / limit', 'number']],
     o.services.slice(0, shownRows).map(s => serviceRow(s, slowest)), 'No service is known yet.'));
-
-  show('doubt-count', o.in_doubt.length ? `${count(o.in_doubt.length)}${o.more ? ' and more' : ''} undecided after 250 ms` : '');
-  show('in-doubt', table(
-    ['Transaction', ['Age', 'number'], ['Waiting for', 'prose'], ['Services locked', 'number']],
-    o.in_doubt.slice(0, shownRows).map(doubtRow), 'No acceptor that answered has a transaction in doubt.'));
+  const names = o.services.map(s => s.name).sort();
+  if (names.length !== byId('service-names').children.length) show('service-names', ...names.map(value => html('option', {value})));
 }
 
 function viewRow({acceptor, view, error}) {
@@ -99,7 +145,7 @@ function viewRow({acceptor, view, error}) {
 async function showTransaction() {
   const id = fragment('tx');
   byId('transaction').hidden = !id;
-  if (!id) return;
+  if (!id) return show('tx-id');
   const tx = await get(`api/tx/${encodeURIComponent(id)}`).catch(error => ({error}));
   if (id !== fragment('tx')) return;
   show('tx-id', id);
@@ -117,24 +163,46 @@ async function showTransaction() {
 async function refresh() {
   const main = document.querySelector('main');
   try {
-    await Promise.all([get('api/overview').then(showOverview), showTransaction()]);
-    main.className = '';
+    const overview = await get('api/overview');
+    [main.hidden, byId('sign-in').hidden, main.className] = [false, true, '']; // first, since a hidden chart has no size
+    showOverview(overview);
+    await Promise.all([showTransactions(), showTransaction()]);
   } catch (error) {
     show('health', pill('bad', error.message));
     main.className = 'stale';
+    if (error.status === 401) [main.hidden, byId('sign-in').hidden] = [true, false];
   }
   setTimeout(refresh, 1000);
 }
 
-byId('find').addEventListener('submit', event => {
-  event.preventDefault();
-  location.hash = linkTo(event.target.tx.value.trim());
-  event.target.reset();
-  event.target.tx.blur();
+function onSubmit(id, act) {
+  byId(id).addEventListener('submit', event => {
+    event.preventDefault();
+    act(event.target);
+  });
+}
+
+onSubmit('find', form => {
+  location.hash = linkTo({tx: form.tx.value.trim()});
+  form.reset();
+  form.tx.blur();
 });
-byId('tx-close').addEventListener('click', () => { location.hash = linkTo(''); });
+onSubmit('sign-in', form => {
+  sessionStorage.setItem('token', form.token.value.trim());
+  form.reset();
+});
+onSubmit('filter', form => { location.hash = linkTo({service: form.service.value.trim(), outcome: form.outcome.value, key: form.key.value}); });
+byId('filter').outcome.addEventListener('change', () => byId('filter').requestSubmit());
+byId('clear').addEventListener('click', () => {
+  location.hash = linkTo({service: '', outcome: '', key: ''});
+  readFragment();
+});
+byId('tx-close').addEventListener('click', () => { location.hash = linkTo({tx: ''}); });
 addEventListener('hashchange', async () => {
-  await showTransaction();
-  byId('transaction').scrollIntoView({block: 'nearest'});
+  readFragment();
+  const opened = fragment('tx') !== byId('tx-id').textContent;
+  await Promise.all([showTransaction(), showTransactions()]);
+  if (opened) byId('transaction').scrollIntoView({block: 'nearest'});
 });
+readFragment();
 refresh();

@@ -14,7 +14,7 @@ export const count = n => Math.round(n).toLocaleString('en');
 
 export function duration(ns) {
   if (!ns) return '–';
-  const [value, unit] = ns >= 1e9 ? [ns / 1e9, 's'] : [ns / 1e6, 'ms'];
+  const [value, unit] = ns >= 7200e9 ? [ns / 3600e9, 'h'] : ns >= 120e9 ? [ns / 60e9, 'min'] : ns >= 1e9 ? [ns / 1e9, 's'] : [ns / 1e6, 'ms'];
   return `${Number(value.toFixed(value < 10 ? 1 : 0))} ${unit}`;
 }
 

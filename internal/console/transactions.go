@@ -1,0 +1,56 @@
+package console
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/printable"
+)
+
+// searchTimeout keeps the lists moving while an acceptor is silent. The page names those that were.
+const searchTimeout = time.Second
+
+// A listing is the transactions that match a filter.
+type listing struct {
+	InDoubt []inDoubt `json:"in_doubt"`
+	More    bool      `json:"more"` // some in doubt were not searched
+	admin.Recent
+	Silent []uint16 `json:"silent,omitempty"`
+}
+
+func (c *Console) transactions(w http.ResponseWriter, r *http.Request) {
+	f, err := admin.ParseFilter(r.URL.Query())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), searchTimeout)
+	defer cancel()
+	answers, latest := c.client.Recent(ctx, f), c.latest.Load()
+	l := listing{InDoubt: []inDoubt{}, More: latest.more, Recent: admin.MergeRecent(answers)}
+	for _, a := range admin.Silent(answers) {
+		l.Silent = append(l.Silent, a.Acceptor)
+	}
+	for _, p := range latest.inDoubt { // these have no outcome yet, so that filter does not hide them
+		hasService := slices.Contains(p.Services, f.Service) || slices.Contains(p.Awaited, f.Service)
+		if (f.Service == "" || hasService) && (f.Key == "" || p.Key == printable.String(f.Key)) {
+			l.InDoubt = append(l.InDoubt, p)
+		}
+	}
+	reply(w, l)
+}
+
+func (c *Console) transaction(w http.ResponseWriter, r *http.Request) {
+	id, err := keelwright.ParseID(r.PathValue("id"))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	views := c.client.Transaction(r.Context(), id)
+	verdict := admin.Conclude(views)
+	reply(w, map[string]any{"outcome": verdict.Outcome, "summary": verdict.Summary(), "acceptors": views})
+}
