@@ -37,9 +37,9 @@ func (r Refusal) Status() int {
 	switch r {
 	case Denied:
 		return http.StatusForbidden
-	case Elsewhere:
-		return http.StatusMisdirectedRequest
-	case Conflict:
+	case Elsewhere, Conflict:
+		// Elsewhere is not 421, after which some clients send a request again by themselves. Node's fetch
+		// then often loses the body, and fails the call.
 		return http.StatusConflict
 	}
 	return http.StatusServiceUnavailable
