@@ -1,0 +1,198 @@
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Exchange, opsOf, resultOf } from "./client.js";
+import type { Outcome, Payloads, RequestOptions, Result, Transaction, TransactionOptions } from "./client.js";
+import { Conflict, Decline, describe, KeelwrightError, UsageError } from "./errors.js";
+import { Link } from "./link.js";
+import { join, type Middleware } from "./middleware.js";
+import { inTransaction, outside, Scope } from "./scope.js";
+import { type Bytes, decode, encode, type Message, type Request, type Trace, traceOf } from "./wire.js";
+
+const reconnectPauseMs = 50;
+const requestWaitMs = 2_000; // for an agent that is restarting
+const startWaitMs = 30_000; // for one that is starting beside this process
+const closeWaitMs = 5_000;
+
+export interface Options {
+  /** The path of the agent's socket. The default is the variable KEELWRIGHT_AGENT. */
+  socket?: string;
+  /** Returns the caller's trace context. It is called for each request and step that is not given one. */
+  trace?: () => Trace;
+  /** Is told what a handler threw, other than a `Decline` or a `Conflict`. The default prints it. */
+  onError?: (thrown: unknown, service: string) => void;
+}
+
+/** A service's part of a transaction. */
+export interface Part {
+  service: string;
+  payload: Buffer;
+  /** The transaction's id, except in a step. */
+  tx?: string;
+  /** The name in the client's credential, except under `commit`. */
+  client?: string;
+  trace: Trace;
+}
+
+/** Returning votes for the transaction, and throwing votes against it. It must change nothing but its database. */
+export type Handler = (part: Part) => Bytes | void | Promise<Bytes | void>;
+
+/** A process's connection to its agent. It connects in the background, and again whenever it has to. */
+export class Keelwright {
+  readonly #options: Options & { socket: string };
+  readonly #inProgress = new Set<Promise<unknown>>();
+  #handlers = new Map<string, Handler>();
+  #dialled?: Link;
+  #ready?: Link;
+  #problem = "it has not answered, which it does once it has reached the cluster";
+  #closing = false;
+
+  constructor(options: Options = {}) {
+    const socket = options.socket ?? process.env.KEELWRIGHT_AGENT;
+    if (typeof options !== "object" || typeof socket !== "string" || !socket) {
+      throw new TypeError("give the path of the Keelwright agent's socket as { socket }, or in the variable KEELWRIGHT_AGENT");
+    }
+    this.#options = { ...options, socket };
+    void outside(() => this.#stayConnected());
+  }
+
+  /** Whether the agent is ready, and is sending payloads to any handlers. It suits a readiness probe. */
+  get connected(): boolean {
+    return this.#ready !== undefined && !this.#ready.failure;
+  }
+
+  /** Commits one payload at each service, or none, and returns the transaction's id. */
+  async commit(payloads: Payloads, options: RequestOptions = {}): Promise<string> {
+    return (await this.#transact({ op: "commit", ops: opsOf(payloads) }, options)).tx!;
+  }
+
+  /** Is `commit` with each service's result, and with keys and read-your-writes. */
+  async exec(payloads: Payloads, options: TransactionOptions = {}): Promise<Result> {
+    return resultOf(await this.#transact({ op: "exec", ops: opsOf(payloads) }, options));
+  }
+
+  /**
+   * Commits all the steps, joined calls and queries that the function makes, or none if it throws. The function
+   * has three seconds, and may be called again or not at all, so take what you need from the result.
+   */
+  async run(code: (tx: Transaction) => unknown, options: TransactionOptions = {}): Promise<Result> {
+    if (typeof code !== "function") throw new TypeError("run needs a function");
+    return resultOf(await this.#transact({ op: "run" }, options, code));
+  }
+
+  /** Returns a transaction's outcome. It aborts one that nobody is driving. */
+  async lookup(tx: string, options: RequestOptions = {}): Promise<Outcome> {
+    return (await this.#transact({ op: "lookup", tx }, options)).outcome as Outcome;
+  }
+
+  /** Waits until a transaction has committed and the services have applied it, and returns their results. */
+  async wait(tx: string, services: string[], options: RequestOptions = {}): Promise<Result> {
+    return resultOf(await this.#transact({ op: "await", tx, services }, options));
+  }
+
+  /** Returns the names in the agent's service profile. */
+  async services(): Promise<string[]> {
+    return (await this.#link(startWaitMs)).hello.services ?? [];
+  }
+
+  /** Handles the payloads of these services from now on, in place of any earlier ones. */
+  async serve(handlers: Record<string, Handler>): Promise<void> {
+    if (typeof handlers !== "object" || Object.values(handlers).some((handler) => typeof handler !== "function")) {
+      throw new TypeError("serve needs an object from services to functions");
+    }
+    const link = await this.#link(startWaitMs);
+    const earlier = this.#handlers;
+    this.#handlers = new Map(Object.entries(handlers));
+    // If the agent is lost meanwhile, the next connection asks again.
+    const reply = await link.request({ op: "serve", services: Object.keys(handlers) });
+    if (reply?.error) {
+      this.#handlers = earlier;
+      throw new UsageError(reply.error);
+    }
+  }
+
+  /** Returns middleware for Express or node:http, by which a request that carries a transaction joins it. */
+  middleware(): Middleware {
+    return (request, response, next) => join(request, response, next, () => this.#link(requestWaitMs), (work) => this.#track(work));
+  }
+
+  /** Takes no more work, gives what is in progress five seconds, and disconnects. */
+  async close(): Promise<void> {
+    this.#closing = true;
+    const link = this.#ready;
+    this.#ready = undefined;
+    const drain = async () => {
+      if (this.#handlers.size > 0) await link?.request({ op: "serve", services: [] });
+      await Promise.allSettled(this.#inProgress);
+    };
+    await Promise.race([drain(), sleep(closeWaitMs, undefined, { ref: false })]);
+    await this.#dialled?.close();
+  }
+
+  async #transact(request: Request, options: TransactionOptions, code?: (tx: Transaction) => unknown): Promise<Message> {
+    if (inTransaction() && request.op !== "lookup" && request.op !== "await") {
+      throw new UsageError({ message: `${request.op} cannot be part of another transaction: make a step or a joined call instead` });
+    }
+    const { key, readYourWrites, timeoutMs, trace, ...others } = options;
+    for (const name in others) throw new TypeError(`${request.op} has no option "${name}"`); // it may be a misspelt key
+    if (key !== undefined && (typeof key?.service !== "string" || typeof key.key !== "string")) {
+      throw new TypeError("key must be { service, key }, both strings");
+    }
+    if (timeoutMs !== undefined && !(Number.isInteger(timeoutMs) && timeoutMs > 0)) {
+      throw new RangeError(`timeoutMs must be a whole number above 0, and it is ${timeoutMs}`);
+    }
+    const traceNow = () => traceOf(trace ?? this.#options.trace?.());
+    const exchange = new Exchange({ ...request, key, readYourWrites, timeoutMs, ...traceNow() }, traceNow, code);
+    const link = await this.#link(Math.min(requestWaitMs, timeoutMs ?? Infinity)).catch((error) => {
+      throw exchange.lost(describe(error));
+    });
+    return this.#track(exchange.over(link));
+  }
+
+  #handle(link: Link, event: Message): void {
+    const { service = "", tx, client } = event;
+    const code = async () => {
+      const result = await this.#handlers.get(service)!({ service, payload: decode(event.payload), tx, client, trace: traceOf(event) });
+      return { result: encode("a handler's result", result ?? "") };
+    };
+    const { onError = (thrown) => console.error(`keelwright: the handler of ${service} failed:`, thrown) } = this.#options;
+    void this.#track(new Scope(link, event.scope!, client).run(code, (thrown) => {
+      if (!(thrown instanceof Decline || thrown instanceof Conflict)) onError(thrown, service);
+    }));
+  }
+
+  async #track<T>(work: Promise<T>): Promise<T> {
+    this.#inProgress.add(work);
+    try {
+      return await work;
+    } finally {
+      this.#inProgress.delete(work);
+    }
+  }
+
+  async #link(waitMs: number): Promise<Link> {
+    for (const giveUp = performance.now() + waitMs; !this.connected; await sleep(reconnectPauseMs / 5)) {
+      if (this.#closing) throw new KeelwrightError({ message: "this Keelwright has been closed" });
+      if (performance.now() > giveUp) {
+        throw new KeelwrightError({ message: `the Keelwright agent at ${this.#options.socket} is not ready: ${this.#problem}` });
+      }
+    }
+    return this.#ready!;
+  }
+
+  async #stayConnected(): Promise<void> {
+    while (!this.#closing) {
+      const link: Link = (this.#dialled = new Link(this.#options.socket, (event) => this.#handle(link, event)));
+      try {
+        link.hello = await link.ask({ op: "hello", version: 1 });
+        if (this.#handlers.size > 0) await link.ask({ op: "serve", services: [...this.#handlers.keys()] });
+        if (!this.#closing) this.#ready = link;
+        await link.closed;
+        this.#problem = describe(link.failure);
+      } catch (error) {
+        this.#problem = describe(link.failure ?? error);
+        await link.close();
+      }
+      if (!this.#closing) await sleep(reconnectPauseMs);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+import type { IncomingMessage, ServerResponse } from "node:http";
+import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
+
+import { describe, report } from "./errors.js";
+import type { Link } from "./link.js";
+import { HeldResponse } from "./response.js";
+import { current, outside, Scope } from "./scope.js";
+import { refusalHeader, ticketHeader } from "./wire.js";
+
+/** How long a handler that has responded may go on using the database, as when it commits in a `finally`. */
+const lingerMs = 1_000;
+
+export type Middleware = (request: IncomingMessage, response: ServerResponse, next: () => unknown) => void;
+
+/** @internal */
+export function join(
+  request: IncomingMessage & { originalUrl?: string },
+  response: ServerResponse,
+  next: () => unknown,
+  connect: () => Promise<Link>,
+  track: (work: Promise<void>) => Promise<void>,
+): void {
+  const ticket = request.headers[ticketHeader];
+  if (ticket === undefined) return void outside(next); // a connection that is kept alive may have an earlier request's context
+  const joined = async () => {
+    const link = await connect();
+    // Express shortens url under a mounted router, and the ticket is signed over the whole of it.
+    const reply = await link.ask({ op: "join", ticket, request: `${request.method} ${request.originalUrl ?? request.url}` });
+    if (!reply.scope) return void response.writeHead(reply.status!, reply.headers).end(reply.body);
+    removeTicket(request);
+    await handle(new Scope(link, reply.scope, reply.client), request, response, next);
+  };
+  void track(joined()).catch((error) => {
+    if (response.destroyed || response.headersSent) return response.destroy();
+    for (const name of response.getHeaderNames()) response.removeHeader(name);
+    response.writeHead(503, "Service Unavailable", { [refusalHeader]: "unavailable", "content-type": "text/plain; charset=utf-8" });
+    response.end(describe(error) + "\n");
+  });
+}
+
+function removeTicket(request: IncomingMessage): void {
+  delete request.headers[ticketHeader];
+  delete request.headersDistinct?.[ticketHeader];
+  request.rawHeaders = request.rawHeaders.filter((_, i, all) => all[i - (i % 2)].toLowerCase() !== ticketHeader);
+}
+
+async function handle(scope: Scope, request: IncomingMessage, response: ServerResponse, next: () => unknown): Promise<void> {
+  // Listeners run in the context of whoever emits. Without this, a query made in request.on("end") would commit by itself.
+  const emit = request.emit.bind(request);
+  request.emit = (event: string, ...args: unknown[]) => current.run(scope, emit, event, ...args);
+
+  const held = new HeldResponse(response);
+  let failure: { thrown: unknown } | undefined;
+  try {
+    const handler = Promise.resolve(current.run(scope, next));
+    await Promise.race([held.finished, handler.then(() => held.finished)]);
+    await nextTurn();
+    for (const giveUp = performance.now() + lingerMs; scope.busy > 0 && performance.now() < giveUp; ) await sleep(1);
+    scope.checkIdle();
+  } catch (thrown) {
+    failure = { thrown };
+  }
+  const ending = scope.link.ask({ op: "end", scope: scope.token, error: failure && report(failure.thrown) });
+  scope.end();
+  const { headers = {} } = await ending.finally(() => held.restore());
+  if (response.destroyed) return; // the handler may still be running, and would throw if it found the headers sent
+  if (failure) for (const name of response.getHeaderNames()) response.removeHeader(name);
+  for (const [name, value] of Object.entries(headers)) response.setHeader(name, value);
+  if (failure) response.writeHead(500, "Internal Server Error").end();
+  else held.send();
+}

@@ -1,0 +1,83 @@
+import type { OutgoingHttpHeaders, ServerResponse } from "node:http";
+
+/** Keeps what a handler writes, since the receipts go in a header and are known only when it has finished. */
+export class HeldResponse {
+  readonly finished: Promise<void>;
+  readonly #chunks: Uint8Array[] = [];
+  #holding = true;
+  #status?: [number, string];
+  readonly #restores: (() => unknown)[] = [];
+
+  constructor(readonly response: ServerResponse) {
+    let finish!: () => void;
+    this.finished = new Promise((resolve, reject) => {
+      finish = resolve;
+      const gone = () => reject(new Error("the connection closed before the handler had responded"));
+      if (response.destroyed) gone();
+      response.once("close", gone);
+    });
+    this.finished.catch(() => {}); // nobody waits for it if the handler throws at once
+
+    let begun = false;
+    const keep = (chunk: unknown, encoding: unknown) => {
+      if (!begun) response.writeHead(response.statusCode); // as Node does, since other middleware hooks it
+      if (this.#status) return;
+      if (typeof chunk === "string") this.#chunks.push(Buffer.from(chunk, typeof encoding === "string" ? (encoding as BufferEncoding) : "utf8"));
+      else if (chunk instanceof Uint8Array) this.#chunks.push(Buffer.from(chunk));
+    };
+    const callback = (args: unknown[]) => args.find((arg) => typeof arg === "function") as (() => void) | undefined;
+    // An error handler asks this, and must not add its page to half of a response.
+    Object.defineProperty(response, "headersSent", { configurable: true, get: () => begun });
+    this.#intercept("flushHeaders", () => {});
+    this.#intercept("writeHead", (status, ...rest) => {
+      begun = true;
+      response.statusCode = status as number;
+      if (typeof rest[0] === "string") response.statusMessage = rest[0];
+      setHeaders(response, rest.find((arg) => typeof arg === "object") ?? {});
+      return response;
+    });
+    this.#intercept("write", (...args) => {
+      keep(args[0], args[1]);
+      process.nextTick(() => callback(args)?.());
+      return true;
+    });
+    this.#intercept("end", (...args) => {
+      keep(args[0], args[1]);
+      this.#status ??= [response.statusCode, response.statusMessage];
+      response.once("finish", () => callback(args)?.());
+      finish();
+      return response;
+    });
+  }
+
+  #intercept(name: "flushHeaders" | "writeHead" | "write" | "end", hold: (...args: unknown[]) => unknown): void {
+    const original = this.response[name] as (...args: unknown[]) => unknown;
+    const methods = this.response as unknown as Record<string, unknown>;
+    const held = (...args: unknown[]) => (this.#holding ? hold(...args) : original.apply(this.response, args));
+    methods[name] = held;
+    // Later middleware, such as compression, wraps these. It has had its turn by the time that the response is sent.
+    this.#restores.push(() => (methods[name] = original));
+  }
+
+  restore(): void {
+    this.#holding = false;
+    for (const restore of this.#restores) restore();
+    Reflect.deleteProperty(this.response, "headersSent");
+  }
+
+  send(): void {
+    [this.response.statusCode, this.response.statusMessage] = this.#status!;
+    this.response.end(Buffer.concat(this.#chunks));
+  }
+}
+
+/** Takes headers in any of the forms that writeHead does. */
+function setHeaders(response: ServerResponse, headers: object): void {
+  if (!Array.isArray(headers)) {
+    for (const [name, value] of Object.entries(headers as OutgoingHttpHeaders)) if (value !== undefined) response.setHeader(name, value);
+    return;
+  }
+  const flat: string[] = Array.isArray(headers[0]) ? headers.flat() : headers;
+  for (let i = 0; i < flat.length; i += 2) response.removeHeader(flat[i]);
+  for (let i = 0; i < flat.length; i += 2) response.appendHeader(flat[i], flat[i + 1]);
+}

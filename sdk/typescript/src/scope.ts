@@ -1,0 +1,68 @@
+import { AsyncLocalStorage } from "node:async_hooks";
+
+import { EndedError, report } from "./errors.js";
+import type { Link } from "./link.js";
+
+/** The scope of the code that is running, if it is inside a transaction. */
+export const current = new AsyncLocalStorage<Scope | undefined>();
+
+/** One run of the application's code inside a transaction: a try, a handler or a joined request. */
+export class Scope {
+  ended = false;
+  /** How many calls are in progress, and database connections checked out. */
+  busy = 0;
+  readonly onEnd: (() => void)[] = [];
+
+  constructor(
+    readonly link: Link,
+    readonly token: string,
+    readonly client?: string,
+  ) {}
+
+  checkOpen(): void {
+    if (this.ended) {
+      throw new EndedError({ message: "this code has outlived its part in a Keelwright transaction: await it, or start it with outside()" });
+    }
+  }
+
+  /** A forgotten await must not let the transaction commit without that work. */
+  checkIdle(): void {
+    if (this.busy > 0) {
+      throw new Error("the application finished with a query or a call in progress, or a database client checked out: await each one, and release every client");
+    }
+  }
+
+  end(): void {
+    this.ended = true;
+    for (const release of this.onEnd.splice(0)) release();
+  }
+
+  /** Runs a try or a handler, whose function returns the fields of its `end`. It reports what that throws. */
+  async run(code: () => Promise<object>, onError: (thrown: unknown) => void): Promise<void> {
+    try {
+      const fields = await current.run(this, code);
+      this.checkIdle();
+      this.link.send({ op: "end", scope: this.token, ...fields });
+    } catch (thrown) {
+      this.link.send({ op: "end", scope: this.token, error: report(thrown) });
+      onError(thrown);
+    } finally {
+      this.end();
+    }
+  }
+}
+
+/** Returns the name in the credential of the client whose step, `exec` or joined call is being handled. */
+export function clientName(): string | undefined {
+  return current.getStore()?.client;
+}
+
+/** Reports whether the calling code is part of a transaction. */
+export function inTransaction(): boolean {
+  return current.getStore() !== undefined;
+}
+
+/** Runs a function, and whatever it starts, outside any transaction. What it does is never undone. */
+export function outside<T>(code: () => T): T {
+  return current.run(undefined, code);
+}
