@@ -1,0 +1,156 @@
+import asyncio
+import os
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any
+
+from ._errors import Conflict, Decline, EndedError, KeelwrightError, UsageError
+from ._link import Link, logger
+from ._scope import Scope
+from ._types import Message, Trace
+
+RECONNECT_PAUSE = 0.05
+POLL = 0.01
+START_WAIT = 30.0  # for an agent that is starting beside this process
+CLOSE_WAIT = 5.0
+
+
+class Agent:
+    """Keeps a process connected to its agent. It is what the classes for threads and for asyncio have in common."""
+
+    def __init__(self, socket: str | os.PathLike[str] | None = None, *, trace: Callable[[], Trace] = dict) -> None:
+        """Connects in the background, and again whenever it has to.
+
+        The default socket is the variable KEELWRIGHT_AGENT. The function trace returns the caller's W3C trace
+        context, and is called for each request and step that is not given one.
+        """
+        self._path = os.fspath(socket) if socket else os.environ.get("KEELWRIGHT_AGENT", "")
+        if not self._path:
+            raise ValueError("give the path of the Keelwright agent's socket, as an argument or in the variable KEELWRIGHT_AGENT")
+        self._trace = trace
+        self._handlers: dict[str, Any] = {}
+        self._closing = False
+        self._start()
+        _agents.add(self)
+
+    def _start(self) -> None:
+        self._dialled: Link | None = None
+        self._ready: Link | None = None
+        self._in_progress: set[object] = set()
+        self._problem = "it has not answered, which it does once it has reached the cluster"
+        threading.Thread(target=self._stay_connected, name="keelwright-connect", daemon=True).start()
+
+    @property
+    def connected(self) -> bool:
+        """Whether the agent is ready, and is sending payloads to any handlers. It suits a readiness probe."""
+        return self._ready is not None
+
+    def _stay_connected(self) -> None:
+        while not self._closing:
+            try:
+                link = self._dialled = Link(self._path, self._on_handle)
+                try:
+                    link.hello = link.ask({"op": "hello", "version": 1})
+                    if self._handlers:
+                        link.ask({"op": "serve", "services": list(self._handlers)})
+                    if not self._closing:
+                        self._ready = link
+                        link.closed.wait()
+                        self._problem = "the connection has closed"
+                finally:
+                    self._ready = None
+                    link.close()
+                    link.release()
+            except (OSError, KeelwrightError) as error:
+                self._problem = str(error)
+            time.sleep(RECONNECT_PAUSE)
+
+    def _poll(self, give_up: float) -> Link | None:
+        if self._closing:
+            raise KeelwrightError("this Keelwright has been closed")
+        if (link := self._ready) and not link.closed.is_set():
+            return link
+        if time.monotonic() > give_up:
+            raise KeelwrightError(f"the Keelwright agent at {self._path} is not ready: {self._problem}")
+        return None
+
+    def _link(self, patience: float) -> Link:
+        give_up = time.monotonic() + patience
+        while not (link := self._poll(give_up)):
+            time.sleep(POLL)
+        return link
+
+    async def _link_async(self, patience: float) -> Link:
+        give_up = time.monotonic() + patience
+        while not (link := self._poll(give_up)):
+            await asyncio.sleep(POLL)
+        return link
+
+    def _tracer(self, trace: Trace | None) -> Callable[[], Trace]:
+        return self._trace if trace is None else lambda: trace or {}
+
+    def _on_handle(self, link: Link, event: Message) -> None:
+        """Starts a handler. It is called in the thread that reads, so it must not wait."""
+        raise NotImplementedError
+
+    @contextmanager
+    def _serving(self, handlers: Mapping[str, Any]) -> Iterator[Message]:
+        if not isinstance(handlers, Mapping) or not all(map(callable, handlers.values())):
+            raise TypeError("serve needs a mapping from services to functions")
+        earlier, self._handlers = self._handlers, dict(handlers)
+        try:
+            yield {"op": "serve", "services": list(handlers)}
+        except EndedError:
+            pass  # the next connection asks again
+        except UsageError:
+            self._handlers = earlier
+            raise
+
+    @contextmanager
+    def _handling(self, link: Link, event: Message) -> Iterator[Scope]:
+        try:
+            with self._working(), Scope(link, event) as scope:
+                yield scope
+        except (Decline, Conflict):
+            pass
+        except Exception:
+            logger.exception("the handler of %s failed", event["service"])
+
+    @contextmanager
+    def _working(self) -> Iterator[None]:
+        """Marks work for which close waits."""
+        work = object()
+        self._in_progress.add(work)
+        try:
+            yield
+        finally:
+            self._in_progress.discard(work)
+
+    def _close(self) -> None:
+        self._closing = True
+        give_up = time.monotonic() + CLOSE_WAIT
+        link, self._ready = self._ready, None
+        stopped = link.request({"op": "serve", "services": []}) if link and self._handlers else None
+        while (self._in_progress or stopped and stopped.empty()) and time.monotonic() < give_up:
+            time.sleep(POLL)
+        if self._dialled:
+            self._dialled.close()
+
+
+_agents: weakref.WeakSet[Agent] = weakref.WeakSet()
+
+
+def _after_fork() -> None:
+    """Gives a forked worker a connection of its own. On its parent's, each would take the other's replies."""
+    for agent in _agents:
+        if agent._dialled:
+            agent._dialled.socket.close()
+            _inherited.append(agent._dialled)
+        agent._start()
+
+
+_inherited: list[Link] = []  # never freed, since freeing a database connection could end it for the parent too
+os.register_at_fork(after_in_child=_after_fork)

@@ -1,0 +1,81 @@
+from base64 import b64decode
+from collections.abc import Callable
+
+from ._errors import AbortedError, KeelwrightError, UsageError, error_of
+from ._link import Link
+from ._scope import Scope, in_transaction
+from ._types import Key, Message, Trace, encode, trace_of
+
+REQUEST_WAIT = 2.0  # for an agent that is restarting
+
+
+class Exchange:
+    """One of the client's requests, from its first line to its answer. It never waits, so threads and tasks share it."""
+
+    def __init__(
+        self, request: Message, trace: Callable[[], Trace], timeout: float, key: Key | None = None, read_your_writes: bool = False
+    ) -> None:
+        asks = request["op"] in ("lookup", "await")
+        if in_transaction() and not asks:
+            raise UsageError(f"{request['op']} cannot be part of another transaction: make a step or a joined call instead")
+        if not 0 < timeout <= 600:
+            raise ValueError(f"timeout must be above 0 and at most 600 seconds, and it is {timeout}")
+        if key is not None and not (isinstance(key, tuple) and len(key) == 2 and all(isinstance(text, str) for text in key)):
+            raise TypeError("key must be Key(service, key), with two strings")
+        self.request: Message = {
+            **request,
+            **trace_of(trace()),
+            "timeoutMs": max(1, round(timeout * 1000)),
+            "key": key and {"service": key[0], "key": key[1]},
+            "readYourWrites": read_your_writes,
+            "announce": not asks and key is None,  # without a key, only its id can tell the outcome once the agent is lost
+        }
+        self.trace = trace
+        self.patience = min(timeout, REQUEST_WAIT)
+        self.raised: Exception | None = None  # by the last try
+        self._announced: str | None = None
+
+    def on_event(self, link: Link, event: Message) -> Scope | None:
+        """Returns a scope if the function is to be tried."""
+        if event["event"] == "announce":
+            self._announced = event["tx"]
+            link.send({"op": "proceed", "tx": event["tx"]})
+        elif event["event"] == "try":
+            self.raised = None
+            return Scope(link, event)
+        return None
+
+    def answer(self, reply: Message | None) -> Message:
+        if reply is None:
+            raise self.lost("the Keelwright agent was lost")
+        if "error" not in reply:
+            return reply
+        error = error_of(reply)
+        raise error from (self.raised if isinstance(error, AbortedError) else None)
+
+    def lost(self, why: object) -> KeelwrightError:
+        """Returns the answer to give when the agent cannot."""
+        if self.request["announce"] and not self._announced:
+            return error_of({"error": {"kind": "refused", "cause": "unreachable", "message": f"transaction refused, nothing happened: {why}"}})
+        tx = self._announced or self.request.get("tx")
+        return error_of({"error": {"kind": "unknown", "tx": tx, "message": f"the transaction may have committed: {why}"}})
+
+
+class BaseTransaction:
+    def __init__(self, scope: Scope, trace: Callable[[], Trace]) -> None:
+        self._scope = scope
+        self._trace = trace
+
+    def set_result(self, name: str, value: bytes | str) -> None:
+        """Adds a value to the result, where a repeat under the same key finds it too."""
+        self._scope.check_open()
+        self._scope.fields.setdefault("values", {})[name] = encode(f"the result {name}", value)
+
+    def _step(self, service: str, payload: bytes | str) -> Message:
+        self._scope.check_open()
+        request = {"op": "step", "scope": self._scope.token, "service": service, "payload": encode("a step's payload", payload)}
+        return request | trace_of(self._trace())
+
+    @staticmethod
+    def _result(reply: Message) -> bytes:
+        return b64decode(reply.get("result", ""))

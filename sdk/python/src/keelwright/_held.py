@@ -1,0 +1,32 @@
+from dataclasses import dataclass, field
+
+from ._errors import describe
+from ._link import logger
+from ._types import REFUSAL_HEADER, Message
+
+
+@dataclass
+class Response:
+    """A response that is held back, since its receipts go in a header and are known only when the handler has finished."""
+
+    status: int = 0
+    headers: list[tuple[str, str]] = field(default_factory=list)
+    body: list[bytes] = field(default_factory=list)
+
+    def add_headers(self, reply: Message) -> "Response":
+        added = reply.get("headers", {})
+        self.headers = [(name, value) for name, value in self.headers if name.lower() not in added] + list(added.items())
+        return self
+
+
+def refused(reply: Message) -> Response:
+    return Response(reply["status"], [], [reply.get("body", "").encode()]).add_headers(reply)
+
+
+def unavailable(error: Exception) -> Response:
+    return Response(503, [(REFUSAL_HEADER, "unavailable"), ("content-type", "text/plain; charset=utf-8")], [f"{describe(error)}\n".encode()])
+
+
+def failed(request: str, raised: Exception) -> Response:
+    logger.error("the handler of %s failed", request, exc_info=raised)
+    return Response(500, [("content-type", "text/plain; charset=utf-8")], [b"Internal Server Error\n"])

@@ -1,0 +1,148 @@
+import asyncio
+import itertools
+import json
+import logging
+import queue
+import socket
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from ._errors import EndedError, UsageError, error_of
+from ._types import Message
+
+MAX_LINE_BYTES = 6 << 20
+
+logger = logging.getLogger("keelwright")
+
+Deliver = Callable[[Message | None], None]
+
+
+class Link:
+    """One connection to the agent. Scopes and database connections belong to it, and end with it."""
+
+    def __init__(self, path: str, on_handle: Callable[["Link", Message], None]) -> None:
+        self.hello: Message = {}
+        self.idle: list[Any] = []  # connections to the agent's database, which keelwright.psycopg keeps here
+        self.closed = threading.Event()
+        self._ids = itertools.count(1)
+        self._waiting: dict[int, Deliver] = {}
+        self._waiting_lock = threading.Lock()
+        self._write_lock = threading.Lock()  # the reading thread never takes it, so a full socket cannot stop that
+        self.socket = socket.socket(socket.AF_UNIX)
+        try:
+            self.socket.connect(path)
+        except OSError:
+            self.socket.close()
+            raise
+        self.socket.settimeout(None)  # whatever the process's default is
+        threading.Thread(target=self._read, args=(on_handle,), name="keelwright-read", daemon=True).start()
+
+    def _read(self, on_handle: Callable[["Link", Message], None]) -> None:
+        try:
+            partial = b""
+            while chunk := self.socket.recv(1 << 16):
+                *lines, partial = (partial + chunk).split(b"\n")
+                for line in lines:
+                    self._receive(json.loads(line), on_handle)
+        except OSError:
+            pass  # each request in progress reports the loss
+        finally:
+            self.close()
+            with self._waiting_lock:
+                self.closed.set()
+            while self._waiting:
+                self._waiting.popitem()[1](None)
+
+    def _receive(self, message: Message, on_handle: Callable[["Link", Message], None]) -> None:
+        event = message.get("event")
+        if event == "handle":
+            on_handle(self, message)
+        elif event == "error":
+            logger.warning("the agent refused a message: %s", message["error"].get("message"))
+        elif deliver := self._waiting.get(message.get("id", 0)):
+            if not event:
+                del self._waiting[message["id"]]
+            deliver(message)
+
+    def send(self, request: Message) -> None:
+        """Sends a request that needs no reply."""
+        self._write(_line(request))
+
+    def _write(self, line: bytes) -> None:
+        with self._write_lock:
+            try:
+                self.socket.sendall(line)
+            except BaseException as error:  # half a line may have gone
+                self.close()
+                if not isinstance(error, OSError):
+                    raise
+
+    def _start(self, request: Message, deliver: Deliver) -> None:
+        number = next(self._ids)
+        line = _line({**request, "id": number})
+        with self._waiting_lock:
+            if self.closed.is_set():
+                return deliver(None)
+            self._waiting[number] = deliver
+        self._write(line)
+
+    def request(self, request: Message) -> queue.SimpleQueue[Message | None]:
+        """Returns a queue of the request's events. Last comes its reply, or None if the agent is lost."""
+        messages: queue.SimpleQueue[Message | None] = queue.SimpleQueue()
+        self._start(request, messages.put)
+        return messages
+
+    def request_async(self, request: Message) -> asyncio.Queue[Message | None]:
+        messages: asyncio.Queue[Message | None] = asyncio.Queue()
+        loop = asyncio.get_running_loop()
+
+        def deliver(message: Message | None) -> None:
+            with suppress(RuntimeError):  # the loop has closed
+                loop.call_soon_threadsafe(messages.put_nowait, message)
+
+        self._start(request, deliver)
+        return messages
+
+    def ask(self, request: Message) -> Message:
+        """Returns the reply, and raises any error."""
+        messages = self.request(request)
+        while (message := messages.get()) and "event" in message:
+            pass
+        return _checked(message)
+
+    async def ask_async(self, request: Message) -> Message:
+        messages = self.request_async(request)
+        while (message := await messages.get()) and "event" in message:
+            pass
+        return _checked(message)
+
+    def close(self) -> None:
+        """Wakes the threads that use the socket."""
+        with suppress(OSError):
+            self.socket.shutdown(socket.SHUT_RDWR)
+
+    def release(self) -> None:
+        """Frees the descriptors, once the connection has ended."""
+        self.closed.wait()
+        with self._write_lock:
+            self.socket.close()
+        with suppress(IndexError):
+            while True:
+                self.idle.pop().finish()
+
+
+def _line(request: Message) -> bytes:
+    line = json.dumps(request, separators=(",", ":")).encode() + b"\n"
+    if len(line) > MAX_LINE_BYTES:  # the agent would close the connection, which others are using
+        raise UsageError(f"the {request['op']} request is larger than 6 MiB: a payload may have 64 KiB, and a result 32 KiB")
+    return line
+
+
+def _checked(reply: Message | None) -> Message:
+    if reply is None:
+        raise EndedError("the Keelwright agent was lost")
+    if "error" in reply:
+        raise error_of(reply)
+    return reply

@@ -1,0 +1,86 @@
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+
+from ._errors import EndedError, UsageError, report
+from ._link import Link
+from ._types import Message
+
+
+class Scope:
+    """One run of the application's code inside a transaction: a try, a handler or a joined request.
+
+    As a context manager it is the scope of the calling code. It then sends the end of a try or a handler.
+    """
+
+    def __init__(self, link: Link, begun: Message, joined: bool = False) -> None:
+        self.link = link
+        self.token: str = begun["scope"]
+        self.client: str | None = begun.get("client")
+        self.joined = joined
+        self.fields: Message = {}  # of its end
+        self._lock = threading.Lock()
+        self._ended = False
+        self._take_back: list[Callable[[], str | None]] = []
+
+    def check_open(self) -> None:
+        if self._ended:
+            raise EndedError("this code has outlived its part in a Keelwright transaction: wait for it, or start it under outside()")
+
+    def lend(self, take_back: Callable[[], str | None]) -> None:
+        """Has a function called at the end. What it returns is a reason for which the scope must fail."""
+        with self._lock:
+            self.check_open()
+            self._take_back.append(take_back)
+
+    def finish(self, raised: BaseException | None) -> Message:
+        """Takes back what the scope has lent, and returns its end."""
+        with self._lock:
+            self._ended = True
+        problems = [problem for take_back in self._take_back if (problem := take_back())]
+        self._take_back.clear()
+        if raised is None and problems:
+            raised = UsageError(problems[0])
+        return {"op": "end", "scope": self.token, **(self.fields if raised is None else {"error": report(raised)})}
+
+    def __enter__(self) -> "Scope":
+        self._outer = current.set(self)
+        return self
+
+    def __exit__(self, _type: object, raised: BaseException | None, _traceback: object) -> None:
+        current.reset(self._outer)
+        try:
+            self.link.send(self.finish(raised))
+        except UsageError as too_large:
+            self.link.send(self.finish(too_large))
+
+
+current: ContextVar[Scope | None] = ContextVar("keelwright_scope", default=None)
+
+
+@contextmanager
+def within(scope: Scope | None) -> Iterator[None]:
+    outer = current.set(scope)
+    try:
+        yield
+    finally:
+        current.reset(outer)
+
+
+@contextmanager
+def outside() -> Iterator[None]:
+    """Runs a block, and the tasks that it starts, outside any transaction. What it does is never undone."""
+    with within(None):
+        yield
+
+
+def in_transaction() -> bool:
+    """Reports whether the calling code is part of a transaction."""
+    return current.get() is not None
+
+
+def client_name() -> str | None:
+    """Returns the name in the credential of the client whose step, exec or joined call is being handled."""
+    scope = current.get()
+    return scope.client if scope else None

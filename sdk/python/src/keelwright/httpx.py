@@ -1,0 +1,101 @@
+"""Transports for httpx, whose requests join the caller's Keelwright transaction, if there is one."""
+
+import httpx
+
+from ._errors import describe
+from ._scope import Scope, current
+from ._types import RECEIPTS_HEADER, REFUSAL_HEADER, Message
+
+__all__ = ["AsyncTransport", "Transport"]
+
+
+class Transport(httpx.BaseTransport):
+    """Calls one service, as in httpx.Client(transport=Transport("vessel")). Outside a transaction it is base unchanged."""
+
+    def __init__(self, service: str, base: httpx.BaseTransport | None = None) -> None:
+        self._service = _checked(service)
+        self._base = base or httpx.HTTPTransport()
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        if not (scope := current.get()):
+            return self._base.handle_request(request)
+        call = _Call(scope, self._service, request)
+        call.begin(scope.link.ask(call.request))
+        while True:
+            try:
+                response = self._base.handle_request(call.outgoing(request.read()))
+                try:
+                    called = call.answered(response, b"".join(response.iter_raw()))
+                finally:
+                    response.close()
+            except Exception as error:
+                called = call.failed(error)
+            if not scope.link.ask(called).get("again"):  # without receipts, the answer is again or an error
+                return call.response
+
+    def close(self) -> None:
+        self._base.close()
+
+
+class AsyncTransport(httpx.AsyncBaseTransport):
+    """Is the same for httpx.AsyncClient."""
+
+    def __init__(self, service: str, base: httpx.AsyncBaseTransport | None = None) -> None:
+        self._service = _checked(service)
+        self._base = base or httpx.AsyncHTTPTransport()
+
+    async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
+        if not (scope := current.get()):
+            return await self._base.handle_async_request(request)
+        call = _Call(scope, self._service, request)
+        call.begin(await scope.link.ask_async(call.request))
+        while True:
+            try:
+                response = await self._base.handle_async_request(call.outgoing(await request.aread()))
+                try:
+                    called = call.answered(response, b"".join([chunk async for chunk in response.aiter_raw()]))
+                finally:
+                    await response.aclose()
+            except Exception as error:
+                called = call.failed(error)
+            if not (await scope.link.ask_async(called)).get("again"):
+                return call.response
+
+    async def aclose(self) -> None:
+        await self._base.aclose()
+
+
+class _Call:
+    """The messages of one joined call. If it is interrupted, the agent gets no receipts, and the try aborts."""
+
+    response: httpx.Response
+
+    def __init__(self, scope: Scope, service: str, request: httpx.Request) -> None:
+        scope.check_open()
+        self.request = {"op": "call", "scope": scope.token, "service": service, "request": f"{request.method} {request.url.raw_path.decode()}"}
+        self._original = request
+
+    def begin(self, reply: Message) -> None:
+        self._called = {"op": "called", "scope": self.request["scope"], "call": reply["call"]}
+        self._headers = self._original.headers.copy()  # so that a redirect does not carry the ticket
+        self._headers.update(reply["headers"])
+
+    def outgoing(self, body: bytes) -> httpx.Request:
+        original = self._original
+        return httpx.Request(original.method, original.url, headers=self._headers, stream=httpx.ByteStream(body), extensions=original.extensions)
+
+    def answered(self, response: httpx.Response, body: bytes) -> Message:
+        if not (receipts := response.headers.pop(RECEIPTS_HEADER, None)):
+            detail = f"{response.status_code}: {body[:512].decode(errors='replace')}"
+            return self._called | {"refusal": response.headers.get(REFUSAL_HEADER), "detail": detail}
+        self.response = httpx.Response(response.status_code, headers=response.headers, stream=httpx.ByteStream(body), extensions=response.extensions)
+        return self._called | {"receipts": receipts}
+
+    def failed(self, error: Exception) -> Message:
+        return self._called | {"detail": describe(error)}
+
+
+def _checked(service: str) -> str:
+    if not isinstance(service, str) or not service:
+        raise TypeError("a transport needs the name of the service that it calls")
+    return service

@@ -1,0 +1,78 @@
+"""WSGI middleware, by which a request that carries a Keelwright transaction joins it."""
+
+import http.client
+from collections.abc import Callable, Iterable
+from urllib.parse import quote
+from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
+from wsgiref.util import is_hop_by_hop
+
+from ._agent import Agent
+from ._errors import KeelwrightError
+from ._exchange import REQUEST_WAIT
+from ._held import Response, failed, refused, unavailable
+from ._scope import Scope, within
+
+__all__ = ["Middleware"]
+
+
+class Middleware:
+    """Wraps an application, as in app.wsgi_app = Middleware(app.wsgi_app, kw). Other requests pass through."""
+
+    def __init__(self, app: WSGIApplication, kw: Agent) -> None:
+        if not isinstance(kw, Agent):
+            raise TypeError("Middleware takes the application, and then a Keelwright")
+        self._app = app
+        self._kw = kw
+
+    def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        if (ticket := environ.pop("HTTP_KEELWRIGHT_TICKET", None)) is None:
+            return self._app(environ, start_response)
+        try:
+            with self._kw._working():
+                response = self._join(ticket, environ)
+        except KeelwrightError as error:
+            response = unavailable(error)
+        headers = [header for header in response.headers if not is_hop_by_hop(header[0])]  # WSGI leaves those to the server
+        start_response(f"{response.status} {http.client.responses.get(response.status, 'Unknown')}", headers)
+        return [b"".join(response.body)]
+
+    def _join(self, ticket: str, environ: WSGIEnvironment) -> Response:
+        link, request = self._kw._link(REQUEST_WAIT), f"{environ['REQUEST_METHOD']} {_target(environ)}"
+        reply = link.ask({"op": "join", "ticket": ticket, "request": request})
+        if "scope" not in reply:
+            return refused(reply)
+        scope = Scope(link, reply, joined=True)
+        try:
+            with within(scope):
+                response = self._hold(environ)
+        except BaseException as raised:
+            ended = link.ask(scope.finish(raised))
+            if not isinstance(raised, Exception):
+                raise
+            return failed(request, raised).add_headers(ended)
+        return response.add_headers(link.ask(scope.finish(None)))
+
+    def _hold(self, environ: WSGIEnvironment) -> Response:
+        response = Response()
+
+        def start(status: str, headers: list[tuple[str, str]], exc_info: object = None) -> Callable[[bytes], None]:
+            response.status, response.headers, response.body[:] = int(status[:3]), headers, []
+            return response.body.append
+
+        body = self._app(environ, start)
+        try:
+            for chunk in body:
+                response.body.append(chunk)
+        finally:
+            if hasattr(body, "close"):  # a framework may commit here
+                body.close()
+        return response
+
+
+def _target(environ: WSGIEnvironment) -> str:
+    """Returns the path and query as they were sent, since the ticket is signed over that text."""
+    if target := environ.get("RAW_URI") or environ.get("REQUEST_URI"):
+        return str(target)
+    # WSGI does not require a server to keep it. If this guess is wrong, the call is refused.
+    path = quote(environ.get("SCRIPT_NAME", "") + environ.get("PATH_INFO", ""), safe="/:@!$&'()*+,;=", encoding="latin-1")
+    return f"{path}?{query}" if (query := environ.get("QUERY_STRING")) else path

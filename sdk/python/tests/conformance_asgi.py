@@ -1,0 +1,120 @@
+"""The test application for asyncio, on Starlette. Usage: conformance_asgi.py SOCKET PORT"""
+
+import asyncio
+import json
+import sys
+from contextlib import nullcontext
+from dataclasses import dataclass, replace
+from typing import Any
+
+import httpx
+import psycopg
+import uvicorn
+from scripts import ADD, answer, failure, options, payloads, perform_plain
+from starlette.applications import Starlette
+from starlette.requests import Request
+from starlette.responses import JSONResponse, Response
+from starlette.routing import Route
+
+import keelwright
+import keelwright.aio
+import keelwright.httpx
+import keelwright.psycopg
+import keelwright.asgi
+
+kw = keelwright.aio.Keelwright(sys.argv[1])
+connections = httpx.AsyncHTTPTransport()
+
+
+@dataclass
+class Script:
+    tx: keelwright.aio.Transaction | None = None
+    traceparent: str = ""
+    db: psycopg.AsyncConnection[Any] | None = None
+
+    async def run(self, script: str | bytes) -> str:
+        words: list[str] = []
+        await self.perform(script, words)
+        return " ".join(filter(None, words))
+
+    async def perform(self, script: str | bytes, words: list[str]) -> None:
+        for action in json.loads(script or "[]") or []:
+            inner = action.get("script", "")
+            match action["do"]:
+                case "add" | "sql":
+                    borrowed: Any = nullcontext(self.db) if self.db else await keelwright.psycopg.connect_async()
+                    async with borrowed as db:
+                        if action["do"] == "add":
+                            words.append(str((await (await db.execute(ADD, [action["text"]])).fetchall())[0][0]))
+                        else:
+                            await db.execute(action["text"])
+                case "commit" | "rollback":
+                    async with await keelwright.psycopg.connect_async() as db, db.transaction(force_rollback=action["do"] == "rollback"):
+                        await replace(self, db=db).perform(inner, words)
+                case "try":
+                    try:
+                        await self.perform(inner, words)
+                    except Exception:
+                        words.append("caught")
+                case "step":
+                    assert self.tx
+                    words.append((await self.tx.step(action["service"], inner)).decode())
+                case "call":
+                    client = httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport(action["service"], connections))
+                    response = await client.post(action["url"], content=inner)
+                    if response.status_code != 200:
+                        raise RuntimeError(f"status {response.status_code}: {response.text}")
+                    words.append(response.text)
+                case "sleep":
+                    await asyncio.sleep(action["ms"] / 1000)
+                case _:
+                    words.append(perform_plain(action, self.traceparent))
+
+
+async def ready(_: Request) -> Response:
+    return Response(status_code=200 if kw.connected else 503)
+
+
+async def script(request: Request) -> Response:
+    try:
+        return Response(await Script().run(await request.body()))
+    except Exception as error:
+        return Response(str(error), 500)
+
+
+async def client(request: Request) -> Response:
+    try:
+        return JSONResponse(await obey(await request.json()))
+    except keelwright.KeelwrightError as error:
+        return JSONResponse(failure(error))
+
+
+async def obey(order: Any) -> dict[str, Any]:
+    async def function(tx: keelwright.aio.Transaction) -> None:
+        tx.set_result("output", await Script(tx).run(order.get("script")))
+
+    match order["op"]:
+        case "commit":
+            return {"tx": await kw.commit(payloads(order), **options(order))}
+        case "exec":
+            return answer(await kw.exec(payloads(order), **options(order)))
+        case "run":
+            return answer(await kw.run(function, **options(order)))
+        case "lookup":
+            return {"outcome": await kw.lookup(order.get("tx"), **options(order))}
+    return answer(await kw.wait(order.get("tx"), order.get("services"), **options(order)))
+
+
+async def handle(part: keelwright.Part) -> str:
+    return await Script(traceparent=part.trace.get("traceparent", "")).run(part.payload)
+
+
+async def serve() -> None:
+    if services := await kw.services():
+        await kw.serve(dict.fromkeys(services, handle))
+
+
+routes = [Route("/ready", ready), Route("/script", script, methods=["POST"]), Route("/client", client, methods=["POST"])]
+app = Starlette(routes=routes, on_startup=[serve])
+app.add_middleware(keelwright.asgi.Middleware, kw=kw)
+uvicorn.run(app, host="127.0.0.1", port=int(sys.argv[2]), log_level="warning")

@@ -1,0 +1,55 @@
+"""What the two test applications of `keelwright conform library` share. docs/agent.md specifies them."""
+
+from typing import Any
+
+import keelwright
+
+ADD = "INSERT INTO counts VALUES (%s, 1) ON CONFLICT (k) DO UPDATE SET n = counts.n + 1 RETURNING n"
+
+KINDS = {
+    keelwright.AbortedError: "aborted",
+    keelwright.RefusedError: "refused",
+    keelwright.InvalidError: "invalid",
+    keelwright.UnknownOutcomeError: "unknown",
+    keelwright.UnappliedError: "unapplied",
+    keelwright.UsageError: "protocol",
+}
+
+
+def perform_plain(action: dict[str, Any], traceparent: str) -> str:
+    """Performs an action that does not wait."""
+    match action["do"]:
+        case "echo":
+            return str(action.get("text", ""))
+        case "client":
+            return keelwright.client_name() or ""
+        case "trace":
+            return traceparent
+        case "decline":
+            raise keelwright.Decline(action["text"])
+        case "fail":
+            raise RuntimeError(action["text"])
+    raise ValueError(f"there is no action {action['do']}")
+
+
+def payloads(order: dict[str, Any]) -> keelwright.Payloads:
+    return [(op["service"], op.get("payload", "")) for op in order.get("ops") or []]
+
+
+def options(order: dict[str, Any]) -> dict[str, Any]:
+    given = {
+        "key": order.get("key") and keelwright.Key(order["key"].get("service", ""), order["key"].get("key", "")),
+        "read_your_writes": order.get("readYourWrites"),
+        "timeout": order.get("timeoutMs", 0) / 1000,
+        "trace": order.get("traceparent") and {"traceparent": order["traceparent"]},
+    }
+    return {name: value for name, value in given.items() if value}
+
+
+def answer(result: keelwright.Result) -> dict[str, Any]:
+    return {"tx": result.tx, "repeated": result.repeated, "values": {name: value.decode() for name, value in result.values.items()}}
+
+
+def failure(error: keelwright.KeelwrightError) -> dict[str, Any]:
+    fields = {"kind": KINDS[type(error)], "message": str(error), "cause": error.cause, "service": error.service, "reason": error.reason, "tx": error.tx}
+    return {"error": fields, **(answer(error.result) if isinstance(error, keelwright.UnappliedError) else {})}
