@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -31,7 +31,7 @@ func (p *plan) checkKey() error {
 	if len(p.key) == 0 || len(p.key) > MaxKeyBytes {
 		return fmt.Errorf("%w: an idempotency key has 1 to %d bytes, and this one has %d", ErrInvalid, MaxKeyBytes, len(p.key))
 	}
-	if err := cluster.CheckServiceName(p.keyService); err != nil {
+	if err := pki.CheckServiceName(p.keyService); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return nil

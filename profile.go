@@ -7,7 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 // WithProfile gives the text of a profile, such as one fetched from a secret store, in place of
@@ -28,7 +29,7 @@ type profileSource struct {
 	text []byte
 }
 
-func findProfile(path string, text []byte, role cluster.Role) (profileSource, error) {
+func findProfile(path string, text []byte, role pki.Role) (profileSource, error) {
 	switch {
 	case path != "" && text != nil:
 		return profileSource{}, errors.New("give either the path of a profile or WithProfile, not both")
@@ -56,11 +57,11 @@ func looksLikeText(s string) bool {
 	return strings.Contains(s, "\n") || strings.Contains(s, "PRIVATE KEY")
 }
 
-func (s profileSource) load() (*cluster.Profile, error) {
+func (s profileSource) load() (*config.Profile, error) {
 	if s.path != "" {
-		return cluster.Load(s.path)
+		return config.Load(s.path)
 	}
-	p, err := cluster.Parse(s.text)
+	p, err := config.Parse(s.text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.name, err)
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -82,7 +82,7 @@ func (c *Client) conclude(ctx context.Context, done commit, readYourWrites bool)
 func (c *Client) Await(ctx context.Context, id ID, services ...string) (Result, error) {
 	questions := make([]question, len(services))
 	for i, service := range services {
-		if err := cluster.CheckServiceName(service); err != nil {
+		if err := pki.CheckServiceName(service); err != nil {
 			return Result{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 		questions[i] = question{service, steps.Fetch}

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -87,7 +87,7 @@ func (c *Client) BeginWithResults(ctx context.Context, ops ...Op) (*Transaction,
 func (c *Client) beginDraft(ctx context.Context, d *steps.Draft, retries uint8, avoid protocol.GroupID) (*Transaction, error) {
 	ops, replicas, err := d.Operations()
 	for i := 0; err == nil && i < len(ops); i++ {
-		err = cluster.CheckServiceName(ops[i].Service) // it may come from a receipt
+		err = pki.CheckServiceName(ops[i].Service) // it may come from a receipt
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -4,14 +4,14 @@ import (
 	"context"
 	"slices"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/ticket"
 )
 
 // A Service is a running participant, made by [Start]. It is safe for concurrent use.
 type Service struct {
 	hosting *hosting
-	keyring *cluster.Keyring
+	keyring *config.Keyring
 	tickets ticket.Checker
 	cancel  context.CancelFunc
 	done    chan struct{}

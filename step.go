@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -107,7 +107,7 @@ func checkStep(service string, payload []byte) error {
 	if len(payload) > MaxPayloadBytes {
 		return fmt.Errorf("the payload has %d bytes, and the limit is %d", len(payload), MaxPayloadBytes)
 	}
-	return cluster.CheckServiceName(service)
+	return pki.CheckServiceName(service)
 }
 
 // SetResult adds a value of the caller's own to the [Result] of the [Client.Run] whose context this

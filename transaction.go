@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/wire"
@@ -113,7 +113,7 @@ func (t *Transaction) UnmarshalBinary(data []byte) error {
 func copyOps(ops []Op) ([]protocol.Op, error) {
 	own, size := make([]protocol.Op, len(ops)), 0
 	for i, op := range ops {
-		if err := cluster.CheckServiceName(op.Service); err != nil {
+		if err := pki.CheckServiceName(op.Service); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 		own[i], size = protocol.Op(op), size+len(op.Payload)

@@ -4,10 +4,8 @@
 #   docker run --network host --user "$(id -u)" -v "$PWD/acceptor-0:/var/lib/keelwright" keelwright
 FROM golang:1.26 AS build
 WORKDIR /src
-COPY go.mod go.sum ./
-RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -o /keelwright ./cmd/keelwright
+RUN --mount=type=cache,target=/go/pkg/mod CGO_ENABLED=0 GOWORK=off go -C cmd/keelwright build -trimpath -o /keelwright
 
 # The binary is static. The shell is for the Kubernetes manifest's init container.
 FROM busybox:1.37

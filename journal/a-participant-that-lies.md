@@ -9,7 +9,7 @@ preferred the commit, and chose it. No acceptor had failed, so a thief could do 
 ## Can honest participants do it?
 
 No. An abort enters ballot 0 only after a store has durably vetoed its part, and that store never prepares it afterwards. If a commit is in ballot 0 too, the part
-was held and then discarded, so an abort had been chosen in a higher ballot, which every later quorum finds. [The model](../spec/README.md) checks that in every state.
+was held and then discarded, so an abort had been chosen in a higher ballot, which every later quorum finds. [The model](../verify/model/README.md) checks that in every state.
 
 The seed showed a second thing, which honest participants did do. One learned of the abort while its part waited for a sync, and still voted prepared. To the acceptors that is
 a vote sent a moment before the outcome arrived, which the model covers. It changed no outcome without the lie, but it gave the liar a vote that nobody meant, and it is now a no.
@@ -27,7 +27,7 @@ a vote sent a moment before the outcome arrived, which the model covers. It chan
 ## Why the lie cannot always be harmless
 
 Let A have ballot 0's commit and B its abort, and let C be away. C may have accepted either, and that outcome may have been told. The honest participant has heard nothing and holds
-its part. `spec/lies_test.go` finds both histories. So with aborts in ballot 0, A and B can only wait or guess.
+its part. `verify/model/lies_test.go` finds both histories. So with aborts in ballot 0, A and B can only wait or guess.
 
 They could wait for C whenever they see both values. But the liar has a second way. Let A and C have chosen the commit, C be away, and the liar tell the recovery that it has vetoed. That looks just like
 an honest history, in which B and C chose an abort, the participants discarded their parts, and B then lost its disk. There the veto must overrule A's commit.

@@ -15,7 +15,7 @@ One run each, on tmpfs:
 | plain tables, split at each series | 1.29 | 1.75 | 190 ms | 66 MB |
 
 Value separation was the obvious fit and lost anyway. In Pebble 2.1.7 it panicked twice under our tests: in the flush
-goroutine when finishing a blob file failed, and in `Get` when a blob file was harmed (`go test ./internal/archive` at
+goroutine when finishing a blob file failed, and in `Get` when a blob file was harmed (`go test ./internal/storage/archive` at
 that commit shows the second). Splitting by series left too little of the disk budget.
 
 Running flat out flatters plain tables. With a pause after each 1 MB flush they wrote 4.3 bytes for each byte put,

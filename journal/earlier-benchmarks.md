@@ -45,7 +45,7 @@ Each is judged by the worst of three runs, unless it says one.
 | `peak`, exclusive locks | 75% commit; cold p99 ≤ 25 | 86%; 18.8 | met |
 | `overload` | 90,000 commits in each second; memory under 1 GB | 97,000; 339 MB | met |
 | | p99 ≤ 10 again within 2 s | 7.8 | met |
-| yardsticks (second machine, `ac10a01`) | five times the rate of `2pc-etcd`; within 1.5 times the median of `2pc` | at least 7.5; at most 1.06 | met |
+| 2PC baselines (second machine, `ac10a01`) | five times the rate of `2pc-etcd`; within 1.5 times the median of `2pc` | at least 7.5; at most 1.06 | met |
 | `grow` (one run) | failed ≤ 0.01%, worst second's p99 ≤ 50 | none, 29 | met |
 | `grow-under-faults` (one run, `85ad717`, on a busy machine) | the same, and no violation | 0.81%, ∞; none | **missed** but for the last; the scenario keeps a service down |
 | `idle`: 60 acceptors, 1,200 service processes (one run) | under 2% of a core for each service process | 0.6%, as a mean | met |

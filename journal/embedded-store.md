@@ -9,7 +9,7 @@ hottest takes about 100,000.
 - **A, Pebble for everything** (commit `51ba3c0`). A prepare reads the fence and writes a key. A
   commit is a batch that deletes that key and writes the fence, the row and the ledger entry.
   Sync is a sync of Pebble's log. Locks and a row cache are in memory, the same as in B.
-- **B, a log and write-behind** (commit `2db2955`). Each step is one append to `internal/wal`.
+- **B, a log and write-behind** (commit `2db2955`). Each step is one append to `internal/storage/wal`.
   Held parts and the fence are in memory. Every 100 ms the net changes go to Pebble, which has no
   log of its own: a hot row once, fence and ledger as chunks, and most held parts never.
 - **C, B with a census** (commit `9c2f764`): a Bloom filter of the rows that exist. In a profile of

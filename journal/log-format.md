@@ -2,7 +2,7 @@
 
 **Problem.** A commit waits for two syncs in a row, with about 19 logs sharing the lab's disk. And an acceptor must
 never take damage for a torn tail: that turns "voted" into "never voted". Pebble's log does so in its last block.
-The format is drawn in `internal/wal/doc.go`.
+The format is drawn in `internal/storage/wal/doc.go`.
 
 ## How to sync
 

@@ -10,7 +10,7 @@ core had been explored: three acceptors, no closing, no expiry and no liveness.
 Exploring the real `Acceptor` would need no second description, but its state has timers, counters
 and random boots, so few states would ever be equal. Neither was tried. A breadth-first search over
 a hand-written state runs under `go test`, and makes a mutation an `if`. The price is that the model
-can drift from the code. It calls the real `internal/protocol/quorum`, and `spec/README.md` maps the rest.
+can drift from the code. It calls the real `internal/protocol/quorum`, and `verify/model/README.md` maps the rest.
 
 **What keeps it small.**
 

@@ -2,7 +2,7 @@
 
 **Problem.** With `PREPARE TRANSACTION` every part has its own round trips and two flushes, and keeps its rows locked until the outcome. The
 lab held about 4,000 bookings a second that way, and a hot row served a few hundred. Parts cannot share a prepared transaction, since their outcomes differ.
-So `store/reserve` makes a held part an ordinary row, and one ordinary transaction settles the last batch and reserves the next.
+So `store/postgres/reserve` makes a held part an ordinary row, and one ordinary transaction settles the last batch and reserves the next.
 
 The rows for each part have since been replaced by [a log of batches](reservation-log.md), which has the current figures.
 

@@ -18,7 +18,7 @@ We traced the syncs that a start waits for, one after another, before the accept
 - **Open the archive read-only, and for writing later.** It needs a second place for the lists that are put meanwhile, and two databases
   on one directory during the change. Not built.
 - **Let Pebble's Open return before its syncs. Chosen.** They make no data durable, and the owner's log covers everything until the next flush.
-  `internal/fuse/opening.go` keeps their order, and makes that flush wait for them. The embedded store gains as much, since it opens its tables in the same way.
+  `internal/storage/failstop/opening.go` keeps their order, and makes that flush wait for them. The embedded store gains as much, since it opens its tables in the same way.
 
 With that, and one sync for the new segment's zeros and its copied batch, the draw's slowest transaction took 3.2 s in the first run, on a busy machine.
 In ten more runs it took 3.0 to 3.3 s. Draw 52042 restarts all five acceptors on disks as slow, at 10,000 bookings a second. It broke P4 in all six runs at 136a0c2, and now

@@ -202,7 +202,7 @@ An independent reviewer, who wrote none of the code, read every changed test, ch
 | --- | --- |
 | 7446d65, the simulator adds a group again | **A documented step, but wider than its reason.** It went by what the members said, so it would also have helped a sound disk that had forgotten the layout. Since 173baa1 every running member must have lost its disk. 3,000 fresh seeds pass with that. |
 | 1162f82, the dial's limit of 7 s | **No older case changed, but the new one checked too little.** It would have passed if every start after the first 500 had missed P4. Since 346e8f8 it runs the 10,000 seeds that the guarantees cite, and allows their 8 misses. (A first draft applied that rate to 2,500 seeds, which hold 3 of the 8.) It is still a miss of P4. |
-| 9399552, the lab's durable write | **A power loss still loses what it should, with two blind spots.** Planted in the real lab: a vote before its sync, an acceptor's answer before its sync, a store that never syncs and a log that uses a plain write all fail. But a durable write forgave a file's earlier unsynced writes. ccf2eb3 refuses that, and a new segment that is never synced now fails. And the lab has to take the write's durability on trust: `log-never-syncs` passes there, since it edits a path that Linux no longer takes. The simulator and store conformance catch it, and `internal/wal/direct` catches a missing `O_DSYNC`. |
+| 9399552, the lab's durable write | **A power loss still loses what it should, with two blind spots.** Planted in the real lab: a vote before its sync, an acceptor's answer before its sync, a store that never syncs and a log that uses a plain write all fail. But a durable write forgave a file's earlier unsynced writes. ccf2eb3 refuses that, and a new segment that is never synced now fails. And the lab has to take the write's durability on trust: `log-never-syncs` passes there, since it edits a path that Linux no longer takes. The simulator and store conformance catch it, and `internal/storage/wal/direct` catches a missing `O_DSYNC`. |
 | e6032d7, any incarnation's answer saves a reach | **Right.** A majority of the members hold the reach and at most F members have bad disks, whichever incarnations answered. But nothing guarded the condition that is left. Planted: taking the opener's own answer for enough passed the core's tests and 200 seeds. 0db7d7f catches it. |
 
 ### Looser, for a stated reason

@@ -66,7 +66,7 @@ In the lab this saves only 4 to 6% of a booking's CPU, where we had expected a f
 | the clients and the lab | 6 |
 
 To hold 1.3 times the rate we must lose nearly a quarter of that, which is more than all that the store adds to a bare prepared transaction. What is left is two flushes and two round trips
-for each part, and the threads that they wake. `store/reserve` shares those among parts, which a prepared transaction cannot do.
+for each part, and the threads that they wake. `store/postgres/reserve` shares those among parts, which a prepared transaction cannot do.
 
 ## What else we tried
 

@@ -24,7 +24,7 @@ The store's first statements now wait for the handler's first, and go with it. T
 - The driver forgets every prepared statement of a batch that fails, as one does in each conflict. The store prepares its own by name.
 
 A handler that promised not to look at its last result could send that with `PREPARE TRANSACTION` too. From the profile we estimate a tenth of the
-CPU. It was not built: such a handler could not say "sold out", and work of that shape is what `store/reserve` does far more cheaply.
+CPU. It was not built: such a handler could not say "sold out", and work of that shape is what `store/postgres/reserve` does far more cheaply.
 
 ## MariaDB
 

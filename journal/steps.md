@@ -20,7 +20,7 @@ The price is four hops for each step, where two would do. We later [built the di
 
 ## What the rules are for
 
-[The model](../spec/steps/model.go) takes each rule away in turn. It was written after the first draft of the code and before that was
+[The model](../verify/model/steps/model.go) takes each rule away in turn. It was written after the first draft of the code and before that was
 committed, and it changed nothing in it.
 
 - **A receipt names an opening,** and not just the work. A service may discard work, and a late copy of its call may open it again with

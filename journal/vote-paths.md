@@ -57,7 +57,7 @@ within 200 seeds. It missed the restarted member that speaks, which has a test o
 Such a service gains something. To have acceptors take both values in ballot 0 used to need a second coordinator, and now needs only
 a long link. It still reaches only its own transactions, as [the threat model](../docs/security.md) says.
 
-In simulated time, with 5% loss, 4,000 bookings a second and one seed (`go test -run '^$' -bench Distance -benchtime 1x ./internal/lab/sim`).
+In simulated time, with 5% loss, 4,000 bookings a second and one seed (`go test -run '^$' -bench Distance -benchtime 1x ./verify/sim`).
 The figures are round trips of 10 ms, of which the model's stores and disks take about 0.2 to 0.4.
 
 | | relayed, p50 | direct, p50 | relayed, p99 | direct, p99 |

@@ -1,8 +1,8 @@
 // Package keelwrighttest gives a test a cluster of its own:
 //
 //	cluster := keelwrighttest.New(t)
-//	cluster.Serve(store, "yard")
-//	_, err := cluster.Client().Commit(ctx, keelwright.Op{Service: "yard", Payload: order})
+//	config.Serve(store, "yard")
+//	_, err := config.Client().Commit(ctx, keelwright.Op{Service: "yard", Payload: order})
 //
 // The cluster is the real thing: three acceptors, with their logs on disk, that talk over encrypted
 // loopback sockets. They run inside the test's process, so nothing has to be installed. Whatever a
@@ -19,9 +19,9 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/localcluster"
-	"github.com/keelwright/keelwright/internal/provision"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/ops/provision"
 	"github.com/keelwright/keelwright/internal/server"
 )
 
@@ -35,7 +35,7 @@ const patience = 30 * time.Second
 type Cluster struct {
 	t         testing.TB
 	folder    provision.Folder
-	authority *cluster.Authority
+	authority *config.Authority
 	inspector *admin.Client
 	logger    *slog.Logger
 	acceptors [Acceptors]func() // each stops one, and is nil while that is stopped
@@ -50,9 +50,9 @@ func New(t testing.TB) *Cluster {
 	c.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	addresses, err := localcluster.FreeAddresses(Acceptors)
 	c.check(err)
-	c.authority, err = provision.Create(c.folder, addresses, cluster.ServerSettings{})
+	c.authority, err = provision.Create(c.folder, addresses, config.ServerSettings{})
 	c.check(err)
-	operator, err := cluster.Load(c.folder.Admin())
+	operator, err := config.Load(c.folder.Admin())
 	c.check(err)
 	c.inspector, err = admin.NewClient(operator)
 	c.check(err)
@@ -115,7 +115,7 @@ func (c *Cluster) ClientProfile(name string, services ...string) string {
 	return c.save(c.authority.Client(name, services...))
 }
 
-func (c *Cluster) save(p *cluster.Profile, err error) string {
+func (c *Cluster) save(p *config.Profile, err error) string {
 	c.t.Helper()
 	c.check(err)
 	c.profiles++
@@ -157,7 +157,7 @@ func (c *Cluster) StartAcceptor(i int) {
 	if c.acceptors[i] != nil {
 		return
 	}
-	profile, err := cluster.Load(c.folder.Acceptor(c.authority.Acceptors[i].ID))
+	profile, err := config.Load(c.folder.Acceptor(c.authority.Acceptors[i].ID))
 	c.check(err)
 	c.acceptors[i] = c.background(func(ctx context.Context) error {
 		return server.Run(ctx, profile, server.Options{Logger: c.logger})

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/lab/report"
+	"github.com/keelwright/keelwright/verify/lab/report"
 )
 
 func checkCommand() *cobra.Command {

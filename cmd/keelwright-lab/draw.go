@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/lab/scenario"
+	"github.com/keelwright/keelwright/verify/lab/scenario"
 )
 
 func drawCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/lab/child"
-	"github.com/keelwright/keelwright/internal/lab/report"
+	"github.com/keelwright/keelwright/verify/lab/child"
+	"github.com/keelwright/keelwright/verify/lab/report"
 )
 
 var errBroken = errors.New("a promise was broken")

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/keelwright/keelwright/internal/lab/child"
+	"github.com/keelwright/keelwright/verify/lab/child"
 )
 
 func TestMain(m *testing.M) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/lab"
+	"github.com/keelwright/keelwright/verify/lab"
 )
 
 func mergeCommand() *cobra.Command {

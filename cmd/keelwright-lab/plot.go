@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/lab/chart"
-	"github.com/keelwright/keelwright/internal/lab/report"
+	"github.com/keelwright/keelwright/verify/lab/chart"
+	"github.com/keelwright/keelwright/verify/lab/report"
 )
 
 func plotCommand() *cobra.Command {

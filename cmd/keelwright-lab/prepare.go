@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/lab"
-	"github.com/keelwright/keelwright/internal/lab/scenario"
+	"github.com/keelwright/keelwright/verify/lab"
+	"github.com/keelwright/keelwright/verify/lab/scenario"
 )
 
 // maxMachines keeps a mistyped range from filling memory.

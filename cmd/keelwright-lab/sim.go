@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/lab/sim"
+	"github.com/keelwright/keelwright/verify/sim"
 )
 
 func simCommand() *cobra.Command {

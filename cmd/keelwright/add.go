@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/growth"
+	"github.com/keelwright/keelwright/internal/ops/reconfig"
 )
 
 func addCommand() *cobra.Command {
@@ -24,7 +24,7 @@ connect, and then lets clients use the group. Nothing else needs restarting or r
 If it is interrupted, run it again: to go on, or with --cancel if no new machine has been started.`,
 		Example: `  keelwright add prod --acceptors 10.0.1.1:7400@east,10.0.1.2:7400@west,10.0.1.3:7400@north`,
 		Args:    oneArgument("the cluster's folder"),
-		RunE: flags.withProvisioner(func(ctx context.Context, p *growth.Provisioner) error {
+		RunE: flags.withProvisioner(func(ctx context.Context, p *reconfig.Provisioner) error {
 			if cancel {
 				return p.CancelAdd(ctx, places)
 			}

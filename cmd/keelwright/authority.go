@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/credentials"
+	"github.com/keelwright/keelwright/internal/ops/credentials"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 // authorityFlag is for a command that has its RunE already.
@@ -35,7 +35,7 @@ func (f *caFlags) register(cmd *cobra.Command) {
 }
 
 // load returns nil if the flags were not given.
-func (f *caFlags) load() (*cluster.CA, error) {
+func (f *caFlags) load() (*pki.CA, error) {
 	if f.cert == "" {
 		return nil, nil
 	}
@@ -44,7 +44,7 @@ func (f *caFlags) load() (*cluster.CA, error) {
 	if err := errors.Join(chainErr, keyErr); err != nil {
 		return nil, err
 	}
-	return cluster.ImportCA(chain, key)
+	return pki.ImportCA(chain, key)
 }
 
 func lifetimeFlag(cmd *cobra.Command, validFor *time.Duration) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/growth"
-	"github.com/keelwright/keelwright/internal/provision"
+	"github.com/keelwright/keelwright/internal/ops/provision"
+	"github.com/keelwright/keelwright/internal/ops/reconfig"
 )
 
 // changeFlags are those of the commands that change a running cluster.
@@ -24,10 +24,10 @@ func (f *changeFlags) register(cmd *cobra.Command) {
 }
 
 // withProvisioner gives a command a provisioner for the folder that is its argument, and prints the progress.
-func (f *changeFlags) withProvisioner(run func(context.Context, *growth.Provisioner) error) runE {
+func (f *changeFlags) withProvisioner(run func(context.Context, *reconfig.Provisioner) error) runE {
 	return func(cmd *cobra.Command, args []string) error {
 		out := cmd.OutOrStdout()
-		p, err := growth.NewProvisioner(provision.Folder(args[0]), f.timeout, func(p growth.Progress) {
+		p, err := reconfig.NewProvisioner(provision.Folder(args[0]), f.timeout, func(p reconfig.Progress) {
 			if f.asJSON {
 				_ = json.NewEncoder(out).Encode(p) // the change goes on whether or not anybody reads
 			} else {

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 

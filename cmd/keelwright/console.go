@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/console"
+	"github.com/keelwright/keelwright/internal/ops/console"
 )
 
 func consoleCommand() *cobra.Command {

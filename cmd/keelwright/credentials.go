@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/credentials"
+	"github.com/keelwright/keelwright/internal/ops/credentials"
 )
 
 func credentialsCommand() *cobra.Command {

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/credentials"
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/ops/credentials"
 )
 
 // companyCA writes chain.pem, an intermediate and its root, and key.pem.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/demo"
-	"github.com/keelwright/keelwright/internal/provision"
+	"github.com/keelwright/keelwright/internal/dev/demo"
+	"github.com/keelwright/keelwright/internal/ops/provision"
 )
 
 func demoCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/provision"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/ops/provision"
 )
 
 const (
@@ -59,11 +59,11 @@ func (f *acceptorFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVarP(&f.profile, "profile", "p", os.Getenv(profileVariable), "the acceptor's profile `FILE`; also $"+profileVariable)
 }
 
-func (f *acceptorFlags) load() (*cluster.Profile, error) {
+func (f *acceptorFlags) load() (*config.Profile, error) {
 	if f.profile == "" {
 		return nil, errors.New("give the acceptor's profile with --profile; `keelwright init` makes one")
 	}
-	p, err := cluster.Load(f.profile)
+	p, err := config.Load(f.profile)
 	if err == nil && p.Server == nil {
 		return nil, fmt.Errorf("%s is not an acceptor's profile: it has the %s role", f.profile, p.Identity.Role)
 	}
@@ -84,7 +84,7 @@ func (f *adminFlags) register(cmd *cobra.Command) {
 }
 
 func (f *adminFlags) client() (*admin.Client, error) {
-	p, err := cluster.Load(f.profile)
+	p, err := config.Load(f.profile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w\nGive an admin's profile with --profile, or start a local cluster with `keelwright dev`", err)
 	} else if err != nil {

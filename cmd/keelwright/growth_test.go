@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -50,7 +50,7 @@ func TestEveryMachineIsExchangedWhileItRuns(t *testing.T) {
 	s.eventually(status, "0, 1, 2")
 
 	// The client is given one seed, and learns of everything else.
-	seeded := must(cluster.Load(filepath.Join(s.dir, "c/client.toml")))
+	seeded := must(config.Load(filepath.Join(s.dir, "c/client.toml")))
 	seeded.Acceptors = seeded.Acceptors[1:2]
 	if err := seeded.Save(filepath.Join(s.dir, "seeded.toml")); err != nil {
 		t.Fatal(err)

@@ -16,11 +16,11 @@ func TestWhatIsLinked(t *testing.T) {
 		forbidden []string
 	}{
 		{module, module + "/internal/protocol", []string{
-			module + "/internal/server", module + "/internal/wal", module + "/internal/archive", module + "/internal/lab", module + "/store",
+			module + "/internal/server", module + "/internal/storage/wal", module + "/internal/storage/archive", module + "/verify", module + "/store",
 			"github.com/cockroachdb/pebble", "database/sql", "testing",
 		}},
 		{module + "/cmd/keelwright", module + "/internal/server", []string{
-			module + "/internal/lab", "github.com/cockroachdb/pebble/v2/vfs/errorfs",
+			module + "/verify", "github.com/cockroachdb/pebble/v2/vfs/errorfs",
 		}},
 	} {
 		out, err := exec.Command("go", "list", "-deps", c.pkg).Output()

@@ -9,14 +9,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/provision"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/ops/provision"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 func initCommand() *cobra.Command {
 	var (
 		addresses []string
-		settings  cluster.ServerSettings
+		settings  config.ServerSettings
 		own       caFlags
 		validFor  time.Duration
 		asJSON    bool
@@ -43,12 +44,12 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 			folder := provision.Folder(args[0])
 			ca, err := own.load()
 			if ca == nil && err == nil {
-				ca, err = cluster.GenerateCA()
+				ca, err = pki.GenerateCA()
 			}
 			if err != nil {
 				return err
 			}
-			authority, err := ca.Found(addresses)
+			authority, err := config.NewAuthorityWith(ca, addresses)
 			if err != nil {
 				return err
 			}
@@ -56,7 +57,7 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 			if err := provision.Populate(folder, authority, settings); err != nil {
 				return err
 			}
-			if risk := cluster.ZoneRisk(authority.Acceptors); risk != nil {
+			if risk := config.ZoneRisk(authority.Acceptors); risk != nil {
 				fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", risk)
 			}
 			l := newListing(folder, authority, settings.Services)
@@ -70,8 +71,8 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 	flags := cmd.Flags()
 	flags.StringSliceVar(&addresses, "acceptors", nil, "each acceptor's `HOST:PORT`, or HOST:PORT@ZONE; an odd number of them")
 	flags.StringSliceVar(&settings.Services, "services", nil, "the `NAMES` of the services to issue credentials for")
-	flags.DurationVar(&settings.Retention, "retention", cluster.DefaultRetention, "how long outcomes can be looked up")
-	flags.DurationVar(&settings.VoteDeadline, "vote-deadline", cluster.DefaultVoteDeadline, "how long a service has to vote")
+	flags.DurationVar(&settings.Retention, "retention", config.DefaultRetention, "how long outcomes can be looked up")
+	flags.DurationVar(&settings.VoteDeadline, "vote-deadline", config.DefaultVoteDeadline, "how long a service has to vote")
 
 	flags.DurationVar(&validFor, "valid-for", 0, "how long credentials last; by default as long as the CA, which for a generated one is for ever")
 	own.register(cmd)

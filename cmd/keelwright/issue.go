@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/provision"
+	"github.com/keelwright/keelwright/internal/ops/provision"
 )
 
 func issueCommand() *cobra.Command {

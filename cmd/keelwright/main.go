@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 )
 
 func main() {

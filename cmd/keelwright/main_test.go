@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 )
 
 // These tests run the real binary, as a user would.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 )
 
 func TestFindingAndAbortingWhatIsStuck(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/provision"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/ops/provision"
 )
 
 func printJSON(w io.Writer, v any) error {
@@ -70,7 +70,7 @@ type listedAcceptor struct {
 	PID     int    `json:"pid,omitempty"`
 }
 
-func newListing(f provision.Folder, authority *cluster.Authority, services []string) listing {
+func newListing(f provision.Folder, authority *config.Authority, services []string) listing {
 	l := listing{Cluster: authority.Cluster, Authority: f.Authority(), Admin: f.Admin(), Client: f.Client(), Services: map[string]string{}}
 	for _, name := range services {
 		l.Services[name] = f.Service(name)

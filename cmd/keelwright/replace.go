@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/growth"
+	"github.com/keelwright/keelwright/internal/ops/reconfig"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -25,7 +25,7 @@ machine has been started and has copied past outcomes from its group. The old ma
 revoked, and if it comes back, it is turned away and stops. If this is interrupted, run it again.`,
 		Example: `  keelwright replace prod --acceptor 1 --with 10.0.0.9:7400`,
 		Args:    oneArgument("the cluster's folder"),
-		RunE: flags.withProvisioner(func(ctx context.Context, p *growth.Provisioner) error {
+		RunE: flags.withProvisioner(func(ctx context.Context, p *reconfig.Provisioner) error {
 			return p.Replace(ctx, protocol.AcceptorID(id), place)
 		}),
 	}

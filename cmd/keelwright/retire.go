@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/growth"
+	"github.com/keelwright/keelwright/internal/ops/reconfig"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -26,7 +26,7 @@ The command exits with status 0 only when the machines are safe to switch off. I
 does not stop the retirement; run it again to see how far that has got.`,
 		Example: `  keelwright retire prod --group 0`,
 		Args:    oneArgument("the cluster's folder"),
-		RunE: flags.withProvisioner(func(ctx context.Context, p *growth.Provisioner) error {
+		RunE: flags.withProvisioner(func(ctx context.Context, p *reconfig.Provisioner) error {
 			return p.Retire(ctx, protocol.GroupID(group))
 		}),
 	}

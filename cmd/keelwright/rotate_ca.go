@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/credentials"
+	"github.com/keelwright/keelwright/internal/ops/credentials"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 func rotateCACommand() *cobra.Command {
@@ -37,7 +37,7 @@ Either command can be run again if it was interrupted.`,
 				return err
 			}
 			var (
-				issuing   cluster.KeyID
+				issuing   pki.KeyID
 				published credentials.Publication
 			)
 			if finish {

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 )
 
 func TestAGroupThatLostTwoDisksCanStillBeChanged(t *testing.T) {

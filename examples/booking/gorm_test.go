@@ -15,7 +15,7 @@ import (
 	"gorm.io/gorm/logger"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/mysql"
 	"github.com/keelwright/keelwright/store/postgres"

@@ -8,7 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 )
 
 const goPackage = "github.com/keelwright/keelwright/examples/harborline"

@@ -16,9 +16,9 @@ import (
 	_ "github.com/jackc/pgx/v5/stdlib"
 
 	pb "github.com/keelwright/keelwright/api/keelwright/v1"
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/localcluster"
-	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 )
 
 // patience bounds each wait for something that should take a moment.
@@ -58,7 +58,7 @@ func open(ctx context.Context, p programs, dir, listen string) (_ *harbor, err e
 	}
 	keelwright := p.path("keelwright")
 	c, err := localcluster.Start(ctx, localcluster.Config{
-		Binary: keelwright, Dir: filepath.Join(dir, "cluster"), Services: services, VoteDeadline: cluster.MaxVoteDeadline,
+		Binary: keelwright, Dir: filepath.Join(dir, "cluster"), Services: services, VoteDeadline: config.MaxVoteDeadline,
 	})
 	if err != nil {
 		return nil, err

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -55,12 +55,12 @@ func (source) Transaction(_ context.Context, id [28]byte) (Transaction, error) {
 }
 
 // serveOne starts acceptor 0 of three. Nothing listens for the others.
-func serveOne(t *testing.T) *cluster.Authority {
+func serveOne(t *testing.T) *config.Authority {
 	ln := must(net.Listen("tcp", "127.0.0.1:0"))
-	a := must(cluster.NewAuthority([]string{ln.Addr().String(), "127.0.0.1:1", "127.0.0.1:2"}))
-	p := must(a.Acceptor(0, cluster.ServerSettings{Dir: "unused"}))
+	a := must(config.NewAuthority([]string{ln.Addr().String(), "127.0.0.1:1", "127.0.0.1:2"}))
+	p := must(a.Acceptor(0, config.ServerSettings{Dir: "unused"}))
 	served := make(chan error)
-	go func() { served <- Serve(t.Context(), NewListener(ln), cluster.NewKeyring(p, time.Now), source{}) }()
+	go func() { served <- Serve(t.Context(), NewListener(ln), config.NewKeyring(p, time.Now), source{}) }()
 	t.Cleanup(func() {
 		if err := <-served; err != nil {
 			t.Error(err)
@@ -91,7 +91,7 @@ func TestViewsAndFailuresReachTheClient(t *testing.T) {
 
 func TestOnlyAdminsAreAnswered(t *testing.T) {
 	a := serveOne(t)
-	for _, p := range []*cluster.Profile{must(a.Client("admin")), must(a.Service("admin")), must(a.Acceptor(1, cluster.ServerSettings{Dir: "unused"}))} {
+	for _, p := range []*config.Profile{must(a.Client("admin")), must(a.Service("admin")), must(a.Acceptor(1, config.ServerSettings{Dir: "unused"}))} {
 		// Not through NewClient, which would refuse first.
 		if got := askAll[Status](t.Context(), &Client{profile: p, seeds: p.Acceptors}, "/v1/status", nil)[0]; !strings.HasPrefix(got.Error, "403") {
 			t.Errorf("the %s role: %+v", p.Identity.Role, got)

@@ -12,7 +12,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -50,7 +51,7 @@ func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []A
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	type news struct {
-		from   cluster.Acceptor
+		from   config.Acceptor
 		answer *Answer[T] // nil if it has only told of the groups
 	}
 	heard := make(chan news)
@@ -62,7 +63,7 @@ func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []A
 		case <-stop:
 		}
 	}
-	ask := func(a cluster.Acceptor) {
+	ask := func(a config.Acceptor) {
 		var groups Groups
 		if c.request(ctx, a, groupsPath, nil, &groups) == nil {
 			c.learn(groups)
@@ -74,7 +75,7 @@ func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []A
 		}
 		tell(news{a, &answer})
 	}
-	for asked := (map[cluster.Acceptor]*Answer[T]{}); ; {
+	for asked := (map[config.Acceptor]*Answer[T]{}); ; {
 		var answers []Answer[T]
 		all := c.Acceptors()
 		for _, a := range all {
@@ -109,13 +110,13 @@ func (c *Client) link(id uint16) *http.Transport {
 	}
 	if c.links[id] == nil {
 		config := c.profile.TLS()
-		config.ServerName = cluster.AcceptorName(id)
+		config.ServerName = pki.AcceptorName(id)
 		c.links[id] = &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: requestTimeout / 2}
 	}
 	return c.links[id]
 }
 
-func (c *Client) request(ctx context.Context, a cluster.Acceptor, path string, content []byte, into any) error {
+func (c *Client) request(ctx context.Context, a config.Acceptor, path string, content []byte, into any) error {
 	target := url.URL{Scheme: "https", Host: a.Address}
 	target.Path, target.RawQuery, _ = strings.Cut(path, "?")
 	method := http.MethodGet

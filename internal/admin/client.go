@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -19,17 +20,17 @@ type Client struct {
 	// Timeout is how long each call waits for a silent acceptor. With 0, it waits until its context ends.
 	Timeout time.Duration
 
-	profile *cluster.Profile
+	profile *config.Profile
 
 	mu     sync.Mutex
-	seeds  []cluster.Acceptor
+	seeds  []config.Acceptor
 	layout protocol.Layout
 	links  map[uint16]*http.Transport // by acceptor, since each must prove its own name
 }
 
 // NewClient returns a client that uses an admin's profile.
-func NewClient(p *cluster.Profile) (*Client, error) {
-	if p.Identity.Role != cluster.RoleAdmin {
+func NewClient(p *config.Profile) (*Client, error) {
+	if p.Identity.Role != pki.RoleAdmin {
 		return nil, fmt.Errorf("this needs a profile with the admin role, and %s has the %s role", p.Identity.Name, p.Identity.Role)
 	}
 	return &Client{profile: p, seeds: slices.Clone(p.Acceptors)}, nil

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -88,11 +88,11 @@ func (c *Client) GroupSize() int { return c.profile.GroupSize }
 func (c *Client) Majority() int { return c.GroupSize()/2 + 1 }
 
 // Introduce tells the client of acceptors that the cluster may not know yet.
-func (c *Client) Introduce(acceptors []cluster.Acceptor) {
+func (c *Client) Introduce(acceptors []config.Acceptor) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, a := range acceptors {
-		if i := slices.IndexFunc(c.seeds, func(seed cluster.Acceptor) bool { return seed.ID == a.ID }); i < 0 {
+		if i := slices.IndexFunc(c.seeds, func(seed config.Acceptor) bool { return seed.ID == a.ID }); i < 0 {
 			c.seeds = append(c.seeds, a)
 		} else if a.Generation > c.seeds[i].Generation {
 			c.seeds[i] = a
@@ -101,10 +101,10 @@ func (c *Client) Introduce(acceptors []cluster.Acceptor) {
 }
 
 // Acceptors lists those that the client knows of, leaving out the groups that have retired.
-func (c *Client) Acceptors() []cluster.Acceptor {
+func (c *Client) Acceptors() []config.Acceptor {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.DeleteFunc(cluster.Acceptors(c.seeds, c.layout), func(a cluster.Acceptor) bool { return c.layout.Retired(a.Group()) })
+	return slices.DeleteFunc(config.Acceptors(c.seeds, c.layout), func(a config.Acceptor) bool { return c.layout.Retired(a.Group()) })
 }
 
 // Amend offers every acceptor a change, and returns the groups as each then has them on disk.

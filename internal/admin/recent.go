@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 const (
@@ -36,7 +36,7 @@ func ParseFilter(query url.Values) (Filter, error) {
 	case len(f.Key) > MaxKeyBytes:
 		return f, fmt.Errorf("an idempotency key has at most %d bytes, and this one has %d", MaxKeyBytes, len(f.Key))
 	case f.Service != "":
-		return f, cluster.CheckServiceName(f.Service)
+		return f, pki.CheckServiceName(f.Service)
 	}
 	return f, nil
 }

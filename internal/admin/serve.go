@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 const requestTimeout = 10 * time.Second
 
 // Serve answers on ln until ctx ends. It then closes ln and returns nil.
-func Serve(ctx context.Context, ln *Listener, keyring *cluster.Keyring, src Source) error {
+func Serve(ctx context.Context, ln *Listener, keyring *config.Keyring, src Source) error {
 	server := &http.Server{
 		Handler:        adminsOnly(keyring, http.TimeoutHandler(routes(keyring, src), requestTimeout, "the acceptor did not answer in time")),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
@@ -35,10 +36,10 @@ func Serve(ctx context.Context, ln *Listener, keyring *cluster.Keyring, src Sour
 	return nil
 }
 
-func adminsOnly(keyring *cluster.Keyring, next http.Handler) http.Handler {
+func adminsOnly(keyring *config.Keyring, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The handshake has verified the certificate, but a connection can outlast a revocation.
-		if err := keyring.Require(r.TLS.PeerCertificates[0], cluster.RoleAdmin); err != nil {
+		if err := keyring.Require(r.TLS.PeerCertificates[0], pki.RoleAdmin); err != nil {
 			w.Header().Set("Connection", "close")
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
@@ -48,7 +49,7 @@ func adminsOnly(keyring *cluster.Keyring, next http.Handler) http.Handler {
 	})
 }
 
-func routes(keyring *cluster.Keyring, src Source) http.Handler {
+func routes(keyring *config.Keyring, src Source) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, r *http.Request) {
 		status, err := src.Status(r.Context())

@@ -5,16 +5,17 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 const trustPath = "/v1/trust"
 
 // Trust is whom one acceptor trusts, and who it is talking to.
 type Trust struct {
-	Signed  []byte               `json:"signed"` // a [cluster.Trust]
-	Version int64                `json:"version"`
-	InUse   []cluster.Credential `json:"in_use"` // its own, and those of its sessions
+	Signed  []byte           `json:"signed"` // a [pki.Trust]
+	Version int64            `json:"version"`
+	InUse   []pki.Credential `json:"in_use"` // its own, and those of its sessions
 }
 
 // Rejections count what an acceptor has turned away. For packets see [Link].
@@ -54,14 +55,14 @@ type Offender struct {
 	TurnedAway uint64 `json:"turned_away"` // its submissions, recoveries, lookups, reports, claims and calls
 }
 
-func routeTrust(mux *http.ServeMux, keyring *cluster.Keyring, src Source) {
+func routeTrust(mux *http.ServeMux, keyring *config.Keyring, src Source) {
 	answer := func(w http.ResponseWriter, r *http.Request) {
 		trust, err := src.Trust(r.Context())
 		reply(w, trust, err)
 	}
 	mux.HandleFunc("GET "+trustPath, answer)
 	mux.HandleFunc("POST "+trustPath, func(w http.ResponseWriter, r *http.Request) {
-		signed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, cluster.MaxTrustBytes))
+		signed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, pki.MaxTrustBytes))
 		if err == nil {
 			err = keyring.Offer(signed)
 		}

@@ -20,7 +20,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/agent/stream"
-	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 	"github.com/keelwright/keelwright/store/postgres"

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 // A Store is a [keelwright.Store] whose data is in an HTTP service. It keeps nothing itself:
@@ -136,7 +136,7 @@ func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
 	}
 	held := make([]keelwright.Part, len(reply.Held))
 	for i, p := range reply.Held {
-		if p.Tx == (keelwright.ID{}) || cluster.CheckServiceName(p.Service) != nil {
+		if p.Tx == (keelwright.ID{}) || pki.CheckServiceName(p.Service) != nil {
 			return nil, errors.New(`/held listed a part without its "tx" and "service"`)
 		}
 		held[i] = keelwright.Part(p)

@@ -3,7 +3,7 @@ package node
 import (
 	"crypto/x509"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 )
@@ -16,7 +16,7 @@ type machineOf struct {
 	generation uint64
 }
 
-func acceptorIdentity(id cluster.Identity) protocol.Identity {
+func acceptorIdentity(id pki.Identity) protocol.Identity {
 	a := protocol.AcceptorID(id.Acceptor)
 	return protocol.Identity{Role: protocol.RoleAcceptor, Group: a.Group(), Member: a.Member(), Generation: id.Generation}
 }
@@ -30,7 +30,7 @@ func acceptorIdentity(id cluster.Identity) protocol.Identity {
 // Otherwise the new one wins. The earlier may be the live one, if a dead boot's handshake has
 // finished late; closing it makes that boot dial again, where it would otherwise be ignored for as
 // long as it ran.
-func (n *Node) keepOne(id cluster.Identity, p transport.Peer) bool {
+func (n *Node) keepOne(id pki.Identity, p transport.Peer) bool {
 	who := machineOf{protocol.AcceptorID(id.Acceptor), id.Generation}
 	if n.dialedByLower(who.acceptor, n.latest[who]) && !n.dialedByLower(who.acceptor, p) {
 		n.Endpoint.Close(p)
@@ -53,14 +53,14 @@ func (n *Node) dialedByLower(other protocol.AcceptorID, p transport.Peer) bool {
 
 // Replaced reports whether a credential is that of an acceptor's machine which is known to have been
 // replaced. Unlike the other methods, it may be called outside the node's turns.
-func (n *Node) Replaced(id cluster.Identity) bool {
+func (n *Node) Replaced(id pki.Identity) bool {
 	layout := n.known.Load()
-	return layout != nil && id.Role == cluster.RoleAcceptor && layout.Replaced(acceptorIdentity(id))
+	return layout != nil && id.Role == pki.RoleAcceptor && layout.Replaced(acceptorIdentity(id))
 }
 
 // turnAway sends a replaced machine the layout, which makes it stop. Nothing that it says is read.
 // Its key has been revoked, so the next sweep ends the session.
-func (n *Node) turnAway(p transport.Peer, cert *x509.Certificate, id cluster.Identity) {
+func (n *Node) turnAway(p transport.Peer, cert *x509.Certificate, id pki.Identity) {
 	if n.keyring != nil {
 		n.visitors[p] = &visitor{cert: cert, shown: n.own}
 	}

@@ -3,12 +3,13 @@ package node
 import (
 	"slices"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // A Dialer begins to keep a session to an acceptor, and returns how to stop.
-type Dialer func(cluster.Acceptor) (hangUp func())
+type Dialer func(config.Acceptor) (hangUp func())
 
 // layouts is a machine that learns of the groups.
 type layouts interface{ Layout() protocol.Layout }
@@ -21,7 +22,7 @@ type choosy interface {
 
 // following keeps a node's sessions in step with what its machine knows of the groups.
 type following struct {
-	seeds  []cluster.Acceptor
+	seeds  []config.Acceptor
 	dial   Dialer
 	layout protocol.Layout // the one that calls reflects
 	calls  []call
@@ -29,12 +30,12 @@ type following struct {
 }
 
 type call struct {
-	to     cluster.Acceptor
+	to     config.Acceptor
 	hangUp func()
 }
 
 // Follow has the node dial the seeds, and from then on whichever acceptors its machine learns of.
-func (n *Node) Follow(seeds []cluster.Acceptor, dial Dialer) {
+func (n *Node) Follow(seeds []config.Acceptor, dial Dialer) {
 	n.following = following{seeds: seeds, dial: dial}
 	n.redial()
 }
@@ -55,7 +56,7 @@ func (n *Node) redial() {
 		n.known.Store(new(n.layout))
 	}
 	n.stale = false
-	wanted := slices.DeleteFunc(cluster.Acceptors(n.seeds, n.layout), func(to cluster.Acceptor) bool {
+	wanted := slices.DeleteFunc(config.Acceptors(n.seeds, n.layout), func(to config.Acceptor) bool {
 		if m, ok := n.machine.(choosy); ok {
 			id := protocol.AcceptorID(to.ID)
 			return !m.Dials(id) || id < m.ID() && n.dialedByLower(id, n.latest[machineOf{id, to.Generation}])
@@ -81,7 +82,7 @@ func (n *Node) redial() {
 func (n *Node) hurry(g protocol.GroupID) {
 	for _, c := range n.calls {
 		if c.to.Group() == g {
-			n.Endpoint.Hurry(cluster.AcceptorName(c.to.ID))
+			n.Endpoint.Hurry(pki.AcceptorName(c.to.ID))
 		}
 	}
 }

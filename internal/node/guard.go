@@ -8,7 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -26,31 +27,31 @@ const (
 
 // guarding is a node's memory of who is at the other end of each session.
 type guarding struct {
-	keyring   *cluster.Keyring // nil in the simulator
+	keyring   *config.Keyring // nil in the simulator
 	visitors  map[transport.Peer]*visitor
-	announced *cluster.Trust // to every visitor
+	announced *pki.Trust // to every visitor
 
-	own, earlier cluster.Credential // ours, as of the last sweep
+	own, earlier pki.Credential // ours, as of the last sweep
 	ownSince     time.Duration
 }
 
 type visitor struct {
 	cert       *x509.Certificate
-	dialed     bool               // by us
-	shown      cluster.Credential // our own, when the session began
-	credential cluster.Credential // zero until the first sweep
-	outdated   atomic.Bool        // the listener has a new credential, and has told the dialer
-	renewing   bool               // used only by sweeps
+	dialed     bool           // by us
+	shown      pki.Credential // our own, when the session began
+	credential pki.Credential // zero until the first sweep
+	outdated   atomic.Bool    // the listener has a new credential, and has told the dialer
+	renewing   bool           // used only by sweeps
 }
 
 // Guard has [Node.Run] keep the keyring up to date, and end the sessions that it no longer accepts.
-func (n *Node) Guard(k *cluster.Keyring) {
+func (n *Node) Guard(k *config.Keyring) {
 	trust, _ := k.Trust()
 	n.guarding = guarding{keyring: k, visitors: map[transport.Peer]*visitor{}, announced: trust, own: k.Own(), ownSince: -1}
 }
 
 // InUse lists the credentials at both ends of each session that has been swept.
-func (n *Node) InUse() (all []cluster.Credential) {
+func (n *Node) InUse() (all []pki.Credential) {
 	for _, v := range n.visitors {
 		if v.credential.Key != "" {
 			all = append(all, v.credential, v.shown)
@@ -65,7 +66,7 @@ func (n *Node) admit(p transport.Peer, cert *x509.Certificate) bool {
 		return true
 	}
 	trust, _ := n.keyring.Trust()
-	if trust.Revokes(cluster.KeyOf(cert)) {
+	if trust.Revokes(pki.KeyOf(cert)) {
 		return false
 	}
 	dialed, began := n.Endpoint.Origin(p)
@@ -77,7 +78,7 @@ func (n *Node) admit(p transport.Peer, cert *x509.Certificate) bool {
 	return true
 }
 
-func (n *Node) sendTrust(p transport.Peer, trust *cluster.Trust) {
+func (n *Node) sendTrust(p transport.Peer, trust *pki.Trust) {
 	if trust.Signed != nil {
 		n.Endpoint.SendBulk(p, append([]byte{guardTag}, trust.Signed...))
 	}
@@ -131,7 +132,7 @@ func (n *Node) guard(ctx context.Context, loop *transport.Loop) {
 //
 // When either end has a new credential it is the dialer that renews the session, and only one in
 // an interval, since what is in flight on the old session is lost with it and has to be asked for again.
-func (n *Node) sweep(loop *transport.Loop, visitors map[transport.Peer]*visitor, trust *cluster.Trust) {
+func (n *Node) sweep(loop *transport.Loop, visitors map[transport.Peer]*visitor, trust *pki.Trust) {
 	own, news := n.own.Key, trust != n.announced
 	mayRenew := !news // which has cut the interval short
 	n.announced = trust

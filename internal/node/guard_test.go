@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 )
@@ -24,9 +24,9 @@ func (l sessionLog) Disconnected(protocol.Time, protocol.Peer)                 {
 
 // An acceptor refuses a service's transactions for as long as it has no session with it.
 func TestARotatedKeyGetsItsNewSessionBeforeTheOldOneEnds(t *testing.T) {
-	authority := must(cluster.NewAuthority([]string{"acceptor.example:7400"}))
-	start := func(p *cluster.Profile, seeds []cluster.Acceptor) (netip.AddrPort, chan int) {
-		keyring, log := cluster.NewKeyring(p, time.Now), sessionLog{changes: make(chan int, 64)}
+	authority := must(config.NewAuthority([]string{"acceptor.example:7400"}))
+	start := func(p *config.Profile, seeds []config.Acceptor) (netip.AddrPort, chan int) {
+		keyring, log := config.NewKeyring(p, time.Now), sessionLog{changes: make(chan int, 64)}
 		n := New(transport.Config{TLS: keyring.TLS(), Listen: seeds == nil})
 		n.Guard(keyring)
 		n.Attach(log)
@@ -41,8 +41,8 @@ func TestARotatedKeyGetsItsNewSessionBeforeTheOldOneEnds(t *testing.T) {
 		}
 	}
 	issue()
-	addr, atAcceptor := start(must(authority.Acceptor(0, cluster.ServerSettings{Dir: "unused"})), nil)
-	_, atService := start(must(cluster.Load(path)), []cluster.Acceptor{{Address: addr.String()}})
+	addr, atAcceptor := start(must(authority.Acceptor(0, config.ServerSettings{Dir: "unused"})), nil)
+	_, atService := start(must(config.Load(path)), []config.Acceptor{{Address: addr.String()}})
 	expect := func(what string, change int) {
 		for _, changes := range []chan int{atAcceptor, atService} {
 			select {

@@ -5,7 +5,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -23,14 +24,14 @@ type Runner struct {
 
 // Run binds addr (any port if it is empty) and keeps sessions to the acceptors until Close,
 // beginning with the seeds. The context only supplies the [transport.Env]. step must call [Node.Step].
-func (n *Node) Run(ctx context.Context, addr string, seeds []cluster.Acceptor, step func(now time.Duration) time.Duration) (*Runner, error) {
+func (n *Node) Run(ctx context.Context, addr string, seeds []config.Acceptor, step func(now time.Duration) time.Duration) (*Runner, error) {
 	loop, err := transport.Listen(ctx, addr, n.Endpoint, step)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	loop.Do(func(time.Duration) {
-		n.Follow(seeds, func(to cluster.Acceptor) func() { return n.dialHost(ctx, loop, to) })
+		n.Follow(seeds, func(to config.Acceptor) func() { return n.dialHost(ctx, loop, to) })
 	})
 	if n.Reseed != nil {
 		go n.reseedWhenAlone(ctx, loop)
@@ -61,8 +62,8 @@ func (r *Runner) Close() error {
 
 // dialHost is a [Dialer]. It keeps resolving a name that does not answer, because the name may not
 // exist until its machine is up, or may have moved to another.
-func (n *Node) dialHost(ctx context.Context, loop *transport.Loop, to cluster.Acceptor) (hangUp func()) {
-	name := cluster.AcceptorName(to.ID)
+func (n *Node) dialHost(ctx context.Context, loop *transport.Loop, to config.Acceptor) (hangUp func()) {
+	name := pki.AcceptorName(to.ID)
 	if addr, err := netip.ParseAddrPort(to.Address); err == nil {
 		return n.Endpoint.Dial(unmap(addr), name).HangUp
 	}

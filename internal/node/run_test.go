@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 )
@@ -33,8 +33,8 @@ func must[T any](v T, err error) T {
 
 // mustConnect starts an acceptor, and a client whose profile has it at acceptor.example.
 func mustConnect(t *testing.T, adjust func(client *Node, acceptor *net.UDPAddr)) {
-	authority := must(cluster.NewAuthority([]string{"acceptor.example:7400"}))
-	acceptor := New(transport.Config{TLS: must(authority.Acceptor(0, cluster.ServerSettings{Dir: "unused"})).TLS(), Listen: true})
+	authority := must(config.NewAuthority([]string{"acceptor.example:7400"}))
+	acceptor := New(transport.Config{TLS: must(authority.Acceptor(0, config.ServerSettings{Dir: "unused"})).TLS(), Listen: true})
 	acceptor.Attach(lobby{connected: func() {}})
 	listener := must(acceptor.Run(t.Context(), "127.0.0.1:0", nil, acceptor.Step))
 	defer listener.Close()
@@ -68,6 +68,6 @@ func TestANameThatDoesNotAnswerIsResolvedAgain(t *testing.T) {
 func TestNewSeedsAreTakenWhenNoneAnswers(t *testing.T) {
 	mustConnect(t, func(client *Node, acceptor *net.UDPAddr) {
 		client.resolve = func(_, _ string) (*net.UDPAddr, error) { return nil, errors.New("no such host") }
-		client.Reseed = func() ([]cluster.Acceptor, error) { return []cluster.Acceptor{{Address: acceptor.String()}}, nil }
+		client.Reseed = func() ([]config.Acceptor, error) { return []config.Acceptor{{Address: acceptor.String()}}, nil }
 	})
 }

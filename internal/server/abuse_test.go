@@ -12,15 +12,15 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // revoke has every acceptor save a list without a credential, over connections that are new.
-func (g *group) revoke(authority *cluster.Authority, p *cluster.Profile) {
+func (g *group) revoke(authority *config.Authority, p *config.Profile) {
 	g.Helper()
 	check(authority.Revoke(p.Credential().Key))
-	operator := must(admin.NewClient(must(cluster.Load(g.Admin()))))
+	operator := must(admin.NewClient(must(config.Load(g.Admin()))))
 	for _, answer := range operator.Trust(g.within(settleLimit), authority.Trust().Signed) {
 		if answer.View == nil {
 			g.Fatalf("the revocation did not reach acceptor %d: %s", answer.Acceptor, answer.Error)
@@ -31,7 +31,7 @@ func (g *group) revoke(authority *cluster.Authority, p *cluster.Profile) {
 func TestIdleConnectionsCannotHoldUpARevocation(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t)
-	authority := must(cluster.LoadAuthority(g.Authority()))
+	authority := must(config.LoadAuthority(g.Authority()))
 	stolen := must(authority.Client("stolen"))
 	thief := g.intrude(stolen, 0)
 	g.await("the thief to connect", thief.connected)
@@ -63,7 +63,7 @@ func TestAFloodOfInventedIDsIsRationedAndNamed(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t)
 	defer g.keepBooking()()
-	p := must(must(cluster.LoadAuthority(g.Authority())).Client("curious", "nothing"))
+	p := must(must(config.LoadAuthority(g.Authority())).Client("curious", "nothing"))
 	flooder := g.intrude(p, 0)
 	future := heard[protocol.Notice](g, flooder).Epoch
 	future.Number += 1000
@@ -88,12 +88,12 @@ func TestARevokedKeysClaimToHaveSettledIsWithdrawn(t *testing.T) {
 		g.start(i)
 	}
 	g.await("the acceptors to serve", func() bool { return g.status(0).Serving && g.status(1).Serving && g.status(2).Serving })
-	authority := must(cluster.LoadAuthority(g.Authority()))
+	authority := must(config.LoadAuthority(g.Authority()))
 	stolen := must(authority.Service("vessel"))
 	vessel, customs := g.intrude(stolen, 0), g.intrude(must(authority.Service("customs")), 0)
 	heard[protocol.Notice](g, vessel)
 	heard[protocol.Notice](g, customs)
-	client := g.intrude(must(cluster.Load(g.Client())), 0)
+	client := g.intrude(must(config.Load(g.Client())), 0)
 	submit := protocol.Submit{Ops: []protocol.Op{{Service: "customs"}, {Service: "vessel"}}}
 	submit.ID = protocol.Mint(heard[protocol.Notice](g, client).Epoch, submit.Nonce, submit.Ops)
 	client.say(submit)

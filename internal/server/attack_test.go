@@ -15,8 +15,8 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/transport"
@@ -145,11 +145,11 @@ func TestForeignAndExpiredCertificates(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t)
 	defer g.keepBooking()()
-	elsewhere := must(cluster.NewAuthority([]string{g.address(0).String()}))
+	elsewhere := must(config.NewAuthority([]string{g.address(0).String()}))
 	foreigner := g.intrude(must(elsewhere.Service("yard")), 0)
 	g.awaitRejected(0, "a foreign certificate", func(r admin.Rejections) bool { return r.Foreign > 1 })
 
-	authority := must(cluster.LoadAuthority(g.Authority()))
+	authority := must(config.LoadAuthority(g.Authority()))
 	authority.ValidFor = time.Hour
 	visitor := g.intrude(must(authority.Client("visitor")), 1)
 	g.await("the visitor to connect", visitor.connected)
@@ -165,7 +165,7 @@ func TestARevocationSpreadsAndLasts(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t)
 	end := g.keepBooking()
-	authority := must(cluster.LoadAuthority(g.Authority()))
+	authority := must(config.LoadAuthority(g.Authority()))
 	stolen, dismissed := must(authority.Client("stolen")), must(authority.Admin("dismissed"))
 	thief, operator := g.intrude(stolen, 1), must(admin.NewClient(dismissed))
 	g.await("the thief to connect", thief.connected)
@@ -176,7 +176,7 @@ func TestARevocationSpreadsAndLasts(t *testing.T) {
 
 	// Only acceptor 0 is told, and by a mere client.
 	check(authority.Revoke(stolen.Credential().Key, dismissed.Credential().Key))
-	messenger := g.intrude(must(cluster.Load(g.Client())), 0)
+	messenger := g.intrude(must(config.Load(g.Client())), 0)
 	g.await("the messenger to connect", messenger.connected)
 	messenger.send(append([]byte{0}, authority.Trust().Signed...))
 	g.await("the thief to be gone", func() bool { return !thief.connected() })
@@ -206,7 +206,7 @@ func TestARevocationSpreadsAndLasts(t *testing.T) {
 	thief = g.intrude(stolen, 2)
 	g.awaitLog(2, "refused a handshake", "revoked: client/stolen")
 	g.inspector = must(admin.NewClient(must(authority.Admin("on-call"))))
-	g.inspector.Introduce([]cluster.Acceptor{{ID: 2, Address: p.Server.Listen, Generation: 1}}) // which overrides the profile's address
+	g.inspector.Introduce([]config.Acceptor{{ID: 2, Address: p.Server.Listen, Generation: 1}}) // which overrides the profile's address
 	g.awaitRejected(2, "the thief", func(r admin.Rejections) bool { return r.Revoked > 0 })
 	if thief.sessions.Load() > 0 {
 		t.Error("a restart let the thief in")
@@ -223,8 +223,8 @@ func TestNobodySpeaksBeyondTheirCredential(t *testing.T) {
 		}
 	}
 	defer g.keepBooking()()
-	authority := must(cluster.LoadAuthority(g.Authority()))
-	join := func(p *cluster.Profile) *intruder {
+	authority := must(config.LoadAuthority(g.Authority()))
+	join := func(p *config.Profile) *intruder {
 		in := g.intrude(p, 0)
 		g.await(p.Identity.Name+" to connect", in.connected)
 		return in
@@ -247,7 +247,7 @@ func TestNobodySpeaksBeyondTheirCredential(t *testing.T) {
 		t.Errorf("the client was told %+v", d)
 	}
 
-	for _, p := range []*cluster.Profile{must(authority.Client("narrow", "vessel")), must(authority.Admin("operator"))} {
+	for _, p := range []*config.Profile{must(authority.Client("narrow", "vessel")), must(authority.Admin("operator"))} {
 		path := g.Join(p.Identity.Name + ".toml")
 		check(p.Save(path))
 		c := must(keelwright.Dial(g.within(patience), path))
@@ -258,9 +258,9 @@ func TestNobodySpeaksBeyondTheirCredential(t *testing.T) {
 	}
 
 	// A list that revokes the operator, from a CA of the client's own making.
-	forger := must(cluster.NewAuthority([]string{"127.0.0.1:1"}))
+	forger := must(config.NewAuthority([]string{"127.0.0.1:1"}))
 	forger.Cluster, forger.Trust().Cluster = authority.Cluster, authority.Cluster
-	check(forger.Revoke(must(cluster.Load(g.Admin())).Credential().Key))
+	check(forger.Revoke(must(config.Load(g.Admin())).Credential().Key))
 	client.send(append([]byte{0}, forger.Trust().Signed...))
 	vessel.send([]byte{1, 0xff, 0xff})
 	g.awaitRejected(0, "a forged list, and nonsense", func(r admin.Rejections) bool { return r.Malformed == 2 })

@@ -8,12 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/keelwright/keelwright/internal/archive"
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/storage/archive"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 	"github.com/keelwright/keelwright/internal/transport"
-	"github.com/keelwright/keelwright/internal/wal"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 

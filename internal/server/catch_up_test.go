@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/growth"
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/ops/reconfig"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -18,7 +18,7 @@ func (g *group) beginReplacing(id protocol.AcceptorID) error {
 	ctx, cancel := context.WithCancel(g.within(patience))
 	defer cancel()
 	prepared := false
-	p := must(growth.NewProvisioner(g.Folder, time.Second, func(p growth.Progress) {
+	p := must(reconfig.NewProvisioner(g.Folder, time.Second, func(p reconfig.Progress) {
 		if p.Step == "prepared" {
 			prepared = true
 			cancel()
@@ -38,13 +38,13 @@ func TestReplaceIsRefusedWhileARestartedMemberCatchesUp(t *testing.T) {
 	g.members[0].stop()
 	g.wipe(1)
 	g.awaitServing(1, 2)
-	if err := g.beginReplacing(0); !errors.Is(err, growth.ErrRefused) {
+	if err := g.beginReplacing(0); !errors.Is(err, reconfig.ErrRefused) {
 		t.Fatalf("before the restart: %v", err)
 	}
 	g.members[1].stop()
 	g.start(1)
 	g.awaitServing(1, 2)
-	if err := g.beginReplacing(0); !errors.Is(err, growth.ErrRefused) {
+	if err := g.beginReplacing(0); !errors.Is(err, reconfig.ErrRefused) {
 		t.Errorf("after the restart: %v", err)
 	}
 }
@@ -61,7 +61,7 @@ func TestReplaceWaitsForTheEpochsFromBeforeARestart(t *testing.T) {
 			return !slices.ContainsFunc(g.status(i).Peers, func(p admin.Peer) bool { return !p.Reachable })
 		})
 	}
-	if err := g.beginReplacing(0); !errors.Is(err, growth.ErrRefused) {
+	if err := g.beginReplacing(0); !errors.Is(err, reconfig.ErrRefused) {
 		t.Fatalf("while the old machine runs: %v", err)
 	}
 	for i := range g.members {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/wal"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 )
 
 // What a data directory holds.
@@ -33,11 +33,11 @@ var ErrNotFormatted = errors.New("not an acceptor's data directory")
 type directory struct {
 	fs   vfs.FS
 	path string
-	p    *cluster.Profile
+	p    *config.Profile
 	lock io.Closer
 }
 
-func lockDirectory(fs vfs.FS, p *cluster.Profile, create bool) (*directory, error) {
+func lockDirectory(fs vfs.FS, p *config.Profile, create bool) (*directory, error) {
 	if p.Server == nil {
 		return nil, fmt.Errorf("this is the profile of a %s, not of an acceptor", p.Identity.Role)
 	}
@@ -99,7 +99,7 @@ func (d *directory) checkLabel() error {
 
 // Format prepares the empty data directory of a member of a new cluster. Using it for a member
 // that has run before would have that member claim never to have voted: that is what [Rejoin] is for.
-func Format(fs vfs.FS, p *cluster.Profile) error {
+func Format(fs vfs.FS, p *config.Profile) error {
 	d, err := lockDirectory(fs, p, true)
 	if err != nil {
 		return err
@@ -117,7 +117,7 @@ func Format(fs vfs.FS, p *cluster.Profile) error {
 
 // Rejoin prepares the data directory of a member that has lost its disk. The member then copies
 // what it needs from the others, and until then it counts as one of the group's bad disks.
-func Rejoin(fs vfs.FS, p *cluster.Profile) error {
+func Rejoin(fs vfs.FS, p *config.Profile) error {
 	d, err := lockDirectory(fs, p, true)
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/server"
-	"github.com/keelwright/keelwright/internal/wal"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 )
 
 func (g *group) path(i int, elem ...string) string {

@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -14,7 +15,7 @@ import (
 var ErrSuperseded = errors.New("another machine has taken this acceptor's place in the cluster; erase its data directory")
 
 // replaced is called by handshakes, outside the boot's turns.
-func (s *server) replaced(id cluster.Identity) bool {
+func (s *server) replaced(id pki.Identity) bool {
 	b := s.state.Load().boot
 	return b != nil && b.Replaced(id)
 }
@@ -31,7 +32,7 @@ func (s *server) Amend(ctx context.Context, change protocol.Layout) (protocol.La
 			return protocol.Layout{}, fmt.Errorf("group %d needs %d hosts, and an heir younger than itself if it is retiring", g.ID, s.profile.GroupSize)
 		}
 		// What is logged must be readable again.
-		if err := cluster.CheckGroup(g); err != nil {
+		if err := config.CheckGroup(g); err != nil {
 			return protocol.Layout{}, err
 		}
 	}

@@ -17,10 +17,11 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/ops/provision"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
-	"github.com/keelwright/keelwright/internal/provision"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/store/embedded"
@@ -43,7 +44,7 @@ type group struct {
 
 // A member outlives its server, as a machine does.
 type member struct {
-	profile *cluster.Profile
+	profile *config.Profile
 	fault   atomic.Pointer[errorfs.InjectorFunc] // of its disk
 	skew    atomic.Int64                         // of its wall clock, in seconds
 	log     logBuffer
@@ -53,11 +54,11 @@ type member struct {
 // found makes a cluster's folder and starts nothing.
 func found(t *testing.T) *group {
 	g := &group{T: t, Folder: provision.Folder(t.TempDir())}
-	must(provision.Create(g.Folder, must(localcluster.FreeAddresses(3)), cluster.ServerSettings{Services: []string{"yard"}}))
+	must(provision.Create(g.Folder, must(localcluster.FreeAddresses(3)), config.ServerSettings{Services: []string{"yard"}}))
 	for i := range g.members {
-		g.members[i] = &member{profile: must(cluster.Load(g.Acceptor(uint16(i))))}
+		g.members[i] = &member{profile: must(config.Load(g.Acceptor(uint16(i))))}
 	}
-	g.inspector = must(admin.NewClient(must(cluster.Load(g.Admin()))))
+	g.inspector = must(admin.NewClient(must(config.Load(g.Admin()))))
 	return g
 }
 
@@ -147,7 +148,7 @@ func (g *group) status(i int) admin.Status {
 func (g *group) awaitServing(members ...int) {
 	g.Helper()
 	for _, i := range members {
-		g.await(cluster.AcceptorName(uint16(i))+" to serve", func() bool {
+		g.await(pki.AcceptorName(uint16(i))+" to serve", func() bool {
 			st := g.status(i)
 			return st.Serving && st.Services[0].Connected
 		})

@@ -11,7 +11,8 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/wire"
@@ -28,12 +29,12 @@ type intruder struct {
 	heard []protocol.Message
 }
 
-func (g *group) intrude(p *cluster.Profile, acceptor int) *intruder {
+func (g *group) intrude(p *config.Profile, acceptor int) *intruder {
 	config := p.TLS()
 	config.InsecureSkipVerify, config.VerifyConnection = true, nil
 	in := new(intruder)
 	in.endpoint = transport.NewEndpoint(transport.Config{TLS: config}, in)
-	in.endpoint.Dial(g.address(acceptor), cluster.AcceptorName(uint16(acceptor)))
+	in.endpoint.Dial(g.address(acceptor), pki.AcceptorName(uint16(acceptor)))
 	in.loop = must(transport.Listen(g.Context(), "127.0.0.1:0", in.endpoint, func(time.Duration) time.Duration { return transport.Never }))
 	g.Cleanup(func() { in.loop.Close() })
 	return in

@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/cluster"
-	"github.com/keelwright/keelwright/internal/lab/netfault"
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/node"
+	"github.com/keelwright/keelwright/internal/ops/provision"
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/provision"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
 const rateClients, rateHosts, rateServices = 6, 8, 400
@@ -37,7 +37,7 @@ func BenchmarkTopRate(b *testing.B) {
 
 func measureRate(b *testing.B, inFlight int) {
 	folder := provision.Folder(b.TempDir())
-	must(provision.Create(folder, must(localcluster.FreeAddresses(3)), cluster.ServerSettings{}))
+	must(provision.Create(folder, must(localcluster.FreeAddresses(3)), config.ServerSettings{}))
 	var ready, running sync.WaitGroup
 	ctx, stop := context.WithCancel(context.Background())
 	defer running.Wait()
@@ -45,13 +45,13 @@ func measureRate(b *testing.B, inFlight int) {
 	for i := range uint16(3) {
 		ready.Add(1)
 		opts := server.Options{Logger: slog.New(slog.DiscardHandler), Ready: ready.Done}
-		running.Go(func() { check(server.Run(lossy(ctx), must(cluster.Load(folder.Acceptor(i))), opts)) })
+		running.Go(func() { check(server.Run(lossy(ctx), must(config.Load(folder.Acceptor(i))), opts)) })
 	}
 	ready.Wait()
 	connect := func(role string, names []string, machine func(protocol.Network) protocol.Machine) *node.Runner {
 		p, _, err := provision.Issue(ctx, folder.Authority(), provision.Order{Role: role, Names: names})
 		check(err)
-		n := node.New(transport.Config{TLS: cluster.NewKeyring(p, time.Now).TLS()})
+		n := node.New(transport.Config{TLS: config.NewKeyring(p, time.Now).TLS()})
 		n.IsService = role == "service"
 		n.Attach(machine(n))
 		ready.Add(len(p.Acceptors))
@@ -93,7 +93,7 @@ func measureRate(b *testing.B, inFlight int) {
 	b.ReportMetric(float64(len(waits))/b.Elapsed().Seconds(), "commits/s")
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
 	b.ReportMetric(float64(failed), "failed")
-	status := must(admin.NewClient(must(cluster.Load(folder.Admin())))).Status(ctx)[0].View
+	status := must(admin.NewClient(must(config.Load(folder.Admin())))).Status(ctx)[0].View
 	b.ReportMetric(100*status.Busy.Link.Seconds()/b.Elapsed().Seconds(), "link-busy-%")
 	b.ReportMetric(100*status.Busy.Protocol.Seconds()/b.Elapsed().Seconds(), "protocol-busy-%")
 }

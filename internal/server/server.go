@@ -19,14 +19,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/archive"
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/history"
 	"github.com/keelwright/keelwright/internal/monitor"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/storage/archive"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 	"github.com/keelwright/keelwright/internal/transport"
-	"github.com/keelwright/keelwright/internal/wal"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
@@ -53,9 +54,9 @@ const (
 
 type server struct {
 	Options
-	profile  *cluster.Profile
+	profile  *config.Profile
 	dir      *directory
-	keyring  *cluster.Keyring
+	keyring  *config.Keyring
 	trust    *trustFile
 	services *servicesFile
 	admins   *admin.Listener
@@ -65,7 +66,7 @@ type server struct {
 
 // Run serves until ctx ends. When the disk fails the acceptor leaves the cluster, and comes back
 // as a new boot once the disk works.
-func Run(ctx context.Context, p *cluster.Profile, opts Options) error {
+func Run(ctx context.Context, p *config.Profile, opts Options) error {
 	dir, err := lockDirectory(opts.FS, p, false)
 	if err != nil {
 		return err
@@ -78,10 +79,10 @@ func Run(ctx context.Context, p *cluster.Profile, opts Options) error {
 	if opts.Logger == nil {
 		opts.Logger = slog.Default()
 	}
-	s := &server{Options: opts, profile: p, dir: dir, keyring: cluster.NewKeyring(p, transport.EnvFrom(ctx).WallClock)}
+	s := &server{Options: opts, profile: p, dir: dir, keyring: config.NewKeyring(p, transport.EnvFrom(ctx).WallClock)}
 	s.history = history.New()
 	s.trust = &trustFile{dir: dir, keyring: s.keyring}
-	if err := s.trust.restore(); errors.Is(err, cluster.ErrVersion) {
+	if err := s.trust.restore(); errors.Is(err, pki.ErrVersion) {
 		return fmt.Errorf("%s: %w", dir.join(trustName), err) // going on would readmit whom it revokes, and write over it
 	} else if err != nil {
 		s.Logger.Error("cannot read the trust list; using the profile's until a peer sends a later one", "err", err)

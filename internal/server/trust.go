@@ -12,16 +12,17 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 // A trustFile keeps the latest trust list in the data directory, so that a restart readmits nobody.
 type trustFile struct {
 	dir     *directory
-	keyring *cluster.Keyring
+	keyring *config.Keyring
 
 	mu    sync.Mutex
-	saved *cluster.Trust
+	saved *pki.Trust
 }
 
 // restore gives the keyring the list that was saved, if there is one.
@@ -33,7 +34,7 @@ func (t *trustFile) restore() error {
 		return err
 	}
 	defer f.Close()
-	signed, err := io.ReadAll(io.LimitReader(f, cluster.MaxTrustBytes))
+	signed, err := io.ReadAll(io.LimitReader(f, pki.MaxTrustBytes))
 	if err != nil {
 		return err
 	}
@@ -41,7 +42,7 @@ func (t *trustFile) restore() error {
 }
 
 // save returns the keyring's list once that is on disk.
-func (t *trustFile) save() (*cluster.Trust, error) {
+func (t *trustFile) save() (*pki.Trust, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	trust, _ := t.keyring.Trust()
@@ -74,7 +75,7 @@ func (t *trustFile) follow(ctx context.Context) error {
 
 func (s *server) revoked(key string) bool {
 	trust, _ := s.keyring.Trust()
-	return trust.Revokes(cluster.KeyID(key))
+	return trust.Revokes(pki.KeyID(key))
 }
 
 // Trust implements [admin.Source].
@@ -83,8 +84,8 @@ func (s *server) Trust(ctx context.Context) (admin.Trust, error) {
 	if err != nil {
 		return admin.Trust{}, err
 	}
-	inUse, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) []cluster.Credential { return b.InUse() })
+	inUse, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) []pki.Credential { return b.InUse() })
 	inUse = append(inUse, s.keyring.Own())
-	slices.SortFunc(inUse, func(a, b cluster.Credential) int { return cmp.Compare(a.Key, b.Key) })
+	slices.SortFunc(inUse, func(a, b pki.Credential) int { return cmp.Compare(a.Key, b.Key) })
 	return admin.Trust{Signed: trust.Signed, Version: trust.Version, InUse: slices.Compact(inUse)}, err
 }

@@ -12,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/keelwright/keelwright/internal/archive"
 	"github.com/keelwright/keelwright/internal/server"
-	"github.com/keelwright/keelwright/internal/wal"
+	"github.com/keelwright/keelwright/internal/storage/archive"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 

@@ -6,7 +6,7 @@
 //	       --call--> service B   the same, with a request made from A's result
 //	       --submit--> for each service, "prepare the work that these receipts name"
 //
-// Three rules keep that safe, and package spec/steps checks that each is needed:
+// Three rules keep that safe, and package verify/model/steps checks that each is needed:
 //
 //   - The lease. Work that is not prepared has promised nothing, so its service discards it alone
 //     after [Lease]. That frees the locks of a client that died, and of a call whose reply was lost.

@@ -26,7 +26,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 const (
@@ -65,8 +66,8 @@ func Begin(work [16]byte, priority uint64, first bool) Chain {
 }
 
 // Sign returns a ticket for one call.
-func (c Chain) Sign(keyring *cluster.Keyring, service, request string) (string, error) {
-	if err := cluster.CheckServiceName(service); err != nil {
+func (c Chain) Sign(keyring *config.Keyring, service, request string) (string, error) {
+	if err := pki.CheckServiceName(service); err != nil {
 		return "", err
 	}
 	certificate, key, err := keyring.Signer()
@@ -109,8 +110,8 @@ type Checker struct {
 }
 
 type signer struct {
-	cluster.Identity
-	credential cluster.Credential
+	pki.Identity
+	credential pki.Credential
 	key        ed25519.PublicKey
 }
 
@@ -118,7 +119,7 @@ var errMalformed = errors.New("it is malformed")
 
 // Check returns the call that a ticket allows, if that is the given request. The caller must still see
 // that it is the service, and that the call has not been [Checker.Used].
-func (c *Checker) Check(keyring *cluster.Keyring, ticket, request string) (Call, error) {
+func (c *Checker) Check(keyring *config.Keyring, ticket, request string) (Call, error) {
 	signed, err := base64.RawURLEncoding.AppendDecode([]byte(domain), []byte(ticket))
 	rest := bytes.NewBuffer(signed[len(domain):])
 	var h head
@@ -148,9 +149,9 @@ func (c *Checker) Check(keyring *cluster.Keyring, ticket, request string) (Call,
 		switch skew := keyring.Now().Sub(time.Unix(l.Issued, 0)).Abs(); {
 		case !ed25519.Verify(by.key, signed[:len(signed)-rest.Len()-ed25519.SignatureSize], l.signature):
 			return Call{}, errors.New("its signature is wrong")
-		case client.Role != cluster.RoleClient:
+		case client.Role != pki.RoleClient:
 			return Call{}, fmt.Errorf("it was begun by %s, which is not a client", by.credential.Holder)
-		case depth > 0 && (by.Role != cluster.RoleService || !slices.Contains(by.Services, call.Service)):
+		case depth > 0 && (by.Role != pki.RoleService || !slices.Contains(by.Services, call.Service)):
 			return Call{}, fmt.Errorf("it was passed on by %s, but had been given to %s", by.credential.Holder, call.Service)
 		case len(client.Services) > 0 && !slices.Contains(client.Services, l.service):
 			return Call{}, fmt.Errorf("the client %s may not address %s", client.Name, l.service)
@@ -187,7 +188,7 @@ func readLink(b *bytes.Buffer) (l link, _ error) {
 }
 
 // signer verifies a certificate once. After that it only checks that it has not expired or been revoked.
-func (c *Checker) signer(keyring *cluster.Keyring, der []byte) (signer, error) {
+func (c *Checker) signer(keyring *config.Keyring, der []byte) (signer, error) {
 	c.mu.Lock()
 	s, ok := c.known[string(der)]
 	c.mu.Unlock()
@@ -201,7 +202,7 @@ func (c *Checker) signer(keyring *cluster.Keyring, der []byte) (signer, error) {
 	if s.credential, err = keyring.Verify(certificate, ""); err != nil {
 		return s, err
 	}
-	if s.Identity, err = cluster.IdentityOf(certificate); err != nil {
+	if s.Identity, err = pki.IdentityOf(certificate); err != nil {
 		return s, err
 	}
 	key, ok := certificate.PublicKey.(ed25519.PublicKey)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/ticket"
 )
 
@@ -19,10 +19,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newAuthority() *cluster.Authority { return must(cluster.NewAuthority([]string{"127.0.0.1:1"})) }
+func newAuthority() *config.Authority { return must(config.NewAuthority([]string{"127.0.0.1:1"})) }
 
-func ring(p *cluster.Profile, err error) *cluster.Keyring {
-	return cluster.NewKeyring(must(p, err), time.Now)
+func ring(p *config.Profile, err error) *config.Keyring {
+	return config.NewKeyring(must(p, err), time.Now)
 }
 
 func TestOnlyAChainFromAClientIsGood(t *testing.T) {
@@ -39,10 +39,10 @@ func TestOnlyAChainFromAClientIsGood(t *testing.T) {
 	for range ticket.MaxLinks - 1 {
 		deep = must(checker.Check(vessel, must(deep.Chain.Sign(vessel, "vessel", request)), request))
 	}
-	slow := cluster.NewKeyring(must(authority.Client("slow")), func() time.Time { return time.Now().Add(-ticket.MaxSkew - time.Second) })
+	slow := config.NewKeyring(must(authority.Client("slow")), func() time.Time { return time.Now().Add(-ticket.MaxSkew - time.Second) })
 	for _, c := range []struct {
 		chain            ticket.Chain
-		by               *cluster.Keyring
+		by               *config.Keyring
 		service, request string
 		want             string
 	}{

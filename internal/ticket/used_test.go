@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/cluster"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/ticket"
 )
 
 func TestAUsedTicketIsRememberedForAsLongAsItIsGood(t *testing.T) {
 	authority, now := newAuthority(), time.Now().Truncate(time.Second)
 	clock := func() time.Time { return now }
-	desk, vessel := cluster.NewKeyring(must(authority.Client("desk")), clock), cluster.NewKeyring(must(authority.Service("vessel")), clock)
+	desk, vessel := config.NewKeyring(must(authority.Client("desk")), clock), config.NewKeyring(must(authority.Service("vessel")), clock)
 	var checker ticket.Checker
 	use := func() (string, ticket.Call) {
 		text := must(ticket.Begin([16]byte{7}, 9, false).Sign(desk, "vessel", request))

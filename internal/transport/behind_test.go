@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/lab/netfault"
+	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
 func TestBehindCountsQueuesAndNotDistance(t *testing.T) {

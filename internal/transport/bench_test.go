@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/lab/netfault"
+	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
 // BenchmarkLink measures, in virtual time, what loss costs a message:

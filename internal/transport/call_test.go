@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/lab/netfault"
 	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
 func TestHangUp(t *testing.T) {

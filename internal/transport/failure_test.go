@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/lab/netfault"
 	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
 func TestSilenceIsSuspectedAndForgiven(t *testing.T) {

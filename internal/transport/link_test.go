@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/lab/netfault"
 	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
 var hostile = netfault.Conditions{Loss: 0.2, LossBurst: 3, Duplicate: 0.1, Reorder: 0.1, Delay: ms, Jitter: ms}

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/lab/netfault"
 	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
 // BenchmarkFanIn has eight Loops send to one, which echoes, over real sockets

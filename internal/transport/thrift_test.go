@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/lab/netfault"
+	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
 // thrifty returns a network whose session is thrifty at both ends, and has settled.

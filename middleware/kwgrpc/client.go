@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/carry"
+	"github.com/keelwright/keelwright/internal/propagation"
 )
 
 // DialOptions returns the given options, followed by interceptors that have each call whose context is
@@ -34,7 +34,7 @@ func (c caller) unary(ctx context.Context, method string, request, reply any, co
 		return invoke(ctx, method, request, reply, conn, opts...)
 	}
 	var answer error
-	err := carry.Call(scope, c.service, method, func(ticket string) carry.Reply {
+	err := propagation.Call(scope, c.service, method, func(ticket string) propagation.Reply {
 		var trailer metadata.MD
 		answer = invoke(withTicket(ctx, scope, ticket), method, request, reply, conn, append(opts[:len(opts):len(opts)], grpc.Trailer(&trailer))...)
 		return replyOf(trailer, answer)
@@ -43,12 +43,12 @@ func (c caller) unary(ctx context.Context, method string, request, reply any, co
 }
 
 func withTicket(ctx context.Context, scope *keelwright.Scope, ticket string) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, carry.TicketHeader, ticket, carry.WorkHeader, carry.Work(scope))
+	return metadata.AppendToOutgoingContext(ctx, propagation.TicketHeader, ticket, propagation.WorkHeader, propagation.Work(scope))
 }
 
 var errSucceeded = errors.New("the call succeeded")
 
-func replyOf(trailer metadata.MD, err error) carry.Reply {
+func replyOf(trailer metadata.MD, err error) propagation.Reply {
 	// A handler may have copied the trailer of a call of its own, and the middleware's comes after that.
 	last := func(key string) string {
 		if values := trailer.Get(key); len(values) > 0 {
@@ -59,7 +59,7 @@ func replyOf(trailer metadata.MD, err error) carry.Reply {
 	if err == nil || err == io.EOF {
 		err = errSucceeded
 	}
-	return carry.Reply{Receipts: last(carry.ReceiptsHeader), Refusal: carry.Refusal(last(carry.RefusalHeader)), Err: err}
+	return propagation.Reply{Receipts: last(propagation.ReceiptsHeader), Refusal: propagation.Refusal(last(propagation.RefusalHeader)), Err: err}
 }
 
 func (c caller) stream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {

@@ -15,14 +15,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/carry"
+	"github.com/keelwright/keelwright/internal/propagation"
 )
 
-var statuses = map[carry.Refusal]codes.Code{
-	carry.Denied:      codes.PermissionDenied,
-	carry.Elsewhere:   codes.FailedPrecondition,
-	carry.Conflict:    codes.Aborted,
-	carry.Unavailable: codes.Unavailable,
+var statuses = map[propagation.Refusal]codes.Code{
+	propagation.Denied:      codes.PermissionDenied,
+	propagation.Elsewhere:   codes.FailedPrecondition,
+	propagation.Conflict:    codes.Aborted,
+	propagation.Unavailable: codes.Unavailable,
 }
 
 // ServerOptions returns the given options, followed by interceptors that have each call which carries a
@@ -45,19 +45,19 @@ func ServerOptions(service *keelwright.Service, opts ...grpc.ServerOption) []grp
 }
 
 func serve(ctx context.Context, service *keelwright.Service, method string, handler func(context.Context) error) error {
-	tickets := metadata.ValueFromIncomingContext(ctx, carry.TicketHeader)
+	tickets := metadata.ValueFromIncomingContext(ctx, propagation.TicketHeader)
 	if len(tickets) == 0 {
 		return handler(ctx)
 	}
 	joined, call, err := service.Admit(ctx, tickets[0], method)
 	if err != nil {
-		refusal := carry.RefusalOf(err)
-		setTrailer(ctx, carry.RefusalHeader, string(refusal))
+		refusal := propagation.RefusalOf(err)
+		setTrailer(ctx, propagation.RefusalHeader, string(refusal))
 		return status.Error(statuses[refusal], err.Error())
 	}
 	md, _ := metadata.FromIncomingContext(ctx)
-	md.Delete(carry.TicketHeader) // a handler may log its metadata, or pass it on
-	setTrailer(ctx, carry.ReceiptsHeader, carry.Handle(ctx, call, func() { err = handler(metadata.NewIncomingContext(joined, md)) }))
+	md.Delete(propagation.TicketHeader) // a handler may log its metadata, or pass it on
+	setTrailer(ctx, propagation.ReceiptsHeader, propagation.Handle(ctx, call, func() { err = handler(metadata.NewIncomingContext(joined, md)) }))
 	return err
 }
 

@@ -12,7 +12,7 @@ import (
 	"net/http"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/carry"
+	"github.com/keelwright/keelwright/internal/propagation"
 )
 
 // Handler has a request that carries a transaction join it at the service, and passes any other
@@ -24,7 +24,7 @@ import (
 // A joined response is sent only when next returns, so it cannot be streamed or hijacked.
 func Handler(service *keelwright.Service, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		tickets := r.Header.Values(carry.TicketHeader)
+		tickets := r.Header.Values(propagation.TicketHeader)
 		if len(tickets) == 0 {
 			next.ServeHTTP(w, r)
 			return
@@ -35,10 +35,10 @@ func Handler(service *keelwright.Service, next http.Handler) http.Handler {
 			return
 		}
 		joined := r.Clone(ctx)
-		joined.Header.Del(carry.TicketHeader) // a handler may log its headers, or pass them on
+		joined.Header.Del(propagation.TicketHeader) // a handler may log its headers, or pass them on
 		held := &heldResponse{header: w.Header()}
-		receipts := carry.Handle(r.Context(), call, func() { next.ServeHTTP(held, joined) })
-		w.Header().Set(carry.ReceiptsHeader, receipts)
+		receipts := propagation.Handle(r.Context(), call, func() { next.ServeHTTP(held, joined) })
+		w.Header().Set(propagation.ReceiptsHeader, receipts)
 		w.Header().Set("Cache-Control", "no-store") // it shows changes that may never commit
 		w.WriteHeader(cmp.Or(held.status, http.StatusOK))
 		_, _ = w.Write(held.body.Bytes()) // a caller that misses it fails the transaction
@@ -51,9 +51,9 @@ func describe(r *http.Request) string {
 }
 
 func refuse(w http.ResponseWriter, err error) {
-	refusal := carry.RefusalOf(err)
-	w.Header().Set(carry.RefusalHeader, string(refusal))
-	if refusal == carry.Elsewhere {
+	refusal := propagation.RefusalOf(err)
+	w.Header().Set(propagation.RefusalHeader, string(refusal))
+	if refusal == propagation.Elsewhere {
 		// Behind a load balancer that works by connections, the next try needs a new one.
 		w.Header().Set("Connection", "close")
 	}

@@ -8,7 +8,7 @@ import (
 	"net/http"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/carry"
+	"github.com/keelwright/keelwright/internal/propagation"
 )
 
 // Client returns an HTTP client for calling one service. See [Transport].
@@ -43,10 +43,10 @@ func (t transport) RoundTrip(r *http.Request) (response *http.Response, err erro
 	if err != nil {
 		return nil, err
 	}
-	err = carry.Call(scope, t.service, describe(r), func(ticket string) carry.Reply {
+	err = propagation.Call(scope, t.service, describe(r), func(ticket string) propagation.Reply {
 		try := r.Clone(r.Context())
-		try.Header.Set(carry.TicketHeader, ticket)
-		try.Header.Set(carry.WorkHeader, carry.Work(scope))
+		try.Header.Set(propagation.TicketHeader, ticket)
+		try.Header.Set(propagation.WorkHeader, propagation.Work(scope))
 		try.GetBody = func() (io.ReadCloser, error) {
 			if len(body) == 0 {
 				return http.NoBody, nil
@@ -57,7 +57,7 @@ func (t transport) RoundTrip(r *http.Request) (response *http.Response, err erro
 		try.ContentLength = int64(len(body))
 		var err error
 		if response, err = t.base.RoundTrip(try); err != nil {
-			return carry.Reply{Err: err}
+			return propagation.Reply{Err: err}
 		}
 		return replyOf(response)
 	})
@@ -78,15 +78,15 @@ func readBody(r *http.Request) ([]byte, error) {
 	return io.ReadAll(r.Body)
 }
 
-func replyOf(response *http.Response) carry.Reply {
-	if receipts := response.Header.Get(carry.ReceiptsHeader); receipts != "" {
-		response.Header.Del(carry.ReceiptsHeader) // a handler may copy the headers to its own response
-		return carry.Reply{Receipts: receipts}
+func replyOf(response *http.Response) propagation.Reply {
+	if receipts := response.Header.Get(propagation.ReceiptsHeader); receipts != "" {
+		response.Header.Del(propagation.ReceiptsHeader) // a handler may copy the headers to its own response
+		return propagation.Reply{Receipts: receipts}
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))
-	return carry.Reply{
-		Refusal: carry.Refusal(response.Header.Get(carry.RefusalHeader)),
+	return propagation.Reply{
+		Refusal: propagation.Refusal(response.Header.Get(propagation.RefusalHeader)),
 		Err:     fmt.Errorf("%s: %q", response.Status, bytes.TrimSpace(text)),
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/wal"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 )
 
 const (
@@ -141,7 +141,7 @@ func (db *DB) maintain() {
 		select {
 		case <-db.life.Done():
 			return
-		case <-db.tables.FS.Blown():
+		case <-db.tables.FS.Stopped():
 			err = db.tables.FS.Failure()
 		case <-f.done:
 			if err = db.tables.FS.Failure(); err == nil {

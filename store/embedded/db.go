@@ -30,8 +30,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/fuse"
-	"github.com/keelwright/keelwright/internal/wal"
+	"github.com/keelwright/keelwright/internal/storage/failstop"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 )
 
 var (
@@ -146,7 +146,7 @@ func (db *DB) err() error {
 
 // check stops the store if err, the result of some disk I/O, is not nil.
 func (db *DB) check(err error) error {
-	if errors.Is(err, wal.ErrClosed) || errors.Is(err, fuse.ErrClosed) { // Close overtook the call
+	if errors.Is(err, wal.ErrClosed) || errors.Is(err, failstop.ErrClosed) { // Close overtook the call
 		return db.err()
 	}
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/wal"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 )
 
 // recover opens the tables and the log, and rebuilds memory from them.

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/wal"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 	"github.com/keelwright/keelwright/store/storetest"
 )
 

@@ -10,12 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/keelwright/keelwright/internal/fuse"
+	"github.com/keelwright/keelwright/internal/storage/failstop"
 )
 
 // The tables are a Pebble database without a log of its own: what it has not flushed, the
 // store's log has.
-type tables struct{ *fuse.DB }
+type tables struct{ *failstop.DB }
 
 func openTables(disk vfs.FS, dir string) (tables, error) {
 	opts := &pebble.Options{
@@ -24,7 +24,7 @@ func openTables(disk vfs.FS, dir string) (tables, error) {
 		L0CompactionThreshold: 8,
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // deeper levels inherit it
-	db, err := fuse.Open(disk, dir, opts, describe)
+	db, err := failstop.Open(disk, dir, opts, describe)
 	if errors.Is(err, syscall.EAGAIN) { // all that Pebble says of a lock that is taken
 		err = fmt.Errorf("is another process using it? (%w)", err)
 	}
@@ -129,7 +129,7 @@ func (t tables) write(cp *checkpoint) error {
 }
 
 // beginFlush begins to make all that was written durable. If the disk fails, done may never
-// close, or close although nothing was written: ask the fuse afterwards.
+// close, or close although nothing was written: ask DB.Err afterwards.
 func (t tables) beginFlush() (done <-chan struct{}, err error) {
 	err = t.Use(func(db *pebble.DB) (err error) {
 		done, err = db.AsyncFlush()

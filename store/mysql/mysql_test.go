@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"

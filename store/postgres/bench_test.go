@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/localcluster"
-	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
 	"github.com/keelwright/keelwright/store/storetest"

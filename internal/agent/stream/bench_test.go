@@ -18,7 +18,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/agent/stream"
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 )
 
 // BenchmarkAgent compares the Go SDK with the reference library and agents, at the client and at all of

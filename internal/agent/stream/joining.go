@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/carry"
+	"github.com/keelwright/keelwright/internal/propagation"
 )
 
 // joinLimit is how long the agent remembers a joined request. The lease frees its locks long before, but
@@ -40,8 +40,8 @@ func (c *connection) join(r *Request) *Error {
 		receipts, _ := call.End(end.err) // they carry any error to the caller
 		if end.request != nil {
 			end.from.reply(end.request, &Message{Headers: map[string]string{
-				carry.ReceiptsHeader: base64.RawURLEncoding.EncodeToString(receipts),
-				"cache-control":      "no-store", // the response shows changes that may never commit
+				propagation.ReceiptsHeader: base64.RawURLEncoding.EncodeToString(receipts),
+				"cache-control":            "no-store", // the response shows changes that may never commit
 			}})
 		}
 	})
@@ -57,10 +57,10 @@ func checkRequestLine(r *Request) *Error {
 
 // refusal is the whole HTTP response to a request that did not join.
 func refusal(err error) *Message {
-	why := carry.RefusalOf(err)
+	why := propagation.RefusalOf(err)
 	m := &Message{Status: why.Status(), Body: err.Error() + "\n",
-		Headers: map[string]string{carry.RefusalHeader: string(why), "content-type": "text/plain; charset=utf-8"}}
-	if why == carry.Elsewhere { // behind a load balancer that works by connections, the next try needs a new one
+		Headers: map[string]string{propagation.RefusalHeader: string(why), "content-type": "text/plain; charset=utf-8"}}
+	if why == propagation.Elsewhere { // behind a load balancer that works by connections, the next try needs a new one
 		m.Headers["connection"] = "close"
 	}
 	return m
@@ -91,7 +91,7 @@ func (s *scope) call(r *Request) *Message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.calls = append(s.calls, &outgoing{service: r.Service, done: done})
-	return &Message{Call: uint64(len(s.calls)), Headers: map[string]string{carry.TicketHeader: ticket, carry.WorkHeader: carry.Work(caller)}}
+	return &Message{Call: uint64(len(s.calls)), Headers: map[string]string{propagation.TicketHeader: ticket, propagation.WorkHeader: propagation.Work(caller)}}
 }
 
 // called takes what came of sending a call.
@@ -102,8 +102,8 @@ func (s *scope) called(r *Request) *Message {
 		return &Message{Error: malformed("the scope has no call %d in progress", r.Call)}
 	}
 	o := s.calls[r.Call-1]
-	reply := carry.Reply{Receipts: r.Receipts, Refusal: carry.Refusal(r.Refusal), Err: errors.New(cmp.Or(r.Detail, "no detail was given"))}
-	if o.tries++; reply.Receipts == "" && reply.Refusal == carry.Elsewhere && o.tries < carry.MaxTries {
+	reply := propagation.Reply{Receipts: r.Receipts, Refusal: propagation.Refusal(r.Refusal), Err: errors.New(cmp.Or(r.Detail, "no detail was given"))}
+	if o.tries++; reply.Receipts == "" && reply.Refusal == propagation.Elsewhere && o.tries < propagation.MaxTries {
 		return &Message{Again: true}
 	}
 	receipts, err := reply.Outcome(o.service)

@@ -10,8 +10,8 @@ import (
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 	"github.com/keelwright/keelwright/internal/transport"
-	"github.com/keelwright/keelwright/internal/wal"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
 

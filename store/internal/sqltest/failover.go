@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 )
 
 // quiet is how long a call is watched for a success that it must not report. A slow machine can only

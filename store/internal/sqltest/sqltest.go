@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/store/storetest"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/keelwright/keelwright/internal/agent/stream"
-	"github.com/keelwright/keelwright/internal/carry"
+	"github.com/keelwright/keelwright/internal/propagation"
 )
 
 // awkwardQuery is changed by anything that decodes a request's target and encodes it again.
@@ -62,7 +62,7 @@ var joiningCases = []testCase{
 		if status, body, err := send(t.ctx, http.MethodPost, t.b.url(), of(echo("hello"))); status != http.StatusOK || string(body) != "hello" {
 			t.fatalf("with no ticket, the reply was %d %q, and the error %v", status, body, err)
 		}
-		if status, body, err := send(t.ctx, http.MethodPost, t.b.url(), of(t.add("x")), carry.TicketHeader, "forged"); status != http.StatusForbidden {
+		if status, body, err := send(t.ctx, http.MethodPost, t.b.url(), of(t.add("x")), propagation.TicketHeader, "forged"); status != http.StatusForbidden {
 			t.fatalf("with a forged ticket, the reply was %d %q, and the error %v", status, body, err)
 		}
 		elsewhere := httptest.NewServer(forwardTo(func(u *url.URL) { u.Host, u.RawQuery = t.b.address, "another=request" }))

@@ -18,7 +18,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/conform"
 	"github.com/keelwright/keelwright/internal/agent/reference"
-	"github.com/keelwright/keelwright/internal/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 )
 
 // The roles in which the test binary stands in for a test application.

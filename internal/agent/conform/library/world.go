@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/localcluster"
-	"github.com/keelwright/keelwright/internal/localdb"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 )
 
 // The services. Each has a schema of its own, of the same name.

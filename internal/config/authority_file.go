@@ -1,0 +1,83 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/keelwright/keelwright/internal/pki"
+)
+
+// authorityFile is an Authority as it is written.
+type authorityFile struct {
+	Version   int             `toml:"version"`
+	Cluster   string          `toml:"cluster"`
+	GroupSize int             `toml:"group_size"`
+	ValidFor  string          `toml:"valid_for" comment:"How long new credentials last. 0s is as long as the CA."`
+	Acceptors []Acceptor      `toml:"acceptors"`
+	Authority credentialFile  `toml:"authority"`
+	Outgoing  *credentialFile `toml:"outgoing,omitempty"`
+	Services  []string        `toml:"services,omitempty"`
+	Issued    []Issue         `toml:"issued"`
+}
+
+// Save writes the authority to a new file that only its owner can read. It never overwrites.
+func (a *Authority) Save(path string) error {
+	key, err := keyPEM(a.ca.Signer)
+	if err != nil {
+		return err
+	}
+	f := authorityFile{Version: pki.FormatVersion, Cluster: a.Cluster, GroupSize: a.GroupSize, ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Issued: a.Issued, Services: a.services}
+	f.Authority = credentialFile{CA: certificatePEM(a.ca.Cert), Key: key, Trust: trustPEM(a.trust)}
+	if a.Rotating() {
+		if key, err = keyPEM(a.outgoing.Signer); err != nil {
+			return err
+		}
+		f.Outgoing = &credentialFile{CA: certificatePEM(a.outgoing.Cert), Key: key}
+	}
+	return writeSecret(path, "A Keelwright cluster's authority, which can issue any credential.", f)
+}
+
+// LoadAuthority reads what [Authority.Save] wrote.
+func LoadAuthority(path string) (*Authority, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the authority: %w", err)
+	}
+	a, err := parseAuthority(text)
+	if errors.Is(err, pki.ErrVersion) {
+		return nil, fmt.Errorf("authority %s: %w", path, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s is not a cluster's authority: %w", path, err)
+	}
+	return a, nil
+}
+
+func parseAuthority(text []byte) (*Authority, error) {
+	var f authorityFile
+	if err := decode(text, &f); err != nil {
+		return nil, err
+	}
+	f.GroupSize = cmp.Or(f.GroupSize, len(f.Acceptors))
+	if err := checkAcceptors(f.Acceptors, f.GroupSize); err != nil {
+		return nil, err
+	}
+	a := &Authority{Cluster: f.Cluster, GroupSize: f.GroupSize, Acceptors: f.Acceptors, Issued: f.Issued, services: f.Services}
+	var err error
+	if a.ValidFor, err = parseDuration("valid_for", f.ValidFor, 0); err != nil {
+		return nil, err
+	}
+	if a.ca, err = f.Authority.parseCA(); err != nil {
+		return nil, err
+	}
+	if f.Outgoing != nil {
+		if a.outgoing, err = f.Outgoing.parseCA(); err != nil {
+			return nil, err
+		}
+	}
+	if a.trust, err = f.Authority.parseTrust(f.Cluster, a.ca.Cert); err != nil {
+		return nil, err
+	}
+	return a, nil
+}

@@ -1,0 +1,218 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/keelwright/keelwright/internal/pki"
+)
+
+// profileFile is a Profile as it is written.
+type profileFile struct {
+	Version    int            `toml:"version"`
+	Cluster    string         `toml:"cluster"`
+	GroupSize  int            `toml:"group_size"`
+	Acceptors  []Acceptor     `toml:"acceptors" comment:"Any one that runs tells of the rest."`
+	Server     *serverFile    `toml:"server,omitempty"`
+	Credential credentialFile `toml:"credential"`
+}
+
+type serverFile struct {
+	Listen       string `toml:"listen" comment:"UDP for commits, TCP for the admin API."`
+	Dir          string `toml:"dir" comment:"The data directory, relative to this file."`
+	Retention    string `toml:"retention" comment:"How long outcomes can be looked up."`
+	VoteDeadline string `toml:"vote_deadline" comment:"How long a service has to vote."`
+
+	Services   []string `toml:"services" comment:"Services issued so far. Any other becomes known when it connects."`
+	GroupToken uint64   `toml:"group_token,omitempty"`
+}
+
+type credentialFile struct {
+	CA          string `toml:"ca,multiline"`
+	Certificate string `toml:"certificate,multiline,omitempty"`
+	Key         string `toml:"key,multiline"`
+	Trust       string `toml:"trust,multiline,omitempty" comment:"The CAs and the revoked keys. The acceptors tell of any later list."`
+}
+
+// Load reads a profile and checks all of it. A version or a key that it does not know is an error.
+func Load(path string) (*Profile, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the profile: %w", err)
+	}
+	p, err := parseProfile(text)
+	if err != nil {
+		return nil, fmt.Errorf("profile %s: %w", path, err)
+	}
+	if p.path, err = filepath.Abs(path); err != nil {
+		return nil, err
+	}
+	if p.Server != nil && !filepath.IsAbs(p.Server.Dir) {
+		p.Server.Dir = filepath.Join(filepath.Dir(p.path), p.Server.Dir)
+	}
+	return p, nil
+}
+
+// Parse is like [Load], for the text of a profile that is in no file.
+func Parse(text []byte) (*Profile, error) { return parseProfile(text) }
+
+func parseProfile(text []byte) (*Profile, error) {
+	var f profileFile
+	if err := decode(text, &f); err != nil {
+		return nil, err
+	}
+	p := &Profile{Cluster: f.Cluster, GroupSize: cmp.Or(f.GroupSize, len(f.Acceptors)), Acceptors: f.Acceptors}
+	var err error
+	if p.ca, p.credential, err = f.Credential.parse(); err != nil {
+		return nil, err
+	}
+	if p.trust, err = f.Credential.parseTrust(f.Cluster, p.ca); err != nil {
+		return nil, err
+	}
+	if p.Identity, err = p.trust.IdentityOf(p.credential.Leaf); err != nil {
+		return nil, err
+	}
+	if s := f.Server; s != nil {
+		retention, err := parseDuration("server.retention", s.Retention, DefaultRetention)
+		if err != nil {
+			return nil, err
+		}
+		deadline, err := parseDuration("server.vote_deadline", s.VoteDeadline, DefaultVoteDeadline)
+		if err != nil {
+			return nil, err
+		}
+		p.Server = &ServerSettings{cmp.Or(s.Listen, p.Self().Address), s.Dir, retention, deadline, s.Services, s.GroupToken}
+	}
+	if err := p.check(); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func (c credentialFile) parse() (ca *x509.Certificate, own tls.Certificate, err error) {
+	block, _ := pem.Decode([]byte(c.CA))
+	if block == nil {
+		return nil, own, errors.New("credential.ca is missing, or is not PEM")
+	}
+	if ca, err = x509.ParseCertificate(block.Bytes); err != nil {
+		return nil, own, fmt.Errorf("credential.ca: %w", err)
+	}
+	if own, err = tls.X509KeyPair([]byte(c.Certificate), []byte(c.Key)); err != nil {
+		return nil, own, fmt.Errorf("credential.certificate and credential.key: %w", err)
+	}
+	if err := own.Leaf.CheckSignatureFrom(ca); err != nil {
+		return nil, own, fmt.Errorf("credential.certificate was not issued by this cluster's CA: %w", err)
+	}
+	return ca, own, nil
+}
+
+func (c credentialFile) parseCA() (*pki.CA, error) {
+	pair, err := tls.X509KeyPair([]byte(c.CA), []byte(c.Key))
+	if err != nil {
+		return nil, fmt.Errorf("the CA and its key: %w", err)
+	}
+	return pki.CAOf(pair), nil
+}
+
+func (c credentialFile) parseTrust(cluster string, ca *x509.Certificate) (*pki.Trust, error) {
+	if c.Trust == "" {
+		return pki.InitialTrust(cluster, ca), nil
+	}
+	block, _ := pem.Decode([]byte(c.Trust))
+	if block == nil {
+		return nil, errors.New("the trust list is not PEM")
+	}
+	return pki.ParseTrust(cluster, block.Bytes, nil)
+}
+
+func trustPEM(t *pki.Trust) string {
+	if t.Signed == nil {
+		return ""
+	}
+	return string(pem.EncodeToMemory(&pem.Block{Type: "KEELWRIGHT TRUST LIST", Bytes: t.Signed}))
+}
+
+func parseDuration(key, text string, byDefault time.Duration) (time.Duration, error) {
+	if text == "" {
+		return byDefault, nil
+	}
+	d, err := time.ParseDuration(text)
+	if err != nil {
+		return 0, fmt.Errorf(`%s: %q is not a duration such as "3s" or "1h"`, key, text)
+	}
+	return d, nil
+}
+
+// decode is strict, and its errors never quote the file, which holds a private key.
+func decode(text []byte, into any) error {
+	if err := checkFileVersion(text); err != nil {
+		return err
+	}
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := syntax.Position()
+		return fmt.Errorf("line %d: %w", line, syntax)
+	}
+	return err
+}
+
+// Save writes the profile to a new file that only its owner can read, making folders as
+// needed. It never overwrites.
+func (p *Profile) Save(path string) error {
+	if err := p.check(); err != nil {
+		return err
+	}
+	key, err := keyPEM(p.credential.PrivateKey)
+	if err != nil {
+		return err
+	}
+	f := profileFile{Version: pki.FormatVersion, Cluster: p.Cluster, GroupSize: p.GroupSize, Acceptors: p.Acceptors}
+	f.Credential = credentialFile{certificatePEM(p.ca), certificatePEM(p.credential.Leaf), key, trustPEM(p.trust)}
+	if s := p.Server; s != nil {
+		f.Server = &serverFile{s.Listen, s.Dir, s.Retention.String(), s.VoteDeadline.String(), s.Services, s.GroupToken}
+	}
+	return writeSecret(path, fmt.Sprintf("The Keelwright profile of %s (role: %s).", p.Identity.Name, p.Identity.Role), f)
+}
+
+func certificatePEM(cert *x509.Certificate) string {
+	return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw}))
+}
+
+func keyPEM(key any) (string, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	return string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})), err
+}
+
+func writeSecret(path, title string, content any) error {
+	body, err := toml.Marshal(content)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(f, "# %s\n# It holds a private key: keep it secret.\n\n%s", title, body)
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// maxAddressBytes is what the wire format carries.
+const maxAddressBytes = 256
+
+// Group is the group that the acceptor belongs to.
+func (a Acceptor) Group() protocol.GroupID { return protocol.AcceptorID(a.ID).Group() }
+
+// Member is the acceptor's number in its group.
+func (a Acceptor) Member() protocol.Member { return protocol.AcceptorID(a.ID).Member() }
+
+// Host is the acceptor's machine, as a layout lists it.
+func (a Acceptor) Host() protocol.Host {
+	return protocol.Host{Address: a.Address, Zone: a.Zone, Generation: a.Generation}
+}
+
+// NextGeneration is that of a machine which replaces another. Its high half counts replacements,
+// and its low half orders two of one machine that are made at once.
+func NextGeneration(old uint64) uint64 { return (old>>32+1)<<32 | uint64(rand.Uint32()) }
+
+// Replacements is how many machines the acceptor had before this one.
+func (a Acceptor) Replacements() uint64 { return a.Generation >> 32 }
+
+// Place reads HOST:PORT or HOST:PORT@ZONE.
+func Place(id protocol.AcceptorID, place string) Acceptor {
+	address, zone, _ := strings.Cut(place, "@")
+	return Acceptor{ID: uint16(id), Address: address, Zone: zone}
+}
+
+// PlaceGroup numbers the members of a group.
+func PlaceGroup(g protocol.GroupID, places []string) (group []Acceptor) {
+	for m, place := range places {
+		group = append(group, Place(g.Acceptor(protocol.Member(m)), place))
+	}
+	return group
+}
+
+// InGroup picks out the members of a group.
+func InGroup(acceptors []Acceptor, g protocol.GroupID) []Acceptor {
+	return slices.DeleteFunc(slices.Clone(acceptors), func(a Acceptor) bool { return a.Group() != g })
+}
+
+// Acceptors lists, by id, those that a profile or a layout knows of. The profile's address stands
+// until the machine is replaced, since it may be the only one that works from behind a NAT.
+func Acceptors(seeds []Acceptor, layout protocol.Layout) []Acceptor {
+	all := slices.Clone(seeds)
+	for _, g := range layout.Groups {
+		for m, host := range g.Hosts {
+			a := Acceptor{uint16(g.ID.Acceptor(protocol.Member(m))), host.Address, host.Zone, host.Generation}
+			if i := slices.IndexFunc(seeds, func(seed Acceptor) bool { return seed.ID == a.ID }); i < 0 {
+				all = append(all, a)
+			} else if a.Generation > seeds[i].Generation {
+				all[i] = a
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b Acceptor) int { return cmp.Compare(a.ID, b.ID) })
+	return all
+}
+
+// Self is the entry of the acceptor whose profile this is.
+func (p *Profile) Self() Acceptor {
+	self, _ := find(p.Acceptors, p.Identity.Acceptor)
+	return self
+}
+
+// Layout is what an acceptor knows before it has heard from anybody: its own group, which unless
+// it is the first has yet to be let in.
+func (p *Profile) Layout() protocol.Layout {
+	own := protocol.Group{ID: p.Self().Group(), Token: p.Server.GroupToken}
+	if own.ID == 0 {
+		own.Stage = protocol.Active
+	}
+	for _, a := range InGroup(p.Acceptors, own.ID) {
+		own.Hosts = append(own.Hosts, a.Host())
+	}
+	return protocol.Layout{Groups: []protocol.Group{own}}
+}
+
+func find(acceptors []Acceptor, id uint16) (Acceptor, bool) {
+	if i := slices.IndexFunc(acceptors, func(a Acceptor) bool { return a.ID == id }); i >= 0 {
+		return acceptors[i], true
+	}
+	return Acceptor{}, false
+}
+
+// ZoneRisk names a zone whose loss would leave a group without a majority. A group that names no
+// zones is taken on trust.
+func ZoneRisk(group []Acceptor) error {
+	count := map[string]int{}
+	for _, a := range group {
+		if count[a.Zone]++; a.Zone != "" && count[a.Zone] > len(group)/2 {
+			return fmt.Errorf("group %d has a majority of its acceptors in the zone %q, and would stop deciding if that zone were lost", a.Group(), a.Zone)
+		}
+	}
+	return nil
+}
+
+func checkAcceptors(acceptors []Acceptor, groupSize int) error {
+	if err := CheckGroupSize(groupSize); err != nil {
+		return err
+	}
+	if len(acceptors) == 0 {
+		return errors.New("no acceptor is listed, and at least one is needed to learn of the rest")
+	}
+	seen := make(map[string]bool)
+	for i, a := range acceptors {
+		host, err := hostOf(a.Address)
+		if err == nil && a.Zone != "" {
+			err = pki.CheckName("zone", a.Zone)
+		}
+		switch {
+		case i > 0 && a.ID <= acceptors[i-1].ID:
+			return fmt.Errorf("acceptors must be listed in order of id, but id %d follows %d", a.ID, acceptors[i-1].ID)
+		case int(a.Member()) >= groupSize:
+			return fmt.Errorf("acceptor %d would be member %d of group %d, and a group has %d", a.ID, a.Member(), a.Group(), groupSize)
+		case err != nil:
+			return fmt.Errorf("acceptor %d: %w", a.ID, err)
+		case host == "" || net.ParseIP(host).IsUnspecified() || len(a.Address) > maxAddressBytes:
+			return fmt.Errorf("acceptor %d: the address %q names no host that others can dial", a.ID, a.Address)
+		case seen[a.Address]:
+			return fmt.Errorf("two acceptors have the address %s", a.Address)
+		}
+		seen[a.Address] = true
+	}
+	return nil
+}
+
+// CheckGroup reports whether a group's addresses and zones are well formed.
+func CheckGroup(g protocol.Group) error {
+	return checkAcceptors(Acceptors(nil, protocol.Layout{Groups: []protocol.Group{g}}), len(g.Hosts))
+}

@@ -1,0 +1,163 @@
+// Package config reads, writes and issues the files that configure a cluster's processes.
+//
+// Every process is given one [Profile]: a self-contained TOML file with the acceptors' addresses,
+// the cluster's CA, and the process's own certificate and key. What the process may do is in the
+// certificate (see [pki.Identity]), so editing the file gains nothing. An [Authority] issues profiles,
+// and signs the [pki.Trust] list that revokes them. A running process keeps up with both in a
+// [Keyring].
+package config
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/pki"
+)
+
+const (
+	// DefaultRetention is how long outcomes are kept unless a profile says otherwise.
+	DefaultRetention = time.Hour
+	// DefaultVoteDeadline is how long a service has to vote unless a profile says otherwise.
+	DefaultVoteDeadline = 3 * time.Second
+	// MaxVoteDeadline leaves a second of P4's five in which to save an abort and tell it.
+	MaxVoteDeadline = 4 * time.Second
+	// maxGroupSize is what an acceptor's id has room for.
+	maxGroupSize = 15
+)
+
+// An Acceptor is one member of the cluster.
+type Acceptor struct {
+	ID      uint16 `toml:"id"`      // 16 times its group, plus its number there from 0 to 2F
+	Address string `toml:"address"` // host:port; UDP for commits, TCP for the admin API
+
+	Zone       string `toml:"zone,omitempty"`       // machines that may fail together
+	Generation uint64 `toml:"generation,omitempty"` // rises when its machine is replaced
+}
+
+// A Profile is all that one process needs to take part in a cluster.
+type Profile struct {
+	Cluster   string // a random name, the same in all of the cluster's profiles
+	Identity  pki.Identity
+	GroupSize int             // 2F+1
+	Acceptors []Acceptor      // by id; any one that runs tells of the rest
+	Server    *ServerSettings // for acceptors only
+
+	ca         *x509.Certificate
+	credential tls.Certificate
+	trust      *pki.Trust
+	path       string // empty unless it was loaded
+}
+
+// ServerSettings are the part of a profile that only an acceptor has.
+type ServerSettings struct {
+	Listen       string        // host:port; by default the acceptor's own address
+	Dir          string        // the data directory; [Load] resolves it against the profile's folder
+	Retention    time.Duration // how long outcomes can be looked up
+	VoteDeadline time.Duration // how long a service has to vote
+
+	Services   []string // those issued so far; any other becomes known when it connects
+	GroupToken uint64   // see [protocol.Group]
+}
+
+// TLS returns a new configuration for mutual TLS 1.3, good for either end of a connection.
+// The end that dials sets ServerName to an [pki.AcceptorName]. It knows only what the profile does,
+// so a process that stays up uses a [Keyring].
+func (p *Profile) TLS() *tls.Config {
+	roots := p.trust.Pool()
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{p.credential},
+		RootCAs:                roots,
+		ClientCAs:              roots,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled: true,
+		VerifyConnection: func(s tls.ConnectionState) (err error) {
+			if len(s.VerifiedChains) > 0 { // unless the caller has asked for no certificate
+				_, err = p.trust.Accept(s.VerifiedChains[0])
+			}
+			return err
+		},
+	}
+}
+
+// Path is the file that the profile was loaded from, if it was.
+func (p *Profile) Path() string { return p.path }
+
+// Credential describes the profile's certificate.
+func (p *Profile) Credential() pki.Credential {
+	return pki.CredentialOf(p.Identity, p.credential.Leaf, p.ca)
+}
+
+// Inform gives the profile an authority's latest list, and reports whether that is news.
+func (p *Profile) Inform(a *Authority) bool {
+	news := a.trust.Newer(p.trust)
+	if news {
+		p.trust = a.trust
+	}
+	return news
+}
+
+func (p *Profile) check() error {
+	if err := checkAcceptors(p.Acceptors, p.GroupSize); err != nil {
+		return err
+	}
+	switch isAcceptor := p.Identity.Role == pki.RoleAcceptor; {
+	case !isAcceptor && p.Server != nil:
+		return fmt.Errorf("[server] is for acceptors, and this credential has the %s role", p.Identity.Role)
+	case !isAcceptor:
+		return nil
+	case p.Server == nil:
+		return errors.New("an acceptor's profile needs a [server] section")
+	case p.Self().Address == "":
+		return fmt.Errorf("acceptor %d is not among those that its own profile lists", p.Identity.Acceptor)
+	case len(InGroup(p.Acceptors, p.Self().Group())) != p.GroupSize:
+		return fmt.Errorf("an acceptor's profile must list all %d acceptors of its group", p.GroupSize)
+	case p.Self().Generation != p.Identity.Generation:
+		return fmt.Errorf("acceptor %d is listed with another generation than its certificate has", p.Identity.Acceptor)
+	}
+	return p.Server.check()
+}
+
+func (s *ServerSettings) check() error {
+	switch {
+	case s.Dir == "":
+		return errors.New("server.dir must name the data directory")
+	case s.Retention <= 0:
+		return fmt.Errorf("the retention must be positive, not %v", s.Retention)
+	case s.VoteDeadline <= 0:
+		return fmt.Errorf("the vote deadline must be positive, not %v", s.VoteDeadline)
+	case s.VoteDeadline > MaxVoteDeadline:
+		return fmt.Errorf("a vote deadline of %v is too long to release every lock within 5s (promise P4): use at most %v", s.VoteDeadline, MaxVoteDeadline)
+	}
+	if _, err := hostOf(s.Listen); err != nil {
+		return fmt.Errorf("server.listen: %w", err)
+	}
+	return pki.CheckServices(s.Services)
+}
+
+// CheckGroupSize reports whether a group can have n acceptors.
+func CheckGroupSize(n int) error {
+	switch {
+	case n < 1 || n > maxGroupSize:
+		return fmt.Errorf("a group has 1 to %d acceptors, usually 3 or 5, not %d", maxGroupSize, n)
+	case n%2 == 0:
+		return fmt.Errorf("a group needs an odd number of acceptors: %d survive no more failures than %d", n, n-1)
+	}
+	return nil
+}
+
+func hostOf(address string) (string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", fmt.Errorf("the address %q is not host:port", address)
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return "", fmt.Errorf("the address %q needs a port from 1 to 65535", address)
+	}
+	return host, nil
+}

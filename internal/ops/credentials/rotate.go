@@ -1,0 +1,61 @@
+package credentials
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
+)
+
+// BeginRotation has everybody trust a second CA, which issues from then on, and names it. If next
+// is nil, one is generated unless a rotation has begun.
+func (o Operator) BeginRotation(ctx context.Context, next *pki.CA) (issuing pki.KeyID, p Publication, err error) {
+	p, err = o.publish(ctx, func(a *config.Authority, _ Ledger) (err error) {
+		if a.Rotating() && (next == nil || next.Key() == a.CA()) { // by a run that was interrupted
+			issuing = a.CA()
+			return nil
+		}
+		if next == nil {
+			if next, err = pki.GenerateCA(); err != nil {
+				return err
+			}
+		}
+		issuing = next.Key()
+		return a.BeginRotation(next)
+	})
+	return issuing, p, err
+}
+
+// FinishRotation shuts out all that the old CA signed, and names the CA that is left. It refuses
+// while somebody depends on the old one, or may; with force, only if that is an acceptor, which
+// nothing could then reach.
+func (o Operator) FinishRotation(ctx context.Context, force bool) (issuing pki.KeyID, p Publication, err error) {
+	p, err = o.publish(ctx, func(a *config.Authority, l Ledger) error {
+		issuing = a.CA()
+		if err := l.checkMoved(force); err != nil {
+			return err
+		}
+		return a.FinishRotation()
+	})
+	return issuing, p, err
+}
+
+func (l Ledger) checkMoved(force bool) error {
+	var holders []string
+	for _, e := range l.Entries {
+		isAcceptor := strings.HasPrefix(e.Holder, pki.RoleAcceptor.String()+"/")
+		if e.CA != l.CA && (e.InUse || e.State == Good) && (isAcceptor || !force) {
+			holders = append(holders, e.Holder)
+		}
+	}
+	if len(holders) > 0 {
+		return fmt.Errorf("these still depend on the old CA, so rotate or revoke them: %s", strings.Join(slices.Compact(holders), ", "))
+	}
+	if force {
+		return nil
+	}
+	return l.checkAnswered()
+}

@@ -1,0 +1,101 @@
+package reconfig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// errNumberTaken means that other machines were added under the same group number first.
+var errNumberTaken = errors.New("other machines have been added under this group's number")
+
+// Add brings a newly formatted group into service. It waits for the machines to be started, and
+// returns once clients are sending them transactions.
+func (o *Operator) Add(ctx context.Context, members []config.Acceptor) error {
+	id := members[0].Group()
+	o.Client.Introduce(members)
+	return o.repeat(ctx, func(s survey) (bool, error) {
+		g, known := s.Group(id)
+		for m, host := range g.Hosts {
+			if host.Generation == members[m].Generation && host.Address != members[m].Address {
+				return false, refuse("%w, %d", errNumberTaken, id)
+			}
+		}
+		switch {
+		case g.Stage > protocol.Active:
+			return false, refuse("group %d is %s, and never serves again", id, g.Stage)
+		case admin.Count(s.Acceptors, id, func(st *admin.Status) bool { return st.Epoch != "" }) >= o.Client.Majority():
+			o.say("active", "group %d is taking transactions", id)
+			return true, nil
+		case !known || s.serving(id) < o.Client.Majority():
+			o.say("starting", "%d of group %d's %d acceptors are serving; waiting for %d", s.serving(id), id, len(members), o.Client.Majority())
+		case g.Stage == protocol.Active:
+			o.Client.Amend(ctx, g)
+		default:
+			o.admit(ctx, s, g)
+		}
+		return false, nil
+	})
+}
+
+// admit makes a joining group active, if nothing stands in the way.
+func (o *Operator) admit(ctx context.Context, s survey, g protocol.Group) {
+	if late := o.lateServices(s, g.ID); len(late) > 0 {
+		o.say("connecting", "waiting for %d services to connect to group %d: %s", len(late), g.ID, someOf(late))
+		return
+	}
+	// An acceptor holds to the first claim on a number that it hears of, so no two claims can
+	// both get a majority of one group.
+	saved := o.Client.Amend(ctx, g)
+	for _, other := range o.Client.Layout().Groups {
+		claims := admin.Count(saved, other.ID, func(theirs *admin.Groups) bool {
+			claim, ok := theirs.Layout().Group(g.ID)
+			return ok && claim.Token == g.Token
+		})
+		if inService := other.Stage == protocol.Active || other.Stage == protocol.Retiring; inService && claims < o.Client.Majority() {
+			o.say("enrolling", "waiting for a majority of group %d to record group %d", other.ID, g.ID)
+			return
+		}
+	}
+	if _, err := s.anyServing(); err != nil {
+		o.say("enrolling", "waiting for an acceptor of the cluster to answer")
+		return
+	}
+	o.say("activating", "the services have connected to group %d", g.ID)
+	g.Stage = protocol.Active
+	o.Client.Amend(ctx, g)
+}
+
+// lateServices are those that an active group can reach, and a majority of this one cannot.
+func (o *Operator) lateServices(s survey, id protocol.GroupID) []string {
+	wanted, reached := map[string]bool{}, map[string]int{}
+	for _, a := range s.Acceptors {
+		if a.View == nil {
+			continue
+		}
+		g, _ := s.Group(a.Group())
+		for _, service := range a.View.Services {
+			if service.Connected && a.Group() == id {
+				reached[service.Name]++
+			} else if service.Connected && g.Stage == protocol.Active {
+				wanted[service.Name] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(wanted)), func(name string) bool { return reached[name] >= o.Client.Majority() })
+}
+
+func someOf(names []string) string {
+	const shown = 5
+	if len(names) > shown {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,158 @@
+package reconfig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/ops/provision"
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// A Provisioner is an [Operator] that has the cluster's folder. So it also makes a folder for each
+// new machine, and keeps the profiles up to date.
+type Provisioner struct {
+	operator *Operator
+	folder   provision.Folder
+}
+
+// NewProvisioner acts with the admin's profile in a cluster's folder. The timeout is how long each
+// round waits for a silent acceptor.
+func NewProvisioner(folder provision.Folder, timeout time.Duration, report func(Progress)) (*Provisioner, error) {
+	profile, err := config.Load(folder.Admin())
+	if err != nil {
+		return nil, fmt.Errorf("%w\nThis needs the folder that `keelwright init` made", err)
+	}
+	client, err := admin.NewClient(profile)
+	if err != nil {
+		return nil, err
+	}
+	client.Timeout = timeout
+	return &Provisioner{&Operator{Client: client, Report: report}, folder}, nil
+}
+
+// Add makes a group with an acceptor at each HOST:PORT or HOST:PORT@ZONE, and brings it into service.
+func (p *Provisioner) Add(ctx context.Context, places []string) error {
+	s := p.operator.survey(ctx)
+	settings, err := s.settings()
+	if err != nil {
+		return err
+	}
+	group, err := p.folder.AddGroup(ctx, s.Layout, places, settings)
+	if err != nil {
+		return err
+	}
+	p.announce(group, group...)
+	if err = p.operator.Add(ctx, group); errors.Is(err, errNumberTaken) {
+		return errors.Join(fmt.Errorf("%w\nStop these acceptors, erase their folders, and run this again", err), p.folder.Withdraw(ctx, group))
+	}
+	return err
+}
+
+// CancelAdd takes the group at these places out of the profiles, provided that the cluster has not
+// heard of it. Left there, it would be waited for by every revocation.
+func (p *Provisioner) CancelAdd(ctx context.Context, places []string) error {
+	s := p.operator.survey(ctx)
+	if _, err := s.anyServing(); err != nil {
+		return err
+	}
+	authority, err := config.LoadAuthority(p.folder.Authority())
+	if err != nil {
+		return err
+	}
+	group := provision.GroupAt(authority.Acceptors, places)
+	if group == nil {
+		return refuse("no group has those addresses, in that order; see `keelwright status`")
+	}
+	id := group[0].Group()
+	if _, known := s.Group(id); known {
+		return refuse("group %d has been started: finish adding it, and retire it later", id)
+	}
+	if err := p.folder.Withdraw(ctx, group); err != nil {
+		return err
+	}
+	p.operator.say("cancelled", "group %d is out of the profiles in %s; erase its acceptors' folders", id, p.folder)
+	return nil
+}
+
+// Replace gives a dead acceptor's place to the machine at HOST:PORT or HOST:PORT@ZONE.
+func (p *Provisioner) Replace(ctx context.Context, id protocol.AcceptorID, place string) error {
+	with, err := p.equip(ctx, config.Place(id, place))
+	if err != nil {
+		return err
+	}
+	p.operator.Client.Introduce([]config.Acceptor{with})
+	p.announce(config.InGroup(p.operator.Client.Acceptors(), with.Group()), with)
+	return p.operator.replace(ctx, with)
+}
+
+// equip plans a replacement and makes its folder, unless a run that was interrupted has.
+func (p *Provisioner) equip(ctx context.Context, with config.Acceptor) (config.Acceptor, error) {
+	authority, err := config.LoadAuthority(p.folder.Authority())
+	if err != nil {
+		return with, err
+	}
+	s, err := p.operator.awaitCatchingUp(ctx, with.Group())
+	if err != nil {
+		return with, err
+	}
+	for _, a := range authority.Acceptors {
+		if a.ID == with.ID && a.Address == with.Address && a.Generation > 0 {
+			return a, nil
+		}
+	}
+	settings, err := s.settings()
+	if err != nil {
+		return with, err
+	}
+	if with, err = p.operator.planReplacement(s, with); err != nil {
+		return with, err
+	}
+	var trustLists [][]byte
+	for _, answer := range p.operator.Client.Trust(ctx, nil) {
+		if answer.View != nil {
+			trustLists = append(trustLists, answer.View.Signed)
+		}
+	}
+	return with, p.folder.Replace(ctx, s.Layout, trustLists, with, settings)
+}
+
+// announce tells the operator what to do with a group's new machines.
+func (p *Provisioner) announce(group []config.Acceptor, machines ...config.Acceptor) {
+	if risk := config.ZoneRisk(group); risk != nil {
+		p.operator.say("warning", "%v", risk)
+	}
+	for _, a := range machines {
+		p.operator.say("prepared", "move %s/ to the machine at %s, and run `keelwright serve` with its profile", filepath.Dir(p.folder.Machine(a)), a.Address)
+	}
+}
+
+// Retire takes a group out of service and out of the profiles. It returns once the machines are
+// safe to switch off.
+func (p *Provisioner) Retire(ctx context.Context, id protocol.GroupID) error {
+	if err := p.operator.Retire(ctx, id); err != nil {
+		return err
+	}
+	if err := p.folder.Update(ctx, p.operator.Client.Layout(), nil); err != nil {
+		return fmt.Errorf("group %d has retired, but the profiles in %s may still list it; run this again: %w", id, p.folder, err)
+	}
+	p.operator.say("note", "a process can start only if its profile lists an acceptor that runs; those in %s are up to date, so hand them out", p.folder)
+	return nil
+}
+
+// settings copies a running acceptor's, for a new one.
+func (s survey) settings() (config.ServerSettings, error) {
+	st, err := s.anyServing()
+	if err != nil {
+		return config.ServerSettings{}, err
+	}
+	settings := config.ServerSettings{Retention: st.Retention, VoteDeadline: st.VoteDeadline}
+	for _, service := range st.Services {
+		settings.Services = append(settings.Services, service.Name)
+	}
+	return settings, nil
+}

@@ -1,0 +1,130 @@
+// Package propagation is what the middleware for HTTP, that for gRPC and the agent have in common: the headers,
+// and what each end of a joined call does with them.
+package propagation
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/keelwright/keelwright"
+)
+
+// The headers, in lower case as gRPC wants them.
+const (
+	TicketHeader   = "keelwright-ticket"   // of a request: see [keelwright.Scope.Ticket]
+	WorkHeader     = "keelwright-work"     // of a request: the same for a whole try, and only for load balancers to hash
+	ReceiptsHeader = "keelwright-receipts" // of a reply whose handler ran
+	RefusalHeader  = "keelwright-refusal"  // of a reply whose handler did not
+)
+
+// A Refusal says why a call did not join.
+type Refusal string
+
+// The refusals.
+const (
+	Denied      Refusal = "denied"      // its ticket is no good
+	Elsewhere   Refusal = "elsewhere"   // another replica has the work
+	Conflict    Refusal = "conflict"    // this try is over, and another may succeed
+	Unavailable Refusal = "unavailable" // the store could not begin the work
+)
+
+// Status returns the HTTP status that goes with the refusal.
+func (r Refusal) Status() int {
+	switch r {
+	case Denied:
+		return http.StatusForbidden
+	case Elsewhere, Conflict:
+		// Elsewhere is not 421, after which some clients send a request again by themselves. Node's fetch
+		// then often loses the body, and fails the call.
+		return http.StatusConflict
+	}
+	return http.StatusServiceUnavailable
+}
+
+// MaxTries is how often a call is sent in search of the replica that has the work. If each goes to one
+// of eight at random, all of them miss about once in 5,000 calls.
+const MaxTries = 64
+
+// RefusalOf classifies an error of [keelwright.Service.Admit].
+func RefusalOf(err error) Refusal {
+	switch {
+	case errors.Is(err, keelwright.ErrBadTicket):
+		return Denied
+	case errors.Is(err, keelwright.ErrElsewhere):
+		return Elsewhere
+	case errors.Is(err, keelwright.ErrConflict), errors.Is(err, keelwright.ErrReplayed):
+		return Conflict
+	}
+	return Unavailable
+}
+
+var errUnfinished = errors.New("the handler panicked")
+
+// Handle runs a handler as a joined call, and returns the value for [ReceiptsHeader]. Whatever the
+// handler answers, the work keeps what it committed, as its database would have.
+func Handle(request context.Context, call *keelwright.Call, handler func()) (receipts string) {
+	failure := errUnfinished
+	defer func() {
+		r, _ := call.End(failure) // the receipts carry any error to the caller
+		receipts = base64.RawURLEncoding.EncodeToString(r)
+	}()
+	handler()
+	failure = request.Err() // a caller that has hung up will get no receipt, so the locks can go now
+	return ""
+}
+
+// A Reply is what a caller learns from one.
+type Reply struct {
+	Receipts string
+	Refusal  Refusal
+	Err      error // describes the reply, if it has no receipts
+}
+
+// Outcome returns what to tell the caller's scope.
+func (r Reply) Outcome(service string) (keelwright.Receipts, error) {
+	switch {
+	case r.Receipts != "":
+		receipts, err := base64.RawURLEncoding.DecodeString(r.Receipts)
+		if err != nil {
+			return nil, fmt.Errorf("the receipts from %s are damaged: %w", service, err)
+		}
+		return receipts, nil
+	case r.Refusal == Elsewhere:
+		return nil, fmt.Errorf("%s did not join: %w; have its load balancer choose by a hash of the header %s", service, keelwright.ErrElsewhere, WorkHeader)
+	case r.Refusal == Conflict:
+		return nil, fmt.Errorf("%s did not join: %w: %w", service, keelwright.ErrConflict, r.Err)
+	case r.Refusal != "":
+		return nil, fmt.Errorf("%s did not join: %w", service, r.Err)
+	}
+	return nil, fmt.Errorf("%s sent no receipt, so the transaction will not commit "+
+		"(if it lacks Keelwright's middleware, it has handled the call outside the transaction): %w", service, r.Err)
+}
+
+// Work returns the value for [WorkHeader].
+func Work(scope *keelwright.Scope) string {
+	name := scope.Info().Name
+	return hex.EncodeToString(name[:8])
+}
+
+// Call makes a joined call, and returns an error if it did not join. A replica that does not have the
+// work runs nothing, so send is called again until it reaches the one that does.
+func Call(scope *keelwright.Scope, service, request string, send func(ticket string) Reply) (err error) {
+	done := scope.Calling()
+	var receipts keelwright.Receipts
+	err = errors.New("the call panicked")
+	defer func() { done(receipts, err) }()
+	ticket, ticketErr := scope.Ticket(service, request)
+	if ticketErr != nil {
+		return ticketErr
+	}
+	reply := send(ticket)
+	for try := 1; reply.Refusal == Elsewhere && try < MaxTries; try++ {
+		reply = send(ticket)
+	}
+	receipts, err = reply.Outcome(service)
+	return err
+}

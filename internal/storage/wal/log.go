@@ -1,0 +1,192 @@
+package wal
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelwright/keelwright/internal/storage/wal/direct"
+)
+
+// MaxRecordBytes is the size of the largest record.
+const MaxRecordBytes = 16 << 20
+
+// keptBufferBytes bounds the memory that one large batch leaves behind.
+const keptBufferBytes = 1 << 20
+
+var (
+	// ErrMissing means that the directory holds no log.
+	ErrMissing = errors.New("wal: no log")
+	// ErrDamaged means that records which were once durable cannot be read.
+	ErrDamaged = errors.New("wal: log is damaged")
+	// ErrVersion means that the log is intact, in a format that this build does not know.
+	ErrVersion = errors.New("wal: unknown format version")
+	// ErrClosed is returned after Close.
+	ErrClosed = errors.New("wal: log is closed")
+)
+
+// Options tune a log. The zero value suits a real disk, and a log may be
+// reopened with other options.
+type Options struct {
+	// SegmentBytes is the size that a busy log's segments grow to; 8 MiB by default.
+	SegmentBytes int64
+	// BlockBytes is the unit that a power cut may garble as a whole, and so the
+	// least that a Sync writes; 4 KiB by default.
+	BlockBytes int64
+	// Rand, if set, replaces crypto/rand for salts, so that a simulation replays exactly.
+	Rand io.Reader
+}
+
+func (o Options) withDefaults() Options {
+	o.SegmentBytes = cmp.Or(max(o.SegmentBytes, 0), 8<<20)
+	o.BlockBytes = min(cmp.Or(max(o.BlockBytes, 0), 4<<10), maxBlockBytes)
+	o.Rand = cmp.Or(o.Rand, rand.Reader)
+	return o
+}
+
+// A Log is an open write-ahead log. Its methods may be called concurrently.
+// After any failure it stays failed, and must be closed and opened again.
+type Log struct {
+	fs   vfs.FS
+	dir  string
+	opts Options
+
+	// Locks are taken in the order in which they are declared.
+
+	syncMu sync.Mutex // held while a batch is written
+	file   vfs.File   // of the current segment
+	buffer []byte     // the previous batch, to be swapped with pending
+
+	filesMu  sync.Mutex // held while files are prepared or the manifest is replaced
+	free     []segment  // those that the manifest no longer lists, to be recycled
+	lastFile uint64
+
+	mu          sync.Mutex // never held across I/O
+	pending     []byte     // room for a batch header, then the records that await Sync
+	last        uint64
+	synced      uint64
+	segments    []segment // oldest first; the last is the current one
+	offset      int64     // of the next batch in the current segment
+	spare       *spare
+	recentBytes int64 // written since Maintain last looked
+	trimWanted  uint64
+	trimBelow   uint64 // trimWanted, once what was appended before it is synced
+	err         error
+}
+
+// Append copies a record into memory and returns its index. Indexes count from
+// 1, across restarts and trims. The record is durable once Sync has returned
+// that index or a higher one. A record above MaxRecordBytes fails the log.
+func (l *Log) Append(record []byte) (index uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(record) > MaxRecordBytes && l.err == nil {
+		l.err = fmt.Errorf("wal: a record of %d bytes is above the limit of %d", len(record), MaxRecordBytes)
+	}
+	if l.err == nil {
+		l.pending = binary.AppendUvarint(l.pending, uint64(len(record)))
+		l.pending = append(l.pending, record...)
+	}
+	l.last++
+	return l.last
+}
+
+// Last returns the index of the last record appended, or 0 if there never was one.
+func (l *Log) Last() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.last
+}
+
+// Sync makes every record appended so far durable, and returns the index of
+// the last durable one. Concurrent calls share a write.
+func (l *Log) Sync() (through uint64, err error) {
+	wanted := l.Last()
+	l.syncMu.Lock()
+	defer l.syncMu.Unlock()
+
+	l.mu.Lock()
+	synced := l.synced
+	if l.err != nil || synced >= wanted {
+		defer l.mu.Unlock()
+		return synced, l.err
+	}
+	batch, last, trim := l.pending, l.last, l.trimWanted
+	l.pending = l.buffer[:headerBytes]
+	l.mu.Unlock()
+
+	seg, offset, err := l.place(synced+1, int64(len(batch)))
+	if err == nil {
+		batch = seg.seal(batch, synced+1)
+		err = direct.WriteDurably(l.file, batch, offset)
+	}
+	l.buffer = batch
+	if cap(batch) > keptBufferBytes {
+		l.buffer = make([]byte, headerBytes)
+	}
+	if err != nil {
+		// A second fdatasync could succeed without having written anything.
+		return synced, l.fail(err)
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.synced, l.offset, l.trimBelow = last, offset+int64(len(batch)), trim
+	l.recentBytes += int64(len(batch))
+	return last, nil
+}
+
+// Trim declares that the records before below are no longer needed. It does no
+// I/O: whole segments are freed later, and not before everything appended so
+// far is durable, so that a checkpoint always outlives what it replaces.
+func (l *Log) Trim(below uint64) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.trimWanted = max(l.trimWanted, min(below, l.last+1))
+	if l.synced == l.last {
+		l.trimBelow = l.trimWanted
+	}
+	return l.err
+}
+
+// Close syncs the log and records where it ends, so that damage even to the
+// last batch will be noticed. It releases the files whether or not that works.
+func (l *Log) Close() error {
+	_, err := l.Sync()
+	l.syncMu.Lock()
+	defer l.syncMu.Unlock()
+	l.filesMu.Lock()
+	defer l.filesMu.Unlock()
+	if l.file == nil {
+		return ErrClosed
+	}
+	if err == nil {
+		err = l.publish(nil)
+	}
+	l.mu.Lock()
+	spare := l.spare
+	l.spare, l.err = nil, ErrClosed
+	l.mu.Unlock()
+	if spare != nil {
+		err = errors.Join(err, spare.file.Close())
+	}
+	err = errors.Join(err, l.file.Close())
+	l.file = nil
+	return err
+}
+
+// fail stops the log, and returns the first error that did so.
+func (l *Log) fail(err error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err == nil {
+		l.err = fmt.Errorf("wal: writing to %s: %w", l.dir, err)
+	}
+	return l.err
+}

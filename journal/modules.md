@@ -1,0 +1,44 @@
+# Ten modules, so that a user requires only what they import
+
+## The problem
+
+The root `go.mod` required 65 modules. A program that imported only the SDK compiled five of them, but had 74 in its module graph,
+with a browser driver, etcd, a plotting library, both SQL drivers and gRPC. Each is a line in a vulnerability scan, and a least
+version that the program must accept. Go makes no exception for what only a module's tests need.
+
+## What was chosen
+
+There is one module for each large dependency that only some users want: pgx, the MySQL driver, gRPC, and the brokers' clients. There is one
+for the evidence, and one for the examples. Three more follow from those. A module is a directory tree, so `internal/agent`, which needs pgx,
+cannot stay in the root. Nor can `cmd/keelwright`, which imports it, or `cmd/keelwright-lab`, which imports `verify`.
+
+These figures are from a scratch module that imports only the root package, after `go mod tidy`.
+
+| | before | after |
+| --- | --- | --- |
+| modules in its graph (`go list -m all`) | 74 | 47 |
+| modules in its own `go.mod` | 6 | 6 |
+| modules in Keelwright's root `go.mod` | 65 | 38 |
+
+- The reservation store moved to `store/postgres/reserve`, which saves a module.
+- `localdb` imported both drivers, so each store's tests required the other's. Its caller now imports the driver.
+- The tests of the middleware, the outbox and the brokers use real databases, so they moved to `verify/e2e`.
+- [A test](../verify/modules_test.go) says which module may require what. `scripts/test` checks that each is tidy, and builds without `go.work`.
+
+## The options that were only argued
+
+- **Taking Pebble out of the root.** Most of the remaining 38 are Pebble and what it requires. The embedded store, `keelwrighttest` and the server would
+  each need a module, and the SDK's own tests and examples would have to leave its directory. Any user who tests with `keelwrighttest` would get Pebble back.
+  One cost remains: a user who imports either package also sees what Pebble's dependencies name, including an old gRPC, although none of that is compiled.
+- **One module for both commands.** That saves one, but the product would require `verify`.
+- **A second `go.mod` for tests,** as in nats.go. It does nothing for the drivers, which the stores themselves import.
+
+## What went wrong
+
+Each module built alone, and the workspace did not. Pebble's error library names a version of `genproto` from before that was split, and in
+a workspace it made gRPC's imports ambiguous. `verify/go.mod` excludes that version.
+
+## What a release must do
+
+The modules require each other at `v0.0.0`, through `replace` lines, which Go ignores in a dependency. A user of a clone repeats those lines for the modules
+that they import, or lists the modules in a `go.work`. A published release must tag each module that users import, and require the root at that tag.

@@ -1,0 +1,362 @@
+package reserve_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/postgres/reserve"
+)
+
+const (
+	freeOnAurora = `SELECT free FROM vessels WHERE name = 'aurora'`
+	booked       = `SELECT count(*) FROM bookings`
+)
+
+var declined, conflict = keelwright.ErrDeclined, keelwright.ErrConflict
+
+func aurora(slots int64) order { return order{Vessel: "aurora", Slots: slots} }
+
+func TestTakeTellsSoldOutFromHeld(t *testing.T) {
+	h := newHarbor(t)
+	h.ok(h.prepare(1, aurora(4)), h.prepare(2, aurora(5)), h.commit(1))
+	h.wantNumber(freeOnAurora, 1)
+	h.want(h.prepare(3, aurora(6)), conflict, "vessels.free (aurora) is held by others just now")
+	h.want(h.prepare(3, aurora(7)), declined, "vessels.free (aurora) is sold out")
+	h.want(h.prepare(3, order{Vessel: "nautilus", Slots: 1}), declined, "(nautilus) does not exist")
+	h.ok(h.abort(2), h.abort(2), h.prepare(3, aurora(6)), h.commit(3))
+	h.want(h.prepare(4, aurora(1)), declined, "sold out")
+	h.wantNumber(freeOnAurora, 0)
+	h.wantNumber(`SELECT sum(slots) FROM bookings`, 10)
+}
+
+func TestEachCounterKeepsItsOwnMinimum(t *testing.T) {
+	h := newHarbor(t)
+	overbooked := &reserve.Counter{Table: "vessels", Column: "free", Key: []string{"name"}, Min: -2}
+	h.store = h.open(func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
+		counter := slots
+		if req.Part == part(2) {
+			counter = overbooked
+		}
+		hold.Take(counter, 3, "aurora")
+		hold.Take(counter, 3, "aurora")
+		return nil
+	}, slots, overbooked)
+	errs := h.together(h.preparing(1, order{}), h.preparing(3, order{}), h.preparing(2, order{}))
+	h.want(errs[1], conflict, "held by others")
+	h.ok(errs[0], errs[2])
+	h.wantNumber(freeOnAurora, -2)
+}
+
+func TestClaimTellsTakenFromHeld(t *testing.T) {
+	h := newHarbor(t)
+	berth := order{Vessel: "aurora", Slots: 1, Port: `O'Ryan\ "Bay"`, Day: "2030-01-02"}
+	errs := h.together(h.preparing(1, berth), h.preparing(2, berth))
+	h.want(errs[1], conflict, `berths (O'Ryan\ "Bay", 2030-01-02) is held`)
+	h.ok(errs[0])
+	h.wantNumber(`SELECT count(*) FROM berths WHERE NOT confirmed`, 1)
+	h.ok(h.abort(1), h.prepare(2, berth), h.commit(2))
+	h.want(h.prepare(3, berth), declined, "is taken")
+	h.wantNumber(`SELECT count(*) FROM berths WHERE confirmed`, 1)
+	h.wantNumber(freeOnAurora, 9)
+}
+
+func TestARowThatCouldNotBeInsertedGetsNoVote(t *testing.T) {
+	h := newHarbor(t)
+	h.ok(h.prepare(1, order{Ref: "a", Vessel: "aurora"}))
+	h.wantNumber(booked, 0)
+	h.want(h.prepare(2, order{Ref: "a", Vessel: "borealis"}), conflict, "bookings is held")
+	h.ok(h.commit(1))
+	h.want(h.prepare(2, order{Ref: "a", Vessel: "borealis"}), errFailed, "bookings_pkey")
+	h.want(h.prepare(2, order{Vessel: "borealis", Slots: 100}), errFailed, "bookings_slots_check")
+	h.want(h.prepare(2, order{Ref: "thirteen long", Vessel: "borealis"}), errFailed, "too long")
+	h.wantNumber(booked, 1)
+
+	// A table with no constraints is checked without a trial.
+	h.Do(`CREATE DOMAIN positive AS int CHECK (VALUE > 0)`, `CREATE TABLE notes (id serial, code varchar(3) NOT NULL, n positive, day date)`)
+	notes := &reserve.Rows{Table: "notes", Columns: []string{"code", "n", "day"}}
+	var row []any
+	h.store = h.open(func(_ context.Context, hold *reserve.Hold, _ keelwright.Request) error {
+		hold.Insert(notes, row...)
+		return nil
+	}, notes)
+	for text, bad := range map[string][]any{
+		"too long": {"four", 1, nil}, "positive_check": {"a", 0, nil}, "type date": {"a", 1, "soon"}, "must not be null": {nil, 1, nil},
+		"zero byte": {"a\x00", 1, nil}, "UTF-8": {"\xff", 1, nil}, "needs 3 values": {"a"}, "out of range": {"a", 1 << 40, nil},
+	} {
+		row = bad
+		h.want(h.prepare(3, order{}), errFailed, text)
+	}
+	row = []any{"", nil, time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC)}
+	h.ok(h.prepare(3, order{}), h.commit(3))
+	h.wantNumber(`SELECT count(*) FROM notes WHERE code = '' AND n IS NULL AND day = '2030-01-02'`, 1)
+}
+
+func TestARefusalCostsOnlyItsOwnPart(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`INSERT INTO vessels VALUES ('locked', 5)`)
+	outsider, err := h.BeginTx(t.Context(), nil)
+	h.ok(err)
+	defer outsider.Rollback()
+	_, err = outsider.Exec(`UPDATE vessels SET free = 6 WHERE name = 'locked'`)
+	h.ok(err, h.prepare(20, aurora(1)), h.prepare(21, aurora(2)))
+
+	errs := h.together(
+		h.preparing(0, order{Vessel: "borealis", Slots: 3, Account: "acme"}),
+		h.preparing(1, order{Vessel: "borealis", Slots: 3, Account: "acme", Port: "oslo", Day: "2030-01-02"}),
+		h.preparing(2, order{Vessel: "borealis", Slots: 2, Account: "acme", Port: "oslo", Day: "2030-01-02"}),
+		h.preparing(3, order{Vessel: "borealis", Slots: 1, Port: "oslo", Day: "the day after"}),
+		h.preparing(4, order{Vessel: "locked", Slots: 1}),
+		h.preparing(5, aurora(11)),
+		h.preparing(6, aurora(9)),
+		func() error { return h.commit(20) },
+		func() error { return h.abort(21) })
+	h.want(errs[1], declined, "too little credit")
+	h.want(errs[3], errFailed, "type date")
+	h.want(errs[4], conflict, "lock timeout")
+	h.want(errs[5], declined, "sold out")
+	h.ok(errs[0], errs[2], errs[6], errs[7], errs[8], h.commit(0), h.abort(2))
+	h.wantNumber(freeOnAurora, 0)
+	h.wantNumber(`SELECT free FROM vessels WHERE name = 'borealis'`, 997)
+	h.wantNumber(`SELECT balance + 1000 * pending FROM accounts`, 200)
+	h.wantNumber(`SELECT count(*) FROM berths`, 0)
+	h.wantNumber(booked, 2)
+}
+
+func TestAnOutcomeThatFailsStaysHeldAndSparesTheRest(t *testing.T) {
+	h := newHarbor(t)
+	h.ok(h.prepare(1, order{Vessel: "aurora", Slots: 1, Account: "acme"}), h.prepare(2, aurora(1)))
+	h.Do(`CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'the books are closed'; END $$`,
+		`CREATE CONSTRAINT TRIGGER closed AFTER UPDATE ON accounts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION refuse()`)
+	errs := h.together(func() error { return h.commit(1) }, func() error { return h.commit(2) })
+	h.want(errs[0], errFailed, "the books are closed")
+	h.ok(errs[1])
+	h.wantNumber(booked, 1)
+
+	// Nor may a replica finish a part without all of its declarations.
+	h.Do(`DROP TRIGGER closed ON accounts`)
+	h.want(h.open(book, slots, bookings).Commit(t.Context(), part(1)), errFailed, "custom charge")
+	h.ok(h.commit(1))
+	h.wantNumber(booked, 2)
+	h.wantNumber(`SELECT balance FROM accounts`, 400)
+}
+
+func TestACustomStatementCannotHangOrEndTheBatch(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`CREATE PROCEDURE finish() LANGUAGE plpgsql AS $$ BEGIN COMMIT; END $$`)
+	customs := map[keelwright.Part]*reserve.Custom{
+		part(1): {Name: "hang", Reserve: `SELECT pg_sleep(60)`},
+		part(2): {Name: "commit", Reserve: `COMMIT`},
+		part(3): {Name: "call", Reserve: `CALL finish()`},
+		part(4): {Name: "busy", Reserve: `DO $$ BEGIN RAISE lock_not_available; END $$`},
+		part(5): {Name: "unwilling", Reserve: `DO $$ BEGIN RAISE 'no reefers today'; END $$`},
+	}
+	h.store = h.open(func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
+		if hold.Take(slots, 1, "aurora"); customs[req.Part] != nil {
+			hold.Run(customs[req.Part])
+		}
+		return nil
+	}, slots, customs[part(1)], customs[part(2)], customs[part(3)], customs[part(4)], customs[part(5)])
+	errs := h.together(h.preparing(0, order{}), h.preparing(1, order{}), h.preparing(2, order{}), h.preparing(3, order{}),
+		h.preparing(4, order{}), h.preparing(5, order{}))
+	h.want(errs[1], errFailed, "limit")
+	h.want(errs[2], errFailed, "transaction")
+	h.want(errs[3], errFailed, "transaction")
+	h.want(errs[4], conflict, "")
+	h.want(errs[5], declined, "no reefers today")
+	h.ok(errs[0])
+	h.wantNumber(freeOnAurora, 9)
+}
+
+// Two replicas, whose sessions ask for a stricter isolation level, and a program that writes to the table itself,
+// all sell the same slots. Whoever is told "sold out" must find it so in the end.
+func TestItNeverOversells(t *testing.T) {
+	h, ctx := newHarbor(t), t.Context()
+	h.DSN += "&default_transaction_isolation=serializable"
+	replicas := []*reserve.Store{h.store, h.open(book, slots, berths, bookings, charge)}
+	var serial, sold atomic.Int64
+	var sellers sync.WaitGroup
+	for w := range 16 {
+		sellers.Go(func() {
+			for {
+				n, amount := int(serial.Add(1)), 1+rand.Int64N(3)
+				err := replicas[w%2].Prepare(ctx, request(n, order{Vessel: "borealis", Slots: amount}))
+				finish, commits := replicas[n%2].Abort, n%3 > 0
+				switch {
+				case errors.Is(err, declined) && amount == 1:
+					return
+				case errors.Is(err, declined), errors.Is(err, conflict):
+					continue
+				case err != nil:
+					t.Error(err)
+					return
+				case commits:
+					finish = replicas[n%2].Commit
+					sold.Add(amount)
+				}
+				for errors.Is(finish(ctx, part(n)), conflict) {
+				}
+			}
+		})
+	}
+	var direct int64
+	for range 30 {
+		result, err := h.Exec(`UPDATE vessels SET free = free - 1 WHERE name = 'borealis' AND free > 0`)
+		h.ok(err)
+		n, err := result.RowsAffected()
+		h.ok(err)
+		direct += n
+	}
+	sellers.Wait()
+	if got := sold.Load() + direct; got != 1000 {
+		t.Errorf("%d of 1000 slots were sold", got)
+	}
+	h.wantNumber(`SELECT free FROM vessels WHERE name = 'borealis'`, 0)
+	h.wantNumber(`SELECT sum(slots) FROM bookings`, sold.Load())
+	h.wantNumber(`SELECT (SELECT count(*) FROM keelwright_held) + (SELECT count(*) FROM keelwright_locks)`, 0)
+}
+
+// Here a batch of all the commits would take longer than its limit, however often it was tried. New parts keep coming too.
+func TestASlowServerStillAppliesItsOutcomes(t *testing.T) {
+	const held = 400
+	h := newHarbor(t)
+	var preparing errgroup.Group
+	for n := range held {
+		preparing.Go(func() error { return h.prepare(n, order{Vessel: "borealis"}) })
+	}
+	h.ok(preparing.Wait())
+	h.Do(`CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(0.003); RETURN NEW; END $$`,
+		`CREATE TRIGGER slow BEFORE INSERT ON bookings FOR EACH ROW EXECUTE FUNCTION dawdle()`)
+
+	// Each call is made again as soon as it fails, and so is in the queue before the next batch is taken.
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var serial, committed atomic.Int64
+	var commit func(n int)
+	commit = func(n int) {
+		h.store.StartCommit(ctx, part(n), func(err error) {
+			if err == nil {
+				committed.Add(1)
+			} else if ctx.Err() == nil {
+				commit(n)
+			}
+		})
+	}
+	var prepare func(error)
+	prepare = func(error) {
+		if ctx.Err() == nil {
+			h.store.StartPrepare(ctx, request(held+int(serial.Add(1)), order{Vessel: "borealis"}), prepare)
+		}
+	}
+	for n := range held {
+		prepare(nil)
+		commit(n)
+	}
+	sqltest.Eventually(t, "every part has committed", func() bool { return committed.Load() == held })
+	h.wantNumber(booked, held)
+}
+
+// To such a column, two spellings are one key.
+func TestAKeyIsComparedByItsColumnsCollation(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`CREATE COLLATION anycase (provider = icu, locale = 'und-u-ks-level2', deterministic = false)`,
+		`CREATE TABLE ships (name text COLLATE anycase PRIMARY KEY, free int)`, `INSERT INTO ships VALUES ('aurora', 10)`,
+		`CREATE TABLE tickets (ref varchar(9) COLLATE anycase PRIMARY KEY)`)
+	free := &reserve.Counter{Table: "ships", Column: "free", Key: []string{"name"}}
+	tickets := &reserve.Rows{Table: "tickets", Columns: []string{"ref"}}
+	h.store = h.open(func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
+		var o order
+		err := json.Unmarshal(req.Payload, &o)
+		hold.Take(free, 1, o.Vessel)
+		hold.Insert(tickets, o.Ref)
+		return err
+	}, free, tickets)
+
+	h.ok(h.prepare(1, order{Vessel: "aurora"}), h.prepare(2, order{Vessel: "AURORA"}))
+	h.ok(h.together(func() error { return h.abort(1) }, func() error { return h.abort(2) })...)
+	if n := h.Number(`SELECT free FROM ships`); n != 10 {
+		t.Errorf("after two aborts %d slots are free, want 10", n)
+	}
+	h.ok(h.prepare(3, order{Ref: "abc", Vessel: "aurora"}))
+	h.want(h.prepare(4, order{Ref: "ABC", Vessel: "aurora"}), conflict, "tickets is held")
+}
+
+// Two parts could each pass their trial and get a vote, and then the second could never commit.
+func TestRowsAreRefusedIfTwoHeldPartsCouldCollide(t *testing.T) {
+	h := newHarbor(t)
+	for i, rule := range []string{
+		`CREATE UNIQUE INDEX ON %s (lower(name))`,
+		`CREATE UNIQUE INDEX ON %s (name) WHERE active`,
+		`CREATE UNIQUE INDEX ON %s (active)`,
+		`CREATE UNIQUE INDEX ON %s (name) NULLS NOT DISTINCT`,
+		`ALTER TABLE %s ADD EXCLUDE (name WITH =)`,
+	} {
+		table := fmt.Sprint("guests", i)
+		h.Do(`CREATE TABLE `+table+` (id serial PRIMARY KEY, name text, active boolean DEFAULT true)`, fmt.Sprintf(rule, table))
+		guests := &reserve.Rows{Table: table, Columns: []string{"name"}}
+		store, err := reserve.Open(t.Context(), h.DSN, func(_ context.Context, hold *reserve.Hold, _ keelwright.Request) error {
+			if strings.Contains(rule, "NULLS") {
+				hold.Insert(guests, nil)
+			} else {
+				hold.Insert(guests, "ada")
+			}
+			return nil
+		}, guests)
+		if err != nil {
+			h.want(err, errFailed, "declare it as a Unique")
+			continue
+		}
+		h.store = store
+		h.ok(h.prepare(2*i, order{}))
+		if h.prepare(2*i+1, order{}) == nil {
+			t.Errorf("after %q, both parts got a vote, and their commits gave %v and %v", rule, h.commit(2*i), h.commit(2*i+1))
+		}
+		h.ok(store.Close())
+	}
+}
+
+// A claimed row is in its table before the outcome, and an abort takes it away again.
+func TestNoPartRefersToARowThatAnotherHolds(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`CREATE TABLE voyages (id int PRIMARY KEY, code text UNIQUE)`, `CREATE TABLE cargo (voyage bigint REFERENCES voyages)`,
+		`CREATE TABLE cabins (n int PRIMARY KEY, voyage text REFERENCES voyages (code) ON DELETE CASCADE)`)
+	voyages := &reserve.Unique{Table: "voyages", Key: []string{"id"}, Columns: []string{"code"}}
+	cargo := &reserve.Rows{Table: "cargo", Columns: []string{"voyage"}}
+	cabins := &reserve.Unique{Table: "cabins", Key: []string{"n"}, Columns: []string{"voyage"}}
+	cabin := 0
+	h.store = h.open(func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
+		if bytes.Contains(req.Payload, []byte("voyage")) {
+			hold.Claim(voyages, 1, "v1")
+		}
+		if bytes.Contains(req.Payload, []byte("cargo")) {
+			hold.Insert(cargo, 1)
+		}
+		if bytes.Contains(req.Payload, []byte("cabin")) {
+			cabin++
+			hold.Claim(cabins, cabin, "v1")
+		}
+		return nil
+	}, voyages, cargo, cabins)
+
+	errs := h.together(h.preparing(1, order{Ref: "voyage, cargo and cabin"}), h.preparing(2, order{Ref: "cargo"}))
+	h.ok(errs[0])
+	for _, err := range []error{errs[1], h.prepare(3, order{Ref: "cargo"}), h.prepare(4, order{Ref: "cabin"})} {
+		if !errors.Is(err, conflict) {
+			t.Errorf("a part that refers to a held row got %v, want a conflict", err)
+		}
+	}
+	h.ok(h.commit(1), h.prepare(5, order{Ref: "cargo and cabin"}), h.prepare(6, order{Ref: "cargo and cabin"}), h.commit(5), h.commit(6))
+	h.wantNumber(`SELECT (SELECT count(*) FROM cargo) + (SELECT count(*) FROM cabins)`, 6)
+}

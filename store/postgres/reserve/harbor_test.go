@@ -1,0 +1,103 @@
+package reserve_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/postgres/reserve"
+)
+
+// A harbor is the example's service on a database of its own. Its vessel aurora has 10 slots and
+// borealis has 1,000, and the account acme can pay for 5.
+type harbor struct {
+	*sqltest.Database
+	t     *testing.T
+	store *reserve.Store
+}
+
+func newHarbor(t *testing.T) *harbor {
+	h := &harbor{Database: dialect.Database(t), t: t}
+	h.Do(harborTables, `INSERT INTO vessels VALUES ('aurora', 10), ('borealis', 1000)`, `INSERT INTO accounts VALUES ('acme', 500)`)
+	h.store = h.open(book, slots, berths, bookings, charge)
+	return h
+}
+
+func (h *harbor) open(handler reserve.Handler, opts ...reserve.Option) *reserve.Store {
+	h.t.Helper()
+	store, err := reserve.Open(h.t.Context(), h.DSN, handler, opts...)
+	sqltest.Check(h.t, err)
+	h.t.Cleanup(func() { sqltest.Check(h.t, store.Close()) })
+	return store
+}
+
+func request(n int, o order) keelwright.Request {
+	if o.Ref == "" {
+		o.Ref = fmt.Sprint("ref", n)
+	}
+	payload, _ := json.Marshal(o) // it has only strings and numbers
+	return sqltest.Request(uint32(n), string(payload))
+}
+
+func part(n int) keelwright.Part { return sqltest.Request(uint32(n), "").Part }
+
+func (h *harbor) prepare(n int, o order) error { return h.store.Prepare(h.t.Context(), request(n, o)) }
+func (h *harbor) commit(n int) error           { return h.store.Commit(h.t.Context(), part(n)) }
+func (h *harbor) abort(n int) error            { return h.store.Abort(h.t.Context(), part(n)) }
+
+// errFailed stands for an error that is neither a decline nor a conflict.
+var errFailed = errors.New("a failure")
+
+// want checks the kind of an error, and some of its text.
+func (h *harbor) want(err, kind error, text string) {
+	h.t.Helper()
+	ok := errors.Is(err, kind)
+	if kind == errFailed {
+		ok = err != nil && !errors.Is(err, keelwright.ErrDeclined) && !errors.Is(err, keelwright.ErrConflict)
+	}
+	if !ok || err != nil && !strings.Contains(err.Error(), text) {
+		h.t.Fatalf("got %v, want %v that says %q", err, kind, text)
+	}
+}
+
+func (h *harbor) ok(errs ...error) {
+	h.t.Helper()
+	sqltest.Check(h.t, errors.Join(errs...))
+}
+
+func (h *harbor) wantNumber(query string, want int64) {
+	h.t.Helper()
+	if got := h.Number(query); got != want {
+		h.t.Fatalf("%s = %d, want %d", query, got, want)
+	}
+}
+
+// together makes the calls in one batch, in order. It holds the store's locks while they queue behind another call.
+func (h *harbor) together(calls ...func() error) (errs []error) {
+	h.t.Helper()
+	gate, err := h.BeginTx(h.t.Context(), nil)
+	h.ok(err)
+	_, err = gate.Exec(`SELECT pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, generate_series(0, 7))`)
+	h.ok(err)
+	ahead := sqltest.Go(func() error { return h.abort(999) })
+	sqltest.Eventually(h.t, "a batch waits", func() bool { return h.Number(`SELECT count(*) FROM pg_locks WHERE NOT granted`) == 1 })
+	var results []<-chan error
+	for i, call := range calls {
+		results = append(results, sqltest.Go(call))
+		sqltest.Eventually(h.t, "the call is queued", func() bool { return h.store.Queued() > i })
+	}
+	h.ok(gate.Rollback())
+	<-ahead // on a slow machine it may have run out of time
+	for _, result := range results {
+		errs = append(errs, <-result)
+	}
+	return errs
+}
+
+func (h *harbor) preparing(n int, o order) func() error {
+	return func() error { return h.prepare(n, o) }
+}

@@ -1,0 +1,137 @@
+package reserve_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/postgres"
+	"github.com/keelwright/keelwright/store/postgres/reserve"
+)
+
+func TestAWrongDeclarationIsReportedWithTheFix(t *testing.T) {
+	h, name := newHarbor(t), []string{"name"}
+	for text, opt := range map[string]reserve.Option{
+		`no table "ships"`:            &reserve.Counter{Table: "ships", Column: "free", Key: name},
+		`has no column "slots"`:       &reserve.Counter{Table: "vessels", Column: "slots", Key: name},
+		"integer or numeric":          &reserve.Counter{Table: "bookings", Column: "vessel", Key: []string{"ref"}},
+		"run CREATE UNIQUE INDEX ON":  &reserve.Counter{Table: "bookings", Column: "slots", Key: []string{"vessel"}},
+		"needs a Key":                 &reserve.Counter{Table: "vessels", Column: "free"},
+		"must be boolean":             &reserve.Unique{Table: "vessels", Key: name, Confirmed: "free"},
+		"NOT NULL and has no default": &reserve.Rows{Table: "bookings", Columns: []string{"ref"}},
+		"named twice":                 &reserve.Rows{Table: "bookings", Columns: []string{"ref", "ref"}},
+		`Confirm statement of "x"`:    &reserve.Custom{Name: "x", Confirm: "UPDATE nothing SET n = 1"},
+		"two different declarations":  &reserve.Custom{Name: "charge", Reserve: "SELECT 1"},
+		"is nil":                      (*reserve.Rows)(nil),
+		"at least 1 ms":               reserve.WithLockTimeout(0),
+	} {
+		_, err := reserve.Open(t.Context(), h.DSN, book, charge, opt)
+		h.want(err, errFailed, text)
+	}
+	h.want(h.open(book, slots).Prepare(t.Context(), request(1, aurora(1))), errFailed, "not given to Open")
+	h.want(h.prepare(1, aurora(-1)), errFailed, "negative")
+}
+
+func TestTheServerNeedsFsyncAndNoPreparedTransactions(t *testing.T) {
+	server, err := localdb.New(localdb.Postgres, "max_prepared_transactions=0", "fsync=off")
+	sqltest.Check(t, err)
+	defer server.Close()
+	nothing := func(context.Context, *reserve.Hold, keelwright.Request) error { return nil }
+	if _, err := reserve.Open(t.Context(), server.DSN(""), nothing); err == nil || !strings.Contains(err.Error(), "ALTER SYSTEM SET fsync = on") {
+		t.Fatalf("with fsync off, Open = %v", err)
+	}
+	server.Kill()
+	sqltest.Check(t, server.Start("fsync=on"))
+	store, err := reserve.Open(t.Context(), server.DSN(""), nothing)
+	sqltest.Check(t, err)
+	sqltest.Check(t, errors.Join(store.Prepare(t.Context(), sqltest.Request(1, "")), store.Commit(t.Context(), part(1)), store.Close()))
+}
+
+func TestARoleThatCannotCreateUsesWhatWasMigrated(t *testing.T) {
+	h := &harbor{Database: dialect.Database(t), t: t}
+	role := "clerk_" + h.DSN[strings.LastIndex(h.DSN, "=")+1:]
+	grant := func(what string) {
+		h.Do(`DO $$ BEGIN EXECUTE format('GRANT ` + what + ` %I TO ` + role + `', current_schema()); END $$`)
+	}
+	h.Do(harborTables, `INSERT INTO vessels VALUES ('aurora', 10)`, `CREATE ROLE `+role+` LOGIN`)
+	grant("USAGE ON SCHEMA")
+	owner := h.DSN
+	h.DSN += "&user=" + role
+	_, err := reserve.Open(t.Context(), h.DSN, book, slots, bookings)
+	h.want(err, errFailed, "call Migrate")
+
+	var replicas errgroup.Group
+	for range 4 {
+		replicas.Go(func() error { return reserve.Migrate(t.Context(), owner, slots, bookings) })
+	}
+	h.ok(replicas.Wait())
+	grant("SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA")
+	h.store = h.open(book, slots, bookings)
+	h.ok(h.prepare(1, aurora(1)), h.commit(1))
+	h.wantNumber(booked, 1)
+}
+
+func TestALostTableIsNotMadeAgain(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`DROP TABLE keelwright_floor`)
+	h.want(h.open(book, slots, bookings).Prepare(t.Context(), request(1, aurora(1))), errFailed, "keelwright_floor")
+}
+
+// Either would start with an empty fence, and would not find the other's held parts.
+func TestTheTwoPostgresStoresRefuseEachOthersSchema(t *testing.T) {
+	h := newHarbor(t)
+	handler := func(context.Context, postgres.Tx, keelwright.Request) error { return nil }
+	_, err := postgres.Open(t.Context(), h.DSN, handler)
+	h.want(err, errFailed, "format")
+
+	db := dialect.Database(t)
+	general, err := postgres.Open(t.Context(), db.DSN, handler)
+	h.ok(err)
+	h.ok(general.Close())
+	_, err = reserve.Open(t.Context(), db.DSN, book)
+	h.want(err, errFailed, "package postgres")
+}
+
+// The batch is held up on its way, and arrives after its sender has given up and another replica has looked.
+func TestABatchThatArrivesLateIsFenced(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	replica := db.Store()
+	t.Setenv("PGAPPNAME", "late")
+	late, proxy := db.Proxied()
+	t.Setenv("PGAPPNAME", "")
+	delay := func(call func() error) *localdb.Statement {
+		caught := proxy.Catch("keelwright_batch")
+		result := sqltest.Go(call)
+		statement := <-caught
+		if statement.HangUp(); <-result == nil {
+			t.Fatal("a call succeeded without an answer")
+		}
+		return statement
+	}
+	req := sqltest.Request(1, "k")
+	first := delay(func() error { return late.Prepare(ctx, req) })
+	second := delay(func() error { return late.Prepare(ctx, req) })
+	sqltest.Check(t, replica.Abort(ctx, req.Part))
+	first.Deliver()
+	sqltest.Eventually(t, "the part is listed", func() bool { return sqltest.Holds(t, replica, req.Part) })
+
+	commit := delay(func() error { return late.Commit(ctx, req.Part) })
+	sqltest.Check(t, errors.Join(replica.Commit(ctx, req.Part), replica.Forget(ctx, sqltest.Above)))
+	sqltest.Eventually(t, "the fence is pruned", func() bool { return db.Number(`SELECT count(*) FROM keelwright_fence`) == 0 })
+	sessions := func() int64 {
+		return db.Number(`SELECT count(*) FROM pg_stat_activity WHERE application_name = 'late'`)
+	}
+	second.Deliver()
+	commit.Deliver()
+	sqltest.Eventually(t, "the late sessions have ended", func() bool { return sessions() == 0 })
+	if sqltest.Holds(t, replica, req.Part) {
+		t.Error("the part was reserved again")
+	}
+	db.WantTotal(1)
+}

@@ -1,0 +1,213 @@
+//go:build linux
+
+// Audit checks Keelwright's promises from outside. It runs the unmodified binary behind a proxy,
+// with clients and participants of its own, hurts them all under load, and holds the record of
+// what they saw to what the documents say. It imports only the public packages, and shares no
+// code with the lab. docs/audit.md lists the promises.
+//
+//	go run ./verify/audit                      # every scenario, with fresh seeds
+//	go run ./verify/audit -run chaos -seed 42  # the same faults again; the timing will differ
+//	go run ./verify/audit -check DIR           # check a kept record
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// The audit runs itself as each client and participant, in the run's directory.
+const (
+	roleVariable = "KEELWRIGHT_AUDIT_ROLE"
+	seedVariable = "KEELWRIGHT_AUDIT_SEED"
+)
+
+func main() {
+	run := auditAll
+	if os.Getenv(roleVariable) != "" {
+		run = playRole
+	}
+	if err := run(); err != nil {
+		fmt.Fprintln(os.Stderr, "audit:", err)
+		os.Exit(1)
+	}
+}
+
+func playRole() error {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	s, err := readSettings(".")
+	if err != nil {
+		return err
+	}
+	name := os.Getenv(roleVariable)
+	if service, ok := s.participants()[name]; ok {
+		return serve(ctx, s, name, newRecorder(".", service))
+	}
+	seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64)
+	if err != nil {
+		return err
+	}
+	return runClient(ctx, s, seed, newRecorder(".", name))
+}
+
+func auditAll() error {
+	pattern := flag.String("run", "", "run only the scenarios that match this `regexp`")
+	seed := flag.Uint64("seed", 0, "the seed; by default a fresh one for each scenario")
+	rate := flag.Int("rate", 600, "transactions a second in each scenario")
+	parallel := flag.Int("parallel", 4, "scenarios to run at once")
+	binary := flag.String("binary", "", "the keelwright `binary`; by default it is built")
+	kept := flag.String("check", "", "only check the record in this `directory`")
+	keep := flag.Bool("keep", false, "keep the records of scenarios that pass too")
+	list := flag.Bool("list", false, "only print the names of the scenarios")
+	flag.Parse()
+	if *list {
+		for _, sc := range scenarios {
+			fmt.Println(sc.name)
+		}
+		return nil
+	}
+	if *kept != "" {
+		report, passed := judge(*kept)
+		if fmt.Print(report); !passed {
+			return errors.New("the record breaks a promise")
+		}
+		return nil
+	}
+	selected, err := regexp.Compile(*pattern)
+	if err != nil {
+		return err
+	}
+	root, err := os.MkdirTemp("", "keelwright-audit-")
+	if err != nil {
+		return err
+	}
+	if *binary == "" {
+		*binary, err = build(root)
+	} else {
+		*binary, err = filepath.Abs(*binary)
+	}
+	if err != nil {
+		return err
+	}
+
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+
+	var runs errgroup.Group
+	var failed atomic.Int32
+	runs.SetLimit(*parallel)
+	total := 0
+	for _, sc := range scenarios {
+		if !selected.MatchString(sc.name) {
+			continue
+		}
+		total++
+		runs.Go(func() error {
+			dir, s := filepath.Join(root, sc.name), sc.complete(cmp.Or(*seed, freshSeed()), *rate)
+			fmt.Printf("run  %s, seed %d\n", sc.name, s.Seed)
+			play(*binary, dir, s, sc.script)
+			// In a process of its own, or it would stall the proxies of the other scenarios.
+			report, err := exec.Command(self, "-check", dir).CombinedOutput()
+			passed := err == nil
+			if fmt.Printf("%s", report); !passed {
+				failed.Add(1)
+			}
+			if !passed || *keep {
+				return nil
+			}
+			return os.RemoveAll(dir)
+		})
+	}
+	switch err := runs.Wait(); {
+	case err != nil:
+		return err
+	case total == 0:
+		return fmt.Errorf("no scenario matches %q", *pattern)
+	case failed.Load() > 0:
+		return fmt.Errorf("%d of %d scenarios failed; their records, logs and disks are in %s", failed.Load(), total, root)
+	}
+	fmt.Printf("%d scenarios kept every promise.\n", total)
+	if *keep {
+		fmt.Println("Their records are in", root)
+		return nil
+	}
+	return os.RemoveAll(root)
+}
+
+func freshSeed() uint64 { return 1 + uint64(rand.Uint32()) }
+
+// complete fills in what a scenario leaves to the defaults.
+func (sc scenario) complete(seed uint64, rate int) settings {
+	s := sc.settings
+	s.Scenario, s.Seed, s.Rate = sc.name, seed, cmp.Or(s.Rate, rate)
+	s.Acceptors = cmp.Or(s.Acceptors, 3)
+	s.Retention = cmp.Or(s.Retention, time.Hour)
+	s.Weather = weather{Loss: 0.05, Repeat: 0.01, Jitter: 2 * time.Millisecond, Delay: s.Weather.Delay}
+	if s.Stores == nil {
+		s.Stores = map[string]string{"billing": "plain", "customs": "embedded", "vessel": "plain", "yard": "embedded"}
+	}
+	return s
+}
+
+func build(dir string) (string, error) {
+	binary := filepath.Join(dir, "keelwright")
+	if out, err := exec.Command("go", "build", "-o", binary, "github.com/keelwright/keelwright/cmd/keelwright").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building keelwright: %w\n%s", err, out)
+	}
+	return binary, nil
+}
+
+func readSettings(dir string) (s settings, err error) {
+	err = readLines(filepath.Join(dir, "settings.json"), func(read settings) { s = read })
+	return s, err
+}
+
+// judge checks the record of one run, and reports its counts and a few of each kind of violation.
+func judge(dir string) (report string, passed bool) {
+	s, err := readSettings(dir)
+	events, err2 := readRecord(dir)
+	if err := errors.Join(err, err2); err != nil {
+		return fmt.Sprintf("FAIL %s: %v\n", dir, err), false
+	}
+	v := check(events, s)
+	passed = len(v.violations) == 0
+
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s %s, seed %d: with a majority, the slowest lock took %v and the slowest answer %v\n    ",
+		map[bool]string{true: "ok  ", false: "FAIL"}[passed], s.Scenario, s.Seed,
+		v.slowestLock.Round(time.Millisecond), v.slowestAnswer.Round(time.Millisecond))
+	for _, what := range slices.Sorted(maps.Keys(v.counts)) {
+		fmt.Fprintf(&b, " %s %d;", what, v.counts[what])
+	}
+	b.WriteString("\n")
+	broken := map[string]int{}
+	for _, x := range v.violations {
+		if broken[x.promise]++; broken[x.promise] <= 3 {
+			fmt.Fprintf(&b, "     %s: %s %s\n", x.promise, x.tx, x.detail)
+		}
+	}
+	if !passed {
+		fmt.Fprintf(&b, "     violations: %v in %s\n", broken, dir)
+	}
+	return b.String(), passed
+}

@@ -1,0 +1,90 @@
+package killsteps
+
+import (
+	"crypto/x509"
+	"reflect"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/wire"
+)
+
+// A hop is one kind of message from one process to another.
+type hop struct{ From, Kind, To string }
+
+// A letter is a message that has arrived and has not been let in.
+type letter struct {
+	Hop      hop
+	Envelope []byte
+	peer     transport.Peer
+}
+
+// A gate stands between a process's link and its protocol machine. It is above the link's
+// acknowledgements, so nobody suspects a failure before the test has caused one.
+type gate struct {
+	transport.Handler
+	loop  *transport.Loop
+	self  string
+	peers map[transport.Peer]string
+	held  []letter
+	open  bool
+
+	fullSeries atomic.Uint64 // the latest that the coordinator has opened with every acceptor seated
+}
+
+func (g *gate) Connected(now time.Duration, p transport.Peer, cert *x509.Certificate) {
+	switch id := must(pki.IdentityOf(cert)); id.Role {
+	case pki.RoleAcceptor:
+		g.peers[p] = pki.AcceptorName(id.Acceptor)
+	case pki.RoleService:
+		g.peers[p] = id.Services[0]
+	default:
+		g.peers[p] = id.Name
+	}
+	g.Handler.Connected(now, p, cert)
+}
+
+func (g *gate) Message(now time.Duration, p transport.Peer, envelope []byte) {
+	check(new(wire.Decoder).Decode(envelope, func(m protocol.Message) {
+		if s, ok := m.(protocol.Series); ok && s.ID.Opener() == 0 && s.Current < s.Reach && !slices.Contains(s.Seats, 0) {
+			g.fullSeries.Store(uint64(s.ID))
+		}
+		var e wire.Encoder
+		e.Add(m)
+		l := letter{hop{g.peers[p], reflect.TypeOf(m).Name(), g.self}, e.Seal(nil), p}
+		if g.open || !aboutOneTransaction(m) {
+			g.Handler.Message(now, p, l.Envelope)
+		} else {
+			g.held = append(g.held, l)
+		}
+	}))
+}
+
+func aboutOneTransaction(m protocol.Message) bool {
+	id, ok := reflect.TypeOf(m).FieldByName("ID")
+	return ok && id.Type == reflect.TypeFor[protocol.ID]()
+}
+
+// obey carries out a request in one of the loop's turns, and returns what is still held.
+func (g *gate) obey(r request) []letter {
+	done := make(chan []letter, 1)
+	g.loop.Do(func(now time.Duration) {
+		g.open = g.open || r.Open
+		g.held = slices.DeleteFunc(g.held, func(l letter) bool {
+			if l.Hop.From == r.Discard {
+				return true
+			}
+			admit := g.open || l.Hop == r.Admit
+			if admit {
+				g.Handler.Message(now, l.peer, l.Envelope)
+			}
+			return admit
+		})
+		done <- slices.Clone(g.held)
+	})
+	return <-done
+}

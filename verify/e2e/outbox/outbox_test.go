@@ -1,0 +1,170 @@
+package outbox_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	_ "github.com/go-sql-driver/mysql"
+	_ "github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/outbox"
+)
+
+func TestOutbox(t *testing.T) {
+	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			server, err := localdb.New(kind)
+			check(t, err)
+			t.Cleanup(func() { check(t, server.Close()) })
+			for name, test := range map[string]func(*testing.T, *sql.DB, *outbox.Outbox){
+				"only_what_commits": onlyWhatCommitsIsPublished,
+				"order":             orderSurvivesFailuresAndATakeOver,
+				"bad_events":        badEventsAreRefused,
+			} {
+				check(t, server.Create(name+"_test"))
+				t.Run(name, func(t *testing.T) {
+					t.Parallel()
+					db, err := server.Open(name + "_test")
+					check(t, err)
+					defer db.Close()
+					box, err := outbox.Open(t.Context(), db)
+					check(t, err)
+					test(t, db, box)
+				})
+			}
+		})
+	}
+}
+
+// The undecided event has the lowest number, so it must neither hold the others up nor be skipped.
+func onlyWhatCommitsIsPublished(t *testing.T, db *sql.DB, box *outbox.Outbox) {
+	begin := func(payload string) *sql.Tx {
+		tx, err := db.BeginTx(t.Context(), nil)
+		check(t, err)
+		check(t, box.Add(t.Context(), tx, outbox.Event{Topic: "booked", Payload: []byte(payload)}))
+		return tx
+	}
+	undecided := begin("late")
+	check(t, begin("never").Rollback())
+	for range 20 {
+		check(t, begin("early").Commit())
+	}
+	var b broker
+	defer relay(box, b.publish)()
+	awaitEmpty(t, db)
+	if got := b.payloads(""); len(got) != 20 || slices.Contains(got, "late") {
+		t.Fatalf("before the last commit, the broker has %q", got)
+	}
+	check(t, undecided.Commit())
+	awaitEmpty(t, db)
+	if got := b.payloads(""); len(got) != 21 || got[20] != "late" {
+		t.Fatalf("the broker has %q", got)
+	}
+}
+
+func orderSurvivesFailuresAndATakeOver(t *testing.T, db *sql.DB, box *outbox.Outbox) {
+	var want []string
+	for i := range 30 {
+		want = append(want, fmt.Sprint(i))
+		for _, key := range []string{"a", "b"} {
+			check(t, box.Add(t.Context(), db, outbox.Event{Topic: "booked", Key: key, Payload: []byte(want[i])}))
+		}
+	}
+	// The first relay loses one event, and then freezes with others sent and not deleted.
+	var b broker
+	frozen := make(chan struct{})
+	defer relay(box, func(ctx context.Context, e outbox.Event) error {
+		switch e.Key + string(e.Payload) {
+		case "a5":
+			return errors.New("lost")
+		case "b9":
+			close(frozen)
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		return b.publish(ctx, e)
+	})()
+	<-frozen
+	defer relay(box, b.publish)()
+	awaitEmpty(t, db)
+	for _, key := range []string{"a", "b"} {
+		if got := b.payloads(key); !slices.Equal(got, want) {
+			t.Errorf("for the key %s the broker has %q", key, got)
+		}
+	}
+}
+
+func badEventsAreRefused(t *testing.T, db *sql.DB, box *outbox.Outbox) {
+	for _, e := range []outbox.Event{{}, {Topic: "a b"}, {Topic: "a", ID: "mine"}, {Topic: "a", Key: strings.Repeat("k", 256)},
+		{Topic: "a", Payload: make([]byte, outbox.MaxPayloadBytes+1)}} {
+		if box.Add(t.Context(), db, e) == nil {
+			t.Errorf("%.40v was added", e)
+		}
+	}
+	check(t, box.Add(t.Context(), db, outbox.Event{Topic: "a", Key: "\x00\xff"}))
+}
+
+// A broker drops repeats by their ids.
+type broker struct {
+	mu     sync.Mutex
+	events []outbox.Event
+}
+
+func (b *broker) publish(_ context.Context, e outbox.Event) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !slices.ContainsFunc(b.events, func(old outbox.Event) bool { return old.ID == e.ID }) {
+		b.events = append(b.events, e)
+	}
+	return nil
+}
+
+func (b *broker) payloads(key string) (payloads []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, e := range b.events {
+		if e.Key == key {
+			payloads = append(payloads, string(e.Payload))
+		}
+	}
+	return payloads
+}
+
+func relay(box *outbox.Outbox, publish outbox.Publisher) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { box.Relay(ctx, publish) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func awaitEmpty(t *testing.T, db *sql.DB) {
+	t.Helper()
+	for giveUp := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		var n int
+		check(t, db.QueryRow(`SELECT COUNT(*) FROM keelwright_outbox`).Scan(&n))
+		if n == 0 {
+			return
+		} else if time.Now().After(giveUp) {
+			t.Fatalf("%d events are still in the outbox", n)
+		}
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,239 @@
+package child
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/transport/alarm"
+	"github.com/keelwright/keelwright/verify/lab/history"
+	"github.com/keelwright/keelwright/verify/lab/load"
+	"github.com/keelwright/keelwright/verify/lab/scenario"
+	"github.com/keelwright/keelwright/verify/lab/system"
+)
+
+// Patience is how long a client waits for the answer to a booking or a lookup.
+const Patience = 10 * time.Second
+
+const (
+	// maxInFlight bounds a client's memory. Bookings that arrive beyond it count as refused.
+	maxInFlight = 1 << 16
+	// maxIdle is how many goroutines, their stacks already grown, are kept for later bookings.
+	maxIdle = 512
+	// minSleep makes a busy client take up several arrivals for the price of one wake-up. The
+	// lateness that it causes counts against the system, as part of the wait.
+	minSleep = 100 * time.Microsecond
+	// maxLookupDelay spreads sampled lookups over the seconds after an answer, and so over faults.
+	maxLookupDelay = 5 * time.Second
+)
+
+// Sampled reports whether a transaction is among the one in 256 that are looked up although their
+// outcome is known. It reads the last byte of the digest, since the four after it name the first service.
+func Sampled(id keelwright.ID) bool { return id[len(id)-5] == 0 }
+
+// A booker turns a client's arrivals into transactions.
+type booker struct {
+	*child
+	client system.Client
+	names  []string // by service
+	handed chan *job
+	idle   atomic.Int32
+}
+
+// A job is a booking in flight. It is also the booking's context, which is how a trace finds it.
+type job struct {
+	context.Context
+	load.Booking
+	record  history.Booking
+	key     uint64   // 0 if it has none
+	results []uint64 // of the latest try's steps
+}
+
+type jobKey struct{}
+
+func (j *job) Value(key any) any {
+	if key == (jobKey{}) {
+		return j
+	}
+	return j.Context.Value(key)
+}
+
+func (c *child) book(ctx context.Context) (err error) {
+	b := &booker{child: c, handed: make(chan *job)}
+	for s := range c.setup.Scenario.Cluster.Services {
+		b.names = append(b.names, scenario.ServiceName(s))
+	}
+	b.client, err = c.system.Dial(ctx, c.node, keelwright.Trace{
+		Submit: func(ctx context.Context, id keelwright.ID, _ []keelwright.Op) {
+			j := ctx.Value(jobKey{}).(*job)
+			c.recorder.Submit(j.record, id)
+			for i, result := range j.results {
+				c.recorder.Step(history.Saw, id, j.Services[i], result)
+			}
+		},
+		Told: b.told,
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	c.setReady()
+	select {
+	case <-c.begun:
+		err = b.generate(ctx)
+	case <-ctx.Done():
+	}
+	return errors.Join(err, b.client.Close())
+}
+
+// generate takes up each booking when it is due, until ctx ends.
+func (b *booker) generate(ctx context.Context) error {
+	stream := load.NewStream(b.setup.Scenario, b.plan, b.spec.Process, max(b.now(), -scenario.WarmUp))
+	var (
+		mu      sync.Mutex
+		stopped bool // keeps Set from following Close
+		timer   *alarm.Alarm
+	)
+	mu.Lock() // an alarm may ring before it is set, and so before timer is assigned
+	timer, err := alarm.New(func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if stopped {
+			return
+		}
+		now := b.now()
+		if next := stream.Due(now, b.arrive); next != scenario.Forever {
+			timer.Set(max(next, now+minSleep) - b.now())
+		}
+	})
+	if err != nil {
+		mu.Unlock()
+		return err
+	}
+	timer.Set(0)
+	mu.Unlock()
+	<-ctx.Done()
+	mu.Lock()
+	stopped = true
+	mu.Unlock()
+	return timer.Close()
+}
+
+func (b *booker) arrive(due time.Duration, booking load.Booking) {
+	key := b.drawKey(due, booking.Services)
+	record := b.recorder.Arrive(b.origin.Add(due), booking.Services, booking.Traits)
+	if b.busy.Load() >= maxInFlight {
+		b.recorder.End(record, history.ResultRefused)
+		return
+	}
+	b.busy.Add(1)
+	j := &job{Booking: booking, record: record, key: key}
+	select {
+	case b.handed <- j:
+	default:
+		go b.work(j)
+	}
+}
+
+func (b *booker) work(j *job) {
+	for {
+		b.commit(j)
+		b.busy.Add(-1)
+		if b.idle.Add(1) > maxIdle {
+			b.idle.Add(-1)
+			return
+		}
+		j = <-b.handed
+		b.idle.Add(-1)
+	}
+}
+
+func (b *booker) commit(j *job) {
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	if j.Context = ctx; b.setup.Scenario.Load.Style != scenario.Batch {
+		b.recorder.End(j.record, resultOf(b.stepThrough(j)))
+		return
+	}
+	ops := make([]keelwright.Op, len(j.Services))
+	for i, s := range j.Services {
+		ops[i] = keelwright.Op{Service: b.names[s], Payload: j.Payload(i)}
+	}
+	_, err := b.client.Commit(j, ops...)
+	b.recorder.End(j.record, resultOf(err))
+}
+
+// told records an answer, and asks again about an unknown one or one in the sample.
+func (b *booker) told(_ context.Context, id keelwright.ID, err error) {
+	outcome := outcomeOf(err)
+	b.recorder.Told(id, outcome)
+	if outcome == history.Unknown {
+		go b.lookup(id)
+	} else if Sampled(id) {
+		time.AfterFunc(rand.N(maxLookupDelay), func() { b.lookup(id) })
+	}
+}
+
+// lookup does nothing after the window, or in a client that is full: the lab asks after the drain.
+func (b *booker) lookup(id keelwright.ID) {
+	if b.now() >= b.setup.Scenario.Duration.Duration || b.busy.Load() >= maxInFlight {
+		return
+	}
+	b.busy.Add(1)
+	defer b.busy.Add(-1)
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	must(Lookup(ctx, b.client, b.recorder, id))
+}
+
+// Lookup makes and records a status query. An answer of unknown is not an error.
+func Lookup(ctx context.Context, client system.Client, recorder *history.Recorder, id keelwright.ID) error {
+	outcome, err := client.Lookup(ctx, id)
+	if err != nil && !errors.Is(err, keelwright.ErrUnknown) {
+		return fmt.Errorf("looking up %s: %w", id, err)
+	}
+	recorder.Lookup(id, history.Outcome(outcome))
+	return nil
+}
+
+func outcomeOf(err error) history.Outcome {
+	switch {
+	case err == nil:
+		return history.Committed
+	case errors.Is(err, keelwright.ErrAborted):
+		return history.Aborted
+	case errors.Is(err, keelwright.ErrRefused):
+		return history.Refused
+	case !errors.Is(err, keelwright.ErrUnknown):
+		must(fmt.Errorf("a valid booking got none of the promised answers: %w", err))
+	case errors.Is(err, keelwright.ErrExpired):
+		return history.Expired
+	}
+	return history.Unknown
+}
+
+func resultOf(err error) history.Result {
+	switch outcomeOf(err) {
+	case history.Committed:
+		return history.ResultCommitted
+	case history.Refused:
+		return history.ResultRefused
+	case history.Unknown, history.Expired:
+		return history.ResultUnknown
+	}
+	aborted, ok := errors.AsType[*keelwright.AbortedError](err)
+	switch {
+	case ok && aborted.Cause == keelwright.CauseDeclined:
+		return history.ResultDeclined
+	case ok && (aborted.Cause == keelwright.CauseConflict || aborted.Cause == keelwright.CauseContended):
+		return history.ResultConflict
+	}
+	return history.ResultTimeout
+}

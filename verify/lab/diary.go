@@ -1,0 +1,101 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/keelwright/keelwright/verify/lab/child"
+	"github.com/keelwright/keelwright/verify/lab/history"
+	"github.com/keelwright/keelwright/verify/lab/scenario"
+)
+
+const diaryFile = "diary.json"
+
+// commonOrigin is when the measured window starts in a merged history, where no time is negative.
+const commonOrigin = history.Time(24 * time.Hour)
+
+// A diary is what one life of a host knows of itself. It is rewritten ten times a second, so the
+// last one dates a death that gave no warning. Its times are on the machine's own clock.
+type diary struct {
+	Spread    string        // its ID
+	Start     int64         // of the run, in Unix seconds
+	Share     string        // the same for all lives of a host
+	Shift     time.Duration // from the machine's clock to the merged history's
+	Processes []string
+	LostDisks []string // of the processes, those that began with none after the run had begun
+	Crashed   []string // those that ended with an error of their own
+
+	Began, Alive history.Time // when it started its processes, if it did, and last saw them run
+
+	Counters history.Counters
+	Samples  []history.Sample
+	Machine  history.Machine
+
+	syncsBefore struct{ acceptors, services uint64 }
+}
+
+func (d *diary) save(life string) error { return writeJSON(filepath.Join(life, diaryFile), d) }
+
+// keepDiary returns at a time in the plan, or when ctx ends. It goes by its last entry and not by
+// the clock: after a slow write, a diary that ended early would pass for a death.
+func (h *host) keepDiary(ctx context.Context, until time.Duration) error {
+	for h.diary.Alive < h.at(until) {
+		next := min(h.now().Truncate(child.StatusInterval)+child.StatusInterval, until)
+		if !h.sleepUntil(ctx, next) {
+			return context.Cause(ctx)
+		}
+		if err := h.writeDiary(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *host) writeDiary() error {
+	d, now, end := &h.diary, h.now(), h.scenario.Duration.Duration
+	first := d.Alive == 0
+	open := d.Alive < h.at(end) // as it was at the last entry
+	d.Alive, d.Machine.Cores = h.at(now), runtime.NumCPU()
+
+	var total, acceptors child.Cost
+	for _, p := range h.processes {
+		cost := p.status().Cost
+		if total = total.Plus(cost); p.Kind == scenario.Acceptor {
+			acceptors = acceptors.Plus(cost)
+		}
+	}
+	c := &d.Counters
+	c.Packets, c.Bytes, c.TotalCPU, c.AcceptorCPU = total.Packets, total.Bytes, total.CPU, acceptors.CPU
+	c.ContextSwitches = total.ContextSwitches
+	if acceptors, services := h.syncs(scenario.Acceptor), h.syncs(scenario.Service); first || now < child.StatusInterval {
+		d.syncsBefore.acceptors, d.syncsBefore.services = acceptors, services
+	} else if open {
+		c.AcceptorSyncs, c.ServiceSyncs = acceptors-d.syncsBefore.acceptors, services-d.syncsBefore.services
+	}
+	d.Machine.DiskStalls = h.diskStalls()
+
+	if n := len(d.Samples); now >= 0 && now < end && (n == 0 || d.Alive.Sub(d.Samples[n-1].At) >= time.Second) {
+		s, err := h.largestAcceptor(d.Alive)
+		if err != nil {
+			return err
+		}
+		if s.DiskBytes > 0 {
+			d.Samples = append(d.Samples, s)
+		}
+	}
+	return d.save(h.Out)
+}
+
+// readDiary returns nil for a life that was killed before its first entry, and so started nothing.
+func readDiary(life string) (*diary, error) {
+	d := new(diary)
+	err := readJSON(filepath.Join(life, diaryFile), d)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return d, err
+}

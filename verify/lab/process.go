@@ -1,0 +1,208 @@
+package lab
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/keelwright/keelwright/verify/lab/child"
+	"github.com/keelwright/keelwright/verify/lab/diskfault"
+	"github.com/keelwright/keelwright/verify/lab/scenario"
+	"github.com/keelwright/keelwright/verify/lab/system"
+)
+
+// stopLimit is how long a child has to stop when asked.
+const stopLimit = 20 * time.Second
+
+// A process is a child of the lab, through all its lives. One goroutine at a time acts on it.
+type process struct {
+	system.Node
+	run   *run
+	index int
+	disk  *diskfault.Disk
+	log   *os.File
+
+	lives       []*life
+	life        atomic.Pointer[life] // nil while it is down
+	paused      bool
+	switchedOff bool   // its group has retired
+	lostDisk    bool   // and has not served since
+	outage      func() // ends the record of a stop that the plan did not call for
+
+	snapshots []snapshot
+	tampering sync.Mutex // keeps a snapshot from seeing half of some harm
+}
+
+// A life is one operating-system process.
+type life struct {
+	cmd    *exec.Cmd
+	stdin  io.WriteCloser
+	status atomic.Pointer[child.Status]
+	doomed atomic.Bool   // the lab has killed it or asked it to stop
+	exited chan struct{} // closed after its last status is in
+}
+
+func newProcess(r *run, index int) (p *process, err error) {
+	p = &process{Node: r.setup.Node(index, r.plan.Processes[index]), run: r, index: index}
+	p.snapshots = p.planSnapshots()
+	if p.disk, err = diskfault.Open(p.Dir); err != nil {
+		return nil, err
+	}
+	if p.log, err = os.Create(p.logPath()); err != nil {
+		return nil, errors.Join(err, p.disk.Close())
+	}
+	return p, nil
+}
+
+func (p *process) close() error {
+	p.kill()
+	return errors.Join(p.disk.Close(), p.log.Close())
+}
+
+func (p *process) logPath() string { return filepath.Join(p.run.Out, "logs", p.Name+".log") }
+
+func (p *process) start() error {
+	cmd, err := p.command()
+	if err != nil {
+		return err
+	}
+	statuses, childEnd, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer childEnd.Close()
+	cmd.ExtraFiles = []*os.File{childEnd}
+	l := &life{cmd: cmd, exited: make(chan struct{})}
+	l.status.Store(new(child.Status))
+	if l.stdin, err = cmd.StdinPipe(); err == nil {
+		err = p.run.kernel.Do(cmd.Start)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("starting %s: %w", p.Name, err), statuses.Close())
+	}
+	p.lives = append(p.lives, l)
+	p.life.Store(l)
+	go p.watch(l, statuses)
+	return nil
+}
+
+func (p *process) command() (*exec.Cmd, error) {
+	r := p.run
+	spec := child.Spec{Setup: r.setup.Path(), Process: p.index, Recordings: r.live, Origin: r.at(0), LostDisk: p.lostDisk}
+	if p.Kind == scenario.Client {
+		spec.Recordings = r.clientRecordings()
+	}
+	if r.Profile {
+		spec.CPUProfile = filepath.Join(r.Out, "logs", fmt.Sprintf("%s.%d.prof", p.Name, len(p.lives)))
+	}
+	encoded, err := json.Marshal(spec)
+	if err != nil {
+		return nil, err
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(self, p.Name) // the argument is only for ps
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = p.log, p.log, childAttributes()
+	// No setting of the Go runtime is added, since a user's processes would not have it.
+	cmd.Env = append(os.Environ(), child.EnvSpec+"="+string(encoded))
+	return cmd, nil
+}
+
+// watch follows a life to its end, and fails the run if nothing explains that.
+func (p *process) watch(l *life, statuses io.ReadCloser) {
+	defer close(l.exited)
+	for in := json.NewDecoder(statuses); ; {
+		status := new(child.Status)
+		if in.Decode(status) != nil {
+			break
+		}
+		l.status.Store(status)
+	}
+	_ = statuses.Close()
+	_ = l.cmd.Wait() // ProcessState says how it ended
+	state := l.cmd.ProcessState
+	asked := l.doomed.Load() && (state.Success() || state.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL)
+	if !asked && !p.mayStopForDisk() {
+		p.run.fail(fmt.Errorf("%s ended by itself (%v). From %s:\n%s", p.Name, state, p.logPath(), lastWords(p.logPath())))
+	}
+}
+
+// lastWords returns the part of a log that is likeliest to explain a death.
+func lastWords(path string) string {
+	const lines = 30
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	all := strings.Split(strings.TrimSpace(string(text)), "\n")
+	from := max(len(all)-lines, 0)
+	for i, line := range all {
+		if strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal") || strings.HasPrefix(line, "WARNING: DATA RACE") {
+			from = i
+		}
+	}
+	return strings.Join(all[from:min(from+lines, len(all))], "\n")
+}
+
+func (p *process) running() bool { return p.life.Load() != nil && !p.paused }
+
+func (p *process) status() child.Status {
+	if l := p.life.Load(); l != nil {
+		return *l.status.Load()
+	}
+	return child.Status{}
+}
+
+// signal also reaches any program that the process runs beside itself. It fails only for a
+// process that has exited, which watch reports.
+func (l *life) signal(s syscall.Signal) {
+	if l.cmd.Process.Signal(syscall.Signal(0)) == nil { // or its id may be another's by now
+		_ = syscall.Kill(-l.cmd.Process.Pid, s)
+	}
+}
+
+// kill returns once the process is gone.
+func (p *process) kill() {
+	l := p.life.Swap(nil)
+	if l == nil {
+		return
+	}
+	l.doomed.Store(true)
+	l.signal(syscall.SIGKILL)
+	<-l.exited
+	p.paused = false
+	p.lostDisk = p.lostDisk && !l.status.Load().Ready
+}
+
+// stop asks the process to finish what it is doing and exit.
+func (p *process) stop() error {
+	l := p.life.Load()
+	if l == nil {
+		return nil
+	}
+	defer p.kill()
+	l.doomed.Store(true)
+	_ = l.stdin.Close()
+	l.signal(syscall.SIGCONT)
+	select {
+	case <-l.exited:
+		return nil
+	case <-time.After(stopLimit):
+		err := fmt.Errorf("%s did not stop within %v; its stacks are in %s", p.Name, stopLimit, p.logPath())
+		p.run.fail(err) // before watch can blame the signal
+		l.signal(syscall.SIGQUIT)
+		<-l.exited
+		return err
+	}
+}

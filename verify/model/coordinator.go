@@ -1,0 +1,164 @@
+package model
+
+import "cmp"
+
+// coordinatorSteps ends each phase that has its quorum. Nothing says who coordinates: answers in
+// phase 2 are pooled, so any acceptor may repeat a proposal and count them. A lookup that knows
+// no roster is a round in which no participant answers.
+func (m Model) coordinatorSteps(s *state, step stepFunc) {
+	for p := commitIn0; p <= m.lastSlot(); p++ {
+		t, value := m.tally(s, p), s.value(p)
+		if value == 0 && p >= ballot1 {
+			m.proposalSteps(s, p, t, step)
+		}
+		if value != 0 && m.isQuorum(t, m.conclusive(value, s.evidence, s.rounds[p].forgottenFirst)) {
+			step(label{value.String() + " is told", nobody, p}, func(n *state) { n.told |= value })
+		}
+		if value != 0 && p < ballot1 && m.learns(s, p) {
+			step(label{value.String() + " is learned directly", nobody, p}, func(n *state) { n.told |= value })
+		}
+		if value != 0 && m.isClosing(p.ballot()) && m.closes(t) {
+			step(label{"the epoch closes", nobody, p}, func(n *state) {
+				n.told, n.list, n.named = n.told|value, value, s.rounds[p].named
+			})
+		}
+		if value != 0 && m.Disks >= Moving {
+			step(label{"a helper counts afresh", nobody, p}, func(n *state) { n.clearAnswers(p) })
+		}
+	}
+}
+
+// knowledge is what a coordinator has heard from the participants, in this ballot or before it.
+type knowledge struct {
+	evidence    outcome
+	forgotten   bool
+	allPrepared bool
+}
+
+// proposalSteps ends phase 1 in every way that the coordinator's knowledge might allow.
+func (m Model) proposalSteps(s *state, p slot, t tally, step stepFunc) {
+	if !t.Majority() && m.Mutation == None {
+		return // this only saves time
+	}
+	if m.Lies == WhileAllAnswer && !t.Wide() {
+		return
+	}
+	forgot := s.parts[0].part == forgotten || s.parts[1].part == forgotten
+	for choice := range 16 {
+		k := knowledge{
+			evidence:    s.evidence * outcome(choice&1),
+			forgotten:   forgot && choice&2 != 0 && !m.isClosing(p.ballot()),
+			allPrepared: t.held == participants || choice&4 != 0 && (s.allVoted() || m.Mutation == CommitWithoutVotes),
+		}
+		if k.evidence == committed|aborted {
+			k.evidence = aborted // one of them is a lie, and the code believes the veto
+		}
+		t.UnknownSeries = choice&8 != 0
+		if m.Lies == WhileAllAnswer && (k.evidence != 0 || k.forgotten || t.UnknownSeries) {
+			continue // no participant has been asked
+		}
+		v := m.proposal(s, p, t, k)
+		if v == 0 {
+			continue
+		}
+		closing := m.isClosing(p.ballot())
+		named := v == committed && m.names(s, commitIn0) && (!closing || s.rounds[p].named)
+		step(label{v.String() + " is proposed", nobody, p}, func(n *state) { n.propose(p, v, k, named) })
+		// A lookup may have found a commit, and still not know who takes part in it.
+		if named && !closing && (k.evidence != 0 || k.forgotten || m.Mutation == CommitNeedNotName) {
+			step(label{"committed is proposed without names", nobody, p}, func(n *state) { n.propose(p, v, k, false) })
+		}
+	}
+}
+
+// conclusive reports whether the participants' final states speak for all of them. A veto or an
+// applied commit does, for the value that it proves. A participant that has forgotten proves that
+// all acceptors chose a list, so one of any majority that answers afterwards speaks for that list.
+func (m Model) conclusive(value, evidence outcome, forgotten bool) bool {
+	return evidence&value != 0 || forgotten && m.Mutation != ForgottenNeverCounts
+}
+
+// proposal is the value that ends phase 1, or none if that takes more answers.
+func (m Model) proposal(s *state, p slot, t tally, k knowledge) outcome {
+	if m.isClosing(p.ballot()) {
+		if !m.closes(t) {
+			return 0
+		}
+		return cmp.Or(m.highestAccepted(s, p), aborted)
+	}
+	if v := m.safeValue(s, p, t, k); m.isQuorum(t, m.conclusive(v, k.evidence, k.forgotten)) {
+		return v
+	}
+	return 0
+}
+
+// highestAccepted is the value of the highest proposal that the acceptors have reported. Of ballot 0's
+// two that is the commit, unless a majority has reported the abort.
+func (m Model) highestAccepted(s *state, p slot) outcome {
+	best, saidNo := s.rounds[p].best, 0
+	for _, a := range s.acceptors[:m.Acceptors] {
+		saidNo += int(a.saidNo >> p & 1)
+	}
+	if best == commitIn0 && (saidNo >= m.majority() && m.Mutation != CommitWinsBallot0 || saidNo > 0 && m.Mutation == AbortWinsBallot0) {
+		return aborted
+	}
+	return s.value(best)
+}
+
+// safeValue follows the function of the same name in package paxos.
+func (m Model) safeValue(s *state, p slot, t tally, k knowledge) outcome {
+	r, accepted := s.rounds[p], m.highestAccepted(s, p)
+	value := accepted
+	switch {
+	case t.Wide(): // the acceptors know enough
+	case k.evidence != 0 && (m.Mutation != HighestBeatsEvidence || accepted == 0):
+		value = k.evidence
+	case k.forgotten:
+		return accepted
+	case r.best.ballot() < r.bestReported.ballot() && m.Mutation != RegisterIgnored:
+		value = s.value(r.bestReported)
+	}
+	switch {
+	case value == 0 && k.allPrepared && m.Mutation != AbortThoughAllHold:
+		return committed // ballot 0 may have chosen it, with the help of a disk that has forgotten
+	case value == 0:
+		return aborted
+	case value == committed && accepted != committed && !k.allPrepared:
+		return 0 // no service's word is enough to commit the others
+	}
+	return value
+}
+
+// hear takes note of the proposal that member i reports in phase 1.
+func (m Model) hear(s *state, i int, p, report slot, named bool) {
+	if report == abortIn0 {
+		s.acceptors[i].saidNo |= 1 << p
+	}
+	r := &s.rounds[p]
+	r.named = r.named || named && m.isClosing(p.ballot())
+	switch {
+	case m.Mutation == PreferCommit && s.value(r.best) == committed:
+	case r.best == noSlot, r.best.ballot() < report.ballot(), r.best == abortIn0 && report == commitIn0:
+		r.best = report
+	}
+}
+
+// propose begins phase 2.
+func (s *state) propose(p slot, v outcome, k knowledge, named bool) {
+	s.rounds[p] = round{value: v, forgottenFirst: k.forgotten, named: named}
+	s.clearAnswers(p)
+}
+
+func (s *state) clearAnswers(p slot) {
+	for i := range s.acceptors {
+		s.acceptors[i].answers[p] = silent
+		s.acceptors[i].saidNo &^= 1 << p
+	}
+	for i := range s.parts {
+		s.parts[i].answers[p] = absent
+	}
+}
+
+func (o outcome) String() string {
+	return [...]string{"nothing", "committed", "aborted", "both"}[o]
+}

@@ -1,0 +1,104 @@
+package model
+
+// A bad disk has no state in the model. It could go blank at any moment, and then be sent any old
+// request again. So it is allowed to answer every request, and to report any proposal or none.
+// That covers a disk that is emptied once and then behaves, and one that goes back at every step.
+
+// diskSteps offers what may befall member i.
+func (m Model) diskSteps(s *state, i int, step stepFunc) {
+	a := &s.acceptors[i]
+	if m.Restarts && a.boot <= restartedBoot {
+		step(label{"restarts", i, noSlot}, func(n *state) {
+			a := &n.acceptors[i]
+			if a.boot = restartedBoot; m.Mutation == PromiseNotSynced {
+				a.promised = a.accepted.ballot()
+			}
+		})
+	}
+	if a.isBad() || !m.mayLoseADisk(s) {
+		return
+	}
+	switch m.Disks {
+	case Twin:
+		if a.boot == seatedBoot {
+			step(label{"gets a twin with an old disk", i, noSlot}, func(n *state) { n.acceptors[i].boot = twinBoots })
+		}
+	case Old, Moving:
+		step(label{"restarts with an old disk", i, noSlot}, func(n *state) { m.lose(n, i, oldBoot) })
+	case Empty, TooManyEmpty:
+		step(label{"restarts with an empty disk", i, noSlot}, func(n *state) { m.lose(n, i, emptyBoot) })
+	}
+	if a.hasList && a.boot == seatedBoot {
+		step(label{"loses the list", i, noSlot}, func(n *state) { m.lose(n, i, listlessBoot) })
+	}
+}
+
+func (m Model) mayLoseADisk(s *state) bool {
+	bad := 0
+	for i := range m.Acceptors {
+		if s.acceptors[i].isBad() {
+			bad++
+		}
+	}
+	if m.OnlyOne && bad > 0 {
+		return false
+	}
+	return m.Disks != Whole && bad < m.tolerated() || m.Disks == TooManyEmpty && bad == m.tolerated()
+}
+
+// lose makes a member's disk bad. A phase that is under way will not count its answers from now
+// on. Bad disks that stay put do not need that rule, so those models do without it.
+func (m Model) lose(s *state, i int, next boot) {
+	a := &s.acceptors[i]
+	*a = acceptor{boot: next, answers: a.answers, saidNo: a.saidNo}
+	if m.Disks < Moving || m.Mutation == BallotOutlivesDisk || m.Mutation == BallotOutlivesOldDisk && next == oldBoot {
+		return
+	}
+	for p := commitIn0; p <= m.lastSlot(); p++ {
+		if t := m.tally(s, p); t.Seated+t.Unseated+t.Lost > 0 {
+			a.record(p, barred)
+		}
+	}
+}
+
+var promisesAndReports = [slots]string{
+	"reports nothing from its bad disk, and promises",
+	"reports ballot 0's commit from its bad disk, and promises",
+	"reports ballot 0's abort from its bad disk, and promises",
+	"reports ballot 1 from its bad disk, and promises",
+	"reports ballot 2 from its bad disk, and promises",
+}
+
+func (m Model) answerFromBadDisk(s *state, i int, p slot, step stepFunc) {
+	worth := m.unseatedStanding(s.acceptors[i].boot)
+	if m.Mutation == CountBoots && s.acceptors[i].answers[p] == seated {
+		worth = countedTwice
+	}
+	if s.value(p) != 0 {
+		step(label{"uses its bad disk to accept", i, p}, func(n *state) { n.acceptors[i].record(p, worth) })
+		return
+	}
+	for report := range p {
+		if report == noSlot || s.value(report) != 0 {
+			step(label{promisesAndReports[report], i, p}, func(n *state) {
+				n.acceptors[i].record(p, worth)
+				m.hear(n, i, p, report, m.names(s, report))
+			})
+		}
+	}
+}
+
+// unseatedStanding is what an answer is worth if it is not from the seated boot and a whole disk.
+func (m Model) unseatedStanding(b boot) standing {
+	switch {
+	case b == listlessBoot && m.Mutation == ListlessStaysSeated:
+		return seated
+	case b == listlessBoot && m.Mutation == ListlessIsOnlyRestarted:
+		return restarted
+	case b == listlessBoot && m.Mutation == ListlessWaits:
+		return silent
+	case b >= emptyBoot:
+		return knownBad
+	}
+	return restarted
+}

@@ -1,0 +1,130 @@
+package model
+
+import (
+	"strings"
+	"testing"
+)
+
+// three is a model of three acceptors.
+func three(ballots string, disks Disks, after ...string) Model {
+	m := Model{Acceptors: 3, Ballots: ballots, Disks: disks}
+	for _, steps := range after {
+		m.After = append(m.After, strings.Split(steps, "; ")...)
+	}
+	return m
+}
+
+// Openings for the counterexamples that lie too deep to find from the start in a few seconds.
+const (
+	bothPrepare      = "P prepares; Q prepares"
+	abortProposedIn1 = "A promises in ballot 1; B promises in ballot 1; C promises in ballot 1; aborted is proposed in ballot 1"
+	abortToldIn1     = "A accepts in ballot 1; B accepts in ballot 1; C accepts in ballot 1; aborted is told in ballot 1"
+	closingPassesA   = "A accepts in ballot 1; B promises in closing ballot 2; C promises in closing ballot 2"
+	// A and B accept the abort, and then A forgets it, so that ballot 2 finds nothing.
+	commitOvertakes = "A accepts in ballot 1; B accepts in ballot 1; A restarts with an old disk; C promises in ballot 2; " +
+		"A reports nothing from its bad disk, and promises in ballot 2; P answers in ballot 2; Q answers in ballot 2; " +
+		"committed is proposed in ballot 2"
+	abortIsListed = "A promises in closing ballot 1; B promises in closing ballot 1; C promises in closing ballot 1; " +
+		"aborted is proposed in closing ballot 1; A accepts in closing ballot 1; B accepts in closing ballot 1; " +
+		"C accepts in closing ballot 1; the epoch closes in closing ballot 1"
+	commitOnlyInAList = "A accepts commit in ballot 0; A promises in closing ballot 1; B promises in closing ballot 1; " +
+		"C promises in closing ballot 1; committed is proposed in closing ballot 1; A accepts in closing ballot 1; " +
+		"A promises in ballot 2; B promises in ballot 2; C promises in ballot 2; A restarts with an old disk"
+	commitIsListed = "A reports ballot 2 from its bad disk, and promises in closing ballot 3; " +
+		"B promises in closing ballot 3; C promises in closing ballot 3; committed is proposed in closing ballot 3"
+)
+
+var mutations = []struct {
+	name     string
+	mutation Mutation
+	model    Model
+	want     string
+}{
+	{"F acceptors are a quorum", QuorumOfF, three("T", Whole), bothTold},
+	{"two boots of one member count twice", CountBoots, three("T", Old), wouldDiffer},
+	{"any majority is a quorum", TrustRestarted, three("T", Old), bothTold},
+	{"any majority is a quorum, of five", TrustRestarted, Model{Acceptors: 5, Ballots: "T", Disks: Old}, bothTold},
+	{"any majority is a quorum in phase 1", TrustInPhase1, three("T", Old), bothTold},
+	{"any majority is a quorum in phase 2", TrustInPhase2, three("TT", Old, bothPrepare, abortProposedIn1), bothTold},
+	{"a seated majority needs no participant", SeatedAlone, three("T", Old), wouldDiffer},
+	{"a bare majority needs only one participant", OneStandsIn, three("T", Old), bothTold},
+	{"the votes stand in for an acceptor in ballot 0", StandInForBallot0, three("T", Old), bothTold},
+	{"a veto needs no acceptors", EvidenceAlone, three("T", Whole), notSaved},
+	{"known bad disks count one each", CountEveryBadDisk, three("T", TooManyEmpty), bothTold},
+	{"known bad disks count one each in a bare majority", BareCountsEveryBadDisk, three("TT", TooManyEmpty, bothPrepare, abortProposedIn1, abortToldIn1), bothTold},
+	{"a phase counts a disk lost after it began, with two known bad", BallotOutlivesDisk, three("TC", TooManyEmpty, bothPrepare, abortProposedIn1, closingPassesA), bothTold},
+	{"a phase counts a disk lost after it began, with one that moves", BallotOutlivesOldDisk, three("C", Moving), bothTold},
+	{"four of five are a wide quorum", WideLacksOne, Model{Acceptors: 5, Ballots: "T", Disks: Old}, bothTold},
+	{"two known bad disks of five count as one", OneBadDiskCounts, Model{Acceptors: 5, Ballots: "T", Disks: Empty}, frozen},
+	{"a seated majority closes an epoch", CloseWithSeated, three("C", Old), wouldDiffer},
+	{"a known bad disk never counts in a closing", CloseWithoutBadDisk, three("C", Empty), neverCloses},
+	{"participants never stand in", NoStandIn, three("T", Whole), frozen},
+	{"a known bad disk never counts", BadDiskNeverCounts, three("T", Empty), frozen},
+
+	{"a restarted member tells learners what it accepted", RestartedTellsLearners, three("T", Old), bothTold},
+	{"a learner believes one acceptance", LearnerBelievesOne, three("T", Whole), bothTold},
+
+	{"the highest accepted value overrides a veto or a commit", HighestBeatsEvidence, three("TT", Old, bothPrepare, abortProposedIn1), bothTold},
+	{"abort may be proposed though all hold their parts", AbortThoughAllHold, three("T", Old), bothTold},
+	{"commit may be proposed without the votes", CommitWithoutVotes, three("T", Whole), notPrepared},
+	{"an accepted commit overrides a higher abort", PreferCommit, three("T", Whole), wouldDiffer},
+	{"lists are merged", PreferCommit, three("CC", Old, bothPrepare), bothTold},
+	{"phase 1 ignores the participants' registers", RegisterIgnored, three("T", Old), wouldDiffer},
+
+	{"a promise is reported before it is synced", PromiseNotSynced, Model{Acceptors: 3, Ballots: "T", Disks: Old, Restarts: true}, bothTold},
+	{"a closing ignores a transaction's higher promise", ClosingIgnoresPromise, three("CT", Old, bothPrepare), bothTold},
+	{"a transaction ignores a closing's higher promise", PromiseOfClosingIgnored, three("C", Whole), bothTold},
+	{"a closed epoch is opened again", ActAfterClosing, three("C", Whole), notSaved},
+	{"an accepted list is taken for a fact", ListBeforeQuorum, three("C", Old), wouldDiffer},
+	{"no record is taken for an abort", NoRecordIsAbort, three("T", Whole), bothTold},
+	{"a boot that lost the list is still seated", ListlessStaysSeated, three("TC", Old, bothPrepare, "A accepts commit in ballot 0"), bothTold},
+	{"a boot that lost the list is not counted as known bad", ListlessIsOnlyRestarted, three("CT", TooManyEmpty, abortIsListed), bothTold},
+	{"a boot that lost the list only waits for a copy", ListlessWaits, three("C", Old), frozen},
+
+	{"a veto counts towards a commit, and a commit towards an abort", ContraryAnswerCounts, three("TT", Old, bothPrepare, abortProposedIn1, commitOvertakes), bothTold},
+	{"forgotten always counts in phase 2", ForgottenAlwaysCounts, three("TTC", Old, bothPrepare, abortProposedIn1, commitOvertakes, commitIsListed), bothTold},
+	{"forgotten never counts", ForgottenNeverCounts, three("C", Whole), frozen},
+	{"a lookup by id asks no participant", LookupAsksNobody, three("T", Whole), unanswered},
+	{"a participant counts though it has promised higher", OutbidAnswerCounts, three("TT", Old, bothPrepare, abortProposedIn1, commitOvertakes), bothTold},
+	{"an abort clears the register", AbortClearsRegister, three("T", Old), wouldDiffer},
+	{"a no is sent before its veto is synced", VetoNotSynced, three("T", Whole), bothTold},
+	{"a vote is sent before it is synced", VoteNotSynced, three("T", Whole), changeLost},
+
+	{"a floor rises before the epoch closes", FloorBeforeClosing, three("T", Whole), frozen},
+	{"the fence is pruned without a floor", NoFloor, three("C", Whole), doubled},
+	{"a commit that a lookup found in a list is proposed without its services", CommitNeedNotName, three("CTC", Old, bothPrepare, commitOnlyInAList), changeLost},
+	{"a list is dropped before settlement", DropUnsettled, three("C", Whole), changeLost},
+	{"a participant settles before it syncs", SettleBeforeSync, three("C", Whole), changeLost},
+	{"a client is told aborted for expired", ExpiredIsAborted, three("C", Whole), bothTold},
+}
+
+func TestMutationsAreCaught(t *testing.T) {
+	t.Parallel()
+	for _, tc := range mutations {
+		t.Run(tc.name, func(t *testing.T) {
+			t.Parallel()
+			m := tc.model
+			if r := m.Explore(); r.Violation != "" {
+				t.Fatalf("without the mutation: %s", story(r))
+			}
+			m.Mutation = tc.mutation
+			r := m.find(tc.want)
+			if r.Violation != tc.want {
+				t.Fatalf("want %q; after %d states got %q", tc.want, r.States, story(r))
+			}
+			t.Logf("%d steps: %s", len(r.Trace), story(r))
+		})
+	}
+}
+
+// find searches for one kind of failure. It goes past the others, so that a trace ends in the wrong
+// answer itself and not in its first sign.
+func (m Model) find(failure string) Result {
+	check := m.checker()
+	return m.search(func(s *state) string {
+		if check(s) == failure {
+			return failure
+		}
+		return ""
+	})
+}

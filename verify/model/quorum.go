@@ -1,0 +1,121 @@
+package model
+
+import "github.com/keelwright/keelwright/internal/protocol/quorum"
+
+// The quorum rule is not copied: the model calls the one that the acceptors use. A mutation
+// weakens it by misreporting the answers.
+
+// A tally is who has answered in the current phase of a round.
+type tally struct {
+	quorum.Answers
+	phase2, ballot0 bool
+	held            int // participants that answered, and hold their parts
+}
+
+func (m Model) tally(s *state, p slot) tally {
+	t := tally{Answers: quorum.Answers{Size: m.Acceptors}, phase2: s.value(p) != 0, ballot0: p < ballot1}
+	for i := range m.Acceptors {
+		switch s.acceptors[i].answers[p] {
+		case seated:
+			t.Seated++
+		case countedTwice:
+			t.Seated, t.Unseated = t.Seated+1, t.Unseated+1
+		case restarted:
+			t.Unseated++
+		case knownBad:
+			t.Lost++
+		}
+	}
+	for i := range s.parts {
+		switch s.parts[i].answers[p] {
+		case absent:
+			continue
+		case held:
+			t.held++
+		}
+		t.Participants++ // of two, one is Some and both are All
+	}
+	switch m.Mutation {
+	case QuorumOfF:
+		t.Seated += min(t.Seated, 1)
+	case CountEveryBadDisk:
+		t.Unseated, t.Lost = t.Unseated+t.Lost, 0
+	case OneBadDiskCounts:
+		t.Lost = min(t.Lost, 1)
+	case WideLacksOne:
+		if t.Seated+t.Unseated+t.Lost == m.Acceptors-1 {
+			t.Unseated++
+		}
+	case BadDiskNeverCounts:
+		t.Lost = 0
+	}
+	return t
+}
+
+// learns is the rule by which a client or a participant counts ballot 0 for itself. It hears only from
+// seated incarnations.
+func (m Model) learns(s *state, p slot) bool {
+	heard := quorum.Answers{Size: m.Acceptors}
+	for _, a := range s.acceptors[:m.Acceptors] {
+		if worth := a.answers[p]; worth == seated || worth == restarted && m.Mutation == RestartedTellsLearners {
+			heard.Seated++
+		}
+	}
+	if m.Mutation == LearnerBelievesOne {
+		return heard.Seated > 0
+	}
+	return heard.InBallotZero()
+}
+
+// closes is the quorum rule for both phases of a closing.
+func (m Model) closes(t tally) bool {
+	if m.Mutation == CloseWithoutBadDisk {
+		t.Lost = 0
+	}
+	if m.Mutation == ListBeforeQuorum && t.phase2 {
+		return t.Seated > 0
+	}
+	return t.Wide() || m.Mutation == CloseWithSeated && t.Seated >= m.majority()
+}
+
+// isQuorum is the rule for both phases of a transaction's own ballots. Conclusive evidence speaks for
+// all the participants.
+func (m Model) isQuorum(t tally, conclusive bool) bool {
+	switch m.Mutation {
+	case TrustRestarted:
+		return t.Majority()
+	case TrustInPhase1, TrustInPhase2:
+		if t.phase2 == (m.Mutation == TrustInPhase2) {
+			return t.Majority()
+		}
+	case SeatedAlone:
+		t.Participants = max(t.Participants, quorum.Some)
+	case SeatedAloneAndNoStandIn:
+		t.Participants = quorum.Some
+	case NoStandIn:
+		t.Participants = min(t.Participants, quorum.Some)
+	case OneStandsIn:
+		if t.Participants == quorum.Some {
+			t.Participants = quorum.All
+		}
+	case StandInForBallot0:
+		if t.ballot0 {
+			t.Participants = quorum.All
+		}
+	case EvidenceAlone:
+		if conclusive {
+			return true
+		}
+	case BareCountsEveryBadDisk:
+		if !t.Wide() {
+			t.UnknownSeries, t.Unseated, t.Lost = true, t.Unseated+t.Lost, 0
+		}
+	}
+	if conclusive {
+		t.Participants = quorum.All
+	}
+	if t.ballot0 {
+		return t.InBallotZero()
+	}
+	return t.InHigherBallot()
+}

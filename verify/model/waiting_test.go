@@ -1,0 +1,96 @@
+package model
+
+import (
+	"fmt"
+	"testing"
+)
+
+// These tests show that the cases in which Keelwright waits cannot be decided by a better recovery
+// rule. Each finds histories in which different things were told, and which leave exactly the same
+// on the disks of everybody who can be reached. Any answer would be wrong in one of them.
+
+// looksUntouched reports whether some majority has no record of the transaction, with one of its
+// members restarted, and whether that many participants hold their parts and know nothing more.
+func (m Model) looksUntouched(s *state, holding int) bool {
+	var seatedAndBlank, restartedAndBlank int
+	for _, a := range s.acceptors[:m.Acceptors] {
+		blank := !a.hasList && a.promised == 0 && a.accepted == noSlot
+		switch {
+		case blank && a.boot == seatedBoot:
+			seatedAndBlank++
+		case blank && (a.boot == restartedBoot || a.boot == oldBoot):
+			restartedAndBlank++
+		}
+	}
+	for _, p := range s.parts {
+		if p.part == held && p.promised == 0 {
+			holding--
+		}
+	}
+	return seatedAndBlank >= m.majority()-1 && restartedAndBlank > 0 && holding <= 0
+}
+
+// history looks for a way to tell an outcome and end up looking untouched. Where nothing is told,
+// it uses no bad disk.
+func (m Model) history(told outcome, holding int) Result {
+	if told == 0 {
+		m.Disks, m.Restarts = Whole, true
+	}
+	return m.search(func(s *state) string {
+		if s.told == told && m.looksUntouched(s, holding) {
+			return fmt.Sprintf("%v was told", told)
+		}
+		return ""
+	})
+}
+
+func wantAllThreeHistories(t *testing.T, m Model, holding int) {
+	t.Helper()
+	for _, told := range []outcome{0, committed, aborted} {
+		r := m.history(told, holding)
+		if r.Violation == "" {
+			t.Errorf("no history in which %v was told, in %d states", told, r.States)
+		}
+		t.Log(story(r))
+	}
+}
+
+func forEachSize(t *testing.T, test func(*testing.T, Model)) {
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) { test(t, Model{Acceptors: size, Ballots: "T", Disks: Old}) })
+	}
+}
+
+func TestABareRestartedMajorityMustWaitForEveryParticipant(t *testing.T) {
+	forEachSize(t, func(t *testing.T, m Model) { wantAllThreeHistories(t, m, participants-1) })
+}
+
+func TestABareRestartedMajorityCannotAnswerALookupThatReachesNoParticipant(t *testing.T) {
+	forEachSize(t, func(t *testing.T, m Model) { wantAllThreeHistories(t, m, 0) })
+}
+
+// A seated majority that has no record could safely answer a lookup with "aborted", and ask no
+// participant. But one of its disks might then go back in time, and leave a state that the guarantee
+// P4 requires to be decided.
+func TestAnsweringALookupWithASeatedMajorityWouldCostP4(t *testing.T) {
+	forEachSize(t, func(t *testing.T, m Model) {
+		if r := m.history(aborted, participants); r.Violation != "" {
+			t.Fatalf("under the real rules, parts that are all held must rule out an abort: %s", story(r))
+		}
+
+		m.Mutation = SeatedAloneAndNoStandIn
+		if r := m.search(m.violation); r.Violation != "" {
+			t.Fatalf("answering such lookups should be safe, if P4 is given up: %s", story(r))
+		}
+		if r := m.Explore(); r.Violation != frozen {
+			t.Fatalf("P4 should be lost: %s", story(r))
+		}
+		wantAllThreeHistories(t, m, participants)
+
+		m.Mutation = SeatedAlone
+		if r := m.Explore(); r.Violation != wouldDiffer {
+			t.Fatalf("keeping P4 as well should give two outcomes: %s", story(r))
+		}
+	})
+}

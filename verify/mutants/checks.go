@@ -1,0 +1,134 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A check is one kind of evidence. It returns what it found wrong, or "" if nothing. An error
+// means that it could not tell, so that code which does not build never counts as caught.
+type check struct {
+	name string
+	runs []string // the packages in which it can meet a bug
+	real bool     // it uses real time, so it is slow, and what it finds may vary
+	run  func(context.Context, tree) (finding string, err error)
+}
+
+var checks = []check{
+	{"transcripts", []string{protocol}, false, goTest(protocol+"/...", "TestTranscripts|TestSafeList|TestOwnBallot.*|TestDirectVotes.*")},
+	{"simulator", []string{protocol, log}, false, simulate(seeds)},
+	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},
+	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},
+	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
+	{"SDK's steps", []string{steps, sdk}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
+	{"lab", []string{protocol, log, store}, true, runLab},
+}
+
+// A tree is the module with at most one bug in it.
+type tree struct{ root, scratch, overlay string }
+
+func (t tree) goCommand(ctx context.Context, verb string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "go", append([]string{verb, "-overlay", t.overlay}, args...)...)
+	cmd.Dir = t.root
+	return cmd
+}
+
+var failedCase = regexp.MustCompile(`(?m)^\s+--- FAIL: \w+/(\S+)`)
+
+func goTest(pkg, test string) func(context.Context, tree) (string, error) {
+	return func(ctx context.Context, t tree) (string, error) {
+		out, err := t.goCommand(ctx, "test", "-vet=off", "-count=1", "-v", "-run", "^("+test+")$", "./"+pkg).CombinedOutput()
+		switch failed := failedCase.FindAllSubmatch(out, -1); {
+		case err == nil && strings.Contains(string(out), "--- PASS"):
+			return "", nil
+		case len(failed) == 0 && strings.Contains(string(out), "--- FAIL"):
+			return "fails", nil
+		case len(failed) == 0:
+			return "", fmt.Errorf("%s neither passed nor failed: %v\n%s", test, err, out)
+		case len(failed) == 1:
+			return "`" + string(failed[0][1]) + "`", nil
+		default:
+			return fmt.Sprint(len(failed), " cases"), nil
+		}
+	}
+}
+
+// lab returns a keelwright-lab command, which it builds on first use.
+func (t tree) lab(ctx context.Context, args ...string) (*exec.Cmd, error) {
+	binary := filepath.Join(t.scratch, "keelwright-lab")
+	if _, err := os.Stat(binary); err != nil {
+		if out, err := t.goCommand(ctx, "build", "-ldflags=-s -w", "-o", binary, "./cmd/keelwright-lab").CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("%w\n%s", err, out)
+		}
+	}
+	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd.Dir, cmd.Cancel = t.root, func() error { return cmd.Process.Signal(os.Interrupt) }
+	return cmd, nil
+}
+
+var failedSeed = regexp.MustCompile(`^(seed \d+): (.+?) at \d`)
+
+// simulate takes the seeds one by one, so that it always stops at the same.
+func simulate(seeds *string) func(context.Context, tree) (string, error) {
+	return func(ctx context.Context, t tree) (string, error) { return t.simulate(ctx, *seeds) }
+}
+
+func (t tree) simulate(ctx context.Context, seeds string) (string, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	cmd, err := t.lab(ctx, "sim", "--seeds", seeds, "--workers", "1")
+	if err != nil {
+		return "", err
+	}
+	out, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return "", err
+	}
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		if m := failedSeed.FindStringSubmatch(lines.Text()); m != nil {
+			_, _ = cmd.Process.Kill(), cmd.Wait()
+			return m[1] + ": " + m[2], nil
+		}
+	}
+	return "", cmd.Wait()
+}
+
+func runLab(ctx context.Context, t tree) (string, error) {
+	dir := filepath.Join(t.scratch, "run")
+	cmd, err := t.lab(ctx, "run", "verify/mutants/scenario.toml", "--out", dir)
+	if err != nil {
+		return "", err
+	}
+	if out, err := cmd.CombinedOutput(); err == nil {
+		return "", nil
+	} else if strings.Contains(string(out), "ended by itself") {
+		return "a process dies", nil
+	} else if cmd.ProcessState.ExitCode() != 1 {
+		return "", fmt.Errorf("%w\n%s", err, out)
+	}
+	data, err := os.ReadFile(filepath.Join(dir, "report.json"))
+	if err != nil {
+		return "", err
+	}
+	var report struct{ Violations []struct{ Promise string } }
+	if err := json.Unmarshal(data, &report); err != nil {
+		return "", err
+	}
+	var broken []string
+	for _, v := range report.Violations {
+		broken = append(broken, v.Promise)
+	}
+	slices.Sort(broken)
+	return strings.Join(slices.Compact(broken), ", "), nil
+}

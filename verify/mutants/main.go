@@ -1,0 +1,137 @@
+// Command mutants shows that the checks can fail. It plants one bug at a time, runs the checks that
+// could meet it until one does, and prints a table of what each found. It fails if a bug goes
+// uncaught, if one no longer applies, or if a check finds fault with the code as it is.
+//
+//	go run ./verify/mutants [-all] [-real] [-only REGEXP] [-seeds 1..200]
+//
+// A bug is a text substitution that the go command's -overlay flag applies while it compiles, so
+// the product holds no trace of any.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	all        = flag.Bool("all", false, "run every check, even after one has caught the bug")
+	withReal   = flag.Bool("real", false, "run the lab on real processes too; implies -all")
+	only       = flag.String("only", "", "plant just the bugs whose names match this `regexp`")
+	seeds      = flag.String("seeds", "1..200", "the simulator's seeds")
+	stepsSeeds = flag.String("steps-seeds", "1000000000..1000000059", "and those with steps")
+	parallel   = flag.Int("parallel", max(1, runtime.GOMAXPROCS(0)/2), "bugs to work on at once")
+)
+
+// control is the code as it is.
+var control = bug{name: "none", what: "The control."}
+
+// The cells of the table that are not findings.
+const missed, notRun = "passes", ""
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := run(ctx)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "mutants:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context) error {
+	root, err := moduleRoot()
+	if err != nil {
+		return err
+	}
+	wanted, err := regexp.Compile(*only)
+	if err != nil {
+		return err
+	}
+	bugs := slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return !wanted.MatchString(b.name) })
+	if len(bugs) == 0 {
+		return fmt.Errorf("no bug's name matches %q", *only)
+	}
+	bugs = slices.Insert(bugs, 0, control)
+	checks := slices.DeleteFunc(slices.Clone(checks), func(c check) bool { return c.real && !*withReal })
+
+	rows, errs := make([][]string, len(bugs)), make([]error, len(bugs))
+	var g errgroup.Group
+	g.SetLimit(*parallel)
+	for i, b := range bugs {
+		g.Go(func() error {
+			if rows[i], errs[i] = try(ctx, root, b, checks); errs[i] == nil {
+				errs[i] = judge(b, rows[i])
+			}
+			fmt.Fprintf(os.Stderr, "%s: %q\n", b.name, rows[i])
+			return nil
+		})
+	}
+	_ = g.Wait()
+	printTable(bugs, checks, rows)
+	return errors.Join(errs...)
+}
+
+// try plants a bug and returns its row of the table.
+func try(ctx context.Context, root string, b bug, checks []check) (row []string, err error) {
+	t := tree{root: root}
+	if t.scratch, err = os.MkdirTemp("", "planted-"); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(t.scratch)
+	if t.overlay, err = b.plant(root, t.scratch); err != nil {
+		return nil, err
+	}
+	for _, c := range checks {
+		cell := notRun
+		if wanted := *all || *withReal || !caught(row); b.name == control.name || wanted && slices.ContainsFunc(b.edits, func(e edit) bool { return slices.Contains(c.runs, e.pkg) }) {
+			if cell, err = c.run(ctx, t); err != nil {
+				return row, fmt.Errorf("%s, %s: %w", b.name, c.name, err)
+			} else if cell == "" {
+				cell = missed
+			}
+		}
+		row = append(row, cell)
+	}
+	return row, nil
+}
+
+func caught(row []string) bool {
+	return slices.ContainsFunc(row, func(cell string) bool { return cell != missed && cell != notRun })
+}
+
+func judge(b bug, row []string) error {
+	switch caught := caught(row); {
+	case b.name == control.name && caught:
+		return errors.New("a check fails with no bug planted, so its findings mean nothing")
+	case b.name != control.name && !caught:
+		return fmt.Errorf("nothing caught %s: a check needs strengthening", b.name)
+	}
+	return nil
+}
+
+func printTable(bugs []bug, checks []check, rows [][]string) {
+	header := "| planted bug | |"
+	for _, c := range checks {
+		header += " " + c.name + " |"
+	}
+	fmt.Println(header + "\n|" + strings.Repeat(" --- |", 2+len(checks)))
+	for i, b := range bugs {
+		fmt.Printf("| `%s` | %s | %s |\n", b.name, b.what, strings.Join(rows[i], " | "))
+	}
+}
+
+func moduleRoot() (string, error) {
+	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/keelwright/keelwright").Output()
+	return strings.TrimSpace(string(out)), err
+}

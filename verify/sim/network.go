@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/transport/netfault"
+)
+
+type network struct {
+	links        [][]*netfault.Link // by sender and receiver
+	talkingSince [][]time.Duration  // by process and acceptor; see talk.go
+	delays       []time.Duration
+	fingerprint  uint32
+}
+
+func (w *world) wire() {
+	w.links = make([][]*netfault.Link, len(w.processes))
+	for from := range w.links {
+		w.talkingSince = append(w.talkingSince, slices.Repeat([]time.Duration{protocol.Never}, len(w.processes)))
+		for range w.processes {
+			w.links[from] = append(w.links[from], netfault.NewLink(w.link, w.rand.Uint64(), 0))
+		}
+	}
+}
+
+// emit sends a packet. The last byte of an address is its process's index.
+func (p *process) emit(to netip.AddrPort, packet []byte) {
+	w, from := p.w, p.address
+	w.fingerprint = crc32.Update(w.fingerprint^uint32(w.now), crc32.IEEETable, packet)
+	receiver := w.processes[to.Addr().As4()[3]]
+	w.delays = w.links[p.index][receiver.index].Fate(w.delays[:0])
+	if len(w.delays) == 0 {
+		return
+	}
+	packet = bytes.Clone(packet)
+	for _, delay := range w.delays {
+		if !w.healing && w.stragglers > 0 && w.chance(w.stragglers) {
+			delay += w.between(10*ms, 3*time.Second)
+		}
+		w.after(delay, func() {
+			if receiver.address == to {
+				receiver.receive(from, packet)
+			}
+		})
+	}
+}
+
+// A handshake stands in for TLS, which would cost more than the rest of a run. Each end sends
+// its process's index and a nonce in the clear.
+type handshake struct {
+	w      *world
+	dialer bool
+	hello  []byte
+	keys   *transport.Keys
+}
+
+// Dial and Accept implement [transport.Handshaker].
+func (p *process) Dial(string) transport.Handshake { return p.handshake(true) }
+func (p *process) Accept() transport.Handshake     { return p.handshake(false) }
+
+func (p *process) handshake(dialer bool) *handshake {
+	return &handshake{w: p.w, dialer: dialer, hello: binary.BigEndian.AppendUint64([]byte{byte(p.index)}, p.w.rand.Uint64())}
+}
+
+func (h *handshake) Step(flight []byte) ([]byte, *transport.Keys, error) {
+	keys := func(transcript ...[]byte) *transport.Keys {
+		return &transport.Keys{Secret: sha256.Sum256(slices.Concat(transcript...)), Peer: h.w.processes[flight[0]].certificate}
+	}
+	switch {
+	case h.dialer && flight == nil:
+		return h.hello, nil, nil
+	case h.dialer:
+		return nil, keys(h.hello, flight), nil
+	case h.keys == nil:
+		h.keys = keys(flight, h.hello)
+		return h.hello, nil, nil
+	}
+	return nil, h.keys, nil
+}
+
+func (h *handshake) Close() {}
