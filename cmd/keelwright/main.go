@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
 func main() {
@@ -24,7 +24,7 @@ func run() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal is not caught
-	ctx, cancel := localcluster.WithParent(ctx)
+	ctx, cancel := subprocess.WithParent(ctx)
 	defer cancel()
 	return rootCommand().ExecuteContext(ctx)
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
 var services = []string{"desk", "vessel", "billing"}
@@ -38,7 +39,7 @@ type harbor struct {
 type replica struct {
 	service, address string
 	command          []string
-	process          *localcluster.Process
+	process          *subprocess.Process
 }
 
 func startHarbor(t testing.TB, version string) *harbor {

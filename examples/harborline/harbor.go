@@ -19,6 +19,7 @@ import (
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
 // patience bounds each wait for something that should take a moment.
@@ -32,7 +33,7 @@ type harbor struct {
 	api       pb.TransactionServiceClient
 	ledgers   map[string]ledger
 	commands  map[string][]string
-	processes map[string]*localcluster.Process
+	processes map[string]*subprocess.Process
 	cleanups  []func() error
 }
 
@@ -41,7 +42,7 @@ func open(ctx context.Context, p programs, dir, listen string) (_ *harbor, err e
 	h := &harbor{
 		api:       pb.NewTransactionServiceClient(http.DefaultClient, "http://"+listen, connect.WithProtoJSON()),
 		ledgers:   map[string]ledger{},
-		processes: map[string]*localcluster.Process{},
+		processes: map[string]*subprocess.Process{},
 	}
 	defer func() {
 		if err != nil {

@@ -18,16 +18,14 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/verify/lab/kernelnet"
 )
 
 // A Member is one etcd server. Each coordinator has one on its own host, and talks only to that.
 type Member struct {
-	// Exited yields why the server ended, and is then closed.
-	Exited <-chan error
-
-	process *os.Process
+	process *subprocess.Process
 	conn    *grpc.ClientConn
 	metrics string
 	scraper http.Client
@@ -57,8 +55,8 @@ func StartMember(ctx context.Context, p *config.Profile) (m *Member, err error) 
 	cmd.Env = []string{} // in particular no GOMAXPROCS: it may use every core
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, kernelnet.AsHost(portAfter(own, 0).Addr())
 
-	dial, exited := kernelnet.DialerFrom(ctx), make(chan error, 1)
-	m = &Member{Exited: exited, metrics: "http://" + clients + "/metrics", scraper: http.Client{
+	dial := kernelnet.DialerFrom(ctx)
+	m = &Member{metrics: "http://" + clients + "/metrics", scraper: http.Client{
 		Timeout: requestLimit,
 		Transport: &http.Transport{DisableCompression: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return dial(ctx, address)
@@ -69,14 +67,9 @@ func StartMember(ctx context.Context, p *config.Profile) (m *Member, err error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := cmd.Start(); err != nil {
+	if m.process, err = subprocess.Start(cmd, subprocess.Options{ShareGroup: true}); err != nil {
 		return nil, errors.Join(err, m.conn.Close())
 	}
-	m.process = cmd.Process
-	go func() {
-		exited <- fmt.Errorf("etcd ended: %v", cmd.Wait())
-		close(exited)
-	}()
 	return m, nil
 }
 
@@ -93,16 +86,18 @@ func awaitFree(addresses ...string) {
 	}
 }
 
+// Wait returns why the server ended.
+func (m *Member) Wait() error { return fmt.Errorf("etcd ended: %v", m.process.State()) }
+
 // Close kills the server.
 func (m *Member) Close() error {
-	_ = m.process.Kill() // it may have exited
-	<-m.Exited
+	m.process.Kill()
 	return m.conn.Close()
 }
 
 // Usage returns the server's CPU time so far, and its resident memory.
 func (m *Member) Usage() (cpu time.Duration, residentBytes int64, err error) {
-	proc, err := procfs.NewProc(m.process.Pid)
+	proc, err := procfs.NewProc(m.process.PID())
 	if err != nil {
 		return 0, 0, err
 	}

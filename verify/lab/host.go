@@ -106,7 +106,7 @@ func (h *host) carryOn(ctx context.Context) (err error) {
 	defer func() {
 		for _, p := range h.processes {
 			err = errors.Join(err, p.close())
-			if len(p.lives) > 0 && p.lives[0].cmd.ProcessState.ExitCode() > 0 {
+			if len(p.lives) > 0 && !p.lives[0].Running() && p.lives[0].State().ExitCode() > 0 {
 				h.diary.Crashed = append(h.diary.Crashed, p.Name)
 			}
 		}

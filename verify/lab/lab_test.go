@@ -199,14 +199,14 @@ func TestAnUnplannedDeathFailsTheRun(t *testing.T) {
 	s := small(t, "1m", "")
 	r := &run{Options: Options{Out: t.TempDir()}, scenario: s, plan: s.Plan()}
 	_, err := r.carryOut(t.Context(), r.prepare, r.start, func(context.Context) error {
-		r.processes[1].life.Load().signal(syscall.SIGKILL)
+		r.processes[1].life.Load().Signal(syscall.SIGKILL)
 		return nil
 	}, r.load)
 	if err == nil || !strings.Contains(err.Error(), "acceptor-1 ended by itself") {
 		t.Errorf("got %v", err)
 	}
 	for _, p := range r.processes {
-		if p.lives[0].cmd.ProcessState == nil {
+		if p.lives[0].Running() {
 			t.Errorf("%s outlived the run", p.Name)
 		}
 	}

@@ -65,7 +65,7 @@ func (p *process) residentBytes() int64 {
 		return 0
 	}
 	var memory procfs.ProcStatm
-	if proc, err := procfs.NewProc(l.cmd.Process.Pid); err == nil {
+	if proc, err := procfs.NewProc(l.PID()); err == nil {
 		memory, _ = proc.Statm() // it may have just died
 	}
 	return int64(memory.ResidentBytes()) + l.status.Load().ResidentBeside

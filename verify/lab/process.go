@@ -8,12 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 	"github.com/keelwright/keelwright/verify/lab/child"
 	"github.com/keelwright/keelwright/verify/lab/diskfault"
 	"github.com/keelwright/keelwright/verify/lab/scenario"
@@ -44,7 +44,7 @@ type process struct {
 
 // A life is one operating-system process.
 type life struct {
-	cmd    *exec.Cmd
+	*subprocess.Process
 	stdin  io.WriteCloser
 	status atomic.Pointer[child.Status]
 	doomed atomic.Bool   // the lab has killed it or asked it to stop
@@ -81,13 +81,16 @@ func (p *process) start() error {
 	}
 	defer childEnd.Close()
 	cmd.ExtraFiles = []*os.File{childEnd}
-	l := &life{cmd: cmd, exited: make(chan struct{})}
+	l := &life{exited: make(chan struct{})}
 	l.status.Store(new(child.Status))
 	if l.stdin, err = cmd.StdinPipe(); err == nil {
-		err = p.run.kernel.Do(cmd.Start)
+		err = p.run.kernel.Do(func() (err error) {
+			l.Process, err = subprocess.Start(cmd, subprocess.Options{Name: p.Name})
+			return err
+		})
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("starting %s: %w", p.Name, err), statuses.Close())
+		return errors.Join(err, statuses.Close())
 	}
 	p.lives = append(p.lives, l)
 	p.life.Store(l)
@@ -113,7 +116,7 @@ func (p *process) command() (*exec.Cmd, error) {
 		return nil, err
 	}
 	cmd := exec.Command(self, p.Name) // the argument is only for ps
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = p.log, p.log, childAttributes()
+	cmd.Stdout, cmd.Stderr = p.log, p.log
 	// No setting of the Go runtime is added, since a user's processes would not have it.
 	cmd.Env = append(os.Environ(), child.EnvSpec+"="+string(encoded))
 	return cmd, nil
@@ -130,29 +133,11 @@ func (p *process) watch(l *life, statuses io.ReadCloser) {
 		l.status.Store(status)
 	}
 	_ = statuses.Close()
-	_ = l.cmd.Wait() // ProcessState says how it ended
-	state := l.cmd.ProcessState
+	state := l.State()
 	asked := l.doomed.Load() && (state.Success() || state.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL)
 	if !asked && !p.mayStopForDisk() {
-		p.run.fail(fmt.Errorf("%s ended by itself (%v). From %s:\n%s", p.Name, state, p.logPath(), lastWords(p.logPath())))
+		p.run.fail(fmt.Errorf("%s ended by itself (%v). From %s:\n%s", p.Name, state, p.logPath(), subprocess.LogExcerpt(p.logPath())))
 	}
-}
-
-// lastWords returns the part of a log that is likeliest to explain a death.
-func lastWords(path string) string {
-	const lines = 30
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err.Error()
-	}
-	all := strings.Split(strings.TrimSpace(string(text)), "\n")
-	from := max(len(all)-lines, 0)
-	for i, line := range all {
-		if strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal") || strings.HasPrefix(line, "WARNING: DATA RACE") {
-			from = i
-		}
-	}
-	return strings.Join(all[from:min(from+lines, len(all))], "\n")
 }
 
 func (p *process) running() bool { return p.life.Load() != nil && !p.paused }
@@ -164,14 +149,6 @@ func (p *process) status() child.Status {
 	return child.Status{}
 }
 
-// signal also reaches any program that the process runs beside itself. It fails only for a
-// process that has exited, which watch reports.
-func (l *life) signal(s syscall.Signal) {
-	if l.cmd.Process.Signal(syscall.Signal(0)) == nil { // or its id may be another's by now
-		_ = syscall.Kill(-l.cmd.Process.Pid, s)
-	}
-}
-
 // kill returns once the process is gone.
 func (p *process) kill() {
 	l := p.life.Swap(nil)
@@ -179,7 +156,7 @@ func (p *process) kill() {
 		return
 	}
 	l.doomed.Store(true)
-	l.signal(syscall.SIGKILL)
+	l.Kill()
 	<-l.exited
 	p.paused = false
 	p.lostDisk = p.lostDisk && !l.status.Load().Ready
@@ -194,14 +171,14 @@ func (p *process) stop() error {
 	defer p.kill()
 	l.doomed.Store(true)
 	_ = l.stdin.Close()
-	l.signal(syscall.SIGCONT)
+	l.Signal(syscall.SIGCONT)
 	select {
 	case <-l.exited:
 		return nil
 	case <-time.After(stopLimit):
 		err := fmt.Errorf("%s did not stop within %v; its stacks are in %s", p.Name, stopLimit, p.logPath())
 		p.run.fail(err) // before watch can blame the signal
-		l.signal(syscall.SIGQUIT)
+		l.Signal(syscall.SIGQUIT)
 		<-l.exited
 		return err
 	}

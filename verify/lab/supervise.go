@@ -158,7 +158,7 @@ func (p *process) reconcile(at time.Duration) error {
 		if paused {
 			signal = syscall.SIGSTOP
 		}
-		p.life.Load().signal(signal)
+		p.life.Load().Signal(signal)
 		p.paused = paused
 	}
 	return nil

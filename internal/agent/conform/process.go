@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
-	"syscall"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/agent"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
 const (
@@ -22,8 +22,7 @@ type process struct {
 	command []string
 	store   *agent.Store
 
-	cmd    *exec.Cmd     // nil unless we have started it
-	ended  chan struct{} // closed once output is complete
+	child  *subprocess.Process // nil unless we have started it
 	output tail
 }
 
@@ -39,44 +38,24 @@ func (p *process) start(ctx context.Context) error {
 		// Its crashes would be another process's, and would prove nothing.
 		return errors.New("the service answers although its command is not running: stop it, and have the command run it in the foreground")
 	}
-	cmd, ended := exec.Command(p.command[0], p.command[1:]...), make(chan struct{})
+	cmd := exec.Command(p.command[0], p.command[1:]...)
 	p.output = nil
-	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = &p.output, &p.output, time.Second
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // the command may be a wrapper
-	if err := cmd.Start(); err != nil {
+	cmd.Stdout, cmd.Stderr = &p.output, &p.output
+	if p.child, err = subprocess.Start(cmd, subprocess.Options{Name: "the service"}); err != nil {
 		return err
 	}
-	p.cmd, p.ended = cmd, ended
-	go func() {
-		_ = cmd.Wait()
-		close(ended)
-	}()
-	return p.await(ctx)
-}
-
-func (p *process) await(ctx context.Context) error {
-	giveUp := time.After(startTimeout)
-	for {
-		_, err := p.store.Held(ctx)
-		if err == nil || ctx.Err() != nil {
-			return err
-		}
-		select {
-		case <-time.After(10 * time.Millisecond):
-			continue
-		case <-p.ended:
-		case <-giveUp:
-		}
-		p.kill()
-		return fmt.Errorf("the service did not start: %w\n%s", err, bytes.TrimSpace(p.output))
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := p.child.AwaitReady(ctx, func(ctx context.Context) error { _, err := p.store.Held(ctx); return err }); err != nil {
+		return fmt.Errorf("%w\n%s", err, bytes.TrimSpace(p.output))
 	}
+	return nil
 }
 
 func (p *process) kill() {
-	if p.cmd != nil {
-		_ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) // it fails only if they have all ended
-		<-p.ended
-		p.cmd = nil
+	if p.child != nil {
+		p.child.Kill()
+		p.child = nil
 	}
 }
 

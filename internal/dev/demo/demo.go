@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
 const tick = 500 * time.Millisecond
@@ -22,7 +23,7 @@ const tick = 500 * time.Millisecond
 type demo struct {
 	screen
 	cluster      *localcluster.Cluster
-	participants []*localcluster.Process
+	participants []*subprocess.Process
 	desk         desk
 	inspections  sync.WaitGroup
 	opened, last time.Time // when the desk opened, and when the last tick was shown

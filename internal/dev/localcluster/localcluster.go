@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 	"github.com/keelwright/keelwright/internal/ops/provision"
 	"github.com/keelwright/keelwright/internal/pki"
 )
@@ -37,10 +38,10 @@ type Cluster struct {
 	provision.Folder
 	Issuer    *config.Authority
 	Inspector *admin.Client
-	Acceptors []*Process // in the order of Issuer.Acceptors; each is the latest to be started
+	Acceptors []*subprocess.Process // in the order of Issuer.Acceptors; each is the latest to be started
 
 	binary   string
-	children []*Process // in order of starting
+	children []*subprocess.Process // in order of starting
 }
 
 // Start makes a cluster, or resumes the one in cfg.Dir, and returns once every acceptor serves.
@@ -90,7 +91,7 @@ func create(cfg Config) (*config.Authority, error) {
 }
 
 func (c *Cluster) start(ctx context.Context) error {
-	c.Acceptors = make([]*Process, len(c.Issuer.Acceptors))
+	c.Acceptors = make([]*subprocess.Process, len(c.Issuer.Acceptors))
 	for _, a := range c.Issuer.Acceptors {
 		// Otherwise an earlier run's acceptors would answer for the ones started here.
 		if err := checkFree(a.Address); err != nil {
@@ -125,7 +126,7 @@ func (c *Cluster) Await(ctx context.Context, services ...string) error {
 		if err == nil {
 			return nil
 		}
-		if i := slices.IndexFunc(c.Acceptors, func(p *Process) bool { return !p.Running() }); i >= 0 {
+		if i := slices.IndexFunc(c.Acceptors, func(p *subprocess.Process) bool { return !p.Running() }); i >= 0 {
 			return fmt.Errorf("%s is not running", c.Acceptors[i].Name) // Stop tells why
 		}
 		select {
@@ -177,7 +178,7 @@ func (c *Cluster) Watch(ctx context.Context, ended func(i int)) error {
 }
 
 // Stop stops every child, the latest first, and reports each that ended badly without being
-// killed through [Process.Kill]. The folder stays.
+// killed through [subprocess.Process.Kill]. The folder stays.
 func (c *Cluster) Stop() (err error) {
 	for _, p := range slices.Backward(c.children) {
 		err = errors.Join(err, p.Stop())

@@ -8,6 +8,7 @@
 package localdb
 
 import (
+	"bytes"
 	"context"
 	"database/sql"
 	"errors"
@@ -20,6 +21,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
 const startLimit = 2 * time.Minute
@@ -37,8 +40,7 @@ const (
 type Server struct {
 	Address
 	owner    *syscall.Credential // nil unless we are root, as whom neither server will run
-	cmd      *exec.Cmd           // nil while it is down
-	exited   chan struct{}
+	process  *subprocess.Process // nil while it is down
 	settings []string
 }
 
@@ -87,8 +89,14 @@ func (s *Server) install(installer []string) (err error) {
 	if err != nil {
 		return err
 	}
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w\n%s", cmd.Path, err, out)
+	var out bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &out, &out
+	p, err := subprocess.Start(cmd, subprocess.Options{CrashSignal: s.crashSignal()})
+	if err != nil {
+		return err
+	}
+	if state := p.State(); !state.Success() {
+		return fmt.Errorf("%s: %v\n%s", cmd.Path, state, &out)
 	}
 	return nil
 }
@@ -99,7 +107,7 @@ func (s *Server) command(args []string) (*exec.Cmd, error) {
 		return nil, err
 	}
 	cmd := exec.Command(path, args[1:]...)
-	cmd.Dir, cmd.SysProcAttr = s.Dir, attributes(s.owner, s.crashSignal())
+	cmd.Dir, cmd.SysProcAttr = s.Dir, &syscall.SysProcAttr{Credential: s.owner}
 	return cmd, nil
 }
 
@@ -110,37 +118,12 @@ func (s *Server) Start(settings ...string) error {
 	if err != nil {
 		return err
 	}
-	log, err := os.OpenFile(s.LogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
+	if s.process, err = subprocess.Start(cmd, subprocess.Options{Log: s.LogPath(), CrashSignal: s.crashSignal()}); err != nil {
 		return err
 	}
-	defer log.Close()
-	cmd.Stdout, cmd.Stderr = log, log
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	exited := make(chan struct{})
-	s.cmd, s.exited = cmd, exited
-	go func() {
-		_ = cmd.Wait() // it only ever ends by a signal or a failure, which its log explains
-		close(exited)
-	}()
-
 	ctx, cancel := context.WithTimeout(context.Background(), startLimit)
 	defer cancel()
-	for {
-		if err = s.exec(ctx, "SELECT 1"); err == nil {
-			return nil
-		}
-		select {
-		case <-time.After(10 * time.Millisecond):
-			continue
-		case <-exited:
-		case <-ctx.Done():
-		}
-		text, _ := os.ReadFile(s.LogPath())
-		return fmt.Errorf("%s did not start: %w\n%s", s.Kind, err, text[max(len(text)-2000, 0):])
-	}
+	return s.process.AwaitReady(ctx, func(ctx context.Context) error { return s.exec(ctx, "SELECT 1") })
 }
 
 func (s *Server) exec(ctx context.Context, statement string) error {
@@ -177,10 +160,9 @@ func (s *Server) LogPath() string { return filepath.Join(s.Dir, "log") }
 
 // Kill crashes the server, which loses what it had not handed to the operating system.
 func (s *Server) Kill() {
-	if s.cmd != nil {
-		_ = s.cmd.Process.Signal(s.crashSignal()) // fails only if it has already exited
-		<-s.exited
-		s.cmd = nil
+	if s.process != nil {
+		s.process.Kill()
+		s.process = nil
 	}
 }
 

@@ -79,7 +79,7 @@ func (p *Pair) Cut() error {
 // Heal ends a cut.
 func (p *Pair) Heal() error {
 	if p.Standby.Kind == Postgres {
-		if p.Standby.cmd != nil {
+		if p.Standby.process != nil {
 			return nil
 		}
 		return p.Standby.Start()

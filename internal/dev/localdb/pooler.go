@@ -9,14 +9,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
-	"time"
+
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
 // A Pooler is a PgBouncer in transaction mode, in front of one database of a PostgreSQL server. It has two
 // sessions for all its clients and uses them in turn, so whatever relies on keeping a session soon fails.
 type Pooler struct {
-	dir string
-	cmd *exec.Cmd
+	dir     string
+	process *subprocess.Process
 }
 
 const poolerConfig = `[databases]
@@ -59,12 +60,10 @@ func (p *Pooler) start(server Address, database string) error {
 		return err
 	}
 	cmd := exec.Command(program, "--quiet", config)
-	cmd.SysProcAttr = attributes(owner, syscall.SIGKILL)
-	if err := cmd.Start(); err != nil {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: owner}
+	if p.process, err = subprocess.Start(cmd, subprocess.Options{}); err != nil {
 		return err
 	}
-	p.cmd = cmd
-
 	db, err := sql.Open(server.driver(), p.DSN())
 	if err != nil {
 		return err
@@ -72,13 +71,7 @@ func (p *Pooler) start(server Address, database string) error {
 	defer db.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), startLimit)
 	defer cancel()
-	for ; ; time.Sleep(5 * time.Millisecond) {
-		if err := db.PingContext(ctx); err == nil {
-			return nil
-		} else if ctx.Err() != nil {
-			return fmt.Errorf("pgbouncer did not start: %w", err)
-		}
-	}
+	return p.process.AwaitReady(ctx, db.PingContext)
 }
 
 // DSN names the database behind the pooler.
@@ -88,9 +81,8 @@ func (p *Pooler) DSN() string {
 
 // Close kills the pooler and removes its files.
 func (p *Pooler) Close() error {
-	if p.cmd != nil {
-		_ = p.cmd.Process.Kill() // fails only if it has already exited
-		_ = p.cmd.Wait()
+	if p.process != nil {
+		p.process.Kill()
 	}
 	return os.RemoveAll(p.dir)
 }

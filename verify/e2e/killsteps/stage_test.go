@@ -10,12 +10,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 	"github.com/keelwright/keelwright/internal/ops/provision"
 )
 
@@ -47,7 +49,7 @@ type stage struct {
 }
 
 type process struct {
-	cmd *exec.Cmd
+	*subprocess.Process
 	in  *json.Encoder
 	out *json.Decoder
 }
@@ -80,8 +82,8 @@ func (s *stage) start(name string) {
 	cmd := exec.Command(must(os.Executable()))
 	cmd.Env = append(os.Environ(), nameVariable+"="+name, folderVariable+"="+string(s.folder), farVariable+"="+strconv.FormatBool(s.far), "GOMAXPROCS=2", "GORACE=halt_on_error=1")
 	cmd.Stderr = &log
-	s.alive[name] = &process{cmd, json.NewEncoder(must(cmd.StdinPipe())), json.NewDecoder(must(cmd.StdoutPipe()))}
-	check(cmd.Start())
+	in, out := json.NewEncoder(must(cmd.StdinPipe())), json.NewDecoder(must(cmd.StdoutPipe()))
+	s.alive[name] = &process{must(subprocess.Start(cmd, subprocess.Options{Name: name})), in, out}
 	s.Cleanup(func() {
 		if s.alive[name] != nil {
 			s.kill(name)
@@ -95,12 +97,11 @@ func (s *stage) start(name string) {
 // kill sends SIGKILL to all the processes before it waits for any.
 func (s *stage) kill(names ...string) {
 	for _, name := range names {
-		_ = s.alive[name].cmd.Process.Kill()
+		s.alive[name].Signal(syscall.SIGKILL)
 	}
 	for _, name := range names {
-		cmd := s.alive[name].cmd
-		if _ = cmd.Wait(); cmd.ProcessState.Exited() {
-			s.Errorf("%s had already ended: %v", name, cmd.ProcessState)
+		if state := s.alive[name].State(); state.Exited() {
+			s.Errorf("%s had already ended: %v", name, state)
 		}
 		delete(s.alive, name)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 	"github.com/keelwright/keelwright/internal/ops/provision"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -169,10 +170,10 @@ func startAcceptors(t *testing.T, binary string) provision.Folder {
 	for i := range uint16(size) {
 		cmd := exec.Command("ip", "netns", "exec", fmt.Sprint("acceptor-", i), binary, "serve", "--profile", folder.Acceptor(i))
 		cmd.Stderr = os.Stderr
-		check(cmd.Start())
+		p := must(subprocess.Start(cmd, subprocess.Options{Name: fmt.Sprint("acceptor ", i)}))
 		t.Cleanup(func() {
-			if err := errors.Join(cmd.Process.Signal(os.Interrupt), cmd.Wait()); err != nil {
-				t.Errorf("acceptor %d: %v", i, err)
+			if err := p.Stop(); err != nil {
+				t.Error(err)
 			}
 		})
 	}

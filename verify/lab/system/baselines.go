@@ -152,7 +152,7 @@ func (e overEtcd) Accept(ctx context.Context, n Node, opts AcceptOptions) error 
 	}
 	opts.Beside(member)
 	running, stop := context.WithCancelCause(ctx)
-	go func() { stop(<-member.Exited) }()
+	go func() { stop(member.Wait()) }()
 	baselines.Coordinator{Profile: profile, Network: e.network, Open: member.Open, Ready: opts.Ready, Logger: e.logger}.Run(running)
 	if ctx.Err() == nil {
 		err = context.Cause(running)

@@ -19,6 +19,7 @@ import (
 	"github.com/keelwright/keelwright/internal/agent/conform"
 	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
 // The roles in which the test binary stands in for a test application.
@@ -68,7 +69,7 @@ func TestTheReferenceLibraryConforms(t *testing.T) {
 func TestAnswersAreTrueThroughPausesAndCrashesAroundTheAgent(t *testing.T) {
 	t.Parallel()
 	faults := testCase{"under load", func(t *trial) {
-		pause := func(p *localcluster.Process) { // for longer than a lease, and than the deadline for a vote
+		pause := func(p *subprocess.Process) { // for longer than a lease, and than the deadline for a vote
 			t.check(syscall.Kill(p.PID(), syscall.SIGSTOP))
 			time.Sleep(keelwright.Lease + 500*time.Millisecond)
 			t.check(syscall.Kill(p.PID(), syscall.SIGCONT))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
 // The services. Each has a schema of its own, of the same name.
@@ -41,7 +42,7 @@ type world struct {
 type node struct {
 	*world
 	name, service, address string
-	agent, app             *localcluster.Process
+	agent, app             *subprocess.Process
 }
 
 func (w *world) start(ctx context.Context) (err error) {
@@ -117,7 +118,7 @@ func (n *node) await(ctx context.Context) error {
 		if status == http.StatusOK {
 			return nil
 		}
-		for _, p := range []*localcluster.Process{n.app, n.agent} {
+		for _, p := range []*subprocess.Process{n.app, n.agent} {
 			if !p.Running() || time.Since(began) > patience {
 				log, _ := os.ReadFile(p.Log) // the error says enough without it
 				return fmt.Errorf("%s is not ready: GET /ready gave status %d and error %v; its log ends:\n%s", p.Name, status, err, log[max(0, len(log)-2000):])
