@@ -161,6 +161,8 @@ func TestTheProxy(t *testing.T) {
 			{"BEGIN", insert("a"), insert("a"), insert("b"), "BEGIN", "COMMIT", insert("c")},
 			{"BEGIN", insert("a"), "SAVEPOINT s", insert("a"), "SELECT 1", "ROLLBACK TO s", insert("b"), "RELEASE s", "COMMIT"},
 			{"BEGIN ISOLATION LEVEL READ COMMITTED", "SET LOCAL search_path = nowhere", insert("a"), "ROLLBACK", insert("b")},
+			{"BEGIN", insert("a"), "-- nothing to commit", "ROLLBACK", "-- begin", insert("b"), "ROLLBACK"},
+			{"-- ends at a return\r" + insert("a"), "-- no /* block\n" + insert("b") + " -- */"},
 		} {
 			var got, want string
 			h.check(statements(&want, script...)(h.Context(), direct))

@@ -31,7 +31,8 @@ type statement struct {
 }
 
 const (
-	gap      = `(?:\s|--[^\n]*|/\*[^*]*\*/)`
+	// A comment must be matched to the end of its line, or its last words could be taken for the statement.
+	gap      = `(?:\s|--[^\n\r]*(?:[\n\r]|$)|/\*[^*]*\*/)`
 	optional = `(?:\s+(?:work|transaction))?`
 	mode     = `(?:[\s,]+(?:isolation\s+level\s+read\s+(?:un)?committed|read\s+(?:only|write)|(?:not\s+)?deferrable))`
 )
