@@ -11,13 +11,24 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
-// Held implements [keelwright.Store]. It lists the parts of every replica, whatever its role.
+// endStalled ends the sessions of a replica that froze or was cut off in the middle of a round trip. The
+// server's idle limit runs only between round trips, so they would keep their locks until TCP gave up.
+// It knows the store's sessions by their writing to its tables. CASE spares it reading pg_locks each time.
+const endStalled = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity AS a
+	WHERE CASE WHEN state = 'active' AND wait_event IN ('ClientRead', 'ClientWrite') AND query_start < now() - $1::text::int * interval '1 ms'
+		AND datname = current_database() AND usename = current_user
+	THEN EXISTS (SELECT FROM pg_locks l WHERE l.pid = a.pid AND mode = 'RowExclusiveLock'
+		AND relation IN ('keelwright_fence'::regclass, 'keelwright_register'::regclass, 'keelwright_floor'::regclass)) END`
+
+// Held implements [keelwright.Store]. It lists the parts of every replica, whatever its role. A participant
+// calls it twice a second, so it also frees what a replica that has stalled has locked but not prepared.
 func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
 	var held []keelwright.Part
 	var b pgx.Batch
 	var name string
+	b.Queue(endStalled, milliseconds(sqlstore.IdleLimit))
 	eachRow(b.Queue(`SELECT gid FROM pg_prepared_xacts WHERE starts_with(gid, $1)`, s.prefix), []any{&name}, func() error {
 		part, _, err := s.parse(name)
 		held = append(held, part)
@@ -56,6 +67,7 @@ func (s *Store) raise(ctx context.Context, floors []keelwright.Epoch) error {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
 	var b pgx.Batch
+	b.Queue(endStalled, milliseconds(sqlstore.IdleLimit)) // one may have a floor locked, and Held comes only after this
 	// In one order, or two replicas could deadlock.
 	for _, floor := range slices.SortedFunc(slices.Values(floors), func(a, b keelwright.Epoch) int { return cmp.Compare(a.Series, b.Series) }) {
 		series, below := sqlstore.Range(floor)

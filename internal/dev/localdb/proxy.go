@@ -19,6 +19,7 @@ type Proxy struct {
 
 type trap struct {
 	text   []byte
+	cuts   bool // what comes before the text is let through
 	caught chan *Statement
 }
 
@@ -67,8 +68,13 @@ func NewProxy(server Address) (_ *Proxy, err error) {
 func (p *Proxy) Redirect(server Address) { p.server.Store(&server) }
 
 // Catch holds back the next statement that contains the text.
-func (p *Proxy) Catch(text string) <-chan *Statement {
-	t := &trap{[]byte(text), make(chan *Statement, 1)}
+func (p *Proxy) Catch(text string) <-chan *Statement { return p.set(text, false) }
+
+// Cut is like Catch, but the server gets all that was sent before the text.
+func (p *Proxy) Cut(text string) <-chan *Statement { return p.set(text, true) }
+
+func (p *Proxy) set(text string, cuts bool) <-chan *Statement {
+	t := &trap{[]byte(text), cuts, make(chan *Statement, 1)}
 	p.wanted.Store(t)
 	return t.caught
 }
@@ -99,12 +105,16 @@ func (p *Proxy) relay(client *clientConn, to Address) {
 		if err != nil {
 			return
 		}
+		sent := 0
 		if t := p.wanted.Load(); t != nil && bytes.Contains(buffer[:n], t.text) && p.wanted.CompareAndSwap(t, nil) {
+			if t.cuts {
+				sent, _ = server.Write(buffer[:bytes.Index(buffer[:n], t.text)]) // if this fails, so does the next
+			}
 			s := &Statement{client, make(chan struct{})}
 			t.caught <- s
 			<-s.deliver
 		}
-		if _, err := server.Write(buffer[:n]); err != nil {
+		if _, err := server.Write(buffer[sent:n]); err != nil {
 			return
 		}
 	}

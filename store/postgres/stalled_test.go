@@ -1,0 +1,57 @@
+package postgres_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+)
+
+// The server's idle limit does not run between the statements of one round trip.
+func TestAReplicaThatIsCutOffInARoundTripKeepsNoLocks(t *testing.T) {
+	db, ctx := queueing(t).Database(t), t.Context()
+	cutOff, proxy := db.Proxied()
+	replica, cut := db.Store(), proxy.Cut("PREPARE TRANSACTION")
+	vote := sqltest.Go(func() error { return cutOff.Prepare(ctx, sqltest.Request(1, "k")) })
+	rest := <-cut
+	const locks = `SELECT count(*) FROM pg_locks WHERE relation = 'counts'::regclass AND backend.pid = pg_locks.pid`
+	const stalled = `SELECT count(*) FROM pg_stat_activity backend WHERE datname = current_database() AND wait_event = 'ClientRead' AND (` + locks + `) > 0`
+	sqltest.Eventually(t, "the row is locked", func() bool { return db.Number(stalled) == 1 })
+
+	sqltest.Eventually(t, "a review frees the lock", func() bool {
+		_, err := replica.Held(ctx)
+		return err == nil && db.Number(stalled) == 0
+	})
+	if rest.Deliver(); <-vote == nil {
+		t.Error("it voted prepared for a transaction that the server had ended")
+	}
+	sqltest.Check(t, replica.Prepare(ctx, sqltest.Request(2, "k")))
+}
+
+// A backup reads the store's tables, and an application's own import writes to others.
+func TestOtherSessionsMayWaitForTheirClients(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	store := db.Store()
+	conn, err := pgconn.Connect(ctx, db.DSN)
+	sqltest.Check(t, err)
+	defer conn.Close(context.Background())
+	_, err = conn.Exec(ctx, "BEGIN; SELECT FROM keelwright_fence").ReadAll()
+	sqltest.Check(t, err)
+	rows, feed := io.Pipe()
+	copied := sqltest.Go(func() error {
+		_, err := conn.CopyFrom(ctx, rows, "COPY counts FROM STDIN")
+		return err
+	})
+	sqltest.Eventually(t, "the import has waited for longer than the limit", func() bool {
+		return db.Number(fmt.Sprintf(`SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND query LIKE 'COPY%%'
+			AND query_start < now() - interval '%d ms'`, sqlstore.IdleLimit.Milliseconds())) == 1
+	})
+	_, err = store.Held(ctx)
+	sqltest.Check(t, errors.Join(err, feed.Close(), <-copied))
+}
