@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 )
 
 // MaxAccountBytes is the most that the sessions of one [Account] may hold together, in messages
@@ -21,6 +22,8 @@ type Account struct {
 
 	sessions []*session
 	segments int // held by them all
+
+	sampledUntil time.Duration // the end of the last window in which the gatherer heard from it
 }
 
 // Sessions is the number of the account's sessions that have not ended.
@@ -29,7 +32,9 @@ func (a *Account) Sessions() int { return len(a.sessions) }
 // Charge puts p's session on an account until it ends. It may be called once for a session.
 func (e *Endpoint) Charge(p Peer, a *Account) {
 	if s := e.byPeer[p]; s != nil {
-		s.account, a.sessions = a, append(a.sessions, s)
+		if s.account, a.sessions = a, append(a.sessions, s); len(a.sessions) == 1 {
+			e.accounts++
+		}
 		e.reckon(s)
 	}
 }
@@ -52,7 +57,9 @@ func (e *Endpoint) reckon(s *session) {
 func (s *session) discharge() {
 	if a := s.account; a != nil {
 		a.sessions = slices.DeleteFunc(a.sessions, func(x *session) bool { return x == s })
-		a.segments, s.account = a.segments-s.charged, nil
+		if a.segments, s.account = a.segments-s.charged, nil; len(a.sessions) == 0 {
+			s.e.accounts--
+		}
 	}
 }
 

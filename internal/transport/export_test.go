@@ -14,3 +14,6 @@ func (e *Endpoint) Backlog(p Peer) int {
 func (e *Endpoint) Gather(interval, until time.Duration) {
 	e.gatherer = gatherer{interval: interval, announced: true, windowEnd: until}
 }
+
+// SayCrowded has the Endpoint tell its peers that its machine is short of CPU.
+func (e *Endpoint) SayCrowded() { e.crowded = true }

@@ -8,15 +8,15 @@ import "time"
 // each thrifty session, and sends them no more often than once in an interval. The first after a
 // pause leaves at once, and so does every repair of a loss.
 //
-// It does that while three things are true: it has many peers, they say that their machines are short
-// of CPU, and its round trips to them show a queue. Any one alone may have a cause that gathering
+// It does that while three things are true: its peers have many credentials, they say that their machines
+// are short of CPU, and its round trips to them show a queue. Any one alone may have a cause that gathering
 // would not cure. journal/gathering.md has the measurements.
 
 const (
 	// MaxGathering is the longest interval.
 	MaxGathering = 12 * time.Millisecond
 
-	leastPeersToGather = 48
+	leastAccountsToGather = 48
 	// The interval tends to this multiple of the queueing beyond what an idle system shows.
 	intervalPerQueueing = 8
 	idleQueueing        = 500 * time.Microsecond
@@ -41,17 +41,29 @@ type gatherer struct {
 	windowEnd time.Duration
 	samples   int
 	excess    time.Duration // the sum of theirs
+	largest   time.Duration // of those
 }
 
 // observe takes the queueing in a round trip to a thrifty peer, and whether that peer is short of CPU.
-func (g *gatherer) observe(now, queueing time.Duration, crowded bool, peers int) {
-	if g.samples++; crowded && peers >= leastPeersToGather {
-		g.excess += min(max(queueing-idleQueueing, 0), MaxGathering) // a peer that was paused yields seconds
+//
+// A peer can say what it likes of both, and the interval delays everybody. So an account has one sample
+// in each window, however many sessions and packets it has, and the largest sample is left out.
+func (g *gatherer) observe(now time.Duration, from *Account, queueing time.Duration, crowded bool, accounts int) {
+	if now >= g.windowEnd {
+		g.endWindow(now)
 	}
-	if now < g.windowEnd {
+	if from == nil || from.sampledUntil == g.windowEnd {
 		return
 	}
-	target := intervalPerQueueing * g.excess / time.Duration(g.samples)
+	from.sampledUntil = g.windowEnd
+	if g.samples++; crowded && accounts >= leastAccountsToGather {
+		excess := min(max(queueing-idleQueueing, 0), MaxGathering) // a peer that was paused yields seconds
+		g.excess, g.largest = g.excess+excess, max(g.largest, excess)
+	}
+}
+
+func (g *gatherer) endWindow(now time.Duration) {
+	target := intervalPerQueueing * (g.excess - g.largest) / time.Duration(max(g.samples-1, 1))
 	if target > g.interval {
 		g.interval = min(g.interval+(target-g.interval)/8, MaxGathering)
 	} else { // the queue comes back quickly, and takes long to clear
@@ -61,7 +73,7 @@ func (g *gatherer) observe(now, queueing time.Duration, crowded bool, peers int)
 		g.interval = min(g.interval, target)
 	}
 	g.announced = g.interval > announceAbove || g.announced && g.interval > announceUntil
-	g.windowEnd, g.samples, g.excess = now+gatheringWindow, 0, 0
+	g.windowEnd, g.samples, g.excess, g.largest = now+gatheringWindow, 0, 0, 0
 }
 
 // gatherUntil is when the urgent messages that have yet to be sent may leave.

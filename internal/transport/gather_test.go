@@ -24,7 +24,7 @@ func TestMessagesAreGatheredOnlyWhenThatCanHelp(t *testing.T) {
 			var now time.Duration
 			run := func() {
 				for end := now + 5*time.Second; now < end; now += ms {
-					g.observe(now, c.queueing, machine.at(now), c.peers)
+					g.observe(now, new(Account), c.queueing, machine.at(now), c.peers)
 				}
 			}
 			if run(); (g.interval-c.want).Abs() > c.want/20 || g.announced != (c.want > 0) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
@@ -181,6 +182,58 @@ func TestWhatGatheringDoesNotHold(t *testing.T) {
 				t.Errorf("the link is %v behind", behind)
 			}
 			n.await(t, "the second", 6*ms, l.settled)
+		})
+	}
+}
+
+// Whether it is short of CPU, and how long its answers take, are both up to a peer.
+func TestOneCredentialCannotHaveEverybodysMessagesGathered(t *testing.T) {
+	const sessions = 60
+	for name, c := range map[string]struct {
+		slowAccounts, quickAccounts int
+		want                        bool
+	}{
+		"one that has all the sessions":  {1, 0, false},
+		"one among many that are served": {1, sessions, false},
+		"many that are short of CPU":     {sessions, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := connected(t, 1, netfault.Conditions{})
+			accounts := make([]transport.Account, c.slowAccounts+c.quickAccounts)
+			var peers []transport.Peer
+			n.listener.onConnect = func(p transport.Peer) {
+				account := len(peers) % c.slowAccounts
+				if len(peers) >= sessions {
+					account = c.slowAccounts + len(peers) - sessions
+				}
+				n.listener.MakeThrifty(p)
+				n.listener.Charge(p, &accounts[account])
+				peers = append(peers, p)
+			}
+			for range sessions + c.quickAccounts {
+				n.dialer.Dial(n.listener.addr, listenerName)
+				n.dialer.flushAt = n.now
+				n.run(20 * ms)
+			}
+			n.await(t, "the sessions", time.Second, func() bool { return len(peers) == sessions+c.quickAccounts })
+			n.dialer.SayCrowded()
+			for range 50 {
+				for _, p := range peers[sessions:] {
+					n.listener.Send(p, []byte("prepare"))
+				}
+				n.listener.flushAt = n.now
+				n.run(15 * ms)
+				n.set(netfault.Conditions{Delay: 4 * ms})
+				for _, p := range peers[:sessions] {
+					n.listener.Send(p, []byte("prepare"))
+				}
+				n.listener.flushAt = n.now
+				n.run(25 * ms)
+				n.set(netfault.Conditions{})
+			}
+			if got := n.dialer.IsGathering(n.dialer.peer); got != c.want {
+				t.Errorf("gathering: %v", got)
+			}
 		})
 	}
 }
