@@ -173,7 +173,13 @@ func (p *participant) start(store AsyncStore, j *job) {
 func (p *participant) conclude(j *job, err error) {
 	defer j.ctx.Cancel()
 	defer j.returned.Store(true)
-	switch j.err = err; {
+	j.err = err
+	p.reportFailure(j)
+}
+
+// reportFailure tells the operator what the protocol will not: a job's error other than a vote of no.
+func (p *participant) reportFailure(j *job) {
+	switch {
 	case j.err == nil || p.ctx.Err() != nil:
 	case j.kind == finishJob && errors.Is(j.err, ErrLost):
 		p.logger.Error("DATA LOST: this service voted for a transaction that has committed, and its store no longer has the part. The other services have applied theirs, so repair this one's data by hand",
@@ -182,9 +188,9 @@ func (p *participant) conclude(j *job, err error) {
 			p.trace.Lost(j.request.Part)
 		}
 	case j.kind == finishJob:
-		p.logger.Warn("the store could not apply an outcome; trying again", "tx", j.part.ID, "service", j.part.Service, "outcome", j.outcome, "err", j.err)
+		p.warnings.warn(p.logger, "the store could not apply an outcome; trying again", "tx", j.part.ID, "service", j.part.Service, "outcome", j.outcome, "err", j.err)
 	case j.kind == recoverJob && !errors.Is(j.err, ErrConflict):
-		p.logger.Warn("the store could not take part in deciding a transaction", "tx", j.part.ID, "service", j.part.Service, "err", j.err)
+		p.warnings.warn(p.logger, "the store could not take part in deciding a transaction", "tx", j.part.ID, "service", j.part.Service, "err", j.err)
 	}
 }
 
