@@ -14,7 +14,7 @@
 //	ErrUnknown    the wait ended first: submit it again or look it up, but do not redo the work
 //
 // [Client.Run] makes each request from the results of earlier ones, and [Client.Exec] returns the results
-// of requests that are sent together. Both take an idempotency [Key] and [ReadYourWrites]; see docs/steps.md.
+// of requests that are sent together. Both take an idempotency [Key] and [ReadYourWrites]; see docs/guides/steps.md.
 //
-// What is promised, and what cannot be, is in docs/guarantees.md.
+// What is promised, and what cannot be, is in docs/concepts/guarantees.md.
 package keelwright

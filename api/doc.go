@@ -1,5 +1,5 @@
 // Package api holds the protobuf API that `keelwright agent` serves, as gRPC and as HTTP with
-// JSON, to programs in any language. See keelwright/v1/transactions.proto, and docs/agent-http.md.
+// JSON, to programs in any language. See keelwright/v1/transactions.proto, and docs/guides/agent-http.md.
 //
 // A Go program has no need of it: the SDK speaks to the cluster directly.
 package api

@@ -37,5 +37,5 @@ That has three prices, all paid by honest users. A decline would take eight hops
 transaction that it has a part in, where today any one participant is enough. And contradictory answers would hold the honest participants' locks until every acceptor is back.
 What it would buy is small, since a service that lies can always vote prepared and then not apply its part.
 
-So the lie can still split its own transaction while an acceptor is away or slow, after a bad disk, or after a majority has restarted. [security.md](../docs/security.md#threat-model) says so.
+So the lie can still split its own transaction while an acceptor is away or slow, after a bad disk, or after a majority has restarted. [security.md](../docs/concepts/security.md#threat-model) says so.
 The simulator's checks are unchanged.

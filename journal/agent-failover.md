@@ -2,7 +2,7 @@
 
 The steps that this entry describes were removed once [the agent could keep the records itself](agent-libraries.md).
 
-**Problem.** After [the SQL stores](sql-failover.md) were made safe in a failover, `docs/agent.md` still said only to keep
+**Problem.** After [the SQL stores](sql-failover.md) were made safe in a failover, `docs/reference/agent.md` still said only to keep
 `synchronous_commit` on. We ran its statements on a real PostgreSQL primary, cut off the standby, and cancelled each wait for it. All 21
 requests of the test succeeded, and none should have. After a failover, a part that had been voted for was `lost`, and a part that `/held`
 had left out was held again.

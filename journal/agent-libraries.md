@@ -47,7 +47,7 @@ have voted for changes that were then rolled back. A handler or a client's funct
 
 The agent calls the SDK's own `Run`, and asks the library for each try. So retries, budgets and keys exist once, and a library has no loop.
 
-The [HTTP API](../docs/agent-http.md) has `Begin` and `Submit`, so that a caller knows the id before anything is sent. `Run` makes its id last, and may make several. So the agent announces each id,
+The [HTTP API](../docs/guides/agent-http.md) has `Begin` and `Submit`, so that a caller knows the id before anything is sent. `Run` makes its id last, and may make several. So the agent announces each id,
 and waits for the library to answer. We first meant only to write the id to the socket before submitting. But a library may drop what it has not read when a write fails, and would then look up an earlier try,
 and report an abort for work that had committed. A request with a key needs no announcement.
 

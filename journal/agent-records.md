@@ -1,6 +1,6 @@
 # The agent's service: one locked record for each part
 
-**Problem.** `docs/agent.md` said that each call is "one local transaction", and left it there. On PostgreSQL's default
+**Problem.** `docs/reference/agent.md` said that each call is "one local transaction", and left it there. On PostgreSQL's default
 isolation, a service that did just that applied a commit twice. A `/prepare` read that its part was neither held nor
 committed, and stalled. Its twin prepared, the part committed, and then the first one held it again. A review found this with
 a line-for-line copy of the page's pseudo-code, which passed all 22 cases of `keelwright conform` at `42e4503`. Both shipped
@@ -41,7 +41,7 @@ new suite both were given the stall and the reply to `/commit`. They have no rea
 | correct, and answers "is busy" | fails the overlap case | passes it, and those two |
 
 `TestServicesOnPostgreSQL` kept services of both kinds, and ran the whole suite on the SQL that it read from the page itself. Both went
-once [the agent could keep a service's records in PostgreSQL](agent-libraries.md). The rest of the page is now `docs/agent-http.md`.
+once [the agent could keep a service's records in PostgreSQL](agent-libraries.md). The rest of the page is now `docs/guides/agent-http.md`.
 
 **Limit.** The stall is in the handler. A service that reads the floor *before* it locks the record has a window that the suite
 cannot widen, and is caught only by chance.

@@ -1,6 +1,6 @@
 # A client that the lab has delayed, and faults that were too short
 
-The checks that had become looser are listed in [testing.md](../docs/testing.md#checks-that-had-become-looser). This entry is about the
+The checks that had become looser are listed in [testing.md](test-runs.md#checks-that-had-become-looser). This entry is about the
 lab's own two mistakes, one in each direction.
 
 ## An answer that could not have come

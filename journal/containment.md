@@ -23,7 +23,7 @@ shows within 15 ms and not when the first late vote comes. Those expected to tak
 asked first. The rule is relative on purpose: when everything is slow, everything is asked at once.
 
 This is what lets the limit be generous. With refusal alone it would have to be small enough to bound everybody else's
-locks, and a 50 ms service would lose bookings until it had grown. The comparison is in `docs/comparisons.md`.
+locks, and a 50 ms service would lose bookings until it had grown. The comparison is in `journal/comparisons.md`.
 
 ## Shedding at the client
 

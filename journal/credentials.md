@@ -51,4 +51,4 @@ With those fixed, 63 MiB of half-finished handshakes from one host earned 38 KiB
 grew the heap by 2.4 MiB, while commits went on.
 
 **Left open.** There is no quota for each credential, so an authenticated peer can crowd others out
-until it is revoked. docs/security.md lists what else.
+until it is revoked. docs/concepts/security.md lists what else.

@@ -1,6 +1,6 @@
 # Earlier benchmarks
 
-These are the figures of commits up to `136a0c2`, kept for the record. [The current ones](../docs/benchmarks.md) supersede them.
+These are the figures of commits up to `136a0c2`, kept for the record. [The current ones](benchmarks-one-machine.md) supersede them.
 Most are from before the participants could stand in for an acceptor; [the last section](#the-latest-figures) is from after.
 
 ## How they were measured
@@ -9,14 +9,14 @@ Most are from before the participants could stand in for an acceptor; [the last 
 
 The machine is a 32-core Intel Xeon virtual machine with one virtual disk, on which a lone sync takes 0.15 ms. All 27
 processes share it, with encryption on and every sync real. Every run's whole history was checked, and none on this page broke
-a promise unless it says so. Times are in milliseconds, and the terms are [the lab's](../docs/lab.md). Runs lasted 8 s unless
+a promise unless it says so. Times are in milliseconds, and the terms are [the lab's](../docs/internals/lab.md). Runs lasted 8 s unless
 another length is given.
 
 The commit is `48376f9`, unless another is named.
 
 **For these figures the lab kept off the one core that takes the disk's interrupts, and set `GOGC` and `GOMAXPROCS`. It no longer does.** With that core in use, `peak` had a p99 of 12 to 45 ms
 in the tuning runs just before `ac10a01`; the [journal](wake-ups.md) says why. **On a second, slower machine several targets are missed** that are met
-below: `peak` had a p99 of [10.5 to 13.7 ms](#the-baseline) there, and [Comparisons](../docs/comparisons.md) has more, from `ac10a01`.
+below: `peak` had a p99 of [10.5 to 13.7 ms](#the-baseline) there, and [Comparisons](comparisons.md) has more, from `ac10a01`.
 
 ## Targets
 
@@ -129,7 +129,7 @@ profile and a fifth of a service's. We have not got to where the kernel is most 
 **At 150,000 a second, an acceptor's one thread.** At `ac10a01`, which refused 15%, its loop was 94% busy. Of that the protocol was half, decoding a sixth, and
 the link and reading the rest; no function has more than a few percent. We moved sending to a second thread, sized the epochs'
 tables ahead and kept the latest at hand. Clients now also even out the coordinators' load. The next step would be to run the link and the protocol on
-separate threads, and the busiest service's one thread is not far behind. Two groups on the one machine refused as many, with 25 of its 31 cores busy; on [separate machines](../docs/benchmarks-cluster.md)
+separate threads, and the busiest service's one thread is not far behind. Two groups on the one machine refused as many, with 25 of its 31 cores busy; on [separate machines](benchmarks-separate-machines.md)
 groups do scale.
 
 **With 400 service processes, this machine.** At 5,000 a second the p99 was 56 and 67 ms (`e384f05`). At `ac10a01` it was 465, and at 30,000 about three

@@ -3,7 +3,7 @@
 **Problem.** An acceptor's state grows with every vote: 30,000 transactions a second is 108 million an hour. The design
 that we started from prunes by epochs of a few seconds, closed by a ballot that is "chunked and resumable", and keeps
 each commit until every participant has acknowledged it. These choices were made by reasoning, before any code; the
-figures for memory and disk are in `docs/benchmarks.md`.
+figures for memory and disk are in `journal/benchmarks-one-machine.md`.
 
 ## An epoch ends after 2,048 transactions
 
@@ -34,7 +34,7 @@ nothing below this epoch", and a list records only which services appear in it. 
 lists and not single commits, but only those of the half minute before it left, and only on disk.
 
 What we got wrong: a commit that was still running was missing from the store's list of what it held, yet not covered
-by the sync that followed. Review found it; see `docs/bugs.md`.
+by the sync that followed. Review found it; see `docs/internals/bugs.md`.
 
 ## What an acceptor is not told
 

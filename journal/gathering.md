@@ -36,7 +36,7 @@ So neither half is any use alone. Holding outcomes back was no better at other i
 On 27 separate machines with real disks, alternating runs of 10 s had a p99 of 66, 70 and 67 ms before, and 56, 54 and 92 after, with half the packets. The last had one second of 178 ms,
 which we did not explain. Gathering at three coordinators gave 58 ms there, for 37% more CPU. When the sole coordinator lost power, no booking failed, and that second's p99 was 162 ms.
 
-[The benchmarks](../docs/benchmarks.md) have longer runs on one machine.
+[The benchmarks](benchmarks-one-machine.md) have longer runs on one machine.
 
 ## What did not help
 

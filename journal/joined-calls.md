@@ -69,7 +69,7 @@ The machine's 32 cores and its disk were overloaded by other work (load 57 to 14
 With 128 customers at once it is worse: 52% and 8% of orders failed in two runs (at a load of 180 to 290), where none did in one run before adoption. A failed order changes nothing, and can be sent again.
 
 We guessed that voyages which lock their legs in opposite orders were the cause, and sorted the legs. In one run that did not help: 18% failed. What remains is that a sailing's row is now locked from its call
-until the outcome, and that a waiter gives up after 50 ms where it used to queue. We have not shown that. [Hot rows](../docs/stores.md#hot-rows) need the same care here as anywhere.
+until the outcome, and that a waiter gives up after 50 ms where it used to queue. We have not shown that. [Hot rows](../docs/guides/stores.md#hot-rows) need the same care here as anywhere.
 
 **How long to wait.** We later ran "after" with 128 customers and other limits on a wait, at a load of 65 to 140. A statement in MariaDB had not waited at all.
 Now one that meets a lock is repeated once under `max_statement_time`, unless it is of a kind that the server would not have undone whole.

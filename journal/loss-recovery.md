@@ -51,7 +51,7 @@ multiples of the same load with no loss. Each cell is resend → repeat.
 ## In a cluster
 
 Resend only (`6edd3d9`) against repeating (`e869695`, kept), at 30,000 bookings a second with 5% loss unless it says otherwise:
-three runs of 5 s each, in turn, on [an idle 32-core machine](../docs/comparisons.md). Times are in ms.
+three runs of 5 s each, in turn, on [an idle 32-core machine](comparisons.md). Times are in ms.
 
 | case | version | p50 | p99 | lock p99 | packets | bytes | CPU, µs |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -33,7 +33,7 @@ The signal was then changed, for a reason given below, and the versions were run
 | 8 times the wait on the way out, beyond 1 ms | 26, 18, 20 | 84, 79, 85 |
 | **16 times that wait, beyond 0.5 ms** (`f2fed31`, kept) | 26, 21, 22 | 63, 63, 56 |
 
-The fixed interval did best here, and would be wrong on any machine with CPU to spare. [The benchmarks](../docs/benchmarks.md) have longer runs of what we kept.
+The fixed interval did best here, and would be wrong on any machine with CPU to spare. [The benchmarks](benchmarks-one-machine.md) have longer runs of what we kept.
 
 The interval applies only while two things are true: the service's packets queue on their way out, and the machine has about as many runnable threads as CPUs. Queueing alone is also what a jittery network looks like, and a
 long run queue alone is what a batch job beside us looks like. Batching cures neither, and would add up to 12 ms. A service with fewer packets than one an interval does not do it at all.

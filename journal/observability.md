@@ -12,7 +12,7 @@ plain integers (`measure.go`), and a collector copies them out in one turn of `S
 | the turn that a scrape takes, with 400 services and 1,000 transactions in flight | 0.25 to 0.31 ms |
 
 Counting cannot be switched off, so every run of the lab includes it. So `79127a8`, which added it, was run against its parent: three
-runs of 5 s each, in turn, on [an idle 32-core machine](../docs/comparisons.md), with nothing scraping.
+runs of 5 s each, in turn, on [an idle 32-core machine](comparisons.md), with nothing scraping.
 
 | case | version | p50 | p99 | acceptor CPU, µs | CPU, µs |
 | --- | --- | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 **Problem.** Nine limits could turn a booking away, each added for one failure ([containment](containment.md), [shares](shares.md), [starvation](starvation.md)).
 Together they refused work when nothing was overloaded. A stall of 250 to 400 ms failed 1.3% of a run, for three reasons. A client's line refused after 200 ms, or at once
 if it had stood for 50. A full service was a final answer. And one acceptor's "busy" narrowed the window for all of them, while the booking went back to the same one.
-[overload.md](../docs/overload.md) describes what replaced them.
+[overload.md](../docs/concepts/overload.md) describes what replaced them.
 
 ## The signal
 

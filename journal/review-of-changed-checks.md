@@ -5,7 +5,7 @@ transcripts, checkers, scenarios, model and guarantees, and not from the commit 
 with no edit to them, because the code changed beneath them. "Planted" means that the fault was put in and the check was seen to fail.
 
 The corrections that the review made itself (df84e44, 0c55e77, e362c2e, eb921e6 and 8a37a89) only tighten. One of them went too far: in seed 10777 a hostile
-service claimed to have settled, and its own honest store then aborted an expired commit, which [security.md](../docs/security.md) allows. That case is excused again,
+service claimed to have settled, and its own honest store then aborted an expired commit, which [security.md](../docs/concepts/security.md) allows. That case is excused again,
 once the retention has passed. The review covers everything up to 6acca55. [A second review](#a-second-review) covers these corrections, and what came later.
 
 ## Faults that it found in the system
@@ -235,7 +235,7 @@ An independent reviewer, who wrote none of the code, read every changed test, ch
 Copied into 136a0c2, the tests for all eight defects fail there, and for the right reason: the late catching up, two bad disks of five,
 the replaced machine, every disk's last writes, many restarts, the member that could not find a replacement, the early `replace`, and the pause taken for congestion.
 
-The review found no wrong answer within F bad disks. Beyond F it found three silences, mended by 32fcc44 and 1d1ea08 and listed in [the ledger](../docs/bugs.md).
+The review found no wrong answer within F bad disks. Beyond F it found three silences, mended by 32fcc44 and 1d1ea08 and listed in [the ledger](../docs/internals/bugs.md).
 
 ### Seed 3795
 
@@ -255,7 +255,7 @@ Another reviewer, who wrote none of this code, checked 173baa1 and the checks th
 
 | | verdict |
 | --- | --- |
-| 173baa1, an heir's excuse | **Outside the promises, but wider than its stated reason.** It needs more than F lost disks, so it excuses nothing that P4 covers. With every disk lost it does mirror the group's own excuse. With two of three it does not: in a trial, a group that stayed in service owed an answer and gave it through the participants, and the heir of one that had retired gave none. So retiring such a group makes things worse, as [the operator's guide](../docs/operating.md#a-majority-of-disks-lost) already warned. That half of the excuse is needed: without it, 1 of 1,200 runs that were made to wipe many disks and retire a group fails. The comment and the guarantees now say so, and the test covers two lost disks. An heir that could ask the participants would remove the need, and is not built. |
+| 173baa1, an heir's excuse | **Outside the promises, but wider than its stated reason.** It needs more than F lost disks, so it excuses nothing that P4 covers. With every disk lost it does mirror the group's own excuse. With two of three it does not: in a trial, a group that stayed in service owed an answer and gave it through the participants, and the heir of one that had retired gave none. So retiring such a group makes things worse, as [the operator's guide](../docs/guides/runbook.md#a-majority-of-disks-lost) already warned. That half of the excuse is needed: without it, 1 of 1,200 runs that were made to wipe many disks and retire a group fails. The comment and the guarantees now say so, and the test covers two lost disks. An heir that could ask the participants would remove the need, and is not built. |
 | f047683, the custom statement's cancel | **Restored.** After each conformance case, the reservations that the custom statements count must equal those that are held. Planted: a cancel that does nothing fails 12 cases. |
 | e92a25f, `killsteps` waits for a full series | **Set-up only.** No step, limit or demand changed. The scripts no longer start in a series with a missing seat, which they did only by accident. |
 | 3313cc6, the direct path | **Stricter.** It only adds cases, and the oracle checks a direct vote as it does any other. Its extra random draw moved every simulator seed, so a seed cited from before it no longer replays. |

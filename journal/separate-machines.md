@@ -1,6 +1,6 @@
 # What separate machines showed
 
-The runs are in `docs/benchmarks-cluster.md`.
+The runs are in `journal/benchmarks-separate-machines.md`.
 
 **We expected packets a booking to rise with groups, and they did not.** An acceptor has one session to each process
 however many groups there are, so at the same rate for each group it sees the same traffic: 6.3 packets a booking with

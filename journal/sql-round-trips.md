@@ -73,11 +73,11 @@ its last one queues. The list grew to 2,800, which halved the rate again, so the
 | before | 66% | 2,797 |
 | three round trips | 66% | 2,480 |
 | and `WithConnections(4)` in each store, in two runs | 14% and 0.4% | 832 and 81 |
-| and the [new limit on work in flight](../docs/overload.md) | 3.8% | not sampled |
+| and the [new limit on work in flight](../docs/concepts/overload.md) | 3.8% | not sampled |
 
 That is no collapse: in the last run every second committed at least 1,834, and the rest were refused. But 2,000 is all that this server can do, and
 the median wait was 257 ms.
 
-A store cannot see the others on its server, and 16 connections suit a store that has one to itself. So the default stays, [the guide](../docs/stores.md#setting-up) says how to
+A store cannot see the others on its server, and 16 connections suit a store that has one to itself. So the default stays, [the guide](../docs/guides/stores.md#setting-up) says how to
 share them out, and the lab follows it. A limit that adapts to the time of an outcome might do without that advice. But a slow disk looks the same, and needs
 more sessions, not fewer.

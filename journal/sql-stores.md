@@ -59,7 +59,7 @@ the retries, and is explained in [patience.md](patience.md). PostgreSQL, whose h
 The first run on PostgreSQL reported three locks held through a 6 s pause or cut. In two, the other replica had released
 the lock, and the lab had not recorded it. In the third, the replica was paused between learning the outcome and recording
 the release, and the other never saw the part held. Asking that *every* replica can talk would have excused these, and
-also a survivor that never takes over. The rule in `docs/lab.md` excuses only the time in which a single replica could
+also a survivor that never takes over. The rule in `docs/internals/lab.md` excuses only the time in which a single replica could
 have recorded the release, and `TestSettleWithReplicas` has a case on each side of it.
 
 ## Rate
@@ -75,7 +75,7 @@ the same statements with no coordinator.
 A ratio above 100% shows how noisy the machine was, so these do not settle whether the aim is met. Both runs were also
 too short to reach pruning. They do suggest that the fence costs at least as much as the coordinator.
 
-Later, with N = 60,000 on [an idle 32-core machine](../docs/comparisons.md), where each side ran for 34 to 51 s:
+Later, with N = 60,000 on [an idle 32-core machine](comparisons.md), where each side ran for 34 to 51 s:
 
 | run | through Keelwright | same statements, no coordinator | share |
 | --- | --- | --- | --- |

@@ -9,7 +9,7 @@ first, and later [added the second for long links](#both-chosen-by-distance).
   two of three runs of them failed, for reasons that were not run down at the time; [see below](#why-the-kill-tests-failed).
 - **Relayed** (`09ab07a`, kept). The coordinator gathers the votes, proposes them together and announces the outcome.
 
-Three runs of 5 s each, in turn, on [an idle 32-core machine](../docs/comparisons.md), with 5% loss. Times are in ms, and
+Three runs of 5 s each, in turn, on [an idle 32-core machine](comparisons.md), with 5% loss. Times are in ms, and
 costs for one booking. The checker found nothing in any of them.
 
 | case | version | p50 | p99 | lock p99 | packets | bytes | CPU, µs |
@@ -55,7 +55,7 @@ service that contradicts itself, which it leaves out. They are counted apart any
 within 200 seeds. It missed the restarted member that speaks, which has a test of its own.
 
 Such a service gains something. To have acceptors take both values in ballot 0 used to need a second coordinator, and now needs only
-a long link. It still reaches only its own transactions, as [the threat model](../docs/security.md) says.
+a long link. It still reaches only its own transactions, as [the threat model](../docs/concepts/security.md) says.
 
 In simulated time, with 5% loss, 4,000 bookings a second and one seed (`go test -run '^$' -bench Distance -benchtime 1x ./verify/sim`).
 The figures are round trips of 10 ms, of which the model's stores and disks take about 0.2 to 0.4.

@@ -7,7 +7,7 @@ switches a second, and `sendmmsg` was 38% of an acceptor. Most of that is not th
 the receiver, which the sender pays for. And Go answers each wake-up with a second, of a thread that looks for work.
 
 All figures below are `peak`, a few seconds a run, on machines that had other work or lost time to their host. They
-show directions. `docs/benchmarks.md` has the careful ones.
+show directions. `journal/benchmarks-one-machine.md` has the careful ones.
 
 ## What we tried
 

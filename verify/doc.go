@@ -1,5 +1,5 @@
 // Package verify is the root of the evidence that Keelwright keeps its promises. It is a module of
-// its own, which nothing in the product imports. docs/testing.md says what each part shows.
+// its own, which nothing in the product imports. docs/internals/testing.md says what each part shows.
 //
 //   - model explores every state of small clusters.
 //   - sim runs the real core on seeded time, networks and disks.

@@ -20,7 +20,7 @@ func conformCommand() *cobra.Command {
 		Use:   "conform ADDRESS [-- COMMAND...]",
 		Short: "Test that an HTTP service keeps the participant's contract",
 		Long: `Run the conformance suite, the one that the stores in Go pass, against an HTTP service. It
-needs no cluster. The service runs with the test handler that docs/agent-http.md describes, and with
+needs no cluster. The service runs with the test handler that docs/guides/agent-http.md describes, and with
 scratch data, since the suite leaves parts held.
 
 Given a command, it starts the service itself, and kills it with SIGKILL wherever a case calls
@@ -64,7 +64,7 @@ func conformLibraryCommand() *cobra.Command {
 		Use:   "library -- COMMAND...",
 		Short: "Test a library for the agent, as a client, as a participant and in joined calls",
 		Long: `Start a cluster, a private PostgreSQL server and agents, and run a library's test application
-against them and against a client and a service in Go. docs/agent.md describes that application.
+against them and against a client and a service in Go. docs/reference/agent.md describes that application.
 The suite adds two arguments to its command, the agent's socket and a port. It kills the
 application and the agent, in single transactions and under load.
 

@@ -96,7 +96,7 @@ func TestProbesAndMetricsOfPods(t *testing.T) {
 	s.pod(2)
 	s.eventually("tx -p c/admin.toml "+id.String(), "committed: every service")
 
-	for _, file := range []string{"alerts.yml", "dashboard.json", "../docs/operating.md"} {
+	for _, file := range []string{"alerts.yml", "dashboard.json", "../docs/guides/operating.md"} {
 		names := regexp.MustCompile(`\b(keelwright|process)_[a-z_]+`).FindAllString(deployed(file), -1)
 		if len(names) < 5 {
 			t.Errorf("%s names only %q", file, names)

@@ -120,7 +120,7 @@ func TestAPrepareOutlivesItsAgentAndLandsAfterTheAbort(t *testing.T) {
 }
 
 func (h *trial) curl(t *testing.T) {
-	script := string(regexp.MustCompile("(?s)```sh\n(.*?)```").FindSubmatch(must(os.ReadFile("../../docs/agent-http.md")))[1])
+	script := string(regexp.MustCompile("(?s)```sh\n(.*?)```").FindSubmatch(must(os.ReadFile("../../docs/guides/agent-http.md")))[1])
 	out, err := exec.Command("sh", "-ec", strings.ReplaceAll(script, "127.0.0.1:7420", h.listen)).CombinedOutput()
 	// Each comment shows what its line prints.
 	var want string

@@ -48,7 +48,7 @@ func run(ctx context.Context, listen string) (err error) {
 		return err
 	}
 	fmt.Printf(`
-The API is at http://%s, and docs/agent-http.md shows how to book with curl. To look inside:
+The API is at http://%s, and docs/guides/agent-http.md shows how to book with curl. To look inside:
 
   %s status --profile %s
 

@@ -3,7 +3,7 @@
 // The caller makes its connection with [DialOptions] and uses it inside [keelwright.Client.Run], and the
 // service makes its server with [ServerOptions]. What a handler then does with its context, through the
 // database/sql driver of store/postgres or store/mysql or through another such connection, commits or
-// aborts with the transaction. Outside a transaction neither changes anything. docs/joining.md is the guide.
+// aborts with the transaction. Outside a transaction neither changes anything. docs/guides/joining.md is the guide.
 package kwgrpc
 
 import (

@@ -3,7 +3,7 @@
 // The caller uses a [Client] inside [keelwright.Client.Run], and the service wraps its routes in
 // [Handler]. What the handler then does with the request's context, through the database/sql driver of
 // store/postgres or store/mysql or through another Client, commits or aborts with the transaction.
-// Outside a transaction neither changes anything. docs/joining.md is the guide.
+// Outside a transaction neither changes anything. docs/guides/joining.md is the guide.
 package kwhttp
 
 import (

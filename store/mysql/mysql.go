@@ -7,7 +7,7 @@
 // once, and each finishes what the others leave.
 //
 // The store keeps a few small tables, whose names begin with keelwright_, and the first [Open] creates
-// them. docs/stores.md has the rest, with a recipe for hot rows.
+// them. docs/guides/stores.md has the rest, with a recipe for hot rows.
 package mysql
 
 import (

@@ -6,7 +6,7 @@
 // schema at once, and each finishes what the others leave.
 //
 // The server needs max_prepared_transactions above 0. The store keeps a few small tables, whose
-// names begin with keelwright_, and the first [Open] creates them. docs/stores.md has the rest,
+// names begin with keelwright_, and the first [Open] creates them. docs/guides/stores.md has the rest,
 // with a recipe for hot rows.
 package postgres
 

@@ -19,7 +19,7 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// A node named in settings.Agents does not use the SDK. It speaks HTTP, as docs/agent-http.md has it,
+// A node named in settings.Agents does not use the SDK. It speaks HTTP, as docs/guides/agent-http.md has it,
 // with an agent that is a node of its own, and fails on its own.
 const agentSuffix = "-agent"
 

@@ -17,7 +17,7 @@ import (
 	"github.com/keelwright/keelwright/middleware/kwhttp"
 )
 
-// joins reports whether a service takes its steps as HTTP calls of its own, as docs/joining.md has it.
+// joins reports whether a service takes its steps as HTTP calls of its own, as docs/guides/joining.md has it.
 func (s settings) joins(service string) bool {
 	return s.Habits.Joined && (s.Stores[service] == "postgres" || s.Stores[service] == "mariadb")
 }

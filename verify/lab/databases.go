@@ -80,7 +80,7 @@ func (r *run) startDatabases(context.Context) error {
 	return r.setup.Save()
 }
 
-// startFilled starts a server for the reservation store, sized as docs/reservations.md advises.
+// startFilled starts a server for the reservation store, sized as docs/guides/reservations.md advises.
 func (db *database) startFilled() (err error) {
 	const bytesPerRow, logBytesPerPart, megabyte = 100, 1200, 1 << 20
 	s, services := db.run.scenario, 0

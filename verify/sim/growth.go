@@ -110,7 +110,7 @@ func (w *world) nextChange() (change []protocol.Group, done bool) {
 	return change, done
 }
 
-// addAgain is what docs/operating.md prescribes for the last group in service, when every running
+// addAgain is what docs/guides/operating.md prescribes for the last group in service, when every running
 // member has lost its disk, and none knows that it was let in. A member that kept its disk must remember.
 func (w *world) addAgain() {
 	i := slices.IndexFunc(w.groups, func(g *group) bool { return !g.switchedOff })

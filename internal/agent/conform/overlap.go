@@ -69,7 +69,7 @@ func wantAppliedOnce(t storetest.T, s *subject, req keelwright.Request, want int
 	if count, err := s.Count("yard", "k"); err != nil {
 		t.Fatal(err)
 	} else if count != want {
-		t.Fatalf("the count is %d, want %d: each part must be applied once, however its calls overlap (see \"What each call does\" in docs/agent-http.md)", count, want)
+		t.Fatalf("the count is %d, want %d: each part must be applied once, however its calls overlap (see \"What each call does\" in docs/guides/agent-http.md)", count, want)
 	}
 }
 

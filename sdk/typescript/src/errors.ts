@@ -3,7 +3,7 @@ import { inspect } from "node:util";
 import type { Result } from "./client.js";
 import type { WireError } from "./wire.js";
 
-/** Why a transaction or a call failed. docs/guarantees.md calls this the cause. */
+/** Why a transaction or a call failed. docs/concepts/guarantees.md calls this the cause. */
 export type Code =
   | "declined" | "conflict" | "contended" | "failed" | "timeout"
   | "unreachable" | "busy" | "no-quorum" | "stale" | "abandoned";

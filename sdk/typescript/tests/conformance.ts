@@ -1,4 +1,4 @@
-// The test application of `keelwright conform library`, which docs/agent.md specifies.
+// The test application of `keelwright conform library`, which docs/reference/agent.md specifies.
 // Usage: node conformance.js SOCKET PORT
 
 import { setTimeout as sleep } from "node:timers/promises";

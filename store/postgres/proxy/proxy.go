@@ -8,7 +8,7 @@
 // points the connection at some work, and its statements then run on that work's connection, which stays
 // the store's. So the application never begins, fences, prepares or finishes a part, and nothing that it
 // does, or fails to do, can keep the store from ending one. Its own transactions become savepoints, by
-// the same code as in a Go service. docs/agent.md lists what differs from a real server.
+// the same code as in a Go service. docs/reference/agent.md lists what differs from a real server.
 package proxy
 
 import (

@@ -15,7 +15,7 @@
 // transaction mode. Any number of replicas may open the same schema at once.
 //
 // The price is isolation: other readers of a table see a reservation before its outcome is known.
-// docs/reservations.md is the guide, and batch.sql says why it is safe.
+// docs/guides/reservations.md is the guide, and batch.sql says why it is safe.
 package reserve
 
 import (

@@ -1,5 +1,5 @@
 // Package report checks every transaction of a run, works out its figures, and writes them as
-// report.json and report.html. docs/lab.md defines each figure.
+// report.json and report.html. docs/internals/lab.md defines each figure.
 package report
 
 import (

@@ -1,4 +1,4 @@
-"""The values that applications see, and their forms in the messages of docs/agent.md."""
+"""The values that applications see, and their forms in the messages of docs/reference/agent.md."""
 
 from base64 import b64decode, b64encode
 from collections.abc import Iterable, Mapping

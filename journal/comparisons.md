@@ -1,7 +1,7 @@
 # Comparisons
 
-Keelwright (`ac10a01`) against its baseline (`8ec046c`), the two [2PC baselines](lab.md#baselines), and the designs that lost.
-[Benchmarks](benchmarks.md) has the figures against our targets.
+Keelwright (`ac10a01`) against its baseline (`8ec046c`), the two [2PC baselines](../docs/internals/lab.md#baselines), and the designs that lost.
+[Benchmarks](benchmarks-one-machine.md) has the figures against our targets.
 
 The machine is an otherwise idle virtual one: 32 AMD EPYC cores, 125 GB, Linux 6.18, ext4 with a sync of 0.13 ms, Go 1.26.8.
 Waking a thread is dear on it, and its host takes CPU time away unevenly. The versions that are compared ran in turn, with
@@ -16,7 +16,7 @@ more figures for each run, with the CPU seconds stolen during it (`steal_s`) and
 
 `2pc` has Keelwright's transport, log, worker pool and rule for pings, so that the gap between the two is the price of fault tolerance.
 `2pc-etcd` has the worker pool, and can be run with the kernel's least TCP retransmission timeout of 200 ms or with a lower one
-(`cluster.tcp_rto_min`). [The lab's guide](lab.md#baselines) has the details. The figures below were measured before the 2PC baselines had the
+(`cluster.tcp_rto_min`). [The lab's guide](../docs/internals/lab.md#baselines) has the details. The figures below were measured before the 2PC baselines had the
 worker pool and the thrifty link, and with the kernel's timeout.
 
 ## Wait against rate and loss
@@ -106,8 +106,8 @@ about 2% of all bookings, nearly all in the first second, and others hold their 
 
 ## Designs that lost
 
-Kept is `09ab07a`, with relayed votes and spare copies. Broadcast is `a50b37c` ([why it lost](../journal/vote-paths.md)), and
-resend-only is `6edd3d9` ([why](../journal/loss-recovery.md)). All predate the last tuning.
+Kept is `09ab07a`, with relayed votes and spare copies. Broadcast is `a50b37c` ([why it lost](vote-paths.md)), and
+resend-only is `6edd3d9` ([why](loss-recovery.md)). All predate the last tuning.
 
 | case | version | p50 | p99 | lock p99 | packets | bytes | CPU, µs |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -149,7 +149,7 @@ Bookings a second on PostgreSQL 15, at `c7a9ae2`:
     sudo ./keelwright-lab run scenarios/short/coordinator-dies.toml --out out --seed 301 --set cluster.system=2pc-etcd
     sudo ./keelwright-lab run scenarios/peak.toml --out out --seed 301 --set cluster.system=2pc-etcd --set cluster.tcp_rto_min=5ms
     go test ./store/postgres -run '^$' -bench 'Bookings/(keelwright|direct)' -benchtime 60000x
-    scripts/plots    # draws docs/plots/*.svg from the data beside them
+    scripts/plots    # draws journal/plots/*.svg from the data beside them
 
 The other cases set `network.delay=5ms`, `network.loss_burst=4` or `load.locking=exclusive`. For a timeline of an older
 commit, run today's `keelwright-lab check` on its output, which adds `told_committed`.

@@ -34,12 +34,12 @@ A ping between two acceptors took 3.8 ms when idle, which is three times the rou
 a disk stalled for 33 to 173 ms. With `0648242` no acceptor had more than 3.2 of its 8 cores busy, and no other machine more than 2.2 of 4. We took no profile, so cannot say how much of the wait is the machines'.
 A prototype had a p99 of 49 to 53 ms on another set of machines, and was not run on these.
 
-`a3c0dac` is the code just before it began to [read at intervals](../journal/moderation.md) under CPU pressure. With that change the p99 and the CPU are about a quarter to a third lower, though the acceptors also lost less to their hosts in those runs.
+`a3c0dac` is the code just before it began to [read at intervals](moderation.md) under CPU pressure. With that change the p99 and the CPU are about a quarter to a third lower, though the acceptors also lost less to their hosts in those runs.
 
 **Power loss.** In one more run of `0648242`, all three acceptors lost power 10 s in, with whatever they had not synced, and were started again 3.4 s later. Every promise held in 666,395 transactions, of which
 2,635 were also looked up. Nothing committed for 4.2 s, and 117,255 bookings were refused, which is 16%. None timed out or ended unknown. What was pending settled within 2.1 s of the acceptors' return.
 
-To repeat these, follow [the lab's guide](lab.md#on-separate-machines) with:
+To repeat these, follow [the lab's guide](../docs/internals/lab.md#on-separate-machines) with:
 
     keelwright-lab prepare scenarios/harborline.toml --out run --set cluster.disk=shared --set duration=24s \
         --acceptors $ADDRESSES_OF_MACHINES_0_TO_2 --services-on 3-22 --clients-on 23-26
@@ -119,7 +119,7 @@ of 178 ms in its first second.
 
 ## Scaling
 
-![Held rate against groups](scaling.svg)
+![Held rate against groups](plots/scaling.svg)
 
 Services were drawn evenly. There were always 48 service processes and 15 clients, each on its own machine, and only the
 number of groups changed. A rate is *held* if at most 0.1% fail and the p99 is at most 100 ms, here for 16 s.
@@ -203,7 +203,7 @@ the eleven machines that had lost most. Here the lab dropped the 5%, and the sca
 
 Bookings decided still grew with the groups, to 69,000, 114,000, 230,000 and 448,000 a second at best, but with too many refusals to count as held. We
 did not run `90d9403` on these machines, so cannot say how much of that is the machines and how much the code. The run that broke P4 found
-[a bug in an overloaded client](../journal/containment.md#when-the-client-is-what-is-overloaded), which `65e1551` fixes. The repeat of it
+[a bug in an overloaded client](containment.md#when-the-client-is-what-is-overloaded), which `65e1551` fixes. The repeat of it
 reported 35,020 violations of P1 until its [clocks](#clocks), up to 113 ms apart, were corrected by their measured offsets; the later runs were corrected from the start.
 
 **Harborline's p99 follows what the hosts take.** The first run's round trip was an outlier, so we count all four as misses. On 114 smaller
@@ -245,11 +245,11 @@ the unlisted ones. The runs on the later commit were checked that way from the s
   machines for services and five groups had a p99 of about 300 ms at 30,000. Acceptors with 2 cores were held back by
   their hosts, and did not hold 30,000.
 - In those we tried sending fewer, fuller packets on a path that has a queue (commit `12f01d7`). It held no higher rate,
-  and was removed; see [the journal](../journal/separate-machines.md).
+  and was removed; see [the journal](separate-machines.md).
 
 ## To repeat it
 
-[The lab's guide](lab.md#on-separate-machines) explains the commands. For eight groups:
+[The lab's guide](../docs/internals/lab.md#on-separate-machines) explains the commands. For eight groups:
 
     # On every machine, if the network loses nothing itself.
     tc qdisc add dev eth0 root netem loss 5%

@@ -3,7 +3,7 @@
 One 32-core machine now carries Harborline's peak as it really is: 400 service processes and 30,000 bookings a second, with 5% of packets lost on every link. Nothing fails, where
 `136a0c2` failed about half. **But the p99 is 56 to 78 ms, and the goal is 10.** The machine has no CPU to spare, and [most targets are missed](#targets).
 
-[Separate machines](benchmarks-cluster.md) has the same load on 27 of them. [Comparisons](comparisons.md) and [the earlier benchmarks](../journal/earlier-benchmarks.md) are from older commits.
+[Separate machines](benchmarks-separate-machines.md) has the same load on 27 of them. [Comparisons](comparisons.md) and [the earlier benchmarks](earlier-benchmarks.md) are from older commits.
 
 ## How they were measured
 
@@ -13,7 +13,7 @@ The machines were 32-core AMD EPYC virtual machines that ran nothing else, on ho
 Their kernel left about a fifth of the cores idle even with threads waiting. Every run had a fresh seed and its whole history was checked; none on this page had a violation.
 Old and new code ran in turn on the same machine. The lab sets no `GOGC`, `GOMAXPROCS` or pinning.
 
-Times are in milliseconds, CPU is in µs for each booking, and the terms are [the lab's](lab.md). A cell lists its runs in order. ∞ is a percentile that lands on a failed booking.
+Times are in milliseconds, CPU is in µs for each booking, and the terms are [the lab's](../docs/internals/lab.md). A cell lists its runs in order. ∞ is a percentile that lands on a failed booking.
 `harborline`'s disks are **modelled**, unless it says otherwise.
 
 ## Targets
@@ -42,8 +42,8 @@ Each is judged by its worst run.
 
 † On a host that was slower than the others, and with a draft of `f2fed31` that spaced its reads half as far.
 
-The PostgreSQL stores' figures are in [the guide to stores](stores.md#choosing), with [the reservation store's runs](../journal/reservations.md) and [the others'](../journal/sql-round-trips.md).
-[Overload](../journal/overload.md) and [steps](../journal/steps.md) have theirs in the journal.
+The PostgreSQL stores' figures are in [the guide to stores](../docs/guides/stores.md#choosing), with [the reservation store's runs](reservations.md) and [the others'](sql-round-trips.md).
+[Overload](overload.md) and [steps](steps.md) have theirs in the journal.
 
 ## 400 service processes
 
@@ -60,7 +60,7 @@ The PostgreSQL stores' figures are in [the guide to stores](stores.md#choosing),
 | | **`f2fed31`** | 5 s | none | 7.3, 4.1, 4.3 | 32, 9.2, 9.5 | 30, 9.5, 10 | 2,522, 2,266, 2,264 | 28, 28, 27 |
 
 `136a0c2` alternated with `0648242`, and `f2fed31` ran on another machine. A saturated machine spends all that it has, so the CPU differs little: the old code was saturated even at 10,000.
-Some of the gain is [the lab's own](../journal/run-to-completion.md#what-is-left), and some of the failures were ended by [the new rule for overload](overload.md).
+Some of the gain is [the lab's own](run-to-completion.md#what-is-left), and some of the failures were ended by [the new rule for overload](../docs/concepts/overload.md).
 
 ## 16 service processes, on the real disk
 
@@ -80,7 +80,7 @@ In one pair of runs of 5 s †, plain two-phase commit on the same link and part
 
 ## Where the time goes
 
-The median of each stage, from the histories of single runs of 5 s just before reads were [spaced under load](../journal/moderation.md):
+The median of each stage, from the histories of single runs of 5 s just before reads were [spaced under load](moderation.md):
 
 | stage | `peak` | `harborline`, 15,000 | 20,000 | 30,000 |
 | --- | --: | --: | --: | --: |

@@ -1,0 +1,79 @@
+# Test runs, and checks that changed
+
+## Seeds that fail
+
+The first was found at 4ce47d0. The others failed in the same way at 0648242 and 455cf84. The causes are from reading the traces. The first three fail at ea3cd28, and all are now fixed.
+Seeds shift with the code, so each of those has a test of its own in [bugs.md](../docs/internals/bugs.md).
+
+| seed | the check says | what the trace shows |
+| --- | --- | --- |
+| 1009015136 | P4: a service still held a part 5 s after an outcome was owed. | **A real miss.** The transaction was aborted, and its group was retired and switched off. A power cut then undid the service's abort. The heir had one member dead and another on an old disk, and told the restarted service that the group was still only retiring. The service asked nobody about the part. It now asks the heir when a retiring group is silent, and learns the outcome after 16 ms. |
+| 8025013 | P4: a client waited 5.004 s. | **A real miss.** The coordinator was cut off from the client and the services. It began a ballot that it could not finish, and the others deferred to it. They now give a ballot half a second, and the client waits 2.5 s. |
+| 8003858 | P1: committed, but s1 never voted prepared. | A stolen credential of s0, a participant, voted both ways. The client and the other services were told *aborted*, and then a majority accepted a commit. s1 had sent a prepared vote after it learned of the abort, which the check does not count. It takes a lie. Recovery now keeps the abort that a majority accepted, and s1 no longer sends that vote. [A lie can still split its own transaction](a-participant-that-lies.md) while an acceptor is away. |
+| 8019497, 1008010770 | An acceptor accepted below a promise on its disk. | The simulator's mistake, now fixed. Since e1d7384 a starting log syncs its directory once before it has a new manifest, and the simulator took that for the moment at which the copied batch joined the log. Both seeds pass. |
+
+## On starved machines
+
+Three runs of `peak`, of 20 s each, shared one virtual machine of eight cores, and so offered it 90,000 bookings a second. Three machines did that with each commit.
+Each run was offered about 600,000 bookings.
+
+| commit | committed in a run, on each machine | slowest to settle, on each machine | violations of P4 |
+| --- | --- | --- | --- |
+| 136a0c2 | 39,419 to 52,495; 15,409 to 17,667; 28,496 to 31,208 | 2.0, **5.4** and 3.6 s | 2, in one run |
+| 0648242 | 75,454 to 89,772; 36,719 to 43,521; 44,624 to 52,232 | 2.8, 2.5 and 4.9 s | none |
+
+About twice as many commit now, but 4.9 s leaves P4 almost no slack. [The cause](refusing-cheaply.md#where-p4s-slack-went) has since been removed, and the slowest of 27 runs then took 3.2 s.
+
+`hot-rows` had such a machine to itself, with its eight PostgreSQL servers. The load generator ran 40 to 96 ms late at its p99, so these runs show what
+starvation does, and do not repeat [the figures from 32 cores](row-locks.md). Each offered about 35,400 bookings.
+
+| commit | runs | committed | failed before the burst, at 700 a second |
+| --- | --: | --- | --- |
+| 136a0c2 | 6 | 6,593 to 11,513 | 52 to 67% |
+| a3c0dac | 6 | 11,556 to 14,900 | 11 to 39% |
+| 0648242 | 9 | 10,739 to 16,981 | 13 to 46% |
+
+## Checks that had become looser
+
+A review at 42e4503 found that these commits had each loosened a limit, a workload or a rule. The table says what became of each. Where the
+earlier check failed, the system was changed and not the check.
+
+| commit | what it loosened | now | run it |
+| --- | --- | --- | --- |
+| c0cdcb7, with 00eb237 and c5061b5 | The audit excused a client's wait if a disk had been lost since the id's *epoch* began, even before the id was minted. P4 was reworded to match. | **Restored.** A loss is dated against the id, for answers as for locks. The excuse for the `strict` setting went with the setting. | `go test ./verify/audit -run Checker` |
+| fa7d401 | The simulator counted retention from when any F+1 disks held a list, even one that was later replaced. | **Restored.** It counts from when the list was saved, which under the new rules is when all the disks hold it. | `go test ./verify/sim` |
+| e384f05 | Sixty silent peers could be sent 650 packets a second, and not 300. | **Restored,** with [a change to the link](idle-sessions.md) that has a price. A new test covers the reason for that commit, which was P4. | `go test ./internal/transport -run 'AtLeisure\|SilentOnes'` |
+| 38fbe33 | An idle session could send 310 packets a minute, and not 130. | **Restored.** The keepalive is a second again. So the demand that idle sessions find a restarted listener in 500 ms, which was made for the witnesses, is now for a second. | `go test ./internal/transport -run IdleSession` |
+| 6ec7b10 | The simulator let a bare majority trust a restarted disk for a second longer after a member had been out of reach. | **Gone with the mechanism,** in bf4c7e7. No disk is trusted, and the simulator concedes no second outcome. | |
+| 1ee6f0a | The simulator gave a witness longer to reach a replaced machine. | **Gone with the mechanism,** in bf4c7e7. There are no witnesses. | |
+| 2aea848 | The example's kill steps allowed two aborts for each victim, if another acceptor had begun a ballot. | **Restored.** They demand a commit at the first try. That is more than P3 promises: [a coordinator that stalls](agent.md#a-wrong-guess-in-the-examples-test) for 400 ms at that moment fails them. | `go test ./examples/harborline -run 'Harborline$'` |
+| 011b1d5 | The archive could take twice what it retains, and not 1.5 times. | **Restored,** on the first workload. That failed, so [small archives have smaller tables](archive.md#layout). | `go test ./internal/storage/archive -run SmallArchive` |
+| d95e367 | The same test got a shorter run of larger lists, and an emptied archive could keep 12.6 MB, and not 3.3. The damage test flipped half as many bytes. | **Restored.** Both workloads run. 6b649bb had already restored the damage test. | `go test ./internal/storage/archive -run 'LevelsOff\|Damage'` |
+
+One rule of the lab was too strict, and has been loosened on purpose. It demanded an answer within 5 s for a client whose round trip the
+scenario had itself made longer than that. [Only that case is excused](../docs/internals/lab.md#what-is-checked), and locks are timed as before.
+`go test ./verify/lab/check -run Delayed` shows where the excuse ends, and [the journal](checks-restored.md) has the alternatives.
+
+Someone who wrote none of them has [reviewed these and every other change to a check](review-of-changed-checks.md) since 42e4503.
+Not every verdict is favourable.
+
+## Checks that were changed after they failed
+
+Each change in this section was reviewed by someone who did not write it. The audit's own are in [audit.md](../docs/internals/audit.md).
+
+- **9856286, `merge` with a clock that is ahead, is right and no less strict.** It only removes deaths that did not happen, and with
+  them the excuses that they gave. It takes the offsets on trust, as before. `TestSeparateMachines` fails without it.
+
+A test of the SDK was also changed after it failed, in 084aae6, and reviewed by someone else. **It was wrong, but its replacement
+was less strict.** It demanded that one `Submit` be refused while a service is down, though one that has failed over may be aborted.
+Asking only `Commit` let through an acceptor that aborts every first try. The next version, 835ac4e, excused seven aborts unseen, and so
+let through one that aborts half of them. `TestBadInputReachesNoService` now makes the first demand again, and repeats a try only if
+an acceptor was seen to stall during it. `TestAPanicCostsOneTransaction`, which failed because a failover can lose an abort's cause, does the same.
+
+That change, e996013, was reviewed in turn by someone who did not write it. **Both tests were wrong, and the replacements are as strict**
+but for the excuse itself. P3 allows the abort, and `CauseAbandoned` documents the lost cause, though the table in guarantees.md did not and now does.
+With a fault planted, they failed in 10 runs of 10 when every first try was aborted, in 8 of 20 when half were (there is one try, as in
+the original), and in 10 of 10 when a panic's cause was dropped. The excuse is wider than it need be, since a stall seen by any of the tests
+that run in parallel counts. But it only buys another try, which must give the right answer.
+
+A change to the simulator's rule for witnesses, after seed 1504 had failed at 96a5e75, was reviewed too. That rule went with the witnesses.
