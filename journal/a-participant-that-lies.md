@@ -39,3 +39,5 @@ What it would buy is small, since a service that lies can always vote prepared a
 
 So the lie can still split its own transaction while an acceptor is away or slow, after a bad disk, or after a majority has restarted. [security.md](../docs/concepts/security.md#threat-model) says so.
 The simulator's checks are unchanged.
+
+**Commits.** The model of the first three rules is in `710dfef`. The chosen rule is in `d6ab680`, and the first in its parent. The last two were only argued.

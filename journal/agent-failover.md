@@ -28,3 +28,5 @@ the list could be out of date. Each call also sets `synchronous_commit` and `cli
 skip the wait nor hide the warning.
 
 **Limit.** `keelwright conform` cannot cut off a service's standby, so it passes a service that ignores the warning.
+
+**Commits.** The choice is in `ce8d3a6`. The other options were only argued.

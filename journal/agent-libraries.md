@@ -75,3 +75,5 @@ the SDK's rate, and 1.2 to 1.5 ms more wait.
 - **Starting the store's calls without blocking the SDK's worker, and yielding before each write,** seemed to gain nothing on the busy machine, and `32709ba` removed them. That was wrong. On the quiet one, three runs
   with both gave 32,100, 33,200 and 33,300 whole transactions a second, or 0.51, 0.50 and 0.54 of the SDK's rate. Three without gave 0.47 each. They are back, and the table has not been measured again with them.
 - Larger writes, and leaving out the announcement, changed the rate by less than the noise.
+
+**Commits.** The proxy is in `6599d81`, and the stream in `b125ebb`. The other options were only argued.

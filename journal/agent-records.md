@@ -45,3 +45,5 @@ once [the agent could keep a service's records in PostgreSQL](agent-libraries.md
 
 **Limit.** The stall is in the handler. A service that reads the floor *before* it locks the record has a window that the suite
 cannot widen, and is caught only by chance.
+
+**Commits.** The choice is in `a3197b7`. The other options were only argued.

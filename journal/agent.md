@@ -71,3 +71,5 @@ For a while a step was staged anew, up to twice, if another acceptor had begun a
 took the system's own word for the excuse, and so let through an acceptor that takes over and aborts
 for no reason. The steps demand a commit at the first try again. On a machine that stops the
 coordinator for 400 ms at just that moment they can still fail, and the failure prints the cause.
+
+**Commits.** The choices are in `650813b`. The other options were only argued.

@@ -84,3 +84,5 @@ it, and every call on the archive returns it. To the next `Open` that is an ordi
 Pebble also takes damage anywhere in its manifest for a torn tail, and would open as an older database that answers
 "not found" for flushed lists. A count of flushes, kept inside the database and in a file's name, catches that
 (`flushes.go`).
+
+**Commits.** Plain tables are in `011b1d5`, the smaller ones in `73c4048`, and the two later repairs in `0c4d244` and `22b4d8e`. Options with figures and no commit were trials that were not committed.

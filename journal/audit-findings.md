@@ -1,5 +1,7 @@
 # The audit's findings and runs
 
+[The audit](../docs/internals/audit.md) describes the method and the rules.
+
 ## Findings
 
 Only finding 12 gave two outcomes. No run applied a change twice, applied an abort, or asked a service after a refusal. These went wrong.

@@ -92,3 +92,5 @@ for each booking, and are more to be trusted than the times.
 The report counted a commit in the second of its booking's arrival. With `2pc`'s coordinator dead from 10 s, that
 showed a full rate of commits until 12 s, all of which in truth came after the restart at 15 s. The first test of the
 freeze made the same mistake, and failed. `told_committed` counts commits when they happen; the test and the chart use it.
+
+**Commits.** Both are in `1d1a833`, and gained Keelwright's worker pool and link in `90d1d0b`. etcd as a module, and a key for each batch, were only argued.

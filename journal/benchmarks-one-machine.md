@@ -1,4 +1,6 @@
-# Benchmarks
+# Benchmarks on one machine
+
+This is the record of every run at the commits named. [The results](../docs/results.md) have the current figures.
 
 One 32-core machine now carries Harborline's peak as it really is: 400 service processes and 30,000 bookings a second, with 5% of packets lost on every link. Nothing fails, where
 `136a0c2` failed about half. **But the p99 is 56 to 78 ms, and the goal is 10.** The machine has no CPU to spare, and [most targets are missed](#targets).

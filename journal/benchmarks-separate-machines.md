@@ -1,5 +1,7 @@
 # Benchmarks on separate machines
 
+This is the record of every run at the commits named. [The results](../docs/results.md) have the current figures.
+
 ## 400 processes and one group
 
 These are the newest figures, from `0648242`. **Everything from [Older commits](#older-commits) on was measured on older code,** and on other machines.

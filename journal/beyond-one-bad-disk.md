@@ -33,3 +33,5 @@ A new disk is trusted in a series that nobody within reach knows, once F+1 membe
 series. It may not, for the moment between connecting and receiving a catalog. If the other two disks are both lost before it learns, and it is then away itself, they could contradict that
 decision. This is argued, and has no test. Distrusting every catalog that lists such a series would close the gap. But any credential can invent one
 while an acceptor is away, and could then make later transactions wait with only one bad disk.
+
+**Commits.** The two choices are in `1407cd1` and `c6de120`. The other options were only argued.

@@ -34,3 +34,5 @@ old disk, the first cut and the kill, neither of two had any, so the changes of 
 
 `blackout-old` with five acceptors leaves four of them up, which tests little. `blackout-old-five` leaves three. Before the participants stood in, it had 32 violations at 2,000 bookings
 a second, where `blackout-old` had 12. Afterwards both had none.
+
+**Commits.** The excuse is in `9d82e92`, narrowed by `0c55e77`, and the longer faults in `554d7c6`. The other options were only argued.

@@ -85,3 +85,5 @@ Each row is 12 cases, watched for 10 s. So catching up, which was the reason not
 The simulator does not charge for the syncs of a start, which add to these waits on a real machine.
 
 Of the 60 cases that are short of CPU, 15 broke P4 just before this change, and 4 do after it. That is still a miss, and we have not repeated the runs on starved real machines.
+
+**Commits.** The two rules that were kept are in `d3f71b9` and `a151666`. Options with figures and no commit were trials that were not committed.

@@ -1,6 +1,6 @@
 # Comparisons
 
-Keelwright (`ac10a01`) against its baseline (`8ec046c`), the two [2PC baselines](../docs/internals/lab.md#baselines), and the designs that lost.
+Keelwright (`ac10a01`) against its own first version (`8ec046c`, "baseline" in the tables and plots), the two [2PC baselines](../docs/internals/lab.md#baselines), and the designs that lost.
 [Benchmarks](benchmarks-one-machine.md) has the figures against our targets.
 
 The machine is an otherwise idle virtual one: 32 AMD EPYC cores, 125 GB, Linux 6.18, ext4 with a sync of 0.13 ms, Go 1.26.8.

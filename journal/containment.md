@@ -68,3 +68,5 @@ with its locks for seconds after the abort. A hundred earlier draws had never ma
 | **An optional `Evict`**, 100 ms after the context ends | It costs a map entry for each prepare, and nothing else until a handler hangs. |
 
 Only the last was built.
+
+**Commits.** The design is in `7d284f6`. Refusals alone are in `92a0483`, the bound at the client in `65e1551`, and `Evict` in `9356460`. The alternatives to `Evict` were only argued.

@@ -52,3 +52,5 @@ grew the heap by 2.4 MiB, while commits went on.
 
 **Left open.** There is no quota for each credential, so an authenticated peer can crowd others out
 until it is revoked. docs/concepts/security.md lists what else.
+
+**Commits.** The choice is in `fa24c8a`. The other options were only argued.

@@ -57,3 +57,5 @@ series would find the others blank and willing to vote in it again.
 So tombstones are the one thing that grows for good, by one for each member at each restart. They are written in every checkpoint, and
 a store keeps a floor for each. They used to be sent to everybody who connected. Now members exchange a sum, and send them, 16 at a time,
 only if it differs. Participants never needed them.
+
+**Commits.** These choices are in `b9ec1e0`, and the exchange of tombstones in `dabe421`. The other options were only argued.

@@ -50,3 +50,5 @@ if the disks were honest. We chose the false alarm over silence.
 
 In one lab run at 2,000 bookings a second, all three disks lost their last 200 ms. No service disagreed with another. Two transactions were recovered and logged.
 Two that had been applied were looked up as aborted, and an error named each of them. The same run before the change had one such lookup, and no way to report it.
+
+**Commits.** The whole group as a wide quorum is in `58d55bc`, whose parent has F+2. The rule for beyond F is in `7759e23`. The other options were only argued, or were trials that were not committed.

@@ -51,3 +51,5 @@ their members, and by their quickest commits and their distance as well ([steeri
 list had arrived, displaced it for good. And the lab at first let 19 groups in at once, each operator making two TLS
 handshakes with each of 60 acceptors every round; on a busy machine that did not finish in a minute. The admin client
 now keeps its connections, and the lab founds its groups in turn.
+
+**Commits.** Groups are in `236bf3b`, and the rule for retiring in `3a4164c`. Raft, and any group as the heir, were only argued.

@@ -43,3 +43,5 @@ but at first the store did not check it. We saw a write survive the rollback wit
 | Read the warning 1196 after `XA ROLLBACK` | Chosen too, for tables that are made later or are elsewhere. It adds a round trip to a rollback, and none to a commit. |
 
 The second check only reports the damage. The vote is then not a conflict, since the client would try again and repeat the write.
+
+**Commits.** The trigger is in `0641002`, and the checks of MariaDB's tables in `3978af3`. The other options were only argued.

@@ -69,3 +69,5 @@ What this does not show:
 The run also showed something avoidable. The 36 took their locks 1.1 s after the kill, when their clients resubmitted and
 a survivor asked the services to prepare in an epoch for which it had no quorum. It now declines to ask, which decides them no
 sooner, but they hold nothing while they wait. [lost-disks.md](lost-disks.md) has the wait that remains.
+
+**Commits.** The recording and the checker are in `240abb4`, and the dating of a lost disk in `81508a3`. The other ways to record were only argued.

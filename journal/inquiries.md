@@ -53,3 +53,5 @@ client's p99 was 3 to 9 ms without the attack. With it, in five alternating pair
 
 An earlier run of the new build had 111 ms, and so missed the 100 ms that we had set as the limit. We think that the rest is the cost of the
 burst of recoveries that a credential is allowed, which an honest service needs after a blackout. We have not profiled it.
+
+**Commits.** The two choices are in `734f2f0` and `fb0e84b`. The other options were only argued.

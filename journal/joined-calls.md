@@ -89,3 +89,5 @@ The runs differ too much to say more than that the best wait is near 50 to 80 ms
 commit fewer a second, and by 200 ms the waiters have taken the pool and calls are refused. A row that many want needs lanes.
 
 In six rounds of killing every acceptor, replica and database, 5,703 orders all agreed. With the key taken out of the desk, one round found 140 things wrong.
+
+**Commits.** Tickets are in `60bcb04`, savepoints in `12dacaf`, the middleware in `3fd5d8c`, and the outbox in `70e46ca`. Of the limits on a wait, the one that was kept is in `80cde5f`.

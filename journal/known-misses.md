@@ -42,3 +42,5 @@ so they now count from when the work was opened. The price is that a transaction
 
 Old work also asks for its outcome sooner, after 250 ms at the least. By argument, a coordinator that got stuck just after a late submission would otherwise have been replaced two seconds later, at the very end of the five.
 As a trial we had the simulator time each lock from when its work was opened. None broke P4 in 1,200 seeds with steps, before these changes or after, so it seldom draws these schedules. One lock lasted over 4 s before, and none after.
+
+**Commits.** In order, the repairs are `e9edd41`, `d7a16c3`, `c9da489`, and `f0cb54c` with `3503f73`. The other ways of killing were trials that were not committed, and the other alternatives were only argued.

@@ -24,3 +24,5 @@ transactions at once would do the cluster's recovery for it, so the audit begins
 
 Drawing and recording were 18% of the clients' profile at 150,000. The largest part, 32%, was `futex`: the runtime waking
 a second thread for each new goroutine.
+
+**Commits.** The runner is in `f0e4326`. Faults by command, and alias tables, were only argued.

@@ -108,3 +108,5 @@ Handing the key on before the holder's outcome is known was not built. The next 
 
 Waits for a lock also kept a service giving every job a worker of its own (`2084837`), but mending that showed no gain: on a busy host 20% failed. One waiter in place of two failed 15.4% against 17.5%
 in one pair of runs on a machine that had other work, and 18.5% against 18.5% in another, so we left it at two.
+
+**Commits.** Options with figures and no commit were trials that were not committed.

@@ -46,3 +46,5 @@ in 0.11 s from the page cache.
 
 What remains is damage to nothing but the last batch before a crash. Telling that from a tear would take a second
 sync for every batch. It is an old disk by one batch, and left to the protocol's rules for those.
+
+**Commits.** The log is in `a2b935b`. The other ways to sync were timed in a program that was not committed, and the other formats were only argued.

@@ -74,3 +74,5 @@ alternated with them. Every target for long links is still missed at peak.
 
 With half declined, the acceptors had used 5 to 10% more CPU than in `peak`, and the p99 was 12 to 17% higher. Each abort was five objects for the garbage collector to visit, and is now packed into
 bytes (`beb46f9`). The acceptors' CPU is now the same in both, but these runs are too noisy to show the p99's target as met.
+
+**Commits.** Options with figures and no commit were trials that were not committed.

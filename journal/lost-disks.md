@@ -35,3 +35,5 @@ an opener that cannot reach A goes on seating its old boot in epoch after epoch.
 
 **Choice.** `keelwright force` passes the operator's word to the services and to nobody else, and only when every member says that the
 transaction is past deciding. It adds no state and no ballot. The price is that those epochs never close.
+
+**Commits.** The first remedy is in `10aa875`, the dating of a loss in `c5061b5`, and `force` in `b8182d8`. The other remedies were only argued at the time.

@@ -51,3 +51,5 @@ that a coordinator will start a fresh ballot, and in one case the code would hav
 one for ever. An earlier reading found that a real `Store.Commit` can have left the list of held
 parts without having returned, where the model commits in one step. The transcripts in
 `internal/protocol/testdata` and the simulator run the real machines for that reason.
+
+**Commits.** The first model is in `c2451dc`, and the one with participants and liveness in `94b9254`. Spin, Rumur and exploring the real acceptor were only argued.

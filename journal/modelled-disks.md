@@ -22,3 +22,5 @@ processes' disks are modelled, since the database servers stay there.
 **Loss by time** draws once for each slot in which a link sends, so it needs no timer. It cannot be combined with `loss_burst`, which counts packets.
 
 Figures from before 0c91b2d had the runtime settings, and cannot be compared with later ones. That commit applies cleanly to 42e4503, for a fair comparison.
+
+**Commits.** The model is in `0c91b2d`. The other options were only argued.

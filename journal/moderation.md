@@ -50,3 +50,5 @@ long run queue alone is what a batch job beside us looks like. Batching cures ne
 ## What it costs
 
 On a machine whose host was taking a quarter of its CPU, one pair of `peak` runs had a p99 of 73 ms with it and 52 without. Sixteen processes batch well enough by themselves. It works only on Linux.
+
+**Commits.** Options with figures and no commit were trials that were not committed.

@@ -42,3 +42,5 @@ a workspace it made gRPC's imports ambiguous. `verify/go.mod` excludes that vers
 
 The modules require each other at `v0.0.0`, through `replace` lines, which Go ignores in a dependency. A user of a clone repeats those lines for the modules
 that they import, or lists the modules in a `go.work`. A published release must tag each module that users import, and require the root at that tag.
+
+**Commits.** The modules are in `1738c2c`.

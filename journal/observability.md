@@ -44,3 +44,5 @@ the check of `Host` keep it from reading. Its picture comes from its test:
 **Kubernetes.** `init` formats a directory that claims never to have voted. A pod that unpacked one from a Secret
 whenever its volume was empty would make that claim again after a lost volume. So pods always `rejoin`, and a test shows
 that three which have all rejoined decide, and remember across a restart.
+
+**Commits.** The metrics are in `79127a8`, traces in `d107924`, and the console in `f8af2d1`. The other options were only argued.

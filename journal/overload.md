@@ -95,3 +95,5 @@ Single runs on a quiet machine of 32 cores, at 30,000 a second with 5% loss unle
 | an acceptor away for 72 s | `318caec` | none failed; memory rose by 16% and disk by 16% | met, but six minutes was not run |
 
 Under `overload`, 17,500 transactions were in doubt at once, where the old limits had 3,800. That is the price of the 250 ms.
+
+**Commits.** Options with figures and no commit were trials that were not committed.

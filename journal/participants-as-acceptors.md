@@ -69,3 +69,5 @@ The first round's journal said that no change to the acceptors could decide a tr
 
 Acceptors still tell each other how far their logs reach. Surviving one bad disk does not depend on that. It produces the warning about an old disk, has the affected
 epochs closed early, and [makes the disk count as lost](beyond-one-bad-disk.md) if a second is bad too.
+
+**Commits.** The chosen rule is in `bf4c7e7`, and its model in `94b9254`. `42e4503` has the first two options. The other three were only argued.

@@ -40,3 +40,5 @@ capped at 1 s: 2 s did little better, and would be dearer after a partition.
 The row for 250 ms still broke P4, with hardly more than one ballot a transaction (3,227 for 3,201). That looked like plain
 queueing: a coordinator admits at least 512 transactions, and a link at its floor carried 32 KiB a round trip. The floor has since
 [become 2 MiB/s](lists-on-slow-links.md), and this table is from before that.
+
+**Commits.** The last column's rules are in `82dc586`, and the fixed timers in its parent. The middle column was not committed by itself.

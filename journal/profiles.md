@@ -22,3 +22,5 @@ key. Adding a service must not restart an acceptor, and a service must vote only
 
 **Cost.** By default a credential never expires, so a leaked key must be revoked; see credentials.md.
 The addresses are in every profile, so use DNS names if machines may move.
+
+**Commits.** The choice is in `915e2ed`. The other options were only argued.

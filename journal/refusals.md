@@ -15,3 +15,5 @@ The hole in that is a caller who submits the same transaction from two places. S
 
 **Cost.** Transactions that are saved before they are submitted are aborted where others would be refused, which takes
 a ballot. And the link's "at most once" is part of the safety argument, which is why the simulator runs the real link.
+
+**Commits.** The choice is in `b9ec1e0`. Saving an abort for each refusal was only argued.

@@ -93,3 +93,5 @@ one simulated run of six and committed a fifth less, so it stays. Nine limits be
 One who had not written the split looked up which file each planted bug falls in. Two that protect answers after a restart were in `closing_schedule.go`, which says Progress. They are now in `closing.go`.
 Guesses at who is alive, and the pace of background work, left the files that say Safety for `liveness.go` and `background.go` (`ee70b02`). Seeds 1 to 60 kept their fingerprints.
 The acceptor then had 4,024 lines that say Safety and 1,528 that say Progress. Routing to a service looks like Progress and is not, since an operator may force an outcome while a service is out of reach.
+
+**Commits.** The shorter queue is in `d655a97`. Options with figures and no commit were trials that were not committed.

@@ -36,3 +36,5 @@ saves the layout and exits.
 Suppose that the old machine has never reached anybody who knows, and that another member loses its whole directory, restarts with a profile from before the replacement, and hears from nobody who
 knows either. Everything on their disks is then the same as if there had been no replacement and the third member were merely away, and P4 demands a decision in that case. So the old
 machine counts as a bad disk there, and the guarantees say so.
+
+**Commits.** The choice is in `288fa0d`. The trial fix was not committed, and the rest were only argued.

@@ -29,3 +29,5 @@ took 3.5 to 4.9 s in 23 runs.
 The start's five syncs are followed by those of a ballot, which may have to ask the participants. So there is still a slowness of disk at which
 five seconds are not enough. Three of the log's four syncs could run at once, but the log has no goroutines, so that the simulator can replay it.
 And if Pebble begins a compaction before its Open has returned, the rest of that Open waits for the disk as it used to.
+
+**Commits.** The choice is in `e1d7384`. The other options were only argued.

@@ -116,3 +116,5 @@ These are single runs on a 32-core machine of their own, cut down to 4 s at 700 
 **The burst is still missed,** though the first second has gone from about 1,000 to about 1,500 for a handler that queues. The later seconds are what the simulation gives for such holds.
 Neither other rule for halving nor opening connections early did better, so they were not kept. The 15 failures came in the second before the acceptor returned, and we do not know why.
 MariaDB needs 12 ms of CPU for a booking, so this burst takes the whole machine. It had recovered two seconds later.
+
+**Commits.** The rule that was kept is in `591e59c`, and the one for a surge in `2a35916`. Options with figures and no commit were trials that were not committed.

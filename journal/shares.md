@@ -63,3 +63,5 @@ services. In three short runs of that, under 1% of envelopes had to wait for a l
 The stateful fuzz test first required that no outcome ever change, whatever a service said, and failed in 6 of 24 seeds.
 Recovery now believes a participant's veto, so a service that lies about its store can split a transaction in which it has a
 part. Before participants stood in for acceptors it could only fail to apply its own part. [The threat model](../docs/concepts/security.md#threat-model) says so.
+
+**Commits.** The two accounts are in `77bb2e4` and `fec81bc`. The other options were only argued.

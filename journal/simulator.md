@@ -109,3 +109,5 @@ what they cost before. At that rate 100,000 seeds take 6.7 hours of one core, or
 - Vetoes that stay in a store. A service that hears no floor before a series is dropped keeps those of that series.
 - The model store's `Sync` covers every change made before it, returned or not, which is more than the contract demands.
   That hid the bug in which a participant settled an epoch while a `Commit` was running.
+
+**Commits.** The simulator began in `9ae9498`. One with a queue of messages in place of the link was only argued.

@@ -104,3 +104,5 @@ That takes 48 peers or more, so `peak-steps` does not meet it, and we have not m
 - We blamed the busiest service, and then the store's sync. Removing the skew changed nothing, and steps took as long to reach a service that was not waiting for its disk.
 - With two threads for each process in place of 32, a booking took 620 µs of CPU in place of 780. So about a fifth goes to Go's scheduler, and to threads that
   each of 27 processes starts as though it had the machine to itself. The lab sets nothing that a user would not, so the figures keep that cost.
+
+**Commits.** `3bc0de7` has the direct way, and `bdedebb` goes back to the relay. Options with figures and no commit were trials that were not committed.

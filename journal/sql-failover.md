@@ -57,3 +57,5 @@ there were two kinds. Both show that a step had reached the binary log and not I
 After the repairs and the failover, everything that the replicas had reported was true of the standby. The store cannot prevent this, since
 it cannot write to the binary log about a transaction that the primary does not know. So the documents say to fail over after a crash, or to
 rebuild the standby. PostgreSQL passed twelve such restarts, without the vetoes, and needed no repair.
+
+**Commits.** The choice is in `0641002`, and its tests in `b6e8507`. The other options were only argued.

@@ -83,3 +83,5 @@ The machine's host was busy during the first. The profile is flat too, and parsi
 | --: | --: | --: | --: |
 | 1,000 | 10 | 21 | 16 |
 | 2,000 | 15 | 74 | 12.5 |
+
+**Commits.** Queued statements are in `329350c`, and a worker for each job in `34a6893`. Options with figures and no commit were trials that were not committed.

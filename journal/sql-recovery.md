@@ -49,3 +49,5 @@ so compare only within a column.
 
 PostgreSQL is slower in every run, by 12% in the median one. It has no new round trip or flush, but it has the advisory lock and
 [the guard against a handler's own commit](handler-commits.md), which were not timed apart. MariaDB's change is lost in the noise.
+
+**Commits.** The options that are used are in `0641002`. The row that is committed beforehand was only argued.

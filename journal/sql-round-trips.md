@@ -81,3 +81,5 @@ the median wait was 257 ms.
 A store cannot see the others on its server, and 16 connections suit a store that has one to itself. So the default stays, [the guide](../docs/guides/stores.md#setting-up) says how to
 share them out, and the lab follows it. A limit that adapts to the time of an outcome might do without that advice. But a slow disk looks the same, and needs
 more sessions, not fewer.
+
+**Commits.** PostgreSQL's shorter path is in `1693266`, and MariaDB's in `5cb66d9`. `multiStatements` and a limit that adapts were only argued.

@@ -84,3 +84,5 @@ Later, with N = 60,000 on [an idle 32-core machine](comparisons.md), where each 
 | 3 | 1,701 | 1,688 | 101% |
 
 The aim is met in all three, although the rate itself varies by more than the margin.
+
+**Commits.** The stores are in `8a2de25`. The other ways to check the floor were only argued.

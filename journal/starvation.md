@@ -99,3 +99,5 @@ Without that last bound, the queue that one stall leaves looked like lasting con
 A stall of 200 ms used to count as an outage, and refused bookings while everything ran. A new transaction holds no locks, so it now waits a second
 for a majority, or for a service that has only just gone. It waits at most half of what its context allows, or a caller in a hurry would be told *unknown*
 where it had been refused. We first made saved transactions wait too, and the simulator found a caller that gave up and resubmitted every 100 ms, and so never got an answer.
+
+**Commits.** The chosen rules are in `b56f723` and `97a1bbf`, and the one for a narrow link in `f8b1125`. Options with figures and no commit were trials that were not committed.

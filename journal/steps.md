@@ -106,3 +106,5 @@ transactions in doubt at once from 209 to 74.
 
 The target was `peak` in steps at 30,000 a second, with a p99 at most four times that of `peak`. The rate holds.
 [Another entry](speed-of-steps.md) has the ratio, where a step's time goes, and the designs that we tried.
+
+**Commits.** The chosen design is in `e83f21d` and `afe1aca`, the gate in `73f87a9`, and its median in `aa482b2`. The other two designs were only argued.

@@ -1,6 +1,6 @@
 # Three million a second
 
-This is arithmetic on the 480,000 row, six times beyond anything that we ran.
+This is arithmetic on the 480,000 row of [the sizing guide](../docs/guides/sizing.md), six times beyond anything that we ran.
 
 | | for each booking | at 3 million a second |
 | --- | --- | --- |

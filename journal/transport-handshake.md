@@ -48,3 +48,5 @@ later than a second after a restart at 5% loss, and 19 were at 20%.
 Someone on the path can spoil a handshake, as they could by dropping it. A session does not follow a peer to a new
 address: it times out and is dialled again. Eight hosts that held cookies could occupy all 512 pending
 handshakes, until a newcomer was allowed to take a place from them; see credentials.md.
+
+**Commits.** The handshake is in `371f84b`. Its slower repeats are in `1ecae7a`, `442b1ae`, `b864acf` and `e384f05`. The QUIC interface and Noise were only argued.

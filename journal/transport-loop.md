@@ -29,3 +29,5 @@ putting threads to sleep and waking them, 34% is our system calls, and 12% is th
 
 So a turn is what costs, not a message. That is why a busy loop now takes one turn
 a beat, while a quiet one still holds nothing back. Batched system calls were not compared with single ones.
+
+**Commits.** The poller is in `371f84b`. The `ppoll` prototype was not committed.

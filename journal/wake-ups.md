@@ -88,3 +88,5 @@ A real service on the embedded store spun for 700 ms in one transaction, and a s
 
 A Go timer for each job would wake the poller each time that it was set. The watchdog is a second timerfd, with a thread that blocks in reading it. It is set
 while the participant is occupied and cleared afterwards, which is two system calls and no wake-up.
+
+**Commits.** Options with figures and no commit were trials that were not committed.

@@ -1,0 +1,126 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their figures, what went wrong, and why we chose as we did.
+It names the commit of each option that was committed, so `git show` finds the losers too. Any other option was only argued, or was a throwaway trial, and the entry says so.
+
+An entry is true of when it was written, and uses the names of that time. For how things are now, see [the documents](../docs/README.md) and [the results](../docs/results.md).
+Good ones to read first are [participants-as-acceptors](participants-as-acceptors.md) and [wake-ups](wake-ups.md).
+
+Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrestarted, *shelving* is spilling, *patience* is a maximum wait, and a *spare* is a redundant copy.
+
+## The protocol
+
+- [vote-paths](vote-paths.md): Votes go through the coordinator, and on long links also straight to every acceptor.
+- [epochs](epochs.md): Outcomes are closed and forgotten in small batches.
+- [refusals](refusals.md): Only the client, which counts its copies, can know that a transaction was refused.
+- [groups](groups.md): Groups are added and retired with no second consensus.
+- [steps](steps.md): Services do the work first, and an ordinary transaction then prepares it.
+- [splitting-the-core](splitting-the-core.md): The core is divided by what a mistake would cost.
+
+## Bad disks and restarts
+
+- [participants-as-acceptors](participants-as-acceptors.md): The participants stand in for an absent acceptor, so an old disk changes no answer.
+- [f-bad-disks](f-bad-disks.md): A group of 2F+1 survives F bad disks, and reports what it can beyond that.
+- [beyond-one-bad-disk](beyond-one-bad-disk.md): With more bad disks than allowed, transactions wait and do not guess.
+- [lost-disks](lost-disks.md): What a lost disk left undecided, and why there is `keelwright force`. Partly superseded.
+- [catching-up](catching-up.md): Every restart is treated as an old disk.
+- [replaced-machines](replaced-machines.md): A replaced machine is kept out.
+- [restarts-on-slow-disks](restarts-on-slow-disks.md): A start waits for five syncs, where it waited for fifteen.
+
+## Deciding within five seconds
+
+- [patience](patience.md): Timers stretch with the time that a majority takes, so that acceptors do not duel.
+- [starvation](starvation.md): Why a cluster that was short of CPU collapsed, and what stops it.
+- [closings-under-load](closings-under-load.md): Closings and recoveries no longer outbid each other.
+- [lists-on-slow-links](lists-on-slow-links.md): Closing an epoch must not depend on a fast link.
+- [known-misses](known-misses.md): Four misses that had each been seen once, and their repairs.
+
+## Overload
+
+- [containment](containment.md): Slow services are asked first, and excess work is shed at the client. Partly superseded.
+- [overload](overload.md): One rule replaced nine limits.
+- [refusing-cheaply](refusing-cheaply.md): What was left of overload, and the targets that it still misses.
+
+## The network
+
+- [transport-libraries](transport-libraries.md): Why the link is our own, and the cryptography is not.
+- [transport-handshake](transport-handshake.md): The handshake is TLS 1.3, carried in datagrams.
+- [transport-loop](transport-loop.md): Whichever goroutine is woken takes the turn.
+- [loss-recovery](loss-recovery.md): Retransmitting after a loss, against sending copies ahead of it.
+- [packet-size](packet-size.md): Every packet fits in 1,200 bytes.
+- [idle-sessions](idle-sessions.md): Keepalives and handshakes back off when there are many peers.
+- [thrifty-link](thrifty-link.md): Links to services send as few packets as they can.
+- [long-links](long-links.md): Where the time goes between zones.
+- [steering](steering.md): How a client chooses its coordinator.
+
+## CPU and latency
+
+- [wake-ups](wake-ups.md): Waking threads, and not sending packets, is the cost.
+- [run-to-completion](run-to-completion.md): One thread takes a prepare from the packet to the vote.
+- [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
+- [gathering](gathering.md): One coordinator batches its messages to the services.
+- [several-cores](several-cores.md): An acceptor uses several cores.
+- [speed-of-steps](speed-of-steps.md): Where a step's time goes.
+
+## Files on disk
+
+- [log-format](log-format.md): The log tells damage from a torn write.
+- [archive](archive.md): Closed lists are kept in Pebble.
+- [embedded-store](embedded-store.md): The embedded store has a log in front of Pebble.
+- [lock-policy](lock-policy.md): Who may wait for a lock, and what the hottest keys allow.
+
+## SQL stores
+
+- [sql-stores](sql-stores.md): One row is both the lock and the record of duplicates.
+- [sql-recovery](sql-recovery.md): Where rosters, registers and vetoes are kept.
+- [sql-failover](sql-failover.md): Failing over to a synchronous standby loses nothing.
+- [handler-commits](handler-commits.md): A handler cannot commit its own transaction.
+- [row-locks](row-locks.md): How long a statement waits for a row.
+- [sql-round-trips](sql-round-trips.md): Fewer round trips, and the limit of one PostgreSQL server.
+- [sql-rate](sql-rate.md): Where the PostgreSQL store's time goes.
+- [reservations](reservations.md): A held part can be an ordinary row, so many share one commit.
+- [reservation-log](reservation-log.md): A log of batches replaced the rows for each part.
+
+## Other languages and protocols
+
+- [joined-calls](joined-calls.md): Transactions travel through an application's own HTTP and gRPC calls.
+- [agent](agent.md): The agent's HTTP API, and why the service keeps the record of duplicates.
+- [agent-records](agent-records.md): A service behind the HTTP API locks one record for each part.
+- [agent-failover](agent-failover.md): The same service, when its database fails over. Superseded by the next entry.
+- [agent-libraries](agent-libraries.md): Libraries speak a stream, and reach PostgreSQL through a proxy.
+
+## Security and operations
+
+- [profiles](profiles.md): Each process has one file, with its rights in the certificate.
+- [credentials](credentials.md): Keys are revoked and rotated with no restart.
+- [shares](shares.md): An acceptor is shared out by credential.
+- [inquiries](inquiries.md): One credential can cause only so many questions to services.
+- [a-participant-that-lies](a-participant-that-lies.md): What a service that votes both ways can still do.
+- [observability](observability.md): Metrics, traces and the console.
+
+## How it is tested
+
+- [model-check](model-check.md): The rules are checked in every state of small clusters.
+- [simulator](simulator.md): The real code runs on seeded time, and why chance is not enough.
+- [lab-runner](lab-runner.md): The lab's faults come from a plan.
+- [history-and-checker](history-and-checker.md): Every transaction is recorded and checked.
+- [modelled-disks](modelled-disks.md): Each of 400 processes gets a disk of its own.
+- [baselines](baselines.md): The two-phase commits that we compare with.
+- [checks-restored](checks-restored.md): Two mistakes of the lab's own.
+- [modules](modules.md): The repository is several Go modules.
+
+## Earlier measurements
+
+- [benchmarks-one-machine](benchmarks-one-machine.md): Every run on one machine, up to `f2fed31`.
+- [benchmarks-separate-machines](benchmarks-separate-machines.md): Every run on separate machines, with zones and up to eight groups.
+- [separate-machines](separate-machines.md): What those runs taught us.
+- [three-million-a-second](three-million-a-second.md): What would break first at a hundred times the peak.
+- [comparisons](comparisons.md): Against two-phase commit, with and without etcd, and the designs that lost.
+- [dtm](dtm.md): Against DTM, on PostgreSQL.
+- [earlier-benchmarks](earlier-benchmarks.md): The figures up to `136a0c2`.
+
+## Minutes of audits and reviews
+
+- [audit-findings](audit-findings.md): What the audit has found, and its runs.
+- [test-runs](test-runs.md): Seeds that failed, runs on starved machines, and checks that changed.
+- [review-of-changed-checks](review-of-changed-checks.md): Each change to a check, reviewed by somebody who did not write it.
