@@ -1,0 +1,52 @@
+package monitor
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/dev/generated"
+)
+
+const referenceIntroduction = "# Metrics\n\n" +
+	"An acceptor that is started with `--metrics` serves these at `/metrics`, with the usual `go_` and `process_` metrics.\n" +
+	"Each has the labels `acceptor` and `group`, and \"it\" is that acceptor. Counters begin again when it restarts.\n" +
+	"[Monitoring](../guides/operating.md#monitoring) says which to watch.\n\n"
+
+func TestReferenceOfMetrics(t *testing.T) {
+	status := admin.Status{Peers: []admin.Peer{{}}, Services: []admin.Service{{Name: "yard"}}}
+	source := func(context.Context) (admin.Status, error) { return status, nil }
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(&collector{latest: &snapshot{src: source}, named: map[string]bool{}})
+	families, err := registry.Gather()
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	page := referenceIntroduction + generated.Header("metric", "type", "label", "meaning")
+	values := map[string][]string{}
+	for _, family := range families {
+		name := ""
+		for _, metric := range family.Metric {
+			for _, label := range metric.Label {
+				if label.GetName() != "acceptor" && label.GetName() != "group" {
+					name = "`" + label.GetName() + "`"
+					values[name] = append(values[name], "`"+label.GetValue()+"`")
+				}
+			}
+		}
+		page += generated.Row("`"+family.GetName()+"`", strings.ToLower(family.GetType().String()), name, family.GetHelp())
+	}
+	values["`peer`"], values["`participant`"] = []string{"the id of an acceptor"}, []string{"the name of a service"}
+	page += "\n" + generated.Header("label", "values")
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		slices.Sort(values[name])
+		page += generated.Row(name, strings.Join(slices.Compact(values[name]), ", "))
+	}
+	generated.Page(t, "../../docs/reference/metrics.md", page)
+}
