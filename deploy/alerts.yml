@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect the acceptors of one cluster under job="keelwright".
-# Each "runbook" is a section of docs/guides/operating.md.
+# Each "runbook" is a section of docs/guides/runbook.md, but "monitoring" is in docs/guides/operating.md.
 groups:
   - name: keelwright
     rules:
