@@ -188,6 +188,41 @@ At least 207,212 outcomes were accepted on the four-hop path.
 | `vandal-5` | 3790065880 | 35,480 | 32,757 | 3.0 s |  |
 | `vandal` | 2863543743 | 35,661 | 32,995 | 3.0 s |  |
 
+## Controls
+
+As a control, the scenario that is now `old-disk-and-blackout` was run on code that trusted a restarted disk
+unless someone contradicted it: 108 transactions got two outcomes (commit dafe83f, seed 1061632690).
+A hung handler's lock counts as held until another transaction takes its key. With `Evict` withheld from the stores, `hung` and
+`sql-hung` reported all 40 such locks, each held for 10 s (seeds 1352935674 and 1756679835).
+
+The scenarios in [the first table](../docs/internals/audit.md#method) were also run against 42e4503, from before participants stood in for an acceptor, with the audit's own store and
+endpoints as they were then. All but `sql-flipped-bit` and `vandal` failed there. (`vandal` ran only with three and five acceptors on the
+default stores, and `moving-disk` waited 35 s for an old disk, since `status` could not yet show when it had caught up.) With three acceptors:
+
+| scenario at 42e4503 | seed | transactions with two outcomes | locks held too long | answers too late |
+| --- | --- | --: | --: | --: |
+| `bad-disk-and-blackout` | 2738045722 | 87 | 15 | 244 |
+| `flipped-bit` | 675781842 | 3 | 0 | 0 |
+| `moving-disk` | 834527198 | 177 | 147 | 1,229 |
+| `forgotten-aborts` | 3122248585 | 546 | 166 | 3,048 |
+| `long-absence` | 4205777917 | 0 | 28 | 178 |
+| `unsent` | 2695247540 | 0 | 83 | 80 |
+| `resubmission` | 2804556621 | 0 | 7 | 47 |
+
+Only 7 of the 546 were aborts that became commits. `vandal` has not yet caught anything, so it is weak evidence.
+
+The newer rules were tried on real processes, with bugs put into a copy of e04c791. All but the sixth were in one build.
+
+| bug | scenario | seed | violations |
+| --- | --- | --- | --- |
+| the embedded store calls a committed key free | `steps-chaos` | 1086735643 | 9,541 `one-commit`, 7,766 `saw-what-commits`, 718 `result-kept` |
+| a try that fails overlooks an earlier commit | the same | | 121 `error-is-final` |
+| `ReadYourWrites` does not wait | the same | | 1,852 `read-your-writes` |
+| the lease lasts four seconds | the same | | 87 `lease-ends` |
+| a counter may go one below its minimum | `reserve-chaos` | 234077910 | 52 `never-oversold` |
+| a restarted disk is trusted | `two-bad-disks-and-blackout-5` | 2044943017 | 3 `one-outcome`, 5 `exactly-once` |
+| one acceptance on the four-hop path is taken for an outcome | `far-majority` | 2915713118 | 12 `told-is-saved`; `far-chaos` had missed it |
+
 ## Changes to the checkers
 
 Three rules were corrected after they had faulted right behaviour, and [another reader has checked them](review-of-changed-checks.md).

@@ -1,5 +1,16 @@
 # Test runs, and checks that changed
 
+[Testing](../docs/internals/testing.md#last-full-run) has the last full run.
+
+## Earlier runs
+
+| | commit | how much | result |
+| --- | --- | --- | --- |
+| Simulator | 455cf84 | seeds 8,000,001 to 8,050,000, and with steps 1,008,000,001 to 1,008,050,000 | **[Four failed](#seeds-that-fail).** Two were a mistake in the simulator, which e0f52dd fixes, and two were real and have since been fixed. |
+| Simulator | 0648242 | seeds 7,000,001 to 7,050,000, and with steps 1,007,000,001 to 1,007,050,000 | No failure. |
+| Lab | a5d9616 | `blackout-old`, `blackout` and `old-disk`, at 30,000 a second with three and five acceptors, and at 300 on both SQL stores | No violation. The slowest transaction took 0.7 s to settle. |
+| Lab | f9b7f59 | `draw` 9001 to 9048 | One broke P4, at 5.02 s. Since [the fix](starvation.md#a-link-that-loss-has-made-narrow) it takes at most 3.3 s, in 16 runs. The other draws were not run again. |
+
 ## Seeds that fail
 
 The first was found at 4ce47d0. The others failed in the same way at 0648242 and 455cf84. The causes are from reading the traces. The first three fail at ea3cd28, and all are now fixed.
