@@ -4,40 +4,12 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/client"
+	"github.com/keelwright/keelwright/internal/sdk"
 )
-
-const (
-	maxTries   = 8
-	maxBackOff = 10 * time.Millisecond // for each try so far
-)
-
-// A retryBudget keeps retries from multiplying the load when many transactions want more than a
-// key can give. Each new piece of work earns part of a retry. The more tries some work has had,
-// the fuller the budget must be, so that hopeless work cannot use up what the unlucky needs.
-type retryBudget struct{ spent atomic.Int64 }
-
-const (
-	retryCost    = 3 // in pieces of new work
-	budgetPerTry = 32 * retryCost
-)
-
-func (b *retryBudget) earn() {
-	if b.spent.Load() > 0 {
-		b.spent.Add(-1)
-	}
-}
-
-func (b *retryBudget) spend(retries uint8) bool {
-	if b.spent.Load() >= budgetPerTry*int64(maxTries-retries) {
-		return false
-	}
-	b.spent.Add(retryCost)
-	return true
-}
 
 // Commit begins a transaction, submits it and returns its id, with the errors of [Client.Submit].
 // When it was aborted or refused for a passing reason, such as a lock conflict, Commit tries the
@@ -47,11 +19,11 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 	if err != nil {
 		return ID{}, err
 	}
-	if c.submissions.Load() >= c.capacity.Load() { // before the id is made, which is most of a refusal's cost
+	if c.conn.Full() { // before the id is made, which is most of a refusal's cost
 		return ID{}, &RefusedError{Cause: CauseBusy, RetryAfter: client.Overloaded.RetryAfter}
 	}
-	c.retries.earn()
-	avoid := noGroup
+	c.conn.Retries.Earn()
+	avoid := sdk.NoGroup
 	for try := uint8(0); ; try++ {
 		t, err := c.begin(ctx, own, try, avoid)
 		if err != nil {
@@ -59,17 +31,17 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 		}
 		began := time.Now()
 		err = c.Submit(ctx, t)
-		if group := t.submit.ID.Epoch.Series.Group(); err != nil && avoid == noGroup && c.worthAnotherGroup(group, err) && try+1 < maxTries {
+		if group := t.submit.ID.Epoch.Series.Group(); err != nil && avoid == sdk.NoGroup && c.worthAnotherGroup(group, err) && try+1 < sdk.MaxTries {
 			avoid = group
 			continue
 		}
-		if err == nil || try+1 == maxTries || !c.worthRetrying(err, try) {
+		if err == nil || try+1 == sdk.MaxTries || !c.worthRetrying(err, try) {
 			return t.ID(), err
 		}
 		select {
 		case <-ctx.Done():
 			return t.ID(), err
-		case <-time.After(rand.N(1 + min(time.Since(began), maxBackOff)*time.Duration(try))):
+		case <-time.After(rand.N(1 + min(time.Since(began), sdk.MaxBackOff)*time.Duration(try))):
 		}
 	}
 }
@@ -82,12 +54,21 @@ func (c *Client) worthRetrying(err error, retries uint8) bool {
 	if aborted, ok := errors.AsType[*AbortedError](err); ok {
 		switch aborted.Cause {
 		case CauseConflict:
-			return c.retries.spend(retries)
+			return c.conn.Retries.Spend(retries)
 		case CauseAbandoned, CauseStale, CauseUnreachable, CauseNoQuorum: // it took a majority to abort it
 			return true
-		case CauseBusy: // it fled to a full coordinator, and the next try can wait for room
+		case CauseBusy: // it failed over to a full coordinator, and the next try can wait for room
 			return aborted.Service == ""
 		}
 	}
 	return false
+}
+
+// worthAnotherGroup reports whether a refusal may be true of its group alone, and there is another.
+func (c *Client) worthAnotherGroup(group protocol.GroupID, err error) bool {
+	refused, ok := errors.AsType[*RefusedError](err)
+	if !ok || refused.Cause == CauseBusy && refused.Service != "" {
+		return false
+	}
+	return c.conn.HasOtherGroup(group)
 }

@@ -17,4 +17,16 @@
 // of requests that are sent together. Both take an idempotency [Key] and [ReadYourWrites]; see docs/guides/steps.md.
 //
 // What is promised, and what cannot be, is in docs/concepts/guarantees.md.
+//
+// # Which part to read
+//
+// To submit transactions, read [Dial], [Client], [Op] and the errors above. To serve them with a ready-made
+// store, read [Serve], [Request] and [Decline]. Most programs need nothing else.
+//
+// To write a store, read [Store], and then whichever of [WorkStore], [AsyncStore] and [Evictor] it can offer.
+// Package store/storetest checks it.
+//
+// [Scope], [Call], [Receipts], [From], [CallFrom], [Service.Join], [Service.Admit] and [Service.Enlist] are
+// for writing middleware or a database driver, which carries a transaction over another protocol. An
+// application uses the packages middleware/kwhttp and middleware/kwgrpc instead.
 package keelwright

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -40,13 +41,13 @@ func (p *plan) checkKey() error {
 // firstTry looks for an earlier commit after our own tries have failed, perhaps because of it. If
 // there has been none, it returns their error. It waits while another try has the key reserved.
 func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, error) {
-	reply, err := c.request(ctx, steps.Outgoing{
+	reply, err := c.conn.Request(ctx, steps.Outgoing{
 		Service: p.keyService, Patience: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)},
 	})
 	switch why := reply.Failure; {
 	case err != nil:
 		return commit{}, &UnknownError{Err: err}
-	case why != nil && why.Cause == protocol.Invalid && why.Reason == errPlainStore.Error():
+	case why != nil && why.Cause == protocol.Invalid && why.Reason == sdk.ErrPlainStore.Error():
 		return commit{}, fmt.Errorf("%w: service %q, which is to keep the key: %s", ErrInvalid, why.Service, why.Reason)
 	case why != nil: // even "no such service", which an acceptor also says if it has lost its disk while the service is away
 		return commit{}, &UnknownError{Err: errors.New(newStepError(why).Error())}

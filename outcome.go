@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/printable"
+	"github.com/keelwright/keelwright/internal/sdk"
 )
 
 // An Outcome is what became of a transaction, as far as can be told.
@@ -50,7 +51,7 @@ var (
 	ErrAborted = errors.New("transaction aborted") // see [AbortedError]
 	ErrRefused = errors.New("transaction refused") // see [RefusedError]
 	ErrUnknown = errors.New("outcome unknown")     // see [UnknownError]
-	ErrInvalid = errors.New("invalid request")     // nothing happened, and trying again will not help
+	ErrInvalid = sdk.ErrInvalid                    // nothing happened, and trying again will not help
 )
 
 // An AbortedError reports a saved abort: no service applies its part. The work may be tried
@@ -116,7 +117,7 @@ func (e *UnknownError) Unwrap() error { return e.Err }
 
 var (
 	// ErrClosed means that the client was closed.
-	ErrClosed = errors.New("the client is closed")
+	ErrClosed = sdk.ErrClosed
 	// ErrExpired means that the acceptors no longer keep the transaction's outcome.
 	ErrExpired = errors.New("its outcome is no longer kept")
 )

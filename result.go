@@ -1,15 +1,14 @@
 package keelwright
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -48,25 +47,27 @@ type commit struct {
 	Result
 	services []string
 	whole    int               // so many of them, the first, keep a result
-	rode     *protocol.Results // those that came with the decision
+	decided  *protocol.Results // the results that came with the decision
 }
 
 // conclude gathers the results that did not come with the decision, as after a failover, and waits for
 // the services if the caller has asked for that.
 func (c *Client) conclude(ctx context.Context, done commit, readYourWrites bool) (Result, error) {
-	var questions []question
+	var questions []sdk.Question
 	if done.whole > 0 && done.Values == nil {
 		done.Values = map[string][]byte{}
 	}
 	for i, service := range done.services {
-		rode := done.rode != nil && i < len(done.rode.Values) && done.rode.Values[i] != ""
-		if i < done.whole && rode {
-			done.Values[service] = []byte(done.rode.Values[i][len(hasResult):])
+		missing := i < done.whole
+		if missing && done.decided != nil && i < len(done.decided.Values) {
+			if value, ok := sdk.ResultInVote(done.decided.Values[i]); ok {
+				done.Values[service], missing = value, false
+			}
 		}
-		if i < done.whole && !rode {
-			questions = append(questions, question{service, steps.Fetch})
+		if missing {
+			questions = append(questions, sdk.Question{Service: service, Kind: steps.Fetch})
 		} else if readYourWrites {
-			questions = append(questions, question{service, steps.Await})
+			questions = append(questions, sdk.Question{Service: service, Kind: steps.Await})
 		}
 	}
 	expired, err := c.ask(ctx, done.Result, questions)
@@ -80,12 +81,12 @@ func (c *Client) conclude(ctx context.Context, done commit, readYourWrites bool)
 // until the given services of it have applied their parts, and returns the results that they keep: those
 // of [Client.Exec] and [Client.BeginWithResults]. A service that keeps none is left out of the values.
 func (c *Client) Await(ctx context.Context, id ID, services ...string) (Result, error) {
-	questions := make([]question, len(services))
+	questions := make([]sdk.Question, len(services))
 	for i, service := range services {
 		if err := pki.CheckServiceName(service); err != nil {
 			return Result{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		questions[i] = question{service, steps.Fetch}
+		questions[i] = sdk.Question{Service: service, Kind: steps.Fetch}
 	}
 	switch outcome, err := c.Lookup(ctx, id); outcome {
 	case Unknown:
@@ -100,59 +101,18 @@ func (c *Client) Await(ctx context.Context, id ID, services ...string) (Result, 
 	return result, err
 }
 
-type question struct {
-	service string
-	kind    steps.Kind
-}
-
-// ask puts questions about a commit to its services, all at once, and adds what it fetches to the
-// result's values. It returns the services that have no result to fetch.
-func (c *Client) ask(ctx context.Context, r Result, questions []question) (none []string, err error) {
+// ask adds what it fetches from a commit's services to the result's values. It returns the services that have
+// no result to fetch.
+func (c *Client) ask(ctx context.Context, r Result, questions []sdk.Question) (none []string, err error) {
 	if len(questions) == 0 {
 		return nil, nil
 	}
-	type answer struct {
-		question
-		steps.Reply
+	got := c.conn.Ask(ctx, r.ID, questions, r.Values)
+	switch {
+	case len(got.Silent) == 0:
+		return got.NoResult, nil
+	case got.Err == nil:
+		got.Err = errors.New(newStepError(got.Failure).Error()) // its text alone, so that it matches no other error
 	}
-	answers, requests := make(chan answer, len(questions)), make([]*steps.Outgoing, len(questions))
-	var silent []string
-	for i, q := range questions {
-		silent = append(silent, q.service)
-		requests[i] = &steps.Outgoing{
-			Service: q.service, Request: steps.Request{Kind: q.kind, Data: r.ID[:]},
-			Via:  protocol.SeriesID(r.ID.Epoch().Series).OpeningAcceptor(), // so that it follows the decision
-			Done: func(reply steps.Reply) { answers <- answer{q, reply} },
-		}
-	}
-	c.send(requests...)
-	var failure error
-	for left := len(questions); left > 0 && err == nil; left-- {
-		select {
-		case <-ctx.Done():
-			err = ctx.Err()
-		case <-c.closed:
-			err = ErrClosed
-		case a := <-answers:
-			if a.Failure != nil {
-				failure = fmt.Errorf("%s", newStepError(a.Failure))
-				continue
-			}
-			i := slices.Index(silent, a.service)
-			if silent = slices.Delete(silent, i, i+1); a.Found {
-				r.Values[a.service] = append([]byte{}, a.Value...)
-			} else if a.kind == steps.Fetch {
-				none = append(none, a.service)
-			}
-		}
-	}
-	if len(silent) == 0 {
-		return none, nil
-	}
-	c.runner.Do(func(time.Duration) {
-		for _, o := range requests {
-			c.caller.Abandon(o)
-		}
-	})
-	return none, &UnappliedError{r.ID, silent, cmp.Or(err, failure)}
+	return got.NoResult, &UnappliedError{r.ID, got.Silent, got.Err}
 }

@@ -13,21 +13,12 @@ import (
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
-const (
-	// A try that has failed waits releaseWait for its services to free their locks, which the next try
-	// will want. The requests are repeated for releasePatience, and after that the lease does it.
-	releaseWait     = 20 * time.Millisecond
-	releasePatience = 500 * time.Millisecond
-
-	// A try that outlasts its lease may have met a stall, but a second means that the function is too slow.
-	// Each has held its locks for the whole lease, so there are no more.
-	maxOverruns = 2
-
-	usualCalls = 8 // that a try has room for at first
-)
+// usualCalls is how many calls a try has room for before it must allocate more.
+const usualCalls = 8
 
 // A TxOption changes how [Client.Run] or [Client.Exec] works.
 type TxOption func(*plan)
@@ -81,7 +72,7 @@ func (c *Client) BeginWithResults(ctx context.Context, ops ...Op) (*Transaction,
 	if err != nil {
 		return nil, err
 	}
-	return c.beginDraft(ctx, steps.NewDraft(own, steps.Name{}, nil), 0, noGroup)
+	return c.beginDraft(ctx, steps.NewDraft(own, steps.Name{}, nil), 0, sdk.NoGroup)
 }
 
 func (c *Client) beginDraft(ctx context.Context, d *steps.Draft, retries uint8, avoid protocol.GroupID) (*Transaction, error) {
@@ -123,32 +114,32 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 	if p.invalid != nil {
 		return commit{}, p.invalid
 	}
-	c.retries.earn()
-	first, avoid := time.Now(), noGroup
+	c.conn.Retries.Earn()
+	first, avoid := time.Now(), sdk.NoGroup
 	for retries := uint8(0); ; retries++ {
 		began := time.Now()
 		done, conflict, err := c.try(ctx, p, retries, avoid)
-		if err == nil || retries+1 == maxTries || ctx.Err() != nil {
+		if err == nil || retries+1 == sdk.MaxTries || ctx.Err() != nil {
 			return done, err
 		}
-		if group := protocol.IDFromBytes(done.ID).Epoch.Series.Group(); done.ID != (ID{}) && avoid == noGroup && c.worthAnotherGroup(group, err) {
+		if group := protocol.IDFromBytes(done.ID).Epoch.Series.Group(); done.ID != (ID{}) && avoid == sdk.NoGroup && c.worthAnotherGroup(group, err) {
 			avoid = group
 			continue
 		}
-		again, pause := false, rand.N(1+min(time.Since(began), maxBackOff)*time.Duration(retries))
+		again, pause := false, rand.N(1+min(time.Since(began), sdk.MaxBackOff)*time.Duration(retries))
 		switch aborted, _ := errors.AsType[*AbortedError](err); {
 		case done.ID != ID{}:
 			again = c.worthRetrying(err, retries)
 		case aborted == nil:
 		case conflict || aborted.Cause == CauseConflict:
-			again = c.retries.spend(retries)
+			again = c.conn.Retries.Spend(retries)
 		case aborted.Cause == CauseUnreachable:
-			again, pause = time.Since(first) < flow.OutageAfter, flow.OutageAfter/maxTries // for it to restart, with no locks held
+			again, pause = time.Since(first) < flow.OutageAfter, flow.OutageAfter/sdk.MaxTries // for it to restart, with no locks held
 		}
 		if !again {
 			return done, err
 		}
-		if aborted, ok := err.(*AbortedError); ok && p.overruns >= maxOverruns {
+		if aborted, ok := err.(*AbortedError); ok && p.overruns >= sdk.MaxOverruns {
 			return done, overran(aborted)
 		}
 		select {
@@ -161,7 +152,7 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 
 // overran returns the error of a function that is too slow, given that of its last try.
 func overran(last *AbortedError) error {
-	e := &AbortedError{ID: last.ID, Cause: CauseTimeout, Reason: fmt.Sprintf("in %d tries, the function did not return within %v of its first call", maxOverruns, Lease)}
+	e := &AbortedError{ID: last.ID, Cause: CauseTimeout, Reason: fmt.Sprintf("in %d tries, the function did not return within %v of its first call", sdk.MaxOverruns, Lease)}
 	if last.Err != nil {
 		e.Err = fmt.Errorf("%s: %w", e.Reason, last.Err)
 	}
@@ -171,24 +162,21 @@ func overran(last *AbortedError) error {
 // try does the work once and submits it. If it gets that far, the commit has the id even with an error.
 func (c *Client) try(ctx context.Context, p *plan, retries uint8, avoid protocol.GroupID) (done commit, conflict bool, err error) {
 	if p.f != nil || p.keyed {
-		if !c.admit(ctx) {
+		if !c.conn.Admit(ctx) {
 			return commit{}, false, &RefusedError{Cause: CauseBusy, RetryAfter: flow.RetryAfterPause}
 		}
-		began := time.Since(c.origin)
+		began := c.conn.Now()
 		defer func() {
 			aborted, ok := err.(*AbortedError)
 			late := ok && (aborted.Cause == CauseTimeout || aborted.Cause == CauseBusy)
-			c.gate.Leave(time.Since(c.origin), began, err == nil && done.ID != ID{}, late)
+			c.conn.Leave(began, err == nil && done.ID != ID{}, late)
 		}()
 	}
-	s := &Scope{client: c, info: WorkInfo{Client: c.name}}
+	s := &Scope{client: c, info: WorkInfo{Client: c.conn.Name}}
 	s.tally.Receipts, s.stepped = make([]steps.Receipt, 0, usualCalls), make([]string, 0, usualCalls)
 	crand.Read(s.info.Name[:])
 	s.info.Priority = uint64(retries)<<56 | binary.BigEndian.Uint64(s.info.Name[8:])>>8
-	if offers := c.market.Load().offers; len(offers) > 0 {
-		series := pickRelay(offers).epoch.Series
-		s.via = series.OpeningAcceptor()
-	}
+	s.via = c.conn.ChooseRelay()
 	var tally steps.Tally
 	release := true
 	defer func() { // also if the function panics
@@ -225,25 +213,10 @@ func (c *Client) try(ctx context.Context, p *plan, retries uint8, avoid protocol
 		return commit{}, false, err
 	}
 	err = c.Submit(ctx, t)
-	done.ID, done.rode = t.ID(), t.results.Load()
+	done.ID, done.decided = t.ID(), t.results.Load()
 	// A release cannot undo a prepare, but would spoil the chance of a transaction that is on its way.
 	release = err != nil && !errors.Is(err, ErrUnknown)
 	return done, false, err
-}
-
-// admit waits for room for a try that will make calls, and reports whether there is any.
-func (c *Client) admit(ctx context.Context) bool {
-	waiter, ok := c.gate.Enter(time.Since(c.origin))
-	if waiter == nil {
-		return ok
-	}
-	select {
-	case <-waiter.Admitted:
-		return true
-	case <-ctx.Done():
-	case <-time.After(min(max(patience(ctx), flow.LeastPatience), waiter.Patience)):
-	}
-	return c.gate.GiveUp(time.Since(c.origin), waiter)
 }
 
 // makeCalls runs the function, and then reserves the key: last, so that the reservation joins whatever
@@ -273,27 +246,5 @@ func (c *Client) release(ctx context.Context, s *Scope, receipts []steps.Receipt
 		}
 	}
 	s.mu.Unlock()
-	holders := (&steps.Tally{Receipts: receipts}).Summary()
-	if len(holders) == 0 {
-		return
-	}
-	left, done := len(holders), make(chan struct{})
-	requests := make([]*steps.Outgoing, len(holders))
-	for i, h := range holders {
-		requests[i] = &steps.Outgoing{
-			Service: h.Service, Replica: h.Replica, Via: s.via, Patience: releasePatience,
-			Request: steps.Request{Kind: steps.Release, Name: s.info.Name},
-			Done: func(steps.Reply) {
-				if left--; left == 0 {
-					close(done)
-				}
-			},
-		}
-	}
-	c.send(requests...)
-	select {
-	case <-done:
-	case <-ctx.Done():
-	case <-time.After(releaseWait):
-	}
+	c.conn.Release(ctx, s.info.Name, s.via, receipts)
 }

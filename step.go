@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -88,8 +87,8 @@ func (s *Scope) step(ctx context.Context, kind steps.Kind, service string, data 
 	first := s.first()
 	s.mu.Unlock()
 
-	reply, err := s.client.request(ctx, steps.Outgoing{
-		Service: service, Replica: earlier.Replica, Span: spanOf(ctx), Via: s.via, Patience: Lease,
+	reply, err := s.client.conn.Request(ctx, steps.Outgoing{
+		Service: service, Replica: earlier.Replica, Span: sdk.SpanOf(ctx), Via: s.via, Patience: Lease,
 		Request: steps.Request{Kind: kind, Name: s.info.Name, Priority: s.info.Priority, First: first, After: earlier.Opening, Data: data},
 	})
 	if err != nil {
@@ -134,66 +133,25 @@ func (s *Scope) keep(name string, value []byte) bool {
 	return true
 }
 
-// An exchange is one request and its reply. They are reused, since a client makes several for each transaction.
-type exchange struct {
-	steps.Outgoing
-	client *Client
-	reply  chan steps.Reply
-	start  func(now time.Duration)
-	done   func(steps.Reply)
-}
-
-var exchanges = sync.Pool{New: func() any {
-	x := &exchange{reply: make(chan steps.Reply, 1)}
-	x.start = func(now time.Duration) { x.client.caller.Call(now, &x.Outgoing) }
-	x.done = func(r steps.Reply) { x.reply <- r }
-	return x
-}}
-
-// request sends a request and waits for its reply. An error says why the wait ended without one.
-func (c *Client) request(ctx context.Context, o steps.Outgoing) (steps.Reply, error) {
-	if err := ctx.Err(); err != nil {
-		return steps.Reply{}, err
-	}
-	x := exchanges.Get().(*exchange)
-	x.Outgoing, x.client = o, c
-	x.Done = x.done
-	x.Seal(randomTag())
-	c.runner.Do(x.start)
-	select {
-	case r := <-x.reply:
-		x.Outgoing, x.client = steps.Outgoing{}, nil
-		exchanges.Put(x) // only here is it certain that the caller has finished with it
-		return r, nil
-	case <-c.closed:
-		return steps.Reply{}, ErrClosed
-	case <-ctx.Done():
-		c.runner.Do(func(time.Duration) { c.caller.Abandon(&x.Outgoing) })
-		return steps.Reply{}, ctx.Err()
-	}
-}
-
-// send starts requests, all in one turn.
-func (c *Client) send(requests ...*steps.Outgoing) {
-	for _, o := range requests {
-		o.Seal(randomTag())
-	}
-	c.runner.Do(func(now time.Duration) {
-		for _, o := range requests {
-			c.caller.Call(now, o)
-		}
-	})
-}
-
 // abortedBy returns the error of a try whose function returned err, or whose calls failed.
 func abortedBy(err error, failure *protocol.Why) error {
 	if step, ok := errors.AsType[*StepError](err); ok && (failure == nil || step.cause == protocol.Declined && failure.Cause == protocol.Timeout) {
 		failure = &protocol.Why{Cause: step.cause, Service: step.Service, Reason: step.Reason} // it may have had the others cancelled
 	} else if failure == nil {
-		failure = whyNot(err)
+		failure = sdk.WhyNot(err)
 	}
 	if failure.Cause == protocol.Invalid {
 		return fmt.Errorf("%w: service %q: %s", ErrInvalid, failure.Service, failure.Reason)
 	}
 	return &AbortedError{Cause: Cause(failure.Cause), Service: failure.Service, Reason: failure.Reason, Err: err}
+}
+
+// ClientName returns the name of the credential of the client whose transaction a handler is working
+// for. It is empty outside a transaction, and for one of [Client.Commit] or [Client.Begin], whose
+// messages do not carry it.
+func ClientName(ctx context.Context) string {
+	if s := From(ctx); s != nil {
+		return s.info.Client
+	}
+	return sdk.ClientName(ctx)
 }

@@ -2,8 +2,9 @@ package keelwright
 
 import (
 	"context"
-	"errors"
 	"fmt"
+
+	"github.com/keelwright/keelwright/internal/sdk"
 )
 
 // A Part is one service's share of a transaction.
@@ -28,7 +29,7 @@ type Request struct {
 	// each service one byte more than its name: about 70 in all, and at most [MaxRosterBytes].
 	Roster []byte
 
-	result *resultSlot // nil if the client wants none
+	result *sdk.ResultSlot // nil if the client wants none
 }
 
 // MaxRosterBytes is the size of the longest [Request.Roster].
@@ -159,35 +160,30 @@ var (
 	// ErrConflict is Prepare's answer when another transaction holds what this one needs.
 	// The transaction aborts with [CauseConflict], and [Client.Commit] tries the work again
 	// while its budget of retries lasts.
-	ErrConflict = errors.New("held by another transaction")
+	ErrConflict = sdk.ErrConflict
 
 	// ErrContended is an [ErrConflict] over something that is wanted more often than it can be
 	// given. Retries would only add to that, so [Client.Commit] makes none when the transaction
 	// aborts with [CauseContended]. If several services vote no, the cause is only one of theirs.
-	ErrContended = fmt.Errorf("%w, and wanted by too many", ErrConflict)
+	ErrContended = sdk.ErrContended
 
 	// ErrDeclined is Prepare's answer when the service refuses the change itself.
-	ErrDeclined = errors.New("declined")
+	ErrDeclined = sdk.ErrDeclined
 
 	// ErrForgotten is Prepare's answer for a transaction below the store's floor.
-	ErrForgotten = errors.New("the transaction is older than the store's record of duplicates, so it was not prepared")
+	ErrForgotten = sdk.ErrForgotten
 
 	// ErrVetoed is Prepare's answer for a part that Recover has vetoed.
-	ErrVetoed = errors.New("the service has already voted no on this transaction")
+	ErrVetoed = sdk.ErrVetoed
 
 	// ErrLost is Commit's answer for a part that the store voted for and no longer has, as after
 	// a restore from a backup or a failover to an asynchronous standby. The other services have
 	// applied theirs, so this service's data must be repaired by hand.
-	ErrLost = errors.New("the transaction committed, but the store has lost its prepared part")
+	ErrLost = sdk.ErrLost
 )
 
 // Decline returns an error that votes no and gives the client the reason. It matches
 // [ErrDeclined].
 func Decline(format string, args ...any) error {
-	return declined(fmt.Sprintf(format, args...))
+	return sdk.Declined(fmt.Sprintf(format, args...))
 }
-
-type declined string
-
-func (d declined) Error() string      { return string(d) }
-func (declined) Is(target error) bool { return target == ErrDeclined }

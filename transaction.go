@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/wire"
 )
@@ -28,7 +29,7 @@ type Op struct {
 // number of times, from any number of places, applies it at most once.
 type Transaction struct {
 	submit protocol.Submit
-	record *record // of the acceptor that it was begun at; nil if it was unmarshalled
+	waits  *sdk.WaitStats // of the acceptor that it was begun at; nil if it was unmarshalled
 
 	// "Refused" promises that nothing will come of a transaction, which is certain only while a
 	// single call has ever had it. So it moves only from fresh to held, and from there to refused

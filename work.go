@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -73,11 +74,11 @@ type ClaimKey [32]byte
 var (
 	// ErrWorkEnded means that a call came too late, or that the work of the earlier ones is lost.
 	// It matches [ErrConflict], so [Client.Run] tries again.
-	ErrWorkEnded error = workEnded{}
+	ErrWorkEnded = sdk.ErrWorkEnded
 
 	// ErrNoRoom is Begin's answer when the store has all the work that it can hold. [Client.Run] does not
 	// try again, since that would add to the overload.
-	ErrNoRoom = errors.New("the store has no room for more open work")
+	ErrNoRoom = sdk.ErrNoRoom
 
 	// ErrElsewhere is Begin's answer when another replica holds work of the same name. The call would
 	// only wait for that work's locks, and could not be part of the same local transaction.
@@ -85,23 +86,10 @@ var (
 
 	// ErrReplayed means that the work has had a call with the same nonce.
 	ErrReplayed = steps.ErrRepeated
-
-	errPlainStore = errors.New("its store is not a keelwright.WorkStore, so it has no steps, results or keys")
 )
-
-type workEnded struct{}
-
-func (workEnded) Error() string        { return steps.ErrEnded.Error() }
-func (workEnded) Is(target error) bool { return target == ErrConflict }
 
 // MaxResultBytes is the size of the largest result.
 const MaxResultBytes = 32 << 10
-
-// A resultSlot is where a handler leaves its result.
-type resultSlot struct {
-	value  []byte
-	cannot bool // the store has nowhere to keep one
-}
 
 // SetResult gives the client a value, if the handler then succeeds: from [Step], or in the [Result] of
 // [Client.Exec]. If the client has asked for none, it does nothing. A handler should return its error.
@@ -110,10 +98,10 @@ func (r Request) SetResult(value []byte) error {
 	case len(value) > MaxResultBytes:
 		return fmt.Errorf("the result has %d bytes, and the limit is %d", len(value), MaxResultBytes)
 	case r.result == nil:
-	case r.result.cannot:
-		return errPlainStore
+	case r.result.Unsupported:
+		return sdk.ErrPlainStore
 	default:
-		r.result.value = append([]byte(nil), value...)
+		r.result.Value = append([]byte(nil), value...)
 	}
 	return nil
 }

@@ -16,7 +16,8 @@ const (
 	log      = "internal/storage/wal"
 	store    = "store/embedded"
 	steps    = "internal/steps"
-	sdk      = "."
+	api      = "."
+	sdk      = "internal/sdk"
 )
 
 var bugs = slices.Concat(basicBugs, recoveryBugs, stepsBugs)

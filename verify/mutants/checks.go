@@ -28,7 +28,7 @@ var checks = []check{
 	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
-	{"SDK's steps", []string{steps, sdk}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
+	{"SDK's steps", []string{steps, sdk, api}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
 	{"lab", []string{protocol, log, store}, true, runLab},
 }
 

@@ -26,13 +26,13 @@ var stepsBugs = []bug{
 		{protocol, "results.Values[i] = m.Result", "results.Values[0] = m.Result"},
 	}},
 	{"writes-not-awaited", "A service says that it has applied a part that it still holds.", []edit{
-		{sdk, "delete(parts, protocol.Part{ID: protocol.IDFromBytes(part.Tx), Service: part.Service})", "_ = part"},
+		{sdk, "delete(parts, part)", "_ = part"},
 	}},
 	{"first-try-forgotten", "A try that fails does not ask whether its key has committed.", []edit{
-		{sdk, "err != nil && p.keyed && ", "false && "},
+		{api, "err != nil && p.keyed && ", "false && "},
 	}},
 	{"result-of-a-second-run", "A repeated prepare sends the result of a run that was discarded.", []edit{
-		{sdk, "case unsure == nil && record.State != PartVetoed:\n\t\treturn \"\", nil", "case unsure == nil && record.State != PartVetoed:\nreturn hasResult + \"another\", nil"},
+		{sdk, "case unsure == nil && record.State != protocol.PartVetoed:\n\t\treturn \"\", nil", "case unsure == nil && record.State != protocol.PartVetoed:\nreturn hasResult + \"another\", nil"},
 	}},
 	{"claim-takes-no-lock", "The embedded store lets two works claim one key.", []edit{
 		{store, "tx.withRow(keptService, string(key[:]), exclusive,", "tx.withRow(keptService, string(key[:]), shared,"},

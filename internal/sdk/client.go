@@ -1,0 +1,146 @@
+package sdk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/node"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/client"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/steps"
+	"github.com/keelwright/keelwright/internal/transport"
+)
+
+// A Client drives the protocol's client from a socket. It is safe for concurrent use once [Client.Dial] has returned.
+type Client struct {
+	Name    string // of its credential
+	Keyring *config.Keyring
+	Retries RetryBudget
+
+	runner       *node.Runner
+	coordinators atomic.Pointer[coordinators]
+	submissions  atomic.Int32 // that have yet to return
+	capacity     atomic.Int32 // the machine's, after its last turn
+	gate         *steps.Gate  // limits the tries that make calls
+	origin       time.Time    // of the gate's clock
+	closed       chan struct{}
+	close        sync.Once
+
+	// Touched only in the runner's turns.
+	machine *client.Client
+	caller  *steps.Caller // which wraps it
+	waits   map[protocol.AcceptorID]*WaitStats
+}
+
+// Dial connects a new Client, and returns once some acceptor is serving.
+func (c *Client) Dial(ctx context.Context, s *Setup) error {
+	p, n := s.profile, s.node
+	c.Keyring, c.waits, c.closed = s.keyring, map[protocol.AcceptorID]*WaitStats{}, make(chan struct{})
+	c.coordinators.Store(&coordinators{replaced: make(chan struct{})})
+	c.machine = client.New(p.GroupSize, n, func(open []protocol.Epoch) { c.publish(n, open) })
+	c.machine.Replica = protocol.Replica(rand.Uint64())
+	c.capacity.Store(client.MaxSubmissions)
+	c.caller, c.Name = steps.NewCaller(c.machine, n), p.Identity.Name
+	c.gate, c.origin = steps.NewGate(), time.Now()
+	n.Attach(c.caller)
+	step := func(now time.Duration) time.Duration {
+		next := n.Step(now)
+		c.capacity.Store(int32(c.machine.Capacity()))
+		for _, x := range c.coordinators.Load().candidates {
+			x.setGathering(n.Endpoint.IsGathering(transport.Peer(c.machine.Peer(x.Epoch.Series.OpeningAcceptor()))))
+		}
+		return next
+	}
+	var err error
+	if c.runner, err = n.Run(ctx, "", p.Acceptors, step); err != nil {
+		return err
+	}
+	for m := c.coordinators.Load(); len(m.candidates) == 0; m = c.coordinators.Load() {
+		select {
+		case <-m.replaced:
+		case <-ctx.Done():
+			return errors.Join(fmt.Errorf("no acceptor in %s could be reached and was serving; check that a majority are running, and that the network passes UDP payloads of %d bytes (%w)", cmp.Or(s.path, "the profile"), transport.MaxPacket, ctx.Err()), c.Close())
+		}
+	}
+	return nil
+}
+
+// Close disconnects. Calls that are still waiting return [ErrClosed].
+func (c *Client) Close() (err error) {
+	c.close.Do(func() {
+		close(c.closed)
+		err = c.runner.Close()
+	})
+	return err
+}
+
+// Full reports whether a new transaction would be refused for lack of room.
+func (c *Client) Full() bool { return c.submissions.Load() >= c.capacity.Load() }
+
+// Submit sends a transaction, and waits for its outcome or its refusal. An error says why the wait ended without
+// either. The wait is counted in waits, which may be nil.
+func (c *Client) Submit(ctx context.Context, m protocol.Submit, waits *WaitStats) (client.Result, error) {
+	began := waits.begin()
+	r, err := c.call(ctx, m)
+	waits.end(began, r.Outcome == protocol.Committed && !m.Again)
+	return r, err
+}
+
+// Lookup waits for a transaction's outcome.
+func (c *Client) Lookup(ctx context.Context, id protocol.ID) (client.Result, error) {
+	return c.call(ctx, protocol.Submit{ID: id})
+}
+
+func (c *Client) call(ctx context.Context, m protocol.Submit) (client.Result, error) {
+	if err := ctx.Err(); err != nil {
+		return client.Result{}, err
+	}
+	if len(m.Ops) > 0 {
+		// What would be refused in the next turn is refused without waiting for it. In a process
+		// that is short of CPU, every goroutine that waits makes that turn later still.
+		defer c.submissions.Add(-1)
+		if c.submissions.Add(1) > c.capacity.Load() && !m.Again && !m.HoldsLocks() {
+			return client.Overloaded, nil
+		}
+	}
+	done := make(chan client.Result, 1)
+	call := &client.Call{Submit: m, Patience: patience(ctx), Done: func(r client.Result) { done <- r }}
+	c.runner.Do(func(now time.Duration) { c.machine.Start(now, call) })
+	select {
+	case r := <-done:
+		return r, nil
+	case <-c.closed:
+		return client.Result{}, ErrClosed
+	case <-ctx.Done():
+	}
+	// If the transaction is still waiting here, a refusal tells the caller more than ErrUnknown does.
+	withdrawn := make(chan struct{})
+	c.runner.Do(func(time.Duration) { c.machine.Withdraw(call); close(withdrawn) })
+	select {
+	case <-withdrawn:
+	case <-time.After(withdrawalWait):
+	}
+	select {
+	case r := <-done:
+		return r, nil
+	default:
+		return client.Result{}, ctx.Err()
+	}
+}
+
+// patience is how long a transaction may wait out a stall. It leaves time to refuse it before the
+// context ends, since a refusal tells the caller more than ErrUnknown does.
+func patience(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline) / 2
+	}
+	return flow.OutageAfter
+}

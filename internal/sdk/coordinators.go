@@ -1,0 +1,227 @@
+package sdk
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/node"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/client"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/transport"
+)
+
+// NoGroup stands for no group to avoid.
+const NoGroup protocol.GroupID = protocol.MaxGroups
+
+// coordinators is a snapshot of the acceptors that are serving, and their current epochs.
+type coordinators struct {
+	candidates []Candidate
+	since      time.Time
+	replaced   chan struct{} // closed when there is a newer snapshot
+}
+
+// publish replaces the snapshot, in a turn.
+func (c *Client) publish(n *node.Node, open []protocol.Epoch) {
+	c.caller.SetEpochs(open)
+	candidates := make([]Candidate, len(open))
+	for i, epoch := range open {
+		id := epoch.Series.OpeningAcceptor()
+		if c.waits[id] == nil {
+			c.waits[id] = new(WaitStats)
+		}
+		candidates[i] = Candidate{epoch, n.Distance(c.machine.Peer(id)), c.waits[id]}
+	}
+	close(c.coordinators.Swap(&coordinators{candidates, time.Now(), make(chan struct{})}).replaced)
+}
+
+// Choose returns the coordinator for a try of some work. If no acceptor is serving it waits for a while, and
+// then returns a refusal. A retry keeps out of the group to avoid, if it can.
+func (c *Client) Choose(ctx context.Context, retries uint8, avoid protocol.GroupID) (_ Candidate, refusal *client.Result) {
+	m := c.coordinators.Load()
+	for ; len(m.candidates) == 0; m = c.coordinators.Load() {
+		select {
+		case <-m.replaced:
+			continue
+		case <-ctx.Done():
+			if time.Since(m.since) < flow.LeastPatience { // too soon to blame the acceptors
+				return Candidate{}, &client.Result{Why: protocol.Why{Cause: protocol.Timeout}}
+			}
+		case <-time.After(flow.OutageAfter - time.Since(m.since)):
+		}
+		return Candidate{}, &client.Result{Why: protocol.Why{Cause: protocol.NoQuorum}, RetryAfter: flow.LeastPatience}
+	}
+	if retries > 0 { // the best may be the one that has just failed us
+		return pickAny(m.candidates, avoid), nil
+	}
+	return pick(m.candidates), nil
+}
+
+// ChooseRelay returns the acceptor that is to pass on a try's steps.
+func (c *Client) ChooseRelay() (relay protocol.AcceptorID) {
+	if candidates := c.coordinators.Load().candidates; len(candidates) > 0 {
+		relay = pickRelay(candidates).Epoch.Series.OpeningAcceptor()
+	}
+	return relay
+}
+
+// HasOtherGroup reports whether a group other than the given one takes new transactions.
+func (c *Client) HasOtherGroup(group protocol.GroupID) bool {
+	return slices.ContainsFunc(c.coordinators.Load().candidates, func(x Candidate) bool { return x.group() != group })
+}
+
+// A Candidate is an acceptor that will coordinate new transactions, and the epoch to mint them in.
+type Candidate struct {
+	Epoch    protocol.Epoch
+	distance time.Duration // the least round trip to it
+	*WaitStats
+}
+
+func (x Candidate) group() protocol.GroupID { return x.Epoch.Series.Group() }
+
+// WaitStats is what a client has seen of the transactions that it began at one acceptor.
+type WaitStats struct {
+	waiting atomic.Int32
+	usual   atomic.Int64 // the wait for a commit, as a time.Duration; 0 before the first
+
+	gathering   atomic.Bool  // it batches its messages to services, whose machines are short of CPU
+	sinceCommit atomic.Int32 // waits begun since the last commit
+}
+
+func (r *WaitStats) setGathering(gathering bool) {
+	if r.gathering.Load() != gathering {
+		r.gathering.Store(gathering)
+	}
+}
+
+// begin counts a wait, until end. A nil one counts nothing.
+func (r *WaitStats) begin() time.Time {
+	if r != nil {
+		r.waiting.Add(1)
+		r.sinceCommit.Add(1)
+	}
+	return time.Now()
+}
+
+func (r *WaitStats) end(began time.Time, committed bool) {
+	if r == nil {
+		return
+	}
+	if r.waiting.Add(-1); committed {
+		r.sinceCommit.Store(0)
+		r.observe(time.Since(began))
+	}
+}
+
+// observe notes a wait. The estimate falls quickly and rises slowly, so it follows the quickest
+// commits, which neither a lost packet nor a slow service delayed. A lost update does no harm.
+func (r *WaitStats) observe(wait time.Duration) {
+	usual := time.Duration(r.usual.Load())
+	switch {
+	case usual == 0:
+		usual = wait
+	case wait < usual:
+		usual -= (usual - wait) / 2
+	default:
+		usual += min(wait-usual, usual) / 16
+	}
+	r.usual.Store(int64(usual))
+}
+
+// pick chooses the coordinator of a new transaction: the best member of two groups drawn at random
+// (Mitzenmacher, 2001). The candidates are sorted by group. journal/steering.md has the measurements.
+func pick(candidates []Candidate) Candidate {
+	best := candidates[rand.IntN(len(candidates))]
+	if rand.IntN(explorerEvery) == 0 {
+		return best
+	}
+	a := best.group()
+	b := pickAny(candidates, a).group()
+	soleOfA, soleOfB := soleCoordinator(candidates, a), soleCoordinator(candidates, b)
+	if soleOfA != nil {
+		best = *soleOfA
+	}
+	equals := 0
+	for _, x := range candidates {
+		switch g := x.group(); {
+		case g != a && g != b:
+		case g == a && soleOfA != nil && x != *soleOfA, g == b && soleOfB != nil && x != *soleOfB:
+		case x.beats(best):
+			best, equals = x, 1
+		case !best.beats(x): // ties are broken at random, or every client would favour the same acceptor
+			if equals++; rand.IntN(equals) == 0 {
+				best = x
+			}
+		}
+	}
+	return best
+}
+
+// soleCoordinator returns the member that should coordinate all of a group's transactions, if there is
+// one. Services that are short of CPU wake a third as often for one acceptor as for three, so all
+// clients choose the first that is gathering, unless it has stalled or another is much better.
+func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
+	i := slices.IndexFunc(candidates, func(x Candidate) bool {
+		return x.group() == g && x.gathering.Load() && x.sinceCommit.Load() < stalledAfter
+	})
+	if i < 0 {
+		return nil
+	}
+	// The others, with next to nothing to do, are bound to be quicker by the time that it gathers for.
+	sole := &candidates[i]
+	usual := sole.usual.Load() - int64(2*transport.MaxGathering)
+	for _, x := range candidates {
+		if theirs := x.usual.Load(); x.group() == g && theirs > 0 && (4*theirs < usual || x.distance+muchNearer < sole.distance) {
+			return nil
+		}
+	}
+	return sole
+}
+
+// pickRelay chooses the acceptor for a try's steps. It avoids a sole coordinator, which has no time for
+// them, unless the group's other members are much farther away. journal/speed-of-steps.md has the measurements.
+func pickRelay(candidates []Candidate) Candidate {
+	best := pick(candidates)
+	if sole := soleCoordinator(candidates, best.group()); sole != nil && *sole == best {
+		others := 0
+		for _, x := range candidates {
+			if x != *sole && x.group() == sole.group() && x.distance < sole.distance+nearer {
+				if others++; rand.IntN(others) == 0 {
+					best = x
+				}
+			}
+		}
+	}
+	return best
+}
+
+// pickAny chooses at random, and keeps out of one group if it can.
+func pickAny(candidates []Candidate, avoid protocol.GroupID) Candidate {
+	for {
+		if x := candidates[rand.IntN(len(candidates))]; x.group() != avoid || !severalGroups(candidates) {
+			return x
+		}
+	}
+}
+
+// beats compares two acceptors. Waits pile up at one that stalls, so counting them turns us away
+// from it at once. But it still gets a trickle, and so would one that is slow or far for good.
+func (x Candidate) beats(other Candidate) bool {
+	if x.outclasses(other) || other.outclasses(x) {
+		return x.outclasses(other)
+	}
+	return x.waiting.Load() < other.waiting.Load()
+}
+
+// outclasses reports whether an acceptor is much the quicker, or is nearer and keeping up.
+func (x Candidate) outclasses(other Candidate) bool {
+	mine, theirs := x.usual.Load(), other.usual.Load()
+	return mine > 0 && 3*mine < theirs || x.distance+nearer < other.distance && 4*mine < 5*theirs
+}
+
+func severalGroups(candidates []Candidate) bool {
+	return len(candidates) > 1 && candidates[0].group() != candidates[len(candidates)-1].group()
+}

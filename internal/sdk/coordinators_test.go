@@ -1,0 +1,128 @@
+package sdk
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+func candidatesOf(groups protocol.GroupID) (candidates []Candidate) {
+	for g := range groups {
+		for m := range protocol.Member(3) {
+			x := Candidate{Epoch: protocol.Epoch{Series: protocol.SeriesID(g.Acceptor(m))<<48 | 1}, WaitStats: new(WaitStats)}
+			x.observe(4 * time.Millisecond)
+			candidates = append(candidates, x)
+		}
+	}
+	return candidates
+}
+
+func TestPick(t *testing.T) {
+	const picks = 30000
+	type share struct{ least, most float64 }
+	var (
+		third    = share{0.25, 0.42}
+		half     = share{0.45, 0.55}
+		explored = share{1.0 / picks, 0.003}
+		all      = share{0.99, 1}
+	)
+	farFrom := func(x []Candidate) { x[1].distance, x[2].distance = 2*time.Millisecond, 2*time.Millisecond }
+	gather := func(candidates []Candidate, waitAtFirst time.Duration) {
+		for _, x := range candidates {
+			x.setGathering(true)
+		}
+		candidates[0].usual.Store(int64(waitAtFirst))
+	}
+	for _, c := range []struct {
+		name    string
+		groups  protocol.GroupID
+		arrange func([]Candidate)
+		first   int // how many of the candidates are counted
+		want    share
+	}{
+		{"equal members", 1, func([]Candidate) {}, 1, third},
+		{"equal groups", 3, func([]Candidate) {}, 3, third},
+		{"a member that keeps us waiting", 1, func(x []Candidate) { x[0].begin() }, 1, explored},
+		{"one of two idle members", 1, func(x []Candidate) { x[2].begin() }, 1, half},
+		{"a group that keeps us waiting", 3, func(x []Candidate) { x[0].begin(); x[1].begin(); x[2].begin() }, 3, explored},
+		{"a slow member, though idle", 1, func(x []Candidate) {
+			for range 50 {
+				x[0].observe(100 * time.Millisecond)
+			}
+			x[1].begin()
+			x[2].begin()
+		}, 1, explored},
+		{"a member with some slow commits", 1, func(x []Candidate) {
+			for range 50 {
+				x[0].observe(time.Second)
+				x[0].observe(4 * time.Millisecond)
+			}
+		}, 1, third},
+		{"the first member that gathers, though busy and slower", 1, func(x []Candidate) {
+			gather(x, 20*time.Millisecond)
+			x[0].begin()
+		}, 1, all},
+		{"such members of equal groups", 3, func(x []Candidate) { gather(x, 4*time.Millisecond) }, 1, third},
+		{"one that gathers, and has stalled", 1, func(x []Candidate) {
+			gather(x, 4*time.Millisecond)
+			for range stalledAfter {
+				x[0].begin()
+			}
+		}, 1, explored},
+		{"one that gathers, and is far slower", 1, func(x []Candidate) { gather(x, 100*time.Millisecond) }, 1, explored},
+		{"one that gathers, and is far away", 1, func(x []Candidate) {
+			gather(x, 8*time.Millisecond)
+			x[0].distance = 10 * time.Millisecond
+		}, 1, explored},
+		{"the near member, though busy", 1, func(x []Candidate) { farFrom(x); x[0].begin() }, 1, all},
+		{"the near member, once it falls behind", 1, func(x []Candidate) {
+			farFrom(x)
+			x[0].begin()
+			for range 50 {
+				x[0].observe(6 * time.Millisecond)
+			}
+		}, 1, explored},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			candidates := candidatesOf(c.groups)
+			c.arrange(candidates)
+			picked, got := map[*WaitStats]int{}, 0.0
+			for range picks {
+				picked[pick(candidates).WaitStats]++
+			}
+			for _, x := range candidates[:c.first] {
+				got += float64(picked[x.WaitStats]) / picks
+			}
+			if got < c.want.least || got > c.want.most {
+				t.Errorf("it got %.4f of the picks, want %+v", got, c.want)
+			}
+		})
+	}
+}
+
+func TestPickAnyAvoidsAGroupIfItCan(t *testing.T) {
+	for candidates, i := candidatesOf(2), 0; i < 100; i++ {
+		if pickAny(candidates, 0).group() == 0 {
+			t.Fatal("picked the group that was to be avoided")
+		}
+	}
+	if pickAny(candidatesOf(1), 0).group() != 0 {
+		t.Error("the only group must be picked even if it is to be avoided")
+	}
+}
+
+func TestStepsAvoidASoleCoordinatorIfAnotherAcceptorIsAsNear(t *testing.T) {
+	for _, othersAt := range []time.Duration{0, 10 * time.Millisecond} {
+		candidates := []Candidate{{WaitStats: new(WaitStats)}, {distance: othersAt, WaitStats: new(WaitStats)}, {distance: othersAt, WaitStats: new(WaitStats)}}
+		candidates[0].setGathering(true)
+		picked := map[*WaitStats]int{}
+		for range 1000 {
+			picked[pickRelay(candidates).WaitStats]++
+		}
+		sole, second, third := picked[candidates[0].WaitStats], picked[candidates[1].WaitStats], picked[candidates[2].WaitStats]
+		if othersAt == 0 && (sole > 0 || second < 300 || third < 300) || othersAt > 0 && sole < 950 {
+			t.Errorf("with the others %v away, the three relayed %d, %d and %d tries", othersAt, sole, second, third)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package sdk
+
+import (
+	"context"
+	crand "crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// hasResult begins the result in a vote, so that an empty one can be told from none.
+const hasResult = "="
+
+// clientKey is the context key of the client's name, in a prepare.
+type clientKey struct{}
+
+// ClientName returns the name of the client for which a context's prepare is running, if that is known.
+func ClientName(ctx context.Context) string {
+	name, _ := ctx.Value(clientKey{}).(string)
+	return name
+}
+
+// ResultInVote returns the result that a vote has carried, if it has carried one.
+func ResultInVote(s string) (value []byte, ok bool) {
+	if s == "" {
+		return nil, false
+	}
+	return []byte(s[len(hasResult):]), true
+}
+
+// prepare carries out a [steps.Instruction], and returns the result for the vote.
+func (h *Host) prepare(ctx context.Context, req Request, client string) (result string, err error) {
+	in, err := steps.DecodeInstruction(req.Payload)
+	if err != nil {
+		return "", err
+	}
+	ctx, req.Payload = context.WithValue(ctx, clientKey{}, client), in.Payload
+	switch {
+	case h.store == nil && in.Opening != 0:
+		return "", ErrPlainStore
+	case h.store == nil:
+		req.Result = &ResultSlot{Unsupported: true}
+		return hasResult, h.p.cfg.Store.Prepare(ctx, req)
+	}
+	if result, err = h.prepareWork(ctx, req, client, in); err == nil {
+		return result, nil
+	}
+	// This may be a repeat, whose work an earlier prepare has taken, here or in a process that has since
+	// died. The store knows. The client must then fetch the result, since ours would not be the part's.
+	switch record, unsure := h.p.cfg.Store.Recover(context.WithoutCancel(ctx), req.Part, Register{}); {
+	case errors.Is(unsure, ErrForgotten):
+		return "", unsure
+	case unsure == nil && record.State != protocol.PartVetoed:
+		return "", nil
+	}
+	return "", err
+}
+
+func (h *Host) prepareWork(ctx context.Context, req Request, client string, in steps.Instruction) (result string, err error) {
+	w, found, exact := (*openWork)(nil), true, true
+	if in.Opening == 0 {
+		w = steps.NewHolder[Work]()
+		crand.Read(in.Name[:])
+	} else if w, found, exact = h.table.Bind(h.now(), steps.Key{Name: in.Name, Client: client, Service: req.Part.Service}, in.Opening, in.Calls); !found {
+		return "", ErrWorkEnded
+	}
+	defer w.Discard() // unless it has been taken below
+	if !exact {
+		return "", errOtherCalls
+	}
+	if in.Whole || in.Key != "" {
+		h.handling.Store(req.Part, w)
+		defer h.handling.Delete(req.Part)
+		work, err := h.begin(ctx, w, req.Part.Service, WorkInfo{Name: in.Name, Client: client, Priority: req.Priority})
+		if err != nil {
+			return "", err
+		}
+		if result, err = h.complete(ctx, work, req, in); err != nil {
+			return "", err
+		}
+	}
+	work, ok := w.Take()
+	if !ok {
+		return "", ErrWorkEnded
+	}
+	return result, h.store.PrepareWork(ctx, work, req)
+}
+
+var errOtherCalls = fmt.Errorf("the service has run a call that the client has no receipt for, as when a request is retried, so the work counts as %w", ErrConflict)
+
+// complete adds to some work what had to wait for the transaction's id.
+func (h *Host) complete(ctx context.Context, work Work, req Request, in steps.Instruction) (result string, err error) {
+	if in.Whole {
+		req.Result = new(ResultSlot)
+		if err := h.store.Call(ctx, work, req); err != nil {
+			return "", err
+		}
+		if err := h.claimAnew(ctx, work, resultKey(req.Part), req.Result.Value); err != nil {
+			return "", err
+		}
+		result = hasResult + string(req.Result.Value)
+	}
+	if in.Key != "" {
+		id := req.Part.ID.Bytes()
+		err = h.claimAnew(ctx, work, recordKey(req.Part.Service, in.Key), slices.Concat(id[:], in.Record))
+	}
+	return result, err
+}
+
+func (h *Host) claimAnew(ctx context.Context, work Work, key ClaimKey, value []byte) error {
+	_, taken, err := h.store.Claim(ctx, work, key, value)
+	if taken {
+		return Declined("this has been committed before")
+	}
+	return err
+}
+
+// Evict implements [Evictor] for a prepare that carries out an instruction.
+func (h *Host) Evict(part protocol.Part) bool {
+	if w, ok := h.handling.Load(part); ok {
+		w.(*openWork).Discard()
+	}
+	return h.p.cfg.Evictor == nil || h.p.cfg.Evictor.Evict(part)
+}
+
+// An idempotency key takes two claims. The first is reserved before the transaction is submitted, so
+// whoever finds the key free knows that no try which has been submitted can still commit. The second
+// holds the record, whose id is not known until then.
+
+// reserve claims a key in some work, or returns the record of the try that has committed it.
+func (h *Host) reserve(ctx context.Context, work Work, service, key string) (kept []byte, taken bool, err error) {
+	if _, taken, err = h.store.Claim(ctx, work, claimKey('k', service, key), nil); !taken {
+		return nil, false, err
+	}
+	// If the record has expired a moment before the first claim, there is no first try to speak of yet.
+	if kept, taken, err = h.store.Claim(ctx, work, recordKey(service, key), nil); err == nil && !taken {
+		err = ErrConflict
+	}
+	return kept, taken, err
+}
+
+func recordKey(service, key string) ClaimKey { return claimKey('o', service, key) }
+
+func resultKey(part protocol.Part) ClaimKey {
+	id := part.ID.Bytes()
+	return claimKey('r', part.Service, string(id[:]))
+}
+
+func claimKey(kind byte, service, name string) ClaimKey {
+	return sha256.Sum256(append(append(append(make([]byte, 0, 128), kind, byte(len(service))), service...), name...))
+}

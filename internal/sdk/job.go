@@ -1,0 +1,213 @@
+package sdk
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/workerpool"
+)
+
+// The protocol never waits, and a [Store] may. So a participant implements [participant.Store] by
+// noting each call as a job, which a worker pool runs outside the protocol's turns.
+
+type jobKind uint8
+
+const (
+	prepareJob jobKind = iota
+	finishJob
+	recoverJob
+	syncJob
+	requestJob // of a client; see host.go
+)
+
+// syncBegan marks a sync's start among the finished jobs: it covers all those before.
+var syncBegan = &Job{kind: syncJob}
+
+// A Job is one call of the store. Jobs are the larger part of what a service allocates, so what only a few
+// of them need is kept behind pointers.
+type Job struct {
+	kind     jobKind
+	outcome  protocol.Outcome
+	returned atomic.Bool
+
+	ctx      workerpool.Context
+	request  Request
+	err      error
+	recovery *recovery // of a recoverJob
+	hosted   HostedJob // nil for a transaction that is submitted whole
+}
+
+// A recovery is the argument and the result of [Store.Recover].
+type recovery struct {
+	raise  protocol.Register
+	record protocol.Record
+}
+
+// Context implements [workerpool.Job].
+func (j *Job) Context() *workerpool.Context { return &j.ctx }
+
+// guard turns a panic in the store into an error.
+func (p *Participant) guard(f func() error) (err error) {
+	defer func() {
+		if v := recover(); v != nil {
+			p.logger.Error("the store panicked", "panic", v, "stack", string(debug.Stack()))
+			err = fmt.Errorf("panic: %v", v)
+		}
+	}()
+	return f()
+}
+
+func (p *Participant) newJob(kind jobKind, part protocol.Part) *Job {
+	j := &Job{kind: kind, request: Request{Part: part}}
+	p.pool.Bind(j, kind == syncJob)
+	p.jobs = append(p.jobs, j)
+	return j
+}
+
+// Prepare implements [participant.Store], as do Interrupt, Finish, Recover, Sync and Review.
+func (p *Participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span, client string) {
+	j := p.newJob(prepareJob, part)
+	j.ctx.Context = withSpan(p.ctx, span)
+	j.request.Payload, j.request.Roster, j.request.Priority = payload, roster, priority
+	if p.preparing[part] = j; client != "" {
+		h, name := p.host, clientName(client)
+		j.hosted = &instructionJob{client: name}
+		p.machine.SetWorkAge(part, h.table.Age(h.now(), name, part.Service, payload))
+	}
+}
+
+func (p *Participant) Interrupt(part protocol.Part) {
+	j := p.preparing[part]
+	j.ctx.Cancel()
+	if j.hosted != nil {
+		p.evictLater(p.host, j)
+	} else if p.cfg.Evictor != nil {
+		p.evictLater(p.cfg.Evictor, j)
+	}
+}
+
+func (p *Participant) evictLater(store Evictor, j *Job) {
+	time.AfterFunc(evictAfter, func() {
+		if j.returned.Load() || p.ctx.Err() != nil {
+			return
+		}
+		_ = p.guard(func() error {
+			if !store.Evict(j.request.Part) {
+				p.evictLater(store, j)
+			}
+			return nil
+		})
+	})
+}
+
+func (p *Participant) Finish(part protocol.Part, outcome protocol.Outcome) {
+	p.newJob(finishJob, part).outcome = outcome
+}
+
+func (p *Participant) Recover(part protocol.Part, raise protocol.Register) {
+	p.newJob(recoverJob, part).recovery = &recovery{raise: raise}
+}
+
+func (p *Participant) Sync() { p.newJob(syncJob, protocol.Part{}) }
+
+// run does a job, on one of the pool's workers.
+func (p *Participant) run(j *Job) {
+	if j.kind == finishJob && p.cfg.OnLearn != nil {
+		p.cfg.OnLearn(j.request.Part, j.outcome)
+	}
+	if p.cfg.Async != nil && (j.kind == finishJob || j.kind == prepareJob && j.hosted == nil) {
+		p.start(p.cfg.Async, j)
+		return
+	}
+	p.conclude(j, p.guard(func() (err error) {
+		switch {
+		case j.hosted != nil:
+			return j.hosted.Run(p.host, j)
+		case j.kind == recoverJob:
+			j.recovery.record, err = recoverPart(&j.ctx, p.cfg.Store, j.request.Part, j.recovery.raise)
+			return err
+		case j.kind == prepareJob:
+			return p.cfg.Store.Prepare(&j.ctx, j.request)
+		case j.kind == syncJob:
+			return p.cfg.Store.Sync(&j.ctx)
+		case j.outcome == protocol.Committed:
+			return p.cfg.Store.Commit(&j.ctx, j.request.Part)
+		}
+		return p.cfg.Store.Abort(&j.ctx, j.request.Part)
+	}))
+}
+
+// start begins a job, and leaves the worker free.
+func (p *Participant) start(store AsyncStore, j *Job) {
+	j.ctx.Detach()
+	done := func(err error) {
+		p.conclude(j, err)
+		p.pool.Finish(j)
+	}
+	err := p.guard(func() error {
+		switch {
+		case j.kind == prepareJob:
+			store.StartPrepare(&j.ctx, j.request, done)
+		case j.outcome == protocol.Committed:
+			store.StartCommit(&j.ctx, j.request.Part, done)
+		default:
+			store.StartAbort(&j.ctx, j.request.Part, done)
+		}
+		return nil
+	})
+	if err != nil {
+		done(err)
+	}
+}
+
+// conclude takes the store's result.
+func (p *Participant) conclude(j *Job, err error) {
+	defer j.ctx.Cancel()
+	defer j.returned.Store(true)
+	j.err = err
+	p.reportFailure(j)
+}
+
+// reportFailure tells the operator what the protocol will not: a job's error other than a vote of no.
+func (p *Participant) reportFailure(j *Job) {
+	switch {
+	case j.err == nil || p.ctx.Err() != nil:
+	case j.kind == finishJob && errors.Is(j.err, ErrLost):
+		p.logger.Error("DATA LOST: this service voted for a transaction that has committed, and its store no longer has the part. The other services have applied theirs, so repair this one's data by hand",
+			"tx", j.request.Part.ID, "service", j.request.Part.Service, "err", j.err)
+		if j.err = nil; p.cfg.OnLost != nil { // to try again would not bring it back
+			p.cfg.OnLost(j.request.Part)
+		}
+	case j.kind == finishJob:
+		p.warnings.warn(p.logger, "the store could not apply an outcome; trying again", "tx", j.request.Part.ID, "service", j.request.Part.Service, "outcome", j.outcome, "err", j.err)
+	case j.kind == recoverJob && !errors.Is(j.err, ErrConflict):
+		p.warnings.warn(p.logger, "the store could not take part in deciding a transaction", "tx", j.request.Part.ID, "service", j.request.Part.Service, "err", j.err)
+	}
+}
+
+func (p *Participant) Review(floors []protocol.Epoch) {
+	p.pool.Go(func() {
+		var held []protocol.Part
+		err := p.guard(func() (err error) {
+			held, err = p.review(floors)
+			return err
+		})
+		if err != nil && p.ctx.Err() == nil {
+			p.logger.Warn("could not review the store; trying again", "err", err)
+		}
+		p.runner.Turn(func(now time.Duration) { p.machine.Reviewed(now, held, err == nil) })
+	})
+}
+
+func (p *Participant) review(floors []protocol.Epoch) ([]protocol.Part, error) {
+	if len(floors) > 0 {
+		if err := p.cfg.Store.Forget(p.ctx, floors); err != nil {
+			return nil, err
+		}
+	}
+	return p.cfg.Store.Held(p.ctx)
+}

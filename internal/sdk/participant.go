@@ -1,0 +1,190 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/node"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
+	"github.com/keelwright/keelwright/internal/workerpool"
+)
+
+// ParticipantConfig is what a [Participant] is given once.
+type ParticipantConfig struct {
+	Store Store
+
+	// Each of these is nil unless the store can do that too.
+	Async   AsyncStore
+	Evictor Evictor
+	Work    WorkStore
+
+	// NewStep returns the job that runs a client's step. It is needed if Work is set.
+	NewStep func(*Host, Step) HostedJob
+
+	// Each of these is optional, and is described at the root package's Trace.
+	OnReady func()
+	OnVote  func(part protocol.Part, prepared bool)
+	OnLearn func(protocol.Part, protocol.Outcome)
+	OnLost  func(protocol.Part)
+}
+
+// A Participant joins the protocol's participant to a [Store].
+type Participant struct {
+	cfg      ParticipantConfig
+	logger   *slog.Logger
+	warnings warningLimit
+	pool     *workerpool.Pool[*Job]
+	host     *Host
+	runner   *node.Runner
+	started  chan struct{} // closed once runner is set
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+
+	cancel context.CancelFunc // ends the context that it was started with
+	done   chan struct{}      // closed once err is set
+	err    error
+
+	// Touched only in the runner's turns.
+	node      *node.Node
+	machine   *participant.Participant
+	jobs      []*Job // asked for in this turn
+	reusable  []*Job // an empty slice, for the jobs that finish next
+	preparing map[protocol.Part]*Job
+	draining  bool
+}
+
+// StartParticipant returns at once. The participant runs until ctx ends, and then finishes what it holds.
+func StartParticipant(ctx context.Context, s *Setup, cfg ParticipantConfig) (*Participant, error) {
+	p := &Participant{
+		cfg: cfg, logger: s.logger, node: s.node, preparing: map[protocol.Part]*Job{},
+		started: make(chan struct{}), done: make(chan struct{}),
+	}
+	p.ctx, p.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	p.pool = workerpool.New(p.ctx, p.run, func() { p.runner.Turn(func(time.Duration) {}) }, syncBegan)
+	p.machine = participant.New(s.profile.GroupSize, p.node, p, cfg.OnVote)
+	p.host = newHost(p, s)
+	p.node.Attach(p.host.machine)
+	var err error
+	if p.runner, err = p.node.Run(ctx, "", s.profile.Acceptors, p.step); err != nil {
+		p.stop(nil)
+		return nil, err
+	}
+	p.pool.Lender = p.runner
+	close(p.started)
+
+	ctx, p.cancel = context.WithCancel(ctx)
+	maintained := make(chan struct{})
+	go func() {
+		defer close(maintained)
+		p.host.maintain(ctx)
+	}()
+	go func() {
+		defer close(p.done)
+		p.err = p.serve(ctx)
+		p.cancel()
+		<-maintained
+	}()
+	return p, nil
+}
+
+// Host returns the side of the participant that keeps open work.
+func (p *Participant) Host() *Host { return p.host }
+
+// Stop does what the end of the participant's context would.
+func (p *Participant) Stop() { p.cancel() }
+
+// Wait returns once the participant has stopped.
+func (p *Participant) Wait() error {
+	<-p.done
+	return p.err
+}
+
+// serve returns once the participant has stopped.
+func (p *Participant) serve(ctx context.Context) error {
+	select {
+	case <-p.ctx.Done():
+	case <-ctx.Done():
+		p.runner.Do(func(time.Duration) {
+			p.machine.Leave()
+			p.draining = true
+		})
+		select {
+		case <-p.ctx.Done():
+		case <-time.After(drainTimeout):
+			p.logger.Warn("stopping with transactions undecided; the store keeps them until it is served again")
+		}
+	}
+	err := p.runner.Close()
+	p.stop(nil)
+	p.awaitJobs()
+	if cause := context.Cause(p.ctx); !errors.Is(cause, context.Canceled) {
+		return cause
+	}
+	return errors.Join(err, p.cfg.Store.Sync(context.WithoutCancel(ctx)))
+}
+
+// step ends a turn: it tells the protocol what the store has done, and gives the pool what the
+// protocol asks for next.
+func (p *Participant) step(now time.Duration) time.Duration {
+	<-p.started
+	finished := p.pool.Collect(p.reusable)
+	for _, j := range finished {
+		if j.hosted != nil {
+			j.hosted.Report(p.host, j)
+		}
+		switch {
+		case j.kind == requestJob:
+		case j.kind == prepareJob:
+			delete(p.preparing, j.request.Part)
+			p.machine.Prepared(now, j.request.Part, WhyNot(j.err))
+		case j.kind == finishJob:
+			p.machine.Finished(now, j.request.Part, j.err == nil)
+		case j.kind == recoverJob:
+			p.machine.Recovered(now, j.request.Part, j.recovery.record, j.err == nil)
+		case j == syncBegan:
+			p.machine.SyncBegan()
+		case j.err == nil:
+			p.machine.Synced(now)
+		default:
+			p.syncFailed(j.err)
+		}
+	}
+	p.reusable = slices.Delete(finished, 0, len(finished))
+
+	if p.cfg.OnReady != nil && p.machine.Ready() {
+		p.cfg.OnReady()
+		p.cfg.OnReady = nil
+	}
+	if p.draining && p.machine.Idle() {
+		p.stop(nil)
+	}
+	next := p.node.Step(now)
+	if due, busy := p.pool.Supervise(now, p.jobs); busy {
+		next = min(next, due)
+		p.runner.Occupied()
+	}
+	p.jobs = slices.Delete(p.jobs, 0, len(p.jobs))
+	return next
+}
+
+// awaitJobs lets the caller close the store after Serve, unless a handler is hung.
+func (p *Participant) awaitJobs() {
+	done := make(chan struct{})
+	go func() {
+		p.pool.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(time.Second):
+	}
+}
+
+func (p *Participant) syncFailed(err error) {
+	p.stop(fmt.Errorf("the store could not sync, so the participant has stopped; what it holds is settled when it is served again: %w", err))
+}

@@ -1,0 +1,104 @@
+package sdk
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// query begins to answer a [steps.Query].
+func (h *Host) query(key steps.Key, r steps.Request, route steps.Route) {
+	switch q := h.queries.Start(h.now(), key, r, route); {
+	case q == nil:
+	case r.Kind == steps.Check:
+		h.spawn(func() { h.check(q, key.Service, string(r.Data)) })
+	case h.queries.Await(q):
+		h.spawn(h.poll)
+	}
+}
+
+// check answers whether a key has been committed, unless a try has it reserved.
+func (h *Host) check(q *steps.Query, service, key string) {
+	reply, err := h.read(q.Client, service, func(ctx context.Context, work Work) ([]byte, bool, error) {
+		return h.reserve(ctx, work, service, key)
+	})
+	switch route := h.queries.End(q); {
+	case err == nil:
+		h.respond(route, reply.Encode())
+	case !errors.Is(err, ErrConflict):
+		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Failed, Service: service, Reason: err.Error()}))
+	}
+}
+
+// read looks at claims in work that it then discards. With the lowest priority it makes nobody fail.
+func (h *Host) read(client, service string, look func(context.Context, Work) ([]byte, bool, error)) (r steps.Reply, err error) {
+	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
+	defer cancel()
+	info := WorkInfo{Client: client}
+	crand.Read(info.Name[:])
+	err = h.p.guard(func() error {
+		work, err := h.store.Begin(ctx, service, info)
+		if err != nil {
+			return err
+		}
+		defer work.Discard()
+		r.Value, r.Found, err = look(ctx, work)
+		return err
+	})
+	return r, err
+}
+
+func (h *Host) poll() {
+	for h.p.ctx.Err() == nil {
+		applied, pause, again := h.queries.Poll(h.now(), h.dropHeld)
+		if !again {
+			return
+		}
+		for _, q := range applied {
+			h.answerApplied(q)
+		}
+		time.Sleep(pause)
+	}
+}
+
+// dropHeld leaves only the parts that the store does not hold, or none if it cannot say.
+func (h *Host) dropHeld(parts map[protocol.Part][]*steps.Query) {
+	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease) // one call that hangs must not hold up every later query
+	defer cancel()
+	var held []protocol.Part
+	err := h.p.guard(func() (err error) {
+		held, err = h.p.cfg.Store.Held(ctx)
+		return err
+	})
+	for _, part := range held {
+		delete(parts, part)
+	}
+	if err == nil && len(parts) > 0 {
+		// A commit that a power loss undid would be applied again, but a read could come in between.
+		if err = h.p.guard(func() error { return h.p.cfg.Store.Sync(h.p.ctx) }); err != nil {
+			h.p.syncFailed(err)
+		}
+	}
+	if err != nil {
+		clear(parts)
+	}
+}
+
+func (h *Host) answerApplied(q *steps.Query) {
+	if fetch := q.Kind == steps.Fetch; !fetch || h.store == nil { // the result of a plain store is always empty
+		h.respond(h.queries.End(q), steps.Reply{Found: fetch}.Encode())
+		return
+	}
+	h.spawn(func() {
+		reply, err := h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
+			return h.store.Claim(ctx, work, resultKey(q.Part), nil)
+		})
+		if route := h.queries.End(q); err == nil {
+			h.respond(route, reply.Encode())
+		}
+	})
+}

@@ -1,0 +1,50 @@
+package sdk
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/node"
+	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/transport"
+)
+
+// A Setup is what a client and a participant both start with: a profile, and a node that is not yet running.
+type Setup struct {
+	path    string // of the profile, if it was given so
+	profile *config.Profile
+	keyring *config.Keyring
+	logger  *slog.Logger
+	node    *node.Node
+}
+
+// NewSetup loads the profile at a path, or else in some text, or else the one that the environment names.
+// Its credential must be for one of the roles.
+func NewSetup(ctx context.Context, profilePath string, profileText []byte, logger *slog.Logger, roles ...pki.Role) (*Setup, error) {
+	source, err := findProfile(profilePath, profileText, roles[0])
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	p, err := source.load()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if !slices.Contains(roles, p.Identity.Role) {
+		return nil, fmt.Errorf("%w: %s is for the role %q, and this needs %q", ErrInvalid, source.name, p.Identity.Role, roles[0])
+	}
+	keyring := config.NewKeyring(p, transport.EnvFrom(ctx).WallClock)
+	n := node.New(transport.Config{TLS: keyring.TLS(), Logger: logger})
+	n.IsService = p.Identity.Role == pki.RoleService
+	n.Guard(keyring)
+	n.Reseed = func() ([]config.Acceptor, error) {
+		latest, err := source.load()
+		if err != nil {
+			return nil, err
+		}
+		return latest.Acceptors, nil
+	}
+	return &Setup{path: profilePath, profile: p, keyring: keyring, logger: logger, node: n}, nil
+}

@@ -1,0 +1,146 @@
+package keelwright
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// Call is for middleware and stores. It is one call of a service within a transaction, from
+// [Service.Join] until [Call.End].
+type Call struct {
+	scope   Scope
+	host    *sdk.Host
+	entered *sdk.OpenCall
+	service string
+	work    Work
+	ctx     context.Context // its handler's
+	stop    func()          // ends that
+}
+
+// Join is for middleware that carries transactions over another protocol, such as HTTP. It makes a call part
+// of some work, which it begins in the store if this is the first. The caller must have authenticated
+// the info. A nonce other than 0 can be used once in the work; a repeat gets [ErrReplayed].
+//
+// The context that it returns is the handler's. It ends with the call, or sooner with the work. Calls
+// may overlap, and then share the [Work].
+func (s *Service) Join(ctx context.Context, service string, info WorkInfo, nonce uint64) (context.Context, *Call, error) {
+	h := s.host
+	switch {
+	case !slices.Contains(h.Services, service):
+		return nil, nil, fmt.Errorf("%w: this process's credential does not name the service %q", ErrInvalid, service)
+	case !h.HasWorkStore():
+		return nil, nil, fmt.Errorf("%w: service %q: %w", ErrInvalid, service, sdk.ErrPlainStore)
+	}
+	key := steps.Key{Name: info.Name, Client: info.Client, Service: service}
+	entered, err := h.Join(key, nonce)
+	if err != nil {
+		return nil, nil, err
+	}
+	call := new(Call)
+	info.Joined = true
+	call.init(h, entered, service, info)
+	if outer := From(ctx); outer != nil && outer.info.Name == info.Name { // the caller's own database is joining
+		call.scope.client, call.scope.via = outer.client, outer.via
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	unhook := context.AfterFunc(entered.Work.Context(), cancel)
+	call.stop = func() {
+		unhook()
+		cancel()
+	}
+	ctx = call.scope.attach(ctx)
+	call.ctx = ctx
+	work, err := h.Begin(ctx, entered, service, sdk.WorkInfo(info))
+	if err != nil {
+		call.stop()
+		h.Withdraw(entered)
+		return nil, nil, err
+	}
+	call.setWork(work)
+	return ctx, call, nil
+}
+
+func (c *Call) init(h *sdk.Host, entered *sdk.OpenCall, service string, info WorkInfo) {
+	c.host, c.entered, c.service = h, entered, service
+	c.scope.info, c.scope.call = info, c
+}
+
+func (c *Call) setWork(work sdk.Work) { c.work, _ = work.(Work) }
+
+// CallFrom is for middleware and stores. It returns the call whose handler has this context, or nil.
+func CallFrom(ctx context.Context) *Call {
+	if s := From(ctx); s != nil {
+		return s.call
+	}
+	return nil
+}
+
+// Work returns what the store's Begin did.
+func (c *Call) Work() Work { return c.work }
+
+// Service returns the name of the service that was called.
+func (c *Call) Service() string { return c.service }
+
+// End ends the call, and must be called once. The receipts go back to the caller whatever the error.
+//
+// If the handler failed, its error discards all of the transaction's work at this service, and the try
+// cannot commit. Only a [Decline] by the service's one call so far lets it go on without the service.
+// End returns that error, or its own if the work has ended or a further call has failed.
+func (c *Call) End(err error) (Receipts, error) {
+	defer c.stop()
+	reply := c.exit(steps.Reply{}, err)
+	if err == nil && reply.Failure != nil {
+		err = newStepError(reply.Failure)
+	}
+	return reply.Encode(), err
+}
+
+// exit completes a call's reply. The locks of a call that failed are free before anybody hears of it.
+func (c *Call) exit(reply steps.Reply, err error) steps.Reply {
+	tally := c.scope.close()
+	if len(tally.Receipts) >= steps.MaxReceipts {
+		tally.Receipts = tally.Receipts[:steps.MaxReceipts]
+		tally.Fail(&protocol.Why{Cause: protocol.Failed, Service: c.service, Reason: "the call has made too many further calls"})
+	}
+	reply.Receipts, reply.Conflict = tally.Receipts, tally.Conflict
+	if tally.Failure != nil {
+		reply.Failure, reply.Fatal = tally.Failure, true
+	} else if err != nil {
+		reply.Failure = whyFailed(c.service, err)
+	}
+	if reply.Failure != nil {
+		reply.Value, reply.Found = nil, false
+	}
+	c.host.Exit(c.entered, &reply)
+	return reply
+}
+
+// ErrBadTicket is for middleware. It is the answer to a call that cannot show that it belongs to a transaction.
+var ErrBadTicket = errors.New("the call's Keelwright ticket is not accepted")
+
+// Admit is for middleware. It is [Service.Join] for a call that carries a ticket, which it checks. A call that it
+// turns away has no effect on the transaction. A ticket that this process has admitted before gets [ErrReplayed].
+func (s *Service) Admit(ctx context.Context, text, request string) (context.Context, *Call, error) {
+	t, err := s.tickets.Check(s.host.Keyring, text, request)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrBadTicket, err)
+	}
+	if !slices.Contains(s.host.Services, t.Service) {
+		return nil, nil, fmt.Errorf("%w: it is for the service %s, and this is not that", ErrBadTicket, t.Service)
+	}
+	if s.tickets.Used(t) {
+		return nil, nil, ErrReplayed
+	}
+	ctx, call, err := s.Join(ctx, t.Service, WorkInfo{Name: t.Work, Client: t.Client, Priority: t.Priority, First: t.First}, t.Nonce)
+	if err == nil { // a call that was turned away may come again with the same ticket
+		s.tickets.NoteUsed(t, s.host.Keyring.Now())
+		call.scope.chain = t.Chain
+	}
+	return ctx, call, err
+}
