@@ -142,10 +142,16 @@ func (db *Database) Store() storetest.Shared { return db.open(db.DSN) }
 
 // Proxied opens a replica whose statements the test can catch.
 func (db *Database) Proxied() (storetest.Shared, *localdb.Proxy) {
+	proxy, dsn := db.Proxy()
+	return db.open(dsn), proxy
+}
+
+// Proxy starts one, and returns the connection string that leads through it to the database.
+func (db *Database) Proxy() (_ *localdb.Proxy, dsn string) {
 	proxy, err := localdb.NewProxy(db.server.Address)
 	Check(db.t, err)
 	db.t.Cleanup(func() { Check(db.t, proxy.Close()) })
-	return db.open(proxy.DSN(db.name)), proxy
+	return proxy, proxy.DSN(db.name)
 }
 
 func (db *Database) open(dsn string) storetest.Shared {
