@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -47,12 +48,17 @@ func (h *hosted) check(err error) {
 
 func newHosted(t *testing.T) *hosted {
 	server := must(localdb.New(localdb.Postgres))
+	return hostedOn(t, server, server)
+}
+
+// hostedOn closes servers when the test ends.
+func hostedOn(t *testing.T, server *localdb.Server, servers io.Closer) *hosted {
 	h := &hosted{T: t, cluster: keelwrighttest.New(t), between: must(localdb.NewProxy(server.Address)), db: must(server.Open(""))}
 	h.handler = new(atomic.Pointer[func(context.Context, *pgx.Conn) error])
 	h.handling = new(atomic.Pointer[reference.Scope])
 	dir := must(os.MkdirTemp("", "")) // the path of a socket must be short
 	t.Cleanup(func() {
-		if err := errors.Join(h.db.Close(), h.between.Close(), server.Close(), os.RemoveAll(dir)); err != nil {
+		if err := errors.Join(h.db.Close(), h.between.Close(), servers.Close(), os.RemoveAll(dir)); err != nil {
 			t.Error(err)
 		}
 	})
@@ -322,6 +328,41 @@ func TestAPrepareThatLandsLateIsReleased(t *testing.T) {
 	late.Deliver()
 	h.eventually("its locks are released", func() bool { return h.value(`SELECT count(*) FROM pg_locks WHERE relation = 'keys'::regclass`) == "0" })
 	h.want("")
+}
+
+func TestAFailoverKeepsWhatTheAgentVotedFor(t *testing.T) {
+	pair := must(localdb.NewPair(localdb.Postgres))
+	h := hostedOn(t, pair.Primary, pair)
+	h.start()
+	begin := func(key string) <-chan error {
+		ended := make(chan error, 1)
+		go func() { ended <- h.exec(statements(new(string), "SET LOCAL synchronous_commit = off", insert(key))) }()
+		return ended
+	}
+
+	// A server whose wait for the standby is cancelled reports success, with only a warning.
+	h.check(pair.Cut())
+	ended := begin("a")
+	h.eventually("the transaction is decided", func() bool {
+		h.value(`SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep'`)
+		return len(ended) > 0
+	})
+	if err := <-ended; !errors.Is(err, keelwright.ErrAborted) {
+		t.Fatalf("without the standby, Exec = %v", err)
+	}
+	h.check(pair.Heal())
+	h.eventually("its part is released", func() bool { return h.value(`SELECT count(*) FROM pg_prepared_xacts`) == "0" })
+
+	caught := h.between.Catch("COMMIT PREPARED")
+	ended = begin("b")
+	commit := <-caught
+	h.check(errors.Join(pair.FailOver(), h.db.Close()))
+	h.db = must(pair.Standby.Open(""))
+	h.between.Redirect(pair.Standby.Address)
+	commit.HangUp()
+	commit.Deliver()
+	h.check(<-ended)
+	h.want("b")
 }
 
 // A coordinator that takes over asks for the votes again, so the store may be asked to prepare a part in any state.

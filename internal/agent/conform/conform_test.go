@@ -41,22 +41,34 @@ func TestASoundServicePassesAgainAndAgain(t *testing.T) {
 	}
 }
 
+func TestAServiceWhoseOverlappingCommitsFailAsBusyPasses(t *testing.T) {
+	t.Parallel()
+	s := newFlawed(busyCommits)
+	if failed := failures(t, s.serve(t), "overlapping calls for one part apply it once"); len(failed) > 0 {
+		t.Error(failed)
+	}
+	if s.refused.Load() == 0 {
+		t.Error("no commit found another running, so nothing was shown")
+	}
+}
+
 func TestEachFlawIsCaught(t *testing.T) {
 	for flaw, by := range map[string]string{
-		"no fence":                         "a prepare after the commit is fenced",
-		"no floor":                         "a prepare after the commit is forgotten is not applied",
-		"floors fall":                      "floors only rise, each in its own series",
-		"no locks":                         "commit applies and releases",
-		"a failure keeps its lock":         "a panic leaves nothing held",
-		"commit is not atomic":             "overlapping calls for one part apply it once",
-		"prepare is not atomic":            "a stalled prepare does not apply its part again",
-		"a stalled prepare misses a veto":  "a stalled prepare and a veto agree on the winner",
-		"the handler does not stall":       "the test handler stalls when asked to",
-		"prepare ignores a veto":           "a synced veto is final",
-		"registers fall":                   "each string of a register only rises, in the order of its bytes",
-		"abort drops the register":         "a register outlives an abort",
-		"forget drops what is held":        "a part held below the floor keeps its register",
-		"a lost part passes for committed": "a commit of a part that the store does not have is reported",
+		"no fence":                           "a prepare after the commit is fenced",
+		"no floor":                           "a prepare after the commit is forgotten is not applied",
+		"floors fall":                        "floors only rise, each in its own series",
+		"no locks":                           "commit applies and releases",
+		"a failure keeps its lock":           "a panic leaves nothing held",
+		"commit is not atomic":               "overlapping calls for one part apply it once",
+		"prepare is not atomic":              "a stalled prepare does not apply its part again",
+		"a stalled prepare misses a veto":    "a stalled prepare and a veto agree on the winner",
+		"a stalled prepare misses the floor": "nor does one that the floor has passed meanwhile",
+		"the handler does not stall":         "the test handler stalls when asked to",
+		"prepare ignores a veto":             "a synced veto is final",
+		"registers fall":                     "each string of a register only rises, in the order of its bytes",
+		"abort drops the register":           "a register outlives an abort",
+		"forget drops what is held":          "a part held below the floor keeps its register",
+		"a lost part passes for committed":   "a commit of a part that the store does not have is reported",
 	} {
 		t.Run(flaw, func(t *testing.T) {
 			t.Parallel()

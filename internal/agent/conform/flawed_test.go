@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -16,7 +18,13 @@ type flawed struct {
 	parts  map[part]message
 	floors map[string]int
 	counts map[[2]string]int
+
+	committing sync.Mutex
+	refused    atomic.Int64 // commits that found another running
 }
+
+// busyCommits is no flaw: a commit may fail if it meets another.
+const busyCommits = "overlapping commits fail as busy"
 
 type part struct{ Tx, Service string }
 
@@ -38,14 +46,29 @@ func decode(r *http.Request) (m message) {
 	return m
 }
 
-func serve(t *testing.T, flaw string) string {
-	server := httptest.NewServer(&flawed{flaw: flaw, parts: map[part]message{}, floors: map[string]int{}, counts: map[[2]string]int{}})
+func newFlawed(flaw string) *flawed {
+	return &flawed{flaw: flaw, parts: map[part]message{}, floors: map[string]int{}, counts: map[[2]string]int{}}
+}
+
+func serve(t *testing.T, flaw string) string { return newFlawed(flaw).serve(t) }
+
+func (s *flawed) serve(t *testing.T) string {
+	server := httptest.NewServer(s)
 	t.Cleanup(server.Close)
 	return server.URL
 }
 
 func (s *flawed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m := decode(r)
+	if r.URL.Path == "/commit" && s.flaw == busyCommits {
+		if !s.committing.TryLock() {
+			s.refused.Add(1)
+			http.Error(w, "busy", http.StatusInternalServerError)
+			return
+		}
+		defer s.committing.Unlock()
+		time.Sleep(20 * time.Millisecond)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var reply any
@@ -116,7 +139,10 @@ func (s *flawed) prepare(m message) string {
 		}
 	}
 	if m.Stall > 0 && s.flaw != "the handler does not stall" {
-		s.sleep(m.Stall*time.Millisecond, s.flaw == "prepare is not atomic" || s.flaw == "a stalled prepare misses a veto")
+		s.sleep(m.Stall*time.Millisecond, s.flaw == "prepare is not atomic" || strings.HasPrefix(s.flaw, "a stalled prepare misses"))
+		if _, recorded := s.parts[m.part]; recorded && s.flaw == "a stalled prepare misses the floor" {
+			return "conflict" // it looks at the record again, but not at the floor
+		}
 	}
 	if m.Then == "prepare" || m.Then == "fail" && s.flaw == "a failure keeps its lock" {
 		s.set(m, "held")
