@@ -1,0 +1,158 @@
+package io.github.keelwright;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Keeps a {@link Link} to the agent, and hands its payloads to the handlers. */
+final class Agent {
+  private static final int VERSION = 1;
+  private static final long RECONNECT_PAUSE_MS = 50;
+
+  /** How long a request waits for an agent that is restarting. */
+  private static final Duration RESTART_WAIT = Duration.ofSeconds(2);
+
+  private final Path socket;
+  private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  private final Thread connector = Keelwright.daemon("connector", this::stayConnected);
+
+  /** Held from reading the handlers until the agent has their names, so that the latest list is sent last. */
+  private final Object serving = new Object();
+
+  private volatile Link link;
+  private volatile List<String> services = List.of();
+  private volatile String whyAbsent = "it has not been tried yet";
+  private volatile boolean closed;
+
+  private Agent(Path socket) {
+    this.socket = socket;
+  }
+
+  static Agent connect(Path socket, Duration wait) throws IOException {
+    var agent = new Agent(socket);
+    agent.connector.start();
+    try {
+      agent.link(wait);
+      return agent;
+    } catch (IOException e) {
+      agent.close();
+      throw e;
+    } catch (InterruptedException e) {
+      agent.close();
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for the Keelwright agent");
+    }
+  }
+
+  private void stayConnected() {
+    try {
+      for (; !closed; Thread.sleep(RECONNECT_PAUSE_MS)) {
+        try (var next = new Link(socket, this::handle)) {
+          greet(next);
+          next.awaitClose();
+          Keelwright.LOG.log(Level.WARNING, "lost the Keelwright agent at {0}; reconnecting", socket);
+        } catch (IOException | RuntimeException e) {
+          whyAbsent = e.getMessage();
+        }
+      }
+    } catch (InterruptedException e) {
+      Keelwright.LOG.log(Level.DEBUG, "disconnected from the Keelwright agent");
+    }
+  }
+
+  private void greet(Link next) throws IOException, InterruptedException {
+    whyAbsent = "it is running, but has not reached its cluster";
+    JsonNode hello = next.ask(Link.message("hello").put("version", VERSION));
+    next.pool.locate(hello.path("database"));
+    synchronized (serving) {
+      services = Link.strings(hello.path("services"));
+      if (!handlers.isEmpty()) {
+        next.ask(serveRequest());
+      }
+      link = next;
+    }
+    whyAbsent = "the connection has closed";
+    synchronized (this) {
+      notifyAll();
+    }
+  }
+
+  /** Returns the current link, after a short wait if there is none. */
+  Link link() throws IOException, InterruptedException {
+    return isReady() ? link : link(RESTART_WAIT);
+  }
+
+  private synchronized Link link(Duration wait) throws IOException, InterruptedException {
+    for (long deadline = System.nanoTime() + wait.toNanos(); !isReady(); ) {
+      long left = deadline - System.nanoTime();
+      if (closed) {
+        throw new IOException("this Keelwright has been closed");
+      } else if (left <= 0) {
+        throw new IOException("the Keelwright agent at " + socket + " is not available: " + whyAbsent);
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
+    return link;
+  }
+
+  void serve(String service, Handler handler) {
+    synchronized (serving) {
+      if (!services.contains(service)) {
+        throw new IllegalArgumentException(
+            "the agent cannot serve \"" + service + "\": its --service and --postgres give it " + services);
+      } else if (handlers.putIfAbsent(service, handler) != null) {
+        throw new IllegalArgumentException("the service \"" + service + "\" already has a handler");
+      }
+      try {
+        link.ask(serveRequest());
+      } catch (IOException e) {
+        Keelwright.LOG.log(Level.DEBUG, "the next connection will ask for the payloads", e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt(); // the request has been sent
+      }
+    }
+  }
+
+  private ObjectNode serveRequest() {
+    ObjectNode request = Link.message("serve");
+    handlers.keySet().forEach(request.putArray("services")::add);
+    return request;
+  }
+
+  private void handle(Link from, JsonNode event) {
+    Keelwright.WORKERS.execute(() -> {
+      var request = new Request(this, from, event);
+      Throwable failure = request.perform(end -> end.put("result", handlers.get(request.service()).handle(request)));
+      if (failure != null) {
+        KeelwrightException.log("the handler of " + request.service(), failure);
+      }
+    });
+  }
+
+  List<String> services() {
+    return services;
+  }
+
+  boolean isReady() {
+    Link current = link;
+    return !closed && current != null && current.isOpen();
+  }
+
+  void awaitClose() throws InterruptedException {
+    connector.join();
+  }
+
+  synchronized void close() {
+    closed = true;
+    connector.interrupt(); // and it closes its link
+    notifyAll();
+  }
+}

@@ -1,0 +1,61 @@
+package io.github.keelwright;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.URI;
+import java.util.function.BiConsumer;
+
+/** An outgoing HTTP call that joins a transaction. Once it is begun, the scope cannot commit without its receipts. */
+final class Call {
+  static final String TICKET = "Keelwright-Ticket";
+  static final String RECEIPTS = "Keelwright-Receipts";
+  static final String REFUSAL = "Keelwright-Refusal";
+
+  /** How much of a response with no receipts goes into the error. */
+  static final int DETAIL_BYTES = 512;
+
+  private final Scope scope;
+  private final String service;
+  private final JsonNode begun;
+
+  Call(Scope scope, String service, String method, URI uri) {
+    URI sent = URI.create(uri.toASCIIString());
+    String path = sent.getRawPath() == null || sent.getRawPath().isEmpty() ? "/" : sent.getRawPath();
+    String query = sent.getRawQuery() == null || sent.getRawQuery().isEmpty() ? "" : "?" + sent.getRawQuery();
+    this.scope = scope;
+    this.service = service;
+    this.begun = scope.ask(Link.message("call").put("service", service).put("request", method + " " + path + query), service);
+  }
+
+  void addHeaders(BiConsumer<String, String> header) {
+    begun.path("headers").fields().forEachRemaining(field -> header.accept(field.getKey(), field.getValue().asText()));
+  }
+
+  /** Reports a response with receipts. If they say that the handler failed, the agent will abort the try. */
+  void received(String receipts) {
+    scope.ask(called().put("receipts", receipts), service);
+  }
+
+  /** Reports a response with no receipts, or no response. It returns only if the request should be sent again. */
+  void missed(String refusal, String detail) {
+    JsonNode reply = scope.ask(called().put("refusal", refusal).put("detail", KeelwrightException.shorten(detail)), service);
+    if (!reply.path("again").asBoolean()) {
+      throw scope.fail(new CallException(service, Cause.FAILED, detail));
+    }
+  }
+
+  /** Reports that sending failed, and returns the exception for the application. */
+  RuntimeException failed(Exception cause) {
+    try {
+      missed(null, cause.toString());
+    } catch (KeelwrightException e) {
+      e.initCause(cause);
+      return e;
+    }
+    return scope.fail(new CallException(service, Cause.FAILED, cause.toString()));
+  }
+
+  private ObjectNode called() {
+    return Link.message("called").put("call", begun.get("call").asLong());
+  }
+}

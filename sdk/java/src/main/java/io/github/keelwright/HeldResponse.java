@@ -1,0 +1,93 @@
+package io.github.keelwright;
+
+import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.WriteListener;
+import jakarta.servlet.http.HttpServletResponse;
+import jakarta.servlet.http.HttpServletResponseWrapper;
+import java.io.ByteArrayOutputStream;
+import java.io.CharArrayWriter;
+import java.io.IOException;
+import java.io.PrintWriter;
+
+/** Holds back whatever would commit a response, since the receipts go in a header and are known only at the end. */
+final class HeldResponse extends HttpServletResponseWrapper {
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final CharArrayWriter chars = new CharArrayWriter();
+  private boolean error;
+  private boolean redirect;
+  private String errorMessage;
+
+  HeldResponse(HttpServletResponse response) {
+    super(response);
+  }
+
+  void release() throws IOException {
+    if (error) {
+      super.sendError(getStatus(), errorMessage);
+    } else if (redirect) {
+      super.sendRedirect(getHeader("Location"));
+    } else if (chars.size() > 0) {
+      chars.writeTo(super.getWriter());
+    } else if (bytes.size() > 0) {
+      bytes.writeTo(super.getOutputStream());
+    }
+  }
+
+  @Override
+  public ServletOutputStream getOutputStream() throws IOException {
+    super.getOutputStream(); // so that the container refuses a writer as well
+    return new ServletOutputStream() {
+      @Override public void write(int b) { bytes.write(b); }
+      @Override public void write(byte[] b, int offset, int length) { bytes.write(b, offset, length); }
+      @Override public boolean isReady() { return true; }
+      @Override public void setWriteListener(WriteListener listener) {
+        throw new IllegalStateException("a request that has joined a Keelwright transaction cannot be asynchronous");
+      }
+    };
+  }
+
+  @Override
+  public PrintWriter getWriter() throws IOException {
+    super.getWriter(); // which fixes the character encoding
+    return new PrintWriter(chars);
+  }
+
+  @Override
+  public void sendError(int status) {
+    sendError(status, null);
+  }
+
+  @Override
+  public void sendError(int status, String message) {
+    setStatus(status);
+    error = true;
+    errorMessage = message;
+  }
+
+  @Override
+  public void sendRedirect(String location) {
+    setStatus(SC_FOUND);
+    setHeader("Location", location);
+    redirect = true;
+  }
+
+  @Override
+  public boolean isCommitted() {
+    return error || redirect;
+  }
+
+  @Override
+  public void flushBuffer() {}
+
+  @Override
+  public void resetBuffer() {
+    bytes.reset();
+    chars.reset();
+  }
+
+  @Override
+  public void reset() {
+    super.reset();
+    resetBuffer();
+  }
+}

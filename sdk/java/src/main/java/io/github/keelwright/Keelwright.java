@@ -1,0 +1,180 @@
+package io.github.keelwright;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import javax.sql.DataSource;
+
+/**
+ * A process's connection to its Keelwright agent, both as a client and as a service. It is safe for
+ * concurrent use, and reconnects by itself if the agent restarts. A process needs only one.
+ *
+ * <p>The client's methods block, and report a failure with a {@link KeelwrightException} whose class
+ * says whether the transaction may have committed. That is also so if the thread is interrupted.
+ */
+public final class Keelwright implements AutoCloseable {
+  static final System.Logger LOG = System.getLogger(Keelwright.class.getPackageName());
+
+  /** Runs handlers and asynchronous calls. It needs no limit, since the agent limits the work in progress. */
+  static final Executor WORKERS = Executors.newCachedThreadPool(task -> daemon("worker", task));
+
+  final Agent agent;
+
+  private Keelwright(Agent agent) {
+    this.agent = agent;
+  }
+
+  /**
+   * Connects to the socket that the environment variable {@code KEELWRIGHT_AGENT} names, and waits up
+   * to 30 seconds for the agent to be ready.
+   *
+   * @throws IOException if the variable is not set, or the agent is not ready in time
+   */
+  public static Keelwright connect() throws IOException {
+    String socket = System.getenv("KEELWRIGHT_AGENT");
+    if (socket == null || socket.isEmpty()) {
+      throw new IOException("set KEELWRIGHT_AGENT to the --socket of `keelwright agent`, or pass that path to connect");
+    }
+    return connect(Path.of(socket), Duration.ofSeconds(30));
+  }
+
+  /**
+   * Connects to the agent's socket, which need not exist yet.
+   *
+   * @throws IOException if the agent has not reached its cluster within {@code wait}
+   */
+  public static Keelwright connect(Path socket, Duration wait) throws IOException {
+    return new Keelwright(Agent.connect(Objects.requireNonNull(socket, "socket"), Objects.requireNonNull(wait, "wait")));
+  }
+
+  /** Has every service apply its payload, or none. It returns the transaction's id, and no results. */
+  public String commit(Op... ops) {
+    return commit(new Options(), ops);
+  }
+
+  /** Is {@link #commit(Op...)} with a timeout or a trace context. For a key, use {@code exec}. */
+  public String commit(Options options, Op... ops) {
+    return new Submission(agent, withOps(options.request("commit"), ops)).result().tx();
+  }
+
+  /** Has every service apply its payload, or none, and returns their results. */
+  public Result exec(Op... ops) {
+    return exec(new Options(), ops);
+  }
+
+  /** Is {@link #exec(Op...)} with options. */
+  public Result exec(Options options, Op... ops) {
+    return new Submission(agent, withOps(options.request("exec"), ops)).result();
+  }
+
+  /**
+   * Calls a function in this thread, and commits its steps, joined calls and statements together if it
+   * returns. If it throws, nothing is applied, and its exception is the cause of an {@link AbortedException}.
+   *
+   * <p>The function is called again after a conflict, and perhaps not at all if its key has already
+   * committed. So it must have no other effects, and gives results with {@link Transaction#setResult}.
+   */
+  public Result run(TransactionFunction function) {
+    return run(new Options(), function);
+  }
+
+  /** Is {@link #run(TransactionFunction)} with options. */
+  public Result run(Options options, TransactionFunction function) {
+    return new Submission(agent, options.request("run"), Objects.requireNonNull(function, "function")).result();
+  }
+
+  /** Returns a transaction's outcome. It aborts one that nobody is driving. */
+  public Outcome lookup(String tx) {
+    return lookup(new Options(), tx);
+  }
+
+  /** Is {@link #lookup(String)} with a timeout. */
+  public Outcome lookup(Options options, String tx) {
+    JsonNode reply = new Submission(agent, options.request("lookup").put("tx", Objects.requireNonNull(tx, "tx"))).reply();
+    return switch (reply.path("outcome").asText()) {
+      case "committed" -> Outcome.COMMITTED;
+      case "aborted" -> Outcome.ABORTED;
+      case "expired" -> Outcome.EXPIRED;
+      default -> throw new UnknownOutcomeException("this library does not understand the outcome " + reply, tx, false);
+    };
+  }
+
+  /** Waits until some services have applied a transaction, and returns their results. */
+  public Result await(String tx, String... services) {
+    return await(new Options(), tx, services);
+  }
+
+  /** Is {@link #await(String, String...)} with a timeout. */
+  public Result await(Options options, String tx, String... services) {
+    ObjectNode request = options.request("await").put("tx", Objects.requireNonNull(tx, "tx"));
+    List.of(services).forEach(request.putArray("services")::add);
+    return new Submission(agent, request).result();
+  }
+
+  private static ObjectNode withOps(ObjectNode request, Op... ops) {
+    var array = request.putArray("ops");
+    for (Op op : ops) {
+      array.addObject().put("service", op.service()).put("payload", op.payload());
+    }
+    return request;
+  }
+
+  /**
+   * Has a handler take a service's payloads from now on, each in a thread of its own.
+   *
+   * @throws IllegalArgumentException if the service is not among {@link #services()}, or has a handler
+   */
+  public void serve(String service, Handler handler) {
+    agent.serve(Objects.requireNonNull(service, "service"), Objects.requireNonNull(handler, "handler"));
+  }
+
+  /** Returns the services for which the agent has a profile and a database. */
+  public List<String> services() {
+    return agent.services();
+  }
+
+  /**
+   * Wraps the application's data source. Inside a {@link Scope} its connections are part of the
+   * Keelwright transaction, and elsewhere they are those of {@code plain}. Give it to everything that
+   * used {@code plain}, including Spring's transaction manager.
+   *
+   * @param plain a data source for the same database as the agent's {@code --postgres}
+   */
+  public DataSource dataSource(DataSource plain) {
+    return dataSource(plain, new Properties());
+  }
+
+  /** Is {@link #dataSource(DataSource)} with properties for the driver inside a scope, such as {@code stringtype}. */
+  public DataSource dataSource(DataSource plain, Properties driver) {
+    return new JoiningDataSource(agent, Objects.requireNonNull(plain, "plain"), (Properties) driver.clone());
+  }
+
+  /** Reports whether the agent is connected now. It suits a readiness probe. */
+  public boolean isReady() {
+    return agent.isReady();
+  }
+
+  /** Blocks until {@link #close()}. The library's own threads do not keep a process alive. */
+  public void awaitClose() throws InterruptedException {
+    agent.awaitClose();
+  }
+
+  /** Disconnects. Requests in progress fail, and the work of handlers in progress is not kept. */
+  @Override
+  public void close() {
+    agent.close();
+  }
+
+  static Thread daemon(String name, Runnable task) {
+    var thread = new Thread(task, "keelwright-" + name);
+    thread.setDaemon(true);
+    return thread;
+  }
+}

@@ -1,0 +1,138 @@
+package io.github.keelwright;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.Authenticator;
+import java.net.CookieHandler;
+import java.net.ProxySelector;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpResponse.PushPromiseHandler;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSession;
+
+/**
+ * An {@link HttpClient} for one service. Inside a {@link Scope} its requests join the transaction, and
+ * elsewhere they are sent as they are. A joined request that gets no receipts throws a {@link CallException}.
+ */
+public final class KeelwrightHttpClient extends HttpClient {
+  private final String service;
+  private final HttpClient plain;
+
+  /**
+   * Wraps a client.
+   *
+   * @param service the name of the service that the requests go to
+   * @throws IllegalArgumentException if {@code plain} follows redirects, which would lose receipts
+   */
+  public KeelwrightHttpClient(String service, HttpClient plain) {
+    if (plain.followRedirects() != Redirect.NEVER) {
+      throw new IllegalArgumentException("a client that joins transactions must not follow redirects: use Redirect.NEVER");
+    }
+    this.service = Objects.requireNonNull(service, "service");
+    this.plain = plain;
+  }
+
+  @Override
+  public <T> HttpResponse<T> send(HttpRequest request, BodyHandler<T> handler) throws IOException, InterruptedException {
+    Scope scope = Scope.current().orElse(null);
+    return scope == null ? plain.send(request, handler) : join(new Call(scope, service, request.method(), request.uri()), request, handler);
+  }
+
+  @Override
+  public <T> CompletableFuture<HttpResponse<T>> sendAsync(HttpRequest request, BodyHandler<T> handler) {
+    return sendAsync(request, handler, null);
+  }
+
+  /** Sends a request in the background. One that joins a transaction takes no pushed responses. */
+  @Override
+  public <T> CompletableFuture<HttpResponse<T>> sendAsync(HttpRequest request, BodyHandler<T> handler, PushPromiseHandler<T> pushes) {
+    Scope scope = Scope.current().orElse(null);
+    if (scope == null) {
+      return plain.sendAsync(request, handler, pushes);
+    }
+    var call = new Call(scope, service, request.method(), request.uri()); // now, so that the scope cannot commit without it
+    return CompletableFuture.supplyAsync(() -> join(call, request, handler), Scope.propagating(Keelwright.WORKERS));
+  }
+
+  private <T> HttpResponse<T> join(Call call, HttpRequest request, BodyHandler<T> handler) {
+    var detail = new AtomicReference<>("");
+    BodyHandler<T> ifReceipted = info -> info.headers().firstValue(Call.RECEIPTS).isPresent()
+        ? handler.apply(info)
+        : BodySubscribers.mapping(BodySubscribers.ofByteArray(), body -> {
+          detail.set(new String(body, 0, Math.min(body.length, Call.DETAIL_BYTES), UTF_8));
+          return null;
+        });
+    for (HttpRequest ticketed = null; ; ) {
+      HttpResponse<T> response;
+      try {
+        ticketed = ticketed == null ? ticketed(call, request) : ticketed;
+        response = plain.send(ticketed, ifReceipted);
+      } catch (IOException | RuntimeException e) {
+        throw call.failed(e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw call.failed(e);
+      }
+      HttpHeaders headers = response.headers();
+      Optional<String> receipts = headers.firstValue(Call.RECEIPTS);
+      if (receipts.isPresent()) {
+        call.received(receipts.get());
+        return new Response<>(response.statusCode(), request, response.previousResponse(),
+            HttpHeaders.of(headers.map(), (name, value) -> !name.equalsIgnoreCase(Call.RECEIPTS)),
+            response.body(), response.sslSession(), response.uri(), response.version());
+      }
+      call.missed(headers.firstValue(Call.REFUSAL).orElse(null), "status " + response.statusCode() + ": " + detail.get());
+    }
+  }
+
+  private static HttpRequest ticketed(Call call, HttpRequest request) {
+    HttpRequest.Builder builder = HttpRequest.newBuilder(request, (name, value) -> true);
+    call.addHeaders(builder::setHeader);
+    request.bodyPublisher().ifPresent(body -> builder.method(request.method(), BodyPublishers.ofByteArray(readAll(body))));
+    return builder.build();
+  }
+
+  /** Reads a body into memory, since it may be sent to several replicas, and may be a stream that can be read only once. */
+  private static byte[] readAll(BodyPublisher body) {
+    var bytes = BodySubscribers.ofByteArray();
+    body.subscribe(new Flow.Subscriber<ByteBuffer>() {
+      @Override public void onSubscribe(Flow.Subscription subscription) { bytes.onSubscribe(subscription); }
+      @Override public void onNext(ByteBuffer buffer) { bytes.onNext(List.of(buffer)); }
+      @Override public void onError(Throwable error) { bytes.onError(error); }
+      @Override public void onComplete() { bytes.onComplete(); }
+    });
+    return bytes.getBody().toCompletableFuture().join();
+  }
+
+  private record Response<T>(int statusCode, HttpRequest request, Optional<HttpResponse<T>> previousResponse,
+      HttpHeaders headers, T body, Optional<SSLSession> sslSession, URI uri, Version version) implements HttpResponse<T> {}
+
+  @Override public Optional<CookieHandler> cookieHandler() { return plain.cookieHandler(); }
+  @Override public Optional<Duration> connectTimeout() { return plain.connectTimeout(); }
+  @Override public Redirect followRedirects() { return plain.followRedirects(); }
+  @Override public Optional<ProxySelector> proxy() { return plain.proxy(); }
+  @Override public SSLContext sslContext() { return plain.sslContext(); }
+  @Override public SSLParameters sslParameters() { return plain.sslParameters(); }
+  @Override public Optional<Authenticator> authenticator() { return plain.authenticator(); }
+  @Override public Version version() { return plain.version(); }
+  @Override public Optional<Executor> executor() { return plain.executor(); }
+}

@@ -1,0 +1,171 @@
+package io.github.keelwright;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.lang.System.Logger.Level;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * One connection to the agent, as docs/reference/agent.md specifies it. Scopes and database connections belong
+ * to a link, and end with it.
+ *
+ * <p>Only the link's own two threads touch the socket. Interrupting a thread that is in a channel's
+ * method closes the channel, which would fail every other thread's transaction.
+ */
+final class Link implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int MAX_LINE_BYTES = 6 << 20;
+  private static final JsonNode CLOSED = MissingNode.getInstance();
+
+  final Pool pool = new Pool();
+
+  private final SocketChannel socket;
+  private final BlockingQueue<ByteBuffer> outgoing = new LinkedBlockingQueue<>();
+  private final Map<Long, BlockingQueue<JsonNode>> inboxes = new ConcurrentHashMap<>();
+  private final AtomicLong lastId = new AtomicLong();
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Thread writer = Keelwright.daemon("writer", this::write);
+
+  /** Connects. {@code onPayload} is called in the thread that reads, so it must not block. */
+  Link(Path path, BiConsumer<Link, JsonNode> onPayload) throws IOException {
+    socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+    writer.start();
+    Keelwright.daemon("reader", () -> read(onPayload)).start();
+  }
+
+  static ObjectNode message(String op) {
+    return JSON.createObjectNode().put("op", op);
+  }
+
+  /** Decodes a field of bytes, which the agent leaves out if it is empty. */
+  static byte[] bytes(JsonNode field) {
+    return Base64.getDecoder().decode(field.asText(""));
+  }
+
+  static List<String> strings(JsonNode array) {
+    var strings = new ArrayList<String>();
+    array.forEach(item -> strings.add(item.asText()));
+    return List.copyOf(strings);
+  }
+
+  /** Queues a message. If the link has closed, so has whatever the message was about. */
+  void send(ObjectNode message) {
+    byte[] line = (message + "\n").getBytes(UTF_8);
+    if (line.length > MAX_LINE_BYTES) { // the agent would close the connection
+      throw new InvalidException("the request has " + line.length + " bytes when encoded, and may have 6 MiB");
+    }
+    if (isOpen()) {
+      outgoing.add(ByteBuffer.wrap(line));
+    }
+  }
+
+  /** Returns the reply, which may hold an error. The request's events are handled in this thread. */
+  JsonNode request(ObjectNode request, Consumer<JsonNode> onEvent) throws IOException, InterruptedException {
+    long id = lastId.incrementAndGet();
+    var inbox = new LinkedBlockingQueue<JsonNode>();
+    inboxes.put(id, inbox);
+    try {
+      if (isOpen()) { // so close() has yet to look at the inboxes
+        send(request.put("id", id));
+        for (JsonNode message; (message = inbox.take()) != CLOSED; onEvent.accept(message)) {
+          if (!message.has("event")) {
+            return message;
+          }
+        }
+      }
+      throw new IOException("the connection to the Keelwright agent has closed");
+    } finally {
+      inboxes.remove(id);
+    }
+  }
+
+  /** Returns the reply to a request that has no events, and throws its error if it has one. */
+  JsonNode ask(ObjectNode request) throws IOException, InterruptedException {
+    JsonNode reply = request(request, event -> {});
+    if (reply.has("error")) {
+      throw KeelwrightException.of(reply);
+    }
+    return reply;
+  }
+
+  private void read(BiConsumer<Link, JsonNode> onPayload) {
+    try (var lines = new BufferedReader(new InputStreamReader(Channels.newInputStream(socket), UTF_8))) {
+      for (String line; (line = lines.readLine()) != null; ) {
+        JsonNode message = JSON.readTree(line);
+        String event = message.path("event").asText();
+        var inbox = inboxes.get(message.path("id").asLong());
+        if (event.equals("handle")) {
+          onPayload.accept(this, message);
+        } else if (event.equals("error")) {
+          Keelwright.LOG.log(Level.WARNING, "the agent refused a message: {0}", message.get("error"));
+        } else if (inbox != null) {
+          inbox.add(message);
+        }
+      }
+    } catch (IOException e) {
+      Keelwright.LOG.log(Level.DEBUG, "reading from the agent failed", e);
+    } finally {
+      close();
+    }
+  }
+
+  private void write() {
+    try {
+      for (var batch = new ArrayList<ByteBuffer>(); ; batch.clear()) {
+        batch.add(outgoing.take());
+        outgoing.drainTo(batch);
+        var lines = batch.toArray(ByteBuffer[]::new);
+        while (lines[lines.length - 1].hasRemaining()) {
+          socket.write(lines);
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      Keelwright.LOG.log(Level.DEBUG, "writing to the agent has stopped", e);
+    } finally {
+      close();
+    }
+  }
+
+  boolean isOpen() {
+    return closed.getCount() > 0;
+  }
+
+  void awaitClose() throws InterruptedException {
+    closed.await();
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+    inboxes.values().forEach(inbox -> inbox.add(CLOSED));
+    writer.interrupt();
+    try {
+      socket.close();
+    } catch (IOException e) {
+      Keelwright.LOG.log(Level.DEBUG, "closing the agent's socket failed", e);
+    }
+    pool.close();
+  }
+}

@@ -1,0 +1,161 @@
+package io.github.keelwright;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * One run of the application's code inside a Keelwright transaction: a client's function, a handler
+ * of a payload, or a joined HTTP request.
+ *
+ * <p>A scope belongs to the thread that runs that code. <b>Work in any other thread is outside the
+ * transaction</b>, unless it gets there through {@link #propagating}.
+ */
+public sealed class Scope permits Transaction, Request {
+  private static final ThreadLocal<Scope> CURRENT = new ThreadLocal<>();
+
+  final Agent agent;
+  final Link link;
+  final String token;
+
+  /** The database connections that the application has not closed. */
+  final Set<ScopedConnection> connections = ConcurrentHashMap.newKeySet();
+
+  private final String client;
+  private final TraceContext trace;
+  private volatile RuntimeException failure;
+  private volatile boolean ended;
+
+  Scope(Agent agent, Link link, JsonNode opening, TraceContext trace) {
+    this.agent = agent;
+    this.link = link;
+    this.token = opening.get("scope").asText();
+    this.client = opening.path("client").textValue();
+    this.trace = trace;
+  }
+
+  /** Returns this thread's scope, if it is inside a transaction. */
+  public static Optional<Scope> current() {
+    return Optional.ofNullable(CURRENT.get());
+  }
+
+  /**
+   * Wraps an executor, so that each task runs in the scope of the thread that submitted it. That
+   * thread must wait for the task: once the scope has ended, the task's statements and calls fail.
+   */
+  public static Executor propagating(Executor executor) {
+    return task -> {
+      Scope submitters = CURRENT.get();
+      executor.execute(() -> {
+        Scope before = enter(submitters);
+        try {
+          task.run();
+        } finally {
+          enter(before);
+        }
+      });
+    };
+  }
+
+  /** Returns the name in the client's credential. A client's own function has none, nor has a payload of {@code commit}. */
+  public Optional<String> client() {
+    return Optional.ofNullable(client);
+  }
+
+  /** Returns the caller's trace context, if it gave one. */
+  public Optional<TraceContext> trace() {
+    return Optional.ofNullable(trace);
+  }
+
+  /**
+   * Returns a connection to the service's database, in auto-commit mode. Whatever it commits is held,
+   * and applied only if the whole transaction commits. Close it before the scope ends.
+   */
+  public Connection connection() throws SQLException {
+    return connection(new Properties());
+  }
+
+  Connection connection(Properties driver) throws SQLException {
+    if (ended) {
+      throw new SQLException("the Keelwright transaction that this thread was in has ended", ScopedConnection.INVALID_STATE);
+    }
+    return ScopedConnection.open(this, driver);
+  }
+
+  /** Makes a scope this thread's, or with null makes none so, and returns the previous one. */
+  static Scope enter(Scope scope) {
+    Scope before = CURRENT.get();
+    CURRENT.set(scope);
+    return before;
+  }
+
+  /** Keeps the scope's work from committing, even if the application ignores the exception. */
+  <E extends RuntimeException> E fail(E e) {
+    if (failure == null) {
+      failure = e;
+    }
+    return e;
+  }
+
+  /** Makes a request within the scope. With no reply the application cannot know what was done, so the scope fails. */
+  JsonNode ask(ObjectNode request, String service) {
+    try {
+      return link.ask(request.put("scope", token));
+    } catch (IOException e) {
+      throw fail(new CallException(service, Cause.UNREACHABLE, e.getMessage()));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw fail(new CallException(service, Cause.ABANDONED, "the thread was interrupted"));
+    }
+  }
+
+  /** The application's code, which may add its results to the message that ends the scope. */
+  interface Code {
+    void run(ObjectNode end) throws Exception;
+  }
+
+  /** Runs a client's function or a payload's handler, ends the scope, and returns any failure. */
+  Throwable perform(Code code) {
+    ObjectNode end = Link.message("end");
+    Throwable thrown = attempt(code, end);
+    try {
+      link.send(complete(end, thrown));
+    } catch (InvalidException tooLarge) {
+      link.send(complete(Link.message("end"), tooLarge));
+    }
+    return thrown;
+  }
+
+  /** Runs code with this as the thread's scope, takes its connections back, and returns any failure. */
+  Throwable attempt(Code code, ObjectNode end) {
+    Scope before = enter(this);
+    try {
+      code.run(end);
+    } catch (Throwable thrown) { // even after an Error, the locks should be released at once
+      if (thrown instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      return thrown;
+    } finally {
+      enter(before);
+      ended = true;
+      connections.forEach(ScopedConnection::reclaim);
+    }
+    return failure;
+  }
+
+  /** Completes the message that ends the scope. */
+  ObjectNode complete(ObjectNode end, Throwable thrown) {
+    if (thrown != null) {
+      KeelwrightException.report(thrown, end.putObject("error"));
+    }
+    return end.put("scope", token);
+  }
+}

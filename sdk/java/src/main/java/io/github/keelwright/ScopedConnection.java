@@ -1,0 +1,141 @@
+package io.github.keelwright;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
+
+/**
+ * A connection from the {@link Pool}, on loan to one scope. Once it is closed neither it nor its
+ * statements work, since they would then run in some other transaction.
+ */
+final class ScopedConnection implements InvocationHandler {
+  /** The SQLSTATE for an invalid transaction state. */
+  static final String INVALID_STATE = "25000";
+
+  /** The setters that {@link #close} undoes. After any other, the connection is not used again. */
+  private static final Set<String> UNDONE = Set.of("setAutoCommit", "setReadOnly", "setSavepoint");
+
+  private final Scope scope;
+  private final Properties driver;
+  private final Connection physical;
+  private final Queue<Statement> statements = new ConcurrentLinkedQueue<>();
+  private volatile boolean reusable = true;
+
+  private ScopedConnection(Scope scope, Properties driver, Connection physical) {
+    this.scope = scope;
+    this.driver = driver;
+    this.physical = physical;
+  }
+
+  static Connection open(Scope scope, Properties driver) throws SQLException {
+    Connection physical = scope.link.pool.take(driver);
+    try (Statement statement = physical.createStatement()) {
+      statement.execute("SET keelwright.scope = '" + scope.token + "'");
+    } catch (SQLException e) {
+      Pool.discard(physical);
+      throw e;
+    }
+    var loan = new ScopedConnection(scope, driver, physical);
+    scope.connections.add(loan);
+    return proxy(loan);
+  }
+
+  @Override
+  public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+    String name = method.getName();
+    if (name.equals("close")) {
+      close();
+      return null;
+    } else if (method.getDeclaringClass() != Object.class && !scope.connections.contains(this)) {
+      return switch (name) {
+        case "isClosed" -> true;
+        case "isValid" -> false;
+        default -> throw new SQLException("the connection has been closed, or its Keelwright transaction has ended", "08003");
+      };
+    }
+    if (name.startsWith("set") && !UNDONE.contains(name)) {
+      reusable = false;
+    }
+    Object result = forward(proxy, physical, method, args);
+    if (result instanceof Statement statement) {
+      statements.add(statement);
+    }
+    return result;
+  }
+
+  private void close() throws SQLException {
+    if (!scope.connections.remove(this)) {
+      return;
+    }
+    boolean pooled = false;
+    try {
+      if (inTransaction()) {
+        noteLostChanges();
+        physical.rollback();
+      }
+      if (reusable && !physical.isClosed()) {
+        for (Statement statement : statements) {
+          statement.close();
+        }
+        physical.setAutoCommit(true);
+        physical.setReadOnly(false);
+        physical.clearWarnings();
+        scope.link.pool.give(driver, physical);
+        pooled = true;
+      }
+    } finally {
+      if (!pooled) {
+        Pool.discard(physical);
+      }
+    }
+  }
+
+  /** Takes back a connection that is still open when its scope ends. Another thread may be using it. */
+  void reclaim() {
+    if (scope.connections.remove(this)) {
+      if (inTransaction()) {
+        noteLostChanges();
+      }
+      Pool.discard(physical);
+    }
+  }
+
+  private boolean inTransaction() {
+    return ((BaseConnection) physical).getTransactionState() != TransactionState.IDLE;
+  }
+
+  /** An HTTP handler is older code, and may rely on the rollback. Other code must not commit without its changes. */
+  private void noteLostChanges() {
+    if (scope instanceof Transaction || scope instanceof Request) {
+      scope.fail(new IllegalStateException(
+          "a database transaction was left open, which would have lost its changes: commit it or roll it back"));
+    }
+  }
+
+  static Connection proxy(InvocationHandler handler) {
+    return (Connection) Proxy.newProxyInstance(ScopedConnection.class.getClassLoader(), new Class<?>[] {Connection.class}, handler);
+  }
+
+  /** Passes a call on to the connection behind a proxy. The proxy keeps its own identity. */
+  static Object forward(Object proxy, Connection target, Method method, Object[] args) throws Throwable {
+    try {
+      return switch (method.getName()) {
+        case "equals" -> proxy == args[0];
+        case "hashCode" -> System.identityHashCode(proxy);
+        default -> method.invoke(target, args);
+      };
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.github.keelwright;
+
+/** The transaction <b>may have committed, or may still</b>. Try again with the same key, or look it up. */
+public final class UnknownOutcomeException extends KeelwrightException {
+  private final String tx;
+  private final boolean expired;
+
+  UnknownOutcomeException(String message, String tx, boolean expired) {
+    super(message);
+    this.tx = tx;
+    this.expired = expired;
+  }
+
+  /** Returns the id for {@link Keelwright#lookup}. It may be null if the request had a key. */
+  public String tx() {
+    return tx;
+  }
+
+  /** Reports whether the outcome is no longer kept, so that asking again will not help. */
+  public boolean expired() {
+    return expired;
+  }
+}

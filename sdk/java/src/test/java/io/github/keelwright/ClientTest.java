@@ -1,0 +1,118 @@
+package io.github.keelwright;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+/** Bad input, and interrupts. Neither may cost the connection that the other threads share. */
+class ClientTest {
+  private static Keelwright desk;
+  private static Keelwright billing;
+  private static Link link;
+  private static volatile Handler handler;
+
+  @BeforeAll
+  static void start() throws Exception {
+    desk = Cluster.connect("desk");
+    link = desk.agent.link();
+    billing = Cluster.connect("billing");
+    billing.serve("billing", request -> {
+      try (var connection = request.connection()) {
+        connection.createStatement().execute("INSERT INTO notes VALUES ('handled')");
+      }
+      return handler.handle(request);
+    });
+  }
+
+  @AfterAll
+  static void close() {
+    assertTrue(link.isOpen());
+    desk.close();
+    billing.close();
+  }
+
+  private static <T extends Throwable> T says(Class<T> type, String words, Executable code) {
+    T e = assertThrows(type, code);
+    assertTrue(e.getMessage().contains(words), e.getMessage());
+    return e;
+  }
+
+  @Test
+  void badInputGetsAClearError() throws Exception {
+    var op = new Op("billing", "");
+    says(IOException.class, "absent.sock", () -> Keelwright.connect(Cluster.socket("absent"), Duration.ofMillis(100)));
+    says(IllegalArgumentException.class, "[billing]", () -> billing.serve("biling", request -> null));
+    says(IllegalArgumentException.class, "already", () -> billing.serve("billing", request -> null));
+    says(IllegalArgumentException.class, "ten minutes", () -> new Options().withTimeout(Duration.ZERO));
+    says(IllegalArgumentException.class, "Unicode", () -> new Options().withKey("billing", "\ud800"));
+    says(InvalidException.class, "key", () -> desk.exec(new Options().withKey("billing", ""), op));
+    says(InvalidException.class, "only exec and run", () -> desk.commit(new Options().withKey("billing", "k"), op));
+    says(InvalidException.class, "nobody", () -> desk.commit(new Op("nobody", "")));
+    says(InvalidException.class, "6 MiB", () -> desk.commit(new Op("billing", new byte[6 << 20])));
+    assertThrows(InvalidException.class, () -> desk.commit());
+    says(AbortedException.class, "would not be part of it", () -> desk.run(t -> desk.commit(op)));
+
+    Keelwright closed = Cluster.connect("desk");
+    closed.close();
+    closed.awaitClose();
+    says(RefusedException.class, "has been closed", () -> closed.commit(op));
+  }
+
+  @Test
+  void aResultOrAnExceptionThatCannotBeSentIsAVoteOfNo() {
+    List<Handler> handlers = List.of(request -> new byte[33 << 10], request -> new byte[6 << 20], request -> {
+      throw new DeclineException("x" + "😀".repeat(4 << 20));
+    });
+    for (Handler next : handlers) {
+      handler = next;
+      assertEquals("billing", assertThrows(AbortedException.class, () -> desk.exec(new Op("billing", ""))).service());
+    }
+    assertEquals(List.of(), Cluster.takeNotes("billing"));
+  }
+
+  @Test
+  void theTraceContextReachesTheHandler() {
+    var trace = new TraceContext("00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01", "vendor=value");
+    handler = request -> request.trace().orElseThrow().toString().getBytes();
+    assertEquals(trace.toString(), desk.exec(new Options().withTrace(trace), new Op("billing", "")).text("billing"));
+    assertEquals(List.of("handled"), Cluster.takeNotes("billing"));
+  }
+
+  @Test
+  void anInterruptedCommitIsUnknownAndCanBeLookedUp() throws Exception {
+    Thread caller = Thread.currentThread();
+    handler = request -> {
+      caller.interrupt();
+      return null;
+    };
+    var e = assertThrows(UnknownOutcomeException.class, () -> desk.commit(new Op("billing", "")));
+    assertTrue(Thread.interrupted());
+    boolean committed = desk.lookup(e.tx()) == Outcome.COMMITTED;
+    assertEquals(committed ? List.of("handled") : List.of(), Cluster.takeNotes("billing"));
+  }
+
+  @Test
+  void anInterruptedStepAbortsEvenIfItsErrorIsIgnored() {
+    Thread caller = Thread.currentThread();
+    handler = request -> {
+      caller.interrupt();
+      return null;
+    };
+    var e = assertThrows(AbortedException.class, () -> desk.run(t -> {
+      assertThrows(CallException.class, () -> t.step("billing", ""));
+      assertTrue(Thread.interrupted());
+      Thread.sleep(200); // the step succeeds meanwhile, so the agent has no reason of its own to abort
+    }));
+    assertInstanceOf(CallException.class, e.getCause());
+    assertEquals(List.of(), Cluster.takeNotes("billing"));
+  }
+}

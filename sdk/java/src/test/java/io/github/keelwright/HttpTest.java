@@ -1,0 +1,154 @@
+package io.github.keelwright;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.springframework.jdbc.core.JdbcTemplate;
+
+/** The parts of the servlet API and of HttpClient that the conformance suite does not reach. */
+class HttpTest {
+  private static final HttpClient BILLING = new KeelwrightHttpClient("billing", HttpClient.newHttpClient());
+
+  private static Keelwright desk;
+  private static Keelwright billing;
+  private static WebServer server;
+  private static volatile WebServer.Routes handler;
+
+  @BeforeAll
+  static void start() throws Exception {
+    desk = Cluster.connect("desk");
+    billing = Cluster.connect("billing");
+    var jdbc = new JdbcTemplate(billing.dataSource(Cluster.database("billing")));
+    server = new WebServer(billing, Cluster.DIR, 0, (request, response) -> {
+      jdbc.update("INSERT INTO notes VALUES ('charged')");
+      handler.serve(request, response);
+    });
+  }
+
+  @AfterAll
+  static void close() {
+    desk.close();
+    billing.close();
+  }
+
+  private static HttpRequest get(String target) {
+    return HttpRequest.newBuilder(server.uri(target)).build();
+  }
+
+  /** Checks that a joined call commits, and gets the same response as one that does not join. */
+  private static void respondsAlike(String target, WebServer.Routes routes) throws Exception {
+    handler = routes;
+    HttpResponse<String> alone = BILLING.send(get(target), BodyHandlers.ofString());
+    var joined = new AtomicReference<HttpResponse<String>>();
+    desk.run(t -> joined.set(BILLING.send(get(target), BodyHandlers.ofString())));
+    assertEquals(alone.statusCode(), joined.get().statusCode());
+    assertEquals(alone.body(), joined.get().body());
+    for (String name : List.of("Content-Type", "Location", "Keelwright-Receipts")) {
+      assertEquals(alone.headers().allValues(name), joined.get().headers().allValues(name));
+    }
+    assertEquals(Optional.of("no-store"), joined.get().headers().firstValue("Cache-Control"));
+    assertEquals(List.of("charged", "charged"), Cluster.takeNotes("billing"));
+  }
+
+  private static AbortedException aborts(WebServer.Routes routes) {
+    handler = routes;
+    var e = assertThrows(AbortedException.class, () -> desk.run(t -> BILLING.send(get("/"), BodyHandlers.discarding())));
+    assertEquals(List.of(), Cluster.takeNotes("billing"));
+    return e;
+  }
+
+  @Test
+  void everyWayOfRespondingCarriesTheReceipts() throws Exception {
+    respondsAlike("", (request, response) -> response.sendError(404, "no such customer"));
+    respondsAlike("/a?", (request, response) -> response.sendRedirect("/elsewhere"));
+    respondsAlike("/é/a%20b;c?d=é", (request, response) -> {
+      response.setContentType("text/plain; charset=utf-8");
+      response.getWriter().append("é€ ").append(request.getHeader("keelwright-ticket")).close();
+    });
+    respondsAlike("/large", (request, response) -> {
+      response.setContentLength(200_000);
+      response.getOutputStream().write("x".repeat(200_000).getBytes(UTF_8));
+      response.flushBuffer();
+    });
+  }
+
+  @Test
+  void anExceptionThatLeavesTheHandlerAborts() {
+    assertEquals(Cause.FAILED, aborts((request, response) -> {
+      throw new IllegalStateException("a bug");
+    }).why());
+  }
+
+  @Test
+  void aDeclineDiscardsTheWorkAndTellsTheCallerWhy() {
+    handler = (request, response) -> {
+      throw new DeclineException("no credit");
+    };
+    desk.run(t -> {
+      var response = BILLING.send(get("/"), BodyHandlers.ofString());
+      assertEquals("409 no credit", response.statusCode() + " " + response.body());
+    });
+    assertEquals(List.of(), Cluster.takeNotes("billing"));
+  }
+
+  @Test
+  void aConflictThatLeavesTheHandlerIsTriedAgain() {
+    var tries = new AtomicInteger();
+    handler = (request, response) -> {
+      if (tries.incrementAndGet() == 1) {
+        throw new ConflictException("the version has changed");
+      }
+    };
+    desk.run(t -> BILLING.send(get("/"), BodyHandlers.discarding()));
+    assertEquals(2, tries.get());
+    assertEquals(List.of("charged"), Cluster.takeNotes("billing"));
+  }
+
+  @Test
+  void anAsynchronousHandlerAbortsEvenIfItHidesTheError() {
+    var e = aborts((request, response) -> assertThrows(IllegalStateException.class, request::startAsync));
+    assertTrue(e.getMessage().contains("cannot be asynchronous"), e.getMessage());
+  }
+
+  @Test
+  void asynchronousCallsJoinAndMustBeWaitedFor() throws Exception {
+    handler = (request, response) -> {};
+    desk.run(t -> CompletableFuture.allOf(
+        BILLING.sendAsync(get("/1"), BodyHandlers.discarding()), BILLING.sendAsync(get("/2"), BodyHandlers.discarding())).join());
+    assertEquals(List.of("charged", "charged"), Cluster.takeNotes("billing"));
+
+    var entered = new CountDownLatch(1);
+    var returned = new CountDownLatch(1);
+    handler = (request, response) -> {
+      entered.countDown();
+      returned.await();
+    };
+    assertThrows(AbortedException.class, () -> desk.run(t -> {
+      BILLING.sendAsync(get("/"), BodyHandlers.discarding());
+      entered.await();
+    }));
+    returned.countDown();
+    assertEquals(List.of(), Cluster.takeNotes("billing"));
+  }
+
+  @Test
+  void aClientThatFollowsRedirectsIsRefused() {
+    HttpClient follows = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
+    assertThrows(IllegalArgumentException.class, () -> new KeelwrightHttpClient("billing", follows));
+  }
+}

@@ -1,0 +1,185 @@
+package io.github.keelwright;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.dao.DataAccessException;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DataSourceTransactionManager;
+import org.springframework.transaction.annotation.AnnotationTransactionAttributeSource;
+import org.springframework.transaction.annotation.Isolation;
+import org.springframework.transaction.annotation.Propagation;
+import org.springframework.transaction.annotation.Transactional;
+import org.springframework.transaction.interceptor.TransactionInterceptor;
+
+/** Code that was written for Spring and JDBC, and knows nothing of Keelwright, inside a transaction. */
+class SpringTest {
+  public interface Bean {
+    @Transactional
+    void required(Runnable body);
+
+    @Transactional(propagation = Propagation.NESTED)
+    void nested(Runnable body);
+
+    @Transactional(propagation = Propagation.REQUIRES_NEW)
+    void requiresNew(Runnable body);
+
+    @Transactional(readOnly = true, timeout = 5, isolation = Isolation.READ_COMMITTED)
+    void readOnly(Runnable body);
+
+    @Transactional(isolation = Isolation.SERIALIZABLE)
+    void serializable(Runnable body);
+  }
+
+  private static final RuntimeException OOPS = new IllegalStateException("changed its mind");
+
+  private static Keelwright keelwright;
+  private static DataSource database;
+  private static JdbcTemplate jdbc;
+  private static Bean bean;
+
+  @BeforeAll
+  static void wire() throws Exception {
+    keelwright = Cluster.connect("desk");
+    database = keelwright.dataSource(Cluster.database("desk"));
+    jdbc = new JdbcTemplate(database);
+    var factory = new ProxyFactory(Bean.class,
+        new TransactionInterceptor(new DataSourceTransactionManager(database), new AnnotationTransactionAttributeSource()));
+    factory.setTarget(new Bean() {
+      @Override public void required(Runnable body) { body.run(); }
+      @Override public void nested(Runnable body) { body.run(); }
+      @Override public void requiresNew(Runnable body) { body.run(); }
+      @Override public void readOnly(Runnable body) { body.run(); }
+      @Override public void serializable(Runnable body) { body.run(); }
+    });
+    bean = (Bean) factory.getProxy();
+  }
+
+  @AfterAll
+  static void close() {
+    keelwright.close();
+  }
+
+  private static void note(String note) {
+    jdbc.update("INSERT INTO notes VALUES (?)", note);
+  }
+
+  private static void noteAndThrow(String note) {
+    note(note);
+    throw OOPS;
+  }
+
+  /** Commits "batch", "nested" and "outer", and rolls the rest back. */
+  private static void existingCode() {
+    bean.required(() -> {
+      note("outer");
+      bean.nested(() -> note("nested"));
+      assertThrows(IllegalStateException.class, () -> bean.nested(() -> noteAndThrow("nested, rolled back")));
+      bean.required(() -> jdbc.batchUpdate("INSERT INTO notes VALUES (?)", List.<Object[]>of(new Object[] {"batch"})));
+    });
+    assertThrows(IllegalStateException.class, () -> bean.required(() -> noteAndThrow("rolled back")));
+    bean.readOnly(() -> assertEquals(3, jdbc.queryForObject("SELECT count(*) FROM notes", Integer.class)));
+  }
+
+  /** Checks that a function aborts and leaves nothing, and returns the exception. */
+  private static AbortedException aborts(TransactionFunction function) {
+    var e = assertThrows(AbortedException.class, () -> keelwright.run(function));
+    assertEquals(List.of(), Cluster.takeNotes("desk"));
+    return e;
+  }
+
+  @Test
+  void transactionalCodeDoesTheSameInsideAndOutside() {
+    existingCode();
+    assertEquals(List.of("batch", "nested", "outer"), Cluster.takeNotes("desk"));
+    keelwright.run(t -> existingCode());
+    assertEquals(List.of("batch", "nested", "outer"), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void anAbortUndoesWhatSpringCommitted() {
+    assertSame(OOPS, aborts(t -> {
+      existingCode();
+      throw OOPS;
+    }).getCause());
+  }
+
+  @Test
+  void runInsideATransactionalMethodCannotWriteOutsideItsTransaction() {
+    var e = new AtomicReference<AbortedException>();
+    bean.required(() -> e.set(assertThrows(AbortedException.class,
+        () -> keelwright.run(t -> assertThrows(DataAccessException.class, () -> note("escaped"))))));
+    assertTrue(e.get().reason().contains("opened before the Keelwright transaction"), e.get().reason());
+    assertEquals(List.of(), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void whatCannotBeHonouredFails() {
+    var e = aborts(t -> bean.serializable(() -> note("serializable")));
+    assertTrue(e.reason().contains("READ COMMITTED"), e.reason());
+    e = aborts(t -> bean.required(() -> {
+      note("outer");
+      bean.requiresNew(() -> note("inner"));
+    }));
+    assertTrue(e.reason().contains("cannot overlap"), e.reason());
+  }
+
+  @Test
+  void aTransactionThatIsLeftOpenAborts() {
+    for (boolean close : new boolean[] {true, false}) {
+      var e = aborts(t -> {
+        note("committed");
+        Connection connection = database.getConnection();
+        connection.setAutoCommit(false);
+        connection.createStatement().execute("INSERT INTO notes VALUES ('open')");
+        if (close) {
+          connection.close();
+        }
+      });
+      assertTrue(e.reason().contains("left open"), e.reason());
+    }
+  }
+
+  @Test
+  void aStatementThatOutlivesItsScopeCannotReachTheNextOne() {
+    var kept = new AtomicReference<Statement>();
+    keelwright.run(t -> {
+      try (Connection connection = database.getConnection()) {
+        kept.set(connection.createStatement());
+      }
+    });
+    keelwright.run(t -> bean.required(() -> {
+      note("next");
+      assertThrows(SQLException.class, () -> kept.get().execute("INSERT INTO notes VALUES ('stale')"));
+    }));
+    assertEquals(List.of("next"), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void aPropagatingExecutorCarriesTheScope() {
+    Executor executor = Scope.propagating(task -> new Thread(task).start());
+    assertSame(OOPS, aborts(t -> {
+      CompletableFuture.runAsync(() -> note("in another thread"), executor).join();
+      throw OOPS;
+    }).getCause());
+
+    var late = new AtomicReference<Runnable>();
+    keelwright.run(t -> Scope.propagating(late::set).execute(() -> note("late")));
+    assertThrows(DataAccessException.class, late.get()::run);
+    assertEquals(List.of(), Cluster.takeNotes("desk"));
+  }
+}

@@ -1,0 +1,60 @@
+package io.github.keelwright;
+
+import jakarta.servlet.ServletException;
+import jakarta.servlet.http.HttpServlet;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.catalina.Context;
+import org.apache.catalina.LifecycleException;
+import org.apache.catalina.startup.Tomcat;
+import org.apache.tomcat.util.descriptor.web.FilterDef;
+import org.apache.tomcat.util.descriptor.web.FilterMap;
+import org.apache.tomcat.util.modeler.Registry;
+
+/** A Tomcat on the loopback address, with one servlet behind the filter. */
+public final class WebServer {
+  public interface Routes {
+    void serve(HttpServletRequest request, HttpServletResponse response) throws Exception;
+  }
+
+  private final Tomcat tomcat = new Tomcat();
+
+  public WebServer(Keelwright keelwright, Path scratch, int port, Routes routes) throws IOException, LifecycleException {
+    Registry.disableRegistry(); // which shortens its start
+    tomcat.setSilent(true);
+    tomcat.setBaseDir(Files.createTempDirectory(scratch, "tomcat").toString());
+    tomcat.setPort(port);
+    tomcat.getConnector().setProperty("address", "127.0.0.1");
+    Context context = tomcat.addContext("", null);
+    Tomcat.addServlet(context, "routes", new HttpServlet() {
+      @Override
+      protected void service(HttpServletRequest request, HttpServletResponse response) throws ServletException {
+        try {
+          routes.serve(request, response);
+        } catch (Exception e) {
+          throw new ServletException(e);
+        }
+      }
+    }).setAsyncSupported(true);
+    context.addServletMappingDecoded("/", "routes");
+
+    var filter = new FilterDef();
+    filter.setFilterName("keelwright");
+    filter.setFilter(new KeelwrightFilter(keelwright));
+    filter.setAsyncSupported("true");
+    context.addFilterDef(filter);
+    var mapping = new FilterMap();
+    mapping.setFilterName("keelwright");
+    mapping.addURLPattern("/*");
+    context.addFilterMap(mapping);
+    tomcat.start();
+  }
+
+  URI uri(String target) {
+    return URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + target);
+  }
+}
