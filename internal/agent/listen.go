@@ -3,13 +3,10 @@ package agent
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"strings"
-	"syscall"
 )
 
 const unixPrefix = "unix:"
@@ -38,21 +35,6 @@ func listenTCP(address string, authenticated bool) (net.Listener, error) {
 			"listen on 127.0.0.1 or unix:PATH, or give --tls-cert, --tls-key and --tls-client-ca", address)
 	}
 	return net.ListenTCP("tcp", resolved)
-}
-
-// listenUnix replaces a socket that a killed agent left behind, and nothing else.
-func listenUnix(path string) (net.Listener, error) {
-	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
-		if conn, err := net.Dial("unix", path); err == nil {
-			conn.Close()
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			_ = os.Remove(path) // if it stays, Listen says so
-		}
-	}
-	// A chmod afterwards would leave a moment in which anybody could connect. The mask is the
-	// whole process's, which creates no other files.
-	defer syscall.Umask(syscall.Umask(0o007))
-	return net.Listen("unix", path)
 }
 
 // MutualTLS returns a configuration that admits only callers with a certificate from the given CA.

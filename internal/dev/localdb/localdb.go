@@ -15,11 +15,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/dev/subprocess"
@@ -39,7 +36,7 @@ const (
 // A Server is one installation, through all its lives. It is for one goroutine at a time.
 type Server struct {
 	Address
-	owner    *syscall.Credential // nil unless we are root, as whom neither server will run
+	owner    owner
 	process  *subprocess.Process // nil while it is down
 	settings []string
 }
@@ -65,20 +62,6 @@ func create(kind Kind, installer func(Address) []string, settings []string) (*Se
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
-}
-
-// disown gives a directory to nobody if we are root, as whom no server will run, and returns that user.
-func disown(dir string) (*syscall.Credential, error) {
-	if os.Geteuid() != 0 {
-		return nil, nil
-	}
-	nobody, err := user.Lookup("nobody")
-	if err != nil {
-		return nil, err
-	}
-	uid, _ := strconv.Atoi(nobody.Uid) // always decimal on Unix
-	gid, _ := strconv.Atoi(nobody.Gid)
-	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}, os.Chown(dir, uid, gid)
 }
 
 func (s *Server) install(installer []string) (err error) {
@@ -107,7 +90,7 @@ func (s *Server) command(args []string) (*exec.Cmd, error) {
 		return nil, err
 	}
 	cmd := exec.Command(path, args[1:]...)
-	cmd.Dir, cmd.SysProcAttr = s.Dir, &syscall.SysProcAttr{Credential: s.owner}
+	cmd.Dir, cmd.SysProcAttr = s.Dir, s.owner.attributes()
 	return cmd, nil
 }
 

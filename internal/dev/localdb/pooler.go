@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"syscall"
 
 	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
@@ -60,7 +59,7 @@ func (p *Pooler) start(server Address, database string) error {
 		return err
 	}
 	cmd := exec.Command(program, "--quiet", config)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: owner}
+	cmd.SysProcAttr = owner.attributes()
 	if p.process, err = subprocess.Start(cmd, subprocess.Options{}); err != nil {
 		return err
 	}

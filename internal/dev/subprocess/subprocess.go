@@ -58,7 +58,9 @@ func Start(cmd *exec.Cmd, opts Options) (*Process, error) {
 		cmd.Stdout, cmd.Stderr = log, log
 	}
 	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, new(syscall.SysProcAttr))
-	cmd.SysProcAttr.Setpgid = !p.ShareGroup
+	if err := leadGroup(cmd.SysProcAttr, !p.ShareGroup); err != nil {
+		return nil, err
+	}
 	if !p.WatchesParent {
 		signalOnParentDeath(cmd.SysProcAttr, p.CrashSignal)
 	}
@@ -73,7 +75,7 @@ func Start(cmd *exec.Cmd, opts Options) (*Process, error) {
 	go func() {
 		_ = cmd.Wait() // State says how it ended
 		if !p.ShareGroup {
-			_ = syscall.Kill(-p.PID(), syscall.SIGKILL) // it fails unless descendants are left
+			signalGroup(p.PID(), syscall.SIGKILL) // any descendants that are left
 		}
 		close(p.done)
 	}()
@@ -108,7 +110,7 @@ func (p *Process) Signal(s syscall.Signal) {
 	if p.ShareGroup {
 		_ = p.cmd.Process.Signal(s) // either fails only if the process has just ended
 	} else if p.Running() {
-		_ = syscall.Kill(-p.PID(), s)
+		signalGroup(p.PID(), s)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
@@ -131,7 +130,6 @@ func (n *node) await(ctx context.Context) error {
 // killApp kills the application's whole process group, since its command may be a wrapper.
 func (n *node) killApp() {
 	if n != nil && n.app != nil && n.app.Running() {
-		_ = syscall.Kill(-n.app.PID(), syscall.SIGKILL) // it fails only if they have all ended
 		n.app.Kill()
 	}
 }

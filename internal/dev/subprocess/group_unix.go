@@ -1,0 +1,13 @@
+//go:build unix
+
+package subprocess
+
+import "syscall"
+
+func leadGroup(attributes *syscall.SysProcAttr, lead bool) error {
+	attributes.Setpgid = lead
+	return nil
+}
+
+// signalGroup does nothing if the whole group has ended.
+func signalGroup(leader int, s syscall.Signal) { _ = syscall.Kill(-leader, s) }
