@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -36,9 +37,11 @@ func rootCommand() *cobra.Command {
 		Example: `  keelwright demo      # watch it survive a coordinator's death
   keelwright dev       # a local cluster to program against
   keelwright status    # how that cluster is doing`,
+		Version:       describeBuild(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.SetVersionTemplate("keelwright {{.Version}}\n")
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see `%s --help`)", err, cmd.CommandPath())
 	})
@@ -55,6 +58,7 @@ func rootCommand() *cobra.Command {
 	group("Change it while it runs:", addCommand(), replaceCommand(), retireCommand())
 	group("Join from any language:", agentCommand(), conformCommand())
 	group("Manage credentials:", issueCommand(), credentialsCommand(), rotateCommand(), rotateCACommand(), revokeCommand())
-	group("Look inside:", statusCommand(), pendingCommand(), txCommand(), abortCommand(), forceCommand(), consoleCommand())
+	group("Look inside:", statusCommand(), pendingCommand(), txCommand(), abortCommand(), forceCommand(), consoleCommand(), versionCommand())
+	refuseUnsupported(root, runtime.GOOS)
 	return root
 }

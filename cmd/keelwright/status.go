@@ -72,11 +72,11 @@ func (r statusReport) print(w io.Writer) {
 		fmt.Fprintf(w, "%d of %d acceptors are serving; deciding takes %d.\n\n", r.Serving, len(r.Acceptors), r.majority)
 	}
 	t := newTable(w)
-	t.row("ACCEPTOR", "ADDRESS", "STATE", "DISK", "CLIENTS", "IN FLIGHT", "COMMITTED", "ABORTED", "REFUSED", "PEERS")
+	t.row("ACCEPTOR", "ADDRESS", "STATE", "DISK", "CLIENTS", "IN FLIGHT", "COMMITTED", "ABORTED", "REFUSED", "PEERS", "VERSION")
 	for _, a := range r.Acceptors {
 		s := a.View
 		if s == nil {
-			t.row(a.Acceptor, a.Address, "no answer", "", "", "", "", "", "", "")
+			t.row(a.Acceptor, a.Address, "no answer", "", "", "", "", "", "", "", "")
 			continue
 		}
 		state, disk := "not serving", s.Disk
@@ -89,7 +89,7 @@ func (r statusReport) print(w io.Writer) {
 		if s.LostEpochs > 0 {
 			disk += fmt.Sprintf(" (%d epochs lost for good)", s.LostEpochs)
 		}
-		t.row(a.Acceptor, a.Address, state, disk, s.Clients, s.InFlight, s.Committed, s.Aborted, s.Refused, describePeers(s.Peers))
+		t.row(a.Acceptor, a.Address, state, disk, s.Clients, s.InFlight, s.Committed, s.Aborted, s.Refused, describePeers(s.Peers), s.Version)
 	}
 	t.Flush()
 	r.printServices(w)

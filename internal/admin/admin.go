@@ -39,6 +39,8 @@ type Source interface {
 // Status is one acceptor's view of itself and of the cluster. Its counters start with its boot.
 type Status struct {
 	Acceptor uint16 `json:"acceptor"`
+	Version  string `json:"version"` // as `keelwright version` prints it
+	Commit   string `json:"commit,omitempty"`
 	Boot     string `json:"boot"`
 	Serving  bool   `json:"serving"` // it can take new transactions
 	// Disk is "ok", "waiting for its peers", "lost earlier state", "lost recent writes", or the failure.

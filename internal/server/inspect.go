@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/buildinfo"
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/printable"
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -17,6 +18,8 @@ import (
 func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	settings := s.profile.Server
 	out := admin.Status{Acceptor: s.profile.Identity.Acceptor, Retention: settings.Retention, VoteDeadline: settings.VoteDeadline}
+	build := buildinfo.Current()
+	out.Version, out.Commit = build.Version, build.Commit
 	type counts struct {
 		acceptor.Status
 		link  transport.Stats
