@@ -40,6 +40,7 @@ export class Pool extends pg.Pool {
       scope.busy--;
       throw error;
     }
+    (client as unknown as AgentClient).scope = scope;
     const release = client.release;
     let released = false;
     client.release = (error) => {
@@ -65,14 +66,33 @@ export class Pool extends pg.Pool {
 }
 
 class AgentClient extends pg.Client {
+  /** The last scope to have checked it out. */
+  scope?: Scope;
+
   constructor(config?: pg.ClientConfig) {
     super(config);
     this.on("error", () => {}); // the loss of the agent fails the client's queries, and need not end the process
   }
 
-  /** Gives a callback its caller's context. A query that it makes on the pool would otherwise commit by itself. */
+  /**
+   * Counts the query as the scope's until it ends, even if the client is released first. It also gives a callback
+   * its caller's context, since a query that the callback made on the pool would otherwise commit by itself.
+   */
   override query(...args: any[]): any {
-    const bound = args.map((arg) => (typeof arg === "function" ? AsyncResource.bind(arg) : arg));
-    return (super.query as (...args: unknown[]) => unknown)(...bound);
+    const query = super.query.bind(this) as (...args: unknown[]) => unknown;
+    const { scope = { busy: 0 } } = this;
+    if (typeof args.at(-1) === "function") {
+      const callback = AsyncResource.bind(args.pop());
+      const submitted = query(...args, (...results: unknown[]) => {
+        scope.busy--;
+        callback(...results);
+      });
+      scope.busy++;
+      return submitted;
+    }
+    const result = query(...args);
+    if (!(result instanceof Promise)) return result; // a cursor or a stream
+    scope.busy++;
+    return result.finally(() => scope.busy--);
   }
 }

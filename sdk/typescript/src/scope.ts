@@ -9,7 +9,7 @@ export const current = new AsyncLocalStorage<Scope | undefined>();
 /** One run of the application's code inside a transaction: a try, a handler or a joined request. */
 export class Scope {
   ended = false;
-  /** How many calls are in progress, and database connections checked out. */
+  /** How many calls and queries are in progress, and database connections checked out. */
   busy = 0;
   readonly onEnd: (() => void)[] = [];
 

@@ -31,12 +31,12 @@ class Agent:
         if not self._path:
             raise ValueError("give the path of the Keelwright agent's socket, as an argument or in the variable KEELWRIGHT_AGENT")
         self._trace = trace
-        self._handlers: dict[str, Any] = {}
         self._closing = False
         self._start()
         _agents.add(self)
 
     def _start(self) -> None:
+        self._handlers: dict[str, Any] = {}
         self._dialled: Link | None = None
         self._ready: Link | None = None
         self._in_progress: set[object] = set()
@@ -146,11 +146,13 @@ _agents: weakref.WeakSet[Agent] = weakref.WeakSet()
 def _after_fork() -> None:
     """Gives a forked worker a connection of its own. On its parent's, each would take the other's replies."""
     for agent in _agents:
-        if agent._dialled:
-            agent._dialled.socket.close()
-            _inherited.append(agent._dialled)
+        if link := agent._dialled:
+            link.socket.close()
+            link.closed.set()
+            _inherited.append(link.idle)
+            link.idle = []
         agent._start()
 
 
-_inherited: list[Link] = []  # never freed, since freeing a database connection could end it for the parent too
+_inherited: list[object] = []  # never freed, since freeing a database connection could end it for the parent too
 os.register_at_fork(after_in_child=_after_fork)

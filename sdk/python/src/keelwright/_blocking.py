@@ -1,6 +1,6 @@
 import inspect
+import threading
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import TypeAlias, cast
 
 from ._agent import START_WAIT, Agent
@@ -8,8 +8,6 @@ from ._errors import KeelwrightError
 from ._exchange import BaseTransaction, Exchange
 from ._link import Link
 from ._types import Key, Message, Outcome, Part, Payloads, Result, Trace, encode, ops_of, part_of, result_of
-
-MAX_HANDLERS = 256  # at once; threads are started only as they are needed
 
 Handler: TypeAlias = Callable[[Part], bytes | str | None]
 """Returning votes for the transaction, and raising votes against it. It must change nothing but its database."""
@@ -74,17 +72,12 @@ class Keelwright(Agent):
     def close(self) -> None:
         """Takes no more work, gives what is in progress five seconds, and disconnects."""
         self._close()
-        self._threads.shutdown(wait=False)
 
     def __enter__(self) -> "Keelwright":
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
-
-    def _start(self) -> None:
-        self._threads = ThreadPoolExecutor(MAX_HANDLERS, "keelwright-handler")
-        super()._start()
 
     def _transact(self, exchange: Exchange, function: Callable[[Transaction], object] | None = None) -> Message:
         try:
@@ -104,8 +97,9 @@ class Keelwright(Agent):
 
     def _on_handle(self, link: Link, event: Message) -> None:
         try:
-            self._threads.submit(self._handle, link, event)
-        except RuntimeError as error:  # the interpreter is exiting
+            # An executor would refuse work once the main thread had returned, and a handler that hung would stop the exit.
+            threading.Thread(target=self._handle, args=(link, event), name="keelwright-handler", daemon=True).start()
+        except RuntimeError as error:  # there are too many threads, or the interpreter is exiting
             link.send({"op": "end", "scope": event["scope"], "error": {"cause": "conflict", "reason": str(error)}})
 
     def _handle(self, link: Link, event: Message) -> None:

@@ -29,7 +29,7 @@ class Link:
         self._ids = itertools.count(1)
         self._waiting: dict[int, Deliver] = {}
         self._waiting_lock = threading.Lock()
-        self._write_lock = threading.Lock()  # the reading thread never takes it, so a full socket cannot stop that
+        self._write_lock = threading.Lock()  # apart from the other, so that a full socket cannot stop the reading
         self.socket = socket.socket(socket.AF_UNIX)
         try:
             self.socket.connect(path)

@@ -73,10 +73,6 @@ class Keelwright(Agent):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    def _start(self) -> None:
-        self._handlers = {}  # after a fork, their loop is the parent's
-        super()._start()
-
     async def _transact(self, exchange: Exchange, function: Callable[[Transaction], Awaitable[object]] | None = None) -> Message:
         try:
             link = await self._link_async(exchange.patience)

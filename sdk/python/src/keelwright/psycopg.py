@@ -36,7 +36,8 @@ def connect(conninfo: str = "", **options: Any) -> psycopg.Connection[Any]:
 async def connect_async(conninfo: str = "", **options: Any) -> psycopg.AsyncConnection[Any]:
     """Is psycopg.AsyncConnection.connect, in the same way."""
     if not (scope := current.get()):
-        return await psycopg.AsyncConnection.connect(conninfo, **options)
+        plain: psycopg.AsyncConnection[Any] = await psycopg.AsyncConnection.connect(conninfo, **options)
+        return plain
     loan = _Loan(scope)
     try:
         conn = _AsyncConnection(loan.pgconn) if loan.pgconn else cast(_AsyncConnection, await _AsyncConnection.connect(**loan.address))
