@@ -33,6 +33,7 @@ export class Pool extends pg.Pool {
     let client: pg.PoolClient | undefined;
     try {
       client = await outside(() => this.#agent(scope.link).connect());
+      (client as unknown as AgentClient).scope = scope;
       await client.query(`SET keelwright.scope = '${scope.token}'`);
       scope.checkOpen();
     } catch (error) {
@@ -40,7 +41,6 @@ export class Pool extends pg.Pool {
       scope.busy--;
       throw error;
     }
-    (client as unknown as AgentClient).scope = scope;
     const release = client.release;
     let released = false;
     client.release = (error) => {

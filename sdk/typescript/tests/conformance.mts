@@ -1,5 +1,5 @@
 // The test application of `keelwright conform library`, which docs/reference/agent.md specifies.
-// Usage: node conformance.js SOCKET PORT
+// Usage: node conformance.mjs SOCKET PORT
 
 import { setTimeout as sleep } from "node:timers/promises";
 

@@ -1,0 +1,260 @@
+"""What the conformance suite cannot see: Python's own ways of losing a transaction's work, and bad input."""
+
+import asyncio
+import contextvars
+import os
+import threading
+import time
+import unittest
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+from wsgiref.simple_server import WSGIRequestHandler, make_server
+from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
+
+import httpx
+import psycopg
+import psycopg.rows
+import psycopg_pool
+
+import keelwright
+import keelwright.aio
+import keelwright.asgi
+import keelwright.httpx
+import keelwright.wsgi
+from keelwright import AbortedError, Decline, Key
+from keelwright.psycopg import connect, connect_async, connection, connection_async
+
+URL = os.environ["DATABASE_URL"]
+INSERT = "INSERT INTO notes VALUES (%s)"
+
+
+def write(note: str) -> None:
+    with connect(URL) as db:
+        db.execute(INSERT, [note])
+
+
+def notes() -> list[str]:
+    with connect(URL) as db:
+        return [note for (note,) in db.execute("SELECT note FROM notes ORDER BY note")]
+
+
+class Quiet(WSGIRequestHandler):
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+class Library(unittest.TestCase):
+    def setUp(self) -> None:
+        self.kw = self.enterContext(keelwright.Keelwright())
+        self.billing = self.enterContext(keelwright.Keelwright(os.environ["BILLING_AGENT"]))
+        with connect(URL) as db:
+            db.execute("CREATE TABLE IF NOT EXISTS notes (note text); DELETE FROM notes")
+
+    def check_joined(self, code: Callable[[], object], want: list[str]) -> None:
+        """Shows that some code is inside the transaction: it leaves nothing after an abort, and its notes after a commit."""
+
+        def decline(_: object) -> None:
+            code()
+            raise Decline("no")
+
+        with self.assertRaisesRegex(AbortedError, "applied: no$"):
+            self.kw.run(decline)
+        self.assertEqual(notes(), [])
+        self.kw.run(lambda _: code(), read_your_writes=True)
+        self.assertEqual(notes(), want)
+
+    def serve_wsgi(self, app: WSGIApplication) -> httpx.Client:
+        """Uses the standard library's server, which does not keep the path as it was sent."""
+        server = self.enterContext(make_server("127.0.0.1", 0, keelwright.wsgi.Middleware(app, self.billing), handler_class=Quiet))
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.shutdown)
+        return self.enterContext(httpx.Client(base_url=f"http://127.0.0.1:{server.server_port}", transport=keelwright.httpx.Transport("billing")))
+
+    def test_a_pool_joins_and_keeps_its_settings(self) -> None:
+        pool = self.enterContext(psycopg_pool.ConnectionPool(URL, kwargs={"row_factory": psycopg.rows.dict_row}))
+
+        def query() -> None:
+            with connection(pool) as db:
+                self.assertEqual(db.execute(INSERT + " RETURNING note", ["a"]).fetchall(), [{"note": "a"}])
+            self.assertEqual(notes(), ["a"])  # the next borrower gets tuples
+
+        self.check_joined(query, ["a"])
+
+    def test_a_thread_joins_with_a_copy_of_the_context(self) -> None:
+        threads = self.enterContext(ThreadPoolExecutor())
+
+        def start() -> None:
+            context = contextvars.copy_context()
+            threads.submit(lambda: context.run(write, "a")).result()
+
+        self.check_joined(start, ["a"])
+
+    def test_a_streamed_response_joins_up_to_its_close(self) -> None:
+        class Body(list[bytes]):
+            def close(self) -> None:
+                write("b")
+
+        def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+            assert "HTTP_KEELWRIGHT_TICKET" not in environ
+            write("a")
+            start_response("201 Created", [("Set-Cookie", "a=1"), ("Set-Cookie", "b=2")])(b"one ")
+            return Body([b"two"])
+
+        def call() -> None:
+            response = client.post("/a b/é", params={"q": "a&b"})
+            self.assertEqual((response.status_code, response.headers.get_list("set-cookie"), response.text), (201, ["a=1", "b=2"], "one two"))
+            self.assertNotIn("keelwright-receipts", response.headers)
+
+        client = self.serve_wsgi(app)
+        self.check_joined(call, ["a", "b"])
+
+    def test_a_joined_handler_that_raises_aborts_the_transaction(self) -> None:
+        def app(*_: object) -> Any:
+            write("a")
+            raise RuntimeError("broken")
+
+        async def async_app(*_: object) -> None:
+            app()
+
+        async def call() -> None:
+            base = httpx.ASGITransport(app=keelwright.asgi.Middleware(async_app, self.billing))  # type: ignore[arg-type]
+            async with httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport("billing", base)) as client:
+                await client.get("http://billing/")
+
+        client = self.serve_wsgi(app)
+        for function in lambda _: client.get("/"), lambda _: asyncio.run(call()):
+            with self.assertLogs("keelwright"), self.assertRaisesRegex(AbortedError, "broken"):
+                self.kw.run(function)
+        self.assertEqual(notes(), [])
+
+    def test_a_forgotten_commit_aborts_the_transaction(self) -> None:
+        for function in lambda _: connect().execute(INSERT, ["a"]), lambda _: connect().execute(INSERT, ["a"]).connection.close():
+            with self.assertRaisesRegex(AbortedError, "commit it or roll it back"):
+                self.kw.run(function)
+
+    def test_a_query_that_is_still_running_aborts_the_transaction(self) -> None:
+        threads = self.enterContext(ThreadPoolExecutor())
+
+        def function(_: object) -> None:
+            db = connect(autocommit=True)
+            running = threads.submit(db.execute, "SELECT pg_sleep(1)")
+            while not db.lock.locked() and not running.done():
+                time.sleep(0.001)
+
+        with self.assertRaisesRegex(AbortedError, "query in progress"):
+            self.kw.run(function)
+
+    def test_a_cursor_that_is_kept_cannot_reach_the_next_transaction(self) -> None:
+        kept = []
+        self.kw.run(lambda _: kept.append(connect(autocommit=True).cursor()))
+
+        def function(_: object) -> None:
+            write("a")
+            with self.assertRaisesRegex(psycopg.OperationalError, "closed"):
+                kept[0].execute(INSERT, ["b"])
+
+        self.check_joined(lambda: function(None), ["a"])
+
+    def test_work_that_outlives_its_transaction_fails_unless_it_is_outside(self) -> None:
+        contexts = []
+
+        def function(_: object) -> None:
+            contexts.append(contextvars.copy_context())
+            with keelwright.outside():
+                contexts.append(contextvars.copy_context())
+
+        self.kw.run(function)
+        with self.assertRaises(keelwright.EndedError):
+            contexts[0].run(write, "a")
+        contexts[1].run(write, "b")
+        self.assertEqual(notes(), ["b"])
+
+    def test_a_task_that_is_cancelled_leaves_nothing(self) -> None:
+        async def main() -> None:
+            written = asyncio.Event()
+
+            async def function(_: object) -> None:
+                async with connection_async(pool) as db:
+                    await db.execute(INSERT, ["a"])
+                written.set()
+                await asyncio.sleep(60)
+
+            async def again(_: object) -> None:
+                async with await connect_async() as db:
+                    await db.execute(INSERT, ["b"])
+
+            async with keelwright.aio.Keelwright() as kw, psycopg_pool.AsyncConnectionPool(URL) as pool:
+                task = asyncio.create_task(kw.run(function))
+                await written.wait()
+                task.cancel()
+                with self.assertRaises(asyncio.CancelledError):
+                    await task
+                await kw.run(again, read_your_writes=True)
+
+        asyncio.run(main())
+        self.assertEqual(notes(), ["b"])
+
+    def test_a_forked_worker_has_its_own_connections(self) -> None:
+        def function(tx: keelwright.Transaction) -> None:
+            write(name)
+            tx.set_result("n", f"{name}{i}")
+
+        name: str
+        i: int
+        self.kw.run(lambda _: write("before"))
+        name, child = "parent", os.fork()
+        try:
+            name = name if child else "child"
+            for i in range(20):
+                result = self.kw.run(function, read_your_writes=True)
+                self.assertEqual(result.values["n"].decode(), f"{name}{i}")
+        finally:
+            if not child:
+                os._exit(0)  # a failure shows in the notes
+        os.waitpid(child, 0)
+        self.assertEqual(notes(), ["before"] + 20 * ["child"] + 20 * ["parent"])
+
+    def test_an_abort_has_what_the_function_raised_as_its_cause(self) -> None:
+        for raised in KeyError(), ValueError("\ud800"), ValueError("x" * (7 << 20)):
+
+            def function(_: object) -> None:
+                raise raised
+
+            with self.assertRaises(AbortedError) as caught:
+                self.kw.run(function)
+            self.assertIs(caught.exception.__cause__, raised)
+
+    def test_the_trace_function_is_asked_for_each_step(self) -> None:
+        first, second = (f"00-{'1' * 32}-{span * 16}-01" for span in "12")
+        parents = iter([first, second])
+        traced = self.enterContext(keelwright.Keelwright(trace=lambda: {"traceparent": next(parents), "baggage": "ignored"}))
+        self.kw.serve({"vessel": lambda part: part.trace["traceparent"]})
+        self.assertEqual(traced.run(lambda tx: tx.step("vessel", "")).values["vessel"].decode(), second)
+
+    def test_bad_input_gets_a_clear_error_and_the_connection_survives_it(self) -> None:
+        async def forgotten(_: object) -> None:
+            pass
+
+        kw: Any = self.kw
+        kw.serve({"vessel": lambda part: {} if part.payload else "fine"})
+        lost = self.enterContext(keelwright.Keelwright("/no/such.sock"))
+        cases: list[tuple[Callable[[], object], str]] = [
+            (lambda: kw.commit("vessel"), "mapping from services to payloads"),
+            (lambda: kw.commit({"vessel": {"slots": 3}}), "payload for vessel must be bytes or str"),
+            (lambda: kw.commit({"vessel": bytes(7 << 20)}), "larger than 6 MiB"),
+            (lambda: kw.exec({"vessel": ""}, key="k"), "key must be"),
+            (lambda: kw.exec({"vessel": ""}, key=Key("vessel", "\ud800")), "malformed"),
+            (lambda: kw.exec({"vessel": ""}, timeout=5000), "at most 600 seconds"),
+            (lambda: kw.exec({"vessel": "a dict"}), "result must be bytes or str"),
+            (lambda: kw.run(forgotten), "use keelwright.aio"),
+            (lambda: kw.run(lambda _: kw.commit({"vessel": ""})), "cannot be part of another transaction"),
+            (lambda: kw.run(lambda tx: tx.set_result("big", bytes(7 << 20))), "larger than 6 MiB"),
+            (lambda: kw.serve({"yard": print}), 'not for "yard"'),
+            (lambda: lost.commit({"vessel": ""}, timeout=0.2), "nothing happened.*/no/such.sock"),
+        ]
+        with self.assertLogs("keelwright"):
+            for code, message in cases:
+                with self.subTest(message), self.assertRaisesRegex(Exception, message):
+                    code()
+        self.assertEqual(kw.exec({"vessel": ""}).values["vessel"], b"fine")
