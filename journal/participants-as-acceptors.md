@@ -38,7 +38,7 @@ decline takes the six hops of a commit in place of eight. Without this, every de
 **Closing needs F+2.** It aborts transactions that nobody has heard of, so it has no participant to ask. We looked for a way to close with
 F+1 seated boots, and every one left a list that a later recovery could contradict. So epochs wait, and two things keep that harmless.
 Closing ballots are now in the same order as a transaction's own, so a transaction with locks outbids a closing that is stuck. And overdue epochs are
-[shelved](../internal/protocol/acceptor/shelve.go) in the archive, which bounds memory and the log. The price is disk, at the acceptors and in the services' fences, while an acceptor is away.
+[shelved](../internal/protocol/acceptor/spill.go) in the archive, which bounds memory and the log. The price is disk, at the acceptors and in the services' fences, while an acceptor is away.
 
 **An id names its first service.** The first version let a lookup of an unprepared transaction wait for F+2, since it knew no participant.
 That holds no lock, but it is the very case in which a client and its coordinator die together, and our own kill tests demand an answer. Four of the digest's

@@ -99,11 +99,11 @@ func (r statusReport) print(w io.Writer) {
 
 func (r statusReport) printGroups(w io.Writer) {
 	t := newTable(w)
-	t.row("GROUP", "STAGE", "HEIR", "ACCEPTORS", "SERVING", "ZONES")
+	t.row("GROUP", "STAGE", "SUCCESSOR", "ACCEPTORS", "SERVING", "ZONES")
 	for _, g := range r.Groups {
 		var ids []uint16
 		var zones []string
-		heir := ""
+		successor := ""
 		for _, a := range r.Acceptors {
 			if a.Group() == g.ID {
 				ids = append(ids, a.Acceptor)
@@ -115,10 +115,10 @@ func (r statusReport) printGroups(w io.Writer) {
 				zones = append(zones, host.Zone)
 			}
 		}
-		if g.Heir != 0 {
-			heir = fmt.Sprint(g.Heir)
+		if g.Successor != 0 {
+			successor = fmt.Sprint(g.Successor)
 		}
-		t.row(g.ID, g.Stage, heir, list(ids), serving, list(zones))
+		t.row(g.ID, g.Stage, successor, list(ids), serving, list(zones))
 	}
 	t.Flush()
 	fmt.Fprintln(w)

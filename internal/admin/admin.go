@@ -36,13 +36,13 @@ type Source interface {
 	Trust(ctx context.Context) (Trust, error)
 }
 
-// Status is one acceptor's view of itself and of the cluster. Its counters start with its boot.
+// Status is one acceptor's view of itself and of the cluster. Its counters start with its incarnation.
 type Status struct {
-	Acceptor uint16 `json:"acceptor"`
-	Version  string `json:"version"` // as `keelwright version` prints it
-	Commit   string `json:"commit,omitempty"`
-	Boot     string `json:"boot"`
-	Serving  bool   `json:"serving"` // it can take new transactions
+	Acceptor    uint16 `json:"acceptor"`
+	Version     string `json:"version"` // as `keelwright version` prints it
+	Commit      string `json:"commit,omitempty"`
+	Incarnation string `json:"boot"`
+	Serving     bool   `json:"serving"` // it can take new transactions
 	// Disk is "ok", "waiting for its peers", "lost earlier state", "lost recent writes", or the failure.
 	Disk     string    `json:"disk"`
 	Epoch    string    `json:"epoch"` // where its clients mint ids now

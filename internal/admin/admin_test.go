@@ -23,7 +23,7 @@ func must[T any](v T, err error) T {
 
 var (
 	knownID    = keelwright.ID{1, 27: 2}
-	someStatus = Status{Boot: "b", Serving: true, Peers: []Peer{{1, true, time.Millisecond}}, Committed: 1<<63 + 1}
+	someStatus = Status{Incarnation: "b", Serving: true, Peers: []Peer{{1, true, time.Millisecond}}, Committed: 1<<63 + 1}
 	someTx     = Transaction{Epoch: "open", Coordinating: true, Votes: []Vote{{"yard", "waiting"}}}
 )
 

@@ -20,11 +20,11 @@ type Groups []Group
 
 // A Group is one group of acceptors.
 type Group struct {
-	ID    protocol.GroupID `json:"id"`
-	Token uint64           `json:"token,string"`
-	Stage protocol.Stage   `json:"stage"`          // "joining", "active", "retiring" or "retired"
-	Heir  protocol.GroupID `json:"heir,omitempty"` // who answers for it once it has retired
-	Hosts []Host           `json:"hosts"`
+	ID        protocol.GroupID `json:"id"`
+	Token     uint64           `json:"token,string"`
+	Stage     protocol.Stage   `json:"stage"`          // "joining", "active", "retiring" or "retired"
+	Successor protocol.GroupID `json:"heir,omitempty"` // who answers for it once it has retired
+	Hosts     []Host           `json:"hosts"`
 }
 
 // A Host is the machine of one member.
@@ -37,7 +37,7 @@ type Host struct {
 // GroupsOf is the inverse of [Groups.Layout].
 func GroupsOf(layout protocol.Layout) (groups Groups) {
 	for _, g := range layout.Groups {
-		group := Group{ID: g.ID, Token: g.Token, Stage: g.Stage, Heir: g.Heir}
+		group := Group{ID: g.ID, Token: g.Token, Stage: g.Stage, Successor: g.Successor}
 		for _, host := range g.Hosts {
 			group.Hosts = append(group.Hosts, Host(host))
 		}
@@ -49,7 +49,7 @@ func GroupsOf(layout protocol.Layout) (groups Groups) {
 // Layout converts the groups.
 func (groups Groups) Layout() (layout protocol.Layout) {
 	for _, g := range groups {
-		group := protocol.Group{ID: g.ID, Token: g.Token, Stage: g.Stage, Heir: g.Heir}
+		group := protocol.Group{ID: g.ID, Token: g.Token, Stage: g.Stage, Successor: g.Successor}
 		for _, host := range g.Hosts {
 			group.Hosts = append(group.Hosts, protocol.Host(host))
 		}

@@ -20,7 +20,7 @@ const (
 )
 
 // A collector turns one status into metrics, so that a scrape takes one of the acceptor's turns
-// and its figures agree with each other. Counters begin again with each boot.
+// and its figures agree with each other. Counters begin again with each incarnation.
 type collector struct {
 	latest *snapshot
 
@@ -40,7 +40,7 @@ func (c *collector) Collect(ch chan<- prometheus.Metric) {
 		return
 	}
 	out := output{ch, prometheus.Labels{"acceptor": fmt.Sprint(s.Acceptor), "group": fmt.Sprint(protocol.AcceptorID(s.Acceptor).Group())}}
-	out.standing(s)
+	out.health(s)
 	out.transactions(s)
 	out.link(s.Link)
 	out.rejections(s.Rejected)
@@ -49,7 +49,7 @@ func (c *collector) Collect(ch chan<- prometheus.Metric) {
 	}
 }
 
-func (o output) standing(s admin.Status) {
+func (o output) health(s admin.Status) {
 	o.gauge("serving", "1 while it takes new transactions.", bit(s.Serving))
 	o.gauge("disk_working", "1 while its disk takes writes.", bit(diskWorks(s)))
 	o.gauge("missing_lists", "Lists that it has yet to copy, or to see closed after a restart.", float64(s.MissingLists))

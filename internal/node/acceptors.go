@@ -27,8 +27,8 @@ func acceptorIdentity(id pki.Identity) protocol.Identity {
 // Two members dial each other at once, and may see the sessions begin in opposite orders. Both keep
 // the one that the lower dialled, and the higher then stops dialling until that ends.
 //
-// Otherwise the new one wins. The earlier may be the live one, if a dead boot's handshake has
-// finished late; closing it makes that boot dial again, where it would otherwise be ignored for as
+// Otherwise the new one wins. The earlier may be the live one, if a dead incarnation's handshake has
+// finished late; closing it makes that incarnation dial again, where it would otherwise be ignored for as
 // long as it ran.
 func (n *Node) keepOne(id pki.Identity, p transport.Peer) bool {
 	who := machineOf{protocol.AcceptorID(id.Acceptor), id.Generation}

@@ -25,7 +25,7 @@ type (
 	DirectVote struct{ Vote }
 
 	// Accepted tells a client or a participant that the sender has accepted an outcome in ballot 0, and
-	// has it on disk. Only an incarnation that is seated in the transaction's series sends it. It is no
+	// has it on disk. Only a member that has not restarted since the series opened sends it. It is no
 	// fact: the outcome is chosen once F+1 members have said the same.
 	Accepted struct {
 		ID      ID

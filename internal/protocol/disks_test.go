@@ -15,12 +15,12 @@ type log struct {
 	records     [][]byte
 	synced      int
 	lists       map[protocol.Epoch]protocol.List
-	shelved     map[protocol.Epoch]protocol.EpochRecord
+	spilled     map[protocol.Epoch]protocol.EpochRecord
 	archiveLost bool
 }
 
 func newLog() *log {
-	return &log{lists: map[protocol.Epoch]protocol.List{}, shelved: map[protocol.Epoch]protocol.EpochRecord{}}
+	return &log{lists: map[protocol.Epoch]protocol.List{}, spilled: map[protocol.Epoch]protocol.EpochRecord{}}
 }
 
 func (l *log) Append(m protocol.Message) uint64 {
@@ -37,12 +37,12 @@ func (l *log) List(e protocol.Epoch) (protocol.List, bool) {
 
 func (l *log) PutList(e protocol.Epoch, list protocol.List) { l.lists[e] = list }
 
-func (l *log) DropShelved(e protocol.Epoch) { delete(l.shelved, e) }
+func (l *log) DropSpilled(e protocol.Epoch) { delete(l.spilled, e) }
 
-func (l *log) Shelve(r protocol.EpochRecord) { l.shelved[r.Epoch] = r }
+func (l *log) Spill(r protocol.EpochRecord) { l.spilled[r.Epoch] = r }
 
-func (l *log) Shelved(e protocol.Epoch) (protocol.EpochRecord, bool) {
-	r, ok := l.shelved[e]
+func (l *log) Spilled(e protocol.Epoch) (protocol.EpochRecord, bool) {
+	r, ok := l.spilled[e]
 	return r, ok
 }
 
@@ -63,7 +63,7 @@ func (l *log) losePower() { l.records = l.records[:l.synced] }
 func (l *log) trim(keepFrom uint64) { clear(l.records[:keepFrom-1]) }
 
 func (l *log) clone() *log {
-	return &log{records: slices.Clone(l.records[:l.synced]), synced: l.synced, lists: maps.Clone(l.lists), shelved: maps.Clone(l.shelved)}
+	return &log{records: slices.Clone(l.records[:l.synced]), synced: l.synced, lists: maps.Clone(l.lists), spilled: maps.Clone(l.spilled)}
 }
 
 func (l *log) replay(a *acceptor.Acceptor) {

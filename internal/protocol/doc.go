@@ -55,13 +55,15 @@
 //	register      a participant's own promise and acceptance for a part
 //	epoch         a short run of transactions, which are closed and forgotten together
 //	series        a run of epochs that one incarnation has opened
-//	seat          the incarnation of a member that was current when a series was opened
 //	reach         the end of the epochs that a majority has allowed a series
 //	closing       one ballot for a whole epoch, which chooses its list
 //	list          the transactions of an epoch that committed; all others aborted
-//	shelving      moving an epoch that cannot be closed yet from memory to the archive
+//	spilling      moving an epoch that cannot be closed yet from memory to the archive
 //	floor         the epoch below which a participant holds nothing, and prepares nothing
-//	heir          the group that answers for one that has retired
+//	successor     the group that answers for one that has retired
+//	turn          one batch of a machine's messages and timers, after which it sends what it has to say
+//
+// Package quorum defines the three kinds of quorum: wide, unrestarted and bare.
 //
 // Safety needs nothing of time, and of the network only that it does not forge or duplicate
 // a message. For speed the machines expect a link that resends until its session ends and

@@ -13,8 +13,8 @@ type (
 		Has    Ranges
 	}
 
-	// HandoverDone is a retiring member's word that an heir has all that it knows.
-	HandoverDone struct{ Heir GroupID }
+	// HandoverDone is a retiring member's word that a successor has all that it knows.
+	HandoverDone struct{ Successor GroupID }
 )
 
 func (HandoverOffer) message() {}

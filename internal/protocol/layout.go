@@ -36,8 +36,8 @@ type Stage uint8
 const (
 	Joining  Stage = iota // services connect to it, but it mints nothing yet
 	Active                // it takes new transactions
-	Retiring              // it finishes its transactions, and hands its lists to its heir
-	Retired               // its heir answers for it
+	Retiring              // it finishes its transactions, and hands its lists to its successor
+	Retired               // its successor answers for it
 )
 
 var stageNames = []string{"joining", "active", "retiring", "retired"}
@@ -66,11 +66,11 @@ type Host struct {
 
 // A Group is one entry of a [Layout].
 type Group struct {
-	ID    GroupID
-	Token uint64 // drawn at random, to tell apart two groups founded at once under one number
-	Stage Stage
-	Heir  GroupID // from Retiring on; always younger, so heirs form no cycle and one group stays
-	Hosts []Host  // by member
+	ID        GroupID
+	Token     uint64 // drawn at random, to tell apart two groups founded at once under one number
+	Stage     Stage
+	Successor GroupID // from Retiring on; always younger, so successors form no cycle and one group stays
+	Hosts     []Host  // by member
 }
 
 // A Layout is what is known of the groups. It is never changed in place.
@@ -94,25 +94,25 @@ func (l Layout) Retired(id GroupID) bool {
 	return g.Stage == Retired
 }
 
-// Replaced reports whether another machine has taken an acceptor's place. The old one has missed all
-// that its successor did, so wherever it is let in it is one more bad disk.
+// Replaced reports whether another machine has taken an acceptor's place. The old one has missed all that
+// its replacement did, so wherever it is let in it is one more bad disk.
 func (l Layout) Replaced(who Identity) bool {
 	g, ok := l.Group(who.Group)
 	return ok && int(who.Member) < len(g.Hosts) && who.Generation < g.Hosts[who.Member].Generation
 }
 
-// Successor follows heirs from a group to the first that has not reached a stage.
+// Successor follows the chain of successors from a group to the first that has not reached a stage.
 func (l Layout) Successor(id GroupID, stage Stage) GroupID {
 	for g, ok := l.Group(id); ok && g.Stage >= stage; g, ok = l.Group(id) {
-		id = g.Heir
+		id = g.Successor
 	}
 	return id
 }
 
 // Valid reports whether the group could be part of a cluster with groups of the given size.
 func (g Group) Valid(size int) bool {
-	return g.ID < MaxGroups && g.Heir < MaxGroups && len(g.Hosts) == size && g.Stage <= Retired &&
-		(g.Stage < Retiring && g.Heir == 0 || g.Stage >= Retiring && g.Heir > g.ID)
+	return g.ID < MaxGroups && g.Successor < MaxGroups && len(g.Hosts) == size && g.Stage <= Retired &&
+		(g.Stage < Retiring && g.Successor == 0 || g.Stage >= Retiring && g.Successor > g.ID)
 }
 
 // Merge returns all that two layouts know between them, and whether l knew less.
@@ -142,8 +142,8 @@ func (g *Group) learn(theirs Group) (changed bool) {
 		}
 		return changed
 	}
-	if cmp.Or(cmp.Compare(theirs.Stage, g.Stage), cmp.Compare(theirs.Heir, g.Heir)) > 0 {
-		g.Stage, g.Heir, changed = theirs.Stage, theirs.Heir, true
+	if cmp.Or(cmp.Compare(theirs.Stage, g.Stage), cmp.Compare(theirs.Successor, g.Successor)) > 0 {
+		g.Stage, g.Successor, changed = theirs.Stage, theirs.Successor, true
 	}
 	for m, host := range theirs.Hosts {
 		if host.Generation > g.Hosts[m].Generation {

@@ -14,7 +14,7 @@ func TestLayoutsMergeAlikeInAnyOrder(t *testing.T) {
 		for i := range changes {
 			g := Group{ID: GroupID(r.IntN(3)), Stage: Stage(r.IntN(4)), Hosts: make([]Host, 3)}
 			if g.Stage >= Retiring {
-				g.Heir = g.ID + 1 + GroupID(r.IntN(2))
+				g.Successor = g.ID + 1 + GroupID(r.IntN(2))
 			}
 			for m := range g.Hosts {
 				generation := r.IntN(3)
@@ -36,16 +36,16 @@ func TestLayoutsMergeAlikeInAnyOrder(t *testing.T) {
 }
 
 func TestLayoutMerge(t *testing.T) {
-	group := func(token uint64, stage Stage, heir GroupID) Group {
-		return Group{ID: 1, Token: token, Stage: stage, Heir: heir, Hosts: make([]Host, 1)}
+	group := func(token uint64, stage Stage, successor GroupID) Group {
+		return Group{ID: 1, Token: token, Stage: stage, Successor: successor, Hosts: make([]Host, 1)}
 	}
 	for name, c := range map[string]struct{ ours, theirs, want Group }{
-		"the first claim on a number stands":  {group(1, Joining, 0), group(2, Joining, 0), group(1, Joining, 0)},
-		"until another has won":               {group(1, Joining, 0), group(2, Active, 0), group(2, Active, 0)},
-		"and the winner stays":                {group(2, Active, 0), group(1, Joining, 0), group(2, Active, 0)},
-		"an heir cannot be older":             {group(1, Active, 0), group(1, Retiring, 0), group(1, Active, 0)},
-		"nor the group itself":                {group(1, Active, 0), group(1, Retiring, 1), group(1, Active, 0)},
-		"the heir that has the lists is kept": {group(1, Retired, 2), group(1, Retiring, 3), group(1, Retired, 2)},
+		"the first claim on a number stands":       {group(1, Joining, 0), group(2, Joining, 0), group(1, Joining, 0)},
+		"until another has won":                    {group(1, Joining, 0), group(2, Active, 0), group(2, Active, 0)},
+		"and the winner stays":                     {group(2, Active, 0), group(1, Joining, 0), group(2, Active, 0)},
+		"a successor cannot be older":              {group(1, Active, 0), group(1, Retiring, 0), group(1, Active, 0)},
+		"nor the group itself":                     {group(1, Active, 0), group(1, Retiring, 1), group(1, Active, 0)},
+		"the successor that has the lists is kept": {group(1, Retired, 2), group(1, Retiring, 3), group(1, Retired, 2)},
 	} {
 		if got, _ := (Layout{[]Group{c.ours}}).Merge(Layout{[]Group{c.theirs}}, 1); !reflect.DeepEqual(got.Groups, []Group{c.want}) {
 			t.Errorf("%s: got %v", name, got)

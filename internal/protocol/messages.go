@@ -245,7 +245,7 @@ type (
 	// Series is what an acceptor knows of a series. Its numbers, Closed and Dropped only ever grow.
 	Series struct {
 		ID            SeriesID
-		Seats         []Incarnation // for each member, its latest incarnation known to the opener
+		Incarnations  []Incarnation // for each member, its latest incarnation known to the opener
 		Unconfirmed   []Incarnation // other incarnations, of members then away, that the opener's peers knew of
 		Reach         uint32        // no epoch from here on exists yet
 		Current       uint32        // ids are no longer minted below this epoch

@@ -12,10 +12,10 @@ import (
 // A transcript is what the current command has to show. It has no times, and says each thing
 // once however often it is repeated, so that tuning a timer does not change it.
 type transcript struct {
-	submits map[string]protocol.Submit
-	names   map[protocol.ID]string
-	order   []string // of the transactions
-	boots   map[protocol.Incarnation]string
+	submits      map[string]protocol.Submit
+	names        map[protocol.ID]string
+	order        []string // of the transactions
+	incarnations map[protocol.Incarnation]string
 
 	show  filter
 	lines []string
@@ -94,7 +94,7 @@ func (t *transcript) describe(m protocol.Message) string {
 }
 
 func (t *transcript) ballot(b protocol.Ballot) string {
-	return fmt.Sprintf("ballot %d%s", b.Round, t.boots[b.Owner])
+	return fmt.Sprintf("ballot %d%s", b.Round, t.incarnations[b.Owner])
 }
 
 func (t *transcript) register(r protocol.Register) string {

@@ -24,13 +24,13 @@ type (
 		StoppedAt []Mark
 		ClosedAt  []Mark
 		Settled   []ServiceFloor
-		Shelved   Ranges // open epochs whose state is in the archive
+		Spilled   Ranges // open epochs whose state is in the archive
 	}
 
 	// EpochRecord is all of an acceptor's state for an open epoch. It replaces the epoch's earlier records.
 	EpochRecord struct {
 		Epoch              Epoch
-		Shelved            bool // from here on the state is in the archive
+		Spilled            bool // from here on the state is in the archive
 		Promised, Accepted Ballot
 		List               List
 		Services           []string

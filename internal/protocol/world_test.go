@@ -125,7 +125,7 @@ func (w *world) start(p *process) {
 		a.Start(w.now, p.log.archiveLost)
 		p.log.archiveLost = false
 		a.Synced(w.now, p.log.sync())
-		p.machine, w.boots[a.Status().Incarnation] = a, p.name
+		p.machine, w.incarnations[a.Status().Incarnation] = a, p.name
 	case protocol.RoleParticipant:
 		p.machine = participant.New(w.size, p, p.store, nil)
 	case protocol.RoleClient:

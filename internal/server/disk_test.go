@@ -177,7 +177,7 @@ func TestAFailingDiskLeavesAndReturns(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			g := startGroup(t)
-			h, boot := g.book(2), g.status(2).Boot
+			h, incarnation := g.book(2), g.status(2).Incarnation
 			fault := errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if slices.Contains(c.ops, op.Kind) {
 					return c.err
@@ -199,8 +199,8 @@ func TestAFailingDiskLeavesAndReturns(t *testing.T) {
 			g.members[2].fault.Store(nil)
 			g.awaitServing(1, 2)
 			g.await("it to hear from its peers", func() bool { return g.status(2).Disk == "ok" })
-			if g.status(2).Boot == boot {
-				t.Error("it carried on as the same boot, whose last writes nobody can be sure of")
+			if g.status(2).Incarnation == incarnation {
+				t.Error("it carried on as the same incarnation, whose last writes nobody can be sure of")
 			}
 			g.recall(h)
 			g.book(2)
@@ -217,7 +217,7 @@ func (g *group) staleMajority() (id keelwright.ID, backup string) {
 	g.start(2)
 	g.awaitServing(2)
 	g.members[1].stop()
-	tx := g.beginAt(2) // so its series seats this boot
+	tx := g.beginAt(2) // so its series names this incarnation
 	check(g.client.Submit(g.within(settleLimit), tx))
 	g.members[0].stop()
 	g.members[2].stop()

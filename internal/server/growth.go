@@ -14,22 +14,22 @@ import (
 // ErrSuperseded ends a server whose place in the cluster has been taken.
 var ErrSuperseded = errors.New("another machine has taken this acceptor's place in the cluster; erase its data directory")
 
-// replaced is called by handshakes, outside the boot's turns.
+// replaced is called by handshakes, outside the incarnation's turns.
 func (s *server) replaced(id pki.Identity) bool {
-	b := s.state.Load().boot
+	b := s.state.Load().incarnation
 	return b != nil && b.Replaced(id)
 }
 
 // Layout implements [admin.Source].
 func (s *server) Layout(ctx context.Context) (protocol.Layout, error) {
-	return inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) protocol.Layout { return b.Acceptor.Layout() })
+	return inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Incarnation) protocol.Layout { return b.Acceptor.Layout() })
 }
 
 // Amend implements [admin.Source].
 func (s *server) Amend(ctx context.Context, change protocol.Layout) (protocol.Layout, error) {
 	for _, g := range change.Groups {
 		if !g.Valid(s.profile.GroupSize) {
-			return protocol.Layout{}, fmt.Errorf("group %d needs %d hosts, and an heir younger than itself if it is retiring", g.ID, s.profile.GroupSize)
+			return protocol.Layout{}, fmt.Errorf("group %d needs %d hosts, and a successor younger than itself if it is retiring", g.ID, s.profile.GroupSize)
 		}
 		// What is logged must be readable again.
 		if err := config.CheckGroup(g); err != nil {
@@ -37,7 +37,7 @@ func (s *server) Amend(ctx context.Context, change protocol.Layout) (protocol.La
 		}
 	}
 	st, saved := s.state.Load(), make(chan protocol.Layout, 1)
-	refusal, err := inTurn(ctx, st, func(now time.Duration, b *Boot) error {
+	refusal, err := inTurn(ctx, st, func(now time.Duration, b *Incarnation) error {
 		return b.Acceptor.Amend(now, change, func(l protocol.Layout) { saved <- l })
 	})
 	if err = errors.Join(refusal, err); err != nil {

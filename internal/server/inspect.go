@@ -27,7 +27,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 		busy  admin.Busy
 	}
 	current := s.state.Load()
-	st, err := inTurn(ctx, current, func(_ time.Duration, b *Boot) counts {
+	st, err := inTurn(ctx, current, func(_ time.Duration, b *Incarnation) counts {
 		link, machine, _ := current.pipe.busy()
 		return counts{b.Acceptor.Status(), b.Endpoint.Stats(), b.Ended(), admin.Busy{Link: link, Protocol: machine}}
 	})
@@ -47,11 +47,11 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	default:
 		out.Disk = admin.DiskOK
 	}
-	out.Boot, out.Serving = fmt.Sprintf("%016x", uint64(st.Incarnation)), st.Notice.Serving
+	out.Incarnation, out.Serving = fmt.Sprintf("%016x", uint64(st.Incarnation)), st.Notice.Serving
 	if out.Serving && st.Notice.Epoch != (protocol.Epoch{}) {
 		out.Epoch = st.Notice.Epoch.String()
 	}
-	out.Clients, out.InFlight, out.OpenEpochs, out.MissingLists = st.Clients, st.InFlight, st.OpenEpochs+st.ShelvedEpochs, st.MissingLists
+	out.Clients, out.InFlight, out.OpenEpochs, out.MissingLists = st.Clients, st.InFlight, st.OpenEpochs+st.SpilledEpochs, st.MissingLists
 	out.EpochsBeforeRestart, out.LostEpochs, out.InDoubtInLostEpochs = st.EpochsBeforeRestart, st.LostEpochs, st.Handover.InDoubt
 	if !st.Joined { // it cannot know yet what it lacks, and an operator must not read "nothing"
 		out.MissingLists = max(out.MissingLists, 1)
@@ -106,7 +106,7 @@ func byCause(counts []uint64) map[string]uint64 {
 
 // Transaction implements [admin.Source].
 func (s *server) Transaction(ctx context.Context, id [28]byte) (admin.Transaction, error) {
-	v, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Boot) acceptor.View {
+	v, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Incarnation) acceptor.View {
 		return b.Acceptor.Inspect(protocol.IDFromBytes(id))
 	})
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 
 // Pending implements [admin.Source].
 func (s *server) Pending(ctx context.Context, atLeast time.Duration) (admin.Pending, error) {
-	return inTurn(ctx, s.state.Load(), func(now time.Duration, b *Boot) admin.Pending {
+	return inTurn(ctx, s.state.Load(), func(now time.Duration, b *Incarnation) admin.Pending {
 		oldest, total := b.Acceptor.Pending(now, atLeast, admin.MaxPending)
 		out := admin.Pending{Total: total}
 		for _, p := range oldest {
@@ -37,7 +37,7 @@ func (s *server) progress(p acceptor.Progress) admin.Progress {
 
 // GiveUp implements [admin.Source].
 func (s *server) GiveUp(ctx context.Context, id [28]byte) error {
-	_, err := inTurn(ctx, s.state.Load(), func(now time.Duration, b *Boot) struct{} {
+	_, err := inTurn(ctx, s.state.Load(), func(now time.Duration, b *Incarnation) struct{} {
 		b.Acceptor.GiveUp(now, protocol.IDFromBytes(id))
 		return struct{}{}
 	})
@@ -46,7 +46,7 @@ func (s *server) GiveUp(ctx context.Context, id [28]byte) error {
 
 // Force implements [admin.Source].
 func (s *server) Force(ctx context.Context, id [28]byte, commit bool) error {
-	refusal, err := inTurn(ctx, s.state.Load(), func(now time.Duration, b *Boot) error {
+	refusal, err := inTurn(ctx, s.state.Load(), func(now time.Duration, b *Incarnation) error {
 		return b.Acceptor.Force(now, protocol.IDFromBytes(id), commit)
 	})
 	if err = errors.Join(refusal, err); err == nil {

@@ -27,14 +27,14 @@ func TestARestartWaitsForFewSyncs(t *testing.T) {
 		case op.Kind != errorfs.OpFileSync && op.Kind != errorfs.OpFileSyncData:
 		case !strings.HasPrefix(op.Path, g.path(0, "log")):
 			<-released
-		case g.status(0).Boot == "":
+		case g.status(0).Incarnation == "":
 			logSyncs.Add(1)
 		}
 		return nil
 	})
 	g.members[0].fault.Store(&slow)
 	g.start(0)
-	g.await("it to start", func() bool { return g.status(0).Boot != "" })
+	g.await("it to start", func() bool { return g.status(0).Incarnation != "" })
 	if n := logSyncs.Load(); n > mostSyncs {
 		t.Errorf("it waited for %d syncs of its log, want at most %d", n, mostSyncs)
 	}

@@ -36,7 +36,7 @@ type Options struct {
 	FS       vfs.FS
 	Logger   *slog.Logger
 	Metrics  string            // the address on which to serve package monitor
-	Ready    func()            // called each time that a boot first can serve
+	Ready    func()            // called each time that an incarnation first can serve
 	OnBallot func(id [28]byte) // called when a ballot above 0 begins
 
 	// Network returns what the protocol should use in place of its node, so that a test can say what its links measure.
@@ -65,7 +65,7 @@ type server struct {
 }
 
 // Run serves until ctx ends. When the disk fails the acceptor leaves the cluster, and comes back
-// as a new boot once the disk works.
+// as a new incarnation once the disk works.
 func Run(ctx context.Context, p *config.Profile, opts Options) error {
 	dir, err := lockDirectory(opts.FS, p, false)
 	if err != nil {
@@ -109,7 +109,7 @@ func Run(ctx context.Context, p *config.Profile, opts Options) error {
 	g.Go(func() error { return admin.Serve(ctx, s.admins, s.keyring, s) })
 	g.Go(func() error { return s.trust.follow(ctx) })
 	g.Go(func() error { return s.services.follow(ctx) })
-	g.Go(func() error { return s.runBoots(ctx) })
+	g.Go(func() error { return s.runIncarnations(ctx) })
 	return g.Wait()
 }
 
@@ -121,9 +121,9 @@ type listenError struct {
 func (e listenError) Error() string { return fmt.Sprintf("cannot listen on %s: %v", e.addr, e.err) }
 func (e listenError) Unwrap() error { return e.err }
 
-func (s *server) runBoots(ctx context.Context) error {
+func (s *server) runIncarnations(ctx context.Context) error {
 	for ctx.Err() == nil {
-		err := s.runBoot(ctx)
+		err := s.runIncarnation(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -139,7 +139,7 @@ func (s *server) runBoots(ctx context.Context) error {
 		if err == nil {
 			continue
 		}
-		if before := s.state.Swap(&state{failure: err}); before.boot != nil {
+		if before := s.state.Swap(&state{failure: err}); before.incarnation != nil {
 			s.Logger.Error("the disk has failed; this acceptor is out of all quorums until it works again", "dir", s.dir.path, "err", err)
 		} else if before.failure.Error() != err.Error() {
 			s.Logger.Warn("the disk does not work", "dir", s.dir.path, "err", err)
@@ -152,15 +152,15 @@ func (s *server) runBoots(ctx context.Context) error {
 	return nil
 }
 
-// runBoot returns when ctx ends or the disk fails.
-func (s *server) runBoot(ctx context.Context) error {
+// runIncarnation returns when ctx ends or the disk fails.
+func (s *server) runIncarnation(ctx context.Context) error {
 	lists, err := archive.Open(s.dir.fs, s.dir.join(archiveName))
 	if err != nil {
 		return err
 	}
 	defer lists.Close()
 	pipe := newPipeline(s.splitRule())
-	b, err := OpenBoot(0, s.bootConfig(lists, pipe))
+	b, err := OpenIncarnation(0, s.incarnationConfig(lists, pipe))
 	if err != nil {
 		return err
 	}
@@ -204,7 +204,7 @@ func (s *server) runBoot(ctx context.Context) error {
 	}
 	pipe.start(runner)
 	defer pipe.stop()
-	st := &state{boot: b, runner: runner, pipe: pipe, ended: ctx.Done()}
+	st := &state{incarnation: b, runner: runner, pipe: pipe, ended: ctx.Done()}
 	s.state.Store(st)
 
 	var wg sync.WaitGroup
@@ -217,11 +217,11 @@ func (s *server) runBoot(ctx context.Context) error {
 	return err
 }
 
-func (s *server) bootConfig(lists Archive, pipe *pipeline) BootConfig {
+func (s *server) incarnationConfig(lists Archive, pipe *pipeline) IncarnationConfig {
 	var seed [32]byte
 	crand.Read(seed[:])
 	p := s.profile
-	cfg := BootConfig{
+	cfg := IncarnationConfig{
 		Network: pipe.network,
 		Acceptor: acceptor.Config{
 			Self: p.Self().Member(), Size: p.GroupSize, Group: p.Self().Group(), Layout: p.Layout(),

@@ -8,13 +8,13 @@ import (
 	"github.com/keelwright/keelwright/internal/node"
 )
 
-// state is the current boot, or why there is none.
+// state is the current incarnation, or why there is none.
 type state struct {
-	boot    *Boot
-	runner  *node.Runner
-	pipe    *pipeline
-	ended   <-chan struct{}
-	failure error
+	incarnation *Incarnation
+	runner      *node.Runner
+	pipe        *pipeline
+	ended       <-chan struct{}
+	failure     error
 }
 
 // syncLog is the group commit: whatever is appended during one sync goes out with the next.
@@ -25,7 +25,7 @@ func (st *state) syncLog(dirty <-chan struct{}) error {
 			return nil
 		case <-dirty:
 		}
-		index, err := st.boot.Log.Sync()
+		index, err := st.incarnation.Log.Sync()
 		if err != nil {
 			return err
 		}
@@ -49,26 +49,26 @@ func (st *state) every(interval time.Duration, f func() error) error {
 }
 
 func (st *state) checkpoint() error {
-	keepFrom, err := inTurn(context.Background(), st, func(now time.Duration, b *Boot) uint64 { return b.Acceptor.Checkpoint(now) })
+	keepFrom, err := inTurn(context.Background(), st, func(now time.Duration, b *Incarnation) uint64 { return b.Acceptor.Checkpoint(now) })
 	if err != nil {
 		return err
 	}
-	return st.boot.Trim(keepFrom)
+	return st.incarnation.Trim(keepFrom)
 }
 
-// inTurn returns what f does when it has the boot to itself.
-func inTurn[T any](ctx context.Context, st *state, f func(now time.Duration, b *Boot) T) (result T, err error) {
-	if st.boot == nil {
+// inTurn returns what f does when it has the incarnation to itself.
+func inTurn[T any](ctx context.Context, st *state, f func(now time.Duration, b *Incarnation) T) (result T, err error) {
+	if st.incarnation == nil {
 		return result, st.failure
 	}
 	done := make(chan T, 1)
 	st.runner.Do(func(now time.Duration) {
-		st.pipe.exclusive(now, func(now time.Duration) { done <- f(now, st.boot) })
+		st.pipe.exclusive(now, func(now time.Duration) { done <- f(now, st.incarnation) })
 	})
 	return await(ctx, st, done)
 }
 
-// await receives a result, unless the boot that owes it ends first.
+// await receives a result, unless the incarnation that owes it ends first.
 func await[T any](ctx context.Context, st *state, done <-chan T) (result T, err error) {
 	select {
 	case result = <-done:

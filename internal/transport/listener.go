@@ -59,7 +59,7 @@ func (l *listener) receive(now time.Duration, from netip.AddrPort, k kind, id se
 	}
 	c, element := cookie(body), l.byID[id]
 	if !l.issued(now, from, id, c) || element == nil && k == kindFinish {
-		l.e.reset(from, id) // probably begun with our previous boot
+		l.e.reset(from, id) // probably begun with our previous incarnation
 		return false
 	}
 	if element == nil {

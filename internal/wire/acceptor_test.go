@@ -24,7 +24,7 @@ type target struct {
 	records  uint64
 	logBytes int
 	lists    map[protocol.Epoch]protocol.List
-	shelved  map[protocol.Epoch]protocol.EpochRecord
+	spilled  map[protocol.Epoch]protocol.EpochRecord
 }
 
 const (
@@ -33,7 +33,7 @@ const (
 )
 
 func newTarget(t *testing.T) *target {
-	a := &target{t: t, lists: map[protocol.Epoch]protocol.List{}, shelved: map[protocol.Epoch]protocol.EpochRecord{}}
+	a := &target{t: t, lists: map[protocol.Epoch]protocol.List{}, spilled: map[protocol.Epoch]protocol.EpochRecord{}}
 	a.Acceptor = acceptor.New(acceptor.Config{
 		Size: 1, Services: services, VoteDeadline: time.Second, Retention: time.Second,
 		Epochs: acceptor.EpochConfig{Length: time.Second, Transactions: 64, SubmitWindow: time.Second, LogRecords: 1 << 20},
@@ -73,13 +73,13 @@ func (a *target) List(e protocol.Epoch) (protocol.List, bool) {
 	l, ok := a.lists[e]
 	return l, ok
 }
-func (a *target) Shelve(r protocol.EpochRecord) { a.shelved[r.Epoch] = r }
-func (a *target) Shelved(e protocol.Epoch) (protocol.EpochRecord, bool) {
-	r, ok := a.shelved[e]
+func (a *target) Spill(r protocol.EpochRecord) { a.spilled[r.Epoch] = r }
+func (a *target) Spilled(e protocol.Epoch) (protocol.EpochRecord, bool) {
+	r, ok := a.spilled[e]
 	return r, ok
 }
 func (a *target) PutList(e protocol.Epoch, l protocol.List) { a.lists[e] = l }
-func (a *target) DropShelved(e protocol.Epoch)              { delete(a.shelved, e) }
+func (a *target) DropSpilled(e protocol.Epoch)              { delete(a.spilled, e) }
 
 func (a *target) DropLists(protocol.SeriesID, protocol.Range) {}
 

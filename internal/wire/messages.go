@@ -231,11 +231,11 @@ func (c *codec) list(l *protocol.List) {
 	c.services(&l.Services)
 }
 
-func (c *codec) standing(m *protocol.Hello) {
+func (c *codec) hello(m *protocol.Hello) {
 	uvarint(c, &m.Version)
 	random(c, &m.Incarnation)
-	c.boots(&m.Lineage)
-	c.bootRange(&m.Earlier)
+	c.incarnations(&m.Lineage)
+	c.incarnationRange(&m.Earlier)
 	c.bool(&m.Informed)
 	c.bool(&m.Old)
 	c.bool(&m.Stalled)
@@ -250,21 +250,21 @@ func (c *codec) catalog(m *protocol.Catalog) {
 	}
 }
 
-func (c *codec) boots(list *[]protocol.Incarnation) {
+func (c *codec) incarnations(list *[]protocol.Incarnation) {
 	for i := range each(c, list, 8) {
 		random(c, &(*list)[i])
 	}
 }
 
-func (c *codec) bootRange(r *protocol.IncarnationRange) {
+func (c *codec) incarnationRange(r *protocol.IncarnationRange) {
 	uvarint(c, &r.First)
 	uvarint(c, &r.Last)
 }
 
 func (c *codec) series(m *protocol.Series) {
 	random(c, &m.ID)
-	c.boots(&m.Seats)
-	c.boots(&m.Unconfirmed)
+	c.incarnations(&m.Incarnations)
+	c.incarnations(&m.Unconfirmed)
 	uvarint(c, &m.Reach)
 	uvarint(c, &m.Current)
 	uvarint(c, &m.Expired)
@@ -290,7 +290,7 @@ func (c *codec) extended(m *protocol.Extended) {
 
 func (c *codec) diskRecord(m *protocol.DiskRecord) {
 	c.positions(&m.Incarnations)
-	c.bootRange(&m.Earlier)
+	c.incarnationRange(&m.Earlier)
 	c.positions(&m.Seen)
 	c.bool(&m.Informed)
 	uvarint(c, &m.Uptime)
@@ -301,12 +301,12 @@ func (c *codec) seriesRecord(m *protocol.SeriesRecord) {
 	c.marks(&m.StoppedAt)
 	c.marks(&m.ClosedAt)
 	c.serviceFloors(&m.Settled)
-	c.ranges(&m.Shelved)
+	c.ranges(&m.Spilled)
 }
 
 func (c *codec) epochRecord(m *protocol.EpochRecord) {
 	c.epochName(&m.Epoch)
-	c.bool(&m.Shelved)
+	c.bool(&m.Spilled)
 	c.ballot(&m.Promised)
 	c.ballot(&m.Accepted)
 	c.list(&m.List)
@@ -351,7 +351,7 @@ func (c *codec) layout(m *protocol.Layout) {
 		uvarint(c, &g.ID)
 		random(c, &g.Token)
 		uvarint(c, &g.Stage)
-		uvarint(c, &g.Heir)
+		uvarint(c, &g.Successor)
 		c.require(g.Stage <= protocol.Retired)
 		for j := range each(c, &g.Hosts, 3) {
 			c.text(&g.Hosts[j].Address)
@@ -371,4 +371,4 @@ func (c *codec) receipt(m *protocol.HandoverAck) {
 	c.ranges(&m.Has)
 }
 
-func (c *codec) handed(m *protocol.HandoverDone) { uvarint(c, &m.Heir) }
+func (c *codec) handoverDone(m *protocol.HandoverDone) { uvarint(c, &m.Successor) }

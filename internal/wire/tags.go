@@ -33,7 +33,7 @@ const (
 	tagClose2b
 	tagFetch
 	tagClosed
-	tagStanding
+	tagHello
 	tagSeries
 	tagExtend
 	tagExtended
@@ -155,8 +155,8 @@ func (c *codec) encode(m protocol.Message) {
 		c.tag(tagClosed)
 		c.closed(&m)
 	case protocol.Hello:
-		c.tag(tagStanding)
-		c.standing(&m)
+		c.tag(tagHello)
+		c.hello(&m)
 	case protocol.Series:
 		c.tag(tagSeries)
 		c.series(&m)
@@ -183,7 +183,7 @@ func (c *codec) encode(m protocol.Message) {
 		c.receipt(&m)
 	case protocol.HandoverDone:
 		c.tag(tagHanded)
-		c.handed(&m)
+		c.handoverDone(&m)
 	case protocol.Tombstones:
 		c.tag(tagTombstones)
 		random(c, &m.Sum)
@@ -286,8 +286,8 @@ func (c *codec) decode() protocol.Message {
 		return m
 	case tagClosed:
 		return read(c, (*codec).closed)
-	case tagStanding:
-		return read(c, (*codec).standing)
+	case tagHello:
+		return read(c, (*codec).hello)
 	case tagSeries:
 		return read(c, (*codec).series)
 	case tagExtend:
@@ -307,7 +307,7 @@ func (c *codec) decode() protocol.Message {
 	case tagReceipt:
 		return read(c, (*codec).receipt)
 	case tagHanded:
-		return read(c, (*codec).handed)
+		return read(c, (*codec).handoverDone)
 	case tagIntroduce:
 		return read(c, (*codec).introduce)
 	case tagWelcome:

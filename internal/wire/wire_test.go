@@ -30,14 +30,14 @@ var (
 	list     = protocol.List{Committed: []protocol.Digest{digest}, Services: services}
 	position = protocol.Position{Incarnation: 0xc1c2_c3c4_c5c6_c7c8, Index: 1000}
 	series   = protocol.Series{
-		ID: epoch.Series, Seats: []protocol.Incarnation{1, 2, 3}, Unconfirmed: []protocol.Incarnation{4}, Reach: 320, Current: 301, Expired: 7,
+		ID: epoch.Series, Incarnations: []protocol.Incarnation{1, 2, 3}, Unconfirmed: []protocol.Incarnation{4}, Reach: 320, Current: 301, Expired: 7,
 		Closed:        protocol.Ranges{{From: 0, To: 280}, {From: 281, To: 282}},
 		Dropped:       protocol.Ranges{{From: 0, To: 5}},
 		Missing:       protocol.Ranges{{From: 9, To: 10}},
 		Unrecoverable: true,
 	}
 	layout = protocol.Layout{Groups: []protocol.Group{{
-		ID: 1, Token: 7, Stage: protocol.Retiring, Heir: 2,
+		ID: 1, Token: 7, Stage: protocol.Retiring, Successor: 2,
 		Hosts: []protocol.Host{{Address: "a:1", Zone: "z", Generation: 3}},
 	}}}
 	diskRecord   = protocol.DiskRecord{Incarnations: []protocol.Position{position}, Earlier: protocol.IncarnationRange{First: 3, Last: 5}, Seen: []protocol.Position{{Incarnation: 9}}, Informed: true, Uptime: time.Minute}
@@ -46,10 +46,10 @@ var (
 		StoppedAt: []protocol.Mark{{Below: 301, At: time.Second}},
 		ClosedAt:  []protocol.Mark{{Below: 280, At: 2 * time.Second}},
 		Settled:   []protocol.ServiceFloor{{Service: "port", Below: 270, Key: "0123abcd"}},
-		Shelved:   protocol.Ranges{{From: 283, To: 290}},
+		Spilled:   protocol.Ranges{{From: 283, To: 290}},
 	}
 	epochRecord = protocol.EpochRecord{
-		Epoch: epoch, Shelved: true, Promised: ballot, Accepted: ballot, List: list, Services: services,
+		Epoch: epoch, Spilled: true, Promised: ballot, Accepted: ballot, List: list, Services: services,
 		Transactions: []protocol.TransactionRecord{
 			{Digest: digest, Roster: []uint32{1, 0}, Outcome: protocol.Committed},
 			{Outcome: protocol.Aborted, Contest: &protocol.Contest{Promised: ballot, Accepted: &abort, Why: why}},
@@ -106,7 +106,7 @@ var samples = []protocol.Message{
 	layout,
 	protocol.HandoverOffer{Series: series, Settled: seriesRecord.Settled},
 	protocol.HandoverAck{Series: epoch.Series, Has: series.Closed},
-	protocol.HandoverDone{Heir: 2},
+	protocol.HandoverDone{Successor: 2},
 	protocol.Tombstones{Sum: 1<<63 + 5},
 	protocol.Submit{ID: id, Ops: []protocol.Op{op, op}, Again: true, Replicas: []protocol.Replica{0, 1 << 63}},
 	protocol.Prepare{ID: id, Op: op, Retries: 255, Client: "client/web"},

@@ -74,7 +74,7 @@ func (r *rig) retire(group int, names []string, meanwhile func()) {
 }
 
 // growAndShrink moves the cluster to a second group, with crashes on the way. A service that holds
-// parts is away from before the retirement until after it, and must learn from the heir.
+// parts is away from before the retirement until after it, and must learn from the successor.
 func growAndShrink(r *rig) {
 	old := r.shuffled(r.acceptors)
 	young := r.shuffled(r.addGroup(1, func([]string) {}))

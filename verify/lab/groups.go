@@ -71,9 +71,9 @@ func (r *run) beginChanges(ctx context.Context) {
 		}
 		if planned.Removed != scenario.Forever {
 			change(planned.Removed, fmt.Sprint("removing group ", g), func(s system.Grower, say func(string)) error {
-				heir, err := s.RemoveGroup(ctx, r.nodes, g, say)
+				successor, err := s.RemoveGroup(ctx, r.nodes, g, say)
 				if err == nil {
-					r.recordGroup(g, func(record *history.Group) { record.Retired, record.Heir = history.Now(), heir })
+					r.recordGroup(g, func(record *history.Group) { record.Retired, record.Successor = history.Now(), successor })
 					close(r.changes.retired[g])
 				}
 				return err
@@ -89,7 +89,7 @@ func (r *run) recordGroup(g int, change func(*history.Group)) {
 }
 
 // finishChanges waits for the changes that outlast the load, so that the last lookups have to
-// be answered by the heirs. One that does not end in time fails the run.
+// be answered by the successors. One that does not end in time fails the run.
 func (r *run) finishChanges(context.Context) error {
 	defer time.AfterFunc(changeLimit, r.changes.cancel).Stop()
 	r.changes.Wait()

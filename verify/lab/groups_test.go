@@ -22,7 +22,7 @@ func TestGroupsAreAddedAndRemovedUnderFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if g := run.Groups; len(g) != 2 || g[0].Retired == 0 || g[0].Heir != 1 || g[1].Added == 0 {
+	if g := run.Groups; len(g) != 2 || g[0].Retired == 0 || g[0].Successor != 1 || g[1].Added == 0 {
 		t.Errorf("the changes did not all end: %+v", g)
 	}
 }

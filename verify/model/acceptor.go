@@ -62,7 +62,7 @@ func (a *acceptor) standing() standing {
 	if a.boot == restartedBoot {
 		return restarted
 	}
-	return seated
+	return unrestarted
 }
 
 // record counts a member once, however many of its boots answer.

@@ -55,7 +55,7 @@ func (m Model) lose(s *state, i int, next boot) {
 		return
 	}
 	for p := commitIn0; p <= m.lastSlot(); p++ {
-		if t := m.tally(s, p); t.Seated+t.Unseated+t.Lost > 0 {
+		if t := m.tally(s, p); t.Unrestarted+t.Restarted+t.Lost > 0 {
 			a.record(p, barred)
 		}
 	}
@@ -71,7 +71,7 @@ var promisesAndReports = [slots]string{
 
 func (m Model) answerFromBadDisk(s *state, i int, p slot, step stepFunc) {
 	worth := m.unseatedStanding(s.acceptors[i].boot)
-	if m.Mutation == CountBoots && s.acceptors[i].answers[p] == seated {
+	if m.Mutation == CountBoots && s.acceptors[i].answers[p] == unrestarted {
 		worth = countedTwice
 	}
 	if s.value(p) != 0 {
@@ -88,11 +88,11 @@ func (m Model) answerFromBadDisk(s *state, i int, p slot, step stepFunc) {
 	}
 }
 
-// unseatedStanding is what an answer is worth if it is not from the seated boot and a whole disk.
+// unseatedStanding is what an answer is worth if it is not from the unrestarted boot and a whole disk.
 func (m Model) unseatedStanding(b boot) standing {
 	switch {
 	case b == listlessBoot && m.Mutation == ListlessStaysSeated:
-		return seated
+		return unrestarted
 	case b == listlessBoot && m.Mutation == ListlessIsOnlyRestarted:
 		return restarted
 	case b == listlessBoot && m.Mutation == ListlessWaits:

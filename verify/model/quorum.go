@@ -16,12 +16,12 @@ func (m Model) tally(s *state, p slot) tally {
 	t := tally{Answers: quorum.Answers{Size: m.Acceptors}, phase2: s.value(p) != 0, ballot0: p < ballot1}
 	for i := range m.Acceptors {
 		switch s.acceptors[i].answers[p] {
-		case seated:
-			t.Seated++
+		case unrestarted:
+			t.Unrestarted++
 		case countedTwice:
-			t.Seated, t.Unseated = t.Seated+1, t.Unseated+1
+			t.Unrestarted, t.Restarted = t.Unrestarted+1, t.Restarted+1
 		case restarted:
-			t.Unseated++
+			t.Restarted++
 		case knownBad:
 			t.Lost++
 		}
@@ -37,14 +37,14 @@ func (m Model) tally(s *state, p slot) tally {
 	}
 	switch m.Mutation {
 	case QuorumOfF:
-		t.Seated += min(t.Seated, 1)
+		t.Unrestarted += min(t.Unrestarted, 1)
 	case CountEveryBadDisk:
-		t.Unseated, t.Lost = t.Unseated+t.Lost, 0
+		t.Restarted, t.Lost = t.Restarted+t.Lost, 0
 	case OneBadDiskCounts:
 		t.Lost = min(t.Lost, 1)
 	case WideLacksOne:
-		if t.Seated+t.Unseated+t.Lost == m.Acceptors-1 {
-			t.Unseated++
+		if t.Unrestarted+t.Restarted+t.Lost == m.Acceptors-1 {
+			t.Restarted++
 		}
 	case BadDiskNeverCounts:
 		t.Lost = 0
@@ -53,16 +53,16 @@ func (m Model) tally(s *state, p slot) tally {
 }
 
 // learns is the rule by which a client or a participant counts ballot 0 for itself. It hears only from
-// seated incarnations.
+// unrestarted incarnations.
 func (m Model) learns(s *state, p slot) bool {
 	heard := quorum.Answers{Size: m.Acceptors}
 	for _, a := range s.acceptors[:m.Acceptors] {
-		if worth := a.answers[p]; worth == seated || worth == restarted && m.Mutation == RestartedTellsLearners {
-			heard.Seated++
+		if worth := a.answers[p]; worth == unrestarted || worth == restarted && m.Mutation == RestartedTellsLearners {
+			heard.Unrestarted++
 		}
 	}
 	if m.Mutation == LearnerBelievesOne {
-		return heard.Seated > 0
+		return heard.Unrestarted > 0
 	}
 	return heard.InBallotZero()
 }
@@ -73,9 +73,9 @@ func (m Model) closes(t tally) bool {
 		t.Lost = 0
 	}
 	if m.Mutation == ListBeforeQuorum && t.phase2 {
-		return t.Seated > 0
+		return t.Unrestarted > 0
 	}
-	return t.Wide() || m.Mutation == CloseWithSeated && t.Seated >= m.majority()
+	return t.Wide() || m.Mutation == CloseWithSeated && t.Unrestarted >= m.majority()
 }
 
 // isQuorum is the rule for both phases of a transaction's own ballots. Conclusive evidence speaks for
@@ -108,7 +108,7 @@ func (m Model) isQuorum(t tally, conclusive bool) bool {
 		}
 	case BareCountsEveryBadDisk:
 		if !t.Wide() {
-			t.UnknownSeries, t.Unseated, t.Lost = true, t.Unseated+t.Lost, 0
+			t.UnknownSeries, t.Restarted, t.Lost = true, t.Restarted+t.Lost, 0
 		}
 	}
 	if conclusive {

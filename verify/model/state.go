@@ -25,7 +25,7 @@ const (
 	Whole        Disks = iota
 	Old                // F go back in time, as far and as often as they like, and nobody can tell
 	Empty              // the same, but they are known to be bad
-	Twin               // F members' seated boots each carry on beside a replacement with an old disk
+	Twin               // F members' unrestarted boots each carry on beside a replacement with an old disk
 	Moving             // like Old, but once such a member has the epoch's list another may go bad
 	TooManyEmpty       // F+1 are known to be bad
 )
@@ -120,7 +120,7 @@ type boot uint8
 const (
 	seatedBoot    boot = iota // the one that the series names
 	restartedBoot             // a later one, with its disk whole
-	twinBoots                 // the seated one, and an oldBoot beside it
+	twinBoots                 // the unrestarted one, and an oldBoot beside it
 	oldBoot                   // a later one, whose disk has gone back in time unseen
 	emptyBoot                 // a later one, known to have lost writes
 	listlessBoot              // the same boot as before, but it has lost the epoch's list
@@ -136,7 +136,7 @@ const (
 	barred          // silent, and the phase began before its present boot did
 	knownBad
 	restarted
-	seated
+	unrestarted
 	countedTwice // only by a mutation
 )
 

@@ -70,7 +70,7 @@ func TestABareRestartedMajorityCannotAnswerALookupThatReachesNoParticipant(t *te
 	forEachSize(t, func(t *testing.T, m Model) { wantAllThreeHistories(t, m, 0) })
 }
 
-// A seated majority that has no record could safely answer a lookup with "aborted", and ask no
+// An unrestarted majority that has no record could safely answer a lookup with "aborted", and ask no
 // participant. But one of its disks might then go back in time, and leave a state that the guarantee
 // P4 requires to be decided.
 func TestAnsweringALookupWithASeatedMajorityWouldCostP4(t *testing.T) {

@@ -28,7 +28,7 @@ var basicBugs = []bug{
 		{protocol, "dl.unsynced = append(dl.unsynced, pendingSync{index: dl.written, to: to, reply: m})", "dl.peers.send(to, m)"},
 	}},
 	{"quorum-of-f", "F acceptors make a quorum.", []edit{
-		{protocol, "a.Seated > a.Size/2", "a.Seated >= a.Size/2"},
+		{protocol, "a.Unrestarted > a.Size/2", "a.Unrestarted >= a.Size/2"},
 	}},
 	{"first-vote-commits", "One prepared vote is enough to commit.", []edit{
 		{protocol, "p.prepared == p.everyService()", "p.prepared != 0"},

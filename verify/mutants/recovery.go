@@ -4,16 +4,16 @@ package main
 var recoveryBugs = []bug{
 	// Quorums.
 	{"restarted-counts-as-seated", "A restarted acceptor counts as if it had been running all along.", []edit{
-		{protocol, "case s.Seats != nil && m.Incarnation == s.Seats[from]:", "case s.Seats != nil && m.Holds(s.Seats[from]):"},
+		{protocol, "case s.Incarnations != nil && m.Incarnation == s.Incarnations[from]:", "case s.Incarnations != nil && m.Holds(s.Incarnations[from]):"},
 	}},
 	{"blank-acceptor-votes", "An acceptor that lost its disk counts like any other.", []edit{
-		{protocol, "case s.Seats != nil && m.Incarnation == s.Seats[from]:", "case s.Seats != nil && (m.Incarnation == s.Seats[from] || m.LostIn(s, from)):"},
+		{protocol, "case s.Incarnations != nil && m.Incarnation == s.Incarnations[from]:", "case s.Incarnations != nil && (m.Incarnation == s.Incarnations[from] || m.LostIn(s, from)):"},
 	}},
 	{"restarted-tells-learners", "A restarted acceptor tells clients and participants what it has accepted.", []edit{
-		{protocol, "e != nil && ga.seatedIn(e.series) {", "e != nil {"},
+		{protocol, "e != nil && ga.runningSince(e.series) {", "e != nil {"},
 	}},
 	{"learner-believes-one", "A client or a participant takes one acceptance for the outcome.", []edit{
-		{protocol, "Seated: heard.Count()}", "Seated: size}"},
+		{protocol, "Unrestarted: heard.Count()}", "Unrestarted: size}"},
 	}},
 	{"learners-told-before-sync", "An acceptor tells clients and participants of an acceptance that is not yet on disk.", []edit{
 		{protocol, "ga.log.onceSynced(func() { ga.report(g) })", "ga.report(g)"},
@@ -43,10 +43,10 @@ var recoveryBugs = []bug{
 		{protocol, "min(a.Lost, a.Size/2)", "a.Lost"},
 	}},
 	{"lost-disk-never-counts", "A lost disk does not count even with every participant.", []edit{
-		{protocol, "return a.Majority() && a.Participants == All", "return a.Seated+a.Unseated > a.Size/2 && a.Participants == All"},
+		{protocol, "return a.Majority() && a.Participants == All", "return a.Unrestarted+a.Restarted > a.Size/2 && a.Participants == All"},
 	}},
 	{"seated-without-participant", "F+1 running acceptors finish a higher ballot with no participant.", []edit{
-		{protocol, "a.seated() && a.Participants >= Some", "a.seated()"},
+		{protocol, "a.unrestarted() && a.Participants >= Some", "a.unrestarted()"},
 	}},
 	{"bare-with-one-participant", "A majority with a restarted member makes do with one participant.", []edit{
 		{protocol, "a.Participants == All", "a.Participants >= Some"},
@@ -73,7 +73,7 @@ var recoveryBugs = []bug{
 	}},
 
 	{"unknown-series-goes-wide", "The acceptors alone make a quorum in a series that none of them knows.", []edit{
-		{protocol, "UnknownSeries: s.Seats == nil", "UnknownSeries: false"},
+		{protocol, "UnknownSeries: s.Incarnations == nil", "UnknownSeries: false"},
 	}},
 	{"informed-by-a-majority", "A new disk takes one peer's catalog for all that it has lost.", []edit{
 		{protocol, "d.HasEveryCatalog() &&", "d.catalogs.Count()+1 > len(d.seen)/2 &&"},
@@ -151,7 +151,7 @@ var recoveryBugs = []bug{
 		{protocol, "return len(e.coordinations) == 0 && e.closing == nil &&", "return false &&"},
 	}},
 	{"shelved-epoch-forgets", "An epoch comes back from the archive without its transactions.", []edit{
-		{protocol, "lg.stats.EpochsUnshelved++", "r.Transactions = nil"},
+		{protocol, "lg.stats.EpochsReloaded++", "r.Transactions = nil"},
 	}},
 
 	// Rosters, and the vote deadline.

@@ -13,7 +13,7 @@ import (
 	"github.com/keelwright/keelwright/internal/storage/wal"
 )
 
-// An acceptor drives a [server.Boot] as [server.Run] does.
+// An acceptor drives a [server.Incarnation] as [server.Run] does.
 type acceptor struct {
 	*process
 	group  *group
@@ -25,7 +25,7 @@ type acceptor struct {
 	promises        promises
 	snapshots       []disk
 
-	boot    *server.Boot
+	boot    *server.Incarnation
 	boots   []protocol.Incarnation // all that it ever had
 	dirty   bool
 	syncing bool
@@ -89,7 +89,7 @@ func (a *acceptor) start() {
 	if a.fs.callsLeft = unlimited; a.diskFails || !a.spared && w.chance(0.05) {
 		a.fs.callsLeft = w.rand.IntN(14)
 	}
-	boot, err := server.OpenBoot(0, server.BootConfig{
+	boot, err := server.OpenIncarnation(0, server.IncarnationConfig{
 		Acceptor: coreacceptor.Config{
 			Self: a.member, Size: len(a.group.members), Services: w.services,
 			Group: a.group.id, Layout: a.profile(),

@@ -21,10 +21,10 @@ type replaced struct {
 
 func newMemArchive() *memArchive { return &memArchive{lists: map[protocol.Epoch][]byte{}} }
 
-// has reports whether an epoch's list or its shelved state is there, under the server's keys.
+// has reports whether an epoch's list or its spilled state is there, under the server's keys.
 func (a *memArchive) has(e protocol.Epoch) bool {
-	list, shelved := protocol.Epoch{Series: e.Series, Number: 2 * e.Number}, protocol.Epoch{Series: e.Series, Number: 2*e.Number + 1}
-	return a.lists[list] != nil || a.lists[shelved] != nil
+	list, spilled := protocol.Epoch{Series: e.Series, Number: 2 * e.Number}, protocol.Epoch{Series: e.Series, Number: 2*e.Number + 1}
+	return a.lists[list] != nil || a.lists[spilled] != nil
 }
 
 func (a *memArchive) set(e protocol.Epoch, blob []byte) {

@@ -72,7 +72,7 @@ func (w *world) moveBadDisk(g *group) {
 func (w *world) demandCatchingUp() {
 	deadline := w.now + catchUpTime
 	for _, g := range w.groups {
-		for g.hasBadDisk() && g.heir == nil {
+		for g.hasBadDisk() && g.successor == nil {
 			if w.runFor(statusInterval); w.now > deadline {
 				away, behind := g.survey()
 				w.violate("a bad disk catches up", "%s has not: %s", g.victim.name, away+behind)

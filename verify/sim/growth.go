@@ -53,9 +53,9 @@ func (w *world) youngestInProfile() protocol.GroupID {
 
 func (w *world) noteRetirements() {
 	for _, a := range w.acceptors {
-		if a.up() && a.group.heir == nil {
+		if a.up() && a.group.successor == nil {
 			if own, _ := a.machine.Layout().Group(a.group.id); own.Stage == protocol.Retired {
-				a.group.heir = w.groups[own.Heir]
+				a.group.successor = w.groups[own.Successor]
 			}
 		}
 	}
@@ -95,14 +95,14 @@ func (w *world) nextChange() (change []protocol.Group, done bool) {
 	}
 	done = true
 	for _, g := range w.groups[:w.retirements] {
-		heir := w.known.Successor(g.id, protocol.Retired)
+		successor := w.known.Successor(g.id, protocol.Retired)
 		switch entry := g.founding(); {
 		case g.switchedOff:
 			continue
-		case heir == g.id:
-			entry.Stage, entry.Heir = protocol.Retiring, g.id+1
+		case successor == g.id:
+			entry.Stage, entry.Successor = protocol.Retiring, g.id+1
 			change = append(change, entry)
-		case w.allSaved(w.groups[heir:heir+1], g, protocol.Retired):
+		case w.allSaved(w.groups[successor:successor+1], g, protocol.Retired):
 			w.switchOff(g)
 		}
 		done = false
@@ -148,7 +148,7 @@ func (w *world) allSaved(groups []*group, subject *group, stage protocol.Stage) 
 	})
 }
 
-// switchOff ends a group for good. Whoever has not yet heard of its heir is given a new profile.
+// switchOff ends a group for good. Whoever has not yet heard of its successor is given a new profile.
 func (w *world) switchOff(g *group) {
 	w.logf("group %d is switched off", g.id)
 	w.count(groupsRetired)
@@ -164,7 +164,7 @@ func (w *world) switchOff(g *group) {
 			}
 		}
 	}
-	g.switchedOff, g.switchedOffAt, g.heir = true, w.now, w.groups[w.known.Successor(g.id, protocol.Retired)]
+	g.switchedOff, g.switchedOffAt, g.successor = true, w.now, w.groups[w.known.Successor(g.id, protocol.Retired)]
 	for _, a := range g.members {
 		a.switchedOff = true
 	}

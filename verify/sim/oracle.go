@@ -162,8 +162,8 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		if marks := a.reaches[r.Series.ID]; len(marks) == 0 || marks[len(marks)-1].reach < r.Series.Reach {
 			a.reaches[r.Series.ID] = append(marks, mark{r.Series.Reach, w.now})
 		}
-		if len(r.Series.Seats) > 0 {
-			w.seats[r.Series.ID] = r.Series.Seats
+		if len(r.Series.Incarnations) > 0 {
+			w.seats[r.Series.ID] = r.Series.Incarnations
 		}
 	case protocol.Phase2a:
 		t, outcome := w.transaction(r.ID), r.Votes.Outcome()

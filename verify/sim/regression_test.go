@@ -148,7 +148,7 @@ func TestAClientThatKeepsGivingUpStillAsksOtherAcceptors(t *testing.T) {
 }
 
 // A client asks about a transaction for the first time after its group has retired.
-func TestAnHeirOwesWhateverItsPredecessorDidNotLose(t *testing.T) {
+func TestASuccessorOwesWhateverItsPredecessorDidNotLose(t *testing.T) {
 	for _, wiped := range []int{0, 1, 2, 3} {
 		w := calmWorld(t, func(p *plan) { p.groupCount, p.retirements, p.manyWipes = 2, 1, true })
 		w.play(t, func() {

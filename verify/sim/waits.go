@@ -98,9 +98,9 @@ func (w *world) owedSince(x wait) time.Duration {
 	if x.t.exposed {
 		since = max(since, w.revokedAt)
 	}
-	// A group's heir answers for it once it has retired. Until the operator has seen that and
+	// A group's successor answers for it once it has retired. Until the operator has seen that and
 	// switched it off, some may know of the retirement and some not, so it takes both groups.
-	for g := w.groups[x.t.ID.Epoch.Series.Group()]; g != nil; g = g.heir {
+	for g := w.groups[x.t.ID.Epoch.Series.Group()]; g != nil; g = g.successor {
 		if g.switchedOff {
 			if w.lostWith(g, x.t.ID.Epoch) {
 				return protocol.Never
@@ -114,8 +114,8 @@ func (w *world) owedSince(x wait) time.Duration {
 }
 
 // lostWith reports whether a group that is switched off had lost an epoch, along with more than F disks.
-// It had no list to hand to its heir. While it ran, it owed nothing there if every disk was lost, but with
-// F+1 lost it could still decide through the participants, which an heir cannot.
+// It had no list to hand to its successor. While it ran, it owed nothing there if every disk was lost, but with
+// F+1 lost it could still decide through the participants, which a successor cannot.
 func (w *world) lostWith(g *group, e protocol.Epoch) bool {
 	lost := g.disksLostAtTheEnd[e.Series]
 	return w.manyWipes && (lost == w.size || lost > w.size/2 && !w.closing(e).saved)

@@ -48,7 +48,7 @@ type world struct {
 type group struct {
 	id            protocol.GroupID
 	members       []*acceptor
-	heir          *group // once any member knows that the group has retired
+	successor     *group // once any member knows that the group has retired
 	switchedOff   bool
 	switchedOffAt time.Duration
 	owedAtTheEnd  map[waitKey]time.Duration // since when it had owed each wait an outcome, at that moment

@@ -90,8 +90,8 @@ func TestBehindAProxy(t *testing.T) {
 }
 
 func TestRatesLeaveOutAnAcceptorThatRestarted(t *testing.T) {
-	status := func(boot string, committed uint64) acceptor {
-		s := &admin.Status{Boot: boot, Committed: committed}
+	status := func(incarnation string, committed uint64) acceptor {
+		s := &admin.Status{Incarnation: incarnation, Committed: committed}
 		s.Wait.Counts[6] = committed // 1.5 to 2 ms
 		return acceptor{Answer: admin.Answer[admin.Status]{View: s}}
 	}

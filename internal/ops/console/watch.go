@@ -96,23 +96,23 @@ func (w *watcher) sample(ctx context.Context) {
 	w.latest.Store(o)
 }
 
-// follow works out the rates. Counters begin again with each boot, so an acceptor counts only if
+// follow works out the rates. Counters begin again with each incarnation, so an acceptor counts only if
 // both samples are of the same one.
 func (o *overview) follow(before *overview) {
-	boots := map[string]*admin.Status{}
+	incarnations := map[string]*admin.Status{}
 	for _, a := range before.Acceptors {
-		if a.View != nil && a.View.Boot != "" {
-			boots[a.View.Boot] = a.View
+		if a.View != nil && a.View.Incarnation != "" {
+			incarnations[a.View.Incarnation] = a.View
 		}
 	}
 	p, seconds := point{At: o.At}, o.At.Sub(before.At).Seconds()
 	var wait admin.Histogram
 	for i := range o.Acceptors {
 		a := &o.Acceptors[i]
-		if a.View == nil || boots[a.View.Boot] == nil {
+		if a.View == nil || incarnations[a.View.Incarnation] == nil {
 			continue
 		}
-		is, was := a.View, boots[a.View.Boot]
+		is, was := a.View, incarnations[a.View.Incarnation]
 		var syncs admin.Histogram
 		for b := range wait.Counts {
 			wait.Counts[b] += is.Wait.Counts[b] - was.Wait.Counts[b]

@@ -21,10 +21,10 @@ func Edit(ctx context.Context, authority string, change func(*config.Authority) 
 // editLasting is [Edit], with credentials that last for validFor, unless that is 0.
 func editLasting(ctx context.Context, authority string, validFor time.Duration, change func(*config.Authority) error) error {
 	return Edit(ctx, authority, func(a *config.Authority) error {
-		standing := a.ValidFor
-		a.ValidFor = cmp.Or(validFor, standing)
+		usual := a.ValidFor
+		a.ValidFor = cmp.Or(validFor, usual)
 		err := change(a)
-		a.ValidFor = standing
+		a.ValidFor = usual
 		return err
 	})
 }

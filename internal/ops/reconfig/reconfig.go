@@ -89,7 +89,7 @@ func (s survey) status(id uint16) *admin.Status {
 // anyServing returns the status of some acceptor that is serving, or says why there is none.
 //
 // A group that is joining does not count, unless no older one is left. It must then have been let
-// in before, or the last of those would have had no heir, and it has lost every disk that said so.
+// in before, or the last of those would have had no successor, and it has lost every disk that said so.
 func (s survey) anyServing() (*admin.Status, error) {
 	for _, a := range s.Acceptors {
 		g, _ := s.Group(a.Group())

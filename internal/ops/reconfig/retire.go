@@ -15,7 +15,7 @@ func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 	return o.repeat(ctx, func(s survey) (_ bool, err error) {
 		g, _ := s.Group(id)
 		if g.Stage == protocol.Retired {
-			return o.heirKnows(ctx, s, id), nil
+			return o.successorKnows(ctx, s, id), nil
 		}
 		if change.Stage != protocol.Retiring {
 			if change, err = o.planRetirement(s, id); err != nil {
@@ -30,17 +30,17 @@ func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 				inDoubt = max(inDoubt, a.View.InDoubtInLostEpochs)
 			}
 		}
-		switch heir := s.Successor(max(g.Heir, change.Heir), protocol.Retiring); {
+		switch successor := s.Successor(max(g.Successor, change.Successor), protocol.Retiring); {
 		case g.Stage == protocol.Active:
-			o.say("retiring", "group %d takes no new transactions; its heir is group %d", id, heir)
+			o.say("retiring", "group %d takes no new transactions; its successor is group %d", id, successor)
 		case epochs > 0:
 			o.say("closing", "%d epochs to close, once the ids already minted have had their time to be submitted", epochs)
 		case inDoubt > 0:
 			o.say("closing", "%d transactions are in doubt since a majority of the disks were lost; see `keelwright pending` and `keelwright force --help`", inDoubt)
-		case s.serving(heir) < o.Client.GroupSize():
-			o.say("handing over", "waiting for %d of group %d's acceptors, and %d are serving", o.Client.GroupSize(), heir, s.serving(heir))
+		case s.serving(successor) < o.Client.GroupSize():
+			o.say("handing over", "waiting for %d of group %d's acceptors, and %d are serving", o.Client.GroupSize(), successor, s.serving(successor))
 		case lists > 0:
-			o.say("handing over", "%d lists of outcomes to copy to group %d", lists, heir)
+			o.say("handing over", "%d lists of outcomes to copy to group %d", lists, successor)
 		default:
 			o.say("confirming", "waiting for group %d's acceptors to agree that nothing is left; %d are serving", id, s.serving(id))
 		}
@@ -48,7 +48,7 @@ func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 	})
 }
 
-// planRetirement chooses the heir: the youngest group that is fit to be one, since that will
+// planRetirement chooses the successor: the youngest group that is fit to be one, since that will
 // itself be the last to retire.
 func (o *Operator) planRetirement(s survey, id protocol.GroupID) (protocol.Group, error) {
 	if _, err := s.anyServing(); err != nil {
@@ -63,16 +63,16 @@ func (o *Operator) planRetirement(s survey, id protocol.GroupID) (protocol.Group
 	case g.Stage == protocol.Active && s.serving(id) < o.Client.Majority():
 		return g, refuse("group %d has %d acceptors serving, and needs %d to close its epochs", id, s.serving(id), o.Client.Majority())
 	}
-	reason := noHeir(s.Layout, id)
-	for _, heir := range slices.Backward(s.Groups) {
-		if heir.ID <= id || heir.Stage != protocol.Active {
+	reason := noSuccessor(s.Layout, id)
+	for _, successor := range slices.Backward(s.Groups) {
+		if successor.ID <= id || successor.Stage != protocol.Active {
 			continue
 		}
-		if s.serving(heir.ID) >= o.Client.GroupSize() {
-			g.Stage, g.Heir = protocol.Retiring, max(g.Heir, heir.ID)
+		if s.serving(successor.ID) >= o.Client.GroupSize() {
+			g.Stage, g.Successor = protocol.Retiring, max(g.Successor, successor.ID)
 			return g, nil
 		}
-		reason = refuse("group %d would be the heir, but has %d acceptors serving and needs %d to keep outcomes safe from a bad disk; repair or replace the others first", heir.ID, s.serving(heir.ID), o.Client.GroupSize())
+		reason = refuse("group %d would be the successor, but has %d acceptors serving and needs %d to keep outcomes safe from a bad disk; repair or replace the others first", successor.ID, s.serving(successor.ID), o.Client.GroupSize())
 	}
 	if g.Stage == protocol.Retiring {
 		return g, nil
@@ -80,10 +80,10 @@ func (o *Operator) planRetirement(s survey, id protocol.GroupID) (protocol.Group
 	return g, reason
 }
 
-// noHeir refuses to retire the youngest active group. Were an older one allowed as heir, two groups
+// noSuccessor refuses to retire the youngest active group. Were an older one allowed as successor, two groups
 // could retire into each other at once, and each leave its outcomes with machines that are going.
-func noHeir(l protocol.Layout, id protocol.GroupID) error {
-	advice := "To move off its machines, first give it an heir with `keelwright add`"
+func noSuccessor(l protocol.Layout, id protocol.GroupID) error {
+	advice := "To move off its machines, first give it a successor with `keelwright add`"
 	if i := slices.IndexFunc(l.Groups, func(g protocol.Group) bool { return g.ID > id && g.Stage == protocol.Joining }); i >= 0 {
 		advice = fmt.Sprintf("Group %d is still joining: finish its `keelwright add`, and run this again", l.Groups[i].ID)
 	} else if i := slices.IndexFunc(l.Groups, func(g protocol.Group) bool { return g.ID < id && g.Stage == protocol.Active }); i >= 0 {
@@ -92,14 +92,14 @@ func noHeir(l protocol.Layout, id protocol.GroupID) error {
 	return refuse("a group hands over to a younger one, and no active group is younger than %d; nothing has changed\n%s", id, advice)
 }
 
-// heirKnows reports whether a majority of the heir have saved that the group has retired. Until
+// successorKnows reports whether a majority of the successor have saved that the group has retired. Until
 // then, switching it off could leave nobody to tell clients whom to ask.
-func (o *Operator) heirKnows(ctx context.Context, s survey, id protocol.GroupID) bool {
-	heir := s.Successor(id, protocol.Retired)
-	if admin.Count(o.Client.Amend(ctx), heir, func(theirs *admin.Groups) bool { return theirs.Layout().Retired(id) }) < o.Client.Majority() {
-		o.say("confirming", "waiting for group %d to hear that it now answers for group %d", heir, id)
+func (o *Operator) successorKnows(ctx context.Context, s survey, id protocol.GroupID) bool {
+	successor := s.Successor(id, protocol.Retired)
+	if admin.Count(o.Client.Amend(ctx), successor, func(theirs *admin.Groups) bool { return theirs.Layout().Retired(id) }) < o.Client.Majority() {
+		o.say("confirming", "waiting for group %d to hear that it now answers for group %d", successor, id)
 		return false
 	}
-	o.say("retired", "group %d answers for group %d, whose machines are safe to switch off", heir, id)
+	o.say("retired", "group %d answers for group %d, whose machines are safe to switch off", successor, id)
 	return true
 }

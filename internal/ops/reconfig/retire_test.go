@@ -28,26 +28,26 @@ type groupState struct {
 	serving int
 }
 
-func TestARetirementFindsAnHeirOrSaysWhatToDo(t *testing.T) {
+func TestARetirementFindsASuccessorOrSaysWhatToDo(t *testing.T) {
 	client, err := admin.NewClient(&config.Profile{Identity: pki.Identity{Role: pki.RoleAdmin}, GroupSize: 3})
 	if err != nil {
 		t.Fatal(err)
 	}
 	well, short := groupState{protocol.Active, 3}, groupState{protocol.Active, 2}
 	for name, c := range map[string]struct {
-		groups       []groupState
-		retire, heir protocol.GroupID
-		advice       string
+		groups            []groupState
+		retire, successor protocol.GroupID
+		advice            string
 	}{
-		"the youngest is the heir":       {groups: []groupState{short, well, well}, heir: 2},
-		"unless it is short of a member": {groups: []groupState{well, well, short}, heir: 1},
-		"no heir is fit":                 {groups: []groupState{well, short}, advice: "repair or replace"},
-		"the only group":                 {groups: []groupState{well}, advice: "give it an heir with `keelwright add`"},
+		"the youngest is the successor":  {groups: []groupState{short, well, well}, successor: 2},
+		"unless it is short of a member": {groups: []groupState{well, well, short}, successor: 1},
+		"no successor is fit":            {groups: []groupState{well, short}, advice: "repair or replace"},
+		"the only group":                 {groups: []groupState{well}, advice: "give it a successor with `keelwright add`"},
 		"the youngest group":             {groups: []groupState{{stage: protocol.Retired}, well, well}, retire: 2, advice: "retire an older one, such as group 1"},
-		"its heir is joining":            {groups: []groupState{well, {protocol.Joining, 3}}, advice: "Group 1 is still joining"},
+		"its successor is joining":       {groups: []groupState{well, {protocol.Joining, 3}}, advice: "Group 1 is still joining"},
 	} {
 		g, err := (&Operator{Client: client}).planRetirement(surveyOf(c.groups), c.retire)
-		if c.advice == "" && (err != nil || g.Stage != protocol.Retiring || g.Heir != c.heir) {
+		if c.advice == "" && (err != nil || g.Stage != protocol.Retiring || g.Successor != c.successor) {
 			t.Errorf("%s: planned %+v (%v)", name, g, err)
 		}
 		if c.advice != "" && (!errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), c.advice)) {

@@ -9,7 +9,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// This file sets the pace of work that no transaction waits for: copying lists, shelving epochs, and
+// This file sets the pace of work that no transaction waits for: copying lists, spilling epochs, and
 // telling participants their floors. Each is safe at any time. closing_schedule.go does the same for closings.
 
 const (
@@ -49,14 +49,14 @@ func (cu *catchUp) fetchLists() {
 	}
 }
 
-// shelveOld shelves one epoch of a series, if one is overdue and unlikely to close soon.
-func (lg *ledger) shelveOld(s *series) {
+// spillOld spills one epoch of a series, if one is overdue and unlikely to close soon.
+func (lg *ledger) spillOld(s *series) {
 	due, stuck := lg.overdueBelow(s), !lg.peers.canGoWide(s)
 	if i := slices.IndexFunc(s.open, func(e *epoch) bool {
 		backlogged := lg.now-e.usedAt >= lg.cfg.Epochs.SubmitWindow+closingBacklog
-		return e.name.Number < due && (stuck || backlogged || e.wasShelved) && lg.idle(e)
+		return e.name.Number < due && (stuck || backlogged || e.wasSpilled) && lg.idle(e)
 	}); i >= 0 {
-		lg.shelve(s.open[i])
+		lg.spill(s.open[i])
 	}
 }
 

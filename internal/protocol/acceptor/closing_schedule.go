@@ -32,9 +32,9 @@ const (
 	maxEpochGrowth = 64
 )
 
-// backlogRate paces the closing of a series' shelved epochs, in transactions. Each is logged three times
+// backlogRate paces the closing of a series' spilled epochs, in transactions. Each is logged three times
 // over, so the backlog of a long absence would otherwise swell the log and crowd out new work. The burst
-// is what one member shelves in 17 s at Harborline's peak, so a restart does not wait for it.
+// is what one member spills in 17 s at Harborline's peak, so a restart does not wait for it.
 var backlogRate = flow.Rate{Burst: 1 << 18, Interval: time.Second / 20_000}
 
 // closeOld starts closing the oldest epoch of a series that is due, if that falls to us.
@@ -66,7 +66,7 @@ func (cl *closer) closeOld(s *series) {
 		}
 	}
 	if s.backlog.Left(cl.now, backlogRate) <= 0 {
-		skip = skip.Plus(s.shelved)
+		skip = skip.Plus(s.spilled)
 	}
 	wait := time.Duration(cl.peers.rank(s.ID)) * closerWait
 	if busy >= maxClosings || cl.unansweredClosings() >= maxUnanswered || cl.now-s.copiedAt < wait {
@@ -75,7 +75,7 @@ func (cl *closer) closeOld(s *series) {
 	due := min(retention.Reached(s.stoppedAt, cl.uptime()-window-wait), s.Reach)
 	for n := skip.NextGap(0); n < due; n = skip.NextGap(n + 1) {
 		if e := cl.ledger.openEpoch(protocol.Epoch{Series: s.ID, Number: n}); e != nil && e.closing == nil {
-			if e.wasShelved {
+			if e.wasSpilled {
 				s.backlog.Spend(cl.now, backlogRate, e.Size())
 			}
 			cl.startClosing(e)
@@ -109,7 +109,7 @@ func (cl *closer) wakeClosing(c *closing) {
 	skip := c.tally.Heard() | ^cl.peers.reachableMembers()
 	switch {
 	case !cl.peers.canGoWide(e.series) && (c.phase == paxos.Yielding || cl.now-e.closingHeardAt >= cl.cfg.Epochs.SubmitWindow):
-		// It begins again when it can. Meanwhile the epoch can be shelved, and does not pin the log.
+		// It begins again when it can. Meanwhile the epoch can be spilled, and does not pin the log.
 		cl.closings.Cancel(c)
 		e.closing = nil
 	case !cl.peers.hasMajority():
@@ -149,7 +149,7 @@ func (mt *minter) endIfAbandoned(s *series) {
 	if s == mt.minting.series || int(opener) >= mt.cfg.Size {
 		return
 	}
-	restarted := mt.peers.reachable(opener) && mt.peers.members[opener].Incarnation != s.Seats[opener]
+	restarted := mt.peers.reachable(opener) && mt.peers.members[opener].Incarnation != s.Incarnations[opener]
 	if restarted || mt.now-max(s.advancedAt, mt.peers.isolatedAt) >= openerWait*mt.cfg.Epochs.Length {
 		mt.ledger.stopMinting(s, s.Reach)
 	}

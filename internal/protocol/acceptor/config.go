@@ -43,18 +43,18 @@ type EpochConfig struct {
 // DefaultEpochs is the pace in production.
 var DefaultEpochs = EpochConfig{Length: 2 * time.Second, Transactions: 2048, SubmitWindow: 20 * time.Second, LogRecords: 8 << 20}
 
-// Storage is an acceptor's disk: a log, and an archive of closed lists and shelved epochs.
+// Storage is an acceptor's disk: a log, and an archive of closed lists and spilled epochs.
 type Storage interface {
 	// Append adds a record to the log and returns its index. It is durable once
 	// [Acceptor.Synced] says so.
 	Append(protocol.Message) (index uint64)
-	// List and Shelved read from the archive, and report false if what they want is not there.
+	// List and Spilled read from the archive, and report false if what they want is not there.
 	// Once the acceptor has started, that means that the archive is damaged, and the incarnation must end.
 	List(protocol.Epoch) (protocol.List, bool)
-	Shelved(protocol.Epoch) (protocol.EpochRecord, bool)
+	Spilled(protocol.Epoch) (protocol.EpochRecord, bool)
 	// The other changes must be durable before the log is trimmed; see [Acceptor.Checkpoint].
 	PutList(protocol.Epoch, protocol.List)
-	Shelve(protocol.EpochRecord)
-	DropShelved(protocol.Epoch)
-	DropLists(protocol.SeriesID, protocol.Range) // and whatever was shelved of those epochs
+	Spill(protocol.EpochRecord)
+	DropSpilled(protocol.Epoch)
+	DropLists(protocol.SeriesID, protocol.Range) // and whatever was spilled of those epochs
 }

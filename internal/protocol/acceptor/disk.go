@@ -65,8 +65,8 @@ func (cu *catchUp) claimLostIncarnations() bool {
 	}
 	claim(0)
 	for _, s := range slices.Backward(cu.ledger.history) {
-		if s.Seats != nil && !cu.inherited(s.ID) {
-			claim(s.Seats[self])
+		if s.Incarnations != nil && !cu.inherited(s.ID) {
+			claim(s.Incarnations[self])
 		}
 	}
 	if len(own.Lineage) > before {

@@ -20,7 +20,7 @@
 //	inquire.go, unrecorded.go         when and how participants stand in for acceptors
 //	mint.go, series.go, epoch.go      which epochs exist, and in which we may act
 //	closing.go, lists.go              how an epoch's list is chosen, and copied
-//	shelve.go                         how an epoch is put aside while it cannot be closed
+//	spill.go                          how an epoch moves to the archive while it cannot be closed
 //	expiry.go, tombstones.go          how a list is dropped, and what is left of it
 //	growth.go, handover.go            many groups, and how one joins or retires
 //	relay.go                          calls that a client makes before it submits, and their results

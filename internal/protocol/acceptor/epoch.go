@@ -21,7 +21,7 @@ type epoch struct {
 
 	closingHeardAt protocol.Time // when we last promised or accepted a closing ballot
 	usedAt         protocol.Time
-	wasShelved     bool
+	wasSpilled     bool
 }
 
 // epoch returns an epoch's state if there is any. Nearly every message is about the latest epoch of
@@ -44,8 +44,8 @@ func (lg *ledger) openEpoch(name protocol.Epoch) *epoch {
 	switch {
 	case s == nil:
 		return nil
-	case s.shelved.Has(n):
-		return lg.unshelve(name)
+	case s.spilled.Has(n):
+		return lg.reload(name)
 	case n >= s.Reach, s.Closed.Has(n) && (!s.Missing.Has(n) || lg.inherited(s.ID)):
 		return nil
 	}
@@ -61,7 +61,7 @@ func (lg *ledger) adoptEpoch(name protocol.Epoch) *epoch {
 		return e
 	}
 	s := lg.seriesNamed(name.Series)
-	if s.shelved.Has(name.Number) {
+	if s.spilled.Has(name.Number) {
 		return nil // the archive has lost it
 	}
 	lg.stats.EpochsAdopted++

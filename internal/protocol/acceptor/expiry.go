@@ -64,9 +64,9 @@ func (pr *pruner) drop(s *series, numbers protocol.Ranges) {
 	}
 	pr.stats.ListsDropped += uint64(numbers.Count())
 	s.Dropped, s.Closed, s.Missing = s.Dropped.Plus(numbers), s.Closed.Plus(numbers), s.Missing.Minus(numbers)
-	s.shelved = s.shelved.Minus(numbers)
+	s.spilled = s.spilled.Minus(numbers)
 	pr.freeDropped(s)
-	pr.log.append(protocol.SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.expiry.Marks(), Shelved: s.shelved})
+	pr.log.append(protocol.SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.expiry.Marks(), Spilled: s.spilled})
 	pr.log.onceSynced(func() {
 		for _, r := range numbers {
 			pr.storage.DropLists(s.ID, r)

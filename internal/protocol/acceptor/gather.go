@@ -124,7 +124,7 @@ func (g *gathering) noteResult(i int, result string) {
 func (ga *gatherer) accept(g *gathering, votes protocol.Votes) {
 	proposal, verdict := protocol.Proposal{Votes: votes}, paxos.Refuse
 	if outcome, _ := ga.ledger.outcome(g.ID); outcome == protocol.Undecided && len(ga.log.unsynced) < maxUnsynced {
-		if e := ga.ledger.openEpoch(g.ID.Epoch); e != nil && ga.seatedIn(e.series) {
+		if e := ga.ledger.openEpoch(g.ID.Epoch); e != nil && ga.runningSince(e.series) {
 			verdict = e.Judge(g.ID.Digest, proposal)
 		}
 	}
@@ -140,10 +140,10 @@ func (ga *gatherer) accept(g *gathering, votes protocol.Votes) {
 	ga.log.onceSynced(func() { ga.report(g) })
 }
 
-// seatedIn reports whether we have been running since a series opened. Those who count our word cannot
-// allow for a disk that has gone back in time, so a restarted member must not give it.
-func (ga *gatherer) seatedIn(s *series) bool {
-	return s.Seats != nil && s.Seats[ga.cfg.Self] == ga.disk.Incarnation()
+// runningSince reports whether we have been running since a series opened. Clients and participants that count our
+// acceptance cannot allow for a disk that has gone back in time, so a restarted member must not send one.
+func (ga *gatherer) runningSince(s *series) bool {
+	return s.Incarnations != nil && s.Incarnations[ga.cfg.Self] == ga.disk.Incarnation()
 }
 
 func (ga *gatherer) report(g *gathering) {

@@ -10,15 +10,15 @@ import (
 
 // A retiring group opens no more epochs, and closes those that it has in the ordinary way. What
 // is left are facts: lists, floors, and how far each service has settled. Those it copies to its
-// heir. No live transaction moves, and the heir never votes in an epoch of another group.
+// successor. No live transaction moves, and the successor never votes in an epoch of another group.
 //
-//	member --HandoverOffer--> each of the heir's members, which fetch the lists that they lack
+//	member --HandoverOffer--> each of the successor's members, which fetch the lists that they lack
 //	member <--HandoverAck-- what one of them has on disk, given only while its own group is active
-//	member --HandoverDone---> its own group: all that I know of is closed, and all of the heir have it
+//	member --HandoverDone---> its own group: all that I know of is closed, and all of the successor have it
 //
 // HandoverDone from every member retires the group, and nothing is lost. An id exists only in an epoch that
 // a majority saved before they were retiring, and at least one of those members still knows of it.
-// By the same argument, an heir that later retires hands on whatever it acknowledged.
+// By the same argument, a successor that later retires hands on whatever it acknowledged.
 
 // handover is both sides of a group's retirement.
 type handover struct {
@@ -27,11 +27,11 @@ type handover struct {
 	log    *durableLog
 	groups *groups
 
-	heir     protocol.GroupID
-	acks     map[protocol.SeriesID][]protocol.Ranges // from each of the heir's members
-	done     protocol.Members
-	offerDue protocol.Time
-	offers   []offer // made to us, and not yet copied
+	successor protocol.GroupID
+	acks      map[protocol.SeriesID][]protocol.Ranges // from each of the successor's members
+	done      protocol.Members
+	offerDue  protocol.Time
+	offers    []offer // made to us, and not yet copied
 }
 
 // An offer is where an inherited series' lists can be fetched.
@@ -52,8 +52,8 @@ func (ho *handover) handOver() {
 		return
 	}
 	ho.offerDue = ho.now + offerInterval
-	if heir := ho.layout.Successor(ho.cfg.Group, protocol.Retiring); heir != ho.heir {
-		ho.heir, ho.acks, ho.done = heir, map[protocol.SeriesID][]protocol.Ranges{}, 0
+	if successor := ho.layout.Successor(ho.cfg.Group, protocol.Retiring); successor != ho.successor {
+		ho.successor, ho.acks, ho.done = successor, map[protocol.SeriesID][]protocol.Ranges{}, 0
 	}
 	pending, offered := 0, 0
 	for _, s := range ho.ledger.history {
@@ -73,11 +73,11 @@ func (ho *handover) handOver() {
 	}
 	// As a reply, so that no restart can make us forget that we are retiring.
 	for m := range protocol.Member(ho.cfg.Size) {
-		ho.log.reply(m, protocol.HandoverDone{Heir: ho.heir})
+		ho.log.reply(m, protocol.HandoverDone{Successor: ho.successor})
 	}
 }
 
-// unacknowledged counts the lists of a series that the heir has yet to save. It is 0 only once each
+// unacknowledged counts the lists of a series that the successor has yet to save. It is 0 only once each
 // of its members has them all.
 func (ho *handover) unacknowledged(s *series) int {
 	fewest, complete := s.has().Count(), 0
@@ -97,14 +97,14 @@ func (ho *handover) unacknowledged(s *series) int {
 func (ho *handover) offerSeries(s *series) {
 	m := protocol.HandoverOffer{Series: s.Series, Settled: s.expiry.SettledFloors()}
 	for _, to := range ho.groups.outsiders {
-		if to.Group == ho.heir {
+		if to.Group == ho.successor {
 			ho.net.Send(to.peer, m)
 		}
 	}
 }
 
 func (ho *handover) onHandoverAck(from protocol.Identity, m protocol.HandoverAck) {
-	if ho.stage != protocol.Retiring || ho.acks == nil || from.Group != ho.heir || int(from.Member) >= ho.cfg.Size || ho.ledger.series[m.Series] == nil {
+	if ho.stage != protocol.Retiring || ho.acks == nil || from.Group != ho.successor || int(from.Member) >= ho.cfg.Size || ho.ledger.series[m.Series] == nil {
 		return
 	}
 	if ho.acks[m.Series] == nil {
@@ -118,13 +118,13 @@ func (ho *handover) onHandoverAck(from protocol.Identity, m protocol.HandoverAck
 // bare majority, in which an old disk may be the only one that knew of a series. No lock waits for
 // a retirement, but one in a series that was left behind would be held for ever.
 func (ho *handover) onHandoverDone(from protocol.Member, m protocol.HandoverDone) {
-	if ho.stage != protocol.Retiring || m.Heir != ho.heir {
+	if ho.stage != protocol.Retiring || m.Successor != ho.successor {
 		return
 	}
 	ho.done.Add(from)
 	if ho.done.Count() >= ho.cfg.Size {
 		own, _ := ho.layout.Group(ho.cfg.Group)
-		own.Stage, own.Heir = protocol.Retired, ho.heir
+		own.Stage, own.Successor = protocol.Retired, ho.successor
 		ho.groups.onLayout(protocol.Layout{Groups: []protocol.Group{own}})
 	}
 }
@@ -171,7 +171,7 @@ func (ho *handover) noteOffer(o offer) {
 	ho.offers = append(ho.offers, o)
 }
 
-// fetchOffered is the heir's periodic task. It keeps to the pace of [catchUp.fetchLists].
+// fetchOffered is the successor's periodic task. It keeps to the pace of [catchUp.fetchLists].
 func (ho *handover) fetchOffered() {
 	budget, kept := fetchesPerRound, ho.offers[:0]
 	for _, o := range ho.offers {

@@ -23,9 +23,9 @@ func (b *bench) Distance(protocol.Peer) time.Duration     { return 0 }
 func (b *bench) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 func (b *bench) Append(protocol.Message) uint64                    { return b.log.written + 1 }
 func (b *bench) DropLists(protocol.SeriesID, protocol.Range)       {}
-func (b *bench) DropShelved(protocol.Epoch)                        {}
-func (b *bench) Shelve(protocol.EpochRecord)                       {}
-func (b *bench) Shelved(protocol.Epoch) (protocol.EpochRecord, bool) {
+func (b *bench) DropSpilled(protocol.Epoch)                        {}
+func (b *bench) Spill(protocol.EpochRecord)                        {}
+func (b *bench) Spilled(protocol.Epoch) (protocol.EpochRecord, bool) {
 	return protocol.EpochRecord{}, false
 }
 func (b *bench) PutList(e protocol.Epoch, l protocol.List) { b.lists[e] = l }
@@ -35,8 +35,8 @@ func (b *bench) List(e protocol.Epoch) (protocol.List, bool) {
 	return l, ok
 }
 
-func layoutOf(id protocol.GroupID, stage protocol.Stage, heir protocol.GroupID) protocol.Layout {
-	return protocol.Layout{Groups: []protocol.Group{{ID: id, Stage: stage, Heir: heir, Hosts: make([]protocol.Host, 3)}}}
+func layoutOf(id protocol.GroupID, stage protocol.Stage, successor protocol.GroupID) protocol.Layout {
+	return protocol.Layout{Groups: []protocol.Group{{ID: id, Stage: stage, Successor: successor, Hosts: make([]protocol.Host, 3)}}}
 }
 
 func newBench() *bench {
@@ -79,7 +79,7 @@ func took[M protocol.Message](b *bench) (last M, ok bool) {
 }
 
 // bequest is of one closed epoch of group 0.
-var bequest = protocol.HandoverOffer{Series: protocol.Series{ID: 1, Seats: make([]protocol.Incarnation, 3), Reach: 1, Current: 1, Closed: protocol.Only(0)}}
+var bequest = protocol.HandoverOffer{Series: protocol.Series{ID: 1, Incarnations: make([]protocol.Incarnation, 3), Reach: 1, Current: 1, Closed: protocol.Only(0)}}
 
 func (b *bench) inherit() {
 	b.hear(0, 0, bequest)
@@ -104,7 +104,7 @@ func TestAReceiptIsForWhatIsOnDisk(t *testing.T) {
 	}
 }
 
-func TestAnHeirNeverVotesInWhatItInherits(t *testing.T) {
+func TestASuccessorNeverVotesInWhatItInherits(t *testing.T) {
 	b := newBench()
 	b.hear(0, 0, bequest)
 	b.hear(1, 1, protocol.Phase1a{ID: protocol.ID{Epoch: protocol.Epoch{Series: 1}}, Ballot: protocol.Ballot{Round: 1, Owner: 1}})
@@ -122,7 +122,7 @@ func TestARetiringMemberTakesOnNothing(t *testing.T) {
 	if _, ok := took[protocol.HandoverAck](b); ok {
 		t.Error("it accepted a bequest that it might never hand on")
 	}
-	b.hear(1, 1, protocol.Extend{Series: protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1)) << 48, Seats: make([]protocol.Incarnation, 3), Reach: 32}})
+	b.hear(1, 1, protocol.Extend{Series: protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1)) << 48, Incarnations: make([]protocol.Incarnation, 3), Reach: 32}})
 	b.run()
 	if _, ok := took[protocol.Extended](b); ok {
 		t.Error("it helped to open epochs")
@@ -145,7 +145,7 @@ func TestRetiringTakesWideQuorumsOfBothGroups(t *testing.T) {
 		if b.Layout().Retired(1) {
 			t.Fatalf("retired on the word of %d members, with all three there", m)
 		}
-		b.hear(1, m, protocol.HandoverDone{Heir: 2})
+		b.hear(1, m, protocol.HandoverDone{Successor: 2})
 	}
 	if !b.Layout().Retired(1) {
 		t.Error("it never retired")
@@ -161,14 +161,14 @@ func TestABareMajorityDoesNotRetireAGroup(t *testing.T) {
 	b.hear(1, 1, layoutOf(1, protocol.Retiring, 2))
 	for b.now < 5*time.Second {
 		b.run()
-		b.hear(1, 1, protocol.HandoverDone{Heir: 2})
+		b.hear(1, 1, protocol.HandoverDone{Successor: 2})
 	}
 	if b.Layout().Retired(1) {
 		t.Fatal("it retired without member 2")
 	}
 	b.Connected(b.now, protocol.Peer(protocol.GroupID(1).Acceptor(2))+1, protocol.Identity{Role: protocol.RoleAcceptor, Group: 1, Member: 2})
 	b.hear(1, 2, protocol.Hello{Incarnation: 2})
-	b.hear(1, 2, protocol.HandoverDone{Heir: 2})
+	b.hear(1, 2, protocol.HandoverDone{Successor: 2})
 	if !b.Layout().Retired(1) {
 		t.Error("it never retired")
 	}
@@ -191,12 +191,12 @@ func TestAMemberWithEpochsLeftDoesNotRetireItsGroup(t *testing.T) {
 	b := newBench()
 	b.hear(1, 1, layoutOf(1, protocol.Retiring, 2))
 	b.run()
-	b.hear(1, 2, protocol.HandoverDone{Heir: 2})
-	b.hear(1, 1, protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Seats: make([]protocol.Incarnation, 3), Reach: 32})
+	b.hear(1, 2, protocol.HandoverDone{Successor: 2})
+	b.hear(1, 1, protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Incarnations: make([]protocol.Incarnation, 3), Reach: 32})
 	b.run()
-	b.hear(1, 1, protocol.HandoverDone{Heir: 2})
+	b.hear(1, 1, protocol.HandoverDone{Successor: 2})
 	if b.Layout().Retired(1) {
-		t.Error("it retired the group, with 32 epochs that the heir has never heard of")
+		t.Error("it retired the group, with 32 epochs that the successor has never heard of")
 	}
 }
 
@@ -204,13 +204,13 @@ func TestAMemberWithEpochsLeftDoesNotRetireItsGroup(t *testing.T) {
 func TestAMemberNeverHeardFromIsNotTakenToHaveRestarted(t *testing.T) {
 	b := newBench()
 	b.peers.members[2].Incarnation = 0
-	b.hear(1, 1, protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Seats: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 32})
+	b.hear(1, 1, protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Incarnations: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 32})
 	if n := b.Status().EpochsBeforeRestart; n > 0 {
 		t.Errorf("%d epochs are from before a restart, and there has been none", n)
 	}
 }
 
-// Every disk is empty, so no member knows the series in which somebody is waiting. An heir could
+// Every disk is empty, so no member knows the series in which somebody is waiting. A successor could
 // neither decide that transaction nor show it to the operator.
 func TestAGroupDoesNotRetireWhileATransactionWaitsInASeriesThatEveryDiskLost(t *testing.T) {
 	const client = 100
@@ -222,8 +222,8 @@ func TestAGroupDoesNotRetireWhileATransactionWaitsInASeriesThatEveryDiskLost(t *
 	b.hear(1, 1, layoutOf(1, protocol.Retiring, 2))
 	retires := func() bool {
 		b.run()
-		b.hear(1, 1, protocol.HandoverDone{Heir: 2})
-		b.hear(1, 2, protocol.HandoverDone{Heir: 2})
+		b.hear(1, 1, protocol.HandoverDone{Successor: 2})
+		b.hear(1, 2, protocol.HandoverDone{Successor: 2})
 		return b.Layout().Retired(1)
 	}
 	if retires() {

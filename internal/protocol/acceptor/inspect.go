@@ -30,21 +30,21 @@ type Stats struct {
 	AwaitedWide uint64 // waits for all acceptors, by a lookup that knows no participant
 
 	// Phases of higher ballots, by the kind of quorum that ended them; see package quorum.
-	WideQuorums, SeatedQuorums, BareQuorums uint64
+	WideQuorums, UnrestartedQuorums, BareQuorums uint64
 
 	OldDisksFound uint64 // a peer had seen our disk hold more
 
-	EpochsClosed, ClosingsPreempted, ClosingsOutbid, DecidedByClosing  uint64
-	ListsCopied, ListsKept, ListsDropped                               uint64
-	EpochsCopiedForward, EpochsShelved, EpochsUnshelved, EpochsAdopted uint64
+	EpochsClosed, ClosingsPreempted, ClosingsOutbid, DecidedByClosing uint64
+	ListsCopied, ListsKept, ListsDropped                              uint64
+	EpochsCopiedForward, EpochsSpilled, EpochsReloaded, EpochsAdopted uint64
 }
 
 func (s *Stats) countQuorum(answers quorum.Answers) {
 	switch {
 	case answers.Wide():
 		s.WideQuorums++
-	case answers.Seated > answers.Size/2:
-		s.SeatedQuorums++
+	case answers.Unrestarted > answers.Size/2:
+		s.UnrestartedQuorums++
 	default:
 		s.BareQuorums++
 	}
@@ -75,7 +75,7 @@ type Status struct {
 
 	Oldest time.Duration // the age of the oldest transaction in flight
 
-	Clients, InFlight, OpenEpochs, ShelvedEpochs, MissingLists int
+	Clients, InFlight, OpenEpochs, SpilledEpochs, MissingLists int
 
 	// EpochsBeforeRestart counts the epochs that are not closed here, and are from before some member
 	// last started. The group has not caught up until there are none, and no missing lists.
@@ -144,7 +144,7 @@ func (a *Acceptor) Status() Status {
 		missing, closable := s.Missing.Plus(offered).Minus(s.lostEpochs()).Count(), s.closable().Count()
 		st.MissingLists += missing
 		st.LostEpochs += s.lostEpochs().Count()
-		st.ShelvedEpochs += s.shelved.Count()
+		st.SpilledEpochs += s.spilled.Count()
 		if a.peers.mayHaveForgotten(s) {
 			st.EpochsBeforeRestart += closable
 			st.CatchingUp = st.CatchingUp || len(offered) > 0 || closable > 0 && a.peers.canGoWide(s)

@@ -10,7 +10,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
 
-// To answer for an epoch that is closed or shelved takes a read from the archive, which costs a
+// To answer for an epoch that is closed or spilled takes a read from the archive, which costs a
 // hundred times what any other request does. So each credential has a budget of reads. Beyond it
 // its lookups wait in its own queue, where all those about one epoch share a read.
 
@@ -30,8 +30,8 @@ var readRate = flow.Rate{Burst: 256, Interval: 250 * time.Microsecond}
 
 const (
 	digestsPerRead = 1024
-	// To bring an epoch back from the shelf also writes it to the log twice, at every member.
-	unshelveReads, unshelvedPerRead = 32, 128
+	// To bring an epoch back from the archive also writes it to the log twice, at every member.
+	reloadReads, reloadedPerRead = 32, 128
 	// Aborts and higher ballots take more room than a plain commit, and are charged by their size.
 	contestBytes, contestBytesPerRead = 32, 512
 
@@ -89,18 +89,18 @@ func (rd *archiveReader) needsRead(from *session, name protocol.Epoch) bool {
 		return false
 	}
 	_, atHand := rd.ledger.cachedList(name)
-	return s.shelved.Has(n) || s.archived(n) && !atHand
+	return s.spilled.Has(n) || s.archived(n) && !atHand
 }
 
 // read brings an epoch, or its list, into memory.
 func (rd *archiveReader) read(acct *account, name protocol.Epoch) {
 	cost := 1
-	if !rd.ledger.series[name.Series].shelved.Has(name.Number) {
+	if !rd.ledger.series[name.Series].spilled.Has(name.Number) {
 		list, _ := rd.ledger.list(name)
 		cost += len(list.Committed) / digestsPerRead
 	} else if e := rd.ledger.openEpoch(name); e != nil {
 		contests, bytes := e.ContestSizes()
-		cost = unshelveReads + e.Size()/unshelvedPerRead + (contests*contestBytes+bytes)/contestBytesPerRead
+		cost = reloadReads + e.Size()/reloadedPerRead + (contests*contestBytes+bytes)/contestBytesPerRead
 	}
 	acct.reads.Spend(rd.now, readRate, cost)
 }

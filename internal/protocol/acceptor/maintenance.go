@@ -31,7 +31,7 @@ func (a *Acceptor) maintain() {
 	for _, s := range a.ledger.live {
 		a.ledger.noteUnrecoverable(s)
 		a.closer.closeOld(s)
-		a.ledger.shelveOld(s)
+		a.ledger.spillOld(s)
 		a.pruner.expire(s)
 		if remind || gossip && s.changing() {
 			a.ledger.gossip(s)

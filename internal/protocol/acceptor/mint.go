@@ -81,17 +81,17 @@ func (mt *minter) needsNewSeries() bool {
 		return true
 	}
 	for i := range protocol.Member(mt.cfg.Size) {
-		if mt.peers.reachable(i) && mt.peers.members[i].Incarnation != s.Seats[i] {
+		if mt.peers.reachable(i) && mt.peers.members[i].Incarnation != s.Incarnations[i] {
 			return true
 		}
 	}
 	return false
 }
 
-// openSeries seats each member's latest incarnation. That of a member who is away may be dead already;
-// its successor then takes part as any restarted member does. But if we have lost a disk of our own,
-// what we last heard of that member may be from before it was given a new one. So the series also
-// names what our peers last heard, or the member's whole disk would count as lost.
+// openSeries names each member's latest incarnation. That of a member who is away may be dead already; the
+// next one then takes part as any restarted member does. But if we have lost a disk of our own, what we last
+// heard of that member may be from before it was given a new one. So the series also names what our peers
+// last heard, or the member's whole disk would count as lost.
 func (mt *minter) openSeries() {
 	previous, _ := mt.minting.epoch()
 	if old := mt.minting.series; old != nil {
@@ -99,13 +99,13 @@ func (mt *minter) openSeries() {
 	}
 	s := mt.ledger.seriesNamed(protocol.SeriesID(mt.cfg.Group.Acceptor(mt.cfg.Self))<<48 | protocol.SeriesID(mt.cfg.Rand.Uint64()>>16|1))
 	for i := range protocol.Member(mt.cfg.Size) {
-		seat := cmp.Or(mt.peers.members[i].Incarnation, mt.disk.LastSeen(i))
-		s.Seats = append(s.Seats, seat)
+		named := cmp.Or(mt.peers.members[i].Incarnation, mt.disk.LastSeen(i))
+		s.Incarnations = append(s.Incarnations, named)
 		for _, peer := range mt.peers.members {
 			if mt.peers.reachable(i) || len(peer.Seen) != mt.cfg.Size {
 				continue
 			}
-			if b := peer.Seen[i].Incarnation; b != 0 && b != seat && !slices.Contains(s.Unconfirmed, b) {
+			if b := peer.Seen[i].Incarnation; b != 0 && b != named && !slices.Contains(s.Unconfirmed, b) {
 				s.Unconfirmed = append(s.Unconfirmed, b)
 			}
 		}
@@ -124,7 +124,7 @@ func (mt *minter) onExtend(from protocol.Member, m protocol.Extend) {
 	}
 }
 
-// onExtended counts any incarnation of a member, seated or not. All that rests on the answer is that the
+// onExtended counts any incarnation of a member, even a restarted one. All that rests on the answer is that the
 // member's disk holds the reach from now on, and a restart before that takes nothing from it.
 func (mt *minter) onExtended(from protocol.Member, reply protocol.Extended) {
 	m := &mt.minting

@@ -59,12 +59,12 @@ func (co *coordinator) undecidable(id protocol.ID) bool {
 		return false
 	}
 	s := co.ledger.series[id.Epoch.Series]
-	if s == nil || s.Seats == nil {
+	if s == nil || s.Incarnations == nil {
 		return true // a majority saved the series before the id was minted, so they are lost
 	}
 	// What a disk answered before it was lost still counts, so a phase 2 under way may yet end.
 	mayEnd := func(p paxos.Phase, t membership.Tally) bool {
-		return p == paxos.Accepting && co.peers.isMajority(t.Seated()|co.peers.survivors(s))
+		return p == paxos.Accepting && co.peers.isMajority(t.Unrestarted()|co.peers.survivors(s))
 	}
 	if c := co.find(id); c != nil && mayEnd(c.Phase(), c.tally) {
 		return false
@@ -97,7 +97,7 @@ func (a *Acceptor) Force(now protocol.Time, id protocol.ID, commit bool) error {
 	if commit {
 		outcome = protocol.Committed
 	}
-	if a.inherited(id.Epoch.Series) { // neither an heir nor a retired group runs a ballot in it
+	if a.inherited(id.Epoch.Series) { // neither a successor nor a retired group runs a ballot in it
 		a.coordinator.tellParticipants(protocol.Decision{ID: id, Outcome: outcome})
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 
 // twoLostDisks has both other members come back empty. It returns a transaction from before.
 func (b *bench) twoLostDisks(before func(protocol.ID)) protocol.ID {
-	s := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Seats: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4}
+	s := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Incarnations: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4}
 	b.hear(1, 1, s)
 	id := protocol.ID{Epoch: protocol.Epoch{Series: s.ID}}
 	b.hear(1, 1, protocol.Phase2a{ID: id, Proposal: protocol.Proposal{Votes: protocol.Votes{Services: []string{"yard"}}}})
@@ -84,20 +84,20 @@ func TestALookupThatCanNeverEndIsNotTakenUp(t *testing.T) {
 
 func TestAMemberCountsOnceAndAsWhatItWasWhenItAnswered(t *testing.T) {
 	b := newBench()
-	s := &series{Series: protocol.Series{Seats: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}}}
+	s := &series{Series: protocol.Series{Incarnations: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}}}
 	answers := b.peers.newTally()
 	b.peers.count(&answers, s, 1)
 	b.hear(1, 1, protocol.Hello{Version: 1, Incarnation: 11})
 	b.peers.count(&answers, s, 1)
-	if got := b.peers.answers(answers, s); got.Seated != 1 || got.Unseated+got.Lost != 0 {
-		t.Errorf("a seated incarnation and its emptied successor count as %+v", got)
+	if got := b.peers.answers(answers, s); got.Unrestarted != 1 || got.Restarted+got.Lost != 0 {
+		t.Errorf("an unrestarted incarnation and the next one, on an empty disk, count as %+v", got)
 	}
 }
 
 // Member 1 may have promised and then lost its disk. With member 2's loss that makes two.
-func TestABootThatIsYoungerThanAPhaseDoesNotCountInIt(t *testing.T) {
+func TestAnIncarnationThatIsYoungerThanAPhaseDoesNotCountInIt(t *testing.T) {
 	b := newBench()
-	s := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Seats: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4}
+	s := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Incarnations: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4}
 	b.hear(1, 1, s)
 	id := protocol.ID{Epoch: protocol.Epoch{Series: s.ID}}
 	c := b.coordinator.newCoordination(b.ledger.openEpoch(id.Epoch), id)
@@ -124,7 +124,7 @@ func TestAnswersFromBeforeASeriesWasKnownAreNoWideQuorum(t *testing.T) {
 	b.run()
 	first := c.Ballot()
 	b.hear(1, 1, protocol.Phase1b{ID: id, Promised: first})
-	b.ledger.merge(protocol.Series{ID: id.Epoch.Series, Seats: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4})
+	b.ledger.merge(protocol.Series{ID: id.Epoch.Series, Incarnations: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4})
 	b.hear(1, 2, protocol.Phase1b{ID: id, Promised: first})
 	if m, ok := took[protocol.Phase2a](b); ok {
 		t.Errorf("it proposed %+v on the word of two lost disks", m)

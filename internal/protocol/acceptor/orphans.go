@@ -119,8 +119,8 @@ func (ad *admission) mayRecover(from *session, r reservation) bool {
 // invented there would stay in memory for several times as long as in the current epoch.
 func (ad *admission) notBegun(name protocol.Epoch) bool {
 	s, opener := ad.ledger.series[name.Series], name.Series.Opener()
-	return s != nil && int(opener) < len(s.Seats) && !ad.inherited(s.ID) && name.Number > s.Current+maxEpochsAhead &&
-		ad.peers.reachable(opener) && ad.peers.members[opener].Incarnation == s.Seats[opener]
+	return s != nil && int(opener) < len(s.Incarnations) && !ad.inherited(s.ID) && name.Number > s.Current+maxEpochsAhead &&
+		ad.peers.reachable(opener) && ad.peers.members[opener].Incarnation == s.Incarnations[opener]
 }
 
 // knowsEveryEpoch reports whether an epoch that we have not heard of must be invented.

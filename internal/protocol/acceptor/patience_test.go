@@ -10,7 +10,7 @@ import (
 
 // othersEpoch returns an epoch of another member's series, which we know of.
 func (b *bench) othersEpoch() protocol.Epoch {
-	s := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Seats: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4}
+	s := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Incarnations: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4}
 	b.hear(1, 1, s)
 	return protocol.Epoch{Series: s.ID}
 }

@@ -57,14 +57,14 @@ func (ps *peers) lostMajority(s *series) bool { return !ps.isMajority(ps.survivo
 // bad disk until its epochs are closed. A member that we have not heard from may be gone for good.
 // If it has restarted, it says so itself.
 func (ps *peers) mayHaveForgotten(s *series) bool {
-	return !slices.EqualFunc(ps.members, s.Seats, func(m member, seat protocol.Incarnation) bool { return m.Incarnation == seat || m.Incarnation == 0 })
+	return !slices.EqualFunc(ps.members, s.Incarnations, func(m member, named protocol.Incarnation) bool { return m.Incarnation == named || m.Incarnation == 0 })
 }
 
 // majorityRestarted reports whether every member that saved some decision in a series may have lost it.
 func (ps *peers) majorityRestarted(s *series) bool {
 	var restarted protocol.Members
-	for i, seat := range s.Seats {
-		if incarnation := ps.members[i].Incarnation; incarnation != 0 && incarnation != seat {
+	for i, named := range s.Incarnations {
+		if incarnation := ps.members[i].Incarnation; incarnation != 0 && incarnation != named {
 			restarted.Add(protocol.Member(i))
 		}
 	}

@@ -52,7 +52,7 @@ func (lg *ledger) apply(record protocol.Message) {
 		lg.storage.PutList(r.Epoch, r.List)
 		s := lg.seriesNamed(r.Epoch.Series)
 		s.Closed, s.Missing = s.Closed.Plus(protocol.Only(r.Epoch.Number)), s.Missing.Minus(protocol.Only(r.Epoch.Number))
-		s.shelved = s.shelved.Minus(protocol.Only(r.Epoch.Number))
+		s.spilled = s.spilled.Minus(protocol.Only(r.Epoch.Number))
 		if e := lg.epoch(r.Epoch); e != nil {
 			lg.closer.free(e, r.List.Outcome)
 		}
@@ -78,7 +78,7 @@ func (a *Acceptor) Start(now protocol.Time, archiveLost bool) {
 	a.peers.isolatedAt = now
 
 	for _, s := range a.ledger.history {
-		protocol.Assert(len(s.Seats) == a.cfg.Size || s.Reach == 0, "a series is logged before its epochs, and again before the log is trimmed")
+		protocol.Assert(len(s.Incarnations) == a.cfg.Size || s.Reach == 0, "a series is logged before its epochs, and again before the log is trimmed")
 		s.advancedAt, s.copiedAt = now, now
 		if archiveLost {
 			a.ledger.findMissing(s)
@@ -106,9 +106,9 @@ func (lg *ledger) findMissing(s *series) {
 			}
 		}
 	}
-	// Lists and shelved epochs stand for promises and acceptances, so to lose one is to lose the disk.
-	if gone := s.shelved.Minus(s.reshelved); len(gone) > 0 || s.Missing.Count() > missing {
-		s.shelved = s.shelved.Minus(gone)
+	// Lists and spilled epochs stand for promises and acceptances, so to lose one is to lose the disk.
+	if gone := s.spilled.Minus(s.respilled); len(gone) > 0 || s.Missing.Count() > missing {
+		s.spilled = s.spilled.Minus(gone)
 		lg.disk.Disown()
 	}
 }
@@ -146,7 +146,7 @@ func (a *Acceptor) Checkpoint(now protocol.Time) (keepFrom uint64) {
 // copyForward writes an epoch again, so that one which cannot be closed does not pin the log.
 func (lg *ledger) copyForward(e *epoch) {
 	if lg.idle(e) {
-		lg.shelve(e)
+		lg.spill(e)
 		return
 	}
 	lg.stats.EpochsCopiedForward++
@@ -155,14 +155,14 @@ func (lg *ledger) copyForward(e *epoch) {
 }
 
 func (s *series) record() protocol.SeriesRecord {
-	r := protocol.SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.expiry.Marks(), Shelved: s.shelved}
+	r := protocol.SeriesRecord{Series: s.Series, StoppedAt: s.stoppedAt, ClosedAt: s.expiry.Marks(), Spilled: s.spilled}
 	r.Settled = s.expiry.SettledFloors()
 	return r
 }
 
 func (lg *ledger) restoreSeries(r protocol.SeriesRecord) {
 	s := lg.seriesNamed(r.Series.ID)
-	s.Series, s.stoppedAt, s.shelved = r.Series, r.StoppedAt, r.Shelved
+	s.Series, s.stoppedAt, s.spilled = r.Series, r.StoppedAt, r.Spilled
 	// The record may be seconds younger than the last uptime that was saved. If its marks lay in the
 	// future, they would put off closing the epochs from before the restart.
 	for _, mark := range r.StoppedAt {

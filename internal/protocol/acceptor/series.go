@@ -38,8 +38,8 @@ type ledger struct {
 type series struct {
 	protocol.Series
 	open      []*epoch
-	shelved   protocol.Ranges // open too, but in the archive
-	reshelved protocol.Ranges // those that this incarnation has put there, as the replay does
+	spilled   protocol.Ranges // open too, but in the archive
+	respilled protocol.Ranges // those that this incarnation has put there, as the replay does
 	backlog   flow.Budget     // for closing those; see [backlogRate]
 
 	stoppedAt  []protocol.Mark // when ids stopped being minted
@@ -121,14 +121,14 @@ func (lg *ledger) onSeries(from protocol.Member, theirs protocol.Series) {
 // them: we stop being an acceptor for it only when we have its list, since whoever knows the
 // list may die.
 func (lg *ledger) merge(theirs protocol.Series) *series {
-	if len(theirs.Seats) != lg.cfg.Size {
+	if len(theirs.Incarnations) != lg.cfg.Size {
 		return nil
 	}
 	s := lg.seriesNamed(theirs.ID)
 	lg.stopMinting(s, theirs.Current)
 	s.Expired = max(s.Expired, theirs.Expired)
-	if s.Seats == nil || theirs.Reach > s.Reach {
-		s.Seats, s.Unconfirmed = theirs.Seats, theirs.Unconfirmed
+	if s.Incarnations == nil || theirs.Reach > s.Reach {
+		s.Incarnations, s.Unconfirmed = theirs.Incarnations, theirs.Unconfirmed
 		lg.extend(s, theirs.Reach)
 		lg.handover.closeInherited(s)
 		lg.log.append(s.record())

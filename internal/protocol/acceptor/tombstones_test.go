@@ -9,7 +9,7 @@ import (
 
 func TestChoresSkipAFinishedSeriesUntilItsReachGrows(t *testing.T) {
 	b := newBench()
-	known := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Seats: make([]protocol.Incarnation, 3), Reach: 4, Dropped: protocol.Ranges{{From: 0, To: 4}}}
+	known := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Incarnations: make([]protocol.Incarnation, 3), Reach: 4, Dropped: protocol.Ranges{{From: 0, To: 4}}}
 	liveAfterHearing := func() bool {
 		b.hear(1, 1, known)
 		b.Tick(b.now + maintenanceInterval)
@@ -28,7 +28,7 @@ func manyRestarts(series int) *bench {
 	b := newBench()
 	for i := range series {
 		id := protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | protocol.SeriesID(2*i+1)
-		known := protocol.Series{ID: id, Seats: make([]protocol.Incarnation, 3), Reach: 4, Current: 4}
+		known := protocol.Series{ID: id, Incarnations: make([]protocol.Incarnation, 3), Reach: 4, Current: 4}
 		b.hear(1, 1, known)
 		b.ledger.series[id].expiry.Settle(protocol.ServiceFloor{Service: "yard", Below: 4}, b.revoked)
 		known.Dropped = protocol.Ranges{{From: 0, To: 4}}

@@ -7,7 +7,7 @@ import "github.com/keelwright/keelwright/internal/protocol"
 // The epochs that were open when a series lost a majority of its disks can never close, and nothing
 // may be guessed about them. But the group has a future: its machines must still be replaced, and one
 // day it must retire. So the members note that the series is unrecoverable, and stop counting those epochs
-// as work that is left to do. An heir takes them as epochs whose lists are missing, and so never
+// as work that is left to do. A successor takes them as epochs whose lists are missing, and so never
 // answers for them, and never drops them.
 //
 // The mark decides nothing. It is saved and gossiped only because a member that restarts cannot see
@@ -58,11 +58,11 @@ func (s *series) closable() protocol.Ranges { return s.unclosed().Minus(s.lostEp
 
 // inDoubtInLostEpochs counts the transactions in an unrecoverable series that somebody is asking about. They hold
 // up a retirement, since their own group may yet decide them with their participants, or at least
-// show them to the operator. An heir can do neither.
+// show them to the operator. A successor can do neither.
 //
 // A series that every disk has lost is never marked, since nobody knows its epochs, so it is judged by the disks.
 func (lg *ledger) inDoubtInLostEpochs(s *series) (n int) {
-	if s.Unrecoverable || s.Seats == nil && lg.peers.lostMajority(s) {
+	if s.Unrecoverable || s.Incarnations == nil && lg.peers.lostMajority(s) {
 		for _, e := range s.open {
 			n += len(e.coordinations)
 		}

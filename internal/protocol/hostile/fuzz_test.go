@@ -313,7 +313,7 @@ func (r *riot) message() protocol.Message {
 	case k < 94:
 		return protocol.Settled{Below: []protocol.Epoch{r.epoch(), r.epoch()}}
 	}
-	series := protocol.Series{ID: r.epoch().Series, Seats: make([]protocol.Incarnation, 3), Reach: math.MaxUint32, Dropped: protocol.Ranges{{To: 99}}}
+	series := protocol.Series{ID: r.epoch().Series, Incarnations: make([]protocol.Incarnation, 3), Reach: math.MaxUint32, Dropped: protocol.Ranges{{To: 99}}}
 	return pick[protocol.Message](r.rand,
 		protocol.Ping{}, protocol.Leaving{}, protocol.Phase1a{ID: r.id(), Ballot: r.ballot()}, protocol.Decision{ID: r.id(), Outcome: protocol.Committed},
 		protocol.Phase2a{ID: r.id(), Proposal: protocol.Proposal{Votes: protocol.Votes{Services: services[:1]}}}, protocol.Phase2b{ID: r.id()},

@@ -52,7 +52,7 @@ type settings struct {
 
 var production = settings{epochs: acceptor.DefaultEpochs, retention: time.Hour}
 
-// A member is one boot of an acceptor, and its disk.
+// A member is one incarnation of an acceptor, and its disk.
 type member struct {
 	*acceptor.Acceptor // nil while it is down
 	g                  *group
@@ -63,7 +63,7 @@ type member struct {
 	log     [][]byte
 	synced  int
 	lists   map[protocol.Epoch]protocol.List
-	shelved map[protocol.Epoch]protocol.EpochRecord
+	spilled map[protocol.Epoch]protocol.EpochRecord
 	reads   int // from the archive
 
 	mostRanges int                    // in a gossiped series
@@ -120,7 +120,7 @@ func (g *group) crash(i int) {
 
 func (g *group) wipe(i int) {
 	g.crash(i)
-	g.members[i] = &member{g: g, self: protocol.Member(i), lists: map[protocol.Epoch]protocol.List{}, shelved: map[protocol.Epoch]protocol.EpochRecord{}}
+	g.members[i] = &member{g: g, self: protocol.Member(i), lists: map[protocol.Epoch]protocol.List{}, spilled: map[protocol.Epoch]protocol.EpochRecord{}}
 }
 
 func (g *group) start(i int) {
@@ -199,15 +199,15 @@ func (m *member) List(e protocol.Epoch) (protocol.List, bool) {
 	return list, ok
 }
 
-func (m *member) Shelved(e protocol.Epoch) (protocol.EpochRecord, bool) {
+func (m *member) Spilled(e protocol.Epoch) (protocol.EpochRecord, bool) {
 	m.reads++
-	r, ok := m.shelved[e]
+	r, ok := m.spilled[e]
 	return r, ok
 }
 
 func (m *member) PutList(e protocol.Epoch, list protocol.List) { m.lists[e] = list }
-func (m *member) DropShelved(e protocol.Epoch)                 { delete(m.shelved, e) }
-func (m *member) Shelve(r protocol.EpochRecord)                { m.shelved[r.Epoch] = r }
+func (m *member) DropSpilled(e protocol.Epoch)                 { delete(m.spilled, e) }
+func (m *member) Spill(r protocol.EpochRecord)                 { m.spilled[r.Epoch] = r }
 
 func (m *member) DropLists(s protocol.SeriesID, r protocol.Range) {
 	for n := r.From; n < r.To; n++ {

@@ -170,8 +170,8 @@ func TestLookupsBringFewEpochsBackFromTheShelf(t *testing.T) {
 	g.crash(2)
 	ids := g.history(400)
 	flooder, honest, m := g.client(0, "flooder", "yard"), g.client(0, "web"), g.members[0]
-	if len(m.shelved) < len(ids) {
-		t.Fatalf("only %d epochs are shelved", len(m.shelved))
+	if len(m.spilled) < len(ids) {
+		t.Fatalf("only %d epochs are spilled", len(m.spilled))
 	}
 	for _, id := range ids {
 		flooder.say(protocol.Ask{ID: g.invent(id.Epoch)})
@@ -182,7 +182,7 @@ func TestLookupsBringFewEpochsBackFromTheShelf(t *testing.T) {
 		t.Error("another credential's lookup had to wait")
 	}
 	for _, m := range g.members[:2] {
-		if n := m.Stats().EpochsUnshelved; n > 80 {
+		if n := m.Stats().EpochsReloaded; n > 80 {
 			t.Errorf("member %d brought back %d epochs in half a second", m.self, n)
 		}
 	}
@@ -213,8 +213,8 @@ func TestAnEpochFullOfLongAbortsStillFitsInTheLog(t *testing.T) {
 		g.run(10 * ms)
 	}
 	g.run(30 * time.Second)
-	if n := len(g.members[1].shelved[e].Transactions); n < 36_000 {
-		t.Fatalf("the epoch was shelved with %d transactions", n)
+	if n := len(g.members[1].spilled[e].Transactions); n < 36_000 {
+		t.Fatalf("the epoch was spilled with %d transactions", n)
 	}
 	g.start(1)
 	g.run(100 * ms)
@@ -302,9 +302,9 @@ func TestARosterInAReportNobodyAskedForCausesNoVeto(t *testing.T) {
 	}
 }
 
-func TestShelvingInventedEpochsMakesNoRoomForMore(t *testing.T) {
+func TestSpillingInventedEpochsMakesNoRoomForMore(t *testing.T) {
 	s := production
-	s.epochs.LogRecords = 1 // so that a checkpoint shelves whatever is idle
+	s.epochs.LogRecords = 1 // so that a checkpoint spills whatever is idle
 	g := newGroup(t, s)
 	g.blackout()
 	rogue := g.service(0, "rogue", "rogue")
@@ -316,8 +316,8 @@ func TestShelvingInventedEpochsMakesNoRoomForMore(t *testing.T) {
 		g.members[0].Checkpoint(g.now)
 		g.run(time.Second)
 	}
-	if st := g.members[0].Stats(); st.EpochsAdopted != 64 || st.EpochsShelved == 0 {
-		t.Errorf("%d epochs were opened, and %d shelved", st.EpochsAdopted, st.EpochsShelved)
+	if st := g.members[0].Stats(); st.EpochsAdopted != 64 || st.EpochsSpilled == 0 {
+		t.Errorf("%d epochs were opened, and %d spilled", st.EpochsAdopted, st.EpochsSpilled)
 	}
 }
 
@@ -342,8 +342,8 @@ func TestAnEpochFullOfRecoveredCommitsStillFitsInTheLog(t *testing.T) {
 		g.run(time.Second)
 	}
 	g.run(30 * time.Second)
-	if n := len(g.members[1].shelved[e].Transactions); n < 4200 {
-		t.Fatalf("the epoch was shelved with %d transactions", n)
+	if n := len(g.members[1].spilled[e].Transactions); n < 4200 {
+		t.Fatalf("the epoch was spilled with %d transactions", n)
 	}
 	g.start(1)
 	g.run(100 * ms)

@@ -17,7 +17,7 @@ func (g *group) suspect(at, whom int, silent bool) {
 }
 
 // While member 0 is silent for a moment, a client that may address no real service asks member 1
-// about epochs that member 0 has yet to open. Nothing confirms them, so a checkpoint shelves them.
+// about epochs that member 0 has yet to open. Nothing confirms them, so a checkpoint spills them.
 func TestEpochsAskedAboutInAdvanceStillTakeTransactions(t *testing.T) {
 	t.Parallel()
 	const first, count = 256, 8
@@ -35,8 +35,8 @@ func TestEpochsAskedAboutInAdvanceStillTakeTransactions(t *testing.T) {
 	for _, m := range g.members {
 		m.Checkpoint(g.now)
 	}
-	if n := len(g.members[0].shelved); n != count {
-		t.Fatalf("%d epochs were shelved in advance, and the test needs %d", n, count)
+	if n := len(g.members[0].spilled); n != count {
+		t.Fatalf("%d epochs were spilled in advance, and the test needs %d", n, count)
 	}
 	for client.epoch.Number < first+count {
 		client.mustCommit(1, "yard")

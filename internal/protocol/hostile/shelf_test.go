@@ -9,7 +9,7 @@ import (
 )
 
 // bloatEpochs has a service fill epochs with aborts whose rosters take 4 KiB each, while member 2 is
-// away. It returns the last transaction of each epoch, once they are all shelved.
+// away. It returns the last transaction of each epoch, once they are all spilled.
 func (g *group) bloatEpochs(epochs, each int) (ids []protocol.ID) {
 	names := []string{"rogue"}
 	for len(names) < protocol.MaxServices {
@@ -28,14 +28,14 @@ func (g *group) bloatEpochs(epochs, each int) (ids []protocol.ID) {
 	}
 	g.run(25 * time.Second)
 	for _, id := range ids {
-		if n := len(g.members[0].shelved[id.Epoch].Transactions); n < each {
-			g.Fatalf("an epoch was shelved with %d transactions", n)
+		if n := len(g.members[0].spilled[id.Epoch].Transactions); n < each {
+			g.Fatalf("an epoch was spilled with %d transactions", n)
 		}
 	}
 	return ids
 }
 
-func TestLookupsOfShelvedEpochsWriteLittle(t *testing.T) {
+func TestLookupsOfSpilledEpochsWriteLittle(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, production)
 	g.crash(2)
@@ -101,8 +101,8 @@ func TestAnEpochLeavesTheShelfOnceItIsClosed(t *testing.T) {
 	g.start(2)
 	g.run(5 * time.Second)
 	for i, m := range g.members {
-		if state := m.Inspect(ids[0]).Epoch; state != "closed" || len(m.shelved) > 0 {
-			t.Errorf("at member %d the first epoch is %s, and %d are still on the shelf", i, state, len(m.shelved))
+		if state := m.Inspect(ids[0]).Epoch; state != "closed" || len(m.spilled) > 0 {
+			t.Errorf("at member %d the first epoch is %s, and %d are still on the shelf", i, state, len(m.spilled))
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A peer may name any of our incarnations in a series that we have yet to hear of.
-func TestALineageHoldsEveryBootInBoundedSpace(t *testing.T) {
+func TestALineageHoldsEveryIncarnationInBoundedSpace(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, first := range []protocol.Incarnation{1, 1<<64 - 1<<44 + 1} { // the second wraps around
 		d, incarnations := Disk{lineage: []protocol.Position{{}}, incarnation: first}, []protocol.Incarnation{0}

@@ -35,8 +35,8 @@ func (m *Member) LostIn(s *protocol.Series, i protocol.Member) bool {
 	switch {
 	case m.Incarnation == 0:
 		return false // we have yet to hear from it
-	case s.Seats == nil:
+	case s.Incarnations == nil:
 		return !m.Informed
 	}
-	return !m.Holds(s.Seats[i]) && !slices.ContainsFunc(s.Unconfirmed, m.Holds)
+	return !m.Holds(s.Incarnations[i]) && !slices.ContainsFunc(s.Unconfirmed, m.Holds)
 }

@@ -8,9 +8,9 @@ import (
 // A Tally is the acceptors that have answered in one phase of one ballot. A member counts once,
 // however many of its incarnations answer.
 type Tally struct {
-	heard  protocol.Members
-	seated protocol.Members // answered from the very incarnation that the series names
-	lost   protocol.Members // answered from an incarnation that is known to have lost writes
+	heard       protocol.Members
+	unrestarted protocol.Members // answered from the very incarnation that the series names
+	lost        protocol.Members // answered from an incarnation that is known to have lost writes
 
 	// The rule allows for F bad disks at a time, but a phase can outlast that: an early answer may be
 	// from a disk that has since gone bad and been repaired, and a later one from a further bad disk.
@@ -18,7 +18,7 @@ type Tally struct {
 	late              protocol.Members
 	incarnationsKnown uint64 // how many we had heard of when the phase began
 
-	unchecked protocol.Members // answered before we knew the series' seats, which show whose disks are lost
+	unchecked protocol.Members // answered before we knew the series' incarnations, which show whose disks are lost
 }
 
 // NewTally begins the count for a phase, given how many incarnations we have heard of so far.
@@ -26,12 +26,12 @@ func NewTally(incarnationsKnown uint64) Tally { return Tally{incarnationsKnown: 
 
 // Add counts an answer from a member, as what that member is now.
 func (t *Tally) Add(s *protocol.Series, from protocol.Member, m *Member) {
-	if t.heard.Add(from); s.Seats == nil {
+	if t.heard.Add(from); s.Incarnations == nil {
 		t.unchecked.Add(from)
 	}
 	switch {
-	case s.Seats != nil && m.Incarnation == s.Seats[from]:
-		t.seated.Add(from)
+	case s.Incarnations != nil && m.Incarnation == s.Incarnations[from]:
+		t.unrestarted.Add(from)
 	case m.ordinal > t.incarnationsKnown:
 		t.late.Add(from)
 	case m.LostIn(s, from):
@@ -42,12 +42,12 @@ func (t *Tally) Add(s *protocol.Series, from protocol.Member, m *Member) {
 // Heard is the members that have answered, whether or not their answers count.
 func (t Tally) Heard() protocol.Members { return t.heard }
 
-// Seated is those that answered from the very incarnation that the series names.
-func (t Tally) Seated() protocol.Members { return t.seated }
+// Unrestarted is those that answered from the very incarnation that the series names.
+func (t Tally) Unrestarted() protocol.Members { return t.unrestarted }
 
 // Uncounted is the members whose answers do not count, and who must be asked again in a new ballot.
 func (t Tally) Uncounted(s *protocol.Series) protocol.Members {
-	if s.Seats == nil {
+	if s.Incarnations == nil {
 		return t.late
 	}
 	return t.late | t.unchecked
@@ -55,11 +55,11 @@ func (t Tally) Uncounted(s *protocol.Series) protocol.Members {
 
 // Answers sorts the answers that count, in a group of the given size.
 func (t Tally) Answers(s *protocol.Series, size int) quorum.Answers {
-	counted := t.heard&^t.Uncounted(s) | t.seated
-	seated, lost := t.seated.Count(), (t.lost & counted &^ t.seated).Count()
+	counted := t.heard&^t.Uncounted(s) | t.unrestarted
+	unrestarted, lost := t.unrestarted.Count(), (t.lost & counted &^ t.unrestarted).Count()
 	protocol.Assert(counted>>size == 0, "only members of the group are counted")
 	return quorum.Answers{
-		Size: size, UnknownSeries: s.Seats == nil,
-		Seated: seated, Unseated: counted.Count() - seated - lost, Lost: lost,
+		Size: size, UnknownSeries: s.Incarnations == nil,
+		Unrestarted: unrestarted, Restarted: counted.Count() - unrestarted - lost, Lost: lost,
 	}
 }

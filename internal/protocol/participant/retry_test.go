@@ -20,26 +20,26 @@ func (n *askRecorder) Send(to protocol.Peer, m protocol.Message) {
 	}
 }
 
-// After a blackout, the heir's members that knew that a group had retired may be dead or on old disks.
-func TestTheHeirIsAskedOnlyWhileARetiringGroupIsSilent(t *testing.T) {
-	const own, heir = protocol.Peer(1), protocol.Peer(2)
+// After a blackout, the successor's members that knew that a group had retired may be dead or on old disks.
+func TestTheSuccessorIsAskedOnlyWhileARetiringGroupIsSilent(t *testing.T) {
+	const own, successor = protocol.Peer(1), protocol.Peer(2)
 	net := &askRecorder{asked: map[protocol.Peer]bool{}}
 	p := New(3, net, net, nil)
-	for peer, group := range map[protocol.Peer]protocol.GroupID{own: 0, heir: 1} {
+	for peer, group := range map[protocol.Peer]protocol.GroupID{own: 0, successor: 1} {
 		p.Connected(0, peer, protocol.Identity{Role: protocol.RoleAcceptor, Group: group})
 		p.Receive(0, peer, protocol.Notice{Version: 1, Serving: true})
 	}
-	p.Receive(0, heir, protocol.Layout{Groups: []protocol.Group{
-		{ID: 0, Stage: protocol.Retiring, Heir: 1, Hosts: make([]protocol.Host, 3)},
+	p.Receive(0, successor, protocol.Layout{Groups: []protocol.Group{
+		{ID: 0, Stage: protocol.Retiring, Successor: 1, Hosts: make([]protocol.Host, 3)},
 		{ID: 1, Stage: protocol.Active, Hosts: make([]protocol.Host, 3)},
 	}})
 	p.Reviewed(0, []protocol.Part{{Service: "yard"}}, true)
-	if p.Tick(flow.AskInterval); !net.asked[own] || net.asked[heir] {
+	if p.Tick(flow.AskInterval); !net.asked[own] || net.asked[successor] {
 		t.Fatalf("with the group serving, it asked %v", net.asked)
 	}
 	p.Disconnected(flow.AskInterval, own)
-	if p.Tick(2 * flow.AskInterval); !net.asked[heir] {
-		t.Error("with the group gone, it did not ask the heir")
+	if p.Tick(2 * flow.AskInterval); !net.asked[successor] {
+		t.Error("with the group gone, it did not ask the successor")
 	}
 }
 

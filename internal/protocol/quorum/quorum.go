@@ -5,16 +5,16 @@
 // are not enough: the members that they share may be the ones that forgot. Three kinds of
 // quorum are:
 //
-//	wide     all 2F+1 acceptors
-//	seated   F+1 acceptors that have not restarted since the series opened, and one participant
-//	bare     any F+1 acceptors, and all of the transaction's participants
+//	wide          all 2F+1 acceptors
+//	unrestarted   F+1 acceptors that have not restarted since the series opened, and one participant
+//	bare          any F+1 acceptors, and all of the transaction's participants
 //
 // Each pair meets in a party that remembers:
 //
-//	         wide            seated                  bare
-//	wide     every acceptor  F+1 acceptors           F+1 acceptors
-//	seated                   a running acceptor      a participant
-//	bare                                             every participant
+//	              wide             unrestarted          bare
+//	wide          every acceptor   F+1 acceptors        F+1 acceptors
+//	unrestarted                    a running acceptor   a participant
+//	bare                                                every participant
 //
 // Of F+1 acceptors at least one has a sound disk, a running process forgets nothing, and the
 // guarantees already rely on the participants' disks.
@@ -42,11 +42,11 @@ const (
 type Answers struct {
 	Size int // of the group: 2F+1
 
-	Seated   int // acceptors that answered from the very incarnation that the series names
-	Unseated int // those that answered from another incarnation, and are not known to have lost anything
-	Lost     int // those known to have lost writes since the series opened
+	Unrestarted int // acceptors that answered from the very incarnation that the series names
+	Restarted   int // those that answered from another incarnation, and are not known to have lost anything
+	Lost        int // those known to have lost writes since the series opened
 
-	// UnknownSeries says that the series' seats are not known, so losses cannot be ruled out.
+	// UnknownSeries says that the series' incarnations are not known, so losses cannot be ruled out.
 	UnknownSeries bool
 
 	Participants Participants
@@ -54,7 +54,7 @@ type Answers struct {
 
 // acceptors counts at most F of the lost ones, so that one more known loss makes a transaction wait
 // and never makes it guess.
-func (a Answers) acceptors() int { return a.Seated + a.Unseated + min(a.Lost, a.Size/2) }
+func (a Answers) acceptors() int { return a.Unrestarted + a.Restarted + min(a.Lost, a.Size/2) }
 
 // Majority reports whether F+1 acceptors have answered, which is not yet a quorum.
 func (a Answers) Majority() bool { return a.acceptors() > a.Size/2 }
@@ -64,12 +64,12 @@ func (a Answers) Majority() bool { return a.acceptors() > a.Size/2 }
 func (a Answers) Wide() bool { return !a.UnknownSeries && a.acceptors() >= a.Size }
 
 // InBallotZero reports whether the answers are a quorum in ballot 0.
-func (a Answers) InBallotZero() bool { return a.Wide() || a.seated() || a.bare() }
+func (a Answers) InBallotZero() bool { return a.Wide() || a.unrestarted() || a.bare() }
 
 // InHigherBallot reports whether the answers are a quorum in a transaction's higher ballot.
 func (a Answers) InHigherBallot() bool {
-	return a.Wide() || a.seated() && a.Participants >= Some || a.bare()
+	return a.Wide() || a.unrestarted() && a.Participants >= Some || a.bare()
 }
 
-func (a Answers) seated() bool { return a.Seated > a.Size/2 }
-func (a Answers) bare() bool   { return a.Majority() && a.Participants == All }
+func (a Answers) unrestarted() bool { return a.Unrestarted > a.Size/2 }
+func (a Answers) bare() bool        { return a.Majority() && a.Participants == All }

@@ -7,12 +7,12 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
-// answers reads a letter for each member: s for the seated boot, u for another boot, l for one that
-// is known to have lost writes, and - for no answer.
+// answers reads a letter for each member: s for the incarnation that the series names, u for another, l for
+// one that is known to have lost writes, and - for no answer.
 func answers(members string, p quorum.Participants) quorum.Answers {
 	return quorum.Answers{
 		Size: len(members), Participants: p,
-		Seated: strings.Count(members, "s"), Unseated: strings.Count(members, "u"), Lost: strings.Count(members, "l"),
+		Unrestarted: strings.Count(members, "s"), Restarted: strings.Count(members, "u"), Lost: strings.Count(members, "l"),
 	}
 }
 

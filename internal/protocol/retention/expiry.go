@@ -84,7 +84,7 @@ func (x *Expiry) wouldFragment(s *protocol.Series, n uint32) bool {
 }
 
 // settledBelow is the epoch below which a service holds nothing. The word of a credential that has
-// since been revoked does not count, and its successor will say again what was true of it.
+// since been revoked does not count, and its replacement will say again what was true of it.
 func (x *Expiry) settledBelow(service string, revoked func(key string) bool) uint32 {
 	if floor := x.settled[service]; !revoked(floor.Key) {
 		return floor.Below

@@ -33,7 +33,7 @@ type gate struct {
 	held  []letter
 	open  bool
 
-	fullSeries atomic.Uint64 // the latest that the coordinator has opened with every acceptor seated
+	fullSeries atomic.Uint64 // the latest that the coordinator has opened with every acceptor unrestarted
 }
 
 func (g *gate) Connected(now time.Duration, p transport.Peer, cert *x509.Certificate) {
@@ -50,7 +50,7 @@ func (g *gate) Connected(now time.Duration, p transport.Peer, cert *x509.Certifi
 
 func (g *gate) Message(now time.Duration, p transport.Peer, envelope []byte) {
 	check(new(wire.Decoder).Decode(envelope, func(m protocol.Message) {
-		if s, ok := m.(protocol.Series); ok && s.ID.Opener() == 0 && s.Current < s.Reach && !slices.Contains(s.Seats, 0) {
+		if s, ok := m.(protocol.Series); ok && s.ID.Opener() == 0 && s.Current < s.Reach && !slices.Contains(s.Incarnations, 0) {
 			g.fullSeries.Store(uint64(s.ID))
 		}
 		var e wire.Encoder

@@ -68,8 +68,8 @@ func newStage(t *testing.T, far bool) *stage {
 				slices.ContainsFunc(a.View.Services, func(s admin.Service) bool { return !s.Connected })
 		})
 	})
-	// An acceptor that joined late is not seated in the first series, and its acceptances count for less.
-	s.await(time.Now().Add(patience), "a series in which every acceptor is seated", func() bool {
+	// An acceptor that joined late is not unrestarted in the first series, and its acceptances count for less.
+	s.await(time.Now().Add(patience), "a series in which every acceptor is unrestarted", func() bool {
 		series, view := fmt.Sprintf("%016x", s.state(second).FullSeries), inspector.Status(t.Context())[0].View
 		return view != nil && strings.HasPrefix(view.Epoch, series)
 	})

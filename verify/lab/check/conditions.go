@@ -87,8 +87,8 @@ func NewConditions(run *history.Run) (*Conditions, error) {
 		edges = append(edges, l.Start, l.End)
 	}
 	for i, g := range run.Groups {
-		if g.Retired != 0 && (g.Heir <= i || g.Heir >= len(c.groups)) {
-			return nil, fmt.Errorf("group %d retired, and its heir, %d, is not a younger group", i, g.Heir)
+		if g.Retired != 0 && (g.Successor <= i || g.Successor >= len(c.groups)) {
+			return nil, fmt.Errorf("group %d retired, and its successor, %d, is not a younger group", i, g.Successor)
 		}
 		edges = append(edges, g.Retired)
 	}
@@ -227,14 +227,14 @@ func (c *Conditions) stretches(tx keelwright.ID, span Span, began history.Time, 
 	return longest, last
 }
 
-// answering returns the group that the first 12 bits of an id name, or its heir once it has retired.
+// answering returns the group that the first 12 bits of an id name, or its successor once it has retired.
 func (c *Conditions) answering(tx keelwright.ID, at history.Time) *group {
 	g := int(tx.Epoch().Series >> 52)
 	if g >= len(c.groups) {
 		g = 0 // a baseline's ids name no group
 	}
 	for g < len(c.run.Groups) && c.run.Groups[g].Retired != 0 && c.run.Groups[g].Retired <= at {
-		g = c.run.Groups[g].Heir
+		g = c.run.Groups[g].Successor
 	}
 	return &c.groups[g]
 }

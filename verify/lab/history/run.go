@@ -63,9 +63,9 @@ type Process struct {
 
 // A Group says when changes to one group of acceptors were complete.
 type Group struct {
-	Added   Time `json:"added,omitempty"`   // zero if the run began with it
-	Retired Time `json:"retired,omitempty"` // when it was safe to switch off; zero if never
-	Heir    int  `json:"heir,omitempty"`    // the group that answers for it from then on
+	Added     Time `json:"added,omitempty"`   // zero if the run began with it
+	Retired   Time `json:"retired,omitempty"` // when it was safe to switch off; zero if never
+	Successor int  `json:"heir,omitempty"`    // the group that answers for it from then on
 }
 
 // A Fault is one occurrence of a scenario's event, as it really happened.

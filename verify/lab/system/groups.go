@@ -22,7 +22,7 @@ type Grower interface {
 	// AddGroup returns once the group, whose acceptors the lab starts, takes transactions.
 	AddGroup(ctx context.Context, nodes []Node, group int, say func(string)) error
 	// RemoveGroup returns once the group is safe to switch off.
-	RemoveGroup(ctx context.Context, nodes []Node, group int, say func(string)) (heir int, err error)
+	RemoveGroup(ctx context.Context, nodes []Node, group int, say func(string)) (successor int, err error)
 }
 
 // operatorPatience is short, since a paused acceptor holds up every round of a change for as long.
@@ -93,16 +93,16 @@ func (product) AddGroup(ctx context.Context, nodes []Node, group int, say func(s
 	})
 }
 
-func (product) RemoveGroup(ctx context.Context, nodes []Node, group int, say func(string)) (heir int, err error) {
+func (product) RemoveGroup(ctx context.Context, nodes []Node, group int, say func(string)) (successor int, err error) {
 	err = operate(ctx, nodes, say, func(o *reconfig.Operator) error {
 		if err := o.Retire(ctx, protocol.GroupID(group)); err != nil {
 			return err
 		}
 		retired, _ := o.Client.Layout().Group(protocol.GroupID(group))
-		heir = int(retired.Heir)
+		successor = int(retired.Successor)
 		return reseed(nodes, o.Client.Acceptors())
 	})
-	return heir, err
+	return successor, err
 }
 
 var reseeding sync.Mutex

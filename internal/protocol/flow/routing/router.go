@@ -82,7 +82,7 @@ func (rt *Router) Peer(id protocol.AcceptorID) protocol.Peer {
 // Layout is what the acceptors have told of the groups.
 func (rt *Router) Layout() protocol.Layout { return rt.layout }
 
-// Answering is the group to ask about a series: its own, or the heir once that has retired.
+// Answering is the group to ask about a series: its own, or the successor once that has retired.
 func (rt *Router) Answering(s protocol.SeriesID) protocol.GroupID {
 	return rt.layout.Successor(s.Group(), protocol.Retired)
 }
@@ -163,14 +163,14 @@ func (rt *Router) Hear(now protocol.Time, from protocol.Peer, m protocol.Message
 // Next returns the first serving member in a series' order that is not in a set, or nobody.
 func (rt *Router) Next(s protocol.SeriesID, except protocol.Members) protocol.AcceptorID {
 	g := rt.Answering(s)
-	// A retiring group that is silent may have been switched off. Those of its heir's members that knew
+	// A retiring group that is silent may have been switched off. Those of its successor's members that knew
 	// that it had retired may be away or on old disks, but each was given every list before then.
 	for !rt.group(g).anyServing() {
 		entry, _ := rt.layout.Group(g)
 		if entry.Stage < protocol.Retiring {
 			return Nobody
 		}
-		g = entry.Heir
+		g = entry.Successor
 	}
 	members := rt.group(g).members
 	for rank := range members {

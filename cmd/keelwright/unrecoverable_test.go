@@ -76,12 +76,12 @@ func TestAGroupThatLostTwoDisksCanStillBeChanged(t *testing.T) {
 		s.terminate(machines[id])
 	}
 
-	// The heir guesses nothing, has nothing left to copy, and can still release a part that turns up.
+	// The successor guesses nothing, has nothing left to copy, and can still release a part that turns up.
 	s.eventually("tx "+committed+admin, "unknown for good")
 	awaitNoMissingLists()
 	s.eventually("force --commit "+committed+admin, "were told")
 
-	// If the heir then loses every disk, nobody is left to tell it that it was ever let in.
+	// If the successor then loses every disk, nobody is left to tell it that it was ever let in.
 	for id := 16; id < 19; id++ {
 		s.terminate(machines[id])
 		if err := os.RemoveAll(filepath.Join(s.dir, fmt.Sprintf("c/acceptor-%d/data", id))); err != nil {

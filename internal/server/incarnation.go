@@ -17,9 +17,9 @@ import (
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
-// A Boot is an acceptor joined to its log, its archive and its endpoint. It starts no goroutine
+// An Incarnation is an acceptor joined to its log, its archive and its endpoint. It starts no goroutine
 // and reads no clock: [Run] drives it with real ones, and the simulator with its own.
-type Boot struct {
+type Incarnation struct {
 	*node.Node
 	Acceptor *acceptor.Acceptor
 	Log      *wal.Log
@@ -27,8 +27,8 @@ type Boot struct {
 	storage storage
 }
 
-// BootConfig is what a boot is made from.
-type BootConfig struct {
+// IncarnationConfig is what an incarnation is made from.
+type IncarnationConfig struct {
 	Network   func(protocol.Network) protocol.Network // as in [Options]
 	Acceptor  acceptor.Config
 	Transport transport.Config
@@ -38,7 +38,7 @@ type BootConfig struct {
 	Archive   Archive
 }
 
-// Archive is the part of [archive.Archive] that a boot uses.
+// Archive is the part of [archive.Archive] that an incarnation uses.
 type Archive interface {
 	Put(series uint64, number uint32, blob []byte) error
 	Get(series uint64, number uint32) ([]byte, error)
@@ -59,9 +59,9 @@ func CreateLog(fs vfs.FS, dir string, opts wal.Options, founding bool) error {
 	return log.Close()
 }
 
-// OpenBoot replays the log and begins a new boot, which is on disk when it returns.
-func OpenBoot(now time.Duration, cfg BootConfig) (*Boot, error) {
-	b := &Boot{Node: node.New(cfg.Transport), storage: storage{archive: cfg.Archive}}
+// OpenIncarnation replays the log and begins a new incarnation, which is on disk when it returns.
+func OpenIncarnation(now time.Duration, cfg IncarnationConfig) (*Incarnation, error) {
+	b := &Incarnation{Node: node.New(cfg.Transport), storage: storage{archive: cfg.Archive}}
 	var net protocol.Network = b.Node
 	if cfg.Network != nil {
 		net = cfg.Network(net)
@@ -104,7 +104,7 @@ func OpenBoot(now time.Duration, cfg BootConfig) (*Boot, error) {
 
 // NeedsSync reports whether records were appended since it was last called. The owner then
 // calls Log.Sync, and passes the result to Acceptor.Synced.
-func (b *Boot) NeedsSync() bool {
+func (b *Incarnation) NeedsSync() bool {
 	dirty := b.storage.dirty
 	b.storage.dirty = false
 	return dirty
@@ -112,15 +112,15 @@ func (b *Boot) NeedsSync() bool {
 
 // Trim completes an Acceptor.Checkpoint, given what that returned. It waits for the disk, and
 // may be called outside the node's turns.
-func (b *Boot) Trim(keepFrom uint64) error {
+func (b *Incarnation) Trim(keepFrom uint64) error {
 	if err := b.storage.archive.Flush(); err != nil {
 		return err
 	}
 	return b.Log.Trim(keepFrom)
 }
 
-// Err is the archive's first failure. The boot must then end.
-func (b *Boot) Err() error { return b.storage.err }
+// Err is the archive's first failure. The incarnation must then end.
+func (b *Incarnation) Err() error { return b.storage.err }
 
 // storage implements [protocol.Storage].
 type storage struct {
@@ -140,10 +140,10 @@ func (s *storage) Append(m protocol.Message) uint64 {
 	return s.log.Append(s.record)
 }
 
-// An epoch's list and its shelved state are next to each other in the archive, so that one
+// An epoch's list and its spilled state are next to each other in the archive, so that one
 // deletion of a range drops both.
 func listKey(number uint32) uint32    { return 2 * number }
-func shelvedKey(number uint32) uint32 { return 2*number + 1 }
+func spilledKey(number uint32) uint32 { return 2*number + 1 }
 
 func (s *storage) List(e protocol.Epoch) (list protocol.List, ok bool) {
 	blob, err := s.archive.Get(uint64(e.Series), listKey(e.Number))
@@ -162,8 +162,8 @@ func (s *storage) PutList(e protocol.Epoch, list protocol.List) {
 	s.fail(s.archive.Put(uint64(e.Series), listKey(e.Number), wire.EncodeList(list)))
 }
 
-func (s *storage) Shelved(e protocol.Epoch) (r protocol.EpochRecord, ok bool) {
-	blob, err := s.archive.Get(uint64(e.Series), shelvedKey(e.Number))
+func (s *storage) Spilled(e protocol.Epoch) (r protocol.EpochRecord, ok bool) {
+	blob, err := s.archive.Get(uint64(e.Series), spilledKey(e.Number))
 	if err == nil && s.decoder.Decode(blob, func(m protocol.Message) { r, ok = m.(protocol.EpochRecord) }) == nil && ok {
 		return r, true
 	}
@@ -174,13 +174,13 @@ func (s *storage) Shelved(e protocol.Epoch) (r protocol.EpochRecord, ok bool) {
 	return r, false
 }
 
-func (s *storage) Shelve(r protocol.EpochRecord) {
+func (s *storage) Spill(r protocol.EpochRecord) {
 	s.encoder.Add(r)
-	s.fail(s.archive.Put(uint64(r.Epoch.Series), shelvedKey(r.Epoch.Number), s.encoder.Seal(nil)))
+	s.fail(s.archive.Put(uint64(r.Epoch.Series), spilledKey(r.Epoch.Number), s.encoder.Seal(nil)))
 }
 
-func (s *storage) DropShelved(e protocol.Epoch) {
-	s.fail(s.archive.Drop(uint64(e.Series), shelvedKey(e.Number), shelvedKey(e.Number)+1))
+func (s *storage) DropSpilled(e protocol.Epoch) {
+	s.fail(s.archive.Drop(uint64(e.Series), spilledKey(e.Number), spilledKey(e.Number)+1))
 }
 
 func (s *storage) DropLists(series protocol.SeriesID, r protocol.Range) {
