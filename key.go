@@ -42,7 +42,7 @@ func (p *plan) checkKey() error {
 // there has been none, it returns their error. It waits while another try has the key reserved.
 func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, error) {
 	reply, err := c.conn.Request(ctx, steps.Outgoing{
-		Service: p.keyService, Patience: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)},
+		Service: p.keyService, MaxWait: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)},
 	})
 	switch why := reply.Failure; {
 	case err != nil:

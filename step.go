@@ -88,7 +88,7 @@ func (s *Scope) step(ctx context.Context, kind steps.Kind, service string, data 
 	s.mu.Unlock()
 
 	reply, err := s.client.conn.Request(ctx, steps.Outgoing{
-		Service: service, Replica: earlier.Replica, Span: sdk.SpanOf(ctx), Via: s.via, Patience: Lease,
+		Service: service, Replica: earlier.Replica, Span: sdk.SpanOf(ctx), Via: s.via, MaxWait: Lease,
 		Request: steps.Request{Kind: kind, Name: s.info.Name, Priority: s.info.Priority, First: first, After: earlier.Opening, Data: data},
 	})
 	if err != nil {

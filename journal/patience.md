@@ -31,7 +31,7 @@ be a transaction that was never decided.
 | 250 ms | 1,500 | 14.4 s | 10.8 s | 5.9 s |
 | 300 ms | 500 | 14.3 s | 2.9 s | 2.3 s |
 
-The last column also has a newcomer wait for a young ballot before it helps it along. `internal/protocol/acceptor/patience.go` has the
+The last column also has a newcomer wait for a young ballot before it helps it along. `internal/protocol/acceptor/lag.go` has the
 rules. They follow the time that a *majority* takes, so that a slow minority cannot make the others patient. That time is
 capped at 1 s: 2 s did little better, and would be dearer after a partition.
 

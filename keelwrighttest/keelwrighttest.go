@@ -28,8 +28,8 @@ import (
 // Acceptors is how many acceptors a [Cluster] has.
 const Acceptors = 3
 
-// patience is reached only when something is wrong.
-const patience = 30 * time.Second
+// waitLimit is reached only when something is wrong.
+const waitLimit = 30 * time.Second
 
 // A Cluster is a running cluster. Call its methods from the test's own goroutine.
 type Cluster struct {
@@ -80,7 +80,7 @@ func (c *Cluster) Client() *keelwright.Client {
 // Dial returns a new client, for a profile from [Cluster.ClientProfile].
 func (c *Cluster) Dial(profile string, opts ...keelwright.Option) *keelwright.Client {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitLimit)
 	defer cancel()
 	client, err := keelwright.Dial(ctx, profile, append([]keelwright.Option{keelwright.WithLogger(c.logger)}, opts...)...)
 	c.check(err)
@@ -127,7 +127,7 @@ func (c *Cluster) save(p *config.Profile, err error) string {
 // Await returns once every acceptor serves, and has each of the given services connected.
 func (c *Cluster) Await(services ...string) {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitLimit)
 	defer cancel()
 	for {
 		err := localcluster.Ready(ctx, c.inspector, services)

@@ -84,7 +84,7 @@ func (c *crowd) place(o *order, impatient bool) {
 // ask repeats an order until it is booked or declined. A booking must be there to be read at once.
 func (c *crowd) ask(o *order) *booking {
 	var last string
-	for giveUp := time.Now().Add(patience); time.Now().Before(giveUp); time.Sleep(rand.N(50 * time.Millisecond)) {
+	for giveUp := time.Now().Add(waitLimit); time.Now().Before(giveUp); time.Sleep(rand.N(50 * time.Millisecond)) {
 		status, body := c.put(o)
 		switch last = string(body); status {
 		case http.StatusUnprocessableEntity:
@@ -107,7 +107,7 @@ func (c *crowd) ask(o *order) *booking {
 
 // count takes the first answer that a database gives. It asks again only while that is down.
 func (c *crowd) count(service, query string, arg any) (n int) {
-	for giveUp := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+	for giveUp := time.Now().Add(waitLimit); ; time.Sleep(10 * time.Millisecond) {
 		if err := c.harbor.dbs[service].QueryRow(query, arg).Scan(&n); err == nil || time.Now().After(giveUp) {
 			return n
 		}

@@ -168,12 +168,12 @@ func balance(t testing.TB, replicas []string) (address string) {
 	return listener.Addr().String()
 }
 
-// patience is reached only when something is wrong.
-const patience = time.Minute
+// waitLimit is reached only when something is wrong.
+const waitLimit = time.Minute
 
 func (h *harbor) eventually(what string, ok func() bool) {
 	h.t.Helper()
-	for giveUp := time.Now().Add(patience); !ok(); time.Sleep(10 * time.Millisecond) {
+	for giveUp := time.Now().Add(waitLimit); !ok(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(giveUp) {
 			h.t.Fatalf("gave up waiting until %s", what)
 		}

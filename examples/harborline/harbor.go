@@ -22,8 +22,8 @@ import (
 	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
-// patience bounds each wait for something that should take a moment.
-const patience = 30 * time.Second
+// waitLimit bounds each wait for something that should take a moment.
+const waitLimit = 30 * time.Second
 
 var services = []string{"vessel", "billing", "customs", "yard"}
 
@@ -144,7 +144,7 @@ func (h *harbor) close() (err error) {
 
 // eventually calls f until it succeeds, and returns its last error if it never does.
 func eventually(ctx context.Context, f func() error) error {
-	for giveUp := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+	for giveUp := time.Now().Add(waitLimit); ; time.Sleep(10 * time.Millisecond) {
 		if err := f(); err == nil || ctx.Err() != nil || time.Now().After(giveUp) {
 			return err
 		}

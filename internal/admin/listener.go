@@ -9,7 +9,7 @@ import (
 	"sync"
 )
 
-// maxConnections keeps strangers from using up the file descriptors that the log needs.
+// maxConnections keeps unauthenticated peers from using up the file descriptors that the log needs.
 const maxConnections = 256
 
 // A Listener bounds the API's connections without ever making a new one wait, since that may be

@@ -25,7 +25,7 @@ func Serve(ctx context.Context, ln *Listener, keyring *config.Keyring, src Sourc
 		ReadTimeout:    requestTimeout,
 		WriteTimeout:   2 * requestTimeout,
 		MaxHeaderBytes: 8 << 10,
-		// Otherwise any stranger could fill the log with failed handshakes.
+		// Otherwise any unauthenticated peer could fill the log with failed handshakes.
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug),
 	}
 	defer server.Close()

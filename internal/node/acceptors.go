@@ -43,7 +43,7 @@ func (n *Node) keepOne(id pki.Identity, p transport.Peer) bool {
 
 // dialedByLower reports whether a session between two acceptors is open, and the lower dialled it.
 func (n *Node) dialedByLower(other protocol.AcceptorID, p transport.Peer) bool {
-	self, ok := n.machine.(choosy)
+	self, ok := n.machine.(selectiveDialer)
 	if !ok || !n.Endpoint.IsOpen(p) {
 		return false
 	}
@@ -64,7 +64,7 @@ func (n *Node) turnAway(p transport.Peer, cert *x509.Certificate, id pki.Identit
 	if n.keyring != nil {
 		n.visitors[p] = &visitor{cert: cert, shown: n.own}
 	}
-	if _, isAcceptor := n.machine.(choosy); n.keepOne(id, p) && isAcceptor {
+	if _, isAcceptor := n.machine.(selectiveDialer); n.keepOne(id, p) && isAcceptor {
 		n.bulk.Add(n.layout)
 		n.Endpoint.Send(p, n.bulk.Seal(nil))
 	}

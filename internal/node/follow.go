@@ -14,8 +14,8 @@ type Dialer func(config.Acceptor) (hangUp func())
 // layouts is a machine that learns of the groups.
 type layouts interface{ Layout() protocol.Layout }
 
-// choosy is a machine that dials only some acceptors, as an acceptor does.
-type choosy interface {
+// selectiveDialer is a machine that dials only some acceptors, as an acceptor does.
+type selectiveDialer interface {
 	ID() protocol.AcceptorID
 	Dials(protocol.AcceptorID) bool
 }
@@ -57,7 +57,7 @@ func (n *Node) redial() {
 	}
 	n.stale = false
 	wanted := slices.DeleteFunc(config.Acceptors(n.seeds, n.layout), func(to config.Acceptor) bool {
-		if m, ok := n.machine.(choosy); ok {
+		if m, ok := n.machine.(selectiveDialer); ok {
 			id := protocol.AcceptorID(to.ID)
 			return !m.Dials(id) || id < m.ID() && n.dialedByLower(id, n.latest[machineOf{id, to.Generation}])
 		}

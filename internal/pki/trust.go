@@ -190,7 +190,7 @@ func (t *Trust) Pool() *x509.CertPool {
 // Verify decides on a peer's certificate, which must be an acceptor's if serverName is set.
 //
 // Whatever else the peer shows is ignored: only a CA on the list may issue, and not its parent,
-// its siblings or its children. That also keeps a stranger from having us check a long chain.
+// its siblings or its children. That also keeps an unauthenticated peer from having us check a long chain.
 func (t *Trust) Verify(cert *x509.Certificate, serverName string, now time.Time) (Credential, error) {
 	usage := x509.ExtKeyUsageClientAuth
 	if serverName != "" {

@@ -112,7 +112,7 @@ func (c *Client) call(ctx context.Context, m protocol.Submit) (client.Result, er
 		}
 	}
 	done := make(chan client.Result, 1)
-	call := &client.Call{Submit: m, Patience: patience(ctx), Done: func(r client.Result) { done <- r }}
+	call := &client.Call{Submit: m, MaxWait: maxWait(ctx), Done: func(r client.Result) { done <- r }}
 	c.runner.Do(func(now time.Duration) { c.machine.Start(now, call) })
 	select {
 	case r := <-done:
@@ -136,9 +136,9 @@ func (c *Client) call(ctx context.Context, m protocol.Submit) (client.Result, er
 	}
 }
 
-// patience is how long a transaction may wait out a stall. It leaves time to refuse it before the
+// maxWait is how long a transaction may wait out a stall. It leaves time to refuse it before the
 // context ends, since a refusal tells the caller more than ErrUnknown does.
-func patience(ctx context.Context) time.Duration {
+func maxWait(ctx context.Context) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
 		return time.Until(deadline) / 2
 	}

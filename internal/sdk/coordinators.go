@@ -47,12 +47,12 @@ func (c *Client) Choose(ctx context.Context, retries uint8, avoid protocol.Group
 		case <-m.replaced:
 			continue
 		case <-ctx.Done():
-			if time.Since(m.since) < flow.LeastPatience { // too soon to blame the acceptors
+			if time.Since(m.since) < flow.MinWait { // too soon to blame the acceptors
 				return Candidate{}, &client.Result{Why: protocol.Why{Cause: protocol.Timeout}}
 			}
 		case <-time.After(flow.OutageAfter - time.Since(m.since)):
 		}
-		return Candidate{}, &client.Result{Why: protocol.Why{Cause: protocol.NoQuorum}, RetryAfter: flow.LeastPatience}
+		return Candidate{}, &client.Result{Why: protocol.Why{Cause: protocol.NoQuorum}, RetryAfter: flow.MinWait}
 	}
 	if retries > 0 { // the best may be the one that has just failed us
 		return pickAny(m.candidates, avoid), nil

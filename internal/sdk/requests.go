@@ -21,7 +21,7 @@ func (c *Client) Admit(ctx context.Context) bool {
 	case <-waiter.Admitted:
 		return true
 	case <-ctx.Done():
-	case <-time.After(min(max(patience(ctx), flow.LeastPatience), waiter.Patience)):
+	case <-time.After(min(max(maxWait(ctx), flow.MinWait), waiter.MaxWait)):
 	}
 	return c.gate.GiveUp(c.Now(), waiter)
 }
@@ -95,7 +95,7 @@ func (c *Client) Release(ctx context.Context, name steps.Name, via protocol.Acce
 	requests := make([]*steps.Outgoing, len(holders))
 	for i, h := range holders {
 		requests[i] = &steps.Outgoing{
-			Service: h.Service, Replica: h.Replica, Via: via, Patience: releaseTimeout,
+			Service: h.Service, Replica: h.Replica, Via: via, MaxWait: releaseTimeout,
 			Request: steps.Request{Kind: steps.Release, Name: name},
 			Done: func(steps.Reply) {
 				if left--; left == 0 {

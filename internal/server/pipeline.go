@@ -58,16 +58,16 @@ type pipeline struct {
 	// While the pipeline is split, whoever uses the machine or net holds this. It is taken before mu.
 	owner sync.Mutex
 
-	mu      sync.Mutex
-	hasWork sync.Cond
-	hasRoom sync.Cond
-	split   bool // changed only by the link's turns, with owner held too
-	stopped bool
-	queue   []batch
-	spare   [][]input
-	synced  uint64 // an index that the machine has yet to hear of, or 0
-	result  result
-	worked  time.Duration // by the machine's own thread, in all
+	mu       sync.Mutex
+	hasWork  sync.Cond
+	hasRoom  sync.Cond
+	split    bool // changed only by the link's turns, with owner held too
+	stopped  bool
+	queue    []batch
+	reusable [][]input
+	synced   uint64 // an index that the machine has yet to hear of, or 0
+	result   result
+	worked   time.Duration // by the machine's own thread, in all
 
 	thread sync.WaitGroup
 }
@@ -202,8 +202,8 @@ func (p *pipeline) exchange(now protocol.Time) (next protocol.Time) {
 		}
 		p.queue, p.gathered, p.tickOwed = append(p.queue, b), nil, false
 		p.result.next = protocol.Never // until the machine has ticked again, and woken the link
-		if last := len(p.spare) - 1; last >= 0 {
-			p.gathered, p.spare = p.spare[last], p.spare[:last]
+		if last := len(p.reusable) - 1; last >= 0 {
+			p.gathered, p.reusable = p.reusable[last], p.reusable[:last]
 		}
 	}
 	r := p.result
@@ -262,7 +262,7 @@ func (p *pipeline) runBatch() {
 	p.result = result{p.net.moveOutputs(p.result.outputs), next, p.machine.Layout()}
 	p.worked += p.link.Now() - now
 	if b.inputs != nil {
-		p.spare = append(p.spare, b.inputs[:0])
+		p.reusable = append(p.reusable, b.inputs[:0])
 	}
 }
 

@@ -50,8 +50,8 @@ type Outgoing struct {
 	Span    *protocol.Span
 	Via     protocol.AcceptorID // the first choice of relay
 
-	// Patience is how long to wait for a reply. If it is 0 the wait has no end, even for a service that is away.
-	Patience time.Duration
+	// MaxWait is how long to wait for a reply. If it is 0 the wait has no end, even for a service that is away.
+	MaxWait time.Duration
 	// Done is called once, unless the request is cancelled. If no reply came, it gets a fatal failure.
 	Done func(Reply)
 
@@ -111,8 +111,8 @@ func (c *Caller) callee(service string) *callee {
 // waitsForRoom reports whether a step is still held back by its service's limit.
 func (o *Outgoing) waitsForRoom() bool { return o.callee != nil && o.letIn == protocol.Never }
 
-// roomPatience is how long it may be. A try's first step holds no locks while it waits.
-func (o *Outgoing) roomPatience() time.Duration {
+// maxWaitForRoom is how long a request may wait for room. A try's first step holds no locks while it waits.
+func (o *Outgoing) maxWaitForRoom() time.Duration {
 	if o.Request.First {
 		return flow.OutageAfter
 	}
@@ -189,7 +189,7 @@ func (c *Caller) onBounce(now protocol.Time, o *Outgoing, why *protocol.Why) {
 	case why.Cause == protocol.Invalid:
 		delete(c.perService, o.Service) // or mistyped names would be kept for ever
 		c.finish(o, Reply{Failure: why, Fatal: true})
-	case o.Patience > 0:
+	case o.MaxWait > 0:
 		if o.callee != nil {
 			o.callee.lostAt = now
 		}
@@ -207,11 +207,11 @@ func (c *Caller) Tick(now protocol.Time) protocol.Time {
 	next := c.Client.Tick(now)
 	c.due.Fire(now, func(o *Outgoing) {
 		switch {
-		case o.waitsForRoom() && now-o.began >= o.roomPatience():
+		case o.waitsForRoom() && now-o.began >= o.maxWaitForRoom():
 			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Busy, Service: o.Service}, Fatal: true})
-		case o.Patience > 0 && o.sent == 0 && now-o.began >= min(o.Patience, flow.OutageAfter):
+		case o.MaxWait > 0 && o.sent == 0 && now-o.began >= min(o.MaxWait, flow.OutageAfter):
 			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.NoQuorum}, Fatal: true})
-		case o.Patience > 0 && now-o.began >= o.Patience:
+		case o.MaxWait > 0 && now-o.began >= o.MaxWait:
 			if o.letIn != protocol.Never {
 				o.callee.limit.TimedOut(now, o.letIn)
 			}

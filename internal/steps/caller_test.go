@@ -32,7 +32,7 @@ func TestAnOverloadedServiceGetsNoMoreStepsThanItCanAnswerInTime(t *testing.T) {
 	var longest time.Duration
 	for now := time.Millisecond; now <= 20*time.Second; now += time.Millisecond {
 		for _, service := range []string{"hot", "hot", "cold"} {
-			o := &Outgoing{Service: service, Patience: Lease, Request: Request{Kind: Step}}
+			o := &Outgoing{Service: service, MaxWait: Lease, Request: Request{Kind: Step}}
 			o.Done = func(r Reply) {
 				if r.Failure != nil {
 					failed[*r.Failure]++
@@ -78,7 +78,7 @@ func TestOnlyTheFirstStepWaitsForAServiceThatIsDown(t *testing.T) {
 	now := time.Millisecond
 	step := func() (took time.Duration) {
 		began, done := now, false
-		o := &Outgoing{Service: "yard", Patience: Lease, Request: Request{Kind: Step}, Done: func(r Reply) { done = r.Failure.Cause == protocol.Unreachable }}
+		o := &Outgoing{Service: "yard", MaxWait: Lease, Request: Request{Kind: Step}, Done: func(r Reply) { done = r.Failure.Cause == protocol.Unreachable }}
 		o.Seal(uint64(now))
 		for c.Call(now, o); !done && now < began+2*Lease; c.Tick(now) {
 			now += time.Millisecond

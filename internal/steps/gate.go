@@ -24,7 +24,7 @@ type Gate struct {
 // A Waiter is a try in line.
 type Waiter struct {
 	Admitted chan struct{} // closed once it is
-	Patience time.Duration // the longest that it should wait for that
+	MaxWait  time.Duration // the longest that it should wait for that
 	since    protocol.Time
 	place    *list.Element // nil once it is admitted
 }
@@ -36,14 +36,14 @@ func NewGate() *Gate { return &Gate{line: flow.Line{Limit: flow.NewLimit(resting
 func (g *Gate) Enter(now protocol.Time) (w *Waiter, ok bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	patience := g.line.Arrive(now)
+	maxWait := g.line.Arrive(now)
 	switch {
 	case g.line.Waiting.Len() == 0 && g.admit(now):
 		return nil, true
 	case g.line.Room(now) <= 0:
 		return nil, false
 	}
-	w = &Waiter{Admitted: make(chan struct{}), Patience: patience, since: now}
+	w = &Waiter{Admitted: make(chan struct{}), MaxWait: maxWait, since: now}
 	w.place = g.line.Waiting.PushBack(w)
 	return w, true
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	maxQueriesPerClient = 1 << 12
-	queryPatience       = 250 * time.Millisecond
+	queryTimeout        = 250 * time.Millisecond
 
 	// The store is asked what it holds this often at first, and less often while the same parts remain.
 	leastPoll, mostPoll = 200 * time.Microsecond, 10 * time.Millisecond
@@ -114,7 +114,7 @@ func (qs *Queries) Poll(now protocol.Time, dropHeld func(map[protocol.Part][]*Qu
 		switch {
 		case notHeld[part] != nil:
 			applied = append(applied, all...)
-		case now-all[0].began >= queryPatience:
+		case now-all[0].began >= queryTimeout:
 			for _, q := range all {
 				qs.End(q)
 			}

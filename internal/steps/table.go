@@ -148,7 +148,7 @@ func (t *Table[W]) Exit(c *Call[W], r *Reply) (discard bool) {
 }
 
 // Withdraw ends a call whose work the store could not begin, as though none of that work's calls had come.
-// A call that has reached the wrong replica may come again, and a stranger's replay of one must leave
+// A call that has reached the wrong replica may come again, and a replay of one by anybody else must leave
 // nothing behind that turns the client's own calls away.
 func (t *Table[W]) Withdraw(c *Call[W]) {
 	t.mu.Lock()

@@ -107,7 +107,7 @@ func (x *exchange) sendFlight(e *Endpoint, now time.Duration, k kind) {
 	}
 }
 
-// close does not wait for a step that is running: a stranger chooses how long
+// close does not wait for a step that is running: an unauthenticated peer chooses how long
 // that takes, and every session would wait with it.
 func (x *exchange) close() {
 	x.closed.Store(true)

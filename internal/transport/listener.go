@@ -19,7 +19,7 @@ const (
 	cookiePeriod = 2 * handshakeTimeout
 	// The pieces of one repeated hello earn one repeated reply.
 	minReplyGap = minFlightGap / 2
-	// Strangers can make handshakes fail, and must not fill the log.
+	// Unauthenticated peers can make handshakes fail, and must not fill the log.
 	minWarningGap = time.Second
 )
 

@@ -122,10 +122,10 @@ func (p *Pool[J]) Supervise(now time.Duration, jobs []J) (next time.Duration, bu
 }
 
 // Collect returns the finished jobs, in exchange for an empty slice.
-func (p *Pool[J]) Collect(spare []J) (finished []J) {
+func (p *Pool[J]) Collect(reusable []J) (finished []J) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	finished, p.finished, p.reportDue = p.finished, spare, false
+	finished, p.finished, p.reportDue = p.finished, reusable, false
 	return finished
 }
 

@@ -60,7 +60,7 @@ func (cp *checkpoint) note(r *row) {
 // The checkpointer is the state of writeBehind. Its mutex comes before db.mu.
 type checkpointer struct {
 	sync.Mutex
-	spare    []rowState
+	reusable []rowState
 	through  uint64 // the last record that the tables have, if only in memory
 	logBytes int    // since the last flush began
 	written  int    // checkpoints, likewise
@@ -74,7 +74,7 @@ func (db *DB) seal() (cp *checkpoint, lastEntry uint64) {
 	if cp = db.pending; cp.logBytes == 0 {
 		return nil, db.ledger.last
 	}
-	db.pending = &checkpoint{number: cp.number + 1, rows: db.checkpointer.spare}
+	db.pending = &checkpoint{number: cp.number + 1, rows: db.checkpointer.reusable}
 	// Most parts are prepared and decided between two checkpoints, and never reach the tables.
 	for part, tx := range db.held {
 		if !tx.saved {
@@ -115,7 +115,7 @@ func (db *DB) writeBehind() (lastEntry uint64, err error) {
 		return 0, db.check(c.err)
 	}
 	clear(cp.rows)
-	c.spare, c.through, c.logBytes = cp.rows[:0], cp.through, c.logBytes+cp.logBytes
+	c.reusable, c.through, c.logBytes = cp.rows[:0], cp.through, c.logBytes+cp.logBytes
 	c.written++
 
 	db.mu.Lock()

@@ -85,8 +85,8 @@ func (c *claim) grant(m mode, now time.Time) {
 
 func (c *claim) wait(m mode) error {
 	r, db, ctx := c.row, c.tx.db, c.tx.ctx
-	patience := c.patience(time.Now())
-	if patience == 0 {
+	maxWait := c.maxWait(time.Now())
+	if maxWait == 0 {
 		return r.deny()
 	}
 	w := &waiter{c, m, make(chan struct{})}
@@ -94,7 +94,7 @@ func (c *claim) wait(m mode) error {
 
 	r.pins++
 	db.mu.Unlock()
-	timer := time.NewTimer(patience)
+	timer := time.NewTimer(maxWait)
 	select {
 	case <-w.granted:
 	case <-timer.C:

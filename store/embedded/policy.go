@@ -21,12 +21,12 @@ const (
 	maxWaiters = 2
 )
 
-// patience is how long a claim that cannot be granted may wait. It is 0 if it may not.
+// maxWait is how long a claim that cannot be granted may wait. It is 0 if it may not.
 //
 // A transaction has the same priority in every service, so any cycle of waits includes one that waits
 // for a higher priority. That one waits only about as long as its turn should take, and so breaks the
 // cycle. Most such waits are in no cycle, and to refuse them all would leave a hot key idle.
-func (c *claim) patience(now time.Time) time.Duration {
+func (c *claim) maxWait(now time.Time) time.Duration {
 	r, outranksAll := c.row, true
 	if len(r.waiters) == maxWaiters || len(r.waiters) > 0 && c.mode != unheld { // that waiter waits for c
 		return 0

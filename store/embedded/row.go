@@ -63,7 +63,7 @@ func (rs *rows) find(service, key string) *row {
 }
 
 // evict makes room if the cache is over its budget, and may return a blank row for reuse.
-func (rs *rows) evict() (spare *row) {
+func (rs *rows) evict() (reusable *row) {
 	for range evictionScan {
 		if rs.bytes <= rs.budget {
 			break
@@ -80,9 +80,9 @@ func (rs *rows) evict() (spare *row) {
 		rs.bytes -= r.size()
 		delete(rs.byName, r.name)
 		*r = row{holders: r.holders}
-		spare = r
+		reusable = r
 	}
-	return spare
+	return reusable
 }
 
 func (rs *rows) set(r *row, s state) {

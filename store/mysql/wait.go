@@ -13,10 +13,10 @@ import (
 
 var errWaitedInVain = errors.New("mysql: the row was not released in time")
 
-// attemptPatiently makes an attempt that waits for no lock, and after a conflict one that waits briefly.
+// attemptThenWait makes an attempt that waits for no lock, and after a conflict one that waits briefly.
 // The server counts a lock wait in whole seconds. Only its limit on a whole statement is finer, and that
 // must not end a statement that is merely slow, so it is for a part that would otherwise vote no anyway.
-func (s *Store) attemptPatiently(ctx context.Context, req keelwright.Request) error {
+func (s *Store) attemptThenWait(ctx context.Context, req keelwright.Request) error {
 	err := s.attempt(ctx, req, 0)
 	if number(err) != lockWaitTimeout || !s.mariaDB || s.waits.Longest == 0 || ctx.Err() != nil {
 		return err
@@ -52,9 +52,9 @@ func waiting(ctx context.Context, conn *sql.Conn, wait time.Duration, handler fu
 // repeatable matches a statement that the server undoes whole if it fails, which a CALL or a compound statement is not.
 var repeatable = regexp.MustCompile(`(?i)^(\s|--\s[^\n]*\n)*(select|insert|update|delete|replace)\b[^;]*[;\s]*$`)
 
-// sendPatiently sends one of the work's statements. The work cannot be run again as a part can, so a statement that
+// sendThenWait sends one of the work's statements. The work cannot be run again as a part can, so a statement that
 // meets a lock is itself repeated, with the wait as its limit. If it waits in vain, the error is the lock's.
-func (s *Store) sendPatiently(query string, send func(query string) error) error {
+func (s *Store) sendThenWait(query string, send func(query string) error) error {
 	err := send(query)
 	if number(err) != lockWaitTimeout || !s.mariaDB || s.workWait == 0 || !repeatable.MatchString(query) {
 		return err
@@ -66,14 +66,14 @@ func (s *Store) sendPatiently(query string, send func(query string) error) error
 	return again
 }
 
-// A patientTx does that for a step. A query is left out, since its error may come after some of its rows.
-type patientTx struct {
+// A waitingTx does that for a step. A query is left out, since its error may come after some of its rows.
+type waitingTx struct {
 	Tx
 	store *Store
 }
 
-func (tx patientTx) ExecContext(ctx context.Context, query string, args ...any) (result sql.Result, _ error) {
-	err := tx.store.sendPatiently(query, func(query string) (err error) {
+func (tx waitingTx) ExecContext(ctx context.Context, query string, args ...any) (result sql.Result, _ error) {
+	err := tx.store.sendThenWait(query, func(query string) (err error) {
 		result, err = tx.Tx.ExecContext(ctx, query, args...)
 		return err
 	})

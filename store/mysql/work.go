@@ -73,7 +73,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	}
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
 		Admit: admit,
-		Send:  s.sendPatiently,
+		Send:  s.sendThenWait,
 		Check: func(err error) error {
 			switch number(err) {
 			case wrongXAState:
@@ -114,7 +114,7 @@ func (w *work) rollback(ctx context.Context) error {
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
-		return guarded(conn, func(tx Tx) error { return w.store.handler(ctx, patientTx{tx, w.store}, req) })
+		return guarded(conn, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
 	})
 }
 

@@ -216,14 +216,14 @@ var sharedRecoverCases = []sharedCase{
 		a.must(a.store.(Shared).Close())
 		b.wantRegister(first, none, promise.Max(acceptance))
 		b.prepare(second, "b", keelwright.ErrVetoed)
-		b.must(b.insist(b.store.Commit, first))
+		b.must(b.retry(b.store.Commit, first))
 		b.wantState(first, keelwright.PartCommitted)
 	}},
 	{"a register outlives another replica's abort", func(a, b *trial) {
 		a.prepare(first, "k")
 		a.wantRegister(first, acceptance, acceptance)
 		a.sync()
-		b.must(b.insist(b.store.Abort, first))
+		b.must(b.retry(b.store.Abort, first))
 		a.wantRegisterOrVeto(first, acceptance)
 	}},
 	{"a veto during another replica's prepare stops it", vetoDuringPrepare},
@@ -286,7 +286,7 @@ func raceVeto(a, b *trial) {
 		case got.State == keelwright.PartHeld:
 			a.wantHeld(p)
 			a.wantRegister(p, none, promise)
-			a.must(a.insist(a.store.Abort, p))
+			a.must(a.retry(a.store.Abort, p))
 		default:
 			a.Fatalf("Prepare = %v, and Recover at the same time = %+v", prepareErr, got)
 		}
@@ -316,7 +316,7 @@ func raceCommit(a, b *trial) {
 			}
 		}, func() {
 			defer close(done)
-			if commitErr = a.insist(a.store.Commit, p); commitErr == nil {
+			if commitErr = a.retry(a.store.Commit, p); commitErr == nil {
 				commitErr = a.store.Forget(a.Context(), []keelwright.Epoch{{Series: 1, Number: uint32(round + 1)}})
 			}
 		})

@@ -31,8 +31,8 @@ var sharedCases = []sharedCase{
 		a.prepare(second, "b")
 		a.sync()
 		a.must(a.store.(Shared).Close())
-		b.must(b.insist(b.store.Commit, first))
-		b.must(b.insist(b.store.Abort, second))
+		b.must(b.retry(b.store.Commit, first))
+		b.must(b.retry(b.store.Abort, second))
 		b.wantHeld()
 		b.wantCount("yard", "a", 1)
 		b.wantCount("yard", "b", 0)
@@ -40,7 +40,7 @@ var sharedCases = []sharedCase{
 	{"a replica finishes what a frozen one left, and claims nothing sooner", func(a, b *trial) {
 		a.prepare(first, "k")
 		a.sync()
-		b.must(b.insist(b.store.Commit, first))
+		b.must(b.retry(b.store.Commit, first))
 		b.wantHeld()
 		b.wantCount("yard", "k", 1)
 		a.commit(first)
@@ -62,7 +62,7 @@ var sharedCases = []sharedCase{
 		}
 		b.prepare(first, "k")
 		b.wantHeld(first)
-		b.must(b.insist(b.store.Commit, first))
+		b.must(b.retry(b.store.Commit, first))
 		b.wantCount("yard", "k", 1)
 	}},
 	{"a floor that rises during a prepare strands no lock", func(a, b *trial) {
@@ -76,8 +76,8 @@ var sharedCases = []sharedCase{
 	{"replicas that race to prepare, commit and forget apply each part once", race},
 }
 
-// insist repeats a commit or an abort after an error, as a participant does.
-func (t *trial) insist(finish func(context.Context, keelwright.Part) error, p keelwright.Part) error {
+// retry repeats a commit or an abort after an error, as a participant does.
+func (t *trial) retry(finish func(context.Context, keelwright.Part) error, p keelwright.Part) error {
 	err := finish(t.Context(), p)
 	for giveUp := time.Now().Add(time.Minute); err != nil && time.Now().Before(giveUp); {
 		time.Sleep(time.Millisecond)
@@ -111,5 +111,5 @@ func (t *trial) see(p keelwright.Part) error {
 		return nil
 	}
 	above := keelwright.Epoch{Series: 1, Number: p.Tx.Epoch().Number + 1}
-	return errors.Join(err, t.store.Sync(ctx), t.insist(t.store.Commit, p), t.store.Forget(ctx, []keelwright.Epoch{above}))
+	return errors.Join(err, t.store.Sync(ctx), t.retry(t.store.Commit, p), t.store.Forget(ctx, []keelwright.Epoch{above}))
 }

@@ -106,7 +106,7 @@ func (t *try) submitAfterLateCopies() {
 // stray makes a call of which the client knows nothing.
 func (t *try) stray(service string, payload []byte) {
 	t.c.request(&steps.Outgoing{
-		Service: service, Patience: steps.Lease, Request: steps.Request{Kind: steps.Step, Name: t.name, Data: payload}, Done: func(steps.Reply) {},
+		Service: service, MaxWait: steps.Lease, Request: steps.Request{Kind: steps.Step, Name: t.name, Data: payload}, Done: func(steps.Reply) {},
 	})
 }
 
@@ -114,7 +114,7 @@ func (t *try) call(kind steps.Kind, service string, data []byte, done func(steps
 	earlier, _ := t.tally.Find(service)
 	t.called = append(t.called, service)
 	t.c.request(&steps.Outgoing{
-		Service: service, Replica: earlier.Replica, Patience: steps.Lease,
+		Service: service, Replica: earlier.Replica, MaxWait: steps.Lease,
 		Request: steps.Request{Kind: kind, Name: t.name, After: earlier.Opening, Data: data},
 		Done: func(r steps.Reply) {
 			// A hostile service may name any other, and the oracle knows only those that exist.
@@ -172,7 +172,7 @@ func (t *try) release() {
 	for _, service := range t.called {
 		if where, _ := t.tally.Find(service); t.c.w.chance(0.7) {
 			t.c.request(&steps.Outgoing{
-				Service: service, Replica: where.Replica, Patience: 500 * ms, Request: steps.Request{Kind: steps.Release, Name: t.name}, Done: func(steps.Reply) {},
+				Service: service, Replica: where.Replica, MaxWait: 500 * ms, Request: steps.Request{Kind: steps.Release, Name: t.name}, Done: func(steps.Reply) {},
 			})
 		}
 	}
@@ -185,7 +185,7 @@ func (t *try) fail() {
 		return
 	}
 	earlier := slices.Clone(w.byKey[t.key])
-	t.c.query(&steps.Outgoing{Service: t.keeper, Patience: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Data: []byte(t.key)}}, func(r steps.Reply) {
+	t.c.query(&steps.Outgoing{Service: t.keeper, MaxWait: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Data: []byte(t.key)}}, func(r steps.Reply) {
 		if r.Found {
 			t.onKeyTaken(r)
 		} else if r.Failure == nil {

@@ -65,13 +65,13 @@ func verdict(ctx context.Context) (then string) {
 	return "prepare"
 }
 
-// patience is how long a call may go on failing. It outlasts any stall that a case asks for.
-const patience = 3 * time.Second
+// waitLimit is how long a call may go on failing. It outlasts any stall that a case asks for.
+const waitLimit = 3 * time.Second
 
-// insist repeats a call that fails, as the agent does with all but /prepare. A service is right
+// retry repeats a call that fails, as the agent does with all but /prepare. A service is right
 // to fail one that meets another, for example when its database says that a row is busy.
-func insist(ctx context.Context, call func() error) error {
-	for giveUp := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+func retry(ctx context.Context, call func() error) error {
+	for giveUp := time.Now().Add(waitLimit); ; time.Sleep(5 * time.Millisecond) {
 		err := call()
 		answered := err == nil || errors.Is(err, keelwright.ErrLost) || errors.Is(err, keelwright.ErrForgotten)
 		if answered || ctx.Err() != nil || time.Now().After(giveUp) {
@@ -81,7 +81,7 @@ func insist(ctx context.Context, call func() error) error {
 }
 
 func (s *subject) Recover(ctx context.Context, p keelwright.Part, raise keelwright.Register) (r keelwright.Record, err error) {
-	err = insist(ctx, func() error {
+	err = retry(ctx, func() error {
 		r, err = s.other.Recover(ctx, s.flip(p), raise)
 		return err
 	})
@@ -89,11 +89,11 @@ func (s *subject) Recover(ctx context.Context, p keelwright.Part, raise keelwrig
 }
 
 func (s *subject) Commit(ctx context.Context, p keelwright.Part) error {
-	return insist(ctx, func() error { return s.Store.Commit(ctx, s.flip(p)) })
+	return retry(ctx, func() error { return s.Store.Commit(ctx, s.flip(p)) })
 }
 
 func (s *subject) Abort(ctx context.Context, p keelwright.Part) error {
-	return insist(ctx, func() error { return s.Store.Abort(ctx, s.flip(p)) })
+	return retry(ctx, func() error { return s.Store.Abort(ctx, s.flip(p)) })
 }
 
 func (s *subject) Held(ctx context.Context) (own []keelwright.Part, err error) {
@@ -111,7 +111,7 @@ func (s *subject) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 	for _, floor := range floors {
 		salted = append(salted, keelwright.Epoch{Series: floor.Series ^ s.salt, Number: floor.Number})
 	}
-	return insist(ctx, func() error { return s.Store.Forget(ctx, salted) })
+	return retry(ctx, func() error { return s.Store.Forget(ctx, salted) })
 }
 
 func (s *subject) Count(service, key string) (int64, error) {

@@ -66,9 +66,9 @@ func (h *handlers) pick(giveUp <-chan struct{}, service string) (*connection, er
 			h.turn++
 			return takers[h.turn%len(takers)], nil
 		}
-		patient := time.Since(h.changed) < reconnectWait
+		mayWait := time.Since(h.changed) < reconnectWait
 		h.mu.Unlock()
-		if patient {
+		if mayWait {
 			select {
 			case <-time.After(reconnectPoll):
 				continue

@@ -66,7 +66,7 @@ func (d *demo) play(ctx context.Context, binary, dir string) (err error) {
 	if err := d.startServices(ctx, names); err != nil {
 		return err
 	}
-	dialing, cancel := context.WithTimeout(ctx, patience)
+	dialing, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
 	if d.desk.client, err = keelwright.Dial(dialing, d.cluster.Client()); err != nil {
 		return err
@@ -127,7 +127,7 @@ func (d *demo) bookTwo(ctx context.Context) error {
 // bookUntilHeard books again, and says so, when the answer is not the services' own. On a slow
 // machine any booking may be refused or aborted.
 func (d *demo) bookUntilHeard(ctx context.Context, b booking) receipt {
-	for giveUp := time.Now().Add(6 * patience); ; {
+	for giveUp := time.Now().Add(6 * waitLimit); ; {
 		r := d.desk.book(ctx, b, nil)
 		aborted, ok := errors.AsType[*keelwright.AbortedError](r.err)
 		unheard := errors.Is(r.err, keelwright.ErrRefused) || ok && aborted.Cause != keelwright.CauseDeclined

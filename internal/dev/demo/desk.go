@@ -13,7 +13,7 @@ import (
 const (
 	bookingsPerSecond = 500
 	maxInFlight       = 4 * bookingsPerSecond
-	patience          = 10 * time.Second // twice what P4 allows
+	waitLimit         = 10 * time.Second // twice the 5 s within which locks must be released
 )
 
 // A desk is the demo's client. It books freight, and remembers what it was told so that the
@@ -56,7 +56,7 @@ type receipt struct {
 // book submits a booking once, with no retry that could hide an abort or a refusal.
 // If began is not nil, it is given the id before the booking is sent.
 func (d *desk) book(ctx context.Context, b booking, began func(keelwright.ID)) receipt {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
 	var r receipt
 	start := time.Now()

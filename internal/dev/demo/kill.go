@@ -59,7 +59,7 @@ func (d *demo) killMidVote(ctx context.Context) (killing, error) {
 // catchCoordinator keeps some inspections under way until an acceptor is seen waiting for customs alone. On a
 // slow machine they may be refused, or meet the vote deadline, first.
 func (d *demo) catchCoordinator(ctx context.Context, clearance string) (killing, error) {
-	looking, cancel := context.WithTimeout(ctx, 6*patience)
+	looking, cancel := context.WithTimeout(ctx, 6*waitLimit)
 	defer cancel()
 	var open []inspection
 	for {

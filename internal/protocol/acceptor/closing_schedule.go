@@ -117,12 +117,12 @@ func (cl *closer) wakeClosing(c *closing) {
 		// A rival that began a ballot or proposed a moment ago is making progress. Each rank waits longer.
 		// So do all as the ballots climb and under load, but not for the dead: lists may be slow to travel,
 		// and a new ballot also outbids every transaction that has outbid the last one.
-		patience := time.Duration(1+cl.peers.rank(e.name.Series)) * flow.RetryInterval
+		maxWait := time.Duration(1+cl.peers.rank(e.name.Series)) * flow.RetryInterval
 		if last := e.ClosingBallot(); cl.peers.isAlive(last.Owner) || last.Owner == cl.disk.Incarnation() {
-			patience += flow.RetryInterval<<min(last.Round/paxos.ClosingStride, 5) + cl.coordinator.takeover.closingDelay()
+			maxWait += flow.RetryInterval<<min(last.Round/paxos.ClosingStride, 5) + cl.coordinator.takeover.closingDelay()
 		}
-		if e.ClosingBegun() && cl.now < e.closingHeardAt+patience {
-			cl.closings.Set(c, min(e.closingHeardAt+patience, c.Due()))
+		if e.ClosingBegun() && cl.now < e.closingHeardAt+maxWait {
+			cl.closings.Set(c, min(e.closingHeardAt+maxWait, c.Due()))
 			return
 		}
 		// The ballot would outbid those of the epoch's transactions, which hold locks and would outbid it in

@@ -244,7 +244,7 @@ func (co *coordinator) propose(c *coordination, p protocol.Proposal) {
 	co.request(c)
 }
 
-// request sends a phase's request. Participants are troubled only if the acceptors will not do.
+// request sends a phase's request. The participants are asked only if the acceptors alone cannot make a quorum.
 func (co *coordinator) request(c *coordination) {
 	co.peers.broadcast(c.Request(c.id), 0)
 	if !c.Ballot().IsZero() && (c.inquiring || !co.peers.canGoWide(c.epoch.series)) {

@@ -183,7 +183,7 @@ func (ad *admission) chargeRecovery(c *coordination) {
 }
 
 // outbidByParticipant acts on a service's word that it has promised a higher ballot. Each ballot
-// that this begins may outbid the closing of the epoch, so the service is not heeded while the
+// that this begins may outbid the closing of the epoch, so the report is ignored while the
 // acceptors are likely to finish without it, and it pays for the ballot when it is.
 func (ad *admission) outbidByParticipant(c *coordination, from *account, promised protocol.Ballot) {
 	switch {

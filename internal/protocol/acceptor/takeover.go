@@ -29,7 +29,7 @@ type takeover struct {
 	peers       *peers
 	admission   *admission
 
-	lag time.Duration // how long a majority last took to answer a phase; see patience.go
+	lag time.Duration // how long a majority last took to answer a phase; see lag.go
 
 	peakLag   time.Duration // the longest of late
 	peakLagAt protocol.Time
@@ -40,12 +40,12 @@ const (
 	// a few round trips. Each rank waits as much again, so that the first runs its ballot alone.
 	resubmitGrace = 40 * time.Millisecond
 
-	// rivalPatience is how long a rival may take over its ballot.
-	rivalPatience = 500 * time.Millisecond
+	// rivalTimeout is how long a rival may take to finish its ballot.
+	rivalTimeout = 500 * time.Millisecond
 
-	// closingPatience is how long a transaction waits for the closing of its epoch to decide it.
+	// closingWait is how long a transaction waits for the closing of its epoch to decide it.
 	// Past the vote deadline it waits less, since it has little left of the 5 s that it may hold locks.
-	closingPatience, leastClosingPatience = time.Second, 200 * time.Millisecond
+	closingWait, minClosingWait = time.Second, 200 * time.Millisecond
 
 	// unwantedAfter ends a recovery that nobody has asked about for so long. Whoever is waiting
 	// asks some member every second, and each in turn.
@@ -100,7 +100,7 @@ func (tk *takeover) concludeProbe(c *coordination) {
 		tk.stats.Yielded++
 		tk.yield(c, min(tk.now+tk.backOff(c), tk.rivalDeadline(c)))
 		// If the next probe misses it, that is more likely a stall than its death.
-		c.graceUntil = max(c.graceUntil, min(c.Due()+rivalPatience, tk.rivalDeadline(c)))
+		c.graceUntil = max(c.graceUntil, min(c.Due()+rivalTimeout, tk.rivalDeadline(c)))
 	case len(c.parts) == 0 && tk.now < c.graceUntil:
 		tk.yield(c, c.graceUntil)
 	case (!tk.coordinator.canAskParticipant(c) || c.LacksValue()) && !tk.peers.canGoWide(c.epoch.series):
@@ -123,7 +123,7 @@ func (tk *takeover) canHelp(c *coordination) bool {
 // than outbid it.
 func (tk *takeover) leaveToClosing(c *coordination) bool {
 	if c.closingGraceUntil == 0 {
-		c.closingGraceUntil = max(min(tk.now+closingPatience, c.deadline), tk.now+tk.overdue(leastClosingPatience), tk.now+tk.backlogTime())
+		c.closingGraceUntil = max(min(tk.now+closingWait, c.deadline), tk.now+tk.overdue(minClosingWait), tk.now+tk.backlogTime())
 	}
 	return !tk.coordinator.canAskParticipant(c) || tk.peers.canGoWide(c.epoch.series) && tk.now < c.closingGraceUntil
 }
@@ -133,7 +133,7 @@ func (tk *takeover) yield(c *coordination, until protocol.Time) {
 	tk.coordinator.coordinations.Set(c, until)
 }
 
-// wakeCoordination repeats the current step. Silence never earns a new ballot: the acceptors
+// wakeCoordination repeats the current step. Silence alone never starts a new ballot: the acceptors
 // may just be slow, and a new ballot would only give them more to write.
 func (tk *takeover) wakeCoordination(c *coordination) {
 	switch {
@@ -173,7 +173,7 @@ func (tk *takeover) wakeCoordination(c *coordination) {
 	}
 }
 
-// retrySoon follows a change in the group, so that no back-off earned earlier delays a decision.
+// retrySoon follows a change in the group, so that an earlier back-off does not delay a decision.
 func (tk *takeover) retrySoon() {
 	for _, c := range tk.coordinator.coordinations.All() {
 		if c.InBallot() {

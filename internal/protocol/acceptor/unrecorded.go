@@ -23,7 +23,7 @@ const (
 	reconnectWait = 2 * time.Second
 
 	// reportWait is how long participants get to answer after that. It is spent from the 5 s in which
-	// locks are released, and must be less than rivalPatience.
+	// locks are released, and must be less than rivalTimeout.
 	reportWait = 300 * time.Millisecond
 
 	// unknownEpochWait is how long a part is held in an unknown epoch before the operator is told.

@@ -8,7 +8,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// Why a client's request names a service in vain.
+// The reasons for refusing a request that names a service.
 const (
 	mayNotAddress = "this client's credential may not address it"
 	noSuchService = "the acceptors know of no credential for it: check the name, or issue one and start the service"

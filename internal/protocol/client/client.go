@@ -34,9 +34,9 @@ type Call struct {
 	// Submit is the transaction. With no Ops, the call only looks Submit.ID up. Submit.Again must
 	// be set unless this is the one time that the transaction is ever submitted without it.
 	Submit protocol.Submit
-	// Patience is how long a new transaction may wait for room, for a majority or for one of its services,
-	// before it is refused. It is taken to be at least [flow.LeastPatience] and at most [flow.OutageAfter].
-	Patience time.Duration
+	// MaxWait is how long a new transaction may wait for room, for a majority or for one of its services,
+	// before it is refused. It is taken to be at least [flow.MinWait] and at most [flow.OutageAfter].
+	MaxWait time.Duration
 	// Done is called once, unless the call is cancelled.
 	Done func(Result)
 }
@@ -56,7 +56,7 @@ type request struct {
 	submit        protocol.Submit
 	roster        protocol.Roster // of a lookup, if an earlier call submitted the transaction
 	began         protocol.Time
-	giveUpAt      protocol.Time // when its patience runs out
+	giveUpAt      protocol.Time // when it has waited for as long as it may
 	copies        int           // sent and not refused
 	unconditional bool          // it would have been refused by now, if it could be
 	bypassed      bool          // it was sent although the window was full
@@ -102,7 +102,7 @@ func (c *Client) Start(now protocol.Time, call *Call) {
 		return
 	}
 	e := &request{Route: routing.Route{At: routing.Nobody}, submit: m, began: now, calls: []*Call{call}}
-	e.giveUpAt = now + min(max(call.Patience, flow.LeastPatience), flow.OutageAfter)
+	e.giveUpAt = now + min(max(call.MaxWait, flow.MinWait), flow.OutageAfter)
 	if p, ok := c.abandoned.find(m.ID); ok {
 		e.resumes, e.Asked, e.AskedAt, e.roster = true, p.asked, p.askedAt, p.roster
 	}
@@ -122,7 +122,7 @@ func (c *Client) Withdraw(call *Call) {
 		return
 	}
 	// A moment's silence is no outage, so the reason is the caller's own deadline.
-	if cause := e.refusal.Why.Cause; (cause == protocol.NoQuorum || cause == protocol.Unreachable) && c.Now-e.began < flow.LeastPatience {
+	if cause := e.refusal.Why.Cause; (cause == protocol.NoQuorum || cause == protocol.Unreachable) && c.Now-e.began < flow.MinWait {
 		e.refusal = Result{Why: protocol.Why{Cause: protocol.Timeout}}
 	}
 	c.finish(e, e.refusal)
@@ -148,7 +148,7 @@ func (e *request) refusable() bool { return len(e.submit.Ops) > 0 && !e.submit.A
 func (c *Client) dispatch(e *request) {
 	askedAt := e.AskedAt
 	if !c.MoveOn(&e.Route, e.submit.ID.Epoch.Series) {
-		c.schedule.Set(e, c.Now+flow.LeastPatience)
+		c.schedule.Set(e, c.Now+flow.MinWait)
 		return
 	}
 	if e.resumes {

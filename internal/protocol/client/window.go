@@ -62,7 +62,7 @@ func (w *window) vacate(e *request, to place) {
 func (w *window) first() *request { return w.Waiting.Front().Value.(*request) }
 
 // Capacity is how many calls the client would hold if it took on all that it has room for. Its owner can
-// refuse the rest without troubling it, which under overload is most of what would be asked of it.
+// refuse the rest without waiting for a turn, and under overload that is most calls.
 func (c *Client) Capacity() int {
 	w := &c.window
 	if !w.Shedding(c.Now) {
@@ -75,8 +75,8 @@ func (c *Client) Capacity() int {
 func (c *Client) enqueue(e *request) {
 	w, returning := &c.window, e.place == sentBack
 	c.MoveTo(&e.Route, routing.Nobody)
-	if patience := w.Arrive(c.Now); !e.submit.HoldsLocks() {
-		e.giveUpAt = min(e.giveUpAt, e.began+patience)
+	if maxWait := w.Arrive(c.Now); !e.submit.HoldsLocks() {
+		e.giveUpAt = min(e.giveUpAt, e.began+maxWait)
 	}
 	switch {
 	case e.submit.HoldsLocks() && !returning && w.bytes < maxWindowBytes: // it waited before its first step

@@ -56,7 +56,7 @@ func newBench() *bench {
 func (b *bench) submit() *Call {
 	b.next++
 	id := protocol.ID{Epoch: protocol.Epoch{Number: b.next}}
-	call := &Call{Submit: protocol.Submit{ID: id, Ops: []protocol.Op{{Service: "yard"}}}, Patience: time.Hour, Done: func(r Result) { b.told[id] = r }}
+	call := &Call{Submit: protocol.Submit{ID: id, Ops: []protocol.Op{{Service: "yard"}}}, MaxWait: time.Hour, Done: func(r Result) { b.told[id] = r }}
 	b.Start(b.now, call)
 	return call
 }

@@ -17,8 +17,8 @@ const (
 	// processes for a few hundred milliseconds, and a transaction that waits holds no locks.
 	OutageAfter = time.Second
 
-	// LeastPatience is how long even a caller in a hurry waits for silence to end.
-	LeastPatience = 200 * time.Millisecond
+	// MinWait is how long even a caller in a hurry waits for silence to end.
+	MinWait = 200 * time.Millisecond
 )
 
 const RetryAfterPause = 100 * time.Millisecond

@@ -16,8 +16,9 @@ const (
 )
 
 // A Line is where a client's new work waits for room under a [Limit]. There it holds no lock, and can still
-// be refused. Work is refused when its patience runs out in line. Once that has happened, or the line is
-// nearly full, the overload is a lasting one, and the line is kept short by refusing newcomers at once.
+// be refused. Work is refused when it has waited in line for as long as it may. Once that has happened, or
+// the line is nearly full, the overload is a lasting one, and the line is kept short by refusing newcomers
+// at once.
 //
 // The owner puts work in the line and takes it out. The line says when to refuse it.
 type Line struct {
@@ -32,12 +33,12 @@ type Line struct {
 func (l *Line) Shedding(now protocol.Time) bool { return now < l.sheddingUntil }
 
 // Arrive notes that work has come. It returns the longest that the work should wait, if it has to.
-func (l *Line) Arrive(now protocol.Time) (patience time.Duration) {
+func (l *Line) Arrive(now protocol.Time) (maxWait time.Duration) {
 	if l.Waiting.Len()+l.InFlight >= MaxHeld*3/4 || l.Shedding(now) && l.Waiting.Len() >= l.shortLength()/2 {
 		l.sheddingUntil = now + OutageAfter
 	}
 	if l.Shedding(now) {
-		return LeastPatience // under lasting overload a long wait is unlikely to end in a commit
+		return MinWait // under lasting overload a long wait is unlikely to end in a commit
 	}
 	return OutageAfter
 }

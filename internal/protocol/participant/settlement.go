@@ -62,7 +62,7 @@ func (p *Participant) review() protocol.Time {
 
 // Reviewed takes the result of [Store.Review].
 func (p *Participant) Reviewed(now protocol.Time, held []protocol.Part, ok bool) {
-	// Rounding puts it on the beat of the process's other periodic work, which saves a wake-up.
+	// Rounding makes it coincide with the process's other periodic work, which saves a wake-up.
 	p.Now, p.reviewing, p.reviewDue = now, false, (now + reviewInterval).Round(reviewInterval)
 	if !ok {
 		p.jobFailed = true

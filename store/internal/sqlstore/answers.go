@@ -105,7 +105,8 @@ func (in *Inspector) Finish(ctx context.Context, part keelwright.Part, commit bo
 	return err
 }
 
-// maxVetoes bounds those that are remembered, since no Abort follows one that was for a stranger's inquiry.
+// maxVetoes bounds those that are remembered, since no Abort follows one that was for an inquiry about an
+// unknown part.
 const maxVetoes = 4096
 
 // noteVeto saves an inspection for the Abort that follows each vote of no. A veto is final, and was durable

@@ -21,9 +21,9 @@ import (
 // For a credential that has less than an equal share of a limit, what others have beyond their shares does not
 // count. So one that floods makes only itself wait, and its excess goes to the others as its leases end.
 type Headroom struct {
-	size     int
-	patience time.Duration // of a call that is not the first
-	inUse    func() int
+	size    int
+	maxWait time.Duration // of a call that is not the first
+	inUse   func() int
 
 	mu       sync.Mutex
 	open     int
@@ -42,8 +42,8 @@ const (
 )
 
 // NewHeadroom returns the headroom of a pool of the given size.
-func NewHeadroom(size int, patience time.Duration, inUse func() int) *Headroom {
-	return &Headroom{size: size, patience: patience, inUse: inUse, accounts: map[string]*account{}}
+func NewHeadroom(size int, maxWait time.Duration, inUse func() int) *Headroom {
+	return &Headroom{size: size, maxWait: maxWait, inUse: inUse, accounts: map[string]*account{}}
 }
 
 // Await reports whether there is room for some work. If there is, the caller must call taken once it has a
@@ -51,11 +51,11 @@ func NewHeadroom(size int, patience time.Duration, inUse func() int) *Headroom {
 func (h *Headroom) Await(ctx context.Context, info keelwright.WorkInfo) (taken, leave func(), ok bool) {
 	a := h.change(info.Client, 0, 1)
 	defer h.change(info.Client, 0, -1)
-	turn, patience := a.later, h.patience
+	turn, maxWait := a.later, h.maxWait
 	if info.First {
-		turn, patience = a.first, headroomWait
+		turn, maxWait = a.first, headroomWait
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	select {
 	case turn <- struct{}{}:

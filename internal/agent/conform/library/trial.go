@@ -27,7 +27,7 @@ func (n *node) obey(ctx context.Context, o script.Order) (answer script.Answer, 
 }
 
 func send(ctx context.Context, method, url, body string, header ...string) (int, []byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
@@ -105,8 +105,8 @@ func (t *trial) count(query string, args ...any) (n int) {
 
 func (t *trial) eventually(what string, holds func() bool) {
 	for began := time.Now(); !holds(); time.Sleep(2 * time.Millisecond) {
-		if time.Since(began) > patience {
-			t.fatalf("after %v it is still not true that %s", patience, what)
+		if time.Since(began) > waitLimit {
+			t.fatalf("after %v it is still not true that %s", waitLimit, what)
 		}
 	}
 }

@@ -23,8 +23,8 @@ const (
 	native = "go" // the Go SDK
 )
 
-// patience is reached only when something is wrong.
-const patience = 30 * time.Second
+// waitLimit is reached only when something is wrong.
+const waitLimit = 30 * time.Second
 
 // A world is all that the cases share.
 type world struct {
@@ -92,7 +92,7 @@ func (w *world) revive(ctx context.Context) error {
 	if err := errors.Join(w.a.await(ctx), w.b.await(ctx)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
 	return w.cluster.Await(ctx, first, second, native)
 }
@@ -118,7 +118,7 @@ func (n *node) await(ctx context.Context) error {
 			return nil
 		}
 		for _, p := range []*subprocess.Process{n.app, n.agent} {
-			if !p.Running() || time.Since(began) > patience {
+			if !p.Running() || time.Since(began) > waitLimit {
 				log, _ := os.ReadFile(p.Log) // the error says enough without it
 				return fmt.Errorf("%s is not ready: GET /ready gave status %d and error %v; its log ends:\n%s", p.Name, status, err, log[max(0, len(log)-2000):])
 			}

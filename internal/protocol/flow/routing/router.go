@@ -87,7 +87,7 @@ func (rt *Router) Answering(s protocol.SeriesID) protocol.GroupID {
 	return rt.layout.Successor(s.Group(), protocol.Retired)
 }
 
-// update changes an acceptor's contact, and reports a change in its worth.
+// update changes an acceptor's contact, and calls onChange if it has started or stopped serving.
 func (rt *Router) update(m protocol.AcceptorID, change func(*Contact)) {
 	c := rt.ContactOf(m)
 	before := c.Serving()

@@ -84,7 +84,7 @@ func (tk *takeover) rivalNeedsTime(c *coordination) bool {
 // a client does not say how long it has waited. But once it is in a higher ballot the voting is over.
 func (tk *takeover) rivalDeadline(c *coordination) protocol.Time {
 	if c.contestedAt == 0 {
-		return c.deadline + rivalPatience
+		return c.deadline + rivalTimeout
 	}
-	return min(c.deadline, c.contestedAt+3*tk.recentLag()+2*tk.backlogTime()) + rivalPatience
+	return min(c.deadline, c.contestedAt+3*tk.recentLag()+2*tk.backlogTime()) + rivalTimeout
 }
