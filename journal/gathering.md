@@ -64,3 +64,5 @@ The lab uses none of these settings.
 ## What it costs
 
 All of a group's transactions now depend on one acceptor's machine, where a third did, so its stalls show in the p99 of that second. Steps are not gathered, since a transaction makes several in a row.
+
+The code calls this coalescing (`internal/transport/coalesce.go`), because gathering there means collecting votes.

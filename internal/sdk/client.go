@@ -55,7 +55,7 @@ func (c *Client) Dial(ctx context.Context, s *Setup) error {
 		next := n.Step(now)
 		c.capacity.Store(int32(c.machine.Capacity()))
 		for _, x := range c.coordinators.Load().candidates {
-			x.setGathering(n.Endpoint.IsGathering(transport.Peer(c.machine.Peer(x.Epoch.Series.OpeningAcceptor()))))
+			x.setCoalescing(n.Endpoint.IsCoalescing(transport.Peer(c.machine.Peer(x.Epoch.Series.OpeningAcceptor()))))
 		}
 		return next
 	}

@@ -87,13 +87,13 @@ type WaitStats struct {
 	waiting atomic.Int32
 	usual   atomic.Int64 // the wait for a commit, as a time.Duration; 0 before the first
 
-	gathering   atomic.Bool  // it batches its messages to services, whose machines are short of CPU
+	coalescing  atomic.Bool  // it batches its messages to services, whose machines are short of CPU
 	sinceCommit atomic.Int32 // waits begun since the last commit
 }
 
-func (r *WaitStats) setGathering(gathering bool) {
-	if r.gathering.Load() != gathering {
-		r.gathering.Store(gathering)
+func (r *WaitStats) setCoalescing(coalescing bool) {
+	if r.coalescing.Load() != coalescing {
+		r.coalescing.Store(coalescing)
 	}
 }
 
@@ -162,17 +162,17 @@ func pick(candidates []Candidate) Candidate {
 
 // soleCoordinator returns the member that should coordinate all of a group's transactions, if there is
 // one. Services that are short of CPU wake a third as often for one acceptor as for three, so all
-// clients choose the first that is gathering, unless it has stalled or another is much better.
+// clients choose the first that is coalescing, unless it has stalled or another is much better.
 func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 	i := slices.IndexFunc(candidates, func(x Candidate) bool {
-		return x.group() == g && x.gathering.Load() && x.sinceCommit.Load() < stalledAfter
+		return x.group() == g && x.coalescing.Load() && x.sinceCommit.Load() < stalledAfter
 	})
 	if i < 0 {
 		return nil
 	}
-	// The others, with next to nothing to do, are bound to be quicker by the time that it gathers for.
+	// The others, with next to nothing to do, are bound to be quicker by the time that it coalesces for.
 	sole := &candidates[i]
-	usual := sole.usual.Load() - int64(2*transport.MaxGathering)
+	usual := sole.usual.Load() - int64(2*transport.MaxCoalescing)
 	for _, x := range candidates {
 		if theirs := x.usual.Load(); x.group() == g && theirs > 0 && (4*theirs < usual || x.distance+muchNearer < sole.distance) {
 			return nil

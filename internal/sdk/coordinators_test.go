@@ -28,9 +28,9 @@ func TestPick(t *testing.T) {
 		all      = share{0.99, 1}
 	)
 	farFrom := func(x []Candidate) { x[1].distance, x[2].distance = 2*time.Millisecond, 2*time.Millisecond }
-	gather := func(candidates []Candidate, waitAtFirst time.Duration) {
+	coalesce := func(candidates []Candidate, waitAtFirst time.Duration) {
 		for _, x := range candidates {
-			x.setGathering(true)
+			x.setCoalescing(true)
 		}
 		candidates[0].usual.Store(int64(waitAtFirst))
 	}
@@ -59,20 +59,20 @@ func TestPick(t *testing.T) {
 				x[0].observe(4 * time.Millisecond)
 			}
 		}, 1, third},
-		{"the first member that gathers, though busy and slower", 1, func(x []Candidate) {
-			gather(x, 20*time.Millisecond)
+		{"the first member that coalesces, though busy and slower", 1, func(x []Candidate) {
+			coalesce(x, 20*time.Millisecond)
 			x[0].begin()
 		}, 1, all},
-		{"such members of equal groups", 3, func(x []Candidate) { gather(x, 4*time.Millisecond) }, 1, third},
-		{"one that gathers, and has stalled", 1, func(x []Candidate) {
-			gather(x, 4*time.Millisecond)
+		{"such members of equal groups", 3, func(x []Candidate) { coalesce(x, 4*time.Millisecond) }, 1, third},
+		{"one that coalesces, and has stalled", 1, func(x []Candidate) {
+			coalesce(x, 4*time.Millisecond)
 			for range stalledAfter {
 				x[0].begin()
 			}
 		}, 1, explored},
-		{"one that gathers, and is far slower", 1, func(x []Candidate) { gather(x, 100*time.Millisecond) }, 1, explored},
-		{"one that gathers, and is far away", 1, func(x []Candidate) {
-			gather(x, 8*time.Millisecond)
+		{"one that coalesces, and is far slower", 1, func(x []Candidate) { coalesce(x, 100*time.Millisecond) }, 1, explored},
+		{"one that coalesces, and is far away", 1, func(x []Candidate) {
+			coalesce(x, 8*time.Millisecond)
 			x[0].distance = 10 * time.Millisecond
 		}, 1, explored},
 		{"the near member, though busy", 1, func(x []Candidate) { farFrom(x); x[0].begin() }, 1, all},
@@ -115,7 +115,7 @@ func TestPickAnyAvoidsAGroupIfItCan(t *testing.T) {
 func TestStepsAvoidASoleCoordinatorIfAnotherAcceptorIsAsNear(t *testing.T) {
 	for _, othersAt := range []time.Duration{0, 10 * time.Millisecond} {
 		candidates := []Candidate{{WaitStats: new(WaitStats)}, {distance: othersAt, WaitStats: new(WaitStats)}, {distance: othersAt, WaitStats: new(WaitStats)}}
-		candidates[0].setGathering(true)
+		candidates[0].setCoalescing(true)
 		picked := map[*WaitStats]int{}
 		for range 1000 {
 			picked[pickRelay(candidates).WaitStats]++

@@ -23,7 +23,7 @@ type Account struct {
 	sessions []*session
 	segments int // held by them all
 
-	sampledUntil time.Duration // the end of the last window in which the gatherer heard from it
+	sampledUntil time.Duration // the end of the last window in which the coalescer heard from it
 }
 
 // Sessions is the number of the account's sessions that have not ended.
@@ -35,13 +35,13 @@ func (e *Endpoint) Charge(p Peer, a *Account) {
 		if s.account, a.sessions = a, append(a.sessions, s); len(a.sessions) == 1 {
 			e.accounts++
 		}
-		e.reckon(s)
+		e.updateAccount(s)
 	}
 }
 
-// reckon brings a session's account up to date. If that is over its bound, the session that holds
+// updateAccount brings a session's account up to date. If that is over its bound, the session that holds
 // the most is ended. A segment counts as a whole buffer, however little it holds.
-func (e *Endpoint) reckon(s *session) {
+func (e *Endpoint) updateAccount(s *session) {
 	a := s.account
 	if a == nil {
 		return

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// cpuDemand returns a crowding's demand function, or nil if the system does not say. Both its
+// cpuDemand returns a cpuMonitor's demand function, or nil if the system does not say. Both its
 // figures are the whole machine's, also in a container.
 var cpuDemand = sync.OnceValue(func() func() float64 {
 	stat, err := os.ReadFile("/proc/stat")

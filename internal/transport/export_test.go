@@ -10,10 +10,10 @@ func (e *Endpoint) Backlog(p Peer) int {
 	return 0
 }
 
-// Gather sets the interval for gathering. It holds for as long as the given time.
-func (e *Endpoint) Gather(interval, until time.Duration) {
-	e.gatherer = gatherer{interval: interval, announced: true, windowEnd: until}
+// Coalesce sets the interval for coalescing. It holds for as long as the given time.
+func (e *Endpoint) Coalesce(interval, until time.Duration) {
+	e.coalescer = coalescer{interval: interval, announced: true, windowEnd: until}
 }
 
 // SayCrowded has the Endpoint tell its peers that its machine is short of CPU.
-func (e *Endpoint) SayCrowded() { e.crowded = true }
+func (e *Endpoint) SayCrowded() { e.shortOfCPU = true }

@@ -110,7 +110,7 @@ func TestIdleSessionsFindARestartedListenerAtTheirNextKeepalive(t *testing.T) {
 	n.await(t, "new sessions", time.Second, func() bool { return n.dialer.connects == 2*peers })
 }
 
-// A crowded listener repeats its first packet at leisure, but a dialer that still asks is answered.
+// A listener with many peers repeats its first packet slowly, but a dialer that still asks is answered.
 func TestALostConfirmationCostsOneRepeatOfTheHandshake(t *testing.T) {
 	n := newNetwork(1, netfault.Conditions{})
 	n.listener.crowd()

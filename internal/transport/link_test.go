@@ -197,12 +197,12 @@ func TestALongLinkSeldomCostsARoundTrip(t *testing.T) {
 			late++
 		}
 	}
-	if late > len(latencies)/1200 { // one spare copy would leave one in 400
+	if late > len(latencies)/1200 { // one redundant copy would leave one in 400
 		t.Errorf("%d of %d messages waited for a resend", late, len(latencies))
 	}
 }
 
-func TestALongLinkKeepsItsSparesBehindAShortQueue(t *testing.T) {
+func TestALongLinkKeepsItsCopiesBehindAShortQueue(t *testing.T) {
 	const delay, queue = 5 * ms, 3500 * time.Microsecond // each way
 	n := connected(t, 1, netfault.Conditions{Loss: 0.05, Delay: delay})
 	measureTraffic(n, 2000, 2000) // so that both ends know the distance and the loss
@@ -213,7 +213,7 @@ func TestALongLinkKeepsItsSparesBehindAShortQueue(t *testing.T) {
 			late++
 		}
 	}
-	if late > len(latencies)/1200 { // no spares would leave one in 20
+	if late > len(latencies)/1200 { // no copies would leave one in 20
 		t.Errorf("%d of %d messages waited for a resend", late, len(latencies))
 	}
 }

@@ -17,7 +17,7 @@ const (
 
 	// A cookie is good for one to two of these.
 	cookiePeriod = 2 * handshakeTimeout
-	// The pieces of one repeated hello earn one repeated reply.
+	// However many pieces a repeated hello has, it gets one repeated reply.
 	minReplyGap = minFlightGap / 2
 	// Unauthenticated peers can make handshakes fail, and must not fill the log.
 	minWarningGap = time.Second

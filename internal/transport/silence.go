@@ -15,24 +15,25 @@ const (
 	giveUpAfter  = 2500 * time.Millisecond
 	giveUpProbes = 20
 
-	// A peer that has just answered late is given twice as long the next time, up to maxPatience.
-	maxPatience    = 500 * time.Millisecond
-	patienceMemory = 2 * time.Second
+	// A peer that has just answered late is given twice as long the next time, up to maxSuspicionDelay.
+	// That is remembered for suspicionMemory.
+	maxSuspicionDelay = 500 * time.Millisecond
+	suspicionMemory   = 2 * time.Second
 
-	leisurePerPeer = 5 * time.Millisecond
+	idleRetryPerPeer = 5 * time.Millisecond
 	// Any longer, and a run of losses could outlast the five seconds in which locks must be released.
-	maxLeisure = 100 * time.Millisecond
+	maxIdleRetry = 100 * time.Millisecond
 
 	// When dozens of peers are silent at once, these hold the repeats to 300 a second, for up to 60 peers.
-	leisurePerSilentPeer = 3500 * time.Microsecond
-	maxSilentLeisure     = 60 * leisurePerSilentPeer
+	idleRetryPerSilentPeer = 3500 * time.Microsecond
+	maxSilentIdleRetry     = 60 * idleRetryPerSilentPeer
 )
 
-// leisure is the least gap before repeating a packet that no message waits for, a keepalive or a
-// handshake's, when so many peers may be sent one and so many of them are silent. It bounds their sum.
-// Otherwise a busy listener that is late in answering is sent more, and is later still.
-func leisure(peers, silent int) time.Duration {
-	return max(min(time.Duration(peers)*leisurePerPeer, maxLeisure), min(time.Duration(silent)*leisurePerSilentPeer, maxSilentLeisure))
+// idleRetryInterval is the least time before repeating a keepalive or a handshake packet, which no message
+// waits for. It grows with the number of peers, and of silent ones, so that the total rate of repeats is
+// bounded. Otherwise a busy listener that is late in answering is sent more, and is later still.
+func idleRetryInterval(peers, silent int) time.Duration {
+	return max(min(time.Duration(peers)*idleRetryPerPeer, maxIdleRetry), min(time.Duration(silent)*idleRetryPerSilentPeer, maxSilentIdleRetry))
 }
 
 // silence tracks a wait for acknowledgements. Its verdicts need unanswered
@@ -67,22 +68,22 @@ func (s *silence) suspicious(now time.Duration, rtt *roundTrip) bool {
 	return s.probes >= quickProbes && now-s.since >= max(suspectAfter, 3*rtt.timeout())
 }
 
-func (s *silence) hopeless(now time.Duration) bool {
+func (s *silence) timedOut(now time.Duration) bool {
 	return s.probes >= giveUpProbes && now-s.since >= giveUpAfter
 }
 
-// patience keeps a peer that is short of CPU from being suspected each time that it waits for a
+// A suspicionDelay keeps a peer that is short of CPU from being suspected each time that it waits for a
 // core. Every suspicion moves work to other peers, which are likely to be as busy.
-type patience struct{ length, until time.Duration }
+type suspicionDelay struct{ length, until time.Duration }
 
 // note takes a silence that the peer has just ended.
-func (p *patience) note(now time.Duration, s *silence) {
-	if length := min(2*(now-s.since), maxPatience); s.probes >= quickProbes && length >= p.at(now) {
-		p.length, p.until = length, now+patienceMemory
+func (p *suspicionDelay) note(now time.Duration, s *silence) {
+	if length := min(2*(now-s.since), maxSuspicionDelay); s.probes >= quickProbes && length >= p.at(now) {
+		p.length, p.until = length, now+suspicionMemory
 	}
 }
 
-func (p *patience) at(now time.Duration) time.Duration {
+func (p *suspicionDelay) at(now time.Duration) time.Duration {
 	if now < p.until {
 		return p.length
 	}

@@ -28,6 +28,6 @@ func (o *ownStalls) resumedAt(now time.Duration) time.Duration {
 // note is called as each Flush begins.
 func (o *ownStalls) note(now time.Duration) {
 	if o.stalled(now) {
-		o.pauseEnded, o.repeatedUntil = o.resumedAt(now), now+patienceMemory
+		o.pauseEnded, o.repeatedUntil = o.resumedAt(now), now+suspicionMemory
 	}
 }

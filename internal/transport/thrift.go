@@ -5,7 +5,7 @@ import "time"
 // Between an acceptor and its hundreds of quiet services nearly every packet wakes a process, which
 // costs ten times what the packet does. Two things keep such a link to the packets that carry news.
 //
-// A thrifty session gives spare copies no packets of their own, and probes a silent peer less often.
+// A thrifty session gives redundant copies no packets of their own, and probes a silent peer less often.
 //
 // A lazy message needs no prompt acknowledgement, and starts no quick timer. It suits an answer,
 // whose receiver is waiting for it and will send something if it is late. Whatever that is shows
@@ -14,7 +14,7 @@ import "time"
 // journal/thrifty-link.md has the measurements.
 
 const (
-	// lazyAckDelay is how long the acknowledgement of a lazy message waits for a packet to ride in.
+	// lazyAckDelay is how long the acknowledgement of a lazy message waits for a packet to share.
 	lazyAckDelay = 200 * time.Millisecond
 	// With this many segments in transit no more are lazy, so that lazy ones never fill the window.
 	maxLazySegments = 16
@@ -44,10 +44,10 @@ func (e *Endpoint) OwesAck(p Peer) bool {
 	return s != nil && s.ackAwaited
 }
 
-// savesSpares reports whether spare copies only ride in packets that are going anyway. That is a
+// piggybacksOnly reports whether redundant copies are only added to packets that are going anyway. That is a
 // poor saving where a resend takes long, or is often needed.
-func (s *session) savesSpares() bool {
-	return s.thrifty && s.repeater.spares <= 1 && s.rtt.lowest() < longRoundTrip
+func (s *session) piggybacksOnly() bool {
+	return s.thrifty && s.repeater.copies <= 1 && s.rtt.lowest() < longRoundTrip
 }
 
 // nextThriftyProbe is the earliest that a thrifty session probes again.

@@ -128,10 +128,10 @@ func TestAThriftySessionSuspectsASilentPeer(t *testing.T) {
 	n.await(t, "suspicion", 50*ms, func() bool { return n.listener.suspect })
 }
 
-func TestGatheredMessagesShareAPacketAndLossesAreStillRepairedAtOnce(t *testing.T) {
+func TestCoalescedMessagesShareAPacketAndLossesAreStillRepairedAtOnce(t *testing.T) {
 	const interval = 10 * ms
 	n := thrifty(t, netfault.Conditions{Loss: 0.05})
-	n.listener.Gather(interval, time.Hour)
+	n.listener.Coalesce(interval, time.Hour)
 	before := n.listener.Stats().PacketsSent
 	var sent []time.Duration
 	got, late := 0, 0
@@ -152,12 +152,12 @@ func TestGatheredMessagesShareAPacketAndLossesAreStillRepairedAtOnce(t *testing.
 	if got != len(sent) || late > got/500 {
 		t.Errorf("%d of %d messages arrived, and %d of them long after their interval", got, len(sent), late)
 	}
-	if !n.dialer.IsGathering(n.dialer.peer) || n.listener.IsGathering(n.listener.peer) {
-		t.Error("the listener, and only the listener, should have said that it is gathering")
+	if !n.dialer.IsCoalescing(n.dialer.peer) || n.listener.IsCoalescing(n.listener.peer) {
+		t.Error("the listener, and only the listener, should have said that it is coalescing")
 	}
 }
 
-func TestWhatGatheringDoesNotHold(t *testing.T) {
+func TestWhatCoalescingDoesNotHold(t *testing.T) {
 	for name, c := range map[string]struct {
 		prepare func(*network)
 		held    bool
@@ -169,7 +169,7 @@ func TestWhatGatheringDoesNotHold(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := thrifty(t, netfault.Conditions{})
-			n.listener.Gather(10*ms, time.Hour)
+			n.listener.Coalesce(10*ms, time.Hour)
 			l := newLedger(t, n.listener)
 			l.send(50)
 			n.await(t, "the first message", ms, l.settled)
@@ -187,7 +187,7 @@ func TestWhatGatheringDoesNotHold(t *testing.T) {
 }
 
 // Whether it is short of CPU, and how long its answers take, are both up to a peer.
-func TestOneCredentialCannotHaveEverybodysMessagesGathered(t *testing.T) {
+func TestOneCredentialCannotHaveEverybodysMessagesCoalesced(t *testing.T) {
 	const sessions = 60
 	for name, c := range map[string]struct {
 		slowAccounts, quickAccounts int
@@ -231,8 +231,8 @@ func TestOneCredentialCannotHaveEverybodysMessagesGathered(t *testing.T) {
 				n.run(25 * ms)
 				n.set(netfault.Conditions{})
 			}
-			if got := n.dialer.IsGathering(n.dialer.peer); got != c.want {
-				t.Errorf("gathering: %v", got)
+			if got := n.dialer.IsCoalescing(n.dialer.peer); got != c.want {
+				t.Errorf("coalescing: %v", got)
 			}
 		})
 	}

@@ -24,11 +24,11 @@ func (a *Alarm) Close() error {
 	return nil
 }
 
-// CanNap says whether Nap is punctual here.
-const CanNap = false
+// CanSleep says whether Sleep is punctual here.
+const CanSleep = false
 
-// Nap waits for at least d.
-func Nap(d time.Duration) { time.Sleep(d) }
+// Sleep waits for at least d.
+func Sleep(d time.Duration) { time.Sleep(d) }
 
 // A Sleeper sleeps without blocking a thread.
 type Sleeper struct{}

@@ -4,25 +4,25 @@ import "time"
 
 // A machine that runs hundreds of participants can spend all its CPU on waking them. Queues then
 // grow until the participants happen to find several packets at each wake-up, which takes a hundred
-// milliseconds or more. It is far cheaper to batch on purpose. So a listener gathers its messages for
+// milliseconds or more. It is far cheaper to batch on purpose. So a listener coalesces its messages for
 // each thrifty session, and sends them no more often than once in an interval. The first after a
 // pause leaves at once, and so does every repair of a loss.
 //
 // It does that while three things are true: its peers have many credentials, they say that their machines
-// are short of CPU, and its round trips to them show a queue. Any one alone may have a cause that gathering
+// are short of CPU, and its round trips to them show a queue. Any one alone may have a cause that coalescing
 // would not cure. journal/gathering.md has the measurements.
 
 const (
-	// MaxGathering is the longest interval.
-	MaxGathering = 12 * time.Millisecond
+	// MaxCoalescing is the longest interval.
+	MaxCoalescing = 12 * time.Millisecond
 
-	leastAccountsToGather = 48
+	leastAccountsToCoalesce = 48
 	// The interval tends to this multiple of the queueing beyond what an idle system shows.
 	intervalPerQueueing = 8
 	idleQueueing        = 500 * time.Microsecond
-	gatheringWindow     = 25 * time.Millisecond
+	coalescingWindow    = 25 * time.Millisecond
 
-	// A listener says that it is gathering from when its interval passes the first of these until
+	// A listener says that it is coalescing from when its interval passes the first of these until
 	// it falls below the second.
 	announceAbove, announceUntil = 2 * time.Millisecond, 100 * time.Microsecond
 	// It also stops if it hears from no thrifty peer for this long, since it may be cut off from them.
@@ -33,8 +33,8 @@ const (
 	demandWindow = 100 * time.Millisecond
 )
 
-// A gatherer chooses a listener's interval. The zero value gathers nothing.
-type gatherer struct {
+// A coalescer chooses a listener's interval. The zero value coalesces nothing.
+type coalescer struct {
 	interval  time.Duration
 	announced bool
 
@@ -48,7 +48,7 @@ type gatherer struct {
 //
 // A peer can say what it likes of both, and the interval delays everybody. So an account has one sample
 // in each window, however many sessions and packets it has, and the largest sample is left out.
-func (g *gatherer) observe(now time.Duration, from *Account, queueing time.Duration, crowded bool, accounts int) {
+func (g *coalescer) observe(now time.Duration, from *Account, queueing time.Duration, shortOfCPU bool, accounts int) {
 	if now >= g.windowEnd {
 		g.endWindow(now)
 	}
@@ -56,16 +56,16 @@ func (g *gatherer) observe(now time.Duration, from *Account, queueing time.Durat
 		return
 	}
 	from.sampledUntil = g.windowEnd
-	if g.samples++; crowded && accounts >= leastAccountsToGather {
-		excess := min(max(queueing-idleQueueing, 0), MaxGathering) // a peer that was paused yields seconds
+	if g.samples++; shortOfCPU && accounts >= leastAccountsToCoalesce {
+		excess := min(max(queueing-idleQueueing, 0), MaxCoalescing) // a peer that was paused yields seconds
 		g.excess, g.largest = g.excess+excess, max(g.largest, excess)
 	}
 }
 
-func (g *gatherer) endWindow(now time.Duration) {
+func (g *coalescer) endWindow(now time.Duration) {
 	target := intervalPerQueueing * (g.excess - g.largest) / time.Duration(max(g.samples-1, 1))
 	if target > g.interval {
-		g.interval = min(g.interval+(target-g.interval)/8, MaxGathering)
+		g.interval = min(g.interval+(target-g.interval)/8, MaxCoalescing)
 	} else { // the queue comes back quickly, and takes long to clear
 		g.interval -= (g.interval - target) / 32
 	}
@@ -73,55 +73,55 @@ func (g *gatherer) endWindow(now time.Duration) {
 		g.interval = min(g.interval, target)
 	}
 	g.announced = g.interval > announceAbove || g.announced && g.interval > announceUntil
-	g.windowEnd, g.samples, g.excess, g.largest = now+gatheringWindow, 0, 0, 0
+	g.windowEnd, g.samples, g.excess, g.largest = now+coalescingWindow, 0, 0, 0
 }
 
-// gatherUntil is when the urgent messages that have yet to be sent may leave.
-func (s *session) gatherUntil() time.Duration {
-	if !s.thrifty || s.out[laneUrgent].lost > 0 || s.probesOwed > 0 || s.out[laneUrgent].backlog >= maxGatheredBytes {
+// coalesceUntil is when the urgent messages that have yet to be sent may leave.
+func (s *session) coalesceUntil() time.Duration {
+	if !s.thrifty || s.out[laneUrgent].lost > 0 || s.probesOwed > 0 || s.out[laneUrgent].backlog >= maxCoalescedBytes {
 		return 0
 	}
-	return min(s.gatheredAt+s.e.gatherer.interval, s.ackAt) // an acknowledgement would wake the peer anyway
+	return min(s.coalescedAt+s.e.coalescer.interval, s.ackAt) // an acknowledgement would wake the peer anyway
 }
 
-// maxGatheredBytes is enough to be worth a wake-up, and well within any window.
-const maxGatheredBytes = 8 * MaxPacket
+// maxCoalescedBytes is enough to be worth a wake-up, and well within any window.
+const maxCoalescedBytes = 8 * MaxPacket
 
-// Hasten has what is queued for p leave in the next Flush, even if the Endpoint is gathering.
+// Hasten has what is queued for p leave in the next Flush, even if the Endpoint is coalescing.
 func (e *Endpoint) Hasten(p Peer) {
 	if s := e.byPeer[p]; s != nil {
 		s.hasten()
 	}
 }
 
-func (s *session) hasten() { s.gatheredAt = -MaxGathering }
+func (s *session) hasten() { s.coalescedAt = -MaxCoalescing }
 
-// IsGathering reports whether p, a listener, last said that it gathers its messages. Its thrifty peers
+// IsCoalescing reports whether p, a listener, last said that it coalesces its messages. Its thrifty peers
 // would then wake less often still if all their messages came from it.
-func (e *Endpoint) IsGathering(p Peer) bool {
+func (e *Endpoint) IsCoalescing(p Peer) bool {
 	s := e.byPeer[p]
-	return s != nil && s.peerFlags&flagGathering != 0
+	return s != nil && s.peerFlags&flagCoalescing != 0
 }
 
 // stateFlags are those that every frame carries.
 func (e *Endpoint) stateFlags(now time.Duration) (flags uint8) {
-	if e.crowded {
-		flags |= flagCrowded
+	if e.shortOfCPU {
+		flags |= flagShortOfCPU
 	}
-	if g := &e.gatherer; g.announced && now < g.windowEnd+announceFor {
-		flags |= flagGathering
+	if g := &e.coalescer; g.announced && now < g.windowEnd+announceFor {
+		flags |= flagCoalescing
 	}
 	return flags
 }
 
-// A crowding tells whether this machine is short of CPU.
-type crowding struct {
+// A cpuMonitor tells whether this machine is short of CPU.
+type cpuMonitor struct {
 	demand func() float64 // runnable threads for each CPU, at this instant; nil if that is unknown
 	mean   float64
 	due    time.Duration
 }
 
-func (c *crowding) at(now time.Duration) bool {
+func (c *cpuMonitor) at(now time.Duration) bool {
 	if c.demand != nil && now >= c.due {
 		c.mean += (c.demand() - c.mean) / 2
 		c.due = now + demandWindow

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestMessagesAreGatheredOnlyWhenThatCanHelp(t *testing.T) {
+func TestMessagesAreCoalescedOnlyWhenThatCanHelp(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		demand         float64
@@ -13,14 +13,14 @@ func TestMessagesAreGatheredOnlyWhenThatCanHelp(t *testing.T) {
 		queueing, want time.Duration
 	}{
 		"a saturated machine":                 {2, 400, 3 * ms / 2, 8 * ms},
-		"a machine that is far beyond that":   {5, 400, 50 * ms, MaxGathering},
+		"a machine that is far beyond that":   {5, 400, 50 * ms, MaxCoalescing},
 		"a jittery network, and CPU to spare": {0.5, 400, 5 * ms, 0},
 		"a busy machine that serves us well":  {2, 400, ms / 4, 0},
 		"too few peers for it to save much":   {2, 16, 5 * ms, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var g gatherer
-			machine := crowding{demand: func() float64 { return c.demand }}
+			var g coalescer
+			machine := cpuMonitor{demand: func() float64 { return c.demand }}
 			var now time.Duration
 			run := func() {
 				for end := now + 5*time.Second; now < end; now += ms {
