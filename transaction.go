@@ -90,7 +90,7 @@ func (t *Transaction) MarshalBinary() ([]byte, error) {
 	}
 	var e wire.Encoder
 	e.Add(t.submit)
-	return e.Seal(nil), nil
+	return e.Finish(nil), nil
 }
 
 // UnmarshalBinary is the inverse of [Transaction.MarshalBinary].

@@ -66,6 +66,6 @@ func (n *Node) turnAway(p transport.Peer, cert *x509.Certificate, id pki.Identit
 	}
 	if _, isAcceptor := n.machine.(selectiveDialer); n.keepOne(id, p) && isAcceptor {
 		n.bulk.Add(n.layout)
-		n.Endpoint.Send(p, n.bulk.Seal(nil))
+		n.Endpoint.Send(p, n.bulk.Finish(nil))
 	}
 }

@@ -25,7 +25,7 @@ var bulkSeed = maphash.MakeSeed()
 
 func (n *Node) sendBulk(o *outbox, m protocol.Message) {
 	n.bulk.Add(m)
-	envelope := n.bulk.Seal(nil)
+	envelope := n.bulk.Finish(nil)
 	if len(envelope) <= transport.MaxUnfragmented {
 		n.Endpoint.Send(o.peer, envelope) // most lists of a quiet cluster are empty
 		return

@@ -104,7 +104,7 @@ func (c *caller) lookups(n int) []byte {
 	for range n {
 		e.Add(protocol.Ask{ID: protocol.ID{Digest: protocol.Digest{c.name[0]}}})
 	}
-	return e.Seal(nil)
+	return e.Finish(nil)
 }
 
 // saysWho is a handshake in which the dialer is believed.
@@ -173,7 +173,7 @@ func TestALargeEnvelopeHoldsOneMessage(t *testing.T) {
 func envelopeOf(m protocol.Message) []byte {
 	var e wire.Encoder
 	e.Add(m)
-	return e.Seal(nil)
+	return e.Finish(nil)
 }
 
 // manyNames is a message that only an acceptor may send. Each name takes one byte, and has to be looked up.

@@ -26,7 +26,7 @@ func newLog() *log {
 func (l *log) Append(m protocol.Message) uint64 {
 	var e wire.Encoder
 	e.Add(m)
-	l.records = append(l.records, e.Seal(nil))
+	l.records = append(l.records, e.Finish(nil))
 	return uint64(len(l.records))
 }
 

@@ -58,7 +58,7 @@ func (c *Client) Request(ctx context.Context, o steps.Outgoing) (steps.Reply, er
 	x := exchanges.Get().(*exchange)
 	x.Outgoing, x.client = o, c
 	x.Done = x.done
-	x.Seal(randomTag())
+	x.Encode(randomTag())
 	c.runner.Do(x.start)
 	select {
 	case r := <-x.reply:
@@ -76,7 +76,7 @@ func (c *Client) Request(ctx context.Context, o steps.Outgoing) (steps.Reply, er
 // send starts requests, all in one turn.
 func (c *Client) send(requests ...*steps.Outgoing) {
 	for _, o := range requests {
-		o.Seal(randomTag())
+		o.Encode(randomTag())
 	}
 	c.runner.Do(func(now time.Duration) {
 		for _, o := range requests {

@@ -136,7 +136,7 @@ type storage struct {
 
 func (s *storage) Append(m protocol.Message) uint64 {
 	s.encoder.Add(m)
-	s.record, s.dirty = s.encoder.Seal(s.record[:0]), true
+	s.record, s.dirty = s.encoder.Finish(s.record[:0]), true
 	return s.log.Append(s.record)
 }
 
@@ -176,7 +176,7 @@ func (s *storage) Spilled(e protocol.Epoch) (r protocol.EpochRecord, ok bool) {
 
 func (s *storage) Spill(r protocol.EpochRecord) {
 	s.encoder.Add(r)
-	s.fail(s.archive.Put(uint64(r.Epoch.Series), spilledKey(r.Epoch.Number), s.encoder.Seal(nil)))
+	s.fail(s.archive.Put(uint64(r.Epoch.Series), spilledKey(r.Epoch.Number), s.encoder.Finish(nil)))
 }
 
 func (s *storage) DropSpilled(e protocol.Epoch) {

@@ -55,7 +55,7 @@ func (in *intruder) say(messages ...protocol.Message) {
 	for _, m := range messages {
 		e.Add(m)
 	}
-	in.send(e.Seal(nil))
+	in.send(e.Finish(nil))
 }
 
 // heard returns the first message of a type, once there is one.

@@ -45,7 +45,7 @@ func (n *machineNet) detach(m protocol.Message) (detached protocol.Message) {
 		return m
 	}
 	n.encoder.Add(m)
-	if n.decoder.Decode(n.encoder.Seal(nil), func(m protocol.Message) { detached = m }) != nil {
+	if n.decoder.Decode(n.encoder.Finish(nil), func(m protocol.Message) { detached = m }) != nil {
 		return nil
 	}
 	return detached

@@ -79,8 +79,8 @@ func (c *Caller) SetEpochs(open []protocol.Epoch) {
 	}
 }
 
-// Seal encodes the request, after which its data may be changed. The tag must be random, and not 0.
-func (o *Outgoing) Seal(tag uint64) {
+// Encode builds the request's message, after which its data may be changed. The tag must be random, and not 0.
+func (o *Outgoing) Encode(tag uint64) {
 	affinity := uint16(tag >> 8) // a query may go to any replica
 	if o.Request.Name != (Name{}) {
 		affinity = binary.BigEndian.Uint16(o.Request.Name[:])
@@ -89,7 +89,7 @@ func (o *Outgoing) Seal(tag uint64) {
 	o.message = protocol.Request{Tag: tag, Service: o.Service, Replica: o.Replica, Affinity: affinity, Body: o.Request.Encode(), Span: o.Span}
 }
 
-// Call sends a request that has been sealed.
+// Call sends a request that has been encoded.
 func (c *Caller) Call(now protocol.Time, o *Outgoing) {
 	usual := c.usual
 	if o.letIn = protocol.Never; o.Request.Kind == Step {

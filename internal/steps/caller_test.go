@@ -41,7 +41,7 @@ func TestAnOverloadedServiceGetsNoMoreStepsThanItCanAnswerInTime(t *testing.T) {
 				}
 			}
 			tag++
-			o.Seal(tag)
+			o.Encode(tag)
 			c.Call(now, o)
 		}
 		for service, queue := range net.queues {
@@ -79,7 +79,7 @@ func TestOnlyTheFirstStepWaitsForAServiceThatIsDown(t *testing.T) {
 	step := func() (took time.Duration) {
 		began, done := now, false
 		o := &Outgoing{Service: "yard", MaxWait: Lease, Request: Request{Kind: Step}, Done: func(r Reply) { done = r.Failure.Cause == protocol.Unreachable }}
-		o.Seal(uint64(now))
+		o.Encode(uint64(now))
 		for c.Call(now, o); !done && now < began+2*Lease; c.Tick(now) {
 			now += time.Millisecond
 			bounces := net.bounces

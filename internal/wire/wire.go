@@ -51,8 +51,8 @@ func (e *Encoder) AddWithin(m protocol.Message, limit int) bool {
 	return false
 }
 
-// Seal appends the envelope to dst and starts a new one.
-func (e *Encoder) Seal(dst []byte) []byte {
+// Finish appends the envelope to dst and starts a new one.
+func (e *Encoder) Finish(dst []byte) []byte {
 	dst = append(dst, Version)
 	dst = append(dst, e.c.buf...)
 	if e.c = (codec{buf: e.c.buf[:0]}); cap(e.c.buf) > maxKeptBytes {

@@ -129,7 +129,7 @@ func encode(messages ...protocol.Message) []byte {
 	for _, m := range messages {
 		e.Add(m)
 	}
-	return e.Seal(nil)
+	return e.Finish(nil)
 }
 
 func decode(envelope []byte) (messages []protocol.Message, err error) {
@@ -283,10 +283,10 @@ func TestAMessageThatDoesNotFitLeavesTheEnvelopeAsItWas(t *testing.T) {
 		t.Fatal("the envelope grew past its limit")
 	}
 	e.Add(other) // must not be abbreviated to the epoch of the message that was taken back
-	wantDecoded(t, e.Seal(nil), first, other)
+	wantDecoded(t, e.Finish(nil), first, other)
 
 	e.Add(other) // nor to that of the envelope before
-	wantDecoded(t, e.Seal(nil), other)
+	wantDecoded(t, e.Finish(nil), other)
 }
 
 func TestOnlyPayloadsAndRostersReferToTheEnvelope(t *testing.T) {

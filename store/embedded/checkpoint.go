@@ -22,7 +22,7 @@ const (
 )
 
 // A checkpoint is the net effect on the tables of a run of log records. It is filled as they are
-// carried out, so that sealing it is little more than swapping a pointer, and it is written as
+// carried out, so that freezing it is little more than swapping a pointer, and it is written as
 // one atomic batch, so the tables always hold the state after some record.
 type checkpoint struct {
 	number   uint64
@@ -67,8 +67,8 @@ type checkpointer struct {
 	err      error
 }
 
-// seal ends the pending checkpoint and returns it, or nil if it is empty.
-func (db *DB) seal() (cp *checkpoint, lastEntry uint64) {
+// freezeCheckpoint ends the pending checkpoint and returns it, or nil if it is empty.
+func (db *DB) freezeCheckpoint() (cp *checkpoint, lastEntry uint64) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	if cp = db.pending; cp.logBytes == 0 {
@@ -102,7 +102,7 @@ func (db *DB) writeBehind() (lastEntry uint64, err error) {
 	if c.err != nil { // the tables must not take a checkpoint after missing one
 		return 0, c.err
 	}
-	cp, lastEntry := db.seal()
+	cp, lastEntry := db.freezeCheckpoint()
 	if cp == nil {
 		return lastEntry, nil
 	}

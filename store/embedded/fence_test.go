@@ -94,7 +94,7 @@ func TestAnEpochStaysInMemoryUntilTheTablesHaveIt(t *testing.T) {
 			check(t, decide(t, db, n+1))
 		}
 		if sealed { // as while a checkpoint waits for the log
-			cp, _ := db.seal()
+			cp, _ := db.freezeCheckpoint()
 			defer func() { check(t, errors.Join(db.Sync(t.Context()), db.tables.write(cp))) }()
 			check(t, decide(t, db, 5000))
 		}

@@ -149,11 +149,11 @@ func (tx *Tx) run(kind byte, roster []byte, f func() error) error {
 	if err := f(); err != nil {
 		return err
 	}
-	return tx.seal(kind, roster)
+	return tx.encodeRecord(kind, roster)
 }
 
-// seal encodes what the Tx has done as its record.
-func (tx *Tx) seal(kind byte, roster []byte) error {
+// encodeRecord encodes what the Tx has done as its record.
+func (tx *Tx) encodeRecord(kind byte, roster []byte) error {
 	record := tx.encode(kind, roster)
 	if len(record) > MaxTxBytes {
 		return fmt.Errorf("embedded: the changes take %d bytes, and the limit is %d", len(record), MaxTxBytes)

@@ -67,7 +67,7 @@ func (w *work) Prepare(_ context.Context, req keelwright.Request) error {
 		err = fmt.Errorf("embedded: work of service %q cannot be a part of %q", tx.part.Service, req.Service)
 	default:
 		tx.part = req.Part
-		err = tx.seal(recordPrepare, req.Roster)
+		err = tx.encodeRecord(recordPrepare, req.Roster)
 	}
 	if err != nil {
 		tx.evict()

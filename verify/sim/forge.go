@@ -185,5 +185,5 @@ func wellFormed(m protocol.Message) bool {
 		d wire.Decoder
 	)
 	e.Add(m)
-	return d.Decode(e.Seal(nil), func(protocol.Message) {}) == nil
+	return d.Decode(e.Finish(nil), func(protocol.Message) {}) == nil
 }

@@ -55,7 +55,7 @@ func (c *client) request(o *steps.Outgoing) {
 		series := pick(c.w.dice, c.epochs...).Series
 		o.Via = series.OpeningAcceptor()
 	}
-	o.Seal(c.w.rand.Uint64() | 1)
+	o.Encode(c.w.rand.Uint64() | 1)
 	c.caller.Call(c.clock(), o)
 }
 

@@ -149,7 +149,7 @@ func (g *group) start(i int) {
 func encode(m protocol.Message) []byte {
 	var e wire.Encoder
 	e.Add(m)
-	return e.Seal(nil)
+	return e.Finish(nil)
 }
 
 func (g *group) decode(envelope []byte) (m protocol.Message) {

@@ -17,8 +17,8 @@ func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 // padded rounds n up to whole blocks.
 func (s segment) padded(n int64) int64 { return (n + s.block - 1) / s.block * s.block }
 
-// seal fills in the header for which batch has left room, and pads the batch.
-func (s segment) seal(batch []byte, first uint64) []byte {
+// finishBatch fills in the header for which batch has left room, and pads the batch.
+func (s segment) finishBatch(batch []byte, first uint64) []byte {
 	records := batch[headerBytes:]
 	binary.LittleEndian.PutUint64(batch[0:], s.salt)
 	binary.LittleEndian.PutUint64(batch[8:], first)

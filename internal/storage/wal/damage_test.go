@@ -76,15 +76,15 @@ func TestMissingOrEmptiedFileIsDamage(t *testing.T) {
 func FuzzReader(f *testing.F) {
 	s := segment{number: 1, salt: 2, first: 1, block: 64}
 	m := manifest{segments: []segment{s}}.encode()
-	seal := func(records []byte) []byte { return s.seal(append(make([]byte, headerBytes), records...), 1) }
+	finishBatch := func(records []byte) []byte { return s.finishBatch(append(make([]byte, headerBytes), records...), 1) }
 	f.Add(m[:len(m)-4], []byte("\x03one\x00\x03two"), true)
 	f.Add(m[:len(m)-4], []byte("\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"), true)
-	f.Add(m[:len(m)-4], append(seal([]byte("\x01a")), seal([]byte("\x01b"))...), false)
+	f.Add(m[:len(m)-4], append(finishBatch([]byte("\x01a")), finishBatch([]byte("\x01b"))...), false)
 	f.Fuzz(func(t *testing.T, m, data []byte, sealed bool) {
 		fs := vfs.NewMem()
 		must(t, fs.MkdirAll(dir, 0o700))
 		if sealed {
-			data = seal(data)
+			data = finishBatch(data)
 		}
 		overwrite(t, fs, fs.PathJoin(dir, manifestName), 0, binary.LittleEndian.AppendUint32(m[:len(m):len(m)], checksum(m)))
 		overwrite(t, fs, fs.PathJoin(dir, segmentName(1)), 0, data)

@@ -123,7 +123,7 @@ func (l *Log) Sync() (through uint64, err error) {
 
 	seg, offset, err := l.place(synced+1, int64(len(batch)))
 	if err == nil {
-		batch = seg.seal(batch, synced+1)
+		batch = seg.finishBatch(batch, synced+1)
 		err = direct.WriteDurably(l.file, batch, offset)
 	}
 	l.buffer = batch

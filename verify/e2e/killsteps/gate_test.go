@@ -55,7 +55,7 @@ func (g *gate) Message(now time.Duration, p transport.Peer, envelope []byte) {
 		}
 		var e wire.Encoder
 		e.Add(m)
-		l := letter{hop{g.peers[p], reflect.TypeOf(m).Name(), g.self}, e.Seal(nil), p}
+		l := letter{hop{g.peers[p], reflect.TypeOf(m).Name(), g.self}, e.Finish(nil), p}
 		if g.open || !aboutOneTransaction(m) {
 			g.Handler.Message(now, p, l.Envelope)
 		} else {
