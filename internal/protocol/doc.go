@@ -42,6 +42,8 @@
 //	participant   votes for the services of one store, and applies outcomes
 //	client        submits and looks up
 //
+// The tuning constants of flow, of routing and of each role are in that package's constants.go.
+//
 // A role imports no other role. TestImportsPointDown and TestEveryFileOfARoleSaysWhatItProtects
 // keep all this true.
 //

@@ -7,10 +7,6 @@ import (
 	"time"
 )
 
-// MaxAccountBytes is the most that the sessions of one [Account] may hold together, in messages
-// that wait for the peer and in pieces of messages that it has yet to complete.
-const MaxAccountBytes = 2 * MaxBacklog
-
 var errAccount = errors.New("the peer's sessions hold too much memory")
 
 // An Account joins the sessions that one party is responsible for, so that it gains nothing by

@@ -12,27 +12,6 @@ import "time"
 // are short of CPU, and its round trips to them show a queue. Any one alone may have a cause that coalescing
 // would not cure. journal/gathering.md has the measurements.
 
-const (
-	// MaxCoalescing is the longest interval.
-	MaxCoalescing = 12 * time.Millisecond
-
-	leastAccountsToCoalesce = 48
-	// The interval tends to this multiple of the queueing beyond what an idle system shows.
-	intervalPerQueueing = 8
-	idleQueueing        = 500 * time.Microsecond
-	coalescingWindow    = 25 * time.Millisecond
-
-	// A listener says that it is coalescing from when its interval passes the first of these until
-	// it falls below the second.
-	announceAbove, announceUntil = 2 * time.Millisecond, 100 * time.Microsecond
-	// It also stops if it hears from no thrifty peer for this long, since it may be cut off from them.
-	announceFor = 250 * time.Millisecond
-
-	// Threads wait for a CPU well before there is one runnable thread for each.
-	busyDemand   = 0.75
-	demandWindow = 100 * time.Millisecond
-)
-
 // A coalescer chooses a listener's interval. The zero value coalesces nothing.
 type coalescer struct {
 	interval  time.Duration
@@ -83,9 +62,6 @@ func (s *session) coalesceUntil() time.Duration {
 	}
 	return min(s.coalescedAt+s.e.coalescer.interval, s.ackAt) // an acknowledgement would wake the peer anyway
 }
-
-// maxCoalescedBytes is enough to be worth a wake-up, and well within any window.
-const maxCoalescedBytes = 8 * MaxPacket
 
 // Hasten has what is queued for p leave in the next Flush, even if the Endpoint is coalescing.
 func (e *Endpoint) Hasten(p Peer) {

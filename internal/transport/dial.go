@@ -9,14 +9,6 @@ import (
 	"time"
 )
 
-// Back-off is capped low, so that a long outage is not followed by a long wait.
-const (
-	minFlightGap = 20 * time.Millisecond
-	maxFlightGap = 80 * time.Millisecond
-	minRedialGap = 10 * time.Millisecond
-	maxRedialGap = 160 * time.Millisecond
-)
-
 var (
 	errHandshakeReset   = errors.New("the listener refused our certificate, or restarted")
 	errHandshakeTimeout = fmt.Errorf("the listener answered a small packet, but the handshake timed out; check that the network carries UDP payloads of %d bytes", MaxPacket)

@@ -13,8 +13,7 @@ const (
 	cookieSize      = 16
 	flightPieceSize = MaxPacket - headerSize - cookieSize - 2
 	// Enough for a certificate that names a thousand services.
-	maxFlightPieces  = 78
-	handshakeTimeout = 5 * time.Second
+	maxFlightPieces = 78
 )
 
 var errFlightTooLong = errors.New("the certificate is too large")

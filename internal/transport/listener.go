@@ -10,19 +10,6 @@ import (
 	"time"
 )
 
-const (
-	// Dialers beyond these bounds are ignored, and get in with a later resend.
-	maxPending        = 512
-	maxPendingPerHost = 64
-
-	// A cookie is good for one to two of these.
-	cookiePeriod = 2 * handshakeTimeout
-	// However many pieces a repeated hello has, it gets one repeated reply.
-	minReplyGap = minFlightGap / 2
-	// Unauthenticated peers can make handshakes fail, and must not fill the log.
-	minWarningGap = time.Second
-)
-
 // A listener accepts handshakes. Until a dialer has proved its address by
 // returning a cookie, it keeps nothing and sends no more than it received.
 type listener struct {

@@ -2,33 +2,6 @@ package transport
 
 import "time"
 
-const (
-	// The first probes come without back-off: a run of losses is outlasted by
-	// sending, not by waiting.
-	quickProbes    = 10
-	minProbeGap    = 1250 * time.Microsecond
-	maxProbeCopies = 4
-	// The cap on back-off bounds how late traffic resumes after a cut heals.
-	maxProbeGap = 25 * time.Millisecond
-
-	suspectAfter = 15 * time.Millisecond
-	giveUpAfter  = 2500 * time.Millisecond
-	giveUpProbes = 20
-
-	// A peer that has just answered late is given twice as long the next time, up to maxSuspicionDelay.
-	// That is remembered for suspicionMemory.
-	maxSuspicionDelay = 500 * time.Millisecond
-	suspicionMemory   = 2 * time.Second
-
-	idleRetryPerPeer = 5 * time.Millisecond
-	// Any longer, and a run of losses could outlast the five seconds in which locks must be released.
-	maxIdleRetry = 100 * time.Millisecond
-
-	// When dozens of peers are silent at once, these hold the repeats to 300 a second, for up to 60 peers.
-	idleRetryPerSilentPeer = 3500 * time.Microsecond
-	maxSilentIdleRetry     = 60 * idleRetryPerSilentPeer
-)
-
 // idleRetryInterval is the least time before repeating a keepalive or a handshake packet, which no message
 // waits for. It grows with the number of peers, and of silent ones, so that the total rate of repeats is
 // bounded. Otherwise a busy listener that is late in answering is sent more, and is later still.

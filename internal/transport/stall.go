@@ -2,9 +2,6 @@ package transport
 
 import "time"
 
-// stallAfter is how late a Flush must be to show that this process was stalled.
-const stallAfter = 100 * time.Millisecond
-
 // ownStalls tells a pause of this process from a lasting shortage of CPU. After a pause, whatever was
 // unacknowledged is as old as the pause, although nothing is overloaded. But a stall that follows soon
 // after another does mean that the process cannot keep up.

@@ -13,18 +13,6 @@ import "time"
 //
 // journal/thrifty-link.md has the measurements.
 
-const (
-	// lazyAckDelay is how long the acknowledgement of a lazy message waits for a packet to share.
-	lazyAckDelay = 200 * time.Millisecond
-	// With this many segments in transit no more are lazy, so that lazy ones never fill the window.
-	maxLazySegments = 16
-
-	// A thrifty session sends its first few probes twice, so that one loss seldom costs a second
-	// timeout. It then slows down, since hundreds of such sessions may be waiting for the same peer.
-	doubledProbes      = 3
-	maxThriftyProbeGap = 4 * minProbeGap
-)
-
 // MakeThrifty has p's session send as few packets as it can, at the price of taking longer to
 // repair a loss and to suspect the peer. It affects only this end.
 func (e *Endpoint) MakeThrifty(p Peer) {

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
@@ -86,9 +85,6 @@ type CredentialStatus struct {
 	Sessions, InFlight int
 	TurnedAway         uint64
 }
-
-// A [Status] names at most maxOffenders, each until offenderMemory after it was last turned away.
-const maxOffenders, offenderMemory = 16, 10 * time.Minute
 
 // offenders lists the credentials that have had the most turned away.
 func (ad *admission) offenders() (all []CredentialStatus) {

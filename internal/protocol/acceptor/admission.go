@@ -29,20 +29,6 @@ type admission struct {
 	bytes, coordinations flow.Pool  // bounds on memory, which recoveries count against too
 }
 
-const (
-	// slowVote is the wait below which asking services in turn would cost more than it saves.
-	slowVote = 15 * time.Millisecond
-
-	// Beyond payloadLimit only an account within its share is let in. maxPayloadsInFlight keeps any
-	// one link's backlog within the transport's bound.
-	payloadLimit, maxPayloadsInFlight = 16 << 20, 24 << 20
-
-	// An epoch is crowded at twice its usual size. From then on one credential may add epochShare to
-	// it, through all the members together, which is too little to have it closed early. The last
-	// quarter of that is kept for recoveries.
-	crowdedEpoch, epochShare = 1 << 12, 1 << 16
-)
-
 // admit decides, before anybody takes a lock, whether we will coordinate a valid transaction. It
 // returns nil if we will.
 func (ad *admission) admit(from *session, m protocol.Submit, parts []part) *protocol.Refusal {

@@ -12,20 +12,6 @@ import (
 // This file sets the pace of work that no transaction waits for: copying lists, spilling epochs, and
 // telling participants their floors. Each is safe at any time. closing_schedule.go does the same for closings.
 
-const (
-	fetchesPerRound = 2
-	maxFetching     = 8
-	fetchWait       = 500 * time.Millisecond
-
-	// closingBacklog is how much longer an overdue epoch stays in memory if it could be closed. After a
-	// long cut the newest epochs wait their turn for minutes.
-	closingBacklog = 20 * time.Second
-
-	// maxKeptLists is how many lists a service may keep past retention before it is given no more
-	// transactions. At 2,048 commits each they take 2 GiB.
-	maxKeptLists = 1 << 16
-)
-
 // fetchLists copies closed lists from the members that have them, newest first. It is how we
 // learn of closings in the ordinary course, and how an empty disk is filled.
 func (cu *catchUp) fetchLists() {

@@ -12,8 +12,6 @@ import (
 // new disk which series are older than itself. Every restart adds series, so the catalog travels in
 // pieces, at a steady pace.
 
-const seriesPerPiece = 256
-
 // A catalog is how far that has got on one session, in each direction.
 type catalog struct {
 	header   protocol.Catalog // what each piece that we send has in common

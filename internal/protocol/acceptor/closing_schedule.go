@@ -16,27 +16,6 @@ import (
 // saved yet, which is allowed. The two rules that restarts add do protect answers, so they are in
 // [closer.submitWindow].
 
-const (
-	// Of the closings that no transaction is waiting for, this many may be under way in a series,
-	// and this many in all may be waiting for an answer.
-	maxClosings, maxUnanswered = 4, 8
-
-	// closerWait is how long each rank lets those before it make no progress on a series.
-	closerWait = 2 * time.Second
-
-	// openerWait is how many epoch lengths an opener may stand still before its series is ended.
-	openerWait = 5
-
-	// maxEpochGrowth is how many times its intended size an epoch may reach before it is closed
-	// early, so that its list still fits in a message. No one credential can add that much.
-	maxEpochGrowth = 64
-)
-
-// backlogRate paces the closing of a series' spilled epochs, in transactions. Each is logged three times
-// over, so the backlog of a long absence would otherwise swell the log and crowd out new work. The burst
-// is what one member spills in 17 s at Harborline's peak, so a restart does not wait for it.
-var backlogRate = flow.Rate{Burst: 1 << 18, Interval: time.Second / 20_000}
-
 // closeOld starts closing the oldest epoch of a series that is due, if that falls to us.
 func (cl *closer) closeOld(s *series) {
 	if !s.changing() || !cl.peers.hasMajority() || cl.log.hung(stalledWait) {

@@ -71,18 +71,6 @@ type part struct {
 	awaited bool // it counts against the service's limit
 }
 
-const (
-
-	// minVoteTime is left to a transaction that reaches us with its deadline spent.
-	minVoteTime = 500 * time.Millisecond
-
-	// serviceWait is how long others hold their locks for a service that we cannot reach.
-	serviceWait = 250 * time.Millisecond
-
-	// Beyond maxWatchers, those who wait for an outcome hear it when they next ask.
-	maxWatchers = 2 * protocol.MaxServices
-)
-
 // beginPhase starts counting and timing the acceptors' answers anew.
 func (co *coordinator) beginPhase(c *coordination) { c.tally, c.askedAt = co.peers.newTally(), co.now }
 

@@ -3,17 +3,8 @@
 package acceptor
 
 import (
-	"time"
-
 	"github.com/keelwright/keelwright/internal/protocol"
 )
-
-// farAway is the round trip to a majority from which the direct path is worth its messages, which are
-// more than twice as many. journal/vote-paths.md has the measurements.
-const farAway = 3 * time.Millisecond
-
-// backedUp is how long a link's messages wait in queues before the direct path leaves it alone.
-const backedUp = 20 * time.Millisecond
 
 // keepsUp reports whether a peer has time for messages that it can do without. To one that is short of
 // CPU, the direct path would be four messages for each outcome, and the slower way. Such a peer works in
@@ -21,10 +12,6 @@ const backedUp = 20 * time.Millisecond
 func (ev *env) keepsUp(p protocol.Peer) bool {
 	return max(ev.net.Behind(ev.now, p), ev.net.RoundTrip(p)-ev.net.Distance(p)) < backedUp
 }
-
-// standingQueue is how long the links between acceptors must have been queueing before that is put down
-// to a lack of CPU. A shorter queue is a stall, such as a garbage collection, which relaying would not cure.
-const standingQueue = 100 * time.Millisecond
 
 // A votePath is the choice between relaying the votes and the direct path.
 type votePath struct {

@@ -23,10 +23,6 @@ type durableLog struct {
 	waitingSince protocol.Time // when the disk last finished a sync, or was given work while idle
 }
 
-// maxUnsynced bounds what a hung disk can pile up. Beyond it requests are ignored, and their
-// senders repeat them.
-const maxUnsynced = 1 << 18
-
 // A pendingSync is a reply or an action that may not happen before a record is on disk.
 type pendingSync struct {
 	index uint64

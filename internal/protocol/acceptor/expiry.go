@@ -4,10 +4,8 @@ package acceptor
 
 import (
 	"slices"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
 
 // A closed list is kept for clients until retention has passed, and for participants until each
@@ -26,11 +24,6 @@ type pruner struct {
 
 	floorsTurn int // see sendFloors
 }
-
-const listsPerRound = 2
-
-// claimRate is far above what a service's replicas need, since each repeats its claim every 2 s.
-var claimRate = flow.Rate{Burst: 64, Interval: 20 * time.Millisecond}
 
 func (pr *pruner) expire(s *series) {
 	s.Expired = s.expiry.Advance(&s.Series, pr.uptime(), pr.cfg.Retention)

@@ -40,14 +40,6 @@ type earlyVote struct {
 	from protocol.Peer
 }
 
-const (
-	// We remember at least this many unfinished gatherings, and this many early votes of each service.
-	keptGatherings, keptEarlyVotes = 1 << 13, 1 << 6
-
-	// A client whose results are longer than this in all gets them from the coordinator alone.
-	maxGatheredResultBytes = 1 << 10
-)
-
 func (ga *gatherer) onGather(m protocol.Gather) {
 	if _, begun := ga.gatherings.get(m.ID); begun {
 		return

@@ -3,8 +3,6 @@
 package acceptor
 
 import (
-	"time"
-
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -40,11 +38,6 @@ type offer struct {
 	from   protocol.Peer
 	lists  protocol.Ranges
 }
-
-const (
-	offerInterval   = 200 * time.Millisecond
-	maxOffersAtOnce = 64
-)
 
 // handOver is a retiring member's periodic task.
 func (ho *handover) handOver() {

@@ -14,22 +14,6 @@ import (
 // ballots are preempted before they could have finished. So those timers stretch with the time
 // that a majority takes to answer. A slow minority does not stretch them.
 
-const (
-	// maxLag keeps a phase that spanned a partition from delaying those after it for long.
-	maxLag = time.Second
-
-	// A long lag is forgotten over this many times its length.
-	lagMemory = 4
-
-	// After a blackout thousands of recoveries begin at once, before any phase has been timed, and
-	// their probes can use up a busy machine. Each coordination adds this much to the others' waits.
-	timePerCoordination, maxBacklogTime = 400 * time.Microsecond, 1500 * time.Millisecond
-
-	// A closing that was outbid waits this many lags more, for the transactions to finish their
-	// ballots. They begin at different times, and each has a probe, two phases and back-offs to go through.
-	outbidClosingLags, maxOutbidClosingWait = 16, 2 * time.Second
-)
-
 func (tk *takeover) noteLag(lag time.Duration) {
 	if tk.lag = min(lag, maxLag); tk.lag >= tk.recentLag() {
 		tk.peakLag, tk.peakLagAt = tk.lag, tk.now

@@ -77,6 +77,3 @@ func (lg *ledger) cacheList(name protocol.Epoch, list protocol.List) {
 	}
 	lg.cachedLists = append(lg.cachedLists, protocol.Closed{Epoch: name, List: list})
 }
-
-// maxCachedLists are kept at hand, since lookups come in runs.
-const maxCachedLists = 8

@@ -12,9 +12,6 @@ import (
 // These are guesses at who will answer, and how soon. They choose whom to ask and when to give up
 // waiting. No answer is counted by them; quorum.go does that.
 
-// isolationWait keeps a moment's stall of our peers from sending everybody to look for them.
-const isolationWait = 20 * time.Millisecond
-
 // isAlive reports whether an incarnation is that of another member whom we can reach.
 func (ps *peers) isAlive(incarnation protocol.Incarnation) bool {
 	i := slices.IndexFunc(ps.members, func(m member) bool { return m.Incarnation == incarnation })
@@ -83,9 +80,6 @@ func (svc *service) awayFor(now protocol.Time) time.Duration {
 func (co *coordinator) canAskParticipant(c *coordination) bool {
 	return len(c.Services()) > 0 || c.first != "" && co.peers.services[c.first].routeUnderWay(co.now, c.id) != nil
 }
-
-// A repeated inquiry goes to at most this many replicas that wait for the outcome, and this many others.
-const maxWatchingReplicas, maxOtherReplicas = 3, 2
 
 // addReplicas adds the replicas of a service to which an inquiry is repeated. They are few, since a
 // service chooses how many sessions it has.

@@ -4,7 +4,6 @@ package acceptor
 
 import (
 	"slices"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
@@ -24,22 +23,6 @@ type archiveReader struct {
 
 	readers []*account // those whose lookups wait for the archive, in turn
 }
-
-// readRate gives an account about a tenth of the thread. A unit is one short list.
-var readRate = flow.Rate{Burst: 256, Interval: 250 * time.Microsecond}
-
-const (
-	digestsPerRead = 1024
-	// To bring an epoch back from the archive also writes it to the log twice, at every member.
-	reloadReads, reloadedPerRead = 32, 128
-	// Aborts and higher ballots take more room than a plain commit, and are charged by their size.
-	contestBytes, contestBytesPerRead = 32, 512
-
-	maxReadsPerRound = 64
-
-	// maxQueuedLookups bounds an account's queue, in lookups of an ordinary size.
-	maxQueuedLookups = 1 << 14
-)
 
 // lookups is an account's share of the archive.
 type lookups struct {

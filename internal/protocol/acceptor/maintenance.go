@@ -4,21 +4,8 @@ package acceptor
 
 import (
 	"slices"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
-)
-
-const (
-	maintenanceInterval = 10 * time.Millisecond
-	gossipInterval      = 50 * time.Millisecond
-	reminderInterval    = time.Second // between gossip about a series that is not changing
-	floorsInterval      = time.Second
-)
-
-const (
-	stalledWait = time.Second      // a sync that takes this long is taken for a hung disk
-	hungWait    = 10 * time.Second // then we stop coordinating too, since we cannot prune what that leaves
 )
 
 // maintain does a bounded slice of everything that no transaction is waiting for.

@@ -33,8 +33,10 @@ type minting struct {
 }
 
 const (
+	// reachStep is how many epochs a majority is asked to allow at a time, so that few epochs need a write of their own.
 	reachStep = 32
-	maxReach  = 1 << 30
+	// At maxReach a new series is opened, long before the numbers could wrap around.
+	maxReach = 1 << 30
 )
 
 // epoch is where ids are minted now.

@@ -3,8 +3,6 @@
 package acceptor
 
 import (
-	"time"
-
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
@@ -14,34 +12,6 @@ import (
 // and perhaps a veto at each participant. So recoveries are rationed by credential. A large burst is
 // allowed, since after a blackout a service asks about all that it holds at once, but only a modest
 // rate after that. A request that is ignored is repeated by its sender, to each member in turn.
-
-var (
-	// A recovery reserves its weight from both of these. It is charged to the first only if it ran a
-	// ballot of its own, and to the second only if that may also have left a veto in some store.
-	ballotRate = flow.Rate{Burst: 1 << 14, Interval: time.Second / 1024}
-	vetoRate   = flow.Rate{Burst: 1 << 14, Interval: time.Second / 128}
-)
-
-const (
-	// maxBareRecoveries bounds one account's recoveries that began with no roster. They are the likeliest
-	// to wait for long, and must leave room for those that need not.
-	maxBareRecoveries = 1 << 12
-
-	// maxRecoveringEpochs bounds the epochs in which one account has recoveries, since each keeps its
-	// whole epoch in memory.
-	maxRecoveringEpochs = 256
-
-	// An account may have this many epochs opened on its word alone, and this weight of recoveries in
-	// them. An invented epoch never closes, so neither bound is renewed until the epoch proves real.
-	maxAdopted, maxAdoptedWeight = 64, 1 << 14
-
-	// maxEpochsAhead allows for gossip being late, in judging whether an epoch has begun.
-	maxEpochsAhead = 8
-
-	// A participant's promise raises a ballot by at most maxReportedStep at a time, and never past
-	// maxReportedRound. The rounds are shared with the whole epoch, which needs some left to close.
-	maxReportedStep, maxReportedRound = 1 << 12, 1 << 30
-)
 
 // recoveries is an account's share of them.
 type recoveries struct {

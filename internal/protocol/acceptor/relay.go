@@ -3,8 +3,6 @@
 package acceptor
 
 import (
-	"time"
-
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
@@ -20,16 +18,6 @@ type callRelay struct {
 	peers     *peers
 	admission *admission
 }
-
-const (
-
-	// A link counts as full for relaying well before it counts as congested, so that calls cannot
-	// hold up the transactions that share it.
-	relayBacklog = 20 * time.Millisecond
-)
-
-// relayRate is how many KiB one credential may add to links that are full.
-var relayRate = flow.Rate{Burst: 1 << 10, Interval: 100 * time.Microsecond}
 
 // stepped is what a coordination keeps of a transaction whose Submit names replicas.
 type stepped struct {

@@ -113,9 +113,6 @@ func (lg *ledger) findMissing(s *series) {
 	}
 }
 
-// maxCopiedForward bounds the work of one checkpoint, in epochs.
-const maxCopiedForward = 16
-
 // Checkpoint writes what the acceptor would need if its older records were gone. Once that is
 // synced and the archive flushed, the records before keepFrom can be trimmed.
 func (a *Acceptor) Checkpoint(now protocol.Time) (keepFrom uint64) {

@@ -3,8 +3,6 @@
 package acceptor
 
 import (
-	"time"
-
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/paxos"
 	"github.com/keelwright/keelwright/internal/protocol/retention"
@@ -13,9 +11,6 @@ import (
 // An epoch cannot close unless all acceptors can talk, and one of them may be away for
 // hours. So an epoch that is overdue is spilled: its state moves from memory and the log to the
 // archive, and comes back when somebody asks. No other party can tell the difference.
-
-// spillAfter is how long an overdue epoch stays in memory after it was last used.
-const spillAfter = time.Second
 
 // overdueBelow is the first epoch of a series whose submit window has yet to end.
 func (lg *ledger) overdueBelow(s *series) uint32 {

@@ -35,23 +35,6 @@ type takeover struct {
 	peakLagAt protocol.Time
 }
 
-const (
-	// resubmitGrace is how long an orphan waits for its client to turn up with the payloads, beyond
-	// a few round trips. Each rank waits as much again, so that the first runs its ballot alone.
-	resubmitGrace = 40 * time.Millisecond
-
-	// rivalTimeout is how long a rival may take to finish its ballot.
-	rivalTimeout = 500 * time.Millisecond
-
-	// closingWait is how long a transaction waits for the closing of its epoch to decide it.
-	// Past the vote deadline it waits less, since it has little left of the 5 s that it may hold locks.
-	closingWait, minClosingWait = time.Second, 200 * time.Millisecond
-
-	// unwantedAfter ends a recovery that nobody has asked about for so long. Whoever is waiting
-	// asks some member every second, and each in turn.
-	unwantedAfter = 6 * time.Second
-)
-
 // probe asks every acceptor for its state, with a ballot that promises nothing.
 func (tk *takeover) probe(c *coordination) {
 	c.BeginProbe()

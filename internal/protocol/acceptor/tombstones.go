@@ -14,8 +14,6 @@ import (
 // could have the epochs decided afresh. Each restart leaves a few, so they must cost little:
 // maintenance skips them, and they travel only to a member that seems to lack some, at a steady pace.
 
-const tombstonesPerRound = 16
-
 // finished reports whether nothing is left of a series but its tombstone.
 func (s *series) finished() bool { return s.Dropped.NextGap(0) >= s.Reach }
 

@@ -3,8 +3,6 @@
 package client
 
 import (
-	"time"
-
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
@@ -27,22 +25,6 @@ const (
 	queued
 	inside
 	sentBack // by an acceptor that had no room for it. It joins the line after a pause
-)
-
-const (
-	// MaxSubmissions is the most that a client holds, in its window and in line.
-	MaxSubmissions = flow.MaxHeld
-
-	// firstWindow is small, so that clients which start together do not bury a cluster that is short of
-	// CPU before any has seen a late answer. Prompt answers open it fully in about a second.
-	firstWindow = 128
-
-	maxWindowBytes = 8 << 20
-	maxBypassing   = 512
-
-	// What cannot be refused is sent after longestInLine whatever the window says, to have its answer
-	// within five seconds.
-	longestInLine = 2 * time.Second
 )
 
 // Overloaded is a client's own refusal of what it has no room for.

@@ -2,12 +2,11 @@ package flow
 
 import "time"
 
-// RetryInterval is how often a coordination looks for a session that has ended and taken a
-// request with it. Loss within a session is the link's business.
-const RetryInterval = 100 * time.Millisecond
+// The timers and limits that the roles share. Each role has a constants.go of its own too. Lost packets are
+// retransmitted by the transport, and that timer is in internal/transport/constants.go.
 
-const MaxBackOff = 320 * time.Millisecond
-
+// Set by the guarantees. Each of these is spent from a time that docs/concepts/guarantees.md promises, so to raise
+// one can break that promise.
 const (
 	// AskInterval is how long an acceptor that looks healthy may keep us waiting before we ask
 	// the next one too.
@@ -17,11 +16,66 @@ const (
 	// processes for a few hundred milliseconds, and a transaction that waits holds no locks.
 	OutageAfter = time.Second
 
-	// MinWait is how long even a caller in a hurry waits for silence to end.
-	MinWait = 200 * time.Millisecond
+	// MaxBackOff caps the wait between the attempts of a ballot in a quiet group, so that several attempts fit
+	// in the time for which locks may be held.
+	MaxBackOff = 320 * time.Millisecond
 )
 
-const RetryAfterPause = 100 * time.Millisecond
+// Repeating a request.
+const (
+	// RetryInterval is how often a coordination looks for a session that has ended and taken a
+	// request with it. Loss within a session is the link's business.
+	RetryInterval = 100 * time.Millisecond
 
-// MaxCoordinations bounds recoveries too. Those who are ignored ask again.
-const MaxCoordinations = 1 << 16
+	// MinWait is how long even a caller in a hurry waits for silence to end.
+	MinWait = 200 * time.Millisecond
+
+	// RetryAfterPause is the least time that a refusal tells its caller to wait.
+	RetryAfterPause = 100 * time.Millisecond
+
+	// MaxCoordinations bounds the transactions and recoveries in one coordinator's memory. A request beyond it
+	// is refused or ignored, and its sender asks again.
+	MaxCoordinations = 1 << 16
+)
+
+// Adaptive limits (limit.go).
+const (
+	// MaxQueueTime is the longest that work in flight should wait in queues. A busy machine gets more
+	// done as its batches grow, so a shorter time would refuse work that it could have carried. A much
+	// longer one would reach AskInterval, and recoveries would then add to the overload.
+	MaxQueueTime = 250 * time.Millisecond
+
+	// CongestedAfter is the same for one link, which is only a part of the way.
+	CongestedAfter = 150 * time.Millisecond
+
+	// LeastInFlight is the floor of every limit. Only a congested link or a time-out brings one so low.
+	LeastInFlight = 32
+
+	// leastWhenLate is the floor for late answers alone. With so little in flight they are more likely
+	// due to a slow disk or a slow handler than to a queue, and a lower limit would not hurry them.
+	leastWhenLate = 128
+
+	// The limits at rest, which are the largest bursts that are let in while answers have been prompt.
+	RestingPerService, RestingPerCoordinator, RestingPerClient = 512, 1024, 4096
+
+	// maxLimit caps every limit, well within MaxCoordinations.
+	maxLimit = 1 << 14
+
+	// minRound is the least time between two rises of a limit, so that each rests on many answers.
+	minRound = 10 * time.Millisecond
+
+	// A limit is cut only after lateFor without a prompt answer, so that a short stall does not cut it.
+	lateFor = 100 * time.Millisecond
+)
+
+// A client's line of waiting work (line.go), and the schedule (timers.go).
+const (
+	// MaxHeld is the most work that a client holds, in flight and in line.
+	MaxHeld = 2 * RestingPerClient
+
+	// leastShortLine is enough to refill a small limit between turns.
+	leastShortLine = 128
+
+	// maxFiredAtOnce keeps a backlog from shutting out the messages that would clear it.
+	maxFiredAtOnce = 512
+)

@@ -6,30 +6,6 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-const (
-	// MaxQueueTime is the longest that work in flight should wait in queues. A busy machine gets more
-	// done as its batches grow, so a shorter time would refuse work that it could have carried. A much
-	// longer one would reach AskInterval, and recoveries would then add to the overload.
-	MaxQueueTime = 250 * time.Millisecond
-
-	// CongestedAfter is the same for one link, which is only a part of the way.
-	CongestedAfter = 150 * time.Millisecond
-
-	// LeastInFlight is the floor of every limit. Only a congested link or a time-out brings one so low.
-	LeastInFlight = 32
-
-	// leastWhenLate is the floor for late answers alone. With so little in flight they are more likely
-	// due to a slow disk or a slow handler than to a queue, and a lower limit would not hurry them.
-	leastWhenLate = 128
-
-	// The limits at rest, which are the largest bursts that are let in while answers have been prompt.
-	RestingPerService, RestingPerCoordinator, RestingPerClient = 512, 1024, 4096
-
-	maxLimit = 1 << 14
-	minRound = 10 * time.Millisecond  // between rises
-	lateFor  = 100 * time.Millisecond // without a prompt answer, before a cut
-)
-
 // A Limit bounds the work in flight through a client, a coordinator or a service, and shares it out
 // by credential. docs/concepts/overload.md explains the whole design.
 //

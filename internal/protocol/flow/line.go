@@ -7,14 +7,6 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-const (
-	// MaxHeld is the most work that a client holds, in flight and in line.
-	MaxHeld = 2 * RestingPerClient
-
-	// leastShortLine is enough to refill a small limit between turns.
-	leastShortLine = 128
-)
-
 // A Line is where a client's new work waits for room under a [Limit]. There it holds no lock, and can still
 // be refused. Work is refused when it has waited in line for as long as it may. Once that has happened, or
 // the line is nearly full, the overload is a lasting one, and the line is kept short by refusing newcomers

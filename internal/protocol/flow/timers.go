@@ -83,9 +83,6 @@ func (s *Timers[T]) Next() protocol.Time {
 	return s.dues[0]
 }
 
-// maxFiredAtOnce keeps a backlog from shutting out the messages that would clear it.
-const maxFiredAtOnce = 512
-
 // Fire calls f for items that are due. It must cancel each, or set it to a later time.
 func (s *Timers[T]) Fire(now protocol.Time, f func(T)) {
 	for n := 0; n < maxFiredAtOnce && s.Next() <= now; n++ {

@@ -9,16 +9,6 @@ import "github.com/keelwright/keelwright/internal/protocol"
 // the participant knows nothing of waits here, where the parts that it does know can pass it. Some of
 // those inquiries are real, and other services hold locks for them, so the credentials take turns.
 
-const (
-	// maxUnknownRecoveries of these are in the store at once. That leaves room in the agent's
-	// connections, and is little to wait behind.
-	maxUnknownRecoveries = 16
-
-	// Beyond maxQueuedInquiries for one credential, or maxPending in all, an inquiry is ignored. The
-	// coordinator repeats it.
-	maxQueuedInquiries = 1 << 14
-)
-
 // An inquiryQueue is the parts that wait to be recovered, by the account that asked about them.
 type inquiryQueue struct {
 	parts   map[uint32][]protocol.Part // oldest first

@@ -106,11 +106,6 @@ const (
 	stuck                       // and failed to, so it will be asked again
 )
 
-const (
-	maxPending     = 1 << 16
-	finishInterval = 100 * time.Millisecond
-)
-
 // New returns a participant in groups of the given size. onVote, if not nil, is told
 // of each vote before it is first sent.
 func New(size int, net protocol.Network, store Store, onVote func(part protocol.Part, prepared bool)) *Participant {

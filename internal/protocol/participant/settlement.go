@@ -4,7 +4,6 @@ package participant
 
 import (
 	"slices"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
@@ -33,11 +32,6 @@ type settlement struct {
 
 	unsyncedClaim, syncingClaim []protocol.Epoch
 }
-
-const (
-	reviewInterval = 500 * time.Millisecond
-	settleInterval = 2 * time.Second
-)
 
 func (p *Participant) onFloors(m protocol.Floors) {
 	for _, floor := range m.Below {

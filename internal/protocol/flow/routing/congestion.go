@@ -10,9 +10,6 @@ import (
 // A question to another acceptor starts a recovery, which is several times the work of the transaction.
 // Under overload that could keep the queues growing with no new work at all; see journal/starvation.md.
 
-// MaxAskInterval is the longest that congestion puts off asking about a transaction.
-const MaxAskInterval = 2 * time.Second
-
 // behind is how long messages to an acceptor have been waiting in queues.
 func (rt *Router) behind(id protocol.AcceptorID) time.Duration {
 	if id == Nobody {

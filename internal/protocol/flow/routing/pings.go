@@ -2,17 +2,6 @@ package routing
 
 import "time"
 
-// pingInterval, plus a round trip, is how long we wait on a silent acceptor before having the
-// link check that it is alive. Once it has acknowledged our request, nothing else would.
-const pingInterval = 8 * time.Millisecond
-
-// The bounds on how long a participant waits for an outcome before it pings.
-const minOutcomeWait, maxOutcomeWait = 3 * time.Millisecond, 50 * time.Millisecond
-
-// A participant's further pings back off up to maxPingInterval. Hundreds of services that wait on a busy
-// machine would otherwise use it up with pings alone.
-const maxPingInterval = 400 * time.Millisecond
-
 // A PingDelay says how long to wait on a silent acceptor before pinging it. A ping is what has the
 // link resend a lost outcome, so it should go soon, but it wakes two processes, so it should seldom
 // go for an outcome that is merely slow. The zero value is ready to use.

@@ -1,0 +1,35 @@
+// Progress: a mistake in this file can only cost time.
+
+package client
+
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// The client's tuning constants. Those that it shares with the other roles are in package flow.
+
+// Set by the guarantees. This is spent from a time that docs/concepts/guarantees.md promises, so to raise
+// it can break that promise.
+const (
+	// What cannot be refused is sent after longestInLine whatever the window says, to have its answer
+	// within five seconds.
+	longestInLine = 2 * time.Second
+)
+
+// The window (window.go).
+const (
+	// MaxSubmissions is the most that a client holds, in its window and in line.
+	MaxSubmissions = flow.MaxHeld
+
+	// firstWindow is small, so that clients which start together do not bury a cluster that is short of
+	// CPU before any has seen a late answer. Prompt answers open it fully in about a second.
+	firstWindow = 128
+
+	// maxWindowBytes bounds the payloads in flight, well within a link's backlog.
+	maxWindowBytes = 8 << 20
+
+	// maxBypassing bounds the transactions that have bypassed a full window and have no answer yet.
+	maxBypassing = 512
+)

@@ -1,0 +1,35 @@
+// Progress: a mistake in this file can only cost time.
+
+package participant
+
+import "time"
+
+// The participant's tuning constants. Those that it shares with the other roles are in package flow.
+
+// Set by the guarantees. Each of these is spent from a time that docs/concepts/guarantees.md promises, so to raise
+// one can break that promise.
+const (
+	// reviewInterval is how often the store is asked what it holds. A part that a dead replica has left is
+	// taken over at the second review that finds it.
+	reviewInterval = 500 * time.Millisecond
+
+	// finishInterval is how soon a store that failed to apply an outcome is asked again.
+	finishInterval = 100 * time.Millisecond
+)
+
+// The implementation's own.
+const (
+	// settleInterval is how often the store's fence is pruned, which costs it a write and a sync.
+	settleInterval = 2 * time.Second
+
+	// maxPending bounds the transactions in memory. Beyond it the participant votes no, because it is busy.
+	maxPending = 1 << 16
+
+	// maxUnknownRecoveries of these are in the store at once. That leaves room in the agent's
+	// connections, and is little to wait behind.
+	maxUnknownRecoveries = 16
+
+	// Beyond maxQueuedInquiries for one credential, or maxPending in all, an inquiry is ignored. The
+	// coordinator repeats it.
+	maxQueuedInquiries = 1 << 14
+)

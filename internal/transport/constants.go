@@ -1,0 +1,301 @@
+package transport
+
+import "time"
+
+// The transport's tuning constants. The sizes that belong to the packet format are not here, but beside it in
+// transport.go, packet.go, frame.go, exchange.go and seal.go.
+//
+// The first section has the retransmission timer. The second has the numbers that the guarantees set. All the rest
+// are the implementation's own, and a change to one costs only time, packets or memory.
+
+// The retransmission timer (path.go, silence.go).
+//
+// A segment is sent again as soon as a later packet is acknowledged without it. If nothing is acknowledged at all, it
+// is sent again, as a probe, after [roundTrip.timeout]:
+//
+//	smoothed round trip + max(rttDeviations * its deviation, timerSlack) + ackDelay
+//
+// Further probes follow at half a round trip or minProbeGap, whichever is longer; see [silence.nextProbe].
+const (
+	// rttDeviations is how many mean deviations of the round trip are allowed for, as in RFC 6298, which has 4.
+	rttDeviations = 3
+
+	// timerSlack allows for the lateness of both ends' timers.
+	timerSlack = 250 * time.Microsecond
+
+	// ackDelay is how long an acknowledgement waits for a packet to share.
+	ackDelay = time.Millisecond
+
+	// initialRTT is assumed until a round trip has been measured.
+	initialRTT = 10 * time.Millisecond
+
+	// maxInitialRTT caps the first sample, which may include a wait for the CPU.
+	maxInitialRTT = 300 * time.Millisecond
+
+	// minProbeGap is the least time between probes. It gives the peer time to acknowledge the last one.
+	minProbeGap = 1250 * time.Microsecond
+
+	// The first probes come without back-off: a run of losses is outlasted by
+	// sending, not by waiting.
+	quickProbes = 10
+
+	// maxProbeGap caps the back-off after those, and so bounds how late traffic resumes after a partition
+	// heals.
+	maxProbeGap = 25 * time.Millisecond
+
+	// maxProbeCopies bounds the copies of one probe, which grow in number while a lossy link stays silent.
+	maxProbeCopies = 4
+)
+
+// Set by the guarantees. Each of these is spent from a time that docs/concepts/guarantees.md promises, so to loosen
+// one can break that promise.
+const (
+	// maxIdleRetry caps the interval between repeats of a keepalive or a handshake packet. Any longer, and a
+	// run of losses could outlast the 5 s in which locks must be released.
+	maxIdleRetry = 100 * time.Millisecond
+
+	// No route that the guarantees cover is longer than this, so the rest of a round trip is a queue.
+	maxDistance = 500 * time.Millisecond
+)
+
+var (
+	// Jitter looks like queueing, and so does a route that has become longer. A lane that
+	// always gave way to them would starve, so a window keeps room for this many bytes a
+	// second whatever the delay. A path that cannot carry as much is not fit for us.
+	//
+	// Bulk is mostly idle, but after a restart at 30,000 transactions a second it has 10 MB of
+	// lists to carry, and the group must catch up within five seconds.
+	leastRates = [laneCount]time.Duration{laneUrgent: 2 << 20, laneBulk: 8 << 20}
+)
+
+// Deciding that a peer is slow or gone (silence.go, stall.go, session.go).
+const (
+	// suspectAfter is the least silence after which the owner is told to try another peer. It is what a
+	// failover costs.
+	suspectAfter = 15 * time.Millisecond
+
+	// A session ends after this much silence, and this many probes. It takes both, so that a process which was
+	// itself paused does not drop its peers.
+	giveUpAfter  = 2500 * time.Millisecond
+	giveUpProbes = 20
+
+	// A peer that has just answered late is given twice as long the next time, up to maxSuspicionDelay.
+	// That is remembered for suspicionMemory.
+	maxSuspicionDelay = 500 * time.Millisecond
+	suspicionMemory   = 2 * time.Second
+
+	// idleRetryPerPeer holds the repeats of keepalives to 200 a second, until maxIdleRetry is reached.
+	idleRetryPerPeer = 5 * time.Millisecond
+
+	// When dozens of peers are silent at once, these hold the repeats to 300 a second, for up to 60 peers.
+	idleRetryPerSilentPeer = 3500 * time.Microsecond
+	maxSilentIdleRetry     = 60 * idleRetryPerSilentPeer
+
+	// stallAfter is how late a Flush must be to show that this process was stalled.
+	stallAfter = 100 * time.Millisecond
+
+	// keepalive is how long a dialer lets a session idle before it pings. The
+	// listener waits half as long again, so normally only one end does. It is also
+	// how late an idle dialer can be in finding a restarted listener, plus an idleRetryInterval for each loss.
+	keepalive = time.Second
+)
+
+// Redundant copies (repeat.go).
+const (
+	// On a link this long a resend takes most of a transaction's wait, so it gets more copies.
+	longRoundTrip = 4 * time.Millisecond
+
+	// maxCreditPackets bounds what may be saved up, and what may be owed.
+	maxCreditPackets = 16
+
+	// minPiggybackWait is the least time that a redundant copy waits for a packet to share. A longer wait
+	// can miss the peer's next sync, and a packet costs little when it wakes nobody.
+	minPiggybackWait = 100 * time.Microsecond
+)
+
+var (
+	// A transaction waits for about twelve messages. On a long link, fewer than one in a hundred should
+	// need a resend. Its allowance is therefore above 1, or copies would be dropped whenever packets are full.
+	shortLink = redundancy{steps: []uint8{2, 36}, allowance: 0.9}
+	longLink  = redundancy{steps: []uint8{2, 4, 28}, allowance: 1.25}
+)
+
+// Sessions with services, which send few packets (thrift.go).
+const (
+	// lazyAckDelay is how long the acknowledgement of a lazy message waits for a packet to share.
+	lazyAckDelay = 200 * time.Millisecond
+
+	// With this many segments in transit no more are lazy, so that lazy ones never fill the window.
+	maxLazySegments = 16
+
+	// A thrifty session sends its first few probes twice, so that one loss seldom costs a second
+	// timeout. It then slows down, since hundreds of such sessions may be waiting for the same peer.
+	doubledProbes      = 3
+	maxThriftyProbeGap = 4 * minProbeGap
+)
+
+// Measuring a path, and limiting what is in flight on it (path.go, transmit.go).
+const (
+	// The least round trip is forgotten after one to two of these, in case
+	// the route has changed.
+	baseRTTPeriod = 5 * time.Second
+
+	// [Endpoint.Behind] forgets sooner, since work is shed while a longer route looks like a queue.
+	recentRTTPeriod = time.Second
+
+	// minRound is the least time between two changes to a window, so that each rests on several samples.
+	minRound = 2 * time.Millisecond
+
+	// maxWindow is as much as one acknowledgement can describe.
+	maxWindow = ringBits * MaxPacket
+
+	// maxTolerance bounds the queueing that urgent messages put up with on a long link.
+	maxTolerance = 20 * time.Millisecond
+
+	// The loss rate is the mean of this many packets: few at first, so that a quiet session learns soon.
+	lossMemory, leastLossMemory = 256, 16
+
+	// A longer gap is an outage, which says little of the link that returns.
+	maxLossRun = 16
+
+	// burstPause follows a burst of burstPackets.
+	burstPause = 200 * time.Microsecond
+
+	// A goodbye is never acknowledged, so it is sent this many times.
+	goodbyeCopies = 3
+
+	// A lane stops when it is a whole span ahead of a segment that keeps being lost. Once it is a
+	// quarter of the way there, that segment is resent in this many copies.
+	blockingCopies = 3
+)
+
+var (
+	// Bulk tolerates less queueing, so it gives way before urgent messages feel any.
+	leastTolerances = [laneCount]time.Duration{laneUrgent: 5 * time.Millisecond, laneBulk: time.Millisecond}
+
+	// Bulk starts small, since nobody waits for it. No window shrinks below its floor.
+	initialWindows = [laneCount]window{
+		laneUrgent: {bytes: 128 << 10, floor: 32 << 10},
+		laneBulk:   {bytes: 12 << 10, floor: 4 << 10},
+	}
+
+	// After a burst of this many packets a lane pauses, so that a backlog neither
+	// floods the peer's socket nor keeps other sessions waiting.
+	burstPackets = [laneCount]int{laneUrgent: 32, laneBulk: 8}
+)
+
+// Coalescing messages for peers that are short of CPU (coalesce.go).
+const (
+	// MaxCoalescing is the longest interval.
+	MaxCoalescing = 12 * time.Millisecond
+
+	// With fewer credentials connected than this, waking them is not what uses up the CPU.
+	leastAccountsToCoalesce = 48
+
+	// The interval tends to this multiple of the queueing beyond what an idle system shows. It is adjusted
+	// once in each coalescingWindow.
+	intervalPerQueueing = 8
+	idleQueueing        = 500 * time.Microsecond
+	coalescingWindow    = 25 * time.Millisecond
+
+	// A listener says that it is coalescing from when its interval passes the first of these until
+	// it falls below the second.
+	announceAbove, announceUntil = 2 * time.Millisecond, 100 * time.Microsecond
+
+	// It also stops if it hears from no thrifty peer for this long, since it may be cut off from them.
+	announceFor = 250 * time.Millisecond
+
+	// A machine is short of CPU at this many runnable threads for each CPU, sampled once in each demandWindow.
+	// Threads wait well before there is one for each.
+	busyDemand   = 0.75
+	demandWindow = 100 * time.Millisecond
+
+	// maxCoalescedBytes is enough to be worth a wake-up, and well within any window.
+	maxCoalescedBytes = 8 * MaxPacket
+)
+
+// Handshakes (dial.go, listener.go, exchange.go).
+const (
+	// A handshake packet is repeated, and a failed handshake is begun again, at gaps that grow between these
+	// bounds. The caps are low, so that a long outage is not followed by a long wait.
+	minFlightGap = 20 * time.Millisecond
+	maxFlightGap = 80 * time.Millisecond
+	minRedialGap = 10 * time.Millisecond
+	maxRedialGap = 160 * time.Millisecond
+
+	// handshakeTimeout bounds how long an unfinished handshake holds memory at either end.
+	handshakeTimeout = 5 * time.Second
+
+	// Dialers beyond these bounds are ignored, and get in with a later resend.
+	maxPending        = 512
+	maxPendingPerHost = 64
+
+	// A cookie is good for one to two of these.
+	cookiePeriod = 2 * handshakeTimeout
+
+	// However many pieces a repeated hello has, it gets one repeated reply.
+	minReplyGap = minFlightGap / 2
+
+	// Unauthenticated peers can make handshakes fail, and must not fill the log.
+	minWarningGap = time.Second
+)
+
+// The event loop (loop.go, pace.go).
+const (
+	// batchPackets is the most that one system call reads or writes.
+	batchPackets = 64
+
+	// packetsPerPeer bounds what a turn reads, once that is more than a batch.
+	packetsPerPeer = 2
+
+	// maxTurnedAway bounds the packets that a turn reads beyond that, because they were of no use.
+	maxTurnedAway = 2048
+
+	// maxCalls bounds the functions waiting for a turn. Do blocks beyond it.
+	maxCalls = 1 << 16
+
+	// An alarm that would ring less early than this is not worth resetting.
+	alarmTolerance = 500 * time.Microsecond
+
+	// While its owner is occupied, a Loop whose alarm goes unheard takes a turn within one or two of these.
+	watchdogDelay = 5 * time.Millisecond
+
+	// socketBuffer is asked for in each direction, to outlast a stall.
+	socketBuffer = 16 << 20
+
+	// A listener has a backgroundSender for each of so many threads, up to the maximum.
+	threadsPerSender     = 4
+	maxBackgroundSenders = 2
+
+	// Waking a backgroundSender costs about as much as sending to this many sessions.
+	worthHandingOver = 8
+
+	// pollInterval is how often a busy Loop takes a turn. It is the most that polling adds to a hop.
+	pollInterval = 150 * time.Microsecond
+
+	// paceWindow is the time over which a Loop judges whether it is busy.
+	paceWindow = 4 * time.Millisecond
+
+	// A busy Loop in a process with at least this many threads sleeps on one of them between polls. The alarm would
+	// wake two, and the next turn would run wherever they did, with cold caches.
+	minThreadsToSleep = 4
+)
+
+// Bounds on memory (endpoint.go, account.go, outbox.go).
+const (
+	// maxSessions bounds the sessions that a listener accepts, and so its memory.
+	maxSessions = 1 << 14
+
+	// maxControl bounds the handshake packets and resets waiting for a Flush.
+	maxControl = 2048
+
+	// MaxAccountBytes is the most that the sessions of one [Account] may hold together, in messages
+	// that wait for the peer and in pieces of messages that it has yet to complete.
+	MaxAccountBytes = 2 * MaxBacklog
+
+	// maxKeptSegments is the most room that a queue keeps once a backlog has cleared.
+	maxKeptSegments = 512
+
+	// maxFreeBuffers keeps about 4 MiB of buffers for reuse.
+	maxFreeBuffers = 4096
+)
