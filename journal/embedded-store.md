@@ -113,3 +113,5 @@ a part's bytes in the log, so we guessed that the cost was more frequent flushes
 
 **Left.** Calls that range over more old epochs than fit would each read one, at 10 ms a time. And the tables grow by 18 bytes and the
 service's name for each part, before compression, until floors rise again.
+
+The code calls the census the row filter (`store/embedded/row_filter.go`).

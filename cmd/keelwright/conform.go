@@ -40,7 +40,7 @@ for a crash. Without one, crashes are not tested.`,
 			case asJSON:
 				err = printJSON(w, map[string]any{"passed": cases.failed == 0, "crashes_tested": crashes, "cases": cases.results})
 			case cases.failed == 0 && crashes:
-				fmt.Fprintf(w, "\nAll %d cases passed. SIGKILL spares the page cache, so check for yourself that the service syncs.\n", len(cases.results))
+				fmt.Fprintf(w, "\nAll %d cases passed. SIGKILL does not lose unsynced writes, so check for yourself that the service syncs.\n", len(cases.results))
 			case cases.failed == 0:
 				fmt.Fprintf(w, "\nAll %d cases passed, but with no crashes. To test those, add -- and the service's command.\n", len(cases.results))
 			}

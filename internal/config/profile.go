@@ -24,7 +24,8 @@ const (
 	DefaultRetention = time.Hour
 	// DefaultVoteDeadline is how long a service has to vote unless a profile says otherwise.
 	DefaultVoteDeadline = 3 * time.Second
-	// MaxVoteDeadline leaves a second of P4's five in which to save an abort and tell it.
+	// MaxVoteDeadline leaves one of the five seconds within which locks must be released, to save an abort and
+	// announce it.
 	MaxVoteDeadline = 4 * time.Second
 	// maxGroupSize is what an acceptor's id has room for.
 	maxGroupSize = 15

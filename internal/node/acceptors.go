@@ -58,11 +58,11 @@ func (n *Node) Replaced(id pki.Identity) bool {
 	return layout != nil && id.Role == pki.RoleAcceptor && layout.Replaced(acceptorIdentity(id))
 }
 
-// turnAway sends a replaced machine the layout, which makes it stop. Nothing that it says is read.
+// rejectReplaced sends a replaced machine the layout, which makes it stop. Nothing that it says is read.
 // Its key has been revoked, so the next sweep ends the session.
-func (n *Node) turnAway(p transport.Peer, cert *x509.Certificate, id pki.Identity) {
+func (n *Node) rejectReplaced(p transport.Peer, cert *x509.Certificate, id pki.Identity) {
 	if n.keyring != nil {
-		n.visitors[p] = &visitor{cert: cert, shown: n.own}
+		n.credentials[p] = &peerCredential{cert: cert, shown: n.own}
 	}
 	if _, isAcceptor := n.machine.(selectiveDialer); n.keepOne(id, p) && isAcceptor {
 		n.bulk.Add(n.layout)

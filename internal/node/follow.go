@@ -77,7 +77,7 @@ func (n *Node) redial() {
 	}
 }
 
-// hurry follows a session with one member of a group. The rest of a majority is then likely to be
+// hurry is called when a session with one member of a group begins. The rest of a majority is then likely to be
 // within reach too, and must not be dialled at the slow pace that suits dozens of dead acceptors.
 func (n *Node) hurry(g protocol.GroupID) {
 	for _, c := range n.calls {

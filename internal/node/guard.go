@@ -27,15 +27,15 @@ const (
 
 // guarding is a node's memory of who is at the other end of each session.
 type guarding struct {
-	keyring   *config.Keyring // nil in the simulator
-	visitors  map[transport.Peer]*visitor
-	announced *pki.Trust // to every visitor
+	keyring     *config.Keyring // nil in the simulator
+	credentials map[transport.Peer]*peerCredential
+	announced   *pki.Trust // to every peer
 
 	own, earlier pki.Credential // ours, as of the last sweep
 	ownSince     time.Duration
 }
 
-type visitor struct {
+type peerCredential struct {
 	cert       *x509.Certificate
 	dialed     bool           // by us
 	shown      pki.Credential // our own, when the session began
@@ -47,12 +47,12 @@ type visitor struct {
 // Guard has [Node.Run] keep the keyring up to date, and end the sessions that it no longer accepts.
 func (n *Node) Guard(k *config.Keyring) {
 	trust, _ := k.Trust()
-	n.guarding = guarding{keyring: k, visitors: map[transport.Peer]*visitor{}, announced: trust, own: k.Own(), ownSince: -1}
+	n.guarding = guarding{keyring: k, credentials: map[transport.Peer]*peerCredential{}, announced: trust, own: k.Own(), ownSince: -1}
 }
 
 // InUse lists the credentials at both ends of each session that has been swept.
 func (n *Node) InUse() (all []pki.Credential) {
-	for _, v := range n.visitors {
+	for _, v := range n.credentials {
 		if v.credential.Key != "" {
 			all = append(all, v.credential, v.shown)
 		}
@@ -70,9 +70,9 @@ func (n *Node) admit(p transport.Peer, cert *x509.Certificate) bool {
 		return false
 	}
 	dialed, began := n.Endpoint.Origin(p)
-	n.visitors[p] = &visitor{cert: cert, dialed: dialed, shown: n.own}
+	n.credentials[p] = &peerCredential{cert: cert, dialed: dialed, shown: n.own}
 	if began <= n.ownSince { // it may have shown either, and renewing it in vain does no harm
-		n.visitors[p].shown = n.earlier
+		n.credentials[p].shown = n.earlier
 	}
 	n.sendTrust(p, trust)
 	return true
@@ -89,7 +89,7 @@ func (n *Node) onGuardMessage(p transport.Peer, body []byte) error {
 	if len(body) > 0 {
 		return n.keyring.Offer(body)
 	}
-	if v := n.visitors[p]; v != nil {
+	if v := n.credentials[p]; v != nil {
 		v.outdated.Store(true)
 	}
 	return nil
@@ -108,19 +108,19 @@ func (n *Node) reload(ctx context.Context, loop *transport.Loop) {
 
 // guard sweeps at every interval, and at once when the trust list changes.
 func (n *Node) guard(ctx context.Context, loop *transport.Loop) {
-	for snapshot := make(chan map[transport.Peer]*visitor, 1); ; {
+	for snapshot := make(chan map[transport.Peer]*peerCredential, 1); ; {
 		trust, changed := n.keyring.Trust()
 		loop.Do(func(now time.Duration) {
 			if own := n.keyring.Own(); own.Key != n.own.Key {
 				n.own, n.earlier, n.ownSince = own, n.own, now
 			}
-			snapshot <- maps.Clone(n.visitors)
+			snapshot <- maps.Clone(n.credentials)
 		})
 		select {
 		case <-ctx.Done():
 			return
-		case visitors := <-snapshot:
-			n.sweep(loop, visitors, trust)
+		case credentials := <-snapshot:
+			n.sweep(loop, credentials, trust)
 		}
 		if !sleep(ctx, loop, changed) {
 			return
@@ -128,16 +128,16 @@ func (n *Node) guard(ctx context.Context, loop *transport.Loop) {
 	}
 }
 
-// sweep runs outside the turns, because it checks the signature of each new visitor.
+// sweep runs outside the turns, because it checks the signature of each new peer.
 //
 // When either end has a new credential it is the dialer that renews the session, and only one in
 // an interval, since what is in flight on the old session is lost with it and has to be asked for again.
-func (n *Node) sweep(loop *transport.Loop, visitors map[transport.Peer]*visitor, trust *pki.Trust) {
+func (n *Node) sweep(loop *transport.Loop, credentials map[transport.Peer]*peerCredential, trust *pki.Trust) {
 	own, news := n.own.Key, trust != n.announced
 	mayRenew := !news // which has cut the interval short
 	n.announced = trust
-	for _, p := range slices.Sorted(maps.Keys(visitors)) {
-		v := visitors[p]
+	for _, p := range slices.Sorted(maps.Keys(credentials)) {
+		v := credentials[p]
 		var err error
 		c := v.credential
 		if c.Key != "" {

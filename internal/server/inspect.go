@@ -53,7 +53,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	}
 	out.Clients, out.InFlight, out.OpenEpochs, out.MissingLists = st.Clients, st.InFlight, st.OpenEpochs+st.SpilledEpochs, st.MissingLists
 	out.EpochsBeforeRestart, out.LostEpochs, out.InDoubtInLostEpochs = st.EpochsBeforeRestart, st.LostEpochs, st.Handover.InDoubt
-	if !st.Joined { // it cannot know yet what it lacks, and an operator must not read "nothing"
+	if !st.Joined { // it cannot know yet what it lacks, so an operator must not be told that nothing is missing
 		out.MissingLists = max(out.MissingLists, 1)
 	}
 	// Any restart may have been on an old disk that nobody noticed, and an operator cannot tell either.

@@ -48,12 +48,12 @@ type pipeline struct {
 	wantSplit func(now, worked time.Duration) bool
 
 	// Only the link's turns use these.
-	gathered []input // in this turn
-	tickOwed bool    // the machine must tick, even if nothing was gathered
-	drained  []output
-	layout   protocol.Layout
-	gauges   gauges
-	waited   time.Duration // for the machine, in all
+	collected []input // in this turn
+	tickOwed  bool    // the machine must tick, even if nothing was collected
+	drained   []output
+	layout    protocol.Layout
+	gauges    gauges
+	waited    time.Duration // for the machine, in all
 
 	// While the pipeline is split, whoever uses the machine or net holds this. It is taken before mu.
 	owner sync.Mutex
@@ -82,7 +82,7 @@ type input struct {
 // A batch is what one of the link's turns has for the machine.
 type batch struct {
 	inputs   []input
-	readings readings // nil if the last still stand
+	readings readings // nil if the last readings are still current
 }
 
 // A result is what the machine's thread has for the link.
@@ -145,7 +145,7 @@ func (p *pipeline) Suspected(now protocol.Time, peer protocol.Peer, suspect bool
 
 func (p *pipeline) tell(now protocol.Time, news func(protocol.Time)) {
 	if p.split {
-		p.gathered = append(p.gathered, input{news: news})
+		p.collected = append(p.collected, input{news: news})
 	} else {
 		news(now)
 	}
@@ -154,7 +154,7 @@ func (p *pipeline) tell(now protocol.Time, news func(protocol.Time)) {
 // Receive implements [protocol.Machine].
 func (p *pipeline) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
 	if p.split {
-		p.gathered = append(p.gathered, input{from: from, message: m})
+		p.collected = append(p.collected, input{from: from, message: m})
 	} else {
 		p.machine.Receive(now, from, m)
 	}
@@ -189,9 +189,9 @@ func (p *pipeline) busy() (link, machine time.Duration, started bool) {
 	return p.link.Worked() - p.waited, p.worked, true
 }
 
-// exchange gives the machine's thread what this turn has gathered, and sends what that has produced.
+// exchange gives the machine's thread what this turn has collected, and sends what that has produced.
 func (p *pipeline) exchange(now protocol.Time) (next protocol.Time) {
-	b := batch{inputs: p.gathered, readings: p.gauges.read(now, p.net.node)}
+	b := batch{inputs: p.collected, readings: p.gauges.read(now, p.net.node)}
 	p.mu.Lock()
 	handed := len(b.inputs) > 0 || b.readings != nil || p.tickOwed || p.result.next <= now
 	if handed {
@@ -200,10 +200,10 @@ func (p *pipeline) exchange(now protocol.Time) (next protocol.Time) {
 			p.hasRoom.Wait()
 			p.waited += p.link.Now() - began
 		}
-		p.queue, p.gathered, p.tickOwed = append(p.queue, b), nil, false
+		p.queue, p.collected, p.tickOwed = append(p.queue, b), nil, false
 		p.result.next = protocol.Never // until the machine has ticked again, and woken the link
 		if last := len(p.reusable) - 1; last >= 0 {
-			p.gathered, p.reusable = p.reusable[last], p.reusable[:last]
+			p.collected, p.reusable = p.reusable[last], p.reusable[:last]
 		}
 	}
 	r := p.result
@@ -297,12 +297,12 @@ func (p *pipeline) rejoin() {
 	p.owner.Lock()
 	defer p.owner.Unlock()
 	p.mu.Lock()
-	queue, synced, outputs := append(p.queue, batch{inputs: p.gathered}), p.synced, p.result.outputs
+	queue, synced, outputs := append(p.queue, batch{inputs: p.collected}), p.synced, p.result.outputs
 	p.split, p.queue, p.synced, p.result.outputs = false, nil, 0, nil
 	p.mu.Unlock()
 
 	send(p.net.node, p.net.moveOutputs(outputs))
-	p.net.deferred, p.gathered = false, nil
+	p.net.deferred, p.collected = false, nil
 	for _, b := range queue {
 		p.feed(p.link.Now(), b, synced)
 		synced = 0

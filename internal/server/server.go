@@ -83,7 +83,7 @@ func Run(ctx context.Context, p *config.Profile, opts Options) error {
 	s.history = history.New()
 	s.trust = &trustFile{dir: dir, keyring: s.keyring}
 	if err := s.trust.restore(); errors.Is(err, pki.ErrVersion) {
-		return fmt.Errorf("%s: %w", dir.join(trustName), err) // going on would readmit whom it revokes, and write over it
+		return fmt.Errorf("%s: %w", dir.join(trustName), err) // going on would readmit the credentials that it revokes, and overwrite it
 	} else if err != nil {
 		s.Logger.Error("cannot read the trust list; using the profile's until a peer sends a later one", "err", err)
 	}

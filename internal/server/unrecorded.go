@@ -8,8 +8,8 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
-// maxUnrecordedLines is how many such transactions are named in a minute, at each level. A real loss
-// takes a moment's worth, and the bound keeps a service that invents them from filling the log.
+// maxUnrecordedLines is how many such transactions are named in a minute, at each level. A real loss affects
+// only the last moment's transactions, and the bound keeps a service that invents them from filling the log.
 const maxUnrecordedLines = 2000
 
 // An unrecordedLog tells the operator of the transactions whose records every acceptor may have lost.

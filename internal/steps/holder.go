@@ -56,7 +56,7 @@ func (h *Holder[W]) Begin(begin func() (W, error)) (work W, err error) {
 	return h.work, h.err
 }
 
-// Take ends the holder's charge of the work, and returns that unless somebody else has taken it.
+// Take removes the work from the holder and returns it, unless somebody else has taken it.
 func (h *Holder[W]) Take() (work W, ok bool) {
 	h.mu.Lock()
 	work, ok, h.has, h.ended = h.work, h.has, false, true

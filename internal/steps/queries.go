@@ -43,7 +43,7 @@ type Queries struct {
 	arrived   []*Query // to wait for their parts, since the last poll
 	polling   bool
 
-	// Only the one who polls uses these.
+	// Only the goroutine that polls uses these.
 	waiting map[protocol.Part][]*Query
 	pause   time.Duration
 }

@@ -51,10 +51,10 @@ type Handler func(ctx context.Context, tx *Tx, req keelwright.Request) error
 // A DB holds the data of any number of services. It implements [keelwright.WorkStore], and is safe
 // for concurrent use. After a disk error every method fails until the store is opened again.
 type DB struct {
-	handler Handler
-	log     *wal.Log
-	tables  tables
-	census  *census
+	handler   Handler
+	log       *wal.Log
+	tables    tables
+	rowFilter *rowFilter
 
 	life       context.Context // its cause is why the store stopped
 	stop       context.CancelCauseFunc
@@ -102,7 +102,7 @@ func Open(dir string, handler Handler, opts ...Option) (*DB, error) {
 		opt(&s)
 	}
 	db := &DB{
-		census:        newCensus(),
+		rowFilter:     newRowFilter(),
 		handler:       handler,
 		checkpointDue: time.NewTimer(maintainEvery),
 		flushBytes:    s.flushBytes,
@@ -119,7 +119,7 @@ func Open(dir string, handler Handler, opts ...Option) (*DB, error) {
 		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
 	}
 	db.background.Go(db.maintain)
-	db.background.Go(db.takeCensus)
+	db.background.Go(db.buildRowFilter)
 	return db, nil
 }
 
@@ -131,7 +131,7 @@ func (db *DB) shutDown() error {
 	db.background.Wait()
 	err := db.err()
 	if errors.Is(err, ErrClosed) {
-		err = db.flush() // the log has it all; this spares the next Open a replay
+		err = db.flush() // the log has it all; this saves the next Open a replay
 	}
 	return errors.Join(err, db.log.Close(), db.tables.Close())
 }

@@ -98,8 +98,8 @@ func (f *fence) number(service string) uint32 {
 	return n
 }
 
-// evict drops the epochs that were used longest ago until the rest fit the budget. It spares the
-// one in use, and any with changes that reads of the tables cannot see yet.
+// evict drops the epochs that were used longest ago until the rest fit the budget. It keeps the one in use,
+// and any with changes that reads of the tables cannot see yet.
 func (f *fence) evict(inUse *epochFence, written uint64) {
 	excess := -f.budget
 	for _, ef := range f.epochs {

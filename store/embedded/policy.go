@@ -6,10 +6,10 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// The lock policy is wait-die (Rosenkrantz, Stearns and Lewis, 1978), with bounds, and with a short
-// reprieve for the one that would die. A conflict costs the client an abort and a retry, which takes
-// about as long as a lock is usually held, so a short wait is cheaper. A long one is not: the waiter
-// holds locks in other services. journal/lock-policy.md has the measurements.
+// The lock policy is wait-die (Rosenkrantz, Stearns and Lewis, 1978), with bounds, and with a short wait for
+// the transaction that would otherwise abort. A conflict costs the client an abort and a retry, which takes
+// about as long as a lock is usually held, so a short wait is cheaper. A long one is not: the waiter holds
+// locks in other services. journal/lock-policy.md has the measurements.
 const (
 	maxWait    = 20 * time.Millisecond // for one lock
 	stuckAfter = 20 * time.Millisecond // a holder this old is unlikely to let go within maxWait
@@ -44,7 +44,7 @@ func (c *claim) maxWait(now time.Time) time.Duration {
 	switch soon := turn > 0 && turn <= maxBriefWait; {
 	case outranksAll && (soon || len(r.waiters) == 0):
 		return maxWait
-	case soon && c.tx.priority > 0: // the lowest priority is for those who must make nobody fail
+	case soon && c.tx.priority > 0: // work with the lowest priority must never make another transaction fail
 		return min(turn*3/2, maxBriefWait)
 	}
 	return 0

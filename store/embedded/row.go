@@ -99,7 +99,7 @@ func (db *DB) load(r *row) error {
 	if r.loaded {
 		return nil
 	}
-	if db.census.add(r.name) {
+	if db.rowFilter.add(r.name) {
 		r.loaded = true
 		return nil
 	}

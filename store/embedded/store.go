@@ -35,7 +35,8 @@ func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
 
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	// The first check only spared the handler. This one counts: a veto or a floor may have come since.
+	// The first check only avoided running the handler in vain. This one counts: a veto or a floor may have come
+	// since.
 	if done, err := db.answered(req.Part); done {
 		tx.release()
 		return err

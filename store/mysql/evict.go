@@ -24,8 +24,8 @@ const (
 	exitPolls, exitPollInterval = 10, time.Millisecond
 )
 
-// end kills a session if it still has a user lock, such as a part's tether. A restarted server gives out the same ids
-// again, so all the statements use one connection, which a restart would break.
+// end kills a session if it still has a user lock, such as a part's attach lock. A restarted server gives
+// out the same ids again, so all the statements use one connection, which a restart would break.
 func (s *Store) end(ctx context.Context, lock string, session uint64) (gone bool, err error) {
 	conn, err := s.outcomes.Conn(ctx)
 	if err != nil {

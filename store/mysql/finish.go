@@ -19,7 +19,7 @@ const (
 // When a connection ends, MariaDB first offers its prepared transaction to other connections, and
 // only a moment later tells InnoDB. An XA COMMIT or ROLLBACK in between reports success, does
 // nothing, and takes the transaction off XA RECOVER's list until the server is restarted. We keep
-// clear of that moment by waiting until the tether has been free for detachTime. Safety does not
+// clear of that moment by waiting until the attach lock has been free for detachTime. Safety does not
 // rest on the wait: Commit and Held also look at the fence row.
 const detachTime = 100 * time.Millisecond
 
@@ -102,7 +102,7 @@ func (s *Store) finishDetached(ctx context.Context, verb, xid string, part keelw
 			return err
 		}
 		var free bool
-		if err := s.outcomes.QueryRowContext(ctx, "SELECT IS_FREE_LOCK("+s.tether(part)+")").Scan(&free); err != nil {
+		if err := s.outcomes.QueryRowContext(ctx, "SELECT IS_FREE_LOCK("+s.attachLock(part)+")").Scan(&free); err != nil {
 			return err
 		}
 		if !free {

@@ -56,7 +56,7 @@ func TestEscrowRecipe(t *testing.T) {
 }
 
 // The server answers XAER_NOTA here, as it does for a transaction that is over. The second handler
-// drops the tether, so that the store gets as far as asking.
+// drops the attach lock, so that the store gets as far as asking.
 func TestAPartAttachedElsewhereIsNotTakenForFinished(t *testing.T) {
 	for _, handler := range []mysql.Handler{count, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
 		_, err := tx.ExecContext(ctx, `DO RELEASE_ALL_LOCKS()`)

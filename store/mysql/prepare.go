@@ -82,7 +82,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 				return guarded(conn, func(tx Tx) error { return s.handler(ctx, tx, req) })
 			})
 		},
-		func(ctx context.Context) (bool, error) { return s.end(ctx, s.tether(req.Part), session) },
+		func(ctx context.Context) (bool, error) { return s.end(ctx, s.attachLock(req.Part), session) },
 		func() { evicted = true })
 	if err != nil {
 		return err
@@ -128,7 +128,7 @@ func (s *Store) discard(conn *sql.Conn) {
 	<-s.inUse
 }
 
-// fence takes the part's fence row and tether, and returns the session's id unless a statement failed. The
+// fence takes the part's fence row and attach lock, and returns the session's id unless a statement failed. The
 // roster is in that row, where others can see it by a dirty read. Statements that must come
 // first share the round trip.
 func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request, first ...string) (session uint64, err error) {
@@ -137,7 +137,7 @@ func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Reques
 	err = s.together(ctx, conn, append(first,
 		fmt.Sprintf(`INSERT INTO keelwright_fence (part, roster) VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), req.Roster),
 		fmt.Sprintf(`SELECT CONNECTION_ID(), GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x'), %s`,
-			s.tether(req.Part), series, epoch, serverRole),
+			s.attachLock(req.Part), series, epoch, serverRole),
 	), &session, &tethered, &forgotten, &readOnly, &replicated)
 	switch n := number(err); {
 	case n == duplicateKey, n == lockWaitTimeout, n == deadlock:

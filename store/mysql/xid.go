@@ -52,9 +52,9 @@ func (s *Store) xid(part keelwright.Part) string {
 // scope and a random string that is never used again.
 func workXID(global string) string { return fmt.Sprintf("X'%x', '', %d", global, workFormatID) }
 
-// tether is the quoted name of a user lock, which a connection has for as long as the part is
+// attachLock is the quoted name of a user lock, which a connection has for as long as the part is
 // attached to it. Nothing else tells other connections that.
-func (s *Store) tether(part keelwright.Part) string {
+func (s *Store) attachLock(part keelwright.Part) string {
 	sum := sha256.Sum256(sqlstore.Key(part))
 	return fmt.Sprintf("'keelwright:%s:%x'", s.scope, sum[:16])
 }

@@ -18,7 +18,7 @@ import (
 // Such a statement cannot end the transaction, since the server has parsed it as one command with
 // parameters, and no command that controls transactions has any.
 const (
-	// With only such statements to come there is nothing to guard against, so this spares the server the trigger.
+	// With only such statements to come there is nothing to guard against, so the server need not run the trigger.
 	takeFenceUnguarded = takeFence + ` AND set_config('` + stage + `', 'prepare', true) IS NOT NULL`
 
 	// This is readFloor, but it divides by zero if the part is below the floor.

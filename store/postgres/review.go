@@ -13,7 +13,7 @@ import (
 
 // endStalled ends the sessions of a replica that froze or was cut off in the middle of a round trip. The
 // server's idle limit runs only between round trips, so they would keep their locks until TCP gave up.
-// It knows the store's sessions by their writing to its tables. CASE spares it reading pg_locks each time.
+// It knows the store's sessions by their writing to its tables. CASE keeps it from reading pg_locks each time.
 const endStalled = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity AS a
 	WHERE CASE WHEN state = 'active' AND wait_event IN ('ClientRead', 'ClientWrite') AND query_start < now() - $1::text::int * interval '1 ms'
 		AND datname = current_database() AND usename = current_user

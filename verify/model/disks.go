@@ -20,7 +20,7 @@ func (m Model) diskSteps(s *state, i int, step stepFunc) {
 	}
 	switch m.Disks {
 	case Twin:
-		if a.boot == seatedBoot {
+		if a.boot == originalBoot {
 			step(label{"gets a twin with an old disk", i, noSlot}, func(n *state) { n.acceptors[i].boot = twinBoots })
 		}
 	case Old, Moving:
@@ -28,7 +28,7 @@ func (m Model) diskSteps(s *state, i int, step stepFunc) {
 	case Empty, TooManyEmpty:
 		step(label{"restarts with an empty disk", i, noSlot}, func(n *state) { m.lose(n, i, emptyBoot) })
 	}
-	if a.hasList && a.boot == seatedBoot {
+	if a.hasList && a.boot == originalBoot {
 		step(label{"loses the list", i, noSlot}, func(n *state) { m.lose(n, i, listlessBoot) })
 	}
 }
@@ -70,7 +70,7 @@ var promisesAndReports = [slots]string{
 }
 
 func (m Model) answerFromBadDisk(s *state, i int, p slot, step stepFunc) {
-	worth := m.unseatedStanding(s.acceptors[i].boot)
+	worth := m.restartedStanding(s.acceptors[i].boot)
 	if m.Mutation == CountBoots && s.acceptors[i].answers[p] == unrestarted {
 		worth = countedTwice
 	}
@@ -88,10 +88,10 @@ func (m Model) answerFromBadDisk(s *state, i int, p slot, step stepFunc) {
 	}
 }
 
-// unseatedStanding is what an answer is worth if it is not from the unrestarted boot and a whole disk.
-func (m Model) unseatedStanding(b boot) standing {
+// restartedStanding is what an answer is worth if it is not from the unrestarted boot and a whole disk.
+func (m Model) restartedStanding(b boot) standing {
 	switch {
-	case b == listlessBoot && m.Mutation == ListlessStaysSeated:
+	case b == listlessBoot && m.Mutation == ListlessStaysUnrestarted:
 		return unrestarted
 	case b == listlessBoot && m.Mutation == ListlessIsOnlyRestarted:
 		return restarted

@@ -101,7 +101,7 @@ func (m Model) try(s state, at attempt) string {
 func (m Model) askAll(s *state, p slot, at attempt) (tally, knowledge) {
 	for i := range m.Acceptors {
 		if a := &s.acceptors[i]; at.members&(1<<i) != 0 {
-			a.answers[p] = m.unseatedStanding(a.boot)
+			a.answers[p] = m.restartedStanding(a.boot)
 		}
 	}
 	k := knowledge{allPrepared: len(at.asked) == participants}

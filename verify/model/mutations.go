@@ -14,8 +14,8 @@ const (
 	TrustRestarted
 	TrustInPhase1
 	TrustInPhase2
-	SeatedAlone
-	SeatedAloneAndNoStandIn
+	UnrestartedAlone
+	UnrestartedAloneAndNoStandIn
 	OneStandsIn
 	StandInForBallot0
 	EvidenceAlone
@@ -23,7 +23,7 @@ const (
 	BareCountsEveryBadDisk
 	BallotOutlivesDisk
 	BallotOutlivesOldDisk
-	CloseWithSeated
+	CloseWithUnrestarted
 	WideLacksOne
 	OneBadDiskCounts
 	CloseWithoutBadDisk
@@ -50,7 +50,7 @@ const (
 	ActAfterClosing
 	ListBeforeQuorum
 	NoRecordIsAbort
-	ListlessStaysSeated
+	ListlessStaysUnrestarted
 	ListlessIsOnlyRestarted
 	ListlessWaits
 

@@ -75,7 +75,7 @@ func (m Model) closes(t tally) bool {
 	if m.Mutation == ListBeforeQuorum && t.phase2 {
 		return t.Unrestarted > 0
 	}
-	return t.Wide() || m.Mutation == CloseWithSeated && t.Unrestarted >= m.majority()
+	return t.Wide() || m.Mutation == CloseWithUnrestarted && t.Unrestarted >= m.majority()
 }
 
 // isQuorum is the rule for both phases of a transaction's own ballots. Conclusive evidence speaks for
@@ -88,9 +88,9 @@ func (m Model) isQuorum(t tally, conclusive bool) bool {
 		if t.phase2 == (m.Mutation == TrustInPhase2) {
 			return t.Majority()
 		}
-	case SeatedAlone:
+	case UnrestartedAlone:
 		t.Participants = max(t.Participants, quorum.Some)
-	case SeatedAloneAndNoStandIn:
+	case UnrestartedAloneAndNoStandIn:
 		t.Participants = quorum.Some
 	case NoStandIn:
 		t.Participants = min(t.Participants, quorum.Some)

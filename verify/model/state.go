@@ -118,7 +118,7 @@ type acceptor struct {
 type boot uint8
 
 const (
-	seatedBoot    boot = iota // the one that the series names
+	originalBoot  boot = iota // the one that the series names
 	restartedBoot             // a later one, with its disk whole
 	twinBoots                 // the unrestarted one, and an oldBoot beside it
 	oldBoot                   // a later one, whose disk has gone back in time unseen

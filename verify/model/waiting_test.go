@@ -12,12 +12,12 @@ import (
 // looksUntouched reports whether some majority has no record of the transaction, with one of its
 // members restarted, and whether that many participants hold their parts and know nothing more.
 func (m Model) looksUntouched(s *state, holding int) bool {
-	var seatedAndBlank, restartedAndBlank int
+	var unrestartedAndBlank, restartedAndBlank int
 	for _, a := range s.acceptors[:m.Acceptors] {
 		blank := !a.hasList && a.promised == 0 && a.accepted == noSlot
 		switch {
-		case blank && a.boot == seatedBoot:
-			seatedAndBlank++
+		case blank && a.boot == originalBoot:
+			unrestartedAndBlank++
 		case blank && (a.boot == restartedBoot || a.boot == oldBoot):
 			restartedAndBlank++
 		}
@@ -27,7 +27,7 @@ func (m Model) looksUntouched(s *state, holding int) bool {
 			holding--
 		}
 	}
-	return seatedAndBlank >= m.majority()-1 && restartedAndBlank > 0 && holding <= 0
+	return unrestartedAndBlank >= m.majority()-1 && restartedAndBlank > 0 && holding <= 0
 }
 
 // history looks for a way to tell an outcome and end up looking untouched. Where nothing is told,
@@ -73,13 +73,13 @@ func TestABareRestartedMajorityCannotAnswerALookupThatReachesNoParticipant(t *te
 // An unrestarted majority that has no record could safely answer a lookup with "aborted", and ask no
 // participant. But one of its disks might then go back in time, and leave a state that the guarantee
 // P4 requires to be decided.
-func TestAnsweringALookupWithASeatedMajorityWouldCostP4(t *testing.T) {
+func TestAnsweringALookupWithAnUnrestartedMajorityWouldCostP4(t *testing.T) {
 	forEachSize(t, func(t *testing.T, m Model) {
 		if r := m.history(aborted, participants); r.Violation != "" {
 			t.Fatalf("under the real rules, parts that are all held must rule out an abort: %s", story(r))
 		}
 
-		m.Mutation = SeatedAloneAndNoStandIn
+		m.Mutation = UnrestartedAloneAndNoStandIn
 		if r := m.search(m.violation); r.Violation != "" {
 			t.Fatalf("answering such lookups should be safe, if P4 is given up: %s", story(r))
 		}
@@ -88,7 +88,7 @@ func TestAnsweringALookupWithASeatedMajorityWouldCostP4(t *testing.T) {
 		}
 		wantAllThreeHistories(t, m, participants)
 
-		m.Mutation = SeatedAlone
+		m.Mutation = UnrestartedAlone
 		if r := m.Explore(); r.Violation != wouldDiffer {
 			t.Fatalf("keeping P4 as well should give two outcomes: %s", story(r))
 		}

@@ -157,7 +157,7 @@ func (w *world) switchOff(g *group) {
 		g.owedAtTheEnd[x.key()] = w.owedBy(g, x)
 	}
 	g.disksLostAtTheEnd = map[protocol.SeriesID]int{}
-	for series := range w.seats {
+	for series := range w.incarnations {
 		for _, a := range g.members {
 			if !a.soundIn(series) {
 				g.disksLostAtTheEnd[series]++

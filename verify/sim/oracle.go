@@ -19,7 +19,7 @@ type oracle struct {
 	transactions []*transaction
 	byID         map[protocol.ID]*transaction
 	closings     map[protocol.Epoch]*closing
-	seats        map[protocol.SeriesID][]protocol.Incarnation
+	incarnations map[protocol.SeriesID][]protocol.Incarnation
 	decoder      wire.Decoder
 	lastCommit   time.Duration // when the latest transaction told as committed was minted
 }
@@ -81,8 +81,8 @@ func (x *acceptance[T]) add(a *acceptor, s protocol.SeriesID, b protocol.Ballot)
 
 // soundIn reports whether the disk has lost nothing since the boot that a series names.
 func (a *acceptor) soundIn(s protocol.SeriesID) bool {
-	seats := a.w.seats[s]
-	return a.soundFrom == 0 || s.Group() == a.group.id && len(seats) > 0 && slices.Contains(a.boots[a.soundFrom:], seats[a.member])
+	incarnations := a.w.incarnations[s]
+	return a.soundFrom == 0 || s.Group() == a.group.id && len(incarnations) > 0 && slices.Contains(a.boots[a.soundFrom:], incarnations[a.member])
 }
 
 // tellable reports whether F+1 disks have held an outcome, on its own or in a list.
@@ -106,7 +106,7 @@ func listed(list []protocol.Digest, t *transaction) protocol.Outcome {
 
 func newOracle() oracle {
 	withSteps := stepsOracle{map[run]protocol.Part{}, map[string][]*transaction{}, map[string]protocol.ID{}}
-	return oracle{stepsOracle: withSteps, byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}, seats: map[protocol.SeriesID][]protocol.Incarnation{}}
+	return oracle{stepsOracle: withSteps, byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}, incarnations: map[protocol.SeriesID][]protocol.Incarnation{}}
 }
 
 func (o *oracle) closing(e protocol.Epoch) *closing {
@@ -163,7 +163,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 			a.reaches[r.Series.ID] = append(marks, mark{r.Series.Reach, w.now})
 		}
 		if len(r.Series.Incarnations) > 0 {
-			w.seats[r.Series.ID] = r.Series.Incarnations
+			w.incarnations[r.Series.ID] = r.Series.Incarnations
 		}
 	case protocol.Phase2a:
 		t, outcome := w.transaction(r.ID), r.Votes.Outcome()

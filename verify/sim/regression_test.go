@@ -115,7 +115,7 @@ func TestAnInventedEpochDoesNotStayInMemoryOrTheLog(t *testing.T) {
 		invented := w.mint(protocol.Epoch{Series: 1}, w.services)
 		invented.custody = shared
 		c.do(func() { c.submit(invented) })
-		for range 1000 { // the status has to cope with a series that has no seats
+		for range 1000 { // the status has to cope with a series that has no incarnations
 			if w.runFor(ms); !old.boot.Acceptor.Status().Old {
 				t.Fatal("the old disk does not show")
 			}

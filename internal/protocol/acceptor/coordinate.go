@@ -144,8 +144,8 @@ func (co *coordinator) onSubmit(from *session, m protocol.Submit) {
 	co.collectVotes(c)
 }
 
-// noteAge counts the time that somebody has already waited against the vote deadline. A client's
-// wait begins again with each call, so it is the participants' that keeps the deadline still.
+// noteAge counts the time that somebody has already waited against the vote deadline. A client's wait begins
+// again with each call, so only the participants' waits keep the deadline from moving.
 func (co *coordinator) noteAge(c *coordination, age time.Duration) {
 	deadline := max(co.now+co.cfg.VoteDeadline-age, c.enteredAt+minVoteTime, co.now)
 	c.deadline = min(c.deadline, deadline)

@@ -167,9 +167,10 @@ func (ad *admission) outbidByParticipant(c *coordination, from *account, promise
 	}
 }
 
-// keepsTooManyAlone reports whether a service's word alone would commit a transaction, while it keeps
-// so many lists that its submissions are refused. It may have invented the transaction, to keep one
-// more. If not, only its own locks wait, and only until it settles or all the acceptors are there.
+// keepsTooManyAlone reports whether a service's report alone would commit a transaction, while that service
+// has left so many lists unsettled that its submissions are refused. It may have invented the transaction,
+// to make us keep one more list. If not, only its own locks wait, and only until it settles or all the
+// acceptors are there.
 func (ad *admission) keepsTooManyAlone(c *coordination, from *session) bool {
 	over := false
 	for _, name := range c.Services() {

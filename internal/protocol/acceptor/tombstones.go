@@ -20,8 +20,8 @@ func (s *series) finished() bool { return s.Dropped.NextGap(0) >= s.Reach }
 // compact frees what only served to close and drop a series' epochs.
 func (s *series) compact() { s.stoppedAt, s.expiry = nil, retention.NewExpiry() }
 
-// tombstones relies on ids being random. Equal sums by accident would cost an answer, as a lost
-// message does, and never change one: a tombstone only ever says "expired".
+// tombstones sums up our tombstones, and relies on ids being random. Equal sums by accident would cost an
+// answer, as a lost message does, and never change one: a tombstone only ever says "expired".
 func (cu *catchUp) tombstones() (m protocol.Tombstones) {
 	for _, s := range cu.ledger.history {
 		if s.finished() {

@@ -63,8 +63,8 @@ type request struct {
 	resumes       bool          // an earlier request was given up on; see resume.go
 	learner       paxos.Learner
 	refusal       Result
-	absent        string           // the service for want of which it was last refused
-	missing       protocol.Members // those that refused it for want of that one
+	absent        string           // the service whose absence was the reason for its last refusal
+	missing       protocol.Members // those that refused it for that reason
 	calls         []*Call
 	place         place // in the window
 	inLine        *list.Element

@@ -14,7 +14,7 @@ import (
 type window struct {
 	flow.Line // of *request, with those that have been sent back first
 	bytes     int
-	bypassing int // eighths of transactions that went round the window; see bypassWindow
+	bypassing int // eighths of transactions that have bypassed the window; see bypassWindow
 }
 
 // A place is where a request stands with the window. A lookup is always outside.
@@ -131,8 +131,8 @@ func (c *Client) bypassWindow(e *request) {
 	c.letIn(e)
 }
 
-// decided follows each outcome. Any outcome repays a little of what went round the window, so that what
-// was given up on is not owed for ever.
+// decided follows each outcome. Every outcome lowers the count of transactions that bypassed the window a
+// little, so that those whose callers gave up are not counted for ever.
 func (c *Client) decided(e *request, from protocol.Peer, why protocol.Why) {
 	w := &c.window
 	if e.place == inside && why.Cause != protocol.Timeout {

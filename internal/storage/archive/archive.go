@@ -51,7 +51,7 @@ type Archive struct {
 // Open opens the archive in dir, or creates an empty one. It does not read the
 // lists, so damage to one of them shows only when Get asks for it.
 func Open(fs vfs.FS, dir string) (*Archive, error) {
-	// An error that the file system did not cause is Pebble disliking the files.
+	// An error that the file system did not cause means that Pebble has found the files damaged.
 	describe := func(err error) error { return fmt.Errorf("%w: in %s: %v", ErrDamaged, dir, err) }
 	a := &Archive{dir: dir}
 	var err error

@@ -11,10 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble takes damage anywhere in its manifest for a torn tail, and opens as an
-// older database without a word. So flushes are counted twice: under a key, and
-// afterwards in the name of an empty file. A key that is behind the file's name
-// proves that flushed lists were lost.
+// Pebble takes damage anywhere in its manifest for a torn tail, and opens as an older database without an
+// error. So flushes are counted twice: under a key, and afterwards in the name of an empty file. A key that
+// is behind the file's name proves that flushed lists were lost.
 const flushesPrefix = "flushes."
 
 var flushesKey = []byte{0} // shorter than any list's key, and before them all

@@ -4,7 +4,8 @@ import "sync"
 
 // Pebble's Open writes a new manifest and a new options file, and waits for eight syncs in a row to
 // put them in place. None of them makes any data durable, yet a restarted process answers nobody
-// meanwhile, and on a disk that needs 300 ms for each they use up half of P4's five seconds.
+// meanwhile, and on a disk that needs 300 ms for each they use up half of the five seconds within which
+// locks must be released.
 //
 // So while Open runs, only the creating and writing of those files reaches the disk. Nothing refers to
 // them yet. The steps that put them in place (syncs, markers, renames and removals) are queued, and

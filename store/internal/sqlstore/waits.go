@@ -21,9 +21,9 @@ const (
 // Waits decides how long a part may wait for a row. A waiter holds rows in other services, so each
 // makes more, and a long fixed time-out lets a queue feed itself long after its cause has gone. A short
 // one aborts transactions that had only a moment to wait. So the wait halves for each part that is
-// waiting already, unless that has a lower priority. A crowd then turns newcomers away, while a retry, which
-// outranks them, can outlast a holder whose coordinator has died. Any deadlock between services ends within
-// the longest wait. journal/row-locks.md compares the alternatives.
+// waiting already, unless that has a lower priority. When many are waiting, new parts then fail at once,
+// while a retry, which outranks them, can outlast a holder whose coordinator has died. Any deadlock between
+// services ends within the longest wait. journal/row-locks.md compares the alternatives.
 //
 // The database does not say who waits, short of a costly query. So a handler that takes long is taken
 // for a waiter, but only if there has lately been a conflict: otherwise it is just slow.

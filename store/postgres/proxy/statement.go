@@ -82,7 +82,7 @@ func classify(sql string, types []uint32) *statement {
 	return s
 }
 
-// isData spares most statements the patterns.
+// isData recognises most statements cheaply, so that they need not be matched against the patterns.
 func isData(sql string) bool {
 	sql = strings.TrimSpace(sql)
 	switch strings.ToLower(sql[:min(len(sql), 6)]) {

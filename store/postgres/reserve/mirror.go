@@ -8,8 +8,9 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// A mirror is what the log says, up to some batch: the held parts, the fence and the floors. It spares the server a
-// row and an index entry for each part. It may be out of date, which batch.sql checks, but it has only what is durable.
+// A mirror is what the log says, up to some batch: the held parts, the fence and the floors. It saves the
+// server a row and an index entry for each part. It may be out of date, which batch.sql checks, but it has
+// only what is durable.
 type mirror struct {
 	seen, token int64 // the last row of the log that it has
 	behind      bool  // the log is known to have more
