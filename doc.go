@@ -1,16 +1,16 @@
 // Package keelwright commits a change across independent services, all or nothing, and keeps
 // deciding when a coordinator dies in mid-vote.
 //
-// A client [Dial]s the cluster and calls [Client.Commit] with one [Op] for each service. A
+// A client calls [Dial], and then [Client.Commit] with one [Op] for each service. A
 // service calls [Serve] with a [Store], which can hold a change ready until it is told the
 // outcome; package store/embedded has one. Both dial the acceptors and nothing else.
 //
 // A commit ends in exactly one of five ways:
 //
 //	nil           committed: every service applies its part
-//	ErrAborted    no service does
-//	ErrRefused    no service was asked
-//	ErrInvalid    nor could one be
+//	ErrAborted    aborted: no service applies its part
+//	ErrRefused    nothing happened, because no service was asked: the work may be tried again
+//	ErrInvalid    nothing happened, and trying again will not help
 //	ErrUnknown    the wait ended first: submit it again or look it up, but do not redo the work
 //
 // [Client.Run] makes each request from the results of earlier ones, and [Client.Exec] returns the results
