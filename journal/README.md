@@ -88,6 +88,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [agent-records](agent-records.md): A service behind the HTTP API locks one record for each part.
 - [agent-failover](agent-failover.md): The same service, when its database fails over. Superseded by the next entry.
 - [agent-libraries](agent-libraries.md): Libraries speak a stream, and reach PostgreSQL through a proxy.
+- [java-library](java-library.md): How Java code finds its transaction, and the ways in which Spring and JDBC could have escaped it.
 - [script-libraries](script-libraries.md): How TypeScript and Python code finds its transaction, and why a wrong replica answers 409.
 
 ## Security and operations

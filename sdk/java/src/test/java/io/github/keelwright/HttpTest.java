@@ -107,6 +107,19 @@ class HttpTest {
   }
 
   @Test
+  void aTransactionThatAHandlerLeavesOpenIsRolledBackAsItWouldBeAlone() {
+    handler = (request, response) -> {
+      var connection = Scope.current().orElseThrow().connection();
+      connection.setAutoCommit(false);
+      connection.createStatement().execute("INSERT INTO notes VALUES ('left open')");
+    };
+    for (int i = 0; i < 20; i++) { // the agent may learn of the closed connection before the scope's end, or after
+      desk.run(t -> BILLING.send(get("/"), BodyHandlers.discarding()));
+      assertEquals(List.of("charged"), Cluster.takeNotes("billing"));
+    }
+  }
+
+  @Test
   void aConflictThatLeavesTheHandlerIsTriedAgain() {
     var tries = new AtomicInteger();
     handler = (request, response) -> {

@@ -155,6 +155,12 @@ class SpringTest {
   }
 
   @Test
+  void aConnectionThatIsNotClosedKeepsWhatItCommitted() {
+    keelwright.run(t -> database.getConnection().createStatement().execute("INSERT INTO notes VALUES ('leaked')"));
+    assertEquals(List.of("leaked"), Cluster.takeNotes("desk"));
+  }
+
+  @Test
   void aStatementThatOutlivesItsScopeCannotReachTheNextOne() {
     var kept = new AtomicReference<Statement>();
     keelwright.run(t -> {
