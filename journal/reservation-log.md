@@ -100,6 +100,19 @@ With the same load, another transaction kept a snapshot for two minutes. The two
 No call failed, since these had no deadline, but **by the second minute the store cannot keep the five seconds within which locks are released.** The server spends its time
 walking chains of row versions, most likely those of the hot rows of stock, which both designs update in every batch. In another run the p50 was back to 6 ms in the minute after the snapshot ended.
 
+Those calls had no deadline, and nothing bounded the queue. A reviewer ran it again as a service would see it: 5,000 parts a second were offered on skewed rows, with at most 1,024 in progress
+and 3 s for each prepare. That is one run of the store alone, on a machine whose load rose far above its cores meanwhile. Times are in ms.
+
+| age of the snapshot, s | parts done a second | prepare, p99 | outcome, p99 | outcome, longest |
+| --- | --: | --: | --: | --: |
+| none | 5,000 | 52 | 47 | 127 |
+| 0 to 30 | 2,620 | 478 | 469 | 871 |
+| 90 to 120 | 875 | 1,288 | 732 | 885 |
+| 240 to 270 | 389 | 2,841 | 710 | 803 |
+
+So it is the prepares that queue, and the vote deadline ends their wait. Outcomes go first, and batches shrink to fit their time limit, so no outcome took a second. With no bound on
+the parts in progress every prepare timed out, and the longest outcome took 1.03 s. **The rate collapses, and that is not fixed.** Nor does this show that P4 holds, since no whole cluster was run.
+
 ## A mistake
 
 The first build set `toast_tuple_target` to its maximum, to keep rows in their pages. The lab's first run then had batches fail with "row is too big: size 8168". PostgreSQL underestimates a row that
