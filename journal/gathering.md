@@ -11,6 +11,7 @@
 The acceptor does the batching. It sends to a service at most once in an interval, and at once after a pause. The service answers at once, so round trips stay short and a loss is
 repaired in a millisecond or two. That only saves wake-ups if a service hears from one acceptor, so an acceptor that gathers says so, and all clients turn to the first member that does.
 It comes on only with at least 48 peers that say their machines are short of CPU, and whose round trips show a queue. The services' own intervals are gone.
+A review then found that one credential could turn it on for everybody. It now takes 48 credentials, each has one sample in a window, and the largest sample is left out.
 
 ## What we tried
 

@@ -300,3 +300,35 @@ That was by reading, but for one trial: with every participant forced to read on
 - In a real outage, a caller that allows under 200 ms is no longer told which service is down, and its `RetryAfter` is zero.
 
 The new test covers an unreachable service. It does not cover a missing majority, or a call that ends after 200 ms.
+
+## The checks that changed after ea3cd28
+
+The reviewer wrote none of these changes. The list is the authors' own, and the diff of every test, transcript, checker and script against ea3cd28, with a comparison of the names of all tests before and after the packages moved.
+
+### Strictness that was lost, and is restored
+
+| change | what was lost | now |
+| --- | --- | --- |
+| 5c8811e deleted the tests of the hand-written PostgreSQL recipe, with the recipe | The guarantees still say that a service behind the agent loses nothing in a failover, and no test ran the agent through one. | `TestAFailoverKeepsWhatTheAgentVotedFor`. It fails when the store ignores a cancelled wait for the standby. |
+| the same | No flawed service was left that fails the HTTP suite's case for a floor that passes a stalled prepare, so that case could have stopped working unnoticed. | `TestEachFlawIsCaught` has such a flaw. |
+| the same | Nothing showed that the suite admits a sound service whose overlapping commits fail as busy. | `TestAServiceWhoseOverlappingCommitsFailAsBusyPasses` |
+| 329350c runs the SQL cases with queued statements too | In that run, "the server frees what a frozen replica locked" catches the whole round trip, so nothing is locked and the case cannot fail. The run without queueing is unchanged. | `TestAReplicaThatIsCutOffInARoundTripKeepsNoLocks` cuts the round trip in two. **It failed,** and 5a1d79d fixes the store. |
+| 81eaf82 replaced two tests of the reservation store, whose tables had gone | The replacements keep every assertion that still has a subject. But the case of a batch that is still open was the only one with two writers at once in the horizon, and the new test of three replicas makes one call at a time. | `TestRacingReplicasApplyEachPartOnceThoughBatchesComeLate`. It fails when the server does not check a batch's parts against later rows. |
+
+### As strict
+
+| change | why |
+| --- | --- |
+| 7855ba1: the server's tests alternate between one thread and two | No limit or assertion changed. Each test now spends half its time on each arrangement. |
+| 329350c: a prepare is stalled by a lock, where the proxy cannot stall it | It still stops after the floor is read and before the part is held, and the assertions are the same. |
+| 645ec7b, d6ab680: tests follow new signatures | The cases and their expected values are the same. `TestSafeList` passes the number of promises as the group's size, which only makes the new rule easier to trigger. |
+| 710dfef: the model lets a participant lie | Liveness is skipped only in the new models with a liar. The older ones keep every check, and all the `-large` ones have been run again with the new rule. |
+| 2cbafd0: the tests of spaced reads went with that mechanism | Their five cases have counterparts. None of the new ones let the peers' own reports turn coalescing on, and so they missed that one credential could; see 767f230. |
+| 74eefd3, 6a07216: the tests of a full client | The first only sets a field that `Dial` sets. After the second, the root's tests have a capacity of 0, but `internal/sdk` keeps the real bound and the count. |
+| f0cb54c: the mutant `deadline-restarts` | It follows the edited line, and removes the same age. |
+| 68ac595, ee4fd0d: the faulty network's delayed packets | Delays and losses are drawn as before. |
+| 101cd47: tests stop their children through one supervisor | A clean exit is still required, and now within a limit. The test in namespaces no longer sends SIGINT, which the command handles in the same line as SIGTERM. |
+| 1738c2c, 0151df3: packages and constants moved | No test was lost in the move, and no constant's value changed. The one new skip is of a new test that needs Linux. |
+| 19744be: the console's browser ignores certificate errors | That is for the new test's own proxy. The page's checks are the same. |
+
+The reviewer's own 767f230 gives each sample in the test of the coalescing interval an account of its own, with the same cases and limits. **Nobody else has checked that yet.**
