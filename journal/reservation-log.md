@@ -108,9 +108,9 @@ and 3 s for each prepare. That is one run of the store alone, on a machine whose
 | none | 5,000 | 52 | 47 | 127 |
 | 0 to 30 | 2,620 | 478 | 469 | 871 |
 | 90 to 120 | 875 | 1,288 | 732 | 885 |
-| 240 to 270 | 389 | 2,841 | 710 | 803 |
+| 270 to 300 | 366 | 2,972 | 743 | 1,052 |
 
-So it is the prepares that queue, and the vote deadline ends their wait. Outcomes go first, and batches shrink to fit their time limit, so no outcome took a second. With no bound on
+So it is the prepares that queue, and the vote deadline ends their wait. Outcomes go first, and batches shrink to fit their time limit, so the longest took about a second. With no bound on
 the parts in progress every prepare timed out, and the longest outcome took 1.03 s. **The rate collapses, and that is not fixed.** Nor does this show that P4 holds, since no whole cluster was run.
 
 ## A mistake
