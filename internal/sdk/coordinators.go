@@ -11,7 +11,6 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/client"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
-	"github.com/keelwright/keelwright/internal/transport"
 )
 
 // NoGroup stands for no group to avoid.
@@ -162,7 +161,7 @@ func pick(candidates []Candidate) Candidate {
 
 // soleCoordinator returns the member that should coordinate all of a group's transactions, if there is
 // one. Services that are short of CPU wake a third as often for one acceptor as for three, so all
-// clients choose the first that is coalescing, unless it has stalled or another is much better.
+// clients choose the first that is coalescing, unless it has stalled or another is much nearer.
 func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 	i := slices.IndexFunc(candidates, func(x Candidate) bool {
 		return x.group() == g && x.coalescing.Load() && x.sinceCommit.Load() < stalledAfter
@@ -170,11 +169,10 @@ func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 	if i < 0 {
 		return nil
 	}
-	// The others, with next to nothing to do, are bound to be quicker by the time that it coalesces for.
+	// Waits say nothing here, since the others have next to nothing to do and are bound to be quicker.
 	sole := &candidates[i]
-	usual := sole.usual.Load() - int64(2*transport.MaxCoalescing)
 	for _, x := range candidates {
-		if theirs := x.usual.Load(); x.group() == g && theirs > 0 && (4*theirs < usual || x.distance+muchNearer < sole.distance) {
+		if x.group() == g && x.distance+muchNearer < sole.distance {
 			return nil
 		}
 	}

@@ -60,7 +60,7 @@ func TestPick(t *testing.T) {
 			}
 		}, 1, third},
 		{"the first member that coalesces, though busy and slower", 1, func(x []Candidate) {
-			coalesce(x, 20*time.Millisecond)
+			coalesce(x, 100*time.Millisecond)
 			x[0].begin()
 		}, 1, all},
 		{"such members of equal groups", 3, func(x []Candidate) { coalesce(x, 4*time.Millisecond) }, 1, third},
@@ -70,7 +70,6 @@ func TestPick(t *testing.T) {
 				x[0].begin()
 			}
 		}, 1, explored},
-		{"one that coalesces, and is far slower", 1, func(x []Candidate) { coalesce(x, 100*time.Millisecond) }, 1, explored},
 		{"one that coalesces, and is far away", 1, func(x []Candidate) {
 			coalesce(x, 8*time.Millisecond)
 			x[0].distance = 10 * time.Millisecond

@@ -36,7 +36,7 @@ func (g *coalescer) observe(now time.Duration, from *Account, queueing time.Dura
 	}
 	from.sampledUntil = g.windowEnd
 	if g.samples++; shortOfCPU && accounts >= leastAccountsToCoalesce {
-		excess := min(max(queueing-idleQueueing, 0), MaxCoalescing) // a peer that was paused yields seconds
+		excess := min(max(queueing-idleQueueing, 0), maxCoalescing) // a peer that was paused yields seconds
 		g.excess, g.largest = g.excess+excess, max(g.largest, excess)
 	}
 }
@@ -44,7 +44,7 @@ func (g *coalescer) observe(now time.Duration, from *Account, queueing time.Dura
 func (g *coalescer) endWindow(now time.Duration) {
 	target := intervalPerQueueing * (g.excess - g.largest) / time.Duration(max(g.samples-1, 1))
 	if target > g.interval {
-		g.interval = min(g.interval+(target-g.interval)/8, MaxCoalescing)
+		g.interval = min(g.interval+(target-g.interval)/8, maxCoalescing)
 	} else { // the queue comes back quickly, and takes long to clear
 		g.interval -= (g.interval - target) / 32
 	}
@@ -70,7 +70,15 @@ func (e *Endpoint) Hasten(p Peer) {
 	}
 }
 
-func (s *session) hasten() { s.coalescedAt = -MaxCoalescing }
+func (s *session) hasten() { s.coalescedAt = -maxCoalescing }
+
+// Coalescing returns the longest for which a message to p is now held back on purpose.
+func (e *Endpoint) Coalescing(p Peer) time.Duration {
+	if s := e.byPeer[p]; s != nil && s.thrifty {
+		return e.coalescer.interval
+	}
+	return 0
+}
 
 // IsCoalescing reports whether p, a listener, last said that it coalesces its messages. Its thrifty peers
 // would then wake less often still if all their messages came from it.

@@ -186,8 +186,8 @@ var (
 
 // Coalescing messages for peers that are short of CPU (coalesce.go).
 const (
-	// MaxCoalescing is the longest interval.
-	MaxCoalescing = 12 * time.Millisecond
+	// The longest interval is about twice what Harborline's peak needs on 32 cores, so that a queue clears.
+	maxCoalescing = 24 * time.Millisecond
 
 	// With fewer credentials connected than this, waking them is not what uses up the CPU.
 	leastAccountsToCoalesce = 48
