@@ -30,6 +30,7 @@ B stands between the node and the state machine, and changes neither. The simula
 
 **It splits only under load,** because each hand-over wakes a thread. The state machine moves out once the work has taken 70% of a thread for 50 ms, and back when both
 halves together take under 50%. That is elapsed time, so a thread that waits for a CPU counts as busy.
+The thresholds later became 90 and 70%, since `peak` split at the lower ones and gained nothing: its p99 was 17.4 ms against 13.4 on a quiet machine, and the same within the noise in two runs on a busy one.
 
 **The queue between the halves is four of the link's turns,** and then the link waits. It counts turns and not messages, because [a credential's allowance](shares.md) is for
 each turn. And a link that went on acknowledging would hide an overload, or a stuck state machine, from the peers that should turn elsewhere.

@@ -7,7 +7,7 @@ const (
 
 	// The pipeline splits once its work takes the first of these shares of one thread, and is joined again
 	// below the second. Splitting adds work of its own, so it does not flap.
-	splitAbove, joinBelow = 0.7, 0.5
+	splitAbove, joinBelow = 0.9, 0.7
 
 	// With fewer threads than this, the two halves would only take turns with the senders and the log.
 	leastThreadsToSplit = 4

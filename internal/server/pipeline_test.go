@@ -205,7 +205,7 @@ func TestThePipelineSplitsOnlyUnderLoad(t *testing.T) {
 	for i, window := range []struct {
 		percent time.Duration
 		split   bool
-	}{{10, false}, {60, false}, {90, true}, {60, true}, {150, true}, {30, false}, {60, false}} {
+	}{{10, false}, {80, false}, {95, true}, {80, true}, {150, true}, {60, false}, {80, false}} {
 		now, worked = now+loadWindow, worked+loadWindow*window.percent/100
 		if got := m.wantSplit(now, worked); got != window.split {
 			t.Errorf("window %d, %d%% busy: split is %v", i, int(window.percent), got)
