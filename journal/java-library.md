@@ -40,3 +40,15 @@ gets no exception, so the status must tell it. The filter answers 409 with the r
 Maven works offline with Debian's repository as its only mirror. Debian 12 has Spring 4.3, whose MVC needs `javax.servlet`, while current Spring needs `jakarta.servlet`.
 The filter is for `jakarta`, and is tested in Tomcat 10 with Spring's JDBC and transactions, but not behind Spring MVC. The interceptor for `RestTemplate` calls no method that
 returns a status, since that type changed in Spring 6. That it runs there is untried.
+
+## The test across four languages
+
+[It](../verify/e2e/languages) drives each library's conformance application, so no library needs a second program. A run has about 1,200 bookings.
+To see that it can fail, I planted two bugs in the Java library, and ran it once with each. Neither is kept.
+
+| planted bug | bookings that it reported |
+| --- | --- |
+| A client that loses its agent always says "refused". | 2 |
+| A handler that throws votes yes. | 36 |
+
+The first needs a request to be in flight when one particular agent is killed, so a run can miss it. The conformance suite has a case for just that.
