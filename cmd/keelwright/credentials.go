@@ -43,7 +43,9 @@ func printLedger(w io.Writer, l credentials.Ledger) {
 	t.row("HOLDER", "KEY", "CA", "EXPIRES", "STATE", "IN USE")
 	for _, e := range l.Entries {
 		ca, expires, inUse := "current", "never", ""
-		if e.CA != l.CA {
+		if e.State == credentials.External {
+			ca = "external"
+		} else if e.CA != l.CA {
 			ca = "outgoing"
 		}
 		if !e.Expires.IsZero() {

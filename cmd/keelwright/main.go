@@ -57,7 +57,7 @@ func rootCommand() *cobra.Command {
 	group("Run a cluster:", initCommand(), serveCommand(), rejoinCommand())
 	group("Change it while it runs:", addCommand(), replaceCommand(), retireCommand())
 	group("Join from any language:", agentCommand(), conformCommand())
-	group("Manage credentials:", issueCommand(), credentialsCommand(), rotateCommand(), rotateCACommand(), revokeCommand())
+	group("Manage credentials:", issueCommand(), credentialsCommand(), rotateCommand(), rotateCACommand(), revokeCommand(), trustIssuerCommand(), pemProfileCommand())
 	group("Look inside:", statusCommand(), pendingCommand(), txCommand(), abortCommand(), forceCommand(), consoleCommand(), versionCommand())
 	refuseUnsupported(root, runtime.GOOS)
 	return root

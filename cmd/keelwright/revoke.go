@@ -15,13 +15,16 @@ func revokeCommand() *cobra.Command {
 		revocation credentials.Revocation
 	)
 	cmd := &cobra.Command{
-		Use:   "revoke (ROLE/NAME | KEY | PROFILE)...",
+		Use:   "revoke (ROLE/NAME | KEY | PROFILE | CERTIFICATE)...",
 		Short: "Shut a credential out, at once and for good",
 		Long: `Revoke credentials: all that have been issued to a holder, one key, or the one in a file.
 
 Every acceptor saves the revocation, ends the credential's sessions and refuses it from then
 on. One that is down is told when it returns. The exit status is 1 unless a majority of each
 group has saved it; then run this again. "keelwright credentials" lists holders and keys.
+
+If the cluster trusts an external issuer, revoking a holder also refuses every certificate that
+the issuer has signed or will sign under that name. Revoking a key lets the issuer renew it.
 
 A service that is shut out keeps its locks until it has a new credential.`,
 		Example: `  keelwright revoke client/quotes --authority prod/authority.toml
@@ -47,7 +50,7 @@ A service that is shut out keeps its locks until it has a new credential.`,
 		},
 	}
 	cmd.Flags().BoolVar(&revocation.Replaced, "replaced", false, "revoke every credential that rotate or replace has superseded")
-	cmd.Flags().BoolVar(&revocation.Force, "force", false, "with --replaced, even those that may still be in use")
+	cmd.Flags().BoolVar(&revocation.Force, "force", false, "with --replaced, even those that may still be in use; with a holder, even one that is not listed")
 	flags.register(cmd)
 	return cmd
 }

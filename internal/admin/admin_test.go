@@ -93,7 +93,7 @@ func TestOnlyAdminsAreAnswered(t *testing.T) {
 	a := serveOne(t)
 	for _, p := range []*config.Profile{must(a.Client("admin")), must(a.Service("admin")), must(a.Acceptor(1, config.ServerSettings{Dir: "unused"}))} {
 		// Not through NewClient, which would refuse first.
-		if got := askAll[Status](t.Context(), &Client{profile: p, seeds: p.Acceptors}, "/v1/status", nil)[0]; !strings.HasPrefix(got.Error, "403") {
+		if got := askAll[Status](t.Context(), &Client{profile: p, keyring: config.NewKeyring(p, time.Now), seeds: p.Acceptors}, "/v1/status", nil)[0]; !strings.HasPrefix(got.Error, "403") {
 			t.Errorf("the %s role: %+v", p.Identity.Role, got)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"slices"
@@ -48,6 +49,7 @@ func Count[T any](answers []Answer[T], g protocol.GroupID, ok func(*T) bool) (n 
 // askAll asks the acceptors that the client knows of, and those that they tell it of. It stops
 // waiting for one that turns out to have been retired or replaced. With a body, it posts.
 func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []Answer[T] {
+	c.reload()
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	type news struct {
@@ -95,6 +97,19 @@ func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []A
 	}
 }
 
+// reload takes any new credential, and has the next requests show it.
+func (c *Client) reload() {
+	renewed, err := c.keyring.Reload()
+	if err != nil {
+		slog.Warn("the profile has changed, and cannot be used; keeping the credential that it had", "err", err)
+	}
+	if renewed {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.links = nil // their connections close once they have been idle
+	}
+}
+
 func (c *Client) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	if c.Timeout == 0 {
 		return context.WithCancel(ctx)
@@ -109,7 +124,7 @@ func (c *Client) link(id uint16) *http.Transport {
 		c.links = map[uint16]*http.Transport{}
 	}
 	if c.links[id] == nil {
-		config := c.profile.TLS()
+		config := c.keyring.TLS()
 		config.ServerName = pki.AcceptorName(id)
 		c.links[id] = &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: requestTimeout / 2}
 	}

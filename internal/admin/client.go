@@ -21,6 +21,7 @@ type Client struct {
 	Timeout time.Duration
 
 	profile *config.Profile
+	keyring *config.Keyring // a console runs for longer than a certificate may last
 
 	mu     sync.Mutex
 	seeds  []config.Acceptor
@@ -33,7 +34,7 @@ func NewClient(p *config.Profile) (*Client, error) {
 	if p.Identity.Role != pki.RoleAdmin {
 		return nil, fmt.Errorf("this needs a profile with the admin role, and %s has the %s role", p.Identity.Name, p.Identity.Role)
 	}
-	return &Client{profile: p, seeds: slices.Clone(p.Acceptors)}, nil
+	return &Client{profile: p, keyring: config.NewKeyring(p, time.Now), seeds: slices.Clone(p.Acceptors)}, nil
 }
 
 // Status returns every acceptor's status, in order of id.

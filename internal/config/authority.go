@@ -25,6 +25,7 @@ type Authority struct {
 	ca       *pki.CA
 	outgoing *pki.CA // while the CA is being rotated
 	trust    *pki.Trust
+	issuer   *pki.Issuer // an external one, if profiles are to trust it
 
 	issuing  sync.Mutex // profiles may be issued concurrently, though nothing else may be done meanwhile
 	services []string   // every one that was ever issued, sorted
@@ -110,7 +111,7 @@ func (a *Authority) issue(id pki.Identity, server *ServerSettings) (*Profile, er
 			a.Issued[i].Replaced = true
 		}
 	}
-	a.Issued = append(a.Issued, Issue{Credential: c})
+	a.Issued = append(a.Issued, Issue{Credential: c, Generation: id.Generation})
 	return p, nil
 }
 
@@ -137,7 +138,7 @@ func (a *Authority) profile(ca *pki.CA, id pki.Identity, server *ServerSettings)
 	if err := id.Check(); err != nil {
 		return nil, err
 	}
-	p := &Profile{Cluster: a.Cluster, Identity: id, GroupSize: a.GroupSize, Acceptors: slices.Clone(a.Acceptors), Server: server, ca: ca.Cert, trust: a.trust}
+	p := &Profile{Cluster: a.Cluster, Identity: id, GroupSize: a.GroupSize, Acceptors: slices.Clone(a.Acceptors), Server: server, ca: ca.Cert, trust: a.trust, issuer: a.issuer}
 	err := p.check()
 	if err == nil {
 		p.credential, err = ca.Issue(a.Cluster, id, a.ValidFor)

@@ -18,6 +18,7 @@ type authorityFile struct {
 	Acceptors []Acceptor      `toml:"acceptors"`
 	Authority credentialFile  `toml:"authority"`
 	Outgoing  *credentialFile `toml:"outgoing,omitempty"`
+	Issuer    *issuerFile     `toml:"issuer,omitempty"`
 	Services  []string        `toml:"services,omitempty"`
 	Issued    []Issue         `toml:"issued"`
 }
@@ -30,6 +31,7 @@ func (a *Authority) Save(path string) error {
 	}
 	f := authorityFile{Version: pki.FormatVersion, Cluster: a.Cluster, GroupSize: a.GroupSize, ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Issued: a.Issued, Services: a.services}
 	f.Authority = credentialFile{CA: certificatePEM(a.ca.Cert), Key: key, Trust: trustPEM(a.trust)}
+	f.Issuer = issuerFileOf(a.issuer, "")
 	if a.Rotating() {
 		if key, err = keyPEM(a.outgoing.Signer); err != nil {
 			return err
@@ -75,6 +77,9 @@ func parseAuthority(text []byte) (*Authority, error) {
 		if a.outgoing, err = f.Outgoing.parseCA(); err != nil {
 			return nil, err
 		}
+	}
+	if a.issuer, err = f.Issuer.parse(sourceBeside("")); err != nil {
+		return nil, err
 	}
 	if a.trust, err = f.Authority.parseTrust(f.Cluster, a.ca.Cert); err != nil {
 		return nil, err

@@ -123,7 +123,7 @@ func TestBadProfiles(t *testing.T) {
 		"not issued by this cluster's CA": withCredentialOf(foreign),
 		"[server] is for acceptors":       withCredentialOf(client),
 	} {
-		if _, err := parseProfile([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got error %v, want one that says %q", err, want)
 		}
 	}
@@ -187,12 +187,12 @@ func FuzzProfile(f *testing.F) {
 	f.Add(textOf(f, must(a.Acceptor(0, ServerSettings{Dir: "data", Services: []string{"yard"}}))))
 	f.Add(textOf(f, must(a.Service("yard", "vessel"))))
 	f.Fuzz(func(t *testing.T, text string) {
-		p, err := parseProfile([]byte(text))
+		p, err := Parse([]byte(text))
 		if err != nil {
 			return
 		}
 		first := textOf(t, p)
-		if second := textOf(t, must(parseProfile([]byte(first)))); second != first {
+		if second := textOf(t, must(Parse([]byte(first)))); second != first {
 			t.Errorf("saved as\n%s\nand then as\n%s", first, second)
 		}
 	})

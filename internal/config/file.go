@@ -26,6 +26,7 @@ type profileFile struct {
 	Acceptors  []Acceptor     `toml:"acceptors" comment:"Any one that runs tells of the rest."`
 	Server     *serverFile    `toml:"server,omitempty"`
 	Credential credentialFile `toml:"credential"`
+	Issuer     *issuerFile    `toml:"issuer,omitempty" comment:"Its certificates are accepted too."`
 }
 
 type serverFile struct {
@@ -39,10 +40,12 @@ type serverFile struct {
 }
 
 type credentialFile struct {
-	CA          string `toml:"ca,multiline"`
-	Certificate string `toml:"certificate,multiline,omitempty"`
-	Key         string `toml:"key,multiline"`
-	Trust       string `toml:"trust,multiline,omitempty" comment:"The CAs and the revoked keys. The acceptors tell of any later list."`
+	CA              string `toml:"ca,multiline"`
+	Certificate     string `toml:"certificate,multiline,omitempty"`
+	Key             string `toml:"key,multiline,omitempty"`
+	CertificateFile string `toml:"certificate_file,omitempty"`
+	KeyFile         string `toml:"key_file,omitempty"`
+	Trust           string `toml:"trust,multiline,omitempty" comment:"The CAs and the revoked keys. The acceptors tell of any later list."`
 }
 
 // Load reads a profile and checks all of it. A version or a key that it does not know is an error.
@@ -51,7 +54,7 @@ func Load(path string) (*Profile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the profile: %w", err)
 	}
-	p, err := parseProfile(text)
+	p, err := parseProfile(text, sourceBeside(path))
 	if err != nil {
 		return nil, fmt.Errorf("profile %s: %w", path, err)
 	}
@@ -65,22 +68,38 @@ func Load(path string) (*Profile, error) {
 }
 
 // Parse is like [Load], for the text of a profile that is in no file.
-func Parse(text []byte) (*Profile, error) { return parseProfile(text) }
+func Parse(text []byte) (*Profile, error) {
+	p, err := parseProfile(text, sourceBeside(""))
+	if err == nil && p.files != (PEMFiles{}) {
+		p.text = bytes.Clone(text) // the files that it names can still change
+	}
+	return p, err
+}
 
-func parseProfile(text []byte) (*Profile, error) {
+func parseProfile(text []byte, src *source) (*Profile, error) {
 	var f profileFile
 	if err := decode(text, &f); err != nil {
 		return nil, err
 	}
 	p := &Profile{Cluster: f.Cluster, GroupSize: cmp.Or(f.GroupSize, len(f.Acceptors)), Acceptors: f.Acceptors}
 	var err error
-	if p.ca, p.credential, err = f.Credential.parse(); err != nil {
+	if p.ca, err = f.Credential.parseCACertificate(); err != nil {
 		return nil, err
 	}
 	if p.trust, err = f.Credential.parseTrust(f.Cluster, p.ca); err != nil {
 		return nil, err
 	}
-	if p.Identity, err = p.trust.IdentityOf(p.credential.Leaf); err != nil {
+	if p.issuer, err = f.Issuer.parse(src); err != nil {
+		return nil, err
+	} else if p.issuer != nil {
+		p.files.Bundle = f.Issuer.BundleFile
+	}
+	if c := f.Credential; c.CertificateFile != "" || c.KeyFile != "" {
+		err = p.readPEM(c, src)
+	} else {
+		err = p.readInline(c)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if s := f.Server; s != nil {
@@ -100,21 +119,28 @@ func parseProfile(text []byte) (*Profile, error) {
 	return p, nil
 }
 
-func (c credentialFile) parse() (ca *x509.Certificate, own tls.Certificate, err error) {
+func (c credentialFile) parseCACertificate() (*x509.Certificate, error) {
 	block, _ := pem.Decode([]byte(c.CA))
 	if block == nil {
-		return nil, own, errors.New("credential.ca is missing, or is not PEM")
+		return nil, errors.New("credential.ca is missing, or is not PEM")
 	}
-	if ca, err = x509.ParseCertificate(block.Bytes); err != nil {
-		return nil, own, fmt.Errorf("credential.ca: %w", err)
+	ca, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("credential.ca: %w", err)
 	}
-	if own, err = tls.X509KeyPair([]byte(c.Certificate), []byte(c.Key)); err != nil {
-		return nil, own, fmt.Errorf("credential.certificate and credential.key: %w", err)
+	return ca, nil
+}
+
+// readInline takes the credential that the profile itself holds.
+func (p *Profile) readInline(c credentialFile) (err error) {
+	if p.credential, err = tls.X509KeyPair([]byte(c.Certificate), []byte(c.Key)); err != nil {
+		return fmt.Errorf("credential.certificate and credential.key: %w", err)
 	}
-	if err := own.Leaf.CheckSignatureFrom(ca); err != nil {
-		return nil, own, fmt.Errorf("credential.certificate was not issued by this cluster's CA: %w", err)
+	if err := p.credential.Leaf.CheckSignatureFrom(p.ca); err != nil {
+		return fmt.Errorf("credential.certificate was not issued by this cluster's CA: %w", err)
 	}
-	return ca, own, nil
+	p.Identity, err = p.trust.IdentityOf(p.credential.Leaf)
+	return err
 }
 
 func (c credentialFile) parseCA() (*pki.CA, error) {
@@ -177,15 +203,19 @@ func (p *Profile) Save(path string) error {
 	if err := p.check(); err != nil {
 		return err
 	}
+	f := profileFile{Version: pki.FormatVersion, Cluster: p.Cluster, GroupSize: p.GroupSize, Acceptors: p.Acceptors, Issuer: issuerFileOf(p.issuer, p.files.Bundle)}
+	f.Credential = credentialFile{CA: certificatePEM(p.ca), CertificateFile: p.files.Certificate, KeyFile: p.files.Key, Trust: trustPEM(p.trust)}
+	if s := p.Server; s != nil {
+		f.Server = &serverFile{s.Listen, s.Dir, s.Retention.String(), s.VoteDeadline.String(), s.Services, s.GroupToken}
+	}
+	if p.files.Key != "" {
+		return writeTOML(path, "A Keelwright profile whose credential is in PEM files. It holds no key.", f)
+	}
 	key, err := keyPEM(p.credential.PrivateKey)
 	if err != nil {
 		return err
 	}
-	f := profileFile{Version: pki.FormatVersion, Cluster: p.Cluster, GroupSize: p.GroupSize, Acceptors: p.Acceptors}
-	f.Credential = credentialFile{certificatePEM(p.ca), certificatePEM(p.credential.Leaf), key, trustPEM(p.trust)}
-	if s := p.Server; s != nil {
-		f.Server = &serverFile{s.Listen, s.Dir, s.Retention.String(), s.VoteDeadline.String(), s.Services, s.GroupToken}
-	}
+	f.Credential.Certificate, f.Credential.Key = certificatePEM(p.credential.Leaf), key
 	return writeSecret(path, fmt.Sprintf("The Keelwright profile of %s (role: %s).", p.Identity.Name, p.Identity.Role), f)
 }
 
@@ -199,6 +229,10 @@ func keyPEM(key any) (string, error) {
 }
 
 func writeSecret(path, title string, content any) error {
+	return writeTOML(path, title+"\n# It holds a private key: keep it secret.", content)
+}
+
+func writeTOML(path, title string, content any) error {
 	body, err := toml.Marshal(content)
 	if err != nil {
 		return err
@@ -210,7 +244,7 @@ func writeSecret(path, title string, content any) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(f, "# %s\n# It holds a private key: keep it secret.\n\n%s", title, body)
+	_, err = fmt.Fprintf(f, "# %s\n\n%s", title, body)
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}

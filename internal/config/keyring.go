@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"reflect"
 	"sync"
 	"time"
@@ -15,14 +14,17 @@ import (
 )
 
 // A Keyring is a running process's credential and trust list. Both can change while it runs: the
-// credential when its profile is rewritten, and the list whenever it hears of a newer one. It is
+// credential when its profile or its PEM files are rewritten, and the list whenever it hears of a newer one. It is
 // safe for concurrent use.
 type Keyring struct {
 	clock func() time.Time
 
+	reloading sync.Mutex
+	lastRead  *source // nil until the first reload
+
 	mu         sync.Mutex
 	profile    *Profile
-	text       []byte // of the profile's file, when it was last read
+	chains     map[string][]*x509.Certificate // see [Keyring.verifyExternal]
 	trust      *pki.Trust
 	changed    chan struct{}
 	rejections Rejections
@@ -51,7 +53,7 @@ func (k *Keyring) AcceptorTLS(replaced func(pki.Identity) bool) *tls.Config {
 		ClientAuth:             tls.RequireAnyClientCert,
 		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &k.latest().credential, nil },
 		VerifyConnection: func(s tls.ConnectionState) error {
-			_, err := k.Verify(s.PeerCertificates[0], "")
+			_, err := k.Verify(s.PeerCertificates[0], "", s.PeerCertificates[1:]...)
 			if errors.Is(err, pki.ErrRevoked) {
 				if id, _ := pki.IdentityOf(s.PeerCertificates[0]); replaced(id) {
 					return nil
@@ -69,14 +71,19 @@ func (k *Keyring) AcceptorTLS(replaced func(pki.Identity) bool) *tls.Config {
 			if s.ServerName == "" {
 				return errors.New("a dialer must name the acceptor that it expects")
 			}
-			_, err := k.Verify(s.PeerCertificates[0], s.ServerName)
+			_, err := k.Verify(s.PeerCertificates[0], s.ServerName, s.PeerCertificates[1:]...)
 			return err
 		},
 	}
 }
 
 // Verify decides on a peer's certificate, which must be that of the named acceptor if there is a name.
-func (k *Keyring) Verify(cert *x509.Certificate, serverName string) (pki.Credential, error) {
+// Only an external issuer may have intermediates.
+func (k *Keyring) Verify(cert *x509.Certificate, serverName string, intermediates ...*x509.Certificate) (pki.Credential, error) {
+	if pki.External(cert) {
+		c, err := k.verifyExternal(cert, serverName, intermediates)
+		return c, k.count(err)
+	}
 	trust, _ := k.Trust()
 	c, err := trust.Verify(cert, serverName, k.clock())
 	return c, k.count(err)
@@ -98,9 +105,9 @@ var errWrongRole = errors.New("the credential does not allow it")
 // Recheck reports whether a credential that was verified is still good. It is cheap.
 func (k *Keyring) Recheck(c pki.Credential) error {
 	switch trust, _ := k.Trust(); {
-	case trust.Revokes(c.Key):
+	case trust.Bars(c):
 		return k.count(pki.ErrRevoked)
-	case !trust.Trusts(c.CA):
+	case c.HolderID == "" && !trust.Trusts(c.CA), c.HolderID != "" && !k.latest().issuer.Trusts(c.CA):
 		return k.count(fmt.Errorf("%w: its CA has been retired", pki.ErrForeign))
 	case c.Expired(k.clock()):
 		return k.count(pki.ErrExpired)
@@ -180,21 +187,24 @@ func (k *Keyring) keep(t *pki.Trust) {
 	}
 }
 
-// Reload reads the profile's file again, and reports whether it has a new credential. A file that
-// is missing changes nothing. One that is wrong changes nothing either, and is reported once.
+// Reload reads the profile and the files that it names again, and reports whether there is a new
+// credential. A profile that is missing changes nothing. Files that are wrong, or that do not yet
+// agree with each other, change nothing either, and are reported once.
 func (k *Keyring) Reload() (renewed bool, err error) {
-	text, err := os.ReadFile(k.latest().path)
-	if err != nil {
+	k.reloading.Lock()
+	defer k.reloading.Unlock()
+	if k.lastRead != nil && !k.lastRead.changed() {
 		return false, nil
 	}
-	k.mu.Lock()
-	seen := bytes.Equal(text, k.text)
-	k.text = text
-	k.mu.Unlock()
-	if seen {
+	path, text := k.latest().path, k.latest().text
+	k.lastRead = sourceBeside(path)
+	if path != "" {
+		text, err = k.lastRead.read(path)
+	}
+	if text == nil || err != nil {
 		return false, nil
 	}
-	p, err := parseProfile(text)
+	p, err := parseProfile(text, k.lastRead)
 	if err != nil {
 		return false, err
 	}
@@ -205,7 +215,7 @@ func (k *Keyring) Reload() (renewed bool, err error) {
 		return false, errors.New("the profile now names another holder or other services, which takes a restart")
 	}
 	renewed = !p.credential.Leaf.Equal(k.profile.credential.Leaf)
-	p.path, k.profile = k.profile.path, p
+	p.path, p.text, k.profile = path, k.profile.text, p
 	k.keep(p.trust)
 	return renewed, nil
 }

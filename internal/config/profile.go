@@ -4,7 +4,7 @@
 // the cluster's CA, and the process's own certificate and key. What the process may do is in the
 // certificate (see [pki.Identity]), so editing the file gains nothing. An [Authority] issues profiles,
 // and signs the [pki.Trust] list that revokes them. A running process keeps up with both in a
-// [Keyring].
+// [Keyring]. A profile may instead name PEM files, which an external [pki.Issuer] keeps.
 package config
 
 import (
@@ -52,6 +52,12 @@ type Profile struct {
 	credential tls.Certificate
 	trust      *pki.Trust
 	path       string // empty unless it was loaded
+
+	// See pem.go.
+	issuer   *pki.Issuer    // nil unless an external one is trusted
+	files    PEMFiles       // those that it names
+	external pki.Credential // set if the credential is the issuer's
+	text     []byte         // kept if it names files and is in none itself
 }
 
 // ServerSettings are the part of a profile that only an acceptor has.
@@ -69,6 +75,9 @@ type ServerSettings struct {
 // The end that dials sets ServerName to an [pki.AcceptorName]. It knows only what the profile does,
 // so a process that stays up uses a [Keyring].
 func (p *Profile) TLS() *tls.Config {
+	if p.issuer != nil {
+		return NewKeyring(p, time.Now).TLS()
+	}
 	roots := p.trust.Pool()
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
@@ -91,14 +100,21 @@ func (p *Profile) Path() string { return p.path }
 
 // Credential describes the profile's certificate.
 func (p *Profile) Credential() pki.Credential {
+	if p.external.Key != "" {
+		return p.external
+	}
 	return pki.CredentialOf(p.Identity, p.credential.Leaf, p.ca)
 }
 
-// Inform gives the profile an authority's latest list, and reports whether that is news.
+// Inform gives the profile an authority's latest list and its external issuer, and reports whether that is news.
 func (p *Profile) Inform(a *Authority) bool {
 	news := a.trust.Newer(p.trust)
 	if news {
 		p.trust = a.trust
+	}
+	// A profile that names files of its own has been set up by hand.
+	if p.files == (PEMFiles{}) && !sameIssuer(p.issuer, a.issuer) {
+		p.issuer, news = a.issuer, true
 	}
 	return news
 }

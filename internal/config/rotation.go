@@ -15,7 +15,8 @@ import (
 // An Issue is a line in an authority's ledger, which lets a credential be revoked by name.
 type Issue struct {
 	pki.Credential
-	Replaced bool `json:"replaced,omitempty" toml:"replaced,omitempty"` // its holder has been given another
+	Replaced   bool   `json:"replaced,omitempty" toml:"replaced,omitempty"` // its holder has been given another
+	Generation uint64 `json:"-" toml:"generation,omitempty"`                // an acceptor's
 }
 
 // Trust is the latest list that the authority has signed or learned of.
@@ -71,11 +72,13 @@ func (a *Authority) Revoke(keys ...pki.KeyID) error {
 	return a.sign(a.trust.CAs, append(keys, a.trust.Revoked...), a.known())
 }
 
-// RevokeAcceptor revokes every key that has been issued to an acceptor so far.
+// RevokeAcceptor revokes every key that has been issued to an acceptor so far, and the external
+// certificates of the same machines.
 func (a *Authority) RevokeAcceptor(id uint16) error {
-	var keys []pki.KeyID
+	holder := pki.RoleAcceptor.String() + "/" + pki.AcceptorName(id)
+	keys := a.HolderIDs(holder)
 	for _, issue := range a.Issued {
-		if issue.Holder == pki.RoleAcceptor.String()+"/"+pki.AcceptorName(id) {
+		if issue.Holder == holder {
 			keys = append(keys, issue.Key)
 		}
 	}
@@ -124,23 +127,36 @@ func (a *Authority) FinishRotation() error {
 // Renew reads a profile, and returns it with a new key and certificate for the same holder, and a
 // description of the old, which stays good until it is revoked.
 func (a *Authority) Renew(path string) (renewed *Profile, old pki.Credential, err error) {
-	text, err := os.ReadFile(path)
+	p, err := a.readIssued(path)
 	if err != nil {
 		return nil, old, err
 	}
-	p, err := parseProfile(text) // not Load: the data directory stays relative
-	if err != nil {
-		return nil, old, fmt.Errorf("profile %s: %w", path, err)
-	}
-	// Or anybody could write a profile of their own, and have it made real.
-	if old = p.Credential(); p.Cluster != a.Cluster || !a.trust.Trusts(old.CA) {
-		return nil, old, fmt.Errorf("%s was not issued by a CA that this cluster trusts: issue a new one", path)
-	}
+	old = p.Credential()
 	if p.credential, err = a.ca.Issue(a.Cluster, p.Identity, a.ValidFor); err != nil {
 		return nil, old, err
 	}
+	p.Inform(a)
 	p.ca, p.trust = a.ca.Cert, a.trust
 	a.Issued = slices.DeleteFunc(a.Issued, func(i Issue) bool { return i.Key == old.Key })
-	a.Issued = append(a.Issued, Issue{Credential: old, Replaced: true}, Issue{Credential: p.Credential()})
+	a.Issued = append(a.Issued, Issue{old, true, p.Identity.Generation}, Issue{p.Credential(), false, p.Identity.Generation})
 	return p, old, nil
+}
+
+// readIssued reads a profile that one of the authority's CAs has issued. Unlike [Load], it leaves the
+// data directory relative.
+func (a *Authority) readIssued(path string) (*Profile, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	p, err := parseProfile(text, sourceBeside(path))
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("profile %s: %w", path, err)
+	case p.files.Key != "":
+		return nil, fmt.Errorf("%s takes its credential from PEM files, which their issuer renews", path)
+	case p.Cluster != a.Cluster || !a.trust.Trusts(p.Credential().CA): // or anybody could write a profile of their own, and have it made real
+		return nil, fmt.Errorf("%s was not issued by a CA that this cluster trusts: issue a new one", path)
+	}
+	return p, nil
 }

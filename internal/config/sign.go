@@ -1,20 +1,16 @@
 package config
 
 import (
-	"crypto/ed25519"
-	"errors"
+	"crypto"
+	"slices"
 	"time"
 )
 
-// Signer returns the latest credential's certificate, in DER, and its key. Whatever is signed with the
-// key must begin with text of its own, so that it cannot be taken for a message of TLS.
-func (k *Keyring) Signer() (certificate []byte, key ed25519.PrivateKey, err error) {
+// Signer returns the latest credential's certificate and any intermediates, in DER and one after
+// another, and its key for [pki.Sign].
+func (k *Keyring) Signer() (chain []byte, key crypto.PrivateKey) {
 	credential := k.latest().credential
-	key, ok := credential.PrivateKey.(ed25519.PrivateKey)
-	if !ok {
-		return nil, nil, errors.New("the credential's key is not Ed25519")
-	}
-	return credential.Leaf.Raw, key, nil
+	return slices.Concat(credential.Certificate...), credential.PrivateKey
 }
 
 // Now reads the wall clock by which the keyring judges credentials.

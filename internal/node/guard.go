@@ -61,12 +61,12 @@ func (n *Node) InUse() (all []pki.Credential) {
 }
 
 // admit reports false if the peer was revoked while its handshake was finishing.
-func (n *Node) admit(p transport.Peer, cert *x509.Certificate) bool {
+func (n *Node) admit(p transport.Peer, id pki.Identity, cert *x509.Certificate) bool {
 	if n.keyring == nil {
 		return true
 	}
 	trust, _ := n.keyring.Trust()
-	if trust.Revokes(pki.KeyOf(cert)) {
+	if trust.Revokes(pki.KeyOf(cert)) || trust.Revokes(pki.AccountOf(id, cert)) {
 		return false
 	}
 	dialed, began := n.Endpoint.Origin(p)
@@ -111,7 +111,7 @@ func (n *Node) guard(ctx context.Context, loop *transport.Loop) {
 	for snapshot := make(chan map[transport.Peer]*peerCredential, 1); ; {
 		trust, changed := n.keyring.Trust()
 		loop.Do(func(now time.Duration) {
-			if own := n.keyring.Own(); own.Key != n.own.Key {
+			if own := n.keyring.Own(); own != n.own { // an issuer may renew a certificate and keep its key
 				n.own, n.earlier, n.ownSince = own, n.own, now
 			}
 			snapshot <- maps.Clone(n.credentials)
@@ -133,7 +133,7 @@ func (n *Node) guard(ctx context.Context, loop *transport.Loop) {
 // When either end has a new credential it is the dialer that renews the session, and only one in
 // an interval, since what is in flight on the old session is lost with it and has to be asked for again.
 func (n *Node) sweep(loop *transport.Loop, credentials map[transport.Peer]*peerCredential, trust *pki.Trust) {
-	own, news := n.own.Key, trust != n.announced
+	own, news := n.own, trust != n.announced
 	mayRenew := !news // which has cut the interval short
 	n.announced = trust
 	for _, p := range slices.Sorted(maps.Keys(credentials)) {
@@ -147,14 +147,15 @@ func (n *Node) sweep(loop *transport.Loop, credentials map[transport.Peer]*peerC
 		}
 		switch {
 		case err != nil:
-			n.logger.Warn("ended a session", "holder", v.cert.Subject.CommonName, "err", err)
+			id, _ := pki.IdentityOf(v.cert) // it had one when it connected
+			n.logger.Warn("ended a session", "holder", id.Name, "err", err)
 			loop.Do(func(time.Duration) { n.Endpoint.Close(p) })
 		case news:
 			loop.Do(func(time.Duration) { n.sendTrust(p, trust) })
-		case v.dialed && mayRenew && !v.renewing && (v.shown.Key != own || v.outdated.Load()):
+		case v.dialed && mayRenew && !v.renewing && (v.shown != own || v.outdated.Load()):
 			mayRenew, v.renewing = false, true
 			loop.Do(func(time.Duration) { n.Endpoint.Renew(p) })
-		case !v.dialed && v.shown.Key != own && !v.outdated.Swap(true):
+		case !v.dialed && v.shown != own && !v.outdated.Swap(true):
 			loop.Do(func(time.Duration) { n.Endpoint.Send(p, []byte{guardTag}) })
 		}
 	}

@@ -29,12 +29,14 @@ type Credential struct {
 	Key     KeyID     `json:"key" toml:"key"`
 	CA      KeyID     `json:"ca" toml:"ca"`
 	Expires time.Time `json:"expires,omitzero" toml:"expires"` // zero if it never does
+
+	HolderID KeyID `json:"holder_id,omitempty" toml:"-"` // set if an external [Issuer] issued it; CA is then its root
 }
 
-// CredentialOf describes a certificate that ca issued to id.
-func CredentialOf(id Identity, cert, ca *x509.Certificate) Credential {
-	c := Credential{Holder: id.Role.String() + "/" + id.Name, Key: KeyOf(cert), CA: KeyOf(ca)}
-	if end := slices.MinFunc([]time.Time{cert.NotAfter, ca.NotAfter}, time.Time.Compare); end.Before(forever) {
+// CredentialOf describes id's certificate, which its CAs follow.
+func CredentialOf(id Identity, chain ...*x509.Certificate) Credential {
+	c := Credential{Holder: id.Holder(), Key: KeyOf(chain[0]), CA: KeyOf(chain[len(chain)-1])}
+	if end := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter; end.Before(forever) {
 		c.Expires = end
 	}
 	return c

@@ -42,7 +42,8 @@ const (
 //	keelwright://CLUSTER/ROLE/NAME?services=A,B
 //
 // An acceptor's NAME is its [AcceptorName], which is also its certificate's DNS name. One that
-// replaces a machine has ?generation=N in place of the services.
+// replaces a machine has ?generation=N in place of the services. An external [Issuer] writes
+// the same as a SPIFFE ID; see [Identity.SPIFFEID].
 type Identity struct {
 	Role     Role
 	Acceptor uint16   // for an acceptor, its id
@@ -79,12 +80,16 @@ func CheckName(what, name string) error {
 // IdentityOf reads the identity in a certificate. It does not verify the certificate: the TLS
 // handshake has.
 func IdentityOf(cert *x509.Certificate) (Identity, error) {
+	if External(cert) {
+		id, _, err := parseSPIFFE(cert.URIs[0])
+		return id, err
+	}
 	if cert == nil || len(cert.URIs) != 1 || cert.URIs[0].Scheme != uriScheme {
 		return Identity{}, errors.New("the certificate does not carry exactly one keelwright: URI, so it has no role")
 	}
 	uri := cert.URIs[0]
 	role, name, _ := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
-	id := Identity{Role: Role(max(slices.Index(roleNames, role), 0)), Name: name}
+	id := newIdentity(role, name)
 	if generation, ok := strings.CutPrefix(uri.RawQuery, "generation="); ok && id.Role == RoleAcceptor {
 		var err error
 		if id.Generation, err = strconv.ParseUint(generation, 10, 63); err != nil {
@@ -97,15 +102,33 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 		}
 		id.Services = strings.Split(services, ",")
 	}
-	if id.Role == RoleAcceptor {
-		// A name that is not a number fails the check below.
-		n, _ := strconv.ParseUint(strings.TrimPrefix(name, acceptorPrefix), 10, 16)
-		id.Acceptor = uint16(n)
-	}
 	if err := id.Check(); err != nil {
 		return Identity{}, fmt.Errorf("the certificate's identity: %w", err)
 	}
 	return id, nil
+}
+
+// newIdentity leaves it to [Identity.Check] to refuse an unknown role, or an acceptor's name that is not a number.
+func newIdentity(role, name string) Identity {
+	id := Identity{Role: Role(max(slices.Index(roleNames, role), 0)), Name: name}
+	if id.Role == RoleAcceptor {
+		n, _ := strconv.ParseUint(strings.TrimPrefix(name, acceptorPrefix), 10, 16)
+		id.Acceptor = uint16(n)
+	}
+	return id
+}
+
+// Holder is ROLE/NAME.
+func (id Identity) Holder() string { return id.Role.String() + "/" + id.Name }
+
+// CheckHolder reports whether a text is the [Identity.Holder] of some identity.
+func CheckHolder(holder string) error {
+	role, name, _ := strings.Cut(holder, "/")
+	id := newIdentity(role, name)
+	if id.Role == RoleService {
+		id.Services = []string{name}
+	}
+	return id.Check()
 }
 
 func (id Identity) uri(cluster string) *url.URL {

@@ -179,9 +179,16 @@ func (t *Trust) Revokes(key KeyID) bool {
 }
 
 // Pool returns the CAs on the list.
-func (t *Trust) Pool() *x509.CertPool {
+func (t *Trust) Pool() *x509.CertPool { return poolOf(t.CAs) }
+
+// Bars reports whether a credential has been revoked, by its key or as one of its holder's.
+func (t *Trust) Bars(c Credential) bool {
+	return t.Revokes(c.Key) || c.HolderID != "" && t.Revokes(c.HolderID)
+}
+
+func poolOf(cas []*x509.Certificate) *x509.CertPool {
 	pool := x509.NewCertPool()
-	for _, ca := range t.CAs {
+	for _, ca := range cas {
 		pool.AddCert(ca)
 	}
 	return pool
@@ -192,17 +199,25 @@ func (t *Trust) Pool() *x509.CertPool {
 // Whatever else the peer shows is ignored: only a CA on the list may issue, and not its parent,
 // its siblings or its children. That also keeps an unauthenticated peer from having us check a long chain.
 func (t *Trust) Verify(cert *x509.Certificate, serverName string, now time.Time) (Credential, error) {
-	usage := x509.ExtKeyUsageClientAuth
-	if serverName != "" {
-		usage = x509.ExtKeyUsageServerAuth
+	chain, err := verifyChain(cert, x509.VerifyOptions{Roots: t.Pool(), DNSName: serverName, CurrentTime: now}, serverName != "")
+	if err != nil {
+		return Credential{}, err
 	}
-	chains, err := cert.Verify(x509.VerifyOptions{Roots: t.Pool(), DNSName: serverName, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{usage}})
+	return t.Accept(chain)
+}
+
+func verifyChain(cert *x509.Certificate, opts x509.VerifyOptions, asServer bool) ([]*x509.Certificate, error) {
+	opts.KeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if asServer {
+		opts.KeyUsages[0] = x509.ExtKeyUsageServerAuth
+	}
+	chains, err := cert.Verify(opts)
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
-		return Credential{}, fmt.Errorf("%w: %s", ErrExpired, invalid.Detail)
+		return nil, fmt.Errorf("%w: %s", ErrExpired, invalid.Detail)
 	} else if err != nil {
-		return Credential{}, fmt.Errorf("%w: %w", ErrForeign, err)
+		return nil, fmt.Errorf("%w: %w", ErrForeign, err)
 	}
-	return t.Accept(chains[0])
+	return chains[0], nil
 }
 
 // Accept decides on a chain whose signatures and dates are good.
@@ -227,6 +242,9 @@ func (t *Trust) IdentityOf(cert *x509.Certificate) (Identity, error) {
 	id, err := IdentityOf(cert)
 	if err != nil {
 		return id, fmt.Errorf("%w: %w", ErrForeign, err)
+	}
+	if External(cert) {
+		return id, fmt.Errorf("%w: it has a SPIFFE ID, which only an external issuer can vouch for", ErrForeign)
 	}
 	if theirs := cert.URIs[0].Host; theirs != t.Cluster {
 		return id, fmt.Errorf("%w: it is for cluster %.80q, not %q", ErrForeign, theirs, t.Cluster)

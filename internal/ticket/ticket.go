@@ -6,15 +6,16 @@
 // the service named in the link before can do. So every call leads back to the client.
 //
 //	ticket  version(1) work(16) priority(8) first(1) link...
-//	link    issued(8) nonce(8) request(16) length(1) service length(4) certificate signature(64)
+//	link    issued(8) nonce(8) request(16) length(1) service length(4) certificates signature
 //
 // Numbers are big-endian. issued is in Unix seconds, and request is the start of a SHA-256 hash. Each
-// signature covers all that comes before it. The whole is written in base64.
+// signature covers all that comes before it, and its size follows from the signer's key: 64 bytes, unless
+// that is an external issuer's. The certificates are the signer's, then any intermediates. The whole is written in base64.
 package ticket
 
 import (
 	"bytes"
-	"crypto/ed25519"
+	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
@@ -41,6 +42,8 @@ const (
 	MaxSkew = 30 * time.Second
 
 	maxKnown = 4096 // certificates whose verification is remembered
+	// Anybody can append to a good certificate, and each variant would be remembered.
+	maxIntermediateBytes = 8 << 10
 )
 
 type head struct {
@@ -70,18 +73,18 @@ func (c Chain) Sign(keyring *config.Keyring, service, request string) (string, e
 	if err := pki.CheckServiceName(service); err != nil {
 		return "", err
 	}
-	certificate, key, err := keyring.Signer()
-	if err != nil {
-		return "", err
-	}
+	certificate, key := keyring.Signer()
 	var nonce [8]byte
 	rand.Read(nonce[:])
 	b := append([]byte(domain), c...)
 	b, _ = binary.Append(b, binary.BigEndian, linkHead{keyring.Now().Unix(), binary.BigEndian.Uint64(nonce[:]) | 1, digest(request)})
 	b = append(append(b, byte(len(service))), service...)
 	b = append(binary.BigEndian.AppendUint32(b, uint32(len(certificate))), certificate...)
-	b = append(b, ed25519.Sign(key, b)...)
-	return base64.RawURLEncoding.EncodeToString(b[len(domain):]), nil
+	signature, err := pki.Sign(key, b)
+	if err != nil {
+		return "", err
+	}
+	return base64.RawURLEncoding.EncodeToString(append(b, signature...)[len(domain):]), nil
 }
 
 func digest(request string) [16]byte {
@@ -112,7 +115,7 @@ type Checker struct {
 type signer struct {
 	pki.Identity
 	credential pki.Credential
-	key        ed25519.PublicKey
+	key        crypto.PublicKey
 }
 
 var errMalformed = errors.New("it is malformed")
@@ -143,11 +146,15 @@ func (c *Checker) Check(keyring *config.Keyring, ticket, request string) (Call, 
 		if err != nil {
 			return Call{}, err
 		}
+		covered, size := signed[:len(signed)-rest.Len()], pki.SignatureSize(by.key)
+		if rest.Len() < size {
+			return Call{}, errMalformed
+		}
 		if depth == 0 {
 			client = by
 		}
 		switch skew := keyring.Now().Sub(time.Unix(l.Issued, 0)).Abs(); {
-		case !ed25519.Verify(by.key, signed[:len(signed)-rest.Len()-ed25519.SignatureSize], l.signature):
+		case !pki.Signed(by.key, covered, rest.Next(size)):
 			return Call{}, errors.New("its signature is wrong")
 		case client.Role != pki.RoleClient:
 			return Call{}, fmt.Errorf("it was begun by %s, which is not a client", by.credential.Holder)
@@ -168,10 +175,11 @@ func (c *Checker) Check(keyring *config.Keyring, ticket, request string) (Call, 
 
 type link struct {
 	linkHead
-	service                string
-	certificate, signature []byte
+	service     string
+	certificate []byte
 }
 
+// readLink stops before the signature.
 func readLink(b *bytes.Buffer) (l link, _ error) {
 	var serviceBytes uint8
 	var certificateBytes uint32
@@ -179,11 +187,10 @@ func readLink(b *bytes.Buffer) (l link, _ error) {
 		return l, errMalformed
 	}
 	l.service = string(b.Next(int(serviceBytes)))
-	if binary.Read(b, binary.BigEndian, &certificateBytes) != nil || l.Nonce == 0 || int64(b.Len()) < int64(certificateBytes)+ed25519.SignatureSize {
+	if binary.Read(b, binary.BigEndian, &certificateBytes) != nil || l.Nonce == 0 || int64(b.Len()) < int64(certificateBytes) {
 		return l, errMalformed
 	}
 	l.certificate = b.Next(int(certificateBytes))
-	l.signature = b.Next(ed25519.SignatureSize)
 	return l, nil
 }
 
@@ -195,21 +202,17 @@ func (c *Checker) signer(keyring *config.Keyring, der []byte) (signer, error) {
 	if ok {
 		return s, keyring.Recheck(s.credential)
 	}
-	certificate, err := x509.ParseCertificate(der)
-	if err != nil {
+	chain, err := x509.ParseCertificates(bytes.Clone(der))
+	if err != nil || len(chain) == 0 || len(chain) > 1 && !pki.External(chain[0]) || len(der)-len(chain[0].Raw) > maxIntermediateBytes {
 		return s, errMalformed
 	}
-	if s.credential, err = keyring.Verify(certificate, ""); err != nil {
+	if s.credential, err = keyring.Verify(chain[0], "", chain[1:]...); err != nil {
 		return s, err
 	}
-	if s.Identity, err = pki.IdentityOf(certificate); err != nil {
+	if s.Identity, err = pki.IdentityOf(chain[0]); err != nil {
 		return s, err
 	}
-	key, ok := certificate.PublicKey.(ed25519.PublicKey)
-	if !ok {
-		return s, errMalformed
-	}
-	s.key = slices.Clone(key)
+	s.key = chain[0].PublicKey
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.known == nil || len(c.known) == maxKnown {

@@ -42,6 +42,7 @@ const (
 	Expired  State = "expired"
 	Revoked  State = "revoked"
 	Unlisted State = "unlisted" // a trusted CA signed it, but not through this authority
+	External State = "external" // the external issuer signed it
 )
 
 // Ledger asks the acceptors, and changes nothing.
@@ -79,7 +80,11 @@ func newLedger(a *config.Authority, views []admin.Answer[admin.Trust]) Ledger {
 		l.Entries = append(l.Entries, e)
 	}
 	for _, c := range inUse {
-		l.Entries = append(l.Entries, Entry{Credential: c, State: Unlisted, InUse: true})
+		e := Entry{Credential: c, State: Unlisted, InUse: true}
+		if c.HolderID != "" {
+			e.State = External
+		}
+		l.Entries = append(l.Entries, e)
 	}
 	slices.SortStableFunc(l.Entries, func(x, y Entry) int { return cmp.Compare(x.Holder, y.Holder) })
 	return l

@@ -1,8 +1,11 @@
 package credentials
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"slices"
 
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/pki"
@@ -10,9 +13,9 @@ import (
 
 // A Revocation says which credentials are to be shut out.
 type Revocation struct {
-	Names    []string // each is a holder, a key, or the file of a profile
+	Names    []string // each is a holder, a key, or the file of a profile or of a certificate
 	Replaced bool     // also all that have been replaced, provided that none is in use
-	Force    bool     // even if one is, or may be
+	Force    bool     // even if one is, or may be; and also a holder that is neither listed nor connected
 }
 
 // Revoke shuts credentials out for good, and returns their keys.
@@ -24,7 +27,7 @@ func (o Operator) Revoke(ctx context.Context, r Revocation) (keys []pki.KeyID, p
 			}
 		}
 		for _, name := range r.Names {
-			named, err := keysNamed(a, name)
+			named, err := l.keysNamed(a, name, r.Force)
 			if err != nil {
 				return err
 			}
@@ -35,17 +38,29 @@ func (o Operator) Revoke(ctx context.Context, r Revocation) (keys []pki.KeyID, p
 	return keys, p, err
 }
 
-func keysNamed(a *config.Authority, name string) (keys []pki.KeyID, err error) {
+func (l Ledger) keysNamed(a *config.Authority, name string, force bool) (keys []pki.KeyID, err error) {
 	if key := pki.KeyID(name); key.Valid() {
 		return []pki.KeyID{key}, nil
 	}
-	for _, issue := range a.Issued {
-		if issue.Holder == name {
-			keys = append(keys, issue.Key)
+	for _, e := range l.Entries {
+		if e.Holder == name {
+			keys = append(keys, cmp.Or(e.HolderID, e.Key))
 		}
 	}
-	if len(keys) > 0 {
-		return keys, nil
+	// Nobody can list what an external issuer has signed, so without force a mistyped name would seem to work.
+	mayBeExternal := a.Issuer() != nil && pki.CheckHolder(name) == nil
+	if len(keys) > 0 || mayBeExternal && force {
+		return slices.Compact(slices.Sorted(slices.Values(append(keys, a.HolderIDs(name)...)))), nil
+	}
+	text, err := os.ReadFile(name)
+	if err != nil && mayBeExternal {
+		return nil, fmt.Errorf("no credential of %s is listed or in use: if the external issuer may have signed one, check the name and use --force", name)
+	}
+	if chain, err := pki.ParseCertificates(text); err == nil {
+		if _, err := pki.IdentityOf(chain[0]); err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		return []pki.KeyID{pki.KeyOf(chain[0])}, nil
 	}
 	p, err := config.Load(name)
 	if err != nil {
