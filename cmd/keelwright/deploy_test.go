@@ -40,18 +40,11 @@ func (s shell) get(url string, status int, wants ...string) (body string) {
 	return ""
 }
 
-// pod does what the Kubernetes manifest does, with a folder for its volume. It returns the base of
+// pod starts an acceptor as the Helm chart does, with a folder for its volume. It returns the base of
 // its probes' URLs.
 func (s shell) pod(id int) (url string, acceptor *exec.Cmd) {
-	volume := filepath.Join(s.dir, fmt.Sprint("volume-", id))
-	script := regexp.MustCompile(`(?s)- \|\n(.*?)\n +volumeMounts`).FindStringSubmatch(deployed("kubernetes.yaml"))[1]
-	script = strings.NewReplacer("/var/lib/keelwright", volume, "keelwright rejoin", binary+" rejoin",
-		"/profiles/$(hostname -s)", fmt.Sprintf("%s/c/acceptor-%d/acceptor.toml", s.dir, id)).Replace(script)
-	if out, err := exec.Command("sh", "-ec", "mkdir -p "+volume+"\n"+script).CombinedOutput(); err != nil {
-		s.Fatalf("the init container: %v\n%s", err, out)
-	}
 	address := freeAddress()
-	return "http://" + address, s.start(fmt.Sprintf("serve -p volume-%d/acceptor.toml --metrics %s", id, address), nil)
+	return "http://" + address, s.start(fmt.Sprintf("serve -p c/acceptor-%d/acceptor.toml --data volume-%[1]d/data --rejoin-if-empty --metrics %s", id, address), nil)
 }
 
 func TestProbesAndMetricsOfPods(t *testing.T) {

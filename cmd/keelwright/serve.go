@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
@@ -15,14 +16,20 @@ func serveCommand() *cobra.Command {
 		flags   acceptorFlags
 		logs    logFlags
 		metrics string
+
+		listen, data  string
+		rejoinIfEmpty bool
 	)
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run an acceptor",
 		Long: `Run one acceptor until SIGTERM or Ctrl-C, logging to standard error.
 
-It never formats its data directory: "keelwright init" does that for a new cluster, and
+It does not format its data directory: "keelwright init" does that for a new cluster, and
 "keelwright rejoin" after a lost disk. Its settings are under [server] in its profile.
+
+--rejoin-if-empty is for a supervisor that makes volumes itself, as Kubernetes does. Elsewhere a
+disk that failed to mount would be taken for a lost one, and a group survives only so many.
 
 With --metrics it also answers /metrics, /healthz and /readyz, in plain HTTP and to anybody.
 They tell only counts and the names of services.`,
@@ -34,7 +41,8 @@ They tell only counts and the names of services.`,
 			if err != nil {
 				return err
 			}
-			err = server.Run(cmd.Context(), p, server.Options{Logger: logs.logger(cmd), Metrics: metrics})
+			p.Server.Listen, p.Server.Dir = cmp.Or(listen, p.Server.Listen), cmp.Or(data, p.Server.Dir)
+			err = server.Run(cmd.Context(), p, server.Options{Logger: logs.logger(cmd), Metrics: metrics, RejoinIfEmpty: rejoinIfEmpty})
 			switch {
 			case errors.Is(err, server.ErrNotFormatted):
 				return fmt.Errorf("%w\nCheck first that its volume is mounted. The full command is: keelwright rejoin --profile %s", err, flags.profile)
@@ -48,6 +56,9 @@ They tell only counts and the names of services.`,
 	}
 	flags.register(cmd)
 	cmd.Flags().StringVar(&metrics, "metrics", "", "the `HOST:PORT` for Prometheus and for health probes")
+	cmd.Flags().StringVar(&listen, "listen", "", "the `HOST:PORT` to listen on, in place of the profile's server.listen")
+	cmd.Flags().StringVar(&data, "data", "", "the data `DIRECTORY`, in place of the profile's server.dir")
+	cmd.Flags().BoolVar(&rejoinIfEmpty, "rejoin-if-empty", false, "if the data directory has never been formatted, rejoin as after a lost disk")
 	logs.register(cmd)
 	return cmd
 }

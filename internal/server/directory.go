@@ -128,6 +128,16 @@ func Rejoin(fs vfs.FS, p *config.Profile) error {
 	} else if !errors.Is(err, ErrNotFormatted) {
 		return err
 	}
+	return d.rejoin()
+}
+
+// lacksLabel reports whether the directory was never formatted, or its formatting was interrupted.
+func (d *directory) lacksLabel() bool {
+	info, err := d.fs.Stat(d.join(labelName))
+	return errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0
+}
+
+func (d *directory) rejoin() error {
 	if err := d.fs.RemoveAll(d.join(archiveName)); err != nil {
 		return err
 	}

@@ -39,6 +39,9 @@ type Options struct {
 	Ready    func()            // called each time that an incarnation first can serve
 	OnBallot func(id [28]byte) // called when a ballot above 0 begins
 
+	// RejoinIfEmpty has a data directory with no label prepared as by [Rejoin].
+	RejoinIfEmpty bool
+
 	// Network returns what the protocol should use in place of its node, so that a test can say what its links measure.
 	Network func(protocol.Network) protocol.Network
 	// Split, if set, is asked in each turn whether the state machine should have a thread of its own, so
@@ -67,17 +70,23 @@ type server struct {
 // Run serves until ctx ends. When the disk fails the acceptor leaves the cluster, and comes back
 // as a new incarnation once the disk works.
 func Run(ctx context.Context, p *config.Profile, opts Options) error {
-	dir, err := lockDirectory(opts.FS, p, false)
+	dir, err := lockDirectory(opts.FS, p, opts.RejoinIfEmpty)
 	if err != nil {
 		return err
 	}
 	defer dir.lock.Close()
 	ballast()
-	if err := dir.checkLabel(); err != nil {
-		return err
-	}
 	if opts.Logger == nil {
 		opts.Logger = slog.Default()
+	}
+	if opts.RejoinIfEmpty && dir.lacksLabel() {
+		opts.Logger.Warn("the data directory is empty, so this acceptor rejoins as after a lost disk; that is expected at its first start", "dir", dir.path)
+		if err := dir.rejoin(); err != nil {
+			return err
+		}
+	}
+	if err := dir.checkLabel(); err != nil {
+		return err
 	}
 	s := &server{Options: opts, profile: p, dir: dir, keyring: config.NewKeyring(p, transport.EnvFrom(ctx).WallClock)}
 	s.history = history.New()
