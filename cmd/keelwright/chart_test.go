@@ -1,0 +1,184 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/agent/reference"
+	"github.com/keelwright/keelwright/internal/agent/stream"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+)
+
+const (
+	leastValues   = "--set image.repository=keelwright "
+	exampleValues = "--values ../examples/values.yaml "
+)
+
+func TestChartLintsAndRefusesMistakes(t *testing.T) {
+	t.Parallel()
+	for _, values := range []string{leastValues, exampleValues} {
+		if _, err := helm("lint", "--strict "+values); err != nil {
+			t.Error(err)
+		}
+	}
+	for flags, want := range map[string]string{
+		"":                                      "set image.repository",
+		leastValues + "--set groupSize=4":       "groupSize",
+		leastValues + "--set replicas=5":        "replicas",
+		leastValues + "--set zones={east,west}": "fewer than three zones",
+		leastValues + "--set certManager.enabled=true": "needs issuerRef.name",
+		exampleValues + "--set console.url=http://ops": "console.url must be",
+	} {
+		if _, err := helm("template kw", flags); err == nil || !strings.Contains(strings.SplitN(err.Error(), "\n", 2)[1], want) {
+			t.Errorf("with %q: %v, want an error that says %q", flags, err, want)
+		}
+	}
+	misspelt := strings.Replace(deployed("helm/examples/sidecar.yaml"), "restartPolicy:", "restartPolice:", 1)
+	if _, err := inChartTools([]byte(misspelt), "run", "."); err == nil || !strings.Contains(err.Error(), "unknown field") {
+		t.Errorf("validating a misspelt field: %v", err)
+	}
+}
+
+func TestChartKeepsKeysAndMembersApart(t *testing.T) {
+	t.Parallel()
+	objects := render(t, exampleValues+"--set-json networkPolicy.metrics=[] --set-json networkPolicy.clients=[] --set-json networkPolicy.console=[]")
+	selected := func(selector map[string]any) (pods, zones []string) {
+		for _, o := range objects {
+			pod, matches := o.Spec.Template, true
+			for label, value := range selector {
+				matches = matches && pod.Metadata.Labels[label] == value
+			}
+			if matches {
+				pods, zones = append(pods, o.Metadata.Name), append(zones, pod.Spec.NodeSelector["topology.kubernetes.io/zone"])
+			}
+		}
+		return pods, zones
+	}
+	readers, budgets := map[string][]string{}, 0
+	for _, o := range objects {
+		name := o.Metadata.Name
+		for _, v := range o.Spec.Template.Spec.Volumes {
+			for _, s := range v.sources() {
+				readers[s.Name] = append(readers[s.Name], name)
+			}
+		}
+		switch o.Kind {
+		case "Service":
+			if pods, _ := selected(o.Spec.Selector); !slices.Equal(pods, []string{name}) {
+				t.Errorf("the service %s leads to %q", name, pods)
+			}
+		case "PodDisruptionBudget":
+			budgets++
+			if pods, zones := selected(o.Spec.Selector["matchLabels"].(map[string]any)); o.Spec.MinAvailable != 2 || !slices.Equal(zones, []string{"east", "west", "north"}) {
+				t.Errorf("%s keeps %d of %q, which are in %q", name, o.Spec.MinAvailable, pods, zones)
+			}
+		case "NetworkPolicy":
+			if slices.ContainsFunc(o.Spec.Ingress, func(rule struct{ From []any }) bool { return len(rule.From) == 0 }) {
+				t.Errorf("%s has a rule that admits everybody", name)
+			}
+		}
+	}
+	delete(readers, "corporate-roots") // which holds no key
+	for secret, pods := range readers {
+		if !slices.Equal(pods, []string{strings.TrimSuffix(secret, "-tls")}) {
+			t.Errorf("%q can read %s", pods, secret)
+		}
+	}
+	if len(readers) != 2*8 || budgets != 2 {
+		t.Errorf("%d Secrets and %d budgets, want two Secrets for each of 8 pods, and a budget for each of 2 groups", len(readers), budgets)
+	}
+}
+
+// askConsole repeats a request of the chart's console, as its ingress would pass it on, until the answer says want.
+func (k *kubelet) askConsole(path, want string) {
+	k.Helper()
+	var body []byte
+	for ; k.ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		r := must(http.NewRequestWithContext(k.ctx, http.MethodGet, "http://"+k.address("kw-console:7480")+"/keelwright/"+path, nil))
+		r.Host, r.Header["Authorization"] = "ops.example.com", []string{"Bearer " + string(k.stored["kw-console"]["token"])}
+		if response, err := http.DefaultClient.Do(r); err == nil {
+			body, _ = io.ReadAll(response.Body)
+			response.Body.Close()
+		}
+		if strings.Contains(string(body), want) {
+			return
+		}
+	}
+	k.Fatalf("the console's %s never said %q:\n%s", path, want, body)
+}
+
+// This follows docs/guides/kubernetes.md, with the profiles that init makes.
+func TestChartsPodsCommitGrowAndLoseAVolume(t *testing.T) {
+	k := newKubelet(t, slices.Concat(render(t, exampleValues+"--set certManager.enabled=false"), validate(t, []byte(deployed("helm/examples/sidecar.yaml")))))
+	k.ok("init c --services yard --acceptors " + k.group(0))
+	k.ok("issue admin console --authority c/authority.toml")
+	k.ok("issue client yard --authority c/authority.toml")
+	pods := map[int]*exec.Cmd{}
+	startAcceptors := func(ids ...int) {
+		for _, id := range ids {
+			k.storeFile(fmt.Sprint("kw-acceptor-", id), "profile.toml", fmt.Sprintf("c/acceptor-%d/acceptor.toml", id))
+			pods[id] = k.run(fmt.Sprint("kw-acceptor-", id), "acceptor")
+		}
+		for _, id := range ids {
+			k.awaitReady(fmt.Sprint("kw-acceptor-", id))
+		}
+	}
+	startAcceptors(0, 1, 2)
+	k.storeFile("kw-admin", "profile.toml", "c/admin.toml")
+	k.run("kw-admin", "admin")
+	k.storeFile("kw-console", "profile.toml", "c/admins/console.toml")
+	k.store("kw-console", "token", []byte("0123456789abcdef"))
+	k.run("kw-console", "console")
+	k.exec("status", "3 of 3 acceptors are serving")
+
+	postgres := must(localdb.New(localdb.Postgres))
+	t.Cleanup(func() { postgres.Close() })
+	db := must(postgres.Open(""))
+	defer db.Close()
+	must(db.ExecContext(k.ctx, "CREATE TABLE bays (booking text)"))
+	k.store("yard-database", "url", []byte(postgres.DSN("")))
+	k.storeFile("yard-keelwright", "service.toml", "c/services/yard.toml")
+	k.storeFile("yard-keelwright", "client.toml", "c/clients/yard.toml")
+	k.run("yard", "agent")
+	application, _ := k.prepare("yard", "application")
+	socket := strings.TrimPrefix(application.Env[len(application.Env)-1], "KEELWRIGHT_AGENT=")
+	library := reference.Open(k.ctx, socket, func(s *reference.Scope, payload []byte) ([]byte, error) {
+		conn, err := s.Database(k.ctx)
+		if err == nil {
+			_, err = conn.Exec(k.ctx, "INSERT INTO bays VALUES ($1)", string(payload))
+		}
+		return nil, err
+	})
+	for !library.Connected() && k.ctx.Err() == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
+	k.exec("status", "0, 1, 2")
+	reply := library.Do(stream.Request{Op: "exec", ReadYourWrites: true, Ops: []stream.Op{{Service: "yard", Payload: []byte("HL-7")}}}, nil)
+	var booked string
+	if err := db.QueryRowContext(k.ctx, "SELECT booking FROM bays").Scan(&booked); reply.Error != nil || booked != "HL-7" {
+		t.Fatalf("the commit returned %+v, and the database has %q (%v)", reply.Error, booked, err)
+	}
+	k.askConsole("api/transactions?service=yard&outcome=committed", reply.Tx)
+
+	k.terminate(pods[2])
+	if err := os.RemoveAll(k.folder("kw-acceptor-2", "data")); err != nil {
+		t.Fatal(err)
+	}
+	startAcceptors(2)
+	k.exec("tx "+reply.Tx, "committed: every service")
+
+	adding := k.start("add c --acceptors "+k.group(1), nil)
+	k.eventually("credentials --authority c/authority.toml", "acceptor/acceptor-18")
+	startAcceptors(16, 17, 18)
+	if err := adding.Wait(); err != nil {
+		t.Fatalf("adding a group: %v\n%s", err, adding.Stderr)
+	}
+	k.exec("status --json", `"serving": 6`)
+}

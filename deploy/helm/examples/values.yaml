@@ -1,0 +1,17 @@
+# Two groups over three zones, with certificates from cert-manager and the console behind an ingress.
+image:
+  repository: registry.example.com/keelwright
+groups: [0, 1]
+zones: [east, west, north]
+certManager:
+  enabled: true
+  issuerRef: {name: corporate, kind: ClusterIssuer}
+  trustDomain: example.com
+  cluster: "0123456789abcdef"
+  bundleConfigMap: corporate-roots
+console:
+  enabled: true
+  url: https://ops.example.com/keelwright/
+  ingress:
+    className: nginx
+    tlsSecret: ops-example-com

@@ -1,0 +1,17 @@
+{{- /* A group of one has no member to spare, and a budget would keep its node from ever being drained. */ -}}
+{{- if gt (int .Values.groupSize) 1 }}
+{{- range .Values.groups }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $.Release.Name }}-group-{{ int . }}
+  labels: {{- include "keelwright.labels" $ | nindent 4 }}
+spec:
+  minAvailable: {{ sub $.Values.groupSize 1 }}
+  selector:
+    matchLabels:
+      {{- include "keelwright.selector" $ | nindent 6 }}
+      keelwright-group: "{{ int . }}"
+{{- end }}
+{{- end }}

@@ -1,0 +1,82 @@
+# docs/guides/kubernetes.md has the steps, and says what has been tried.
+
+image:
+  repository: "" # required: where you pushed the image
+  tag: "" # by default the chart's appVersion
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# These must agree with `keelwright init` and `keelwright add`. Acceptor N is 16 times its group plus
+# its member, and its address is RELEASE-acceptor-N.NAMESPACE.svc:7400.
+groups: [0]
+groupSize: 3
+
+# Member 0 of each group runs in the first of these zones, member 1 in the second, and so on in turn.
+# If there are none, the scheduler chooses, as `spread` says.
+zones: []
+
+spread:
+  # Each is "required" or "preferred". Prefer only for a trial, since one failure may then stop a group.
+  zones: required
+  nodes: required
+
+acceptor:
+  # There is no limit on CPU, because being throttled shows in every transaction's wait.
+  resources:
+    requests: {cpu: "2", memory: 1Gi}
+  storage:
+    size: 20Gi
+    className: "" # by default the cluster's; it must sync quickly, and bind with WaitForFirstConsumer
+  logLevel: info
+  priorityClassName: ""
+  nodeSelector: {}
+  tolerations: []
+  podAnnotations: {}
+
+# Each pod mounts one Secret, which has the pod's name and holds profile.toml. With certManager,
+# those profiles have no keys, and each pod also gets a Certificate of its own.
+certManager:
+  enabled: false
+  issuerRef: {} # such as {name: corporate, kind: ClusterIssuer}
+  trustDomain: "" # as given to `keelwright trust-issuer`
+  cluster: "" # the name that `keelwright init` printed
+  duration: 720h
+  # A ConfigMap whose ca.crt has the roots to trust, as trust-manager makes. By default each pod trusts
+  # the ca.crt that came with its certificate, which cannot hold two roots while one replaces the other.
+  bundleConfigMap: ""
+
+networkPolicy:
+  enabled: true
+  # Who may reach the acceptors besides the chart's own pods. Each list is the "from" of a NetworkPolicy.
+  clients:
+    - namespaceSelector: {}
+      podSelector:
+        matchLabels: {keelwright-client: "true"}
+  # Who may read /metrics, which is plain HTTP. Nobody, if it is empty.
+  metrics:
+    - namespaceSelector:
+        matchLabels: {kubernetes.io/metadata.name: monitoring}
+  # Who may reach the console. Nobody, if it is empty.
+  console:
+    - namespaceSelector:
+        matchLabels: {kubernetes.io/metadata.name: ingress-nginx}
+
+# A pod in which to run `keelwright status` and the other commands, with `kubectl exec`.
+admin:
+  enabled: true
+  # A second container, with tar, for `kubectl cp`. Keelwright's own image has no shell.
+  filesImage: busybox:1.37
+  resources:
+    requests: {cpu: 50m, memory: 64Mi}
+
+# The console, behind an ingress. Its Secret also holds the key "token".
+console:
+  enabled: false
+  url: "" # such as https://ops.example.com/keelwright/
+  ingress:
+    enabled: true
+    className: ""
+    tlsSecret: "" # by default the ingress controller's own certificate
+    annotations: {}
+  resources:
+    requests: {cpu: 50m, memory: 64Mi}
