@@ -107,6 +107,28 @@ func (s shell) repeat(client *keelwright.Client, callers int, pause time.Duratio
 	}
 }
 
+// bookVariously gives the pictures keys and aborts to show.
+func (s shell) bookVariously(client *keelwright.Client) (stop func()) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	var wg sync.WaitGroup
+	for caller := range 20 {
+		wg.Go(func() {
+			for n := 41000 + caller; ctx.Err() == nil; n += 20 {
+				ops := []keelwright.Op{op("vessel", ""), op("billing", ""), op("yard", "")}
+				if n%7 == 0 {
+					ops[2] = op("yard", "no")
+				}
+				_, _ = client.Exec(ctx, ops[:3-n%3/2], keelwright.Key("billing", fmt.Sprint("HL-", n)))
+				time.Sleep(8 * time.Millisecond)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		wg.Wait()
+	}
+}
+
 func TestConsoleInABrowser(t *testing.T) {
 	program := needs(t, "chromium", "chromium-browser", "google-chrome")
 	s := newShell(t)
@@ -140,11 +162,11 @@ func TestConsoleInABrowser(t *testing.T) {
 	b.see("tx-summary", `"<b>bold</b>" is not a transaction id`)
 
 	booking := []keelwright.Op{op("vessel", ""), op("yard", ""), op("billing", "")}
-	callers, lead := 1, time.Duration(0)
+	stopBooking, lead := s.repeat(client, 1, 8*time.Millisecond, booking...), time.Duration(0)
 	if *pictures != "" {
-		callers, lead = 20, 32*time.Second
+		stopBooking()
+		stopBooking, lead = s.bookVariously(client), 32*time.Second
 	}
-	stopBooking := s.repeat(client, callers, 8*time.Millisecond, booking...)
 	b.see("waits", " ms")
 	time.Sleep(lead)
 
