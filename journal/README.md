@@ -6,7 +6,7 @@ It names the commit of each option that was committed, so `git show` finds the l
 An entry is true of when it was written, and uses the names of that time. For how things are now, see [the documents](../docs/README.md) and [the results](../docs/results.md).
 Good ones to read first are [participants-as-acceptors](participants-as-acceptors.md) and [wake-ups](wake-ups.md).
 
-Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrestarted, *shelving* is spilling, *patience* is a maximum wait, and a *spare* is a redundant copy.
+Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrestarted, *shelving* is spilling, *patience* is a maximum wait, *gathering* of messages is coalescing, and a *spare* is a redundant copy.
 
 ## The protocol
 
