@@ -31,3 +31,5 @@ Only the last was built.
 `TestExternalCertificatesAreRenewedAndRevokedUnderLoad` runs the chart's pods with eight callers committing. It renews every certificate three times: with the same
 keys, under a new root, and without the old root. Then it revokes a key and a holder. In its first run none of 4,819 commits failed, and the slowest took 116 ms, under
 the race detector on a busy machine. No node fails in it.
+
+**Commits.** The choice is in `e52374f`. The other options were only argued.

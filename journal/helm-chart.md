@@ -23,3 +23,5 @@ Helm takes 4.7 minutes of CPU, once, and the validator 6 s more.
 
 The chart was also installed once on a real API server, scheduler and controller manager (1.37.1), with six nodes that existed only as objects. That found one
 mistake: `kubeVersion` in the chart refuses a Helm or a server that was built from source, so it is gone. [The guide](../docs/guides/kubernetes.md#what-has-been-tried) lists what remains untried.
+
+**Commits.** The chart is in `40bafbc`, and the raw manifest in its parent. The other options were only argued.

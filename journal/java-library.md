@@ -52,3 +52,5 @@ To see that it can fail, I planted two bugs in the Java library, and ran it once
 | A handler that throws votes yes. | 36 |
 
 The first needs a request to be in flight when one particular agent is killed, so a run can miss it. The conformance suite has a case for just that.
+
+**Commits.** The choice is in `aa89016`. The other options were only argued.

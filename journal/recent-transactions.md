@@ -42,3 +42,5 @@ memory first filled. Nobody was searching during them.
 
 At 30,000 a second through one coordinator, commits are kept for about 4 seconds. So a search by key is useful at the peak only for aborts. A longer memory
 belongs in the service that keeps the key, which already has it for the retention.
+
+**Commits.** The choice is in `eaf21e5`. The other options were only argued.

@@ -42,3 +42,5 @@ status changed, and the case then passed in 16 runs of 16.
 
 examples/harborline keeps its hand-written services. They store their data in SQLite and in a file, which the libraries do not support, and they are the tested
 example of the agent's plain HTTP endpoints.
+
+**Commits.** The libraries are in `ee955bf` and `21bb1c7`, and the change of status in `65ce794`. Neither library was committed with a connection for each function.
