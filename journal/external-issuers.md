@@ -32,4 +32,8 @@ Only the last was built.
 keys, under a new root, and without the old root. Then it revokes a key and a holder. In its first run none of 4,819 commits failed, and the slowest took 116 ms, under
 the race detector on a busy machine. No node fails in it.
 
+By hand, a running cluster was also moved to certificates from OpenSSL, with RSA and Ed25519 keys below a P-384 intermediate, while 16 callers committed. One acceptor
+was killed across a renewal and restarted, and another was killed and replaced. None of 150,123 commits failed, and the slowest took 103 ms. That run
+counted the client's errors, and did not check a history.
+
 **Commits.** The choice is in `e52374f`. The other options were only argued.
