@@ -74,6 +74,8 @@ func auditAll() error {
 	rate := flag.Int("rate", 600, "transactions a second in each scenario")
 	parallel := flag.Int("parallel", 4, "scenarios to run at once")
 	binary := flag.String("binary", "", "the keelwright `binary`; by default it is built")
+	from := flag.String("from", oldestCompatible, "the `commit` from which the upgrades start")
+	earlier := flag.String("earlier", "", "a `directory` with that commit's keelwright and audit; by default they are built")
 	kept := flag.String("check", "", "only check the record in this `directory`")
 	keep := flag.Bool("keep", false, "keep the records of scenarios that pass too")
 	list := flag.Bool("list", false, "only print the names of the scenarios")
@@ -113,17 +115,33 @@ func auditAll() error {
 		return err
 	}
 
+	var noEarlier error
+	if *earlier != "" {
+		*earlier, noEarlier = filepath.Abs(*earlier)
+	} else if slices.ContainsFunc(scenarios, func(sc scenario) bool { return sc.StartsEarlier && selected.MatchString(sc.name) }) {
+		*earlier, noEarlier = buildEarlier(*from, root)
+	}
+	if noEarlier != nil && !errors.Is(noEarlier, errNoHistory) {
+		return noEarlier
+	}
+
 	var runs errgroup.Group
 	var failed atomic.Int32
 	runs.SetLimit(*parallel)
-	total := 0
+	total, leftOut := 0, 0
 	for _, sc := range scenarios {
 		if !selected.MatchString(sc.name) {
+			continue
+		}
+		if sc.StartsEarlier && noEarlier != nil {
+			fmt.Printf("NOT RUN: %s: %v.\n", sc.name, noEarlier)
+			leftOut++
 			continue
 		}
 		total++
 		runs.Go(func() error {
 			dir, s := filepath.Join(root, sc.name), sc.complete(cmp.Or(*seed, freshSeed()), *rate)
+			s.Earlier = *earlier
 			fmt.Printf("run  %s, seed %d\n", sc.name, s.Seed)
 			play(*binary, dir, s, sc.script)
 			// In a process of its own, or it would stall the proxies of the other scenarios.
@@ -141,12 +159,17 @@ func auditAll() error {
 	switch err := runs.Wait(); {
 	case err != nil:
 		return err
+	case total == 0 && leftOut > 0:
+		return errors.Join(errors.New("no scenario could be run"), os.RemoveAll(root))
 	case total == 0:
 		return fmt.Errorf("no scenario matches %q", *pattern)
 	case failed.Load() > 0:
 		return fmt.Errorf("%d of %d scenarios failed; their records, logs and disks are in %s", failed.Load(), total, root)
 	}
 	fmt.Printf("%d scenarios kept every promise.\n", total)
+	if leftOut > 0 {
+		fmt.Printf("%d were NOT RUN.\n", leftOut)
+	}
 	if *keep {
 		fmt.Println("Their records are in", root)
 		return nil

@@ -15,11 +15,13 @@ import (
 const patience = 30 * time.Second
 
 // run runs one of the binary's commands, and returns what it printed.
-func (r *rig) run(args ...string) ([]byte, error) {
+func (r *rig) run(args ...string) ([]byte, error) { return r.runWith(r.binary, args...) }
+
+func (r *rig) runWith(binary string, args ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, r.binary, args...)
+	cmd := exec.CommandContext(ctx, binary, args...)
 	cmd.Dir, cmd.Stderr = r.dir, &stderr
 	out, err := cmd.Output()
 	if err != nil {
@@ -28,14 +30,17 @@ func (r *rig) run(args ...string) ([]byte, error) {
 	return out, err
 }
 
-func (r *rig) mustRun(args ...string) {
-	if _, err := r.run(args...); err != nil {
+func (r *rig) mustRun(args ...string) { r.mustRunWith(r.binary, args...) }
+
+func (r *rig) mustRunWith(binary string, args ...string) {
+	if _, err := r.runWith(binary, args...); err != nil {
 		panic(abandon{err})
 	}
 }
 
 // A view is what status shows of one acceptor.
 type view struct {
+	Version      string
 	Serving      bool
 	MissingLists int `json:"missing_lists"`
 	OpenEpochs   int `json:"open_epochs"`

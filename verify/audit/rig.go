@@ -32,6 +32,9 @@ type settings struct {
 	Agents    []string          // the services and clients that use an agent
 	Habits    habits
 	MustSee   []string // counts without which the run tested nothing
+
+	StartsEarlier bool   // every process begins on an earlier build
+	Earlier       string // the folder of that build's programs
 }
 
 func (s settings) services() []string { return slices.Sorted(maps.Keys(s.Stores)) }
@@ -57,6 +60,7 @@ type rig struct {
 
 	acceptors, clients []string
 	profiles           map[string]string // of the acceptors
+	current            map[string]bool   // the nodes that have been upgraded, if the run StartsEarlier
 	cuts               []fault
 	servers            []*process // the services' databases
 
@@ -84,6 +88,7 @@ func play(binary, dir string, s settings, script func(*rig)) {
 		port:      9200, // below any that a kernel hands out
 		clients:   []string{"client-0", "client-1"},
 		profiles:  map[string]string{},
+		current:   map[string]bool{inspector: true},
 		processes: map[string]*process{},
 	}
 	r.proxy = &proxy{weather: s.Weather, owner: r.owner, random: rand.New(rand.NewPCG(s.Seed, 1)), cuts: faults{}}
@@ -137,7 +142,8 @@ func (r *rig) setUp() {
 		}
 	}
 	addresses := r.newAddresses(r.Acceptors)
-	r.mustRun("init", "cluster", "--acceptors", strings.Join(addresses, ","), "--services", strings.Join(r.services(), ","),
+	founder, _ := r.programs(acceptorName(0, 0))
+	r.mustRunWith(founder, "init", "cluster", "--acceptors", strings.Join(addresses, ","), "--services", strings.Join(r.services(), ","),
 		"--retention", r.Retention.String())
 	for i, address := range addresses {
 		r.enrol(0, acceptorName(0, i), address)
@@ -220,6 +226,7 @@ func (r *rig) launch(name string, mayExit bool) *process {
 	since := now()
 	r.record.add(event{Kind: down, Node: name, Since: since})
 	r.record.add(event{Kind: booted, Node: name})
+	binary, audit := r.programs(name)
 	var args []string
 	if profile, ok := r.profiles[name]; ok {
 		args = []string{"serve", "--profile", profile}
@@ -227,11 +234,9 @@ func (r *rig) launch(name string, mayExit bool) *process {
 		args = r.agentArguments(node)
 	} else {
 		// It records itself as up, once its store is open and it is about to call the SDK.
-		self, err := os.Executable()
-		must(err)
-		return r.spawn(name, name == inspector, exec.Command(self), roleVariable+"="+name, fmt.Sprint(seedVariable, "=", r.random.Uint64()))
+		return r.spawn(name, name == inspector, exec.Command(audit), roleVariable+"="+name, fmt.Sprint(seedVariable, "=", r.random.Uint64()))
 	}
-	p := r.spawn(name, mayExit, exec.Command(r.binary, args...))
+	p := r.spawn(name, mayExit, exec.Command(binary, args...))
 	r.record.add(event{Kind: up, Node: name, Since: since})
 	return p
 }

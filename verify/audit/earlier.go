@@ -1,0 +1,57 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+// oldestCompatible is the first commit that has every format of today, and so the oldest build
+// from which a running cluster can be upgraded. docs/guides/releasing.md says why it is this one.
+const oldestCompatible = "81eaf825614e0d47316bec76eaeaecf6bcacd3db"
+
+// errNoHistory means that this copy of the source cannot supply an earlier commit.
+var errNoHistory = errors.New("this copy of the source lacks the history (in a shallow clone, run git fetch --unshallow)")
+
+// buildEarlier builds an earlier commit's keelwright and audit in a new folder under dir, and returns
+// that folder. The earlier audit plays the clients and services, so that they have that commit's SDK and stores.
+func buildEarlier(commit, dir string) (string, error) {
+	top, err := exec.Command("git", "rev-parse", "--show-toplevel").Output()
+	if err != nil || exec.Command("git", "cat-file", "-e", commit+"^{tree}").Run() != nil {
+		return "", fmt.Errorf("it needs git and the commit %.7s, and %w", commit, errNoHistory)
+	}
+	programs := filepath.Join(dir, "earlier")
+	source, archive := filepath.Join(programs, "source"), filepath.Join(programs, "source", "source.tar")
+	if err := os.MkdirAll(source, 0o777); err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(source)
+	if err := runIn(strings.TrimSpace(string(top)), "git", "archive", "-o", archive, commit); err != nil {
+		return "", err
+	}
+	if err := runIn(source, "tar", "-xf", archive); err != nil {
+		return "", err
+	}
+	audit := "./verify/audit"
+	if _, err := os.Stat(filepath.Join(source, audit)); err != nil {
+		audit = "./audit" // where it was before the repository had several modules
+	}
+	return programs, runIn(source, "go", "build", "-buildvcs=false", "-o", programs,
+		"-ldflags=-X github.com/keelwright/keelwright/internal/buildinfo.version=earlier", "./cmd/keelwright", audit)
+}
+
+func runIn(dir, program string, args ...string) error {
+	cmd := exec.Command(program, args...)
+	cmd.Dir = dir
+	cmd.Env = append(cmd.Environ(), "GOWORK=") // the earlier source has its own workspace, or none
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w\n%s", program, strings.Join(args, " "), err, bytes.TrimSpace(out))
+	}
+	return nil
+}
