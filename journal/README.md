@@ -112,6 +112,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [modelled-disks](modelled-disks.md): Each of 400 processes gets a disk of its own.
 - [baselines](baselines.md): The two-phase commits that we compare with.
 - [checks-restored](checks-restored.md): Two mistakes of the lab's own.
+- [releases](releases.md): How a release is built, and how an upgrade is tested.
 - [modules](modules.md): The repository is several Go modules.
 
 ## Earlier measurements

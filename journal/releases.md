@@ -1,0 +1,31 @@
+# A release needs only Go, and an upgrade is an audit scenario
+
+## The problem
+
+There was no version, archive or image. The guide said that a cluster could be upgraded one machine at a time, but the only evidence
+was a restart on the same build.
+
+## Building
+
+GoReleaser makes the archives and the image's layer, and crane makes the image. `scripts/release` installs both at fixed versions, outside every `go.mod`.
+GoReleaser is held at v2.17.0, since v2.18.2 needs Go 1.27.
+
+These options were only argued.
+
+| option | why not |
+| --- | --- |
+| GoReleaser's own images | They need Docker, or ko. |
+| ko | It puts the program under `/ko-app`, and the Helm chart expects `/keelwright`. |
+| a program of our own on go-containerregistry | It would be one more module to keep, for what four commands of crane do. |
+| `go build` and `tar` in a loop | It is lighter: GoReleaser took six minutes of CPU time to compile. But signatures, packages and publishing are a few lines each in GoReleaser, when they are wanted. |
+
+The first build could not have been reproduced. The program's time in each archive was that of the build, although `builds_info` named another.
+Setting the file's own time, with `mod_timestamp`, fixed it. `scripts/check-release` exists to find such things.
+
+## Testing an upgrade
+
+The audit already records what every process sees and checks each promise, so an upgrade is [one more script](../verify/audit/upgrade.go) for it.
+The earlier commit's *audit* is built too, and plays the clients and services. So the SDK and the stores are upgraded, and not only the acceptors.
+That relies on both audits reading the same settings and writing the same record.
+
+Keeping old programs in the repository would have made the test independent of git's history, at tens of megabytes for each platform. That was only argued.
