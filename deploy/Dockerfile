@@ -1,3 +1,4 @@
+# scripts/release builds an image with the same layout, and needs no Docker.
 # UNTRIED: the build command has been run, but not under Docker.
 #
 #   docker build -f deploy/Dockerfile -t keelwright .
@@ -7,11 +8,10 @@ WORKDIR /src
 COPY . .
 RUN --mount=type=cache,target=/go/pkg/mod CGO_ENABLED=0 GOWORK=off go -C cmd/keelwright build -trimpath -o /keelwright
 
-# The binary is static. The shell is for the Kubernetes manifest's init container.
-FROM busybox:1.37
-COPY --from=build /keelwright /usr/local/bin/keelwright
+FROM scratch
+COPY --from=build /keelwright /keelwright
 USER 65532:65532
-ENV KEELWRIGHT_PROFILE=/var/lib/keelwright/acceptor.toml
+ENV PATH=/ KEELWRIGHT_PROFILE=/var/lib/keelwright/acceptor.toml
 EXPOSE 7400/udp 7400/tcp 7401/tcp
-ENTRYPOINT ["keelwright"]
+ENTRYPOINT ["/keelwright"]
 CMD ["serve", "--metrics", ":7401", "--json"]

@@ -28,4 +28,7 @@ The audit already records what every process sees and checks each promise, so an
 The earlier commit's *audit* is built too, and plays the clients and services. So the SDK and the stores are upgraded, and not only the acceptors.
 That relies on both audits reading the same settings and writing the same record.
 
+The scenarios can fail. From ea3cd28, `reserve-upgrade` stops at once, because the reservation store refuses its old tables. That is why the upgrades start from 81eaf82.
+With the version of messages changed in the new build, `upgrade` fails too.
+
 Keeping old programs in the repository would have made the test independent of git's history, at tens of megabytes for each platform. That was only argued.
