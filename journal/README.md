@@ -43,7 +43,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## The network
 
-- [transport-libraries](transport-libraries.md): Why the link is our own, and the cryptography is not.
+- [transport-libraries](transport-libraries.md): The transport and the codec, measured against quic-go, kcp-go, pion/dtls and protobuf.
 - [transport-handshake](transport-handshake.md): The handshake is TLS 1.3, carried in datagrams.
 - [transport-loop](transport-loop.md): Whichever goroutine is woken takes the turn.
 - [loss-recovery](loss-recovery.md): Retransmitting after a loss, against sending copies ahead of it.
