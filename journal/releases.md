@@ -32,3 +32,5 @@ The scenarios can fail. From ea3cd28, `reserve-upgrade` stops at once, because t
 With the version of messages changed in the new build, `upgrade` fails too.
 
 Keeping old programs in the repository would have made the test independent of git's history, at tens of megabytes for each platform. That was only argued.
+
+**Commits.** The build is in `e41404f`, and the test of upgrades in `aaa810b`.
