@@ -8,7 +8,9 @@ import (
 	"crypto/rsa"
 	"encoding/base64"
 	"errors"
+	"math/big"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/issuer"
@@ -52,5 +54,30 @@ func TestTicketsSignedWithExternalCertificates(t *testing.T) {
 	}
 	if _, err := checker.Check(billing, nested, request); !errors.Is(err, pki.ErrRevoked) {
 		t.Errorf("after its client was revoked: %v", err)
+	}
+}
+
+// Anybody who has seen an ECDSA signature (r, s) can make a second good one, (r, -s).
+func TestAUsedTicketIsKnownUnderAnotherSignature(t *testing.T) {
+	authority, ca, dir := newAuthority(), issuer.New(), t.TempDir()
+	authority.SetIssuer(must(pki.NewIssuer("example.com", ca.Root)))
+	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	if err := errors.Join(
+		ca.Issue("spiffe://example.com/keelwright/"+authority.Cluster+"/client/desk", key).Write(dir),
+		must(authority.Client("template")).Save(dir+"/template.toml"),
+		must(authority.WithPEM(dir+"/template.toml", config.PEMFiles{Certificate: "tls.crt", Key: "tls.key", Bundle: "ca.crt"})).Save(dir+"/profile.toml"),
+	); err != nil {
+		t.Fatal(err)
+	}
+	var checker ticket.Checker
+	vessel := ring(authority.Service("vessel"))
+	text := must(ticket.Begin([16]byte{7}, 9, false).Sign(ring(config.Load(dir+"/profile.toml")), "vessel", request))
+	checker.NoteUsed(must(checker.Check(vessel, text, request)), time.Now())
+
+	altered := must(base64.RawURLEncoding.DecodeString(text))
+	s := altered[len(altered)-32:]
+	new(big.Int).Sub(key.Params().N, new(big.Int).SetBytes(s)).FillBytes(s)
+	if call, err := checker.Check(vessel, base64.RawURLEncoding.EncodeToString(altered), request); err == nil && !checker.Used(call) {
+		t.Error("it would be admitted again")
 	}
 }

@@ -103,6 +103,8 @@ type Call struct {
 	Chain    Chain  // for the calls that the service makes in turn
 
 	issued int64 // the last link
+	// covered is what the last signature covers. It stands for the ticket, since anybody can turn one ECDSA signature into another.
+	covered []byte
 }
 
 // A Checker checks tickets. It is safe for concurrent use, and its zero value is ready.
@@ -166,6 +168,7 @@ func (c *Checker) Check(keyring *config.Keyring, ticket, request string) (Call, 
 			return Call{}, fmt.Errorf("it is old, or the clocks of the two machines differ: by this one, it was signed %v away from now", skew.Round(time.Second))
 		}
 		call.Client, call.Service, call.Nonce, call.First = client.Name, l.service, l.Nonce, h.First && depth == 0
+		call.covered = covered
 	}
 	if call.issued = l.Issued; l.Request != digest(request) {
 		return Call{}, fmt.Errorf("it is for another request than %.200q, which a proxy may have rewritten", request)

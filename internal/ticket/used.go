@@ -15,7 +15,7 @@ var usedSeed = maphash.MakeSeed()
 
 // Used reports whether a call has been given to [Checker.NoteUsed].
 func (c *Checker) Used(call Call) bool {
-	hash := maphash.Bytes(usedSeed, call.Chain)
+	hash := maphash.Bytes(usedSeed, call.covered)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, used := c.used[call.issued][hash]
@@ -24,7 +24,7 @@ func (c *Checker) Used(call Call) bool {
 
 // NoteUsed remembers a call until its ticket is too old to be accepted.
 func (c *Checker) NoteUsed(call Call, now time.Time) {
-	hash := maphash.Bytes(usedSeed, call.Chain)
+	hash := maphash.Bytes(usedSeed, call.covered)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.used == nil {
