@@ -330,5 +330,13 @@ The reviewer wrote none of these changes. The list is the authors' own, and the 
 | 101cd47: tests stop their children through one supervisor | A clean exit is still required, and now within a limit. The test in namespaces no longer sends SIGINT, which the command handles in the same line as SIGTERM. |
 | 1738c2c, 0151df3: packages and constants moved | No test was lost in the move, and no constant's value changed. The one new skip is of a new test that needs Linux. |
 | 19744be: the console's browser ignores certificate errors | That is for the new test's own proxy. The page's checks are the same. |
+| 30f7b83: the loads at which the pipeline splits | They moved with the thresholds, and still test each side of both. |
+| 9432367: the test of pods starts acceptors as the chart does | Its assertions are the same, and another test runs the chart's own commands. |
+| e52374f, 4a3b472: tests of profiles, of the admin API and of the console | Only their set-up changed. |
+
+### Looser, for a stated reason
+
+a200803 removed the rule that clients leave a coalescing coordinator that is far slower than the others, and the case of `TestPick` with it. The case that remains now requires the opposite.
+That is a choice about speed, and no answer depends on it. But a sole coordinator that is slow for a reason of its own, and still commits one transaction in 1,024, now keeps all the load. No test or scenario covers that.
 
 The reviewer's own 767f230 gives each sample in the test of the coalescing interval an account of its own, with the same cases and limits. **Nobody else has checked that yet.**
