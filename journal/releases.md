@@ -8,7 +8,7 @@ was a restart on the same build.
 ## Building
 
 GoReleaser makes the archives and the image's layer, and crane makes the image. `scripts/release` installs both at fixed versions, outside every `go.mod`.
-GoReleaser is held at v2.17.0, since v2.18.2 needs Go 1.27.
+That is e41404f. GoReleaser is held at v2.17.0, since v2.18.2 needs Go 1.27.
 
 These options were only argued.
 
@@ -24,12 +24,14 @@ Setting the file's own time, with `mod_timestamp`, fixed it. `scripts/check-rele
 
 ## Testing an upgrade
 
-The audit already records what every process sees and checks each promise, so an upgrade is [one more script](../verify/audit/upgrade.go) for it.
+The audit already records what every process sees and checks each promise, so an upgrade is [one more script](../verify/audit/upgrade.go) for it (aaa810b).
 The earlier commit's *audit* is built too, and plays the clients and services. So the SDK and the stores are upgraded, and not only the acceptors.
 That relies on both audits reading the same settings and writing the same record.
 
 The scenarios can fail. From ea3cd28, `reserve-upgrade` stops at once, because the reservation store refuses its old tables. That is why the upgrades start from 81eaf82.
 With the version of messages changed in the new build, `upgrade` fails too.
+
+At 6c42895 all six scenarios kept every promise, on a very busy machine. The slowest lock took 3.1 s.
 
 Keeping old programs in the repository would have made the test independent of git's history, at tens of megabytes for each platform. That was only argued.
 

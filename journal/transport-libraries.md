@@ -2,7 +2,7 @@
 
 The commit path needs unordered messages, recovery from loss in about a millisecond, and a core that a simulator can
 drive. We first wrote our own transport after only reading the source of kcp-go and pion/dtls, and never compared the codec with anything.
-[`verify/libraries`](../verify/libraries/doc.go) now measures both.
+[`verify/libraries`](../verify/libraries/doc.go) now measures both. The figures are from its code at 1011749, which has every contender.
 
 ## The decision
 
