@@ -2,9 +2,43 @@
 
 This is the record of every run at the commits named. [The results](../docs/results.md) have the current figures.
 
+## One group and eight, at `30f7b83`
+
+Issue 14 asks for 600,000 bookings a second from eight groups. **That is missed: they committed 260,000 to 380,000 when offered more, and held none of the rates that we tried.**
+
+There were 24 machines of 4 cores for acceptors, 40 of 6 with one service process each, and 16 of 4 with one client each. Services were drawn evenly, the lab dropped 5% of the packets,
+and the MTU was 1500. Each rate lasted 3 s. Each row is part of one run, in the order in which they ran. All ran with `GOGC=100` and a thread for each core, and no run of `30f7b83` or `ea3cd28` had a violation.
+
+| commit | groups | offered a second | fewest committed in a second | most | failed in the 3 s | worst second's p99, ms |
+| --- | --: | --: | --: | --: | --: | --: |
+| `30f7b83`, the machines' first run | 1 | 60,000 | 26,000 | 30,000 | 94,812 | ∞ |
+| | 1 | 80,000 | 44,000 | 62,000 | 86,353 | ∞ |
+| | 1 | 100,000 | 48,000 | 49,000 | 152,989 | ∞ |
+| | 1 | 120,000 | 45,000 | 67,000 | 182,216 | ∞ |
+| `30f7b83` | 8 | 400,000 | 289,000 | 321,000 | 281,939 | ∞ |
+| | 8 | 500,000 | 300,000 | 382,000 | 441,992 | ∞ |
+| | 8 | 600,000 | 338,000 | 359,000 | 749,198 | ∞ |
+| `ea3cd28` | 1 | 40,000 | 39,000 | 39,000 | 0 | 95 |
+| | 1 | 60,000 | 59,000 | 59,000 | 0 | 288 |
+| | 1 | 80,000 | 60,000 | 79,000 | 21,356 | ∞ |
+| `30f7b83` | 1 | 40,000 | 39,000 | 39,000 | 0 | 77 |
+| | 1 | 60,000 | 58,000 | 59,000 | 0 | 131 |
+| | 1 | 80,000 | 78,000 | 79,000 | 0 | 524 |
+| `30f7b83` | 8 | 240,000 | 222,000 | 237,000 | 16,241 | ∞ |
+| | 8 | 320,000 | 258,000 | 316,000 | 92,622 | ∞ |
+| | 8 | 480,000 | 272,000 | 341,000 | 525,305 | ∞ |
+| | 8 | 600,000 | 314,000 | 347,000 | 798,245 | ∞ |
+| `42e4503` | 1 | 40,000 | 39,000 | 39,000 | 0 | 84 |
+| | 1 | 60,000 | 55,000 | 58,000 | 5,811 | ∞ |
+| | 1 | 80,000 | 64,000 | 68,000 | 37,844 | ∞ |
+
+On the same machines one group now carries 80,000 with nothing failed, where `42e4503` began to fail at 60,000. Eight groups carried only about four times what one did. Even with one group, many of the
+services' and clients' machines lost 0.4 to 1.6 cores to their hosts, and every client and service takes part in every group's bookings, so the slowest of them is the likely limit. We did not confirm that.
+We also did not explain the first run, which was far worse than the later one of the same code. Two and four groups were not run.
+
 ## 400 processes and one group
 
-These are the newest figures, from `0648242`. **Everything from [Older commits](#older-commits) on was measured on older code,** and on other machines.
+[Batching at one coordinator](gathering.md) has later runs of this. These are from `0648242`. **Everything from [Older commits](#older-commits) on was measured on older code,** and on other machines.
 
 `harborline` ran with real disks: 400 service processes on 20 machines of 4 cores, one group of acceptors on three of 8, and the clients on four of 4.
 It offered 30,000 bookings a second for 24 s, and the lab dropped 5% of the packets. The MTU was 1500. Each run had a fresh seed, and its whole history was checked. None had a violation.

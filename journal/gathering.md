@@ -1,5 +1,7 @@
 # Batching at one coordinator, in place of at each service
 
+The code and the documents now call this *coalescing*.
+
 **Problem.** With [reads at intervals](moderation.md), `harborline` failed nothing but had a p99 of 56 to 78 ms, at an interval of only 12 ms. Two things explained the rest.
 
 - A service's interval was part of its round trip, so the acceptor's timeout was about two intervals, and the repair then waited for a third. At 5% loss two bookings in five
@@ -59,7 +61,13 @@ The lab uses none of these settings.
 ## Wrong guesses
 
 - The first version left the sole coordinator when it seemed three times slower than another member, 750 µs further away, or had 128 transactions begin with no commit. On a crowded machine
-  an idle member always looks better, so clients spread out again just when that cost most, and runs on busy hosts stayed at 160 ms or more. The margins are now wide.
+  an idle member always looks better, so clients spread out again just when that cost most, and runs on busy hosts stayed at 160 ms or more.
+- Wider margins were not enough. They looked right in runs of 3 s, but the first runs of 10 s had a p99 of 240 ms or more on a quiet host, and failed more bookings than the old code on a busy one. A log of each
+  acceptor's interval and traffic showed two stable states, one at 33 ms and one, spread out, at 110 ms or worse. Any hiccup tipped it into the second. So clients no longer compare waits at all (`a200803`).
+- The coordinator asks a slow service first, and took 12 ms of gathering for slowness. Its idea of distance now includes the interval.
+- A cap of 12 ms left a starved machine no way out. With a cap of 12, 20 or 32 ms, runs of 10 s had a p99 of 40 to 43, 36, and 37 to 59 ms. At 36,000 a second the cap of 12 failed 1.4%, and that of 32 none. It is now 24.
+  A higher limit on the coordinator's work in flight made no difference.
+- Each packet was a sample, so one service could set the interval for all. A credential now has one sample in a window (`767f230`).
 - We hoped for something in the services' profile, but it is flat. The two largest items were page faults in the embedded store's filter and its maintenance timer, about 3% each (`d68a66d`, `ac29a14`).
 
 ## What it costs
