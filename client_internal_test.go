@@ -2,6 +2,7 @@ package keelwright
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -38,5 +39,12 @@ func TestOnlyAFullCoordinatorsAbortIsTriedAgain(t *testing.T) {
 	}
 	if c.worthRetrying(&AbortedError{Cause: CauseBusy, Service: "yard"}, 0) {
 		t.Error("a store that is busy is asked again")
+	}
+}
+
+func TestANilStoreIsInvalid(t *testing.T) {
+	err := Serve(t.Context(), "yard.toml", nil)
+	if !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "the store is nil") {
+		t.Errorf("got %v, want ErrInvalid because the store is nil", err)
 	}
 }

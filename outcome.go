@@ -32,7 +32,7 @@ const (
 	CauseAbandoned   Cause = iota // its coordinator failed, or the cause is no longer kept
 	CauseDeclined                 // a service said no
 	CauseConflict                 // another transaction held a lock
-	CauseFailed                   // a service's Prepare failed or panicked
+	CauseFailed                   // a service's handler or store returned some other error, or panicked, also in a step
 	CauseTimeout                  // a service did not vote in time, or the context ended before any service was asked
 	CauseUnreachable              // a service is down or cut off
 	CauseBusy                     // a service, the cluster or this client has too much in flight
@@ -97,9 +97,12 @@ func (*RefusedError) Is(target error) bool { return target == ErrRefused }
 
 // An UnknownError reports that the wait ended without an answer. The transaction may have
 // committed, or may still. Submit it again or look its ID up; do not begin the work anew.
+//
+// If the ID is zero there is nothing to look up. What is unknown is then whether an earlier call
+// with the same [Key] committed, so repeat the call with that key.
 type UnknownError struct {
-	ID  ID    // zero if what is unknown is whether an earlier try with the same [Key] committed
-	Err error // why the wait ended: the context's error, [ErrClosed] or [ErrExpired]
+	ID  ID
+	Err error // why the wait ended: the context's error, [ErrClosed], [ErrExpired], or why a key could not be read
 }
 
 func (e *UnknownError) Error() string {

@@ -46,7 +46,7 @@ func (e *StepError) Is(target error) bool {
 }
 
 var (
-	errNoRun         = fmt.Errorf("%w: the context is not that of a function that Run is running", ErrInvalid)
+	errNoRun         = fmt.Errorf("%w: this needs the context that Client.Run gives its function, and works only until that function returns", ErrInvalid)
 	errStepInHandler = fmt.Errorf("%w: only the client can make a step; a handler that was called through the HTTP or gRPC middleware can call further services the same way", ErrInvalid)
 )
 

@@ -70,6 +70,7 @@ func printDev(w io.Writer, c *localcluster.Cluster, l listing, services []string
 	for _, name := range services {
 		fmt.Fprintf(w, "  err := keelwright.Serve(ctx, %q, store)\n", l.Services[name])
 	}
+	fmt.Fprint(w, "\nFrom another language, give those profiles to an agent:\n\n  keelwright agent --help\n")
 	profile, authority := "", ""
 	if c.Folder != devFolder {
 		profile, authority = " --profile "+l.Admin, " --authority "+l.Authority

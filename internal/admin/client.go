@@ -32,7 +32,7 @@ type Client struct {
 // NewClient returns a client that uses an admin's profile.
 func NewClient(p *config.Profile) (*Client, error) {
 	if p.Identity.Role != pki.RoleAdmin {
-		return nil, fmt.Errorf("this needs a profile with the admin role, and %s has the %s role", p.Identity.Name, p.Identity.Role)
+		return nil, fmt.Errorf("this needs a profile with the admin role, such as admin.toml, and the one for %q has the %s role", p.Identity.Name, p.Identity.Role)
 	}
 	return &Client{profile: p, keyring: config.NewKeyring(p, time.Now), seeds: slices.Clone(p.Acceptors)}, nil
 }
