@@ -56,18 +56,21 @@
 //	veto          a store's durable promise never to hold a part
 //	register      a participant's own promise and acceptance for a part
 //	epoch         a short run of transactions, which are closed and forgotten together
+//	minting       making a transaction's id, which names a current epoch
 //	series        a run of epochs that one incarnation has opened
 //	reach         the end of the epochs that a majority has allowed a series
 //	closing       one ballot for a whole epoch, which chooses its list
 //	list          the transactions of an epoch that committed; all others aborted
 //	spilling      moving an epoch that cannot be closed yet from memory to the archive
 //	floor         the epoch below which a participant holds nothing, and prepares nothing
+//	settled       said of a service in the epochs below its floor, whose lists it no longer needs
 //	successor     the group that answers for one that has retired
 //	turn          one batch of a machine's messages and timers, after which it sends what it has to say
 //
 // Package quorum defines the three kinds of quorum: wide, unrestarted and bare.
 //
-// Safety needs nothing of time, and of the network only that it does not forge or duplicate
-// a message. For speed the machines expect a link that resends until its session ends and
-// says when a peer falls silent; their own timers are a slow second line.
+// Safety needs nothing of time, and of the link only that it does not forge or duplicate a
+// message. The network may do both to packets, and package transport discards those. For speed the
+// machines expect a link that resends until its session ends and says when a peer falls silent;
+// their own timers are a slow second line.
 package protocol

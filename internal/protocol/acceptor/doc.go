@@ -1,6 +1,6 @@
 // Package acceptor is one member of a group. It is the paper's acceptor, and its leader for
 // whichever transactions it is asked to coordinate. [Acceptor] hands each message and timer to one
-// of its parts, and each part names the others that it uses.
+// of its components, and each component names the others that it uses.
 //
 // The paper is in three files, which apply the rules of package paxos. Read them first:
 //
@@ -10,7 +10,7 @@
 //
 // A mistake can give a wrong answer in those, and in these:
 //
-//	acceptor.go, config.go, env.go    the parts, and what they share
+//	acceptor.go, config.go, env.go    the components, and what they share
 //	sessions.go, services.go          who is connected, and what each may say
 //	validate.go                       that an id certifies its transaction, and who may submit it
 //	gather.go                         how votes are accepted without the coordinator, on long links
@@ -24,7 +24,7 @@
 //	expiry.go, tombstones.go          how a list is dropped, and what is left of it
 //	growth.go, handover.go            many groups, and how one joins or retires
 //	relay.go                          calls that a client makes before it submits, and their results
-//	maintenance.go                    the periodic work of all the parts
+//	maintenance.go                    the periodic work of all the components
 //	inspect.go                        what an operator relies on before taking a disk away
 //	operator.go, unrecoverable.go     what an operator may do once too many disks are lost
 //

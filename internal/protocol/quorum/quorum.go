@@ -9,6 +9,10 @@
 //	unrestarted   F+1 acceptors that have not restarted since the series opened, and one participant
 //	bare          any F+1 acceptors, and all of the transaction's participants
 //
+// A series is the run of epochs that the transaction's id names. It records each acceptor's
+// incarnation, a random number for one run of its process, from before the transaction began.
+// membership.Tally.Add compares each answer with that, and paxos.Proposer.Conclude applies the rule.
+//
 // Each pair meets in a party that remembers:
 //
 //	              wide             unrestarted          bare
@@ -24,7 +28,7 @@
 // bare quorum finds.
 //
 // The rule is the same in both phases, since a forgotten promise is as bad as a forgotten
-// acceptance. Package spec checks it in every state of small groups.
+// acceptance. Package verify/model checks it in every state of small groups.
 package quorum
 
 // Participants is how many of a transaction's participants have answered.
