@@ -129,4 +129,5 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 - [audit-findings](audit-findings.md): What the audit has found, and its runs.
 - [test-runs](test-runs.md): Seeds that failed, runs on starved machines, and checks that changed.
+- [newcomer-trial](newcomer-trial.md): What confused a first reader with only a clone, and what was fixed.
 - [review-of-changed-checks](review-of-changed-checks.md): Each change to a check, reviewed by somebody who did not write it.
