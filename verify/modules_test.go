@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -29,6 +30,10 @@ func TestAModuleBringsOnlyItsOwnDependencies(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	script, err := fs.ReadFile(root, "scripts/test")
+	if err != nil {
+		t.Fatal(err)
+	}
 	matched := map[string]bool{}
 	err = fs.WalkDir(root, ".", func(path string, d fs.DirEntry, err error) error {
 		if err != nil {
@@ -39,7 +44,9 @@ func TestAModuleBringsOnlyItsOwnDependencies(t *testing.T) {
 			return nil
 		}
 		module := filepath.Dir(path)
-		if !regexp.MustCompile(`(?m)^\t(\./)?` + regexp.QuoteMeta(module) + `$`).Match(workspace) {
+		// A tool's module stays out of the workspace, so that its requirements raise nobody else's.
+		vettedAlone := bytes.Contains(script, []byte("\nGOWORK=off go -C "+module+" vet ./...\n"))
+		if !vettedAlone && !regexp.MustCompile(`(?m)^\t(\./)?`+regexp.QuoteMeta(module)+`$`).Match(workspace) {
 			t.Errorf("go.work does not list %s, so scripts/test would leave it out", module)
 		}
 		text, err := fs.ReadFile(root, path)
