@@ -25,11 +25,11 @@ spec:
         - name: admin
           {{- include "keelwright.container" . | nindent 10 }}
           args: [console, --listen=127.0.0.1:7480]
-          workingDir: /work
+          workingDir: /admin
           resources: {{ toJson .Values.admin.resources }}
           volumeMounts:
             - {name: credential, mountPath: /etc/keelwright, readOnly: true}
-            - {name: work, mountPath: /work}
+            - {name: work, mountPath: /admin}
         {{- with .Values.admin.filesImage }}
         - name: files
           image: {{ . | quote }}
@@ -38,7 +38,7 @@ spec:
           resources:
             requests: {cpu: 1m, memory: 8Mi}
           volumeMounts:
-            - {name: work, mountPath: /work}
+            - {name: work, mountPath: /admin}
         {{- end }}
       volumes:
         - {{ include "keelwright.credential" (list . $name) | indent 10 | trim }}
