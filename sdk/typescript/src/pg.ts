@@ -4,6 +4,7 @@ import pg from "pg";
 
 import { UsageError } from "./errors.js";
 import type { Link } from "./link.js";
+import { lend } from "./loan.js";
 import { current, outside, type Scope } from "./scope.js";
 
 type Callback = (error: Error | undefined, client: pg.PoolClient | undefined, release: (error?: any) => void) => void;
@@ -33,7 +34,6 @@ export class Pool extends pg.Pool {
     let client: pg.PoolClient | undefined;
     try {
       client = await outside(() => this.#agent(scope.link).connect());
-      (client as unknown as AgentClient).scope = scope;
       await client.query(`SET keelwright.scope = '${scope.token}'`);
       scope.checkOpen();
     } catch (error) {
@@ -41,14 +41,7 @@ export class Pool extends pg.Pool {
       scope.busy--;
       throw error;
     }
-    const release = client.release;
-    let released = false;
-    client.release = (error) => {
-      if (!released) scope.busy--;
-      released = true;
-      release(error);
-    };
-    return client;
+    return lend(client, scope);
   }
 
   #agent(link: Link): pg.Pool {
@@ -66,33 +59,8 @@ export class Pool extends pg.Pool {
 }
 
 class AgentClient extends pg.Client {
-  /** The last scope to have checked it out. */
-  scope?: Scope;
-
   constructor(config?: pg.ClientConfig) {
     super(config);
     this.on("error", () => {}); // the loss of the agent fails the client's queries, and need not end the process
-  }
-
-  /**
-   * Counts the query as the scope's until it ends, even if the client is released first. It also gives a callback
-   * its caller's context, since a query that the callback made on the pool would otherwise commit by itself.
-   */
-  override query(...args: any[]): any {
-    const query = super.query.bind(this) as (...args: unknown[]) => unknown;
-    const { scope = { busy: 0 } } = this;
-    if (typeof args.at(-1) === "function") {
-      const callback = AsyncResource.bind(args.pop());
-      const submitted = query(...args, (...results: unknown[]) => {
-        scope.busy--;
-        callback(...results);
-      });
-      scope.busy++;
-      return submitted;
-    }
-    const result = query(...args);
-    if (!(result instanceof Promise)) return result; // a cursor or a stream
-    scope.busy++;
-    return result.finally(() => scope.busy--);
   }
 }

@@ -9,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import express from "express";
 import { AbortedError, Decline, joinedFetch, Keelwright, outside } from "keelwright";
 import { Pool } from "keelwright/pg";
+import pg from "pg";
 
 const failures: unknown[] = [];
 const kw = new Keelwright({ onError: (thrown) => failures.push(thrown) });
@@ -51,6 +52,16 @@ test("a query that is made in another's callback is in the transaction", async (
       db.query(insert, ["c"]).then(resolve, reject);
     })));
   }), ["a", "b", "c"]);
+});
+
+test("a query that is made in the listener or the callback of a query object is in the transaction", async () => {
+  await checkJoined(async () => {
+    const client = await db.connect();
+    const inserted = (note: string, resolve: (value: unknown) => void) => () => resolve(db.query(insert, [note]));
+    await new Promise((resolve) => client.query(new pg.Query("SELECT 1")).on("row", inserted("a", resolve)));
+    await new Promise((resolve) => client.query({ text: "SELECT 1", callback: inserted("b", resolve) } as pg.QueryConfig));
+    client.release();
+  }, ["a", "b"]);
 });
 
 test("a query that is made in a request's listener is in the transaction", async () => {
@@ -132,6 +143,33 @@ test("a client's next borrower does not keep the last one from finishing", async
   }, applied);
   await Promise.all([first, second]);
   assert.deepEqual(await notes(), ["a", "b"]);
+});
+
+test("a client that is kept cannot reach the next transaction", async () => {
+  let kept!: pg.PoolClient;
+  await assert.rejects(kw.run(async () => {
+    (kept = await db.connect()).release();
+    throw new Decline("no");
+  }), AbortedError);
+  let late: unknown;
+  await kw.run(async () => {
+    const client = await db.connect();
+    late = await kept.query(insert, ["aborted"]).catch((error) => error.name);
+    await client.query(insert, ["a"]);
+    client.release();
+  }, applied);
+  assert.deepEqual([await notes(), late], [["a"], "EndedError"]);
+});
+
+test("a database transaction that is left open aborts the transaction, even if its client has a new borrower", async () => {
+  await assert.rejects(kw.run(async () => {
+    await db.query(insert, ["a"]);
+    const client = await db.connect();
+    await client.query("BEGIN");
+    await client.query(insert, ["b"]);
+    client.release();
+    await outside(() => kw.run(() => db.query("SELECT 1")));
+  }), { name: "AbortedError", message: /commit it or roll it back/ });
 });
 
 test("a database transaction that is left open aborts the transaction", async () => {
