@@ -6,7 +6,7 @@ import os
 import threading
 import time
 import unittest
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 from wsgiref.simple_server import WSGIRequestHandler, make_server
@@ -194,6 +194,50 @@ class Library(unittest.TestCase):
 
         asyncio.run(main())
         self.assertEqual(notes(), ["b"])
+
+    def test_a_step_that_is_cancelled_aborts_even_if_that_is_ignored(self) -> None:
+        def handler(_: object) -> None:
+            write("a")
+            handling.set()
+            cancelled.wait()
+
+        async def function(tx: keelwright.aio.Transaction) -> None:
+            step = asyncio.ensure_future(tx.step("billing", ""))
+            await asyncio.to_thread(handling.wait, 10)
+            step.cancel()  # as asyncio.wait_for does
+            await asyncio.wait([step])
+            cancelled.set()
+            await asyncio.sleep(0.2)  # the step succeeds meanwhile, so the agent has no reason of its own to abort
+
+        async def main() -> None:
+            async with keelwright.aio.Keelwright() as kw:
+                await kw.run(function, read_your_writes=True)
+
+        handling, cancelled = threading.Event(), threading.Event()
+        self.billing.serve({"billing": handler})
+        with self.assertRaisesRegex(AbortedError, "interrupted"):
+            asyncio.run(main())
+        self.assertEqual(notes(), [])
+
+    def test_a_function_whose_work_has_not_run_aborts_the_transaction(self) -> None:
+        async def generator(_: object) -> AsyncIterator[None]:
+            write("a")
+            yield
+
+        async def work() -> None:
+            write("a")
+
+        async def forgets_to_await(_: object) -> object:
+            return work()
+
+        async def main() -> None:
+            async with keelwright.aio.Keelwright() as kw:
+                await kw.run(forgets_to_await)
+
+        runs: list[Callable[[], object]] = [lambda: self.kw.run(generator), lambda: asyncio.run(main())]
+        for run in runs:
+            with self.subTest(), self.assertRaisesRegex(AbortedError, "a coroutine or a generator"):
+                run()
 
     def test_a_forked_worker_has_its_own_connections(self) -> None:
         def function(tx: keelwright.Transaction) -> None:

@@ -1,11 +1,10 @@
-import inspect
 import threading
 from collections.abc import Callable, Mapping, Sequence
 from typing import TypeAlias, cast
 
 from ._agent import START_WAIT, Agent
 from ._errors import KeelwrightError
-from ._exchange import BaseTransaction, Exchange
+from ._exchange import BaseTransaction, Exchange, refuse_lazy
 from ._link import Link
 from ._types import Key, Message, Outcome, Part, Payloads, Result, Trace, encode, ops_of, part_of, result_of
 
@@ -18,7 +17,7 @@ class Transaction(BaseTransaction):
 
     def step(self, service: str, payload: bytes | str) -> bytes:
         """Has a service handle a payload, and returns its result. It raises CallError if that fails."""
-        return self._result(self._scope.link.ask(self._step(service, payload)))
+        return self._result(self._scope.ask(self._step(service, payload)))
 
 
 class Keelwright(Agent):
@@ -90,7 +89,7 @@ class Keelwright(Agent):
                 if (scope := exchange.on_event(link, message)) and function:
                     try:
                         with scope:
-                            _refuse_lazy(function(Transaction(scope, exchange.trace)))
+                            refuse_lazy(function(Transaction(scope, exchange.trace)))
                     except Exception as raised:
                         exchange.raised = raised
             return exchange.answer(message)
@@ -105,12 +104,5 @@ class Keelwright(Agent):
     def _handle(self, link: Link, event: Message) -> None:
         with self._handling(link, event) as scope:
             result = self._handlers[event["service"]](part_of(event))
-            _refuse_lazy(result)
+            refuse_lazy(result)
             scope.fields["result"] = encode("a handler's result", b"" if result is None else result)
-
-
-def _refuse_lazy(returned: object) -> None:
-    """A coroutine or a generator has not run yet, so the transaction would commit without its work."""
-    if inspect.iscoroutine(returned) or inspect.isgenerator(returned):
-        returned.close()
-        raise TypeError("the function returned a coroutine or a generator: for an async function, use keelwright.aio")

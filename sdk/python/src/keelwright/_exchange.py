@@ -1,3 +1,4 @@
+import inspect
 from base64 import b64decode
 from collections.abc import Callable
 
@@ -79,3 +80,12 @@ class BaseTransaction:
     @staticmethod
     def _result(reply: Message) -> bytes:
         return b64decode(reply.get("result", ""))
+
+
+def refuse_lazy(returned: object) -> None:
+    """A coroutine or a generator has not run yet, so the transaction would commit without its work."""
+    if inspect.iscoroutine(returned) or inspect.isgenerator(returned):
+        returned.close()
+    elif not inspect.isasyncgen(returned):
+        return
+    raise TypeError("the function returned a coroutine or a generator, which has not run: await it, and for an async function use keelwright.aio")

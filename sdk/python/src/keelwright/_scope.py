@@ -3,7 +3,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 
-from ._errors import EndedError, UsageError, report
+from ._errors import EndedError, KeelwrightError, UsageError, report
 from ._link import Link
 from ._types import Message
 
@@ -22,6 +22,7 @@ class Scope:
         self.fields: Message = {}  # of its end
         self._lock = threading.Lock()
         self._ended = False
+        self._interrupted = False
         self._take_back: list[Callable[[], str | None]] = []
 
     def check_open(self) -> None:
@@ -34,12 +35,33 @@ class Scope:
             self.check_open()
             self._take_back.append(take_back)
 
+    def ask(self, request: Message) -> Message:
+        with self._asking():
+            return self.link.ask(request)
+
+    async def ask_async(self, request: Message) -> Message:
+        with self._asking():
+            return await self.link.ask_async(request)
+
+    @contextmanager
+    def _asking(self) -> Iterator[None]:
+        """The agent carries out a request whose caller is cancelled. That caller takes it to have failed, so the scope must."""
+        try:
+            yield
+        except KeelwrightError:
+            raise
+        except BaseException:
+            self._interrupted = True
+            raise
+
     def finish(self, raised: BaseException | None) -> Message:
         """Takes back what the scope has lent, and returns its end."""
         with self._lock:
             self._ended = True
         problems = [problem for take_back in self._take_back if (problem := take_back())]
         self._take_back.clear()
+        if self._interrupted:
+            problems.append("a step or a call was interrupted, as by a timeout, so the application cannot know what it did")
         if raised is None and problems:
             raised = UsageError(problems[0])
         return {"op": "end", "scope": self.token, **(self.fields if raised is None else {"error": report(raised)})}

@@ -7,7 +7,7 @@ from typing import TypeAlias, cast
 
 from ._agent import START_WAIT, Agent
 from ._errors import KeelwrightError
-from ._exchange import BaseTransaction, Exchange
+from ._exchange import BaseTransaction, Exchange, refuse_lazy
 from ._link import Link
 from ._types import Key, Message, Outcome, Part, Payloads, Result, Trace, encode, ops_of, part_of, result_of
 
@@ -20,7 +20,7 @@ _tasks: set[asyncio.Task[None]] = set()  # a loop keeps only weak references to 
 
 class Transaction(BaseTransaction):
     async def step(self, service: str, payload: bytes | str) -> bytes:
-        return self._result(await self._scope.link.ask_async(self._step(service, payload)))
+        return self._result(await self._scope.ask_async(self._step(service, payload)))
 
 
 class Keelwright(Agent):
@@ -84,7 +84,7 @@ class Keelwright(Agent):
                 if (scope := exchange.on_event(link, message)) and function:
                     try:
                         with scope:
-                            await function(Transaction(scope, exchange.trace))
+                            refuse_lazy(await function(Transaction(scope, exchange.trace)))
                     except Exception as raised:
                         exchange.raised = raised
             return exchange.answer(message)

@@ -20,7 +20,7 @@ class Transport(httpx.BaseTransport):
         if not (scope := current.get()):
             return self._base.handle_request(request)
         call = _Call(scope, self._service, request)
-        call.begin(scope.link.ask(call.request))
+        call.begin(scope.ask(call.request))
         while True:
             try:
                 response = self._base.handle_request(call.outgoing(request.read()))
@@ -30,7 +30,7 @@ class Transport(httpx.BaseTransport):
                     response.close()
             except Exception as error:
                 called = call.failed(error)
-            if not scope.link.ask(called).get("again"):  # without receipts, the answer is again or an error
+            if not scope.ask(called).get("again"):  # without receipts, the answer is again or an error
                 return call.response
 
     def close(self) -> None:
@@ -48,7 +48,7 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         if not (scope := current.get()):
             return await self._base.handle_async_request(request)
         call = _Call(scope, self._service, request)
-        call.begin(await scope.link.ask_async(call.request))
+        call.begin(await scope.ask_async(call.request))
         while True:
             try:
                 response = await self._base.handle_async_request(call.outgoing(await request.aread()))
@@ -58,7 +58,7 @@ class AsyncTransport(httpx.AsyncBaseTransport):
                     await response.aclose()
             except Exception as error:
                 called = call.failed(error)
-            if not (await scope.link.ask_async(called)).get("again"):
+            if not (await scope.ask_async(called)).get("again"):
                 return call.response
 
     async def aclose(self) -> None:
