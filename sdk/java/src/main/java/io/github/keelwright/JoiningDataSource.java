@@ -1,6 +1,7 @@
 package io.github.keelwright;
 
 import java.io.PrintWriter;
+import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -46,15 +47,20 @@ final class JoiningDataSource implements DataSource {
    */
   private static Connection guarded(Connection connection) {
     return ScopedConnection.proxy((proxy, method, args) -> {
-      Scope scope = Scope.current().orElse(null);
-      if (scope != null && Statement.class.isAssignableFrom(method.getReturnType())) {
-        String why = "this connection was opened before the Keelwright transaction, so its statements would not be part of it: "
-            + "begin the database transaction inside run, and not around it, and put KeelwrightFilter before filters that open one";
-        scope.fail(new IllegalStateException(why));
-        throw new SQLException(why, ScopedConnection.INVALID_STATE);
-      }
-      return ScopedConnection.forward(proxy, connection, method, args);
+      refuseInScope(method);
+      return new Guarded((Connection) proxy, Statement.class::isAssignableFrom, JoiningDataSource::refuseInScope)
+          .wrap(ScopedConnection.forward(proxy, connection, method, args), method.getReturnType(), proxy);
     });
+  }
+
+  private static void refuseInScope(Method method) throws SQLException {
+    Scope scope = Scope.current().orElse(null);
+    if (scope != null && (Statement.class.isAssignableFrom(method.getReturnType()) || method.getName().startsWith("execute"))) {
+      String why = "this connection was opened before the Keelwright transaction, so its statements would not be part of it: "
+          + "begin the database transaction inside run, and not around it, and put KeelwrightFilter before filters that open one";
+      scope.fail(new IllegalStateException(why));
+      throw new SQLException(why, ScopedConnection.INVALID_STATE);
+    }
   }
 
   @Override

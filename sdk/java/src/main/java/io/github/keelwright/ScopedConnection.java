@@ -5,6 +5,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
@@ -56,13 +58,10 @@ final class ScopedConnection implements InvocationHandler {
     if (name.equals("close")) {
       close();
       return null;
-    } else if (method.getDeclaringClass() != Object.class && !scope.connections.contains(this)) {
-      return switch (name) {
-        case "isClosed" -> true;
-        case "isValid" -> false;
-        default -> throw new SQLException("the connection has been closed, or its Keelwright transaction has ended", "08003");
-      };
+    } else if ((name.equals("isClosed") || name.equals("isValid")) && !scope.connections.contains(this)) {
+      return name.equals("isClosed");
     }
+    check(method);
     if (name.startsWith("set") && !UNDONE.contains(name)) {
       reusable = false;
     }
@@ -70,7 +69,22 @@ final class ScopedConnection implements InvocationHandler {
     if (result instanceof Statement statement) {
       statements.add(statement);
     }
-    return result;
+    return new Guarded((Connection) proxy, ScopedConnection::leadsBack, this::check).wrap(result, method.getReturnType(), proxy);
+  }
+
+  private static boolean leadsBack(Class<?> type) {
+    return Statement.class.isAssignableFrom(type) || type == ResultSet.class || type == DatabaseMetaData.class;
+  }
+
+  private void check(Method method) throws SQLException {
+    String name = method.getName();
+    if (name.equals("unwrap")) { // the application may keep the driver's own object
+      reusable = false;
+    }
+    boolean harmless = method.getDeclaringClass() == Object.class || name.equals("close") || name.equals("isClosed");
+    if (!harmless && !scope.connections.contains(this)) {
+      throw new SQLException("the connection has been closed, or its Keelwright transaction has ended", "08003");
+    }
   }
 
   private void close() throws SQLException {
@@ -126,8 +140,8 @@ final class ScopedConnection implements InvocationHandler {
     return (Connection) Proxy.newProxyInstance(ScopedConnection.class.getClassLoader(), new Class<?>[] {Connection.class}, handler);
   }
 
-  /** Passes a call on to the connection behind a proxy. The proxy keeps its own identity. */
-  static Object forward(Object proxy, Connection target, Method method, Object[] args) throws Throwable {
+  /** Passes a call on to the object behind a proxy. The proxy keeps its own identity. */
+  static Object forward(Object proxy, Object target, Method method, Object[] args) throws Throwable {
     try {
       return switch (method.getName()) {
         case "equals" -> proxy == args[0];

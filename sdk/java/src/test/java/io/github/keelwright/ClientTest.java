@@ -6,7 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,6 +102,42 @@ class ClientTest {
     assertTrue(Thread.interrupted());
     boolean committed = desk.lookup(e.tx()) == Outcome.COMMITTED;
     assertEquals(committed ? List.of("handled") : List.of(), Cluster.takeNotes("billing"));
+  }
+
+  @Test
+  void aConnectionThatIsKeptCannotReachTheNextTransaction() {
+    interface Route {
+      Connection from(Connection connection) throws SQLException;
+    }
+    List<Route> routes = List.of(c -> c, c -> c.createStatement().getConnection(), c -> c.getMetaData().getConnection(),
+        c -> c.createStatement().executeQuery("SELECT 1").getStatement().getConnection(), c -> c.unwrap(Connection.class));
+    for (Route route : routes) {
+      var kept = new ArrayList<Connection>();
+      assertThrows(AbortedException.class, () -> desk.run(t -> {
+        try (Connection connection = t.connection()) {
+          kept.add(route.from(connection));
+        }
+        throw new DeclineException("no");
+      }));
+      desk.run(t -> {
+        try (Connection connection = t.connection()) {
+          connection.createStatement().execute("INSERT INTO notes VALUES ('next')");
+          assertThrows(SQLException.class, () -> kept.get(0).createStatement().execute("INSERT INTO notes VALUES ('aborted')"));
+        }
+      });
+      assertEquals(List.of("next"), Cluster.takeNotes("desk"));
+    }
+  }
+
+  @Test
+  void aStatementFromBeforeTheTransactionCannotEscapeIt() throws Exception {
+    try (Connection plain = desk.dataSource(Cluster.database("desk")).getConnection(); Statement earlier = plain.createStatement()) {
+      assertThrows(AbortedException.class, () -> desk.run(t -> {
+        earlier.execute("INSERT INTO notes VALUES ('escaped')");
+        throw new DeclineException("no");
+      }));
+    }
+    assertEquals(List.of(), Cluster.takeNotes("desk"));
   }
 
   @Test
