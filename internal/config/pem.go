@@ -155,14 +155,31 @@ func (a *Authority) WithPEM(path string, files PEMFiles) (*Profile, error) {
 // HolderIDs returns what must be revoked to shut out a holder's external certificates: nothing if
 // there is no external issuer, and for an acceptor one for each machine that it has been issued to.
 func (a *Authority) HolderIDs(holder string) []pki.KeyID {
+	for _, listed := range a.Acceptors {
+		if acceptorHolder(listed.ID) == holder {
+			return a.holderIDs(holder, listed.Generation)
+		}
+	}
+	return a.holderIDs(holder)
+}
+
+// holderIDs covers the generations in the ledger, and those that it is given. A machine with an external
+// certificate needs no new key when the CA is rotated, so it can outlast its line in the ledger.
+func (a *Authority) holderIDs(holder string, generations ...uint64) []pki.KeyID {
 	if a.issuer == nil {
 		return nil
 	}
 	ids := []pki.KeyID{pki.HolderID(holder, 0)}
+	for _, generation := range generations {
+		ids = append(ids, pki.HolderID(holder, generation))
+	}
 	for _, issue := range a.Issued {
-		if id := pki.HolderID(holder, issue.Generation); issue.Holder == holder && !slices.Contains(ids, id) {
-			ids = append(ids, id)
+		if issue.Holder == holder {
+			ids = append(ids, pki.HolderID(holder, issue.Generation))
 		}
 	}
-	return ids
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
+
+func acceptorHolder(id uint16) string { return pki.RoleAcceptor.String() + "/" + pki.AcceptorName(id) }

@@ -165,3 +165,11 @@ func TestPEMFilesAreReloadedOnlyOnceTheyAgree(t *testing.T) {
 		t.Errorf("a session whose root has left the bundle: %v", err)
 	}
 }
+
+// Nothing checks a root against the list, so its revocation would seem to work and shut nobody out.
+func TestTheRootOfAnExternalIssuerCannotBeRevoked(t *testing.T) {
+	o := newOutside(t)
+	if err := o.Revoke(pki.KeyOf(o.Issuer().Roots[0])); err == nil || !strings.Contains(err.Error(), "bundle") {
+		t.Errorf("got %v, want to be told to change the bundle", err)
+	}
+}

@@ -69,14 +69,17 @@ func (a *Authority) Revoke(keys ...pki.KeyID) error {
 	if slices.ContainsFunc(keys, a.trust.Trusts) {
 		return errors.New("that is a CA's key, and a CA is not revoked but rotated")
 	}
+	if slices.ContainsFunc(keys, a.issuer.Trusts) {
+		return errors.New("that is the key of an external issuer's root, which is not revoked but removed from every bundle")
+	}
 	return a.sign(a.trust.CAs, append(keys, a.trust.Revoked...), a.known())
 }
 
 // RevokeAcceptor revokes every key that has been issued to an acceptor so far, and the external
-// certificates of the same machines.
-func (a *Authority) RevokeAcceptor(id uint16) error {
-	holder := pki.RoleAcceptor.String() + "/" + pki.AcceptorName(id)
-	keys := a.HolderIDs(holder)
+// certificates of the same machines and of those with the given generations.
+func (a *Authority) RevokeAcceptor(id uint16, generations ...uint64) error {
+	holder := acceptorHolder(id)
+	keys := a.holderIDs(holder, generations...)
 	for _, issue := range a.Issued {
 		if issue.Holder == holder {
 			keys = append(keys, issue.Key)

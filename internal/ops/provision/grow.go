@@ -88,7 +88,8 @@ func (f Folder) Replace(ctx context.Context, layout protocol.Layout, trustLists 
 		if i < 0 {
 			return fmt.Errorf("there is no acceptor %d", with.ID)
 		}
-		if old := acceptors[i]; old.Replacements() >= with.Replacements() {
+		old := acceptors[i]
+		if old.Replacements() >= with.Replacements() {
 			return fmt.Errorf("acceptor %d is already being replaced by the machine at %s; finish that first", with.ID, old.Address)
 		}
 		acceptors[i] = with
@@ -100,7 +101,7 @@ func (f Folder) Replace(ctx context.Context, layout protocol.Layout, trustLists 
 				return err
 			}
 		}
-		if err := a.RevokeAcceptor(with.ID); err != nil {
+		if err := a.RevokeAcceptor(with.ID, old.Generation); err != nil {
 			return err
 		}
 		// Whatever is here is from a run that was interrupted before it told anybody.
