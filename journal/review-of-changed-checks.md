@@ -322,7 +322,7 @@ The reviewer wrote none of these changes. The list is the authors' own, and the 
 | 7855ba1: the server's tests alternate between one thread and two | No limit or assertion changed. Each test now spends half its time on each arrangement. |
 | 329350c: a prepare is stalled by a lock, where the proxy cannot stall it | It still stops after the floor is read and before the part is held, and the assertions are the same. |
 | 645ec7b, d6ab680: tests follow new signatures | The cases and their expected values are the same. `TestSafeList` passes the number of promises as the group's size, which only makes the new rule easier to trigger. |
-| 710dfef: the model lets a participant lie | Liveness is skipped only in the new models with a liar. The older ones keep every check, and all the `-large` ones have been run again with the new rule. |
+| 710dfef: the model lets a participant lie | Liveness is skipped only in the new models with a liar. The older ones keep every check, and all the `-large` and `-huge` ones have been run again with the new rule. |
 | 2cbafd0: the tests of spaced reads went with that mechanism | Their five cases have counterparts. None of the new ones let the peers' own reports turn coalescing on, and so they missed that one credential could; see 767f230. |
 | 74eefd3, 6a07216: the tests of a full client | The first only sets a field that `Dial` sets. After the second, the root's tests have a capacity of 0, but `internal/sdk` keeps the real bound and the count. |
 | f0cb54c: the mutant `deadline-restarts` | It follows the edited line, and removes the same age. |
@@ -333,8 +333,12 @@ The reviewer wrote none of these changes. The list is the authors' own, and the 
 | 30f7b83: the loads at which the pipeline splits | They moved with the thresholds, and still test each side of both. |
 | 9432367: the test of pods starts acceptors as the chart does | Its assertions are the same, and another test runs the chart's own commands. |
 | e52374f, 4a3b472: tests of profiles, of the admin API and of the console | Only their set-up changed. |
+| aaa810b: the audit can start from an earlier release | It adds scenarios and a choice of binary. One that cannot be run is named, and is not counted as passed. |
+| 71c41b9: a tool's module may stay out of the workspace | Only if `scripts/test` vets it by name, and the rules on dependencies still apply to it. |
 
 ### Looser, for a stated reason
+
+f672d8a stops `scripts/test` from building the command for macOS, to save time. A break there now shows only when a release is checked.
 
 a200803 removed the rule that clients leave a coalescing coordinator that is far slower than the others, and the case of `TestPick` with it. The case that remains now requires the opposite.
 That is a choice about speed, and no answer depends on it. But a sole coordinator that is slow for a reason of its own, and still commits one transaction in 1,024, now keeps all the load. No test or scenario covers that.
