@@ -26,6 +26,10 @@ const agentSuffix = "-agent"
 func socketOf(node string) string { return node + ".sock" }
 
 func (r *rig) agentArguments(node string) []string {
+	if r.Stores[node] == library {
+		return []string{"agent", "--socket", socketOf(node), "--client", "cluster/client.toml", "--service", serviceProfile(node),
+			"--postgres", postgreSQL.source(home(r.dir, node))}
+	}
 	if _, ok := r.Stores[node]; ok {
 		return []string{"agent", "--service", serviceProfile(node), "--url", "unix:" + socketOf(node)}
 	}

@@ -38,7 +38,7 @@ func (s settings) booking(name string) booking {
 	if !b.saved && random.IntN(2) == 0 {
 		b.keyAt = services[random.IntN(len(services))]
 	}
-	for _, i := range random.Perm(len(services))[:2+random.IntN(len(services)-1)] {
+	for _, i := range random.Perm(len(services))[:2+random.IntN(min(len(services), mostServices)-1)] {
 		o := order{fmt.Sprint(random.IntN(keysEach)), book, name}
 		if random.IntN(100) == 0 {
 			o.key = "hot"

@@ -117,7 +117,10 @@ func check(events []event, s settings) verdict {
 			c.checkStock(e)
 		case e.Kind == direct:
 			c.counts["accepted in four hops"] += e.Count
+		case e.Kind == reached:
+			c.counts[e.Text] += e.Count
 		case e.Kind == returned: // see checkBookings
+		case e.Kind == called || e.Kind == resolved: // see checkLibraries
 		case e.Kind == diskLost:
 			c.counts["disks "+e.Text]++
 		case e.Kind == slowSync || e.Kind == slowWake:
@@ -170,6 +173,7 @@ func check(events []event, s settings) verdict {
 	}
 	c.checkWork(all)
 	c.checkBookings(events, all)
+	c.checkLibraries(events)
 	c.checkLeases(events)
 	c.checkProgress(all, s.services())
 	for _, what := range append([]string{committed}, s.MustSee...) {

@@ -36,6 +36,7 @@ const (
 	longWait      = 8 * time.Second // long enough to show P4 broken
 	floodSize     = 3000
 	keysEach      = 5000
+	mostServices  = 8 // in one transaction
 )
 
 var outcomes = map[keelwright.Outcome]string{
@@ -84,6 +85,11 @@ func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (
 		c.calls.Wait()
 		return nil
 	}
+	if s.usesLibraries() && record.node != stranger && record.node != inspector {
+		c.load(ctx, signals)
+		c.calls.Wait()
+		return nil
+	}
 	profile := "cluster/client.toml"
 	if record.node == vandal {
 		profile = vandalProfile
@@ -118,7 +124,7 @@ func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (
 	case vandal:
 		c.vandalize(ctx)
 	case inspector:
-		err = c.inspect()
+		err = errors.Join(c.inspect(), c.inspectLibraries())
 	default:
 		c.load(ctx, signals)
 	}
@@ -129,7 +135,7 @@ func runClient(ctx context.Context, s settings, seed uint64, record *recorder) (
 
 // load begins work at a fixed rate, whatever becomes of it. Time spent paused is not made up.
 func (c *client) load(ctx context.Context, signals <-chan os.Signal) {
-	const tick = 10 * time.Millisecond
+	tick := max(10*time.Millisecond, 2*time.Second/time.Duration(c.Rate)) // there are two clients
 	prefix, n := fmt.Sprintf("%08x", c.random.Uint32()), 0
 	for ticks := time.Tick(tick); ; {
 		batch := max(1, c.Rate/2/int(time.Second/tick))
@@ -154,7 +160,7 @@ func (c *client) load(ctx context.Context, signals <-chan os.Signal) {
 
 func (c *client) ops(work string, random *rand.Rand) (ops []keelwright.Op) {
 	services := c.services()
-	for _, i := range random.Perm(len(services))[:2+random.IntN(len(services)-1)] {
+	for _, i := range random.Perm(len(services))[:2+random.IntN(min(len(services), mostServices)-1)] {
 		o := order{fmt.Sprint(random.IntN(keysEach)), agree, work}
 		switch p := random.Float64(); {
 		case p < 0.01:
@@ -180,6 +186,10 @@ func (c *client) ops(work string, random *rand.Rand) (ops []keelwright.Op) {
 
 // book does one piece of work in one of the ways that the documents allow.
 func (c *client) book(ctx context.Context, work string, random *rand.Rand) {
+	if c.usesLibraries() {
+		c.bookByLibrary(ctx, work)
+		return
+	}
 	ops, wait := c.ops(work, random), c.Habits.patience(random)
 	if random.IntN(10) == 0 {
 		wait = time.Duration(random.Int64N(int64(10 * time.Millisecond)))

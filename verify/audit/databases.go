@@ -42,6 +42,8 @@ var postgreSQL = database{
 var databases = map[string]database{
 	"postgres": postgreSQL,
 	"reserve":  postgreSQL,
+	"queued":   postgreSQL,
+	library:    postgreSQL,
 	"mariadb": {
 		driver: "mysql",
 		source: func(home string) string { return "root@unix(" + home + "/socket)/test" },
@@ -82,6 +84,9 @@ func (r *rig) startDatabase(service string, d database) {
 	}
 	if r.replicated(service) {
 		statements = append(statements, forSales...)
+	}
+	if r.usesLibraries() {
+		statements = append(statements, forLibraries...)
 	}
 	db := d.connect(dir)
 	defer db.Close()
@@ -146,6 +151,26 @@ func openPostgres(dir, service string) (store, error) {
 			return err
 		}
 		if _, err := tx.Exec(ctx, "INSERT INTO ledger VALUES ($1, $2)", req.Tx.String(), entry(req)); err != nil {
+			return err
+		}
+		return obey(ctx, o, func(d time.Duration) { tx.Exec(context.Background(), "SELECT pg_sleep($1)", d.Seconds()) })
+	})
+	return sqlStore{s, s.Close, "pgx", source}, err
+}
+
+// openQueued is PostgreSQL with a handler that waits for no statement. It fails by queuing one that cannot work.
+func openQueued(dir, service string) (store, error) {
+	source := postgreSQL.source(home(dir, service))
+	s, err := postgres.Open(context.Background(), source, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+		o := parseOrder(string(req.Payload))
+		if err := postgres.Queue(ctx, tx, "INSERT INTO stock VALUES ($1, 1) ON CONFLICT (k) DO UPDATE SET n = stock.n + 1", o.key); err != nil {
+			return err
+		}
+		if o.then == fail {
+			postgres.Queue(ctx, tx, "SELECT 1 / $1::int", 0) // the vote must be no, whether or not the handler sees an error
+			return nil
+		}
+		if err := postgres.Queue(ctx, tx, "INSERT INTO ledger VALUES ($1, $2)", req.Tx.String(), entry(req)); err != nil {
 			return err
 		}
 		return obey(ctx, o, func(d time.Duration) { tx.Exec(context.Background(), "SELECT pg_sleep($1)", d.Seconds()) })

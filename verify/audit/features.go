@@ -29,6 +29,12 @@ var (
 		Habits:  habits{Bookings: true, Joined: true},
 		MustSee: withSQLBookings.MustSee,
 	}
+	withQueuedStatements = settings{
+		Rate:    200,
+		Stores:  map[string]string{"billing": "queued", "customs": "queued", "yard": "embedded"},
+		Habits:  habits{Bookings: true},
+		MustSee: withSQLBookings.MustSee,
+	}
 	withReservations = settings{
 		Rate:    400,
 		Stores:  map[string]string{"billing": "reserve", "vessel": "reserve", "yard": "embedded"},
@@ -55,6 +61,9 @@ var featureScenarios = []scenario{
 	{"sql-steps-clients", withSQLBookings, clientsDie},
 	{"sql-steps-chaos", withSQLBookings, chaos},
 	{"sql-steps-restarts", withSQLBookings, restarts},
+	{"queued-clients", withQueuedStatements, clientsDie},
+	{"queued-restarts", withQueuedStatements, restarts},
+	{"queued-bad-disk-and-blackout", withQueuedStatements, badDiskAndBlackout},
 	{"joined-clients", withJoinedCalls, clientsDie},
 	{"joined-restarts", withJoinedCalls, restarts},
 	{"reserve-replicas", withReservations, replicasAndServers},

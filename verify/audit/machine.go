@@ -57,7 +57,8 @@ func (r *rig) watchMachine(ctx context.Context) {
 		}
 		if i%20 == 0 {
 			worst.Who, worst.Queued = r.mostQueued(queued)
-			r.record.add(event{Kind: sampled, Node: network, Since: sampledAt, Starved: &worst, Text: fmt.Sprint(r.proxy.packets.Swap(0), " packets")})
+			text := fmt.Sprint(r.proxy.packets.Swap(0), " packets, and ", time.Duration(r.proxy.finding.Swap(0)), " to find their senders")
+			r.record.add(event{Kind: sampled, Node: network, Since: sampledAt, Starved: &worst, Text: text})
 			worst, sampledAt = starvation{}, now()
 		}
 	}

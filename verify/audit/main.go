@@ -58,6 +58,10 @@ func playRole() error {
 		return err
 	}
 	name := os.Getenv(roleVariable)
+	if name == spinner {
+		spin(ctx)
+		return nil
+	}
 	if service, ok := s.participants()[name]; ok {
 		return serve(ctx, s, name, newRecorder(".", service))
 	}
@@ -188,6 +192,9 @@ func (sc scenario) complete(seed uint64, rate int) settings {
 	s.Weather = weather{Loss: 0.05, Repeat: 0.01, Jitter: 2 * time.Millisecond, Delay: s.Weather.Delay}
 	if s.Stores == nil {
 		s.Stores = map[string]string{"billing": "plain", "customs": "embedded", "vessel": "plain", "yard": "embedded"}
+	}
+	if s.Stores[s.services()[0]] == library {
+		s.Ports = freePorts(s.services())
 	}
 	return s
 }

@@ -27,6 +27,7 @@ type proxy struct {
 	weather weather
 	owner   func(port uint16) *process // who has this UDP port; nil if nobody of ours
 	packets atomic.Int64
+	finding atomic.Int64 // nanoseconds in calls of owner, during which an acceptor gets no packets
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -71,7 +72,9 @@ func (p *proxy) front(name string, public, private netip.AddrPort) {
 		receive(conn, func(packet []byte, from netip.AddrPort) {
 			f, ok := flows[from]
 			if !ok || f.owner.exited() {
+				since := time.Now()
 				owner := p.owner(from.Port())
+				p.finding.Add(int64(time.Since(since)))
 				if owner == nil {
 					return
 				}

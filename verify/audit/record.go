@@ -43,6 +43,7 @@ type event struct {
 	Runs     []string `json:",omitempty"` // the results that the client has been given
 	Callees  []string `json:",omitempty"` // the services that have work, and not just the key
 	Repeated bool     `json:",omitempty"`
+	Keyed    bool     `json:",omitempty"` // the call had an idempotency key
 	Readable bool     `json:",omitempty"` // the call promises that every service has applied its part
 }
 
@@ -56,6 +57,12 @@ const (
 	served   kind = "served"    // one of the vandal's lookups was answered
 	returned kind = "returned"  // Run, Exec or Await returned Result, with the id Tx
 	read     kind = "read"      // and the client then found Count entries for one run in Service's ledger
+
+	// About the libraries.
+	called   kind = "called"    // Peer's application made the call Work for Booking, which returned Result
+	resolved kind = "resolved"  // a lookup of Tx, by Peer's application or the inspector, returned Result
+	lockSeen kind = "lock-seen" // Node's database had the transaction Text from Since until At
+	ran      kind = "ran"       // a row of Node's ledger, after the run
 
 	// From participants. Each serves one service, and bears its name.
 	asked    kind = "asked"     // Prepare was called with the payload Text
@@ -98,20 +105,22 @@ const (
 	sampled  kind = "sampled"   // how starved the processes were since the last sample
 	flooded  kind = "flooded"   // Node was told to submit thousands at once
 	direct   kind = "direct"    // status showed Count outcomes accepted on the four-hop path
+	reached  kind = "reached"   // the metrics showed what Text names
 	noted    kind = "noted"
 )
 
 // Results, as the documents name them.
 const (
-	committed = "committed"
-	aborted   = "aborted"
-	refused   = "refused"
-	invalid   = "invalid"
-	unknown   = "unknown"
-	expired   = "expired"
-	prepared  = "prepared"
-	unapplied = "unapplied"
-	behind    = "behind" // status showed missing lists
+	committed  = "committed"
+	aborted    = "aborted"
+	refused    = "refused"
+	invalid    = "invalid"
+	unknown    = "unknown"
+	expired    = "expired"
+	prepared   = "prepared"
+	unapplied  = "unapplied"
+	unanswered = "unanswered" // by an application
+	behind     = "behind"     // status showed missing lists
 )
 
 const (

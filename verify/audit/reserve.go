@@ -24,6 +24,8 @@ func (s settings) participants() map[string]string {
 	for service := range s.Stores {
 		if s.replicated(service) {
 			services[service+replicaSuffixes[0]], services[service+replicaSuffixes[1]] = service, service
+		} else if s.Stores[service] == library {
+			services[service+appSuffix] = service
 		} else {
 			services[service] = service
 		}

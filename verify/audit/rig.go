@@ -30,6 +30,8 @@ type settings struct {
 	Weather   weather
 	Stores    map[string]string // the kind of store, by service
 	Agents    []string          // the services and clients that use an agent
+	Ports     map[string]int    // of the libraries' applications, by service
+	Threads   int               // for each acceptor, which then also serves its metrics
 	Habits    habits
 	MustSee   []string // counts without which the run tested nothing
 
@@ -111,7 +113,9 @@ func play(binary, dir string, s settings, script func(*rig)) {
 	}()
 	if r.attempt(r.setUp) {
 		for _, service := range r.services() {
-			if r.watchedFromOutside(service) {
+			if r.usesLibraries() {
+				watcher.Go(func() { r.watchLocks(ctx, service) })
+			} else if r.watchedFromOutside(service) {
 				watcher.Go(func() { r.watchHeld(ctx, service) })
 			}
 		}
@@ -173,7 +177,11 @@ func (r *rig) windDown() {
 	r.start(inspector)
 	r.reap(inspector, 2*time.Minute)
 	r.stop(r.agents()...)
-	r.stop(r.serviceProcesses()...)
+	if r.usesLibraries() {
+		r.kill(r.serviceProcesses()...) // nothing is promised of how a test application ends
+	} else {
+		r.stop(r.serviceProcesses()...)
+	}
 	r.stop(r.acceptors...)
 }
 
@@ -227,16 +235,21 @@ func (r *rig) launch(name string, mayExit bool) *process {
 	r.record.add(event{Kind: down, Node: name, Since: since})
 	r.record.add(event{Kind: booted, Node: name})
 	binary, audit := r.programs(name)
-	var args []string
+	var args, env []string
 	if profile, ok := r.profiles[name]; ok {
 		args = []string{"serve", "--profile", profile}
+		if r.Threads > 0 {
+			args, env = append(args, "--metrics", r.metricsAddress(name)), []string{fmt.Sprint("GOMAXPROCS=", r.Threads)}
+		}
+	} else if service, ok := strings.CutSuffix(name, appSuffix); ok {
+		return r.launchApp(service)
 	} else if node, ok := strings.CutSuffix(name, agentSuffix); ok {
 		args = r.agentArguments(node)
 	} else {
 		// It records itself as up, once its store is open and it is about to call the SDK.
 		return r.spawn(name, name == inspector, exec.Command(audit), roleVariable+"="+name, fmt.Sprint(seedVariable, "=", r.random.Uint64()))
 	}
-	p := r.spawn(name, mayExit, exec.Command(binary, args...))
+	p := r.spawn(name, mayExit, exec.Command(binary, args...), env...)
 	r.record.add(event{Kind: up, Node: name, Since: since})
 	return p
 }
@@ -246,7 +259,7 @@ func (r *rig) spawn(name string, mayExit bool, cmd *exec.Cmd, env ...string) *pr
 	must(err)
 	defer log.Close()
 	cmd.Dir, cmd.Stdout, cmd.Stderr = r.dir, log, log
-	cmd.Env = slices.Concat(os.Environ(), env, []string{"GOMAXPROCS=2"})
+	cmd.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=2"}, env)
 	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, &syscall.SysProcAttr{})
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	must(cmd.Start())
@@ -281,6 +294,9 @@ func (r *rig) running() []*process {
 
 func (r *rig) owner(port uint16) *process {
 	sockets := socketsOn(port)
+	if len(sockets) == 0 {
+		return nil // the sender has died, and searching for each of its packets would hold up everybody else's
+	}
 	for _, p := range r.running() {
 		if p.hasAny(sockets) {
 			return p

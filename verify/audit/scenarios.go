@@ -28,7 +28,7 @@ var (
 var throughAgents = settings{Rate: 200, Agents: []string{"billing", "vessel", "client-1"}, MustSee: []string{"cause given by the agent"}}
 
 // scenarios has the longest first, roughly.
-var scenarios = slices.Concat(hardScenarios, upgradeScenarios, featureScenarios, []scenario{
+var scenarios = slices.Concat(libraryScenarios, loadScenarios, hardScenarios, upgradeScenarios, featureScenarios, []scenario{
 	{"groups", settings{}, growAndShrink},
 	{"groups-cancel", settings{}, mistypedGroup},
 	{"force", settings{MustSee: []string{"forced committed", "forced aborted", "forced refused"}}, lostMajority},
@@ -50,6 +50,7 @@ var scenarios = slices.Concat(hardScenarios, upgradeScenarios, featureScenarios,
 	{"hung", evicting, hungHandlers},
 	{"sql-hung", evictingSQL, hungHandlers},
 	{"rotation", settings{}, rotation},
+	{"external-certificates", settings{}, externalCertificates},
 	{"slack", settings{}, slack(0)},
 	{"slack-after-5s", settings{}, slack(5)},
 	{"blackout", settings{}, blackout},

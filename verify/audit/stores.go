@@ -24,6 +24,7 @@ var stores = map[string]func(dir, service string) (store, error){
 	"plain":    openPlain,
 	"embedded": openEmbedded,
 	"postgres": openPostgres,
+	"queued":   openQueued,
 	"mariadb":  openMariaDB,
 	"reserve":  openReserve,
 }
@@ -62,6 +63,9 @@ func (r *rig) readStores() {
 }
 
 func (r *rig) readStore(service string) error {
+	if r.usesLibraries() {
+		return r.readRuns(service)
+	}
 	st, err := stores[r.Stores[service]](r.dir, service)
 	if err != nil {
 		return err
