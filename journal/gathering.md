@@ -72,6 +72,7 @@ The lab uses none of these settings.
 
 ## What it costs
 
-All of a group's transactions now depend on one acceptor's machine, where a third did, so its stalls show in the p99 of that second. Steps are not gathered, since a transaction makes several in a row.
+All of a group's transactions now depend on one acceptor's machine, where a third did, so its stalls show in the p99 of that second. Clients leave it if it dies, is cut off, is 4 ms further away than another member, or has no room.
+They do not leave it merely for being slow, since they cannot tell that from the crowding itself, and no scenario measures that case. Steps are not gathered, since a transaction makes several in a row.
 
 The code calls this coalescing (`internal/transport/coalesce.go`), because gathering there means collecting votes.

@@ -338,9 +338,9 @@ The reviewer wrote none of these changes. The list is the authors' own, and the 
 
 ### Looser, for a stated reason
 
-f672d8a stops `scripts/test` from building the command for macOS, to save time. A break there now shows only when a release is checked.
+f672d8a stopped `scripts/test` from building the command for macOS, to save time. That has since been restored.
 
 a200803 removed the rule that clients leave a coalescing coordinator that is far slower than the others, and the case of `TestPick` with it. The case that remains now requires the opposite.
 That is a choice about speed, and no answer depends on it. But a sole coordinator that is slow for a reason of its own, and still commits one transaction in 1,024, now keeps all the load. No test or scenario covers that.
 
-The reviewer's own 767f230 gives each sample in the test of the coalescing interval an account of its own, with the same cases and limits. **Nobody else has checked that yet.**
+The reviewer's own 767f230 gives each sample in the test of the coalescing interval an account of its own, with the same cases and limits. The author of the original test has read that change, and finds it as strict.
