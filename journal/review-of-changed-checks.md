@@ -344,3 +344,13 @@ a200803 removed the rule that clients leave a coalescing coordinator that is far
 That is a choice about speed, and no answer depends on it. But a sole coordinator that is slow for a reason of its own, and still commits one transaction in 1,024, now keeps all the load. No test or scenario covers that.
 
 The reviewer's own 767f230 gives each sample in the test of the coalescing interval an account of its own, with the same cases and limits. The author of the original test has read that change, and finds it as strict.
+
+## The audit's newest scenarios
+
+7f4ca41 added 13 scenarios, and [three things in them were changed](audit-findings.md#changes-to-the-checkers) after their first runs had failed. Somebody who did not write them has checked that. The existing scenarios are as strict as they were.
+
+| change | verdict |
+| --- | --- |
+| `libraries-…` went from 200 bookings a second to 60 | **Not accepted as it stood,** since the failure was on an overloaded machine. The reviewer asked for a run at 200 on a quiet one, and for 200 to be restored if that passed. Three of the five failed again, all through late answers from the threaded Python application ([finding 23](audit-findings.md#findings)). So the rate stays at 60, and that is looser. |
+| `run` is not timed | Right, since its function sleeps. But the time from that function's return to the answer is then unchecked behind a library. |
+| `second-thread` throttles the acceptors | Fine, since the run must show that the second thread was used. |

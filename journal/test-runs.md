@@ -6,10 +6,26 @@
 
 | | commit | how much | result |
 | --- | --- | --- | --- |
+| `scripts/test` | 7cbf70a, 2a1857b, ba1cdb5 | three runs on a busy machine, with syncs of up to 1.6 s | **All failed.** One failure was a module that `./verify` did not know, since fixed. The rest were not diagnosed. Most were about time; `TestConformanceThroughPgBouncer` counted 62 for 57 after five statements had timed out. |
+| Simulator | aa30f26 | seeds 11,000,001 to 11,013,340 and 11,100,001 to 11,136,000, and with steps 1,011,000,001 to 1,011,006,660 and 1,011,100,001 to 1,011,124,000 | No failure. |
+| Lab | aa30f26 | `draw` 12,001 to 12,020, and with steps 1,000,012,001 to 1,000,012,020 | No violation. The slowest transaction took 3.7 s to settle. |
+| Simulator | 4ce47d0 | seeds 9,000,001 to 9,050,000, and with steps 1,009,000,001 to 1,009,050,000 | **[One failed](#seeds-that-fail),** and missed P4. It has since been fixed. |
+| Lab | 0648242 | `draw` 1 to 40, 3227 and 4462, each on eight cores; 6,599,628 commits | No violation. The slowest transaction took 4.1 s to settle. |
+| [Separate machines](benchmarks-separate-machines.md#400-processes-and-one-group) | 0648242 | power lost on all three acceptors, at 30,000 a second with 400 service processes | No violation. The slowest took 2.1 s. |
 | Simulator | 455cf84 | seeds 8,000,001 to 8,050,000, and with steps 1,008,000,001 to 1,008,050,000 | **[Four failed](#seeds-that-fail).** Two were a mistake in the simulator, which e0f52dd fixes, and two were real and have since been fixed. |
 | Simulator | 0648242 | seeds 7,000,001 to 7,050,000, and with steps 1,007,000,001 to 1,007,050,000 | No failure. |
 | Lab | a5d9616 | `blackout-old`, `blackout` and `old-disk`, at 30,000 a second with three and five acceptors, and at 300 on both SQL stores | No violation. The slowest transaction took 0.7 s to settle. |
 | Lab | f9b7f59 | `draw` 9001 to 9048 | One broke P4, at 5.02 s. Since [the fix](starvation.md#a-link-that-loss-has-made-narrow) it takes at most 3.3 s, in 16 runs. The other draws were not run again. |
+
+## Power lost on every acceptor
+
+At f5a504f `harborline` ran for 24 s with real disks, on 23 virtual machines of eight cores: three acceptors, 400 service processes on 16, and the clients on four. The MTU was 60,000.
+The acceptors lost power half a second apart, with whatever they had not synced. Both runs had seed 766, and every promise held.
+
+| the first lost power | all were started again | transactions | refused | longest gap, s | slowest to settle, s |
+| --- | --- | --: | --: | --: | --: |
+| 22.7 s in, by mistake | at 28 s, when the load had ended | 758,615 | 22,386 | 0.7 | 1.2 |
+| 8.3 s in | at 13 s | 656,380 | 124,291 | 4.2 | 1.1 |
 
 ## Seeds that fail
 
