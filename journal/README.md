@@ -117,7 +117,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## Earlier measurements
 
-- [benchmarks-one-machine](benchmarks-one-machine.md): Every run on one machine, up to `f2fed31`.
+- [benchmarks-one-machine](benchmarks-one-machine.md): Every run on one machine, up to `f5a504f`.
 - [benchmarks-separate-machines](benchmarks-separate-machines.md): Every run on separate machines, with zones and up to eight groups.
 - [separate-machines](separate-machines.md): What those runs taught us.
 - [three-million-a-second](three-million-a-second.md): What would break first at a hundred times the peak.
