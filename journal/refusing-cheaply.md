@@ -82,6 +82,19 @@ small, and now such a booking is never sent (`b87944f`). Three machines ran the 
 Every waiting service pinged each acceptor twenty times a second, and there were a hundred packets for each commit. Those pings now back off (`7e6d0dc`). On eight cores of a busy machine, violations
 fell from 780 and 934 to none, in one run. On machines of their own it made no clear difference: one run of four broke P4 without it, and one of five with it, at 7.3 s.
 
+At `f5a504f` we ran 400 processes at 15,000 a second on eight cores again, with modelled disks, three or four runs at once on one 32-core machine. Those that we looked into broke only P4, and the late
+transactions that we read began in the warm-up, before any fault.
+
+| commit | scenario | slowest to settle in each run, s |
+| --- | --- | --- |
+| `ea3cd28` | `pauses` | 7.5, 4.0 |
+| | `harborline`, for 7 s | 4.1, 6.8, 3.1 |
+| `f5a504f` | `pauses` | 7.9, 5.7, 8.2, 8.1 |
+| | `harborline`, for 7 s | 2.9, 5.5, 4.8, 5.1, 7.6, 6.3 |
+| the same with no [sole coordinator](gathering.md) | `harborline`, for 7 s | 5.1, 7.8, 3.6 |
+
+So it is not fixed, and may be worse. The sole coordinator does not seem to be the cause. Services no longer space their own reads, which we have not tried restoring.
+
 ## Less code?
 
 No. Without comments and imports, the limits, shares, accounts and the client's handling of refusals were 600 lines at `136a0c2`, and are 708. The client and the gate for steps now share one line (`6f555cb`).
