@@ -175,6 +175,19 @@ From the second `peak` on, each scenario ran once at its full rate and length. S
 In `machine-dies` the longest gap was 10.7 ms, and the worst second's p99 was 35.9. In `slow-participant` at most 466 were in doubt, and the bystanders' p99 was 13.1.
 The slowest to settle was `slow-participant`, at 2.0 s. `endurance` was not run in full, and `BenchmarkTopRate` was not repeated.
 
+### `harborline` again, and a short `endurance`
+
+**These runs of `harborline` were far worse than the same commit's above.** The host took only 1% of the CPU, though that was ten times as much. We kept no figures for each second, and have not explained it.
+`endurance` was cut to 130 s, with its service down for 50 s and one power loss. Its bystanders' p99 was 15.2.
+
+| run | commit | seed | stolen, % | p50 | p99 | lock p99 | failed | offered | CPU |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| warming, 2 s | `f5a504f` | 673701 | 1.1 | 94.0 | ∞ | 205.6 | 7297 | 60172 | 773 |
+| | `f5a504f` | 484897 | 2.2 | 31.5 | 74.3 | 67.3 | 0 | 60062 | 728 |
+| `harborline`, 20 s | `f5a504f` | 842330 | 0.7 | 23.7 | 164.1 | 103.9 | 0 | 600056 | 737 |
+| | `f5a504f` | 486269 | 1.1 | 21.8 | 632.8 | 113.9 | 2730 | 599596 | 731 |
+| `endurance`, 130 s | `f5a504f` | 912249 | 0.1 | 7.2 | 24.9 | 12.8 | 26167 | 3902740 | 606 |
+
 ## At `f2fed31`
 
 One 32-core machine now carries Harborline's peak as it really is: 400 service processes and 30,000 bookings a second, with 5% of packets lost on every link. Nothing fails, where
