@@ -177,7 +177,7 @@ The slowest to settle was `slow-participant`, at 2.0 s. `endurance` was not run 
 
 ### `harborline` again, and a short `endurance`
 
-**These runs of `harborline` were far worse than the same commit's above.** The host took only 1% of the CPU, though that was ten times as much. We kept no figures for each second, and have not explained it.
+**These runs of `harborline` were far worse than the same commit's above.** The host took only 1% of the CPU, though that was several times as much. We kept no figures for each second.
 `endurance` was cut to 130 s, with its service down for 50 s and one power loss. Its bystanders' p99 was 15.2.
 
 | run | commit | seed | stolen, % | p50 | p99 | lock p99 | failed | offered | CPU |
@@ -187,6 +187,20 @@ The slowest to settle was `slow-participant`, at 2.0 s. `endurance` was not run 
 | `harborline`, 20 s | `f5a504f` | 842330 | 0.7 | 23.7 | 164.1 | 103.9 | 0 | 600056 | 737 |
 | | `f5a504f` | 486269 | 1.1 | 21.8 | 632.8 | 113.9 | 2730 | 599596 | 731 |
 | `endurance`, 130 s | `f5a504f` | 912249 | 0.1 | 7.2 | 24.9 | 12.8 | 26167 | 3902740 | 606 |
+
+To see whether the commit was the cause, we ran `30f7b83` and `f5a504f` in turn on one more machine. They behaved alike. **The p99 follows what the host takes, even at 1%.** In all twelve runs of the two commits
+at this rate, warming aside, it was 32 to 39 ms with at most 0.2% stolen, and 67 ms or more otherwise. In the three runs of 8 s that failed bookings, the first second was by far the worst, and no later one had a p99 above 53 ms.
+
+| run | commit | seed | stolen, % | p50 | p99 | lock p99 | failed | offered | CPU |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| warming, 2 s | `30f7b83` | 153669 | 4.0 | 55.4 | ∞ | 139.8 | 5007 | 59956 | 723 |
+| | `30f7b83` | 756204 | 0.2 | 26.2 | 93.0 | 87.4 | 0 | 59853 | 742 |
+| `harborline`, 8 s | `30f7b83` | 848961 | 0.3 | 23.3 | 66.9 | 56.5 | 0 | 239893 | 728 |
+| | `f5a504f` | 278286 | 1.4 | 26.0 | 159.1 | 139.9 | 111 | 240605 | 719 |
+| | `30f7b83` | 156509 | 1.1 | 25.0 | 149.6 | 144.0 | 101 | 239131 | 724 |
+| | `f5a504f` | 321097 | 1.2 | 25.4 | 73.1 | 64.9 | 747 | 240007 | 723 |
+| | `30f7b83` | 893694 | 0.1 | 18.8 | 39.4 | 37.0 | 0 | 240191 | 743 |
+| | `f5a504f` | 637807 | 0.1 | 18.2 | 32.1 | 32.8 | 0 | 240150 | 741 |
 
 ## At `f2fed31`
 
