@@ -351,6 +351,8 @@ The reviewer's own 767f230 gives each sample in the test of the coalescing inter
 
 | change | verdict |
 | --- | --- |
-| `libraries-…` went from 200 bookings a second to 60 | **Not accepted as it stood,** since the failure was on an overloaded machine. The reviewer asked for a run at 200 on a quiet one, and for 200 to be restored if that passed. Three of the five failed again, all through late answers from the threaded Python application ([finding 23](audit-findings.md#findings)). So the rate stays at 60, and that is looser. |
+| `libraries-…` went from 200 bookings a second to 60 | **Not accepted as it stood,** since the failure was on an overloaded machine. The reviewer asked for a run at 200 on a quiet one, and for 200 to be restored if that passed. Three of the five failed again, all through late answers from the threaded Python application ([finding 23](audit-findings.md#findings)). So the rate stayed at 60 at first, which was looser. |
 | `run` is not timed | Right, since its function sleeps. But the time from that function's return to the answer is then unchecked behind a library. |
 | `second-thread` throttles the acceptors | Fine, since the run must show that the second thread was used. |
+
+The libraries' rate has since been restored to 200 bookings a second. Those three scenarios fail until the cause is found.
