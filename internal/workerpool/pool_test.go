@@ -161,3 +161,17 @@ func TestAJobThatBlocksABorrowedGoroutineHoldsUpNothing(t *testing.T) {
 		}
 	})
 }
+
+// A service that is stopping can still be told to release some work. Only that job can then free the work's locks.
+func TestAJobThatComesAfterThePoolsContextHasEndedStillRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		s := &rig{New(ctx, func(j *job) { j.work(&j.ctx) }, func() {}, syncBegan), time.Now()}
+		s.finish(0, s.job(prepareJob, quick)) // which leaves a worker idle
+		cancel()
+		synctest.Wait()
+		if len(s.finish(time.Second, s.job(prepareJob, quick))) == 0 {
+			t.Error("the job was never run")
+		}
+	})
+}
