@@ -176,3 +176,29 @@ func TestADialAmongManySilentOnesOutlastsRunsOfLosses(t *testing.T) {
 		})
 	}
 }
+
+// A machine's services are killed while they are connecting, and started again at once. They hold locks meanwhile,
+// so the handshake may take only a part of P4's five seconds.
+func TestHandshakesThatDeadProcessesLeftDoNotShutOutTheirMachine(t *testing.T) {
+	for name, dead := range map[string]int{"63 were killed": 63, "64 were killed": 64} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(1, netfault.Conditions{})
+			for i := range dead {
+				halfOpen(n, netip.AddrPortFrom(n.dialer.addr.Addr(), uint16(20_000+i)), uint64(1+i))
+			}
+			n.await(t, "a session", 10*time.Second, n.up)
+			if n.now > 4*time.Second {
+				t.Errorf("with no loss and an idle listener, it took %v to connect", n.now)
+			}
+		})
+	}
+}
+
+// The same, when every place is taken and each by another machine.
+func TestHandshakesThatDeadMachinesLeftDoNotShutOutAnother(t *testing.T) {
+	n := newNetwork(1, netfault.Conditions{})
+	for i := range 512 {
+		halfOpen(n, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 9, byte(i >> 8), byte(i)}), 20_000), uint64(1+i))
+	}
+	n.await(t, "a session", 4*time.Second, n.up)
+}
