@@ -120,7 +120,7 @@ var basicBugs = []bug{
 		{store, "case db.fence.forgot(part.Tx.Epoch()):", "case false:"},
 	}},
 	{"trap2-stranded-lock", "An abort that overtakes its prepare leaves the lock behind.", []edit{
-		{protocol, "p.cast(s, protocol.Vote{Cause: protocol.Abandoned})", "p.remove(s)"},
+		{protocol, "case no == nil:\n\t\tp.abandon(s)", "case no == nil:\np.remove(s)"},
 		{protocol, "case p.reviewed && !p.strays[part]:", "case p.reviewed:"}, // or a review would find it
 	}},
 	{"trap3-pruned-recreated", "A late message recreates a pruned transaction.", []edit{
