@@ -82,7 +82,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 21. **Work behind an agent was open for 3.27 s,** while an fsync took 1.2 s (`libraries-agents`, seed 4042945068 at aa30f26). From outside, work that is being prepared still looks open. The guarantees list this miss. *Not fixed.*
 22. **Under lasting overload, a service that had been silent for under half a second was given as the cause of 2,942 refusals** (a first version of `second-thread`, seed 806416821). About 25,000 transactions a second were offered,
     and the service, on the audit's own store, recorded nothing for 0.3 s and for 0.5 s. One call that allowed 8 s was refused as *unreachable* after 90 ms, where P3 has it wait a second. Lasting overload shortens that wait, and allows the refusal,
-    but the cause should then be *busy*. No service had been asked. *Not fixed,* and listed in [the guarantees](../docs/concepts/guarantees.md#where-it-falls-short-of-p3). No scenario has that load now.
+    but the cause should then be *busy*. No service had been asked. *Fixed* as [time-13](bugs/time-13-a-moments-silence-was-called-an-outage.md). No scenario has that load now.
 23. **At 200 bookings a second the threaded Python application answers late** (f5a504f; `libraries-applications`, seed 2520455471, `libraries-agents`, seed 1662702641, and `libraries-databases`, seed 3941086519). The five scenarios shared an otherwise quiet machine.
     `answered` was broken 17 times, always by that application, and two lookups took 5.6 and 8.6 s. No other rule was broken in 25,177 commits, and no lock took over 3.1 s. Its short calls overran their limits by 0.6 to 1.4 s at the median,
     where those of Java, TypeScript and Python's asyncio, through agents of the same kind, overran by 10 ms at most. So it is that one process which cannot keep up, with a thread for each request. We have not separated Flask's share from the library's.

@@ -230,3 +230,55 @@ func TestACallThatEndsAtOnceBlamesNoOutage(t *testing.T) {
 		t.Errorf("after %v it was told %+v", b.now, b.told)
 	}
 }
+
+// P3: a transaction waits a second for a silent service before it is refused for that. Lasting overload may
+// refuse it sooner, but then as busy.
+func TestAMomentsSilenceUnderOverloadIsNotCalledAnOutage(t *testing.T) {
+	for name, backlog := range map[string]int{"at rest": 0, "under lasting overload": MaxSubmissions * 3 / 4} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench()
+			for range backlog + 1 {
+				b.submit()
+			}
+			for len(b.pending) > 0 {
+				b.step(len(b.sent), commit)
+			}
+			began, call := b.now, b.submit()
+			const silence = 300 * time.Millisecond // in all, of which 250 ms had passed when the call began
+			for len(b.pending) > 0 {
+				b.step(1, func(id protocol.ID) protocol.Message {
+					if away := 250*time.Millisecond + b.now - began; away < silence {
+						return protocol.Refusal{ID: id, Why: protocol.Why{Cause: protocol.Unreachable, Service: "yard"}, RetryAfter: away}
+					}
+					return commit(id)
+				})
+			}
+			if r := b.told[call.Submit.ID]; r.Why.Cause == protocol.Unreachable {
+				t.Errorf("a service that was silent for %v was called unreachable, %v after the call", silence, b.now-began)
+			}
+		})
+	}
+}
+
+func TestUnderOverloadOnlyALongSilenceOfTheAcceptorsIsCalledAnOutage(t *testing.T) {
+	for silence, want := range map[time.Duration]protocol.Cause{0: protocol.Busy, 800 * time.Millisecond: protocol.NoQuorum} {
+		b := newBench()
+		for range MaxSubmissions*3/4 + 1 {
+			b.submit()
+		}
+		for len(b.pending) > 0 {
+			b.step(len(b.sent), commit)
+		}
+		b.now += silence
+		for p := range protocol.Peer(3) {
+			b.Suspected(b.now, p+1, true)
+		}
+		call := b.submit()
+		for len(b.pending) > 0 {
+			b.step(0, nil)
+		}
+		if got := b.told[call.Submit.ID].Why.Cause; got != want {
+			t.Errorf("a call that began %v into the silence was refused as %v, want %v", silence, got, want)
+		}
+	}
+}
