@@ -6,7 +6,7 @@
 
 | | commit | how much | result |
 | --- | --- | --- | --- |
-| `scripts/test` | 7cbf70a, 2a1857b, ba1cdb5 | three runs on a busy machine, with syncs of up to 1.6 s | **All failed.** One failure was a module that `./verify` did not know, since fixed. The rest were not diagnosed. Most were about time; `TestConformanceThroughPgBouncer` counted 62 for 57 after five statements had timed out. |
+| `scripts/test` | 7cbf70a, 2a1857b, ba1cdb5 | three runs on a busy machine, with syncs of up to 1.6 s | **All failed.** One failure was a module that `./verify` did not know, since fixed. The rest were not diagnosed. Most were about time; `TestConformanceThroughPgBouncer` counted 62 for 57 after five statements had timed out. That was the suite's mistake: it left out the parts whose calls had failed. |
 | Simulator | aa30f26 | seeds 11,000,001 to 11,013,340 and 11,100,001 to 11,136,000, and with steps 1,011,000,001 to 1,011,006,660 and 1,011,100,001 to 1,011,124,000 | No failure. |
 | Lab | aa30f26 | `draw` 12,001 to 12,020, and with steps 1,000,012,001 to 1,000,012,020 | No violation. The slowest transaction took 3.7 s to settle. |
 | Simulator | 4ce47d0 | seeds 9,000,001 to 9,050,000, and with steps 1,009,000,001 to 1,009,050,000 | **[One failed](#seeds-that-fail),** and missed P4. It has since been fixed. |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -244,6 +245,7 @@ var cases = []testCase{
 func concurrent(t *trial) {
 	const workers, epochs = 6, 30
 	var committed [workers]int64
+	var inDoubt atomic.Int64 // parts of which a call failed, and may have taken effect all the same
 	var wg sync.WaitGroup
 	for w := range workers {
 		wg.Go(func() {
@@ -251,6 +253,7 @@ func concurrent(t *trial) {
 				applied, err := contend(t, part(1, e, uint64(w), "yard"))
 				if err != nil {
 					t.Error(err)
+					inDoubt.Add(1)
 					return
 				}
 				if applied {
@@ -263,6 +266,13 @@ func concurrent(t *trial) {
 	var total int64
 	for _, n := range committed {
 		total += n
+	}
+	if doubt := inDoubt.Load(); doubt > 0 {
+		got, err := t.store.Count("yard", "k")
+		if t.must(err); got < total || got > total+doubt {
+			t.Errorf("the count of k in yard is %d, want %d to %d", got, total, total+doubt)
+		}
+		return
 	}
 	if total < epochs {
 		t.Errorf("%d parts committed, though each of %d epochs had one", total, epochs)
