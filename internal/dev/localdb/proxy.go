@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 )
 
@@ -15,6 +16,7 @@ type Proxy struct {
 	listener net.Listener
 	server   atomic.Pointer[Address]
 	wanted   atomic.Pointer[trap]
+	clients  sync.Map // its keys are the open *clientConn
 }
 
 type trap struct {
@@ -29,14 +31,20 @@ type Statement struct {
 	deliver chan struct{}
 }
 
-// A clientConn is a connection whose answers can be lost.
+// A clientConn is a connection whose answers can be lost or delayed.
 type clientConn struct {
 	net.Conn
-	muted atomic.Bool
+	hangUp func()
+	muted  atomic.Bool
+	silent atomic.Bool            // the server hears nothing either, not even that the connection has ended
+	delay  atomic.Pointer[func()] // is called before the next answer is passed on
 }
 
 func (m *clientConn) Write(b []byte) (int, error) {
-	if m.muted.Load() {
+	if delay := m.delay.Swap(nil); delay != nil {
+		(*delay)()
+	}
+	if m.muted.Load() || m.silent.Load() {
 		return len(b), nil
 	}
 	return m.Conn.Write(b)
@@ -67,6 +75,21 @@ func NewProxy(server Address) (_ *Proxy, err error) {
 // Redirect sends new connections to another server, as a failover does.
 func (p *Proxy) Redirect(server Address) { p.server.Store(&server) }
 
+// Silence is what the loss of a machine's power does to the connections that exist: neither end hears
+// anything more, until HangUp. New connections work.
+func (p *Proxy) Silence() {
+	for client := range p.clients.Range {
+		client.(*clientConn).silent.Store(true)
+	}
+}
+
+// HangUp breaks all the connections that exist, as the death of their process would.
+func (p *Proxy) HangUp() {
+	for client := range p.clients.Range {
+		client.(*clientConn).hangUp()
+	}
+}
+
 // Catch holds back the next statement that contains the text.
 func (p *Proxy) Catch(text string) <-chan *Statement { return p.set(text, false) }
 
@@ -85,6 +108,13 @@ func (s *Statement) HangUp() { _ = s.client.Close() }
 // Mute loses whatever the server says on that connection from now on.
 func (s *Statement) Mute() { s.client.muted.Store(true) }
 
+// DelayAnswer holds back what the server says next on that connection, until release is called.
+func (s *Statement) DelayAnswer() (answered <-chan struct{}, release func()) {
+	arrived, released := make(chan struct{}), make(chan struct{})
+	s.client.delay.Store(new(func() { close(arrived); <-released }))
+	return arrived, func() { close(released) }
+}
+
 // Deliver lets the statement go on to the server.
 func (s *Statement) Deliver() { close(s.deliver) }
 
@@ -95,15 +125,26 @@ func (p *Proxy) relay(client *clientConn, to Address) {
 		return
 	}
 	// The server is left to finish what it was sent, and to close the connection itself.
-	defer server.(*net.UnixConn).CloseWrite()
+	defer func() {
+		if !client.silent.Load() {
+			_ = server.(*net.UnixConn).CloseWrite()
+		}
+	}()
+	client.hangUp = func() { _, _ = client.Close(), server.Close() }
+	p.clients.Store(client, nil)
 	go func() {
-		_, _ = io.Copy(client, server)
-		_, _ = client.Close(), server.Close()
+		if _, _ = io.Copy(client, server); !client.silent.Load() {
+			client.hangUp()
+			p.clients.Delete(client)
+		}
 	}()
 	for buffer := make([]byte, 64<<10); ; {
 		n, err := client.Read(buffer)
 		if err != nil {
 			return
+		}
+		if client.silent.Load() {
+			continue
 		}
 		sent := 0
 		if t := p.wanted.Load(); t != nil && bytes.Contains(buffer[:n], t.text) && p.wanted.CompareAndSwap(t, nil) {

@@ -19,6 +19,19 @@ import (
 // An OpenDB is a store's function of that name.
 type OpenDB func(context.Context, string, ...keelwright.Option) (*sql.DB, *keelwright.Service, error)
 
+// Serve opens a database as the service "vessel", until the test ends.
+func (open OpenDB) Serve(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) (*sql.DB, error) {
+	profile, err := os.ReadFile(cluster.ServiceProfile("vessel"))
+	Check(t, err)
+	db, _, err := open(t.Context(), dsn, keelwright.WithProfile(profile))
+	if err != nil {
+		return nil, err
+	}
+	t.Cleanup(func() { Check(t, db.Close()) })
+	cluster.Await("vessel")
+	return db, nil
+}
+
 // An app is a client whose own database joins its transactions.
 type app struct {
 	*testing.T

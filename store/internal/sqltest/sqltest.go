@@ -252,3 +252,15 @@ func Go(f func() error) <-chan error {
 	go func() { result <- f() }()
 	return result
 }
+
+// Took returns how long the condition took to hold, or about the limit. It asks as often as a participant would.
+func Took(limit time.Duration, ok func() bool) time.Duration {
+	began := time.Now()
+	for !ok() && time.Since(began) < limit {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return time.Since(began).Round(100 * time.Millisecond)
+}
+
+// Name is that of the database, or in PostgreSQL of the schema.
+func (db *Database) Name() string { return db.name }
