@@ -20,6 +20,10 @@ type Limit struct {
 	unloaded time.Duration // how long an answer takes with no queue
 	cutAt    protocol.Time // a cut shows only in requests made after it, so earlier ones are not timed
 
+	// The latest run of answers that took less than unloaded.
+	quicker        int
+	slowestQuicker time.Duration
+
 	// This round, which lasts for one answer to fill the limit and for another to show the effect.
 	beganAt    protocol.Time
 	peak       int           // the most of the limit that was in use
@@ -81,10 +85,7 @@ func (l *Limit) Answered(now, askedAt protocol.Time, took time.Duration) {
 	if askedAt < l.cutAt {
 		return
 	}
-	// With so little in flight, a late answer means that it has become slower.
-	if took < l.unloaded || l.peak <= leastWhenLate && (l.unloaded == 0 || took > l.allowed()) {
-		l.unloaded = took
-	}
+	l.learnUnloaded(took)
 	l.answers, l.sum = l.answers+1, l.sum+took
 	if took > l.allowed() {
 		l.late(now, took, min(leastWhenLate, l.Max))
@@ -101,6 +102,29 @@ func (l *Limit) Answered(now, askedAt protocol.Time, took time.Duration) {
 	mean := max(l.sum/time.Duration(l.answers), 1)
 	times := min(max(float64(l.allowed())/float64(mean), 1.125), 1+float64(now-l.beganAt)/float64(MaxQueueTime), 2)
 	l.set(now, min(int(float64(l.Max)*times), max(2*l.peak, l.resting)))
+}
+
+// Resumed is Answered for a request whose work may have begun earlier, for somebody else. If that is quick, it
+// does not show that the work has become quicker.
+func (l *Limit) Resumed(now, askedAt protocol.Time, took time.Duration) {
+	l.Answered(now, askedAt, max(took, l.unloaded))
+}
+
+// learnUnloaded keeps track of how long an answer takes with no queue. If slow work were judged by one quick
+// answer, all the rest would be late and the limit would collapse. So it takes a run of them.
+func (l *Limit) learnUnloaded(took time.Duration) {
+	switch {
+	case took < l.unloaded && l.unloaded > MaxQueueTime/3:
+		if l.quicker, l.slowestQuicker = l.quicker+1, max(l.slowestQuicker, took); l.quicker < quickerRun {
+			return
+		}
+		l.unloaded = l.slowestQuicker
+	case took < l.unloaded:
+		l.unloaded = took
+	case l.peak <= leastWhenLate && (l.unloaded == 0 || took > l.allowed()):
+		l.unloaded = took // with so little in flight, a late answer means that it has become slower
+	}
+	l.quicker, l.slowestQuicker = 0, 0
 }
 
 // TimedOut says that a request was awaited in vain, or was turned away only after a long wait.

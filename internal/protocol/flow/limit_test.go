@@ -75,6 +75,54 @@ func TestAServiceThatBecomesSlowGetsAllThatItIsOfferedAgain(t *testing.T) {
 	}
 }
 
+// Now and then an answer is quick, because the service had begun on that transaction for another coordinator.
+func TestAQuickAnswerDoesNotCostASlowServiceItsLimit(t *testing.T) {
+	for name, oneIn := range map[string]int{"control: none is quick": 1 << 30, "one in a thousand is": 1000} {
+		t.Run(name, func(t *testing.T) {
+			l := NewLimit(RestingPerService)
+			var asked []protocol.Time
+			var part, answers, refused int
+			for now := time.Millisecond; now < time.Minute; now += time.Millisecond {
+				for ; len(asked) > 0 && now-asked[0] >= 2*time.Second; asked = asked[1:] {
+					l.Add(&part, -1)
+					l.Answered(now, asked[0], now-asked[0])
+					if answers++; answers%oneIn == 0 {
+						l.Answered(now, now-time.Millisecond, time.Millisecond)
+					}
+				}
+				if l.Admits(now, part, 0) {
+					l.Add(&part, 1)
+					asked = append(asked, now)
+				} else if now > 40*time.Second {
+					refused++
+				}
+			}
+			if refused > 0 {
+				t.Errorf("%d of the last 20,000 were refused, with a limit of %d", refused, l.Max)
+			}
+		})
+	}
+}
+
+// Or a queue could stand for as long as the answers once took.
+func TestAServiceThatIsQuickAgainIsHeldToThat(t *testing.T) {
+	l := NewLimit(RestingPerService)
+	var free protocol.Time
+	_, wait := drive(&l, func(now protocol.Time) protocol.Time {
+		if now < 4*time.Second {
+			return now + 2*time.Second
+		}
+		free = max(free, now) + 500*time.Microsecond
+		if now < 8*time.Second {
+			free = now + time.Millisecond
+		}
+		return free
+	})
+	if wait > 275*time.Millisecond {
+		t.Errorf("they waited %v", wait)
+	}
+}
+
 // Each batch has a large fixed cost, so the service keeps up only once requests wait for 200 ms or so.
 func TestAServiceThatNeedsLargeBatchesGetsThem(t *testing.T) {
 	l := NewLimit(RestingPerService)
