@@ -330,6 +330,33 @@ func TestAPrepareThatLandsLateIsReleased(t *testing.T) {
 	h.want("")
 }
 
+// docs/concepts/guarantees.md: "Work that is not prepared holds its locks for three seconds at most".
+func TestTheLeaseEndsAStatementWhileCommitsAreSlow(t *testing.T) {
+	for name, slow := range map[string]int{"every connection for outcomes is waiting": 8, "control: none is": 0} {
+		t.Run(name, func(t *testing.T) {
+			h := newHosted(t)
+			h.start()
+			nothing := statements(new(string))
+			h.handler.Store(&nothing)
+			for range slow { // as on a disk whose syncs are slow
+				caught := h.between.Catch("COMMIT PREPARED")
+				must(h.cluster.Client().Commit(t.Context(), keelwright.Op{Service: "yard"}))
+				defer (<-caught).Deliver()
+			}
+			go h.library.Do(stream.Request{Op: "run", TimeoutMs: 2500}, func(s *reference.Scope) error {
+				return statements(new(string), insert("a"), "SELECT pg_sleep(8)")(t.Context(), must(s.Database(t.Context())))
+			})
+			locked := func() bool { return h.value(`SELECT count(*) FROM pg_locks WHERE relation = 'keys'::regclass`) != "0" }
+			h.eventually("the work has its lock", locked)
+			began := time.Now()
+			h.eventually("the lock is released", func() bool { return !locked() })
+			if took := time.Since(began); took > 4*time.Second {
+				t.Errorf("the lock was held for %v", took.Round(time.Second))
+			}
+		})
+	}
+}
+
 func TestAFailoverKeepsWhatTheAgentVotedFor(t *testing.T) {
 	pair := must(localdb.NewPair(localdb.Postgres))
 	h := hostedOn(t, pair.Primary, pair)

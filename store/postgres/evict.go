@@ -33,8 +33,21 @@ func sessionOf(conn *pgx.Conn) session { return conn.PgConn().CustomData()[sessi
 // Evict implements [keelwright.Evictor] by having the server end the handler's session.
 func (s *Store) Evict(part keelwright.Part) bool { return s.handlers.Evict(part) }
 
+// endWait is how long end waits for a pooled connection. All of those may be waiting for the disk or a standby.
+const endWait = 50 * time.Millisecond
+
 func (s *Store) end(ctx context.Context, victim session) (gone bool, err error) {
-	err = s.outcomes.QueryRow(ctx, `SELECT count(pg_terminate_backend(pid)) = 0
+	query := s.outcomes.QueryRow
+	waiting, cancel := context.WithTimeout(ctx, endWait)
+	defer cancel()
+	if pooled, err := s.outcomes.Acquire(waiting); err == nil {
+		defer pooled.Release()
+		query = pooled.QueryRow
+	} else if own, err := pgx.ConnectConfig(ctx, s.plain); err == nil { // the server may have no room for one
+		defer own.Close(ctx)
+		query = own.QueryRow
+	}
+	err = query(ctx, `SELECT count(pg_terminate_backend(pid)) = 0
 		FROM pg_stat_activity WHERE pid = $1 AND (backend_xid::text::bigint = $2 OR backend_start = $3)`,
 		victim.pid, victim.xid, victim.started).Scan(&gone)
 	return gone, err

@@ -25,6 +25,10 @@ func NewGuest(ctx context.Context, call *keelwright.Call, work keelwright.Work) 
 	return &Guest{joined: joined{Session: w.session(), call: call, ctx: ctx}}, nil
 }
 
+// Configure has a statement run at the start of each of the guest's transactions, and before each statement
+// that is by itself. It is for a store whose AfterTx undoes it. If it fails, the work ends.
+func (g *Guest) Configure(statement string) { g.joined.settings = statement }
+
 // InTransaction reports whether Begin has succeeded, and End has yet to be called.
 func (g *Guest) InTransaction() bool { return g.tx != nil }
 

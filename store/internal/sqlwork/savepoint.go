@@ -40,6 +40,8 @@ type joined struct {
 	*Session
 	call *keelwright.Call
 	ctx  context.Context // the call's own, which ends with it
+
+	settings string // a statement that begins each of a guest's transactions
 }
 
 // lockOutside is lock, at a moment when the application has no transaction open.
@@ -75,16 +77,23 @@ func (s *Session) control(ctx context.Context, statement string) error {
 	return nil
 }
 
-// mark sets the savepoint. Releasing the last one can wait until now, and shares this round trip. In
+// mark sets the savepoint. Ending the last one can wait until now, and shares this round trip. In
 // MariaDB the new one replaces it.
-func (s *Session) mark(ctx context.Context) error {
+func (j joined) mark(ctx context.Context) error {
 	statement := setSavepoint
-	if s.stale && s.dialect.FailureSpreads {
-		statement = releaseSavepoint + "; " + setSavepoint
+	if j.stale && j.dialect.FailureSpreads {
+		statement = j.endStale() + "; " + setSavepoint
 	}
-	s.stale = true
-	return s.control(ctx, statement)
+	if j.settings != "" {
+		statement += "; " + j.settings
+	}
+	j.stale = true
+	return j.control(ctx, statement)
 }
+
+// endStale releases the savepoint of a statement that ran by itself. That was a transaction too, so what it
+// has set for the transaction ends with it.
+func (s *Session) endStale() string { return releaseSavepoint + "; " + s.dialect.AfterTx }
 
 // undo rolls the application's transaction back.
 func (s *Session) undo(ctx context.Context) error {
@@ -204,7 +213,11 @@ func (j joined) run(ctx context.Context, in *tx, query string, exec func(context
 func (j joined) readBeside(ctx context.Context, send func(context.Context, *sql.Conn) error) error {
 	bound, cancel := j.bind(ctx)
 	defer cancel()
-	if _, err := j.conn.ExecContext(bound, setSavepoint+"_read; "+j.dialect.ReadOnly); err != nil {
+	begin := setSavepoint + "_read; " + j.dialect.ReadOnly
+	if j.settings != j.open.settings {
+		begin += "; " + j.dialect.AfterTx + "; " + j.settings
+	}
+	if _, err := j.conn.ExecContext(bound, begin); err != nil {
 		return fmt.Errorf("%w (%v)", errOverlap, err) // the open transaction has failed
 	}
 	err := j.send(ctx, send)

@@ -131,6 +131,12 @@ func (s *Session) Use(ctx context.Context, use func(context.Context, *sql.Conn) 
 		return err
 	}
 	defer s.unlock()
+	if s.stale && s.dialect.FailureSpreads {
+		s.stale = false
+		if err := s.control(ctx, s.endStale()); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
 	err := use(ctx, s.conn)

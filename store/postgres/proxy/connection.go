@@ -129,7 +129,7 @@ func (c *connection) extended(message pgproto3.FrontendMessage) error {
 		if c.statements[m.Name] = s; s.verb != forward {
 			return c.answer(&pgproto3.ParseComplete{})
 		}
-		return c.queue(s, &pgproto3.Parse{Query: s.sql, ParameterOIDs: s.types})
+		return c.queue(s, m)
 	case *pgproto3.Bind:
 		s, err := c.statement(m.PreparedStatement)
 		if err != nil {

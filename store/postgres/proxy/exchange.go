@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -27,6 +28,31 @@ func (x *exchange) add(m pgproto3.FrontendMessage) (err error) {
 	return err
 }
 
+// parse has the server parse the statement, and describe it to the proxy: see [statement.keepColumns].
+func (x *exchange) parse() error {
+	x.parsed = true
+	return errors.Join(x.add(&pgproto3.Parse{Query: x.statement.sql, ParameterOIDs: x.statement.types}), x.add(&pgproto3.Describe{ObjectType: 'S'}))
+}
+
+// errColumnsChanged is PostgreSQL's own error, after which drivers prepare the statement again.
+var errColumnsChanged = &pgconn.PgError{Severity: "ERROR", Code: featureNotSupported, Routine: "RevalidateCachedQuery", Message: "cached plan must not change result type"}
+
+// keepColumns fails if the result's columns are not those that the statement first had, as after an ALTER TABLE.
+// The driver remembers their types, and would decode the new ones as the old.
+func (s *statement) keepColumns(description pgproto3.BackendMessage) error {
+	columns := "columns:"
+	if rows, ok := description.(*pgproto3.RowDescription); ok {
+		for _, field := range rows.Fields {
+			columns += fmt.Sprintf(" %q %d %d", field.Name, field.DataTypeOID, field.TypeModifier)
+		}
+	}
+	if s.columns != "" && s.columns != columns {
+		return errColumnsChanged
+	}
+	s.columns = columns
+	return nil
+}
+
 // queue adds a message to the pending exchange. That is not sent at once, since only the next message tells
 // whether its statement stands alone.
 func (c *connection) queue(s *statement, m pgproto3.FrontendMessage) error {
@@ -39,7 +65,7 @@ func (c *connection) queue(s *statement, m pgproto3.FrontendMessage) error {
 	x.statement = s
 	switch m := m.(type) {
 	case *pgproto3.Parse:
-		x.parsed = true
+		return x.parse()
 	case *pgproto3.Bind:
 		needsParse = true
 	case *pgproto3.Describe:
@@ -48,8 +74,8 @@ func (c *connection) queue(s *statement, m pgproto3.FrontendMessage) error {
 		x.executes = true
 	}
 	if needsParse && !x.parsed {
-		x.parsed, x.hideParse = true, true
-		if err := x.add(&pgproto3.Parse{Query: s.sql, ParameterOIDs: s.types}); err != nil {
+		x.hideParse = true
+		if err := x.parse(); err != nil {
 			return err
 		}
 	}
@@ -91,6 +117,7 @@ func (c *connection) relay(ctx context.Context, server *pgconn.PgConn, x exchang
 	if err := server.Frontend().Flush(); err != nil {
 		return nil, err
 	}
+	describing := x.parsed // the first description is the one that parse asked for
 	for start := len(c.out); ; {
 		message, err := server.ReceiveMessage(ctx)
 		if err != nil {
@@ -103,10 +130,22 @@ func (c *connection) relay(ctx context.Context, server *pgconn.PgConn, x exchang
 			}
 			return failure, nil
 		case *pgproto3.ErrorResponse:
-			failure = pgconn.ErrorResponseToPgError(m)
+			if failure == nil {
+				failure = pgconn.ErrorResponseToPgError(m)
+			}
 			continue
 		case *pgproto3.ParameterStatus:
 			continue
+		case *pgproto3.ParameterDescription:
+			if describing { // the driver goes on sending these types, so later uses must not infer others
+				x.statement.types = slices.Clone(m.ParameterOIDs)
+				continue
+			}
+		case *pgproto3.RowDescription, *pgproto3.NoData:
+			if describing {
+				describing, failure = false, x.statement.keepColumns(m)
+				continue
+			}
 		case *pgproto3.ParseComplete:
 			if x.hideParse {
 				continue
@@ -118,6 +157,9 @@ func (c *connection) relay(ctx context.Context, server *pgconn.PgConn, x exchang
 				return nil, refusal(featureNotSupported, fmt.Sprintf("%s does not work like this through the Keelwright agent: "+
 					"send BEGIN as a statement by itself, and leave prepared statements to the driver", m.CommandTag))
 			}
+		}
+		if failure != nil {
+			continue // the statement may have run, and is undone as any that fails
 		}
 		if c.reply(message); len(c.out)-start > maxMessageBytes {
 			return nil, refusal(programLimitExceeded, fmt.Sprintf("the Keelwright agent takes at most %d MiB of rows from one statement", maxMessageBytes>>20))

@@ -21,13 +21,14 @@ const (
 	refuse
 )
 
-// A statement is some SQL, and the types that the driver gave for its parameters.
+// A statement is some SQL, and the types of its parameters: those that the driver gave, and then all that the server inferred.
 type statement struct {
 	sql      string
 	types    []uint32
 	verb     verb
 	argument string // a token, a prepared statement's name, or the reason for a refusal
 	tag      string // with which it completes, unless it is forwarded
+	columns  string // of its result, when it was first parsed
 }
 
 const (

@@ -44,7 +44,7 @@ func (c *connection) carryOut(s *statement) error {
 	case c.status == failed:
 		return errFailed
 	case s.verb == begin:
-		// The savepoint waits for the first statement, since some drivers send BEGIN even before SET keelwright.scope.
+		// The savepoint waits for the first statement, since the connection may have no scope yet.
 		c.status = inTransaction
 	case s.verb == deallocate && s.argument == "":
 		clear(c.statements)
@@ -63,10 +63,8 @@ func (c *connection) setScope(token string) error {
 	if scope != nil && scope == c.scope {
 		return nil
 	}
-	if c.status == failed || c.hasSavepoint() {
-		c.status = idle
-		c.abandon()
-	}
+	c.status = idle // even a BEGIN with no statement yet was the last borrower's, and this one would never commit it
+	c.abandon()
 	if c.token, c.scope, c.guest = token, scope, nil; scope == nil {
 		return errScopeEnded
 	}
