@@ -64,8 +64,8 @@ const (
 	// minRound is the least time between two rises of a limit, so that each rests on many answers.
 	minRound = 10 * time.Millisecond
 
-	// quickerRun answers in a row show that slow work has become quicker. The lowest limit holds two such runs.
-	quickerRun = LeastInFlight / 2
+	// So many answers show that slow work has become quicker, unless as many others come between two of them.
+	quickerAnswers = 8
 
 	// A limit is cut only after lateFor without a prompt answer, so that a short stall does not cut it.
 	lateFor = 100 * time.Millisecond

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -20,9 +21,8 @@ type Limit struct {
 	unloaded time.Duration // how long an answer takes with no queue
 	cutAt    protocol.Time // a cut shows only in requests made after it, so earlier ones are not timed
 
-	// The latest run of answers that took less than unloaded.
-	quicker        int
-	slowestQuicker time.Duration
+	quicker      []time.Duration // the latest answers that took less than unloaded
+	sinceQuicker int             // the other answers since the last of those
 
 	// This round, which lasts for one answer to fill the limit and for another to show the effect.
 	beganAt    protocol.Time
@@ -111,20 +111,26 @@ func (l *Limit) Resumed(now, askedAt protocol.Time, took time.Duration) {
 }
 
 // learnUnloaded keeps track of how long an answer takes with no queue. If slow work were judged by one quick
-// answer, all the rest would be late and the limit would collapse. So it takes a run of them.
+// answer, all the rest would be late and the limit would collapse. So it takes several, close together.
 func (l *Limit) learnUnloaded(took time.Duration) {
 	switch {
-	case took < l.unloaded && l.unloaded > MaxQueueTime/3:
-		if l.quicker, l.slowestQuicker = l.quicker+1, max(l.slowestQuicker, took); l.quicker < quickerRun {
+	case took < l.unloaded:
+		if l.unloaded <= MaxQueueTime/3 { // such work is never late, whatever we take for quick
+			l.unloaded = took
 			return
 		}
-		l.unloaded = l.slowestQuicker
-	case took < l.unloaded:
-		l.unloaded = took
+		l.quicker = append(l.quicker, took)
+		if l.sinceQuicker = 0; len(l.quicker) == quickerAnswers {
+			slices.Sort(l.quicker)
+			l.unloaded, l.quicker = l.quicker[quickerAnswers/2], l.quicker[:0]
+		}
+		return
 	case l.peak <= leastWhenLate && (l.unloaded == 0 || took > l.allowed()):
-		l.unloaded = took // with so little in flight, a late answer means that it has become slower
+		l.unloaded, l.quicker = took, l.quicker[:0] // with so little in flight, a late answer means that it has become slower
 	}
-	l.quicker, l.slowestQuicker = 0, 0
+	if l.sinceQuicker++; l.sinceQuicker >= quickerAnswers {
+		l.quicker = l.quicker[:0]
+	}
 }
 
 // TimedOut says that a request was awaited in vain, or was turned away only after a long wait.
