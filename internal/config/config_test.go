@@ -105,6 +105,7 @@ func TestBadProfiles(t *testing.T) {
 		"line 1":                          "= nonsense\n" + good,
 		`unknown key "server.retension"`:  edit("retention =", "retension ="),
 		"odd number":                      edit("group_size = 3", "group_size = 2"),
+		"group_size is missing":           edit("group_size = 3", ""),
 		"must list all 3":                 edit(second, ""),
 		"acceptor 2 is not among":         edit(second, "", third, ""),
 		"in order of id":                  edit("id = 1", "id = 2"),

@@ -27,9 +27,9 @@ func TestAnUnknownFormatStopsTheServer(t *testing.T) {
 	}{
 		"label": {func(dir string) error {
 			line, _, _ := strings.Cut(string(must(os.ReadFile(filepath.Join(dir, "label")))), "\n")
-			line = strings.Replace(line, "format 1", "format 2", 1)
+			line = strings.Replace(line, "format 2", "format 3", 1)
 			return os.WriteFile(filepath.Join(dir, "label"), fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE([]byte(line))), 0o600)
-		}, "format 2"},
+		}, "format 3"},
 		"log record": {func(dir string) error {
 			log := must(wal.Open(vfs.Default, filepath.Join(dir, "log"), wal.Options{}, func(uint64, []byte) error { return nil }))
 			log.Append([]byte{wire.Version + 1})

@@ -23,7 +23,7 @@ import (
 )
 
 // Version is the format's version.
-const Version = 3
+const Version = 4
 
 var (
 	// ErrMalformed means that the bytes are not an envelope.

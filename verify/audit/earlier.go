@@ -12,9 +12,14 @@ import (
 	"strings"
 )
 
-// oldestCompatible is the first commit that has every format of today, and so the oldest build
-// from which a running cluster can be upgraded. docs/guides/releasing.md says why it is this one.
-const oldestCompatible = "81eaf825614e0d47316bec76eaeaecf6bcacd3db"
+// docs/guides/releasing.md says why these are the commits.
+const (
+	// oldestCompatible is the oldest build from which a running cluster can be upgraded. No earlier
+	// commit is promised to have today's formats, so until there is a release it is the last one.
+	oldestCompatible = "HEAD"
+	// lastIncompatible has the formats before today's. This build must refuse its data and its processes.
+	lastIncompatible = "df0bf7aff9b945c2e12bd6887455d78f5775458e"
+)
 
 // errNoHistory means that this copy of the source cannot supply an earlier commit.
 var errNoHistory = errors.New("this copy of the source lacks the history (in a shallow clone, run git fetch --unshallow)")

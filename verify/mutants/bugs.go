@@ -38,7 +38,7 @@ var basicBugs = []bug{
 		{protocol, "!p.Ballot.Less(in.Promised(d)),", "true,"}, // or an assertion would stop it
 	}},
 	{"accepted-value-ignored", "Phase 1 ignores what was accepted before.", []edit{
-		{protocol, "accepted = p.best.Votes.Outcome()", ""},
+		{protocol, "value := p.accepted()", "value := protocol.Undecided"},
 	}},
 	{"no-takeover", "Nobody runs a ballot for a dead coordinator.", []edit{
 		{protocol, "case len(c.parts) == 0 && tk.now < c.graceUntil:", "case len(c.parts) == 0:\ntk.yield(c, tk.now+tk.backOff(c))\ncase false:"},

@@ -93,19 +93,28 @@ var recoveryBugs = []bug{
 		{protocol, "if ballot.Less(m.Promised) {", "if m.Promised = ballot; false {"},
 	}},
 	{"register-value-ignored", "Phase 1 ignores what the participants have accepted.", []edit{
-		{protocol, "value = p.bestReported.Outcome", ""},
+		{protocol, "value = p.highestRegister().Outcome", ""},
 	}},
 	{"held-parts-abort", "With nothing accepted, phase 1 aborts though every part is held.", []edit{
 		{protocol, "case value == protocol.Undecided && p.AllPrepared():", "case false:"},
 	}},
-	{"veto-does-not-override", "Phase 1 prefers an accepted commit to a participant's veto.", []edit{
-		{protocol, "case p.evidence.vetoed:\n\t\tvalue = protocol.Aborted", "case false:"},
+	{"veto-overrules-acceptors", "Phase 1 prefers a participant's veto to an accepted commit.", []edit{
+		{protocol, "case value != protocol.Undecided:\n\tcase p.evidence.vetoed:", "case value != protocol.Undecided && !p.evidence.vetoed:\ncase p.evidence.vetoed:"},
+	}},
+	{"dissenter-counts", "A participant counts in phase 1, though its register contradicts the acceptors.", []edit{
+		{protocol, "counted := p.reported &^ p.dissenters()", "counted := p.reported"},
+	}},
+	{"register-before-majority", "The participants are sent a proposal that no majority has accepted.", []edit{
+		{protocol, "if c.Phase() == paxos.Accepting && !co.peers.isMajority(c.tally.Heard()) {", "if false {"},
+	}},
+	{"split-ballot-0-commits", "With both values in ballot 0, a bare majority takes the commit.", []edit{
+		{protocol, "case p.splitInZero():", "case false:"},
 	}},
 	{"veto-counts-for-commit", "A veto counts as an answer whatever is proposed.", []edit{
-		{protocol, "o == protocol.Aborted && e.vetoed ||", "e.vetoed ||"},
+		{protocol, "return o == protocol.Aborted && e.vetoed\n", "return e.vetoed\n"},
 	}},
 	{"applied-counts-for-abort", "So does a part that has committed.", []edit{
-		{protocol, `o == protocol.Committed && e.appliedBy != "" && !e.vetoed`, `e.appliedBy != "" && !e.vetoed`},
+		{protocol, "return o == protocol.Committed\n", "return true\n"},
 	}},
 	{"forgotten-aborts", "A part below the floor is taken for one that was never prepared.", []edit{
 		{protocol, "p.evidence.forgotten = true", "p.evidence.vetoed = true"},

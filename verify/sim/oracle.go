@@ -37,6 +37,7 @@ type transaction struct {
 	votes     map[string][2]bool // by service: whether it ever voted no, and yes
 	ballots   map[protocol.Ballot]*acceptance[protocol.Outcome]
 	vetoed    acceptance[protocol.Outcome] // the abort that ballot 0 may carry beside its commit
+	shown     [protocol.Expired]bool       // the outcomes that its services have shown to an acceptor; see disputes.go
 	saved     protocol.Outcome
 	holders   []holders // each time that F+1 sound disks have accepted an outcome in one ballot
 }
@@ -316,18 +317,7 @@ func (w *world) onVote(s *store, part protocol.Part, prepared bool) {
 
 // onHeardFromStore checks that what an honest participant says of a veto or a register is on its disk.
 func (w *world) onHeardFromStore(m protocol.Message) {
-	if direct, ok := m.(protocol.DirectVote); ok {
-		m = direct.Vote
-	}
-	var r protocol.Report
-	switch m := m.(type) {
-	case protocol.Report:
-		r = m
-	case protocol.Vote:
-		if r.ID, r.Service = m.ID, m.Service; m.Vetoed {
-			r.State = protocol.PartVetoed
-		}
-	}
+	r := asReport(m)
 	if r.State != protocol.PartVetoed && r.State != protocol.PartHeld {
 		return
 	}

@@ -90,6 +90,9 @@ func (t tap) deliver(now protocol.Time, from protocol.Peer, m protocol.Message) 
 	if len(w.hostiles) > 0 && w.now < w.revokedAt {
 		w.overhear(sender.Role, m)
 	}
+	if sender.Role == protocol.RoleParticipant {
+		w.noteShown(m)
+	}
 	if sender.Role == protocol.RoleParticipant && !slices.Contains(sender.Services, w.stolen) {
 		w.onHeardFromStore(m)
 	}

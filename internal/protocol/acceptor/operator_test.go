@@ -130,3 +130,43 @@ func TestAnswersFromBeforeASeriesWasKnownAreNoWideQuorum(t *testing.T) {
 		t.Errorf("it proposed %+v on the word of two lost disks", m)
 	}
 }
+
+// A spillingArchive is a bench's storage that keeps what is spilled.
+type spillingArchive struct {
+	*bench
+	spilled map[protocol.Epoch]protocol.EpochRecord
+}
+
+func (a spillingArchive) Spill(r protocol.EpochRecord) { a.spilled[r.Epoch] = r }
+
+func (a spillingArchive) Spilled(e protocol.Epoch) (protocol.EpochRecord, bool) {
+	r, ok := a.spilled[e]
+	return r, ok
+}
+
+// operator.go: "Neither overrules an outcome that the acceptors know."
+func TestNothingIsForcedAgainstAnOutcomeInASpilledEpoch(t *testing.T) {
+	for name, spill := range map[string]bool{"control": false, "spilled": true} {
+		b := newBench()
+		b.storage = spillingArchive{b, map[protocol.Epoch]protocol.EpochRecord{}}
+		id := b.twoLostDisks(func(id protocol.ID) {
+			b.coordinator.newCoordination(b.ledger.epoch(id.Epoch), id)
+			b.hear(1, 1, protocol.Decision{ID: id, Outcome: protocol.Committed})
+		})
+		if spill {
+			b.ledger.spill(b.ledger.epoch(id.Epoch))
+		}
+		if got := b.Inspect(id).Outcome; got != protocol.Committed {
+			t.Fatalf("%s: the outcome is %v", name, got)
+		}
+		if b.Force(b.now, id, false) != nil {
+			continue
+		}
+		b.Connected(b.now, 1000, protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"yard"}})
+		b.hear(1, 1, protocol.Phase1b{ID: id, Promised: forcedBallot})
+		b.hear(1, 2, protocol.Phase1b{ID: id, Promised: forcedBallot})
+		b.run()
+		told, _ := took[protocol.Decision](b)
+		t.Errorf("%s: the acceptor knows that it committed, took an order to abort, and told the service %v", name, told.Outcome)
+	}
+}

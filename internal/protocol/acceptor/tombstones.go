@@ -3,14 +3,12 @@
 package acceptor
 
 import (
-	"slices"
-
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/retention"
 )
 
-// A series whose lists have all been dropped leaves a tombstone: its name and reach. That is kept
-// for good. Without it a late question would go unanswered, and a member back from a long absence
+// A series whose lists have all been dropped leaves a tombstone: its name, its reach and its services.
+// That is kept for good. Without it a late question would go unanswered, and a member back from a long absence
 // could have the epochs decided afresh. Each restart leaves a few, so they must cost little:
 // maintenance skips them, and they travel only to a member that seems to lack some, at a steady pace.
 
@@ -44,12 +42,11 @@ func (cu *catchUp) sendTombstones() {
 		if !cu.peers.reachable(i) || m.Stalled {
 			continue
 		}
-		rest := max(0, len(m.untold)-tombstonesPerRound)
-		for _, s := range slices.Backward(m.untold[rest:]) {
-			if s.finished() {
+		for room := tombstonesPerRound; room > 0 && len(m.untold) > 0; m.untold = m.untold[:len(m.untold)-1] {
+			s := m.untold[len(m.untold)-1]
+			if room -= s.weight(); s.finished() {
 				cu.peers.send(i, s.Series)
 			}
 		}
-		m.untold = m.untold[:rest]
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
 // A store answers inquiries for a service: it holds some parts, and vetoes any other.
@@ -394,5 +395,46 @@ func TestAServiceThatClaimsToHaveForgottenCausesOneBallot(t *testing.T) {
 	rogue.say(g.askAbout(e, "rogue"))
 	if g.run(5 * time.Second); g.members[0].Stats().Ballots != 1 {
 		t.Errorf("%d ballots were begun", g.members[0].Stats().Ballots)
+	}
+}
+
+// A transaction commits only if every participant voted prepared (P1), and the lists that a revoked service appears in
+// can be freed by giving it a new credential (docs/concepts/security.md). While an acceptor is away, a service invents a
+// roster whose first name is not its own but has the same CRC-32, which anybody can arrange. Its answer to a lookup by
+// id alone is then counted for that name. In the control the first name is its own.
+func TestAServiceCannotAnswerForANameWithItsChecksum(t *testing.T) {
+	const own, invented = "plumless", "buckeroo"
+	for name, names := range map[string][]string{"control": {own}, "an invented name": {invented, own}} {
+		t.Run(name, func(t *testing.T) {
+			epochs := acceptor.EpochConfig{Length: 300 * ms, Transactions: 64, SubmitWindow: time.Second, LogRecords: 1 << 20}
+			g := newGroup(t, settings{epochs: epochs, retention: time.Second})
+			m, rogue := g.mint(g.client(0, "web").epoch, nil, names...), g.service(0, "stolen", own)
+			rogue.react = func(message protocol.Message) {
+				if q, ok := message.(protocol.Inquiry); ok && q.Service == own {
+					rogue.say(protocol.Report{ID: m.ID, Service: own, State: protocol.PartCommitted})
+					rogue.say(protocol.Report{ID: m.ID, Service: own, State: protocol.PartCommitted, Roster: m.Roster()})
+				}
+			}
+			g.crash(2)
+			rogue.say(protocol.Ask{ID: m.ID})
+			if g.run(time.Second); len(names) > 1 && rogue.told[m.ID] == protocol.Committed {
+				t.Errorf("a transaction of %q has committed on the word of %s alone", names, own)
+			}
+
+			g.revoke("stolen")
+			g.start(2)
+			for i := range g.members {
+				honest := g.service(i, "new key", own)
+				honest.react = func(message protocol.Message) {
+					if floors, ok := message.(protocol.Floors); ok {
+						honest.say(protocol.Settled(floors))
+					}
+				}
+			}
+			g.run(2 * time.Minute)
+			if list, kept := g.members[0].lists[m.ID.Epoch]; kept {
+				t.Errorf("long after the retention, and though the service has settled, the epoch's list is still kept for %q", list.Services)
+			}
+		})
 	}
 }

@@ -1,0 +1,180 @@
+package protocol_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/knownbug"
+)
+
+// With F+1 disks known to be bad, "transactions wait rather than guess". Here B helps to abort t1 in a series that it has
+// yet to be told of, so it cannot tell the two new disks that the series is older than they are.
+func TestTwoLostDisksDoNotContradictAnAbortInASeriesThatTheThirdNeverHeardOf(t *testing.T) {
+	withControl(t, "B hears of the series", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		if r.down("A"); !isControl {
+			r.delay("B", "Catalog Series Extend")
+		}
+		r.up("A")
+		r.run(20 * time.Millisecond)
+		r.delay("A", "Vote")
+		r.delay("port vessel", "Decision")
+		r.process("A").acceptor().GiveUp(r.now, r.submit("A"))
+		r.run(0)
+		if isControl {
+			r.require("client is told t1 aborted (port timeout)")
+		}
+
+		r.down("A", "C", "port", "vessel")
+		r.lose()
+		r.wipe("A", "C")
+		r.up("A", "C")
+		r.run(time.Second)
+		r.isolate("B")
+		r.up("port", "vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// Both services have applied t1, are up, and still have it in their records of duplicates.
+func TestALookupDoesNotSayAbortedOfWhatEveryServiceHasApplied(t *testing.T) {
+	for _, x := range []struct{ name, old, empty string }{
+		{"control, one old disk", "B", ""},
+		{"an old disk and then an empty one", "B", "A"},
+		{"every disk loses its last writes", "A B C", ""},
+	} {
+		t.Run(x.name, func(t *testing.T) {
+			if !strings.HasPrefix(x.name, "control") {
+				knownbug.Fails(t, "core-8")
+			}
+			r := startRig(t, rigSetup{})
+			r.isolate("C")
+			for _, p := range r.processes[:3] {
+				p.backup = p.log.clone()
+			}
+			r.submit("A")
+			r.require("client is told t1 committed", "port applies t1", "vessel applies t1")
+			r.run(time.Second)
+
+			r.down("A", "B", "C")
+			for _, name := range strings.Fields(x.old) {
+				r.process(name).log = r.process(name).backup
+			}
+			r.wipe(strings.Fields(x.empty)...)
+			r.heal()
+			r.up("A", "B", "C")
+			r.run(10 * time.Second)
+			r.lookUp()
+			r.requireOneOutcome()
+		})
+	}
+}
+
+// The services' disks are honest, so between them they know the outcome. vessel only takes longer to start.
+func TestEveryDiskLosingItsLastWritesDoesNotSplitATransaction(t *testing.T) {
+	withOpenBug(t, "core-8", "vessel is back at once", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		for _, p := range r.processes[:3] {
+			p.backup = p.log.clone()
+		}
+		r.delay("vessel", "Decision")
+		r.submit("A")
+		r.require("client is told t1 committed", "port applies t1")
+
+		r.down("A", "B", "C", "vessel")
+		r.lose()
+		for _, p := range r.processes[:3] {
+			p.log = p.backup
+		}
+		if r.up("A", "B", "C"); !isControl {
+			r.run(5 * time.Second)
+		}
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// C was replaced, and the group caught up. Later A loses its directory, and meets only the old C.
+func TestAReplacedMachineThatReturnsCannotChangeAnOutcome(t *testing.T) {
+	withOpenBug(t, "core-9", "A meets the new C", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.down("C")
+		r.up("C2")
+		r.run(30 * time.Second)
+		if st := r.process("C2").acceptor().Status(); !st.Joined || st.MissingLists+st.EpochsBeforeRestart > 0 {
+			t.Fatal("the replacement has not caught up")
+		}
+		r.delay("A", "Vote")
+		r.delay("port vessel", "Decision")
+		r.process("A").acceptor().GiveUp(r.now, r.submit("A"))
+		r.run(0)
+		r.require("client is told t1 aborted (port timeout)")
+
+		r.down("A", "B", "C2", "port", "vessel")
+		r.lose()
+		r.wipe("A")
+		r.up("A", map[bool]string{true: "C2", false: "C"}[isControl], "port", "vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// "An acceptor can forget only by restarting" is not so of a virtual machine whose snapshot includes its memory. One
+// acceptor is put back by half a minute, and no other disk is bad. C has seen it get further.
+func TestOneAcceptorResumedFromASnapshotCannotChangeAnOutcome(t *testing.T) {
+	withControl(t, "the snapshot is of its disk alone", func(t *testing.T, isControl bool) {
+		r, same := startRig(t, rigSetup{}), startRig(t, rigSetup{})
+		r.run(30 * time.Second)
+		r.isolate("C")
+		same.isolate("C")
+		same.isolate("B")
+		snapshot := same.process("B")
+
+		r.delay("port vessel", "Decision")
+		r.submit("A")
+		r.require("client is told t1 committed")
+		r.down("A", "B")
+		r.lose()
+		snapshot.world, r.processes[1], r.layouts[snapshot] = r.world, snapshot, same.layouts[snapshot]
+		if isControl {
+			r.down("B")
+			r.up("B")
+		}
+		r.heal()
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// "Locks are released even if the majority does include up to F bad disks." This is testdata/series_nobody_knows.txt,
+// in a group that began on empty volumes, as every group that the Helm chart makes does.
+func TestAGroupThatBeganOnEmptyVolumesSurvivesOneLostDisk(t *testing.T) {
+	withOpenBug(t, "core-10", "the disks were formatted by init", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{emptyVolumes: !isControl})
+		for _, name := range []string{"A", "B", "C"} { // a long and healthy life
+			r.down(name)
+			r.up(name)
+			r.run(rigRetention)
+		}
+		r.isolate("B")
+		r.down("A", "C")
+		r.up("A", "C")
+		r.run(time.Second)
+		r.delay("port vessel", "Decision")
+		r.submit("C")
+		r.require("client is told t1 committed")
+
+		r.down("A", "C")
+		r.lose()
+		r.wipe("A")
+		r.up("A")
+		r.heal()
+		r.run(time.Minute)
+		if !r.saw("port applies t1") || !r.saw("vessel applies t1") {
+			t.Error("a majority with one bad disk and both services have talked for a minute, and the locks are still held")
+		}
+	})
+}

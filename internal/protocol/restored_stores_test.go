@@ -1,0 +1,124 @@
+package protocol_test
+
+import (
+	"bytes"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+// Every acceptor has the commit on a whole disk, and nobody lies. Only vessel's store has gone back in time,
+// as after a failover to an asynchronous standby. That may cost vessel its part, and must cost nobody else theirs.
+func TestAServiceThatLostItsPartCannotUndoASavedCommit(t *testing.T) {
+	withControl(t, "A returns too", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		vessel := r.process("vessel").store
+		before := vessel.disk.clone()
+		r.delay("port vessel", "Decision")
+		r.submit("A")
+		r.require("client is told t1 committed")
+
+		r.down("A", "B", "vessel")
+		r.lose()
+		vessel.memory, vessel.disk = before.clone(), before
+		if r.up("B"); isControl {
+			r.up("A")
+		}
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.lookUp()
+		r.requireOneOutcome()
+	})
+}
+
+// vessel is started on the wrong directory, or a second replica is given a store of its own. The empty store holds
+// nothing, and says so in the service's name. The real store is never harmed.
+func TestAnEmptyStoreCannotSettleForTheRealOne(t *testing.T) {
+	withControl(t, "vessel is only away", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		r.run(30 * time.Second) // the real store has settled some epochs
+		r.delay("vessel", "Decision")
+		r.submit("A")
+		r.require("client is told t1 committed", "port applies t1")
+		r.down("vessel")
+		r.lose()
+
+		vessel := r.process("vessel")
+		real := vessel.store
+		if !isControl {
+			vessel.store = &store{owner: vessel}
+			r.up("vessel")
+		}
+		r.run(2 * rigRetention)
+		r.down("vessel")
+		vessel.store = real
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// The copy has all that is needed to apply the part. The acceptors no longer know the outcome, so it must not be guessed.
+func TestARestoredStoreDoesNotDiscardACommittedPart(t *testing.T) {
+	withControl(t, "the copy is restored within the retention", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		vessel := r.process("vessel").store
+		r.delay("vessel", "Decision")
+		r.submit("A")
+		backup := vessel.disk.clone()
+		r.lose()
+		r.run(30 * time.Second)
+		r.require("client is told t1 committed", "port applies t1", "vessel applies t1")
+		if !isControl {
+			r.run(2 * rigRetention)
+		}
+		r.down("vessel")
+		vessel.memory, vessel.disk = backup.clone(), backup
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// This one passes. It shows what no design can do. If vessel's store goes back in time along with the acceptors' disks
+// that are in reach, a commit that was told leaves all of them as does a transaction that vessel never heard of. That
+// second history has no bad disk, so P4 demands a decision and P1 an abort.
+func TestACommitThatBothDisksAndAStoreLostLooksLikeNoCommit(t *testing.T) {
+	for _, x := range []struct{ name, cutOff, old, inReach string }{
+		{"one old disk, and an acceptor away", "C", "B", "B C"},
+		{"every disk loses its last writes", "", "A B C", "A B C"},
+	} {
+		history := func(committed bool) (disks [][]byte, stores []contents) {
+			r := startRig(t, rigSetup{})
+			if x.cutOff != "" {
+				r.isolate(x.cutOff)
+			}
+			for _, p := range r.processes[:3] {
+				p.backup = p.log.clone()
+			}
+			vessel := r.process("vessel").store
+			before := vessel.disk.clone()
+			if r.delay("port vessel", "Decision"); !committed {
+				r.delay("vessel", "Prepare")
+			}
+			r.submit("A")
+			if r.down("A", "B", "C", "port", "vessel"); committed {
+				r.require("client is told t1 committed")
+				vessel.disk = before
+				for name := range strings.FieldsSeq(x.old) {
+					r.process(name).log = r.process(name).backup
+				}
+			}
+			for name := range strings.FieldsSeq(x.inReach) {
+				disks = append(disks, bytes.Join(r.process(name).log.records, nil))
+			}
+			return disks, []contents{r.process("port").store.disk, vessel.disk}
+		}
+		disks1, stores1 := history(true)
+		disks2, stores2 := history(false)
+		if !reflect.DeepEqual(disks1, disks2) || !reflect.DeepEqual(stores1, stores2) || len(stores1[0].held) != 1 {
+			t.Errorf("%s: the two histories can be told apart", x.name)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+)
+
+// Two of three disks are lost, and the group is being retired when a service comes back. That is the same promise.
+func TestRetiringAGroupThatLostTwoDisksDoesNotChangeAnOutcome(t *testing.T) {
+	withControl(t, "the group is not retired", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{groups: 2})
+		r.run(30 * time.Second) // the series has some lists to hand over
+		r.delay("A B", "Phase2a")
+		r.submit("C") // only C accepts the commit
+		r.down("C", "vessel")
+		r.lose()
+		r.run(2 * time.Second)
+		r.require("client is told t1 aborted (vessel unreachable)", "port discards t1")
+
+		r.down("A", "B")
+		r.wipe("A", "B")
+		r.up("A", "B", "C")
+		r.run(30 * time.Second)
+		if !isControl {
+			r.retireInto(1)
+		}
+		r.run(10 * time.Second)
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.lookUp()
+		r.requireOneOutcome()
+	})
+}
+
+// Run again, `keelwright retire` chooses the youngest group that is healthy by then. No disk is bad. A group that is
+// Recovering is refused every `keelwright replace`, and one with missing lists never finishes one.
+func TestAGroupThatIsNoLongerTheSuccessorMissesNoLists(t *testing.T) {
+	withControl(t, "the successor stays the same", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{groups: 3})
+		r.run(30 * time.Second)
+		r.delay("A B C", "Fetch") // an hour's lists take minutes to copy
+		r.retireInto(1)
+		r.run(30 * time.Second)
+		if !isControl {
+			r.retireInto(2)
+		}
+		r.run(time.Second)
+		for _, name := range []string{"A", "B", "C"} { // a moment's cut
+			r.isolate(name)
+		}
+		r.lose()
+		r.heal()
+		r.run(30 * time.Second)
+		if !r.process("D").acceptor().Layout().Retired(0) {
+			t.Fatal("group 0 has not retired")
+		}
+		r.run(3*rigRetention + 500*time.Millisecond) // between two of its own closings
+		for _, name := range []string{"D", "E", "F"} {
+			if st := r.process(name).acceptor().Status(); st.MissingLists > 0 || st.Recovering {
+				t.Errorf("long after the retirement, %s misses %d lists, and Recovering is %v", name, st.MissingLists, st.Recovering)
+			}
+		}
+	})
+}
