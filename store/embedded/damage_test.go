@@ -1,15 +1,23 @@
 package embedded
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 // history returns a closed store's files at two times, between which its log was trimmed.
@@ -173,4 +181,180 @@ func TestOneOwnerAtATime(t *testing.T) {
 	wantErr(t, prepare(t.Context(), db, 1, lock), ErrClosed)
 	wantErr(t, db.Sync(t.Context()), ErrClosed)
 	open(t, fs, nil)
+}
+
+// ErrDamaged: "The store stops rather than guess, since it may have lost a vote or a commit."
+func TestAFlippedBitInASyncedVoteIsNoticed(t *testing.T) {
+	t.Parallel()
+	for name, later := range map[string]bool{"control: something was synced after it": true, "nothing was synced after it": false} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			db := openOnDisk(t, dir)
+			check(t, errors.Join(db.Prepare(t.Context(), keelwright.Request{Part: part(1)}), db.Sync(t.Context())))
+			if later {
+				check(t, db.Update(t.Context(), "yard", func(tx *Tx) error { return tx.Add("other", 1) }))
+			}
+			time.Sleep(2 * time.Second) // the store's upkeep has long finished
+			crashed := copyAsKilled(t, dir)
+			flip(t, filepath.Join(crashed, "log", "*.wal"), func(data []byte) int { return bytes.Index(data, []byte("booked")) })
+
+			db, err := Open(crashed, nil)
+			if errors.Is(err, ErrDamaged) {
+				return
+			}
+			check(t, err)
+			defer db.Close()
+			if held, err := db.Held(t.Context()); len(held) != 1 {
+				t.Errorf("Open reported nothing, and the part for which the service voted is gone: it holds %d parts (%v)", len(held), err)
+			}
+		})
+	}
+}
+
+// The crash comes at once, so nothing in the log or its manifest says that the vote's sync had returned.
+func TestADamagedBlockLosesNoVoteHoweverSoonTheCrashComes(t *testing.T) {
+	crashed, path, vote := crashAfterAVote(t)
+	for name, block := range map[string]int{"its first block": vote, "the next": vote + blockBytes} {
+		t.Run(name, func(t *testing.T) { wantVoteOrDamage(t, erase(t, crashed, path, block, blockBytes), false) })
+	}
+}
+
+// A disk that loses all that was written for the last sync is, bit for bit, one that crashed before that write.
+func TestTheLossOfAWholeSyncedWriteIsNoticed(t *testing.T) {
+	t.Run("once the store has been idle", func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		db := open(t, fs, scripted)
+		manifest := contents(t, fs, "db/log/manifest")
+		check(t, errors.Join(prepare(t.Context(), db, 1, book), db.Sync(t.Context())))
+		crashed := fs.CrashClone(vfs.CrashCloneCfg{})
+		for giveUp := time.Now().Add(30 * time.Second); bytes.Equal(manifest, contents(t, crashed, "db/log/manifest")) && time.Now().Before(giveUp); {
+			time.Sleep(10 * time.Millisecond)
+			crashed = fs.CrashClone(vfs.CrashCloneCfg{})
+		}
+		path, vote := findVote(t, crashed)
+		wantVoteOrDamage(t, erase(t, crashed, path, vote, 2*blockBytes), true)
+	})
+	t.Run("straight after the sync", func(t *testing.T) {
+		knownbug.Fails(t, "disk-10")
+		crashed, path, vote := crashAfterAVote(t)
+		wantVoteOrDamage(t, erase(t, crashed, path, vote, 2*blockBytes), true)
+	})
+}
+
+const blockBytes = 4 << 10
+
+func book(tx *Tx) error { return tx.Add("booked", 1) }
+
+// crashAfterAVote returns the disk as it was when a vote's sync returned, and where the vote is.
+func crashAfterAVote(t *testing.T) (crashed *vfs.MemFS, path string, offset int) {
+	fs := vfs.NewCrashableMem()
+	db := open(t, fs, scripted)
+	db.checkpointer.Lock() // holds up the store's upkeep
+	defer db.checkpointer.Unlock()
+	check(t, errors.Join(prepare(t.Context(), db, 1, book), db.Sync(t.Context())))
+	crashed = fs.CrashClone(vfs.CrashCloneCfg{})
+	path, offset = findVote(t, crashed)
+	return crashed, path, offset
+}
+
+func findVote(t *testing.T, fs vfs.FS) (path string, offset int) {
+	path = "db/log/00000001.wal"
+	if offset = bytes.Index(contents(t, fs, path), []byte("booked")); offset < 0 {
+		t.Fatal("the vote is not in the log")
+	}
+	return path, offset / blockBytes * blockBytes
+}
+
+func contents(t *testing.T, fs vfs.FS, path string) []byte {
+	f, err := fs.Open(path)
+	check(t, err)
+	data, err := io.ReadAll(f)
+	check(t, errors.Join(err, f.Close()))
+	return data
+}
+
+// erase returns a copy of the disk, with zeros in part of a file.
+func erase(t *testing.T, fs *vfs.MemFS, path string, offset, length int) *vfs.MemFS {
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	check(t, err)
+	_, err = f.WriteAt(make([]byte, length), int64(offset))
+	check(t, errors.Join(err, f.Close()))
+	return fs
+}
+
+func wantVoteOrDamage(t *testing.T, fs vfs.FS, mayRefuse bool) {
+	db, err := Open("db", nil, WithFS(fs), small)
+	if mayRefuse && errors.Is(err, ErrDamaged) {
+		return
+	}
+	check(t, err)
+	defer db.Close()
+	if held, err := db.Held(t.Context()); len(held) != 1 {
+		t.Errorf("Open reported nothing, and the part for which the service voted is gone: it holds %d parts (%v)", len(held), err)
+	}
+}
+
+// The store is a service's only copy of its data. When it finds damage it should stop, and destroy nothing.
+func TestAnOpenThatFindsDamageDeletesNoTable(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(t *testing.T, tables string){
+		"one bit of the manifest is wrong": func(t *testing.T, tables string) {
+			flip(t, filepath.Join(tables, "MANIFEST-*"), func(data []byte) int { return len(data) / 4 })
+		},
+		"the log is missing too": func(t *testing.T, tables string) {
+			flip(t, filepath.Join(tables, "MANIFEST-*"), func(data []byte) int { return len(data) / 4 })
+			check(t, os.RemoveAll(filepath.Join(tables, "..", "log")))
+		},
+		"the empty file that names the manifest is missing": func(t *testing.T, tables string) {
+			for _, path := range glob(t, filepath.Join(tables, "marker.manifest.*")) {
+				check(t, os.Remove(path))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			db := openOnDisk(t, dir)
+			for i := range 24 { // enough for a few flushes and for the log to be trimmed, but not for a compaction
+				check(t, db.Update(t.Context(), "yard", func(tx *Tx) error {
+					return errors.Join(tx.Add(strconv.Itoa(i), 1), tx.Put("filler", make([]byte, 1<<20)))
+				}))
+				time.Sleep(50 * time.Millisecond)
+			}
+			check(t, db.Close())
+			tables := filepath.Join(dir, "tables")
+			before := glob(t, filepath.Join(tables, "*.sst"))
+			harm(t, tables)
+
+			_, err := Open(dir, nil)
+			if err == nil {
+				t.Fatal("the set-up failed: Open succeeded")
+			}
+			if after := glob(t, filepath.Join(tables, "*.sst")); len(after) < len(before) {
+				t.Errorf("Open left %d of the %d tables, which were intact, and failed: %v", len(after), len(before), err)
+			}
+		})
+	}
+}
+
+// flip flips one bit in each file in which where finds a place.
+func flip(t *testing.T, pattern string, where func([]byte) int) {
+	flipped := false
+	for _, path := range glob(t, pattern) {
+		data, err := os.ReadFile(path)
+		check(t, err)
+		if i := where(data); i >= 0 {
+			data[i], flipped = data[i]^1, true
+			check(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+	if !flipped {
+		t.Fatalf("found nothing to damage in %s", pattern)
+	}
+}
+
+func glob(t *testing.T, pattern string) []string {
+	paths, err := filepath.Glob(pattern)
+	check(t, err)
+	return paths
 }

@@ -104,3 +104,22 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestALogThatWritesTwiceSurvivesEveryFlippedByteOfABatch(t *testing.T) {
+	fs, l := fresh(t)
+	l.opts.Twice = true
+	for range 3 {
+		_, err := appendAndSync(l, 2)
+		must(t, err)
+	}
+	path := l.path(l.current().number)
+	data, err := readFile(fs, path, nil)
+	must(t, err)
+	for at, b := range data {
+		flipped := crash(fs)
+		overwrite(t, flipped, path, at, []byte{b ^ 1<<(at%8)})
+		if _, got, err := reopen(t, flipped); err != nil || got != (span{1, l.Last()}) {
+			t.Fatalf("byte %d: replayed %v of %d records: %v", at, got, l.Last(), err)
+		}
+	}
+}

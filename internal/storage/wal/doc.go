@@ -34,9 +34,13 @@
 // A batch is written only after the one before it was synced, so a crash can
 // tear the last batch alone. An unreadable batch is therefore damage if the
 // header of a later one exists anywhere, or if the manifest knows of a later
-// record. Otherwise it is a torn tail. One case cannot be told apart by any
-// log that syncs once per batch: damage confined to the last batch before a
-// crash. That log looks like a slightly older one.
+// record. Otherwise it is a torn tail. So damage that is confined to the last
+// batch before a crash makes the log look like a slightly older one.
+//
+// An owner that cannot bear that sets [Options.Twice]. Each write then has the
+// batch and a copy of it, in blocks of its own, and either will do. Both were
+// whole if the sync returned, so the batch survives the loss of any one block.
+// [Log.Seal] makes even the loss of both show as damage.
 //
 // Open never writes to a segment that it has read. It copies the last batch to
 // a new segment, because after a kill or a failed sync the page cache can show

@@ -65,11 +65,16 @@ func (r *reader) readSegment(s segment, data []byte, end uint64) error {
 	r.segments = append(r.segments, s)
 
 	var last []byte
-	var offset int64
-	for r.next < end && offset < int64(len(data)) {
+	// What follows the end is stale, or was cut off by an earlier Open.
+	for offset := int64(0); r.next < end && offset < int64(len(data)); {
 		batch, ok := s.batch(data[offset:], r.next)
 		if !ok {
-			break
+			// If a later batch was so much as begun, the one that is due had been synced.
+			if first, ok := s.header(data[offset:]); ok && first > r.next {
+				return damaged("record %d is unreadable, but %s holds record %d at offset %d", r.next, segmentName(s.number), first, offset)
+			}
+			offset += s.block // the batch may yet be found in a second copy
+			continue
 		}
 		last, r.tailFirst = batch, r.next
 		if err := r.readRecords(batch[headerBytes:]); err != nil {
@@ -79,16 +84,6 @@ func (r *reader) readSegment(s segment, data []byte, end uint64) error {
 	}
 	if last != nil {
 		r.tail = append(r.tail[:0], last...)
-	}
-	if r.next >= end {
-		return nil // What follows is stale, or was cut off by an earlier Open.
-	}
-
-	// If a later batch was so much as begun, the one that is due had been synced.
-	for ; offset < int64(len(data)); offset += s.block {
-		if first, ok := s.header(data[offset:]); ok && first > r.next {
-			return damaged("record %d is unreadable, but %s holds record %d at offset %d", r.next, segmentName(s.number), first, offset)
-		}
 	}
 	return nil
 }

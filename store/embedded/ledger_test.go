@@ -1,0 +1,42 @@
+package embedded
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+)
+
+// A consumer that uses the ledger as an outbox trims each entry once it has sent it.
+func TestDrainingTheLedgerTakesLittleMemory(t *testing.T) {
+	const entries, allowed = 6000, 256 << 20
+	for name, every := range map[string]uint64{"control: trimmed after each thousand": 1000, "trimmed after each entry": 1} {
+		t.Run(name, func(t *testing.T) {
+			db := openOnDisk(t, t.TempDir())
+			check(t, db.Update(t.Context(), "yard", func(tx *Tx) error {
+				for range entries {
+					tx.Record([]byte("booked"))
+				}
+				return nil
+			}))
+
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			for e, err := range db.Ledger(1) {
+				if check(t, err); e.Index%every == 0 {
+					check(t, db.TrimLedger(e.Index+1))
+				}
+			}
+			// The first part of an epoch reads the tables, as does any row that is not in the cache.
+			began := time.Now()
+			check(t, db.Prepare(t.Context(), keelwright.Request{Part: part(1)}))
+			took := time.Since(began)
+			runtime.ReadMemStats(&after)
+			if allocated := after.TotalAlloc - before.TotalAlloc; allocated > allowed {
+				t.Errorf("draining %d entries of 6 bytes allocated %d MiB, the heap has reached %d MiB, and the next Prepare took %v",
+					entries, allocated>>20, after.HeapSys>>20, took.Round(time.Millisecond))
+			}
+		})
+	}
+}
