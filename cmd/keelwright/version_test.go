@@ -2,10 +2,14 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/buildinfo"
 )
@@ -44,4 +48,47 @@ func TestWindowsIsToldWhatCannotWorkThere(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+// releasing.md: an archive in an unknown format "stops the server, and nothing is changed or set aside".
+func TestAnArchiveInALaterPebbleFormatIsLeftAlone(t *testing.T) {
+	c := newFleet(t, 3)
+	stop := c.participate("yard.toml", nil)
+	id := c.commit(c.dial("client.toml"))
+	stop()
+	// Restarts close the epoch, and then leave its list in the archives alone.
+	for range 2 {
+		for id := range 3 {
+			c.kill(id)
+			c.serve(id, "")
+		}
+		c.awaitCaughtUp()
+		time.Sleep(6 * time.Second)
+	}
+
+	// Pebble keeps its format in the name of an empty file.
+	marker := func(id int) string {
+		return must(filepath.Glob(filepath.Join(c.dir, fmt.Sprintf("c/acceptor-%d/data/archive/marker.format-version.*", id))))[0]
+	}
+	var original [3]string
+	for id := range 3 {
+		c.kill(id)
+		original[id] = marker(id)
+		if err := os.Rename(original[id], strings.TrimSuffix(original[id], filepath.Ext(original[id]))+".099"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for id := range 3 {
+		said, _ := c.try(fmt.Sprintf("serve -p c/acceptor-%d/acceptor.toml", id), 2*time.Second)
+		if !strings.HasSuffix(marker(id), ".099") {
+			t.Errorf("acceptor %d deleted its archive:\n%s", id, said)
+		} else if err := os.Rename(marker(id), original[id]); err != nil { // as if the later build were back
+			t.Fatal(err)
+		}
+	}
+	for id := range 3 {
+		c.serve(id, "")
+	}
+	c.eventually(fleetStatus, "3 of 3 acceptors are serving")
+	c.mustStillBeCommitted(id)
 }

@@ -2,11 +2,16 @@ package server_test
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/server"
 )
@@ -62,6 +67,67 @@ func TestAServerNeverFormats(t *testing.T) {
 			if err := server.Run(g.within(patience), p, server.Options{}); !errors.Is(err, server.ErrNotFormatted) {
 				t.Errorf("%s: %v", name, err)
 			}
+		}
+	}
+}
+
+// The help of `keelwright serve`: --rejoin-if-empty acts "if the data directory has never been formatted".
+func TestRejoinIfEmptyLeavesADirectoryThatIsNotEmptyAlone(t *testing.T) {
+	t.Parallel()
+	g := found(t)
+	p := g.members[0].profile
+	p.Server.Dir = g.Join("srv")
+	precious := filepath.Join(p.Server.Dir, "archive", "invoices-2026.csv")
+	check(errors.Join(os.MkdirAll(filepath.Dir(precious), 0o700), os.WriteFile(precious, []byte("irreplaceable"), 0o600)))
+
+	err := server.Run(g.within(time.Second), p, server.Options{RejoinIfEmpty: true, Logger: slog.New(slog.DiscardHandler)})
+	if _, statErr := os.Stat(precious); statErr != nil {
+		t.Errorf("the directory was not empty, Run returned %v, and now: %v", err, statErr)
+	}
+	wantError(t, "Rejoin", server.Rejoin(nil, p), "not empty")
+}
+
+// The help of `keelwright serve`: "It does not format its data directory", since "a disk that failed to mount
+// would be taken for a lost one". That holds when a failed disk is tried again, too.
+func TestARunningServerDoesNotFormatInPlaceOfAVolumeThatHasGone(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t)
+	g.book(1)
+	failing := errorfs.InjectorFunc(func(errorfs.Op) error { return errorfs.ErrInjected })
+	g.members[2].fault.Store(&failing)
+	g.awaitLog(2, "out of all quorums until it works again")
+	// The failed volume is detached for repair, which leaves nothing at that path.
+	check(os.Rename(g.path(2), g.Join("detached")))
+	g.members[2].fault.Store(nil)
+
+	time.Sleep(2 * time.Second)
+	if st := g.status(2); st.Serving {
+		names := must(filepath.Glob(g.path(2, "*")))
+		for i := range names {
+			names[i] = filepath.Base(names[i])
+		}
+		t.Errorf("with its volume gone it serves from a directory that it has made, which holds %v, with no label and no lock", names)
+	}
+
+	check(os.Rename(g.Join("detached"), g.path(2)))
+	g.awaitServing(2)
+	g.await("its disk to count as whole", func() bool { return g.status(2).Disk == admin.DiskOK })
+}
+
+func TestNothingThatIsSetAsideIsDeleted(t *testing.T) {
+	t.Parallel()
+	g := found(t)
+	marks := []string{"first", "second"}
+	for _, mark := range marks {
+		for _, folder := range []string{"log", "archive"} {
+			check(errors.Join(os.MkdirAll(g.path(0, folder), 0o700), os.WriteFile(g.path(0, folder, mark), nil, 0o600)))
+		}
+		check(os.Truncate(g.path(0, "label"), 40))
+		check(server.Rejoin(nil, g.members[0].profile))
+	}
+	for _, mark := range marks {
+		if kept := must(filepath.Glob(g.path(0, "*.set-aside*", mark))); len(kept) != 2 {
+			t.Errorf("of the %s log and archive, only %v are left", mark, kept)
 		}
 	}
 }

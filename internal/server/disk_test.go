@@ -133,6 +133,7 @@ func TestALostArchiveIsCopiedAgain(t *testing.T) {
 			g.awaitLists(2, h)
 			if name != "deleted" {
 				g.awaitLog(2, "the archive is damaged")
+				must(os.Stat(g.path(2, "archive.set-aside")))
 			}
 			g.await("it to count its disk as lost", func() bool { return g.status(2).Disk == "lost earlier state" })
 			g.standIn(h)
@@ -266,6 +267,47 @@ func TestABareMajorityWithARestartedMember(t *testing.T) {
 
 			g.start(0)
 			g.recall(history{id: keelwright.Committed})
+		})
+	}
+}
+
+// docs/guides/runbook.md: an acceptor whose disk fails "returns by itself when the disk works again". That must hold
+// whichever call fails, even one whose error Pebble reports as its own.
+func TestAFailedStatfsDeletesNoArchive(t *testing.T) {
+	t.Parallel()
+	for name, failing := range map[string]errorfs.OpKind{"control: syncs fail": errorfs.OpFileSync, "statfs fails": errorfs.OpGetDiskUsage} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := startGroup(t)
+			h := g.book(2)
+			for i := range g.members {
+				g.awaitLists(i, h)
+			}
+			g.book(100) // so that the logs move on to new segments
+			for i := range g.members {
+				g.await("the lists to be in the archive alone", func() bool { return logLacks(g.path(i, "log"), h) })
+			}
+
+			// The storage under all three volumes is in trouble for six seconds, and loses nothing.
+			fault := errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == failing {
+					return syscall.EIO
+				}
+				return nil
+			})
+			for _, m := range g.members {
+				m.fault.Store(&fault)
+			}
+			time.Sleep(6 * time.Second)
+			for _, m := range g.members {
+				m.fault.Store(nil)
+			}
+			g.awaitServing(0, 1, 2)
+			for id, want := range h {
+				if got, _ := g.client.Lookup(g.within(2*settleLimit), id); got != want {
+					t.Fatalf("a transaction was %v, and is now %v, with every acceptor serving; one says of its disk: %s", want, got, g.status(0).Disk)
+				}
+			}
 		})
 	}
 }
