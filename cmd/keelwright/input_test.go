@@ -2,10 +2,14 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 )
 
 func TestBadInputMakesNothing(t *testing.T) {
@@ -74,4 +78,32 @@ func TestMistakesWithACluster(t *testing.T) {
 	s.start(serve, nil)
 	s.eventually("status -p c/admin.toml", "1 of 1 acceptors are serving")
 	s.fails(variant("twin.toml", address, freeAddress()), "is another server using it?")
+}
+
+// KEELWRIGHT_PROFILE may hold a profile's text for the SDK (docs/reference/settings.md), and the commands read
+// the same variable. No private key may reach a log or an error (SECURITY.md).
+func TestNoCommandPrintsTheKeyInTheProfileVariable(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	for line, profile := range map[string]string{
+		"status":        "c/admin.toml",
+		"status --help": "c/admin.toml",
+		"console":       "c/admin.toml",
+		"serve":         "c/acceptor-0/acceptor.toml",
+		"serve --help":  "c/acceptor-0/acceptor.toml",
+	} {
+		text := string(must(os.ReadFile(filepath.Join(s.dir, profile))))
+		_, key, _ := strings.Cut(text, "-----BEGIN PRIVATE KEY-----\n")
+		key, _, _ = strings.Cut(key, "\n")
+		if len(key) < 40 {
+			t.Fatal("set-up: the profile has no key")
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second) // one that takes the text may run until it is stopped
+		cmd := exec.CommandContext(ctx, binary, strings.Fields(line)...)
+		cmd.Dir, cmd.Env = s.dir, append(os.Environ(), profileVariable+"="+text)
+		out, _ := cmd.CombinedOutput()
+		if cancel(); strings.Contains(string(out), key) {
+			t.Errorf("keelwright %s printed the private key", line)
+		}
+	}
 }
