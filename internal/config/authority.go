@@ -94,7 +94,8 @@ func (a *Authority) Admin(name string) (*Profile, error) {
 }
 
 func (a *Authority) issue(id pki.Identity, server *ServerSettings) (*Profile, error) {
-	p, err := a.profile(a.ca, id, server)
+	_, term := a.trust.Terms(a.CA(), id.Holder())
+	p, err := a.profile(a.ca, id, term, server)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +132,7 @@ func (a *Authority) addServices(services []string) error {
 	return nil
 }
 
-func (a *Authority) profile(ca *pki.CA, id pki.Identity, server *ServerSettings) (*Profile, error) {
+func (a *Authority) profile(ca *pki.CA, id pki.Identity, term pki.KeyID, server *ServerSettings) (*Profile, error) {
 	if a.ValidFor < 0 {
 		return nil, fmt.Errorf("a credential cannot be valid for %v", a.ValidFor)
 	}
@@ -141,7 +142,7 @@ func (a *Authority) profile(ca *pki.CA, id pki.Identity, server *ServerSettings)
 	p := &Profile{Cluster: a.Cluster, Identity: id, GroupSize: a.GroupSize, Acceptors: slices.Clone(a.Acceptors), Server: server, ca: ca.Cert, trust: a.trust, issuer: a.issuer}
 	err := p.check()
 	if err == nil {
-		p.credential, err = ca.Issue(a.Cluster, id, a.ValidFor)
+		p.credential, err = ca.IssueInTerm(a.Cluster, id, a.ValidFor, term)
 	}
 	if err != nil {
 		return nil, err

@@ -108,7 +108,7 @@ func (p *Profile) Credential() pki.Credential {
 
 // Inform gives the profile an authority's latest list and its external issuer, and reports whether that is news.
 func (p *Profile) Inform(a *Authority) bool {
-	news := a.trust.Newer(p.trust)
+	news := a.trust.Supersedes(p.trust)
 	if news {
 		p.trust = a.trust
 	}

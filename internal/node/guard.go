@@ -66,7 +66,7 @@ func (n *Node) admit(p transport.Peer, id pki.Identity, cert *x509.Certificate) 
 		return true
 	}
 	trust, _ := n.keyring.Trust()
-	if trust.Revokes(pki.KeyOf(cert)) || trust.Revokes(pki.AccountOf(id, cert)) {
+	if trust.Revokes(pki.KeyOf(cert)) || trust.Revokes(pki.TermOf(cert)) || trust.Revokes(pki.AccountOf(id, cert)) {
 		return false
 	}
 	dialed, began := n.Endpoint.Origin(p)

@@ -94,8 +94,13 @@ func (ca *CA) try(opts x509.VerifyOptions) error {
 
 // Issue makes a credential, which lasts as long as the CA if validFor is 0.
 func (ca *CA) Issue(cluster string, id Identity, validFor time.Duration) (tls.Certificate, error) {
+	return ca.IssueInTerm(cluster, id, validFor, "")
+}
+
+// IssueInTerm is like [CA.Issue], for a credential that ends with a term of its holder's.
+func (ca *CA) IssueInTerm(cluster string, id Identity, validFor time.Duration, term KeyID) (tls.Certificate, error) {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: id.Name},
+		Subject:     pkix.Name{CommonName: id.Name, SerialNumber: string(term)},
 		URIs:        []*url.URL{id.uri(cluster)},
 		NotAfter:    ca.Cert.NotAfter,
 		KeyUsage:    x509.KeyUsageDigitalSignature,

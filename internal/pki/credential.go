@@ -30,12 +30,13 @@ type Credential struct {
 	CA      KeyID     `json:"ca" toml:"ca"`
 	Expires time.Time `json:"expires,omitzero" toml:"expires"` // zero if it never does
 
+	Term     KeyID `json:"-" toml:"term,omitempty"`      // see [Trust.Terms]
 	HolderID KeyID `json:"holder_id,omitempty" toml:"-"` // set if an external [Issuer] issued it; CA is then its root
 }
 
 // CredentialOf describes id's certificate, which its CAs follow.
 func CredentialOf(id Identity, chain ...*x509.Certificate) Credential {
-	c := Credential{Holder: id.Holder(), Key: KeyOf(chain[0]), CA: KeyOf(chain[len(chain)-1])}
+	c := Credential{Holder: id.Holder(), Key: KeyOf(chain[0]), CA: KeyOf(chain[len(chain)-1]), Term: TermOf(chain[0])}
 	if end := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter; end.Before(forever) {
 		c.Expires = end
 	}

@@ -68,7 +68,7 @@ func newLedger(a *config.Authority, views []admin.Answer[admin.Trust]) Ledger {
 	for _, issue := range a.Issued {
 		e := Entry{Credential: issue.Credential, State: Good, replaced: issue.Replaced}
 		switch {
-		case a.Trust().Revokes(e.Key):
+		case a.Trust().Bars(e.Credential):
 			e.State = Revoked
 		case e.Expired(time.Now()):
 			e.State = Expired

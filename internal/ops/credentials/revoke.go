@@ -26,16 +26,28 @@ func (o Operator) Revoke(ctx context.Context, r Revocation) (keys []pki.KeyID, p
 				return err
 			}
 		}
+		var terms []pki.KeyID
 		for _, name := range r.Names {
 			named, err := l.keysNamed(a, name, r.Force)
 			if err != nil {
 				return err
 			}
-			keys = append(keys, named...)
+			if keys = append(keys, named...); l.isHolder(name, r.Force) {
+				terms = append(terms, a.CurrentTerms(name)...)
+			}
 		}
-		return a.Revoke(keys...)
+		return a.Revoke(append(terms, keys...)...)
 	})
 	return keys, p, err
+}
+
+// isHolder takes only a listed name without force, since a mistyped one would otherwise seem to work.
+func (l Ledger) isHolder(name string, force bool) bool {
+	if slices.ContainsFunc(l.Entries, func(e Entry) bool { return e.Holder == name }) {
+		return true
+	}
+	_, notAFile := os.Stat(name)
+	return force && notAFile != nil && pki.CheckHolder(name) == nil
 }
 
 func (l Ledger) keysNamed(a *config.Authority, name string, force bool) (keys []pki.KeyID, err error) {
@@ -47,13 +59,11 @@ func (l Ledger) keysNamed(a *config.Authority, name string, force bool) (keys []
 			keys = append(keys, cmp.Or(e.HolderID, e.Key))
 		}
 	}
-	// Nobody can list what an external issuer has signed, so without force a mistyped name would seem to work.
-	mayBeExternal := a.Issuer() != nil && pki.CheckHolder(name) == nil
-	if len(keys) > 0 || mayBeExternal && force {
+	if l.isHolder(name, force) {
 		return slices.Compact(slices.Sorted(slices.Values(append(keys, a.HolderIDs(name)...)))), nil
 	}
 	text, err := os.ReadFile(name)
-	if err != nil && mayBeExternal {
+	if err != nil && a.Issuer() != nil && pki.CheckHolder(name) == nil {
 		return nil, fmt.Errorf("no credential of %s is listed or in use: if the external issuer may have signed one, check the name and use --force", name)
 	}
 	if chain, err := pki.ParseCertificates(text); err == nil {

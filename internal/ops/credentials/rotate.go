@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // BeginRotation has everybody trust a second CA, which issues from then on, and names it. If next
@@ -38,9 +40,23 @@ func (o Operator) FinishRotation(ctx context.Context, force bool) (issuing pki.K
 		if err := l.checkMoved(force); err != nil {
 			return err
 		}
+		// The last list of a rotation may drop revocations, so it must not be signed in ignorance of one.
+		if err := l.checkMajorities(a.GroupSize); err != nil {
+			return err
+		}
 		return a.FinishRotation()
 	})
 	return issuing, p, err
+}
+
+func (l Ledger) checkMajorities(groupSize int) error {
+	silent := map[protocol.GroupID]int{}
+	for _, answer := range admin.Silent(l.Views) {
+		if silent[answer.Group()]++; silent[answer.Group()] > groupSize/2 {
+			return fmt.Errorf("nothing was changed, since no majority of group %d answers: run this again (acceptor %d: %s)", answer.Group(), answer.Acceptor, answer.Error)
+		}
+	}
+	return nil
 }
 
 func (l Ledger) checkMoved(force bool) error {

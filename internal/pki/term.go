@@ -1,0 +1,31 @@
+package pki
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"fmt"
+)
+
+// A copy of the authority cannot list the keys that another copy has issued. So each certificate also
+// names its holder's term, which goes on the trust list as a key does. Revoking a holder ends its
+// term, and with it every key of that term, whichever copy issued it. Later keys begin the next.
+
+// Terms returns a holder's terms under one CA: those that the list has ended, and the current one.
+func (t *Trust) Terms(ca KeyID, holder string) (ended []KeyID, current KeyID) {
+	for {
+		sum := sha256.Sum256(fmt.Appendf(nil, "keelwright term\x00%s\x00%s\x00%d", ca, holder, len(ended)))
+		if current = KeyID(hex.EncodeToString(sum[:16])); !t.Revokes(current) {
+			return ended, current
+		}
+		ended = append(ended, current)
+	}
+}
+
+// TermOf returns the term that a certificate names, if any.
+func TermOf(cert *x509.Certificate) KeyID {
+	if term := KeyID(cert.Subject.SerialNumber); term.Valid() && !External(cert) {
+		return term
+	}
+	return ""
+}

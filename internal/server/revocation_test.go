@@ -1,0 +1,70 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/ops/credentials"
+	"github.com/keelwright/keelwright/internal/server"
+)
+
+// A stolen acceptor key can break every promise "until it is revoked" (docs/concepts/security.md). Here it is used
+// after that. Acceptor 1 has lost its disk, and rejoins with the profile in the cluster's folder, a moment before
+// acceptor 0 is back. The control keeps its disk.
+func TestARevokedAcceptorsKeyCannotReachTheGroupThroughANewDisk(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ lost, oldProfile bool }{
+		"control, the disk is kept":                        {},
+		"control, the disk is kept and the profile is old": {oldProfile: true},
+		"the disk is lost":                                 {lost: true},
+		"the disk is lost and the profile is old":          {lost: true, oldProfile: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if c.lost && c.oldProfile {
+				knownbug.MayFail(t, "guard-5")
+			}
+			g := found(t)
+			stolen := g.members[2].profile
+			g.start(0)
+			g.start(1)
+			g.await("a majority", func() bool { return g.status(0).Serving && g.status(1).Serving })
+			_, _, err := credentials.Operator{Authority: g.Authority(), Timeout: time.Second}.Revoke(g.Context(), credentials.Revocation{Names: []string{"acceptor/acceptor-2"}})
+			check(err)
+			layout := g.inspector.Layout()
+			g.members[0].stop()
+			g.members[1].stop()
+
+			// The thief says that another machine has taken the place of acceptor 0.
+			layout.Groups = slices.Clone(layout.Groups)
+			hosts := slices.Clone(layout.Groups[0].Hosts)
+			hosts[0].Generation, layout.Groups[0].Hosts = 1, hosts
+			thief := g.intrude(stolen, 1)
+			if !c.oldProfile {
+				g.members[1].profile = must(config.Load(g.Acceptor(1)))
+			}
+			if c.lost {
+				check(errors.Join(os.RemoveAll(g.members[1].profile.Server.Dir), server.Rejoin(nil, g.members[1].profile)))
+			}
+			g.start(1)
+			for range 100 {
+				if time.Sleep(10 * time.Millisecond); thief.connected() {
+					thief.say(layout)
+				}
+			}
+
+			ctx, cancel := context.WithTimeout(g.Context(), 3*time.Second)
+			defer cancel()
+			if err := server.Run(ctx, g.members[0].profile, server.Options{Logger: slog.New(slog.DiscardHandler)}); err != nil {
+				t.Errorf("the revoked key had %d sessions, and acceptor 0, whose disk has the revocation, has stopped for good: %v", thief.sessions.Load(), err)
+			}
+		})
+	}
+}
