@@ -36,6 +36,14 @@ groups:
           summary: "Acceptor {{ $labels.acceptor }} cannot write to its disk, and is in no quorum."
           runbook: a-lost-disk
 
+      - alert: KeelwrightDiskFilling
+        expr: predict_linear(keelwright_disk_spare_bytes[15m], 4 * 3600) < 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Acceptor {{ $labels.acceptor }} will be out of space within four hours, and new transactions may then be refused."
+          runbook: an-acceptor-that-stays-away
+
       - alert: KeelwrightAcceptorUnreachable
         expr: min by (peer) (keelwright_peer_reachable) == 0
         for: 2m

@@ -49,3 +49,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelwrightCredentialRationed"}', value: 1}
           - {labels: '{alertname="KeelwrightServiceNotSettling"}', value: 1}
+
+  - name: a disk that fills at the peak rate is a page, hours ahead
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelwright", instance="a"}', values: 1x60}
+      - {series: 'keelwright_disk_spare_bytes{acceptor="0"}', values: 15000000000x20 14920000000-80000000x39}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="KeelwrightDiskFilling"}', value: 1}

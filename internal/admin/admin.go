@@ -54,6 +54,9 @@ type Status struct {
 	OpenEpochs   int `json:"open_epochs"`
 	MissingLists int `json:"missing_lists"` // lists that it has yet to copy or see closed; at least 1 until its peers have said what it lacks
 
+	// SpareBytes is the free space beyond its reserve, if that is known. Below zero, the disk is low on space.
+	SpareBytes *int64 `json:"spare_bytes,omitempty"`
+
 	// CatchingUp says that it is copying lists or closing epochs from before a restart, and needs nobody else for that.
 	CatchingUp bool `json:"catching_up"`
 	// Recovering says that lists are missing because its disk is known to have lost writes, and not only for a restart.

@@ -3,6 +3,7 @@ package monitor
 import (
 	"fmt"
 	"maps"
+	"math"
 	"strings"
 	"sync"
 
@@ -52,6 +53,11 @@ func (c *collector) Collect(ch chan<- prometheus.Metric) {
 func (o output) health(s admin.Status) {
 	o.gauge("serving", "1 while it takes new transactions.", bit(s.Serving))
 	o.gauge("disk_working", "1 while its disk takes writes.", bit(diskWorks(s)))
+	spare := math.NaN()
+	if s.SpareBytes != nil {
+		spare = float64(*s.SpareBytes)
+	}
+	o.gauge("disk_spare_bytes", "Free space beyond its reserve. Below zero, transactions that need this disk are refused.", spare)
 	o.gauge("missing_lists", "Lists that it has yet to copy, or to see closed after a restart.", float64(s.MissingLists))
 	o.gauge("open_epochs", "Epochs that it holds in memory.", float64(s.OpenEpochs))
 	o.gauge("clients", "Clients connected.", float64(s.Clients))

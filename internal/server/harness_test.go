@@ -47,6 +47,7 @@ type member struct {
 	profile *config.Profile
 	fault   atomic.Pointer[errorfs.InjectorFunc] // of its disk
 	skew    atomic.Int64                         // of its wall clock, in seconds
+	free    atomic.Uint64                        // what its volume says is left, unless 0
 	log     logBuffer
 	stop    func()
 }
@@ -90,7 +91,7 @@ func init() {
 
 func (g *group) start(i int) {
 	m := g.members[i]
-	fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	fs := errorfs.Wrap(volume{vfs.Default, &m.free}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if fault := m.fault.Load(); fault != nil {
 			return (*fault)(op)
 		}

@@ -20,6 +20,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	out := admin.Status{Acceptor: s.profile.Identity.Acceptor, Retention: settings.Retention, VoteDeadline: settings.VoteDeadline}
 	build := buildinfo.Current()
 	out.Version, out.Commit = build.Version, build.Commit
+	out.SpareBytes = s.spareBytes.Load()
 	type counts struct {
 		acceptor.Status
 		link  transport.Stats

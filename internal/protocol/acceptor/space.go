@@ -1,0 +1,27 @@
+// Progress: a mistake in this file can only cost time.
+
+package acceptor
+
+import "github.com/keelwright/keelwright/internal/protocol"
+
+// Nothing is pruned while a member is away, so the others' disks fill together. If they filled
+// altogether, the group would stop with locks held. So it stops taking new work before that.
+
+// SetLowOnSpace says whether the disk has only its reserve left.
+func (a *Acceptor) SetLowOnSpace(now protocol.Time, low bool) {
+	if a.now = now; low != a.peers.own().LowOnSpace {
+		a.peers.own().LowOnSpace = low
+		a.catchUp.broadcastHello()
+	}
+}
+
+// needsALowDisk reports whether every majority within reach includes a disk that is low on space.
+func (ps *peers) needsALowDisk() bool {
+	var low protocol.Members
+	for i := range ps.members {
+		if ps.members[i].LowOnSpace {
+			low.Add(protocol.Member(i))
+		}
+	}
+	return low != 0 && !ps.isMajority(ps.recentlyReachableMembers()&^low)
+}
