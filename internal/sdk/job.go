@@ -71,7 +71,7 @@ func (p *Participant) newJob(kind jobKind, part protocol.Part) *Job {
 // Prepare implements [participant.Store], as do Interrupt, Finish, Recover, Sync and Review.
 func (p *Participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span, client string) {
 	j := p.newJob(prepareJob, part)
-	j.ctx.Context = withSpan(p.ctx, span)
+	j.ctx.Context = withSpan(p.prepareCtx, span)
 	j.request.Payload, j.request.Roster, j.request.Priority = payload, roster, priority
 	if p.preparing[part] = j; client != "" {
 		h, name := p.host, clientName(client)

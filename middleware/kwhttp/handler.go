@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"cmp"
 	"net/http"
+	"strconv"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/propagation"
@@ -20,6 +21,7 @@ import (
 //
 // A request whose ticket is no good is refused with 403, since its sender expects that it can be
 // undone. A ticket names the method, path and query, so nothing in front of Handler may rewrite those.
+// Middleware that writes to the database belongs behind Handler, where the request has joined.
 //
 // A joined response is sent only when next returns, so it cannot be streamed or hijacked.
 func Handler(service *keelwright.Service, next http.Handler) http.Handler {
@@ -27,6 +29,10 @@ func Handler(service *keelwright.Service, next http.Handler) http.Handler {
 		tickets := r.Header.Values(propagation.TicketHeader)
 		if len(tickets) == 0 {
 			next.ServeHTTP(w, r)
+			return
+		}
+		if err := propagation.CheckNoPlainTx(r.Context()); err != nil {
+			refuse(w, err)
 			return
 		}
 		ctx, call, err := service.Admit(r.Context(), tickets[0], describe(r))
@@ -37,9 +43,15 @@ func Handler(service *keelwright.Service, next http.Handler) http.Handler {
 		joined := r.Clone(ctx)
 		joined.Header.Del(propagation.TicketHeader) // a handler may log its headers, or pass them on
 		held := &heldResponse{header: w.Header()}
-		receipts := propagation.Handle(r.Context(), call, func() { next.ServeHTTP(held, joined) })
+		receipts := propagation.Handle(r.Context(), call, func() error {
+			next.ServeHTTP(held, joined)
+			return nil
+		})
 		w.Header().Set(propagation.ReceiptsHeader, receipts)
-		w.Header().Set("Cache-Control", "no-store") // it shows changes that may never commit
+		w.Header().Set("Cache-Control", "no-store")               // it shows changes that may never commit
+		if !r.ProtoAtLeast(1, 1) && r.Method != http.MethodHead { // with no chunks, a reply that is cut would look whole
+			w.Header().Set("Content-Length", strconv.Itoa(held.body.Len()))
+		}
 		w.WriteHeader(cmp.Or(held.status, http.StatusOK))
 		_, _ = w.Write(held.body.Bytes()) // a caller that misses it fails the transaction
 	})

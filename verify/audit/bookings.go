@@ -183,6 +183,9 @@ func (c *client) report(a *attempt, result keelwright.Result, err error, readabl
 	e := answer(result.ID.String(), a.since, err)
 	e.Kind, e.At, e.Booking, e.Call = returned, now(), a.booking, a.call
 	if errors.As(err, new(*keelwright.UnappliedError)) {
+		if c.booking(a.booking).keyAt != "" && errors.Is(err, keelwright.ErrUnknown) { // with a key, it must match that too
+			e.Result = strings.TrimPrefix(strings.TrimPrefix(e.Result, unknown), expired)
+		}
 		e.Result += unapplied
 	}
 	e.Repeated, e.Readable = result.Repeated, readable && err == nil

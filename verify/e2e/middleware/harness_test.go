@@ -76,13 +76,16 @@ type world struct {
 	tickets chan string // as an eavesdropper would see them
 }
 
+// newWorld starts a parallel test.
+func newWorld(t *testing.T, p protocol) *world {
+	t.Parallel()
+	cluster := keelwrighttest.New(t)
+	return &world{t, p, cluster, cluster.Dial(cluster.ClientProfile("desk")), make(chan string, 1000)}
+}
+
 func forEachProtocol(t *testing.T, test func(*world)) {
 	for _, p := range []protocol{httpProtocol, grpcProtocol("unary", false), grpcProtocol("stream", true)} {
-		t.Run(p.name, func(t *testing.T) {
-			t.Parallel()
-			cluster := keelwrighttest.New(t)
-			test(&world{t, p, cluster, cluster.Dial(cluster.ClientProfile("desk")), make(chan string, 1000)})
-		})
+		t.Run(p.name, func(t *testing.T) { test(newWorld(t, p)) })
 	}
 }
 
@@ -98,6 +101,7 @@ type service struct {
 	call      caller
 	addresses []string
 	db        *sql.DB
+	replica   *keelwright.Service // the last
 }
 
 func (w *world) start(name string, replicas int, handle handler) *service {
@@ -108,7 +112,7 @@ func (w *world) start(name string, replicas int, handle handler) *service {
 		db, participant, err := postgres.OpenDB(w.Context(), database.DSN(schema), keelwright.WithProfile(profile))
 		check(err)
 		w.Cleanup(func() { check(db.Close()) })
-		s.db = db
+		s.db, s.replica = db, participant
 		s.addresses = append(s.addresses, w.listen(w.T, participant,
 			func(ctx context.Context, order string) error { return handle(ctx, db, order) }, func(ticket string) { w.tickets <- ticket }))
 	}
@@ -116,6 +120,17 @@ func (w *world) start(name string, replicas int, handle handler) *service {
 	w.cluster.Await(name)
 	s.call = w.dial(w.T, name, s.addresses...)
 	return s
+}
+
+// open starts a service for a test that makes its own server.
+func (w *world) open(name string) (*sql.DB, *keelwright.Service) {
+	s := w.start(name, 1, record)
+	return s.db, s.replica
+}
+
+func countOrders(db *sql.DB) (n int) {
+	check(db.QueryRow(`SELECT count(*) FROM orders`).Scan(&n))
+	return n
 }
 
 // record is the usual handler.
