@@ -133,6 +133,13 @@ type Store interface {
 	// A store whose other methods do and show only what is durable does nothing here. An error
 	// is final: the participant stops.
 	Sync(ctx context.Context) error
+
+	// Identity returns the number that tells this store's data from any other's. A store that has none yet keeps
+	// fresh as its own for good, with its data, atomically with respect to other replicas. Unlike the other
+	// methods, it returns only what is durable. It is called at the start, and every few seconds.
+	//
+	// The acceptors save which store serves each name, and turn any other away; see [ErrWrongStore].
+	Identity(ctx context.Context, fresh uint64) (uint64, error)
 }
 
 // An AsyncStore is a [Store] that can begin a call and report its result later. [Serve] then uses these

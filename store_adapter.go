@@ -79,6 +79,10 @@ func (a storeAdapter) Forget(ctx context.Context, floors []protocol.Epoch) error
 
 func (a storeAdapter) Sync(ctx context.Context) error { return a.store.Sync(ctx) }
 
+func (a storeAdapter) Identity(ctx context.Context, fresh uint64) (uint64, error) {
+	return a.store.Identity(ctx, fresh)
+}
+
 type asyncAdapter struct{ store AsyncStore }
 
 func (a asyncAdapter) StartPrepare(ctx context.Context, req sdk.Request, done func(error)) {

@@ -28,7 +28,7 @@ transactions. Given --service and --postgres, it can take part in them, and the 
 records in its database. See docs/reference/agent.md.
 
 A process with no library can use HTTP. With --client and no --socket, or with --listen, the agent
-offers an API as gRPC and as JSON. With --service and --url, it calls six endpoints of a service
+offers an API as gRPC and as JSON. With --service and --url, it calls the endpoints of a service
 that keeps its own records, in any store. See docs/guides/agent-http.md.
 
 Whoever can connect acts with the agent's profiles. It keeps nothing on its own disk, and may be

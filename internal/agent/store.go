@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 
 	"github.com/keelwright/keelwright"
@@ -151,6 +152,21 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 		epochs[i] = epochOf(floor)
 	}
 	return s.Call(ctx, "/forget", map[string][]epoch{"floors": epochs}, nil)
+}
+
+// Identity implements [keelwright.Store].
+func (s *Store) Identity(ctx context.Context, fresh uint64) (uint64, error) {
+	var reply struct {
+		Identity string `json:"identity"`
+	}
+	if err := s.Call(ctx, "/identity", map[string]string{"fresh": hex64(fresh)}, &reply); err != nil {
+		return 0, err
+	}
+	identity, err := strconv.ParseUint(reply.Identity, 16, 64)
+	if err != nil {
+		return 0, fmt.Errorf(`/identity answered with the identity %.40q, which is not a "fresh" that it was given`, reply.Identity)
+	}
+	return identity, nil
 }
 
 // Sync does nothing: the service answers a call only once it is durable.

@@ -204,6 +204,11 @@ func (p *Participant) Review(floors []protocol.Epoch) {
 }
 
 func (p *Participant) review(floors []protocol.Epoch) ([]protocol.Part, error) {
+	if time.Since(p.identifiedAt) >= identityInterval {
+		if err := p.identify(); err != nil {
+			return nil, err
+		}
+	}
 	if len(floors) > 0 {
 		if err := p.cfg.Store.Forget(p.ctx, floors); err != nil {
 			return nil, err

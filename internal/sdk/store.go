@@ -19,6 +19,7 @@ type Store interface {
 	Held(ctx context.Context) ([]protocol.Part, error)
 	Forget(ctx context.Context, floors []protocol.Epoch) error
 	Sync(ctx context.Context) error
+	Identity(ctx context.Context, fresh uint64) (uint64, error)
 }
 
 // An AsyncStore can begin a call and report its result later.

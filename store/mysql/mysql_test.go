@@ -42,6 +42,10 @@ func TestMain(m *testing.M) { dialect.Main(m) }
 
 func TestConformance(t *testing.T) { dialect.Run(t) }
 
+func TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
+	dialect.AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t)
+}
+
 func BenchmarkParts(b *testing.B) { dialect.Parts(b) }
 
 func TestWrongSetUpIsReportedWithTheFix(t *testing.T) {

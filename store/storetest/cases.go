@@ -21,6 +21,15 @@ type testCase struct {
 }
 
 var cases = []testCase{
+	{"the first identity is kept, with no sync", func(t *trial) {
+		t.wantIdentity(someIdentity)
+		t.crash()
+		t.wantIdentity(1)
+		t.prepare(first, "k")
+		t.commit(first)
+		t.forget(1, 6)
+		t.wantIdentity(2)
+	}},
 	{"commit applies and releases", func(t *trial) {
 		t.prepare(first, "k")
 		t.wantHeld(first)

@@ -14,6 +14,19 @@ type sharedCase struct {
 }
 
 var sharedCases = []sharedCase{
+	{"replicas that start at once have one identity", func(a, b *trial) {
+		var theirs uint64
+		other := make(chan error)
+		go func() {
+			var err error
+			theirs, err = b.store.Identity(b.Context(), 2)
+			other <- err
+		}()
+		ours, err := a.store.Identity(a.Context(), 1)
+		if a.must(errors.Join(err, <-other)); ours != theirs || ours != 1 && ours != 2 {
+			a.Fatalf("the replicas were given the identities 1 and 2, and returned %d and %d", ours, theirs)
+		}
+	}},
 	{"a replica sees what another holds and has committed", func(a, b *trial) {
 		a.prepare(first, "k")
 		a.sync()

@@ -193,6 +193,17 @@ func (t *trial) crash() {
 	t.store = store
 }
 
+// someIdentity is the only one that an empty store is offered, since a subject may keep it from case to case.
+const someIdentity = 0xfedc_ba98_7654_3211
+
+func (t *trial) wantIdentity(fresh uint64) {
+	t.Helper()
+	got, err := t.store.Identity(t.Context(), fresh)
+	if t.must(err); got != someIdentity {
+		t.Fatalf("Identity(%016x) = %016x, want %016x, which was the first that the store was given", fresh, got, uint64(someIdentity))
+	}
+}
+
 func (t *trial) held() []keelwright.Part {
 	t.Helper()
 	held, err := t.store.Held(t.Context())

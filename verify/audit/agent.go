@@ -65,6 +65,7 @@ func (w *watched) endpoint(req *http.Request) (reply map[string]any, err error) 
 		httpPart
 		keelwright.Register
 		Payload, Roster []byte
+		Fresh           string
 		Floors          []struct {
 			Series string
 			Epoch  uint32
@@ -114,6 +115,12 @@ func (w *watched) endpoint(req *http.Request) (reply map[string]any, err error) 
 			held = append(held, httpPart(p))
 		}
 		reply["held"] = held
+	case "/identity":
+		var identity uint64
+		_, err = fmt.Sscanf(in.Fresh, "%x", &identity)
+		must(err)
+		identity, err = w.Identity(ctx, identity)
+		reply["identity"] = fmt.Sprintf("%016x", identity)
 	case "/forget":
 		var floors []keelwright.Epoch
 		for _, f := range in.Floors {

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,6 +33,7 @@ type plainStore struct {
 	registers map[keelwright.ID]keelwright.Register
 	floors    map[uint64]uint32
 	ledger    []step
+	identity  uint64
 }
 
 // A step is one line of the store's file.
@@ -42,6 +44,7 @@ type step struct {
 	Roster  []byte              `json:",omitempty"`
 	Raise   keelwright.Register `json:",omitzero"`
 	Floors  []keelwright.Epoch  `json:",omitempty"`
+	Store   uint64              `json:",omitempty"`
 }
 
 func openPlain(dir, service string) (store, error) {
@@ -78,6 +81,8 @@ func (s *plainStore) apply(st step) {
 			s.fence[st.Tx] = keelwright.PartCommitted
 			s.ledger = append(s.ledger, step{Tx: st.Tx, Payload: prepare.Payload})
 		}
+	case "identify":
+		s.identity = cmp.Or(s.identity, st.Store)
 	case "veto":
 		s.fence[st.Tx] = keelwright.PartVetoed
 	case "raise":
@@ -172,6 +177,13 @@ func (s *plainStore) Held(context.Context) (parts []keelwright.Part, _ error) {
 		parts = append(parts, keelwright.Part{Tx: id, Service: s.service})
 	}
 	return parts, nil
+}
+
+func (s *plainStore) Identity(ctx context.Context, fresh uint64) (uint64, error) {
+	err := errors.Join(s.lockAndTake(step{Do: "identify", Store: fresh}), s.Sync(ctx))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.identity, err
 }
 
 // Sync only hands the steps to the kernel, which the audit never kills.

@@ -44,6 +44,20 @@ var basicBugs = []bug{
 		{protocol, "case len(c.parts) == 0 && tk.now < c.graceUntil:", "case len(c.parts) == 0:\ntk.yield(c, tk.now+tk.backOff(c))\ncase false:"},
 	}},
 
+	// One name has one store.
+	{"one-acceptor-names-a-store", "A store serves once any acceptor has offered it the name.", []edit{
+		{protocol, "return generation, count > p.Size/2", "return generation, count > 0"},
+	}},
+	{"offer-before-sync", "An acceptor offers a store a name before that is on disk.", []edit{
+		{protocol, "bd.written <= bd.log.synced {", "true {"},
+	}},
+	{"bindings-trimmed", "A checkpoint leaves out which store has each name.", []edit{
+		{protocol, "a.binder.save(a.binder.all())", ""},
+	}},
+	{"every-group-offers", "Two groups can each give a name to a different store.", []edit{
+		{protocol, "m.Confirmed || bd.makesOffers()", "true"},
+	}},
+
 	// Closing and expiry.
 	{"seal-ignored", "A promise to a closer does not bind an epoch's transactions.", []edit{
 		{protocol, "return protocol.Higher(in.closingPromised, c.Promised)\n\t}\n\treturn in.closingPromised", "return c.Promised\n}\nreturn protocol.Ballot{}"},

@@ -23,7 +23,7 @@ type check struct {
 }
 
 var checks = []check{
-	{"transcripts", []string{protocol}, false, goTest(protocol+"/...", "TestTranscripts|TestSafeList|TestOwnBallot.*|TestDirectVotes.*")},
+	{"transcripts", []string{protocol}, false, goTest(protocol+"/...", "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestOwnBallot.*|TestDirectVotes.*")},
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},
 	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},

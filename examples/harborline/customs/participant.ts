@@ -38,6 +38,7 @@ interface State<Data, Change> {
   data: Data;
   parts: Record<string, Held<Change> | Finished>;
   floors: Record<string, number>;
+  identity?: string;
 }
 
 const nameOf = (part: Part) => `${part.tx} ${part.service}`;
@@ -62,6 +63,8 @@ class Participant<Data, Change> {
         return { held: this.held().map(({ tx, service }) => ({ tx, service })) };
       case "/forget":
         return this.forget(request.floors);
+      case "/identity":
+        return { identity: (this.state.identity ??= request.fresh) };
       default:
         return this.handler.queries[endpoint](this.state.data, request);
     }

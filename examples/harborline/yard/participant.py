@@ -29,6 +29,7 @@ CREATE TABLE IF NOT EXISTS parts (
 CREATE UNIQUE INDEX IF NOT EXISTS locks ON parts (service, key) WHERE state = 'held';
 CREATE INDEX IF NOT EXISTS parts_by_epoch ON parts (series, epoch);
 CREATE TABLE IF NOT EXISTS floors (series TEXT PRIMARY KEY, epoch INTEGER);
+CREATE TABLE IF NOT EXISTS store (identity TEXT NOT NULL);
 """
 PART = "tx = :tx AND service = :service"
 
@@ -53,6 +54,7 @@ class Participant:
             "/recover": self.recover,
             "/held": self.held,
             "/forget": self.forget,
+            "/identity": self.identity,
         }
 
     def call(self, endpoint, request):
@@ -131,6 +133,10 @@ class Participant:
                 floor,
             )
             self.db.execute("DELETE FROM parts WHERE series = :series AND epoch < :epoch AND state != 'held'", floor)
+
+    def identity(self, request):
+        self.db.execute("INSERT INTO store SELECT :fresh WHERE NOT EXISTS (SELECT 1 FROM store)", request)
+        return {"identity": self.db.execute("SELECT identity FROM store").fetchone()[0]}
 
     def serve(self, socket):
         """Answers on a Unix socket, which neither a browser nor another user can reach."""

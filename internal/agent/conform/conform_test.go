@@ -57,6 +57,7 @@ func TestEachFlawIsCaught(t *testing.T) {
 		"no fence":                           "a prepare after the commit is fenced",
 		"no floor":                           "a prepare after the commit is forgotten is not applied",
 		"floors fall":                        "floors only rise, each in its own series",
+		"the identity is not kept":           "the first identity is kept, with no sync",
 		"no locks":                           "commit applies and releases",
 		"a failure keeps its lock":           "a panic leaves nothing held",
 		"commit is not atomic":               "overlapping calls for one part apply it once",

@@ -19,6 +19,8 @@ type flawed struct {
 	floors map[string]int
 	counts map[[2]string]int
 
+	identity string
+
 	committing sync.Mutex
 	refused    atomic.Int64 // commits that found another running
 }
@@ -36,6 +38,7 @@ type message struct {
 	Payload                           []byte
 	Floors                            []message
 	State, Roster, Promised, Accepted string
+	Fresh                             string
 	Key, Then                         string
 	Stall                             time.Duration // in milliseconds
 }
@@ -95,6 +98,11 @@ func (s *flawed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		reply = map[string]any{"held": held}
 	case "/forget":
 		s.forget(m.Floors)
+	case "/identity":
+		if s.identity == "" || s.flaw == "the identity is not kept" {
+			s.identity = m.Fresh
+		}
+		reply = map[string]string{"identity": s.identity}
 	case "/count":
 		reply = map[string]int{"count": s.counts[[2]string{m.Service, m.Key}]}
 	}

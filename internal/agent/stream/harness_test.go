@@ -74,6 +74,8 @@ func (idleStore) Forget(context.Context, []keelwright.Epoch) error  { return nil
 func (idleStore) Sync(context.Context) error                        { return nil }
 func (idleStore) ExpireClaims(context.Context, time.Duration) error { return nil }
 
+func (idleStore) Identity(context.Context, uint64) (uint64, error) { return 1, nil }
+
 func (idleStore) Recover(context.Context, keelwright.Part, keelwright.Register) (keelwright.Record, error) {
 	return keelwright.Record{State: keelwright.PartVetoed}, nil
 }

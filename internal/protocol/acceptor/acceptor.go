@@ -33,6 +33,7 @@ type Acceptor struct {
 	admission   admission
 	reader      archiveReader
 	calls       callRelay
+	binder      binder
 }
 
 // New returns an acceptor that knows nothing. Give it its log with [Acceptor.Replay],
@@ -47,6 +48,7 @@ func New(cfg Config, net protocol.Network, storage Storage) *Acceptor {
 	a.peers.clients = map[protocol.ClientName]*session{}
 	a.peers.services = map[string]*service{}
 	a.peers.tagged = map[protocol.ServiceTag]string{}
+	a.binder.bindings = map[string]protocol.Binding{}
 	a.admission.accounts = map[credential]*account{}
 	a.ledger.series = map[protocol.SeriesID]*series{}
 	a.ledger.epochs = map[protocol.Epoch]*epoch{}
@@ -109,5 +111,6 @@ func (a *Acceptor) connectParts() {
 		peers: &a.peers, minter: &a.minter,
 	}
 	a.reader = archiveReader{env: &a.env, coordinator: &a.coordinator, ledger: &a.ledger, peers: &a.peers, admission: &a.admission}
+	a.binder = binder{env: &a.env, log: &a.log, peers: &a.peers, groups: &a.groups}
 	a.calls = callRelay{env: &a.env, peers: &a.peers, admission: &a.admission}
 }

@@ -12,6 +12,7 @@
 //
 //	acceptor.go, config.go, env.go    the components, and what they share
 //	sessions.go, services.go          who is connected, and what each may say
+//	bindings.go                       which store has each service's name
 //	validate.go                       that an id certifies its transaction, and who may submit it
 //	gather.go                         how votes are accepted without the coordinator, on long links
 //	durable.go, replay.go             what waits for the log, and what is rebuilt from it

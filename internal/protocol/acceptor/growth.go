@@ -119,6 +119,8 @@ func (a *Acceptor) fromOutsider(from protocol.Peer, m protocol.Message) {
 	switch m := m.(type) {
 	case protocol.Layout:
 		a.groups.onLayout(m)
+	case protocol.Bindings:
+		a.binder.onBindings(m.All)
 	case protocol.HandoverOffer:
 		a.handover.onHandoverOffer(from, m)
 	case protocol.Fetch:

@@ -45,7 +45,20 @@ func (ps *peers) noteTag(service string) {
 	ps.tagged[tag] = service
 }
 
-func (svc *service) attach(s *session) { svc.sessions = append(svc.sessions, s) }
+// setAttached adds a participant's session to each of its services, or takes it off.
+func (ps *peers) setAttached(s *session, attached bool) {
+	if s.attached == attached {
+		return
+	}
+	s.attached = attached
+	for _, name := range s.Services {
+		if svc := ps.services[name]; attached {
+			svc.sessions = append(svc.sessions, s)
+		} else {
+			svc.detach(ps.now, s)
+		}
+	}
+}
 
 func (svc *service) detach(now protocol.Time, s *session) {
 	svc.sessions = slices.DeleteFunc(svc.sessions, func(x *session) bool { return x == s })
@@ -57,7 +70,9 @@ func (svc *service) detach(now protocol.Time, s *session) {
 
 // onLeaving starts an outage of the session's services, which new transactions will wait out if it is short.
 func (ps *peers) onLeaving(s *session) {
-	s.leaving = true
+	if s.leaving = true; !s.attached {
+		return
+	}
 	for _, name := range s.Services {
 		ps.services[name].detachedAt = ps.now
 	}

@@ -25,6 +25,9 @@ const (
 	// maxPending bounds the transactions in memory. Beyond it the participant votes no, because it is busy.
 	maxPending = 1 << 16
 
+	// maxEarlyMessages bounds the work that is kept while the store's claim is unanswered.
+	maxEarlyMessages = 1 << 12
+
 	// maxUnknownRecoveries of these are in the store at once. That leaves room in the agent's
 	// connections, and is little to wait behind.
 	maxUnknownRecoveries = 16

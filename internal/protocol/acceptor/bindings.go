@@ -1,0 +1,140 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package acceptor
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+const (
+	bindingsPerMessage = 1 << 10
+
+	// maxGenerationStep keeps a stolen credential from using up its service's generations.
+	maxGenerationStep = 1 << 10
+)
+
+// A binder knows which store has each service's name; see [protocol.Binding].
+type binder struct {
+	*env
+	log    *durableLog
+	peers  *peers
+	groups *groups
+
+	bindings map[string]protocol.Binding
+	written  uint64 // the index of the last record that changed them
+}
+
+// onClaim takes at most two claims from a session, and so makes at most two writes for it.
+func (bd *binder) onClaim(s *session, m protocol.Claim) {
+	if m.Store == protocol.Disputed || s.claim.Confirmed || s.claim != (protocol.Claim{}) && !m.Confirmed {
+		return
+	}
+	s.claim = m
+	news, free := make([]protocol.Binding, len(s.Services)), m.Confirmed || bd.makesOffers()
+	for i, name := range s.Services {
+		news[i] = protocol.Binding{Service: name, Generation: m.Generation, Store: m.Store, Confirmed: m.Confirmed}
+		b, bound := bd.bindings[name]
+		// All the names are offered or none, so that a store which is turned away keeps none from the right one.
+		taken := bound && !m.Confirmed && b.Merge(news[i]).Store != m.Store
+		free = free && !taken && m.Generation <= b.Generation+maxGenerationStep
+	}
+	if free {
+		bd.onBindings(news)
+	}
+	bd.review(s)
+}
+
+// makesOffers is true in the oldest active group alone. Otherwise two groups could each give a name to a different store.
+func (bd *binder) makesOffers() bool {
+	i := slices.IndexFunc(bd.layout.Groups, func(g protocol.Group) bool { return g.Stage == protocol.Active })
+	return i < 0 || bd.layout.Groups[i].ID == bd.cfg.Group
+}
+
+// learn merges bindings into ours, and returns those that have changed.
+func (bd *binder) learn(news []protocol.Binding) (changed []protocol.Binding) {
+	for _, n := range news {
+		b, bound := bd.bindings[n.Service]
+		if bound {
+			n = b.Merge(n)
+		}
+		if !bound || n != b {
+			bd.bindings[n.Service], changed = n, append(changed, n)
+		}
+	}
+	return changed
+}
+
+// onBindings saves and passes on whatever is news. Every acceptor is also sent it all on connecting.
+func (bd *binder) onBindings(news []protocol.Binding) {
+	changed := bd.learn(news)
+	if len(changed) == 0 {
+		return
+	}
+	bd.save(changed)
+	bd.written = bd.log.written
+	for _, m := range bd.peers.members {
+		if m.session != nil {
+			bd.tell(m.session, changed)
+		}
+	}
+	for _, s := range bd.groups.outsiders {
+		bd.tell(s, changed)
+	}
+	for _, s := range bd.peers.subscribers {
+		if s.Role == protocol.RoleParticipant {
+			bd.review(s)
+		}
+	}
+}
+
+// all returns the bindings in a reproducible order.
+func (bd *binder) all() (all []protocol.Binding) {
+	for _, name := range slices.Sorted(maps.Keys(bd.bindings)) {
+		all = append(all, bd.bindings[name])
+	}
+	return all
+}
+
+func (bd *binder) save(bindings []protocol.Binding) {
+	for some := range slices.Chunk(bindings, bindingsPerMessage) {
+		bd.log.append(protocol.Bindings{All: some})
+	}
+}
+
+// tell leaves out our offers. An acceptor that took one over would have it counted twice.
+func (bd *binder) tell(to *session, bindings []protocol.Binding) {
+	confirmed := slices.DeleteFunc(slices.Clone(bindings), func(b protocol.Binding) bool { return !b.Confirmed })
+	for some := range slices.Chunk(confirmed, bindingsPerMessage) {
+		bd.net.Send(to.peer, protocol.Bindings{All: some})
+	}
+}
+
+// review sends work to a participant unless one of its names belongs to another store, and answers its claim.
+// One that has yet to claim a name that is bound counts as another store.
+func (bd *binder) review(s *session) {
+	answer, complete, foreign := protocol.Binding{}, true, false
+	for _, name := range s.Services {
+		b, bound := bd.bindings[name]
+		complete = complete && bound
+		if foreign = bound && (b.Store != s.claim.Store || b.Store == protocol.Disputed); foreign {
+			answer = b
+			break
+		}
+		if b.Generation >= answer.Generation {
+			answer = b
+		}
+	}
+	bd.peers.setAttached(s, !foreign)
+	if s.claim == (protocol.Claim{}) || !complete && !foreign || answer == s.bound.Binding {
+		return
+	}
+	s.bound = protocol.Bound{Version: s.bound.Version + 1, Binding: answer}
+	if m := s.bound; bd.written <= bd.log.synced {
+		bd.net.Send(s.peer, m)
+	} else { // an offer that a crash could take back might be made twice
+		bd.log.onceSynced(func() { bd.net.Send(s.peer, m) })
+	}
+}

@@ -1,0 +1,260 @@
+package protocol_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
+)
+
+// A contest is real acceptors, and real participants whose stores all want the name "vessel". Its network
+// delivers in any order.
+type contest struct {
+	*rand.Rand
+	acceptors, stores []*contestant
+	links             []*contestLink
+	peers             protocol.Peer
+	layout            protocol.Layout
+	served            map[protocol.StoreID]bool // those that have ever spoken for the service
+}
+
+type contestant struct {
+	c *contest
+	protocol.Machine
+	who protocol.Identity
+
+	acceptor.Storage // only its log is used
+	log              []protocol.Message
+	synced           int
+
+	store      protocol.StoreID
+	generation uint64
+	refused    bool
+}
+
+type contestLink struct {
+	peer  protocol.Peer
+	ends  [2]*contestant
+	inbox [2][]protocol.Message
+}
+
+func (n *contestant) Append(m protocol.Message) uint64 {
+	n.log = append(n.log, m)
+	return uint64(len(n.log))
+}
+
+func (n *contestant) Send(to protocol.Peer, m protocol.Message) {
+	for _, l := range n.c.links {
+		if other := 1 - slices.Index(l.ends[:], n); l.peer == to {
+			l.inbox[other] = append(l.inbox[other], m)
+		}
+	}
+}
+
+func (*contestant) RoundTrip(protocol.Peer) time.Duration             { return 0 }
+func (*contestant) Distance(protocol.Peer) time.Duration              { return 0 }
+func (*contestant) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
+
+func newContest(seed uint64, groups int) *contest {
+	c := &contest{Rand: rand.New(rand.NewPCG(seed, 0)), served: map[protocol.StoreID]bool{}}
+	for g := range protocol.GroupID(groups) {
+		c.layout.Groups = append(c.layout.Groups, protocol.Group{ID: g, Stage: protocol.Active, Hosts: make([]protocol.Host, 3)})
+	}
+	for i := range 3 * groups {
+		c.acceptors = append(c.acceptors, &contestant{c: c, who: protocol.Identity{Role: protocol.RoleAcceptor, Group: protocol.GroupID(i / 3), Member: protocol.Member(i % 3)}})
+		c.restart(c.acceptors[i])
+	}
+	return c
+}
+
+func (c *contest) serve(store protocol.StoreID, generation uint64) *contestant {
+	n := &contestant{c: c, who: protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"vessel"}}, store: store, generation: generation}
+	c.stores = append(c.stores, n)
+	c.restart(n)
+	return n
+}
+
+// restart loses what was not synced.
+func (c *contest) restart(n *contestant) {
+	for _, l := range slices.Clone(c.links) {
+		if slices.Contains(l.ends[:], n) {
+			c.cut(l)
+		}
+	}
+	if n.store != 0 {
+		p := participant.New(3, n, nil, nil)
+		p.RequireClaim(func(_ protocol.Binding, final bool) { n.refused = n.refused || final })
+		p.Claim(n.store, n.generation)
+		n.Machine, n.refused = p, false
+		return
+	}
+	a := acceptor.New(acceptor.Config{Self: n.who.Member, Group: n.who.Group, Size: 3, Layout: c.layout, Epochs: acceptor.DefaultEpochs, Rand: c.Rand}, n, n)
+	n.Machine, n.log = a, n.log[:n.synced]
+	for i, record := range n.log {
+		a.Replay(uint64(i+1), record)
+	}
+	checkpoint := len(n.log)
+	a.Start(0, false)
+	n.sync()
+	for i := range checkpoint { // as if the log had been trimmed
+		n.log[i] = protocol.Ping{}
+	}
+}
+
+func (n *contestant) sync() {
+	n.synced = len(n.log)
+	n.Machine.(*acceptor.Acceptor).Synced(0, uint64(n.synced))
+}
+
+func (n *contestant) speaks() bool {
+	return n.Machine.(*participant.Participant).SpeaksForItsServices()
+}
+
+func (c *contest) connect(a, b *contestant) {
+	if a == b || slices.ContainsFunc(c.links, func(l *contestLink) bool { return l.ends == [2]*contestant{a, b} || l.ends == [2]*contestant{b, a} }) {
+		return
+	}
+	c.peers++
+	c.links = append(c.links, &contestLink{peer: c.peers, ends: [2]*contestant{a, b}})
+	a.Connected(0, c.peers, b.who)
+	b.Connected(0, c.peers, a.who)
+}
+
+func (c *contest) cut(l *contestLink) {
+	c.links = slices.DeleteFunc(c.links, func(x *contestLink) bool { return x == l })
+	l.ends[0].Disconnected(0, l.peer)
+	l.ends[1].Disconnected(0, l.peer)
+}
+
+func (c *contest) deliver(l *contestLink, end int) bool {
+	if len(l.inbox[end]) == 0 {
+		return false
+	}
+	i := c.IntN(len(l.inbox[end]))
+	m, to := l.inbox[end][i], l.ends[end]
+	l.inbox[end] = slices.Delete(l.inbox[end], i, i+1)
+	if to.Receive(0, l.peer, m); to.store != 0 && to.speaks() {
+		c.served[to.store] = true
+	}
+	return true
+}
+
+func (c *contest) anyAcceptor() *contestant { return c.acceptors[c.IntN(len(c.acceptors))] }
+
+// shake connects, cuts, syncs, restarts and delivers at random.
+func (c *contest) shake() {
+	for range 200 * len(c.acceptors) {
+		all := slices.Concat(c.acceptors, c.stores)
+		switch dice := c.IntN(100); {
+		case dice < 2:
+			c.restart(all[c.IntN(len(all))])
+		case dice < 8:
+			c.anyAcceptor().sync()
+		case dice < 20 || len(c.links) == 0:
+			c.connect(all[c.IntN(len(all))], c.anyAcceptor())
+		case dice < 22:
+			c.cut(c.links[c.IntN(len(c.links))])
+		default:
+			c.deliver(c.links[c.IntN(len(c.links))], c.IntN(2))
+		}
+	}
+}
+
+// settle connects some nodes to some acceptors, and runs until nothing is left to do.
+func (c *contest) settle(nodes, acceptors []*contestant) {
+	for _, n := range nodes {
+		for _, a := range acceptors {
+			c.connect(n, a)
+		}
+	}
+	for busy := true; busy; {
+		busy = false
+		for _, a := range c.acceptors {
+			a.sync()
+		}
+		for _, l := range c.links {
+			busy = c.deliver(l, 0) || c.deliver(l, 1) || busy
+		}
+	}
+}
+
+func (c *contest) heal() { c.settle(slices.Concat(c.acceptors, c.stores), c.acceptors) }
+
+func TestOneNameHasOneStore(t *testing.T) {
+	for name, holds := range map[string]func(*contest) bool{
+		"control: replicas of one store all serve": func(c *contest) bool {
+			one, other := c.serve(1, 0), c.serve(1, 0)
+			c.shake()
+			c.heal()
+			return one.speaks() && other.speaks()
+		},
+		"of two that start at once, one serves and the other never has": func(c *contest) bool {
+			one, other := c.serve(1, 0), c.serve(2, 0)
+			c.shake()
+			c.heal()
+			return len(c.served) == 1 && one.speaks() == other.refused && other.speaks() == one.refused
+		},
+		"the first keeps the name while it is stopped, and an acceptor loses its disk": func(c *contest) bool {
+			right := c.serve(1, 0)
+			c.heal()
+			c.restart(right)
+			c.stores = nil
+			wrong, emptied := c.serve(2, 0), c.anyAcceptor()
+			emptied.synced = 0
+			c.restart(emptied)
+			c.shake()
+			c.stores = append(c.stores, right)
+			c.shake()
+			c.heal()
+			return !c.served[2] && wrong.refused && right.speaks()
+		},
+		"a store is replaced on purpose, once, and an old disk does not undo that": func(c *contest) bool {
+			old := c.serve(1, 0)
+			c.heal()
+			restored := c.anyAcceptor()
+			backup, successor := slices.Clone(restored.log), c.serve(2, 1)
+			c.heal()
+			stopped := old.refused
+			clear(c.served)
+			c.restart(old)
+			restored.log, restored.synced, successor.generation = backup, len(backup), 0
+			c.restart(restored)
+			wrong := c.serve(3, 1)
+			c.shake()
+			c.heal()
+			return stopped && !c.served[1] && !c.served[3] && old.refused && wrong.refused && successor.speaks()
+		},
+		"if a lost disk has let two serve, both stop until an operator chooses": func(c *contest) bool {
+			one := c.serve(1, 0)
+			c.settle(c.stores, c.acceptors[:2])
+			c.acceptors[1].synced = 0
+			c.restart(c.acceptors[1])
+			other := c.serve(2, 0)
+			c.settle(c.stores[1:], c.acceptors[1:3])
+			c.heal()
+			stopped, chosen := one.refused && other.refused, c.serve(1, 1)
+			c.heal()
+			return stopped && chosen.speaks()
+		},
+		"a credential cannot use up the generations": func(c *contest) bool {
+			c.serve(2, 1<<64-1)
+			c.heal()
+			right := c.serve(1, 1)
+			c.heal()
+			return right.speaks()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(500) {
+				if c := newContest(seed, 1+int(seed%2)); !holds(c) {
+					t.Fatalf("not with seed %d, where these stores have served: %v", seed, c.served)
+				}
+			}
+		})
+	}
+}

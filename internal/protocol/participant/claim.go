@@ -1,0 +1,112 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package participant
+
+import (
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// A claim is a participant's side of [protocol.Binding].
+type claim struct {
+	protocol.Claim // without a store until its identity has been read
+	refused        bool
+	answers        map[protocol.AcceptorID]protocol.Bound
+	early          []earlyMessage
+	onRival        func(b protocol.Binding, final bool)
+}
+
+// An earlyMessage is work from an acceptor that has accepted the claim before a majority has.
+type earlyMessage struct {
+	from protocol.Peer
+	protocol.Message
+}
+
+// RequireClaim must come before any connection. The participant then does no work for the acceptors until
+// [Participant.Claim] has been called, and they have given its store its services' names.
+//
+// onRival is told when an acceptor says that a name is another store's. If that is final, the participant
+// takes no further work, and should be stopped.
+func (p *Participant) RequireClaim(onRival func(b protocol.Binding, final bool)) {
+	p.claim = &claim{answers: map[protocol.AcceptorID]protocol.Bound{}, onRival: onRival}
+}
+
+// Claim gives the store's identity, once.
+func (p *Participant) Claim(store protocol.StoreID, generation uint64) {
+	p.claim.Claim = protocol.Claim{Store: store, Generation: generation}
+	p.sendClaims()
+}
+
+// SpeaksForItsServices reports whether what the store says may be passed on in their names.
+func (p *Participant) SpeaksForItsServices() bool {
+	return p.claim == nil || p.claim.Confirmed && !p.claim.refused
+}
+
+func (p *Participant) sendClaims() {
+	for _, to := range p.Online {
+		p.Send(to, p.claim.Claim)
+	}
+}
+
+// repeatClaim begins a session. What an acceptor answered in an earlier one may have been on another disk.
+func (p *Participant) repeatClaim(peer protocol.Peer, who protocol.Identity) {
+	if c := p.claim; c != nil && c.Store != 0 && who.Role == protocol.RoleAcceptor {
+		delete(c.answers, who.Group.Acceptor(who.Member))
+		p.Net.Send(peer, c.Claim)
+	}
+}
+
+// putsOff reports whether a message must not reach the store, or not yet.
+func (p *Participant) putsOff(from protocol.Peer, m protocol.Message) bool {
+	if p.SpeaksForItsServices() {
+		return false
+	}
+	switch m.(type) {
+	case protocol.Prepare, protocol.Inquiry, protocol.Floors:
+		if len(p.claim.early) < maxEarlyMessages {
+			p.claim.early = append(p.claim.early, earlyMessage{from, m})
+		}
+		return true
+	}
+	return false
+}
+
+func (p *Participant) onBound(from protocol.AcceptorID, m protocol.Bound) {
+	c := p.claim
+	if c == nil || c.Store == 0 || c.refused || m.Version <= c.answers[from].Version {
+		return
+	}
+	c.answers[from] = m
+	if m.Store != c.Store {
+		// An old disk may name a store that ours has replaced. Once we know our generation we can tell that.
+		// Before then it takes a majority to stop us.
+		beats := func(b protocol.Binding) bool {
+			return b.Confirmed && b.Store != c.Store && b.Generation >= c.Generation
+		}
+		_, byMajority := p.majoritySays(from.Group(), beats)
+		if c.refused = beats(m.Binding) && (c.Confirmed || byMajority); c.refused || !c.Confirmed {
+			c.onRival(m.Binding, c.refused)
+		}
+		return
+	}
+	generation, granted := p.majoritySays(from.Group(), func(b protocol.Binding) bool { return b.Store == c.Store })
+	if !granted || c.Confirmed {
+		return
+	}
+	c.Generation, c.Confirmed = generation, true
+	p.sendClaims()
+	for _, e := range c.early {
+		p.Receive(p.Now, e.from, e.Message)
+	}
+	c.early = nil
+}
+
+// majoritySays reports whether most of a group's answers are of some kind, and the highest generation in those.
+func (p *Participant) majoritySays(g protocol.GroupID, is func(protocol.Binding) bool) (generation uint64, ok bool) {
+	count := 0
+	for i := range protocol.Member(p.Size) {
+		if answer, heard := p.claim.answers[g.Acceptor(i)]; heard && is(answer.Binding) {
+			count, generation = count+1, max(generation, answer.Generation)
+		}
+	}
+	return generation, count > p.Size/2
+}

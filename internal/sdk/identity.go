@@ -1,0 +1,74 @@
+package sdk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+const (
+	generationVariable = "KEELWRIGHT_STORE_GENERATION"
+
+	// identityInterval is how often a store's identity is read again, which may cost it a connection and a write.
+	identityInterval = 5 * time.Second
+)
+
+// ErrWrongStore is described at the root package's.
+var ErrWrongStore = errors.New("this is not the service's store")
+
+// storeGeneration returns the generation that was given, or else that in the environment.
+func storeGeneration(given uint64) (uint64, error) {
+	text := os.Getenv(generationVariable)
+	if given != 0 || text == "" {
+		return given, nil
+	}
+	generation, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %s must be a whole number, and is %q", ErrInvalid, generationVariable, text)
+	}
+	return generation, nil
+}
+
+// identify claims the services' names for the store, the first time. Later it checks that the store is still
+// that one, since a database or the service behind an agent can be exchanged while we run. Only reviews call it.
+func (p *Participant) identify() error {
+	id, err := p.cfg.Store.Identity(p.ctx, randomTag())
+	switch {
+	case err != nil:
+		return fmt.Errorf("reading its identity: %w", err)
+	case id == 0:
+		return errors.New("its Identity returned 0")
+	case p.storeID == 0:
+		p.storeID = id
+		p.runner.Turn(func(time.Duration) { p.machine.Claim(protocol.StoreID(id), p.cfg.Generation) })
+	case id != p.storeID:
+		err = fmt.Errorf("%w: its identity has changed from %016x to %016x while it was being served, so it has been emptied or exchanged", ErrWrongStore, p.storeID, id)
+		p.stopForWrongStore(err)
+	}
+	p.identifiedAt = time.Now()
+	return err
+}
+
+// onRival is told when an acceptor has given one of the services' names to another store.
+func (p *Participant) onRival(b protocol.Binding, final bool) {
+	what := fmt.Sprintf("%q is served from the store %016x. Every replica must open that same data. If this store is meant to replace it", b.Service, uint64(b.Store))
+	if b.Store == protocol.Disputed {
+		what = fmt.Sprintf("two stores have served %q, and neither may go on. If this is the right one", b.Service)
+	}
+	what += fmt.Sprintf(", stop the other and start this one with %s=%d", generationVariable, b.Generation+1)
+	if final {
+		p.stopForWrongStore(fmt.Errorf("%w: %s", ErrWrongStore, what))
+	} else {
+		p.warnings.warn(p.logger, "waiting for a majority to accept this store; one acceptor says that "+what)
+	}
+}
+
+// stopForWrongStore logs the reason too, since a service that was begun with Start may never ask for it.
+func (p *Participant) stopForWrongStore(err error) {
+	p.logger.Error("the participant has stopped", "err", err)
+	p.stop(err)
+}

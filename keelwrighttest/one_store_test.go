@@ -1,0 +1,268 @@
+package keelwrighttest_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/embedded"
+)
+
+func openVessel(t *testing.T) *embedded.DB {
+	t.Helper()
+	db, err := embedded.Open(t.TempDir(), func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error {
+		return tx.Add("sold", 1)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { db.Close() })
+	return db
+}
+
+func slotsSold(t *testing.T, stores ...*embedded.DB) (sum int64) {
+	t.Helper()
+	for _, db := range stores {
+		n, err := db.Count("vessel", "sold")
+		if err != nil {
+			t.Fatal(err)
+		}
+		sum += n
+	}
+	return sum
+}
+
+// serveOrSayWhy serves a store, and returns why it was refused or stopped within a second, if it was.
+func serveOrSayWhy(t *testing.T, profile string, store keelwright.Store) error {
+	service, err := keelwright.Start(context.Background(), profile, store, keelwright.WithLogger(slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))))
+	if err != nil {
+		return err
+	}
+	t.Cleanup(func() { service.Close() })
+	stopped := make(chan error, 1)
+	go func() { stopped <- service.Wait() }()
+	select {
+	case err := <-stopped:
+		return err
+	case <-time.After(time.Second):
+		return nil
+	}
+}
+
+// serveTwoStores serves one name from two stores. A correct system may refuse the second.
+func serveTwoStores(t *testing.T, first, second keelwright.Store) (*keelwrighttest.Cluster, string) {
+	t.Helper()
+	cluster := keelwrighttest.New(t)
+	profile := cluster.ServiceProfile("vessel")
+	if err := serveOrSayWhy(t, profile, first); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Await("vessel")
+	if err := serveOrSayWhy(t, profile, second); err != nil {
+		t.Log("the second store was refused:", err)
+	}
+	return cluster, profile
+}
+
+func patiently(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestAKeyCommitsOnceThoughASecondStoreServesItsService(t *testing.T) {
+	t.Parallel()
+	a, b := openVessel(t), openVessel(t)
+	cluster, _ := serveTwoStores(t, a, b)
+	firsts := 0
+	for range 40 {
+		result, err := cluster.Client().Exec(patiently(t), []keelwright.Op{{Service: "vessel"}}, keelwright.Key("vessel", "order-1"))
+		if err == nil && !result.Repeated {
+			firsts++
+		}
+	}
+	if firsts != 1 {
+		t.Errorf("of 40 tries with one key, %d committed, and %d slots were sold", firsts, slotsSold(t, a, b))
+	}
+}
+
+// An unhurried store applies nothing until its gate is closed.
+type unhurried struct {
+	*embedded.DB
+	gate chan struct{}
+}
+
+func (s unhurried) Commit(ctx context.Context, part keelwright.Part) error {
+	<-s.gate
+	return s.DB.Commit(ctx, part)
+}
+
+func TestASecondStoreDoesNotConfirmAPartThatItNeverHad(t *testing.T) {
+	t.Parallel()
+	a, b, gate := openVessel(t), openVessel(t), make(chan struct{})
+	cluster, _ := serveTwoStores(t, unhurried{a, gate}, unhurried{b, gate})
+	defer close(gate)
+	confirmed := 0
+	for range 20 {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		if _, err := cluster.Client().Exec(ctx, []keelwright.Op{{Service: "vessel"}}, keelwright.ReadYourWrites()); err == nil {
+			confirmed++
+		}
+		cancel()
+	}
+	if sold := slotsSold(t, a, b); int64(confirmed) > sold {
+		t.Errorf("ReadYourWrites confirmed %d of 20 transactions, and the two stores have applied %d", confirmed, sold)
+	}
+}
+
+// A mortal store is one whose process dies between its sync and its vote, if it is the first to prepare.
+type mortal struct {
+	*embedded.DB
+	victim *atomic.Pointer[embedded.DB]
+}
+
+func (s mortal) Prepare(ctx context.Context, req keelwright.Request) error {
+	err := s.DB.Prepare(ctx, req)
+	s.victim.CompareAndSwap(nil, s.DB)
+	return err
+}
+
+func (s mortal) Sync(ctx context.Context) error {
+	err := s.DB.Sync(ctx)
+	if s.victim.Load() == s.DB {
+		return errors.New("the process dies")
+	}
+	return err
+}
+
+func TestTwoStoresOfOneServiceDoNotBothApplyAPart(t *testing.T) {
+	t.Parallel()
+	a, b, victim := openVessel(t), openVessel(t), new(atomic.Pointer[embedded.DB])
+	cluster, profile := serveTwoStores(t, mortal{a, victim}, mortal{b, victim})
+	ctx := patiently(t)
+	tx, err := cluster.Client().Begin(ctx, keelwright.Op{Service: "vessel"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	told := make(chan error, 1)
+	go func() { told <- cluster.Client().Submit(ctx, tx) }()
+	time.Sleep(500 * time.Millisecond)
+	if err := serveOrSayWhy(t, profile, victim.Load()); err != nil { // it is restarted
+		t.Log("the store was refused when it came back:", err)
+	}
+	err = <-told
+	time.Sleep(time.Second)
+	if sold := slotsSold(t, a, b); sold > 1 {
+		t.Errorf("one transaction, whose client was told %v, has been applied %d times", err, sold)
+	}
+}
+
+func TestASecondStoreDoesNotVetoAPartThatTheFirstHasApplied(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"control, one store", "two stores"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b := openVessel(t), openVessel(t)
+			if name != "two stores" {
+				b = a
+			}
+			cluster, _ := serveTwoStores(t, a, b)
+			for range 8 { // which process is asked depends on the order in which they connect
+				if aborted := lookUpAfterARestart(t, cluster); aborted > 0 {
+					t.Fatalf("of 20 transactions whose client was told committed, a lookup says that %d aborted", aborted)
+				}
+				cluster.StartAcceptor(2)
+				cluster.Await("vessel")
+			}
+		})
+	}
+}
+
+func lookUpAfterARestart(t *testing.T, cluster *keelwrighttest.Cluster) (aborted int) {
+	var ids []keelwright.ID
+	for ctx := patiently(t); len(ids) < 20; {
+		if id, err := cluster.Client().Commit(ctx, keelwright.Op{Service: "vessel"}); err == nil {
+			ids = append(ids, id)
+		} else if ctx.Err() != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range keelwrighttest.Acceptors {
+		cluster.StopAcceptor(i)
+	}
+	cluster.StartAcceptor(0)
+	cluster.StartAcceptor(1)
+	time.Sleep(time.Second) // for both processes to connect again
+
+	soon, cancel := context.WithTimeout(t.Context(), 5*time.Second) // to wait is allowed
+	defer cancel()
+	for _, id := range ids {
+		if outcome, _ := cluster.Client().Lookup(soon, id); outcome == keelwright.Aborted {
+			aborted++
+		}
+	}
+	return aborted
+}
+
+func TestAStoreKeepsItsNameUntilItIsReplacedOnPurpose(t *testing.T) {
+	t.Parallel()
+	cluster, old, empty := keelwrighttest.New(t), openVessel(t), openVessel(t)
+	profile := cluster.ServiceProfile("vessel")
+	cluster.Serve(old, "vessel")()
+	for i := range keelwrighttest.Acceptors {
+		cluster.StopAcceptor(i)
+		cluster.StartAcceptor(i)
+	}
+	err := keelwright.Serve(patiently(t), profile, empty)
+	if !errors.Is(err, keelwright.ErrWrongStore) || !strings.Contains(err.Error(), "KEELWRIGHT_STORE_GENERATION=1") {
+		t.Fatalf("an empty store was started while the real one was stopped, and Serve returned %v", err)
+	}
+
+	ready := make(chan struct{})
+	service, err := keelwright.Start(context.Background(), profile, empty, keelwright.WithStoreGeneration(1), keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer service.Close()
+	<-ready
+	for _, other := range []*embedded.DB{old, openVessel(t)} {
+		if err := keelwright.Serve(patiently(t), profile, other, keelwright.WithStoreGeneration(1)); !errors.Is(err, keelwright.ErrWrongStore) {
+			t.Fatalf("a second store was given the same generation, and Serve returned %v", err)
+		}
+	}
+	cluster.Await("vessel")
+	if _, err := cluster.Client().Exec(patiently(t), []keelwright.Op{{Service: "vessel"}}, keelwright.ReadYourWrites()); err != nil || slotsSold(t, empty) != 1 {
+		t.Errorf("the new store has sold %d slots, and Exec returned %v", slotsSold(t, empty), err)
+	}
+}
+
+// An exchangeable store is one whose data can be swapped while it is served, as that behind an agent can.
+type exchangeable struct {
+	*embedded.DB
+	exchanged *atomic.Uint64
+}
+
+func (s exchangeable) Identity(ctx context.Context, fresh uint64) (uint64, error) {
+	identity, err := s.DB.Identity(ctx, fresh)
+	return identity + s.exchanged.Load(), err
+}
+
+func TestAStoreThatIsExchangedWhileItIsServedStops(t *testing.T) {
+	t.Parallel()
+	cluster, store, ready := keelwrighttest.New(t), exchangeable{openVessel(t), new(atomic.Uint64)}, make(chan struct{})
+	service, err := keelwright.Start(patiently(t), cluster.ServiceProfile("vessel"), store, keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	<-ready
+	store.exchanged.Store(1)
+	if err := service.Wait(); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Errorf("Wait returned %v", err)
+	}
+}

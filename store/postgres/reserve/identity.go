@@ -1,0 +1,33 @@
+package reserve
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// Identity implements [keelwright.Store].
+func (s *Store) Identity(ctx context.Context, fresh uint64) (uint64, error) {
+	ctx, cancel := sqlstore.Bound(ctx)
+	defer cancel()
+	conn, err := pgx.ConnectConfig(ctx, s.config)
+	if err != nil {
+		return 0, fmt.Errorf("reserve: %w", err)
+	}
+	defer conn.Close(ctx)
+	// It writes even if the row is there, so that it waits for the standby to have what it has read.
+	var row []byte
+	err = conn.QueryRow(ctx, fmt.Sprintf(`INSERT INTO %s.keelwright_floor AS f VALUES (decode('%x', 'hex'), decode('%x', 'hex'))
+		ON CONFLICT (series) DO UPDATE SET below = f.below RETURNING below`,
+		s.program.schema, sqlstore.IdentitySeries, sqlstore.IdentityRow(fresh)), pgx.QueryExecModeSimpleProtocol).Scan(&row)
+	if _, abandoned := conn.PgConn().CustomData()[abandonedWait]; abandoned {
+		err = errUnconfirmed
+	}
+	if err != nil {
+		return 0, fmt.Errorf("reserve: %w", err)
+	}
+	return sqlstore.ParseIdentity(row)
+}
