@@ -129,7 +129,7 @@ func (c *client) takeSteps(ctx context.Context, a *attempt, ops []keelwright.Op)
 
 func (c *client) step(ctx context.Context, op keelwright.Op) ([]byte, error) {
 	if c.joins(op.Service) {
-		return callJoined(ctx, op)
+		return c.callJoined(ctx, op)
 	}
 	return keelwright.Step(ctx, op.Service, op.Payload)
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +40,8 @@ const (
 	drains         = "drains"
 	catchesUp      = "catches-up"
 	stallsCostTime = "stalls-cost-time"
+	waitsASecond   = "waits-a-second"
+	ticketOnce     = "ticket-once"
 	keepsRunning   = "keeps-running"
 	exercised      = "exercised"
 )
@@ -74,6 +77,8 @@ type checker struct {
 	grants    map[string][]event       // of each service's keys
 	epochs    map[string]time.Duration // when the first id of each was seen
 
+	storeLosses map[string][]event // by service
+
 	failedBegins []event
 	upsets       []time.Duration // floods and restarts, which may leave a queue behind
 	machine      []event         // the samples of how starved it was
@@ -90,6 +95,8 @@ func check(events []event, s settings) verdict {
 		boots:     map[string][]time.Duration{},
 		grants:    map[string][]event{},
 		epochs:    map[string]time.Duration{},
+
+		storeLosses: map[string][]event{},
 	}
 	byID := map[string]*transaction{}
 	var all []*transaction
@@ -113,6 +120,11 @@ func check(events []event, s settings) verdict {
 			c.upsets = append(c.upsets, e.Since)
 		case e.Kind == caughtUp && e.Result == behind:
 			c.fail(catchesUp, "", "status showed missing lists five seconds after every acceptor was serving%s", c.machineDuring(e.Since-goodSpell, e.Since))
+		case e.Kind == jumped:
+			c.upsets = append(c.upsets, e.Since)
+			c.counts["clocks jumped"]++
+		case e.Kind == leaked:
+			c.fail(keptSecret, "", "%s", e.Text)
 		case e.Kind == counted:
 			c.checkStock(e)
 		case e.Kind == direct:
@@ -121,8 +133,15 @@ func check(events []event, s settings) verdict {
 			c.counts[e.Text] += e.Count
 		case e.Kind == returned: // see checkBookings
 		case e.Kind == called || e.Kind == resolved: // see checkLibraries
+		case e.Kind == replayed:
+			if c.counts["tickets replayed"]++; e.Count == http.StatusOK && c.nextBoot(e.Service, e.Since) > e.At {
+				c.fail(ticketOnce, "", "%s ran its handler for a ticket that it had already admitted", e.Service)
+			}
 		case e.Kind == diskLost:
 			c.counts["disks "+e.Text]++
+		case e.Kind == storeLost:
+			c.storeLosses[e.Node] = append(c.storeLosses[e.Node], e)
+			c.counts["stores "+e.Text]++
 		case e.Kind == slowSync || e.Kind == slowWake:
 			c.counts["machine "+string(e.Kind)]++
 		case e.Kind == revoked:
@@ -174,6 +193,7 @@ func check(events []event, s settings) verdict {
 	c.checkWork(all)
 	c.checkBookings(events, all)
 	c.checkLibraries(events)
+	c.checkEvents(events, all)
 	c.checkLeases(events)
 	c.checkProgress(all, s.services())
 	for _, what := range append([]string{committed}, s.MustSee...) {
@@ -245,7 +265,8 @@ func (c *checker) checkPart(tx *transaction, service string) {
 		}
 		lock = event{}
 	}
-	entries, saidNo := 0, false
+	entries, saidNo := 0, time.Duration(0)
+	forgot, kept := c.forgot(tx, service), false
 	foundAt := forever // a Recover can find the part held, and return, before its Prepare does
 	for _, e := range tx.events {
 		if e.Node != service {
@@ -257,7 +278,9 @@ func (c *checker) checkPart(tx *transaction, service string) {
 			lock = e
 			c.counts["parts "+string(e.Kind)]++
 		case asked:
-			foundAt = forever
+			if foundAt = forever; c.stores[service] != "plain" && parseOrder(e.Text).then == commitItself {
+				c.counts["handlers that tried to commit"]++
+			}
 		case found:
 			foundAt = min(foundAt, e.At)
 		case hung:
@@ -266,22 +289,39 @@ func (c *checker) checkPart(tx *transaction, service string) {
 		case released:
 			unlock(e.At)
 		case lostPart:
-			c.fail(nothingLost, tx.Tx, "%s was told to commit a part that it did not have", service)
+			if c.counts["parts reported lost"]++; !forgot {
+				c.fail(nothingLost, tx.Tx, "%s was told to commit a part that it did not have", service)
+			}
 		case voted:
-			if e.Result == prepared && saidNo {
+			if e.Result == prepared && saidNo != 0 && !c.lostBetween(service, saidNo, e.At) {
 				c.fail(finalNo, tx.Tx, "%s voted prepared after it had voted no", service)
 			}
-			saidNo = e.Result != prepared
+			if e.Result == prepared {
+				saidNo = 0
+			} else if saidNo == 0 || c.lostBetween(service, saidNo, e.At) {
+				saidNo = e.At
+			}
 			if e.Result == prepared && lock.Kind == locked && e.At < c.nextBoot(service, lock.At) && !c.syncedBetween(service, min(lock.At, foundAt), e.At) {
 				c.fail(syncedVote, tx.Tx, "%s voted prepared before a Sync covered its Prepare", service)
 			}
 		case applied:
 			entries++
 		case stillHeld:
-			c.fail(locksFreed, tx.Tx, "%s still held it at the end", service)
+			if kept = c.outlivedOutcome(tx, service); kept {
+				c.counts[keptParts]++
+				lock = event{}
+			} else {
+				c.fail(locksFreed, tx.Tx, "%s still held it at the end", service)
+			}
 		}
 	}
 	unlock(c.end)
+	if entries == 0 && tx.outcome == committed && (forgot || kept) {
+		if forgot {
+			c.counts[forgottenParts]++
+		}
+		return
+	}
 	// A booking's entries do not bear its id, and checkBookings counts them.
 	if want := map[string]int{committed: 1}[tx.outcome]; entries != want && tx.Booking == "" {
 		c.fail(exactlyOnce, tx.Tx, "its outcome is %q, and %s applied it %d times", tx.outcome, service, entries)
@@ -328,7 +368,7 @@ func (c *checker) checkLock(tx *transaction, service string, from, to time.Durat
 			}
 		}
 	}
-	n := need{asker: service, services: tx.services(), minted: c.minted(tx)}
+	n := c.allowForContradiction(tx, from, to, need{asker: service, services: tx.services(), minted: c.minted(tx)})
 	wait := c.waited(from, to, n)
 	c.slowestLock = max(c.slowestLock, wait)
 	if wait > goodSpell {
@@ -381,6 +421,9 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		}
 		if !malformed && c.refusedForAStall(tx, e) {
 			c.fail(stallsCostTime, tx.Tx, "%s was refused (%s %s) after %v%s", e.Node, e.Cause, e.Service, e.At-e.Since, c.machineDuring(e.Since-time.Second, e.At))
+		}
+		if !malformed && c.refusedHastily(tx, e) {
+			c.fail(waitsASecond, tx.Tx, "%s was refused (%s %s) after %v, for an outage that had just begun%s", e.Node, e.Cause, e.Service, e.At-e.Since, c.machineDuring(e.Since-time.Second, e.At))
 		}
 		if !malformed && c.refusedUnfairly(tx, e) {
 			c.fail(fairRefusal, tx.Tx, "%s was refused (%s %s) after five good seconds%s", e.Node, e.Cause, e.Service, c.machineDuring(e.Since-time.Second, e.At))

@@ -15,6 +15,7 @@ const (
 	sawWhatCommits = "saw-what-commits"
 	errorIsFinal   = "error-is-final"
 	resultKept     = "result-kept"
+	resultInTime   = "result-in-time"
 	readYourWrites = "read-your-writes"
 	leaseEnds      = "lease-ends"
 	neverOversold  = "never-oversold"
@@ -89,6 +90,8 @@ func (c *checker) checkReturn(e event, winner *transaction, applied []string) {
 	case committed, unapplied:
 		if e.Repeated {
 			c.counts["keys repeated"]++
+		} else if winner != nil {
+			c.checkResultWait(winner, e)
 		}
 		switch {
 		case winner == nil || winner.Tx != e.Tx:
@@ -114,6 +117,18 @@ func (c *checker) checkReturn(e event, winner *transaction, applied []string) {
 	}
 	if e.Node == inspector && (e.Result == unknown || e.Result == unapplied) {
 		c.fail(resultKept, "", "booking %s returned %s with everything mended: %s", e.Booking, e.Result, e.Text)
+	}
+}
+
+// checkResultWait times the wait for results, and for the services to have applied, from when the commit was told.
+func (c *checker) checkResultWait(tx *transaction, e event) {
+	commit, ok := tx.first(told, e.Node, committed)
+	if !ok {
+		commit.At = e.Since // it only called Await
+	}
+	from := max(e.Since, commit.At)
+	if wait := c.waited(from, e.At, need{asker: e.Node, services: tx.services(), minted: c.minted(tx)}); wait > goodSpell && e.Call == tx.Call {
+		c.fail(resultInTime, tx.Tx, "%s's call returned %s %v after the commit, the last %v with a majority%s", e.Node, e.Result, e.At-from, wait, c.machineDuring(e.At-wait, e.At))
 	}
 }
 

@@ -4,7 +4,6 @@ package main
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 )
@@ -26,6 +25,15 @@ func TestBookingRules(t *testing.T) {
 	}
 	work := func(closedAt time.Duration) []event {
 		return []event{{Kind: opened, Node: "s", Peer: "s", Work: "x", At: 20000 * ms}, {Kind: closed, Node: "s", Work: "x", At: closedAt}}
+	}
+	announce := func(run string, addedAt, publishedAt time.Duration) []event {
+		return []event{{Kind: added, Node: "s", Text: run, At: addedAt}, {Kind: published, Node: "s", Text: run, At: publishedAt}}
+	}
+	// The booking's event, and one of a second booking that overtakes it.
+	overtaken := func(r *record, addedAt time.Duration) {
+		r.text += "10.35 c told committed"
+		r.entry.At = 90000 * ms
+		r.more = slices.Concat(announce(run, 9500*ms, 12000*ms), announce(other, addedAt, 11000*ms))
 	}
 	for _, c := range []struct {
 		name   string
@@ -60,6 +68,15 @@ func TestBookingRules(t *testing.T) {
 		{"never", func(r *record) { r.text, r.more = r.text+"30 rig noted", work(0)[:1] }, leaseEnds},
 		{"with the client and the acceptors gone", func(r *record) { r.text, r.more = r.text+"21 c down; 21 a0 down; 21 a1 down", work(25000*ms) }, leaseEnds},
 		{"with the service paused", func(r *record) { r.text, r.more = r.text+"21 s down; 24.9 s up", work(25000*ms) }, ""},
+		{"the results come too late", func(r *record) { r.text, r.answer.At = r.text+"10.35 c told committed", 15400*ms }, resultInTime},
+		{"with the service down", func(r *record) { r.text, r.answer.At = r.text+"10.35 c told committed; 11 s down; 12 s up", 15400*ms }, ""},
+		{"an event is published", func(r *record) { r.entry.At, r.more = 90000*ms, announce(run, 9500*ms, 12000*ms) }, ""},
+		{"it never is", func(r *record) { r.entry.At, r.more = 90000*ms, announce(run, 9500*ms, 0)[:1] }, publishedIfCommitted},
+		{"a run that was not applied overtakes it", func(r *record) { overtaken(r, 10300*ms) }, publishedIfCommitted},
+		{"though it began after the commit was told", func(r *record) { overtaken(r, 10400*ms) }, publishedIfCommitted + " " + inKeyOrder},
+		{"a used ticket is turned away", func(r *record) { r.more = []event{{Kind: replayed, Count: 403}} }, ""},
+		{"or let in", func(r *record) { r.more = []event{{Kind: replayed, Count: 200}} }, ticketOnce},
+		{"a log has a secret", func(r *record) { r.more = []event{{Kind: leaked}} }, keptSecret},
 		{"a sailing sells out", func(r *record) { r.more = []event{{Kind: counted, Count: slotsEach}} }, ""},
 		{"it is oversold", func(r *record) { r.more = []event{{Kind: counted, Count: slotsEach + 1, Left: -1}} }, neverOversold},
 		{"a slot is given back twice", func(r *record) { r.more = []event{{Kind: counted, Count: slotsEach, Left: 1}} }, neverOversold},
@@ -81,16 +98,7 @@ func TestBookingRules(t *testing.T) {
 			}
 			events = append(append(events, r.entry, r.answer), r.more...)
 			slices.SortStableFunc(events, func(a, b event) int { return int(a.At - b.At) })
-			v := check(events, settings{})
-			var got []string
-			for _, x := range v.violations {
-				if x.promise != exercised {
-					got = append(got, x.promise)
-				}
-			}
-			if !slices.Equal(got, strings.Fields(c.want)) {
-				t.Errorf("got %v, want %q", v.violations, c.want)
-			}
+			expectViolations(t, events, settings{}, c.want)
 		})
 	}
 }

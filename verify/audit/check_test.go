@@ -30,7 +30,7 @@ func parse(t *testing.T, text string) []event {
 			continue
 		}
 		e := event{At: seconds(f[0]), Since: seconds(f[0]), Node: f[1], Kind: kind(f[2])}
-		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, found, restored, voted, learned, released, lostPart, applied, stillHeld, forced}, e.Kind) {
+		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, found, vetoed, restored, voted, learned, released, lostPart, applied, stillHeld, forced}, e.Kind) {
 			e.Tx, e.Work, e.Text = "t1", "w", "k agree w"
 			e.Ops = map[string]string{"s": e.Text}
 		}
@@ -66,6 +66,21 @@ func parse(t *testing.T, text string) []event {
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return int(a.At - b.At) })
 	return events
+}
+
+// expectViolations wants the record to break just the rules that are named, in that order.
+func expectViolations(t *testing.T, events []event, s settings, want string) {
+	t.Helper()
+	v := check(events, s)
+	var got []string
+	for _, x := range v.violations {
+		if x.promise != exercised {
+			got = append(got, x.promise)
+		}
+	}
+	if !slices.Equal(got, strings.Fields(want)) {
+		t.Errorf("got %v, want %q", v.violations, want)
+	}
 }
 
 // In these, t1's first service does not exist.
@@ -114,6 +129,8 @@ func TestChecker(t *testing.T) {
 		{name: "or all three, but only afterwards", record: begin + "20 c told refused noquorum; 21 a0 disk-lost; 21 a1 disk-lost; 21 a2 disk-lost", want: fairRefusal},
 		{name: "refused for a reason", record: "10 c told refused noquorum tx= ; 1 a0 down; 1 a1 down; 6 a1 up"},
 		{name: "refused with no overload", record: "10 c told refused wait=8 tx=", want: stallsCostTime},
+		{name: "blaming an outage that has just begun", record: "10 c told refused noquorum wait=8 tx= ; 9 d flooded; 9.5 a0 down; 9.5 a1 down", want: waitsASecond},
+		{name: "or one that has lasted", record: "10 c told refused noquorum wait=8 tx= ; 9 d flooded; 9.2 a0 down; 9.2 a1 down"},
 		{name: "after a stall", record: "10 c told refused wait=8 tx= ; 9 s down; 9.6 s up", want: stallsCostTime},
 		{name: "after an outage", record: "10 c told refused wait=8 tx= ; 9 s down; 9.8 s up"},
 		{name: "after a flood", record: "10 c told refused wait=8 tx= ; 5.1 d flooded"},
@@ -223,16 +240,7 @@ func TestChecker(t *testing.T) {
 		{name: "a lock, with a disk lost between the epoch and the id", record: earlier + late + "9.2 a0 down; 9.01 a1 disk-lost", want: locksFreed},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			v := check(parse(t, cluster+c.record), settings{Retention: time.Minute})
-			var got []string
-			for _, x := range v.violations {
-				if x.promise != exercised {
-					got = append(got, x.promise)
-				}
-			}
-			if !slices.Equal(got, strings.Fields(c.want)) {
-				t.Errorf("got %v, want %q", v.violations, c.want)
-			}
+			expectViolations(t, parse(t, cluster+c.record), settings{Retention: time.Minute}, c.want)
 		})
 	}
 }

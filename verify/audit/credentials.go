@@ -32,6 +32,9 @@ func (r *rig) rotate(shutOut func()) {
 	for _, name := range r.acceptors {
 		args = append(args, r.profiles[name])
 	}
+	if r.Interrupted {
+		r.interrupt(0.1, args...)
+	}
 	r.mustRun(args...)
 	shutOut()
 	r.sleep(1, 2)

@@ -23,13 +23,14 @@ import (
 
 // A database is a kind of server, of which a service gets a private one in a folder of its own.
 type database struct {
-	driver        string
-	source        func(home string) string
-	create, serve func(home string) []string
+	driver, socket string
+	source         func(home string) string
+	create, serve  func(home string) []string
 }
 
 var postgreSQL = database{
 	driver: "pgx",
+	socket: ".s.PGSQL.5432",
 	source: func(home string) string { return "user=audit dbname=postgres host=" + home },
 	create: func(home string) []string {
 		return []string{"initdb", "-N", "-U", "audit", "-A", "trust", home + "/data"}
@@ -46,6 +47,7 @@ var databases = map[string]database{
 	library:    postgreSQL,
 	"mariadb": {
 		driver: "mysql",
+		socket: "socket",
 		source: func(home string) string { return "root@unix(" + home + "/socket)/test" },
 		create: func(home string) []string {
 			return []string{"mariadb-install-db", "--no-defaults", "--datadir=" + home + "/data", "--auth-root-authentication-method=normal"}
@@ -67,10 +69,7 @@ const nobody = 65534 // neither server will run as root
 // startDatabase starts a service's server, which runs until the stores have been read.
 func (r *rig) startDatabase(service string, d database) {
 	dir := home(r.dir, service)
-	must(os.Mkdir(dir, 0o755))
-	if os.Getuid() == 0 {
-		must(errors.Join(os.Chown(dir, nobody, nobody), os.Chmod(filepath.Dir(r.dir), 0o755)))
-	}
+	r.makeHome(dir)
 	r.spawnTool(service+"-setup", true, dir, d.create(dir))
 	r.reap(service+"-setup", 4*patience)
 	r.startServer(service, d)
@@ -82,7 +81,7 @@ func (r *rig) startDatabase(service string, d database) {
 	if r.Habits.Bookings {
 		statements = append(statements, "CREATE INDEX by_payload ON ledger (payload)")
 	}
-	if r.replicated(service) {
+	if r.Stores[service] == "reserve" {
 		statements = append(statements, forSales...)
 	}
 	if r.usesLibraries() {
@@ -94,14 +93,32 @@ func (r *rig) startDatabase(service string, d database) {
 		_, err := db.Exec(statement)
 		must(err)
 	}
+	if r.Standbys {
+		r.standbys[service] = r.addStandby(service)
+	}
+	if r.Linked {
+		for _, replica := range r.processesOf(service) {
+			r.addLink(replica, service)
+		}
+	}
+}
+
+func (r *rig) makeHome(dir string) {
+	must(os.Mkdir(dir, 0o755))
+	if os.Getuid() == 0 {
+		must(errors.Join(os.Chown(dir, nobody, nobody), os.Chmod(filepath.Dir(r.dir), 0o755)))
+	}
 }
 
 func (r *rig) startServer(service string, d database) {
-	dir := home(r.dir, service)
-	r.servers = append(r.servers, r.spawnTool(service+"-server", false, dir, d.serve(dir)))
+	r.startServerIn(service+"-server", home(r.dir, service), d)
+}
+
+func (r *rig) startServerIn(name, dir string, d database, options ...string) {
+	r.servers = append(r.servers, r.spawnTool(name, false, dir, append(d.serve(dir), options...)))
 	db := d.connect(dir)
 	defer db.Close()
-	r.await(service+"'s database", func() bool { return db.Ping() == nil })
+	r.await(name+" to listen", func() bool { return db.Ping() == nil })
 }
 
 func (d database) connect(home string) *sql.DB {
@@ -153,6 +170,9 @@ func openPostgres(dir, service string) (store, error) {
 		if _, err := tx.Exec(ctx, "INSERT INTO ledger VALUES ($1, $2)", req.Tx.String(), entry(req)); err != nil {
 			return err
 		}
+		if o.then == commitItself {
+			tx.Exec(ctx, "COMMIT")
+		}
 		return obey(ctx, o, func(d time.Duration) { tx.Exec(context.Background(), "SELECT pg_sleep($1)", d.Seconds()) })
 	})
 	return sqlStore{s, s.Close, "pgx", source}, err
@@ -187,6 +207,9 @@ func openMariaDB(dir, service string) (store, error) {
 		}
 		if _, err := tx.ExecContext(ctx, "INSERT INTO ledger VALUES (?, ?)", req.Tx.String(), entry(req)); err != nil {
 			return err
+		}
+		if o.then == commitItself {
+			tx.ExecContext(ctx, "COMMIT")
 		}
 		return obey(ctx, o, func(d time.Duration) { tx.ExecContext(context.Background(), "SELECT SLEEP(?)", d.Seconds()) })
 	})

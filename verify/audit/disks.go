@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func (r *rig) disk(name string) string { return filepath.Join(filepath.Dir(r.profiles[name]), "data") }
@@ -35,10 +37,12 @@ func (r *rig) startOld(name string) {
 func (r *rig) startEmpty(name string) {
 	must(os.RemoveAll(r.disk(name)))
 	must(os.Mkdir(r.disk(name), 0o777))
-	if _, err := r.run("serve", "--profile", r.profiles[name]); err == nil || !strings.Contains(err.Error(), "rejoin") {
-		panic(abandon{fmt.Errorf("serve on an empty disk did not ask for rejoin: %v", err)})
+	if !r.FromChart {
+		if _, err := r.run("serve", "--profile", r.profiles[name]); err == nil || !strings.Contains(err.Error(), "rejoin") {
+			panic(abandon{fmt.Errorf("serve on an empty disk did not ask for rejoin: %v", err)})
+		}
+		r.mustRun("rejoin", "--profile", r.profiles[name])
 	}
-	r.mustRun("rejoin", "--profile", r.profiles[name])
 	r.record.add(event{Kind: diskLost, Node: name, Text: "empty"})
 	r.start(name)
 }
@@ -136,4 +140,26 @@ func (r *rig) damage(dir string) string {
 	}
 	must(os.WriteFile(file, data, 0o666))
 	return fmt.Sprintf("%s %s at byte %d", did, file, at)
+}
+
+// fullDisks makes every write fail at one acceptor, at a majority, and at all. Each must serve again by itself.
+func fullDisks(r *rig) {
+	limit := func(names []string, size uint64, k kind) {
+		for _, name := range names {
+			since := now()
+			must(unix.Prlimit(r.processes[name].cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil))
+			r.record.add(event{Kind: k, Node: name, Since: since})
+		}
+	}
+	for n := 1; n <= r.Acceptors; n++ {
+		victims := r.shuffled(r.acceptors)[:n]
+		limit(victims, 0, down)
+		r.sleep(6, 7)
+		limit(victims, unix.RLIM_INFINITY, up)
+		for _, name := range victims { // it reads its disk again, as after a restart
+			r.record.add(event{Kind: booted, Node: name})
+		}
+		r.awaitSlack()
+		r.sleep(5, 6)
+	}
 }

@@ -83,6 +83,7 @@ var featureScenarios = []scenario{
 	{"far-two-bad-disks-and-blackout-5", far(fiveFickle), twoBadDisks(true)},
 	{"far-steps-chaos", far(withBookings), chaos},
 	{"stalls", settings{}, stalls},
+	{"stalls-in-overload", settings{Habits: habits{Unsaved: true}, MustSee: []string{"cause " + keelwright.CauseBusy.String()}}, stallsInOverload},
 	{"overload", settings{Habits: habits{Unsaved: true}, MustSee: []string{"told refused", "cause " + keelwright.CauseBusy.String()}}, overload},
 }
 
@@ -117,6 +118,22 @@ func stalls(r *rig) {
 		r.resume(victims...)
 	}
 	r.sleep(2, 3)
+}
+
+// stallsInOverload stops a service for half a second in the midst of floods. Their refusals may not call that an outage.
+func stallsInOverload(r *rig) {
+	for _, service := range r.services() {
+		r.sleep(4, 5)
+		for i := range 8 {
+			r.flood(r.clients[0])
+			r.sleep(0.2, 0.3)
+			if i == 5 {
+				r.pause(service)
+			} else if i == 7 {
+				r.resume(service)
+			}
+		}
+	}
 }
 
 // overload keeps flooding the cluster while coordinators go, so that transactions which are sent back

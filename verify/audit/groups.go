@@ -17,8 +17,18 @@ const groupStride = 16
 
 // background starts one of the binary's long commands, and returns a function that waits for it.
 func (r *rig) background(args ...string) (wait func()) {
+	if r.Interrupted {
+		r.interrupt(0.3, args...)
+	}
 	r.spawn(args[0], true, exec.Command(r.binary, args...))
-	return func() { r.reap(args[0], 2*time.Minute) }
+	return func() {
+		if r.Interrupted {
+			r.kill(args[0])
+			r.interrupt(3, args...)
+			r.spawn(args[0], true, exec.Command(r.binary, args...))
+		}
+		r.reap(args[0], 2*time.Minute)
+	}
 }
 
 // awaitProfile waits for a command to say that it has made a machine's folder.

@@ -30,6 +30,14 @@ type habits struct {
 	Joined bool
 	// Scarce has a quarter of the other orders ask for a slot.
 	Scarce bool
+	// GRPC makes the joined calls through gRPC.
+	GRPC bool
+	// Careless callers of joined calls hang up, get replies that are cut short, call again, and let their tickets be seen.
+	Careless bool
+	// Events gives each joined call an event in the outbox, and has some commits take long to apply.
+	Events bool
+	// Unruly handlers on PostgreSQL and MariaDB try to commit by themselves.
+	Unruly bool
 }
 
 func (h habits) order(random *rand.Rand) string {
@@ -40,6 +48,8 @@ func (h habits) order(random *rand.Rand) string {
 		return declineOnce
 	case h.Fickle && p > 0.976:
 		return lateOnce
+	case h.Unruly && p < 0.1:
+		return commitItself
 	case h.Scarce && p < 0.25:
 		return take
 	}

@@ -62,7 +62,7 @@ func playRole() error {
 		spin(ctx)
 		return nil
 	}
-	if service, ok := s.participants()[name]; ok {
+	if service, ok := s.serviceOf(name); ok {
 		return serve(ctx, s, name, newRecorder(".", service))
 	}
 	seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64)
@@ -129,6 +129,13 @@ func auditAll() error {
 		return noEarlier
 	}
 
+	var withClocks string
+	if slices.ContainsFunc(scenarios, func(sc scenario) bool { return sc.JumpingClocks && selected.MatchString(sc.name) }) {
+		if withClocks, err = buildWithClocks(root); err != nil {
+			return err
+		}
+	}
+
 	var runs errgroup.Group
 	var failed atomic.Int32
 	runs.SetLimit(*parallel)
@@ -145,7 +152,7 @@ func auditAll() error {
 		total++
 		runs.Go(func() error {
 			dir, s := filepath.Join(root, sc.name), sc.complete(cmp.Or(*seed, freshSeed()), *rate)
-			s.Earlier = *earlier
+			s.Earlier, s.WithClocks = *earlier, withClocks
 			fmt.Printf("run  %s, seed %d\n", sc.name, s.Seed)
 			play(*binary, dir, s, sc.script)
 			// In a process of its own, or it would stall the proxies of the other scenarios.
@@ -189,7 +196,7 @@ func (sc scenario) complete(seed uint64, rate int) settings {
 	s.Scenario, s.Seed, s.Rate = sc.name, seed, cmp.Or(s.Rate, rate)
 	s.Acceptors = cmp.Or(s.Acceptors, 3)
 	s.Retention = cmp.Or(s.Retention, time.Hour)
-	s.Weather = weather{Loss: 0.05, Repeat: 0.01, Jitter: 2 * time.Millisecond, Delay: s.Weather.Delay}
+	s.Weather = weather{Loss: 0.05, Repeat: 0.01, Jitter: 2 * time.Millisecond, Delay: s.Weather.Delay, Forge: s.Weather.Forge}
 	if s.Stores == nil {
 		s.Stores = map[string]string{"billing": "plain", "customs": "embedded", "vessel": "plain", "yard": "embedded"}
 	}

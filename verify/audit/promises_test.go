@@ -45,5 +45,6 @@ var rules = []string{
 	oneOutcome, unanimous, exactlyOnce, syncedVote, finalNo, nothingLost, toldIsSaved, nobodyAsked, fairRefusal, commitsAgain,
 	locksFreed, answered, answeredTypo, noNeedlessWait, inTime, shutOut, retained, rightPayload, honestAnswer, workOnce,
 	lastResort, drains, catchesUp, stallsCostTime, keepsRunning, exercised,
-	oneCommit, sawWhatCommits, errorIsFinal, resultKept, readYourWrites, leaseEnds, neverOversold,
+	oneCommit, sawWhatCommits, errorIsFinal, resultKept, readYourWrites, leaseEnds, neverOversold, resultInTime,
+	waitsASecond, ticketOnce, publishedIfCommitted, inKeyOrder, keptSecret,
 }

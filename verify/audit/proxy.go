@@ -17,6 +17,7 @@ import (
 // weather is what the network does to packets that it does not cut.
 type weather struct {
 	Loss, Repeat float64
+	Forge        float64       // how often somebody with no credential sends an altered copy first
 	Delay        time.Duration // of every packet
 	Jitter       time.Duration // also reorders
 }
@@ -48,6 +49,9 @@ func (p *proxy) carry(from, to string, packet []byte, conn *net.UDPConn, addr ne
 			delays = append(delays, p.weather.Delay+time.Millisecond<<p.random.IntN(13))
 		}
 	}
+	if len(delays) > 0 && len(packet) > 0 && p.weather.Forge > 0 && p.random.Float64() < p.weather.Forge {
+		conn.WriteToUDPAddrPort(p.forge(packet), addr)
+	}
 	p.mu.Unlock()
 	for _, delay := range delays {
 		// An error in sending is one more lost packet.
@@ -58,6 +62,24 @@ func (p *proxy) carry(from, to string, packet []byte, conn *net.UDPConn, addr ne
 		kept := slices.Clone(packet)
 		time.AfterFunc(delay, func() { conn.WriteToUDPAddrPort(kept, addr) })
 	}
+}
+
+// forge returns a packet with a bit flipped, or cut short, or made longer, or with noise after its first bytes.
+func (p *proxy) forge(packet []byte) []byte {
+	packet, at := slices.Clone(packet), p.random.IntN(len(packet))
+	switch p.random.IntN(4) {
+	case 0:
+		packet[at] ^= 1 << p.random.IntN(8)
+	case 1:
+		packet = packet[:at]
+	case 2:
+		packet = append(packet, packet[at:]...)
+	case 3:
+		for i := at % 24; i < len(packet); i++ {
+			packet[i] = byte(p.random.Uint32())
+		}
+	}
+	return packet
 }
 
 // front forwards between an acceptor's advertised address and the one on which it listens.

@@ -6,17 +6,26 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
 
-// A service on the reservation store runs as two replicas, whose names have these suffixes.
+// A service on the reservation store, or with Replicas on any database, runs as two replicas, whose names have these suffixes.
 var replicaSuffixes = []string{"-a", "-b"}
 
-func (s settings) replicated(service string) bool { return s.Stores[service] == "reserve" }
+func (s settings) replicated(service string) bool {
+	_, onDatabase := databases[s.Stores[service]]
+	return s.Stores[service] == "reserve" || s.Replicas && onDatabase
+}
+
+func (s settings) processesOf(service string) []string {
+	if s.replicated(service) {
+		return []string{service + replicaSuffixes[0], service + replicaSuffixes[1]}
+	}
+	return []string{service}
+}
 
 // participants returns the service of each process that serves one.
 func (s settings) participants() map[string]string {
@@ -100,10 +109,8 @@ func (r *rig) takeStock(service, source string) error {
 
 // crashServer ends a service's database without a checkpoint, and starts it again after meanwhile.
 func (r *rig) crashServer(service string, meanwhile func()) {
-	since, p := now(), r.processes[service+"-server"]
-	p.mayExit.Store(true)
-	p.signal(syscall.SIGQUIT)
-	<-p.done
+	since := now()
+	r.crash(service + "-server")
 	r.record.add(event{Kind: down, Node: service, Since: since})
 	meanwhile()
 	since = now()

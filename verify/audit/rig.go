@@ -35,6 +35,15 @@ type settings struct {
 	Habits    habits
 	MustSee   []string // counts without which the run tested nothing
 
+	Replicas bool // each service on a database runs as two processes
+	Linked   bool // each replica reaches its database through a link of its own
+	Standbys bool // each database has a synchronous standby
+
+	FromChart     bool   // the acceptors begin on empty volumes, and format their own
+	Interrupted   bool   // each command that changes the cluster is killed a few times first
+	JumpingClocks bool   // every process runs a build whose clocks the rig can move
+	WithClocks    string // the folder of that build's programs
+
 	StartsEarlier bool   // every process begins on an earlier build
 	Earlier       string // the folder of that build's programs
 }
@@ -63,8 +72,11 @@ type rig struct {
 	acceptors, clients []string
 	profiles           map[string]string // of the acceptors
 	current            map[string]bool   // the nodes that have been upgraded, if the run StartsEarlier
+	environment        map[string]string // a setting that an operator has given a node
 	cuts               []fault
-	servers            []*process // the services' databases
+	servers            []*process         // the services' databases
+	links              map[string]*link   // by replica
+	standbys           map[string]standby // by service
 
 	mu        sync.Mutex
 	processes map[string]*process
@@ -84,14 +96,17 @@ func play(binary, dir string, s settings, script func(*rig)) {
 
 	r := &rig{
 		settings: s, binary: binary, dir: dir,
-		record:    newRecorder(dir, "rig"),
-		random:    rand.New(rand.NewPCG(s.Seed, 0)),
-		host:      netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](250), rand.N[byte](250), 1 + rand.N[byte](250)}),
-		port:      9200, // below any that a kernel hands out
-		clients:   []string{"client-0", "client-1"},
-		profiles:  map[string]string{},
-		current:   map[string]bool{inspector: true},
-		processes: map[string]*process{},
+		record:      newRecorder(dir, "rig"),
+		random:      rand.New(rand.NewPCG(s.Seed, 0)),
+		host:        netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](250), rand.N[byte](250), 1 + rand.N[byte](250)}),
+		port:        9200, // below any that a kernel hands out
+		clients:     []string{"client-0", "client-1"},
+		profiles:    map[string]string{},
+		current:     map[string]bool{inspector: true},
+		processes:   map[string]*process{},
+		environment: map[string]string{},
+		links:       map[string]*link{},
+		standbys:    map[string]standby{},
 	}
 	r.proxy = &proxy{weather: s.Weather, owner: r.owner, random: rand.New(rand.NewPCG(s.Seed, 1)), cuts: faults{}}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -109,6 +124,7 @@ func play(binary, dir string, s settings, script func(*rig)) {
 		watcher.Wait()
 		r.readStores()
 		r.stopDatabases()
+		r.searchForSecrets()
 		r.record.file.Close()
 	}()
 	if r.attempt(r.setUp) {
@@ -151,6 +167,9 @@ func (r *rig) setUp() {
 		"--retention", r.Retention.String())
 	for i, address := range addresses {
 		r.enrol(0, acceptorName(0, i), address)
+		if r.FromChart {
+			must(os.RemoveAll(r.disk(acceptorName(0, i))))
+		}
 	}
 	r.start(r.acceptors...)
 	r.start(r.serviceProcesses()...)
@@ -238,6 +257,9 @@ func (r *rig) launch(name string, mayExit bool) *process {
 	var args, env []string
 	if profile, ok := r.profiles[name]; ok {
 		args = []string{"serve", "--profile", profile}
+		if r.FromChart {
+			args = append(args, "--rejoin-if-empty")
+		}
 		if r.Threads > 0 {
 			args, env = append(args, "--metrics", r.metricsAddress(name)), []string{fmt.Sprint("GOMAXPROCS=", r.Threads)}
 		}
@@ -247,7 +269,7 @@ func (r *rig) launch(name string, mayExit bool) *process {
 		args = r.agentArguments(node)
 	} else {
 		// It records itself as up, once its store is open and it is about to call the SDK.
-		return r.spawn(name, name == inspector, exec.Command(audit), roleVariable+"="+name, fmt.Sprint(seedVariable, "=", r.random.Uint64()))
+		return r.spawn(name, mayExit || name == inspector || isTwin(name), exec.Command(audit), roleVariable+"="+name, fmt.Sprint(seedVariable, "=", r.random.Uint64()))
 	}
 	p := r.spawn(name, mayExit, exec.Command(binary, args...), env...)
 	r.record.add(event{Kind: up, Node: name, Since: since})
@@ -260,6 +282,12 @@ func (r *rig) spawn(name string, mayExit bool, cmd *exec.Cmd, env ...string) *pr
 	defer log.Close()
 	cmd.Dir, cmd.Stdout, cmd.Stderr = r.dir, log, log
 	cmd.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=2"}, env)
+	if setting, ok := r.environment[name]; ok {
+		cmd.Env = append(cmd.Env, setting)
+	}
+	if r.JumpingClocks {
+		cmd.Env = append(cmd.Env, clockVariable+"="+r.clockOf(name))
+	}
 	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, &syscall.SysProcAttr{})
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	must(cmd.Start())

@@ -32,6 +32,8 @@ const (
 	book    = "book"   // agree, and return a result
 	take    = "take"   // agree, but in the reservation store only if a slot is left
 
+	commitItself = "commit-itself" // agree, but in SQL only after a COMMIT whose error is ignored
+
 	// These agree if they are asked again, so that only a saved abort keeps them from committing.
 	declineOnce = "decline-once"
 	lateOnce    = "late-once" // agree, but after the vote was due
@@ -87,6 +89,9 @@ type watched struct {
 	record *recorder
 	jammed atomic.Bool
 
+	noBroker atomic.Bool
+	dawdles  bool // over some of its commits
+
 	process string // which is not the service's name if it has replicas
 	outside bool   // the rig watches its locks
 }
@@ -139,6 +144,8 @@ func (w *watched) Recover(ctx context.Context, part keelwright.Part, raise keelw
 	record, err := w.Store.Recover(ctx, part, raise)
 	if err == nil && record.State == keelwright.PartHeld {
 		w.record.add(event{Kind: found, Tx: part.Tx.String()})
+	} else if err == nil && record.State == keelwright.PartVetoed {
+		w.record.add(event{Kind: vetoed, Tx: part.Tx.String()})
 	}
 	return record, err
 }
@@ -154,6 +161,9 @@ func (w *watched) Abort(ctx context.Context, part keelwright.Part) error {
 func (w *watched) finish(ctx context.Context, part keelwright.Part, outcome string, call func(context.Context, keelwright.Part) error) error {
 	if rand.N(500) == 0 {
 		return errors.New("failed on purpose, to be called again")
+	}
+	if w.dawdles && rand.N(20) == 0 {
+		time.Sleep(200 * time.Millisecond)
 	}
 	since := now()
 	return w.finished(part, outcome, since, call(ctx, part))
@@ -184,16 +194,21 @@ func serviceProfile(service string) string { return "cluster/services/" + servic
 // serve is a participant's process.
 func serve(ctx context.Context, s settings, process string, record *recorder) error {
 	service := record.node
-	st, err := stores[s.Stores[service]](".", service)
+	dir := "."
+	if isTwin(process) || s.Linked && s.replicated(service) {
+		dir = process
+	}
+	st, err := stores[s.Stores[service]](dir, service)
 	if err != nil {
 		return err
 	}
-	w := &watched{Store: st, record: record, process: process, outside: s.watchedFromOutside(service)}
+	w := &watched{Store: st, record: record, process: process, outside: s.watchedFromOutside(service) || isTwin(process), dawdles: s.Habits.Events}
 	signals := make(chan os.Signal, 2)
-	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
+	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2, loseBroker)
 	go func() {
 		for s := range signals {
 			w.jammed.Store(s == syscall.SIGUSR1)
+			w.noBroker.Store(s == loseBroker)
 		}
 	}()
 
@@ -220,7 +235,7 @@ func serve(ctx context.Context, s settings, process string, record *recorder) er
 		},
 	}))
 	if err == nil && s.joins(service) {
-		err = serveJoined(service, running, st.(sqlStore))
+		err = serveJoined(ctx, s.Habits, w, running, st.(sqlStore))
 	}
 	if err == nil {
 		err = running.Wait()

@@ -116,6 +116,8 @@ type need struct {
 	minted    time.Duration // a disk that is lost after this is bad, until it has caught up
 	mayBeLost bool          // the caller gave only an id, and a bad disk may have been the last to know of it
 	noFirst   bool          // the caller gave only an id, and the service that it names does not exist
+
+	wholeGroup bool // a store has contradicted the acceptors
 }
 
 // due returns when P4 falls due for a wait that began at from.
@@ -165,7 +167,7 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 				names = append(names, m.name)
 			}
 		}
-		if !ok || !fs.talkToAll(n.asker, names) || n.noFirst && len(names) < len(group) {
+		if !ok || !fs.talkToAll(n.asker, names) || (n.noFirst || n.wholeGroup) && len(names) < len(group) {
 			continue
 		}
 		present, wanted := 0, len(n.services)

@@ -85,6 +85,9 @@ func (r *rig) programs(node string) (keelwright, audit string) {
 	if r.StartsEarlier && !r.current[node] {
 		return filepath.Join(r.Earlier, "keelwright"), filepath.Join(r.Earlier, "audit")
 	}
+	if r.JumpingClocks {
+		return filepath.Join(r.WithClocks, "keelwright"), filepath.Join(r.WithClocks, "audit")
+	}
 	self, err := os.Executable()
 	must(err)
 	return r.binary, self

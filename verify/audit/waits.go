@@ -59,6 +59,7 @@ func (c *checker) checkWait(tx *transaction, e event) {
 		return // not worth working out
 	}
 	n := need{asker: e.Node, services: tx.services(), minted: c.minted(tx)}
+	n = c.allowForContradiction(tx, from, e.At, n)
 	strictly := c.waited(from, e.At, n)
 	if c.gaveOnlyID(tx, e) {
 		n.first, n.mayBeLost = tx.Service, !c.learnedSinceLoss(tx, e.At)
@@ -151,6 +152,20 @@ func (c *checker) refusedForAStall(tx *transaction, e event) bool {
 		}
 	}
 	return last == 0 || last-first < longestStall
+}
+
+// refusedHastily reports a refusal that blames an outage which had not yet lasted a second, in a call that would have waited.
+func (c *checker) refusedHastily(tx *transaction, e event) bool {
+	from := e.At - goodSpell
+	if e.Wait < 2*time.Second || e.Cause != keelwright.CauseNoQuorum.String() && e.Cause != keelwright.CauseUnreachable.String() || c.everyDiskLost(c.minted(tx), e.At) {
+		return false
+	}
+	for node := range c.boots {
+		if c.nextBoot(node, from) < e.At {
+			return false
+		}
+	}
+	return e.At-e.Since < longestStall && len(c.during(from, e.At)) > 0 && len(c.during(from, e.At-longestStall)) == 0
 }
 
 // staleTooSoon reports a transaction that was called late though it was in time, and nothing was

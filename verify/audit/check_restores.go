@@ -1,0 +1,70 @@
+//go:build linux
+
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// What is excused when a store has gone back in time. Each is counted, and none is an outcome.
+const (
+	forgottenParts = "parts that a store forgot"
+	excusedVetoes  = "waits for an acceptor because a store contradicted itself"
+	keptParts      = "parts restored after the retention"
+)
+
+// forgot reports whether a service's store went back to before its vote, some time after it was asked.
+// Nobody can then give it that part back.
+func (c *checker) forgot(tx *transaction, service string) bool {
+	return slices.ContainsFunc(c.storeLosses[service], func(loss event) bool {
+		ask, wasAsked := tx.first(asked, service, "")
+		vote, hasVoted := tx.first(voted, service, prepared)
+		return wasAsked && ask.At < loss.At && !(hasVoted && vote.At < loss.Since)
+	})
+}
+
+// lostBetween reports whether a store had lost, by one time, what it did at another.
+func (c *checker) lostBetween(service string, did, by time.Duration) bool {
+	return slices.ContainsFunc(c.storeLosses[service], func(loss event) bool { return loss.Since < did && did < loss.At && loss.At < by })
+}
+
+// contradicted reports whether a store that went back had, by the given time, told the acceptors the opposite of
+// what they had from it: a veto after its vote of prepared, or the reverse. Only all of them can tell which stands.
+func (c *checker) contradicted(tx *transaction, by time.Duration) bool {
+	for _, before := range tx.events {
+		if c.storeLosses[before.Node] == nil {
+			continue
+		}
+		for _, after := range tx.events {
+			opposed := before.isYes() && after.Kind == vetoed || before.Kind == vetoed && after.isYes()
+			if opposed && after.Node == before.Node && after.At < by && c.lostBetween(before.Node, before.At, after.At) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (e event) isYes() bool { return e.Kind == voted && e.Result == prepared }
+
+// allowForContradiction lets a wait last until five seconds after all the acceptors can talk, if a store contradicted them.
+func (c *checker) allowForContradiction(tx *transaction, from, to time.Duration, n need) need {
+	if to-from > goodSpell && c.contradicted(tx, to) {
+		strictly := c.waited(from, to, withFewest(n))
+		if n.wholeGroup = true; strictly > goodSpell && c.waited(from, to, withFewest(n)) <= goodSpell {
+			c.counts[excusedVetoes]++
+		}
+	}
+	return n
+}
+
+// outlivedOutcome reports whether a part came back with a copy of its store, after the retention. The acceptors
+// may no longer know its outcome, and the store must then keep it for an operator.
+func (c *checker) outlivedOutcome(tx *transaction, service string) bool {
+	return slices.ContainsFunc(c.storeLosses[service], func(loss event) bool {
+		return loss.At-tx.Since > c.retention && slices.ContainsFunc(tx.events, func(e event) bool {
+			return e.Kind == restored && e.Node == service && e.At > loss.At
+		})
+	})
+}

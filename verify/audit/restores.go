@@ -1,0 +1,189 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// restoreScenarios take a service's store back in time, or give the service a second one. Every acceptor's disk stays whole.
+var restoreScenarios = []scenario{
+	{"restored-store", settings{MustSee: []string{forgottenParts}}, storesGoBack(oldCopy)},
+	{"restored-store-5", settings{Acceptors: 5, MustSee: []string{forgottenParts}}, storesGoBack(oldCopy)},
+	{"far-restored-store", far(settings{MustSee: []string{forgottenParts}}), storesGoBack(oldCopy)},
+	{"sql-restored-store", settings{Rate: 200, Stores: map[string]string{"billing": "postgres", "customs": "postgres", "yard": "embedded"}, MustSee: []string{forgottenParts}}, storesGoBack(oldCopy)},
+	{"emptied-store", settings{MustSee: []string{forgottenParts}}, storesGoBack(noCopy)},
+	{"emptied-store-5", settings{Acceptors: 5, MustSee: []string{forgottenParts}}, storesGoBack(noCopy)},
+	{"restored-past-retention", settings{Retention: 5 * time.Second, MustSee: []string{"looked-up expired", "parts restored"}}, restoredPastRetention},
+	{"doubled-store", withBookings, twoStores(noCopy)},
+	{"copied-store", withBookings, twoStores(oldCopy)},
+}
+
+// What takes a store's place, or stands beside it.
+const (
+	oldCopy = "old"
+	noCopy  = "empty"
+)
+
+const (
+	backups    = "backups" // the folder of the stores' copies
+	twinSuffix = "-twin"   // of a second process with a service's profile, whose store is in a folder of that name
+)
+
+// copyStore copies the files of a running service's plain or embedded store, as a storage system would.
+func (r *rig) copyStore(service, to string) {
+	to = filepath.Join(r.dir, to)
+	must(os.RemoveAll(to))
+	must(os.Mkdir(to, 0o777))
+	r.pause(service)
+	must(exec.Command("cp", "-a", r.storeFiles(service), to).Run())
+	r.resume(service)
+}
+
+func (r *rig) storeFiles(service string) string {
+	if r.Stores[service] == "plain" {
+		return filepath.Join(r.dir, service+".jsonl")
+	}
+	return filepath.Join(r.dir, service)
+}
+
+// backUp returns a function that takes the service's store back to now, or to nothing, once the service is dead.
+func (r *rig) backUp(service, how string) (restore func()) {
+	loss, files := event{Kind: storeLost, Node: service, Text: how}, r.storeFiles(service)
+	if how == oldCopy {
+		loss.Since = now()
+		if r.Stores[service] == "postgres" {
+			backup := r.copyServer(service)
+			return func() {
+				r.crash(service + "-server")
+				r.startCopy(backup)
+				r.pointAt(service, backup)
+				r.record.add(loss)
+			}
+		}
+		r.copyStore(service, backups)
+	}
+	return func() {
+		must(os.RemoveAll(files))
+		if how == oldCopy {
+			must(os.Rename(filepath.Join(r.dir, backups, filepath.Base(files)), files))
+		}
+		r.record.add(loss)
+	}
+}
+
+// storesGoBack has each service in turn lose its last seconds, or everything, while a healthy one holds parts that
+// have committed. A restarted stranger then asks about all of them again. F acceptors are away, and another has
+// restarted. They went before those commits, or after, or were the only others to know of them. Last, all restart.
+func storesGoBack(how string) func(*rig) {
+	return func(r *rig) {
+		s := r.shuffled(r.services())
+		for round, service := range s {
+			pivot := r.anyOf(r.acceptors)
+			ignorant, away := r.around(pivot)
+			restarted := []string{pivot}
+			switch round {
+			case 0:
+				r.kill(away...)
+			case 2:
+				r.isolate(ignorant...)
+			case 3:
+				restarted = r.acceptors
+			}
+			restore := r.backUp(service, how)
+			r.sleep(1.5, 2.5)
+			healthy := r.killHolding(s[(round+1)%len(s)], service)
+			r.sleep(0.3, 0.6)
+			r.kill(slices.Concat(away, restarted, []string{service, stranger})...)
+			r.mend()
+			restore()
+			r.start(slices.Concat(restarted, healthy)...)
+			if how == noCopy {
+				r.admitNewStore(service)
+			}
+			r.start(service, stranger)
+			r.sleep(7, 8)
+			r.start(away...)
+			r.awaitSlack()
+			r.sleep(3, 4)
+		}
+	}
+}
+
+// admitNewStore starts a service on a store that the acceptors do not know. If that is turned away,
+// it does as the error says, so that the next start will be let in.
+func (r *rig) admitNewStore(service string) {
+	since := now()
+	p := r.launch(service, true)
+	select {
+	case <-time.After(goodSpell):
+		p.mayExit.Store(false)
+	case <-p.done:
+		r.record.add(event{Kind: down, Node: service, Since: since})
+		advice := regexp.MustCompile(`KEELWRIGHT_STORE_GENERATION=\d+`).FindAllString(r.log(service), -1)
+		if advice == nil {
+			panic(abandon{fmt.Errorf("%s stopped on an empty store, and did not say what to do: %v", service, p.err)})
+		}
+		r.environment[service] = advice[len(advice)-1]
+		r.record.add(event{Kind: reached, Text: "new stores turned away", Count: 1})
+	}
+}
+
+// restoredPastRetention brings back copies that hold parts, of each kind of store, once those commits have expired.
+func restoredPastRetention(r *rig) {
+	s := r.services()
+	for _, pair := range [][]string{{s[0], s[2]}, {s[1], s[3]}} {
+		service, partner := pair[0], pair[1]
+		r.jam(partner)
+		r.sleep(0.2, 0.3)
+		restore := r.backUp(service, oldCopy)
+		r.unjam(partner)
+		r.sleep(35, 36)
+		r.kill(service)
+		restore()
+		r.start(service)
+		r.sleep(7, 8)
+	}
+}
+
+// twoStores starts a second process with a service's profile and a store of its own, as a rolling update or a wrong
+// setting would. It comes while the real one runs, while that restarts, and first of the two to acceptors that have restarted.
+// Nothing is promised to it, and only the real store's ledger counts.
+func twoStores(how string) func(*rig) {
+	return func(r *rig) {
+		service, a := r.anyOf(r.services()), r.shuffled(r.acceptors)
+		twin := service + twinSuffix
+		if how == oldCopy {
+			r.copyStore(service, twin)
+		} else {
+			must(os.Mkdir(filepath.Join(r.dir, twin), 0o777))
+		}
+		for _, victims := range [][]string{nil, {service}, {service, stranger, a[0], a[1], a[2]}, {service, stranger, a[0], a[1]}} {
+			r.kill(victims...)
+			if len(victims) == 4 {
+				r.kill(a[2])
+			}
+			r.start(slices.DeleteFunc(slices.Clone(victims), func(name string) bool { return name == service })...)
+			r.start(twin)
+			r.sleep(0.5, 1)
+			r.start(service)
+			r.sleep(6.5, 7)
+		}
+		r.kill(twin)
+	}
+}
+
+// serviceOf returns the service that a process serves, if any.
+func (s settings) serviceOf(process string) (string, bool) {
+	service, ok := s.participants()[strings.TrimSuffix(process, twinSuffix)]
+	return service, ok
+}
+
+func isTwin(process string) bool { return strings.HasSuffix(process, twinSuffix) }

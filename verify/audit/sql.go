@@ -1,0 +1,42 @@
+//go:build linux
+
+package main
+
+// sqlScenarios try the calls and faults that only services on a database meet.
+var sqlScenarios = []scenario{
+	{"joined-careless", joinedWith(habits{Careless: true}).seeing("calls made again", "tickets replayed"), chaos},
+	{"joined-grpc", joinedWith(habits{Careless: true, GRPC: true}).seeing("calls made again"), chaos},
+	{"joined-events", replicas(joinedWith(habits{Events: true})).seeing("events published"), relaysFail},
+	{"sql-unplugged", linked(replicas(withSQLBookings)), replicasLoseDatabases},
+	{"reserve-unplugged", linked(withReservations), replicasLoseDatabases},
+	{"sql-failover", withStandbys, failovers},
+	{"sql-schema", replicas(withSQLBookings).seeing("tables changed"), schemaChanges},
+	{"reserve-schema", withReservations.seeing("tables changed"), schemaChanges},
+	{"libraries-schema", settings{Rate: inLibraries.Rate, Stores: inLibraries.Stores, Agents: inLibraries.Agents}.seeing("committed by java", "tables changed"), retyped},
+	{"sql-unruly", settings{Rate: 200, Stores: onDatabases.Stores, Habits: habits{Unruly: true}}.seeing("handlers that tried to commit"), restarts},
+}
+
+var withStandbys = settings{
+	Rate:     200,
+	Stores:   map[string]string{"billing": "postgres", "vessel": "reserve", "yard": "embedded"},
+	Habits:   withReservations.Habits,
+	Standbys: true,
+	MustSee:  []string{"bookings committed", "failovers"},
+}
+
+func joinedWith(h habits) settings {
+	s := withJoinedCalls
+	s.Habits = h
+	s.Habits.Bookings, s.Habits.Joined = true, true
+	return s
+}
+
+func replicas(s settings) settings {
+	s.Replicas = true
+	return s
+}
+
+func linked(s settings) settings {
+	s.Linked = true
+	return s
+}
