@@ -5,7 +5,11 @@
 // the first. A service that calls another adds a link to the ticket that it was called with, which only
 // the service named in the link before can do. So every call leads back to the client.
 //
-//	ticket  version(1) work(16) priority(8) first(1) link...
+// A chain begins with the ticket of an earlier call, which must be of no use to whoever sees it. So the last link's
+// nonce is the start of the hash of a secret, which is in the ticket, and is erased before a link is added. Signatures
+// cover it as zeros.
+//
+//	ticket  version(1) secret(16) work(16) priority(8) first(1) link...
 //	link    issued(8) nonce(8) request(16) length(1) service length(4) certificates signature
 //
 // Numbers are big-endian. issued is in Unix seconds, and request is the start of a SHA-256 hash. Each
@@ -32,7 +36,7 @@ import (
 )
 
 const (
-	version = 1
+	version = 2
 	domain  = "keelwright ticket\x00"
 
 	// MaxLinks is how deep calls may nest.
@@ -48,6 +52,7 @@ const (
 
 type head struct {
 	Version  uint8
+	Secret   [16]byte
 	Work     [16]byte
 	Priority uint64
 	First    bool
@@ -64,7 +69,7 @@ type Chain []byte
 
 // Begin returns the chain to which a client adds its links.
 func Begin(work [16]byte, priority uint64, first bool) Chain {
-	chain, _ := binary.Append(nil, binary.BigEndian, head{version, work, priority, first})
+	chain, _ := binary.Append(nil, binary.BigEndian, head{version, [16]byte{}, work, priority, first})
 	return chain
 }
 
@@ -74,17 +79,26 @@ func (c Chain) Sign(keyring *config.Keyring, service, request string) (string, e
 		return "", err
 	}
 	certificate, key := keyring.Signer()
-	var nonce [8]byte
-	rand.Read(nonce[:])
+	var secret [16]byte
+	rand.Read(secret[:])
 	b := append([]byte(domain), c...)
-	b, _ = binary.Append(b, binary.BigEndian, linkHead{keyring.Now().Unix(), binary.BigEndian.Uint64(nonce[:]) | 1, digest(request)})
+	b, _ = binary.Append(b, binary.BigEndian, linkHead{keyring.Now().Unix(), nonceOf(secret), digest(request)})
 	b = append(append(b, byte(len(service))), service...)
 	b = append(binary.BigEndian.AppendUint32(b, uint32(len(certificate))), certificate...)
 	signature, err := pki.Sign(key, b)
 	if err != nil {
 		return "", err
 	}
+	copy(b[secretAt:], secret[:])
 	return base64.RawURLEncoding.EncodeToString(append(b, signature...)[len(domain):]), nil
+}
+
+// secretAt is where the secret is, in what is signed.
+const secretAt = len(domain) + 1
+
+func nonceOf(secret [16]byte) uint64 {
+	sum := sha256.Sum256(secret[:])
+	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 
 func digest(request string) [16]byte {
@@ -134,6 +148,7 @@ func (c *Checker) Check(keyring *config.Keyring, ticket, request string) (Call, 
 	if h.Version != version {
 		return Call{}, fmt.Errorf("it has version %d, and this release knows only %d", h.Version, version)
 	}
+	clear(signed[secretAt:][:len(h.Secret)])
 	call := Call{Work: h.Work, Priority: h.Priority, Chain: signed[len(domain):]}
 	var client signer
 	var l link
@@ -169,6 +184,9 @@ func (c *Checker) Check(keyring *config.Keyring, ticket, request string) (Call, 
 		}
 		call.Client, call.Service, call.Nonce, call.First = client.Name, l.service, l.Nonce, h.First && depth == 0
 		call.covered = covered
+	}
+	if l.Nonce != nonceOf(h.Secret) {
+		return Call{}, errors.New("it is only the beginning of another ticket")
 	}
 	if call.issued = l.Issued; l.Request != digest(request) {
 		return Call{}, fmt.Errorf("it is for another request than %.200q, which a proxy may have rewritten", request)

@@ -77,7 +77,9 @@ func TestEveryByteIsCovered(t *testing.T) {
 	authority := newAuthority()
 	vessel := ring(authority.Service("vessel"))
 	var checker ticket.Checker
-	good := must(checker.Check(vessel, must(ticket.Begin([16]byte{}, 0, false).Sign(ring(authority.Client("desk")), "vessel", request)), request)).Chain
+	text := must(ticket.Begin([16]byte{}, 0, false).Sign(ring(authority.Client("desk")), "vessel", request))
+	must(checker.Check(vessel, text, request))
+	good := must(base64.RawURLEncoding.DecodeString(text))
 	for i := range good {
 		changed := append([]byte(nil), good...)
 		changed[i] ^= 0x80
@@ -85,6 +87,22 @@ func TestEveryByteIsCovered(t *testing.T) {
 			if _, err := checker.Check(vessel, base64.RawURLEncoding.EncodeToString(bad), request); err == nil {
 				t.Fatalf("a ticket that was changed, cut or extended at byte %d is good", i)
 			}
+		}
+	}
+}
+
+// Whoever sees the ticket of the vessel's call of billing must not get from it that of the call of the vessel.
+func TestATicketCannotBeCutBackToAnEarlierCall(t *testing.T) {
+	authority := newAuthority()
+	vessel := ring(authority.Service("vessel"))
+	var checker ticket.Checker
+	first := must(checker.Check(vessel, must(ticket.Begin([16]byte{7}, 9, false).Sign(ring(authority.Client("desk")), "vessel", request)), request))
+	seen := must(first.Chain.Sign(vessel, "billing", request))
+	must(checker.Check(ring(authority.Service("billing")), seen, request))
+	cut := must(base64.RawURLEncoding.DecodeString(seen))[:len(first.Chain)]
+	for _, stolen := range [][]byte{cut, first.Chain} {
+		if _, err := checker.Check(vessel, base64.RawURLEncoding.EncodeToString(stolen), request); err == nil {
+			t.Error("another replica of the vessel would run its handler again")
 		}
 	}
 }
