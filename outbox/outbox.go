@@ -95,5 +95,9 @@ func (o *Outbox) Statement(e Event) (query string, args []any, err error) {
 	case len(e.Payload) > MaxPayloadBytes:
 		return "", nil, fmt.Errorf("outbox: the payload has %d bytes, and the limit is %d", len(e.Payload), MaxPayloadBytes)
 	}
-	return o.insert, []any{rand.Text(), e.Topic, []byte(e.Key), append([]byte{}, e.Payload...)}, nil
+	args = []any{rand.Text(), e.Topic, []byte(e.Key), append([]byte{}, e.Payload...)}
+	if e.Key != "" && o.insertMarked != "" {
+		return o.insertMarked, append(args, int32(orderOf(e.Topic, e.Key))), nil
+	}
+	return o.insert, args, nil
 }

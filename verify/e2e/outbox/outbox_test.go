@@ -28,6 +28,8 @@ func TestOutbox(t *testing.T) {
 			for name, test := range map[string]func(*testing.T, *sql.DB, *outbox.Outbox){
 				"only_what_commits": onlyWhatCommitsIsPublished,
 				"order":             orderSurvivesFailuresAndATakeOver,
+				"undecided":         anUndecidedEventHoldsBackOnlyItsKey,
+				"bulk":              aTransactionMayAddManyEvents,
 				"bad_events":        badEventsAreRefused,
 			} {
 				check(t, server.Create(name+"_test"))
@@ -100,6 +102,61 @@ func orderSurvivesFailuresAndATakeOver(t *testing.T, db *sql.DB, box *outbox.Out
 		if got := b.payloads(key); !slices.Equal(got, want) {
 			t.Errorf("for the key %s the broker has %q", key, got)
 		}
+	}
+}
+
+// More than a batch of later events wait for it. Those who add them do not.
+func anUndecidedEventHoldsBackOnlyItsKey(t *testing.T, db *sql.DB, box *outbox.Outbox) {
+	add := func(tx outbox.Execer, key, payload string) {
+		check(t, box.Add(t.Context(), tx, outbox.Event{Topic: "booked", Key: key, Payload: []byte(payload)}))
+	}
+	undecided, err := db.BeginTx(t.Context(), nil)
+	check(t, err)
+	defer undecided.Rollback()
+	add(undecided, "a", "0")
+	later, err := db.BeginTx(t.Context(), nil)
+	check(t, err)
+	want := []string{"0"}
+	for i := range 300 {
+		want = append(want, fmt.Sprint(i+1))
+		add(later, "a", want[i+1])
+	}
+	add(later, "b", "other")
+	check(t, later.Commit())
+	var b broker
+	defer relay(box, b.publish)()
+	for giveUp := time.Now().Add(30 * time.Second); len(b.payloads("b")) == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatal("another key was held up")
+		}
+	}
+	check(t, undecided.Commit())
+	awaitEmpty(t, db)
+	if got := b.payloads("a"); !slices.Equal(got, want) {
+		t.Errorf("the broker has %q", got)
+	}
+}
+
+// PostgreSQL has room for only so many locks. The last event keeps its place all the same.
+func aTransactionMayAddManyEvents(t *testing.T, db *sql.DB, box *outbox.Outbox) {
+	bulk, err := db.BeginTx(t.Context(), nil)
+	check(t, err)
+	defer bulk.Rollback()
+	for i := range 100 {
+		check(t, box.Add(t.Context(), bulk, outbox.Event{Topic: "booked", Key: fmt.Sprint(i), Payload: []byte("first")}))
+	}
+	var locks int
+	if db.QueryRow(`SELECT count(*) FROM pg_locks JOIN pg_database d ON d.oid = database WHERE locktype = 'advisory' AND datname = current_database()`).Scan(&locks) == nil && locks > 99 {
+		t.Errorf("100 events have taken %d locks", locks)
+	}
+	check(t, box.Add(t.Context(), db, outbox.Event{Topic: "booked", Key: "99", Payload: []byte("second")}))
+	var b broker
+	defer relay(box, b.publish)()
+	time.Sleep(300 * time.Millisecond)
+	check(t, bulk.Commit())
+	awaitEmpty(t, db)
+	if got := b.payloads("99"); !slices.Equal(got, []string{"first", "second"}) {
+		t.Errorf("the broker has %q", got)
 	}
 }
 
