@@ -137,6 +137,11 @@ func (c *Caller) send(now protocol.Time, o *Outgoing) {
 	}
 	if len(c.relays) > 0 && !o.waitsForRoom() {
 		via := c.Peer(c.relays[(max(slices.Index(c.relays, o.Via), 0)+o.sent)%len(c.relays)])
+		// Any replica can answer a query. One that has been silent for so long may have lost its store.
+		if m, ok := o.message.(protocol.Request); ok && o.Request.Name == (Name{}) && o.sent > 0 && o.wait == mostWait {
+			m.Affinity++
+			o.message = m
+		}
 		// A repeat that would only join a queue adds to the load that made the reply late.
 		if o.sent == 0 || c.net.Behind(now, via) < o.wait {
 			c.net.Send(via, o.message)

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
 )
@@ -54,4 +57,54 @@ func TestNoSettingSkipsTheStandby(t *testing.T) {
 func TestAnAsynchronousStandbyIsWarnedOf(t *testing.T) {
 	db := dialect.Pair(t).Database(t)
 	db.WantWarning(func() { db.Do(`ALTER SYSTEM SET synchronous_standby_names = ''`, `SELECT pg_reload_conf()`) })
+}
+
+// A replica that has lost its database is still connected to the acceptors. The other replica is well.
+func TestAHealthyReplicaAnswersForOneThatHasLostItsDatabase(t *testing.T) {
+	for name, cut := range map[string]bool{"control: both are well": false, "one has lost its database": true} {
+		t.Run(name, func(t *testing.T) {
+			db, cluster := dialect.Database(t), keelwrighttest.New(t)
+			serve := func(dsn string) {
+				store, err := postgres.Open(t.Context(), dsn, func(_ context.Context, _ postgres.Tx, req keelwright.Request) error {
+					return req.SetResult(req.Payload)
+				})
+				sqltest.Check(t, err)
+				t.Cleanup(func() { sqltest.Check(t, store.Close()) })
+				cluster.Serve(store, "yard")
+			}
+			serve(db.DSN)
+			var ids []keelwright.ID
+			for range 40 {
+				result, err := cluster.Client().Exec(t.Context(), []keelwright.Op{{Service: "yard", Payload: []byte("bay 7")}}, keelwright.ReadYourWrites())
+				sqltest.Check(t, err)
+				ids = append(ids, result.ID)
+			}
+			proxy, dsn := db.Proxy()
+			serve(dsn)
+			time.Sleep(time.Second) // for it to connect to every acceptor
+			if cut {
+				proxy.Redirect(localdb.Address{Kind: localdb.Postgres, Dir: t.TempDir()}) // where nothing listens
+				db.Do(`SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()`)
+			}
+
+			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+			defer cancel()
+			client, waits := cluster.Client(), []<-chan error{}
+			for _, id := range ids {
+				waits = append(waits, sqltest.Go(func() error {
+					_, err := client.Await(ctx, id, "yard")
+					return err
+				}))
+			}
+			var failures []error
+			for _, wait := range waits {
+				if err := <-wait; err != nil {
+					failures = append(failures, err)
+				}
+			}
+			if len(failures) > 0 {
+				t.Errorf("%d of %d calls of Await had no result after 8 s, for commits that were applied long before: %v", len(failures), len(ids), failures[0])
+			}
+		})
+	}
 }
