@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
+	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -264,4 +267,33 @@ func TestNobodySpeaksBeyondTheirCredential(t *testing.T) {
 	client.send(append([]byte{0}, forger.Trust().Signed...))
 	vessel.send([]byte{1, 0xff, 0xff})
 	g.awaitRejected(0, "a forged list, and nonsense", func(r admin.Rejections) bool { return r.Malformed == 2 })
+}
+
+// What a service writes "is escaped before it reaches an operator's terminal or an error's text" (docs/concepts/security.md).
+func TestAStepsReasonIsEscapedWhateverItsCause(t *testing.T) {
+	t.Parallel()
+	g := found(t)
+	var cause atomic.Uint32
+	for i := range g.members {
+		g.start(i)
+		g.intrudeWith(must(config.Load(g.Service("yard"))), i, func(x *intruder, m protocol.Message) {
+			if r, ok := m.(protocol.Request); ok {
+				why := &protocol.Why{Cause: protocol.Cause(cause.Load()), Service: "yard", Reason: "no\x1b[2J\nlevel=INFO msg=forged"}
+				x.endpoint.Send(transport.Peer(x.peer.Load()), envelopeOf(protocol.Response{Tag: r.Tag, Service: r.Service, To: r.From, Body: steps.Failed(why)}))
+			}
+		})
+	}
+	g.awaitServing(0, 1, 2)
+	client := must(keelwright.Dial(g.within(patience), g.Client()))
+	defer client.Close()
+	for c := range protocol.Invalid + 1 {
+		cause.Store(uint32(c))
+		_, err := client.Run(g.within(settleLimit), func(ctx context.Context) error {
+			_, err := keelwright.Step(ctx, "yard", nil)
+			return err
+		})
+		if err == nil || bytes.ContainsAny([]byte(err.Error()), "\x1b\n") {
+			t.Errorf("with the cause %v, the error is %q", c, err)
+		}
+	}
 }

@@ -24,15 +24,20 @@ type intruder struct {
 	endpoint *transport.Endpoint
 	peer     atomic.Uint32
 	sessions atomic.Int32
+	hear     func(*intruder, protocol.Message) // if set, it is called in a turn, and nothing is kept
 
 	mu    sync.Mutex
 	heard []protocol.Message
 }
 
 func (g *group) intrude(p *config.Profile, acceptor int) *intruder {
+	return g.intrudeWith(p, acceptor, nil)
+}
+
+func (g *group) intrudeWith(p *config.Profile, acceptor int, hear func(*intruder, protocol.Message)) *intruder {
 	config := p.TLS()
 	config.InsecureSkipVerify, config.VerifyConnection = true, nil
-	in := new(intruder)
+	in := &intruder{hear: hear}
 	in.endpoint = transport.NewEndpoint(transport.Config{TLS: config}, in)
 	in.endpoint.Dial(g.address(acceptor), pki.AcceptorName(uint16(acceptor)))
 	in.loop = must(transport.Listen(g.Context(), "127.0.0.1:0", in.endpoint, func(time.Duration) time.Duration { return transport.Never }))
@@ -50,12 +55,14 @@ func (in *intruder) send(envelope []byte) {
 	in.loop.Do(func(time.Duration) { in.endpoint.Send(transport.Peer(in.peer.Load()), envelope) })
 }
 
-func (in *intruder) say(messages ...protocol.Message) {
+func (in *intruder) say(messages ...protocol.Message) { in.send(envelopeOf(messages...)) }
+
+func envelopeOf(messages ...protocol.Message) []byte {
 	var e wire.Encoder
 	for _, m := range messages {
 		e.Add(m)
 	}
-	in.send(e.Finish(nil))
+	return e.Finish(nil)
 }
 
 // heard returns the first message of a type, once there is one.
@@ -78,6 +85,10 @@ func (in *intruder) Disconnected(time.Duration, transport.Peer)    { in.peer.Sto
 func (in *intruder) Suspected(time.Duration, transport.Peer, bool) {}
 
 func (in *intruder) Message(_ time.Duration, _ transport.Peer, envelope []byte) {
+	if in.hear != nil {
+		_ = new(wire.Decoder).Decode(envelope, func(m protocol.Message) { in.hear(in, m) })
+		return
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	_ = new(wire.Decoder).Decode(slices.Clone(envelope), func(m protocol.Message) { in.heard = append(in.heard, m) }) // or it is a trust list

@@ -83,3 +83,30 @@ func TestOneClientCannotFillAService(t *testing.T) {
 		t.Errorf("%d leases ran out, and the next does at %v", len(expired), next)
 	}
 }
+
+// Each work has as many calls as it may, and all of them wait behind a slow one.
+func TestCallsThatWaitCountAgainstTheirClientsShare(t *testing.T) {
+	for name, c := range map[string]struct{ bytes, most int }{"small": {1, maxCallsPerClient}, "large": {64 << 10, 1024}} {
+		t.Run(name, func(t *testing.T) {
+			table := NewTable(1, func() int { return 0 })
+			enter := func(now protocol.Time, client string, n int) error {
+				work := n / MaxCalls
+				_, _, err := table.Enter(now, Key{Name{byte(work), byte(work >> 8)}, client, "yard"}, 0, 0, Route{bytes: c.bytes})
+				return err
+			}
+			n := 0
+			for n <= c.most && enter(0, "flood", n) == nil {
+				n++
+			}
+			if n != c.most {
+				t.Errorf("%d calls were let in, want %d", n, c.most)
+			}
+			if err := enter(0, "other", 0); err != nil {
+				t.Errorf("another client: %v", err)
+			}
+			if table.Expire(Lease); len(table.accounts) != 0 || enter(Lease, "flood", 2*n) != nil {
+				t.Error("the share is still in use after the lease")
+			}
+		})
+	}
+}

@@ -155,6 +155,9 @@ func (c *checker) checkApplied(tx *transaction, service string, by time.Duration
 	}
 }
 
+// promisedLease is the audit's own copy, so that no change to the product moves it.
+const promisedLease = 3 * time.Second
+
 // checkLeases times work from when it was opened until it was prepared or discarded. Only its own
 // process's being dead or paused is an excuse, or its database's.
 func (c *checker) checkLeases(events []event) {
@@ -175,7 +178,7 @@ func (c *checker) checkLeases(events []event) {
 		if end-e.At < keelwright.Lease-leaseSlack {
 			continue
 		}
-		due := e.At + keelwright.Lease
+		due := e.At + promisedLease
 		if fs := c.during(due-leaseSlack, due+leaseSlack); fs[fault{down, e.Peer, ""}] || fs[fault{down, e.Node, ""}] ||
 			fs[fault{down, network, ""}] || c.nextBoot(e.Peer, e.At) < due {
 			continue

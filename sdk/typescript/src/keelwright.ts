@@ -72,7 +72,7 @@ export class Keelwright {
 
   /**
    * Commits all the steps, joined calls and queries that the function makes, or none if it throws. The function
-   * has three seconds, and may be called again or not at all, so take what you need from the result.
+   * has 2.7 seconds, and may be called again or not at all, so take what you need from the result.
    */
   async run(code: (tx: Transaction) => unknown, options: TransactionOptions = {}): Promise<Result> {
     if (typeof code !== "function") throw new TypeError("run needs a function");

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 )
@@ -204,4 +205,44 @@ func TestACallThatOutlivesItsTransactionFails(t *testing.T) {
 		}
 		w.want(billing, "")
 	})
+}
+
+// security.md: "Somebody who has seen the header of a joined HTTP or gRPC call can neither join nor abort its transaction."
+// The outsider sends a used ticket to a second replica, half of whose connections are in use.
+func TestAUsedTicketAtABusyReplicaDoesNotAbortItsTransaction(t *testing.T) {
+	for _, mode := range []string{"control", "replayed"} {
+		t.Run(mode, func(t *testing.T) {
+			w := newWorld(t, httpProtocol)
+			yard := w.start("yard", 2, record)
+			first, second := w.dial(t, "yard", yard.addresses[0]), w.dial(t, "yard", yard.addresses[1])
+			var others sync.WaitGroup
+			busy, done := make(chan struct{}), make(chan struct{})
+			defer others.Wait()
+			defer close(done)
+			for range 16 { // of the 32 that OpenDB allows
+				others.Go(func() {
+					_ = w.run(func(ctx context.Context) error {
+						check(second(ctx, "other"))
+						busy <- struct{}{}
+						<-done
+						return errChangedMind
+					})
+				})
+				<-busy
+				<-w.tickets
+			}
+			err := w.run(func(ctx context.Context) error {
+				check(first(ctx, "first"))
+				if ticket := <-w.tickets; mode == "replayed" {
+					others.Go(func() { _ = w.forge(t, yard.addresses[1], ticket, "stolen") })
+					<-w.tickets
+					time.Sleep(100 * time.Millisecond)
+				}
+				return yard.call(ctx, "second") // which goes to the second replica, and then to the first
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

@@ -44,7 +44,7 @@ class Keelwright(Agent):
     ) -> Result:
         """Commits all the steps, joined calls and queries that the function makes, or none if it raises an exception.
 
-        The function has three seconds, and may be called again or not at all, so take what you need from the result.
+        The function has 2.7 seconds, and may be called again or not at all, so take what you need from the result.
         """
         if not callable(function):
             raise TypeError("run needs a function")
