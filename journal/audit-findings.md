@@ -74,7 +74,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
     No timer was more than 3 ms late and no fsync took over 2 ms, so a starved machine does not explain it.
     The cause is in MariaDB 10.11: when a session in `SLEEP()` is killed just as another enters or leaves `SLEEP()`, they stall for 2.0 s with their locks, though the handler is told at once.
     The scenario's two clients hang their handlers together, so they are evicted together. *Fixed* for that case: a server's stores now [take turns to kill](known-misses.md#a-kill-that-stalls).
-    Another session's sleep can still coincide with a kill, which [the guarantees](../docs/concepts/guarantees.md#where-it-falls-short-of-p4) list.
+    Another session's sleep can still coincide with a kill, so a sleeper is now [evicted sooner](bugs/record-7-a-sleeping-handler.md).
 20. **Three restarted agents took 7 to 13 s to connect, and two lookups took 5.3 and 6.0 s with a majority up, which misses P4** (`libraries-agents`, seed 2491370932 at 4cc8e66). Agents and acceptors had just been
     restarted 16 times in 20 s, at idle priority on a machine with a load average of over 110. Handshakes with one acceptor timed out for 7 s, though it answered small packets. The outcomes were right, and no lock was seen to be late.
     We suspect the audit's proxy, which stops forwarding to an acceptor while it searches every process for the owner of a new port. But that is not shown. It now records that time, which was at most 0.13 s a second in two runs with that seed on a quieter machine,

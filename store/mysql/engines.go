@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // ErrNotUndone is the vote of a part whose handler failed after writing to a table that has no
@@ -20,25 +21,66 @@ var ErrNotUndone = errors.New("mysql: the handler wrote to a table that has no t
 // incompleteRollback is the number of the server's warning that it could not undo everything.
 const incompleteRollback = 1196
 
+// A catalog is what the store knows of the application's tables and routines. The patrol reads it again and again,
+// since a migration may change it.
+type catalog struct {
+	unfit    error // why no part may be prepared
+	routines sqlwork.Refusals
+}
+
+func (s *Store) readCatalog(ctx context.Context, conn *sql.Conn) error {
+	engines, enginesErr := checkEngines(ctx, conn)
+	keys, keysErr := checkKeys(ctx, conn)
+	var name, body string
+	bodies := map[string]sqlwork.Tokens{}
+	// The server shows a routine's text only to its definer, and to those who may read mysql.proc.
+	err := read(ctx, conn, clean, `SELECT LOWER(routine_name), routine_definition FROM information_schema.routines
+		WHERE routine_schema = DATABASE() AND routine_definition IS NOT NULL`, []any{&name, &body}, func() {
+		bodies[name] = append(bodies[name], gate.Scan(body)...)
+	})
+	if err := errors.Join(enginesErr, keysErr, err); err != nil {
+		return err
+	}
+	s.catalog.Store(&catalog{errors.Join(engines, keys), sqlwork.JudgeRoutines(bodies, judge)})
+	return nil
+}
+
+// checkKeys refuses a table whose rows a semi-synchronous standby could find only by a scan. The scan would wait for the
+// row of another held part, whose outcome is later in the relay log, and the standby would apply nothing more.
+func checkKeys(ctx context.Context, conn *sql.Conn) (unfit, err error) {
+	var name string
+	var names []string
+	// A unique key with no NULLs counts as a primary one.
+	err = read(ctx, conn, clean, `SELECT table_name FROM information_schema.tables
+		WHERE (`+isReplicated+`) AND table_schema = DATABASE() AND table_type IN ('BASE TABLE', 'SYSTEM VERSIONED')
+		AND table_name IN (SELECT table_name FROM information_schema.columns WHERE table_schema = DATABASE()
+			GROUP BY table_name HAVING SUM(column_key = 'PRI') = 0)
+		ORDER BY table_name LIMIT 20`, []any{&name}, func() { names = append(names, name) })
+	if err != nil || len(names) == 0 {
+		return nil, err
+	}
+	return fmt.Errorf("two held parts could stop the standby for good: add a primary key to %s", strings.Join(names, ", ")), nil
+}
+
 // checkEngines refuses a database in which a handler could make a change that no abort undoes. The
 // server has no setting that forbids such a write, and nothing can take it back.
-func checkEngines(ctx context.Context, conn *sql.Conn) error {
+func checkEngines(ctx context.Context, conn *sql.Conn) (unfit, err error) {
 	var name, engine string
 	var fixes []string
 	// A view has no engine, and a sequence is not meant to be rolled back.
-	err := read(ctx, conn, clean, `SELECT table_name, engine FROM information_schema.tables
+	err = read(ctx, conn, clean, `SELECT table_name, engine FROM information_schema.tables
 		WHERE table_schema = DATABASE() AND engine <> 'InnoDB' AND table_type <> 'SEQUENCE' ORDER BY table_name LIMIT 20`, []any{&name, &engine}, func() {
 		fixes = append(fixes, fmt.Sprintf("ALTER TABLE `%s` ENGINE = InnoDB (it is %s)", strings.ReplaceAll(name, "`", "``"), engine))
 	})
 	if err != nil || len(fixes) == 0 {
-		return err
+		return nil, err
 	}
 	return fmt.Errorf("the database has tables that are not InnoDB, so an abort might not undo a handler's writes: "+
-		"move them to a database that handlers do not write to, or run %s", strings.Join(fixes, ", "))
+		"move them to a database that handlers do not write to, or run %s", strings.Join(fixes, ", ")), nil
 }
 
 // checkUndone follows a rollback. It catches a table that checkEngines could not see, because it is in
-// another database or was made later.
+// another database or is only seconds old.
 func checkUndone(ctx context.Context, conn *sql.Conn, part keelwright.Part) error {
 	var level, message string
 	var code int

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log"
 	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"
 )
@@ -34,18 +36,18 @@ func TestATableThatCannotRollBackIsRefusedWithTheFix(t *testing.T) {
 	}
 }
 
-// The table is made after Open has looked. InnoDB is there to show that an ordinary rollback is quiet.
+// The table is in a database at which the store does not look. InnoDB is there to show that an ordinary rollback is quiet.
 func TestAWriteThatSurvivesARollbackIsReported(t *testing.T) {
 	for _, engine := range append([]string{"InnoDB"}, withoutTransactions...) {
 		for ending, verdict := range map[string]error{"aborted": nil, "conflict": keelwright.ErrConflict} {
 			t.Run(engine+"/"+ending, func(t *testing.T) {
-				db, req := dialect.Database(t), sqltest.Request(1, "k")
+				db, notes, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
 				store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
-					_, err := tx.ExecContext(ctx, `INSERT INTO notes VALUES (1)`)
+					_, err := tx.ExecContext(ctx, `INSERT INTO `+notes.Name()+`.notes VALUES (1)`)
 					sqltest.Check(t, errors.Join(err, count(ctx, tx, req)))
 					return verdict
 				})
-				db.Do(`CREATE TABLE notes (n INT) ENGINE = ` + engine)
+				notes.Do(`CREATE TABLE notes (n INT) ENGINE = ` + engine)
 				var logged bytes.Buffer
 				defer log.SetOutput(log.Writer())
 				log.SetOutput(&logged)
@@ -53,7 +55,7 @@ func TestAWriteThatSurvivesARollbackIsReported(t *testing.T) {
 				vote := store.Prepare(t.Context(), req)
 				sqltest.Check(t, store.Abort(t.Context(), req.Part))
 				db.WantTotal(0)
-				kept := db.Number(`SELECT COUNT(*) FROM notes`) > 0
+				kept := notes.Number(`SELECT COUNT(*) FROM notes`) > 0
 				if kept == (engine == "InnoDB") {
 					t.Fatalf("whether the write was kept is %v, so nothing was shown", kept)
 				}
@@ -70,5 +72,41 @@ func TestAWriteThatSurvivesARollbackIsReported(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A migration makes the table while the service runs.
+func TestATableThatIsMadeLaterIsRefusedToo(t *testing.T) {
+	db, ctx := dialect.Pair(t).Database(t), t.Context()
+	store, n := db.Store(), uint32(0)
+	vote := func() error {
+		n++
+		req := sqltest.Request(n, "k")
+		return errors.Join(store.Prepare(ctx, req), store.Abort(ctx, req.Part))
+	}
+	for table, fix := range map[string]string{"(n INT PRIMARY KEY) ENGINE = MyISAM": "ENGINE = InnoDB", "(n INT)": "add a primary key to notes"} {
+		db.Do(`CREATE TABLE notes ` + table)
+		sqltest.Eventually(t, "the store says: "+fix, func() bool { return strings.Contains(fmt.Sprint(vote()), fix) })
+		db.Do(`DROP TABLE notes`)
+		sqltest.Eventually(t, "it votes again", func() bool { return vote() == nil })
+	}
+}
+
+func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
+	for _, engine := range []string{"InnoDB", "MyISAM"} { // the first is a control
+		t.Run(engine, func(t *testing.T) {
+			if engine == "MyISAM" {
+				knownbug.Fails(t, "sql-19")
+			}
+			db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
+			other.Do(`ALTER TABLE counts ENGINE = ` + engine)
+			store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+				_, err := tx.ExecContext(ctx, `INSERT INTO `+other.Name()+`.counts VALUES ('k', 1)`)
+				return err
+			})
+			_ = store.Prepare(t.Context(), req) // it may refuse
+			sqltest.Check(t, store.Abort(t.Context(), req.Part))
+			other.WantTotal(0)
+		})
 	}
 }

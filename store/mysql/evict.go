@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -23,6 +24,34 @@ const (
 
 	exitPolls, exitPollInterval = 10, time.Millisecond
 )
+
+// Another program's SLEEP() can cause that stall too. So a session that is in SLEEP() is not given until the vote
+// deadline: with the stall, its locks still go within P4's five seconds.
+const (
+	sleeperLimit      = 2500 * time.Millisecond
+	sleeperPollPeriod = 100 * time.Millisecond
+)
+
+// evictIfAsleep calls evict if a session is in SLEEP() at any time after sleeperLimit, until stop is called.
+func (s *Store) evictIfAsleep(session uint64, evict func()) (stop func()) {
+	var stopped atomic.Bool
+	timer := time.AfterFunc(sleeperLimit, func() {
+		ctx, cancel := s.watch.Bound(context.Background())
+		defer cancel()
+		for asleep := false; !stopped.Load() && ctx.Err() == nil; time.Sleep(sleeperPollPeriod) {
+			err := s.outcomes.QueryRowContext(ctx, fmt.Sprint(
+				`SELECT COUNT(*) > 0 FROM information_schema.processlist WHERE state = 'User sleep' AND id = `, session)).Scan(&asleep)
+			if err == nil && asleep && !stopped.Load() {
+				evict()
+				return
+			}
+		}
+	})
+	return func() {
+		stopped.Store(true)
+		timer.Stop()
+	}
+}
 
 // end kills a session if it still has a user lock, such as a part's attach lock. A restarted server gives
 // out the same ids again, so all the statements use one connection, which a restart would break.

@@ -2,6 +2,7 @@ package mysql_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -54,4 +55,47 @@ func TestHandlersThatAreEvictedTogetherLoseTheirLocksAtOnce(t *testing.T) {
 			t.Fatalf("in round %d the locks lasted %v longer", round, took)
 		}
 	}
+}
+
+// Other programs' sleeps can stall a kill all the same, so the store does not wait for the vote deadline. In
+// the control the handler is as slow, but not in SLEEP().
+func TestAHandlerThatSleepsLosesItsLocksInTimeThoughItsKillStalls(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) (err error) {
+		if err = count(ctx, tx, req); err == nil && string(req.Payload) != "slow" {
+			_, err = tx.ExecContext(context.Background(), `SELECT SLEEP(8)`)
+			return err
+		}
+		for range 28 {
+			time.Sleep(100 * time.Millisecond)
+			err = errors.Join(err, count(ctx, tx, req))
+		}
+		return err
+	})
+	work, err := store.Begin(ctx, "yard", keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	defer work.Discard()
+	slow := sqltest.Go(func() error { return store.Prepare(ctx, sqltest.Request(1, "slow")) })
+	vote := sqltest.Go(func() error { return store.Prepare(ctx, sqltest.Request(2, "part")) })
+	step := sqltest.Go(func() error { return work.Call(ctx, sqltest.Request(3, "step")) })
+	began := time.Now()
+
+	noise, stop := context.WithCancel(ctx)
+	defer stop()
+	conn, err := db.Conn(ctx)
+	sqltest.Check(t, err)
+	go func() {
+		for noise.Err() == nil {
+			_, _ = conn.ExecContext(ctx, `DO SLEEP(0.01)`)
+		}
+		_ = conn.Close()
+	}()
+	if voteErr, stepErr := <-vote, <-step; voteErr == nil || stepErr == nil {
+		t.Errorf("the sleepers returned %v and %v", voteErr, stepErr)
+	}
+	db.Do(`INSERT INTO counts VALUES ('yard/part', 1), ('yard/step', 1)`) // waits for the locks
+	if took := time.Since(began); took > 5*time.Second {
+		t.Errorf("the locks lasted %v", took)
+	}
+	sqltest.Check(t, <-slow)
 }

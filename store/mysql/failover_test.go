@@ -1,10 +1,16 @@
 package mysql_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/mysql"
 )
 
 func TestNothingIsReportedBeforeTheStandbyHasIt(t *testing.T) {
@@ -45,4 +51,109 @@ func TestNothingIsReportedWhileReplicationIsAsynchronous(t *testing.T) {
 func TestAnAsynchronousStandbyIsWarnedOf(t *testing.T) {
 	db := dialect.Pair(t).Database(t)
 	db.WantWarning(func() { db.Do(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`) })
+}
+
+func TestAPartIsFinishedWithinFiveSecondsOfAFailoverFromASilentServer(t *testing.T) {
+	dialect.APartIsFinishedSoonAfterAFailoverFromASilentServer(t)
+}
+
+// The guide says that the store votes "only when the standby has it on disk". With this setting off, a server
+// that has no standby connected waits for none, and still shows replication as on.
+func TestNoVoteIsGivenThatTheStandbyLacks(t *testing.T) {
+	for _, waits := range []string{"ON", "OFF"} { // the first is a control
+		t.Run("wait_no_slave="+waits, func(t *testing.T) {
+			pair, req := dialect.Pair(t), sqltest.Request(1, "k")
+			db := pair.Database(t)
+			db.Do(`SET GLOBAL rpl_semi_sync_master_wait_no_slave = ` + waits)
+			store, err := mysql.Open(t.Context(), db.DSN, count)
+			if err != nil && waits == "OFF" && strings.Contains(err.Error(), "wait_no_slave") {
+				return // it may refuse such a server
+			}
+			sqltest.Check(t, err)
+			defer store.Close()
+			sqltest.Eventually(t, "the standby has the store's tables", func() bool {
+				return pair.Promoted(db).QueryRow(`SELECT version FROM keelwright_format`).Scan(new(int)) == nil
+			})
+			sqltest.Check(t, pair.Cut())
+
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // the vote deadline
+			defer cancel()
+			vote := errors.Join(store.Prepare(ctx, req), store.Sync(ctx))
+			if sqltest.Check(t, pair.FailOver()); vote != nil {
+				return
+			}
+			if err := pair.Promoted(db).Store().Commit(t.Context(), req.Part); err != nil {
+				t.Errorf("it voted prepared while the standby was cut off, and after the failover Commit says: %v", err)
+			}
+		})
+	}
+}
+
+// The answer to XA PREPARE is delayed while the primary dies, and its standby, which lacks the part, takes over.
+// That the new server has no standby to wait for says nothing about the old one.
+func TestALateAnswerFromTheOldPrimaryIsNotAVote(t *testing.T) {
+	for _, another := range []bool{false, true} { // the first is a control
+		t.Run(fmt.Sprint("another part=", another), func(t *testing.T) {
+			pair, ctx, req := dialect.Pair(t), t.Context(), sqltest.Request(1, "a")
+			db := pair.Database(t)
+			store, proxy := db.Proxied()
+			sqltest.Eventually(t, "the standby has the store's tables", func() bool {
+				return pair.Promoted(db).QueryRow(`SELECT version FROM keelwright_format`).Scan(new(int)) == nil
+			})
+			sqltest.Check(t, pair.Cut())
+
+			caught := proxy.Catch("XA PREPARE")
+			vote := sqltest.Go(func() error { return store.Prepare(ctx, req) })
+			statement := <-caught
+			answered, release := statement.DelayAnswer()
+			statement.Deliver()
+			<-answered
+			sqltest.Check(t, pair.FailOver())
+			proxy.Redirect(pair.Standby.Address)
+			if another {
+				sqltest.Check(t, store.Prepare(ctx, sqltest.Request(2, "b")))
+			}
+			if release(); <-vote == nil {
+				if err := store.Commit(ctx, req.Part); err != nil {
+					t.Errorf("it voted prepared, and Commit says: %v", err)
+				}
+			}
+		})
+	}
+}
+
+// As after a failover to a standby that is tuned for speed, or a restart that forgets a SET GLOBAL. Open would refuse this server.
+func TestNoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
+	t.Run("while it runs", dialect.NoVoteRestsOnAServerThatHasStoppedFlushing)
+	for _, setting := range []string{"innodb_flush_log_at_trx_commit=1", "innodb_flush_log_at_trx_commit=0"} { // the first is a control
+		t.Run(setting, func(t *testing.T) {
+			db, ctx := dialect.Private(t), t.Context()
+			store := db.Store()
+			db.Restart(setting)
+			var voted []keelwright.Part
+			for n := range uint32(20) {
+				if req := sqltest.Request(n, fmt.Sprint(n)); errors.Join(store.Prepare(ctx, req), store.Sync(ctx)) == nil {
+					voted = append(voted, req.Part)
+				}
+			}
+			if len(voted) == 0 && strings.HasSuffix(setting, "=1") {
+				t.Fatal("the control gave no vote")
+			}
+			db.Restart()
+			lost := 0
+			for _, part := range voted {
+				var err error
+				sqltest.Eventually(t, "the commit is answered", func() bool {
+					err = store.Commit(ctx, part)
+					return err == nil || errors.Is(err, keelwright.ErrLost)
+				})
+				if err != nil {
+					lost++
+				}
+			}
+			if lost > 0 {
+				t.Errorf("%d of %d parts that had voted prepared were lost in a crash", lost, len(voted))
+			}
+		})
+	}
 }

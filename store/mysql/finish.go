@@ -42,12 +42,34 @@ func (s *Store) Abort(ctx context.Context, part keelwright.Part) error {
 // finish follows even its own rollback with an inspection. InnoDB does not flush its log for a
 // rollback, so without the inspection's write a crash would bring the part back.
 func (s *Store) finish(ctx context.Context, verb string, part keelwright.Part) error {
-	ctx, cancel := sqlstore.Bound(ctx)
+	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
-	if b := s.take(part); b.conn != nil && s.finishAttached(ctx, b, verb, part) == nil && verb == commit && !s.replicated.Load() {
-		return nil
+	switch b := s.take(part); {
+	case b.conn == nil:
+	case verb == rollback:
+		_ = s.rollBackAttached(ctx, b, part) // the inspection finds out
+	default:
+		if on, err := s.giveUp(ctx, b.conn, commit+b.xid); err == nil && on.check() == nil && !on.replicated {
+			return nil
+		}
 	}
-	return s.inspector.Finish(ctx, part, verb == commit, func(xid string) error { return s.finishDetached(ctx, verb, xid, part) })
+	return s.inspector.Finish(ctx, part, verb == commit,
+		func() (string, error) { return s.findXID(ctx, part) },
+		func(xid string) error { return s.finishDetached(ctx, verb, xid, part) })
+}
+
+// findXID returns the name of a held part without reading the fence. It fails on a standby, whose copy is not ours to end.
+func (s *Store) findXID(ctx context.Context, part keelwright.Part) (string, error) {
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close()
+	if _, err := checkedServer(ctx, conn); err != nil {
+		return "", err
+	}
+	listed, err := s.listed(ctx, conn)
+	return listed[part], err
 }
 
 // A branch is an XA transaction, and the connection that began it.
@@ -79,18 +101,30 @@ func (s *Store) take(part keelwright.Part) branch {
 	return b
 }
 
-// finishAttached ends a transaction on the connection that began it, and gives that up.
-func (s *Store) finishAttached(ctx context.Context, b branch, verb string, part keelwright.Part) error {
-	err := s.together(ctx, b.conn, []string{verb + b.xid, "DO RELEASE_ALL_LOCKS()"})
-	if err == nil && verb == rollback {
+// rollBackAttached undoes a transaction on the connection that began it, and gives that up.
+func (s *Store) rollBackAttached(ctx context.Context, b branch, part keelwright.Part) error {
+	err := exec(ctx, b.conn, rollback+b.xid)
+	if err == nil {
 		err = checkUndone(ctx, b.conn, part)
 	}
 	if err != nil {
 		s.discard(b.conn)
 		return err
 	}
-	s.release(b.conn)
-	return nil
+	_, err = s.giveUp(ctx, b.conn)
+	return err
+}
+
+// giveUp runs any last statements on a connection from connect, and returns it to the pool if it is as good as new.
+func (s *Store) giveUp(ctx context.Context, conn *sql.Conn, last ...string) (on server, err error) {
+	var fresh bool
+	err = s.together(ctx, conn, append(last, `SELECT RELEASE_ALL_LOCKS(), `+sessionIsFresh+`, `+serverColumns), on.columns(new(int), &fresh)...)
+	if err == nil && fresh {
+		s.release(conn)
+	} else {
+		s.discard(conn)
+	}
+	return on, err
 }
 
 // finishDetached ends a transaction whose connection was lost or is another replica's. The server

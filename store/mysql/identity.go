@@ -10,7 +10,7 @@ import (
 
 // Identity implements [keelwright.Store].
 func (s *Store) Identity(ctx context.Context, fresh uint64) (uint64, error) {
-	ctx, cancel := sqlstore.Bound(ctx)
+	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
 	var row []byte
 	err := s.durably(ctx, func(conn *sql.Conn) error {

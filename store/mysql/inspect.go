@@ -20,6 +20,8 @@ func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwri
 // inspect answers questions on one connection. Each statement commits by itself, so a replica that
 // freezes in the middle holds no lock.
 func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) (findings []sqlstore.Finding, err error) {
+	ctx, cancel := s.watch.Bound(ctx)
+	defer cancel()
 	err = s.durably(ctx, func(conn *sql.Conn) (err error) {
 		findings, err = s.answer(ctx, conn, questions)
 		return err

@@ -62,9 +62,10 @@ type Store struct {
 	clock sqlwork.Clock
 
 	inspector *sqlstore.Inspector
-	// replicated is whether the server had a semi-synchronous standby at the last attempt. The success of a
-	// statement then proves too little, and an inspection follows each; see durably.
-	replicated atomic.Bool
+	watch     sqlstore.Watch
+
+	catalog    atomic.Pointer[catalog]
+	stopPatrol func()
 
 	mu sync.Mutex
 	// MariaDB ties a prepared transaction to its connection for as long as that lives.
@@ -94,7 +95,7 @@ type settings struct {
 }
 
 // WithConnections sets how many parts may be in a handler or held at once, since each needs a
-// connection until its outcome; the default is 64. The store opens up to 8 more.
+// connection until its outcome; the default is 64. The store opens up to 9 more.
 func WithConnections(n int) Option { return func(s *settings) { s.connections = n } }
 
 // WithLockTimeout sets the longest that a statement waits for a lock. The default is 20 ms, and 50 ms
@@ -134,20 +135,23 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 		return nil, fmt.Errorf("mysql: %w", err)
 	}
 	s := &Store{
-		handler:  handler,
-		waits:    sqlstore.Waits{Longest: set.lockTimeout % time.Second},
-		workWait: set.workWait % time.Second,
-		plain:    connector,
-		prepares: pool(sessions{connector, set.lockTimeout.Truncate(time.Second)}, set.connections),
-		outcomes: pool(sessions{connector, time.Second}, outcomeConnections),
-		inUse:    make(chan struct{}, set.connections),
-		attached: map[keelwright.Part]branch{},
+		handler:    handler,
+		waits:      sqlstore.Waits{Longest: set.lockTimeout % time.Second},
+		workWait:   set.workWait % time.Second,
+		plain:      connector,
+		prepares:   pool(sessions{connector, set.lockTimeout.Truncate(time.Second), namesIsolation(config)}, set.connections),
+		outcomes:   pool(sessions{connector, time.Second, namesIsolation(config)}, outcomeConnections),
+		stopPatrol: func() {},
+		inUse:      make(chan struct{}, set.connections),
+		attached:   map[keelwright.Part]branch{},
 	}
 	s.headroom = sqlwork.NewHeadroom(set.connections, connectionWait, func() int { return len(s.inUse) })
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	if err := s.setUp(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("mysql: %w", err), s.Close())
 	}
+	s.watch.Start(ctx, s.dialLine, s.dropConnections)
+	s.startPatrol()
 	return s, nil
 }
 
@@ -158,13 +162,15 @@ func pool(connector driver.Connector, size int) *sql.DB {
 	return db
 }
 
-// Sync implements [keelwright.Store]. It has nothing to do: with the settings that [Open] insists
+// Sync implements [keelwright.Store]. It has nothing to do: with the settings that they insist
 // on, what the other methods have done or seen is on the server's disk, and on its
 // semi-synchronous standby's, when they return.
 func (s *Store) Sync(context.Context) error { return nil }
 
 // Close disconnects. What is held stays held, and becomes free for another replica to finish.
 func (s *Store) Close() error {
+	s.stopPatrol()
+	s.watch.Stop()
 	s.mu.Lock()
 	attached := s.attached
 	s.attached = nil

@@ -67,7 +67,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 			s.discard(conn)
 		} else if !mayBeHeld {
 			_ = exec(ctx, conn, "XA END "+xid) // fails if it has ended, or a deadlock has undone it
-			if errors.Is(s.finishAttached(ctx, branch{conn, xid}, rollback, req.Part), ErrNotUndone) {
+			if errors.Is(s.rollBackAttached(ctx, branch{conn, xid}, req.Part), ErrNotUndone) {
 				// The first error is not wrapped: after a conflict the client would try again, and repeat the write.
 				err = fmt.Errorf("%w; the part had failed with: %v", ErrNotUndone, err)
 			}
@@ -78,6 +78,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 	}
 	err = s.handlers.Run(req.Part,
 		func() error {
+			defer s.evictIfAsleep(session, func() { s.handlers.Evict(req.Part) })()
 			return waiting(ctx, conn, wait, func() error {
 				return guarded(conn, func(tx Tx) error { return s.handler(ctx, tx, req) })
 			})
@@ -91,15 +92,28 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 		return err
 	}
 	mayBeHeld = true
-	if err := s.together(ctx, conn, []string{"XA END " + xid, "XA PREPARE " + xid}); err != nil {
-		s.discard(conn)
-		return err
-	}
-	s.attach(req.Part, branch{conn, xid})
-	if s.replicated.Load() {
+	replicated, err := s.hold(ctx, branch{conn, xid}, req.Part, fmt.Sprintf(`keelwright_fence WHERE part = X'%x' AND NOT vetoed`, sqlstore.Key(req.Part)))
+	if err == nil && replicated {
 		return sqlstore.ErrInspect
 	}
-	return nil
+	return err
+}
+
+// hold prepares a transaction, provided that it still has the first row that it wrote. InnoDB can roll a transaction
+// back while the server keeps the XA transaction open, as it does when a SKIP LOCKED that may not wait skips a
+// row. Only what came afterwards would then be held. If the server is replicated, the vote needs an inspection too.
+func (s *Store) hold(ctx context.Context, b branch, part keelwright.Part, firstRow string, first ...string) (replicated bool, _ error) {
+	if s.mariaDB {
+		first = append(first, refuseIf(`NOT EXISTS (SELECT 1 FROM `+firstRow+`)`,
+			"the server has rolled back some of the changes, so none are kept: begin any SKIP LOCKED with mysql.Patiently"))
+	}
+	var on server
+	if err := s.together(ctx, b.conn, append(first, "XA END "+b.xid, "XA PREPARE "+b.xid, `SELECT `+serverColumns), on.columns()...); err != nil {
+		s.discard(b.conn)
+		return false, err
+	}
+	s.attach(part, b)
+	return on.replicated, on.check()
 }
 
 // connect waits only briefly for room in the pool, but as long as it takes to dial.
@@ -132,23 +146,23 @@ func (s *Store) discard(conn *sql.Conn) {
 // roster is in that row, where others can see it by a dirty read. Statements that must come
 // first share the round trip.
 func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request, first ...string) (session uint64, err error) {
-	var tethered, forgotten, readOnly, replicated bool
+	var tethered, forgotten bool
+	var on server
 	series, epoch := sqlstore.Range(req.Tx.Epoch())
 	err = s.together(ctx, conn, append(first,
 		fmt.Sprintf(`INSERT INTO keelwright_fence (part, roster) VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), req.Roster),
-		fmt.Sprintf(`SELECT CONNECTION_ID(), GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x'), %s`,
-			s.attachLock(req.Part), series, epoch, serverRole),
-	), &session, &tethered, &forgotten, &readOnly, &replicated)
+		fmt.Sprintf(`SELECT CONNECTION_ID(), GET_LOCK(%s, 0) AND GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x'), %s`,
+			s.attachLock(req.Part), s.busyLock("CONNECTION_ID()"), series, epoch, serverColumns),
+	), on.columns(&session, &tethered, &forgotten)...)
 	switch n := number(err); {
 	case n == duplicateKey, n == lockWaitTimeout, n == deadlock:
 		return 0, sqlstore.ErrInspect
 	case err != nil:
 		return 0, err
-	case readOnly: // which does not stop a privileged user
-		return session, errReadOnly
+	case on.check() != nil:
+		return session, on.check()
 	case forgotten || !tethered:
 		return session, sqlstore.ErrInspect
 	}
-	s.replicated.Store(replicated)
-	return session, nil
+	return session, s.catalog.Load().unfit
 }

@@ -13,7 +13,7 @@ import (
 
 // Held implements [keelwright.Store]. It lists the parts of every replica.
 func (s *Store) Held(ctx context.Context) (held []keelwright.Part, err error) {
-	ctx, cancel := sqlstore.Bound(ctx)
+	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
 	// InnoDB shows a commit before its log is flushed, so a crash could still undo one by which
 	// another replica has taken a part off this list.
@@ -39,6 +39,11 @@ func (s *Store) held(ctx context.Context, conn *sql.Conn) ([]keelwright.Part, er
 	s.mu.Lock()
 	floors := s.floors
 	s.mu.Unlock()
+	if len(floors) > 0 {
+		if err := yield(ctx, conn); err != nil {
+			return nil, err
+		}
+	}
 	for _, floor := range floors {
 		series, below := sqlstore.Range(floor)
 		open, err := uncommitted(ctx, conn, series, below)
@@ -52,10 +57,13 @@ func (s *Store) held(ctx context.Context, conn *sql.Conn) ([]keelwright.Part, er
 
 // Forget implements [keelwright.Store].
 func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
+	err := s.raiseFloors(ctx, floors)
 	s.mu.Lock()
-	s.floors = slices.Clone(floors)
+	if s.floors = nil; err == nil {
+		s.floors = slices.Clone(floors)
+	}
 	s.mu.Unlock()
-	if err := s.raiseFloors(ctx, floors); err != nil {
+	if err != nil {
 		return err
 	}
 	for _, floor := range floors {
@@ -75,6 +83,17 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 	return nil
 }
 
+// yield fails if a statement such as OPTIMIZE TABLE has one of the store's tables. That may be waiting for a
+// part which only the next review can find, so this review must not wait for it.
+func yield(ctx context.Context, conn *sql.Conn) error {
+	err := exec(ctx, conn, `/*M! SET STATEMENT lock_wait_timeout = 0 FOR */
+		SELECT 1 FROM keelwright_fence, keelwright_floor, keelwright_register, keelwright_work LIMIT 0`)
+	if number(err) == lockWaitTimeout {
+		return fmt.Errorf("mysql: maintenance has locked one of the store's tables: %w", err)
+	}
+	return err
+}
+
 // prune deletes a table's committed rows in [from, to). A plain DELETE would wait for the rows of held
 // parts, and for the one after the range.
 func (s *Store) prune(ctx context.Context, table string, from, to []byte) error {
@@ -89,9 +108,12 @@ func (s *Store) prune(ctx context.Context, table string, from, to []byte) error 
 }
 
 func (s *Store) raiseFloors(ctx context.Context, floors []keelwright.Epoch) error {
-	ctx, cancel := sqlstore.Bound(ctx)
+	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
 	return s.durably(ctx, func(conn *sql.Conn) error {
+		if err := yield(ctx, conn); err != nil {
+			return err
+		}
 		for _, floor := range floors {
 			series, below := sqlstore.Range(floor)
 			if err := exec(ctx, conn, fmt.Sprintf(`INSERT INTO keelwright_floor VALUES (X'%x', X'%x')
@@ -105,7 +127,7 @@ func (s *Store) raiseFloors(ctx context.Context, floors []keelwright.Epoch) erro
 
 // pruneRegisters deletes a batch of the registers in [from, to) for which even a dirty read finds no fence row.
 func (s *Store) pruneRegisters(ctx context.Context, from, to []byte) (more bool, err error) {
-	ctx, cancel := sqlstore.Bound(ctx)
+	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
 	conn, err := s.outcomes.Conn(ctx)
 	if err != nil {
@@ -122,7 +144,7 @@ func (s *Store) pruneRegisters(ctx context.Context, from, to []byte) (more bool,
 
 // change commits one statement, and returns how many rows it touched.
 func (s *Store) change(ctx context.Context, format string, args ...any) (int64, error) {
-	ctx, cancel := sqlstore.Bound(ctx)
+	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
 	result, err := s.outcomes.ExecContext(ctx, fmt.Sprintf(format, args...))
 	if err != nil {

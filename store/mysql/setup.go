@@ -3,12 +3,10 @@ package mysql
 import (
 	"context"
 	"crypto/sha256"
-	"database/sql/driver"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
@@ -28,33 +26,6 @@ CREATE TABLE IF NOT EXISTS keelwright_format (version INT PRIMARY KEY) ENGINE = 
 const workTables = `CREATE TABLE IF NOT EXISTS keelwright_work (part VARBINARY(92) PRIMARY KEY, xid VARBINARY(64) NOT NULL, KEY (xid)) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_claim (k BINARY(32) PRIMARY KEY, value MEDIUMBLOB NOT NULL, stamp BIGINT, KEY (stamp)) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_clock (id TINYINT PRIMARY KEY, micros BIGINT NOT NULL) ENGINE = InnoDB SELECT 0 AS id, 0 AS micros;`
-
-// sessions sets up each new connection.
-type sessions struct {
-	driver.Connector
-	lockTimeout time.Duration
-}
-
-const readCommitted = `SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED`
-
-func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
-	conn, err := s.Connector.Connect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, statement := range []string{
-		readCommitted,
-		// The idle limit also detaches what a frozen replica has prepared, for another to finish.
-		// MySQL skips that comment, and detaches a transaction as soon as it is prepared.
-		fmt.Sprintf(`SET autocommit = 1, innodb_lock_wait_timeout = %.0f /*M! , idle_transaction_timeout = %.0f */`,
-			s.lockTimeout.Seconds(), sqlstore.IdleLimit.Seconds()),
-	} {
-		if _, err := conn.(driver.ExecerContext).ExecContext(ctx, statement, nil); err != nil {
-			return nil, errors.Join(err, conn.Close())
-		}
-	}
-	return conn, nil
-}
 
 // setUp checks the server and the tables, and works out the store's scope.
 func (s *Store) setUp(ctx context.Context) error {
@@ -85,16 +56,19 @@ func (s *Store) setUp(ctx context.Context) error {
 	if _, err := s.listed(ctx, conn); err != nil {
 		return fmt.Errorf("listing prepared transactions (on MySQL, grant XA_RECOVER_ADMIN): %w", err)
 	}
-	return checkEngines(ctx, conn)
+	if err := s.readCatalog(ctx, conn); err != nil {
+		return err
+	}
+	return s.catalog.Load().unfit
 }
 
 func (s *Store) checkServer(ctx context.Context) error {
 	var release string
-	var unflushed, unsyncedBinlog, binlog, readOnly, replicated, asynchronous bool
-	err := s.outcomes.QueryRowContext(ctx, `SELECT VERSION(), @@innodb_flush_log_at_trx_commit IN (0, 2), @@log_bin AND @@sync_binlog <> 1,
-		@@log_bin AND @@sql_log_bin, `+serverRole+`, /*M! NOT @@rpl_semi_sync_master_enabled AND EXISTS (
-			SELECT 1 FROM information_schema.global_status WHERE variable_name = 'Slaves_connected' AND variable_value > 0) OR */ FALSE`).
-		Scan(&release, &unflushed, &unsyncedBinlog, &binlog, &readOnly, &replicated, &asynchronous)
+	var asynchronous bool
+	var on server
+	err := s.outcomes.QueryRowContext(ctx, `SELECT VERSION(), /*M! NOT @@rpl_semi_sync_master_enabled AND EXISTS (
+			SELECT 1 FROM information_schema.global_status WHERE variable_name = 'Slaves_connected' AND variable_value > 0) OR */ FALSE, `+serverColumns).
+		Scan(on.columns(&release, &asynchronous)...)
 	if err != nil {
 		return err
 	}
@@ -102,23 +76,7 @@ func (s *Store) checkServer(ctx context.Context) error {
 		sqlstore.WarnOfAsynchronousStandby(ctx, "set rpl_semi_sync_master_enabled on the primary, and rpl_semi_sync_slave_enabled on a standby")
 	}
 	s.mariaDB = strings.Contains(release, "MariaDB")
-	problems := []error{checkRelease(release)}
-	if readOnly {
-		problems = append(problems, errReadOnly)
-	}
-	if replicated && !binlog {
-		problems = append(problems, errors.New("semi-synchronous replication is enabled, but nothing is logged for the standby: "+
-			"set log_bin in the server's configuration, and leave sql_log_bin on"))
-	}
-	if unflushed {
-		problems = append(problems, errors.New("the server does not flush its log at each commit, so a crash could lose a vote: "+
-			"run SET GLOBAL innodb_flush_log_at_trx_commit = 1, and set that in its configuration"))
-	}
-	if unsyncedBinlog {
-		problems = append(problems, errors.New("the binary log is not synced at each commit, so a crash could lose a vote: "+
-			"run SET GLOBAL sync_binlog = 1, and set that in the server's configuration"))
-	}
-	return errors.Join(problems...)
+	return errors.Join(checkRelease(release), on.check())
 }
 
 func checkRelease(release string) error {

@@ -3,7 +3,11 @@ package mysql
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
+	"maps"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
 var (
@@ -12,9 +16,58 @@ var (
 		"bring the standby back, or run SET GLOBAL rpl_semi_sync_master_enabled = OFF to go on without it")
 )
 
-// serverRole is two columns: whether the server is read-only, and whether it has a semi-synchronous
-// standby. MySQL skips the comment.
-const serverRole = `@@read_only, /*M! @@rpl_semi_sync_master_enabled OR */ FALSE`
+// A server is what a connection's server promises. A failover, a restart or a SET GLOBAL can change that, so it is
+// read on the same connection as each statement that relies on it.
+type server struct {
+	// replicated is whether it has a semi-synchronous standby. The success of a statement then proves too
+	// little, and an inspection follows each; see durably.
+	replicated bool
+
+	readOnly, unflushed, unsyncedBinlog, unlogged, waitsForNone bool
+}
+
+// serverColumns are read into [server.columns]. MySQL skips the comments.
+const serverColumns = isReplicated + `, @@read_only, @@innodb_flush_log_at_trx_commit IN (0, 2), @@log_bin AND @@sync_binlog <> 1,
+	NOT (@@log_bin AND @@sql_log_bin), /*M! @@rpl_semi_sync_master_wait_no_slave = 0 OR */ FALSE`
+
+const isReplicated = `/*M! @@rpl_semi_sync_master_enabled OR */ FALSE`
+
+func (s *server) columns(before ...any) []any {
+	return append(before, &s.replicated, &s.readOnly, &s.unflushed, &s.unsyncedBinlog, &s.unlogged, &s.waitsForNone)
+}
+
+// check returns what must be changed before the server can be trusted with a vote.
+func (s server) check() error {
+	var problems []error
+	if s.readOnly { // which does not stop a privileged user
+		problems = append(problems, errReadOnly)
+	}
+	if s.replicated && s.unlogged {
+		problems = append(problems, errors.New("semi-synchronous replication is enabled, but nothing is logged for the standby: "+
+			"set log_bin in the server's configuration, and leave sql_log_bin on"))
+	}
+	if s.replicated && s.waitsForNone {
+		problems = append(problems, errors.New("the server waits for no standby while none is connected, so a failover could lose a vote: "+
+			"run SET GLOBAL rpl_semi_sync_master_wait_no_slave = ON, and set that in its configuration"))
+	}
+	if s.unflushed {
+		problems = append(problems, errors.New("the server does not flush its log at each commit, so a crash could lose a vote: "+
+			"run SET GLOBAL innodb_flush_log_at_trx_commit = 1, and set that in its configuration"))
+	}
+	if s.unsyncedBinlog {
+		problems = append(problems, errors.New("the binary log is not synced at each commit, so a crash could lose a vote: "+
+			"run SET GLOBAL sync_binlog = 1, and set that in the server's configuration"))
+	}
+	return errors.Join(problems...)
+}
+
+// checkedServer reads a connection's server, and fails if that is not fit.
+func checkedServer(ctx context.Context, conn *sql.Conn) (on server, _ error) {
+	if err := conn.QueryRowContext(ctx, `SELECT `+serverColumns).Scan(on.columns()...); err != nil {
+		return on, err
+	}
+	return on, on.check()
+}
 
 // durably calls look on one connection, and then waits until all that it did or saw is on the server's
 // disk and on the standby's. Any committed change waits for that, and the count is kept only to be one.
@@ -29,15 +82,12 @@ func (s *Store) durably(ctx context.Context, look func(*sql.Conn) error) error {
 		return err
 	}
 	defer conn.Close()
-	var readOnly, replicated bool
-	if err := conn.QueryRowContext(ctx, `SELECT `+serverRole).Scan(&readOnly, &replicated); err != nil {
+	on, err := checkedServer(ctx, conn)
+	if err != nil {
 		return err
 	}
-	if readOnly {
-		return errReadOnly
-	}
 	var before replication
-	if replicated {
+	if on.replicated {
 		if before, err = readReplication(ctx, conn); err != nil {
 			return err
 		}
@@ -46,7 +96,7 @@ func (s *Store) durably(ctx context.Context, look func(*sql.Conn) error) error {
 		return err
 	}
 	for {
-		if err := exec(ctx, conn, `INSERT INTO keelwright_flush VALUES (0, 1) ON DUPLICATE KEY UPDATE count = count + 1`); err != nil || !replicated {
+		if err := exec(ctx, conn, `INSERT INTO keelwright_flush VALUES (0, 1) ON DUPLICATE KEY UPDATE count = count + 1`); err != nil || !on.replicated {
 			return err
 		}
 		after, err := readReplication(ctx, conn)
@@ -77,4 +127,30 @@ func readReplication(ctx context.Context, conn *sql.Conn) (r replication, err er
 		}
 	})
 	return r, err
+}
+
+// dialLine makes the connection of the store's watch.
+func (s *Store) dialLine(ctx context.Context) (sqlstore.Line, error) {
+	ctx, cancel := context.WithTimeout(ctx, sqlstore.DialLimit)
+	defer cancel()
+	conn, err := s.plain.Connect(ctx)
+	if err != nil {
+		return sqlstore.Line{}, err
+	}
+	return sqlstore.Line{Ping: conn.(driver.Pinger).Ping, Close: func() { _ = conn.Close() }}, nil
+}
+
+// dropConnections closes those that are not in use. A part that was attached to one stays held.
+func (s *Store) dropConnections() {
+	for _, db := range []*sql.DB{s.outcomes, s.prepares} {
+		db.SetMaxIdleConns(0)
+		db.SetMaxIdleConns(db.Stats().MaxOpenConnections)
+	}
+	s.mu.Lock()
+	attached := maps.Clone(s.attached)
+	clear(s.attached)
+	s.mu.Unlock()
+	for _, b := range attached {
+		s.discard(b.conn)
+	}
 }

@@ -24,3 +24,8 @@ func (s *Store) together(ctx context.Context, conn *sql.Conn, statements []strin
 	}
 	return nil
 }
+
+// refuseIf is a statement for together on MariaDB, which fails on a condition. The reason has no quotes.
+func refuseIf(condition, reason string) string {
+	return `IF ` + condition + ` THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = '` + reason + `'; END IF`
+}

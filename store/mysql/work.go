@@ -6,8 +6,6 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"regexp"
-	"strings"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -58,21 +56,23 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	w := &work{store: s, service: service, global: s.scope + rand.Text(), lock: "'" + sqlwork.LockName(service, info) + "'"}
 	w.branch = branch{conn, workXID(w.global)}
 	var locked bool
-	if err = conn.QueryRowContext(ctx, `SELECT CONNECTION_ID(), GET_LOCK(`+w.lock+`, 0)`).Scan(&w.id, &locked); err == nil && !locked {
+	var isolation string
+	if err = conn.QueryRowContext(ctx, `SELECT CONNECTION_ID(), GET_LOCK(`+w.lock+`, 0), `+chosenIsolation).Scan(&w.id, &locked, &isolation); err == nil && !locked {
 		s.release(conn)
 		return nil, keelwright.ErrElsewhere
 	}
 	if err == nil {
-		// The connection's last user may have changed the level. A claim must see only what has committed, and
-		// the floor, which is read last, must not come from an old snapshot.
-		err = s.together(ctx, conn, []string{readCommitted, "XA START " + w.xid})
+		// Until Prepare the row names no part. It is written now to show that nothing since has been undone; see hold.
+		err = s.together(ctx, conn, []string{`DO GET_LOCK(` + s.busyLock("CONNECTION_ID()") + `, 0)`, "XA START " + w.xid,
+			fmt.Sprintf(`INSERT INTO keelwright_work VALUES (X'%x', X'%[1]x')`, w.global)})
 	}
 	if err != nil {
 		s.discard(conn)
 		return nil, err
 	}
+	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
-		Admit: admit,
+		Admit: func(query string) (string, error) { return s.admit(query, isolation) },
 		Send:  s.sendThenWait,
 		Check: func(err error) error {
 			switch number(err) {
@@ -80,6 +80,8 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 				return ErrEnded
 			case deadlock:
 				return errors.New("the server rolled it back to end a deadlock")
+			case engineError:
+				return errors.New("the server rolled it back: begin any SKIP LOCKED with mysql.Patiently")
 			}
 			return nil
 		},
@@ -87,28 +89,18 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		Rollback:   w.rollback,
 		Abandon:    func() { s.discard(conn) },
 		Kill:       func(ctx context.Context) { _, _ = s.end(ctx, w.lock, w.id) }, // failing that, the idle limit ends it
-	}, leave)
+	}, func() {
+		stop()
+		leave()
+	})
+	stop = s.evictIfAsleep(w.id, w.Discard)
 	return w, nil
-}
-
-var useCommand = regexp.MustCompile(`(?i)^\s*use\b`)
-
-// admit keeps the connection in the database that has the store's tables. It also adds [Patiently], of which
-// code that joins knows nothing.
-func admit(query string) (string, error) {
-	if useCommand.MatchString(query) {
-		return "", errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
-	}
-	if strings.Contains(strings.ToUpper(query), "SKIP LOCKED") && !strings.Contains(query, Patiently) {
-		query = Patiently + query
-	}
-	return query, nil
 }
 
 // rollback gives the connection up. If that was broken, the server has rolled back by itself or soon will.
 func (w *work) rollback(ctx context.Context) error {
 	_ = exec(ctx, w.conn, "XA END "+w.xid) // fails if it has ended, or a deadlock has undone it
-	return w.store.finishAttached(ctx, w.branch, rollback, keelwright.Part{Service: w.service})
+	return w.store.rollBackAttached(ctx, w.branch, keelwright.Part{Service: w.service})
 }
 
 // Call implements [keelwright.Work].
@@ -138,17 +130,18 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 	s := w.store
 	ctx, cancel := sqlstore.Linger(wanted)
 	defer cancel()
-	if _, err := s.fence(ctx, conn, req); err != nil {
+	var first []string
+	if s.mariaDB { // releasing them is the only way to count a session's locks, and two are ours
+		first = []string{refuseIf(`RELEASE_ALL_LOCKS() > 2`, briefLock), `DO GET_LOCK(` + w.lock + `, 0)`}
+	}
+	if _, err := s.fence(ctx, conn, req, first...); err != nil {
 		return errors.Join(err, w.rollback(ctx))
 	}
-	name := fmt.Sprintf(`INSERT INTO keelwright_work VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), w.global)
-	if err := s.together(ctx, conn, []string{name, "XA END " + w.xid, "XA PREPARE " + w.xid}); err != nil {
-		s.discard(conn)
+	key := sqlstore.Key(req.Part)
+	replicated, err := s.hold(ctx, w.branch, req.Part, fmt.Sprintf(`keelwright_work WHERE part = X'%x' AND xid = X'%x'`, key, w.global),
+		fmt.Sprintf(`UPDATE keelwright_work SET part = X'%x' WHERE part = X'%x'`, key, w.global))
+	if err != nil || !replicated {
 		return err
-	}
-	s.attach(req.Part, w.branch)
-	if !s.replicated.Load() {
-		return nil
 	}
 	switch found, err := s.inspector.Ask(ctx, sqlstore.Question{Part: req.Part}); { // which waits for the standby
 	case err != nil:

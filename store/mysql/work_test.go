@@ -2,10 +2,12 @@ package mysql_test
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"
 )
@@ -40,4 +42,8 @@ func TestAnApplicationsIsolationLevelDoesNotReachLaterWork(t *testing.T) {
 	if value, taken, err := second.Claim(ctx, keelwright.ClaimKey{1}, nil); !errors.Is(err, keelwright.ErrConflict) {
 		t.Errorf("Claim = %q, %v, %v; want a conflict", value, taken, err)
 	}
+}
+
+func serve(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) *sql.DB {
+	return sqltest.OpenDB(mysql.OpenDB).Serve(t, cluster, dsn)
 }

@@ -59,6 +59,11 @@ func (s *Store) attachLock(part keelwright.Part) string {
 	return fmt.Sprintf("'keelwright:%s:%x'", s.scope, sum[:16])
 }
 
+// busyLock is the SQL for the name of a user lock, which a session has while it is in one of the store's transactions.
+func (s *Store) busyLock(session string) string {
+	return fmt.Sprintf("CONCAT('keelwright:%s:busy:', %s)", s.scope, session)
+}
+
 // listed returns the store's prepared transactions, attached or not, with the name of each.
 func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright.Part]string, err error) {
 	var format, globalBytes, branchBytes int

@@ -23,10 +23,6 @@ const (
 
 	// This is readFloor, but it divides by zero if the part is below the floor.
 	requireFloor = `SELECT 1 / (NOT ` + isBelowFloor + `)::int, set_config('lock_timeout', $3, true)`
-
-	// This does what hold's first statements do. A setting of NULL is a RESET.
-	restoreSettings = `SELECT set_config('synchronous_commit', NULL, false), set_config('client_min_messages', NULL, false),
-		set_config('` + readOnlyDefault + `', NULL, false), set_config('` + stage + `', 'prepare', true)`
 )
 
 // holdQueued runs a handler's last statements and prepares its transaction, in one round trip.
@@ -43,15 +39,21 @@ func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, nam
 		return err
 	}
 	firstQueued := len(statements)
-	statements = append(append(statements, queued...), &pgx.QueuedQuery{SQL: restoreSettings})
+	statements = append(statements, queued...)
+	for _, sql := range beforePrepare {
+		statements = append(statements, &pgx.QueuedQuery{SQL: sql})
+	}
 
 	batch, err := encode(ctx, o.conn, statements)
 	if err != nil {
 		return cmp.Or(o.sendAlone(ctx), err) // this may be a repeat
 	}
 	batch.ExecParams("PREPARE TRANSACTION "+quote(name), nil, nil, nil, nil)
-	succeeded, err := countSuccesses(o.conn.PgConn().ExecBatch(ctx, batch))
-	switch state := sqlState(err); {
+	for _, sql := range afterPrepare {
+		batch.ExecParams(sql, nil, nil, nil, nil)
+	}
+	results, err := successes(o.conn.PgConn().ExecBatch(ctx, batch))
+	switch state, succeeded := sqlState(err), len(results); {
 	case succeeded < firstQueued && slices.Contains([]string{uniqueViolation, lockNotAvailable, divisionByZero}, state):
 		return sqlstore.ErrInspect
 	case state == "" || isConflict(err) || succeeded >= firstQueued+len(queued):
@@ -60,16 +62,12 @@ func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, nam
 	default: // a table may have changed since its statement was described
 		forgetDescriptions(ctx, o.conn)
 	}
-	return err
+	return synced(results, err)
 }
 
-func countSuccesses(results *pgconn.MultiResultReader) (n int, err error) {
-	for results.NextResult() {
-		if _, err := results.ResultReader().Close(); err == nil {
-			n++
-		}
-	}
-	return n, results.Close()
+func successes(reader *pgconn.MultiResultReader) ([]*pgconn.Result, error) {
+	results, err := reader.ReadAll()
+	return slices.DeleteFunc(results, func(r *pgconn.Result) bool { return r.Err != nil }), err
 }
 
 // encode makes a batch that can be extended by a statement which is never repeated. The driver's own

@@ -17,13 +17,17 @@ type session struct {
 	started  time.Time
 }
 
+// sessions is pg_stat_activity. It also drops, for the rest of the transaction, any role that the connection string
+// has set, since such a role may neither see nor end the user's own sessions. The argument comes to NULL.
+const sessions = `pg_stat_get_activity(NULLIF(length(set_config('role', 'none', true)), 4))`
+
 // sessionKey is a key in a connection's custom data.
 const sessionKey = "keelwright: session"
 
 // noteSession is for a new connection, since a handler may hang in the first round trip of its transaction.
 func noteSession(ctx context.Context, conn *pgx.Conn) error {
 	var s session
-	err := conn.QueryRow(ctx, `SELECT pid, backend_start FROM pg_stat_get_activity(pg_backend_pid())`).Scan(&s.pid, &s.started)
+	err := conn.QueryRow(ctx, `SELECT pid, backend_start FROM `+sessions+` WHERE pid = pg_backend_pid()`).Scan(&s.pid, &s.started)
 	conn.PgConn().CustomData()[sessionKey] = s
 	return err
 }
@@ -48,7 +52,7 @@ func (s *Store) end(ctx context.Context, victim session) (gone bool, err error) 
 		query = own.QueryRow
 	}
 	err = query(ctx, `SELECT count(pg_terminate_backend(pid)) = 0
-		FROM pg_stat_activity WHERE pid = $1 AND (backend_xid::text::bigint = $2 OR backend_start = $3)`,
+		FROM `+sessions+` WHERE pid = $1 AND (backend_xid::text::bigint = $2 OR backend_start = $3)`,
 		victim.pid, victim.xid, victim.started).Scan(&gone)
 	return gone, err
 }

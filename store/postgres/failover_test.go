@@ -3,6 +3,10 @@ package postgres_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -104,6 +108,39 @@ func TestAHealthyReplicaAnswersForOneThatHasLostItsDatabase(t *testing.T) {
 			}
 			if len(failures) > 0 {
 				t.Errorf("%d of %d calls of Await had no result after 8 s, for commits that were applied long before: %v", len(failures), len(ids), failures[0])
+			}
+		})
+	}
+}
+
+func TestAPartIsFinishedWithinFiveSecondsOfAFailoverFromASilentServer(t *testing.T) {
+	dialect.APartIsFinishedSoonAfterAFailoverFromASilentServer(t)
+}
+
+func TestNoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
+	dialect.NoVoteRestsOnAServerThatHasStoppedFlushing(t)
+	t.Run("queued", queueing(t).NoVoteRestsOnAServerThatHasStoppedFlushing)
+}
+
+// The guide says that a connection string may list all the hosts, "and the store finds the primary". The first
+// host has frozen or vanished: it refuses no connection, and never answers.
+func TestTheStoreFindsThePrimaryWhenTheFirstHostIsSilent(t *testing.T) {
+	for _, silent := range []bool{false, true} { // in the control the first host refuses connections
+		t.Run(fmt.Sprint("silent=", silent), func(t *testing.T) {
+			db, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
+			first, _ := db.Proxy()
+			store := open(t, strings.Replace(db.DSN, "host=", "host="+first.Dir+",", 1), count)
+			sqltest.Check(t, store.Prepare(ctx, req))
+			next := localdb.Address{Kind: localdb.Postgres, Dir: filepath.Join(first.Dir, "next")}
+			sqltest.Check(t, os.Mkdir(next.Dir, 0o700))
+			first.Redirect(next)
+			if first.HangUp(); silent {
+				listener, err := net.Listen("unix", filepath.Join(next.Dir, ".s.PGSQL.5432"))
+				sqltest.Check(t, err)
+				defer listener.Close()
+			}
+			if took := sqltest.Took(15*time.Second, func() bool { return store.Commit(ctx, req.Part) == nil }); took > 5*time.Second {
+				t.Errorf("the second host had been the primary for %v, and the part was still held", took)
 			}
 		})
 	}

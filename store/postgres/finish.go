@@ -3,10 +3,10 @@ package postgres
 import (
 	"context"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
 const (
@@ -27,12 +27,14 @@ func (s *Store) Abort(ctx context.Context, part keelwright.Part) error {
 // finish leaves it to an inspection to say why a transaction "does not exist". Any other error is
 // returned: "is busy" means that another session is at work on the transaction, and may yet fail.
 func (s *Store) finish(ctx context.Context, verb string, part keelwright.Part) error {
-	ctx, cancel := sqlstore.Bound(ctx)
+	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
 	end := func(name string) error {
 		return s.outcomes.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-			_, err := conn.Exec(ctx, verb+quote(name))
-			return confirmed(conn.Conn(), err)
+			var b pgconn.Batch
+			b.ExecParams(verb+quote(name), nil, nil, nil, nil)
+			b.ExecParams(readFsync, nil, nil, nil, nil)
+			return confirmed(conn.Conn(), synced(conn.Conn().PgConn().ExecBatch(ctx, &b).ReadAll()))
 		})
 	}
 	if name, ok := s.names.LoadAndDelete(part); ok {
@@ -40,7 +42,11 @@ func (s *Store) finish(ctx context.Context, verb string, part keelwright.Part) e
 			return err
 		}
 	}
-	return s.inspector.Finish(ctx, part, verb == commit, func(name string) error {
+	find := func() (name string, err error) {
+		err = s.outcomes.QueryRow(ctx, `SELECT gid FROM pg_prepared_xacts WHERE `+stemOfGID+` = $1`, s.stem(part)).Scan(&name)
+		return name, err
+	}
+	return s.inspector.Finish(ctx, part, verb == commit, find, func(name string) error {
 		if err := end(name); sqlState(err) != undefinedObject {
 			return err
 		}

@@ -48,9 +48,6 @@ END $$;`
 	// transaction, which tells that apart from one that the handler has begun in its place.
 	readOnlyDefault = "default_transaction_read_only"
 	markTransaction = `set_config('` + readOnlyDefault + `', 'off', true)`
-
-	// liftGuard goes just before the store's PREPARE TRANSACTION.
-	liftGuard = "RESET " + readOnlyDefault + "; SET LOCAL " + stage + " = prepare; "
 )
 
 // restart matches SQL that ends a transaction and goes on to make another writable. In a transaction that

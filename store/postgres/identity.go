@@ -14,7 +14,7 @@ func (s *Store) Identity(ctx context.Context, fresh uint64) (uint64, error) {
 	defer cancel()
 	var b pgx.Batch
 	var row []byte
-	b.Queue(endStalled, milliseconds(sqlstore.IdleLimit)) // one may be in the middle of this very insert
+	queueEndStalled(&b) // one may be in the middle of this very insert
 	b.Queue(`INSERT INTO keelwright_floor VALUES ($1, $2) ON CONFLICT DO NOTHING`, sqlstore.IdentitySeries, sqlstore.IdentityRow(fresh))
 	b.Queue(`SELECT below FROM keelwright_floor WHERE series = $1`, sqlstore.IdentitySeries).QueryRow(func(r pgx.Row) error { return r.Scan(&row) })
 	if err := s.durably(ctx, &b); err != nil {

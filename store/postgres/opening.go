@@ -92,7 +92,7 @@ func (o *opening) sendWith(ctx context.Context, queries []*pgx.QueuedQuery) pgx.
 func (o *opening) batch() *pgx.Batch {
 	b, key := &pgx.Batch{}, sqlstore.Key(o.req.Part)
 	if o.longRoster {
-		b.Queue(`BEGIN READ WRITE`)
+		b.Queue(beginPart)
 		b.Queue(saveRoster, key, o.req.Roster)
 		b.Queue(`COMMIT`)
 	}

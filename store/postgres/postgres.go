@@ -18,6 +18,7 @@ import (
 	"maps"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -58,11 +59,13 @@ type Store struct {
 	// waiters could take every connection.
 	prepares, outcomes *pgxpool.Pool
 	inspector          *sqlstore.Inspector
+	watch              sqlstore.Watch
 
 	headroom *sqlwork.Headroom
 	works    *sql.DB         // draws on prepares
 	plain    *pgx.ConnConfig // as the application gave it
 	clock    sqlwork.Clock
+	routines atomic.Pointer[routines]
 
 	// names has the name of each transaction that this replica has prepared and not finished. It saves
 	// asking the server, and is pruned by Forget.
@@ -84,7 +87,7 @@ type settings struct {
 }
 
 // WithConnections sets how many handlers may run at once; the default is 16. The store opens up to
-// as many connections again, to apply outcomes. A held part needs none.
+// as many connections again, to apply outcomes, and one to watch the server. A held part needs none.
 func WithConnections(n int) Option { return func(s *settings) { s.connections = n } }
 
 // WithLockTimeout sets the longest that a statement waits for a lock. The default is 20 ms, and 50 ms
@@ -111,6 +114,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	}
 	plain := config.ConnConfig.Copy()
 	config.MaxConns = int32(set.connections)
+	limitWaitsForSilentHosts(config)
 	if err := configure(ctx, config.ConnConfig); err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
@@ -118,7 +122,8 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	s := &Store{handler: handler, plain: plain, waits: sqlstore.Waits{Longest: set.longestWait}}
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	// The store's own statements are planned once, perhaps while its tables are empty.
-	if s.outcomes, err = pool(ctx, config, map[string]string{"enable_seqscan": "off", "jit": "off"}); err != nil {
+	if s.outcomes, err = pool(ctx, config, map[string]string{
+		"enable_seqscan": "off", "jit": "off", "default_transaction_isolation": "read committed"}); err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
@@ -134,6 +139,10 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	}
 	s.headroom = sqlwork.NewHeadroom(set.connections, connectionWait, func() int { return int(s.prepares.Stat().AcquiredConns()) })
 	s.works = stdlib.OpenDBFromPool(s.prepares)
+	s.watch.Start(ctx, s.dialLine, func() {
+		s.outcomes.Reset()
+		s.prepares.Reset()
+	})
 	return s, nil
 }
 
@@ -151,6 +160,7 @@ func (s *Store) Sync(context.Context) error { return nil }
 
 // Close waits for calls in progress, and disconnects. What is held stays held.
 func (s *Store) Close() error {
+	defer s.watch.Stop()
 	_ = s.works.Close() // it keeps no connections of its own
 	s.prepares.Close()
 	s.outcomes.Close()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -61,7 +62,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	defer cancel()
 	defer func() {
 		if conn.Conn().PgConn().TxStatus() != 'I' {
-			_, _ = conn.Exec(ctx, "ROLLBACK") // cannot touch a transaction that was prepared
+			_, _ = conn.Exec(ctx, "ROLLBACK; "+unlockSession) // cannot touch a transaction that was prepared
 		}
 	}()
 
@@ -96,11 +97,23 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	return s.hold(ctx, conn.Conn(), req.Part, name)
 }
 
+var (
+	// Deferred triggers run with the handler's role and settings, as they would at a commit. Then the store takes back
+	// its role, since only a transaction's owner can finish it, and the settings on which the wait for the standby depends.
+	beforePrepare = []string{
+		`SET LOCAL ` + stage + ` = prepare`,
+		`SET CONSTRAINTS ALL IMMEDIATE`,
+		`SELECT set_config('role', NULL, false), set_config('synchronous_commit', NULL, false), set_config('client_min_messages', NULL, false),
+			set_config('` + readOnlyDefault + `', NULL, false)`, // a setting of NULL is a RESET
+	}
+	// What a handler has done to its session must not reach the next part.
+	afterPrepare = []string{`RESET ALL`, readFsync + `, pg_advisory_unlock_all()`}
+)
+
 // hold prepares a transaction that has the part's fence row.
 func (s *Store) hold(ctx context.Context, conn *pgx.Conn, part keelwright.Part, name string) error {
-	// The handler may have changed the settings on which the wait for the standby depends.
-	_, err := conn.Exec(ctx, "RESET synchronous_commit; RESET client_min_messages; "+liftGuard+"PREPARE TRANSACTION "+quote(name))
-	return s.held(conn, part, name, err)
+	statements := slices.Concat(beforePrepare, []string{"PREPARE TRANSACTION " + quote(name)}, afterPrepare)
+	return s.held(conn, part, name, synced(conn.PgConn().Exec(ctx, strings.Join(statements, "; ")).ReadAll()))
 }
 
 // held takes the result of PREPARE TRANSACTION, and returns the vote.

@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -13,22 +14,32 @@ import (
 
 // endStalled ends the sessions of a replica that froze or was cut off in the middle of a round trip. The
 // server's idle limit runs only between round trips, so they would keep their locks until TCP gave up.
-// It knows the store's sessions by their writing to its tables. CASE keeps it from reading pg_locks each time.
-const endStalled = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity AS a
-	WHERE CASE WHEN state = 'active' AND wait_event IN ('ClientRead', 'ClientWrite') AND query_start < now() - $1::text::int * interval '1 ms'
-		AND datname = current_database() AND usename = current_user
+// It also ends a handler's session that has reached [sqlstore.StallLimit], unless that waits for the disk or the standby.
+// It knows the store's sessions by their writing to its tables, and a handler's by its advisory lock as well.
+// CASE keeps it from reading pg_locks each time.
+const endStalled = `SELECT pg_terminate_backend(pid) FROM ` + sessions + ` AS a
+	WHERE CASE WHEN datid = (SELECT oid FROM pg_database WHERE datname = current_database())
+		AND pg_get_userbyid(usesysid) = session_user AND state <> 'idle' AND query_start < now() - $1::text::int * interval '1 ms'
 	THEN EXISTS (SELECT FROM pg_locks l WHERE l.pid = a.pid AND mode = 'RowExclusiveLock'
-		AND relation IN ('keelwright_fence'::regclass, 'keelwright_register'::regclass, 'keelwright_floor'::regclass)) END`
+			AND relation IN ('keelwright_fence'::regclass, 'keelwright_register'::regclass, 'keelwright_floor'::regclass))
+		AND (state = 'active' AND wait_event IN ('ClientRead', 'ClientWrite')
+			OR query_start < now() - $2::text::int * interval '1 ms' AND coalesce(wait_event, '') !~ '^(SyncRep|WAL)'
+			AND EXISTS (SELECT FROM pg_locks l WHERE l.pid = a.pid AND locktype = 'advisory')) END`
+
+func queueEndStalled(b *pgx.Batch) {
+	b.Queue(endStalled, milliseconds(sqlstore.IdleLimit), milliseconds(sqlstore.StallLimit))
+	b.Queue(`RESET ROLE`)
+}
 
 // Held implements [keelwright.Store]. It lists the parts of every replica, whatever its role. A participant
 // calls it twice a second, so it also frees what a replica that has stalled has locked but not prepared.
 func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
-	ctx, cancel := sqlstore.Bound(ctx)
+	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
 	var held []keelwright.Part
 	var b pgx.Batch
 	var name string
-	b.Queue(endStalled, milliseconds(sqlstore.IdleLimit))
+	queueEndStalled(&b)
 	eachRow(b.Queue(`SELECT gid FROM pg_prepared_xacts WHERE starts_with(gid, $1)`, s.prefix), []any{&name}, func() error {
 		part, _, err := s.parse(name)
 		held = append(held, part)
@@ -64,10 +75,17 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 
 // raise commits the floors in one transaction.
 func (s *Store) raise(ctx context.Context, floors []keelwright.Epoch) error {
-	ctx, cancel := sqlstore.Bound(ctx)
+	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
+	// A statement such as VACUUM FULL may be waiting for a part which only the next review can find, so this one must not wait for it.
+	if _, err := s.outcomes.Exec(ctx, `SET LOCAL lock_timeout = '200ms';
+		LOCK keelwright_fence, keelwright_floor, keelwright_register IN ACCESS SHARE MODE`); sqlState(err) == lockNotAvailable {
+		return fmt.Errorf("postgres: maintenance has locked one of the store's tables: %w", err)
+	} else if err != nil {
+		return err
+	}
 	var b pgx.Batch
-	b.Queue(endStalled, milliseconds(sqlstore.IdleLimit)) // one may have a floor locked, and Held comes only after this
+	queueEndStalled(&b) // one may have a floor locked, and Held comes only after this
 	// In one order, or two replicas could deadlock.
 	for _, floor := range slices.SortedFunc(slices.Values(floors), func(a, b keelwright.Epoch) int { return cmp.Compare(a.Series, b.Series) }) {
 		series, below := sqlstore.Range(floor)
@@ -95,7 +113,7 @@ const (
 func (s *Store) prune(ctx context.Context, floor keelwright.Epoch, statement string, batch int64) error {
 	series, below := sqlstore.Range(floor)
 	for {
-		ctx, cancel := sqlstore.Bound(ctx)
+		ctx, cancel := s.watch.Bound(ctx)
 		// Planned each time: a plan made while the table was empty would scan all of it.
 		tag, err := s.outcomes.Exec(ctx, statement, pgx.QueryExecModeCacheDescribe, series, below, batch)
 		cancel()

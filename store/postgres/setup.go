@@ -57,7 +57,6 @@ func configure(ctx context.Context, config *pgx.ConnConfig) error {
 	maps.Copy(config.RuntimeParams, map[string]string{
 		"synchronous_commit":                  level,
 		"client_min_messages":                 "warning",
-		"default_transaction_isolation":       "read committed",
 		"idle_in_transaction_session_timeout": milliseconds(sqlstore.IdleLimit),
 	})
 	return nil
@@ -99,8 +98,7 @@ func checkServer(ctx context.Context, conn *pgx.Conn) error {
 			"run ALTER SYSTEM SET max_prepared_transactions = 1000 and restart it"))
 	}
 	if unsynced {
-		problems = append(problems, errors.New("fsync is off, so a power cut could lose a vote: "+
-			"run ALTER SYSTEM SET fsync = on and SELECT pg_reload_conf()"))
+		problems = append(problems, errUnsynced)
 	}
 	if old {
 		problems = append(problems, errors.New("the server is too old to report that a handler has ended its transaction: upgrade to PostgreSQL 14"))

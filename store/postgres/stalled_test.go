@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 )
@@ -54,4 +55,17 @@ func TestOtherSessionsMayWaitForTheirClients(t *testing.T) {
 	})
 	_, err = store.Held(ctx)
 	sqltest.Check(t, errors.Join(err, feed.Close(), <-copied))
+}
+
+func TestTheLocksOfADeadReplicaAreFreedThoughItsStatementRunsOn(t *testing.T) {
+	dialect.TheLocksOfADeadReplicaAreFreedThoughItsStatementRunsOn(t)
+}
+
+func TestAPartIsFinishedWhileMaintenanceWaitsForIt(t *testing.T) {
+	dialect.APartIsFinishedWhileMaintenanceWaitsForIt(t)
+}
+
+func TestAPartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
+	knownbug.Fails(t, "sql-16")
+	dialect.APartIsRecoveredWhileMaintenanceWaitsForIt(t)
 }

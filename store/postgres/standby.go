@@ -11,6 +11,20 @@ import (
 
 var errUnconfirmed = errors.New("postgres: the wait for the synchronous standby was cancelled, so it may not have the change")
 
+var errUnsynced = errors.New("fsync is off, so a power cut could lose a vote: run ALTER SYSTEM SET fsync = on and SELECT pg_reload_conf()")
+
+// readFsync follows each statement that has to reach the disk, in its round trip. A failover or a reload may have
+// changed the setting since [Open].
+const readFsync = `SELECT current_setting('fsync')`
+
+// synced takes the results of statements of which the last is readFsync.
+func synced(results []*pgconn.Result, err error) error {
+	if err == nil && string(results[len(results)-1].Rows[0][0]) != "on" {
+		return errUnsynced
+	}
+	return err
+}
+
 // abandonedWait is a key in a connection's custom data.
 const abandonedWait = "keelwright: abandoned wait"
 
@@ -39,5 +53,14 @@ func confirmed(conn *pgx.Conn, err error) error {
 // log before it shows anything that the store has done.
 func (s *Store) durably(ctx context.Context, b *pgx.Batch) error {
 	b.Queue(`SELECT pg_logical_emit_message(true, 'keelwright', '') WHERE current_setting('synchronous_standby_names') <> ''`)
+	b.Queue(readFsync).QueryRow(func(row pgx.Row) error {
+		var fsync string
+		if err := row.Scan(&fsync); err != nil || fsync == "on" {
+			return err
+		}
+		return errUnsynced
+	})
+	ctx, cancel := s.watch.Bound(ctx)
+	defer cancel()
 	return s.outcomes.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return confirmed(conn.Conn(), conn.SendBatch(ctx, b).Close()) })
 }

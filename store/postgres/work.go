@@ -4,10 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"database/sql"
-	"errors"
 	"fmt"
-	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,7 +29,7 @@ var errNoConnection = fmt.Errorf("postgres: %w; see postgres.WithConnections", k
 
 // resetSettings ends what the application has set with SET LOCAL, which would otherwise outlive its
 // savepoint. That could hide the store's tables, or leave a later call with another tenant's role.
-const resetSettings = `RESET ALL; RESET ROLE; SET LOCAL ` + readOnlyDefault + ` = off`
+const resetSettings = `RESET ALL; RESET SESSION AUTHORIZATION; RESET ROLE; SET LOCAL ` + readOnlyDefault + ` = off`
 
 // unlockSession frees the advisory locks that would otherwise stay with the connection when the work ends.
 const unlockSession = `SELECT pg_advisory_unlock_all()`
@@ -53,6 +50,9 @@ type work struct {
 	// placeholder is the key of an uncommitted fence row. Its trigger keeps the application from committing,
 	// as the part's own row does for a transaction that is submitted whole.
 	placeholder string
+
+	isolation string // that the application's own connections have by default
+	routines  *routines
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -90,14 +90,19 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error {
 	row, err := lastRow(ctx, conn, `BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;
 		INSERT INTO keelwright_fence VALUES (`+w.placeholder+`);
-		SELECT pg_try_advisory_xact_lock(hashtextextended('`+lockName+`', 0)), pg_backend_pid(), txid_current() % 4294967296, `+markTransaction)
+		SELECT pg_try_advisory_xact_lock(hashtextextended('`+lockName+`', 0)), pg_backend_pid(), txid_current() % 4294967296,
+			current_setting('default_transaction_isolation'), `+routinesVersion+`, `+markTransaction)
 	if err != nil {
 		return err
 	}
 	if row[0] != "t" {
 		return keelwright.ErrElsewhere
 	}
-	_, err = fmt.Sscan(row[1]+" "+row[2], &w.backend.pid, &w.backend.xid)
+	if _, err = fmt.Sscan(row[1]+" "+row[2], &w.backend.pid, &w.backend.xid); err != nil {
+		return err
+	}
+	w.isolation = row[3]
+	w.routines, err = w.store.readRoutines(ctx, conn, row[4])
 	return err
 }
 
@@ -106,7 +111,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		FailureSpreads: true,
 		ReadOnly:       "SET LOCAL transaction_read_only = on",
 		AfterTx:        resetSettings,
-		Admit:          admit,
+		Admit:          w.admit,
 		Check: func(error) error {
 			return withPgx(conn, func(conn *pgx.Conn) error {
 				switch tx := (guardedTx{conn: conn}); {
@@ -126,26 +131,6 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		},
 		Kill: func(ctx context.Context) { _, _ = w.store.end(ctx, w.backend) }, // failing that, the idle limit ends it
 	}
-}
-
-var (
-	setCommand       = regexp.MustCompile(`(?i)^\s*set\s+(\w+)`)
-	setConfigSession = regexp.MustCompile(`(?is)\bset_config\s*\(.*,\s*false\s*\)`)
-
-	errSessionSetting = errors.New("postgres: a statement in a Keelwright transaction has no session of its own to change: use SET LOCAL inside a database transaction")
-)
-
-// admit refuses a setting for the session, which resetSettings would undo behind the application's back.
-func admit(query string) (string, error) {
-	set := setCommand.FindStringSubmatch(query)
-	switch {
-	case restarts(query):
-		return "", ErrEnded
-	case set != nil && !slices.Contains([]string{"local", "constraints", "transaction"}, strings.ToLower(set[1])),
-		strings.Contains(strings.ToLower(query), "set_config") && setConfigSession.MatchString(query):
-		return "", errSessionSetting
-	}
-	return query, nil
 }
 
 // Call implements [keelwright.Work].
@@ -198,6 +183,9 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) error {
 	if conn.PgConn().TxStatus() != 'T' {
 		return ErrEnded
+	}
+	if err := w.checkLocks(ctx, conn); err != nil {
+		return err
 	}
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
 	row, err := lastRow(ctx, conn, fmt.Sprintf(resetSettings+"; "+unlockSession+`;

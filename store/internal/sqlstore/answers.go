@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/keelwright/keelwright"
 )
@@ -74,14 +75,36 @@ func (in *Inspector) Recover(ctx context.Context, part keelwright.Part, raise ke
 	return record, err
 }
 
+// inspectionPatience is how long Finish waits for an inspection before it does without.
+const inspectionPatience = time.Second
+
+// askOrEnd waits for an inspection of a part whose outcome is known. That reads the store's tables, so it may be
+// queued behind a statement such as VACUUM FULL, which waits for this very part. So if it is slow, the
+// part is ended by the name in the server's own list. The finding may then be out of date, and say [Held].
+func (in *Inspector) askOrEnd(ctx context.Context, part keelwright.Part, find func() (string, error), end func(string) error) (Finding, error) {
+	ended := make(chan struct{})
+	timer := time.AfterFunc(inspectionPatience, func() {
+		defer close(ended)
+		if name, err := find(); err == nil && name != "" {
+			_ = end(name) // only an inspection is believed
+		}
+	})
+	found, err := in.Ask(ctx, Question{Part: part})
+	if !timer.Stop() {
+		<-ended
+	}
+	return found, err
+}
+
 // Finish commits or aborts a part of which this replica knows nothing for sure. It calls end if the
-// part is held, and then believes only a second inspection.
-func (in *Inspector) Finish(ctx context.Context, part keelwright.Part, commit bool, end func(name string) error) error {
+// part is held, and then believes only a second inspection. The function find returns the name under which the
+// server lists the part as prepared, if it does.
+func (in *Inspector) Finish(ctx context.Context, part keelwright.Part, commit bool, find func() (name string, _ error), end func(name string) error) error {
 	if !commit && in.takeVeto(part) {
 		return nil
 	}
 	err := persist(ctx, func() error {
-		found, err := in.Ask(ctx, Question{Part: part})
+		found, err := in.askOrEnd(ctx, part, find, end)
 		if err == nil && found.State == Held {
 			if err = end(found.Name); err == nil {
 				found, err = in.Ask(ctx, Question{Part: part})

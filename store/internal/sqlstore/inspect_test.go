@@ -60,7 +60,7 @@ func TestOnlyAnAbortAfterAVetoNeedsNoInspection(t *testing.T) {
 		if _, err := in.Recover(t.Context(), keelwright.Part{}, keelwright.Register{}); err != nil {
 			t.Fatal(err)
 		}
-		if err := in.Finish(t.Context(), keelwright.Part{}, c.commit, nil); inspections != c.want || (err != nil) != c.commit {
+		if err := in.Finish(t.Context(), keelwright.Part{}, c.commit, nil, nil); inspections != c.want || (err != nil) != c.commit {
 			t.Errorf("%+v: %d inspections, and Finish = %v", c, inspections, err)
 		}
 	}

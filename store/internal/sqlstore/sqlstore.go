@@ -53,6 +53,11 @@ const (
 	// by when the vote could not count anyway.
 	IdleLimit = 3 * time.Second
 
+	// StallLimit is how long after the start of its last statement a session may keep a part that is not prepared.
+	// A server runs a dead replica's statement to its end, and the idle limit begins only then. So the other
+	// replicas end such a session. One that lives has evicted the handler by then.
+	StallLimit = IdleLimit + 500*time.Millisecond
+
 	// PruneBatch bounds the fence rows that one transaction deletes.
 	PruneBatch = 5000
 

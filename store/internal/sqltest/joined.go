@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
@@ -20,16 +19,14 @@ import (
 type OpenDB func(context.Context, string, ...keelwright.Option) (*sql.DB, *keelwright.Service, error)
 
 // Serve opens a database as the service "vessel", until the test ends.
-func (open OpenDB) Serve(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) (*sql.DB, error) {
+func (open OpenDB) Serve(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) *sql.DB {
 	profile, err := os.ReadFile(cluster.ServiceProfile("vessel"))
 	Check(t, err)
 	db, _, err := open(t.Context(), dsn, keelwright.WithProfile(profile))
-	if err != nil {
-		return nil, err
-	}
+	Check(t, err)
 	t.Cleanup(func() { Check(t, db.Close()) })
 	cluster.Await("vessel")
-	return db, nil
+	return db
 }
 
 // An app is a client whose own database joins its transactions.
@@ -75,10 +72,7 @@ func (a *app) insertSQL() string {
 }
 
 func (a *app) either(postgres, mariaDB string) string {
-	if a.outside.dialect.Kind == localdb.Postgres {
-		return postgres
-	}
-	return mariaDB
+	return a.outside.dialect.Either(postgres, mariaDB)
 }
 
 func (a *app) insert(ctx context.Context, via execer, key string) error {
@@ -309,20 +303,47 @@ var joinedCases = []struct {
 		}
 		a.want("")
 	}},
-	// An application often frees such a lock with a context of its own, and so on another connection.
-	{"a lock for the session ends with the work", func(a *app) {
-		for _, outcome := range []error{errChangedMind, nil} {
-			err := a.run(func(ctx context.Context) error {
-				_, err := a.db.ExecContext(ctx, a.either(`SELECT pg_advisory_lock(7)`, `DO GET_LOCK('seven', 0)`))
-				return errors.Join(err, outcome)
-			})
-			if !errors.Is(err, outcome) {
-				a.Fatalf("Run = %v, want %v", err, outcome)
+	{"a setting that was made outside is not dropped in silence", func(a *app) {
+		conn, err := a.db.Conn(a.Context())
+		Check(a, err)
+		defer conn.Close()
+		for i, setting := range [][2]string{
+			{a.either(`SET TIME ZONE 'Asia/Tokyo'`, `SET time_zone = '+09:00'`), a.either(`RESET ALL`, `SET time_zone = DEFAULT`)},
+			{a.either(`SET search_path = tenant`, `USE mysql`), a.either(`RESET ALL`, `USE `+a.outside.name)},
+			{a.either(`SELECT set_config('app.tenant', 'x', false)`, `SET foreign_key_checks = 0`), a.either(`RESET ALL`, `SET foreign_key_checks = 1`)},
+			{a.either(`SET ROLE pg_monitor`, `SET sql_mode = ''`), a.either(`RESET ROLE`, `SET sql_mode = DEFAULT`)},
+			{a.either(`SET SESSION CHARACTERISTICS AS`, `SET SESSION`) + ` TRANSACTION ISOLATION LEVEL SERIALIZABLE`, a.either(`RESET ALL`, `SET tx_isolation = DEFAULT`)},
+		} {
+			insert := func(ctx context.Context) error { return a.insert(ctx, conn, fmt.Sprint(i)) }
+			_, err := conn.ExecContext(a.Context(), setting[0])
+			Check(a, err)
+			if err := a.run(insert); err == nil || !strings.Contains(err.Error(), "made outside") {
+				a.Errorf("after %s, Run = %v", setting[0], err)
 			}
-			Eventually(a.T, "the lock is free", func() bool {
-				return a.outside.Number(a.either(`SELECT pg_try_advisory_xact_lock(7)::int`, `SELECT IS_FREE_LOCK('seven')`)) == 1
-			})
+			_, err = conn.ExecContext(a.Context(), setting[1])
+			Check(a, errors.Join(err, a.run(insert)))
 		}
+		a.want("01234")
+	}},
+	// A routine hides the lock from all but the server. An application often frees it with a context of its own, and
+	// so on another connection.
+	{"a lock for the session is refused, and ends with the work", func(a *app) {
+		a.outside.Do(a.either(`CREATE FUNCTION seven() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_lock(7); RETURN NEW; END $$`, `DO 0`),
+			`CREATE TABLE locking (n INT)`,
+			`CREATE TRIGGER seven BEFORE INSERT ON locking FOR EACH ROW `+a.either(`EXECUTE FUNCTION seven()`, `DO GET_LOCK('seven', 0)`))
+		for _, statement := range []string{a.either(`SELECT pg_advisory_lock(7)`, `DO GET_LOCK('seven', 0)`), `INSERT INTO locking VALUES (1)`} {
+			for _, outcome := range []error{errChangedMind, nil} {
+				a.wantAborted(a.run(func(ctx context.Context) error {
+					Check(a, a.insert(ctx, a.db, "a"))
+					_, _ = a.db.ExecContext(ctx, statement)
+					return outcome
+				}))
+				Eventually(a.T, "the lock is free", func() bool {
+					return a.outside.Number(a.either(`SELECT pg_try_advisory_xact_lock(7)::int`, `SELECT IS_FREE_LOCK('seven')`)) == 1
+				})
+			}
+		}
+		a.want("")
 	}},
 	{"SKIP LOCKED skips", func(a *app) {
 		a.outside.Do(`INSERT INTO counts VALUES ('a', 1), ('b', 1)`)

@@ -264,3 +264,25 @@ func Took(limit time.Duration, ok func() bool) time.Duration {
 
 // Name is that of the database, or in PostgreSQL of the schema.
 func (db *Database) Name() string { return db.name }
+
+// Restart crashes the database's server, and starts it with some further settings.
+func (db *Database) Restart(settings ...string) {
+	db.server.Kill()
+	Check(db.t, db.server.Start(settings...))
+}
+
+// Private is like [Dialect.Database], on a server that the test has to itself.
+func (d *Dialect) Private(t *testing.T) *Database {
+	server, err := localdb.New(d.Kind)
+	Check(t, err)
+	t.Cleanup(func() { Check(t, server.Close()) })
+	return d.databaseOn(t, server)
+}
+
+// Either chooses by the kind of server.
+func (d *Dialect) Either(postgres, mariaDB string) string {
+	if d.Kind == localdb.Postgres {
+		return postgres
+	}
+	return mariaDB
+}

@@ -1,0 +1,24 @@
+# sql-5. Joined calls lost their locks before the outcome
+
+**Partly open.**
+
+**How it showed.** A handler that was right in a database of its own sold one slot twice. It used `pg_advisory_lock`, `GET_LOCK` or `LOCK IN SHARE MODE`, or its role asked for SERIALIZABLE. MariaDB also lost a `FOR UPDATE` in a restart.
+
+**Cause.** The application releases a lock for the session after its own commit, which is only a savepoint. `XA PREPARE` releases shared locks. InnoDB recovers a prepared transaction from its undo log, which has only the rows that were written.
+
+**Fix.** Such locks are refused, and the try aborts.
+
+- Each store's `admit.go` refuses the statement, and any call of a routine whose text has one, however deep. It reads that text from the server's catalog.
+- Before the vote the server is asked whether the session has such a lock all the same, as from a trigger.
+- For the isolation level, see [join-7](join-7-serializable-is-lowered.md).
+
+**Tests.** `TestAJoinedCallKeepsAnAdvisoryLockUntilTheOutcome` (`store/postgres`), `TestAJoinedCallKeepsANamedLockUntilTheOutcome` and `TestAJoinedCallKeepsASharedLockUntilTheOutcome` (`store/mysql`), and the case "a lock for the session is refused, and ends with the work" in both.
+
+**Cost.** Code that used those locks has to change. A routine is known by its name alone, so one of the same name in another schema is refused too. PostgreSQL reads a summary of `pg_proc` as each work begins.
+
+**Tried.** Turning a session's advisory lock into one for the transaction would hold it until the outcome. But all the calls of one transaction share a session, so it would not keep two of them apart.
+
+**Still open,** in MariaDB.
+
+- A shared lock is not seen inside a trigger, or inside a routine whose text the store has not read: one that is under two seconds old, in another database, or hidden from the service's user. The server lists no locks that nobody waits for, short of the InnoDB monitor. The subtest "in a new procedure" shows it.
+- A restart or a failover frees a row that was locked and not written. That lock is in no log, and the store cannot learn which rows a statement locked. `TestAJoinedCallKeepsItsRowLocksAcrossARestart` shows it.

@@ -1,0 +1,158 @@
+package sqltest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+)
+
+// p4 is how soon locks must be released.
+const p4 = 5 * time.Second
+
+// APartIsFinishedSoonAfterAFailoverFromASilentServer has the old primary lose power while the store is busy, so
+// that every connection is left with a call that gets no answer. New connections reach a server that has all the data.
+func (d *Dialect) APartIsFinishedSoonAfterAFailoverFromASilentServer(t *testing.T) {
+	db := d.Database(t)
+	store, proxy := db.Proxied()
+	ctx, stop := context.WithCancel(t.Context())
+	var busy sync.WaitGroup
+	defer busy.Wait()
+	defer stop()
+	defer proxy.HangUp()
+	var reviews atomic.Int64
+	for range 20 {
+		busy.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				_, _ = store.Held(ctx)
+				reviews.Add(1)
+			}
+		})
+	}
+	Check(t, store.Prepare(ctx, req))
+	Eventually(t, "the store has been in use", func() bool { return reviews.Load() >= 60 })
+
+	proxy.Silence()
+	if took := Took(time.Minute, func() bool { return store.Commit(ctx, req.Part) == nil }); took > p4 {
+		t.Errorf("the new primary answered at once, and the part stayed held for %v", took)
+	}
+	db.WantTotal(1)
+}
+
+// TheLocksOfADeadReplicaAreFreedThoughItsStatementRunsOn has a replica die while its handler is in a slow statement. Another
+// replica is running, and reviews the store. A machine that loses power does not even close its connections.
+func (d *Dialect) TheLocksOfADeadReplicaAreFreedThoughItsStatementRunsOn(t *testing.T) {
+	// MariaDB's SLEEP() would notice by itself that its client has gone.
+	slow := d.Either(`SELECT pg_sleep(60)`, `SELECT SUM(a.seq ^ b.seq) FROM seq_1_to_1000000 a, seq_1_to_1000000 b`)
+	running := d.Either(`SELECT COUNT(*) FROM pg_stat_activity WHERE state = 'active' AND query`, `SELECT COUNT(*) FROM information_schema.processlist WHERE info`) + ` = '` + slow + `'`
+	for name, die := range map[string]func(*localdb.Proxy){"killed": (*localdb.Proxy).HangUp, "without power": (*localdb.Proxy).Silence} {
+		t.Run(name, func(t *testing.T) {
+			db, ctx := d.Database(t), t.Context()
+			dying, proxy := db.Proxied()
+			survivor := db.Store()
+			vote := Go(func() error { return dying.Prepare(context.WithValue(ctx, hangKey{}, slow), req) })
+			Eventually(t, "the statement runs", func() bool { return db.Number(running) > 0 })
+			proxy.Redirect(localdb.Address{Kind: d.Kind, Dir: t.TempDir()})
+			die(proxy)
+
+			next := Request(2, "k")
+			took := Took(15*time.Second, func() bool {
+				_, _ = survivor.Held(ctx)
+				return survivor.Prepare(ctx, next) == nil
+			})
+			if took > p4 {
+				t.Errorf("the row was still locked %v after its replica had died", took)
+			}
+			proxy.HangUp()
+			<-vote
+			Check(t, survivor.Abort(ctx, next.Part))
+		})
+	}
+}
+
+// APartIsFinishedWhileMaintenanceWaitsForIt has VACUUM FULL or OPTIMIZE TABLE wait for a held part whose replica has died. Whatever
+// reads that table then waits too. A successor must find the part in a review, and finish it.
+func (d *Dialect) APartIsFinishedWhileMaintenanceWaitsForIt(t *testing.T) {
+	for _, table := range strings.Fields(d.Either("keelwright_fence keelwright_floor", "keelwright_fence")) {
+		t.Run(table, func(t *testing.T) {
+			db, ctx := d.Database(t), t.Context()
+			successor, cancel := db.maintain(table)
+			defer cancel()
+			took := Took(8*time.Second, func() bool {
+				_ = successor.Forget(ctx, []keelwright.Epoch{{Series: 1, Number: 1}})
+				held, _ := successor.Held(ctx)
+				return slices.Contains(held, req.Part) && successor.Commit(ctx, req.Part) == nil
+			})
+			if took > p4 {
+				t.Fatalf("the part and the maintenance had waited for each other for %v", took)
+			}
+			db.WantTotal(1)
+		})
+	}
+}
+
+// APartIsRecoveredWhileMaintenanceWaitsForIt is the same, but the acceptors need the service's help to decide.
+func (d *Dialect) APartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
+	db := d.Database(t)
+	successor, cancel := db.maintain("keelwright_fence")
+	defer cancel()
+	ctx, stop := context.WithTimeout(t.Context(), p4)
+	defer stop()
+	Check(t, raises(ctx, successor))
+}
+
+// maintain has a replica hold a part and die, and returns once maintenance of a table waits for that.
+func (db *Database) maintain(table string) (successor Store, cancel func()) {
+	t, d := db.t, db.dialect
+	first, successor := db.replica(), db.replica()
+	Check(t, errors.Join(prepares(t.Context(), first), first.Close()))
+	time.Sleep(300 * time.Millisecond) // for the server to see that the connection has ended
+	done := Go(func() error {
+		_, err := db.Exec(d.Either(`VACUUM FULL `, `OPTIMIZE TABLE `) + table)
+		return err
+	})
+	waiter := d.Either(`SELECT COALESCE(MAX(pid), 0) FROM pg_stat_activity WHERE query LIKE 'VACUUM FULL%' AND wait_event_type = 'Lock'`,
+		`SELECT COALESCE(MAX(id), 0) FROM information_schema.processlist WHERE info LIKE 'OPTIMIZE%' AND time_ms > 300`)
+	Eventually(t, "the maintenance waits", func() bool { return db.Number(waiter) > 0 })
+	return successor, func() {
+		_, _ = db.Exec(fmt.Sprintf(d.Either(`SELECT pg_cancel_backend(%d)`, `KILL %d`), db.Number(waiter))) // fails if it has ended
+		<-done
+	}
+}
+
+// NoVoteRestsOnAServerThatHasStoppedFlushing changes a setting that Open would refuse, as a failover to a standby that is
+// tuned for speed might, or a restart that forgets a SET GLOBAL.
+func (d *Dialect) NoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
+	db, ctx := d.Private(t), t.Context()
+	store, fix := db.replica(), d.Either("SET fsync = on", "innodb_flush_log_at_trx_commit = 1")
+	set := func(on int) {
+		db.Do(fmt.Sprintf(d.Either(`ALTER SYSTEM SET fsync = %d`, `SET GLOBAL innodb_flush_log_at_trx_commit = %d`), on), d.Either(`SELECT pg_reload_conf()`, `DO 0`))
+		Eventually(t, "the setting is in force", func() bool {
+			return db.Number(d.Either(`SELECT current_setting('fsync')::bool::int`, `SELECT @@innodb_flush_log_at_trx_commit`)) == int64(on)
+		})
+	}
+	early, late := Request(1, "a"), Request(2, "b")
+	Check(t, store.Prepare(ctx, early))
+	work := beginWork(t, store.(keelwright.WorkStore), 1, "desk")
+	set(0)
+	workErr := work.Prepare(ctx, Request(3, ""))
+	_, heldErr := store.Held(ctx)
+	_, vetoErr := store.Recover(ctx, Request(4, "").Part, none)
+	for name, err := range map[string]error{"Work.Prepare": workErr, "Held": heldErr, "Recover": vetoErr,
+		"Prepare": store.Prepare(ctx, late), "a repeat": store.Prepare(ctx, early), "Commit": store.Commit(ctx, early.Part), "Forget": store.Forget(ctx, nil)} {
+		if err == nil || !strings.Contains(err.Error(), fix) {
+			t.Errorf("on a server that does not flush, %s = %v", name, err)
+		}
+	}
+	set(1)
+	Check(t, errors.Join(store.Prepare(ctx, late), store.Commit(ctx, late.Part), store.Commit(ctx, early.Part)))
+	db.WantTotal(2)
+}

@@ -1,0 +1,152 @@
+package mysql_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/mysql"
+)
+
+// A handler guards "insert if there is none" with a named lock, which is right in a database of its own. The second
+// booking comes while the first is calling some other service.
+func TestAJoinedCallKeepsANamedLockUntilTheOutcome(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	db := serve(t, cluster, outside.DSN)
+	book := func(ctx context.Context, customer string) error {
+		conn, err := db.Conn(ctx)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		var locked bool
+		if err := conn.QueryRowContext(ctx, `SELECT GET_LOCK('the only slot', 0)`).Scan(&locked); err != nil || !locked {
+			return errors.Join(err, errors.New("busy"))
+		}
+		defer conn.ExecContext(ctx, `DO RELEASE_LOCK('the only slot')`)
+		var sold int
+		if err := conn.QueryRowContext(ctx, `SELECT COUNT(*) FROM counts`).Scan(&sold); err != nil || sold > 0 {
+			return errors.Join(err, errors.New("sold out"))
+		}
+		_, err = conn.ExecContext(ctx, `INSERT INTO counts VALUES (?, 1)`, customer)
+		return err
+	}
+	if err := errors.Join(book(t.Context(), "a"), book(t.Context(), "b")); outside.Number(`SELECT COUNT(*) FROM counts`) != 1 {
+		t.Fatalf("outside a transaction: %v", err)
+	}
+	outside.Do(`DELETE FROM counts`)
+	client := cluster.Client()
+	_, _ = client.Run(t.Context(), func(ctx context.Context) error {
+		err := book(ctx, "a")
+		_, _ = client.Run(t.Context(), func(ctx context.Context) error { return book(ctx, "b") }, keelwright.ReadYourWrites())
+		return err
+	}, keelwright.ReadYourWrites())
+	if n := outside.Number(`SELECT COUNT(*) FROM counts`); n > 1 {
+		t.Errorf("a vessel with 1 slot has %d bookings", n)
+	}
+}
+
+// docs/guides/joining.md says that "locks are held until the outcome". A booking checks under a shared lock that its
+// voyage is open. Another transaction closes the voyage, and then counts its bookings for the manifest.
+func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
+	const isClosed = `SELECT closed FROM voyages WHERE id = 1 `
+	for name, check := range map[string]string{
+		"control":            isClosed + "FOR UPDATE",
+		"LOCK IN SHARE MODE": isClosed + "LOCK IN SHARE MODE",
+		"in a procedure":     "CALL is_closed",
+		"in a new procedure": "CALL made_later()",
+	} {
+		t.Run(name, func(t *testing.T) {
+			if name == "in a new procedure" { // whose text the store has not read, as with one that it may not read
+				knownbug.MayFail(t, "sql-5")
+			}
+			outside, other, cluster := dialect.Database(t), dialect.Database(t), keelwrighttest.New(t)
+			outside.Do(`CREATE TABLE voyages (id INT PRIMARY KEY, closed BOOL)`, `INSERT INTO voyages VALUES (1, FALSE)`, `CREATE TABLE bookings (voyage INT)`,
+				`CREATE PROCEDURE is_closed() `+isClosed+`LOCK IN SHARE MODE`)
+			db, vote := serve(t, cluster, outside.DSN), make(chan struct{})
+			cluster.Serve(slowWorker{other.Store().(keelwright.WorkStore), vote}, "billing")
+
+			outside.Do(`CREATE PROCEDURE made_later() CALL is_closed()`)
+			client := cluster.Client()
+			booked := sqltest.Go(func() error {
+				_, err := client.Run(t.Context(), func(ctx context.Context) error {
+					var closed bool
+					if err := db.QueryRowContext(ctx, check).Scan(&closed); err != nil || closed {
+						return errors.Join(err, errors.New("no booking"))
+					}
+					_, err := db.ExecContext(ctx, `INSERT INTO bookings VALUES (1)`)
+					_, stepErr := keelwright.Step(ctx, "billing", []byte("k"))
+					return errors.Join(err, stepErr)
+				}, keelwright.ReadYourWrites())
+				return err
+			})
+			watcher := outside.Store()
+			sqltest.Eventually(t, "the booking is held, or has failed", func() bool {
+				held, _ := watcher.Held(t.Context())
+				return len(held) > 0 || len(booked) > 0
+			})
+			time.AfterFunc(300*time.Millisecond, func() { close(vote) })
+			outside.Do(`UPDATE voyages SET closed = TRUE`) // waits for the lock
+			manifest := outside.Number(`SELECT COUNT(*) FROM bookings`)
+			if err := <-booked; err != nil && name == "control" {
+				t.Fatal(err)
+			} else if err != nil {
+				t.Logf("the booking was not made: %v", err)
+			}
+			if n := outside.Number(`SELECT COUNT(*) FROM bookings`); n != manifest {
+				t.Errorf("the voyage was closed with %d bookings, and has %d", manifest, n)
+			}
+		})
+	}
+}
+
+// slowWorker is a service whose work votes when it is told to.
+type slowWorker struct {
+	keelwright.WorkStore
+	vote chan struct{}
+}
+
+func (s slowWorker) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	work, err := s.WorkStore.Begin(ctx, service, info)
+	return slowWork{work, s.vote}, err
+}
+
+type slowWork struct {
+	keelwright.Work
+	vote chan struct{}
+}
+
+func (w slowWork) Prepare(ctx context.Context, req keelwright.Request) error {
+	<-w.vote
+	return w.Work.Prepare(ctx, req)
+}
+
+// InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote.
+func TestAJoinedCallKeepsItsRowLocksAcrossARestart(t *testing.T) {
+	for name, lock := range map[string]string{"control": `UPDATE voyages SET n = n + 1`, "FOR UPDATE": `SELECT n FROM voyages FOR UPDATE`} {
+		t.Run(name, func(t *testing.T) {
+			if name != "control" {
+				knownbug.Fails(t, "sql-5")
+			}
+			db, ctx := dialect.Database(t), t.Context()
+			db.Do(`CREATE TABLE voyages (id INT PRIMARY KEY, n INT)`, `INSERT INTO voyages VALUES (1, 0)`)
+			sell := func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+				_, err := tx.ExecContext(ctx, lock)
+				return errors.Join(err, count(ctx, tx, req))
+			}
+			first, second := sqltest.Request(1, "a"), sqltest.Request(2, "b")
+			work, err := open(t, db.DSN, sell).Begin(ctx, "yard", keelwright.WorkInfo{})
+			sqltest.Check(t, err)
+			sqltest.Check(t, errors.Join(work.Call(ctx, first), work.Prepare(ctx, first)))
+			db.Restart()
+			if err := open(t, db.DSN, sell).Prepare(ctx, second); !errors.Is(err, keelwright.ErrConflict) {
+				t.Errorf("while the first part is held, the second's vote is %v", err)
+			}
+		})
+	}
+}

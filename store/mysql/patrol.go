@@ -1,0 +1,83 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+const (
+	stallCheckInterval = 500 * time.Millisecond
+	catalogInterval    = 2 * time.Second
+)
+
+// startPatrol begins the checks that no call waits for. One that fails is made again at its next turn.
+func (s *Store) startPatrol() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	every := func(interval time.Duration, check func(context.Context) error) {
+		running.Go(func() {
+			for sqlstore.Sleep(ctx, interval) == nil {
+				ctx, cancel := s.watch.Bound(ctx)
+				_ = check(ctx)
+				cancel()
+			}
+		})
+	}
+	every(catalogInterval, func(ctx context.Context) error {
+		conn, err := s.outcomes.Conn(ctx)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		return s.readCatalog(ctx, conn)
+	})
+	if s.mariaDB {
+		began := map[statement]time.Time{}
+		every(stallCheckInterval, func(ctx context.Context) error { return s.endStalled(ctx, began) })
+	}
+	s.stopPatrol = func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// A statement is the one that a session is running, or ran last.
+type statement struct{ session, id uint64 }
+
+// endStalled ends any replica's sessions that have reached [sqlstore.StallLimit]. That undoes nothing that is prepared.
+// The server's clock for a session starts again when a statement ends, so began remembers when each started.
+func (s *Store) endStalled(ctx context.Context, began map[statement]time.Time) error {
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	var last statement
+	var milliseconds float64
+	ages := map[statement]time.Duration{}
+	// To end a wait for the standby would end it for all that commit in the same group.
+	err = read(ctx, conn, clean, `SELECT id, query_id, time_ms FROM information_schema.processlist
+		WHERE IS_USED_LOCK(`+s.busyLock("id")+`) = id AND COALESCE(state, '') NOT LIKE 'Waiting for semi-sync%' AND COALESCE(info, '') NOT RLIKE '^(BEGIN NOT ATOMIC )?XA '`,
+		[]any{&last.session, &last.id, &milliseconds}, func() { ages[last] = time.Duration(milliseconds * float64(time.Millisecond)) })
+	if err := errors.Join(err, conn.Close()); err != nil {
+		return err
+	}
+	maps.DeleteFunc(began, func(last statement, _ time.Time) bool { _, ok := ages[last]; return !ok })
+	for last, age := range ages {
+		if began[last].IsZero() {
+			began[last] = time.Now().Add(-age)
+		}
+	}
+	for last, at := range began {
+		if time.Since(at) >= sqlstore.StallLimit {
+			_, failed := s.end(ctx, s.busyLock(fmt.Sprint(last.session)), last.session)
+			err = errors.Join(err, failed)
+		}
+	}
+	return err
+}

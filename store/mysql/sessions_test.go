@@ -1,0 +1,108 @@
+package mysql_test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/mysql"
+)
+
+// The first handler would have put its session back, had its transaction not aborted. The control changes nothing, and keeps its connection.
+func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
+	for change, isKept := range map[string]string{
+		`DO 0`:                             `FALSE`,
+		`SET foreign_key_checks = 0`:       `NOT @@foreign_key_checks`,
+		`SET time_zone = '+09:00'`:         `@@time_zone = '+09:00'`,
+		`SET timestamp = 1`:                `YEAR(NOW()) < 2000`,
+		`SET innodb_lock_wait_timeout = 9`: `@@innodb_lock_wait_timeout = 9`,
+		`SELECT 'acme' INTO @tenant`:       `@tenant IS NOT NULL`,
+		`CREATE TEMPORARY TABLE counts (k VARCHAR(200) PRIMARY KEY, n INT) SELECT 'stale' AS k, 1 AS n`: `(SELECT COUNT(*) FROM information_schema.session_status
+			WHERE variable_name = 'Com_create_temporary_table' AND variable_value > 0)`,
+	} {
+		db, ctx := dialect.Database(t), t.Context()
+		var kept bool
+		sessions := map[int]bool{}
+		store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+			var session int
+			err := tx.QueryRowContext(ctx, `SELECT CONNECTION_ID(), `+isKept).Scan(&session, &kept)
+			sessions[session] = true
+			_, changeErr := tx.ExecContext(ctx, change)
+			return errors.Join(err, changeErr)
+		}, mysql.WithConnections(1))
+		for n, finish := range []func(context.Context, keelwright.Part) error{store.Abort, store.Commit, store.Abort} {
+			req := sqltest.Request(uint32(n), "k")
+			if sqltest.Check(t, errors.Join(store.Prepare(ctx, req), finish(ctx, req.Part))); kept {
+				t.Errorf("%s reached the next transaction", change)
+			}
+		}
+		if change == `DO 0` && len(sessions) != 1 {
+			t.Errorf("three parts that changed nothing took %d connections", len(sessions))
+		}
+	}
+}
+
+func TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool(t *testing.T) {
+	for _, c := range []struct {
+		name, params, global, statement string
+		refused                         bool
+	}{
+		{name: "control", params: "&tx_isolation=%27READ-COMMITTED%27", global: "SERIALIZABLE"},
+		{name: "the data source name", params: "&tx_isolation=%27REPEATABLE-READ%27", refused: true},
+		{name: "the server", global: "SERIALIZABLE", refused: true},
+		{name: "a statement", statement: "SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE", refused: true},
+		{name: "a variable", statement: "SET @@tx_isolation = 'SERIALIZABLE'", refused: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			db := serve(t, cluster, outside.DSN+"&time_zone=%27%2B09%3A00%27"+c.params)
+			outside.Do(`SET GLOBAL tx_isolation = '` + cmp.Or(c.global, "REPEATABLE-READ") + `'`)
+			defer outside.Do(`SET GLOBAL tx_isolation = DEFAULT`)
+			var zone string
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				_, err := db.ExecContext(ctx, cmp.Or(c.statement, "DO 0"))
+				return errors.Join(err, db.QueryRowContext(ctx, `SELECT @@time_zone`).Scan(&zone))
+			})
+			if c.refused != strings.Contains(fmt.Sprint(err), "READ COMMITTED") || !c.refused && (err != nil || zone != "+09:00") {
+				t.Errorf("Run = %v, in the time zone %q", err, zone)
+			}
+		})
+	}
+}
+
+// At MariaDB's own default of REPEATABLE READ, FOR UPDATE also locks the gap where a row would go. The control runs outside a transaction.
+func TestAJoinedCallLocksTheGapsThatTheServersDefaultWould(t *testing.T) {
+	for _, mode := range []string{"control", "joined"} {
+		t.Run(mode, func(t *testing.T) {
+			if mode == "joined" {
+				knownbug.Fails(t, "record-2")
+			}
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			db := serve(t, cluster, outside.DSN)
+			sell := func(ctx context.Context) error {
+				tx, err := db.BeginTx(ctx, nil)
+				sqltest.Check(t, err)
+				defer tx.Rollback()
+				if err := tx.QueryRow(`SELECT COUNT(*) FROM counts FOR UPDATE`).Scan(new(int)); err != nil {
+					return err
+				}
+				_, _ = outside.Exec(`SET STATEMENT innodb_lock_wait_timeout = 0 FOR INSERT INTO counts VALUES ('another customer', 1)`)
+				_, err = tx.Exec(`INSERT INTO counts VALUES ('this customer', 1)`)
+				return errors.Join(err, tx.Commit())
+			}
+			if mode == "control" {
+				sqltest.Check(t, sell(t.Context()))
+			} else {
+				_, _ = cluster.Client().Run(t.Context(), sell, keelwright.ReadYourWrites()) // it may refuse
+			}
+			outside.WantTotal(1)
+		})
+	}
+}

@@ -1,0 +1,173 @@
+package postgres
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"database/sql/driver"
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+var (
+	// resetSettings would undo such a setting behind the application's back. Nothing on the server tells it from one for the transaction.
+	errSessionSetting = errors.New("postgres: a statement in a Keelwright transaction has no session of its own to change: " +
+		"use SET LOCAL, or set_config with true, inside a database transaction")
+	// A prepared transaction cannot keep such a lock, and the application releases it even sooner.
+	errSessionLock = errors.New("postgres: an advisory lock for the session would end before others can see the changes of a Keelwright transaction: " +
+		"use pg_advisory_xact_lock, which is held until the outcome")
+)
+
+var gate = sqlwork.Gate{Syntax: sqlwork.Postgres, Words: []string{"set", "advisory_lock"}, Judge: judge}
+
+// admit refuses what work cannot do as a session would.
+func (w *work) admit(query string) (string, error) {
+	if restarts(query) {
+		return "", ErrEnded
+	}
+	return query, cmp.Or(sqlwork.CheckIsolation(w.isolation), gate.Check(query, w.routines.refused))
+}
+
+// judge takes statements, or the body of a routine.
+func judge(t sqlwork.Tokens) error {
+	for i, token := range t {
+		var err error
+		switch before, after := t.At(i-1), t.At(i+1); {
+		case token == "set" && slices.Contains([]string{"", ";", "begin", "atomic", "then", "else", "loop"}, before):
+			if !slices.Contains([]string{"local", "constraints", "transaction"}, after) {
+				err = errSessionSetting
+			}
+		case token == "set_config" && after == "(":
+			if last := lastArgument(t[i+2:]); !slices.Contains([]string{"true", "'true", "'t", "'on"}, last.At(0)) || len(last) > 1 && last[1] != ":" {
+				err = errSessionSetting
+			}
+		case token == "pg_settings" && (before == "update" || before == "." && t.At(i-3) == "update"):
+			err = errSessionSetting
+		case after == "(" && slices.Contains([]string{"pg_advisory_lock", "pg_try_advisory_lock"}, strings.TrimSuffix(token, "_shared")):
+			err = errSessionLock
+		case strings.HasPrefix(token, "'") && isCode(t[:i]):
+			err = judge(sqlwork.Postgres.Scan(token[1:]))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isCode reports whether a string that follows some tokens is going to be run.
+func isCode(before sqlwork.Tokens) bool {
+	last := func(n int) string { return before.At(len(before) - n) }
+	return last(1) == "do" || last(3) == "do" && last(2) == "language" || last(1) == "execute" || last(3) == "execute" && last(2) == "format"
+}
+
+// lastArgument takes what follows a function's opening bracket.
+func lastArgument(t sqlwork.Tokens) sqlwork.Tokens {
+	start, depth := 0, 0
+	for i, token := range t {
+		switch {
+		case token == "(":
+			depth++
+		case token == ")" && depth == 0:
+			return t[start:i]
+		case token == ")":
+			depth--
+		case token == "," && depth == 0:
+			start = i + 1
+		}
+	}
+	return nil
+}
+
+// routines is what the store knows of the functions and procedures that did not come with the server.
+type routines struct {
+	version string
+	refused sqlwork.Refusals
+	locking bool // some routine mentions an advisory lock for the session
+}
+
+const (
+	ownRoutines = `FROM pg_proc WHERE oid >= 16384`
+	// routinesVersion changes whenever one is made, replaced or dropped. It is read as each work begins.
+	routinesVersion = `(SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) ` + ownRoutines + `)`
+)
+
+func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string) (*routines, error) {
+	if known := s.routines.Load(); known != nil && known.version == version {
+		return known, nil
+	}
+	var name, body string
+	found, bodies := &routines{version: version}, map[string]sqlwork.Tokens{}
+	rows, _ := conn.Query(ctx, `SELECT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc) `+ownRoutines) // the rows have the error
+	_, err := pgx.ForEachRow(rows, []any{&name, &body}, func() error {
+		bodies[name] = append(append(bodies[name], ";"), gate.Scan(body)...)
+		found.locking = found.locking || sqlwork.Mentions(body, "advisory_lock")
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	found.refused = sqlwork.JudgeRoutines(bodies, judge)
+	s.routines.Store(found)
+	return found, nil
+}
+
+// checkLocks asks the server for a lock that no statement showed, such as a trigger's. It lists both kinds of
+// advisory lock alike, but only those for the session can be released. The list is costly, so it is not always read.
+func (w *work) checkLocks(ctx context.Context, conn *pgx.Conn) error {
+	if !w.routines.locking {
+		return nil
+	}
+	const count = `SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()`
+	results, err := conn.PgConn().Exec(ctx, count+"; "+unlockSession+"; "+count).ReadAll()
+	if err == nil && !bytes.Equal(results[0].Rows[0][0], results[2].Rows[0][0]) {
+		return errSessionLock
+	}
+	return err
+}
+
+// sessionSettings shows those that change what a statement means.
+const sessionSettings = `SELECT concat_ws(',', current_user, session_user, string_agg(name || '=' || setting, ',' ORDER BY name)) FROM pg_settings
+	WHERE setting <> reset_val AND source = 'session' AND name !~ 'timeout$|^client_min_messages$|^transaction_'
+	AND category ~ '^(Client Connection Defaults|Version and Platform)'`
+
+// customSetting matches the name of an application's own setting, which pg_settings does not list.
+var customSetting = regexp.MustCompile(`^\w+(\.\w+)+$`)
+
+// probes implements [sqlwork.Probes].
+func probes(statement string, args []driver.NamedValue) []string {
+	if !sqlwork.Mentions(statement, "set") {
+		return nil
+	}
+	t := gate.Scan(statement)
+	if judge(t) != errSessionSetting {
+		return nil
+	}
+	queries := []string{sessionSettings}
+	for i, token := range t {
+		var name string
+		switch first := t.At(i + 2); {
+		case (token == "set" || token == "session") && first == ".":
+			name = t.At(i+1) + "." + t.At(i+3)
+		case token == "set" || token == "session":
+			name = t.At(i + 1) // in quotes
+		case token == "set_config" && strings.HasPrefix(first, "'"):
+			name = first[1:]
+		case token == "set_config":
+			if n, _ := strconv.Atoi(strings.TrimPrefix(first, "$")); n >= 1 && n <= len(args) {
+				name, _ = args[n-1].Value.(string)
+			}
+		}
+		if customSetting.MatchString(name) {
+			queries = append(queries, `SELECT coalesce(current_setting('`+name+`', true), '')`)
+		}
+	}
+	return queries
+}

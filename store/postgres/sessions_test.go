@@ -1,0 +1,138 @@
+package postgres_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/postgres"
+)
+
+// SET LOCAL ROLE is the usual way to put a request under row-level security. The service's own role is not a superuser.
+func TestAPartWhoseHandlerTookAnotherRoleIsApplied(t *testing.T) {
+	for _, way := range []string{"control", "exec", "queue"} {
+		t.Run(way, func(t *testing.T) {
+			db, other := dialect.Database(t), dialect.Database(t)
+			schema := db.Name()
+			service, tenant := "service_"+schema, "tenant_"+schema
+			db.Do(`CREATE ROLE `+tenant, `CREATE ROLE `+service+` LOGIN IN ROLE `+tenant,
+				`GRANT ALL ON SCHEMA `+schema+` TO `+tenant, `GRANT ALL ON counts TO `+tenant)
+			store := open(t, db.DSN+"&user="+service, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+				if way != "control" {
+					if _, err := tx.Exec(ctx, `SET LOCAL ROLE `+tenant); err != nil {
+						return err
+					}
+				}
+				if way == "queue" {
+					return postgres.Queue(ctx, tx, `INSERT INTO counts VALUES ($1, 1)`, "k")
+				}
+				return count(ctx, tx, req)
+			})
+			cluster := keelwrighttest.New(t)
+			cluster.Serve(store, "billing")
+			cluster.Serve(other.Store(), "yard")
+			_, err := cluster.Client().Commit(t.Context(), keelwright.Op{Service: "billing", Payload: []byte("k")}, keelwright.Op{Service: "yard", Payload: []byte("k")})
+			sqltest.Check(t, err)
+
+			const applied = `SELECT count(*) FROM counts`
+			if sqltest.Took(10*time.Second, func() bool { return db.Number(applied) == 1 }) > 5*time.Second {
+				held, _ := store.Held(t.Context())
+				t.Errorf("told committed; 10 s later yard has %d row and billing %d, whose Commit says: %v",
+					other.Number(applied), db.Number(applied), store.Commit(t.Context(), held[0]))
+			}
+		})
+	}
+}
+
+func TestADeferredTriggerRunsWithTheHandlersRole(t *testing.T) {
+	db, req := dialect.Database(t), sqltest.Request(1, "k")
+	tenant := "tenant_" + db.Name()
+	db.Do(`CREATE ROLE `+tenant, `GRANT ALL ON SCHEMA `+db.Name()+` TO `+tenant, `CREATE TABLE log (who text)`, `GRANT ALL ON counts, log TO `+tenant,
+		`CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (current_user); RETURN NULL; END'`,
+		`CREATE CONSTRAINT TRIGGER note AFTER INSERT ON counts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()`)
+	store := open(t, db.DSN, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+		_, err := tx.Exec(ctx, `SET LOCAL ROLE `+tenant)
+		return errors.Join(err, count(ctx, tx, req))
+	})
+	sqltest.Check(t, errors.Join(store.Prepare(t.Context(), req), store.Commit(t.Context(), req.Part)))
+	if db.Number(`SELECT count(*) FROM log WHERE who = '`+tenant+`'`) != 1 {
+		t.Error("the trigger ran with the service's own role")
+	}
+}
+
+func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
+	const change = `SELECT set_config('TimeZone', $1, false), pg_advisory_lock(8)`
+	db, ctx := dialect.Database(t), t.Context()
+	store := open(t, db.DSN, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+		var kept bool
+		if err := tx.QueryRow(ctx, `SELECT current_setting('TimeZone') = 'Asia/Tokyo' OR pg_advisory_unlock(8)`).Scan(&kept); err != nil || kept {
+			return errors.Join(err, errors.New("the last part's state is still there"))
+		}
+		if string(req.Payload) == "queued" {
+			return postgres.Queue(ctx, tx, change, "Asia/Tokyo")
+		}
+		if _, err := tx.Exec(ctx, change, "Asia/Tokyo"); err != nil || string(req.Payload) != "declined" {
+			return err
+		}
+		return keelwright.ErrDeclined
+	}, postgres.WithConnections(1))
+	for n, way := range []string{"sent", "queued", "declined", "sent"} {
+		req := sqltest.Request(uint32(n), way)
+		if err := errors.Join(store.Prepare(ctx, req), store.Abort(ctx, req.Part)); err != nil && !errors.Is(err, keelwright.ErrDeclined) {
+			t.Errorf("part %d: %v", n, err)
+		}
+	}
+}
+
+// The user logs in with no rights of its own, and takes a role that is not a member of it.
+func TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool(t *testing.T) {
+	const settings = `SELECT concat_ws(' ', current_user, current_schema(), current_setting('TimeZone'), current_setting('app.tenant'))`
+	for _, source := range []string{"connection string", "role"} {
+		t.Run(source, func(t *testing.T) {
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			user, owner := "user_"+outside.Name(), "owner_"+outside.Name()
+			outside.Do(`CREATE ROLE `+owner, `CREATE ROLE `+user+` LOGIN NOINHERIT IN ROLE `+owner, `GRANT ALL ON SCHEMA `+outside.Name()+` TO `+owner,
+				`GRANT ALL ON counts TO `+owner)
+			dsn := outside.DSN + "&user=" + user
+			for name, value := range map[string]string{"role": owner, "TimeZone": "Japan", "app.tenant": "acme"} {
+				if source == "role" {
+					outside.Do(fmt.Sprintf(`ALTER ROLE %s SET %s = '%s'`, user, name, value))
+				} else {
+					dsn += "&" + name + "=" + value
+				}
+			}
+			db := serve(t, cluster, dsn)
+			var plain string
+			sqltest.Check(t, db.QueryRow(settings).Scan(&plain))
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				for _, key := range []string{"a", "b"} {
+					var joined string
+					if err := db.QueryRowContext(ctx, settings).Scan(&joined); err != nil || joined != plain {
+						return errors.Join(err, fmt.Errorf("the pool has %q, and a joined statement %q", plain, joined))
+					}
+					if _, err := db.ExecContext(ctx, `INSERT INTO counts VALUES ($1, 1)`, key); err != nil {
+						return err
+					}
+				}
+				return nil
+			}, keelwright.ReadYourWrites())
+			sqltest.Check(t, err)
+			outside.WantTotal(2)
+
+			hung, req := make(chan struct{}), sqltest.Request(1, "k")
+			store := open(t, dsn, func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
+				close(hung)
+				_, err := tx.Exec(ctx, `SELECT pg_sleep(60)`)
+				return err
+			})
+			vote := sqltest.Go(func() error { return store.Prepare(t.Context(), req) })
+			<-hung
+			sqltest.Eventually(t, "a handler that hangs is evicted", func() bool { store.Evict(req.Part); return len(vote) > 0 })
+		})
+	}
+}

@@ -1,0 +1,67 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// hostLimit is for each of several hosts, of which the first may have frozen, and for a request to cancel a statement.
+const hostLimit = time.Second
+
+// limitWaitsForSilentHosts keeps a machine that answers nothing from taking up the places in a pool. The
+// driver would wait two minutes to connect to it, and 15 s to close a connection that was interrupted.
+func limitWaitsForSilentHosts(config *pgxpool.Config) {
+	first, limit := config.ConnConfig, sqlstore.DialLimit
+	if slices.ContainsFunc(first.Fallbacks, func(f *pgconn.FallbackConfig) bool { return f.Host != first.Host || f.Port != first.Port }) {
+		limit = hostLimit
+	}
+	first.ConnectTimeout = cmp.Or(first.ConnectTimeout, limit)
+
+	config.BeforeConnect = func(_ context.Context, own *pgx.ConnConfig) error {
+		var connected atomic.Bool // after which the driver dials only to cancel
+		own.AfterConnect = func(context.Context, *pgconn.PgConn) error {
+			connected.Store(true)
+			return nil
+		}
+		dial := own.DialFunc
+		own.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if !connected.Load() {
+				return dial(ctx, network, address)
+			}
+			ctx, cancel := context.WithTimeout(ctx, hostLimit)
+			defer cancel()
+			conn, err := dial(ctx, network, address)
+			if err == nil {
+				closeSoon(conn)
+			}
+			return conn, err
+		}
+		return nil
+	}
+	config.BeforeClose = func(conn *pgx.Conn) {
+		if conn.IsClosed() {
+			closeSoon(conn.PgConn().Conn())
+		}
+	}
+}
+
+func closeSoon(conn net.Conn) { time.AfterFunc(hostLimit, func() { _ = conn.Close() }) }
+
+// dialLine makes the connection of the store's watch.
+func (s *Store) dialLine(ctx context.Context) (sqlstore.Line, error) {
+	conn, err := pgx.ConnectConfig(ctx, s.outcomes.Config().ConnConfig)
+	if err != nil {
+		return sqlstore.Line{}, err
+	}
+	return sqlstore.Line{Ping: conn.Ping, Close: func() { _ = conn.Close(context.Background()) }}, nil
+}
