@@ -175,3 +175,20 @@ func TestAJobThatComesAfterThePoolsContextHasEndedStillRuns(t *testing.T) {
 		}
 	})
 }
+
+// A service's last turn hands over a handler that hangs and, behind it, a release. No turn follows, to replace the worker.
+func TestAJobBehindOneThatHangsStillRunsOnceSupervisionHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		s := &rig{New(ctx, func(j *job) { j.work(&j.ctx) }, func() {}, syncBegan), time.Now()}
+		hang := make(chan struct{})
+		defer close(hang)
+		hung, release := func(context.Context) { <-hang }, s.job(prepareJob, quick)
+		s.finish(0, s.job(prepareJob, hung), s.job(syncJob, hung), s.job(prepareJob, hung), release)
+		cancel()
+		go s.Wait()
+		if synctest.Wait(); !slices.Contains(s.Collect(nil), release) {
+			t.Error("the release was never run")
+		}
+	})
+}
