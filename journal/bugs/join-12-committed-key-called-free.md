@@ -4,7 +4,7 @@
 
 **Cause.** The promise about keys left that error out.
 
-**Fix.** With a key it matches `ErrUnknown`, whose advice is to try again with the same key. That is safe here too. `errors.As` still tells it apart.
+**Fix.** With a key it matches `ErrUnknown`, whose advice is to try again with the same key. That is safe here too. `errors.As` still tells it apart. The agent calls it `unknown`, for the other languages.
 
 **Tests.** `TestAnErrorOtherThanUnknownMeansThatTheKeyIsFree` (`internal/sdk`).
 

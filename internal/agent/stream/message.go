@@ -157,6 +157,9 @@ func ErrorOf(err error) *Error {
 		out.Tx, out.Expired = idText(e.ID), errors.Is(e, keelwright.ErrExpired)
 	case *keelwright.UnappliedError:
 		out.Kind, out.Tx, out.Services, out.Expired = Unapplied, idText(e.ID), e.Services, errors.Is(e, keelwright.ErrExpired)
+		if errors.Is(e, keelwright.ErrUnknown) { // it had a key, and any other kind would say that the key is free
+			out.Kind, out.Services = Unknown, nil
+		}
 	default:
 		if errors.Is(err, keelwright.ErrInvalid) {
 			out.Kind = Invalid
