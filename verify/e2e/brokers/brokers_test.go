@@ -81,6 +81,20 @@ func TestKafkaHasEachCommittedEventUnderOneID(t *testing.T) {
 	}
 }
 
+// The relay deletes an event that its publisher has returned nil for.
+func TestAKafkaClientThatDoesNotWaitForItsBrokersPublishesNothing(t *testing.T) {
+	t.Parallel()
+	broker := must(kfake.NewCluster(kfake.SeedTopics(1, topic)))
+	defer broker.Close()
+	for acks, safe := range map[kgo.Acks]bool{kgo.AllISRAcks(): true, kgo.LeaderAck(): false, kgo.NoAck(): false} {
+		client := must(kgo.NewClient(kgo.SeedBrokers(broker.ListenAddrs()...), kgo.RequiredAcks(acks), kgo.DisableIdempotentWrite()))
+		if err := kafkapub.New(client)(t.Context(), outbox.Event{Topic: topic}); (err == nil) != safe {
+			t.Errorf("with the acknowledgements %v, the publisher returned %v", acks, err)
+		}
+		client.Close()
+	}
+}
+
 // book makes transactions in which billing adds an event and customs declines every third. The relay
 // loses some of the broker's acknowledgements, so it sends those events twice. book returns the payloads
 // of those that committed, in order, and how many times the broker stored or dropped an event.

@@ -183,3 +183,34 @@ func TestABacklogOfLargeEventsIsPublishedOverASlowLink(t *testing.T) {
 		t.Error("after 30 s no event has been published")
 	}
 }
+
+// A service starts its relay when it adds its first event, with the context that it has at hand.
+func TestARelayThatIsStartedInATransactionPublishesOnlyWhatCommits(t *testing.T) {
+	t.Parallel()
+	cluster := keelwrighttest.New(t)
+	server, plain, _ := openOutbox(t, localdb.Postgres)
+	db, _, err := postgres.OpenDB(t.Context(), server.DSN(schema), keelwright.WithProfile(must(os.ReadFile(cluster.ServiceProfile("billing")))))
+	check(err)
+	defer db.Close()
+	cluster.Await("billing")
+	box, published := must(outbox.Open(t.Context(), db)), make(chan string, 100)
+	var relay sync.WaitGroup
+	defer relay.Wait()
+	var stop context.CancelFunc
+	_, _ = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		err := box.Add(ctx, db, outbox.Event{Topic: topic, Payload: []byte("aborted")})
+		ctx, stop = context.WithCancel(context.WithoutCancel(ctx))
+		relay.Go(func() {
+			box.Relay(ctx, func(_ context.Context, e outbox.Event) error { published <- string(e.Payload); return nil })
+		})
+		time.Sleep(500 * time.Millisecond)
+		return errors.Join(err, keelwright.Decline("no"))
+	})
+	defer stop()
+	check(box.Add(t.Context(), plain, outbox.Event{Topic: topic, Payload: []byte("committed")}))
+	if !within(30*time.Second, func() bool { return len(published) > 0 }) {
+		t.Error("nothing was published")
+	} else if first := <-published; first != "committed" {
+		t.Errorf("the event %q was published", first)
+	}
+}
