@@ -54,7 +54,18 @@ func (m Model) accept(s *state, i int, p slot) {
 	a := &s.acceptors[i]
 	a.promised, a.accepted = max(a.promised, p.ballot()), max(a.accepted, p)
 	a.named = a.named || m.names(s, p)
-	a.record(p, a.standing())
+	m.recordAcceptance(s, i, p, a.standing())
+}
+
+func (m Model) recordAcceptance(s *state, i int, p slot, worth standing) {
+	s.acceptors[i].record(p, worth)
+	heard := 0
+	for _, a := range s.acceptors[:m.Acceptors] {
+		heard += int(bit(a.answers[p] != silent))
+	}
+	if p >= ballot1 && heard >= m.majority() {
+		s.rounds[p].onMajority = true
+	}
 }
 
 // standing is what an answer from a member's whole disk is worth.

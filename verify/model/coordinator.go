@@ -1,6 +1,11 @@
 package model
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
+)
 
 // coordinatorSteps ends each phase that has its quorum. Nothing says who coordinates: answers in
 // phase 2 are pooled, so any acceptor may repeat a proposal and count them. A lookup that knows
@@ -44,14 +49,18 @@ func (m Model) proposalSteps(s *state, p slot, t tally, step stepFunc) {
 		return
 	}
 	forgot := s.parts[0].part == forgotten || s.parts[1].part == forgotten
-	for choice := range 16 {
+	forgot = forgot || m.Lies == AtAnyTime
+	for choice := range 32 {
+		if choice&16 != 0 && s.evidence != committed|aborted {
+			break // this only saves time
+		}
 		k := knowledge{
 			evidence:    s.evidence * outcome(choice&1),
 			forgotten:   forgot && choice&2 != 0 && !m.isClosing(p.ballot()),
 			allPrepared: t.held == participants || choice&4 != 0 && (s.allVoted() || m.Mutation == CommitWithoutVotes),
 		}
-		if k.evidence == committed|aborted {
-			k.evidence = aborted // one of them is a lie, and the code believes the veto
+		if choice&16 != 0 {
+			k.evidence = committed << (choice & 1) // it has heard only one of the two
 		}
 		t.UnknownSeries = choice&8 != 0
 		if m.Lies == WhileAllAnswer && (k.evidence != 0 || k.forgotten || t.UnknownSeries) {
@@ -86,10 +95,37 @@ func (m Model) proposal(s *state, p slot, t tally, k knowledge) outcome {
 		}
 		return cmp.Or(m.highestAccepted(s, p), aborted)
 	}
-	if v := m.safeValue(s, p, t, k); m.isQuorum(t, m.conclusive(v, k.evidence, k.forgotten)) {
+	proof := k.evidence
+	if proof == committed|aborted {
+		proof = committed // a restored store can make a false veto, but no false commit
+	}
+	if m.Mutation != RegisterOverrules {
+		t.Participants -= m.dissenters(s, p)
+	}
+	if m.Mutation == DissentStopsAll && !t.Wide() && k.evidence == committed|aborted {
+		return 0
+	}
+	if v := m.safeValue(s, p, t, k); m.isQuorum(t, m.conclusive(v, proof, k.forgotten)) {
 		return v
 	}
 	return 0
+}
+
+// dissenters counts the participants whose registers have another value than the acceptors, from a higher ballot.
+func (m Model) dissenters(s *state, p slot) (n quorum.Participants) {
+	best := s.rounds[p].best
+	for _, part := range s.parts {
+		if r := part.said[p]; best != noSlot && r.ballot() > best.ballot() && r.value() != m.highestAccepted(s, p) {
+			n++
+		}
+	}
+	return n
+}
+
+// splitInZero reports whether ballot 0 is the highest reported, with both its values, and no majority for the abort.
+func (m Model) splitInZero(s *state, p slot) bool {
+	saidNo := slices.ContainsFunc(s.acceptors[:m.Acceptors], func(a acceptor) bool { return a.saidNo>>p&1 != 0 })
+	return saidNo && s.rounds[p].best == commitIn0 && m.highestAccepted(s, p) == committed
 }
 
 // highestAccepted is the value of the highest proposal that the acceptors have reported. Of ballot 0's
@@ -107,16 +143,25 @@ func (m Model) highestAccepted(s *state, p slot) outcome {
 
 // safeValue follows the function of the same name in package paxos.
 func (m Model) safeValue(s *state, p slot, t tally, k knowledge) outcome {
-	r, accepted := s.rounds[p], m.highestAccepted(s, p)
+	accepted, reported := m.highestAccepted(s, p), max(s.parts[0].said[p], s.parts[1].said[p])
 	value := accepted
 	switch {
 	case t.Wide(): // the acceptors know enough
-	case k.evidence != 0 && (m.Mutation != HighestBeatsEvidence || accepted == 0):
-		value = k.evidence
+	case m.Mutation == VetoOverrules && k.evidence&aborted != 0:
+		value = aborted
+	case m.Mutation == RegisterOverrules && reported.ballot() > s.rounds[p].best.ballot():
+		value = reported.value()
+	case m.splitInZero(s, p) && m.Mutation != SplitBallot0Commits:
+		return 0
+	case accepted != 0:
+	case k.evidence&aborted != 0:
+		value = aborted
+	case k.evidence != 0:
+		value = committed
 	case k.forgotten:
-		return accepted
-	case r.best.ballot() < r.bestReported.ballot() && m.Mutation != RegisterIgnored:
-		value = s.value(r.bestReported)
+		return 0
+	default:
+		value = reported.value()
 	}
 	switch {
 	case value == 0 && k.allPrepared && m.Mutation != AbortThoughAllHold:
@@ -155,7 +200,7 @@ func (s *state) clearAnswers(p slot) {
 		s.acceptors[i].saidNo &^= 1 << p
 	}
 	for i := range s.parts {
-		s.parts[i].answers[p] = absent
+		s.parts[i].answers[p], s.parts[i].said[p] = absent, 0
 	}
 }
 

@@ -75,7 +75,7 @@ func (m Model) answerFromBadDisk(s *state, i int, p slot, step stepFunc) {
 		worth = countedTwice
 	}
 	if s.value(p) != 0 {
-		step(label{"uses its bad disk to accept", i, p}, func(n *state) { n.acceptors[i].record(p, worth) })
+		step(label{"uses its bad disk to accept", i, p}, func(n *state) { m.recordAcceptance(n, i, p, worth) })
 		return
 	}
 	for report := range p {

@@ -29,7 +29,7 @@ func TestALieIsHarmlessWhileAllAcceptorsAnswer(t *testing.T) {
 }
 
 // One acceptor has ballot 0's commit and one its abort, and the third is away. Both participants hold
-// their parts. Either outcome may have been told, with the third's help.
+// their parts. Either outcome may have been told, with the third's help, so the transaction must wait for it.
 func TestALieCannotBeResolvedWhileAnAcceptorIsAway(t *testing.T) {
 	t.Parallel()
 	m := Model{Acceptors: 3, Ballots: "T", Lies: AtAnyTime}

@@ -81,6 +81,9 @@ func (m Model) try(s state, at attempt) string {
 		if value == 0 && at.failure == unanswered && len(badDisks) > 0 && k.evidence == committed {
 			continue // only the bad disk had the commit, and one service's word is not taken for it
 		}
+		if value == 0 && at.failure != neverCloses && (len(badDisks) > 0 || s.parts[0].unreliable || s.parts[1].unreliable) && m.disputed(&n, p, k) {
+			continue // it takes more acceptors to tell a bad disk from a bad store
+		}
 		if value == 0 {
 			return at.failure
 		}
@@ -94,6 +97,12 @@ func (m Model) try(s state, at attempt) string {
 		}
 	}
 	return ""
+}
+
+// disputed reports whether a participant contradicts the acceptors' answers, and none has applied a commit that they report.
+func (m Model) disputed(s *state, p slot, k knowledge) bool {
+	accepted := m.highestAccepted(s, p)
+	return m.splitInZero(s, p) || accepted != 0 && (m.dissenters(s, p) > 0 || k.evidence&^accepted != 0) && k.evidence&accepted != committed
 }
 
 // askAll has everybody in an attempt answer its current phase. The ballot is higher than any other,

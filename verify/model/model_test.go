@@ -29,6 +29,11 @@ var models = []Model{
 	{Acceptors: 5, Ballots: "C", Disks: Old},
 	{Acceptors: 5, Ballots: "T", Disks: Empty},
 	{Acceptors: 5, Ballots: "T", Disks: Twin},
+	{Acceptors: 3, Ballots: "T", Restores: true, Restarts: true},
+	{Acceptors: 3, Ballots: "C", Restores: true, Restarts: true},
+	{Acceptors: 5, Ballots: "T", Restores: true},
+	{Acceptors: 3, Ballots: "T", Lies: AtAnyTime, Restarts: true},
+	{Acceptors: 5, Ballots: "T", Lies: AtAnyTime},
 }
 
 var largeModels = []Model{
@@ -54,6 +59,12 @@ var largeModels = []Model{
 	{Acceptors: 5, Ballots: "C", Disks: Moving},
 	{Acceptors: 5, Ballots: "T", Disks: TooManyEmpty},
 	{Acceptors: 5, Ballots: "C", Disks: TooManyEmpty},
+	{Acceptors: 3, Ballots: "TT", Restores: true},
+	{Acceptors: 3, Ballots: "TC", Restores: true},
+	{Acceptors: 3, Ballots: "CT", Restores: true},
+	{Acceptors: 3, Ballots: "TT", Lies: AtAnyTime},
+	{Acceptors: 3, Ballots: "TC", Lies: AtAnyTime},
+	{Acceptors: 3, Ballots: "CT", Lies: AtAnyTime},
 }
 
 var hugeModels = []Model{
@@ -96,6 +107,12 @@ func name(m Model) string {
 	}
 	if m.Restarts {
 		disks += "-restarts"
+	}
+	if m.Restores {
+		disks += "-restores"
+	}
+	if m.Lies == AtAnyTime {
+		disks += "-lies"
 	}
 	return fmt.Sprintf("%d-%s-%s", m.Acceptors, m.Ballots, disks)
 }

@@ -35,7 +35,12 @@ const (
 	LearnerBelievesOne
 
 	// The value to propose.
-	HighestBeatsEvidence
+	ContraryPromiseCounts
+	VetoOverrules
+	RegisterOverrules
+	RegisterBeforeMajority
+	SplitBallot0Commits
+	DissentStopsAll
 	AbortThoughAllHold
 	CommitWithoutVotes
 	PreferCommit
@@ -71,4 +76,5 @@ const (
 	DropUnsettled
 	SettleBeforeSync
 	ExpiredIsAborted
+	ExpiredDiscards
 )

@@ -64,10 +64,16 @@ var mutations = []struct {
 	{"a restarted member tells learners what it accepted", RestartedTellsLearners, three("T", Old), bothTold},
 	{"a learner believes one acceptance", LearnerBelievesOne, three("T", Whole), bothTold},
 
-	{"the highest accepted value overrides a veto or a commit", HighestBeatsEvidence, three("TT", Old, bothPrepare, abortProposedIn1), bothTold},
+	{"a veto or a commit counts as a promise, whatever the acceptors report", ContraryPromiseCounts, three("TT", Old, bothPrepare, abortProposedIn1), bothTold},
+	{"a restored store's veto overrules the acceptors", VetoOverrules, Model{Acceptors: 3, Ballots: "T", Restores: true}, bothTold},
+	{"a false veto overrules the acceptors", VetoOverrules, Model{Acceptors: 3, Ballots: "T", Lies: AtAnyTime}, bothTold},
+	{"an invented register overrules the acceptors", RegisterOverrules, Model{Acceptors: 3, Ballots: "T", Lies: AtAnyTime}, bothTold},
+	{"a register takes a proposal that no majority has", RegisterBeforeMajority, three("T", Whole), frozen},
+	{"a majority takes the commit of ballot 0's two values", SplitBallot0Commits, Model{Acceptors: 3, Ballots: "T", Restores: true}, bothTold},
+	{"a restored store stops a commit that another has applied", DissentStopsAll, Model{Acceptors: 3, Ballots: "T", Restores: true}, frozen},
 	{"abort may be proposed though all hold their parts", AbortThoughAllHold, three("T", Old), bothTold},
 	{"commit may be proposed without the votes", CommitWithoutVotes, three("T", Whole), notPrepared},
-	{"an accepted commit overrides a higher abort", PreferCommit, three("T", Whole), wouldDiffer},
+	{"an accepted commit overrides a higher abort", PreferCommit, three("TT", Whole), bothTold},
 	{"lists are merged", PreferCommit, three("CC", Old, bothPrepare), bothTold},
 	{"phase 1 ignores the participants' registers", RegisterIgnored, three("T", Old), wouldDiffer},
 
@@ -87,15 +93,16 @@ var mutations = []struct {
 	{"a lookup by id asks no participant", LookupAsksNobody, three("T", Whole), unanswered},
 	{"a participant counts though it has promised higher", OutbidAnswerCounts, three("TT", Old, bothPrepare, abortProposedIn1, commitOvertakes), bothTold},
 	{"an abort clears the register", AbortClearsRegister, three("T", Old), wouldDiffer},
-	{"a no is sent before its veto is synced", VetoNotSynced, three("T", Whole), bothTold},
+	{"a no is sent before its veto is synced", VetoNotSynced, three("T", Old), bothTold},
 	{"a vote is sent before it is synced", VoteNotSynced, three("T", Whole), changeLost},
 
 	{"a floor rises before the epoch closes", FloorBeforeClosing, three("T", Whole), frozen},
 	{"the fence is pruned without a floor", NoFloor, three("C", Whole), doubled},
 	{"a commit that a lookup found in a list is proposed without its services", CommitNeedNotName, three("CTC", Old, bothPrepare, commitOnlyInAList), changeLost},
-	{"a list is dropped before settlement", DropUnsettled, three("C", Whole), changeLost},
-	{"a participant settles before it syncs", SettleBeforeSync, three("C", Whole), changeLost},
+	{"a list is dropped before settlement", DropUnsettled, three("C", Whole), stranded},
+	{"a participant settles before it syncs", SettleBeforeSync, three("C", Whole), stranded},
 	{"a client is told aborted for expired", ExpiredIsAborted, three("C", Whole), bothTold},
+	{"a restored store discards what has expired", ExpiredDiscards, Model{Acceptors: 3, Ballots: "C", Restores: true}, changeLost},
 }
 
 func TestMutationsAreCaught(t *testing.T) {

@@ -16,13 +16,19 @@ func (m Model) participantSteps(s *state, i int, step stepFunc) {
 	if m.Lies != Honest {
 		do("claims a veto that it has not made", func(n *state, _ *participant) { n.evidence |= aborted })
 	}
+	if !s.parts[1-i].unreliable {
+		m.unreliableSteps(s, i, step)
+	}
 	if part == held && s.told == committed {
 		do("commits", func(n *state, p *participant) { n.commit(p) })
 	}
-	if part == held && (s.told == aborted || s.expired) {
+	if part == held && (s.told == aborted || s.expired && (!s.named || m.Mutation == ExpiredDiscards)) {
 		do("aborts", func(_ *state, p *participant) {
 			if p.part = absent; m.Mutation == AbortClearsRegister {
 				p.promised, p.accepted = 0, noSlot
+			}
+			if s.told == committed {
+				p.part = discardedCommit
 			}
 		})
 	}
@@ -36,9 +42,59 @@ func (m Model) participantSteps(s *state, i int, step stepFunc) {
 		do("loses power", func(_ *state, p *participant) { p.part, p.applied = held, false })
 	}
 	for p := ballot1; p <= m.lastSlot() && part != absent; p++ {
-		// A closing asks no participant. But a helper may repeat its proposal, and ask them.
-		if s.value(p) != 0 || !m.isClosing(p.ballot()) {
+		if m.asks(s, p) {
 			step(label{"answers", who, p}, func(n *state) { m.recover(n, i, p) })
+		}
+	}
+}
+
+// asks reports whether the participants may be sent the current phase of a round. A closing asks no
+// participant. But a helper may repeat its proposal, and ask them.
+func (m Model) asks(s *state, p slot) bool {
+	if s.value(p) == 0 {
+		return !m.isClosing(p.ballot())
+	}
+	return s.rounds[p].onMajority || m.Mutation == RegisterBeforeMajority
+}
+
+// unreliableSteps offers what may befall the one participant whose store is restored, or whose credential lies.
+func (m Model) unreliableSteps(s *state, i int, step stepFunc) {
+	do := func(what string, at slot, change func(*state, *participant)) {
+		step(label{what, maxAcceptors + i, at}, func(n *state) {
+			n.parts[i].unreliable = true
+			change(n, &n.parts[i])
+		})
+	}
+	if was := s.parts[i]; m.Restores {
+		// A copy in which the part had ended says nothing that an empty one cannot go on to say.
+		do("is emptied", noSlot, func(_ *state, p *participant) { p.end(absent); p.applied = false })
+		if was.voted {
+			do("is restored to when it voted", noSlot, func(_ *state, p *participant) { p.end(held); p.applied = false })
+		}
+		for at := ballot1; at <= m.lastSlot() && was.voted; at++ {
+			if s.rounds[at].onMajority {
+				do("is restored to when it had accepted", at, func(_ *state, p *participant) {
+					p.part, p.applied, p.promised, p.accepted = held, false, at.ballot(), at
+				})
+			}
+		}
+	}
+	if m.Lies != AtAnyTime {
+		return
+	}
+	do("claims to have prepared", noSlot, func(_ *state, p *participant) { p.voted = true })
+	do("claims a commit that it has not applied", noSlot, func(n *state, p *participant) { p.voted, n.evidence = true, n.evidence|committed })
+	for at := ballot1; at <= m.lastSlot(); at++ {
+		if !m.asks(s, at) || s.parts[i].answers[at] != absent {
+			continue
+		}
+		claim := func(what string, r register) {
+			do(what, at, func(_ *state, p *participant) { p.voted, p.answers[at], p.said[at] = true, held, r })
+		}
+		claim("claims to hold its part, and answers", 0)
+		if s.value(at) == 0 { // of the ballots that it could invent, this one outranks all the others
+			claim("invents a commit, and answers", newRegister(at.ballot(), committed))
+			claim("invents an abort, and answers", newRegister(at.ballot(), aborted))
 		}
 	}
 }
@@ -70,14 +126,14 @@ func (m Model) recover(s *state, i int, at slot) {
 			p.accepted = max(p.accepted, at)
 		}
 		counts = p.promised == b || m.Mutation == OutbidAnswerCounts
-		if r := &s.rounds[at]; counts && value == 0 && p.accepted < at {
-			r.bestReported = max(r.bestReported, p.accepted)
+		if counts && value == 0 && p.accepted < at && p.answers[at] == absent && m.Mutation != RegisterIgnored {
+			p.said[at] = newRegister(p.accepted.ballot(), s.value(p.accepted))
 		}
 	case forgotten:
 		// This and the other final states are facts, which the state has already, and not answers.
 		counts = value != 0 && m.Mutation == ForgottenAlwaysCounts
 	case vetoed, applied:
-		counts = value == 0 && m.Mutation == HighestBeatsEvidence || value != 0 && m.Mutation == ContraryAnswerCounts
+		counts = value == 0 && m.Mutation == ContraryPromiseCounts || value != 0 && m.Mutation == ContraryAnswerCounts
 	}
 	if counts {
 		p.answers[at] = p.part
@@ -85,7 +141,7 @@ func (m Model) recover(s *state, i int, at slot) {
 }
 
 // expirySteps drops the list once the services that it names have settled. That matters only after
-// a commit, since a participant takes "expired" for an abort.
+// a commit, since a participant takes "expired" for an abort unless the list named it.
 func (m Model) expirySteps(s *state, step stepFunc) {
 	settled := s.parts[0].part != held && s.parts[1].part != held
 	if s.list == committed && (settled || !s.named || m.Mutation == DropUnsettled) {

@@ -12,6 +12,7 @@ type Model struct {
 	Disks    Disks
 	OnlyOne  bool // just one disk goes bad, where the search with F would be too large
 	Lies     Lies
+	Restores bool // one participant's store may be emptied, or go back to when it held its part, as often as it likes
 	Mutation Mutation
 	// After is steps to take first, as a trace words them. It shortens the way to a deep counterexample.
 	After []string
@@ -30,14 +31,14 @@ const (
 	TooManyEmpty       // F+1 are known to be bad
 )
 
-// Lies says whether a participant's credential may claim a veto that its store has not made.
+// Lies says whether a participant's credential may say what its store has not.
 type Lies uint8
 
 // A liar is free to keep its transaction waiting, so these models are checked only for safety.
 const (
 	Honest         Lies = iota
-	WhileAllAnswer      // it may, but every phase 1 hears from all the acceptors and asks no participant
-	AtAnyTime
+	WhileAllAnswer      // it may claim a veto, but every phase 1 hears from all the acceptors and asks no participant
+	AtAnyTime           // it may claim anything: a vote, a veto, a commit, a floor or a register
 )
 
 const (
@@ -93,8 +94,10 @@ type state struct {
 // A round is the coordinator's side of one proposal. It is in phase 1 until it has a value.
 type round struct {
 	value outcome
-	// The highest proposals that the acceptors, and the participants, have reported in phase 1.
-	best, bestReported slot
+	// best is the highest proposal that the acceptors have reported in phase 1.
+	best slot
+	// onMajority is set once a majority has accepted the value. Only then are the participants sent it.
+	onMajority bool
 	// forgottenFirst is set if a participant was known to have forgotten before the value was proposed.
 	forgottenFirst bool
 	// named is set if the value is a commit that names its services. In a closing's phase 1, it is
@@ -148,7 +151,18 @@ type participant struct {
 	promised uint8
 	accepted slot
 	answers  [slots]partState // those that count; absent if there is none
+	said     [slots]register  // with those answers, in phase 1
+
+	unreliable bool // it has been restored, or has lied
 }
+
+// A register is a proposal as a participant reports it: a ballot, and in the lowest two bits its value.
+type register uint8
+
+func newRegister(ballot uint8, value outcome) register { return register(ballot<<2) | register(value) }
+
+func (r register) ballot() uint8  { return uint8(r >> 2) }
+func (r register) value() outcome { return outcome(r & 3) }
 
 type partState uint8
 
@@ -159,6 +173,7 @@ const (
 	vetoed
 	forgotten
 	appliedTwice
+	discardedCommit
 )
 
 func (s *state) allVoted() bool { return s.parts[0].voted && s.parts[1].voted }
@@ -186,6 +201,7 @@ const (
 	notPrepared = "committed was told, though a participant never voted prepared"
 	notSaved    = "an outcome was told before F+1 acceptors had it"
 	changeLost  = "a committed change was lost"
+	stranded    = "a store that kept its word holds a part whose outcome is gone"
 	doubled     = "a change was applied twice"
 	frozen      = "a majority and all the participants cannot decide"
 	wouldDiffer = "a fresh ballot would choose the outcome that was not told"
@@ -207,8 +223,13 @@ func (m Model) violation(s *state) string {
 		switch {
 		case p.part == appliedTwice:
 			return doubled
+		case p.part == discardedCommit:
+			return changeLost
+		case p.unreliable: // it may have lost its own part, and cost nobody else theirs
 		case s.told == committed && !p.applied && p.part != held:
 			return changeLost
+		case s.expired && s.named && p.part == held:
+			return stranded
 		}
 	}
 	return ""

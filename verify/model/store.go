@@ -64,9 +64,9 @@ func (a *acceptor) key() uint64 {
 
 // key orders the participants.
 func (p *participant) key() uint64 {
-	k := uint64(p.part)<<12 | uint64(p.promised)<<8 | uint64(p.accepted)<<4 | bit(p.voted)<<1 | bit(p.applied)
-	for _, answer := range p.answers {
-		k = k<<4 | uint64(answer)
+	k := uint64(p.part)<<12 | uint64(p.promised)<<8 | uint64(p.accepted)<<4 | bit(p.unreliable)<<2 | bit(p.voted)<<1 | bit(p.applied)
+	for at := ballot1; at < slots; at++ {
+		k = k<<8 | uint64(p.answers[at])<<5 | uint64(p.said[at])
 	}
 	return k
 }

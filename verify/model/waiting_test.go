@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 )
 
@@ -93,4 +94,33 @@ func TestAnsweringALookupWithAnUnrestartedMajorityWouldCostP4(t *testing.T) {
 			t.Fatalf("keeping P4 as well should give two outcomes: %s", story(r))
 		}
 	})
+}
+
+// A majority reports ballot 0's commit, one of them after a restart. One participant has vetoed, and the other holds
+// its part and knows nothing more. Either the first was restored, or a disk is old.
+func TestABareRestartedMajorityMustWaitIfAStoreContradictsIt(t *testing.T) {
+	t.Parallel()
+	for told, m := range map[outcome]Model{
+		committed: {Acceptors: 3, Ballots: "T", Restores: true, Restarts: true},
+		aborted:   {Acceptors: 3, Ballots: "T", Disks: Old},
+	} {
+		r := m.search(func(s *state) string {
+			reportsCommit := func(b boot) bool {
+				return slices.ContainsFunc(s.acceptors[:m.Acceptors], func(a acceptor) bool {
+					return a.boot == b && (a.isBad() || a.accepted == commitIn0 && a.promised == 0)
+				})
+			}
+			has := func(part partState) bool {
+				return slices.ContainsFunc(s.parts[:], func(p participant) bool { return p.part == part && p.promised == 0 })
+			}
+			if s.told == told && reportsCommit(originalBoot) && (reportsCommit(restartedBoot) || reportsCommit(oldBoot)) && has(vetoed) && has(held) {
+				return told.String() + " was told"
+			}
+			return ""
+		})
+		if r.Violation == "" {
+			t.Errorf("no history in which %v was told, in %d states", told, r.States)
+		}
+		t.Log(story(r))
+	}
 }
