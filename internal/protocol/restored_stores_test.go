@@ -3,9 +3,12 @@ package protocol_test
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // Every acceptor has the commit on a whole disk, and nobody lies. Only vessel's store has gone back in time,
@@ -121,4 +124,49 @@ func TestACommitThatBothDisksAndAStoreLostLooksLikeNoCommit(t *testing.T) {
 			t.Errorf("%s: the two histories can be told apart", x.name)
 		}
 	}
+}
+
+// The services that are whole need not wait for the missing acceptor, if the answers in reach prove the commit without vessel's.
+func TestARestoredStoreDoesNotHoldUpACommitThatOthersProve(t *testing.T) {
+	// restoreVessel commits t1, stops A, and has vessel lose its part.
+	restoreVessel := func(t *testing.T, notTold string) *rig {
+		r := startRig(t, rigSetup{})
+		vessel := r.process("vessel").store
+		before := vessel.disk.clone()
+		r.delay(notTold, "Decision")
+		r.submit("A")
+		r.run(time.Second / 10)
+		r.require("client is told t1 committed")
+		r.down("A", "vessel")
+		r.lose()
+		vessel.memory, vessel.disk = before.clone(), before
+		r.lines = nil
+		return r
+	}
+	t.Run("port has applied its part", func(t *testing.T) {
+		r := restoreVessel(t, "vessel")
+		r.down("B", "port")
+		r.up("B", "vessel")
+		r.submitAgain()
+		r.run(time.Second) // vessel's veto is heard first
+		r.up("port")
+		r.run(5 * time.Second)
+		r.require("client is told t1 committed")
+	})
+	t.Run("a majority has not restarted", func(t *testing.T) {
+		r := restoreVessel(t, "port vessel")
+		r.down("port")
+		for _, name := range []string{"B", "C"} { // a ballot was begun and given up, so ballot 0 cannot be repeated
+			p := r.process(name)
+			link := p.links[slices.IndexFunc(p.links, func(l *link) bool { return l.other(p).log != nil })]
+			p.Send(link.peer, protocol.Phase1a{ID: r.submits["t1"].ID, Ballot: protocol.Ballot{Round: 1, Owner: 1}})
+		}
+		r.up("vessel")
+		r.submitAgain()
+		r.run(5 * time.Second)
+		r.require("client is told t1 committed")
+		r.up("port")
+		r.run(5 * time.Second)
+		r.require("port applies t1")
+	})
 }

@@ -127,6 +127,12 @@ func (r *rig) submit(via string) protocol.ID {
 	return m.ID
 }
 
+func (r *rig) submitAgain() {
+	m := r.submits["t1"]
+	m.Again = true
+	r.call(m)
+}
+
 // retireInto does to group 0 what `keelwright retire` does.
 func (r *rig) retireInto(successor protocol.GroupID) {
 	change := protocol.Group{ID: 0, Stage: protocol.Retiring, Successor: successor, Hosts: make([]protocol.Host, 3)}

@@ -22,8 +22,13 @@ type check struct {
 	run  func(context.Context, tree) (finding string, err error)
 }
 
+// stories are the tests that need more than a transcript can say, such as a lie or a second group.
+const stories = "TestAServiceThat(Lost|Votes|Invents).*|TestARestoredStoreDoesNot.*|TestTwoLostDisks.*|TestRetiringAGroupThatLost.*|TestOneAcceptor.*|TestAServiceCannotAnswerFor.*|TestALearner.*"
+
 var checks = []check{
 	{"transcripts", []string{protocol}, false, goTest(protocol+"/...", "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestOwnBallot.*|TestDirectVotes.*")},
+	{"stories", []string{protocol}, false, goTest(protocol+"/...", stories)},
+	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},
 	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},

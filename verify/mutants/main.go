@@ -25,12 +25,13 @@ import (
 )
 
 var (
-	all        = flag.Bool("all", false, "run every check, even after one has caught the bug")
-	withReal   = flag.Bool("real", false, "run the lab on real processes too; implies -all")
-	only       = flag.String("only", "", "plant just the bugs whose names match this `regexp`")
-	seeds      = flag.String("seeds", "1..200", "the simulator's seeds")
-	stepsSeeds = flag.String("steps-seeds", "1000000000..1000000059", "and those with steps")
-	parallel   = flag.Int("parallel", max(1, runtime.GOMAXPROCS(0)/2), "bugs to work on at once")
+	all          = flag.Bool("all", false, "run every check, even after one has caught the bug")
+	withReal     = flag.Bool("real", false, "run the lab on real processes too; implies -all")
+	only         = flag.String("only", "", "plant just the bugs whose names match this `regexp`")
+	seeds        = flag.String("seeds", "1..200", "the simulator's seeds")
+	stepsSeeds   = flag.String("steps-seeds", "1000000000..1000000059", "and those with steps")
+	restoreSeeds = flag.String("restore-seeds", "2000000000..2000000039", "and those that restore a store")
+	parallel     = flag.Int("parallel", max(1, runtime.GOMAXPROCS(0)/2), "bugs to work on at once")
 )
 
 // control is the code as it is.

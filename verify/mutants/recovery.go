@@ -126,6 +126,36 @@ var recoveryBugs = []bug{
 		{protocol, "p.unsynced.reports = append(p.unsynced.reports, pendingReport{r, part, askers, local})", "p.report(pendingReport{r, part, askers, local})"},
 	}},
 
+	{"dissent-stops-all", "A false veto keeps a commit waiting, though another participant has applied it.", []edit{
+		{protocol, "return o == protocol.Committed\n", "return o == protocol.Committed && !e.vetoed\n"},
+	}},
+	{"first-stands-for-its-tag", "An answer for an id alone counts for the roster's first name, whoever gave it.", []edit{
+		{protocol, "p.evidence.appliedBy = m.Service; len(p.services) > 0 {", "p.evidence.appliedBy = m.Service; true {"},
+	}},
+
+	// Silence, which is never an outcome.
+	{"expired-discards", "A restored store discards a part whose list has been dropped.", []edit{
+		{protocol, "m.Outcome == protocol.Expired && !m.NoCommit {", "false {"},
+	}},
+	{"named-not-passed-on", "An acceptor drops a list on a peer's word, and does not learn whom it named.", []edit{
+		{protocol, "if !theirs.Brief {", "if theirs.Named = nil; true {"},
+	}},
+	{"lost-epochs-announced", "A successor tells the services that epochs which were lost are closed.", []edit{
+		{protocol, "closed = s.has()", ""},
+	}},
+	{"stranger-goes-wide", "An acceptor that has not heard of a series counts towards a wide quorum in it.", []edit{
+		{protocol, "c.unknownSeries = c.unknownSeries || m.UnknownSeries", ""},
+	}},
+	{"rewound-carries-on", "An acceptor goes on as the same incarnation, though a peer has seen that get further.", []edit{
+		{protocol, "seen.Index > cu.log.synced {", "false {"},
+	}},
+	{"one-clock-expires", "The fastest clock ends the retention.", []edit{
+		{protocol, "slices.Sorted(slices.Values(s.aged))[pr.cfg.Size/2]", "slices.Max(s.aged)"},
+	}},
+	{"learner-trusts-its-profile", "A client or a participant counts a majority by the size in its profile.", []edit{
+		{protocol, "max(size, int(m.Size))", "size"},
+	}},
+
 	// An abort in ballot 0.
 	{"any-no-is-final", "A \"no\" that is not a veto is proposed in ballot 0.", []edit{
 		{protocol, "case m.Vetoed:", "case !m.Prepared:"},

@@ -17,7 +17,9 @@ func (w *world) noteShown(m protocol.Message) {
 	switch t := w.byID[r.ID]; {
 	case t == nil:
 	case r.State == protocol.PartVetoed:
-		t.shown[protocol.Aborted] = true
+		if t.shown[protocol.Aborted] = true; t.saved == protocol.Committed {
+			w.count(commitsDisputed)
+		}
 	case r.State == protocol.PartCommitted:
 		t.shown[protocol.Committed] = true
 	case r.State == protocol.PartHeld && !r.Accepted.IsZero():
@@ -41,9 +43,9 @@ func asReport(m protocol.Message) (r protocol.Report) {
 }
 
 // undisputedSince is [protocol.Never] if some members have accepted one outcome and a service has shown the other,
-// after a bad disk or a lie. Otherwise it is 0.
+// after a bad disk, a restore or a lie. Otherwise it is 0.
 func (w *world) undisputedSince(t *transaction, members []*acceptor) time.Duration {
-	if !t.exposed && !slices.ContainsFunc(members, func(a *acceptor) bool { return a.bad }) {
+	if !w.mayMislead(t) && !slices.ContainsFunc(members, func(a *acceptor) bool { return a.bad }) {
 		return 0
 	}
 	var set uint16

@@ -79,8 +79,8 @@ func (w *world) leftOver(epochs []protocol.Epoch, written map[*acceptor]uint64) 
 	for _, s := range w.stores {
 		for _, t := range w.transactions {
 			if slices.ContainsFunc(s.services, func(name string) bool {
-				// A hostile service can claim to have settled before the store has saved its floor.
-				return s.fence[protocol.Part{ID: t.ID, Service: name}] && !(t.exposed && name == w.stolen)
+				// A hostile service can claim to have settled before the store has saved its floor, and a restore undoes floors.
+				return s.fence[protocol.Part{ID: t.ID, Service: name}] && !(t.exposed && name == w.stolen) && !s.mayHaveLost(t)
 			}) {
 				return fmt.Sprintf("the fence of %v still has %v", s.services, t.ID)
 			}

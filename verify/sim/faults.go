@@ -162,7 +162,9 @@ func (w *world) makeTrouble(round int, wait time.Duration) {
 		w.makeTrouble(round, w.around(w.faultGap))
 		w.burst(w.rand.IntN(4))
 		w.after(w.around(3*w.link.Delay+w.syncTime+ms), func() {
-			if w.chaos {
+			if w.chaos && w.restores && w.chance(0.4) {
+				w.inflict(w.restoreFault(), w.between(ms, time.Second))
+			} else if w.chaos {
 				w.inflict(faultKinds[pick(w.dice, w.kinds...)](w), pick(w.dice, w.between(ms, w.longest), w.between(w.longest/4, w.longest)))
 			}
 		})

@@ -60,7 +60,7 @@ func (w *world) badDisk() fault {
 // The other victims often lose their disks at the same moment.
 func (a *acceptor) suffer(harm func(*acceptor)) fault {
 	return fault{name: "bad disk", processes: []*process{a.process}, kill: true, then: func() {
-		if a.spared || !a.isVictim() {
+		if a.spared || !a.isVictim() || a.w.restores {
 			return
 		}
 		if a.markBad(); a.w.manyWipes {

@@ -26,7 +26,8 @@ type oracle struct {
 
 type transaction struct {
 	protocol.Submit
-	*stepped  // nil unless it has steps or results
+	*stepped      // nil unless it has steps or results
+	number    int // among the world's
 	mintedAt  time.Duration
 	custody   custody
 	hostile   bool               // a hostile peer made it up
@@ -52,7 +53,8 @@ type closing struct {
 	ballots      map[protocol.Ballot]*acceptance[[]protocol.Digest]
 	exists       bool // it was offered to a client, or a list of it is on a disk
 	saved        bool
-	savedAt      time.Duration // from which on retention counts
+	list         []protocol.Digest // once it is saved
+	savedAt      time.Duration     // from which on retention counts
 }
 
 // An acceptance is the one value of a ballot, and the members whose disks have held it.
@@ -122,7 +124,7 @@ func (w *world) transaction(id protocol.ID) *transaction {
 	if t := w.byID[id]; t != nil {
 		return t
 	}
-	t := &transaction{mintedAt: w.now, votes: map[string][2]bool{}, ballots: map[protocol.Ballot]*acceptance[protocol.Outcome]{}}
+	t := &transaction{number: len(w.transactions), mintedAt: w.now, votes: map[string][2]bool{}, ballots: map[protocol.Ballot]*acceptance[protocol.Outcome]{}}
 	t.ID = id
 	c := w.closing(id.Epoch)
 	if c.saved {
@@ -178,8 +180,10 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 			if !t.wasVetoed && !t.exposed {
 				w.violate("ballot 0 carries final votes", "%s has accepted an abort of %v, which no store has vetoed", a.name, t.ID)
 			}
-			t.vetoed.add(a, r.ID.Epoch.Series, r.Ballot)
-			w.save(t, outcome) // only a veto puts it there, and after that nothing else is possible
+			// Only a veto puts it there, and nothing else is possible after one that is true and lasts.
+			if t.vetoed.add(a, r.ID.Epoch.Series, r.Ballot) || !t.exposed && !w.mayBeRestored(t) {
+				w.save(t, outcome)
+			}
 			return
 		}
 		if t.ballots[r.Ballot] == nil {
@@ -252,7 +256,7 @@ func (w *world) checkHolders(t *transaction) {
 
 func (w *world) saveList(c *closing, list []protocol.Digest) {
 	if !c.saved {
-		c.saved, c.savedAt = true, w.now
+		c.saved, c.savedAt, c.list = true, w.now, list
 	}
 	for _, t := range c.transactions {
 		w.save(t, listed(list, t))
@@ -273,10 +277,10 @@ func (w *world) save(t *transaction, outcome protocol.Outcome) {
 			w.violate("P1", "%v committed, but %s never voted prepared", t.ID, op.Service)
 		}
 	}
-	if t.exposed {
+	if t.exposed && !w.restores {
 		return
 	}
-	if outcome == protocol.Committed && len(t.Ops) == 0 {
+	if outcome == protocol.Committed && len(t.Ops) == 0 && !t.exposed {
 		w.violate("P1", "%v committed, but it is no transaction", t.ID)
 	}
 	if t.saved != protocol.Undecided && t.saved != outcome {
@@ -318,7 +322,7 @@ func (w *world) onVote(s *store, part protocol.Part, prepared bool) {
 // onHeardFromStore checks that what an honest participant says of a veto or a register is on its disk.
 func (w *world) onHeardFromStore(m protocol.Message) {
 	r := asReport(m)
-	if r.State != protocol.PartVetoed && r.State != protocol.PartHeld {
+	if r.State != protocol.PartVetoed && r.State != protocol.PartHeld || w.storeOf(r.Service).mayHaveLost(w.transaction(r.ID)) {
 		return
 	}
 	part, s := protocol.Part{ID: r.ID, Service: r.Service}, w.storeOf(r.Service)
@@ -339,13 +343,8 @@ func (w *world) onLearn(p *participant, part protocol.Part, outcome protocol.Out
 		// applied and can never hold again.
 		return
 	}
-	// A thief can claim that the stolen service has settled, so that the list expires while that
-	// service's own part is held. Every other service in the list still keeps it.
-	if t.exposed && part.Service == w.stolen && outcome == protocol.Aborted && c.saved && w.now >= c.savedAt+w.retention {
-		return
-	}
 	w.tell(p.name, t, outcome)
-	if outcome == protocol.Committed && !t.exposed && !s.holds(part) && s.applied[part] == 0 {
+	if outcome == protocol.Committed && !w.mayLack(s, t) && !s.holds(part) && s.applied[part] == 0 {
 		w.violate("applied once", "%v committed, but %s has lost its part", t.ID, part.Service)
 	}
 }
@@ -374,7 +373,7 @@ func (w *world) checkStores() {
 			part := protocol.Part{ID: t.ID, Service: op.Service}
 			s := w.storeOf(op.Service)
 			committed, applied := t.saved == protocol.Committed, s.applied[part] == 1
-			if !t.exposed && committed != applied && (applied || !s.holds(part)) {
+			if (!t.exposed || w.restores) && committed != applied && (applied || !s.holds(part) && !w.mayLack(s, t)) {
 				w.violate("applied once", "%v is %v, and %s applied it %d times", t.ID, t.saved, op.Service, s.applied[part])
 			}
 		}

@@ -12,7 +12,8 @@
 //
 // Every promise is checked throughout: P1 to P3 against the records that really reached the disks
 // (oracle.go), and P4 against the faults in force (waits.go, talk.go). Seeds from
-// [FirstStepsSeed] on add steps, results and keys (steps.go).
+// [FirstStepsSeed] on add steps, results and keys (steps.go). Those from [FirstRestoreSeed] on
+// harm a store in place of the acceptors' disks (restores.go).
 package sim
 
 import (

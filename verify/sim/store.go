@@ -17,6 +17,8 @@ type store struct {
 	processes []*process // theirs
 	power     int        // counts power losses
 
+	restoredAfter int // so many transactions were known when it was last restored
+
 	held    []hold // never changed in place
 	fence   map[protocol.Part]bool
 	notes   map[protocol.Part]note

@@ -31,6 +31,7 @@ type world struct {
 	stores    []*store
 	clients   []*client
 	services  []string
+	backups   []backup // of the first store
 
 	network
 	oracle
@@ -67,7 +68,9 @@ func (g *group) majority() int { return len(g.members)/2 + 1 }
 // newWorld draws a plan and builds it. A test may adjust the plan first.
 func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, oracle: newOracle()}
-	if w.plan = drawPlan(w.dice); seed >= FirstStepsSeed {
+	if w.plan = drawPlan(w.dice); seed >= FirstRestoreSeed {
+		w.withRestores()
+	} else if seed >= FirstStepsSeed {
 		w.stepsPlan = drawStepsPlan(w.dice)
 	}
 	if adjust != nil {
@@ -85,7 +88,7 @@ func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 		w.addClient()
 	}
 	w.saved = map[*acceptor]protocol.Layout{}
-	if seed%replacesEvery == 0 && !w.manyWipes {
+	if seed%replacesEvery == 0 && !w.manyWipes && !w.restores {
 		w.planReplacement()
 	}
 	w.wire()

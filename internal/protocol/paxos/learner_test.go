@@ -27,3 +27,14 @@ func TestALearnerNeedsAMajorityOfItsGroupForOneValue(t *testing.T) {
 		}
 	}
 }
+
+func TestALearnerCountsByTheSizeThatTheAcceptorsGive(t *testing.T) {
+	var l Learner
+	m := protocol.Accepted{Outcome: protocol.Committed, Size: 3}
+	if l.Add(0, m, 1) {
+		t.Error("its profile says that the group is of one, and it believes one acceptor of three")
+	}
+	if !l.Add(1, m, 1) {
+		t.Error("it does not believe two of three")
+	}
+}
