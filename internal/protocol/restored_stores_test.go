@@ -145,11 +145,12 @@ func TestARestoredStoreDoesNotHoldUpACommitThatOthersProve(t *testing.T) {
 	}
 	t.Run("port has applied its part", func(t *testing.T) {
 		r := restoreVessel(t, "vessel")
-		r.down("B", "port")
+		r.isolate("port")
+		r.down("B")
 		r.up("B", "vessel")
 		r.submitAgain()
 		r.run(time.Second) // vessel's veto is heard first
-		r.up("port")
+		r.heal()
 		r.run(5 * time.Second)
 		r.require("client is told t1 committed")
 	})
