@@ -56,3 +56,41 @@ func TestAServiceThatInventsABallotCannotChangeAToldOutcome(t *testing.T) {
 		r.requireOneOutcome()
 	})
 }
+
+// abortAfterAStrayCommit has C alone accept t1's commit. A then proposes an abort, with the help of B and port.
+func (r *rig) abortAfterAStrayCommit(meanwhile func()) {
+	r.process("B").backup = r.process("B").log.clone()
+	r.delay("A B", "Phase2a")
+	r.submit("C")
+	r.down("C", "vessel")
+	r.lose()
+	r.delay("B", "Ask")
+	r.delay("port", "Decision")
+	meanwhile()
+	r.run(3 * time.Second)
+	r.down("A", "B")
+	r.lose()
+}
+
+// port's register could be a lie, so it cannot overrule B and C. But here it is true, so they cannot overrule it either.
+func TestARegisterThatContradictsTheAcceptorsStopsTheBallot(t *testing.T) {
+	r := startRig(t, rigSetup{})
+	r.abortAfterAStrayCommit(func() {})
+	r.require("client is told t1 aborted (vessel unreachable)")
+	r.process("B").log = r.process("B").backup
+	r.up("B", "C", "vessel")
+	r.run(5 * time.Second)
+	r.up("A")
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
+	r.require("port discards t1", "vessel discards t1")
+}
+
+// Had port been sent an abort that only A has, its register would look like a lie, with no disk bad and nobody lying.
+func TestARegisterTakesNoProposalThatAMajorityLacks(t *testing.T) {
+	r := startRig(t, rigSetup{})
+	r.abortAfterAStrayCommit(func() { r.delay("B", "Phase2a") })
+	r.up("B", "C", "vessel")
+	r.run(5 * time.Second)
+	r.require("port applies t1", "vessel applies t1")
+}

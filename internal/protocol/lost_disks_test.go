@@ -178,3 +178,29 @@ func TestAGroupThatBeganOnEmptyVolumesSurvivesOneLostDisk(t *testing.T) {
 		}
 	})
 }
+
+// B is resumed from a snapshot of its memory. C was cut off before the snapshot, so nobody in reach has seen B get further. To B and C this is
+// exactly a pause of B.
+func TestASnapshotThatNoPeerCanNoticeDoesNotChangeAnOutcome(t *testing.T) {
+	withOpenBug(t, "core-5", "the snapshot is of its disk alone", func(t *testing.T, isControl bool) {
+		r, same := startRig(t, rigSetup{}), startRig(t, rigSetup{})
+		r.isolate("C")
+		same.isolate("C")
+		same.isolate("B")
+		snapshot := same.process("B")
+
+		r.delay("port vessel", "Decision")
+		r.submit("A")
+		r.require("client is told t1 committed")
+		r.down("A", "B")
+		r.lose()
+		snapshot.world, r.processes[1], r.layouts[snapshot] = r.world, snapshot, same.layouts[snapshot]
+		if isControl {
+			r.down("B")
+			r.up("B")
+		}
+		r.heal()
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}

@@ -171,3 +171,36 @@ func TestARestoredStoreDoesNotHoldUpACommitThatOthersProve(t *testing.T) {
 		r.require("port applies t1")
 	})
 }
+
+// C drops the list on the others' word, without reading it. It must still know that the list named vessel.
+func TestARestoredStoreDoesNotDiscardOnTheWordOfAnAcceptorThatWasAway(t *testing.T) {
+	r := startRig(t, rigSetup{})
+	vessel := r.process("vessel").store
+	r.delay("vessel", "Decision")
+	id := r.submit("A")
+	backup := vessel.disk.clone()
+	r.lose()
+	r.run(30 * time.Second)
+	r.down("C")
+	r.run(2 * rigRetention)
+	r.up("C")
+	r.run(time.Second)
+	if got := r.process("C").acceptor().Inspect(id).Outcome; got != protocol.Expired {
+		t.Fatalf("C has the outcome %v", got)
+	}
+
+	// That is said only to a member which needs it, and not in every heartbeat.
+	r.delay("C", "Series")
+	r.run(100 * time.Millisecond)
+	for _, d := range r.held {
+		if s := d.message.(protocol.Series); len(s.Named) > 0 {
+			t.Errorf("%s still tells C of %v", d.from.name, s.Named)
+		}
+	}
+
+	r.down("A", "B", "vessel")
+	vessel.memory, vessel.disk = backup.clone(), backup
+	r.up("vessel")
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
+}

@@ -73,8 +73,8 @@ func (m Model) proposalSteps(s *state, p slot, t tally, step stepFunc) {
 		closing := m.isClosing(p.ballot())
 		named := v == committed && m.names(s, commitIn0) && (!closing || s.rounds[p].named)
 		step(label{v.String() + " is proposed", nobody, p}, func(n *state) { n.propose(p, v, k, named) })
-		// A lookup may have found a commit, and still not know who takes part in it.
-		if named && !closing && (k.evidence != 0 || k.forgotten || m.Mutation == CommitNeedNotName) {
+		// A lookup may have found a commit at an acceptor, and still not know who takes part in it.
+		if named && !closing && m.highestAccepted(s, p) == committed && (k.evidence != 0 || k.forgotten || m.Mutation == CommitNeedNotName) {
 			step(label{"committed is proposed without names", nobody, p}, func(n *state) { n.propose(p, v, k, false) })
 		}
 	}
