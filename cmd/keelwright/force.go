@@ -16,18 +16,19 @@ func forceCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "force ID (--commit | --abort)",
-		Short: "Release a transaction whose outcome was lost with a majority of the disks",
+		Short: "Release a transaction whose outcome the acceptors have lost, or no longer keep",
 		Long: `Have the services commit or abort a transaction that the acceptors can never decide.
 
-It is refused unless every acceptor of the group answers, none knows the outcome, and a majority
-have lost their disks since the transaction's series opened. The outcome may have been saved on
-those disks, and Keelwright cannot check yours. So first ask its client and ALL of its services:
+That is one whose outcome was lost with a majority of the disks, or one that a restored store holds
+after its outcome has expired. It is refused for any other, and unless every acceptor of the group
+answers. Keelwright cannot check the outcome that you give, and it cannot be changed afterwards.
+So first ask the transaction's client and ALL of its services:
 
   --commit  if the client was told "committed", or any service has applied its part
   --abort   otherwise
 
-Only the services that are connected are told, and nothing is saved. One that was away puts the
-transaction back in "keelwright pending": force it again, the same way. Lookups stay unknown.`,
+Only the services that are connected are told. For one that was away, force it again, the same way.
+Lookups stay unknown, or expired.`,
 		Example: `  keelwright force 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c8d2b7310e6f4a9c5 --abort`,
 		Args:    oneArgument("the transaction's id"),
 		RunE: flags.withTransaction(func(cmd *cobra.Command, client *admin.Client, id keelwright.ID) error {

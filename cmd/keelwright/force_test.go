@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
@@ -65,10 +67,87 @@ func TestForcingWhatTwoLostDisksLeftLocked(t *testing.T) {
 	case <-s.ctx.Done():
 		t.Error("the service still holds its part")
 	}
+	s.fails(force+" --abort", "it has been forced before")
 	cancel()
 	if err := errors.Join(<-served, db.Close()); err != nil {
 		t.Error(err)
 	}
+}
+
+// A backup holds a part that committed, and is restored once the acceptors have dropped its outcome.
+func TestForcingWhatARestoredStoreHolds(t *testing.T) {
+	s := newShell(t)
+	s.ok("init c --services yard --retention 1s --acceptors " + strings.Join(must(localcluster.FreeAddresses(3)), ","))
+	serveAll := func() (acceptors []*exec.Cmd) {
+		for id := range 3 {
+			acceptors = append(acceptors, s.start(fmt.Sprintf("serve -p c/acceptor-%d/acceptor.toml", id), nil))
+		}
+		s.eventually("status -p c/admin.toml", "3 of 3")
+		return acceptors
+	}
+	restartAll := func(acceptors []*exec.Cmd) []*exec.Cmd {
+		for _, acceptor := range acceptors {
+			s.terminate(acceptor)
+		}
+		return serveAll()
+	}
+	acceptors := serveAll()
+	live, backup := filepath.Join(s.dir, "yard"), filepath.Join(s.dir, "backup")
+	open := func(dir string) *embedded.DB {
+		return must(embedded.Open(dir, func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error { return tx.Add("booked", 1) }))
+	}
+	profile := filepath.Join(s.dir, "c/services/yard.toml")
+
+	db := open(live)
+	service := must(keelwright.Start(s.ctx, profile, backsUp{db, func() error { return os.CopyFS(backup, os.DirFS(live)) }}))
+	id := must(s.dial("c/client.toml").Commit(s.ctx, op("yard", "")))
+	force := "force " + id.String() + " -p c/admin.toml"
+	s.fails(force+" --abort", "the acceptors know its outcome")
+	acceptors = restartAll(acceptors) // which closes the epoch early
+	s.eventually("tx "+id.String()+" -p c/admin.toml", "expired:")
+	if err := errors.Join(service.Close(), db.Close()); err != nil {
+		t.Fatal(err)
+	}
+
+	db = open(backup)
+	defer db.Close()
+	log := must(os.Create(filepath.Join(s.dir, "yard.log")))
+	defer log.Close()
+	defer must(keelwright.Start(s.ctx, profile, db, keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
+	await := func(what string, done func() bool) {
+		for ; !done(); time.Sleep(50 * time.Millisecond) {
+			if s.ctx.Err() != nil {
+				t.Fatalf("waited in vain for %s", what)
+			}
+		}
+	}
+	await("the service to name the part in its log", func() bool {
+		text := string(must(os.ReadFile(log.Name())))
+		return strings.Contains(text, "keelwright force") && strings.Contains(text, id.String())
+	})
+	if held := must(db.Held(s.ctx)); len(held) != 1 {
+		t.Fatalf("the restored store holds %v", held)
+	}
+	await("the part to be forced and applied", func() bool {
+		s.eventually(force+" --commit", "were told")
+		return must(db.Count("yard", "booked")) == 1
+	})
+	restartAll(acceptors)
+	s.eventually("tx "+id.String()+" -p c/admin.toml --json", `"forced": "committed"`)
+	s.fails(force+" --abort", "it has been forced before")
+}
+
+// backsUp is a store that is copied just before it applies a commit.
+type backsUp struct {
+	keelwright.Store
+	copy func() error
+}
+
+func (b backsUp) Commit(ctx context.Context, part keelwright.Part) error {
+	if err := b.copy(); err != nil {
+		return err
+	}
+	return b.Store.Commit(ctx, part)
 }
 
 // finishes is a store that reports what it is told to do with its one part.

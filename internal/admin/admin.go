@@ -139,8 +139,10 @@ type Transaction struct {
 	Votes        []Vote    `json:"votes,omitempty"`
 	Coordinating bool      `json:"coordinating"`
 	Progress     *Progress `json:"progress,omitempty"` // while coordinating
-	// Undecidable means that a majority of the disks that could have saved its outcome are lost.
+	// Undecidable means that a majority of the disks that could have saved its outcome are lost, or that it has expired.
 	Undecidable bool `json:"undecidable,omitempty"`
+	// Forced is the outcome that an operator has had this acceptor tell the services, if any.
+	Forced string `json:"forced,omitempty"`
 	// Cause, Service and Reason explain an abort.
 	Cause   string `json:"cause,omitempty"`
 	Service string `json:"service,omitempty"`

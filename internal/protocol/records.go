@@ -27,6 +27,12 @@ type (
 		Spilled   Ranges // open epochs whose state is in the archive
 	}
 
+	// Forced is what an operator has had the participants told. It is no decision.
+	Forced struct {
+		ID      ID
+		Outcome Outcome
+	}
+
 	// EpochRecord is all of an acceptor's state for an open epoch. It replaces the epoch's earlier records.
 	EpochRecord struct {
 		Epoch              Epoch

@@ -762,7 +762,7 @@ next:
 		}
 		w.logf("force %s %v", tx.name, tx.outcome)
 		for _, a := range w.accs[g*w.size:][:w.size] {
-			a.acc().Force(a.now(), tx.m.ID, tx.outcome == protocol.Committed)
+			a.acc().Force(a.now(), tx.m.ID, tx.outcome == protocol.Committed, func(error) {})
 		}
 	}
 }

@@ -114,6 +114,9 @@ func (s *server) Transaction(ctx context.Context, id [28]byte) (admin.Transactio
 		return admin.Transaction{}, err
 	}
 	out := admin.Transaction{Epoch: v.Epoch, Coordinating: v.Coordinating, Undecidable: v.Undecidable}
+	if v.Forced != protocol.Undecided {
+		out.Forced = v.Forced.String()
+	}
 	if v.Coordinating {
 		out.Progress = new(s.progress(v.Progress))
 	}

@@ -152,7 +152,7 @@ func (w *world) onInDoubt(s *store, part protocol.Part) {
 		for _, a := range w.acceptors {
 			a.do(func() {
 				if a.boot.Acceptor.Inspect(t.ID).Outcome == protocol.Expired {
-					must(a.boot.Acceptor.Force(a.clock(), t.ID, listed(w.closing(t.ID.Epoch).list, t) == protocol.Committed))
+					a.boot.Acceptor.Force(a.clock(), t.ID, listed(w.closing(t.ID.Epoch).list, t) == protocol.Committed, func(err error) { must(err) })
 				}
 			})
 		}

@@ -159,7 +159,8 @@ func TestNothingIsForcedAgainstAnOutcomeInASpilledEpoch(t *testing.T) {
 		if got := b.Inspect(id).Outcome; got != protocol.Committed {
 			t.Fatalf("%s: the outcome is %v", name, got)
 		}
-		if b.Force(b.now, id, false) != nil {
+		var refusal error
+		if b.Force(b.now, id, false, func(err error) { refusal = err }); refusal != nil {
 			continue
 		}
 		b.Connected(b.now, 1000, protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"yard"}})
@@ -168,5 +169,44 @@ func TestNothingIsForcedAgainstAnOutcomeInASpilledEpoch(t *testing.T) {
 		b.run()
 		told, _ := took[protocol.Decision](b)
 		t.Errorf("%s: the acceptor knows that it committed, took an order to abort, and told the service %v", name, told.Outcome)
+	}
+}
+
+// forceWith orders an outcome, has the other members give some answers, and returns what the service is told.
+func (b *bench) forceWith(id protocol.ID, commit bool, answers ...protocol.Message) (told protocol.Outcome, refusal error) {
+	const service = 1000
+	b.Force(b.now, id, commit, func(err error) { refusal = err })
+	b.Connected(b.now, service, protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"yard"}})
+	b.run()
+	for i, m := range answers {
+		b.hear(1, protocol.Member(i+1), m)
+		b.run()
+	}
+	b.Disconnected(b.now, service)
+	d, _ := took[protocol.Decision](b)
+	return d.Outcome, refusal
+}
+
+// The last service came back after the command had looked, and member 2 decided the transaction with its help.
+func TestNothingIsForcedAgainstAnOutcomeThatAnotherMemberHasJustFound(t *testing.T) {
+	b := newBench()
+	id := b.twoLostDisks(func(protocol.ID) {})
+	told, refusal := b.forceWith(id, false, protocol.Phase1b{ID: id, Promised: forcedBallot}, protocol.Decision{ID: id, Outcome: protocol.Committed})
+	if told == protocol.Aborted || refusal == nil {
+		t.Errorf("the service was told %v, and the operator %v", told, refusal)
+	}
+}
+
+func TestNothingIsForcedBothWays(t *testing.T) {
+	b := newBench()
+	id := b.twoLostDisks(func(protocol.ID) {})
+	promise := protocol.Phase1b{ID: id, Promised: forcedBallot}
+	for range 2 {
+		if told, refusal := b.forceWith(id, true, promise, promise); told != protocol.Committed || refusal != nil {
+			t.Fatalf("the service was told %v, and the operator %v", told, refusal)
+		}
+	}
+	if told, refusal := b.forceWith(id, false, promise, promise); told == protocol.Aborted || refusal == nil {
+		t.Errorf("after a commit was forced, the service was told %v, and the operator %v", told, refusal)
 	}
 }
