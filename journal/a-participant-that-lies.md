@@ -1,5 +1,7 @@
 # A participant that votes both ways
 
+Recovery has since stopped believing such a participant; see [core-2](bugs/core-2-a-lying-service-changed-a-told-outcome.md).
+
 ## The problem
 
 In simulator seed 8003858, at ea3cd28, a stolen credential of one service told two acceptors of three that it had vetoed its part, while the service itself

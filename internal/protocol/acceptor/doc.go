@@ -27,7 +27,7 @@
 //	relay.go                          calls that a client makes before it submits, and their results
 //	maintenance.go                    the periodic work of all the components
 //	inspect.go                        what an operator relies on before taking a disk away
-//	operator.go, unrecoverable.go     what an operator may do once too many disks are lost
+//	operator.go, unrecoverable.go     what an operator may do once an outcome is lost
 //
 // The other files say "Progress" in their first line. They decide what to refuse, whom to ask, and when to
 // repeat a request, begin a ballot, close an epoch or copy a list, all of which is safe at any time.

@@ -20,8 +20,8 @@
 //	unrestarted                    a running acceptor   a participant
 //	bare                                                every participant
 //
-// Of F+1 acceptors at least one has a sound disk, a running process forgets nothing, and the
-// guarantees already rely on the participants' disks.
+// Of F+1 acceptors at least one has a sound disk, and a running process forgets nothing. A participant's
+// disk is relied on only if an acceptor's is bad; see paxos/dissent.go.
 //
 // Ballot 0 needs no participant's answer, so a healthy commit costs nothing extra. Its commit is
 // proposed only once every participant holds its part, and those parts are the record of it that a
