@@ -74,3 +74,27 @@ func runScript(t *testing.T, dir, script string) ([]byte, error) {
 	text, _ := os.ReadFile(trace.Name())
 	return text, err
 }
+
+// The tutorial says that a caller who did not hear its answer can send the same order again. This follows the
+// page, but while the majority is down it sends order-4, which has been booked, in place of order-5.
+func TestTheTutorialsClientDoesNotDenyAnOrderThatWasBooked(t *testing.T) {
+	dir := t.TempDir()
+	output := filepath.Join(dir, "repeat")
+	var script strings.Builder
+	for _, b := range readPage(t, root+"/docs/start.md").blocks {
+		switch name := regexp.MustCompile("Save this as `(.+)`").FindStringSubmatch(b.lead); {
+		case b.language == "sh" && strings.Contains(b.text, "'^0 of 3'"):
+			script.WriteString(strings.Replace(b.text, "bin/book order-5 1", fmt.Sprintf("bin/book order-4 1 >'%s'", output), 1))
+		case b.language == "sh":
+			script.WriteString(b.text)
+		case b.language == "go" && name != nil:
+			fmt.Fprintf(&script, "cat >%s <<'END'\n%sEND\n", name[1], b.text)
+		}
+	}
+	if trace, err := runScript(t, dir, script.String()); err != nil {
+		t.Fatalf("%v, after:\n%s", err, trace)
+	}
+	if got, err := os.ReadFile(output); err != nil || strings.HasPrefix(string(got), "not booked") {
+		t.Errorf("order-4 has been booked and charged, and its repeat printed %q (error: %v)", got, err)
+	}
+}

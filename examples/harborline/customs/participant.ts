@@ -4,6 +4,7 @@
 // where a real service would use a transaction of its database. A call runs to its end without
 // yielding, so calls never interleave.
 
+import { spawnSync } from "node:child_process";
 import * as fs from "node:fs";
 import * as http from "node:http";
 import { dirname } from "node:path";
@@ -154,9 +155,24 @@ function save(path: string, text: string) {
   }
 }
 
+/** Locks a file until this process ends, or throws. Node has no call for that. */
+function lock(path: string) {
+  const { O_CREAT, O_RDWR, O_NONBLOCK } = fs.constants;
+  if (process.platform === "darwin") {
+    const O_EXLOCK = 0x20;
+    fs.openSync(path, O_CREAT | O_RDWR | O_NONBLOCK | O_EXLOCK);
+    return;
+  }
+  // The lock belongs to the open file, which we share with the command and never close.
+  const fd = fs.openSync(path, O_CREAT | O_RDWR);
+  const { status, error } = spawnSync("flock", ["-n", "0"], { stdio: [fd, "inherit", "inherit"] });
+  if (status !== 0) throw error ?? new Error(`another process has locked ${path}`);
+}
+
 /** Answers on a Unix socket, which neither a browser nor another user can reach. */
 export function serve<Data, Change>(socket: string, path: string, handler: Handler<Data, Change>) {
   process.umask(0o077);
+  lock(`${path}.lock`); // two processes would each overwrite what the other has saved
   const empty: State<Data, Change> = { data: handler.empty, parts: {}, floors: {} };
   let saved = fs.existsSync(path) ? fs.readFileSync(path, "utf8") : JSON.stringify(empty);
   save(path, saved); // we may have been killed between a rename and its sync
