@@ -46,6 +46,9 @@ type billing struct {
 }
 
 func (b *billing) Charge(ctx context.Context, charge *billingpb.ChargeRequest) (*billingpb.Invoice, error) {
+	if charge.Amount < 0 {
+		return nil, status.Error(codes.InvalidArgument, "the amount is negative")
+	}
 	tx, err := b.db.BeginTx(ctx, nil)
 	if err != nil {
 		return nil, err
