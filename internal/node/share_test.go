@@ -257,3 +257,45 @@ func TestUnfinishedMessagesShareOneBoundOnMemory(t *testing.T) {
 		t.Errorf("%d MiB arrived before any message was complete", link.BytesReceived>>20)
 	}
 }
+
+// An answering machine answers each lookup with a refusal of about 300 bytes, as an acceptor answers a Submit that is invalid.
+type answering struct{ machine }
+
+func (m answering) Receive(_ protocol.Time, from protocol.Peer, _ protocol.Message) {
+	m.hall.Send(from, protocol.Refusal{Why: protocol.Why{Reason: string(make([]byte, protocol.MaxReasonBytes))}})
+}
+
+// One credential's share of the acceptor's thread is 512 messages in each turn (docs/concepts/security.md). A client asks
+// a few questions on each of its sessions, and from then on acknowledges packets without the messages in them. It
+// asks nothing more, and the acceptor seals and sends it the same answers in every turn, for ever. The control takes them.
+func TestACredentialCannotMakeEveryTurnResendToIt(t *testing.T) {
+	for _, deaf := range []bool{false, true} {
+		t.Run(map[bool]string{false: "control, it takes its answers", true: "it does not"}[deaf], func(t *testing.T) {
+			h := newHall()
+			h.Attach(answering{machine{hall: h}})
+			c := h.call("c", 200)
+			h.run(3 * time.Second)
+			account := &transport.Account{Paused: deaf}
+			for _, p := range c.peers {
+				c.Charge(p, account)
+				c.Send(p, c.lookups(50))
+				c.Send(p, c.lookups(50))
+			}
+			for range 60 { // for the questions to be handled, at 512 a turn
+				h.turn(time.Millisecond)
+			}
+
+			const turns = 100
+			before := h.Endpoint.Stats()
+			for range turns {
+				h.turn(2 * time.Millisecond)
+			}
+			after := h.Endpoint.Stats()
+			sent, answers := after.BytesSent-before.BytesSent, uint64(len(c.peers)*100*protocol.MaxReasonBytes)
+			t.Logf("in %d turns it sent %d KiB and was sent %d KiB; %d sessions are left", turns, (after.BytesReceived-before.BytesReceived)>>10, sent>>10, after.Sessions)
+			if after.Sessions > 0 && sent > 2*answers {
+				t.Errorf("a credential that asked nothing more was sent its answers %d times over", sent/answers)
+			}
+		})
+	}
+}
