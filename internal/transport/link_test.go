@@ -83,6 +83,14 @@ func TestLargestMessage(t *testing.T) {
 	n.await(t, "delivery", 5*time.Second, l.settled)
 }
 
+func TestAMessageThatIsTooLongCostsOnlyItself(t *testing.T) {
+	n := connected(t, 1, netfault.Conditions{})
+	l := newLedger(t, n.dialer)
+	n.dialer.send(make([]byte, transport.MaxMessage+1))
+	l.send(100)
+	n.await(t, "delivery", time.Second, l.settled)
+}
+
 func TestSameSeedSamePackets(t *testing.T) {
 	transcript := func(seed uint64) string {
 		n, hash := newNetwork(seed, hostile), sha256.New()

@@ -46,7 +46,7 @@ func (cu *catchUp) sendList(to protocol.Member, name protocol.Epoch) {
 
 func (cu *catchUp) onClosed(m protocol.Closed) {
 	s, n := cu.ledger.series[m.Epoch.Series], m.Epoch.Number
-	if s == nil {
+	if s == nil || n >= maxEpochs {
 		return
 	}
 	s.fetching = s.fetching.Minus(protocol.Only(n))

@@ -37,6 +37,8 @@ const (
 	reachStep = 32
 	// At maxReach a new series is opened, long before the numbers could wrap around.
 	maxReach = 1 << 30
+	// maxEpochs is therefore more than any series has.
+	maxEpochs = maxReach + reachStep
 )
 
 // epoch is where ids are minted now.

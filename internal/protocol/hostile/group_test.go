@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -30,16 +31,17 @@ var services = func() []string {
 type group struct {
 	*testing.T
 	settings
-	rand     *rand.Rand
-	now      protocol.Time
-	members  [3]*member
-	visitors []*visitor
-	queue    []delivery
-	lastPeer protocol.Peer
-	serial   uint64
-	revoked  map[string]bool
-	decided  map[protocol.ID]protocol.Outcome
-	perjured map[protocol.ID]bool // one of its own participants has lied about what its store holds
+	rand       *rand.Rand
+	now        protocol.Time
+	members    [3]*member
+	visitors   []*visitor
+	queue      []delivery
+	lastPeer   protocol.Peer
+	serial     uint64
+	revoked    map[string]bool
+	decided    map[protocol.ID]protocol.Outcome
+	anyOutcome bool                 // an acceptor lies, so outcomes may change
+	perjured   map[protocol.ID]bool // one of its own participants has lied about what its store holds
 }
 
 type settings struct {
@@ -210,9 +212,9 @@ func (m *member) DropSpilled(e protocol.Epoch)                 { delete(m.spille
 func (m *member) Spill(r protocol.EpochRecord)                 { m.spilled[r.Epoch] = r }
 
 func (m *member) DropLists(s protocol.SeriesID, r protocol.Range) {
-	for n := r.From; n < r.To; n++ {
-		delete(m.lists, protocol.Epoch{Series: s, Number: n})
-	}
+	maps.DeleteFunc(m.lists, func(e protocol.Epoch, _ protocol.List) bool {
+		return e.Series == s && r.From <= e.Number && e.Number < r.To
+	})
 }
 
 func (m *member) sync() {
@@ -310,7 +312,7 @@ func (v *visitor) hear(m protocol.Message) {
 		v.denied[m.ID] = m.Why
 	case protocol.Decision:
 		g := v.at.g
-		if v.told[m.ID] = m.Outcome; m.Outcome == protocol.Expired {
+		if v.told[m.ID] = m.Outcome; m.Outcome == protocol.Expired || g.anyOutcome {
 			break
 		}
 		if was, ok := g.decided[m.ID]; ok && was != m.Outcome && !g.perjured[m.ID] {

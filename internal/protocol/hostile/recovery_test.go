@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
+	"github.com/keelwright/keelwright/internal/transport"
 )
 
 // A store answers inquiries for a service: it holds some parts, and vetoes any other.
@@ -437,4 +440,76 @@ func TestAServiceCannotAnswerForANameWithItsChecksum(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each member bounds what it adds to an epoch by what it has itself. One that has been away has little.
+func TestAnotherMemberCannotOverfillAnEpoch(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		n     int
+		votes protocol.Votes
+	}{
+		"with many aborts":   {320_000, protocol.Votes{Aborted: 1}},
+		"with large commits": {40_000, protocol.Votes{Services: services}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, production)
+			g.crash(2)
+			e, m := g.client(0, "web").epoch, g.members[0]
+			m.onSend = func(message protocol.Message) {
+				if _, ok := message.(protocol.Close1b); ok && len(encode(message)) > transport.MaxMessage {
+					t.Fatalf("a promise has %d bytes", len(encode(message)))
+				}
+			}
+			for peer := range m.peers {
+				for i := range c.n {
+					m.Receive(g.now, peer, protocol.Phase2a{ID: g.invent(e), Proposal: protocol.Proposal{Ballot: protocol.Ballot{Round: 1, Owner: 1}, Votes: c.votes}})
+					if i%1000 == 0 {
+						g.step(0)
+					}
+				}
+			}
+			if got := m.Inspect(g.invent(e)).Epoch; got == "closed" {
+				t.Fatal("the epoch has closed without one of the members")
+			}
+			id := g.invent(e)
+			g.start(2)
+			g.run(5 * time.Second)
+			if got := m.Inspect(id).Epoch; got != "closed" || len(m.lists[e].Committed) > paxos.MaxWeight/4 {
+				t.Errorf("the epoch is %s, with %d commits", got, len(m.lists[e].Committed))
+			}
+		})
+	}
+}
+
+func TestAFullEpochKeepsNoHonestLockWaiting(t *testing.T) {
+	t.Parallel()
+	released := func(t *testing.T, others int) bool {
+		g := newGroup(t, production)
+		g.crash(2)
+		e, m := g.client(0, "web").epoch, g.members[0]
+		for peer := range m.peers { // as that member would, for many credentials
+			for range others {
+				m.Receive(g.now, peer, protocol.Phase1a{ID: g.invent(e), Ballot: protocol.Ballot{Round: 1, Owner: 1}})
+			}
+		}
+		_, yard := g.store("yard", 0, 1)
+		ask := g.askAbout(e, "yard")
+		for range 5 {
+			yard[0].say(ask)
+			yard[1].say(ask)
+			g.run(time.Second)
+		}
+		return yard[0].told[ask.ID] != protocol.Undecided || yard[1].told[ask.ID] != protocol.Undecided
+	}
+	if !released(t, paxos.MaxWeight*3/4) {
+		t.Error("an epoch that is nearly full has no room for a credential that has added nothing")
+	}
+	t.Run("full", func(t *testing.T) {
+		knownbug.Fails(t, "guard-2")
+		if !released(t, paxos.MaxWeight) {
+			t.Error("a service has no outcome after five seconds with a majority")
+		}
+	})
 }

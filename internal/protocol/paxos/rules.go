@@ -65,6 +65,12 @@ func (in *Instances) AcceptList(b protocol.Ballot, list protocol.List) {
 // few that any transaction has used.
 const ClosingStride = 256
 
+// HasRoundsLeft reports whether there are ballots above seen, and above all that were promised in the epoch.
+// Only a faulty acceptor can use them up.
+func (in *Instances) HasRoundsLeft(seen protocol.Ballot) bool {
+	return protocol.Higher(seen, in.promisedForAny()).Round < 1<<32-ClosingStride
+}
+
 // NextBallot returns a ballot for a transaction that is above seen, and that its owner has never
 // used, provided that the owner promises each of its ballots before it sends it. It is none that a
 // closing could use.
