@@ -116,9 +116,13 @@ type Store interface {
 	Recover(ctx context.Context, part Part, raise Register) (Record, error)
 
 	// Held lists the parts that are prepared, by any replica, and neither committed nor aborted.
-	// It is called twice a second, and more often while a client waits to read its writes. That client
-	// takes a part's absence to mean that its changes can be read.
+	// It is called twice a second, and more often while a client waits to read its writes.
 	Held(ctx context.Context) ([]Part, error)
+
+	// Confirm changes nothing. It returns nil if the part has committed, or is not held and is below a floor.
+	// It returns [ErrConflict] if the part is held or it cannot tell yet, and otherwise [ErrLost]. It is called
+	// for a client that waits to read its writes, once Held has left the part out and a Sync has followed.
+	Confirm(ctx context.Context, part Part) error
 
 	// Forget raises a floor for each given epoch's series, never lowering one, and may then
 	// drop the fence of that series' earlier epochs. Parts still held there stay held.

@@ -69,6 +69,10 @@ func (a storeAdapter) Held(ctx context.Context) ([]protocol.Part, error) {
 	return held, err
 }
 
+func (a storeAdapter) Confirm(ctx context.Context, part protocol.Part) error {
+	return a.store.Confirm(ctx, publicPart(part))
+}
+
 func (a storeAdapter) Forget(ctx context.Context, floors []protocol.Epoch) error {
 	public := make([]Epoch, len(floors))
 	for i, e := range floors {

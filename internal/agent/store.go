@@ -17,8 +17,8 @@ type Store struct {
 	*Service
 	// Prepares and recoveries may wait for locks, so they must not be able to use up the
 	// connections of the calls that release them.
-	preparing, recovering, vetoing chan struct{}
-	running                        sync.Map // the parts whose /prepare has not been answered
+	preparing, recovering, vetoing, confirming chan struct{}
+	running                                    sync.Map // the parts whose /prepare has not been answered
 }
 
 // NewStore returns the store at an address that [NewService] accepts.
@@ -27,7 +27,7 @@ func NewStore(address string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{Service: service, preparing: make(chan struct{}, maxConnections/2), recovering: make(chan struct{}, maxConnections/4), vetoing: make(chan struct{}, maxConnections/16)}, nil
+	return &Store{Service: service, preparing: make(chan struct{}, maxConnections/2), recovering: make(chan struct{}, maxConnections/4), vetoing: make(chan struct{}, maxConnections/16), confirming: make(chan struct{}, maxConnections/16)}, nil
 }
 
 // The contract's messages. Numbers of 64 bits go as 16 hexadecimal digits, since JavaScript
@@ -143,6 +143,29 @@ func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
 		held[i] = keelwright.Part(p)
 	}
 	return held, nil
+}
+
+// Confirm implements [keelwright.Store].
+func (s *Store) Confirm(ctx context.Context, p keelwright.Part) error {
+	select {
+	case s.confirming <- struct{}{}:
+		defer func() { <-s.confirming }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	var r record
+	if err := s.Call(ctx, "/state", dated(p), &r); err != nil {
+		return err
+	}
+	switch r.State {
+	case "committed", "forgotten":
+		return nil
+	case "held":
+		return keelwright.ErrConflict
+	case "new", "vetoed":
+		return keelwright.ErrLost
+	}
+	return fmt.Errorf("/state answered with the state %.40q, which is not new, held, committed, vetoed or forgotten", r.State)
 }
 
 // Forget implements [keelwright.Store].

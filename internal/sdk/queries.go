@@ -59,7 +59,7 @@ func (h *Host) poll() {
 			return
 		}
 		for _, q := range applied {
-			h.answerApplied(q)
+			h.spawn(func() { h.answerApplied(q) })
 		}
 		time.Sleep(pause)
 	}
@@ -88,17 +88,22 @@ func (h *Host) dropHeld(parts map[protocol.Part][]*steps.Query) {
 	}
 }
 
+// answerApplied answers a query about a part that the store does not hold. It has either applied that or lost it.
 func (h *Host) answerApplied(q *steps.Query) {
-	if fetch := q.Kind == steps.Fetch; !fetch || h.store == nil { // the result of a plain store is always empty
-		h.respond(h.queries.End(q), steps.Reply{Found: fetch}.Encode())
-		return
-	}
-	h.spawn(func() {
-		reply, err := h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
+	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
+	defer cancel()
+	err := h.p.guard(func() error { return h.p.cfg.Store.Confirm(ctx, q.Part) })
+	reply := steps.Reply{Found: q.Kind == steps.Fetch} // the result of a plain store is always empty
+	if err == nil && q.Kind == steps.Fetch && h.store != nil {
+		reply, err = h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
 			return h.store.Claim(ctx, work, resultKey(q.Part), nil)
 		})
-		if route := h.queries.End(q); err == nil {
-			h.respond(route, reply.Encode())
-		}
-	})
+	}
+	switch route := h.queries.End(q); {
+	case err == nil:
+		h.respond(route, reply.Encode())
+	case errors.Is(err, ErrLost):
+		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Failed, Service: q.Part.Service,
+			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or it had none in this transaction"}))
+	}
 }

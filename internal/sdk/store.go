@@ -17,6 +17,7 @@ type Store interface {
 	Abort(ctx context.Context, part protocol.Part) error
 	Recover(ctx context.Context, part protocol.Part, raise Register) (Record, error)
 	Held(ctx context.Context) ([]protocol.Part, error)
+	Confirm(ctx context.Context, part protocol.Part) error
 	Forget(ctx context.Context, floors []protocol.Epoch) error
 	Sync(ctx context.Context) error
 	Identity(ctx context.Context, fresh uint64) (uint64, error)

@@ -95,8 +95,8 @@ func (qs *Queries) Await(q *Query) (poll bool) {
 // Poll serves all the waiting queries with one call of dropHeld, which deletes the parts that the store
 // holds. It returns the queries to answer, and how long to pause before the next poll, unless that was the last.
 //
-// The client knows that the transaction has committed. So the part was prepared, and only applying it can
-// have ended that. Asking the store, and not our own memory, makes that true whichever replica prepared it.
+// The client knows that the transaction has committed. So the part was prepared, and only applying it or
+// losing it can have ended that. Asking the store, and not our own memory, makes that true whichever replica prepared it.
 func (qs *Queries) Poll(now protocol.Time, dropHeld func(map[protocol.Part][]*Query)) (applied []*Query, pause time.Duration, again bool) {
 	qs.mu.Lock()
 	for _, q := range qs.arrived {

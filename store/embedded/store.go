@@ -159,6 +159,21 @@ func (db *DB) Held(context.Context) ([]keelwright.Part, error) {
 	return slices.Collect(maps.Keys(db.held)), nil
 }
 
+// Confirm implements [keelwright.Store].
+func (db *DB) Confirm(_ context.Context, part keelwright.Part) error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	switch state, err := db.state(part); {
+	case errors.Is(err, keelwright.ErrForgotten), state == keelwright.PartCommitted:
+		return nil
+	case err != nil:
+		return err
+	case state == keelwright.PartHeld:
+		return keelwright.ErrConflict
+	}
+	return keelwright.ErrLost
+}
+
 // Forget implements [keelwright.Store].
 func (db *DB) Forget(_ context.Context, floors []keelwright.Epoch) error {
 	db.mu.Lock()

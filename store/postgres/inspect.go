@@ -10,6 +10,11 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
+// Confirm implements [keelwright.Store].
+func (s *Store) Confirm(ctx context.Context, part keelwright.Part) error {
+	return s.inspector.Confirm(ctx, part)
+}
+
 // Recover implements [keelwright.Store].
 func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
 	return s.inspector.Recover(ctx, part, raise)

@@ -21,6 +21,19 @@ type testCase struct {
 }
 
 var cases = []testCase{
+	{"only a commit is confirmed, and to ask changes nothing", func(t *trial) {
+		t.confirm(first, keelwright.ErrLost)
+		t.prepare(first, "k")
+		t.confirm(first, keelwright.ErrConflict)
+		t.wantHeld(first)
+		t.commit(first)
+		t.confirm(first, nil)
+		t.prepare(second, "k")
+		t.abort(second)
+		t.confirm(second, keelwright.ErrLost)
+		t.forget(1, 6)
+		t.confirm(first, nil)
+	}},
 	{"the first identity is kept, with no sync", func(t *trial) {
 		t.wantIdentity(someIdentity)
 		t.crash()

@@ -171,6 +171,13 @@ func (t *trial) commit(p keelwright.Part) {
 	t.must(t.store.Commit(t.Context(), p))
 }
 
+func (t *trial) confirm(p keelwright.Part, want error) {
+	t.Helper()
+	if err := t.store.Confirm(t.Context(), p); !errors.Is(err, want) {
+		t.Fatalf("Confirm(%v) = %v, want %v", p, err, want)
+	}
+}
+
 func (t *trial) abort(p keelwright.Part) {
 	t.Helper()
 	t.must(t.store.Abort(t.Context(), p))

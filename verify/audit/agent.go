@@ -115,6 +115,15 @@ func (w *watched) endpoint(req *http.Request) (reply map[string]any, err error) 
 			held = append(held, httpPart(p))
 		}
 		reply["held"] = held
+	case "/state":
+		switch err = w.Confirm(ctx, part); {
+		case err == nil:
+			reply["state"] = "committed"
+		case errors.Is(err, keelwright.ErrConflict):
+			reply["state"], err = "held", nil
+		case errors.Is(err, keelwright.ErrLost):
+			reply["state"], err = "new", nil
+		}
 	case "/identity":
 		var identity uint64
 		_, err = fmt.Sscanf(in.Fresh, "%x", &identity)

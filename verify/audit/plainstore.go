@@ -162,6 +162,18 @@ func (s *plainStore) Commit(_ context.Context, part keelwright.Part) error {
 	return s.take(step{Do: "commit", Tx: part.Tx})
 }
 
+func (s *plainStore) Confirm(_ context.Context, part keelwright.Part) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, held := s.held[part.Tx]; held {
+		return keelwright.ErrConflict
+	}
+	if s.fence[part.Tx] != keelwright.PartCommitted && !s.forgotten(part.Tx) {
+		return keelwright.ErrLost
+	}
+	return nil
+}
+
 func (s *plainStore) Abort(_ context.Context, part keelwright.Part) error {
 	return s.lockAndTake(step{Do: "abort", Tx: part.Tx})
 }

@@ -60,6 +60,8 @@ class Participant<Data, Change> {
         return this.abort(request);
       case "/recover":
         return this.recover(request);
+      case "/state":
+        return { state: this.find(request).state };
       case "/held":
         return { held: this.held().map(({ tx, service }) => ({ tx, service })) };
       case "/forget":

@@ -52,6 +52,7 @@ class Participant:
             "/commit": self.commit,
             "/abort": self.abort,
             "/recover": self.recover,
+            "/state": lambda part: {"state": self.state(part)},
             "/held": self.held,
             "/forget": self.forget,
             "/identity": self.identity,

@@ -103,6 +103,8 @@ func (s *flawed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			s.identity = m.Fresh
 		}
 		reply = map[string]string{"identity": s.identity}
+	case "/state":
+		reply = message{State: s.find(m).State}
 	case "/count":
 		reply = map[string]int{"count": s.counts[[2]string{m.Service, m.Key}]}
 	}

@@ -92,6 +92,10 @@ func (s *subject) Commit(ctx context.Context, p keelwright.Part) error {
 	return retry(ctx, func() error { return s.Store.Commit(ctx, s.flip(p)) })
 }
 
+func (s *subject) Confirm(ctx context.Context, p keelwright.Part) error {
+	return s.Store.Confirm(ctx, s.flip(p))
+}
+
 func (s *subject) Abort(ctx context.Context, p keelwright.Part) error {
 	return retry(ctx, func() error { return s.Store.Abort(ctx, s.flip(p)) })
 }

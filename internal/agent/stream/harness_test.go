@@ -68,6 +68,7 @@ type idleStore struct{}
 
 func (idleStore) Prepare(context.Context, keelwright.Request) error { return nil }
 func (idleStore) Commit(context.Context, keelwright.Part) error     { return nil }
+func (idleStore) Confirm(context.Context, keelwright.Part) error    { return nil }
 func (idleStore) Abort(context.Context, keelwright.Part) error      { return nil }
 func (idleStore) Held(context.Context) ([]keelwright.Part, error)   { return nil, nil }
 func (idleStore) Forget(context.Context, []keelwright.Epoch) error  { return nil }

@@ -96,6 +96,17 @@ func (in *Inspector) askOrEnd(ctx context.Context, part keelwright.Part, find fu
 	return found, err
 }
 
+// Confirm is the store's method of that name.
+func (in *Inspector) Confirm(ctx context.Context, part keelwright.Part) error {
+	switch found, err := in.Ask(ctx, Question{Part: part}); {
+	case err != nil, found.State == Committed, found.State == Forgotten:
+		return err
+	case found.State == Held, found.State == Busy:
+		return keelwright.ErrConflict
+	}
+	return keelwright.ErrLost
+}
+
 // Finish commits or aborts a part of which this replica knows nothing for sure. It calls end if the
 // part is held, and then believes only a second inspection. The function find returns the name under which the
 // server lists the part as prepared, if it does.

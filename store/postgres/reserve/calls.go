@@ -104,6 +104,20 @@ func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
 	return o.held, nil
 }
 
+// Confirm implements [keelwright.Store]. A vote of no only looks at its part, and so serves for this too.
+func (s *Store) Confirm(ctx context.Context, part keelwright.Part) error {
+	o := &op{ctx: ctx, kind: refuseOp, part: part, refusal: keelwright.ErrLost}
+	switch err := s.do(o); {
+	case errors.Is(err, keelwright.ErrVetoed):
+		return keelwright.ErrLost
+	case err != nil && !errors.Is(err, keelwright.ErrForgotten):
+		return err
+	case o.answer.Is == isHeld:
+		return keelwright.ErrConflict
+	}
+	return nil
+}
+
 // Forget implements [keelwright.Store].
 func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 	if err := s.do(&op{ctx: ctx, kind: forgetOp, floors: slices.Clone(floors)}); err != nil {
