@@ -2,6 +2,7 @@ package embedded
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/keelwright/keelwright"
 )
@@ -27,11 +28,37 @@ func (c *claim) take(n, floor int64) error {
 	switch least, most := c.bounds(); {
 	case most-n < floor:
 		return keelwright.Decline("sold out of %s: %d wanted, %d left", c.row.key(), n, max(most, floor)-floor)
-	case least-n < floor:
+	case least-n < floor, c.endangersOthers(n):
 		return keelwright.ErrConflict
+	}
+	if needs := floor + n - c.delta; !c.takes || needs > c.needs {
+		c.takes, c.needs = true, needs
 	}
 	c.setDelta(c.delta - n)
 	return nil
+}
+
+// guards returns the least that the row's count plus its falling may be, if the claim's takes are to keep to their floors.
+func (c *claim) guards() int64 {
+	if !c.takes {
+		return math.MinInt64
+	}
+	return c.needs + min(c.delta, 0)
+}
+
+// endangersOthers reports whether another holder's take would pass its floor if this one came first. That may be
+// their order on another key, or in another service. A hot row has many holders, so it seldom looks at them.
+func (c *claim) endangersOthers(n int64) (endangers bool) {
+	r := c.row
+	lowest := r.count + r.falling - min(c.delta, 0) + min(c.delta-n, 0)
+	if lowest >= r.guarded {
+		return false
+	}
+	r.guarded = math.MinInt64
+	for _, h := range r.holders {
+		r.guarded, endangers = max(r.guarded, h.guards()), endangers || h != c && lowest < h.guards()
+	}
+	return endangers
 }
 
 func (c *claim) add(n int64) error {
@@ -52,6 +79,7 @@ func (c *claim) setDelta(delta int64) {
 	c.row.falling += min(delta, 0) - min(c.delta, 0)
 	c.row.rising += max(delta, 0) - max(c.delta, 0)
 	c.delta = delta
+	c.row.guarded = max(c.row.guarded, c.guards())
 }
 
 func checkAmount(n int64) error {

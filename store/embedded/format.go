@@ -16,7 +16,7 @@ import (
 //	epoch     series(8) number(4)
 //	register  promised(text) accepted(text)
 //	value     0, or 1 and text
-//	claim     key(text) mode(1) delta(varint), then 0, or 1 and the value written
+//	claim     key(text) mode(1) [needs(varint)] delta(varint), then 0, or 1 and the value written
 //
 // A record in the log is its kind and:
 const (
@@ -31,6 +31,9 @@ const (
 
 // keptRow is set in the mode of a claim whose key is not the service's, but one of those in kept.go.
 const keptRow = 0x80
+
+// statesNeeds is set in the mode of a claim that takes, unless it needs just what it takes away, as with a floor of 0.
+const statesNeeds = 0x40
 
 // A key in the tables is its kind and:
 const (
@@ -88,7 +91,12 @@ func (tx *Tx) encode(kind byte, roster []byte) []byte {
 		if c.kept() {
 			m |= keptRow
 		}
-		b = binary.AppendVarint(append(appendText(b, c.row.key()), m), c.delta)
+		if b = appendText(b, c.row.key()); c.takes && (c.delta >= 0 || c.needs != -c.delta) {
+			b = binary.AppendVarint(append(b, m|statesNeeds), c.needs)
+		} else {
+			b = append(b, m)
+		}
+		b = binary.AppendVarint(b, c.delta)
 		if c.written {
 			b = appendValue(append(b, 1), c.value)
 		} else {
@@ -122,11 +130,18 @@ func (db *DB) restore(record []byte) (*Tx, error) {
 			service, m = keptService, m&^keptRow
 		}
 		c := &claim{tx: tx, row: db.rows.find(service, key)}
+		if c.takes = m&statesNeeds != 0; c.takes {
+			m, c.needs = m&^statesNeeds, d.varint()
+		}
 		if m != shared && m != exclusive || !c.fits(m) {
 			return nil, fmt.Errorf("%w: transaction %s holds a lock that it cannot have", ErrDamaged, tx.part.Tx)
 		}
 		c.grant(m, time.Time{})
-		c.setDelta(d.varint())
+		delta := d.varint()
+		if !c.takes && delta < 0 {
+			c.takes, c.needs = true, -delta
+		}
+		c.setDelta(delta)
 		if c.written = d.byte() == 1; c.written {
 			c.value = d.value()
 		}

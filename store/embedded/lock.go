@@ -25,6 +25,8 @@ type claim struct {
 	written bool
 	value   []byte // if written; nil deletes
 	delta   int64
+	takes   bool
+	needs   int64 // if it takes: the least count from which its takes keep to their floors
 }
 
 // A waiter is a claim that waits for a stronger mode than it has.

@@ -21,6 +21,7 @@ type modelTx struct {
 	n      uint64 // of its part, once it is held
 	modes  map[string]mode
 	deltas map[string]int64
+	needs  map[string]int64 // the least count from which its takes keep to their floors
 	values map[string][]byte
 	ledger []string
 }
@@ -49,7 +50,7 @@ func runAgainstModel(t *testing.T, r *rand.Rand) {
 		if len(live) < 2 || len(live) < 6 && r.IntN(5) == 0 {
 			work, err := db.Begin(t.Context(), "s", keelwright.WorkInfo{Priority: r.Uint64()})
 			check(t, err)
-			live = append(live, &modelTx{work: work, modes: map[string]mode{}, deltas: map[string]int64{}, values: map[string][]byte{}})
+			live = append(live, &modelTx{work: work, modes: map[string]mode{}, deltas: map[string]int64{}, needs: map[string]int64{}, values: map[string][]byte{}})
 		}
 		m := live[r.IntN(len(live))]
 		switch dice := r.IntN(100); {
@@ -135,6 +136,20 @@ func runAgainstModel(t *testing.T, r *rand.Rand) {
 				} else if least-n < max(floor, -MaxCount) {
 					want = keelwright.ErrConflict
 				}
+				for _, taker := range live { // each must keep to its floors even if it comes after all the others
+					left := counts[key]
+					for _, other := range live {
+						if other != taker {
+							left += min(other.deltas[key], 0)
+						}
+					}
+					if needs, takes := taker.needs[key]; want == nil && taker != m && takes && left < needs {
+						want = keelwright.ErrConflict
+					}
+				}
+				if needs, takes := m.needs[key]; want == nil && (!takes || needs < max(floor, -MaxCount)-m.deltas[key]) {
+					m.needs[key] = max(floor, -MaxCount) - m.deltas[key]
+				}
 				return tx.TakeDownTo(key, n, floor)
 			}), keelwright.Request{})
 			if !fits {
@@ -161,5 +176,23 @@ func runAgainstModel(t *testing.T, r *rand.Rand) {
 	}
 	if !slices.Equal(got, ledger) {
 		t.Fatalf("the ledger is %v, want %v", got, ledger)
+	}
+}
+
+// Each of two parts keeps a reserve of 5 in one key, and takes the other's down to 0. In either order one must fail.
+func TestTwoPartsCannotEachPassTheOthersFloor(t *testing.T) {
+	for _, crash := range []bool{false, true} {
+		fs := vfs.NewCrashableMem()
+		db := open(t, fs, scripted)
+		check(t, db.Update(t.Context(), "s", func(tx *Tx) error { return errors.Join(tx.Add("x", 6), tx.Add("y", 6)) }))
+		check(t, prepare(t.Context(), db, 1, func(tx *Tx) error { return tx.TakeDownTo("x", 1, 5) }))
+		if check(t, db.Sync(t.Context())); crash {
+			db = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), scripted)
+		}
+		// The second part may already have y's reserve, here or in another service, where it would have to come first.
+		second := func(tx *Tx) error { return errors.Join(tx.TakeDownTo("y", 1, 5), tx.Take("x", 1)) }
+		wantErr(t, prepare(t.Context(), db, 2, second), keelwright.ErrConflict)
+		check(t, db.Commit(t.Context(), part(1)))
+		check(t, prepare(t.Context(), db, 3, second))
 	}
 }

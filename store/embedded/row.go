@@ -19,6 +19,7 @@ type row struct {
 	pressure        int           // see policy.go
 	usualHold       time.Duration // likewise; 0 until it has been held exclusively
 	falling, rising int64         // sums of the holders' negative and positive deltas
+	guarded         int64         // no holder's floor is at risk while count plus falling is at least this
 
 	changedIn uint64 // the checkpoint that carries its latest change
 	slot      int    // in that checkpoint's rows

@@ -91,6 +91,7 @@ func (tx *Tx) Add(key string, n int64) error {
 func (tx *Tx) Take(key string, n int64) error { return tx.TakeDownTo(key, n, 0) }
 
 // TakeDownTo is [Tx.Take] with a floor other than 0: a reserve, or if negative an overdraft.
+// Until the outcome, a take with a lower floor that would pass this one is a conflict.
 func (tx *Tx) TakeDownTo(key string, n, floor int64) error {
 	return tx.with(key, shared, func(c *claim) error { return c.take(n, floor) })
 }
