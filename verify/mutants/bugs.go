@@ -120,7 +120,7 @@ var basicBugs = []bug{
 		{store, "tx.run(recordPrepare, req.Roster,", "tx.run(recordPrepare, nil,"},
 	}},
 	{"lost-part-unreported", "The commit of a part that the store has lost succeeds.", []edit{
-		{store, "return keelwright.ErrLost", "return nil"},
+		{store, "case state != keelwright.PartHeld:\n\t\t\treturn keelwright.ErrLost", "case state != keelwright.PartHeld:\nreturn nil"},
 	}},
 	{"stored-fence-ignored", "An epoch that is not in memory is taken to have no commits or vetoes.", []edit{
 		{store, "state != unknown || ef.complete", "true"},

@@ -10,7 +10,7 @@ var recoveryBugs = []bug{
 		{protocol, "case s.Incarnations != nil && m.Incarnation == s.Incarnations[from]:", "case s.Incarnations != nil && (m.Incarnation == s.Incarnations[from] || m.LostIn(s, from)):"},
 	}},
 	{"restarted-tells-learners", "A restarted acceptor tells clients and participants what it has accepted.", []edit{
-		{protocol, "e != nil && ga.runningSince(e.series) {", "e != nil {"},
+		{protocol, "e != nil && ga.runningSince(e.series) &&", "e != nil &&"},
 	}},
 	{"learner-believes-one", "A client or a participant takes one acceptance for the outcome.", []edit{
 		{protocol, "Unrestarted: heard.Count()}", "Unrestarted: size}"},

@@ -27,6 +27,7 @@ var stepsBugs = []bug{
 	}},
 	{"writes-not-awaited", "A service says that it has applied a part that it still holds.", []edit{
 		{sdk, "delete(parts, part)", "_ = part"},
+		{sdk, "return h.p.cfg.Store.Confirm(ctx, q.Part)", "return ctx.Err()"},
 	}},
 	{"first-try-forgotten", "A try that fails does not ask whether its key has committed.", []edit{
 		{api, "err != nil && p.keyed && ", "false && "},
