@@ -41,19 +41,38 @@ DECLARE
 	one record;
 	ok boolean;
 	changed bigint;
+	doubtful boolean := false; -- the parts' locks may not cover every row that theirs could collide with
 BEGIN
+	{{- if .HasCustom}}
+	DISCARD SEQUENCES; -- so that currval knows nothing of earlier parts
+	{{- end}}
 	BEGIN
 		IF step = 'reserve' THEN
 			INSERT INTO keelwright_reserved VALUES (batch, parts, details, effects);
 			{{- range .Effects}}{{statements "locks" .}}{{end}}
-			{{- range .Effects}}{{statements "reserve" .}}{{if eq .Kind "claim"}}{{statements "references" .}}{{end}}{{end}}
+			{{- range .Effects}}{{statements "reserve" .}}{{if eq .Kind "claim" "take"}}{{statements "references" .}}{{end}}{{end}}
 			{{- with .Rehearsed}}
 			IF names && ARRAY[{{template "names" .}}] THEN
+				{{- range .}}{{statements "doubt" .}}{{end}}
 				BEGIN
-					{{- range .}}{{statements "confirm" .}}{{statements "references" .}}{{end}}
-					RAISE SQLSTATE 'KW002'; -- undoes the inserts
+					{{- range .}}{{statements "trial" .}}{{end}}
+					RAISE SQLSTATE 'KW002'; -- undoes the trials
 				EXCEPTION WHEN SQLSTATE 'KW002' THEN
 				END;
+				-- Where locks will not do, the rows are tried beside those of all held parts, which is slower. Such a part leaves
+				-- a mark, so that later ones are tried beside it too. A mark is a lock with a small key, which no real one is likely to have.
+				IF doubtful THEN
+					INSERT INTO keelwright_locks (key, part) SELECT hashtextextended(encode(p, 'hex'), 0) & {{$.LastMark}}, p FROM unnest(parts) AS p ON CONFLICT DO NOTHING;
+				END IF;
+				IF doubtful OR EXISTS (SELECT FROM keelwright_locks l WHERE l.key BETWEEN 0 AND {{$.LastMark}}) THEN
+					BEGIN
+						{{- range .}}{{if eq .Kind "insert"}}{{template "insert beside" .}}{{end}}{{end}}
+						RAISE SQLSTATE 'KW002';
+					EXCEPTION WHEN SQLSTATE 'KW002' THEN
+					WHEN unique_violation OR exclusion_violation THEN
+						RAISE lock_not_available USING MESSAGE = 'a row collides with one that is held by another just now: ' || SQLERRM;
+					END;
+				END IF;
 			END IF;
 			{{- end}}
 		ELSE
@@ -115,6 +134,7 @@ DECLARE
 	head bigint;
 	horizon bigint;
 	upto bigint;
+	last_that_fits bigint;
 	complete boolean;
 BEGIN
 	IF seen > 0 AND NOT EXISTS (SELECT FROM keelwright_log l WHERE l.batch = seen AND l.token = seen_token) THEN
@@ -122,8 +142,11 @@ BEGIN
 		RETURN;
 	END IF;
 	SELECT l.batch, l.horizon INTO head, horizon FROM keelwright_log l ORDER BY l.batch DESC LIMIT 1;
+	SELECT s.batch INTO last_that_fits FROM (SELECT r.batch, sum(pg_column_size(r.details) + pg_column_size(r.effects)) OVER (ORDER BY r.batch) AS size
+		FROM keelwright_reserved r WHERE r.batch >= greatest(seen + 1, horizon) AND r.batch <= greatest(seen + 1, horizon) + {{.Page}}) AS s
+	WHERE s.size > {{.PageBytes}} ORDER BY s.batch LIMIT 1;
 	SELECT max(l.batch), count(*) = head - seen AND NOT bool_or(l.forgets), string_agg('e'::bytea || array_send(l.committed) || array_send(l.vetoed), '')
-	INTO upto, complete, news FROM (SELECT * FROM keelwright_log l WHERE l.batch > seen ORDER BY l.batch LIMIT {{.Page}}) AS l;
+	INTO upto, complete, news FROM (SELECT * FROM keelwright_log l WHERE l.batch > seen AND l.batch <= coalesce(last_that_fits, head) ORDER BY l.batch LIMIT {{.Page}}) AS l;
 	verdict := CASE WHEN upto < head THEN 'behind' WHEN NOT complete THEN 'stale' ELSE 'done' END;
 	IF verdict = 'done' AND EXISTS (SELECT unnest(touched) INTERSECT (
 		SELECT unnest(l.committed || l.vetoed) FROM keelwright_log l WHERE l.batch > seen UNION ALL
@@ -157,6 +180,9 @@ BEGIN
 	IF pg_is_in_recovery() THEN -- a pooler can change servers under an open connection
 		RAISE read_only_sql_transaction USING MESSAGE = 'connect to the primary, not to a standby';
 	END IF;
+	IF current_setting('fsync') = 'off' THEN -- as it may be after a reload or a failover
+		RAISE object_not_in_prerequisite_state USING MESSAGE = {{literal .Unsynced}};
+	END IF;
 	IF locking THEN
 		PERFORM pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, 0);
 	END IF;
@@ -173,12 +199,20 @@ BEGIN
 
 	lock_timeout := set_config('lock_timeout', lock_timeout, true);
 	SET CONSTRAINTS ALL IMMEDIATE; -- or one part could fail the commit of all
-	IF commits <> '{}' THEN
-		answers := keelwright_step_{{.Hash}}('confirm', NULL, names, commits, NULL, commit_effects);
-	END IF;
-	IF aborts <> '{}' THEN
-		answers := answers || keelwright_step_{{.Hash}}('cancel', NULL, names, aborts, NULL, abort_effects);
-	END IF;
+	BEGIN
+		IF commits <> '{}' THEN
+			answers := keelwright_step_{{.Hash}}('confirm', NULL, names, commits, NULL, commit_effects);
+		END IF;
+		IF aborts <> '{}' THEN
+			answers := answers || keelwright_step_{{.Hash}}('cancel', NULL, names, aborts, NULL, abort_effects);
+		END IF;
+	EXCEPTION WHEN query_canceled THEN
+		-- The sender must know whether the outcomes took the time, or a wait for the store's lock did.
+		IF clock_timestamp() - began < least(interval '{{.Slow}} s', began - statement_timestamp()) THEN
+			RAISE;
+		END IF;
+		RAISE SQLSTATE 'KW004' USING MESSAGE = SQLERRM;
+	END;
 	IF answers <> '[]' THEN -- those parts stay held
 		commits := ARRAY(SELECT unnest(commits) EXCEPT SELECT (jsonb_array_elements(answers) ->> 'part')::bytea);
 		aborts := ARRAY(SELECT unnest(aborts) EXCEPT SELECT (jsonb_array_elements(answers) ->> 'part')::bytea);
@@ -219,10 +253,18 @@ BEGIN
 END {{.Quote}};
 
 {{/*
+This domain sets the batch's time limit. No statement may come before the CALL to do so, since from version 18 on the procedure could then
+not commit. The server starts its timer at each message, unless it is running, and checks an argument's domain before the last of them.
+A timer may be running, for a limit of the role's. A limit of zero stops it, so the CALL also has that in an array, which is checked as it is parsed.
+*/}}
+CREATE DOMAIN {{.Schema}}.keelwright_limit_{{.Hash}} AS text CHECK (set_config('statement_timeout', VALUE, true) IS NOT NULL);
+
+{{/*
 This is a procedure so that it can commit. The locks are then never held while the server waits for a replica,
 which may be frozen or cut off. Nothing here relies on the session, which a pooler may share with others.
 */}}
-CREATE PROCEDURE {{.Schema}}.keelwright_batch_{{.Hash}}({{template "parameters" .}}, INOUT verdict text, INOUT news bytea, INOUT answers text)
+CREATE PROCEDURE {{.Schema}}.keelwright_batch_{{.Hash}}({{template "parameters" .}},
+	time_limit {{.Schema}}.keelwright_limit_{{.Hash}}, no_limit {{.Schema}}.keelwright_limit_{{.Hash}}[], INOUT verdict text, INOUT news bytea, INOUT answers text)
 LANGUAGE plpgsql AS {{.Quote}}
 DECLARE
 	result record;

@@ -36,17 +36,22 @@ type batcher struct {
 	bound   int                          // on the ops in a batch
 	parts   map[keelwright.Part]struct{} // in the latest batch
 
+	// finishBound is another bound, on the ops that finish. It falls to one when outcomes run out of time, and doubles after each quick batch.
+	finishBound int
+	laggards    laggards
+
 	mu      sync.Mutex
 	changed sync.Cond // the sender may have work
 	// Ops that finish what has begun go before those that begin more, so an overloaded server still releases what it holds.
 	// They can overtake only a prepare that has been given up, or one that Recover is free to veto.
 	finishing, beginning []*op
+	lagging              []*op // the outcomes of laggards
 	closed               bool
 }
 
 func startBatcher(config *pgx.ConnConfig, p *program, j *janitor) *batcher {
 	ctx, stop := context.WithCancel(context.Background())
-	b := &batcher{janitor: j, stop: stop, session: newSession(config, p), bound: maxOps, parts: map[keelwright.Part]struct{}{}}
+	b := &batcher{janitor: j, stop: stop, session: newSession(config, p), bound: maxOps, finishBound: maxOps, parts: map[keelwright.Part]struct{}{}}
 	b.changed.L = &b.mu
 	b.sender.Go(func() { b.run(ctx) })
 	return b
@@ -60,10 +65,9 @@ func (b *batcher) start(o *op) {
 		o.done(errClosed)
 		return
 	}
-	switch o.kind {
-	case commitOp, abortOp, recoverOp, listOp, forgetOp:
+	if o.finishes() {
 		b.finishing = append(b.finishing, o)
-	default:
+	} else {
 		b.beginning = append(b.beginning, o)
 	}
 	b.changed.Signal()
@@ -77,13 +81,11 @@ func (b *batcher) run(ctx context.Context) {
 		for _, o := range dropped {
 			o.done(o.ctx.Err())
 		}
-		size := len(batch)
-		b.janitor.noteWrites(size)
-		if worked := send(ctx, b.session, batch); worked > slowBatch {
-			b.bound = max(min(b.bound, int(float64(size)*float64(slowBatch)/float64(worked))), leastOps)
-		} else if size >= b.bound/2 {
-			b.bound = min(b.bound+b.bound/4, maxOps)
+		if len(batch) > 0 {
+			b.janitor.noteWrites(len(batch))
+			b.send(ctx, batch)
 		}
+		b.sendLaggard(ctx)
 	}
 }
 
@@ -91,7 +93,7 @@ func (b *batcher) run(ctx context.Context) {
 func (b *batcher) wait() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for !b.closed && len(b.finishing)+len(b.beginning) == 0 {
+	for !b.closed && len(b.finishing)+len(b.beginning)+len(b.lagging) == 0 {
 		b.changed.Wait()
 	}
 	return !b.closed
@@ -110,6 +112,10 @@ func (b *batcher) take() (batch, dropped []*op) {
 				dropped = append(dropped, o)
 				return true
 			}
+			if o.isOutcome() && b.laggards.has(o.part) {
+				b.lagging = append(b.lagging, o)
+				return true
+			}
 			if len(batch) >= bound || size >= maxBytes {
 				return false
 			}
@@ -123,38 +129,109 @@ func (b *batcher) take() (batch, dropped []*op) {
 			return true
 		}
 	}
-	b.finishing = slices.DeleteFunc(b.finishing, upTo(b.bound))
+	b.finishing = slices.DeleteFunc(b.finishing, upTo(min(b.bound, b.finishBound)))
+	// New parts must not use up the time of outcomes that are short of it.
+	if len(batch) >= b.finishBound && len(b.finishing) > 0 || slices.ContainsFunc(batch, func(o *op) bool { return o.late }) {
+		return batch, dropped
+	}
 	b.beginning = slices.DeleteFunc(b.beginning, upTo(min(b.bound, len(batch)+b.bound/2)))
 	return batch, dropped
 }
 
-// send answers every op of a batch. If one part's statement hangs, the rest are sent again without it.
-// It returns how long the server worked on the batch, if that was slow.
-func send(ctx context.Context, s *session, batch []*op) (worked time.Duration) {
-	for len(batch) > 0 {
-		var err error
-		worked, err = s.run(ctx, batch)
-		slow, blamed := errors.AsType[*slowPartError](err)
-		blamed = blamed && slices.ContainsFunc(batch, func(o *op) bool { return o.part == slow.part })
-		batch = slices.DeleteFunc(batch, func(o *op) bool {
-			switch {
-			case blamed && o.part != slow.part:
-				return false
-			case err != nil:
-				o.done(err)
-			default:
-				o.done(o.result())
-			}
-			return true
+// send answers the ops of a batch, and sizes the next. If the batch runs out of time, the ops that may be blameless go back in their queues.
+func (b *batcher) send(ctx context.Context, batch []*op) {
+	worked, err := b.session.run(ctx, batch, batchLimit)
+	if size := len(batch); worked > slowBatch {
+		b.bound = max(min(b.bound, int(float64(size)*float64(slowBatch)/float64(worked))), leastOps)
+	} else if size >= b.bound/2 {
+		b.bound = min(b.bound+b.bound/4, maxOps)
+	}
+
+	again := func(*op) bool { return false }
+	switch culprit := blame(batch, err); {
+	case culprit != nil && culprit.isOutcome():
+		b.laggards.add(culprit.part, b.session.mirror)
+		b.finishBound, again = 1, func(*op) bool { return true }
+	case culprit != nil:
+		again = func(o *op) bool { return o != culprit }
+	case errors.Is(err, errSlowOutcomes) && len(batch) > 1:
+		b.finishBound, again = 1, func(*op) bool { return true }
+	case errors.Is(err, errOutOfTime): // the new parts may have taken it, so the rest get one try without them
+		again = func(o *op) bool { return o.finishes() && !o.late && !batch[len(batch)-1].finishes() }
+	case err == nil && worked == 0:
+		b.finishBound = min(2*b.finishBound, maxOps)
+	}
+	var unanswered []*op
+	for _, o := range batch {
+		if again(o) {
+			o.late, unanswered = o.finishes() && !errors.As(err, new(*slowPartError)), append(unanswered, o)
+		} else {
+			o.conclude(err)
+		}
+	}
+	b.putBack(unanswered)
+}
+
+// blame returns the op that made a batch run out of time, if that is known.
+func blame(batch []*op, err error) *op {
+	if slow, ok := errors.AsType[*slowPartError](err); ok {
+		if i := slices.IndexFunc(batch, func(o *op) bool { return o.part == slow.part }); i >= 0 {
+			return batch[i]
+		}
+	}
+	if errors.Is(err, errSlowOutcomes) && len(batch) == 1 {
+		return batch[0]
+	}
+	return nil
+}
+
+// putBack returns the ops of a batch to the fronts of their queues.
+func (b *batcher) putBack(ops []*op) {
+	if len(ops) == 0 {
+		return
+	}
+	finishing := len(ops) // they come first in a batch
+	if i := slices.IndexFunc(ops, func(o *op) bool { return !o.finishes() }); i >= 0 {
+		finishing = i
+	}
+	b.mu.Lock()
+	closed := b.closed
+	if !closed {
+		b.finishing, b.beginning = slices.Concat(ops[:finishing], b.finishing), slices.Concat(ops[finishing:], b.beginning)
+	}
+	b.mu.Unlock()
+	if closed {
+		for _, o := range ops {
+			o.done(errClosed)
+		}
+	}
+}
+
+// sendLaggard tries the first outcome that is waiting to go alone, if there is one.
+func (b *batcher) sendLaggard(ctx context.Context) {
+	b.mu.Lock()
+	if len(b.lagging) == 0 {
+		b.mu.Unlock()
+		return
+	}
+	o := b.lagging[0]
+	b.lagging = b.lagging[1:]
+	b.mu.Unlock()
+
+	err := o.ctx.Err()
+	if err == nil {
+		err = b.laggards.try(o.part, func(limit time.Duration) error {
+			_, err := b.session.run(ctx, []*op{o}, limit)
+			return err
 		})
 	}
-	return worked
+	o.conclude(err)
 }
 
 func (b *batcher) close() {
 	b.mu.Lock()
-	unsent := slices.Concat(b.finishing, b.beginning)
-	b.finishing, b.beginning, b.closed = nil, nil, true
+	unsent := slices.Concat(b.finishing, b.beginning, b.lagging)
+	b.finishing, b.beginning, b.lagging, b.closed = nil, nil, nil, true
 	b.changed.Broadcast()
 	b.mu.Unlock()
 	for _, o := range unsent {

@@ -13,16 +13,22 @@ import (
 type table struct {
 	sql     string // its name, quoted and with its schema
 	name    string // for people
+	only    string // the same as sql, but it leaves out the tables that inherit from it; partitions are not left out
+	root    string // the name of the table that it is a partition of, or its own
 	columns []column
 	keys    [][]string // the columns of each unique index that covers all rows and has no expressions
 	guarded bool       // something other than a column's type or NOT NULL could reject a row
 	foreign []foreignKey
 
+	rewrites bool     // a trigger or a rule may change a row on its way in
+	keeps    bool     // a trigger, a rule or a policy may keep a row from being deleted
+	shape    []string // what [shapeOf] found
+
 	// irregular names an index that can reject a row because of another, and by more than equal values in its columns.
 	irregular string
 }
 
-// A foreignKey says that the columns From refer to the columns To of a table, whose name is quoted.
+// A foreignKey says that the columns From refer to the columns To of a table, which is named by its root.
 type foreignKey struct {
 	Table    string
 	From, To []string
@@ -36,21 +42,46 @@ type column struct {
 	fullType string
 	collate  string // a COLLATE clause, if the column takes some different texts to be equal
 	numeric  bool
+	temporal bool // it is a date or a time, or an array or a range of those
 	notNull  bool
 	filled   bool // it has a default
 	serial   bool // and that is different for each row
 	computed bool // it cannot be given a value
 }
 
+// These are bits of pg_trigger.tgtype, for triggers that run for each row.
+const beforeInsert, beforeDelete = 1 | 2 | 4, 1 | 2 | 8
+
+// isGuarded is [table.guarded] for the row c of pg_class.
+const isGuarded = `(relkind = 'p' OR relispartition OR relhastriggers OR relhasrules OR relrowsecurity OR relchecks > 0 OR relhasindex
+	OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''))`
+
+// rootOf returns an expression for [table.root].
+func rootOf(oid string) string {
+	return `(SELECT CASE WHEN nspname = current_schema() THEN relname::text ELSE nspname || '.' || relname END
+		FROM pg_class root JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE root.oid = coalesce(pg_partition_root(` + oid + `), ` + oid + `))`
+}
+
+// shapeOf returns an expression that lists what decides how a table's rows must be checked before a vote. A batch
+// evaluates it again, to see if the table has gained any of that. It has no OID, and so stays the same after a restore or a REINDEX.
+func shapeOf(regclass string) string {
+	return fmt.Sprintf(`ARRAY(WITH tree AS MATERIALIZED (SELECT %[1]s::oid AS relid UNION SELECT p.relid::oid FROM pg_partition_tree(%[1]s) AS p)
+		SELECT 'guarded' FROM pg_class c WHERE c.oid = %[1]s AND %[2]s
+		UNION SELECT substring(pg_get_indexdef(indexrelid) FROM ' USING .*') FROM tree JOIN pg_index ON indrelid = relid
+			WHERE (indisunique OR indisexclusion) AND (indrelid = %[1]s OR NOT (SELECT relispartition FROM pg_class WHERE oid = indexrelid))
+		UNION SELECT 'trigger ' || tgname FROM tree JOIN pg_trigger ON tgrelid = relid WHERE tgtype & %[3]d = %[3]d ORDER BY 1)`, regclass, isGuarded, beforeInsert)
+}
+
 func describeTable(ctx context.Context, conn *pgx.Conn, name string) (*table, error) {
 	t := &table{}
 	var oid uint32
-	err := conn.QueryRow(ctx, `SELECT c.oid, format('%I.%I', nspname, relname),
-			CASE WHEN nspname = current_schema() THEN relname::text ELSE nspname || '.' || relname END,
-			relkind = 'p' OR relispartition OR relhastriggers OR relhasrules OR relrowsecurity OR relchecks > 0 OR relhasindex
-				OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
+	const hasTrigger = `EXISTS (SELECT FROM pg_trigger WHERE tgtype & %[1]d = %[1]d AND (tgrelid = c.oid OR tgrelid IN (SELECT relid FROM pg_partition_tree(c.oid))))`
+	err := conn.QueryRow(ctx, `SELECT c.oid, format('%I.%I', nspname, relname), format('%s%I.%I', CASE relkind WHEN 'r' THEN 'ONLY ' END, nspname, relname),
+			CASE WHEN nspname = current_schema() THEN relname::text ELSE nspname || '.' || relname END, `+rootOf("c.oid")+`, `+isGuarded+`,
+			relhasrules OR `+fmt.Sprintf(hasTrigger, beforeInsert)+`, relhasrules OR relrowsecurity OR `+fmt.Sprintf(hasTrigger, beforeDelete)+`, `+shapeOf("to_regclass($1)")+`
 		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-		WHERE c.oid = to_regclass($1) AND relkind IN ('r', 'p') AND relpersistence = 'p'`, name).Scan(&oid, &t.sql, &t.name, &t.guarded)
+		WHERE c.oid = to_regclass($1) AND relkind IN ('r', 'p') AND relpersistence = 'p'`, name,
+	).Scan(&oid, &t.sql, &t.only, &t.name, &t.root, &t.guarded, &t.rewrites, &t.keeps, &t.shape)
 	if err == pgx.ErrNoRows {
 		return nil, fmt.Errorf("there is no table %q, or it is unlogged or a view", name)
 	} else if err != nil {
@@ -58,19 +89,20 @@ func describeTable(ctx context.Context, conn *pgx.Conn, name string) (*table, er
 	}
 
 	var c column
-	rows, _ := conn.Query(ctx, `SELECT attname, coalesce(nullif(typbasetype, 0), atttypid),
-			format_type(coalesce(nullif(typbasetype, 0), atttypid), -1), format_type(atttypid, atttypmod),
+	rows, _ := conn.Query(ctx, `SELECT attname, atttypid, format_type(atttypid, atttypmod),
 			coalesce((SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation
 				WHERE oid = attcollation AND NOT collisdeterministic), ''),
-			coalesce(nullif(typbasetype, 0), atttypid)::regtype = ANY ('{int2, int4, int8, numeric}'::regtype[]),
 			attnotnull OR typnotnull, atthasdef OR attidentity <> '' OR typdefault IS NOT NULL,
 			attidentity <> '' OR coalesce(pg_get_expr(adbin, adrelid) ~ 'nextval\(|uuid\w*\(\)', false), attgenerated <> '' OR attidentity = 'a'
 		FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
 		WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum`, oid)
-	_, err = pgx.ForEachRow(rows, []any{&c.name, &c.oid, &c.baseType, &c.fullType, &c.collate, &c.numeric, &c.notNull, &c.filled, &c.serial, &c.computed}, func() error {
+	_, err = pgx.ForEachRow(rows, []any{&c.name, &c.oid, &c.fullType, &c.collate, &c.notNull, &c.filled, &c.serial, &c.computed}, func() error {
 		t.columns = append(t.columns, c)
 		return nil
 	})
+	for i := 0; err == nil && i < len(t.columns); i++ {
+		err = t.columns[i].findBase(ctx, conn)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -82,11 +114,11 @@ func describeTable(ctx context.Context, conn *pgx.Conn, name string) (*table, er
 		return nil, err
 	}
 
-	rows, _ = conn.Query(ctx, `SELECT format('%I.%I', nspname, relname),
+	rows, _ = conn.Query(ctx, `SELECT `+rootOf("confrelid")+`,
 			ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = conrelid AND attnum = k) FROM unnest(conkey) AS k),
 			ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = confrelid AND attnum = k) FROM unnest(confkey) AS k)
-		FROM pg_constraint JOIN pg_class c ON c.oid = confrelid JOIN pg_namespace n ON n.oid = relnamespace
-		WHERE conrelid = $1 AND contype = 'f' ORDER BY conname`, oid)
+		FROM pg_constraint con WHERE conrelid = $1 AND contype = 'f'
+		AND NOT EXISTS (SELECT FROM pg_constraint whole WHERE whole.oid = con.conparentid AND whole.conrelid = con.conrelid) ORDER BY conname`, oid)
 	if t.foreign, err = pgx.CollectRows(rows, pgx.RowToStructByPos[foreignKey]); err != nil {
 		return nil, err
 	}
@@ -99,6 +131,30 @@ func describeTable(ctx context.Context, conn *pgx.Conn, name string) (*table, er
 			OR EXISTS (SELECT FROM unnest(indkey::int2[], indcollation::oid[]) AS k (attnum, coll)
 				JOIN pg_attribute a ON a.attrelid = indrelid AND a.attnum = k.attnum JOIN pg_collation c ON c.oid = k.coll
 				WHERE NOT collisdeterministic AND k.coll <> attcollation)))`, oid).Scan(&t.irregular)
+}
+
+// findBase replaces the column's type with the one under all its domains, since a cast to a domain would also cut a value.
+func (c *column) findBase(ctx context.Context, conn *pgx.Conn) error {
+	return conn.QueryRow(ctx, `WITH RECURSIVE within (oid, same) AS (SELECT $1::oid, true UNION
+			SELECT inner_type.* FROM within JOIN pg_type t USING (oid), LATERAL (SELECT t.typbasetype, within.same UNION SELECT t.typelem, false
+				UNION SELECT rngsubtype, false FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
+				UNION SELECT atttypid, false FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0) AS inner_type)
+		SELECT oid, format_type(oid, -1), oid::regtype = ANY ('{int2, int4, int8, numeric}'::regtype[]),
+			EXISTS (SELECT FROM within JOIN pg_type USING (oid) WHERE typcategory = 'D') AND NOT EXISTS (SELECT FROM within JOIN pg_type USING (oid) WHERE typcategory = 'S')
+		FROM within JOIN pg_type USING (oid) WHERE same AND typbasetype = 0`, c.oid).Scan(&c.oid, &c.baseType, &c.numeric, &c.temporal)
+}
+
+// indexOn names an index in which a change to the column could make two rows collide, although they differ in the key.
+// It looks for the column's number in the stored expressions. A generated column may stand for any other.
+func (t *table) indexOn(ctx context.Context, conn *pgx.Conn, name string, key []string) (index string, err error) {
+	err = conn.QueryRow(ctx, `WITH tree AS (SELECT $1::text::regclass::oid AS relid UNION SELECT relid::oid FROM pg_partition_tree($1::text::regclass)),
+		given AS (SELECT attrelid, attnum FROM tree JOIN pg_attribute ON attrelid = relid WHERE attname = $2),
+		changed AS (SELECT * FROM given UNION SELECT adrelid, adnum FROM given JOIN pg_attrdef ON adrelid = attrelid WHERE adbin::text ~ format(':varattno %s ', attnum))
+		SELECT coalesce(min(indexrelid::regclass::text), '') FROM changed JOIN pg_index ON indrelid = attrelid
+		WHERE (attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]) OR concat(indexprs, indpred) ~ format(':varattno (0|%s) ', attnum))
+		AND (indisexclusion OR indisunique AND NOT $3::text[] <@ ARRAY(SELECT a.attname::text FROM pg_attribute a
+			WHERE a.attrelid = indrelid AND a.attnum = ANY ((indkey::int2[])[:indnkeyatts - 1])))`, t.sql, name, key).Scan(&index)
+	return index, err
 }
 
 // find returns the columns with the given names.

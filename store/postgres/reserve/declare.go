@@ -16,7 +16,7 @@ type Counter struct {
 //
 // The row is inserted when the part is reserved, and deleted if the part aborts. So the table's own
 // unique index also keeps out those who write to it directly. While it is held, another part whose
-// row has a foreign key to it gets [keelwright.ErrConflict].
+// row has a foreign key to it, or that takes from it, gets [keelwright.ErrConflict].
 type Unique struct {
 	Table   string
 	Key     []string // the columns of a primary key or a unique index
@@ -62,6 +62,11 @@ type Custom struct {
 	// Confirm takes effect exactly once if the part commits, and Cancel if it aborts. After an error the part
 	// stays held, and the statement is tried again.
 	Confirm, Cancel string
+
+	// Replaces lists other versions of this Custom whose held parts it may finish. A version is another if
+	// an argument's type differs, or the text of Reserve, or that of the first statement to use an argument. The
+	// arguments might then mean something else, so a replica leaves such a part held, with an error that gives the number to list.
+	Replaces []uint32
 }
 
 func (c *Counter) apply(s *settings) { s.declared = append(s.declared, c) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"slices"
 	"strings"
 
@@ -26,17 +27,45 @@ type effect struct {
 	Name   string
 	params []column // what the handler supplies
 
-	Table, Label string
-	Values       []value   // for the params
-	Key          []value   // those that pick out a row
-	Column       string    // a counter's, or the one that says a claim is confirmed
-	Locks        [][]value // unique keys that no two held parts may share
-	Rehearse     bool      // try the insert before voting
+	table     *table
+	Label     string
+	Values    []value   // for the params
+	Key       []value   // those that pick out a row
+	Column    string    // a counter's, or the one that says a claim is confirmed
+	Locks     [][]value // unique keys that no two held parts may share
+	Contested bool      // its table has rows that are inserted only on a commit, and so needs those locks
+	Doubtful  bool      // but they may not cover every collision
 
-	foreign    []foreignKey
-	References []reference // the foreign keys that may lead to a claimed row
+	References []reference // what may lead to a row that another part has claimed
+	Parents    []parent    // and to one that another part of the batch is only trying
 
-	Custom *Custom
+	Custom    *Custom
+	signature uint32 // of a custom effect; it is saved after the arguments of each use
+}
+
+// These give the templates the effect's table. Table is for inserting, and Rows for finding a row.
+
+func (e *effect) Table() string  { return e.table.sql }
+func (e *effect) Rows() string   { return e.table.only }
+func (e *effect) Guarded() bool  { return e.table.guarded }
+func (e *effect) Rewrites() bool { return e.table.rewrites }
+func (e *effect) Keeps() bool    { return e.table.keeps }
+
+// Scope is what the effect's locks are taken in. A table and its partitions share one.
+func (e *effect) Scope() string {
+	if e.table == nil {
+		return e.Label
+	}
+	return e.table.root
+}
+
+// Reshaped is a condition that holds if the table has gained an index or a trigger that the effect does not allow for.
+func (e *effect) Reshaped() string {
+	known := make([]string, len(e.table.shape))
+	for i, item := range e.table.shape {
+		known[i] = literal(item)
+	}
+	return fmt.Sprintf("NOT %s <@ ARRAY[%s]::text[]", shapeOf(literal(e.table.sql)+"::regclass"), strings.Join(known, ", "))
 }
 
 // A customRun is one of a custom effect's statements. If Declined is set, the statement must find a row.
@@ -47,29 +76,6 @@ type customRun struct {
 
 // Run is for the templates, which can pass each other only one value.
 func (e *effect) Run(sql, declined string) customRun { return customRun{e, sql, declined} }
-
-// A reference is a foreign key to a table in which rows are claimed. Each of its values has the name of that table's column.
-type reference struct {
-	Claim  *effect
-	Values []value
-}
-
-// findReferences keeps a part from depending on a row that another holds, and may yet take away.
-func (e *effect) findReferences(all []*effect) {
-	for _, key := range e.foreign {
-		var values []value
-		for n, name := range key.From {
-			if i := slices.IndexFunc(e.params, func(c column) bool { return c.name == name }); i >= 0 {
-				values = append(values, value{Column: identifier(key.To[n]), Stored: e.Values[i].Stored})
-			}
-		}
-		for _, claim := range all {
-			if claim.Kind == "claim" && claim.Table == key.Table && len(values) > 0 {
-				e.References = append(e.References, reference{claim, values})
-			}
-		}
-	}
-}
 
 // A value is one argument of a use.
 type value struct {
@@ -104,7 +110,7 @@ func (c *Counter) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) 
 	if !columns[0].numeric || columns[0].computed {
 		return nil, fmt.Errorf("cannot take from %s.%s, which must be an integer or numeric column that is not generated", t.name, c.Column)
 	}
-	e := &effect{Kind: "take", Table: t.sql, Label: t.name + "." + c.Column, Column: identifier(c.Column)}
+	e := &effect{Kind: "take", table: t, Label: t.name + "." + c.Column, Column: identifier(c.Column)}
 	e.Name = fmt.Sprintf("take %s(%s)", e.Label, strings.Join(c.Key, ","))
 	e.setParams(columns[1:], len(c.Key))
 	return e, t.checkKey(c.Key)
@@ -115,7 +121,7 @@ func (u *Unique) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &effect{Kind: "claim", Table: t.sql, Label: t.name, foreign: t.foreign}
+	e := &effect{Kind: "claim", table: t, Label: t.name}
 	e.Name = fmt.Sprintf("claim %s(%s;%s;%s)", t.name, strings.Join(u.Key, ","), strings.Join(u.Columns, ","), u.Confirmed)
 	given := slices.Concat(u.Key, u.Columns)
 	written := given
@@ -128,6 +134,12 @@ func (u *Unique) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	}
 	if u.Confirmed != "" && columns[len(given)].oid != pgtype.BoolOID {
 		return nil, fmt.Errorf("the column %s of %s must be boolean, to say whether a row is confirmed", u.Confirmed, t.name)
+	}
+	if index, err := t.indexOn(ctx, conn, u.Confirmed, u.Key); err != nil {
+		return nil, err
+	} else if index != "" {
+		return nil, fmt.Errorf("the index %s depends on %s, so two held rows could collide in it when they are confirmed: "+
+			"make it cover the rows that are not confirmed too", index, u.Confirmed)
 	}
 	e.setParams(columns[:len(given)], len(u.Key))
 	e.lockKeys(t, given)
@@ -146,7 +158,7 @@ func (r *Rows) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &effect{Kind: "insert", Table: t.sql, Label: t.name, Rehearse: t.guarded, foreign: t.foreign}
+	e := &effect{Kind: "insert", table: t, Label: t.name}
 	e.Name = fmt.Sprintf("insert %s(%s)", t.name, strings.Join(r.Columns, ","))
 	e.setParams(columns, 0)
 	if unlocked := cmp.Or(t.irregular, e.lockKeys(t, r.Columns)); unlocked != "" {
@@ -186,32 +198,56 @@ func (c *Custom) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 		return nil, errors.New("a Custom needs a Name, and at least one statement")
 	}
 	// A pooler may give each message outside a transaction to a different session, but the caller has begun one.
-	// A parameter has the type that the first statement to use it gives it.
+	// A parameter has the type that the first statement to use it gives it, and the meaning too.
 	var oids []uint32
-	for _, step := range []struct{ name, sql string }{{"Reserve", c.Reserve}, {"Confirm", c.Confirm}, {"Cancel", c.Cancel}} {
+	signature := fnv.New32a()
+	for i, step := range []struct{ name, sql string }{{"Reserve", c.Reserve}, {"Confirm", c.Confirm}, {"Cancel", c.Cancel}} {
 		described, err := conn.PgConn().Prepare(ctx, "", step.sql, oids)
 		if err != nil {
 			return nil, fmt.Errorf("the %s statement of %q: %w", step.name, c.Name, err)
 		}
-		if len(described.ParamOIDs) > len(oids) {
+		if i == 0 || len(described.ParamOIDs) > len(oids) {
 			oids = described.ParamOIDs
+			fmt.Fprintf(signature, "%s %q\n", step.name, strings.Fields(step.sql))
 		}
 	}
 	params := make([]column, len(oids))
 	for i, oid := range oids {
 		p := &params[i]
 		p.name, p.oid = fmt.Sprint("$", i+1), oid
-		if err := conn.QueryRow(ctx, `SELECT format_type($1, -1)`, oid).Scan(&p.baseType); err != nil {
+		if err := conn.QueryRow(ctx, `SELECT format_type($1, -1)`, oid).Scan(&p.fullType); err != nil {
 			return nil, err
 		}
+		if err := p.findBase(ctx, conn); err != nil {
+			return nil, err
+		}
+		fmt.Fprintln(signature, p.baseType)
 	}
 	custom := *c
 	if custom.Declined == "" {
 		custom.Declined = c.Name + " could not be reserved"
 	}
-	e := &effect{Kind: "custom", Name: "custom " + c.Name, Custom: &custom}
+	e := &effect{Kind: "custom", Name: "custom " + c.Name, Custom: &custom, signature: signature.Sum32()}
 	e.setParams(params, 0)
 	return e, nil
+}
+
+// checkUse makes sure that a saved use of a custom effect means to this replica what it meant to the one that reserved it.
+// Its last element is the signature, unless an earlier release saved it: no argument is a JSON number.
+func (e *effect) checkUse(use []any) error {
+	if n := len(use) - 1; n >= 0 {
+		if signature, signed := use[n].(float64); signed {
+			if use = use[:n]; n == len(e.params) && uint32(signature) != e.signature && !slices.Contains(e.Custom.Replaces, uint32(signature)) {
+				return fmt.Errorf("the part was reserved with another version of %s, whose arguments may mean something else: "+
+					"run a replica that has that version, or if this one can finish its parts, add %d to Replaces", e.Name, uint32(signature))
+			}
+		}
+	}
+	if len(use) != len(e.params) {
+		return fmt.Errorf("the part was reserved with a version of %s that has %d arguments, and this one has %d: run a replica that has that version",
+			e.Name, len(use), len(e.params))
+	}
+	return nil
 }
 
 // A builtIn is a declaration that every store has. Its arguments are text.

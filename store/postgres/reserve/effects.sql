@@ -3,7 +3,10 @@ The statements for each kind of declaration, as Go templates whose data is an ef
 keelwright_step in batch.sql, and use its variables. A kind has a template for each step in which it has work:
 
 	reserve, confirm, cancel   make the change for all the parts, or raise an error
-	references                 after a row is inserted or tried, raises an error if it refers to one that another part holds
+	references                 after a row is taken from, inserted or tried, raises an error if that rests on a row which another part holds
+	doubt                      notes if the locks may not keep apart all rows that collide
+	trial                      makes the change that a commit would, to be undone
+	beside                     inserts the rows of every held part, to be undone
 	explain                    after a failed reserve, adds to reasons the parts that could not succeed even alone
 */}}
 
@@ -28,7 +31,7 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 
 {{define "take reserve"}}
 	WITH w AS MATERIALIZED (SELECT {{template "key" .}}, {{template "amount" .}}, {{template "minimum" .}} FROM {{template "uses" .}} GROUP BY {{template "positions" .}}),
-	taken AS (UPDATE {{.Table}} t SET {{.Column}} = t.{{.Column}} - w.amount FROM w WHERE {{template "matches" .}} AND t.{{.Column}} >= w.minimum + w.amount RETURNING 1)
+	taken AS (UPDATE {{.Rows}} t SET {{.Column}} = t.{{.Column}} - w.amount FROM w WHERE {{template "matches" .}} AND t.{{.Column}} >= w.minimum + w.amount RETURNING 1)
 	SELECT (SELECT count(*) FROM w) = (SELECT count(*) FROM taken) INTO ok;
 	IF NOT ok THEN
 		RAISE lock_not_available USING MESSAGE = {{literal .Label}} || ' was changed by another transaction';
@@ -38,7 +41,7 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 {{define "positions"}}{{range $i, $v := .Key}}{{if $i}}, {{end}}{{position $i}}{{end}}{{end}}
 
 {{define "take cancel"}}
-	UPDATE {{.Table}} t SET {{.Column}} = t.{{.Column}} + w.amount
+	UPDATE {{.Rows}} t SET {{.Column}} = t.{{.Column}} + w.amount
 	FROM (SELECT {{template "key" .}}, {{template "amount" .}} FROM {{template "uses" .}} GROUP BY {{template "positions" .}}) AS w WHERE {{template "matches" .}};
 {{end}}
 
@@ -47,59 +50,126 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 	held AS MATERIALIZED (SELECT {{template "key" .}}, {{template "amount" .}} FROM {{template "held uses" .}} GROUP BY {{template "positions" .}}),
 	short AS MATERIALIZED (SELECT w.part, {{template "which" .}} AS which, t.ctid IS NULL AS missing, w.minimum + w.amount - t.{{.Column}} AS lacking,
 			(SELECT held.amount FROM held WHERE {{template "matches held" .}}) AS held
-		FROM w LEFT JOIN {{.Table}} t ON {{template "matches" .}} WHERE (t.{{.Column}} >= w.minimum + w.amount) IS NOT TRUE)
+		FROM w LEFT JOIN {{.Rows}} t ON {{template "matches" .}} WHERE (t.{{.Column}} >= w.minimum + w.amount) IS NOT TRUE)
 	{{template "add reasons"}} FROM (SELECT s.part,
 		CASE WHEN s.lacking <= s.held THEN 'conflict' ELSE 'declined' END AS verdict,
 		s.which || CASE WHEN s.missing THEN ' does not exist' WHEN s.lacking <= s.held THEN ' is held by others just now' ELSE ' is sold out' END AS why
 		FROM short s) AS r;
 {{end}}
 
+{{/* Counts the rows that have the keys of the uses. */}}
+{{define "claimed"}}(SELECT count(*) FROM (SELECT {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}}){{end}}
+
+{{/* An outcome finds the row by the key that was given. So that must lead to this row, and a delete must remove it. */}}
 {{define "claim reserve"}}
+	changed := {{template "claimed" .}};
 	INSERT INTO {{.Table}} ({{template "columns" .}}{{with .Column}}, {{.}}{{end}}) SELECT {{template "values" .}}{{if .Column}}, false{{end}} FROM {{template "uses" .}};
+	IF {{template "claimed" .}} - changed <> (SELECT count(*) FROM {{template "uses" .}}) THEN
+		RAISE data_exception USING MESSAGE = {{literal .Label}} || ' did not store the key as it was given, so no outcome could find the row';
+	END IF;
+	{{- if .Keeps}}
+	BEGIN
+		{{- template "claim cancel" .}}
+		RAISE SQLSTATE 'KW002'; -- undoes the delete
+	EXCEPTION WHEN SQLSTATE 'KW002' OR foreign_key_violation THEN -- a trigger's row may refer to it
+	END;
+	{{- end}}
 {{end}}
 
+{{define "claim trial"}}{{template "claim confirm" .}}{{end}}
+
 {{define "claim confirm"}}{{if .Column}}
-	UPDATE {{.Table}} t SET {{.Column}} = true FROM (SELECT {{template "key" .}} FROM {{template "uses" .}}) AS w WHERE {{template "matches" .}};
+	UPDATE {{.Rows}} t SET {{.Column}} = true FROM (SELECT {{template "key" .}} FROM {{template "uses" .}}) AS w WHERE {{template "matches" .}};
+	IF EXISTS (SELECT FROM (SELECT {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}} WHERE t.{{.Column}} IS NOT TRUE) THEN
+		RAISE data_exception USING MESSAGE = 'a rule, a trigger or a policy of ' || {{literal .Label}} || ' keeps a claimed row from being confirmed';
+	END IF;
 {{end}}{{end}}
 
 {{define "claim cancel"}}
-	DELETE FROM {{.Table}} t USING (SELECT {{template "key" .}} FROM {{template "uses" .}}) AS w WHERE {{template "matches" .}};
+	DELETE FROM {{.Rows}} t USING (SELECT {{template "key" .}} FROM {{template "uses" .}}) AS w WHERE {{template "matches" .}};
+	IF {{template "claimed" .}} > 0 THEN
+		RAISE data_exception USING MESSAGE = 'a rule, a trigger or a policy of ' || {{literal .Label}} || ' keeps an abort from deleting a claimed row';
+	END IF;
 {{end}}
 
 {{define "claim explain"}}
 	WITH held AS MATERIALIZED (SELECT {{template "key" .}} FROM {{template "held uses" .}}),
 	taken AS MATERIALIZED (SELECT w.part, {{template "which" .}} AS which, EXISTS (SELECT FROM held WHERE {{template "matches held" .}}) AS held
-		FROM (SELECT uses.part, {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Table}} t ON {{template "matches" .}})
+		FROM (SELECT uses.part, {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}})
 	{{template "add reasons"}} FROM (SELECT s.part,
 		CASE WHEN s.held THEN 'conflict' ELSE 'declined' END AS verdict,
 		s.which || CASE WHEN s.held THEN ' is held by another just now' ELSE ' is taken' END AS why FROM taken s) AS r;
 {{end}}
 
-{{/* Assigning to variables of the columns' types makes the same checks as the insert will. */}}
-{{define "insert reserve"}}{{if not .Rehearse}}
-	DECLARE
-		{{- range $i, $v := .Values}}
-		v{{$i}} {{.Type}};
-		{{- end}}
-	BEGIN
-		FOR {{range $i, $v := .Values}}{{if $i}}, {{end}}v{{$i}}{{end}} IN SELECT {{template "values" .}} FROM {{template "uses" .}} LOOP
-		END LOOP;
-	END;
+{{/* Assigning to variables of the full types makes the same checks as an insert does. A cast would cut a value that is too long. */}}
+{{define "check types"}}{{if .Values}}
+	FOR one IN SELECT * FROM {{template "uses" .}} LOOP
+		DECLARE
+			{{- range $i, $v := .Values}}
+			v{{$i}} {{.Type}} := (one.u ->> {{$i}})::{{.BaseType}};
+			{{- end}}
+		BEGIN
+		END;
+	END LOOP;
 {{end}}{{end}}
+
+{{define "insert reserve"}}{{if not .Guarded}}{{template "check types" .}}{{end}}{{end}}
+
+{{define "doubt"}}{{if .Contested}}
+	doubtful := doubtful OR {{if .Doubtful}}true{{else}}{{.Reshaped}}{{end}};
+{{end}}{{end}}
+
+{{/* Counts the rows that have the values which the uses have locked. */}}
+{{define "locked"}}0{{range .Locks}} + (SELECT count(*) FROM (SELECT DISTINCT {{range $i, $v := .}}{{if $i}}, {{end}}{{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" $}}) AS w
+	JOIN {{$.Rows}} t ON {{range $i, $v := .}}{{if $i}} AND {{end}}t.{{.Column}} = w.k{{$i}}{{end}}){{end}}{{end}}
+
+{{/*
+The rows of a batch are tried together. If one part's refers to another's, the error has the parts tried one by one.
+If a trigger changes a value that is locked, the lock is not on what the commit will store.
+*/}}
+{{define "insert trial"}}
+	{{- range .Parents}}
+	IF EXISTS (WITH ours AS MATERIALIZED (SELECT uses.part{{range $i, $v := .From}}, {{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" $}}),
+		theirs AS MATERIALIZED (SELECT uses.part{{range $i, $v := .To}}, {{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" .Insert}})
+		SELECT FROM ours JOIN theirs ON ours.part <> theirs.part{{range $i, $v := .From}} AND ours.k{{$i}} = theirs.k{{$i}}{{end}}) THEN
+		RAISE lock_not_available;
+	END IF;
+	{{- end}}
+	IF {{.Guarded}} OR doubtful THEN
+		{{- if .Rewrites}}
+		changed := {{template "locked" .}};
+		{{- end}}
+		{{- template "insert confirm" .}}
+		{{- if .Rewrites}}
+		doubtful := doubtful OR {{template "locked" .}} - changed <> 0{{range .Locks}}
+			+ (SELECT count(*) FROM {{template "uses" $}} WHERE {{range $i, $v := .}}{{if $i}} AND {{end}}{{.SQL}} IS NOT NULL{{end}}){{end}}
+			{{- range .Locks}} OR EXISTS (SELECT FROM {{template "uses" $}} WHERE {{range $i, $v := .}}{{if $i}} OR {{end}}{{.SQL}} IS NULL{{end}}){{end}};
+		{{- end}}
+		{{- template "references" .}}
+	END IF;
+{{end}}
+
+{{define "insert beside"}}
+	INSERT INTO {{.Table}} ({{template "columns" .}}) SELECT {{template "values" .}} FROM {{template "held uses" .}};
+{{end}}
 
 {{define "insert confirm"}}
 	INSERT INTO {{.Table}} ({{template "columns" .}}) SELECT {{template "values" .}} FROM {{template "uses" .}};
 {{end}}
 
-{{define "custom reserve"}}{{template "run" .Run .Custom.Reserve .Custom.Declined}}{{end}}
+{{define "custom reserve"}}{{template "check types" .}}{{template "run" .Run .Custom.Reserve .Custom.Declined}}{{end}}
 {{define "custom confirm"}}{{template "run" .Run .Custom.Confirm ""}}{{end}}
 {{define "custom cancel"}}{{template "run" .Run .Custom.Cancel ""}}{{end}}
 
+{{/* In a batch, currval could give another part's value. It fails instead, and the parts are then run one by one. */}}
 {{define "run"}}{{if .SQL}}
 	FOR one IN SELECT * FROM {{template "uses" .Effect}} LOOP
+		IF cardinality(parts) > 1 THEN
+			DISCARD SEQUENCES;
+		END IF;
 		running := one.part;
 		running_since := clock_timestamp();
-		EXECUTE {{literal .SQL}}{{range $i, $v := .Effect.Values}}{{if $i}},{{else}} USING{{end}} (one.u ->> {{$i}})::{{.BaseType}}{{end}};
+		EXECUTE {{literal .SQL}}{{range $i, $v := .Effect.Values}}{{if $i}},{{else}} USING{{end}} (one.u ->> {{$i}})::{{.BaseType}}::{{.Type}}{{end}};
 		{{- with .Declined}}
 		GET DIAGNOSTICS changed = ROW_COUNT;
 		IF changed = 0 THEN
@@ -130,7 +200,7 @@ equal. Two different values could share one, which would only cost a retry. A ke
 */}}
 {{define "lock keys"}}(
 	{{- range $i, $key := .Locks}}{{if $i}} UNION {{end}}SELECT DISTINCT uses.part,
-		hash_record_extended(ROW({{literal $.Label}}::text{{range .}}, {{literal .Column}}::text, {{.Stored}}{{end}}), 0) AS key
+		hash_record_extended(ROW({{literal $.Scope}}::text{{range .}}, {{literal .Column}}::text, {{.Stored}}{{end}}), 0) AS key
 		FROM {{template "uses" $}} WHERE {{range $j, $v := .}}{{if $j}} AND {{end}}{{.SQL}} IS NOT NULL{{end}}
 	{{- end}}) AS w
 {{- end}}
@@ -144,12 +214,12 @@ equal. Two different values could share one, which would only cost a retry. A ke
 		FROM {{template "lock keys" .}} WHERE EXISTS (SELECT FROM keelwright_locks l WHERE l.key = w.key OFFSET 0)) AS r;
 {{end}}{{end}}
 
-{{/* The insert has locked the rows that it refers to, so none of them can be cancelled between it and this check. */}}
+{{/* The statement has locked the rows that it relies on, so none of them can be cancelled between it and this check. */}}
 {{define "references"}}{{range .References}}
 	IF EXISTS (WITH w AS MATERIALIZED (SELECT uses.part, {{template "key" .Claim}} FROM {{template "held uses" .Claim}}),
 		ours AS MATERIALIZED (SELECT uses.part{{range $i, $v := .Values}}, {{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" $}})
-		SELECT FROM w JOIN {{.Claim.Table}} t ON {{template "matches" .Claim}}
+		SELECT FROM w JOIN {{.Claim.Rows}} t ON {{template "matches" .Claim}}
 		JOIN ours ON ours.part <> w.part{{range $i, $v := .Values}} AND t.{{.Column}} = ours.k{{$i}}{{end}}) THEN
-		RAISE lock_not_available USING MESSAGE = {{literal $.Label}} || ' refers to a row of ' || {{literal .Claim.Label}} || ' that is held by another just now';
+		RAISE lock_not_available USING MESSAGE = {{literal $.Label}} || ' needs a row of ' || {{literal .Claim.Label}} || ' that is held by another just now';
 	END IF;
 {{end}}{{end}}

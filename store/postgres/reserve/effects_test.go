@@ -360,3 +360,114 @@ func TestNoPartRefersToARowThatAnotherHolds(t *testing.T) {
 	h.ok(h.commit(1), h.prepare(5, order{Ref: "cargo and cabin"}), h.prepare(6, order{Ref: "cargo and cabin"}), h.commit(5), h.commit(6))
 	h.wantNumber(`SELECT (SELECT count(*) FROM cargo) + (SELECT count(*) FROM cabins)`, 6)
 }
+
+// One part claims a voyage with its stock, and another takes from that row while the claim is held. The
+// claim is aborted and made again, as Client.Commit does after a conflict in some other service.
+func TestACommittedTakeIsNotLostWithARowThatAnotherPartHadClaimed(t *testing.T) {
+	for _, outcome := range []string{"commits", "aborts"} {
+		t.Run("the take "+outcome, func(t *testing.T) {
+			h := newHarbor(t)
+			h.Do(`CREATE TABLE voyages (code text PRIMARY KEY, free int NOT NULL)`)
+			voyages := &reserve.Unique{Table: "voyages", Key: []string{"code"}, Columns: []string{"free"}}
+			free := &reserve.Counter{Table: "voyages", Column: "free", Key: []string{"code"}}
+			h.store = h.open(func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
+				if string(req.Payload) == "open" {
+					hold.Claim(voyages, "v1", 10)
+				} else {
+					hold.Take(free, 4, "v1")
+				}
+				return nil
+			}, voyages, free)
+
+			h.ok(h.send(1, "open"))
+			if err := h.send(2, "book"); errors.Is(err, conflict) {
+				return // as for a foreign key to a claimed row
+			} else if err != nil {
+				t.Fatal(err)
+			}
+			h.ok(h.abort(1), h.send(3, "open"), h.commit(3))
+			sold := int64(0)
+			if outcome == "commits" {
+				h.ok(h.commit(2))
+				sold = 4
+			} else {
+				h.ok(h.abort(2))
+			}
+			if left := h.Number(`SELECT free FROM voyages`); left+sold != 10 {
+				t.Errorf("a voyage of 10 slots has sold %d and has %d free", sold, left)
+			}
+		})
+	}
+}
+
+func TestATakeWaitsForAClaimInAPartitionOfItsTable(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`CREATE TABLE voyages (code text PRIMARY KEY, free int) PARTITION BY LIST (code)`, `CREATE TABLE others PARTITION OF voyages DEFAULT`)
+	voyages := &reserve.Unique{Table: "others", Key: []string{"code"}, Columns: []string{"free"}}
+	free := &reserve.Counter{Table: "voyages", Column: "free", Key: []string{"code"}}
+	h.serve(func(hold *reserve.Hold, what string) {
+		if what == "open" {
+			hold.Claim(voyages, "v1", 10)
+		}
+		hold.Take(free, 4, "v1")
+	}, voyages, free)
+	h.ok(h.send(1, "open")) // a part may take from its own claim
+	h.want(h.send(2, "book"), conflict, "held by another")
+	h.ok(h.commit(1), h.send(2, "book"), h.commit(2))
+	h.wantNumber(`SELECT free FROM voyages`, 2)
+}
+
+// A plain INSERT refuses a value that is too long for its column.
+func TestAValueThatIsTooLongForItsDomainIsNotCut(t *testing.T) {
+	custom := &reserve.Custom{Name: "call", Reserve: `INSERT INTO calls (port) VALUES ($1)`}
+	later := &reserve.Custom{Name: "later", Confirm: custom.Reserve}
+	rows := &reserve.Rows{Table: "calls", Columns: []string{"hub"}}
+	for name, use := range map[string]func(*reserve.Hold, string){
+		"Run":     func(hold *reserve.Hold, code string) { hold.Run(custom, code) },
+		"Confirm": func(hold *reserve.Hold, code string) { hold.Run(later, code) },
+		"Insert":  func(hold *reserve.Hold, code string) { hold.Insert(rows, code) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarbor(t)
+			h.Do(`CREATE DOMAIN locode AS varchar(5)`, `CREATE DOMAIN hub AS locode`, `CREATE TABLE calls (port locode, hub hub)`)
+			h.store = h.open(func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
+				use(hold, string(req.Payload))
+				return nil
+			}, custom, later, rows)
+			h.ok(h.send(1, "NLRTM"), h.commit(1))
+			if h.send(2, "NOOSL-2") == nil {
+				t.Errorf("NOOSL-2 got a vote, Commit returned %v, and %d row says NOOSL", h.commit(2), h.Number(`SELECT count(*) FROM calls WHERE 'NOOSL' IN (port, hub)`))
+			}
+		})
+	}
+}
+
+func TestAnOutcomeLeavesATableThatInheritsAlone(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`CREATE TABLE old_berths () INHERITS (berths)`, `INSERT INTO old_berths VALUES ('oslo', '2030-01-02', 'fram', false)`,
+		`CREATE TABLE old_vessels () INHERITS (vessels)`)
+	berth := order{Vessel: "aurora", Slots: 1, Port: "oslo", Day: "2030-01-02"}
+	h.ok(h.prepare(1, berth))
+	h.Do(`INSERT INTO old_vessels VALUES ('aurora', 0)`)
+	h.ok(h.abort(1))
+	h.wantNumber(`SELECT count(*) FROM old_berths`, 1)
+	h.wantNumber(`SELECT free FROM old_vessels`, 0)
+	h.ok(h.prepare(2, berth), h.commit(2))
+	h.wantNumber(`SELECT count(*) FROM old_berths WHERE NOT confirmed`, 1)
+}
+
+// Each change is made for all the parts of a batch before the next.
+func TestCurrvalGivesAPartItsOwnValue(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`CREATE TABLE orders (id serial, ref text)`, `CREATE TABLE lines (order_id int, ref text)`,
+		`CREATE FUNCTION this_order() RETURNS bigint LANGUAGE sql AS $$ SELECT currval('orders_id_seq') $$`)
+	orders := &reserve.Rows{Table: "orders", Columns: []string{"ref"}}
+	line := &reserve.Custom{Name: "line", Confirm: `INSERT INTO lines VALUES (this_order(), $1)`}
+	h.serve(func(hold *reserve.Hold, ref string) {
+		hold.Insert(orders, ref)
+		hold.Run(line, ref)
+	}, orders, line)
+	h.ok(h.send(1, "a"), h.send(2, "b"))
+	h.ok(h.together(func() error { return h.commit(1) }, func() error { return h.commit(2) })...)
+	h.wantNumber(`SELECT count(*) FROM orders o JOIN lines l ON l.order_id = o.id AND l.ref = o.ref`, 2)
+}

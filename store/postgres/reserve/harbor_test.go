@@ -1,11 +1,14 @@
 package reserve_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
@@ -20,8 +23,17 @@ type harbor struct {
 	store *reserve.Store
 }
 
+// Tests that mostly sleep are parallel. Those run after all that crash the server or look at its sessions.
+var makingDatabase sync.Mutex
+
+func emptyHarbor(t *testing.T) *harbor {
+	makingDatabase.Lock()
+	defer makingDatabase.Unlock()
+	return &harbor{Database: dialect.Database(t), t: t}
+}
+
 func newHarbor(t *testing.T) *harbor {
-	h := &harbor{Database: dialect.Database(t), t: t}
+	h := emptyHarbor(t)
 	h.Do(harborTables, `INSERT INTO vessels VALUES ('aurora', 10), ('borealis', 1000)`, `INSERT INTO accounts VALUES ('acme', 500)`)
 	h.store = h.open(book, slots, berths, bookings, charge)
 	return h
@@ -48,6 +60,30 @@ func part(n int) keelwright.Part { return sqltest.Request(uint32(n), "").Part }
 func (h *harbor) prepare(n int, o order) error { return h.store.Prepare(h.t.Context(), request(n, o)) }
 func (h *harbor) commit(n int) error           { return h.store.Commit(h.t.Context(), part(n)) }
 func (h *harbor) abort(n int) error            { return h.store.Abort(h.t.Context(), part(n)) }
+
+// send prepares a part whose payload is not an order.
+func (h *harbor) send(n int, payload string) error {
+	return h.store.Prepare(h.t.Context(), sqltest.Request(uint32(n), payload))
+}
+
+// serve replaces the store with one whose handler is given the payload as text.
+func (h *harbor) serve(use func(hold *reserve.Hold, payload string), opts ...reserve.Option) {
+	h.t.Helper()
+	h.store = h.open(func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
+		use(hold, string(req.Payload))
+		return nil
+	}, opts...)
+}
+
+// within reports whether the condition comes to hold in time.
+func within(limit time.Duration, ok func() bool) bool {
+	for giveUp := time.Now().Add(limit); !ok(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			return false
+		}
+	}
+	return true
+}
 
 // errFailed stands for an error that is neither a decline nor a conflict.
 var errFailed = errors.New("a failure")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,7 +43,7 @@ func newHold(p *program, service string) *Hold {
 // A use is one call of a Hold's method.
 type use struct {
 	effect *effect
-	args   []byte // a JSON array of strings and nulls
+	args   []byte // a JSON array of strings and nulls, and then any signature
 }
 
 // Take takes n from the row that has the key. If that would leave less than the counter's minimum, the
@@ -106,6 +107,9 @@ func (h *Hold) add(d declaration, numbers []int64, values []any) {
 	for _, n := range numbers {
 		args = append(appendNumber(args, n), ',')
 	}
+	if e.Custom != nil {
+		args = strconv.AppendUint(args, uint64(e.signature), 10)
+	}
 	h.text = append(bytes.TrimSuffix(args, []byte(",")), ']')
 	h.uses = append(h.uses, use{e, h.text[start:]})
 }
@@ -145,7 +149,7 @@ func appendValue(out []byte, c column, value any) ([]byte, error) {
 	// pgx takes about a microsecond to choose an encoder, so the commonest cases go round it.
 	switch v := value.(type) {
 	case string:
-		return appendText(out, v)
+		return appendText(out, c, v)
 	case int, int32, int64:
 		if c.numeric {
 			return appendNumber(out, reflect.ValueOf(v).Int()), nil
@@ -162,10 +166,16 @@ func appendValue(out []byte, c column, value any) ([]byte, error) {
 	case text == nil:
 		return append(out, "null"...), nil
 	}
-	return appendText(out, string(text))
+	return appendText(out, c, string(text))
 }
 
-func appendText(out []byte, text string) ([]byte, error) {
+// relativeTime finds the words that PostgreSQL reads as a different time whenever it reads them.
+var relativeTime = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
+
+func appendText(out []byte, c column, text string) ([]byte, error) {
+	if c.temporal && relativeTime.MatchString(text) {
+		return nil, fmt.Errorf("%q would mean another time when the outcome is applied, so give the time itself", text)
+	}
 	if !validText(text) {
 		return nil, errors.New("it is not valid UTF-8, or has a zero byte")
 	}

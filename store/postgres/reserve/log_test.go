@@ -1,11 +1,16 @@
 package reserve_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
@@ -204,4 +209,31 @@ func TestARowOfAnySizeFitsItsTable(t *testing.T) {
 		INSERT INTO keelwright_log VALUES (n, 1, 1, false, small, ARRAY[decode(repeat('00', n), 'hex')], small);
 		INSERT INTO keelwright_reserved VALUES (n, small, small, ARRAY[to_jsonb(repeat('x', n))]);
 	END LOOP; END $$`)
+}
+
+// A replica reads the log in pages, and has a second for each.
+func TestARestartedReplicaFindsItsPartsHoweverLargeTheyAre(t *testing.T) {
+	const held, size = 4000, 60 << 10
+	h := newHarbor(t)
+	h.Do(`CREATE TABLE manifests (body text)`)
+	t.Cleanup(func() { h.Do(`TRUNCATE keelwright_reserved`) })
+	manifests := &reserve.Rows{Table: "manifests", Columns: []string{"body"}}
+	keep := func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
+		hold.Insert(manifests, string(req.Payload))
+		return nil
+	}
+	h.store = h.open(keep, manifests)
+	var preparing errgroup.Group
+	preparing.SetLimit(64)
+	body := strings.Repeat("x", size)
+	for n := range held {
+		preparing.Go(func() error { return h.send(n, body) })
+	}
+	h.ok(preparing.Wait(), h.store.Close())
+
+	restarted := h.open(keep, manifests)
+	var err error
+	if !within(20*time.Second, func() bool { _, err = restarted.Held(t.Context()); return err == nil }) {
+		t.Errorf("for 20 s the restarted store could not list its %d parts: %v", held, err)
+	}
 }

@@ -138,14 +138,20 @@ func (r *reservation) check(p *program) error {
 	if r.names != nil {
 		return nil
 	}
-	var uses map[string]json.RawMessage
+	var uses map[string][][]any
 	if err := json.Unmarshal(r.effects, &uses); err != nil {
 		return fmt.Errorf("reading what the part has reserved: %w", err)
 	}
 	names := make([]string, 0, len(uses))
-	for name := range uses {
-		if !p.named[name] {
+	for name, each := range uses {
+		e := p.named[name]
+		if e == nil {
 			return fmt.Errorf("the part was reserved with a declaration that this replica does not have: %s", name)
+		}
+		if e.Custom != nil && len(each) > 0 { // one replica wrote them all
+			if err := e.checkUse(each[0]); err != nil {
+				return err
+			}
 		}
 		names = append(names, name)
 	}

@@ -9,8 +9,11 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
-// pageRows bounds the rows of the log in one answer.
-const pageRows = 256
+// These bound one answer, which has the same time limit as a batch. It ends with the batch that takes its reservations past pageBytes.
+const (
+	pageRows  = 256
+	pageBytes = 4 << 20
+)
 
 // follow takes in the rows that other replicas have written, or that this one wrote without hearing the answer.
 // After an error the mirror must not be used. Numbers have 8 bytes, and arrays are in PostgreSQL's binary format:

@@ -44,9 +44,25 @@ type op struct {
 	key         *keelwright.ClaimKey
 	floors      []keelwright.Epoch
 
+	late   bool // a batch with it has run out of time
 	answer *answer
 	held   []keelwright.Part // the list
 	done   func(error)
+}
+
+// finishes reports whether the op finishes what has begun, or begins more.
+func (o *op) finishes() bool {
+	return o.isOutcome() || o.kind == recoverOp || o.kind == listOp || o.kind == forgetOp
+}
+
+func (o *op) isOutcome() bool { return o.kind == commitOp || o.kind == abortOp }
+
+// conclude ends the op, given the error of its batch.
+func (o *op) conclude(err error) {
+	if err == nil {
+		err = o.result()
+	}
+	o.done(err)
 }
 
 // An answer is what the mirror or batch.sql says of an op.

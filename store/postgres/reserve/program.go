@@ -26,13 +26,13 @@ type program struct {
 	hash        string
 	source      string
 	declared    map[declaration]*effect
-	named       map[string]bool // the effects' names
+	named       map[string]*effect
 	lockTimeout string
 }
 
 // compile checks the declarations against the database, and generates their routines.
 func compile(ctx context.Context, conn *pgx.Conn, set settings) (*program, error) {
-	p := &program{declared: map[declaration]*effect{}, named: map[string]bool{}, lockTimeout: strconv.FormatInt(set.lockTimeout.Milliseconds(), 10)}
+	p := &program{declared: map[declaration]*effect{}, named: map[string]*effect{}, lockTimeout: strconv.FormatInt(set.lockTimeout.Milliseconds(), 10)}
 	var schemas []string
 	if err := conn.QueryRow(ctx, `SELECT current_schemas(false)::text[]`).Scan(&schemas); err != nil {
 		return nil, err
@@ -59,15 +59,9 @@ func compile(ctx context.Context, conn *pgx.Conn, set settings) (*program, error
 		} else {
 			return nil, fmt.Errorf("two different declarations are both %q", e.Name)
 		}
-		p.declared[d], p.named[e.Name] = e, true
+		p.declared[d], p.named[e.Name] = e, e
 	}
-	// A claimed row is in its table's indexes at once. It needs locks only against rows that are not yet.
-	for _, e := range effects {
-		if e.Kind == "claim" && !slices.ContainsFunc(effects, func(o *effect) bool { return o.Kind == "insert" && o.Table == e.Table }) {
-			e.Locks = nil
-		}
-		e.findReferences(effects)
-	}
+	relate(effects)
 
 	data := templateData{Schema: p.schema, SearchPath: strings.Join(schemas, ", "), Effects: effects}
 	text, err := render(data)
@@ -99,6 +93,15 @@ func (templateData) Slow() float64 { return slowBatch.Seconds() }
 // Page is [pageRows].
 func (templateData) Page() int { return pageRows }
 
+// PageBytes is [pageBytes].
+func (templateData) PageBytes() int { return pageBytes }
+
+// LastMark is the highest key of keelwright_locks that is taken for a mark.
+func (templateData) LastMark() int64 { return 1<<40 - 1 }
+
+// Unsynced is [unsynced].
+func (templateData) Unsynced() string { return unsynced }
+
 // Parameters are those of keelwright_batch.
 func (templateData) Parameters() []parameter { return new(arguments).parameters() }
 
@@ -109,9 +112,14 @@ func (d templateData) Backward() []*effect {
 	return backward
 }
 
-// Rehearsed returns the inserts to try before voting. They are tried together, since one row may refer to another.
+// Rehearsed returns the effects whose commits may be tried before voting. They are tried together, since one row may refer to another.
 func (d templateData) Rehearsed() []*effect {
-	return slices.DeleteFunc(slices.Clone(d.Effects), func(e *effect) bool { return !e.Rehearse })
+	return slices.DeleteFunc(slices.Clone(d.Effects), func(e *effect) bool { return !e.Contested && (e.Kind != "claim" || e.Column == "") })
+}
+
+// HasCustom reports whether any effect has statements of the application's own.
+func (d templateData) HasCustom() bool {
+	return slices.ContainsFunc(d.Effects, func(e *effect) bool { return e.Custom != nil })
 }
 
 func render(data templateData) (string, error) {

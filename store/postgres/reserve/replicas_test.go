@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -122,4 +123,64 @@ func breakBatches(proxy *localdb.Proxy, stop <-chan struct{}, broken *atomic.Int
 			return
 		}
 	}
+}
+
+// The next release adds an argument under the same name.
+func TestAReplicaDoesNotFinishAPartWithOtherArguments(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`ALTER TABLE accounts ADD currency text NOT NULL DEFAULT 'EUR'`)
+	h.ok(h.prepare(1, order{Vessel: "aurora", Slots: 1, Account: "acme"}))
+
+	next := &reserve.Custom{ // the next release
+		Name:    "charge",
+		Reserve: `UPDATE accounts SET pending = pending + $2 WHERE name = $1 AND currency = $3 AND balance - pending >= $2`,
+		Confirm: `UPDATE accounts SET pending = pending - $2, balance = balance - $2 WHERE name = $1 AND currency = $3`,
+		Cancel:  `UPDATE accounts SET pending = pending - $2 WHERE name = $1 AND currency = $3`,
+	}
+	if h.open(book, slots, berths, bookings, next).Commit(t.Context(), part(1)) != nil {
+		h.ok(h.commit(1)) // it was left for a replica that can
+	}
+	if balance, pending := h.Number(`SELECT balance FROM accounts`), h.Number(`SELECT pending FROM accounts`); balance != 400 || pending != 0 {
+		t.Errorf("a charge of 100 has committed, and an account of 500 has a balance of %d with %d pending", balance, pending)
+	}
+}
+
+func TestAReplicaDoesNotFinishAPartWhoseArgumentsMeanSomethingElse(t *testing.T) {
+	const transfer = `UPDATE accounts SET balance = balance + CASE name WHEN $1 THEN -$3::int WHEN $2 THEN $3 ELSE 0 END`
+	const check = `SELECT FROM accounts a, accounts b WHERE a.name = $1 AND b.name = $2 AND a.balance >= $3::int`
+	swap := strings.NewReplacer("$1", "$2", "$2", "$1").Replace
+	for name, c := range map[string]struct {
+		old, next reserve.Custom
+		same      bool
+	}{
+		"two have changed places":          {reserve.Custom{Reserve: check, Confirm: transfer}, reserve.Custom{Reserve: swap(check), Confirm: swap(transfer)}, false},
+		"and there is no Reserve":          {reserve.Custom{Confirm: transfer}, reserve.Custom{Confirm: swap(transfer)}, false},
+		"one has another type":             {reserve.Custom{Confirm: transfer}, reserve.Custom{Confirm: strings.Replace(transfer, "::int", "::numeric", 1)}, false},
+		"control: Confirm has been mended": {reserve.Custom{Reserve: check, Confirm: transfer + " / 0"}, reserve.Custom{Reserve: "\n" + check, Confirm: transfer}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarbor(t)
+			h.Do(`INSERT INTO accounts VALUES ('port', 0)`)
+			c.old.Name, c.next.Name = "transfer", "transfer"
+			h.serve(func(hold *reserve.Hold, _ string) { hold.Run(&c.old, "acme", "port", 100) }, &c.old)
+			h.ok(h.send(1, ""))
+			if err := h.open(book, &c.next).Commit(t.Context(), part(1)); !c.same {
+				h.want(err, errFailed, "another version of custom transfer")
+				var version uint32
+				_, err = fmt.Sscan(err.Error()[strings.LastIndex(err.Error(), "add ")+len("add "):], &version)
+				mended := reserve.Custom{Name: "transfer", Confirm: transfer + " WHERE true", Replaces: []uint32{version}}
+				h.ok(err, h.open(book, &mended).Commit(t.Context(), part(1)))
+			}
+			h.wantNumber(`SELECT balance FROM accounts WHERE name = 'port'`, 100)
+		})
+	}
+}
+
+// Such a part has only its arguments, and nothing that says which version reserved it.
+func TestAPartThatAnEarlierReleaseReservedIsFinished(t *testing.T) {
+	h := newHarbor(t)
+	h.ok(h.prepare(1, order{Vessel: "aurora", Slots: 1, Account: "acme"}))
+	h.Do(`UPDATE keelwright_reserved SET effects[1] = jsonb_set(effects[1], '{custom charge}', '[["acme", "100"]]')`)
+	h.ok(h.replica().Commit(t.Context(), part(1)))
+	h.wantNumber(`SELECT balance FROM accounts`, 400)
 }

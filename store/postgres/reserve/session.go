@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -28,7 +29,10 @@ const (
 	maxTries = 20
 
 	queryCanceled = "57014"
-	slowPartState = "KW003" // batch.sql raises it
+
+	// batch.sql raises these.
+	slowPartState     = "KW003"
+	slowOutcomesState = "KW004"
 )
 
 // With glibc, a server gives its heap back to the kernel after each batch, and faults it in again for the next. That
@@ -36,20 +40,27 @@ const (
 const (
 	keepHeap      = `SELECT length(repeat(repeat('x', 1000), 4000))`
 	keepHeapEvery = 10_000
+	keepHeapAfter = 100 // it takes a round trip, which the first batches after a broken connection must not wait for
+)
+
+// These say that a batch was rolled back because it ran out of time, and whether its outcomes were what took it.
+var (
+	errOutOfTime    = errors.New("reserve: the batch ran out of time")
+	errSlowOutcomes = errors.New("reserve: applying the outcome took too long, so look for a slow trigger or statement, or a foreign key with no index")
 )
 
 // A slowPartError says that a batch was rolled back because it ran out of time in this part's custom statement.
 type slowPartError struct{ part keelwright.Part }
 
 func (*slowPartError) Error() string {
-	return fmt.Sprintf("reserve: a custom statement was cancelled, or ran past the batch's limit of %v", batchLimit)
+	return "reserve: a custom statement was cancelled, or ran past the batch's time limit"
 }
 
 // A session is the connection that batches are sent on, and the copy of the log that they are worked out from.
 type session struct {
-	config          *pgx.ConnConfig
-	program         *program
-	limitTime, call string
+	config  *pgx.ConnConfig
+	program *program
+	call    string
 
 	conn    *pgconn.PgConn // nil until it is needed
 	batches int            // sent on it
@@ -60,12 +71,11 @@ type session struct {
 
 func newSession(config *pgx.ConnConfig, p *program) *session {
 	s := &session{config: config, program: p, mirror: newMirror(),
-		limitTime: fmt.Sprintf("SELECT set_config('statement_timeout', '%d', true)", batchLimit.Milliseconds()),
-		call:      fmt.Sprintf("CALL %s.keelwright_batch_%s(", p.schema, p.hash)}
-	for i := range s.parameters() {
+		call: fmt.Sprintf("CALL %s.keelwright_batch_%s(", p.schema, p.hash)}
+	for i := range len(s.parameters()) + 1 { // and the time limit
 		s.call += fmt.Sprintf("$%d, ", i+1)
 	}
-	s.call += "NULL, NULL, NULL)"
+	s.call += "'{0}', NULL, NULL, NULL)"
 	return s
 }
 
@@ -79,7 +89,7 @@ const (
 
 // run does a batch, usually in one round trip, and fills in its answers. After an error it may or may not have taken effect.
 // It returns how long the server worked on it, if that was slow.
-func (s *session) run(ctx context.Context, batch []*op) (worked time.Duration, _ error) {
+func (s *session) run(ctx context.Context, batch []*op, limit time.Duration) (worked time.Duration, _ error) {
 	for tries := 0; tries < maxTries; {
 		// A replica that is far behind only reads, which takes no lock.
 		reading, ops := s.mirror.behind, batch
@@ -89,9 +99,9 @@ func (s *session) run(ctx context.Context, batch []*op) (worked time.Duration, _
 			tries++
 		}
 		s.decide(s.mirror, s.program, ops, tries == 1 && !reading)
-		verdict, news, answers, err := s.exchange(ctx, s.encode())
-		if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == queryCanceled {
-			return batchLimit, err
+		verdict, news, answers, err := s.exchange(ctx, s.encode(), limit)
+		if errors.Is(err, errOutOfTime) || errors.Is(err, errSlowOutcomes) {
+			return limit, err
 		} else if err != nil {
 			return 0, err
 		}
@@ -114,23 +124,20 @@ func (s *session) run(ctx context.Context, batch []*op) (worked time.Duration, _
 }
 
 // exchange sends the arguments. Whatever it returns without an error is on the server's disk, and on its standby's.
-func (s *session) exchange(ctx context.Context, arguments [][]byte) (verdict string, news, answers []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, batchLimit+answerGrace)
+func (s *session) exchange(ctx context.Context, arguments [][]byte, limit time.Duration) (verdict string, news, answers []byte, err error) {
+	if err := s.connect(ctx); err != nil {
+		return "", nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit+answerGrace)
 	defer cancel()
-	if s.conn == nil {
-		time.Sleep(reconnectPause - time.Since(s.refused))
-		if s.conn, err = pgconn.ConnectConfig(ctx, &s.config.Config); err != nil {
-			s.refused = time.Now()
-			return "", nil, nil, fmt.Errorf("reserve: %w", err)
+	if s.batches++; s.batches%keepHeapEvery == keepHeapAfter {
+		if err := s.conn.Exec(ctx, keepHeap).Close(); err != nil {
+			return "", nil, nil, s.failed(err)
 		}
 	}
 	var b pgconn.Batch
-	if s.batches++; s.batches%keepHeapEvery == 1 {
-		b.ExecParams(keepHeap, nil, nil, nil, nil)
-	}
 	binary := []int16{pgtype.BinaryFormatCode}
-	b.ExecParams(s.limitTime, nil, nil, nil, nil)
-	b.ExecParams(s.call, arguments, nil, binary, binary)
+	b.ExecParams(s.call, append(arguments, strconv.AppendInt(nil, limit.Milliseconds(), 10)), nil, binary, binary)
 	results, err := s.conn.ExecBatch(ctx, &b).ReadAll()
 	if _, abandoned := s.conn.CustomData()[abandonedWait]; abandoned {
 		err = errUnconfirmed
@@ -142,6 +149,21 @@ func (s *session) exchange(ctx context.Context, arguments [][]byte) (verdict str
 	return string(row[0]), row[1], row[2], nil
 }
 
+// connect makes a connection if there is none. Each host has its own time limit, so silent ones do not hide the primary.
+func (s *session) connect(ctx context.Context) (err error) {
+	if s.conn != nil {
+		return nil
+	}
+	time.Sleep(reconnectPause - time.Since(s.refused))
+	ctx, cancel := context.WithTimeout(ctx, max(batchLimit+answerGrace, s.config.ConnectTimeout*time.Duration(1+len(s.config.Fallbacks))))
+	defer cancel()
+	if s.conn, err = pgconn.ConnectConfig(ctx, &s.config.Config); err != nil {
+		s.refused = time.Now()
+		return fmt.Errorf("reserve: %w", err)
+	}
+	return nil
+}
+
 // failed explains an error, and closes the connection unless it is known to be good.
 func (s *session) failed(err error) error {
 	switch e, _ := errors.AsType[*pgconn.PgError](err); {
@@ -150,7 +172,9 @@ func (s *session) failed(err error) error {
 			return &slowPartError{sqlstore.Part(key)}
 		}
 	case e != nil && e.Code == queryCanceled: // a new session would only add to the load on a slow server
-		return fmt.Errorf("reserve: %w", err)
+		return fmt.Errorf("%w: %w", errOutOfTime, err)
+	case e != nil && e.Code == slowOutcomesState:
+		return errSlowOutcomes
 	}
 	s.close() // the server may no longer be the primary
 	return fmt.Errorf("reserve: %w", err)

@@ -1,11 +1,13 @@
 package reserve
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -64,6 +66,10 @@ func configure(connString string) (*pgx.ConnConfig, error) {
 	}
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec // a named statement would not survive a pooler
 	config.RuntimeParams["client_encoding"] = "UTF8"
+	// A host that has frozen refuses no connection, and must not hide the next.
+	if slices.ContainsFunc(config.Fallbacks, func(f *pgconn.FallbackConfig) bool { return f.Host != config.Host || f.Port != config.Port }) {
+		config.ConnectTimeout = cmp.Or(config.ConnectTimeout, time.Second)
+	}
 	config.OnNotice = noteAbandonedWait
 	// Of several hosts, this picks the primary.
 	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
@@ -75,12 +81,14 @@ func configure(connString string) (*pgx.ConnConfig, error) {
 	return config, nil
 }
 
+const unsynced = "fsync is off, so a power cut could lose a vote: run ALTER SYSTEM SET fsync = on and SELECT pg_reload_conf()"
+
 func checkServer(ctx context.Context, conn *pgx.Conn) error {
-	var unsynced, old, encoded, asynchronous bool
+	var noSync, old, encoded, asynchronous bool
 	err := conn.QueryRow(ctx, `SELECT current_setting('fsync') = 'off', current_setting('server_version_num')::int < 140000,
 		current_setting('server_encoding') <> 'UTF8',
 		current_setting('synchronous_standby_names') = '' AND EXISTS (SELECT FROM pg_stat_replication)`,
-	).Scan(&unsynced, &old, &encoded, &asynchronous)
+	).Scan(&noSync, &old, &encoded, &asynchronous)
 	if err != nil {
 		return err
 	}
@@ -88,9 +96,8 @@ func checkServer(ctx context.Context, conn *pgx.Conn) error {
 		sqlstore.WarnOfAsynchronousStandby(ctx, "set synchronous_standby_names")
 	}
 	var problems []error
-	if unsynced {
-		problems = append(problems, errors.New("fsync is off, so a power cut could lose a vote: "+
-			"run ALTER SYSTEM SET fsync = on and SELECT pg_reload_conf()"))
+	if noSync {
+		problems = append(problems, errors.New(unsynced))
 	}
 	if old {
 		problems = append(problems, errors.New("the server is too old: upgrade to PostgreSQL 14"))

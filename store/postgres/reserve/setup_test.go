@@ -3,8 +3,13 @@ package reserve_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -134,4 +139,93 @@ func TestABatchThatArrivesLateIsFenced(t *testing.T) {
 		t.Error("the part was reserved again")
 	}
 	db.WantTotal(1)
+}
+
+func TestNothingIsReportedByAServerThatHasStoppedSyncing(t *testing.T) {
+	server, err := localdb.New(localdb.Postgres)
+	sqltest.Check(t, err)
+	defer server.Close()
+	db, err := server.Open("")
+	sqltest.Check(t, err)
+	defer db.Close()
+	h := &harbor{Database: &sqltest.Database{DSN: server.DSN("")}, t: t}
+	h.serve(func(*reserve.Hold, string) {})
+	setSync := func(value string) {
+		_, err := db.Exec(`ALTER SYSTEM SET fsync = ` + value)
+		h.ok(err)
+		_, err = db.Exec(`SELECT pg_reload_conf()`)
+		h.ok(err)
+		sqltest.Eventually(t, "the store's session has the setting", func() bool {
+			_, err := h.store.Held(t.Context())
+			return (err == nil) == (value == "on")
+		})
+	}
+	h.ok(h.send(1, ""))
+	setSync("off")
+	h.want(h.send(2, ""), errFailed, "fsync is off")
+	h.want(h.commit(1), errFailed, "fsync is off")
+	setSync("on")
+	h.ok(h.send(2, ""), h.commit(1))
+}
+
+// The variables name the directories of those versions' programs. scripts/test installs both.
+func TestTheStoreWorksOnPostgreSQL14(t *testing.T) { workOn(t, "KEELWRIGHT_TEST_POSTGRES_14") }
+func TestTheStoreWorksOnPostgreSQL18(t *testing.T) { workOn(t, "KEELWRIGHT_TEST_POSTGRES_18") }
+
+func workOn(t *testing.T, variable string) {
+	programs := os.Getenv(variable)
+	if programs == "" {
+		t.Skipf("run scripts/test, or set %s to a directory with initdb and postgres", variable)
+	}
+	t.Setenv(localdb.PostgresPrograms, programs)
+	server, err := localdb.New(localdb.Postgres, "statement_timeout=1h") // which must not replace the store's own limit
+	sqltest.Check(t, err)
+	defer server.Close()
+	db, err := server.Open("")
+	sqltest.Check(t, err)
+	defer db.Close()
+	_, err = db.Exec(harborTables + `; INSERT INTO vessels VALUES ('aurora', 10); INSERT INTO accounts VALUES ('acme', 500)`)
+	sqltest.Check(t, err)
+	h := &harbor{Database: &sqltest.Database{DSN: server.DSN("")}, t: t}
+	h.store = h.replica()
+	if err := h.prepare(1, order{Vessel: "aurora", Slots: 1, Port: "oslo", Day: "2030-01-02", Account: "acme"}); err != nil {
+		t.Fatalf("Open accepted the server, and Prepare says: %v", err)
+	}
+	h.ok(h.commit(1))
+
+	hang := &reserve.Custom{Name: "hang", Reserve: `SELECT pg_sleep(60)`}
+	h.serve(func(hold *reserve.Hold, _ string) { hold.Run(hang) }, hang)
+	h.want(h.send(2, ""), errFailed, "time limit")
+}
+
+// silentHost is a machine that has frozen or vanished: it refuses no connection, and never answers.
+func silentHost(t *testing.T, dir string) {
+	socket := filepath.Join(dir, ".s.PGSQL.5432")
+	_ = os.Remove(socket)
+	listener, err := net.Listen("unix", socket)
+	sqltest.Check(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+}
+
+// A connection string may list all the hosts.
+func TestTheStoreFindsThePrimaryWhenTheFirstHostIsSilent(t *testing.T) {
+	for _, silent := range []bool{false, true} { // in the control the first host refuses connections
+		t.Run(fmt.Sprint("silent=", silent), func(t *testing.T) {
+			h := newHarbor(t)
+			first, _ := h.Proxy()
+			h.DSN = strings.Replace(h.DSN, "host=", "host="+first.Dir+",", 1) + "&application_name=moving"
+			h.store = h.open(book, slots, berths, bookings, charge)
+			h.ok(h.prepare(1, aurora(1)))
+
+			h.ok(os.Remove(filepath.Join(first.Dir, ".s.PGSQL.5432")))
+			if silent {
+				silentHost(t, first.Dir)
+			}
+			h.Do(`SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'moving'`)
+			var err error
+			if !within(20*time.Second, func() bool { err = h.commit(1); return err == nil }) {
+				t.Errorf("the second host has been the primary for 20 s, and the part is still held: %v", strings.Join(strings.Fields(err.Error()), " "))
+			}
+		})
+	}
 }

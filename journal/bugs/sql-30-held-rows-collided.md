@@ -1,0 +1,12 @@
+# sql-30. Two held rows could collide in an index that their locks did not cover
+
+**How it showed.** A unique index was added while the store ran, or two `Rows` gave different columns of one key. Two parts got a vote, and the second could never commit.
+
+**Cause.** Locks are worked out in `Open`, from the values that each declaration gives.
+
+**Fix.** Each batch looks whether the table has gained a unique index, a trigger or its first constraint. If so, or if the locks of two declarations differ, or a trigger has changed a locked value, it tries its rows beside those of all held parts.
+Such a part leaves a mark, so that later parts are tried beside it too, even by a replica that has since been restarted. An index that is made while two colliding parts are already held is like a row that the application inserts itself: the part stays held, and is logged.
+
+**Tests.** `TestTwoHeldRowsNeverCollide` and `TestAConstraintThatIsAddedWhileTheStoreRunsIsTriedBeforeTheVote` (`store/postgres/reserve`).
+
+**Cost.** A query of the catalog for each such table in each batch. In the three cases, a batch inserts and rolls back every held row.

@@ -1,0 +1,83 @@
+package reserve
+
+import "slices"
+
+// A reference leads to a table in which rows are claimed. Each of its values has the name of that table's column.
+type reference struct {
+	Claim  *effect
+	Values []value
+}
+
+// A parent is a table of [Rows] that a foreign key leads to. From has values of the row that refers, and To those of the parent's.
+type parent struct {
+	Insert   *effect
+	From, To []value
+}
+
+// relate works out how the effects of different parts could get in each other's way.
+func relate(all []*effect) {
+	for _, e := range all {
+		if e.table == nil {
+			continue
+		}
+		for _, other := range all {
+			if other.Kind == "claim" || other.Kind == "insert" {
+				e.relateTo(other)
+			}
+		}
+	}
+	for _, e := range all {
+		// A claimed row is in its table's indexes at once. It needs locks only against rows that are not yet.
+		if e.Kind == "claim" && !e.Contested {
+			e.Locks = nil
+		}
+	}
+}
+
+// relateTo keeps a part from depending on a row that another part adds, and may yet take away or never insert.
+func (e *effect) relateTo(adder *effect) {
+	sameTable := e.table.root == adder.table.root
+	if e.Kind == "take" {
+		if sameTable && adder.Kind == "claim" {
+			e.References = append(e.References, reference{adder, e.Key})
+		}
+		return
+	}
+	if sameTable && (e.Kind == "insert" || adder.Kind == "insert") {
+		// Two rows that give different columns of a key have different locks, and may still be equal in it.
+		e.Contested = true
+		e.Doubtful = e.Doubtful || e.Kind == "claim" && e.table.rewrites || !slices.EqualFunc(e.Locks, adder.Locks, sameColumns)
+	}
+	for _, key := range e.table.foreign {
+		if key.Table != adder.table.root {
+			continue
+		}
+		r, p := reference{Claim: adder}, parent{Insert: adder}
+		for n := range key.From {
+			from, given := e.valueOf(key.From[n])
+			if !given {
+				continue
+			}
+			r.Values = append(r.Values, value{Column: identifier(key.To[n]), Stored: from.Stored})
+			if to, given := adder.valueOf(key.To[n]); given {
+				p.From, p.To = append(p.From, from), append(p.To, to)
+			}
+		}
+		if adder.Kind == "claim" && len(r.Values) > 0 {
+			e.References = append(e.References, r)
+		} else if e.Kind == "insert" && len(p.From) > 0 {
+			e.Parents = append(e.Parents, p)
+		}
+	}
+}
+
+func sameColumns(a, b []value) bool {
+	return slices.EqualFunc(a, b, func(a, b value) bool { return a.Column == b.Column })
+}
+
+func (e *effect) valueOf(name string) (_ value, given bool) {
+	if i := slices.IndexFunc(e.params, func(c column) bool { return c.name == name }); i >= 0 {
+		return e.Values[i], true
+	}
+	return value{}, false
+}
