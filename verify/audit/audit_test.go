@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 func TestMain(m *testing.M) {
@@ -46,5 +48,25 @@ func TestSlice(t *testing.T) {
 		if !slices.ContainsFunc(v.violations, func(x violation) bool { return x.promise == want }) {
 			t.Errorf("with no %q events, the record does not break %s", omitted, want)
 		}
+	}
+}
+
+// TestACopyOfAStoreIsNotServedBesideItsOriginal is the first seconds of copied-store. Its control is doubled-store.
+func TestACopyOfAStoreIsNotServedBesideItsOriginal(t *testing.T) {
+	knownbug.MayFail(t, "check-1")
+	binary, err := build(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	play(binary, dir, scenario{name: "copied-store"}.complete(freshSeed(), 200), func(r *rig) {
+		const twin = "yard" + twinSuffix
+		r.copyStore("yard", twin)
+		r.start(twin)
+		r.sleep(2, 2)
+		r.kill(twin)
+	})
+	if report, passed := judge(dir); !passed {
+		t.Fatal(report)
 	}
 }

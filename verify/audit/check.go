@@ -190,6 +190,14 @@ func check(events []event, s settings) verdict {
 			}
 		}
 	}
+	c.allowForLostWrites(events, byID)
+	for _, e := range events {
+		if e.Kind == unsafe {
+			c.checkUnsafe(e, all)
+		} else if e.Kind == diverted {
+			c.checkDiverted(e, all)
+		}
+	}
 	c.checkWork(all)
 	c.checkBookings(events, all)
 	c.checkLibraries(events)

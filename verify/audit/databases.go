@@ -72,11 +72,23 @@ func (r *rig) startDatabase(service string, d database) {
 	r.makeHome(dir)
 	r.spawnTool(service+"-setup", true, dir, d.create(dir))
 	r.reap(service+"-setup", 4*patience)
-	r.startServer(service, d)
+	semiSynchronous := r.Standbys && d.driver == "mysql"
+	if semiSynchronous {
+		r.startServerIn(service+"-server", dir, d, r.mariaDBPrimary()...)
+		r.standbys[service] = r.addMariaDBStandby(service)
+	} else {
+		r.startServer(service, d)
+	}
 
 	statements := []string{
 		"CREATE TABLE stock (k varchar(16) PRIMARY KEY, n int)",
 		"CREATE TABLE ledger (tx text, payload varchar(128))", // no key, so that a second entry would show
+	}
+	if semiSynchronous { // whose standby finds rows by their keys
+		statements = append(statements, "ALTER TABLE ledger ADD n bigint INVISIBLE AUTO_INCREMENT PRIMARY KEY")
+	}
+	if r.Habits.Seats {
+		statements = append(statements, forSeats...)
 	}
 	if r.Habits.Bookings {
 		statements = append(statements, "CREATE INDEX by_payload ON ledger (payload)")
@@ -93,7 +105,7 @@ func (r *rig) startDatabase(service string, d database) {
 		_, err := db.Exec(statement)
 		must(err)
 	}
-	if r.Standbys {
+	if r.Standbys && !semiSynchronous {
 		r.standbys[service] = r.addStandby(service)
 	}
 	if r.Linked {

@@ -14,11 +14,13 @@ import (
 func (r *rig) held(atLeast time.Duration) map[string]string {
 	type part struct{ tx, service string }
 	locks, releases, known := map[part]time.Duration{}, map[part]time.Duration{}, map[string]string{}
-	before := now() - atLeast
+	before, boots := now()-atLeast, map[string]time.Duration{}
 	must(scanRecord(r.dir, func(e event) {
 		switch p := (part{e.Tx, e.Node}); e.Kind {
 		case locked, restored:
 			locks[p] = max(locks[p], e.At)
+		case booted: // which frees a lock that was never synced
+			boots[e.Node] = max(boots[e.Node], e.At)
 		case released:
 			releases[p] = max(releases[p], e.At)
 		}
@@ -28,7 +30,7 @@ func (r *rig) held(atLeast time.Duration) map[string]string {
 	}))
 	held := map[string]string{}
 	for p, since := range locks {
-		if releases[p] < since && since <= before {
+		if max(releases[p], boots[p.service]) < since && since <= before {
 			held[p.tx] = cmp.Or(known[p.tx], aborted)
 		}
 	}
@@ -42,6 +44,17 @@ func (r *rig) force(tx, outcome string) {
 		e.Result, e.Text = refused, err.Error()
 	}
 	r.record.add(e)
+}
+
+// forceWhatIsHeld follows the runbook, until no part has been held for longer than P4 allows.
+func (r *rig) forceWhatIsHeld() {
+	r.await("force to release every lock", func() bool {
+		held := r.held(goodSpell)
+		for tx, outcome := range held {
+			r.force(tx, outcome)
+		}
+		return len(held) == 0
+	})
 }
 
 // forceTooSoon is an operator who reaches for force when a few transactions are merely slow.
@@ -89,13 +102,7 @@ func lostMajority(r *rig) {
 			r.startEmpty(name)
 		}
 		r.sleep(7, 8)
-		r.await("force to release every lock", func() bool {
-			held := r.held(goodSpell)
-			for tx, outcome := range held {
-				r.force(tx, outcome)
-			}
-			return len(held) == 0
-		})
+		r.forceWhatIsHeld()
 
 		whileSlow(func() {}) // later transactions have a quorum again
 		r.kill(r.anyOf(a))

@@ -113,6 +113,22 @@ func growAndShrink(r *rig) {
 	r.sleep(7, 8)
 }
 
+// groupGoesDown takes each of two groups' majorities away in turn.
+func groupGoesDown(r *rig) {
+	old := slices.Clone(r.acceptors)
+	for i, group := range [][]string{old, r.addGroup(1, func([]string) {})} {
+		r.sleep(3, 4)
+		victims := r.shuffled(group)[:len(group)/2+1]
+		[]func(...string){r.kill, r.isolate}[i](victims...)
+		since := now()
+		r.sleep(9, 10)
+		r.record.add(event{Kind: diverted, Since: since})
+		r.mend()
+		r.start(victims...)
+	}
+	r.sleep(5, 6)
+}
+
 // mistypedGroup calls off an addition that some processes have already read of, which must leave
 // revoke working. It is too late to call off the next, and the two groups then meet chaos.
 func mistypedGroup(r *rig) {

@@ -36,6 +36,8 @@ type habits struct {
 	Careless bool
 	// Events gives each joined call an event in the outbox, and has some commits take long to apply.
 	Events bool
+	// Seats has some joined calls check for a free seat and take it, under a lock of their own.
+	Seats bool
 	// Unruly handlers on PostgreSQL and MariaDB try to commit by themselves.
 	Unruly bool
 }

@@ -27,15 +27,20 @@ func (s settings) joins(service string) bool {
 // An application is the ordinary database/sql code behind a service's joined calls.
 type application struct {
 	habits
-	name   string
-	db     *sql.DB
-	events *publisher // if it has an outbox
+	name, driver string
+	db           *sql.DB
+	events       *publisher // if it has an outbox
 }
 
 // book makes one entry in the ledger, and returns it.
 func (a application) book(ctx context.Context, payload []byte) (string, error) {
 	text := runOf(payload, a.name)
 	insert := fmt.Sprintf("INSERT INTO ledger VALUES ('%s', '%s')", keelwright.ID{}, text)
+	if a.Seats && rand.N(3) == 0 {
+		if err := a.sellSeat(ctx); err != nil {
+			return "", err
+		}
+	}
 	if !a.Careless && !a.Events {
 		_, err := a.db.ExecContext(ctx, insert)
 		return text, err
@@ -57,7 +62,7 @@ func (a application) book(ctx context.Context, payload []byte) (string, error) {
 
 // serveJoined answers such calls until the process ends.
 func serveJoined(ctx context.Context, h habits, w *watched, service *keelwright.Service, st sqlStore) (err error) {
-	app := application{habits: h, name: w.record.node, db: st.WorkStore.(interface {
+	app := application{habits: h, name: w.record.node, driver: st.driver, db: st.WorkStore.(interface {
 		DB(*keelwright.Service) *sql.DB
 	}).DB(service)}
 	if h.Events {

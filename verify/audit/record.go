@@ -113,6 +113,10 @@ const (
 	flooded   kind = "flooded"    // Node was told to submit thousands at once
 	direct    kind = "direct"     // status showed Count outcomes accepted on the four-hop path
 	reached   kind = "reached"    // the metrics showed what Text names
+	allOld    kind = "all-old"    // every acceptor has lost its last writes
+	warned    kind = "warned"     // Node's log has a warning or an error about the transaction Text
+	unsafe    kind = "unsafe"     // Node's database has not synced its commits since Since
+	diverted  kind = "diverted"   // one group of two has been without a majority since Since
 	jumped    kind = "jumped"     // Node's clocks moved
 	leaked    kind = "leaked"     // Text says what was found where
 	noted     kind = "noted"

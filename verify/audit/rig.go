@@ -202,6 +202,7 @@ func (r *rig) windDown() {
 		r.stop(r.serviceProcesses()...)
 	}
 	r.stop(r.acceptors...)
+	r.noteWarnings()
 }
 
 func (r *rig) everybody() []string { return slices.Concat(r.acceptors, r.users()) }

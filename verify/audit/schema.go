@@ -17,7 +17,7 @@ func (r *rig) migrations(service string) [][]string {
 		list, rebuild = "SHOW TABLES", "OPTIMIZE TABLE "
 		changes = []string{"ALTER TABLE stock MODIFY n bigint", "ALTER TABLE ledger MODIFY payload varchar(200), ADD note text INVISIBLE"}
 	} else if r.Stores[service] == "reserve" {
-		changes[0] = "ALTER TABLE slots ALTER free TYPE bigint"
+		changes[0] = "ALTER TABLE slots ALTER free TYPE bigint; SELECT pg_sleep(2)" // as on a large table, since no held part makes it wait
 	}
 	db := d.connect(home(r.dir, service))
 	defer db.Close()

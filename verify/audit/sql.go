@@ -7,9 +7,12 @@ var sqlScenarios = []scenario{
 	{"joined-careless", joinedWith(habits{Careless: true}).seeing("calls made again", "tickets replayed"), chaos},
 	{"joined-grpc", joinedWith(habits{Careless: true, GRPC: true}).seeing("calls made again"), chaos},
 	{"joined-events", replicas(joinedWith(habits{Events: true})).seeing("events published"), relaysFail},
+	{"joined-locks", joinedWith(habits{Seats: true}).seeing("sailings sold out"), blackout},
 	{"sql-unplugged", linked(replicas(withSQLBookings)), replicasLoseDatabases},
 	{"reserve-unplugged", linked(withReservations), replicasLoseDatabases},
 	{"sql-failover", withStandbys, failovers},
+	{"mariadb-failover", withMariaDBStandby, mariaDBFailover},
+	{"sql-unsafe-servers", onEveryDatabase.seeing("servers that stopped syncing"), unsafeServers},
 	{"sql-schema", replicas(withSQLBookings).seeing("tables changed"), schemaChanges},
 	{"reserve-schema", withReservations.seeing("tables changed"), schemaChanges},
 	{"libraries-schema", settings{Rate: inLibraries.Rate, Stores: inLibraries.Stores, Agents: inLibraries.Agents}.seeing("committed by java", "tables changed"), retyped},
@@ -23,6 +26,11 @@ var withStandbys = settings{
 	Standbys: true,
 	MustSee:  []string{"bookings committed", "failovers"},
 }
+
+var (
+	withMariaDBStandby = settings{Rate: 200, Stores: map[string]string{"customs": "mariadb", "yard": "embedded"}, Standbys: true, MustSee: []string{"failovers"}}
+	onEveryDatabase    = settings{Rate: 200, Stores: map[string]string{"billing": "postgres", "customs": "mariadb", "vessel": "reserve"}}
+)
 
 func joinedWith(h habits) settings {
 	s := withJoinedCalls

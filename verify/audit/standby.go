@@ -10,7 +10,7 @@ import (
 	"syscall"
 )
 
-// A standby is a second PostgreSQL server of a service's.
+// A standby is a second database server of a service's.
 type standby struct{ name, dir string }
 
 // onServer runs statements on the server that has its socket in a folder.
@@ -47,12 +47,7 @@ func (r *rig) addStandby(service string) standby {
 	onServer(postgreSQL, primary, "ALTER SYSTEM SET synchronous_commit = local", "ALTER SYSTEM SET synchronous_standby_names = standby", "SELECT pg_reload_conf()")
 	s := r.copyServer(service, "-R")
 	r.startCopy(s)
-	db := postgreSQL.connect(primary)
-	defer db.Close()
-	r.await(s.name+" to be synchronous", func() bool {
-		var n int
-		return db.QueryRow("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'").Scan(&n) == nil && n > 0
-	})
+	r.awaitRow(postgreSQL, primary, s.name+" to be synchronous", "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'")
 	return s
 }
 
@@ -98,7 +93,7 @@ func failovers(r *rig) {
 				r.startCopy(s)
 			}
 			since = now()
-			onServer(postgreSQL, s.dir, "SELECT pg_promote()")
+			r.promote(s)
 			r.pointAt(service, s)
 			r.standbys[service] = r.addStandby(service)
 			r.record.add(event{Kind: up, Node: service, Since: since})
@@ -107,4 +102,55 @@ func failovers(r *rig) {
 			r.sleep(4, 5)
 		}
 	}
+}
+
+// promote does not wait inside pg_promote, whose own snapshot could hold up the replay that it waits for.
+func (r *rig) promote(s standby) {
+	onServer(postgreSQL, s.dir, "SELECT pg_promote(wait => false)")
+	r.awaitRow(postgreSQL, s.dir, s.name+" to be promoted", "SELECT 1 WHERE NOT pg_is_in_recovery()")
+}
+
+func (r *rig) awaitRow(d database, dir, what, query string) {
+	db := d.connect(dir)
+	defer db.Close()
+	r.await(what, func() bool { return db.QueryRow(query).Scan(new(any)) == nil })
+}
+
+// mariaDBPrimary has the options of a primary that waits for its standby, which can reach it only by TCP.
+func (r *rig) mariaDBPrimary() []string {
+	return []string{"--server-id=1", "--log-bin=binlog", "--sync-binlog=1", "--skip-networking=0", "--skip-name-resolve", "--bind-address=" + r.host.String(), "--port=3306",
+		"--rpl-semi-sync-master-enabled=ON", "--rpl-semi-sync-master-timeout=500"}
+}
+
+// addMariaDBStandby must be called before anything is written to the primary.
+func (r *rig) addMariaDBStandby(service string) standby {
+	d, s := databases["mariadb"], standby{service + "-1", home(r.dir, service+"-1")}
+	r.makeHome(s.dir)
+	r.spawnTool(s.name, true, s.dir, d.create(s.dir))
+	r.reap(s.name, 4*patience)
+	r.startServerIn(s.name, s.dir, d, "--server-id=2", "--log-bin=binlog", "--sync-binlog=1", "--relay-log=relay", "--sync-relay-log=1", "--read-only=ON", "--rpl-semi-sync-slave-enabled=ON")
+	onServer(d, s.dir, fmt.Sprintf("CHANGE MASTER TO MASTER_HOST = '%s', MASTER_USER = 'root', MASTER_USE_GTID = no, MASTER_CONNECT_RETRY = 1", r.host), "START SLAVE")
+	return s
+}
+
+// mariaDBFailover cuts the standby off, kills the primary, and goes on with the standby alone once that has applied all that it has.
+func mariaDBFailover(r *rig) {
+	const service = "customs"
+	d, s := databases["mariadb"], r.standbys[service]
+	r.sleep(10, 12)
+	since := now()
+	onServer(d, s.dir, "STOP SLAVE IO_THREAD")
+	r.sleep(1, 1.5) // until the primary has given up waiting for it
+	r.kill(service + "-server")
+	r.record.add(event{Kind: down, Node: service, Since: since})
+	since = now()
+	for range 3 { // it also looks idle between two transactions
+		r.awaitRow(d, s.dir, s.name+" to apply its relay log", "SELECT 1 FROM information_schema.processlist WHERE state LIKE 'Slave has read all relay log%'")
+		r.sleep(0.3, 0.3)
+	}
+	onServer(d, s.dir, "STOP SLAVE", "RESET SLAVE ALL", "SET GLOBAL read_only = OFF")
+	r.pointAt(service, s)
+	r.record.add(event{Kind: up, Node: service, Since: since})
+	r.record.add(event{Kind: reached, Text: "failovers", Count: 1})
+	r.sleep(10, 11)
 }

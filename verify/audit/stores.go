@@ -77,6 +77,9 @@ func (r *rig) readStore(service string) error {
 	if st, ok := st.(reserveStore); ok {
 		err = errors.Join(err, r.takeStock(service, st.source))
 	}
+	if st, ok := st.(sqlStore); ok && r.Habits.Seats {
+		err = errors.Join(err, r.countSeats(service, st))
+	}
 	return errors.Join(err, st.entries(func(tx keelwright.ID, payload string) {
 		if o := parseOrder(payload); o.then == book {
 			r.record.add(event{Kind: booked, Node: service, Booking: o.work, Text: payload})

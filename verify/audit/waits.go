@@ -175,6 +175,28 @@ func (c *checker) staleTooSoon(tx *transaction, e event) bool {
 		len(c.groups) == 1 && len(c.during(tx.Since-goodSpell, e.At)) == 0
 }
 
+// checkDiverted wants most of the work that is begun to commit meanwhile, once a group has been without a majority for five seconds.
+func (c *checker) checkDiverted(spell event, all []*transaction) {
+	within := func(at time.Duration) bool { return spell.Since+goodSpell < at && at < spell.At }
+	tries, commits := 0, 0
+	for _, e := range c.failedBegins {
+		if within(e.At) {
+			tries++
+		}
+	}
+	for _, tx := range all {
+		if within(tx.At) {
+			tries++
+			if e, ok := tx.first(learned, "", committed); ok && within(e.At) {
+				commits++
+			}
+		}
+	}
+	if c.counts["commits diverted"] += commits; 2*commits <= tries {
+		c.fail(commitsAgain, "", "only %d of %d tries committed while one group of two was down", commits, tries)
+	}
+}
+
 // checkProgress catches a cluster that keeps every other promise by refusing or aborting all work.
 // After five good seconds, something that a client begins in the next five must commit.
 func (c *checker) checkProgress(all []*transaction, services []string) {
