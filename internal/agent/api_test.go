@@ -268,3 +268,16 @@ func TestAnExpiredOutcomeIsUnknown(t *testing.T) {
 		t.Error(r)
 	}
 }
+
+// With an acceptor away, an id alone cannot be settled while its first service is down.
+func TestSubmittingAgainEndsTheWaitOfALookup(t *testing.T) {
+	r := newRig(t)
+	r.Acceptors[2].Kill()
+	c, other := viaJSON(t, r.agent(t)), viaJSON(t, r.agent(t))
+	begun := must(c.api.Begin(t.Context(), &pb.BeginRequest{Ops: []*pb.Op{{Service: "absent"}, {Service: "yard"}}, Copy: true}))
+	other.submit(begun.Id, pb.Answer_ANSWER_UNKNOWN) // the control
+	if got, err := other.api.Submit(t.Context(), &pb.SubmitRequest{Id: begun.Id, Copy: begun.Copy}); got.GetAnswer() != pb.Answer_ANSWER_ABORTED {
+		t.Errorf("Submit = %v, %v, want it aborted", got, err)
+	}
+	c.submit(begun.Id, pb.Answer_ANSWER_ABORTED)
+}

@@ -17,7 +17,7 @@ const (
 
 // begun holds transactions from Begin until they are answered.
 //
-// The caller gets only the id, so this is the sole copy, and that is what lets the SDK answer
+// Unless the caller has asked for one, this is the sole copy, and that is what lets the SDK answer
 // "refused": it knows of every attempt to send it. Forgetting one is always safe, because a
 // Submit that finds nothing here looks the id up, which settles it.
 type begun struct {

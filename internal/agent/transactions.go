@@ -45,7 +45,11 @@ func (s *transactions) Begin(ctx context.Context, req *pb.BeginRequest) (*pb.Beg
 	case !s.begun.add(tx):
 		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("nothing happened: the agent holds too many transactions that were begun and not answered"))
 	}
-	return &pb.BeginResponse{Id: tx.ID().String()}, nil
+	response := &pb.BeginResponse{Id: tx.ID().String()}
+	if req.Copy {
+		response.Copy, err = tx.MarshalBinary()
+	}
+	return response, err
 }
 
 func (s *transactions) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitResponse, error) {
@@ -58,7 +62,7 @@ func (s *transactions) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.S
 	held, ok := s.begun.find(id)
 	switch {
 	case !ok:
-		return answer(s.settle(ctx, id)), nil
+		return answer(s.settle(ctx, id, req.Copy)), nil
 	case held.refusal != nil:
 		return answer(held.refusal), nil
 	}
@@ -73,7 +77,15 @@ func (s *transactions) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.S
 
 // settle stands in for submitting a transaction that we do not hold. Another agent, or this one
 // before a restart, may have sent it, so the answer is never "refused" or "invalid".
-func (s *transactions) settle(ctx context.Context, id keelwright.ID) error {
+//
+// An id names only the first service, so a lookup may have to wait for an acceptor that is away. A copy
+// names them all. One that is damaged is ignored.
+func (s *transactions) settle(ctx context.Context, id keelwright.ID, saved []byte) error {
+	if tx := new(keelwright.Transaction); tx.UnmarshalBinary(saved) == nil && tx.ID() == id {
+		if err := s.client.Submit(ctx, tx); !errors.Is(err, keelwright.ErrRefused) && !errors.Is(err, keelwright.ErrInvalid) {
+			return err
+		}
+	}
 	switch outcome, err := s.client.Lookup(ctx, id); outcome {
 	case keelwright.Committed:
 		return nil

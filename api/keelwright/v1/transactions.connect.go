@@ -50,7 +50,8 @@ type TransactionServiceClient interface {
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	// Submit sends a transaction and waits for its outcome. Call it within 15 seconds of Begin, on
 	// the same agent. It may be repeated at any time and on any agent: one that does not hold the
-	// transaction looks it up instead. If an acceptor has restarted since Begin, it may be refused.
+	// transaction submits the copy, or with none looks the id up. If an acceptor has restarted since
+	// Begin, it may be refused.
 	//
 	// An error, whatever its code, means the same as ANSWER_UNKNOWN.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
@@ -134,7 +135,8 @@ type TransactionServiceHandler interface {
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	// Submit sends a transaction and waits for its outcome. Call it within 15 seconds of Begin, on
 	// the same agent. It may be repeated at any time and on any agent: one that does not hold the
-	// transaction looks it up instead. If an acceptor has restarted since Begin, it may be refused.
+	// transaction submits the copy, or with none looks the id up. If an acceptor has restarted since
+	// Begin, it may be refused.
 	//
 	// An error, whatever its code, means the same as ANSWER_UNKNOWN.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)

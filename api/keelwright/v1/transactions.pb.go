@@ -330,7 +330,10 @@ func (*Op_Text) isOp_Content() {}
 type BeginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 64, each for a different service.
-	Ops           []*Op `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	Ops []*Op `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	// Asks for a copy of the transaction, by which any agent can submit it. Where it would have
+	// been refused or invalid, it is then aborted instead.
+	Copy          bool `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,9 +375,18 @@ func (x *BeginRequest) GetOps() []*Op {
 	return nil
 }
 
+func (x *BeginRequest) GetCopy() bool {
+	if x != nil {
+		return x.Copy
+	}
+	return false
+}
+
 type BeginResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The whole transaction, if it was asked for.
+	Copy          []byte `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,11 +428,20 @@ func (x *BeginResponse) GetId() string {
 	return ""
 }
 
+func (x *BeginResponse) GetCopy() []byte {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// How long to wait before answering ANSWER_UNKNOWN: 10 seconds if unset, and at most 60.
-	Wait          *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The copy from Begin, if there is one.
+	Copy          []byte `protobuf:"bytes,3,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +486,13 @@ func (x *SubmitRequest) GetId() string {
 func (x *SubmitRequest) GetWait() *durationpb.Duration {
 	if x != nil {
 		return x.Wait
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetCopy() []byte {
+	if x != nil {
+		return x.Copy
 	}
 	return nil
 }
@@ -673,14 +701,17 @@ const file_keelwright_v1_transactions_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\apayload\x18\x02 \x01(\fH\x00R\apayload\x12\x14\n" +
 	"\x04text\x18\x03 \x01(\tH\x00R\x04textB\t\n" +
-	"\acontent\"3\n" +
+	"\acontent\"G\n" +
 	"\fBeginRequest\x12#\n" +
-	"\x03ops\x18\x01 \x03(\v2\x11.keelwright.v1.OpR\x03ops\"\x1f\n" +
+	"\x03ops\x18\x01 \x03(\v2\x11.keelwright.v1.OpR\x03ops\x12\x12\n" +
+	"\x04copy\x18\x02 \x01(\bR\x04copy\"3\n" +
 	"\rBeginResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"N\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04copy\x18\x02 \x01(\fR\x04copy\"b\n" +
 	"\rSubmitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
-	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x8d\x02\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x12\n" +
+	"\x04copy\x18\x03 \x01(\fR\x04copy\"\x8d\x02\n" +
 	"\x0eSubmitResponse\x12-\n" +
 	"\x06answer\x18\x01 \x01(\x0e2\x15.keelwright.v1.AnswerR\x06answer\x12*\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x14.keelwright.v1.CauseR\x05cause\x12\x18\n" +
