@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +13,8 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/embedded"
 )
 
 var somePart = keelwright.Part{Tx: must(keelwright.ParseID("8002a1b2c3d4e5f6-0000002a-000102030405060708090a0b0c0d0e0f")), Service: "yard"}
@@ -182,5 +186,63 @@ func TestTheServiceMustBeOnThisMachine(t *testing.T) {
 		if _, err := NewStore(address); (err == nil) != ok {
 			t.Errorf("NewStore(%q) = %v", address, err)
 		}
+	}
+}
+
+// agreeable returns a store whose handler votes for everything.
+func agreeable(t *testing.T) *embedded.DB {
+	db := must(embedded.Open(t.TempDir(), func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
+	t.Cleanup(func() { db.Close() })
+	return db
+}
+
+// A hangingService keeps the contract of docs/guides/agent-http.md with a lock for each part. Its handler hangs, so it never holds one.
+type hangingService struct {
+	entered func()
+	hangs   <-chan struct{}
+	records sync.Map // from a transaction's id to its *sync.Mutex
+}
+
+func (s *hangingService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var part struct{ Tx string }
+	_ = json.NewDecoder(r.Body).Decode(&part)
+	if r.URL.Path == "/prepare" {
+		s.entered()
+		<-s.hangs
+	}
+	record, _ := s.records.LoadOrStore(part.Tx, new(sync.Mutex))
+	if part.Tx != "" && !record.(*sync.Mutex).TryLock() {
+		http.Error(w, "the record is busy", http.StatusServiceUnavailable)
+		return
+	} else if part.Tx != "" {
+		defer record.(*sync.Mutex).Unlock()
+	}
+	fmt.Fprint(w, `{"vote": "declined", "state": "vetoed", "held": []}`)
+}
+
+// P4, with one acceptor away and another restarted. The service "vessel" has prepared, and keeps its locks until the outcome.
+func TestAPrepareThatHangsDoesNotFreezeAnotherService(t *testing.T) {
+	cluster, vessel := keelwrighttest.New(t), agreeable(t)
+	hangs, entered := make(chan struct{}), make(chan struct{})
+	yard := httptest.NewServer(&hangingService{entered: sync.OnceFunc(func() { close(entered) }), hangs: hangs})
+	t.Cleanup(yard.Close)
+	defer close(hangs)
+	cluster.Serve(vessel, "vessel")
+	cluster.Serve(must(NewStore(yard.URL)), "yard")
+	holds := func() bool { return len(must(vessel.Held(t.Context()))) > 0 }
+
+	client := cluster.Client()
+	cluster.StopAcceptor(2)
+	time.Sleep(time.Second) // for the client to notice
+	go client.Submit(t.Context(), must(client.Begin(t.Context(), keelwright.Op{Service: "vessel"}, keelwright.Op{Service: "yard"})))
+	for <-entered; !holds(); time.Sleep(time.Millisecond) {
+	}
+	cluster.StopAcceptor(1)
+	cluster.StartAcceptor(1)
+	began := time.Now()
+	for ; holds() && time.Since(began) < 15*time.Second; time.Sleep(10 * time.Millisecond) {
+	}
+	if took := time.Since(began); took > 6*time.Second {
+		t.Errorf("%v after a majority was back, vessel holds its part: %v", took.Round(time.Second), holds())
 	}
 }

@@ -1,5 +1,7 @@
 // participant.ts with the test handler of `keelwright conform`. Usage: node conformance.js SOCKET FILE
 
+import { setTimeout as sleep } from "node:timers/promises";
+
 import { Decline, serve } from "./participant";
 
 type Change = { key: string; stall: number; then: "prepare" | "decline" | "fail" };
@@ -9,8 +11,8 @@ const [socket, file] = process.argv.slice(2);
 serve<Record<string, number>, Change>(socket, file, {
   empty: {},
   key: ({ key }) => key,
-  check(_counts, _service, { stall, then }) {
-    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, stall); // sleeps without yielding
+  async check(_counts, _service, { stall, then }) {
+    if (stall > 0) await sleep(stall);
     if (then === "decline") throw new Decline("as asked");
     if (then === "fail") throw new Error("as asked");
   },

@@ -1,8 +1,9 @@
 // The participant's side of docs/guides/agent-http.md, with only Node's standard library.
 //
 // All state is one JSON file, replaced whole by each call that changes it. That suits an example,
-// where a real service would use a transaction of its database. A call runs to its end without
-// yielding, so calls never interleave.
+// where a real service would use a transaction of its database. A transaction runs to its end without
+// yielding, so they never interleave. The handler's check runs between two of them, so that one which
+// hangs cannot keep out /recover.
 
 import { spawnSync } from "node:child_process";
 import * as fs from "node:fs";
@@ -18,8 +19,8 @@ export interface Handler<Data, Change> {
   empty: Data;
   /** Names what the change locks. */
   key(change: Change): string;
-  /** Throws Decline if the change cannot be made. */
-  check(data: Readonly<Data>, service: string, change: Change): void;
+  /** Throws Decline if the change cannot be made. It must await whatever may be slow, and never block. */
+  check(data: Readonly<Data>, service: string, change: Change): void | Promise<void>;
   /** Makes the change, and must not fail after check has passed. */
   apply(data: Data, service: string, change: Change): void;
   /** The service's own read-only endpoints. */
@@ -52,8 +53,6 @@ class Participant<Data, Change> {
 
   call(endpoint: string, request: any): object | void {
     switch (endpoint) {
-      case "/prepare":
-        return this.prepare(request);
       case "/commit":
         return this.commit(request);
       case "/abort":
@@ -87,21 +86,17 @@ class Participant<Data, Change> {
     return { state };
   }
 
-  private prepare({ tx, service, series, epoch, roster, payload }: Prepare): Vote {
-    const part = { tx, service, series, epoch };
+  earlierVote(part: Part): Vote | undefined {
     const { state } = this.find(part);
-    if (state === "held" || state === "committed") return { vote: "prepared" };
-    if (state === "vetoed" || state === "forgotten") return { vote: state };
+    if (state !== "new") return { vote: state === "held" || state === "committed" ? "prepared" : state };
+  }
 
-    const change: Change = JSON.parse(Buffer.from(payload, "base64").toString());
-    const key = this.handler.key(change);
-    if (this.held().some((h) => h.service === service && h.key === key)) return { vote: "conflict" };
-    try {
-      this.handler.check(this.state.data, service, change);
-    } catch (error) {
-      if (error instanceof Decline) return { vote: "declined", reason: error.message };
-      throw error;
-    }
+  isLocked(service: string, key: string): boolean {
+    return this.held().some((h) => h.service === service && h.key === key);
+  }
+
+  hold({ tx, service, series, epoch, roster }: Prepare, key: string, change: Change): Vote {
+    const part = { tx, service, series, epoch };
     this.state.parts[nameOf(part)] = { ...part, state: "held", roster, promised: "", accepted: "", key, change };
     return { vote: "prepared" };
   }
@@ -179,13 +174,33 @@ export function serve<Data, Change>(socket: string, path: string, handler: Handl
   let saved = fs.existsSync(path) ? fs.readFileSync(path, "utf8") : JSON.stringify(empty);
   save(path, saved); // we may have been killed between a rename and its sync
 
-  // Each call works on a copy, so one that throws changes nothing.
-  function transact(endpoint: string, request: unknown): object {
+  // Each transaction works on a copy, so one that throws changes nothing.
+  function transact<T>(work: (participant: Participant<Data, Change>) => T): T {
     const state: State<Data, Change> = JSON.parse(saved);
-    const reply = new Participant(handler, state).call(endpoint, request) ?? {};
+    const result = work(new Participant(handler, state));
     const text = JSON.stringify(state);
     if (text !== saved) save(path, (saved = text));
-    return reply;
+    return result;
+  }
+
+  const checking = new Set<string>(); // the locks of parts that are not yet held
+  async function prepare(part: Prepare): Promise<Vote> {
+    const earlier = transact((p) => p.earlierVote(part));
+    if (earlier) return earlier;
+    const change: Change = JSON.parse(Buffer.from(part.payload, "base64").toString());
+    const key = handler.key(change);
+    const lock = `${part.service} ${key}`;
+    if (checking.has(lock) || transact((p) => p.isLocked(part.service, key))) return { vote: "conflict" };
+    checking.add(lock);
+    try {
+      await handler.check(JSON.parse(saved).data, part.service, change);
+      return transact((p) => p.earlierVote(part) ?? p.hold(part, key, change)); // it may have been vetoed or forgotten meanwhile
+    } catch (error) {
+      if (error instanceof Decline) return { vote: "declined", reason: error.message };
+      throw error;
+    } finally {
+      checking.delete(lock);
+    }
   }
 
   fs.rmSync(socket, { force: true });
@@ -193,7 +208,9 @@ export function serve<Data, Change>(socket: string, path: string, handler: Handl
   http
     .createServer(async (request, response) => {
       try {
-        response.end(JSON.stringify(transact(request.url ?? "", await json(request))));
+        const body = await json(request);
+        const reply = request.url === "/prepare" ? await prepare(body as Prepare) : transact((p) => p.call(request.url ?? "", body));
+        response.end(JSON.stringify(reply ?? {}));
       } catch (error) {
         response.writeHead(500).end(String(error));
       }

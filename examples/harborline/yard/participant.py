@@ -7,7 +7,8 @@ A service supplies a handler with three methods. Each is given the payload, pars
     apply(db, service, change)   makes it, and must not fail after check has passed
 
 Each call from the agent is one SQLite transaction, synced before it is answered. They run one at a
-time, so there is no need to lock a part's row, as there is in a database with many writers.
+time, so there is no need to lock a part's row, as there is in a database with many writers. Only
+check runs beside them, on a connection of its own, so that one which hangs cannot keep out /recover.
 """
 
 import base64
@@ -40,7 +41,9 @@ class Decline(Exception):
 
 class Participant:
     def __init__(self, path, handler, schema):
+        self.path = path
         self.handler = handler
+        self.checking = set()  # the locks of parts that are not yet held
         self.mutex = threading.Lock()
         self.db = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         self.db.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;" + SCHEMA + schema)
@@ -48,7 +51,6 @@ class Participant:
         # we would answer for it without writing again. A checkpoint syncs it.
         self.db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         self.endpoints = {
-            "/prepare": self.prepare,
             "/commit": self.commit,
             "/abort": self.abort,
             "/recover": self.recover,
@@ -58,9 +60,16 @@ class Participant:
             "/identity": self.identity,
         }
 
-    def call(self, endpoint, request):
+    @contextlib.contextmanager
+    def transaction(self):
         with self.mutex, self.db:  # commits, or rolls back after an exception
             self.db.execute("BEGIN IMMEDIATE")
+            yield
+
+    def call(self, endpoint, request):
+        if endpoint == "/prepare":
+            return self.prepare(request)
+        with self.transaction():
             return self.endpoints[endpoint](request) or {}
 
     def exists(self, rows, arguments):
@@ -71,27 +80,36 @@ class Participant:
             return row[0]
         return "forgotten" if self.exists("floors WHERE series = :series AND epoch > :epoch", part) else "new"
 
-    def prepare(self, part):
+    def earlier_vote(self, part):
         state = self.state(part)
-        if state in ("held", "committed"):
-            return {"vote": "prepared"}
-        if state in ("vetoed", "forgotten"):
-            return {"vote": state}
+        return None if state == "new" else {"vote": "prepared" if state in ("held", "committed") else state}
 
-        change = json.loads(base64.b64decode(part["payload"]))
-        row = {**part, "key": self.handler.key(change), "change": json.dumps(change)}
-        if self.exists("parts WHERE state = 'held' AND service = :service AND key = :key", row):
-            return {"vote": "conflict"}
+    def prepare(self, part):
+        with self.transaction():
+            if vote := self.earlier_vote(part):
+                return vote
+            change = json.loads(base64.b64decode(part["payload"]))
+            row = {**part, "key": self.handler.key(change), "change": json.dumps(change)}
+            lock = (row["service"], row["key"])
+            if lock in self.checking or self.exists("parts WHERE state = 'held' AND service = :service AND key = :key", row):
+                return {"vote": "conflict"}
+            self.checking.add(lock)
         try:
-            self.handler.check(self.db, part["service"], change)
+            with contextlib.closing(sqlite3.connect(self.path)) as reader:
+                self.handler.check(reader, part["service"], change)
+            with self.transaction():
+                if vote := self.earlier_vote(part):  # it may have been vetoed or forgotten meanwhile
+                    return vote
+                self.db.execute(
+                    "INSERT INTO parts (tx, service, series, epoch, state, roster, key, change)"
+                    " VALUES (:tx, :service, :series, :epoch, 'held', :roster, :key, :change)",
+                    row,
+                )
+                return {"vote": "prepared"}
         except Decline as reason:
             return {"vote": "declined", "reason": str(reason)}
-        self.db.execute(
-            "INSERT INTO parts (tx, service, series, epoch, state, roster, key, change)"
-            " VALUES (:tx, :service, :series, :epoch, 'held', :roster, :key, :change)",
-            row,
-        )
-        return {"vote": "prepared"}
+        finally:
+            self.checking.discard(lock)
 
     def commit(self, part):
         state = self.state(part)

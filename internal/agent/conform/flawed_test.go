@@ -149,7 +149,11 @@ func (s *flawed) prepare(m message) string {
 		}
 	}
 	if m.Stall > 0 && s.flaw != "the handler does not stall" {
-		s.sleep(m.Stall*time.Millisecond, s.flaw == "prepare is not atomic" || strings.HasPrefix(s.flaw, "a stalled prepare misses"))
+		careless := s.flaw == "prepare is not atomic" || strings.HasPrefix(s.flaw, "a stalled prepare misses")
+		s.sleep(m.Stall*time.Millisecond, s.flaw != "the handler runs with the record locked")
+		if m.Stall = 0; !careless {
+			return s.prepare(m)
+		}
 		if _, recorded := s.parts[m.part]; recorded && s.flaw == "a stalled prepare misses the floor" {
 			return "conflict" // it looks at the record again, but not at the floor
 		}

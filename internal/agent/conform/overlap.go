@@ -24,6 +24,7 @@ var overlapCases = []struct {
 	{"nor does one that the floor has passed meanwhile", func(t storetest.T, s *subject) { overtake(t, s, true) }},
 	{"a stalled prepare and a veto agree on the winner", stalledVeto},
 	{"a stalled prepare and another part do not both get the lock", stalledLock},
+	{"a prepare that hangs does not keep out a veto", hungVeto},
 }
 
 // request returns a part of the epoch n. All want the same key.
@@ -126,5 +127,18 @@ func stalledLock(t storetest.T, s *subject) {
 	vote := whileStalled(t, s, request(1), func() { other = s.Prepare(t.Context(), request(2)) })
 	if vote == nil && other == nil {
 		t.Fatal("two parts that lock the same key were both prepared")
+	}
+}
+
+// hungVeto is what keeps one service's handler from freezing the others' locks while an acceptor is away.
+func hungVeto(t storetest.T, s *subject) {
+	const hang = 2 * time.Second // within waitLimit, so that a service that makes /recover wait still answers it
+	req, vote := request(1), make(chan error)
+	go func() { vote <- s.prepareSlowly(t.Context(), req, hang) }()
+	time.Sleep(headStart)
+	record, err := s.Recover(t.Context(), req.Part, keelwright.Register{})
+	if voted := <-vote; err != nil || record.State != keelwright.PartVetoed || voted == nil {
+		t.Fatalf("Recover during a slow handler = %+v, %v, and then Prepare = %v: /recover must veto the part at once, "+
+			"so run the handler before locking the record (see \"What each call does\" in docs/guides/agent-http.md)", record, err, voted)
 	}
 }
