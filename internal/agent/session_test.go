@@ -3,9 +3,13 @@ package agent
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/store/postgres/proxy"
 )
 
 // docs/reference/agent.md: "each SET leaves the last scope behind".
@@ -81,4 +85,56 @@ func TestAPreparedStatementWritesTheRightValueAfterAColumnChangesItsType(t *test
 	if err := throughAgent(); h.value(wrong) != "" {
 		t.Errorf("3600 was stored as %s, and Exec = %v", h.value(wrong), err)
 	}
+}
+
+// A library probes one of the application's own connections, and connects to the proxy with what it finds.
+func TestAPoolsSettingsAreObeyedOrRefused(t *testing.T) {
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE ROLE clerk; CREATE SCHEMA "a b\'s" AUTHORIZATION clerk;
+		CREATE TABLE "a b\'s".keys (k text, tenant text DEFAULT current_setting('app.tenant', true)); GRANT ALL ON "a b\'s".keys TO clerk`))
+	// compare runs a query on a connection that has been set up, and then through the agent.
+	compare := func(t *testing.T, setUp, query string) (refusal error) {
+		direct := must(pgx.Connect(t.Context(), h.config.Postgres))
+		defer direct.Close(t.Context())
+		must(direct.Exec(t.Context(), setUp))
+		var options, want string
+		h.check(errors.Join(direct.QueryRow(t.Context(), proxy.Probe).Scan(&options), direct.QueryRow(t.Context(), query).Scan(&want)))
+		return h.exec(func(ctx context.Context, other *pgx.Conn) error {
+			config := other.Config()
+			config.RuntimeParams["options"] = options
+			conn, err := pgx.ConnectConfig(ctx, config)
+			if err != nil {
+				return err
+			}
+			defer conn.Close(ctx)
+			for _, before := range []string{"SET keelwright.scope = '" + h.handling.Load().Token + "'", "BEGIN", "COMMIT", "BEGIN", "ROLLBACK"} {
+				var got string
+				if _, err := conn.Exec(ctx, before); err != nil {
+					return err
+				} else if err := conn.QueryRow(ctx, query).Scan(&got); err != nil || got != want {
+					t.Errorf("after %s it gave %q and %v, and the server gives %q", before, got, err, want)
+				}
+			}
+			_, err = other.Exec(ctx, insert("a")) // this connection has no settings
+			return err
+		})
+	}
+
+	h.check(compare(t, `SET search_path = "a b\'s"; SET timezone = 'Asia/Tokyo'; SET app.tenant = 'acme'; SET datestyle = 'ISO, DMY'; SET ROLE clerk`,
+		`INSERT INTO keys VALUES ('b') RETURNING concat_ws(' ', current_user, tenant, '01/02/2030 00:00+00'::timestamptz)`))
+	h.want("a")
+	for setUp, words := range map[string]string{
+		"SET default_transaction_isolation = 'repeatable read'": "READ COMMITTED",
+		"SET default_transaction_read_only = on":                "read-only",
+		"SET standard_conforming_strings = off":                 "give both the same",
+	} {
+		if err := compare(t, setUp, `SELECT ''`); err == nil || !strings.Contains(err.Error(), words) {
+			t.Errorf("after %s, Exec = %v", setUp, err)
+		}
+	}
+	t.Run("a made-up setting that only the application's own SQL names", func(t *testing.T) {
+		knownbug.Fails(t, "record-2")
+		_ = compare(t, `SET app.region = 'north'`, `SELECT coalesce(current_setting('app.region', true), '')`)
+	})
 }

@@ -94,6 +94,7 @@ type Database struct {
 	User     string `json:"user"`
 	Password string `json:"password"`
 	Name     string `json:"name"`
+	Probe    string `json:"probe"` // a query that gives a session's settings, in the form that the proxy takes
 }
 
 // The kinds of [Error].

@@ -2,12 +2,19 @@
 
 import asyncio
 import contextvars
+import gc
 import os
+import signal
+import socket
+import struct
+import subprocess
+import sys
 import threading
 import time
 import unittest
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from typing import Any
 from wsgiref.simple_server import WSGIRequestHandler, make_server
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
@@ -16,6 +23,9 @@ import httpx
 import psycopg
 import psycopg.rows
 import psycopg_pool
+from starlette.applications import Starlette
+from starlette.responses import Response
+from starlette.routing import Mount, Route
 
 import keelwright
 import keelwright.aio
@@ -37,6 +47,23 @@ def write(note: str) -> None:
 def notes() -> list[str]:
     with connect(URL) as db:
         return [note for (note,) in db.execute("SELECT note FROM notes ORDER BY note")]
+
+
+@contextmanager
+def agent_paused(seconds: float) -> Iterator[None]:
+    """Stops the agent's process until the block ends, or for so many seconds."""
+    with socket.socket(socket.AF_UNIX) as probe:
+        probe.connect(os.environ["KEELWRIGHT_AGENT"])
+        pid, _, _ = struct.unpack("3i", probe.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+    assert pid > 0 and pid != os.getpid()
+    resume = threading.Timer(seconds, os.kill, [pid, signal.SIGCONT])
+    os.kill(pid, signal.SIGSTOP)
+    resume.start()
+    try:
+        yield
+    finally:
+        resume.cancel()
+        os.kill(pid, signal.SIGCONT)
 
 
 class Quiet(WSGIRequestHandler):
@@ -302,3 +329,184 @@ class Library(unittest.TestCase):
                 with self.subTest(message), self.assertRaisesRegex(Exception, message):
                     code()
         self.assertEqual(kw.exec({"vessel": ""}).values["vessel"], b"fine")
+
+    def commits(self, function: Callable[[keelwright.Transaction], object]) -> bool:
+        try:
+            self.kw.run(function, read_your_writes=True)
+        except keelwright.AbortedError:
+            return False
+        return True
+
+    def abort_a_call_of_a_mounted_application(self, inner_has_middleware: bool) -> None:
+        def charge(_: object) -> Response:
+            with connect(URL) as db:
+                db.execute(INSERT, ["invoice"])
+            return Response(status_code=201)
+
+        async def call() -> None:
+            async with httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport("billing", base)) as client:
+                (await client.post("http://billing/v1/charges")).raise_for_status()
+            raise keelwright.Decline("sold out")
+
+        billing = self.enterContext(keelwright.Keelwright(os.environ["BILLING_AGENT"]))
+        inner = Starlette(routes=[Route("/charges", charge, methods=["POST"])])
+        outer = Starlette(routes=[Mount("/v1", inner)])
+        for app in [outer, inner] if inner_has_middleware else [outer]:
+            app.add_middleware(keelwright.asgi.Middleware, kw=billing)
+        base = httpx.ASGITransport(app=outer)  # type: ignore[arg-type]
+        with self.assertRaisesRegex(keelwright.AbortedError, "sold out"):
+            self.kw.run(lambda _: asyncio.run(call()))
+        self.assertEqual(notes(), [])
+
+    def test_an_abort_leaves_nothing_of_a_request_that_passed_the_middleware_twice(self) -> None:
+        self.abort_a_call_of_a_mounted_application(inner_has_middleware=True)
+
+    def test_control_an_abort_leaves_nothing_of_a_request_that_passed_the_middleware_once(self) -> None:
+        self.abort_a_call_of_a_mounted_application(inner_has_middleware=False)
+
+    def test_a_step_that_fails_ends_the_try_even_if_the_function_ignores_the_error(self) -> None:
+        def book(tx: keelwright.Transaction) -> None:
+            with connect(URL) as db:
+                db.execute(INSERT, ["booking"])
+            with suppress(Exception):
+                tx.step("billing", {"amount": 3600})  # type: ignore[arg-type]
+
+        self.assertEqual((self.commits(book), notes()), (False, []))
+
+    def test_a_request_ends_soon_after_its_timeout_while_the_agent_is_paused(self) -> None:
+        self.kw.services()
+        with agent_paused(9), self.assertRaises(keelwright.KeelwrightError):
+            began = time.monotonic()
+            try:
+                self.kw.commit({"vessel": ""}, timeout=0.2)
+            finally:
+                took = time.monotonic() - began
+        self.assertLess(took, 7)
+
+    def test_the_event_loop_runs_while_the_agent_is_paused(self) -> None:
+        async def main() -> float:
+            async with keelwright.aio.Keelwright() as kw:
+                await kw.services()
+                with agent_paused(4):
+                    began = time.monotonic()
+                    requests = [asyncio.create_task(kw.commit({"nobody": bytes(60_000)}, timeout=0.2)) for _ in range(40)]
+                    await asyncio.sleep(0.1)
+                    took = time.monotonic() - began
+                await asyncio.gather(*requests, return_exceptions=True)
+            return took
+
+        self.assertLess(asyncio.run(main()), 2, "sleep(0.1) took this long")
+
+    def test_a_worker_that_was_forked_in_c_gets_its_answers(self) -> None:
+        """uWSGI forks so by default: Python's hooks for a fork do not run."""
+        program = """if True:
+            import ctypes, keelwright, os, signal, time
+            kw = keelwright.Keelwright()
+            kw.services()
+            time.sleep(0.2)
+            if child := ctypes.PyDLL(None).fork():
+                os._exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) != 0)
+            signal.alarm(6)
+            kw.exec({"billing": "invoice"}, key=keelwright.Key("billing", str(time.time())), read_your_writes=True, timeout=1)
+            os._exit(0)
+        """
+
+        def charge(part: keelwright.Part) -> None:
+            with connect() as db:
+                db.execute(INSERT, [part.payload.decode()])
+
+        self.enterContext(keelwright.Keelwright(os.environ["BILLING_AGENT"])).serve({"billing": charge})
+        answered = subprocess.run([sys.executable, "-B", "-c", program]).returncode == 0
+        self.assertEqual({"answered": answered, "applied": notes()}, {"answered": True, "applied": ["invoice"]})
+
+    def test_a_query_ends_soon_while_the_agent_is_paused(self) -> None:
+        def function(_: object) -> None:
+            with connect(autocommit=True) as db, agent_paused(9):
+                db.execute("SELECT 1")
+
+        began = time.monotonic()
+        with self.assertRaises(keelwright.KeelwrightError):
+            self.kw.run(function)
+        self.assertLess(time.monotonic() - began, 8)
+
+    def test_a_connection_from_before_the_transaction_cannot_escape_it(self) -> None:
+        def escape(db: psycopg.Connection[Any]) -> None:
+            def function(_: object) -> None:
+                with suppress(psycopg.Error):
+                    db.execute(INSERT, ["escaped"])
+
+            with keelwright.outside(), self.assertRaisesRegex(AbortedError, "opened before"):
+                self.kw.run(function)
+
+        async def main() -> None:
+            async with keelwright.aio.Keelwright() as kw, psycopg_pool.AsyncConnectionPool(URL) as pool:
+                async with await connect_async(URL) as opened, connection_async(pool) as pooled:
+                    for db in opened, pooled:
+                        with self.assertRaisesRegex(AbortedError, "opened before"):
+                            await kw.run(lambda _: db.execute(INSERT, ["escaped"]))
+
+        with psycopg_pool.ConnectionPool(URL) as pool, connect(URL) as opened, connection(pool) as pooled:
+            escape(opened)
+            escape(pooled)
+        self.kw.run(lambda _: escape(connect(autocommit=True)), read_your_writes=True)  # another transaction's
+        asyncio.run(main())
+        self.assertEqual(notes(), [])
+
+    def test_a_pools_settings_are_obeyed_or_refused(self) -> None:
+        query = "SELECT concat_ws(' ', current_schema, current_user, current_setting('timezone'), current_setting('app.region', true))"
+        set_up, kwargs = "SET timezone = 'Asia/Tokyo'; SET ROLE clerk", {"options": "-c search_path=tenant -c app.region=north", "autocommit": True}
+        got: list[object] = []
+
+        def configure(db: psycopg.Connection[Any]) -> None:
+            db.execute(set_up)
+
+        async def configure_async(db: psycopg.AsyncConnection[Any]) -> None:
+            await db.execute(set_up)
+
+        def ask(_: object) -> None:
+            with connection(pool) as db:
+                got.append(db.execute(query).fetchone())
+
+        async def main() -> None:
+            async def ask(_: object) -> None:
+                async with connection_async(pool) as db:
+                    got.append(await (await db.execute(query)).fetchone())
+
+            async with keelwright.aio.Keelwright() as kw, psycopg_pool.AsyncConnectionPool(URL, kwargs=kwargs, configure=configure_async) as pool:
+                await kw.run(ask)
+
+        with connect(URL) as db:
+            db.execute("CREATE ROLE clerk; CREATE SCHEMA tenant AUTHORIZATION clerk")
+        pool = self.enterContext(psycopg_pool.ConnectionPool(URL, kwargs=kwargs, configure=configure))
+        self.kw.run(ask)
+        asyncio.run(main())
+        self.assertEqual(got, 2 * [("tenant clerk Asia/Tokyo north",)])
+
+        pool = self.enterContext(psycopg_pool.ConnectionPool(URL, configure=lambda db: setattr(db, "isolation_level", psycopg.IsolationLevel.SERIALIZABLE)))
+        for function, message in [
+            (ask, "READ COMMITTED"),
+            (lambda _: connect(URL, options="-c default_transaction_isolation=serializable"), "READ COMMITTED"),
+            (lambda _: connect(URL, dbname="template1"), 'for the database "template1"'),
+        ]:
+            with self.subTest(message), self.assertRaisesRegex(AbortedError, message):
+                self.kw.run(function)
+
+    def test_reading_rows_does_not_hand_the_interpreter_to_another_thread(self) -> None:
+        """Under load each handover goes to another core, and a threaded application then collapses."""
+        turns: list[None] = []
+        done = threading.Event()
+
+        def rival() -> None:
+            while not done.wait(0.0001):
+                turns.append(None)
+
+        self.addCleanup(sys.setswitchinterval, sys.getswitchinterval())
+        self.addCleanup(done.set)
+        sys.setswitchinterval(100)  # so that a thread keeps the interpreter until it gives it up
+        threading.Thread(target=rival).start()
+        with connect(URL) as db:
+            cursor = db.execute("SELECT generate_series(1, 20000)")
+            gc.collect()  # or an earlier test's socket might be closed meanwhile
+            before = len(turns)
+            cursor.fetchall()
+            self.assertEqual(len(turns), before)

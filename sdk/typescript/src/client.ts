@@ -1,6 +1,6 @@
 import { AsyncResource } from "node:async_hooks";
 
-import { errorOf, UnappliedError } from "./errors.js";
+import { CallError, errorOf, UnappliedError } from "./errors.js";
 import type { Link } from "./link.js";
 import { Scope } from "./scope.js";
 import { type Bytes, decode, encode, type Message, type Request, type Trace, type WireError } from "./wire.js";
@@ -100,8 +100,12 @@ export class Exchange {
     const tx: Transaction = {
       step: async (service, payload) => {
         scope.checkOpen();
-        const request = { op: "step", scope: scope.token, service, payload: encode("a step's payload", payload), ...this.stepTrace() };
-        return decode((await scope.link.ask(request)).result);
+        try {
+          const request = { op: "step", scope: scope.token, service, payload: encode("a step's payload", payload), ...this.stepTrace() };
+          return decode((await scope.link.ask(request)).result);
+        } catch (error) {
+          throw error instanceof CallError ? error : scope.fail(error); // the agent may not know of any other
+        }
       },
       setResult: (name, value) => {
         scope.checkOpen();

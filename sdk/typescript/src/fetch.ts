@@ -1,4 +1,4 @@
-import { describe } from "./errors.js";
+import { CallError, describe } from "./errors.js";
 import { current, type Scope } from "./scope.js";
 import { receiptsHeader, refusalHeader } from "./wire.js";
 
@@ -15,6 +15,8 @@ export function joinedFetch(service: string, base: typeof fetch = (...args) => f
     scope.busy++;
     try {
       return await call(scope, service, base, new Request(input, init), init);
+    } catch (error) {
+      throw error instanceof CallError ? error : scope.fail(error); // the agent may not know of any other
     } finally {
       scope.busy--;
     }

@@ -4,6 +4,7 @@ import { errorOf, UsageError } from "./errors.js";
 import type { Message, Request } from "./wire.js";
 
 const maxLineBytes = 6 << 20;
+const silentSeconds = 4; // after which an agent counts as lost
 
 interface Waiter {
   resolve(reply: Message | undefined): void;
@@ -26,7 +27,14 @@ export class Link {
   constructor(path: string, onHandle: (event: Message) => void) {
     const socket = (this.#socket = createConnection({ path }).setEncoding("utf8"));
     let partial = "";
+    let silence = 0; // counted, and not timed, since this process may be the one that was paused
+    const watch = setInterval(() => {
+      if (!this.hello.version) return; // the agent has yet to reach its cluster
+      if (++silence > silentSeconds) socket.destroy(new Error("it has stopped answering"));
+      else void this.request({ op: "hello", version: 1 });
+    }, 1_000).unref();
     socket.on("data", (chunk: string) => {
+      silence = 0;
       const lines = chunk.split("\n");
       lines[0] = partial + lines[0];
       partial = lines.pop()!;
@@ -39,6 +47,7 @@ export class Link {
     socket.on("error", (error) => (this.failure = error));
     this.closed = new Promise((resolve) => {
       socket.on("close", () => {
+        clearInterval(watch);
         this.failure ??= new Error("the connection has closed");
         for (const waiter of this.#waiting.values()) waiter.resolve(undefined);
         this.#waiting.clear();

@@ -3,7 +3,7 @@ import { AsyncResource } from "node:async_hooks";
 import type pg from "pg";
 
 import { UsageError } from "./errors.js";
-import type { Scope } from "./scope.js";
+import { current, outside, type Scope } from "./scope.js";
 
 /** The methods by which pg hands a server's messages to a query object, such as a cursor or a stream. */
 const handlers = [
@@ -25,18 +25,14 @@ export function lend(client: pg.PoolClient, scope: Scope): pg.PoolClient {
     giveBack(error);
   };
 
-  const query = (config: any, ...rest: any[]) => {
-    const isObject = typeof config?.submit === "function";
-    if (!isObject && typeof config?.callback === "function" && typeof rest.at(-1) !== "function") {
-      rest = [rest[0], config.callback];
-    }
-    const callback = typeof rest.at(-1) === "function" ? rest.pop() : undefined;
+  const query = (config: any, ...given: any[]) => {
+    const { isObject, rest, callback } = argumentsOf(config, given);
     try {
       scope.checkOpen();
       if (released) throw new UsageError({ message: "this database client has been released: take another from the pool" });
+      checkCaller(scope);
     } catch (error) {
-      if (isObject) throw error;
-      return callback ? process.nextTick(callback, error) : Promise.reject(error);
+      return refuse(error, config, given);
     }
     // pg calls listeners in the socket's context, where a query on the pool would commit by itself.
     for (const name of isObject ? handlers : []) {
@@ -46,6 +42,49 @@ export function lend(client: pg.PoolClient, scope: Scope): pg.PoolClient {
   };
 
   return new Proxy(client, { get: (_, name) => (name === "query" ? query : name === "release" ? release : Reflect.get(client, name)) });
+}
+
+const guarded = new WeakSet<pg.PoolClient>();
+
+/** Keeps a client of the database itself from being used inside a transaction, where no abort would undo its changes. */
+export function guard(client: pg.PoolClient): pg.PoolClient {
+  // A release may open a connection for whoever is waiting, which must not inherit the releaser's scope.
+  const release = client.release;
+  client.release = (error) => outside(() => release(error));
+  if (guarded.has(client)) return client;
+  guarded.add(client);
+  const query: Function = client.query;
+  client.query = (config: any, ...given: any[]) => {
+    try {
+      checkCaller(undefined);
+    } catch (error) {
+      return refuse(error, config, given);
+    }
+    return query.call(client, config, ...given);
+  };
+  return client;
+}
+
+function checkCaller(lender: Scope | undefined): void {
+  const caller = current.getStore();
+  if (!caller || caller === lender) return;
+  throw caller.fail(new UsageError({
+    message: "this database client was checked out before the Keelwright transaction, so its queries would not be part of it: take one from the pool inside the transaction",
+  }));
+}
+
+function argumentsOf(config: any, given: any[]): { isObject: boolean; rest: any[]; callback?: (...results: unknown[]) => void } {
+  const isObject = typeof config?.submit === "function";
+  if (typeof given.at(-1) === "function") return { isObject, rest: given.slice(0, -1), callback: given.at(-1) };
+  if (!isObject && typeof config?.callback === "function") return { isObject, rest: [given[0]], callback: config.callback };
+  return { isObject, rest: given };
+}
+
+/** Fails a query in the way that its caller expects. */
+function refuse(error: unknown, config: any, given: any[]): any {
+  const { isObject, callback } = argumentsOf(config, given);
+  if (isObject) throw error;
+  return callback ? process.nextTick(callback, error) : Promise.reject(error);
 }
 
 /** Counts a query as the scope's until it ends, even if the client is released first. A callback gets its caller's context. */

@@ -2,15 +2,19 @@ import type { IncomingMessage, ServerResponse } from "node:http";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
 
 import { describe, report } from "./errors.js";
+import { watchHandlers } from "./express.js";
 import type { Link } from "./link.js";
 import { HeldResponse } from "./response.js";
-import { current, outside, Scope } from "./scope.js";
+import { current, Scope } from "./scope.js";
 import { refusalHeader, ticketHeader } from "./wire.js";
 
 /** How long a handler that has responded may go on using the database, as when it commits in a `finally`. */
 const lingerMs = 1_000;
 
 export type Middleware = (request: IncomingMessage, response: ServerResponse, next: () => unknown) => void;
+
+/** The scope of each request that has joined. Its ticket is then gone, and it may pass the middleware again. */
+const scopes = new WeakMap<IncomingMessage, Scope>();
 
 /** @internal */
 export function join(
@@ -21,7 +25,7 @@ export function join(
   track: (work: Promise<void>) => Promise<void>,
 ): void {
   const ticket = request.headers[ticketHeader];
-  if (ticket === undefined) return void outside(next); // a connection that is kept alive may have an earlier request's context
+  if (ticket === undefined) return void passOn(scopes.get(request), next); // a connection that is kept alive may have an earlier request's context
   const joined = async () => {
     const link = await connect();
     // Express shortens url under a mounted router, and the ticket is signed over the whole of it.
@@ -38,6 +42,21 @@ export function join(
   });
 }
 
+/** A scope waits for the promise of the next handler, which the caller of the middleware is not given. */
+function passOn(scope: Scope | undefined, next: () => unknown): void {
+  const returned = current.run(scope, next);
+  if (scope) follow(scope, returned).catch((thrown) => scope.fail(thrown));
+}
+
+async function follow(scope: Scope, returned: unknown): Promise<void> {
+  scope.handlers++;
+  try {
+    await returned;
+  } finally {
+    scope.handlers--;
+  }
+}
+
 function removeTicket(request: IncomingMessage): void {
   delete request.headers[ticketHeader];
   delete request.headersDistinct?.[ticketHeader];
@@ -48,15 +67,21 @@ async function handle(scope: Scope, request: IncomingMessage, response: ServerRe
   // Listeners run in the context of whoever emits. Without this, a query made in request.on("end") would commit by itself.
   const emit = request.emit.bind(request);
   request.emit = (event: string, ...args: unknown[]) => current.run(scope, emit, event, ...args);
+  scopes.set(request, scope);
 
-  const held = new HeldResponse(response);
+  const held = new HeldResponse(response, (listener) => current.run(scope, listener));
   let failure: { thrown: unknown } | undefined;
   try {
-    const handler = Promise.resolve(current.run(scope, next));
+    watchHandlers(request, (returned) => follow(scope, returned).catch(() => {})); // Express has handlers for errors
+    const handler = follow(scope, current.run(scope, next));
+    handler.catch((thrown) => scope.fail(thrown));
     await Promise.race([held.finished, handler.then(() => held.finished)]);
     await nextTurn();
-    for (const giveUp = performance.now() + lingerMs; scope.busy > 0 && performance.now() < giveUp; ) await sleep(1);
+    held.announce();
+    await nextTurn();
+    for (const giveUp = performance.now() + lingerMs; scope.busy + scope.handlers > 0 && performance.now() < giveUp; ) await sleep(1);
     scope.checkIdle();
+    if (scope.handlers > 0) throw new Error("the handler was still running a second after it had responded: start longer work with outside(), and do not await it");
   } catch (thrown) {
     failure = { thrown };
   }

@@ -4,17 +4,17 @@ import pg from "pg";
 
 import { UsageError } from "./errors.js";
 import type { Link } from "./link.js";
-import { lend } from "./loan.js";
+import { guard, lend } from "./loan.js";
 import { current, outside, type Scope } from "./scope.js";
 
 type Callback = (error: Error | undefined, client: pg.PoolClient | undefined, release: (error?: any) => void) => void;
 
 /**
  * A `pg.Pool` whose queries are part of the caller's Keelwright transaction, if there is one. They then go to the
- * agent's database. Outside a transaction it is an ordinary pool, with the configuration that it was given.
+ * agent's database, with this pool's settings. Outside a transaction it is an ordinary pool, with the configuration that it was given.
  */
 export class Pool extends pg.Pool {
-  readonly #agents = new WeakMap<Link, pg.Pool>();
+  readonly #agents = new WeakMap<Link, Promise<pg.Pool>>();
 
   override connect(): Promise<pg.PoolClient>;
   override connect(callback: Callback): void;
@@ -22,7 +22,10 @@ export class Pool extends pg.Pool {
     const scope = current.getStore();
     // pg calls back in the context of whoever released a client, or opened its socket.
     const bound = callback && AsyncResource.bind(callback);
-    if (!scope) return bound ? super.connect(bound) : super.connect();
+    if (!scope) {
+      if (!bound) return super.connect().then(guard);
+      return super.connect((error, client, release) => bound(error, client && guard(client), client?.release ?? release));
+    }
     const connecting = this.#connect(scope);
     if (!bound) return connecting;
     connecting.then((client) => bound(undefined, client, client.release), (error) => bound(error, undefined, () => {}));
@@ -33,7 +36,7 @@ export class Pool extends pg.Pool {
     scope.busy++;
     let client: pg.PoolClient | undefined;
     try {
-      client = await outside(() => this.#agent(scope.link).connect());
+      client = await outside(async () => (await this.#agent(scope.link)).connect());
       await client.query(`SET keelwright.scope = '${scope.token}'`);
       scope.checkOpen();
     } catch (error) {
@@ -44,23 +47,58 @@ export class Pool extends pg.Pool {
     return lend(client, scope);
   }
 
-  #agent(link: Link): pg.Pool {
+  #agent(link: Link): Promise<pg.Pool> {
     let pool = this.#agents.get(link);
     if (pool) return pool;
-    if (!link.hello.database) throw new UsageError({ message: "the Keelwright agent has no database: start it with --service and --postgres" });
-    const { name: database, ...address } = link.hello.database;
-    // These connections cost the database nothing, and it is the agent that waits for room.
-    pool = new pg.Pool({ ...address, database, ssl: false, max: 4096, types: this.options.types, Client: AgentClient });
-    pool.on("error", () => {}); // an idle connection has closed, as they all do when the agent stops
-    void link.closed.then(() => pool.end());
-    this.#agents.set(link, pool);
+    this.#agents.set(link, (pool = this.#open(link)));
+    pool.catch(() => this.#agents.delete(link));
     return pool;
+  }
+
+  async #open(link: Link): Promise<pg.Pool> {
+    if (!link.hello.database) throw new UsageError({ message: "the Keelwright agent has no database: start it with --service and --postgres" });
+    const { name: database, probe, ...address } = link.hello.database;
+    const options = await this.#settings(probe);
+    const clients = new Set<pg.Client>();
+    class Client extends pg.Client {
+      constructor(config?: pg.ClientConfig) {
+        super(config);
+        this.on("error", () => {}); // the loss of the agent fails the client's queries, and need not end the process
+        clients.add(this.on("end", () => clients.delete(this)));
+      }
+    }
+    // These connections cost the database nothing, and it is the agent that waits for room.
+    const pool = new pg.Pool({ ...address, database, options, ssl: false, max: 4096, types: this.options.types, Client });
+    pool.on("error", () => {}); // an idle connection has closed, as they all do when the agent stops
+    void link.closed.then(() => {
+      for (const client of clients) client.connection.stream.destroy(); // an agent that is paused does not
+      return pool.end();
+    });
+    return pool;
+  }
+
+  /** Returns the settings that a new connection of this pool has, once its listeners have set it up. */
+  async #settings(probe: string): Promise<string | undefined> {
+    const listeners = this.listeners("connect") as ((client: pg.PoolClient) => unknown)[];
+    const config: Record<string, unknown> = { ...this.options, password: this.options.password }; // that one is hidden
+    if (listeners.length === 0 && !configuring.some((name) => config[name] || process.env[name])) return undefined;
+    const twin = new pg.Pool(config).on("error", () => {}); // this pool may have no connection to spare
+    const setUp: unknown[] = [];
+    twin.on("connect", (client) => setUp.push(...listeners.map((listener) => listener.call(this, client))));
+    try {
+      const client = await twin.connect();
+      try {
+        await Promise.all(setUp);
+        const { rows } = await client.query({ text: probe, rowMode: "array", types: { getTypeParser: () => String } });
+        return `${(client as { connectionParameters?: { options?: string } }).connectionParameters?.options ?? ""} ${rows[0][0]}`;
+      } finally {
+        client.release();
+      }
+    } finally {
+      await twin.end();
+    }
   }
 }
 
-class AgentClient extends pg.Client {
-  constructor(config?: pg.ClientConfig) {
-    super(config);
-    this.on("error", () => {}); // the loss of the agent fails the client's queries, and need not end the process
-  }
-}
+/** A pool with none of these options and variables names no database, and has the agent's settings. */
+const configuring = ["connectionString", "host", "port", "user", "database", "options", "onConnect", "PGHOST", "PGUSER", "PGDATABASE"];

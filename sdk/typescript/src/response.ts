@@ -1,5 +1,7 @@
 import type { OutgoingHttpHeaders, ServerResponse } from "node:http";
 
+const endings = ["finish", "close"];
+
 /** Keeps what a handler writes, since the receipts go in a header and are known only when it has finished. */
 export class HeldResponse {
   readonly finished: Promise<void>;
@@ -8,7 +10,11 @@ export class HeldResponse {
   #status?: [number, string];
   readonly #restores: (() => unknown)[] = [];
 
-  constructor(readonly response: ServerResponse) {
+  readonly #earlier: Set<Function>; // listeners from before the request joined
+  readonly #inScope: (listener: () => void) => void;
+
+  constructor(readonly response: ServerResponse, inScope: (listener: () => void) => void) {
+    this.#inScope = inScope;
     let finish!: () => void;
     this.finished = new Promise((resolve, reject) => {
       finish = resolve;
@@ -17,6 +23,14 @@ export class HeldResponse {
       response.once("close", gone);
     });
     this.finished.catch(() => {}); // nobody waits for it if the handler throws at once
+
+    // Listeners run in the context of whoever emits, where their queries would commit by themselves.
+    this.#earlier = new Set(endings.flatMap((event) => response.rawListeners(event)));
+    const emit = response.emit.bind(response);
+    response.emit = (event: string, ...args: unknown[]) => {
+      if (endings.includes(event)) this.#tell(event);
+      return emit(event, ...args);
+    };
 
     let begun = false;
     const keep = (chunk: unknown, encoding: unknown) => {
@@ -48,6 +62,23 @@ export class HeldResponse {
       finish();
       return response;
     });
+  }
+
+  /** Tells the handler that its response has gone, since it may wait for that, or write when it hears of it. */
+  announce(): void {
+    for (const name of ["writableEnded", "writableFinished"]) {
+      Object.defineProperty(this.response, name, { configurable: true, value: true });
+      this.#restores.push(() => Reflect.deleteProperty(this.response, name));
+    }
+    for (const event of endings) this.#tell(event);
+  }
+
+  #tell(event: string): void {
+    for (const listener of this.response.rawListeners(event) as (() => void)[]) {
+      if (this.#earlier.has(listener)) continue;
+      this.response.off(event, listener);
+      this.#inScope(listener.bind(this.response));
+    }
   }
 
   #intercept(name: "flushHeaders" | "writeHead" | "write" | "end", hold: (...args: unknown[]) => unknown): void {

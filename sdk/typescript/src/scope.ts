@@ -11,7 +11,10 @@ export class Scope {
   ended = false;
   /** How many calls and queries are in progress, and database connections checked out. */
   busy = 0;
+  /** How many handlers of a joined request have yet to return. */
+  handlers = 0;
   readonly onEnd: (() => void)[] = [];
+  #failure?: { thrown: unknown };
 
   constructor(
     readonly link: Link,
@@ -25,8 +28,15 @@ export class Scope {
     }
   }
 
-  /** A forgotten await must not let the transaction commit without that work. */
+  /** Keeps the scope's work from committing, even if the application ignores the error. */
+  fail<E>(thrown: E): E {
+    this.#failure ??= { thrown };
+    return thrown;
+  }
+
+  /** Neither a forgotten await nor an ignored error may let the transaction commit without that work. */
   checkIdle(): void {
+    if (this.#failure) throw this.#failure.thrown;
     if (this.busy > 0) {
       throw new Error("the application finished with a query or a call in progress, or a database client checked out: await each one, and release every client");
     }

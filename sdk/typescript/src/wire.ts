@@ -29,9 +29,10 @@ export interface Request {
 export interface Message extends Trace {
   id?: number;
   event?: string;
+  version?: number;
   error?: WireError;
   services?: string[];
-  database?: { host: string; port: number; user: string; password: string; name: string };
+  database?: { host: string; port: number; user: string; password: string; name: string; probe: string };
   scope?: string;
   service?: string;
   client?: string;

@@ -2,7 +2,12 @@
 
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
-import type { AddressInfo } from "node:net";
+import { mkdtemp, rm } from "node:fs/promises";
+import { createServer as createHttpServer } from "node:http";
+import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import { tmpdir } from "node:os";
+import { Readable } from "node:stream";
+import { pipeline } from "node:stream/promises";
 import { after, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -20,6 +25,8 @@ const call = joinedFetch("billing");
 const insert = "INSERT INTO notes VALUES ($1)";
 const notes = async () => (await db.query("SELECT note FROM notes ORDER BY note")).rows.map((row) => row.note);
 const applied = { readYourWrites: true };
+const outcomeOf = (code: Parameters<Keelwright["run"]>[0]) =>
+  kw.run(code, applied).then(() => "committed", (error) => (error instanceof AbortedError ? "aborted" : Promise.reject(error)));
 
 let routes = express.Router();
 const server = express().set("env", "test").use("/api", billing.middleware(), express.json(), (...args) => routes(...args)).listen(0, "127.0.0.1");
@@ -240,4 +247,202 @@ test("bad input gets a clear error, and the connection survives it", async () =>
 
   const lost = new Keelwright({ socket: "/no/such.sock" });
   await assert.rejects(lost.commit({ vessel: "" }, { timeoutMs: 200 }).finally(() => lost.close()), { name: "RefusedError", message: /\/no\/such.sock/ });
+});
+
+for (const givesUp of [false, true]) {
+  test(`a commit has every service's writes, after an earlier caller ${givesUp ? "gave up" : "waited (control)"}`, async () => {
+    const gate = new EventEmitter();
+    routes.post("/quotes", async (_, response) => { // a transaction as pg's own guide has it
+      const client = await db.connect();
+      try {
+        await client.query("BEGIN");
+        gate.emit("begun");
+        await sleep(100); // it asks something else first
+        await client.query("SELECT 1");
+        await client.query("COMMIT");
+        response.end();
+      } catch (error) {
+        await client.query("ROLLBACK");
+        throw error;
+      } finally {
+        client.release();
+        gate.emit("released");
+      }
+    });
+    routes.post("/charges", async (_, response) => {
+      await db.query(insert, ["invoice"]);
+      response.sendStatus(201);
+    });
+
+    const released = once(gate, "released");
+    const timeout = new AbortController();
+    if (givesUp) gate.once("begun", () => timeout.abort());
+    await outcomeOf(() => call(`${api}/quotes`, { method: "POST", signal: timeout.signal }));
+    await released;
+
+    const outcome = await outcomeOf(async () => {
+      assert.equal((await call(`${api}/charges`, { method: "POST" })).status, 201);
+      await db.query(insert, ["booking"]);
+    });
+    assert.deepEqual([outcome, await notes()], ["committed", ["booking", "invoice"]]);
+  });
+}
+
+for (const twice of [false, true]) {
+  test(`an abort leaves nothing of a request that passed the middleware ${twice ? "twice" : "once (control)"}`, async () => {
+    if (twice) routes.use(billing.middleware()); // the router has it, as well as the application
+    routes.post("/", async (_, response) => {
+      await db.query(insert, ["invoice"]);
+      response.sendStatus(201);
+    });
+    const outcome = await outcomeOf(async () => {
+      await call(api, { method: "POST" });
+      throw new Decline("no");
+    });
+    assert.deepEqual([outcome, await notes()], ["aborted", []]);
+  });
+}
+
+test("a handler that writes within a second of responding has all of its writes committed, or none", async () => {
+  let handled!: Promise<unknown>;
+  const middleware = billing.middleware();
+  const bare = createHttpServer((request, response) => middleware(request, response, async () => {
+    await db.query(insert, ["invoice"]);
+    response.end();
+    await (handled = sleep(20).then(() => db.query(insert, ["ledger"])));
+  })).listen(0, "127.0.0.1");
+  await once(bare, "listening");
+  const outcome = await outcomeOf(() => call(`http://127.0.0.1:${(bare.address() as AddressInfo).port}`, { method: "POST" }));
+  await handled.catch(() => {});
+  bare.close().closeAllConnections();
+  assert.deepEqual(await notes(), outcome === "committed" ? ["invoice", "ledger"] : [], `it ${outcome}`);
+});
+
+test("an abort leaves nothing of what a handler writes in the callback of end", async () => {
+  const gate = new EventEmitter();
+  routes.post("/", (_, response) => void response.end(() => void db.query(insert, ["invoice"]).catch(() => {}).then(() => gate.emit("done"))));
+  const done = once(gate, "done");
+  const outcome = await outcomeOf(async () => {
+    await call(api, { method: "POST" });
+    throw new Decline("no");
+  });
+  await done;
+  assert.deepEqual([outcome, await notes()], ["aborted", []]);
+});
+
+test("a step that fails ends the try, even if the function ignores the error", async () => {
+  const outcome = await outcomeOf(async (tx) => {
+    await Promise.allSettled([db.query(insert, ["booking"]), tx.step("billing", { amount: 3600 } as never)]);
+  });
+  assert.deepEqual([outcome, await notes()], ["aborted", []]);
+});
+
+test("a request ends soon after its timeout while the agent is paused", async () => {
+  const dir = await mkdtemp(`${tmpdir()}/keelwright-`);
+  const sockets: Socket[] = [];
+  const relay = createServer((library) => {
+    const agent = connect(process.env.KEELWRIGHT_AGENT!);
+    sockets.push(library, agent);
+    library.on("error", () => {}).pipe(agent).on("error", () => {}).pipe(library);
+  }).listen(`${dir}/agent`);
+  await once(relay, "listening");
+  const paused = new Keelwright({ socket: `${dir}/agent` });
+  await paused.services();
+  for (const socket of sockets) socket.unpipe(); // what the library sees of an agent that has been stopped
+
+  const answer = paused.commit({ vessel: "" }, { timeoutMs: 200 }).then(() => "ended", () => "ended");
+  const got = await Promise.race([answer, sleep(8_000, "still waiting after 8 s", { ref: false })]);
+  relay.close();
+  for (const socket of sockets) socket.destroy();
+  await Promise.all([paused.close(), rm(dir, { recursive: true, force: true })]);
+  assert.equal(got, "ended");
+});
+
+test("a query ends soon while the agent is paused", async () => {
+  const dir = await mkdtemp(`${tmpdir()}/keelwright-`);
+  const sockets: Socket[] = [];
+  let paused = false;
+  let port = 0; // the agent's, for drivers
+  const relay = (dial: () => Socket, edit = (data: Buffer): Buffer | string => data) => createServer((library) => {
+    const agent = dial();
+    sockets.push(library, agent);
+    library.on("error", () => {}).on("data", (data) => paused || agent.write(data));
+    agent.on("error", () => {}).on("data", (data) => paused || library.write(edit(data)));
+  });
+  const drivers = relay(() => connect(port, "127.0.0.1")).listen(0, "127.0.0.1");
+  await once(drivers, "listening");
+  const lines = relay(() => connect(process.env.KEELWRIGHT_AGENT!), (data) => data.toString("latin1").replace(/"port":(\d+)/, (_, given) => {
+    port = Number(given);
+    return `"port":${(drivers.address() as AddressInfo).port}`;
+  })).listen(`${dir}/agent`);
+  const behind = new Keelwright({ socket: `${dir}/agent` });
+  let query!: Promise<string>;
+  await behind.run(async () => {
+    await db.query("SELECT 1");
+    paused = true;
+    await (query = db.query("SELECT 1").then(() => "answered", () => "ended"));
+  }).catch(() => {});
+  const got = await Promise.race([query, sleep(3_000, "still waiting", { ref: false })]);
+  for (const server of [drivers, lines]) server.close();
+  for (const socket of sockets) socket.destroy();
+  await Promise.all([behind.close(), rm(dir, { recursive: true, force: true })]);
+  assert.equal(got, "ended");
+});
+
+test("what a route of Express writes after it has responded is in the transaction", async () => {
+  routes.post("/", async (_, response) => {
+    response.on("finish", () => void db.query(insert, ["a"]).catch(() => {}));
+    await pipeline(Readable.from(["an invoice"]), response);
+    await sleep(20);
+    await db.query(insert, ["b"]);
+  });
+  await checkJoined(async () => assert.equal(await (await call(api, { method: "POST" })).text(), "an invoice"), ["a", "b"]);
+});
+
+test("a route of Express that goes on for long after it has responded aborts the transaction", async () => {
+  const gate = new EventEmitter();
+  routes.post("/", async (_, response) => {
+    await db.query(insert, ["a"]);
+    response.end();
+    await once(gate, "over");
+  });
+  await assert.rejects(kw.run(() => call(api, { method: "POST" })), { name: "AbortedError", message: /still running/ });
+  gate.emit("over");
+  assert.deepEqual(await notes(), []);
+});
+
+test("a call that cannot be sent ends the try, even if the function ignores the error", async () => {
+  assert.equal(await outcomeOf(() => Promise.allSettled([db.query(insert, ["booking"]), call("no URL")])), "aborted");
+  assert.deepEqual(await notes(), []);
+});
+
+test("a client from before the transaction cannot escape it", async () => {
+  const escape = (client: pg.PoolClient) => assert.rejects(
+    outside(() => kw.run(() => client.query(insert, ["escaped"]).catch(() => {}))), { name: "AbortedError", message: /checked out before/ });
+  const earlier = await db.connect();
+  await escape(earlier).finally(() => earlier.release());
+  await kw.run(async () => {
+    const anothers = await db.connect();
+    await escape(anothers).finally(() => anothers.release());
+  }, applied);
+  assert.deepEqual(await notes(), []);
+});
+
+test("a pool's settings are obeyed or refused", async (t) => {
+  const pool = (options: string, url = process.env.DATABASE_URL) => {
+    const made = new Pool({ connectionString: url, options, max: 1 });
+    t.after(() => made.end());
+    return made;
+  };
+  await db.query("CREATE ROLE clerk; CREATE SCHEMA tenant AUTHORIZATION clerk");
+  const tenant = pool("-c search_path=tenant -c app.region=north");
+  tenant.on("connect", (client) => void client.query("SET timezone = 'Asia/Tokyo'; SET ROLE clerk"));
+  const query = "SELECT concat_ws(' ', current_schema, current_user, current_setting('timezone'), current_setting('app.region', true)) AS it";
+  const { values } = await kw.run(async (tx) => tx.setResult("it", (await tenant.query(query)).rows[0].it));
+  assert.equal(String(values.it), "tenant clerk Asia/Tokyo north");
+
+  await assert.rejects(kw.run(() => pool("-c default_transaction_isolation=serializable").query(insert, ["a"])), { message: /READ COMMITTED/ });
+  const elsewhere = process.env.DATABASE_URL!.replace(/\/\w*\?/, "/template1?");
+  await assert.rejects(kw.run(() => pool("", elsewhere).query(insert, ["a"])), { message: /for the database "template1"/ });
+  assert.deepEqual(await notes(), []);
 });

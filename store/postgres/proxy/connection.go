@@ -21,6 +21,8 @@ type connection struct {
 	in     *pgproto3.Backend
 	out    []byte
 
+	settings string // the statement that puts the connection's own in force
+
 	// Each use of a statement may be on another of the store's connections, so it is parsed again each time.
 	statements map[string]*statement
 	portals    map[string]portal

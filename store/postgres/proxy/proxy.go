@@ -12,12 +12,14 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +57,7 @@ type Server struct {
 	Password string
 
 	find       func(token string) *Scope
+	database   string
 	parameters []pgproto3.ParameterStatus
 }
 
@@ -71,6 +74,9 @@ func New(ctx context.Context, connString string, find func(token string) *Scope)
 	}
 	defer conn.Close(ctx)
 	s := &Server{Password: rand.Text(), find: find}
+	if err := conn.QueryRow(ctx, `SELECT current_database()`).Scan(&s.database); err != nil {
+		return nil, err
+	}
 	for _, name := range reported {
 		s.parameters = append(s.parameters, pgproto3.ParameterStatus{Name: name, Value: conn.PgConn().ParameterStatus(name)})
 	}
@@ -118,14 +124,15 @@ func (c *connection) handshake() bool {
 	defer c.socket.SetDeadline(time.Time{})
 	c.in.SetMaxBodyLen(maxPasswordBytes)
 	defer c.in.SetMaxBodyLen(maxMessageBytes)
+	var parameters map[string]string
 	for started := false; !started; {
 		message, _ := c.in.ReceiveStartupMessage()
-		switch message.(type) {
+		switch m := message.(type) {
 		case *pgproto3.SSLRequest, *pgproto3.GSSEncRequest:
 			c.out = append(c.out, 'N')
 		case *pgproto3.StartupMessage:
 			c.reply(&pgproto3.AuthenticationCleartextPassword{})
-			started = true
+			parameters, started = m.Parameters, true
 		default: // an error, or a request to cancel, which is left to the lease
 			return false
 		}
@@ -139,9 +146,16 @@ func (c *connection) handshake() bool {
 		c.hangUp(invalidPassword, "this is not the password that the Keelwright agent gave in its reply to hello; it changes when the agent restarts")
 		return false
 	}
+	asked, err := c.server.settingsOf(parameters)
+	if err != nil {
+		c.hangUp(featureNotSupported, err.Error())
+		return false
+	}
+	c.settings = asked.statement()
 	c.reply(&pgproto3.AuthenticationOk{})
-	for i := range c.server.parameters {
-		c.reply(&c.server.parameters[i])
+	for _, p := range c.server.parameters {
+		p.Value = cmp.Or(asked[strings.ToLower(p.Name)], p.Value)
+		c.reply(&p)
 	}
 	c.reply(&pgproto3.BackendKeyData{ProcessID: 1, SecretKey: make([]byte, 4)})
 	c.reply(&pgproto3.ReadyForQuery{TxStatus: idle})

@@ -60,9 +60,10 @@ var patterns = []struct {
 	// Drivers and pools send these by themselves, and none changes what a statement does.
 	{whole(`set\s+(?:application_name|extra_float_digits)\s*(?:=|to)\s*(?:'[^']*'|[123])`), ignore, "SET", ""},
 	{whole(`set\s+(?:session\s+characteristics\s+as\s+)?transaction` + mode + `+`), ignore, "SET", ""},
-	{whole(`(?:begin|start|set)\s[\w\s,]*isolation\s+level[\w\s,]*`), refuse, "",
-		"the work of a Keelwright transaction runs at READ COMMITTED: lock the rows that you read instead"},
+	{whole(`(?:begin|start|set)\s[\w\s,]*isolation\s+level[\w\s,]*`), refuse, "", onlyReadCommitted},
 }
+
+const onlyReadCommitted = "the work of a Keelwright transaction runs at READ COMMITTED: lock the rows that you read instead"
 
 var rollbackToSavepoint = regexp.MustCompile(`(?i)^` + gap + `*rollback` + optional + `\s+to\s`)
 

@@ -92,6 +92,7 @@ func (c *connection) enter(s *statement, alone bool) error {
 		if c.guest, err = sqlwork.NewGuest(ctx, call, work); err != nil {
 			return err
 		}
+		c.guest.Configure(c.settings)
 	}
 	if c.hasSavepoint() || alone && c.status == idle {
 		return nil

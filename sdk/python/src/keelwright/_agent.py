@@ -41,12 +41,20 @@ class Agent:
         self._ready: Link | None = None
         self._in_progress: set[object] = set()
         self._problem = "it has not answered, which it does once it has reached the cluster"
+        self._pid = os.getpid()
         threading.Thread(target=self._stay_connected, name="keelwright-connect", daemon=True).start()
 
     @property
     def connected(self) -> bool:
         """Whether the agent is ready, and is sending payloads to any handlers. It suits a readiness probe."""
+        self._notice_fork()
         return self._ready is not None
+
+    def _notice_fork(self) -> None:
+        """Stands in for Python's hook, which a fork in C does not run. uWSGI forks so."""
+        if self._pid != (pid := os.getpid()):
+            with _noticing.setdefault(pid, threading.Lock()):
+                _after_fork()
 
     def _stay_connected(self) -> None:
         while not self._closing:
@@ -58,7 +66,7 @@ class Agent:
                         link.ask({"op": "serve", "services": list(self._handlers)})
                     if not self._closing:
                         self._ready = link
-                        link.closed.wait()
+                        link.watch()
                         self._problem = "the connection has closed"
                 finally:
                     self._ready = None
@@ -71,6 +79,7 @@ class Agent:
     def _poll(self, give_up: float) -> Link | None:
         if self._closing:
             raise KeelwrightError("this Keelwright has been closed")
+        self._notice_fork()
         if (link := self._ready) and not link.closed.is_set():
             return link
         if time.monotonic() > give_up:
@@ -131,10 +140,11 @@ class Agent:
 
     def _close(self) -> None:
         self._closing = True
+        self._notice_fork()
         give_up = time.monotonic() + CLOSE_WAIT
         link, self._ready = self._ready, None
         stopped = link.request({"op": "serve", "services": []}) if link and self._handlers else None
-        while (self._in_progress or stopped and stopped.empty()) and time.monotonic() < give_up:
+        while (self._in_progress or stopped and stopped.empty() or link and link.backlog) and time.monotonic() < give_up:
             time.sleep(POLL)
         if self._dialled:
             self._dialled.close()
@@ -145,14 +155,15 @@ _agents: weakref.WeakSet[Agent] = weakref.WeakSet()
 
 def _after_fork() -> None:
     """Gives a forked worker a connection of its own. On its parent's, each would take the other's replies."""
-    for agent in _agents:
+    for agent in [agent for agent in _agents if agent._pid != os.getpid()]:
         if link := agent._dialled:
             link.socket.close()
             link.closed.set()
             _inherited.append(link.idle)
-            link.idle = []
+            link.idle = {}
         agent._start()
 
 
+_noticing: dict[int, threading.Lock] = {}  # one for each process, since a lock may be inherited while it is held
 _inherited: list[object] = []  # never freed, since freeing a database connection could end it for the parent too
 os.register_at_fork(after_in_child=_after_fork)

@@ -74,8 +74,9 @@ class BaseTransaction:
 
     def _step(self, service: str, payload: bytes | str) -> Message:
         self._scope.check_open()
-        request = {"op": "step", "scope": self._scope.token, "service": service, "payload": encode("a step's payload", payload)}
-        return request | trace_of(self._trace())
+        with self._scope.asking():
+            request = {"op": "step", "scope": self._scope.token, "service": service, "payload": encode("a step's payload", payload)}
+            return request | trace_of(self._trace())
 
     @staticmethod
     def _result(reply: Message) -> bytes:

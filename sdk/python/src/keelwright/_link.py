@@ -5,6 +5,7 @@ import logging
 import queue
 import socket
 import threading
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -13,6 +14,7 @@ from ._errors import EndedError, UsageError, error_of
 from ._types import Message
 
 MAX_LINE_BYTES = 6 << 20
+SILENT_SECONDS = 4  # after which an agent counts as lost
 
 logger = logging.getLogger("keelwright")
 
@@ -24,7 +26,12 @@ class Link:
 
     def __init__(self, path: str, on_handle: Callable[["Link", Message], None]) -> None:
         self.hello: Message = {}
-        self.idle: list[Any] = []  # connections to the agent's database, which keelwright.psycopg keeps here
+        # keelwright.psycopg keeps these three.
+        self.idle: dict[str, list[Any]] = {}  # connections to the agent's database, by their settings
+        self.lent: set[Any] = set()  # the loans of the others
+        self.settings: dict[object, Any] = {}  # of the application's pools and connection strings
+        self.backlog: deque[bytes] = deque()  # what the socket has had no room for
+        self._silence = 0
         self.closed = threading.Event()
         self._ids = itertools.count(1)
         self._waiting: dict[int, Deliver] = {}
@@ -39,10 +46,20 @@ class Link:
         self.socket.settimeout(None)  # whatever the process's default is
         threading.Thread(target=self._read, args=(on_handle,), name="keelwright-read", daemon=True).start()
 
+    def watch(self) -> None:
+        """Returns once the connection has ended. It ends one whose agent has stopped answering."""
+        while not self.closed.wait(1):
+            self._silence += 1  # counted, and not timed, since this process may be the one that was paused
+            if self._silence > SILENT_SECONDS:
+                self.close()
+            else:
+                self._start({"op": "hello", "version": 1}, lambda _: None)
+
     def _read(self, on_handle: Callable[["Link", Message], None]) -> None:
         try:
             partial = b""
             while chunk := self.socket.recv(1 << 16):
+                self._silence = 0
                 *lines, partial = (partial + chunk).split(b"\n")
                 for line in lines:
                     self._receive(json.loads(line), on_handle)
@@ -71,13 +88,31 @@ class Link:
         self._write(_line(request))
 
     def _write(self, line: bytes) -> None:
+        """Never waits for room in the socket, since the caller may be an event loop."""
         with self._write_lock:
+            if self.backlog:
+                return self.backlog.append(line)
             try:
-                self.socket.sendall(line)
+                with suppress(BlockingIOError):
+                    line = line[self.socket.send(line, socket.MSG_DONTWAIT) :]
+                if line:
+                    self.backlog.append(line)
+                    threading.Thread(target=self._drain, name="keelwright-write", daemon=True).start()
             except BaseException as error:  # half a line may have gone
                 self.close()
                 if not isinstance(error, OSError):
                     raise
+
+    def _drain(self) -> None:
+        while True:
+            try:
+                self.socket.sendall(self.backlog[0])
+            except OSError:
+                self.close()
+            with self._write_lock:
+                self.backlog.popleft()
+                if not self.backlog:
+                    return
 
     def _start(self, request: Message, deliver: Deliver) -> None:
         number = next(self._ids)
@@ -128,9 +163,12 @@ class Link:
         self.closed.wait()
         with self._write_lock:
             self.socket.close()
-        with suppress(IndexError):
-            while True:
-                self.idle.pop().finish()
+        for loan in self.lent.copy():
+            loan.interrupt()
+        for idle in self.idle.copy().values():
+            with suppress(IndexError):
+                while True:
+                    idle.pop().finish()
 
 
 def _line(request: Message) -> bytes:

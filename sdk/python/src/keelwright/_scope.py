@@ -3,7 +3,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 
-from ._errors import EndedError, KeelwrightError, UsageError, report
+from ._errors import CallError, EndedError, UsageError, describe, report
 from ._link import Link
 from ._types import Message
 
@@ -22,7 +22,7 @@ class Scope:
         self.fields: Message = {}  # of its end
         self._lock = threading.Lock()
         self._ended = False
-        self._interrupted = False
+        self._failure: str | None = None
         self._take_back: list[Callable[[], str | None]] = []
 
     def check_open(self) -> None:
@@ -36,22 +36,26 @@ class Scope:
             self._take_back.append(take_back)
 
     def ask(self, request: Message) -> Message:
-        with self._asking():
+        with self.asking():
             return self.link.ask(request)
 
     async def ask_async(self, request: Message) -> Message:
-        with self._asking():
+        with self.asking():
             return await self.link.ask_async(request)
 
+    def fail(self, why: str) -> None:
+        """Keeps the scope's work from committing, even if the application ignores the error."""
+        self._failure = self._failure or why
+
     @contextmanager
-    def _asking(self) -> Iterator[None]:
-        """The agent carries out a request whose caller is cancelled. That caller takes it to have failed, so the scope must."""
+    def asking(self) -> Iterator[None]:
+        """The agent never hears of a malformed request, and carries out one whose caller is cancelled. Either fails the scope."""
         try:
             yield
-        except KeelwrightError:
+        except CallError:
             raise
-        except BaseException:
-            self._interrupted = True
+        except BaseException as error:
+            self.fail(f"a step or a call failed, or was interrupted as by a timeout: {describe(error)}")
             raise
 
     def finish(self, raised: BaseException | None) -> Message:
@@ -60,8 +64,8 @@ class Scope:
             self._ended = True
         problems = [problem for take_back in self._take_back if (problem := take_back())]
         self._take_back.clear()
-        if self._interrupted:
-            problems.append("a step or a call was interrupted, as by a timeout, so the application cannot know what it did")
+        if self._failure:
+            problems.append(self._failure)
         if raised is None and problems:
             raised = UsageError(problems[0])
         return {"op": "end", "scope": self.token, **(self.fields if raised is None else {"error": report(raised)})}

@@ -18,6 +18,7 @@ _Receive: TypeAlias = Callable[[], Awaitable[_Event]]
 _Send: TypeAlias = Callable[[_Event], Awaitable[None]]
 
 _TICKET = TICKET_HEADER.encode()
+_SCOPE = "keelwright.scope"  # of a request that has joined. Its ticket is then gone, and it may pass the middleware again.
 
 
 class Middleware:
@@ -33,7 +34,7 @@ class Middleware:
         tickets = [value for name, value in http["headers"] if name.lower() == _TICKET] if http["type"] == "http" else []
         if not tickets:
             # A server may start this task in the context of the last request on the same connection.
-            with within(None):
+            with within(http.get(_SCOPE)):
                 return await self._app(http, receive, send)
         try:
             with self._kw._working():
@@ -52,7 +53,7 @@ class Middleware:
         scope = Scope(link, reply, joined=True)
         try:
             with within(scope):
-                response = await self._hold(http, receive)
+                response = await self._hold({**http, _SCOPE: scope}, receive)
         except Exception as raised:
             return failed(request, raised).add_headers(await link.ask_async(scope.finish(raised)))
         except BaseException as cancelled:

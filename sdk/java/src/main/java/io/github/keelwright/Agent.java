@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Keeps a {@link Link} to the agent, and hands its payloads to the handlers. */
 final class Agent {
-  private static final int VERSION = 1;
+  static final int VERSION = 1;
   private static final long RECONNECT_PAUSE_MS = 50;
 
   /** How long a request waits for an agent that is restarting. */

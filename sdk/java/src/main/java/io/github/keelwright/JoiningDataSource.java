@@ -3,12 +3,15 @@ package io.github.keelwright;
 import java.io.PrintWriter;
 import java.lang.reflect.Method;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Statement;
 import java.util.Properties;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
+import org.postgresql.Driver;
 
 /** Connects through the agent inside a scope, and to the database itself elsewhere. */
 final class JoiningDataSource implements DataSource {
@@ -30,7 +33,29 @@ final class JoiningDataSource implements DataSource {
     } else if (scope.agent != agent) {
       throw new SQLException("this data source is of another Keelwright than the current transaction", ScopedConnection.INVALID_STATE);
     }
-    return scope.connection(driver);
+    return likePlain(scope);
+  }
+
+  /**
+   * Connects through the agent with the settings of a plain connection. It asks each time, since a data source
+   * may choose them for each caller, as one with a schema for each tenant does.
+   */
+  private Connection likePlain(Scope scope) throws SQLException {
+    var properties = (Properties) driver.clone();
+    String probe = scope.link.pool.probe();
+    boolean autoCommit;
+    Scope.enter(null);
+    try (Connection own = plain.getConnection(); PreparedStatement statement = own.prepareStatement(probe); ResultSet found = statement.executeQuery()) {
+      found.next();
+      Properties url = Driver.parseURL(own.getMetaData().getURL(), null);
+      properties.setProperty("options", String.join(" ", url == null ? "" : url.getProperty("options", ""), found.getString(1), driver.getProperty("options", "")));
+      autoCommit = own.getAutoCommit();
+    } finally {
+      Scope.enter(scope);
+    }
+    Connection connection = scope.connection(properties);
+    connection.setAutoCommit(autoCommit);
+    return connection;
   }
 
   @Override
@@ -41,10 +66,6 @@ final class JoiningDataSource implements DataSource {
     return guarded(plain.getConnection(user, password));
   }
 
-  /**
-   * Keeps a plain connection from being used inside a scope, where no abort would undo its changes.
-   * Spring would do just that if a transactional method called {@code run}, since it binds its connection to the thread.
-   */
   private static Connection guarded(Connection connection) {
     return ScopedConnection.proxy((proxy, method, args) -> {
       refuseInScope(method);
@@ -54,13 +75,7 @@ final class JoiningDataSource implements DataSource {
   }
 
   private static void refuseInScope(Method method) throws SQLException {
-    Scope scope = Scope.current().orElse(null);
-    if (scope != null && (Statement.class.isAssignableFrom(method.getReturnType()) || method.getName().startsWith("execute"))) {
-      String why = "this connection was opened before the Keelwright transaction, so its statements would not be part of it: "
-          + "begin the database transaction inside run, and not around it, and put KeelwrightFilter before filters that open one";
-      scope.fail(new IllegalStateException(why));
-      throw new SQLException(why, ScopedConnection.INVALID_STATE);
-    }
+    ScopedConnection.checkCaller(method, null);
   }
 
   @Override

@@ -142,8 +142,8 @@ public final class Keelwright implements AutoCloseable {
 
   /**
    * Wraps the application's data source. Inside a {@link Scope} its connections are part of the
-   * Keelwright transaction, and elsewhere they are those of {@code plain}. Give it to everything that
-   * used {@code plain}, including Spring's transaction manager.
+   * Keelwright transaction, with the settings of {@code plain}, and elsewhere they are its own. Give it to
+   * everything that used {@code plain}, including Spring's transaction manager.
    *
    * @param plain a data source for the same database as the agent's {@code --postgres}
    */

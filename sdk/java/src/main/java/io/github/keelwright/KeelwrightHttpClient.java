@@ -74,18 +74,19 @@ public final class KeelwrightHttpClient extends HttpClient {
   }
 
   private <T> HttpResponse<T> join(Call call, HttpRequest request, BodyHandler<T> handler) {
-    var detail = new AtomicReference<>("");
-    BodyHandler<T> ifReceipted = info -> info.headers().firstValue(Call.RECEIPTS).isPresent()
-        ? handler.apply(info)
-        : BodySubscribers.mapping(BodySubscribers.ofByteArray(), body -> {
-          detail.set(new String(body, 0, Math.min(body.length, Call.DETAIL_BYTES), UTF_8));
-          return null;
-        });
+    var head = new AtomicReference<HttpResponse.ResponseInfo>();
     for (HttpRequest ticketed = null; ; ) {
-      HttpResponse<T> response;
+      HttpResponse<byte[]> response;
+      T body = null;
       try {
         ticketed = ticketed == null ? ticketed(call, request) : ticketed;
-        response = plain.send(ticketed, ifReceipted);
+        response = plain.send(ticketed, info -> { // the receipts count only if the whole reply has come
+          head.set(info);
+          return BodySubscribers.ofByteArray();
+        });
+        if (response.headers().firstValue(Call.RECEIPTS).isPresent()) {
+          body = deliver(BodyPublishers.ofByteArray(response.body()), handler.apply(head.get()));
+        }
       } catch (IOException | RuntimeException e) {
         throw call.failed(e);
       } catch (InterruptedException e) {
@@ -96,11 +97,12 @@ public final class KeelwrightHttpClient extends HttpClient {
       Optional<String> receipts = headers.firstValue(Call.RECEIPTS);
       if (receipts.isPresent()) {
         call.received(receipts.get());
-        return new Response<>(response.statusCode(), request, response.previousResponse(),
+        return new Response<>(response.statusCode(), request, Optional.empty(),
             HttpHeaders.of(headers.map(), (name, value) -> !name.equalsIgnoreCase(Call.RECEIPTS)),
-            response.body(), response.sslSession(), response.uri(), response.version());
+            body, response.sslSession(), response.uri(), response.version());
       }
-      call.missed(headers.firstValue(Call.REFUSAL).orElse(null), "status " + response.statusCode() + ": " + detail.get());
+      String detail = new String(response.body(), 0, Math.min(response.body().length, Call.DETAIL_BYTES), UTF_8);
+      call.missed(headers.firstValue(Call.REFUSAL).orElse(null), "status " + response.statusCode() + ": " + detail);
     }
   }
 
@@ -113,14 +115,17 @@ public final class KeelwrightHttpClient extends HttpClient {
 
   /** Reads a body into memory, since it may be sent to several replicas, and may be a stream that can be read only once. */
   private static byte[] readAll(BodyPublisher body) {
-    var bytes = BodySubscribers.ofByteArray();
+    return deliver(body, BodySubscribers.ofByteArray());
+  }
+
+  private static <T> T deliver(BodyPublisher body, HttpResponse.BodySubscriber<T> to) {
     body.subscribe(new Flow.Subscriber<ByteBuffer>() {
-      @Override public void onSubscribe(Flow.Subscription subscription) { bytes.onSubscribe(subscription); }
-      @Override public void onNext(ByteBuffer buffer) { bytes.onNext(List.of(buffer)); }
-      @Override public void onError(Throwable error) { bytes.onError(error); }
-      @Override public void onComplete() { bytes.onComplete(); }
+      @Override public void onSubscribe(Flow.Subscription subscription) { to.onSubscribe(subscription); }
+      @Override public void onNext(ByteBuffer buffer) { to.onNext(List.of(buffer)); }
+      @Override public void onError(Throwable error) { to.onError(error); }
+      @Override public void onComplete() { to.onComplete(); }
     });
-    return bytes.getBody().toCompletableFuture().join();
+    return to.getBody().toCompletableFuture().join();
   }
 
   private record Response<T>(int statusCode, HttpRequest request, Optional<HttpResponse<T>> previousResponse,

@@ -2,7 +2,9 @@ package io.github.keelwright;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.Objects;
 import org.springframework.http.HttpRequest;
 import org.springframework.http.client.ClientHttpRequestExecution;
@@ -42,8 +44,9 @@ public final class KeelwrightInterceptor implements ClientHttpRequestInterceptor
       try {
         String receipts = response.getHeaders().getFirst(Call.RECEIPTS);
         if (receipts != null) {
+          ClientHttpResponse whole = inMemory(call, request, withoutReceipts(response));
           call.received(receipts);
-          return withoutReceipts(response);
+          return whole;
         }
         call.missed(response.getHeaders().getFirst(Call.REFUSAL), describe(response));
       } catch (RuntimeException e) {
@@ -52,6 +55,28 @@ public final class KeelwrightInterceptor implements ClientHttpRequestInterceptor
       }
       response.close();
     }
+  }
+
+  /**
+   * Reads a response's body, since the receipts count only if the whole reply has come. The result is a proxy,
+   * because the interface's methods differ between versions of Spring.
+   */
+  private static ClientHttpResponse inMemory(Call call, HttpRequest request, ClientHttpResponse response) {
+    long length = response.getHeaders().getContentLength();
+    if (length == 0 || String.valueOf(request.getMethod()).equals("HEAD")) {
+      return response;
+    }
+    ByteArrayInputStream body;
+    try {
+      body = new ByteArrayInputStream(response.getBody().readAllBytes());
+      if (body.available() < length) { // HttpURLConnection does not report this
+        throw new IOException("the reply was cut off after " + body.available() + " of its " + length + " bytes");
+      }
+    } catch (IOException | RuntimeException e) {
+      throw call.failed(e);
+    }
+    return (ClientHttpResponse) Proxy.newProxyInstance(ClientHttpResponse.class.getClassLoader(), new Class<?>[] {ClientHttpResponse.class},
+        (proxy, method, args) -> method.getName().equals("getBody") ? body : ScopedConnection.forward(proxy, response, method, args));
   }
 
   private static ClientHttpResponse withoutReceipts(ClientHttpResponse response) {

@@ -23,6 +23,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -37,6 +39,7 @@ import java.util.function.Consumer;
 final class Link implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int MAX_LINE_BYTES = 6 << 20;
+  static final int SILENT_SECONDS = 4; // after which an agent counts as lost
   private static final JsonNode CLOSED = MissingNode.getInstance();
 
   final Pool pool = new Pool();
@@ -46,6 +49,7 @@ final class Link implements AutoCloseable {
   private final Map<Long, BlockingQueue<JsonNode>> inboxes = new ConcurrentHashMap<>();
   private final AtomicLong lastId = new AtomicLong();
   private final CountDownLatch closed = new CountDownLatch(1);
+  private final AtomicInteger silence = new AtomicInteger(); // counted, and not timed, since this process may be the one that was paused
   private final Thread writer = Keelwright.daemon("writer", this::write);
 
   /** Connects. {@code onPayload} is called in the thread that reads, so it must not block. */
@@ -113,6 +117,7 @@ final class Link implements AutoCloseable {
   private void read(BiConsumer<Link, JsonNode> onPayload) {
     try (var lines = new BufferedReader(new InputStreamReader(Channels.newInputStream(socket), UTF_8))) {
       for (String line; (line = lines.readLine()) != null; ) {
+        silence.set(0);
         JsonNode message = JSON.readTree(line);
         String event = message.path("event").asText();
         var inbox = inboxes.get(message.path("id").asLong());
@@ -152,8 +157,11 @@ final class Link implements AutoCloseable {
     return closed.getCount() > 0;
   }
 
+  /** Returns once the link has closed, or its agent has stopped answering. */
   void awaitClose() throws InterruptedException {
-    closed.await();
+    while (!closed.await(1, TimeUnit.SECONDS) && silence.incrementAndGet() <= SILENT_SECONDS) {
+      send(message("hello").put("version", Agent.VERSION).put("id", lastId.incrementAndGet()));
+    }
   }
 
   @Override

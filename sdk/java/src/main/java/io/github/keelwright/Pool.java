@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  */
 final class Pool {
   private final Map<Properties, Deque<Connection>> idle = new ConcurrentHashMap<>();
+  private final Set<Connection> lent = ConcurrentHashMap.newKeySet();
   private volatile JsonNode database;
   private volatile boolean closed;
 
@@ -30,26 +32,43 @@ final class Pool {
     }
   }
 
-  Connection take(Properties driver) throws SQLException {
+  /** Returns the query that gives a session's settings, in the form that the agent takes. */
+  String probe() throws SQLException {
+    checkOpen();
+    return database.get("probe").asText();
+  }
+
+  private void checkOpen() throws SQLException {
     if (closed) {
       throw new SQLException("the connection to the Keelwright agent has closed, which ended this transaction", "08006");
     } else if (!database.isObject()) {
       throw new SQLException("the Keelwright agent has no database: start it with --service and --postgres", "08001");
     }
+  }
+
+  Connection take(Properties driver) throws SQLException {
+    checkOpen();
     Connection connection = idleWith(driver).pollFirst();
-    if (connection != null) {
-      return connection;
+    lent.add(connection = connection != null ? connection : connect(driver));
+    if (closed) {
+      close();
     }
+    return connection;
+  }
+
+  private Connection connect(Properties driver) throws SQLException {
     var all = (Properties) driver.clone();
     all.setProperty("user", database.get("user").asText());
     all.setProperty("password", database.get("password").asText());
     all.setProperty("sslmode", "disable");
     all.setProperty("gssEncMode", "disable");
+    all.setProperty("loginTimeout", String.valueOf(Link.SILENT_SECONDS));
     String url = "jdbc:postgresql://" + database.get("host").asText() + ":" + database.get("port") + "/" + database.get("name").asText();
     return DriverManager.getConnection(url, all);
   }
 
   void give(Properties driver, Connection connection) {
+    lent.remove(connection);
     idleWith(driver).addFirst(connection);
     if (closed) {
       close();
@@ -62,6 +81,7 @@ final class Pool {
 
   void close() {
     closed = true;
+    lent.forEach(this::discard); // an agent that is paused does not close them
     for (Deque<Connection> connections : idle.values()) {
       for (Connection connection; (connection = connections.poll()) != null; ) {
         discard(connection);
@@ -70,7 +90,8 @@ final class Pool {
   }
 
   /** Closes a connection without waiting for a statement that another thread is running on it. */
-  static void discard(Connection connection) {
+  void discard(Connection connection) {
+    lent.remove(connection);
     try {
       connection.abort(Runnable::run);
     } catch (SQLException e) {

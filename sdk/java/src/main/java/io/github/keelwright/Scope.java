@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
@@ -20,6 +21,9 @@ import java.util.concurrent.Executor;
  */
 public sealed class Scope permits Transaction, Request {
   private static final ThreadLocal<Scope> CURRENT = new ThreadLocal<>();
+
+  /** Stands for the scope of a task that may belong to any transaction, or to none. */
+  private static final Scope UNKNOWN = new Scope(null, null, Link.message("").put("scope", ""), null);
 
   final Agent agent;
   final Link link;
@@ -41,20 +45,39 @@ public sealed class Scope permits Transaction, Request {
     this.trace = trace;
   }
 
-  /** Returns this thread's scope, if it is inside a transaction. */
+  /**
+   * Returns this thread's scope, if it is inside a transaction.
+   *
+   * @throws IllegalStateException in a stage whose scope cannot be known: see {@link #propagating}
+   */
   public static Optional<Scope> current() {
+    if (CURRENT.get() == UNKNOWN) {
+      throw new IllegalStateException("nobody can tell which Keelwright transaction this stage of a CompletableFuture belongs to: "
+          + "call Scope.propagating inside the transaction, and outside one give the stage the plain executor");
+    }
     return Optional.ofNullable(CURRENT.get());
   }
 
+  /** Returns this thread's scope, unless it has none or that cannot be known. */
+  static Scope currentOr(Scope other) {
+    Scope scope = CURRENT.get();
+    return scope == null || scope == UNKNOWN ? other : scope;
+  }
+
   /**
-   * Wraps an executor, so that each task runs in the scope of the thread that submitted it. That
-   * thread must wait for the task: once the scope has ended, the task's statements and calls fail.
+   * Wraps an executor, so that each task runs in the scope of the thread that submitted it, or else in the
+   * one that called this. The scope must wait for the task: once it has ended, the task's statements and calls fail.
+   *
+   * <p>A stage that depends on a {@code CompletableFuture} is submitted by whichever thread completes that. So it
+   * runs in the scope that called this, and if there was none, its statements and calls fail.
    */
   public static Executor propagating(Executor executor) {
+    Scope wrappers = CURRENT.get();
     return task -> {
-      Scope submitters = CURRENT.get();
+      Scope submitters = isDependentStage(task) ? UNKNOWN : CURRENT.get();
+      Scope scope = wrappers != null && (submitters == null || submitters == UNKNOWN) ? wrappers : submitters;
       executor.execute(() -> {
-        Scope before = enter(submitters);
+        Scope before = enter(scope);
         try {
           task.run();
         } finally {
@@ -62,6 +85,11 @@ public sealed class Scope permits Transaction, Request {
         }
       });
     };
+  }
+
+  /** Only {@code runAsync} and {@code supplyAsync} submit their tasks at once, and only the names of those tasks tell them apart. */
+  private static boolean isDependentStage(Runnable task) {
+    return task instanceof CompletableFuture.AsynchronousCompletionTask && !Set.of("AsyncRun", "AsyncSupply").contains(task.getClass().getSimpleName());
   }
 
   /** Returns the name in the client's credential. A client's own function has none, nor has a payload of {@code commit}. */

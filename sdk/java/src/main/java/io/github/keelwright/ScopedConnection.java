@@ -44,7 +44,7 @@ final class ScopedConnection implements InvocationHandler {
     try (Statement statement = physical.createStatement()) {
       statement.execute("SET keelwright.scope = '" + scope.token + "'");
     } catch (SQLException e) {
-      Pool.discard(physical);
+      scope.link.pool.discard(physical);
       throw e;
     }
     var loan = new ScopedConnection(scope, driver, physical);
@@ -85,6 +85,24 @@ final class ScopedConnection implements InvocationHandler {
     if (!harmless && !scope.connections.contains(this)) {
       throw new SQLException("the connection has been closed, or its Keelwright transaction has ended", "08003");
     }
+    checkCaller(method, scope);
+  }
+
+  /**
+   * Keeps a connection from being used inside a scope that it is no part of, whose abort would not undo its changes.
+   * Spring would do just that if a transactional method called {@code run}, since it binds its connection to the thread.
+   */
+  static void checkCaller(Method method, Scope lender) throws SQLException {
+    if (!Statement.class.isAssignableFrom(method.getReturnType()) && !method.getName().startsWith("execute")) {
+      return;
+    }
+    Scope caller = lender == null ? Scope.current().orElse(null) : Scope.currentOr(lender);
+    if (caller != lender) {
+      String why = "this connection was opened before the Keelwright transaction, so its statements would not be part of it: "
+          + "begin the database transaction inside run, and not around it, and put KeelwrightFilter before filters that open one";
+      caller.fail(new IllegalStateException(why));
+      throw new SQLException(why, INVALID_STATE);
+    }
   }
 
   private void close() throws SQLException {
@@ -109,7 +127,7 @@ final class ScopedConnection implements InvocationHandler {
       }
     } finally {
       if (!pooled) {
-        Pool.discard(physical);
+        scope.link.pool.discard(physical);
       }
     }
   }
@@ -120,7 +138,7 @@ final class ScopedConnection implements InvocationHandler {
       if (inTransaction()) {
         noteLostChanges();
       }
-      Pool.discard(physical);
+      scope.link.pool.discard(physical);
     }
   }
 

@@ -22,13 +22,17 @@ public final class Transaction extends Scope {
    * @throws CallException if it failed. The function may go on only if the service declined.
    */
   public byte[] step(String service, byte[] payload) {
-    var op = new Op(service, payload);
-    return Link.bytes(ask(Link.message("step").put("service", op.service()).put("payload", op.payload()), service).path("result"));
+    try {
+      var op = new Op(service, payload);
+      return Link.bytes(ask(Link.message("step").put("service", op.service()).put("payload", op.payload()), service).path("result"));
+    } catch (RuntimeException e) {
+      throw e instanceof CallException ? e : fail(e); // the agent may not know of any other
+    }
   }
 
   /** Is {@link #step(String, byte[])} for text in UTF-8. */
   public String step(String service, String payload) {
-    return new String(step(service, payload.getBytes(UTF_8)), UTF_8);
+    return new String(step(service, payload == null ? null : payload.getBytes(UTF_8)), UTF_8);
   }
 
   /** Adds a value to the {@link Result}. It is kept with the idempotency key, so a repeat gets it too. */

@@ -3,19 +3,28 @@ package io.github.keelwright;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.springframework.jdbc.core.JdbcTemplate;
 
 /** Bad input, and interrupts. Neither may cost the connection that the other threads share. */
 class ClientTest {
@@ -154,5 +163,68 @@ class ClientTest {
     }));
     assertInstanceOf(CallException.class, e.getCause());
     assertEquals(List.of(), Cluster.takeNotes("billing"));
+  }
+
+  @Test
+  void aStepThatFailsEndsTheTryEvenIfTheFunctionIgnoresTheError() {
+    var jdbc = new JdbcTemplate(desk.dataSource(Cluster.database("desk")));
+    Cluster.commits(desk, () -> {
+      jdbc.update("INSERT INTO notes VALUES ('booking')");
+      assertThrows(RuntimeException.class, () -> ((Transaction) Scope.current().orElseThrow()).step("billing", new byte[7 << 20]));
+    });
+    assertEquals(List.of(), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void aRequestEndsSoonAfterItsTimeoutWhileTheAgentIsPaused() throws Exception {
+    Path path = Cluster.DIR.resolve("relay.sock");
+    var paused = new AtomicBoolean();
+    try (var relay = ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(UnixDomainSocketAddress.of(path));
+        var agent = SocketChannel.open(UnixDomainSocketAddress.of(Cluster.socket("desk")))) {
+      Keelwright.daemon("relay", () -> {
+        try (var library = relay.accept()) {
+          Keelwright.daemon("relay", () -> copy(agent, library, paused)).start();
+          copy(library, agent, paused);
+        } catch (IOException ended) {
+          // the test is over
+        }
+      }).start();
+      try (var behind = Keelwright.connect(path, Cluster.PATIENCE)) {
+        paused.set(true);
+        assertTimeoutPreemptively(Duration.ofSeconds(8), () -> assertThrows(KeelwrightException.class,
+            () -> behind.commit(new Options().withTimeout(Duration.ofMillis(200)), new Op("vessel", ""))));
+      }
+    }
+  }
+
+  /** Passes bytes on until paused is set. The library then sees what it would of an agent that has been stopped. */
+  private static void copy(SocketChannel from, SocketChannel to, AtomicBoolean paused) {
+    try {
+      for (var buffer = ByteBuffer.allocate(1 << 16); from.read(buffer) >= 0; buffer.clear()) {
+        if (!paused.get()) {
+          to.write(buffer.flip());
+        }
+      }
+    } catch (IOException ended) {
+      // the test is over
+    }
+  }
+
+  @Test
+  void aQueryEndsSoonWhileTheAgentIsPaused() throws Exception {
+    try (var yard = Cluster.connect("yard")) {
+      assertTimeoutPreemptively(Duration.ofSeconds(10), () -> assertThrows(KeelwrightException.class, () -> yard.run(t -> {
+        Connection connection = t.connection();
+        signalYard("STOP");
+        connection.createStatement().execute("SELECT 1");
+      })));
+    } finally {
+      signalYard("CONT");
+    }
+  }
+
+  private static void signalYard(String signal) throws Exception {
+    var agent = ProcessHandle.current().children().filter(p -> p.info().commandLine().orElse("").contains("yard.sock")).findAny().orElseThrow();
+    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + agent.pid()).start().waitFor();
   }
 }

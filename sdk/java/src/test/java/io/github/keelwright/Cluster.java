@@ -81,6 +81,16 @@ final class Cluster {
     return database;
   }
 
+  /** Runs some code in a transaction, and reports whether that committed. */
+  static boolean commits(Keelwright keelwright, Runnable code) {
+    try {
+      keelwright.run(new Options().withReadYourWrites(), t -> code.run());
+      return true;
+    } catch (AbortedException e) {
+      return false;
+    }
+  }
+
   static void eventually(String what, Callable<Boolean> holds) throws Exception {
     for (long began = System.nanoTime(); !holds.call(); Thread.sleep(10)) {
       assertTrue(System.nanoTime() - began < PATIENCE.toNanos(), "it is still not true that " + what);

@@ -1,24 +1,33 @@
 package io.github.keelwright;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.web.client.RestTemplate;
 
 /** The parts of the servlet API and of HttpClient that the conformance suite does not reach. */
 class HttpTest {
@@ -163,5 +172,64 @@ class HttpTest {
   void aClientThatFollowsRedirectsIsRefused() {
     HttpClient follows = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
     assertThrows(IllegalArgumentException.class, () -> new KeelwrightHttpClient("billing", follows));
+  }
+
+  /** Charges over a connection that breaks after so many bytes of the reply, and then again, as a client with retries does. */
+  private void chargeWithOneRetry(int delivered, Post post) throws Exception {
+    try (var cutter = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      handler = (request, response) -> response.getWriter().write("invoice ".repeat(2048));
+      URI uri = server.uri("/charges");
+      Keelwright.daemon("cutter", () -> {
+        try (var caller = cutter.accept(); var service = new Socket(uri.getHost(), uri.getPort())) {
+          Keelwright.daemon("cutter", () -> {
+            try {
+              caller.getInputStream().transferTo(service.getOutputStream());
+            } catch (IOException ended) {
+              // it has been cut
+            }
+          }).start();
+          caller.getOutputStream().write(service.getInputStream().readNBytes(delivered));
+        } catch (IOException ended) {
+          // the test is over
+        }
+      }).start();
+      var lost = new AtomicBoolean();
+      boolean committed = Cluster.commits(desk, () -> {
+        try {
+          post.to(URI.create("http://127.0.0.1:" + cutter.getLocalPort() + "/charges"));
+        } catch (Exception first) {
+          lost.set(true);
+          assertDoesNotThrow(() -> post.to(uri));
+        }
+      });
+      assertTrue(lost.get(), "no reply was lost");
+      assertEquals(committed ? List.of("charged") : List.of(), Cluster.takeNotes("billing"));
+    }
+  }
+
+  private interface Post {
+    void to(URI uri) throws Exception;
+  }
+
+  private static void postByRestTemplate(URI uri) {
+    var template = new RestTemplate();
+    template.getInterceptors().add(new KeelwrightInterceptor("billing"));
+    template.postForObject(uri, "", String.class);
+  }
+
+  @Test
+  void aTryWhoseReplyWasLostDoesNotCommitWithRestTemplate() throws Exception {
+    chargeWithOneRetry(1448, HttpTest::postByRestTemplate);
+  }
+
+  @Test
+  void aTryWhoseReplyWasLostDoesNotCommitWithAStreamOfHttpClient() throws Exception {
+    var client = new KeelwrightHttpClient("billing", HttpClient.newHttpClient());
+    chargeWithOneRetry(1448, uri -> client.send(HttpRequest.newBuilder(uri).POST(BodyPublishers.noBody()).build(), BodyHandlers.ofInputStream()).body().readAllBytes());
+  }
+
+  @Test
+  void controlATryWhoseReplyWasCutInItsHeaderDoesNotCommit() throws Exception {
+    chargeWithOneRetry(20, HttpTest::postByRestTemplate);
   }
 }

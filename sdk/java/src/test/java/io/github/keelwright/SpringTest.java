@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.net.http.HttpClient;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
@@ -187,5 +189,30 @@ class SpringTest {
     keelwright.run(t -> Scope.propagating(late::set).execute(() -> note("late")));
     assertThrows(DataAccessException.class, late.get()::run);
     assertEquals(List.of(), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void anAbortUndoesAStageThatWasGivenAPropagatingExecutor() {
+    assertThrows(AbortedException.class, () -> keelwright.run(t -> {
+      Executor executor = Scope.propagating(work -> new Thread(work).start());
+      // Some other thread completes this, as with HttpClient.sendAsync or a cache.
+      var rate = new CompletableFuture<String>().completeOnTimeout("a rate", 200, TimeUnit.MILLISECONDS);
+      rate.thenAcceptAsync(text -> jdbc.update("INSERT INTO notes VALUES (?)", text), executor).join();
+      throw new DeclineException("no");
+    }));
+    assertEquals(List.of(), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void aStageCannotEscapeThroughAnExecutorThatWasWrappedAtStartUp() {
+    Executor executor = Scope.propagating(task -> new Thread(task).start());
+    var e = aborts(t -> {
+      var rate = new CompletableFuture<String>();
+      var stage = rate.thenAcceptAsync(SpringTest::note, executor);
+      new Thread(() -> rate.complete("a rate")).start();
+      stage.join();
+      throw OOPS;
+    });
+    assertTrue(e.reason().contains("call Scope.propagating inside the transaction"), e.reason());
   }
 }

@@ -13,6 +13,7 @@ import io.github.keelwright.Op;
 import io.github.keelwright.Options;
 import io.github.keelwright.RefusedException;
 import io.github.keelwright.Result;
+import io.github.keelwright.Scope;
 import io.github.keelwright.TraceContext;
 import io.github.keelwright.UnappliedException;
 import io.github.keelwright.UnknownOutcomeException;
@@ -21,10 +22,12 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Locale;
-import org.postgresql.ds.PGSimpleDataSource;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
 
 /** The test application of {@code keelwright conform library}. It uses only the library's public interface. */
 public final class Application {
@@ -34,10 +37,13 @@ public final class Application {
   private final Script script;
 
   private Application(Keelwright keelwright) {
-    var nowhere = new PGSimpleDataSource(); // the suite uses the database only inside transactions
-    nowhere.setServerNames(new String[] {"nowhere.invalid"});
     this.keelwright = keelwright;
-    this.script = new Script(keelwright.dataSource(nowhere));
+    this.script = new Script(new DelegatingDataSource() { // the suite has no database but the agent's
+      @Override
+      public Connection getConnection() throws SQLException {
+        return Scope.current().orElseThrow().connection();
+      }
+    });
   }
 
   public static void main(String[] args) throws Exception {

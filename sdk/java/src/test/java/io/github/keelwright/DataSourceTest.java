@@ -1,0 +1,152 @@
+package io.github.keelwright;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DataSourceTransactionManager;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.SingleConnectionDataSource;
+import org.springframework.transaction.support.TransactionTemplate;
+
+/** A connection through the agent must do what one from the application's own pool does, or fail. */
+class DataSourceTest {
+  private final JdbcTemplate plain = new JdbcTemplate(Cluster.database("desk"));
+  private Keelwright keelwright;
+
+  @BeforeEach
+  void connect() throws IOException {
+    keelwright = Cluster.connect("desk");
+    plain.execute("DROP TABLE IF EXISTS accounts; CREATE TABLE accounts AS SELECT 1 AS id, 1000 AS balance");
+  }
+
+  @AfterEach
+  void close() {
+    keelwright.close();
+  }
+
+  private long balance() {
+    return plain.queryForObject("SELECT balance FROM accounts", Long.class);
+  }
+
+  private static void deposit(JdbcTemplate jdbc) {
+    long balance = jdbc.queryForObject("SELECT balance FROM accounts WHERE id = ? FOR UPDATE", Long.class, 1);
+    jdbc.update("UPDATE accounts SET balance = ? WHERE id = 1", balance + 1);
+  }
+
+  @Test
+  void aPreparedStatementReadsTheRightValueAfterAColumnIsWidened() {
+    var jdbc = new JdbcTemplate(keelwright.dataSource(Cluster.database("desk")));
+    for (int i = 0; i < 10; i++) { // the driver prepares a statement at the server on its fifth use
+      assertTrue(Cluster.commits(keelwright, () -> deposit(jdbc)));
+    }
+    plain.execute("ALTER TABLE accounts ALTER balance TYPE bigint");
+    assertEquals(Cluster.commits(keelwright, () -> deposit(jdbc)) ? 1011 : 1010, balance());
+  }
+
+  @Test
+  void controlAPreparedStatementReadsTheRightValueFromTheServerItself() throws Exception {
+    try (var connection = Cluster.database("desk").getConnection()) {
+      var jdbc = new JdbcTemplate(new SingleConnectionDataSource(connection, true));
+      for (int i = 0; i < 10; i++) {
+        deposit(jdbc);
+      }
+      plain.execute("ALTER TABLE accounts ALTER balance TYPE bigint");
+      deposit(jdbc);
+      assertEquals(1011, balance());
+    }
+  }
+
+  /** Has two withdrawals of the whole balance both read it before either writes, and returns how many succeed. */
+  private int withdrawTwice(boolean joined) {
+    var serializable = (PGSimpleDataSource) Cluster.database("desk");
+    serializable.setOptions("-c default_transaction_isolation=serializable"); // as a pool's own setting does
+    DataSource database = keelwright.dataSource(serializable);
+    var jdbc = new JdbcTemplate(database);
+    var bothHaveRead = new CountDownLatch(2);
+    Runnable withdraw = () -> new TransactionTemplate(new DataSourceTransactionManager(database)).execute(unused -> {
+      long balance = jdbc.queryForObject("SELECT balance FROM accounts", Long.class);
+      bothHaveRead.countDown();
+      await(bothHaveRead);
+      if (balance < 1000) {
+        throw new DeclineException("no funds");
+      }
+      return jdbc.update("UPDATE accounts SET balance = balance - 1000");
+    });
+    var both = List.of(attempt(withdraw, joined), attempt(withdraw, joined));
+    return (int) both.stream().filter(CompletableFuture::join).count();
+  }
+
+  private CompletableFuture<Boolean> attempt(Runnable code, boolean joined) {
+    return CompletableFuture.supplyAsync(() -> {
+      if (joined) {
+        return Cluster.commits(keelwright, code);
+      }
+      code.run();
+      return true;
+    }, task -> new Thread(task).start()).exceptionally(refused -> false);
+  }
+
+  private static void await(CountDownLatch latch) {
+    try {
+      latch.await(1, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Test
+  void aSerializableDataSourceIsHonouredOrRefused() {
+    int paid = withdrawTwice(true);
+    assertTrue(paid <= 1, paid + " withdrawals committed, and the balance is " + balance());
+  }
+
+  @Test
+  void controlASerializableDataSourceOutsideATransaction() {
+    assertEquals(1, withdrawTwice(false));
+  }
+
+  @Test
+  void eachCallerGetsTheSettingsThatTheDataSourceGivesIt() {
+    plain.execute("CREATE ROLE clerk; CREATE SCHEMA north AUTHORIZATION clerk; CREATE SCHEMA south AUTHORIZATION clerk");
+    var tenant = new AtomicReference<String>();
+    var jdbc = new JdbcTemplate(keelwright.dataSource(new DelegatingDataSource(Cluster.database("desk")) {
+      @Override
+      public Connection getConnection() throws SQLException {
+        Connection connection = super.getConnection();
+        connection.setSchema(tenant.get());
+        connection.createStatement().execute("SET timezone = 'Asia/Tokyo'; SET ROLE clerk");
+        return connection;
+      }
+    }));
+    for (String name : List.of("north", "south", "north")) {
+      tenant.set(name);
+      keelwright.run(t -> assertEquals(name + " clerk Asia/Tokyo",
+          jdbc.queryForObject("SELECT concat_ws(' ', current_schema, current_user, current_setting('timezone'))", String.class)));
+    }
+  }
+
+  @Test
+  void aConnectionOfAnotherTransactionCannotBeUsed() {
+    keelwright.run(t -> {
+      try (Connection anothers = t.connection()) {
+        assertEquals(false, CompletableFuture.supplyAsync(() -> Cluster.commits(keelwright,
+            () -> new JdbcTemplate(new SingleConnectionDataSource(anothers, true)).update("INSERT INTO notes VALUES ('escaped')")), task -> new Thread(task).start()).join());
+      }
+    });
+    assertEquals(List.of(), Cluster.takeNotes("desk"));
+  }
+}

@@ -1,0 +1,40 @@
+// Express hides the promise that a handler returns, so its middleware cannot tell when one has finished.
+
+import type { IncomingMessage } from "node:http";
+
+type Method = (this: { handle: Function }, ...args: unknown[]) => unknown;
+type Stack = { stack?: object[] };
+
+const watchers = new WeakMap<object, (returned: unknown) => void>();
+const watched = new WeakSet<object>();
+
+/**
+ * Passes on what each of Express's handlers returns for one request. Express calls them all through two methods
+ * of its class Layer, which this wraps. For any other request those do what they did.
+ */
+export function watchHandlers(request: IncomingMessage, watcher: (returned: unknown) => void): void {
+  watchers.set(request, watcher);
+  const { app } = request as { app?: Function & { _router?: Stack; router?: Stack } };
+  if (typeof app !== "function") return; // it is not Express
+  const layer: Record<string, Method> = Object.getPrototypeOf((app._router ?? app.router)?.stack?.[0] ?? {});
+  if (watched.has(layer)) return;
+  const names = ["handleRequest", "handleError", "handle_request", "handle_error"].filter((name) => layer[name]); // of versions 5 and 4
+  if (names.length === 0) throw new Error("Keelwright cannot tell when a handler of this version of Express has finished: use version 4 or 5");
+  watched.add(layer);
+  for (const name of names) layer[name] = watching(layer[name]);
+}
+
+function watching(method: Method): Method {
+  return function (...args) {
+    const watcher = watchers.get(args.at(-3) as object); // the request comes before the response and next
+    if (!watcher) return method.apply(this, args);
+    const handle = new Proxy(this.handle, {
+      apply(handler, self, given) {
+        const returned = Reflect.apply(handler, self, given);
+        watcher(returned);
+        return returned;
+      },
+    });
+    return method.apply(Object.create(this, { handle: { value: handle } }), args);
+  };
+}

@@ -1,0 +1,108 @@
+package proxy
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Probe is a query for one of the application's own connections to the database. It gives that session's
+// settings as one text, which a library passes to the proxy as the connection parameter "options".
+//
+// PostgreSQL does not list settings whose names the application made up, so the query looks for those
+// names in the policies, defaults, functions and roles that use them.
+const Probe = `SELECT string_agg('-c ' || regexp_replace(name || '=' || value, E'([\\\\\\s])', E'\\\\\\1', 'g'), ' ' ORDER BY name) FROM (
+	SELECT name, current_setting(name) FROM pg_catalog.pg_settings
+	WHERE name IN ('search_path', 'TimeZone', 'default_transaction_isolation')
+		OR source IN ('client', 'session', 'user', 'database user') AND (context = 'user' OR name = 'session_replication_role')
+	UNION VALUES ('role', current_user::text), ('` + databaseSetting + `', current_database()::text)
+	UNION SELECT found[1], nullif(current_setting(found[1], true), '') FROM (
+		SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_catalog.pg_policy
+		UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef WHERE adbin::text ~ ':funcid (2077|3294) '
+		UNION ALL SELECT prosrc FROM pg_catalog.pg_proc WHERE oid >= 16384
+		UNION ALL SELECT 'current_setting(''' || split_part(unnest(setconfig), '=', 1) || '''' FROM pg_catalog.pg_db_role_setting
+	) AS code (text), regexp_matches(text, 'current_setting[ (]+''([[:alnum:]_]+[.][[:alnum:]_.]+)''', 'gi') AS found
+	WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_settings WHERE name = found[1])
+) AS settings (name, value)`
+
+// databaseSetting names the database that the application's own connections reach.
+const databaseSetting = "keelwright.database"
+
+// settings are what a connection has asked for as it began, by their names in lower case.
+type settings map[string]string
+
+// ignored settings are about the connection and not its statements, or are limits that the store sets for all work.
+var ignored = []string{"user", "database", "application_name", "client_encoding", "extra_float_digits", "synchronous_commit",
+	"lock_timeout", "idle_in_transaction_session_timeout", "idle_session_timeout", "transaction_timeout",
+	"tcp_keepalives_count", "tcp_keepalives_idle", "tcp_keepalives_interval", "tcp_user_timeout", "client_connection_check_interval",
+	"default_transaction_deferrable", "transaction_deferrable", "transaction_isolation", "transaction_read_only"}
+
+var (
+	optionWord = regexp.MustCompile(`(?s)(?:\\.|[^\s\\])+`)
+	escaped    = regexp.MustCompile(`(?s)\\(.)`)
+)
+
+// settingsOf reads a connection's parameters. It refuses any that the proxy can neither obey nor safely ignore.
+func (s *Server) settingsOf(parameters map[string]string) (settings, error) {
+	all := settings{}
+	for name, value := range parameters {
+		all[strings.ToLower(name)] = value
+	}
+	words := optionWord.FindAllString(all["options"], -1)
+	delete(all, "options")
+	for _, word := range words { // the last word counts, since it is the probe's
+		if word == "-c" {
+			continue
+		}
+		setting := strings.TrimPrefix(strings.TrimPrefix(escaped.ReplaceAllString(word, "$1"), "-c"), "--")
+		name, value, ok := strings.Cut(setting, "=")
+		if !ok {
+			return nil, fmt.Errorf("the Keelwright agent does not understand the connection option %q: write -c name=value", word)
+		}
+		all[strings.ReplaceAll(strings.ToLower(name), "-", "_")] = value
+	}
+	for name, value := range all {
+		switch lower := strings.ToLower(value); {
+		case name == "default_transaction_isolation" && !strings.HasPrefix(lower, "read "):
+			return nil, fmt.Errorf("this pool or connection asks for %s, but %s", strings.ToUpper(value), onlyReadCommitted)
+		case name == "default_transaction_read_only" && !slices.Contains([]string{"off", "false", "no", "0"}, lower):
+			return nil, fmt.Errorf("this pool or connection has %s=%s, and the work of a Keelwright transaction is never read-only: use another inside it", name, value)
+		case name == "standard_conforming_strings" && lower != s.reports(name):
+			return nil, fmt.Errorf("this pool or connection has %s=%s, and the Keelwright agent has %s: give both the same", name, value, s.reports(name))
+		case name == databaseSetting && value != s.database:
+			return nil, fmt.Errorf("this pool or connection is for the database %q, and the Keelwright agent's is %q: only that one can join a transaction", value, s.database)
+		case slices.Contains(ignored, name), strings.HasPrefix(name, "keelwright."), strings.HasPrefix(name, "default_transaction_"):
+			delete(all, name)
+		}
+	}
+	return all, nil
+}
+
+func (s *Server) reports(name string) string {
+	for _, p := range s.parameters {
+		if p.Name == name {
+			return p.Value
+		}
+	}
+	return ""
+}
+
+var literal = strings.NewReplacer(`\`, `\\`, `'`, `''`)
+
+// statement puts the settings in force until the end of one of the application's transactions. It is empty if there are none.
+func (all settings) statement() string {
+	names := slices.Sorted(maps.Keys(all))
+	if i := slices.Index(names, "role"); i >= 0 { // last, since the role may not be allowed to set the others
+		names = append(slices.Delete(names, i, i+1), "role")
+	}
+	var calls []string
+	for _, name := range names {
+		calls = append(calls, fmt.Sprintf(`pg_catalog.set_config(E'%s', E'%s', true)`, literal.Replace(name), literal.Replace(all[name])))
+	}
+	if calls == nil {
+		return ""
+	}
+	return "SELECT " + strings.Join(calls, ", ")
+}
