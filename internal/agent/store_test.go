@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -198,7 +199,7 @@ func agreeable(t *testing.T) *embedded.DB {
 
 // A hangingService keeps the contract of docs/guides/agent-http.md with a lock for each part. Its handler hangs, so it never holds one.
 type hangingService struct {
-	entered func()
+	entered *atomic.Bool
 	hangs   <-chan struct{}
 	records sync.Map // from a transaction's id to its *sync.Mutex
 }
@@ -207,7 +208,7 @@ func (s *hangingService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var part struct{ Tx string }
 	_ = json.NewDecoder(r.Body).Decode(&part)
 	if r.URL.Path == "/prepare" {
-		s.entered()
+		s.entered.Store(true)
 		<-s.hangs
 	}
 	record, _ := s.records.LoadOrStore(part.Tx, new(sync.Mutex))
@@ -217,25 +218,29 @@ func (s *hangingService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if part.Tx != "" {
 		defer record.(*sync.Mutex).Unlock()
 	}
-	fmt.Fprint(w, `{"vote": "declined", "state": "vetoed", "held": []}`)
+	fmt.Fprint(w, `{"vote": "declined", "state": "vetoed", "held": [], "identity": "0000000000000001"}`)
 }
 
 // P4, with one acceptor away and another restarted. The service "vessel" has prepared, and keeps its locks until the outcome.
 func TestAPrepareThatHangsDoesNotFreezeAnotherService(t *testing.T) {
 	cluster, vessel := keelwrighttest.New(t), agreeable(t)
-	hangs, entered := make(chan struct{}), make(chan struct{})
-	yard := httptest.NewServer(&hangingService{entered: sync.OnceFunc(func() { close(entered) }), hangs: hangs})
+	hangs, entered := make(chan struct{}), new(atomic.Bool)
+	yard := httptest.NewServer(&hangingService{entered: entered, hangs: hangs})
 	t.Cleanup(yard.Close)
 	defer close(hangs)
 	cluster.Serve(vessel, "vessel")
 	cluster.Serve(must(NewStore(yard.URL)), "yard")
+	cluster.Await("vessel", "yard")
 	holds := func() bool { return len(must(vessel.Held(t.Context()))) > 0 }
 
 	client := cluster.Client()
 	cluster.StopAcceptor(2)
 	time.Sleep(time.Second) // for the client to notice
 	go client.Submit(t.Context(), must(client.Begin(t.Context(), keelwright.Op{Service: "vessel"}, keelwright.Op{Service: "yard"})))
-	for <-entered; !holds(); time.Sleep(time.Millisecond) {
+	for began := time.Now(); !entered.Load() || !holds(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the services were not both asked to prepare")
+		}
 	}
 	cluster.StopAcceptor(1)
 	cluster.StartAcceptor(1)
