@@ -10,15 +10,16 @@
 
 - Each store's `admit.go` refuses the statement, and any call of a routine whose text has one, however deep. It reads that text from the server's catalog.
 - Before the vote the server is asked whether the session has such a lock all the same, as from a trigger.
+- MariaDB work that has read a row `FOR UPDATE` notes which life of the server it ran in. After a restart or a failover, the store prepares nothing until that work has its outcome (`store/mysql/lost_locks.go`).
 - For the isolation level, see [join-7](join-7-serializable-is-lowered.md).
 
-**Tests.** `TestAJoinedCallKeepsAnAdvisoryLockUntilTheOutcome` (`store/postgres`), `TestAJoinedCallKeepsANamedLockUntilTheOutcome` and `TestAJoinedCallKeepsASharedLockUntilTheOutcome` (`store/mysql`), and the case "a lock for the session is refused, and ends with the work" in both.
+**Tests.** `TestAJoinedCallKeepsAnAdvisoryLockUntilTheOutcome` (`store/postgres`), `TestAJoinedCallKeepsANamedLockUntilTheOutcome`, `TestAJoinedCallKeepsASharedLockUntilTheOutcome` and `TestAJoinedCallKeepsItsRowLocksAcrossARestart` (`store/mysql`), and the case "a lock for the session is refused, and ends with the work" in both.
 
-**Cost.** Code that used those locks has to change. A routine is known by its name alone, so one of the same name in another schema is refused too. PostgreSQL reads a summary of `pg_proc` as each work begins.
+**Cost.** Code that used those locks has to change. After such a restart the whole service waits for those outcomes, and not only their rows. A routine is known by its name alone, so one of the same name in another schema is refused too. PostgreSQL reads a summary of `pg_proc` as each work begins.
 
 **Tried.** Turning a session's advisory lock into one for the transaction would hold it until the outcome. But all the calls of one transaction share a session, so it would not keep two of them apart.
 
 **Still open,** in MariaDB.
 
 - A shared lock is not seen inside a trigger, or inside a routine whose text the store has not read: one that is under two seconds old, in another database, or hidden from the service's user. The server lists no locks that nobody waits for, short of the InnoDB monitor. The subtest "in a new procedure" shows it.
-- A restart or a failover frees a row that was locked and not written. That lock is in no log, and the store cannot learn which rows a statement locked. `TestAJoinedCallKeepsItsRowLocksAcrossARestart` shows it.
+- After a restart or a failover, a statement outside Keelwright can take a row that was locked and not written. That lock is in no log, the store cannot learn which rows a statement locked, and it cannot stop other programs. The subtest "another program" shows it.

@@ -2,6 +2,7 @@ package mysql_test
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 	"github.com/keelwright/keelwright/store/mysql"
 )
 
@@ -126,27 +128,48 @@ func (w slowWork) Prepare(ctx context.Context, req keelwright.Request) error {
 	return w.Work.Prepare(ctx, req)
 }
 
-// InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote.
+// InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote. In the control the row is written.
 func TestAJoinedCallKeepsItsRowLocksAcrossARestart(t *testing.T) {
-	for name, lock := range map[string]string{"control": `UPDATE voyages SET n = n + 1`, "FOR UPDATE": `SELECT n FROM voyages FOR UPDATE`} {
-		t.Run(name, func(t *testing.T) {
-			if name != "control" {
+	const write, read = `UPDATE voyages SET n = n + 1`, `SELECT n FROM voyages FOR UPDATE`
+	for _, rival := range []string{"control", "another part", "another program"} {
+		t.Run(rival, func(t *testing.T) {
+			if rival == "another program" {
 				knownbug.Fails(t, "sql-5")
 			}
-			db, ctx := dialect.Database(t), t.Context()
-			db.Do(`CREATE TABLE voyages (id INT PRIMARY KEY, n INT)`, `INSERT INTO voyages VALUES (1, 0)`)
+			lock := read
+			if rival == "control" {
+				lock = write
+			}
+			outside, ctx := dialect.Database(t), t.Context()
+			outside.Do(`CREATE TABLE voyages (id INT PRIMARY KEY, n INT)`, `INSERT INTO voyages VALUES (1, 0)`)
 			sell := func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
 				_, err := tx.ExecContext(ctx, lock)
 				return errors.Join(err, count(ctx, tx, req))
 			}
 			first, second := sqltest.Request(1, "a"), sqltest.Request(2, "b")
-			work, err := open(t, db.DSN, sell).Begin(ctx, "yard", keelwright.WorkInfo{})
+			work, err := open(t, outside.DSN, sell).Begin(ctx, "yard", keelwright.WorkInfo{})
 			sqltest.Check(t, err)
-			sqltest.Check(t, errors.Join(work.Call(ctx, first), work.Prepare(ctx, first)))
-			db.Restart()
-			if err := open(t, db.DSN, sell).Prepare(ctx, second); !errors.Is(err, keelwright.ErrConflict) {
+			joined, err := sqlwork.NewGuest(ctx, nil, work)
+			sqltest.Check(t, err)
+			sqltest.Check(t, joined.Run(lock, func(ctx context.Context, conn *sql.Conn) error {
+				_, err := conn.ExecContext(ctx, lock)
+				return err
+			}))
+			sqltest.Check(t, work.Prepare(ctx, first))
+			bystander := open(t, outside.DSN, count)
+			sqltest.Check(t, errors.Join(bystander.Prepare(ctx, second), bystander.Abort(ctx, second.Part)))
+			time.Sleep(time.Second) // the server's lives are told apart by the second in which they began
+
+			outside.Restart()
+			store := open(t, outside.DSN, sell)
+			if rival == "another program" {
+				if _, err := outside.Exec(read + " NOWAIT"); err == nil {
+					t.Error("while the first part is held, its row is free")
+				}
+			} else if err := store.Prepare(ctx, second); !errors.Is(err, keelwright.ErrConflict) {
 				t.Errorf("while the first part is held, the second's vote is %v", err)
 			}
+			sqltest.Check(t, errors.Join(store.Prepare(ctx, first), store.Commit(ctx, first.Part), store.Prepare(ctx, second), store.Abort(ctx, second.Part)))
 		})
 	}
 }

@@ -139,12 +139,12 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 		waits:      sqlstore.Waits{Longest: set.lockTimeout % time.Second},
 		workWait:   set.workWait % time.Second,
 		plain:      connector,
-		prepares:   pool(sessions{connector, set.lockTimeout.Truncate(time.Second), namesIsolation(config)}, set.connections),
 		outcomes:   pool(sessions{connector, time.Second, namesIsolation(config)}, outcomeConnections),
 		stopPatrol: func() {},
 		inUse:      make(chan struct{}, set.connections),
 		attached:   map[keelwright.Part]branch{},
 	}
+	s.prepares = pool(checkedConnector{sessions{connector, set.lockTimeout.Truncate(time.Second), namesIsolation(config)}, s.checkLocks}, set.connections)
 	s.headroom = sqlwork.NewHeadroom(set.connections, connectionWait, func() int { return len(s.inUse) })
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	if err := s.setUp(ctx); err != nil {

@@ -24,7 +24,7 @@ var errNoConnection = errors.New("mysql: no connection is free; see mysql.WithCo
 func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
 	s.waits.Arrive(req.Priority)
 	err := s.inspector.Prepare(ctx, req.Part, func() error { return s.attemptThenWait(ctx, req) })
-	if errors.Is(err, errNoConnection) { // it may be a repeat, whose first attempt has the last connection
+	if errors.Is(err, errNoConnection) || errors.Is(err, errLostLocks) { // it may be a repeat, whose first attempt is the cause
 		if found, _ := s.inspector.Ask(ctx, sqlstore.Question{Part: req.Part}); found.State == sqlstore.Held || found.State == sqlstore.Committed {
 			return nil
 		}

@@ -34,6 +34,9 @@ type work struct {
 	global  string // see workXID
 	lock    string // a user lock on the work's name, by which other replicas see at once that it is here
 	id      uint64 // of the connection
+	life    uint64 // see serverLife
+
+	locksRows bool // guarded by the session
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -57,7 +60,8 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	w.branch = branch{conn, workXID(w.global)}
 	var locked bool
 	var isolation string
-	if err = conn.QueryRowContext(ctx, `SELECT CONNECTION_ID(), GET_LOCK(`+w.lock+`, 0), `+chosenIsolation).Scan(&w.id, &locked, &isolation); err == nil && !locked {
+	if err = conn.QueryRowContext(ctx, `SELECT CONNECTION_ID(), GET_LOCK(`+w.lock+`, 0), `+serverLife+`, `+chosenIsolation).
+		Scan(&w.id, &locked, &w.life, &isolation); err == nil && !locked {
 		s.release(conn)
 		return nil, keelwright.ErrElsewhere
 	}
@@ -72,8 +76,11 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
-		Admit: func(query string) (string, error) { return s.admit(query, isolation) },
-		Send:  s.sendThenWait,
+		Admit: func(query string) (string, error) {
+			w.locksRows = w.locksRows || locksRows(query)
+			return s.admit(query, isolation)
+		},
+		Send: s.sendThenWait,
 		Check: func(err error) error {
 			switch number(err) {
 			case wrongXAState:
@@ -138,8 +145,11 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 		return errors.Join(err, w.rollback(ctx))
 	}
 	key := sqlstore.Key(req.Part)
-	replicated, err := s.hold(ctx, w.branch, req.Part, fmt.Sprintf(`keelwright_work WHERE part = X'%x' AND xid = X'%x'`, key, w.global),
-		fmt.Sprintf(`UPDATE keelwright_work SET part = X'%x' WHERE part = X'%x'`, key, w.global))
+	last := []string{fmt.Sprintf(`UPDATE keelwright_work SET part = X'%x' WHERE part = X'%x'`, key, w.global)}
+	if w.locksRows {
+		last = append(last, w.noteLocks(req.Part))
+	}
+	replicated, err := s.hold(ctx, w.branch, req.Part, fmt.Sprintf(`keelwright_work WHERE part = X'%x' AND xid = X'%x'`, key, w.global), last...)
 	if err != nil || !replicated {
 		return err
 	}

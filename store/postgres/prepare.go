@@ -107,7 +107,7 @@ var (
 			set_config('` + readOnlyDefault + `', NULL, false)`, // a setting of NULL is a RESET
 	}
 	// What a handler has done to its session must not reach the next part.
-	afterPrepare = []string{`RESET ALL`, readFsync + `, pg_advisory_unlock_all()`}
+	afterPrepare = []string{`RESET ALL`, `RESET SESSION AUTHORIZATION`, `RESET ROLE`, readFsync + `, pg_advisory_unlock_all()`}
 )
 
 // hold prepares a transaction that has the part's fence row.
@@ -124,7 +124,7 @@ func (s *Store) held(conn *pgx.Conn, part keelwright.Part, name string, err erro
 	case inFailedTransaction:
 		return fmt.Errorf("%w; it returned nil although a statement had failed", ErrEnded)
 	}
-	if err == nil {
+	if err == nil || err == errUnsynced { // the abort must then do without an inspection
 		s.names.Store(part, name)
 	}
 	return err

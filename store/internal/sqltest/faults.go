@@ -152,6 +152,8 @@ func (d *Dialect) NoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
 			t.Errorf("on a server that does not flush, %s = %v", name, err)
 		}
 	}
+	_ = store.Abort(ctx, late.Part) // cannot be reported as done, but must free the row
+	db.Do(d.Either(`SET lock_timeout = '10s'; `, ``) + `INSERT INTO counts VALUES ('yard/b', 0)`)
 	set(1)
 	Check(t, errors.Join(store.Prepare(ctx, late), store.Commit(ctx, late.Part), store.Commit(ctx, early.Part)))
 	db.WantTotal(2)

@@ -1,0 +1,81 @@
+package mysql
+
+import (
+	"context"
+	"crypto/sha256"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote. So a restart or a
+// failover frees a row that a joined call has read FOR UPDATE, and nothing says which row that was. Such work
+// therefore notes the server's life in a row of its own. In any later life, nothing is prepared while it is held.
+
+// serverLife is different after a restart or a failover. It is the server's id and the time at which it started.
+const serverLife = `UUID_SHORT() >> 24`
+
+var errLostLocks = fmt.Errorf("%w: the server has restarted or failed over, and a part that has lost its row locks is still held", keelwright.ErrConflict)
+
+// locksRows reports whether a statement may lock a row without writing it.
+func locksRows(query string) bool {
+	if !sqlwork.Mentions(query, "update", "call") {
+		return false
+	}
+	t := gate.Scan(query)
+	return t.Has("for", "update") || t.Has("call")
+}
+
+// noteLocks returns the statement that writes that row. Its key is no part's, but is pruned with this one's.
+func (w *work) noteLocks(part keelwright.Part) string {
+	service := sha256.Sum256([]byte(part.Service))
+	return fmt.Sprintf(`INSERT INTO keelwright_work VALUES (X'%x00%x', '%s %d')`, part.Tx[:], service, w.global, w.life)
+}
+
+// checkLocks comes before the use of each new connection for a handler, since no connection outlives its server.
+func (s *Store) checkLocks(ctx context.Context) error {
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var format int
+	var global string
+	var held []string
+	err = read(ctx, conn, clean, "XA RECOVER", []any{&format, new(int), new(int), &global}, func() {
+		if format == workFormatID && strings.HasPrefix(global, s.scope) {
+			held = append(held, fmt.Sprintf("xid LIKE X'%x'", global+" %"))
+		}
+	})
+	if err != nil || len(held) == 0 {
+		return err
+	}
+	var lost bool
+	err = read(ctx, conn, dirty, `SELECT COUNT(*) > 0 FROM keelwright_work WHERE (`+strings.Join(held, " OR ")+`)
+		AND SUBSTRING_INDEX(xid, ' ', -1) <> `+serverLife, []any{&lost}, func() {})
+	if lost {
+		return errLostLocks
+	}
+	return err
+}
+
+// A checkedConnector makes a connection only if a check passes afterwards.
+type checkedConnector struct {
+	driver.Connector
+	check func(context.Context) error
+}
+
+func (c checkedConnector) Connect(ctx context.Context) (driver.Conn, error) {
+	conn, err := c.Connector.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.check(ctx); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
