@@ -6,6 +6,6 @@
 
 **Fix.** From 2.5 s on, the store asks the server whether a handler's or a work's session is in `SLEEP()`, and evicts it if so (`evictIfAsleep`, in `store/mysql/evict.go`). One that is slow in any other way keeps its whole time.
 
-**Tests.** `TestAHandlerThatSleepsLosesItsLocksInTimeThoughItsKillStalls` (`store/mysql`).
+**Tests.** `TestAHandlerThatSleepsIsEvictedBeforeTheVoteDeadline` (`store/mysql`). It shows the early eviction, and not the stall, which up to four other sleeping sessions did not bring about in 22 runs.
 
 **Cost.** A handler that would have woken in its last half second now votes no. One that first enters `SLEEP()` in its last tenth of a second can still meet the stall.

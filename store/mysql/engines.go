@@ -35,7 +35,9 @@ func (s *Store) readCatalog(ctx context.Context, conn *sql.Conn) error {
 	bodies := map[string]sqlwork.Tokens{}
 	// The server shows a routine's text only to its definer, and to those who may read mysql.proc.
 	err := read(ctx, conn, clean, `SELECT LOWER(routine_name), routine_definition FROM information_schema.routines
-		WHERE routine_schema = DATABASE() AND routine_definition IS NOT NULL`, []any{&name, &body}, func() {
+		WHERE routine_schema = DATABASE() AND routine_definition IS NOT NULL
+		UNION ALL SELECT CONCAT('`+sqlwork.TriggersOf+`', LOWER(event_object_table)), action_statement FROM information_schema.triggers
+		WHERE event_object_schema = DATABASE() AND action_statement IS NOT NULL`, []any{&name, &body}, func() {
 		bodies[name] = append(bodies[name], gate.Scan(body)...)
 	})
 	if err := errors.Join(enginesErr, keysErr, err); err != nil {

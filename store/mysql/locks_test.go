@@ -61,6 +61,7 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 		"control":            isClosed + "FOR UPDATE",
 		"LOCK IN SHARE MODE": isClosed + "LOCK IN SHARE MODE",
 		"in a procedure":     "CALL is_closed",
+		"in a trigger":       "INSERT INTO inquiries VALUES (1) RETURNING 0",
 		"in a new procedure": "CALL made_later()",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -69,7 +70,8 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 			}
 			outside, other, cluster := dialect.Database(t), dialect.Database(t), keelwrighttest.New(t)
 			outside.Do(`CREATE TABLE voyages (id INT PRIMARY KEY, closed BOOL)`, `INSERT INTO voyages VALUES (1, FALSE)`, `CREATE TABLE bookings (voyage INT)`,
-				`CREATE PROCEDURE is_closed() `+isClosed+`LOCK IN SHARE MODE`)
+				`CREATE PROCEDURE is_closed() `+isClosed+`LOCK IN SHARE MODE`, `CREATE TABLE inquiries (voyage INT)`,
+				`CREATE TRIGGER inquire BEFORE INSERT ON inquiries FOR EACH ROW SET NEW.voyage = (`+isClosed+`LOCK IN SHARE MODE)`)
 			db, vote := serve(t, cluster, outside.DSN), make(chan struct{})
 			cluster.Serve(slowWorker{other.Store().(keelwright.WorkStore), vote}, "billing")
 

@@ -95,8 +95,9 @@ type routines struct {
 
 const (
 	ownRoutines = `FROM pg_proc WHERE oid >= 16384`
+	ownTriggers = `FROM pg_trigger WHERE NOT tgisinternal`
 	// routinesVersion changes whenever one is made, replaced or dropped. It is read as each work begins.
-	routinesVersion = `(SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) ` + ownRoutines + `)`
+	routinesVersion = `(SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin ` + ownRoutines + ` UNION ALL SELECT xmin ` + ownTriggers + `) AS own)`
 )
 
 func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string) (*routines, error) {
@@ -105,7 +106,9 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	}
 	var name, body string
 	found, bodies := &routines{version: version}, map[string]sqlwork.Tokens{}
-	rows, _ := conn.Query(ctx, `SELECT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc) `+ownRoutines) // the rows have the error
+	rows, _ := conn.Query(ctx, `SELECT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc) `+ownRoutines+`
+		UNION ALL SELECT '`+sqlwork.TriggersOf+`' || (SELECT lower(relname) FROM pg_class WHERE oid = tgrelid), tgfoid::regprocedure::text
+		`+ownTriggers+` AND pg_table_is_visible(tgrelid)`) // the rows have the error
 	_, err := pgx.ForEachRow(rows, []any{&name, &body}, func() error {
 		bodies[name] = append(append(bodies[name], ";"), gate.Scan(body)...)
 		found.locking = found.locking || sqlwork.Mentions(body, "advisory_lock")
@@ -119,7 +122,7 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	return found, nil
 }
 
-// checkLocks asks the server for a lock that no statement showed, such as a trigger's. It lists both kinds of
+// checkLocks asks the server for a lock that no statement showed, such as one taken by SQL that a routine has built. It lists both kinds of
 // advisory lock alike, but only those for the session can be released. The list is costly, so it is not always read.
 func (w *work) checkLocks(ctx context.Context, conn *pgx.Conn) error {
 	if !w.routines.locking {

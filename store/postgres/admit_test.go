@@ -92,9 +92,10 @@ func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
 		"view":           "UPDATE pg_settings SET setting = '%s' WHERE name = 'search_path'",
 		"routine":        "SELECT enter('%s')",
 		"trigger":        "INSERT INTO visits VALUES ('%s')",
+		"built":          "DO $$ BEGIN EXECUTE concat('SET search_path = ', '%s'); END $$",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "trigger" {
+			if name == "built" {
 				knownbug.Fails(t, "sql-10")
 			}
 			shared, tenant, cluster := dialect.Database(t), dialect.Database(t), keelwrighttest.New(t)

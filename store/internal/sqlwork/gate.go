@@ -2,7 +2,6 @@ package sqlwork
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 )
@@ -13,8 +12,12 @@ func Mentions(sql string, words ...string) bool {
 	return slices.ContainsFunc(words, func(word string) bool { return strings.Contains(sql, word) })
 }
 
-// Refusals has the reason why a joined call may not use a routine, by the routine's name.
+// Refusals has the reason why a joined call may not use a routine, by the routine's name. A table's triggers count as one
+// routine, whose name is [TriggersOf] and then the table's.
 type Refusals map[string]error
+
+// TriggersOf begins such a name.
+const TriggersOf = "triggers of "
 
 // JudgeRoutines finds the routines whose own statements would be refused, and those that call them.
 func JudgeRoutines(bodies map[string]Tokens, judge func(Tokens) error) Refusals {
@@ -35,17 +38,28 @@ func JudgeRoutines(bodies map[string]Tokens, judge func(Tokens) error) Refusals 
 	return refusals
 }
 
-// Names lists the routines.
-func (r Refusals) Names() []string { return slices.Collect(maps.Keys(r)) }
+// words lists the names of the routines and tables.
+func (r Refusals) words() (words []string) {
+	for name := range r {
+		words = append(words, strings.TrimPrefix(name, TriggersOf))
+	}
+	return words
+}
 
 // Of returns the first such routine that some SQL calls, and the reason.
 func (r Refusals) Of(t Tokens) (routine string, _ error) {
 	for i, name := range t {
-		before := t.At(i - 1)
-		if before == "." {
-			before = t.At(i - 3)
+		at := i - 1
+		if t.At(at) == "." {
+			at -= 2
 		}
-		if err := r[name]; err != nil && (before == "call" || t.At(i+1) == "(" && before != "into") {
+		switch before := t.At(at); {
+		case slices.Contains([]string{"insert", "replace", "into", "update", "ignore", "truncate"}, before), before == "from" && t.At(at-1) == "delete":
+			name = TriggersOf + name
+		case before != "call" && t.At(i+1) != "(":
+			continue
+		}
+		if err := r[name]; err != nil {
 			return name, err
 		}
 	}
@@ -61,12 +75,12 @@ type Gate struct {
 
 // Check judges a statement, and the routines that it calls.
 func (g Gate) Check(query string, routines Refusals) error {
-	if !Mentions(query, g.Words...) && !Mentions(query, routines.Names()...) {
+	if !Mentions(query, g.Words...) && !Mentions(query, routines.words()...) {
 		return nil
 	}
 	tokens := g.Scan(query)
 	if name, err := routines.Of(tokens); err != nil {
-		return fmt.Errorf("the routine %s: %w", name, err)
+		return fmt.Errorf("in %s: %w", name, err)
 	}
 	return g.Judge(tokens)
 }
