@@ -3,6 +3,8 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"strings"
 	"testing"
 
@@ -137,4 +139,43 @@ func TestAPoolsSettingsAreObeyedOrRefused(t *testing.T) {
 		knownbug.Fails(t, "record-2")
 		_ = compare(t, `SET app.region = 'north'`, `SELECT coalesce(current_setting('app.region', true), '')`)
 	})
+}
+
+// The connections of one scope share the store's session, which remembers only the last id that any of them was given.
+func TestAConnectionIsNotGivenTheIdThatAnotherInserted(t *testing.T) {
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE TABLE invoices (id serial)`))
+	const add = "INSERT INTO invoices DEFAULT VALUES RETURNING id"
+	h.check(h.exec(func(ctx context.Context, conn *pgx.Conn) error {
+		other := must(pgx.ConnectConfig(ctx, conn.Config()))
+		defer other.Close(ctx)
+		must(other.Exec(ctx, "SET keelwright.scope = '"+h.handling.Load().Token+"'"))
+		var own, last int
+		if err := errors.Join(conn.QueryRow(ctx, add).Scan(&own), conn.QueryRow(ctx, "SELECT lastval()").Scan(&last)); err != nil || last != own {
+			t.Errorf("the control failed: it inserted %d, and lastval gave %d and %v", own, last, err)
+		}
+		must(other.Exec(ctx, add))
+		if err := conn.QueryRow(ctx, "SELECT lastval()").Scan(&last); err == nil && last != own {
+			t.Errorf("it inserted %d, and lastval gave %d", own, last)
+		}
+		return nil
+	}))
+}
+
+func TestConnectionsWithNoPasswordDoNotShutTheApplicationOut(t *testing.T) {
+	h := newHosted(t)
+	h.start()
+	var config *pgx.ConnConfig
+	h.check(h.exec(func(_ context.Context, conn *pgx.Conn) error {
+		config = conn.Config()
+		return nil
+	}))
+	for range 4100 {
+		silent := must(net.Dial("tcp", net.JoinHostPort(config.Host, fmt.Sprint(config.Port))))
+		defer silent.Close()
+	}
+	conn, err := pgx.ConnectConfig(t.Context(), config)
+	h.check(err)
+	conn.Close(t.Context())
 }

@@ -16,6 +16,7 @@ import (
 
 // A connection is the server's end of one connection of the application.
 type connection struct {
+	id     uint64
 	server *Server
 	socket net.Conn
 	in     *pgproto3.Backend
@@ -32,6 +33,7 @@ type connection struct {
 	token  string
 	scope  *Scope
 	guest  *sqlwork.Guest // nil until the scope's first statement
+	hasRun bool           // a statement, in this scope
 	status byte           // of the application's transaction
 }
 
@@ -41,10 +43,10 @@ type portal struct {
 	name string // at the real server, where other connections' portals may be open too
 }
 
-var portalNumbers atomic.Uint64
+var connectionNumbers, portalNumbers atomic.Uint64
 
 func newConnection(s *Server, socket net.Conn) *connection {
-	return &connection{server: s, socket: socket, in: pgproto3.NewBackend(socket, socket), status: idle,
+	return &connection{id: connectionNumbers.Add(1), server: s, socket: socket, in: pgproto3.NewBackend(socket, socket), status: idle,
 		statements: map[string]*statement{}, portals: map[string]portal{}}
 }
 

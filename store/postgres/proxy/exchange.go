@@ -94,6 +94,9 @@ func (c *connection) send(last bool) error {
 	err := c.guest.Run(x.statement.sql, func(ctx context.Context, conn *sql.Conn) error {
 		return conn.Raw(func(raw any) error {
 			server := raw.(*stdlib.Conn).Conn().PgConn()
+			if err := c.takeOver(ctx, server); err != nil {
+				return err
+			}
 			failure, err := c.relay(ctx, server, x)
 			if err != nil { // the connection is in no state to be used again, and closing it ends the work
 				_ = server.Close(ctx)
@@ -106,6 +109,24 @@ func (c *connection) send(last bool) error {
 		c.scope.Conflict.Store(true)
 	}
 	return err
+}
+
+// lastUser is a key in the custom data of the store's connection.
+const lastUser = "keelwright: the proxy's last connection"
+
+// takeOver has the session forget what sequences have given, if another connection has used it since this one.
+// Then lastval and currval fail, and do not give that one's id.
+func (c *connection) takeOver(ctx context.Context, server *pgconn.PgConn) error {
+	if server.TxStatus() == failed { // it can only roll back
+		return nil
+	}
+	if c.hasRun && server.CustomData()[lastUser] != c.id {
+		if err := server.Exec(ctx, "DISCARD SEQUENCES").Close(); err != nil {
+			return err
+		}
+	}
+	server.CustomData()[lastUser], c.hasRun = c.id, true
+	return nil
 }
 
 // relay sends an exchange, and keeps the server's replies for the application. So one that is slow to read

@@ -32,6 +32,7 @@ import (
 
 const (
 	maxConnections   = 4096
+	maxHandshakes    = 4096
 	maxMessageBytes  = 64 << 20 // of a statement, and of all its rows
 	maxPasswordBytes = 1 << 10
 	maxStatements    = 1 << 14 // named statements of one connection, and likewise its portals
@@ -92,7 +93,8 @@ func (s *Server) Serve(ctx context.Context, ln net.Listener) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	room := make(chan struct{}, maxConnections)
-	for {
+	greeting := make([]atomic.Pointer[net.Conn], maxHandshakes)
+	for n := 0; ; n++ {
 		socket, err := ln.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -100,19 +102,24 @@ func (s *Server) Serve(ctx context.Context, ln net.Listener) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		select {
-		case room <- struct{}{}:
-		default:
-			socket.Close()
-			continue
+		// Anybody on the machine can connect. So one that has yet to give the password takes no room from
+		// those that have, and gives way to newer ones.
+		if oldest := greeting[n%maxHandshakes].Swap(&socket); oldest != nil {
+			(*oldest).Close()
 		}
 		connections.Go(func() {
-			defer func() { <-room }()
 			defer socket.Close()
 			defer context.AfterFunc(ctx, func() { socket.Close() })()
 			c := newConnection(s, socket)
-			if c.handshake() {
+			if admitted := c.handshake(); !greeting[n%maxHandshakes].CompareAndSwap(&socket, nil) || !admitted {
+				return
+			}
+			select {
+			case room <- struct{}{}:
+				defer func() { <-room }()
 				c.serve()
+			default:
+				c.hangUp(programLimitExceeded, "the Keelwright agent has too many connections")
 			}
 		})
 	}

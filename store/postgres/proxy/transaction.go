@@ -65,7 +65,7 @@ func (c *connection) setScope(token string) error {
 	}
 	c.status = idle // even a BEGIN with no statement yet was the last borrower's, and this one would never commit it
 	c.abandon()
-	if c.token, c.scope, c.guest = token, scope, nil; scope == nil {
+	if c.token, c.scope, c.guest, c.hasRun = token, scope, nil, false; scope == nil {
 		return errScopeEnded
 	}
 	return nil
