@@ -6,7 +6,7 @@
 
 **Cause.** Joined statements run on the store's connection, and nothing carried the application's settings there.
 
-**Fix.** The proxy obeys the settings that a connection asks for as it begins, by setting them at the start of each of its transactions (`store/postgres/proxy/settings.go`). It refuses another database, a stricter isolation level and a read-only default. Each library runs the agent's `probe` query on one of the application's own connections, and asks for what that finds. Python and TypeScript probe once for each pool. Java probes each time, since a data source may choose a schema for each caller. For Go and for the server's own default, see join-7 and sql-5.
+**Fix.** The proxy obeys the settings that a connection asks for as it begins, by setting them at the start of each of its transactions (`store/postgres/proxy/settings.go`). It refuses another database, a stricter isolation level and a read-only default. Each library runs the agent's `probe` query on one of the application's own connections, and asks for what that finds. Python and TypeScript probe once for each pool. Java probes each time, since a data source may choose a schema for each caller. Go and the servers' own defaults have [a file of their own](record-2-settings-in-go.md).
 
 **Tests.** `TestAPoolsSettingsAreObeyedOrRefused` (`internal/agent`), whose last case is the open one. "a pool's settings are obeyed or refused" (Python and TypeScript), and `DataSourceTest` (Java).
 

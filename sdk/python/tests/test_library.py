@@ -15,6 +15,7 @@ import unittest
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Any
 from wsgiref.simple_server import WSGIRequestHandler, make_server
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
@@ -60,10 +61,22 @@ def agent_paused(seconds: float) -> Iterator[None]:
     os.kill(pid, signal.SIGSTOP)
     resume.start()
     try:
+        while resume.is_alive() and any(stat.read_text().rpartition(") ")[2][0] != "T" for stat in Path(f"/proc/{pid}/task").glob("*/stat")):
+            time.sleep(0.001)  # its threads stop one by one
         yield
     finally:
         resume.cancel()
         os.kill(pid, signal.SIGCONT)
+
+
+def await_agent() -> None:
+    """Waits until an agent that was paused can commit again, so that the next test finds it so."""
+    with keelwright.Keelwright() as kw:
+        for _ in range(300):
+            with suppress(keelwright.KeelwrightError):
+                kw.run(lambda _: write("resumed"), read_your_writes=True)
+                return
+            time.sleep(0.1)
 
 
 class Quiet(WSGIRequestHandler):
@@ -374,6 +387,7 @@ class Library(unittest.TestCase):
         self.assertEqual((self.commits(book), notes()), (False, []))
 
     def test_a_request_ends_soon_after_its_timeout_while_the_agent_is_paused(self) -> None:
+        self.addCleanup(await_agent)
         self.kw.services()
         with agent_paused(9), self.assertRaises(keelwright.KeelwrightError):
             began = time.monotonic()
@@ -384,6 +398,8 @@ class Library(unittest.TestCase):
         self.assertLess(took, 7)
 
     def test_the_event_loop_runs_while_the_agent_is_paused(self) -> None:
+        self.addCleanup(await_agent)
+
         async def main() -> float:
             async with keelwright.aio.Keelwright() as kw:
                 await kw.services()
@@ -420,6 +436,8 @@ class Library(unittest.TestCase):
         self.assertEqual({"answered": answered, "applied": notes()}, {"answered": True, "applied": ["invoice"]})
 
     def test_a_query_ends_soon_while_the_agent_is_paused(self) -> None:
+        self.addCleanup(await_agent)
+
         def function(_: object) -> None:
             with connect(autocommit=True) as db, agent_paused(9):
                 db.execute("SELECT 1")
