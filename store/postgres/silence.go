@@ -1,10 +1,8 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,19 +11,13 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/postgres/internal/hosts"
 )
-
-// hostLimit is for each of several hosts, of which the first may have frozen, and for a request to cancel a statement.
-const hostLimit = time.Second
 
 // limitWaitsForSilentHosts keeps a machine that answers nothing from taking up the places in a pool. The
 // driver would wait two minutes to connect to it, and 15 s to close a connection that was interrupted.
 func limitWaitsForSilentHosts(config *pgxpool.Config) {
-	first, limit := config.ConnConfig, sqlstore.DialLimit
-	if slices.ContainsFunc(first.Fallbacks, func(f *pgconn.FallbackConfig) bool { return f.Host != first.Host || f.Port != first.Port }) {
-		limit = hostLimit
-	}
-	first.ConnectTimeout = cmp.Or(first.ConnectTimeout, limit)
+	hosts.LimitDials(&config.ConnConfig.Config)
 
 	config.BeforeConnect = func(_ context.Context, own *pgx.ConnConfig) error {
 		var connected atomic.Bool // after which the driver dials only to cancel
@@ -38,7 +30,7 @@ func limitWaitsForSilentHosts(config *pgxpool.Config) {
 			if !connected.Load() {
 				return dial(ctx, network, address)
 			}
-			ctx, cancel := context.WithTimeout(ctx, hostLimit)
+			ctx, cancel := context.WithTimeout(ctx, hosts.Limit)
 			defer cancel()
 			conn, err := dial(ctx, network, address)
 			if err == nil {
@@ -55,7 +47,7 @@ func limitWaitsForSilentHosts(config *pgxpool.Config) {
 	}
 }
 
-func closeSoon(conn net.Conn) { time.AfterFunc(hostLimit, func() { _ = conn.Close() }) }
+func closeSoon(conn net.Conn) { time.AfterFunc(hosts.Limit, func() { _ = conn.Close() }) }
 
 // dialLine makes the connection of the store's watch.
 func (s *Store) dialLine(ctx context.Context) (sqlstore.Line, error) {

@@ -303,6 +303,9 @@ func TestRowsAreRefusedIfTwoHeldPartsCouldCollide(t *testing.T) {
 		`CREATE UNIQUE INDEX ON %s (name) NULLS NOT DISTINCT`,
 		`ALTER TABLE %s ADD EXCLUDE (name WITH =)`,
 	} {
+		if strings.Contains(rule, "NULLS") && h.Number(`SELECT current_setting('server_version_num')::int`) < 150000 {
+			continue // there is no such index before version 15
+		}
 		table := fmt.Sprint("guests", i)
 		h.Do(`CREATE TABLE `+table+` (id serial PRIMARY KEY, name text, active boolean DEFAULT true)`, fmt.Sprintf(rule, table))
 		guests := &reserve.Rows{Table: table, Columns: []string{"name"}}

@@ -40,7 +40,7 @@ func (l *laggards) add(part keelwright.Part, m *mirror) {
 		l.failures = map[keelwright.Part]int{}
 	}
 	maps.DeleteFunc(l.failures, func(p keelwright.Part, _ int) bool { return m.held[p] == nil })
-	l.failures[part] = 0
+	l.failures[part], l.nextTry = 0, time.Now().Add(restAfterTry) // the others have just waited for it
 }
 
 // try sends a part's outcome with the time limit that is due, or fails at once if it is the others' turn.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -143,6 +144,34 @@ func TestAnOutcomeThatHangsLetsTheRestFinish(t *testing.T) {
 	h.Do(`DELETE FROM stuck`)
 	if !within(20*time.Second, func() bool { return h.Number(booked) == held+1 }) {
 		t.Error("20 s after the cause was removed, the part is still held")
+	}
+}
+
+// The batches of a store run one at a time, so the others wait while an outcome has its longest try.
+func TestAnOutcomeThatHangsKeepsNoOtherPartPastFiveSeconds(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "sql-4")
+	h, ctx := newHarbor(t), t.Context()
+	h.ok(h.prepare(0, order{Vessel: "aurora", Port: "oslo", Day: "2030-01-02"}))
+	h.Do(`CREATE FUNCTION hang() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(60); RETURN OLD; END $$`,
+		`CREATE TRIGGER hang AFTER DELETE ON berths FOR EACH ROW EXECUTE FUNCTION hang()`)
+	var aborting sync.WaitGroup
+	t.Cleanup(aborting.Wait)
+	aborting.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			_ = h.abort(0)
+		}
+	})
+	for n, began := 1, time.Now(); time.Since(began) < 2*time.Minute; n++ {
+		inTime, cancel := context.WithTimeout(ctx, 5*time.Second)
+		for h.store.Prepare(inTime, request(n, aurora(0))) != nil || h.store.Commit(inTime, part(n)) != nil {
+			if inTime.Err() != nil {
+				cancel()
+				t.Fatalf("%v after one abort began to hang, another part took over 5 s", time.Since(began).Round(time.Second))
+			}
+		}
+		cancel()
+		time.Sleep(100 * time.Millisecond)
 	}
 }
 

@@ -155,7 +155,7 @@ func (s *session) connect(ctx context.Context) (err error) {
 		return nil
 	}
 	time.Sleep(reconnectPause - time.Since(s.refused))
-	ctx, cancel := context.WithTimeout(ctx, max(batchLimit+answerGrace, s.config.ConnectTimeout*time.Duration(1+len(s.config.Fallbacks))))
+	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
 	if s.conn, err = pgconn.ConnectConfig(ctx, &s.config.Config); err != nil {
 		s.refused = time.Now()

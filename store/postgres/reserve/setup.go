@@ -1,19 +1,18 @@
 package reserve
 
 import (
-	"cmp"
 	"context"
 	_ "embed"
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/postgres/internal/hosts"
 )
 
 // format is the version of the tables. Package postgres numbers its own from 1 in a table of the same name,
@@ -66,10 +65,7 @@ func configure(connString string) (*pgx.ConnConfig, error) {
 	}
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec // a named statement would not survive a pooler
 	config.RuntimeParams["client_encoding"] = "UTF8"
-	// A host that has frozen refuses no connection, and must not hide the next.
-	if slices.ContainsFunc(config.Fallbacks, func(f *pgconn.FallbackConfig) bool { return f.Host != config.Host || f.Port != config.Port }) {
-		config.ConnectTimeout = cmp.Or(config.ConnectTimeout, time.Second)
-	}
+	hosts.LimitDials(&config.Config)
 	config.OnNotice = noteAbandonedWait
 	// Of several hosts, this picks the primary.
 	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {

@@ -141,31 +141,12 @@ func TestABatchThatArrivesLateIsFenced(t *testing.T) {
 	db.WantTotal(1)
 }
 
-func TestNothingIsReportedByAServerThatHasStoppedSyncing(t *testing.T) {
-	server, err := localdb.New(localdb.Postgres)
-	sqltest.Check(t, err)
-	defer server.Close()
-	db, err := server.Open("")
-	sqltest.Check(t, err)
-	defer db.Close()
-	h := &harbor{Database: &sqltest.Database{DSN: server.DSN("")}, t: t}
-	h.serve(func(*reserve.Hold, string) {})
-	setSync := func(value string) {
-		_, err := db.Exec(`ALTER SYSTEM SET fsync = ` + value)
-		h.ok(err)
-		_, err = db.Exec(`SELECT pg_reload_conf()`)
-		h.ok(err)
-		sqltest.Eventually(t, "the store's session has the setting", func() bool {
-			_, err := h.store.Held(t.Context())
-			return (err == nil) == (value == "on")
-		})
-	}
-	h.ok(h.send(1, ""))
-	setSync("off")
-	h.want(h.send(2, ""), errFailed, "fsync is off")
-	h.want(h.commit(1), errFailed, "fsync is off")
-	setSync("on")
-	h.ok(h.send(2, ""), h.commit(1))
+func TestNoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
+	dialect.NoVoteRestsOnAServerThatHasStoppedFlushing(t)
+}
+
+func TestAPartIsFinishedWithinFiveSecondsOfAFailoverFromASilentServer(t *testing.T) {
+	dialect.APartIsFinishedSoonAfterAFailoverFromASilentServer(t)
 }
 
 // The variables name the directories of those versions' programs. scripts/test installs both.

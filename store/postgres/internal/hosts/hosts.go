@@ -1,0 +1,24 @@
+// Package hosts keeps a PostgreSQL host that answers nothing from holding up either of the two stores.
+package hosts
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// Limit is for each of several hosts, of which the first may have frozen, and for a request to cancel a statement.
+const Limit = time.Second
+
+// LimitDials bounds the time for connecting to each host, unless the connection string has.
+func LimitDials(config *pgconn.Config) {
+	limit := sqlstore.DialLimit
+	if slices.ContainsFunc(config.Fallbacks, func(f *pgconn.FallbackConfig) bool { return f.Host != config.Host || f.Port != config.Port }) {
+		limit = Limit
+	}
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, limit)
+}
