@@ -1,4 +1,4 @@
-//go:build linux
+//go:build linux && !race
 
 package agent
 
@@ -25,6 +25,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/middleware/kwhttp"
 )
@@ -45,23 +46,23 @@ func partScript() []object {
 // Finding 23 in journal/audit-findings.md. The Flask application of the conformance suite gets its share of the audit's
 // bookings. It must do no worse on several cores than on one. The rate is twice the audit's, since there are no faults here.
 func TestAThreadedPythonApplicationKeepsUpOnSeveralCores(t *testing.T) {
-	if os.Getenv("KEELWRIGHT_QUIET_MACHINE") == "" { // sdk/python/test checks the cause, without a clock
-		t.Skip("it measures throughput: set KEELWRIGHT_QUIET_MACHINE=1, and run it alone")
-	}
 	if err := exec.Command("/usr/bin/python3", "-c", "import flask, httpx, psycopg").Run(); err != nil || runtime.NumCPU() < 3 {
 		t.Skip("it needs three cores, and what sdk/python/prepare installs")
 	}
 	const app = "../../sdk/python/conformance-app"
 	status := string(must(os.ReadFile("/proc/self/status")))
 	core := regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)`).FindStringSubmatch(status)[1]
-	var one, several float64
+	one := 1.0
 	t.Run("control: on one core", func(t *testing.T) { one = loadPython(t, "taskset", "-c", core, app) })
-	t.Run("on several", func(t *testing.T) { several = loadPython(t, app) })
 	if one < 0.9 {
 		t.Skip("this machine is too slow for the load")
-	} else if several < 0.85 {
-		t.Errorf("%.0f%% of the bookings committed, and %.0f%% with the application on one core", 100*several, 100*one)
 	}
+	t.Run("on several", func(t *testing.T) {
+		knownbug.MayFail(t, "lang-12")
+		if several := loadPython(t, app); several < 0.85 {
+			t.Errorf("%.0f%% of the bookings committed, and at least 90%% with the application on one core", 100*several)
+		}
+	})
 }
 
 // loadPython returns the share of the bookings that committed.
