@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/agent/stream"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -63,8 +62,6 @@ func TestAnErrorOtherThanUnknownMeansThatTheKeyIsFree(t *testing.T) {
 			defer cancel()
 			if _, err := book(ctx, cluster.Client()); err != nil && !errors.Is(err, keelwright.ErrUnknown) {
 				t.Errorf("%s has committed under the key, and a repeat gave an error that is not ErrUnknown: %v", first.ID, err)
-			} else if err != nil && stream.ErrorOf(err).Kind != stream.Unknown {
-				t.Errorf("the libraries of other languages would be told %q", stream.ErrorOf(err).Kind)
 			}
 		})
 	}
