@@ -9,4 +9,4 @@ Such a part leaves a mark, so that later parts are tried beside it too, even by 
 
 **Tests.** `TestTwoHeldRowsNeverCollide` and `TestAConstraintThatIsAddedWhileTheStoreRunsIsTriedBeforeTheVote` (`store/postgres/reserve`).
 
-**Cost.** A query of the catalog for each such table in each batch. In the three cases, a batch inserts and rolls back every held row.
+**Cost.** A query of the catalog for each such table in each batch. In one run of `BenchmarkParts` on a busy machine, a part with an insert cost the server 3 ms alone where it had cost 1.9, and up to an eighth more in batches of 256. In the three cases, a batch inserts and rolls back every held row.
