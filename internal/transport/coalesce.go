@@ -95,6 +95,9 @@ func (e *Endpoint) stateFlags(now time.Duration) (flags uint8) {
 	if g := &e.coalescer; g.announced && now < g.windowEnd+announceFor {
 		flags |= flagCoalescing
 	}
+	if e.listener != nil {
+		flags |= e.unread.level() * flagBehind
+	}
 	return flags
 }
 

@@ -16,6 +16,8 @@ type silence struct {
 	probes    int           // sent since then
 	lastProbe time.Duration
 	reset     bool // a packet that anyone could have forged says that the peer has restarted
+
+	excusedUntil time.Duration // a probe is due, but the answer may be in our own socket
 }
 
 // nextProbe is when to probe, if the oldest unacknowledged segment last left
