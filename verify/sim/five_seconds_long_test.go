@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
@@ -127,6 +128,172 @@ func TestARestartedServiceReachesItsGroupInTimeWhileDozensOfAcceptorsAreSilent(t
 					say = t.Errorf
 				}
 				say("%d starts took over five seconds, and the slowest %v", misses, worst)
+			})
+		})
+	}
+}
+
+func starve(acceptors []*acceptor, slowdown int) {
+	for _, a := range acceptors {
+		if !a.up() { // its start was interrupted
+			a.w.after(ms, func() { starve([]*acceptor{a}, slowdown) })
+			continue
+		}
+		a.processor = &processor{slowdown: slowdown}
+	}
+}
+
+// Each service probes and pings the acceptors that it waits for. Hundreds of them fill the acceptors' sockets.
+func TestP4HoldsWhenHundredsOfServicesWaitForAcceptorsThatAreShortOfCPU(t *testing.T) {
+	t.Parallel()
+	for _, services := range []int{3, 240} {
+		for _, slowdown := range []int{40, 80} {
+			t.Run(fmt.Sprintf("services=%d,slowdown=%d", services, slowdown), func(t *testing.T) {
+				if testing.Short() && services > 3 {
+					t.Skip("it takes most of a minute of CPU")
+				}
+				playAsDeployed(t, func(p *plan) { p.storeCount, p.clientCount, p.link.Loss, p.link.Delay = services, 4, 0.05, 100*us }, func(w *world) {
+					starve(w.acceptors, slowdown)
+					burstAt := w.now + 2*time.Second
+					demandP4(t, w, w.now, burstAt+9*time.Second, func() {
+						if w.now < burstAt {
+							w.burst(1)
+						} else if w.now < burstAt+2*time.Second {
+							w.burst(100)
+						}
+					})
+				})
+			})
+		}
+	}
+}
+
+// Every acceptor is asked about every transaction that the restart has stranded, and recovers them all at once.
+func TestP4HoldsAfterARestartOfAcceptorsThatAreShortOfCPU(t *testing.T) {
+	t.Parallel()
+	for _, slowdown := range []int{30, 35, 40, 45, 50, 60, 70, 80, 90, 100} {
+		for _, restarted := range []int{2, 3, 5} {
+			for _, loss := range []float64{0, 0.1} {
+				t.Run(fmt.Sprintf("slowdown=%d,restarted=%d,loss=%v", slowdown, restarted, loss), func(t *testing.T) {
+					if testing.Short() && slowdown != 80 {
+						t.Skip("all sixty cases take some minutes of CPU")
+					}
+					restartStarved(t, 1, slowdown, restarted, loss)
+				})
+			}
+		}
+	}
+}
+
+// The same, with the worst seed that we know of. Any change to what is sent gives it another course.
+func TestP4HoldsAfterEveryRestartOfAcceptorsThatAreShortOfCPU(t *testing.T) {
+	t.Parallel()
+	t.Run("the worst seed", func(t *testing.T) {
+		knownbug.MayFail(t, "time-4")
+		restartStarved(t, 9, 50, 5, 0.1)
+	})
+}
+
+func restartStarved(t *testing.T, seed uint64, slowdown, restarted int, loss float64) {
+	playSeedAsDeployed(t, seed, func(p *plan) { p.size, p.link.Loss = 5, loss }, func(w *world) {
+		starve(w.acceptors, slowdown)
+		back, victims := w.now+4*time.Second, w.acceptors[:restarted]
+		w.after(3*time.Second, func() {
+			for _, a := range victims {
+				a.processor.socket, a.processor = nil, nil
+			}
+			w.killFor(time.Second, victims...)
+			w.after(time.Second+us, func() { starve(victims, slowdown) })
+		})
+		demandP4(t, w, back, back+6*time.Second, func() { w.burst(40) })
+	})
+}
+
+// A few prepares hang, and the coordinator dies at every age of such a transaction in turn. The round trips are
+// well under a second, and the vote deadlines are ones that a profile may have.
+func TestP4HoldsOnLongLinksWhenACoordinatorDies(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{2 * ms, 80 * ms, 150 * ms, 300 * ms} {
+		for _, voteDeadline := range []time.Duration{3 * time.Second, 4 * time.Second} {
+			t.Run(fmt.Sprintf("roundTrip=%v,voteDeadline=%v", roundTrip, voteDeadline), func(t *testing.T) {
+				playAsDeployed(t, func(p *plan) { p.link.Delay, p.link.Loss, p.voteDeadline = roundTrip/2, 0.05, voteDeadline }, func(w *world) {
+					epoch, diesAt := w.clients[0].epochs[0], w.now+5*time.Second
+					w.after(diesAt-w.now, func() { w.killFor(time.Hour, w.acceptors[epoch.Series.Opener()]) })
+					demandP4(t, w, w.now, diesAt+7*time.Second, func() {
+						if w.now < diesAt {
+							if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
+								tx.stuck = w.services[1]
+							}
+						}
+					})
+				})
+			})
+		}
+	}
+}
+
+// Nothing restarts here. Some prepares hang until the vote deadline. Syncs vary widely about their mean.
+func TestP4HoldsOnSlowDisksWhenAHandlerHangs(t *testing.T) {
+	t.Parallel()
+	for _, meanSync := range []time.Duration{100 * ms, 150 * ms, 200 * ms} {
+		for seed := range uint64(20) {
+			t.Run(fmt.Sprintf("meanSync=%v,seed=%d", meanSync, seed), func(t *testing.T) {
+				playSeedAsDeployed(t, seed, unadjusted, func(w *world) {
+					w.inflict(fault{name: "slow disk", processes: w.processes, syncTime: 2 * meanSync}, time.Hour)
+					w.slowPrepares = 0.05
+					demandP4(t, w, w.now, w.now+16*time.Second, func() { w.burst(1) })
+				})
+			})
+		}
+	}
+}
+
+// "After a restart of a few seconds, that takes at most 5 s from when all the members are in touch."
+func TestAGroupOnSlowDisksCatchesUpInFiveSeconds(t *testing.T) {
+	t.Parallel()
+	for _, syncTime := range []time.Duration{20 * ms, 80 * ms, 150 * ms} {
+		t.Run(fmt.Sprint("syncTime=", syncTime), func(t *testing.T) {
+			playAsDeployed(t, unadjusted, func(w *world) {
+				w.inflict(fault{name: "slow disk", processes: w.processes, syncTime: syncTime}, time.Hour)
+				for until := w.now + 25*time.Second; w.now < until; w.runFor(10 * ms) {
+					w.burst(1)
+				}
+				w.killFor(time.Second, w.acceptors...)
+				inTouch := w.now
+				for limit := w.now + 30*time.Second; w.now < limit; w.runFor(10 * ms) {
+					w.burst(1)
+					if away, behind := w.groups[0].survey(); away != "" {
+						inTouch = w.now
+					} else if behind == "" && w.now > inTouch+steadyTime {
+						break
+					}
+				}
+				say := t.Logf
+				if w.now > inTouch+settleTime {
+					say = t.Errorf
+				}
+				say("catching up took %v", w.now-inTouch)
+			})
+		})
+	}
+}
+
+// For eight seconds, three times as many are submitted as the acceptors can decide.
+func TestSavedTransactionsAreAnsweredInTimeUnderOverload(t *testing.T) {
+	t.Parallel()
+	for _, saved := range []bool{false, true} {
+		t.Run(fmt.Sprint("saved=", saved), func(t *testing.T) {
+			if saved {
+				knownbug.Fails(t, "time-14")
+			}
+			playAsDeployed(t, func(p *plan) { p.savedFirst = saved }, func(w *world) {
+				starve(w.acceptors, 150)
+				stop := w.now + 8*time.Second
+				demandP4(t, w, w.now, stop+15*time.Second, func() {
+					if w.now < stop {
+						w.burst(20)
+					}
+				})
 			})
 		})
 	}
