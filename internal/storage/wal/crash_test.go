@@ -4,7 +4,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -160,5 +163,40 @@ func TestReplayedBatchThatOnlyTheCacheHeld(t *testing.T) {
 	overwrite(t, fs, path, offset, old)
 	if _, again, err := reopen(t, crash(fs)); err != nil || again != got || got.last != l.Last() {
 		t.Errorf("replayed %v and then %v: %v", got, again, err)
+	}
+}
+
+// An acceptor answers nobody until its log is open, and locks may be waiting for it.
+func TestOpenWaitsForOnlyTwoSyncsInARow(t *testing.T) {
+	for parallel, want := range map[bool]time.Duration{false: 4 * time.Second, true: 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			mem, l := fresh(t)
+			through, err := appendAndSync(l, 3)
+			must(t, err)
+			var syncing atomic.Int32
+			slow := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				switch op.Kind {
+				case errorfs.OpFileSync, errorfs.OpFileSyncData:
+					syncing.Add(1)
+					time.Sleep(time.Second)
+					syncing.Add(-1)
+				case errorfs.OpRename:
+					if syncing.Load() > 0 {
+						t.Error("the manifest was replaced before all that it lists was durable")
+					}
+				}
+				return nil
+			}))
+			opts, began := tiny, time.Now()
+			opts.Parallel = parallel
+			_, err = Open(slow, dir, opts, func(uint64, []byte) error { return nil })
+			must(t, err)
+			if took := time.Since(began); took != want {
+				t.Errorf("with Parallel %v and syncs of a second, it took %v", parallel, took)
+			}
+			if _, got, err := reopen(t, crash(mem)); err != nil || got.last != through {
+				t.Errorf("replayed %v of %d records: %v", got, through, err)
+			}
+		})
 	}
 }

@@ -73,17 +73,27 @@ func decodeManifest(b []byte) (manifest, error) {
 
 // write replaces the manifest atomically and durably.
 func (m manifest) write(fs vfs.FS, dir string) error {
-	path := fs.PathJoin(dir, manifestName)
-	f, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err := m.draft(fs, dir); err != nil {
+		return err
+	}
+	return installManifest(fs, dir)
+}
+
+// draft puts m on the disk, under a name that no reader looks at.
+func (m manifest) draft(fs vfs.FS, dir string) error {
+	f, err := fs.Create(fs.PathJoin(dir, manifestName+".new"), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	if _, err = f.Write(m.encode()); err == nil {
 		err = f.Sync()
 	}
-	if err := errors.Join(err, f.Close()); err != nil {
-		return err
-	}
+	return errors.Join(err, f.Close())
+}
+
+// installManifest replaces the manifest with the draft.
+func installManifest(fs vfs.FS, dir string) error {
+	path := fs.PathJoin(dir, manifestName)
 	if err := fs.Rename(path+".new", path); err != nil {
 		return err
 	}
