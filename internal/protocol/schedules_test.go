@@ -49,7 +49,7 @@ func TestRandomSchedules(t *testing.T) {
 	for _, harm := range []harmKind{fBadDisks, restoredStore, lyingService, manyEmptyDisks, manyOldDisks} {
 		t.Run(string(harm), func(t *testing.T) {
 			if harm == manyOldDisks && !strings.Contains(flag.Lookup("test.run").Value.String(), "old") {
-				t.Skip("beyond the guarantees")
+				t.Skip("known bug core-8: about one seed in ten fails; ask for it with -run RandomSchedules/old")
 			}
 			var next, failed atomic.Uint64
 			var wg sync.WaitGroup
