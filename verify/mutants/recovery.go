@@ -204,7 +204,7 @@ var recoveryBugs = []bug{
 		{protocol, "e != nil || !lg.unheardOf(name) {", "true {"},
 	}},
 	{"invented-epoch-pins-log", "An epoch that a hostile peer invented stays in memory and in the log.", []edit{
-		{protocol, "e.name.Number >= s.Reach && a.ledger.idle(e)", "false"},
+		{protocol, "if unconfirmed || aged || ", "if _, _ = unconfirmed, aged; "},
 	}},
 	{"deadline-restarts", "The participants' wait does not count against the vote deadline.", []edit{
 		{protocol, "return protocol.Ask{ID: tx.id, Roster: tx.roster, Age: tx.age(p.Now)}", "return protocol.Ask{ID: tx.id, Roster: tx.roster}"},
