@@ -29,7 +29,10 @@ type modelTx struct {
 // This interleaves steps, outcomes, checkpoints and crashes at random.
 func TestTheStoreAgreesWithASequentialModel(t *testing.T) {
 	for seed := range uint64(60) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runAgainstModel(t, rand.New(rand.NewPCG(seed, 1))) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runAgainstModel(t, rand.New(rand.NewPCG(seed, 1)))
+		})
 	}
 }
 

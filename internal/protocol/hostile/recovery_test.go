@@ -449,7 +449,7 @@ func TestAnotherMemberCannotOverfillAnEpoch(t *testing.T) {
 		n     int
 		votes protocol.Votes
 	}{
-		"with many aborts":   {320_000, protocol.Votes{Aborted: 1}},
+		"with many aborts":   {330_000, protocol.Votes{Aborted: 1}},
 		"with large commits": {40_000, protocol.Votes{Services: services}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -469,6 +469,8 @@ func TestAnotherMemberCannotOverfillAnEpoch(t *testing.T) {
 						g.step(0)
 					}
 				}
+				m.Receive(g.now, peer, protocol.Close1a{Epoch: e, Ballot: protocol.Ballot{Round: paxos.ClosingStride, Owner: 1}})
+				g.step(0)
 			}
 			if got := m.Inspect(g.invent(e)).Epoch; got == "closed" {
 				t.Fatal("the epoch has closed without one of the members")
