@@ -16,4 +16,6 @@
 
 **Limits.** A copy of a store has its identity. And suppose that one acceptor has been away ever since a service first started, a second loses its disk, and both the third and the real store are down. Then the two in reach look exactly as they would for a new service, and give the name to whoever asks. When the others are back both stores stop, until an operator chooses.
 
+**A follow-up.** At first, `status` showed a new service as connected before its store had been accepted, so a script that waited for that could go on too soon. It now waits for the confirmed claim.
+
 **Tried first.** Comparing only the stores that are connected at one time. After an acceptor's restart the wrong one could come first, and stop the right one.

@@ -106,3 +106,10 @@ func (svc *service) routeUnderWay(now protocol.Time, id protocol.ID) *session {
 	}
 	return nil
 }
+
+// serving reports whether the service is within reach, and is not still waiting for its store to be accepted.
+// A replica introduces itself at once, and confirms its claim only then.
+func (svc *service) serving(now protocol.Time) bool {
+	accepted := func(s *session) bool { return s.claim.Confirmed || s.replica == 0 && s.claim == protocol.Claim{} }
+	return svc.route(now, protocol.ID{}) != nil && slices.ContainsFunc(svc.sessions, accepted)
+}

@@ -82,6 +82,12 @@ func (c *child) serve(ctx context.Context) (err error) {
 	}
 }
 
+// Identity gives every store the same one. A store that is wiped then passes for its own earliest backup, and
+// is served, so that the run can show what was lost.
+func (s *stock) Identity(ctx context.Context, _ uint64) (uint64, error) {
+	return s.store.Identity(ctx, 1)
+}
+
 func (s *stock) openEmbedded() (err error) {
 	if s.store, err = embedded.Open(s.child.node.Dir, s.takeEmbedded, embedded.WithFS(s.child.disk.FS())); err != nil {
 		return err
