@@ -264,6 +264,53 @@ The libraries' rules were tried with three bugs in one build of 7f4ca41 (`librar
 | the Python library says *refused* when it loses its agent after an `announce` | 3 `error-is-final` |
 | the lease lasts four seconds | **none.** No lock lasted over 3.3 s, probably because the server ends an idle session by itself. Finding 21 shows that the rule can fire. |
 
+### The faults behind the known bugs
+
+At df0bf7a the audit found no wrong answer, though dozens of ways to one were there. So it was widened, and each new scenario was run on that commit's code.
+
+| scenario at df0bf7a | seed | violations | bug |
+| --- | --- | --- | --- |
+| `restored-store` | 196408918 | 95 `one-outcome`, 7 `exactly-once` | core-1 |
+| `sql-restored-store` | 4128602221 | 93 `one-outcome`, 10 `exactly-once` | core-1 |
+| `emptied-store` | 2788656636 | 334 `one-outcome` | core-1 |
+| `restored-store-and-groups` | 1941341591 | 303 `one-outcome` | core-1 |
+| `restored-past-retention` | 3348317894 | 18 `one-outcome`, 18 `exactly-once` | core-3 |
+| `doubled-store` | 1641058886 | 128 `one-outcome`, 1,391 `one-commit`, 2,743 `exactly-once` | part-1 |
+| `doubled-store-and-groups` | 2048943259 | 5,988 `exactly-once` | part-1 |
+| `copied-store` | 250941889 | 122 `one-outcome`, 1,309 `one-commit`, 2,549 `exactly-once` | check-1 |
+| `joined-careless` | 4157170516 | 8 `saw-what-commits` | join-1 |
+| `joined-grpc` | 312249556 | 4 `saw-what-commits` | join-2 |
+| `joined-events` | 3187208410 | 268 `published-if-committed`, 3 `in-key-order` | join-11, join-13 |
+| `joined-locks` | 1444495988 | 12 `never-oversold` | sql-5 |
+| `reserve-unplugged` | 1081986282 | 535 `result-in-time` | outside-2 |
+| `sql-unplugged` | 2349634054 | 149 `result-in-time`, on a starved machine | outside-2 |
+| `sql-schema` | 547769522 | 25 `locks-freed`, for up to 52 s | sql-16 |
+| `sql-unsafe-servers` | 1394952388 | 1,440 `safe-vote` | sql-6, record-3 |
+| `replace-interrupted` | 3584386933 | a serving acceptor stopped | ops-1 |
+| `chart-lost-volume` | 1434889854 | 241 `locks-freed`, 320 `answered` | disk-1 |
+| `clocks` | 3762305352 | 6,443 `retained` | core-12 |
+| `stalls-in-overload` | 4138451227 | 557 `waits-a-second` | time-13 |
+| `every-disk-old`, when it had two blackouts | 39282437 | 162 `split-is-logged`, all lookups after the second | core-8 |
+
+The others passed there, so bugs were put into a copy.
+
+| bug | scenario | seed | violations |
+| --- | --- | --- | --- |
+| the PostgreSQL stores do not wait for the standby | `sql-failover` | 2781002831 | 82 `exactly-once`, 27 `nothing-lost` |
+| the MariaDB store overlooks its standby | `mariadb-failover` | 3817710570 | 1,149 `exactly-once` |
+| the reservation store cancels a commit that fails | `reserve-schema` | 3572879597 | 33 `exactly-once` |
+| a handler's `COMMIT` goes through | `sql-unruly` | 3171807160 | 35 `exactly-once` |
+| a used ticket is admitted | `joined-careless` | 2225355196 | 45 `ticket-once` |
+| a payload is logged | the same | | 1 `kept-secret` |
+| `abort` always says *aborted* | `abort-and-tx` | 1604042922 | 63 `one-outcome` |
+| `add` cannot be run again | `groups-interrupted` | 3559289317 | `keeps-running` |
+| an acceptor never tries its disk again | `full-disks` | 985679758 | `keeps-running`, 10 `answered` |
+| a packet with a bad seal causes a panic | `forged-packets` | 2580652312 | 7 `keeps-running` |
+| clients use only the first group | `group-down` | 1641985386 | `commits-again` |
+
+`forged-packets` did not notice a milder bug, in which a forged packet moved the window for replays. `reserve-schema` needed three tries at a bug and a longer lock before it caught one.
+A scenario that changed a column's type under the libraries did not show lang-2 at df0bf7a, so it was not kept.
+
 ## Changes to the checkers
 
 Three of the newest scenarios' loads and rules were changed after they had failed, before they were first committed. [Another reader has checked them](review-of-changed-checks.md#the-audits-newest-scenarios).

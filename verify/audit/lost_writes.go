@@ -73,6 +73,9 @@ func (c *checker) allowForLostWrites(events []event, byID map[string]*transactio
 		}
 	}
 	c.violations = slices.DeleteFunc(c.violations, func(x violation) bool {
+		if changed[x.tx] && x.promise == exactlyOnce {
+			c.counts["parts that a split left wrong"]++
+		}
 		return changed[x.tx] && (x.promise == oneOutcome || x.promise == exactlyOnce)
 	})
 	for id := range changed {

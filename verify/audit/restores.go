@@ -23,6 +23,8 @@ var restoreScenarios = []scenario{
 	{"emptied-store-5", settings{Acceptors: 5, MustSee: []string{forgottenParts}}, storesGoBack(noCopy)},
 	{"restored-past-retention", settings{Retention: 5 * time.Second, MustSee: []string{"looked-up expired", "parts restored"}}, restoredPastRetention},
 	{"doubled-store", withBookings, twoStores(noCopy)},
+	{"restored-store-and-groups", settings{MustSee: []string{forgottenParts, "parts restored"}}, restoredAfterRetirement},
+	{"doubled-store-and-groups", settings{}, twinOutlastsDisks},
 	{"copied-store", withBookings, twoStores(oldCopy)},
 }
 
@@ -178,6 +180,47 @@ func twoStores(how string) func(*rig) {
 		}
 		r.kill(twin)
 	}
+}
+
+// restoredAfterRetirement brings back a copy that holds parts of a group which has since been retired, and switched
+// off. F of its successor's acceptors are away, and another has restarted.
+func restoredAfterRetirement(r *rig) {
+	old, s := slices.Clone(r.acceptors), r.shuffled(r.services())
+	r.jam(s[1])
+	r.sleep(0.2, 0.3)
+	restore := r.backUp(s[0], oldCopy)
+	r.unjam(s[1])
+	r.addGroup(1, func([]string) {})
+	r.retire(0, old, func() {})
+	pivot := r.anyOf(r.acceptors)
+	away, _ := r.around(pivot)
+	r.kill(append(away, pivot, s[0], stranger)...)
+	restore()
+	r.start(pivot, s[0], stranger)
+	r.sleep(7, 8)
+}
+
+// twinOutlastsDisks offers a second, empty store while the real one is dead and every disk that has known it goes:
+// first by the retirement of the group, and then one by one. The real store must still be served when it returns.
+func twinOutlastsDisks(r *rig) {
+	old, service := slices.Clone(r.acceptors), r.anyOf(r.services())
+	twin := service + twinSuffix
+	must(os.Mkdir(filepath.Join(r.dir, twin), 0o777))
+	r.kill(service)
+	r.addGroup(1, func([]string) {})
+	r.retire(0, old, func() { r.start(twin) })
+	for _, name := range r.shuffled(r.acceptors) {
+		away, _ := r.around(name)
+		r.kill(append(away, name, twin)...)
+		r.startEmpty(name)
+		r.start(twin)
+		r.sleep(2, 3)
+		r.start(away...)
+		r.awaitSlack()
+	}
+	r.start(service)
+	r.sleep(6, 7)
+	r.kill(twin)
 }
 
 // serviceOf returns the service that a process serves, if any.

@@ -17,7 +17,8 @@ func (r *rig) migrations(service string) [][]string {
 		list, rebuild = "SHOW TABLES", "OPTIMIZE TABLE "
 		changes = []string{"ALTER TABLE stock MODIFY n bigint", "ALTER TABLE ledger MODIFY payload varchar(200), ADD note text INVISIBLE"}
 	} else if r.Stores[service] == "reserve" {
-		changes[0] = "ALTER TABLE slots ALTER free TYPE bigint; SELECT pg_sleep(2)" // as on a large table, since no held part makes it wait
+		// No held part makes this wait, so it is drawn out as it would be on a large table.
+		changes = []string{"ALTER TABLE slots ALTER free TYPE bigint", changes[1] + "; SELECT pg_sleep(2)"}
 	}
 	db := d.connect(home(r.dir, service))
 	defer db.Close()
@@ -73,15 +74,4 @@ func schemaChanges(r *rig) {
 			r.sleep(6, 7)
 		}
 	}
-}
-
-// retyped widens and narrows a column that the libraries' applications have prepared statements for.
-func retyped(r *rig) {
-	for _, kind := range []string{"bigint", "integer"} {
-		r.sleep(6, 7)
-		for _, service := range r.services() {
-			r.migrate(service, []string{"ALTER TABLE counts ALTER n TYPE " + kind}, func() {})
-		}
-	}
-	r.sleep(6, 7)
 }

@@ -15,7 +15,6 @@ var sqlScenarios = []scenario{
 	{"sql-unsafe-servers", onEveryDatabase.seeing("servers that stopped syncing"), unsafeServers},
 	{"sql-schema", replicas(withSQLBookings).seeing("tables changed"), schemaChanges},
 	{"reserve-schema", withReservations.seeing("tables changed"), schemaChanges},
-	{"libraries-schema", settings{Rate: inLibraries.Rate, Stores: inLibraries.Stores, Agents: inLibraries.Agents}.seeing("committed by java", "tables changed"), retyped},
 	{"sql-unruly", settings{Rate: 200, Stores: onDatabases.Stores, Habits: habits{Unruly: true}}.seeing("handlers that tried to commit"), restarts},
 }
 
