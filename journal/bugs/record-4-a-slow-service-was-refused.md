@@ -7,8 +7,8 @@
 **Fix.** Slow work is taken to have become quicker only after eight quicker answers close together, and then as quick as their median (`learnUnloaded`, in `flow/limit.go`). The votes of a transaction that was submitted again never count as quicker.
 
 **Tests.** `TestAQuickAnswerDoesNotCostASlowServiceItsLimit` and its counterpart `TestAServiceThatIsQuickAgainIsHeldToThat` (`internal/protocol/flow`).
-In the lab, on four cores at 4,000 bookings a second, 86,527 bookings failed before and 29,756 after. None failed from 29 s into the fault until its last three seconds, when 617 did; those cores were nearly used up.
-At most 633 were in doubt during the fault, against 499, and 1,769 as it ended.
+In the lab, on four cores at 1,500 bookings a second, none failed from 17 s into the fault, and at most 205 were in doubt.
+At 4,000 a second, which uses those cores up, 86,527 failed before and 41,190 after. The limit had risen after 29 s, but bursts of refusals of up to five seconds followed, which we did not trace. At most 1,335 were in doubt, against 499.
 
 **Cost.** None. The limit still rises by only 60% in the time of two answers, so the first half minute has refusals. We left that: a quicker rise would take a service that is really full past the vote deadline.
 

@@ -10,8 +10,8 @@
 - An acceptor says so in its packets. Its peers then probe it every 125 to 500 ms, and do not suspect it meanwhile.
 - No ping is sent while the link is probing. A service's later probes slow down to one in 100 ms, and it spaces its timers by the queue at its acceptors.
 
-**Test.** `TestP4HoldsWhenHundredsOfServicesWaitForAcceptorsThatAreShortOfCPU` (`verify/sim`).
+**Test.** `TestP4HoldsWhenHundredsOfServicesWaitForAcceptorsThatAreShortOfCPU` (`verify/sim`). In the lab on four cores, five runs took 2.8 to 4.4 s.
 
 **Cost.** Two bits of a frame's flags, which older builds ignore. While an acceptor is at least 10 ms behind, a lost packet can wait 125 to 500 ms, and its death is noticed up to a second later. A service finds a healed link in 100 ms, and not 25.
 
-**What failed.** Spacing by the service's own measurements alone: the first flood is sent before any late answer has come, and with core-1's fix 7 runs of 13 missed. The flag alone kept P4 in the simulator, but took 7 s in the lab on four cores, where every wake-up takes the acceptors' CPU.
+**What failed.** Spacing by the service's own measurements alone: the first flood is sent before any late answer has come, and with core-1's fix 8 runs of 14 missed. The flag alone kept P4 in the simulator, but took 7 s in the lab on four cores, where every wake-up takes the acceptors' CPU.
