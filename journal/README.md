@@ -8,6 +8,8 @@ Good ones to read first are [participants-as-acceptors](participants-as-acceptor
 
 Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrestarted, *shelving* is spilling, *patience* is a maximum wait, *gathering* of messages is coalescing, and a *spare* is a redundant copy.
 
+[The bugs](bugs/README.md) have a folder of their own, with a file for each.
+
 ## The protocol
 
 - [vote-paths](vote-paths.md): Votes go through the coordinator, and on long links also straight to every acceptor.

@@ -54,9 +54,12 @@ func TestEveryPageThatTheCodeNamesExists(t *testing.T) {
 }
 
 func TestEveryPageIsInItsIndex(t *testing.T) {
-	for _, folder := range []string{"docs", "journal"} {
+	for _, folder := range []string{"docs", "journal", "journal/bugs"} {
 		index := readPage(t, path.Join(root, folder, "README.md"))
 		for _, file := range files(t, path.Join(root, folder), ".md") {
+			if folder == "journal" && path.Dir(file) == "bugs" && path.Base(file) != "README.md" {
+				continue // it is in that folder's own index
+			}
 			if file != "README.md" && !slices.Contains(index.links, file) {
 				t.Errorf("%s/README.md does not list %s", folder, file)
 			}

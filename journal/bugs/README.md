@@ -1,0 +1,142 @@
+# Bugs
+
+One file for each bug found since `df0bf7a`: how it showed, its cause, the fix, its test and what the fix cost.
+The open ones are in [the known issues](../../README.md#known-issues). [Earlier bugs](../../docs/internals/bugs.md) are in one table.
+
+| id | what went wrong | state |
+| --- | --- | --- |
+| [core-1](core-1-a-restored-store-undid-a-saved-commit.md) | One restored store undid a saved commit at the other services | fixed |
+| [core-2](core-2-a-lying-service-changed-a-told-outcome.md) | A lying service changed a told outcome | fixed |
+| [core-3](core-3-a-store-discarded-a-commit-that-had-expired.md) | A store discarded a committed part once its list had expired | fixed |
+| [core-4](core-4-a-profile-believed-one-acceptor.md) | A profile without `group_size` believed a single acceptor | fixed |
+| [core-5](core-5-an-acceptor-resumed-from-a-snapshot.md) | One acceptor resumed from a snapshot of its memory changes an outcome | partly open |
+| [core-6](core-6-retiring-a-group-changed-an-outcome.md) | Retiring a group that had lost two disks changed an outcome | fixed |
+| [core-7](core-7-an-abort-in-a-series-that-a-member-did-not-know.md) | Two lost disks contradicted an abort in a series that the third member did not know | fixed |
+| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | open |
+| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | open |
+| [core-10](core-10-a-group-begun-on-empty-volumes.md) | A group begun on empty volumes never trusts its disks | open |
+| [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
+| [core-12](core-12-one-clock-shortened-the-retention.md) | One acceptor's clock shortened the retention for all | fixed |
+| [core-13](core-13-two-transactions-with-one-id.md) | A client can find two transactions with one id | open |
+| [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
+| [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
+| [part-3](part-3-the-typescript-example-loses-commits.md) | The TypeScript example participant lost commits in a restart that overlapped | fixed |
+| [part-4](part-4-the-booking-example-takes-a-negative-charge.md) | The booking example took a negative charge, and raised the credit | fixed |
+| [part-5](part-5-an-acceptor-can-crash-the-others.md) | One faulty acceptor could make the others crash at every start | fixed |
+| [part-6](part-6-a-restored-store-confirms-a-lost-part.md) | `ReadYourWrites` and `Await` confirmed a part that a restored store had lost | partly open |
+| [part-7](part-7-two-parts-pass-each-others-floor.md) | In the embedded store, two parts could each pass the other's floor | fixed |
+| [ops-1](ops-1-an-interrupted-replace.md) | An interrupted `replace` later stopped a healthy acceptor | fixed |
+| [ops-2](ops-2-a-third-disk-of-five.md) | In a group of five, `replace` gave away a third disk | fixed |
+| [ops-3](ops-3-a-later-archive-format.md) | An acceptor deleted an archive in a later Pebble format | fixed |
+| [ops-4](ops-4-force-reported-success-too-soon.md) | `force --abort` reported success, and the transaction then committed | fixed |
+| [ops-5](ops-5-revoking-from-an-old-copy.md) | `revoke HOLDER` from a backup left the holder's key working | fixed |
+| [ops-6](ops-6-force-against-a-spilled-outcome.md) | The admin API forced against an outcome that the acceptor knew | fixed |
+| [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
+| [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |
+| [disk-4](disk-4-damage-deleted-the-tables.md) | The embedded store deleted its intact tables when it found damage | fixed |
+| [disk-5](disk-5-a-failed-statfs.md) | A failed `statfs` made an acceptor delete its archive | fixed |
+| [disk-6](disk-6-trimming-the-ledger-took-quadratic-memory.md) | Trimming the ledger after each entry took quadratic memory | fixed |
+| [disk-7](disk-7-a-second-open-by-another-name.md) | A second `Open` of an embedded store, by another name, lost synced votes | fixed |
+| [disk-8](disk-8-a-volume-that-has-gone.md) | A running acceptor formatted a directory in place of a detached volume | fixed |
+| [disk-9](disk-9-rejoin-if-empty.md) | `--rejoin-if-empty` deleted files in a directory that was not empty | fixed |
+| [disk-10](disk-10-a-damaged-last-batch-was-dropped.md) | The embedded store silently dropped its last synced batch if that was damaged | partly open |
+| [sql-1](sql-1-half-a-part-after-skip-locked.md) | MariaDB committed half of a part after `SKIP LOCKED` | fixed |
+| [sql-2](sql-2-a-take-from-a-claimed-row.md) | A committed `Take` vanished with a row that another part had claimed | fixed |
+| [sql-3](sql-3-a-handler-takes-another-role.md) | The service could not finish a part whose handler had taken another role | fixed |
+| [sql-4](sql-4-slow-outcomes-stopped-the-store.md) | A burst of slow outcomes stopped the reservation store for good | partly open |
+| [sql-5](sql-5-locks-end-before-the-outcome.md) | Joined calls lost their locks before the outcome | partly open |
+| [sql-6](sql-6-mariadb-votes-on-an-unfit-server.md) | MariaDB voted on a server that could lose the vote | fixed |
+| [sql-7](sql-7-a-late-answer-from-the-old-primary.md) | A late answer from a dead MariaDB primary counted as a vote | fixed |
+| [sql-8](sql-8-held-parts-stop-a-standby.md) | Two held parts stop a MariaDB standby, which goes on acknowledging | partly open |
+| [sql-9](sql-9-postgresql-18.md) | The reservation store did nothing on PostgreSQL 18 | fixed |
+| [sql-10](sql-10-a-session-setting-slips-in.md) | A session setting slipped into a joined call, and was then undone | partly open |
+| [sql-11](sql-11-a-silent-primary.md) | After a failover from a silent primary, parts stayed held | fixed |
+| [sql-12](sql-12-votes-for-what-could-not-be-finished.md) | The reservation store voted for parts that it could not finish | fixed |
+| [sql-13](sql-13-a-custom-finished-with-other-arguments.md) | A replica finished a `Custom` with the wrong arguments | fixed |
+| [sql-14](sql-14-a-long-value-was-cut.md) | A value that was too long was cut, and not refused | fixed |
+| [sql-15](sql-15-a-dead-replicas-statement.md) | A dead replica's slow statement kept its locks | fixed |
+| [sql-16](sql-16-maintenance-and-a-held-part.md) | Maintenance and a held part waited for each other | partly open |
+| [sql-17](sql-17-a-large-log-could-not-be-read.md) | A restarted reservation store could not read a large log | fixed |
+| [sql-18](sql-18-session-state-passes-on.md) | A session's state passed to the connection's next transaction | fixed |
+| [sql-19](sql-19-tables-without-transactions.md) | A write to a MyISAM table survives an abort | partly open |
+| [sql-30](sql-30-held-rows-collided.md) | Two held rows could collide in an index that their locks did not cover | fixed |
+| [sql-31](sql-31-outcomes-reached-inheriting-tables.md) | An outcome also changed the tables that inherit | fixed |
+| [sql-32](sql-32-a-swallowed-delete.md) | A rule that swallows deletes left an aborted claim's row | fixed |
+| [sql-33](sql-33-currval-of-another-part.md) | `currval` in a `Custom` gave another part's value | fixed |
+| [sql-34](sql-34-confirmed-was-not-tried.md) | A constraint that depends on `Confirmed` was not tried before the vote | fixed |
+| [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
+| [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
+| [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
+| [join-4](join-4-grpc-interceptor-outside.md) | What a gRPC service's own interceptor wrote survived an abort | fixed |
+| [join-5](join-5-two-databases-in-one-process.md) | A process that opened two databases committed one key twice | fixed |
+| [join-6](join-6-an-advisory-lock-is-freed-early.md) | A handler's advisory lock was freed before the outcome | fixed |
+| [join-7](join-7-serializable-is-lowered.md) | A connection string that asked for SERIALIZABLE got READ COMMITTED in silence | fixed |
+| [join-8](join-8-commit-in-a-handler.md) | `Commit` and `Exec` in a joined handler committed by themselves | fixed |
+| [join-9](join-9-a-stopping-service-leaves-work-open.md) | A service that stops could leave work open, and `Close` never returned | fixed |
+| [join-10](join-10-unasked-result.md) | One service's credential could crash a client | fixed |
+| [join-11](join-11-relay-keeps-the-lease.md) | A relay that could not publish kept the others from taking over | fixed |
+| [join-12](join-12-committed-key-called-free.md) | A key that had committed could give an error that means "free" | fixed |
+| [join-13](join-13-events-out-of-order.md) | Events with one key were published out of order | fixed |
+| [join-14](join-14-replay-aborts.md) | A used ticket could abort its transaction | fixed |
+| [join-15](join-15-stall-loses-the-cause.md) | Three tests failed on a busy machine | fixed |
+| [join-16](join-16-http-middleware-outside.md) | A database transaction that was begun in front of `kwhttp.Handler` survived an abort | fixed |
+| [join-17](join-17-store-handler-outside.md) | What a store's handler did with its context survived an abort | fixed |
+| [join-18](join-18-ticket-cut-back.md) | A ticket could be cut back to that of an earlier call | fixed |
+| [join-19](join-19-calls-that-wait.md) | A client's share counted its works, but not their calls | fixed |
+| [join-20](join-20-large-batch.md) | A backlog of large events could stop the relay for good | fixed |
+| [join-21](join-21-release-behind-a-hang.md) | A service that stopped could still leave work open, behind a job that hung | fixed |
+| [join-22](join-22-kafka-acks.md) | A Kafka client that did not wait for its brokers could lose events | fixed |
+| [join-23](join-23-relay-in-a-transaction.md) | A relay that was started with a transaction's context published an event that aborted | fixed |
+| [lang-1](lang-1-begin-reached-the-next-scope.md) | A `BEGIN` left by one transaction made the next commit without a service's writes | fixed |
+| [lang-2](lang-2-prepared-statement-after-alter-type.md) | After a column changed its type, a prepared statement read and wrote wrong values | fixed |
+| [lang-3](lang-3-java-reply-cut-off.md) | A Java call whose reply was cut off counted as received, so a retry charged twice | fixed |
+| [lang-4](lang-4-middleware-passed-twice.md) | A request that passed the middleware twice ran outside its transaction | fixed |
+| [lang-5](lang-5-set-local-outlived-its-query.md) | `SET LOCAL` in a query by itself stayed in force | fixed |
+| [lang-6](lang-6-java-stage-outside-the-transaction.md) | A Java task on a propagating executor could run outside the transaction | fixed |
+| [lang-7](lang-7-java-serializable-pool.md) | A Java pool that was set to SERIALIZABLE got READ COMMITTED in silence | fixed |
+| [lang-8](lang-8-hung-prepare-froze-other-services.md) | A `/prepare` that hung froze the transaction's other services | fixed |
+| [lang-9](lang-9-lease-waited-for-slow-commits.md) | The lease did not end a running statement while commits were slow | fixed |
+| [lang-10](lang-10-paused-agent.md) | A request ignored its timeout while the agent was paused | fixed |
+| [lang-11](lang-11-python-forked-in-c.md) | Under uWSGI, a Python worker's requests never returned | fixed |
+| [lang-12](lang-12-threaded-python-collapses.md) | Threaded Python collapses under load when it has several cores | partly open |
+| [lang-13](lang-13-typescript-writes-after-responding.md) | What a TypeScript handler wrote after it responded was not part of the transaction | fixed |
+| [lang-14](lang-14-failed-step-did-not-end-the-try.md) | A step that failed inside the library did not end the try | fixed |
+| [lang-15](lang-15-lastval-of-another-connection.md) | `lastval()` on one connection gave the id that another had inserted | fixed |
+| [lang-16](lang-16-proxy-filled-by-strangers.md) | Any local user could shut the application out of the proxy | fixed |
+| [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
+| [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
+| [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |
+| [guard-4](guard-4-a-printed-key.md) | The commands printed the private key in `KEELWRIGHT_PROFILE` | fixed |
+| [guard-5](guard-5-a-revoked-key-and-a-new-disk.md) | A revoked acceptor's key worked again through a new disk | partly open |
+| [guard-6](guard-6-the-liveness-probe.md) | Anybody who reached the metrics port could fail the liveness probe | fixed |
+| [guard-7](guard-7-an-earlier-ca.md) | Returning to an earlier CA revived its revoked keys | fixed |
+| [guard-8](guard-8-endless-resends.md) | One client could have an acceptor resend to it without end | fixed |
+| [guard-9](guard-9-a-service-answered-for-an-invented-name.md) | A service could answer for an invented name | fixed |
+| [guard-10](guard-10-a-small-submission-holds-its-envelope.md) | A one-byte submission could hold 8 MiB of an acceptor's memory | fixed |
+| [guard-11](guard-11-unescaped-reason.md) | A service's reason reached an error's text unescaped | fixed |
+| [time-1](time-1-waiting-services-buried-the-acceptors.md) | Hundreds of waiting services buried the acceptors in probes | fixed |
+| [time-2](time-2-one-hung-handler-shut-its-service-out.md) | One handler that never returned shut its service out | fixed |
+| [time-3](time-3-lookups-were-rationed-as-vetoes.md) | Lookups after an outage were rationed to 128 a second | fixed |
+| [time-4](time-4-a-restart-while-short-of-cpu.md) | After a restart, acceptors that were short of CPU duelled over every transaction | partly open |
+| [time-5](time-5-no-time-left-for-the-abort.md) | The vote deadline left too little time for the abort | fixed |
+| [time-6](time-6-an-abort-waited-for-a-stalled-disk.md) | An aborted part kept its locks while its service's disk was stalled | fixed |
+| [time-7](time-7-old-transactions-waited-for-the-archive.md) | Old transactions that were submitted again waited ten seconds | fixed |
+| [time-8](time-8-catching-up-on-slow-disks.md) | Catching up on slow disks took over five seconds | fixed |
+| [time-9](time-9-a-restart-on-very-slow-disks.md) | A restart on very slow disks holds locks for over five seconds | partly open |
+| [time-10](time-10-dead-handshakes-shut-their-host-out.md) | Handshakes left by dead processes shut their host out | fixed |
+| [time-11](time-11-slow-dials-among-silent-acceptors.md) | A restarted service dialled slowly while dozens of acceptors were silent | fixed |
+| [time-12](time-12-lease-too-long.md) | Unprepared work held its locks for over three seconds | fixed |
+| [time-13](time-13-a-moments-silence-was-called-an-outage.md) | A moment's silence under overload was called an outage | fixed |
+| [time-14](time-14-saved-transactions-wait-under-overload.md) | Saved transactions wait without bound under overload | open |
+| [outside-1](outside-1-a-restored-store-seen-from-outside.md) | One restored store turned told commits into aborts | fixed |
+| [outside-2](outside-2-sick-replica.md) | Results waited for as long as one replica had lost its database | fixed |
+| [record-1](record-1-connection-from-before-the-transaction.md) | In Python and TypeScript, a connection from before the transaction committed at once | fixed |
+| [record-2](record-2-settings-dropped-in-silence.md) | A pool's or a server's settings were dropped in silence | partly open |
+| [record-2](record-2-settings-in-go.md) | A pool's or a server's settings were dropped in silence (Go, and the servers) | partly open |
+| [record-3](record-3-postgres-votes-without-fsync.md) | PostgreSQL voted on a server that had stopped syncing | fixed |
+| [record-4](record-4-a-slow-service-was-refused.md) | A slow but healthy service had nearly everything refused | fixed |
+| [record-5](record-5-disks-fill-while-one-is-away.md) | While one acceptor was away, the others' disks filled | fixed |
+| [record-6](record-6-beside-a-long-snapshot.md) | The reservation store was thought to be late beside a long snapshot | fixed |
+| [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | fixed |
+| [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | open |
+| [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that is served beside its original takes half of the service's work | open |
