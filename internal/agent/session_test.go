@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/postgres/proxy"
 )
 
@@ -101,7 +101,7 @@ func TestAPoolsSettingsAreObeyedOrRefused(t *testing.T) {
 		defer direct.Close(t.Context())
 		must(direct.Exec(t.Context(), setUp))
 		var options, want string
-		h.check(errors.Join(direct.QueryRow(t.Context(), proxy.Probe).Scan(&options), direct.QueryRow(t.Context(), query).Scan(&want)))
+		h.check(errors.Join(direct.QueryRow(t.Context(), strings.Replace(proxy.Probe, "{names}", "app.seen app.unset", 1)).Scan(&options), direct.QueryRow(t.Context(), query).Scan(&want)))
 		return h.exec(func(ctx context.Context, other *pgx.Conn) error {
 			config := other.Config()
 			config.RuntimeParams["options"] = options
@@ -135,10 +135,107 @@ func TestAPoolsSettingsAreObeyedOrRefused(t *testing.T) {
 			t.Errorf("after %s, Exec = %v", setUp, err)
 		}
 	}
+	must(h.db.Exec(`CREATE VIEW region AS SELECT current_setting('app.region', true) AS it;
+		CREATE FUNCTION desk() RETURNS text RETURN current_setting('app.desk', true);
+		CREATE FUNCTION setting(name text) RETURNS text LANGUAGE sql AS 'SELECT current_setting(name, true)';
+		CREATE FUNCTION shift() RETURNS text LANGUAGE sql AS $$SELECT setting('app.shift')$$`))
+	h.check(compare(t, `SET app.region = 'north'; SET app.desk = 'front'; SET app.shift = 'late'`, `SELECT concat(it, desk(), shift()) FROM region`))
+	h.want("a")
 	t.Run("a made-up setting that only the application's own SQL names", func(t *testing.T) {
-		knownbug.Fails(t, "record-2")
-		_ = compare(t, `SET app.region = 'north'`, `SELECT coalesce(current_setting('app.region', true), '')`)
+		h.check(compare(t, `SET app.seen = 'north'`, `SELECT coalesce(current_setting('app.seen', true), '')`))
 	})
+}
+
+// alike runs scripts on a connection with some settings, first to the database and then through the agent. Both must
+// give the same and commit the same, unless the agent refuses a statement.
+func (h *hosted) alike(options string, mayRefuse bool, scripts ...[]string) {
+	h.Helper()
+	connect := func(config *pgx.ConnConfig) *pgx.Conn {
+		config.RuntimeParams["options"] = options
+		delete(config.RuntimeParams, "search_path")
+		return must(pgx.ConnectConfig(h.Context(), config))
+	}
+	for _, script := range scripts {
+		var got, want string
+		perform := func(transcript *string, conn *pgx.Conn) {
+			defer conn.Close(h.Context())
+			for _, statement := range script {
+				var line string
+				_ = statements(&line, statement)(h.Context(), conn)
+				*transcript += fmt.Sprintf("%s (%s); ", line, conn.PgConn().ParameterStatus("DateStyle"))
+			}
+		}
+		perform(&want, connect(must(pgx.ParseConfig(h.config.Postgres))))
+		keys := h.value(`SELECT coalesce(string_agg(k, '' ORDER BY k), '') FROM keys`)
+		h.want(keys)
+		err := h.exec(func(ctx context.Context, other *pgx.Conn) error {
+			conn := connect(other.Config())
+			must(conn.Exec(ctx, "SET keelwright.scope = '"+h.handling.Load().Token+"'"))
+			perform(&got, conn)
+			return nil
+		})
+		if mayRefuse && strings.Contains(got, "0A000") {
+			keys = ""
+		} else if got != want || err != nil {
+			h.Errorf("%q gave\n%s and %v, and the server gives\n%s", script, got, err, want)
+		}
+		h.want(keys)
+	}
+}
+
+func TestResettingASettingDoesNotGiveTheAgents(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE ROLE clerk; GRANT ALL ON keys TO clerk`))
+	const note = `INSERT INTO public.keys VALUES (concat(current_user, current_setting('search_path'), current_setting('timezone'), current_setting('app.zone', true)))`
+	for _, reset := range []string{"RESET search_path", "RESET ALL", "reset role", "RESET TIME ZONE", "SET LOCAL search_path TO DEFAULT", "SET LOCAL TIME ZONE LOCAL",
+		"SELECT 1; SET LOCAL app.zone = DEFAULT", "SELECT set_config('app.zone', NULL, true)", "DO $$ BEGIN RESET app.zone; END $$"} {
+		h.alike("-c search_path=north -c timezone=Asia/Tokyo -c app.zone=east -c role=clerk", true, []string{"BEGIN", reset, note, "COMMIT"})
+	}
+	// It works if the agent's value is the connection's.
+	h.alike("-c timezone=Asia/Tokyo -c role="+h.value("SELECT current_user"), false,
+		[]string{"BEGIN", "SET LOCAL ROLE clerk", "RESET ROLE", "INSERT INTO keys VALUES (current_user)", "COMMIT"})
+}
+
+func TestADeferredTriggerHasTheSettingsOfItsTransaction(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE FUNCTION limited() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			IF (SELECT count(*) FROM keys) > nullif(current_setting('app.most', true), '')::int THEN RAISE 'too many'; END IF;
+			RETURN NULL;
+		END $$;
+		CREATE CONSTRAINT TRIGGER limited AFTER INSERT ON keys INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION limited()`))
+	h.alike("-c app.most=1", false,
+		[]string{"BEGIN", insert("a"), insert("b"), "COMMIT"},
+		[]string{insert("a"), insert("b"), "SELECT 1"},
+		[]string{insert("a"), "BEGIN", insert("b"), "DELETE FROM keys WHERE k = 'a'", "COMMIT"})
+	h.alike("", false, []string{"BEGIN", "SET LOCAL app.most = 1", insert("a"), insert("b"), "COMMIT"})
+}
+
+// psycopg reads a date by the DateStyle that the server has last reported.
+func TestADriverIsToldOfTheSettingsThatItsTransactionChanges(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	h.alike(`-c datestyle=SQL,\ MDY`, false, []string{"BEGIN", "SAVEPOINT s", "SET LOCAL datestyle = DMY", "ROLLBACK TO s", "SET LOCAL datestyle = DMY", "COMMIT"})
+	var got string
+	if err := h.exec(statements(&got, "BEGIN", "SET LOCAL client_encoding = LATIN1", insert("é"), "COMMIT")); !errors.Is(err, keelwright.ErrAborted) {
+		t.Errorf("with another encoding, which gave %s, Exec = %v", got, err)
+	}
+	h.want("")
+}
+
+func TestCursorsAndSavepointsNeedTheApplicationsOwnTransaction(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	const declare = "DECLARE c CURSOR FOR SELECT 1"
+	h.alike("", false,
+		[]string{"SAVEPOINT s", insert("a"), "ROLLBACK TO s", "RELEASE s", "LOCK keys", declare, "LOCK keys; SELECT 1"},
+		[]string{"BEGIN", declare, "COMMIT", "FETCH c", "BEGIN", declare, "COMMIT"},
+		[]string{"DECLARE c CURSOR WITH HOLD FOR SELECT 1", "FETCH c", "CLOSE c"})
 }
 
 // The connections of one scope share the store's session, which remembers only the last id that any of them was given.

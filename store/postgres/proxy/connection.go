@@ -22,7 +22,9 @@ type connection struct {
 	in     *pgproto3.Backend
 	out    []byte
 
-	settings string // the statement that puts the connection's own in force
+	asked settings          // as it connected
+	own   []string          // the names of those that differ from the agent's
+	told  map[string]string // the reported settings, as the driver believes them to be
 
 	// Each use of a statement may be on another of the store's connections, so it is parsed again each time.
 	statements map[string]*statement
@@ -35,6 +37,8 @@ type connection struct {
 	guest  *sqlwork.Guest // nil until the scope's first statement
 	hasRun bool           // a statement, in this scope
 	status byte           // of the application's transaction
+
+	madeSettings, hasCursors bool // the application's transaction may have
 }
 
 // A portal is a statement with its parameters.
@@ -47,7 +51,7 @@ var connectionNumbers, portalNumbers atomic.Uint64
 
 func newConnection(s *Server, socket net.Conn) *connection {
 	return &connection{id: connectionNumbers.Add(1), server: s, socket: socket, in: pgproto3.NewBackend(socket, socket), status: idle,
-		statements: map[string]*statement{}, portals: map[string]portal{}}
+		statements: map[string]*statement{}, portals: map[string]portal{}, told: map[string]string{}}
 }
 
 func (c *connection) serve() {
@@ -104,6 +108,8 @@ func (c *connection) sync() {
 	if c.status == idle {
 		c.attempt(func() error { return c.endTransaction(true) })
 		_ = c.endTransaction(false) // if one has failed; the next statement reports a failure of this
+		c.madeSettings, c.hasCursors = false, false
+		c.tell(c.initial)
 	}
 	c.skipping = false
 	c.reply(&pgproto3.ReadyForQuery{TxStatus: c.status})
@@ -245,6 +251,7 @@ func (c *connection) hangUp(code, message string) {
 const (
 	featureNotSupported     = "0A000"
 	invalidTransactionState = "25000"
+	noActiveTransaction     = "25P01"
 	inFailedTransaction     = "25P02"
 	invalidStatementName    = "26000"
 	invalidPassword         = "28P01"

@@ -91,42 +91,39 @@ func (c *connection) send(last bool) error {
 	if err := c.enter(x.statement, last); err != nil {
 		return err
 	}
-	err := c.guest.Run(x.statement.sql, func(ctx context.Context, conn *sql.Conn) error {
-		return conn.Raw(func(raw any) error {
-			server := raw.(*stdlib.Conn).Conn().PgConn()
-			if err := c.takeOver(ctx, server); err != nil {
-				return err
-			}
-			failure, err := c.relay(ctx, server, x)
-			if err != nil { // the connection is in no state to be used again, and closing it ends the work
-				_ = server.Close(ctx)
-				return err
-			}
-			return failure
-		})
+	if x.simple || x.executes {
+		if err := c.check(x.statement, last); err != nil {
+			return err
+		}
+	}
+	return c.run(x.statement.sql, func(ctx context.Context, server *pgconn.PgConn) error {
+		if err := c.takeOver(ctx, server); err != nil {
+			return err
+		}
+		failure, err := c.relay(ctx, server, x)
+		if err == nil && failure == nil {
+			err = c.follow(server)
+		}
+		if err != nil { // the connection is in no state to be used again, and closing it ends the work
+			_ = server.Close(ctx)
+			return err
+		}
+		if ending := c.beforeCommit(); ending != "" && failure == nil && (x.simple || x.executes) && !c.hasSavepoint() && !c.guest.IsBeside() {
+			return server.Exec(ctx, ending).Close()
+		}
+		return failure
+	})
+}
+
+// run has send use the store's connection for some SQL.
+func (c *connection) run(query string, send func(context.Context, *pgconn.PgConn) error) error {
+	err := c.guest.Run(query, func(ctx context.Context, conn *sql.Conn) error {
+		return conn.Raw(func(raw any) error { return send(ctx, raw.(*stdlib.Conn).Conn().PgConn()) })
 	})
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (e.Code == lockNotAvailable || e.Code == deadlockDetected || e.Code == serializationFailure) {
 		c.scope.Conflict.Store(true)
 	}
 	return err
-}
-
-// lastUser is a key in the custom data of the store's connection.
-const lastUser = "keelwright: the proxy's last connection"
-
-// takeOver has the session forget what sequences have given, if another connection has used it since this one.
-// Then lastval and currval fail, and do not give that one's id.
-func (c *connection) takeOver(ctx context.Context, server *pgconn.PgConn) error {
-	if server.TxStatus() == failed { // it can only roll back
-		return nil
-	}
-	if c.hasRun && server.CustomData()[lastUser] != c.id {
-		if err := server.Exec(ctx, "DISCARD SEQUENCES").Close(); err != nil {
-			return err
-		}
-	}
-	server.CustomData()[lastUser], c.hasRun = c.id, true
-	return nil
 }
 
 // relay sends an exchange, and keeps the server's replies for the application. So one that is slow to read
@@ -174,6 +171,7 @@ func (c *connection) relay(ctx context.Context, server *pgconn.PgConn, x exchang
 		case *pgproto3.CopyInResponse:
 			return nil, refusal(featureNotSupported, "COPY FROM STDIN does not work through the Keelwright agent: use INSERT")
 		case *pgproto3.CommandComplete:
+			c.hasCursors = c.hasCursors || string(m.CommandTag) == "DECLARE CURSOR"
 			if foreignTags[string(m.CommandTag)] {
 				return nil, refusal(featureNotSupported, fmt.Sprintf("%s does not work like this through the Keelwright agent: "+
 					"send BEGIN as a statement by itself, and leave prepared statements to the driver", m.CommandTag))

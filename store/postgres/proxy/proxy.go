@@ -12,14 +12,12 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,9 +55,10 @@ type Server struct {
 	// Password admits a connection, whatever its user and database. It is random.
 	Password string
 
-	find       func(token string) *Scope
-	database   string
-	parameters []pgproto3.ParameterStatus
+	find     func(token string) *Scope
+	database string
+	reports  map[string]string // the reported settings
+	defaults settings          // all that the agent's own connections have
 }
 
 // reported are the settings that drivers expect to be told when they connect.
@@ -74,12 +73,13 @@ func New(ctx context.Context, connString string, find func(token string) *Scope)
 		return nil, err
 	}
 	defer conn.Close(ctx)
-	s := &Server{Password: rand.Text(), find: find}
-	if err := conn.QueryRow(ctx, `SELECT current_database()`).Scan(&s.database); err != nil {
+	s := &Server{Password: rand.Text(), find: find, reports: map[string]string{}}
+	if err := conn.QueryRow(ctx, `SELECT current_database(), jsonb_object_agg(lower(name), current_setting(name)) || jsonb_build_object('role', current_user)
+		FROM pg_catalog.pg_settings`).Scan(&s.database, &s.defaults); err != nil {
 		return nil, err
 	}
 	for _, name := range reported {
-		s.parameters = append(s.parameters, pgproto3.ParameterStatus{Name: name, Value: conn.PgConn().ParameterStatus(name)})
+		s.reports[name] = conn.PgConn().ParameterStatus(name)
 	}
 	if encoding := conn.PgConn().ParameterStatus("client_encoding"); encoding != "UTF8" {
 		return nil, fmt.Errorf("the database speaks %s, and drivers expect UTF8: add client_encoding=UTF8 to the connection string", encoding)
@@ -158,12 +158,14 @@ func (c *connection) handshake() bool {
 		c.hangUp(featureNotSupported, err.Error())
 		return false
 	}
-	c.settings = asked.statement()
-	c.reply(&pgproto3.AuthenticationOk{})
-	for _, p := range c.server.parameters {
-		p.Value = cmp.Or(asked[strings.ToLower(p.Name)], p.Value)
-		c.reply(&p)
+	for name, value := range asked {
+		if value != c.server.defaults[name] {
+			c.own = append(c.own, name)
+		}
 	}
+	c.asked = asked
+	c.reply(&pgproto3.AuthenticationOk{})
+	c.tell(c.initial)
 	c.reply(&pgproto3.BackendKeyData{ProcessID: 1, SecretKey: make([]byte, 4)})
 	c.reply(&pgproto3.ReadyForQuery{TxStatus: idle})
 	return c.flush()

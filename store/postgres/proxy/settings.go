@@ -11,21 +11,32 @@ import (
 // Probe is a query for one of the application's own connections to the database. It gives that session's
 // settings as one text, which a library passes to the proxy as the connection parameter "options".
 //
-// PostgreSQL does not list settings whose names the application made up, so the query looks for those
-// names in the policies, defaults, functions and roles that use them.
+// PostgreSQL does not list settings whose names the application made up. So the query looks for names in the
+// code that the database holds, and a library puts any others that it has seen in place of {names}, with spaces between.
 const Probe = `SELECT string_agg('-c ' || regexp_replace(name || '=' || value, E'([\\\\\\s])', E'\\\\\\1', 'g'), ' ' ORDER BY name) FROM (
 	SELECT name, current_setting(name) FROM pg_catalog.pg_settings
-	WHERE name IN ('search_path', 'TimeZone', 'default_transaction_isolation')
+	WHERE name IN ('search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'default_transaction_isolation')
 		OR source IN ('client', 'session', 'user', 'database user') AND (context = 'user' OR name = 'session_replication_role')
 	UNION VALUES ('role', current_user::text), ('` + databaseSetting + `', current_database()::text)
-	UNION SELECT found[1], nullif(current_setting(found[1], true), '') FROM (
-		SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_catalog.pg_policy
-		UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef WHERE adbin::text ~ ':funcid (2077|3294) '
-		UNION ALL SELECT prosrc FROM pg_catalog.pg_proc WHERE oid >= 16384
-		UNION ALL SELECT 'current_setting(''' || split_part(unnest(setconfig), '=', 1) || '''' FROM pg_catalog.pg_db_role_setting
-	) AS code (text), regexp_matches(text, 'current_setting[ (]+''([[:alnum:]_]+[.][[:alnum:]_.]+)''', 'gi') AS found
-	WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_settings WHERE name = found[1])
+	UNION SELECT custom, nullif(current_setting(custom, true), '') FROM (
+		SELECT found[1] FROM (
+			SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_catalog.pg_policy
+			UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef WHERE adbin::text ~ ` + readsASetting + `
+			UNION ALL SELECT pg_get_ruledef(oid) FROM pg_catalog.pg_rewrite WHERE oid >= 16384 AND concat(ev_qual, ev_action) ~ ` + readsASetting + `
+			UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_catalog.pg_constraint WHERE conbin::text ~ ` + readsASetting + `
+			UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_catalog.pg_trigger WHERE tgqual::text ~ ` + readsASetting + `
+			UNION ALL SELECT '''' || replace(encode(tgargs, 'escape'), chr(92) || '000', '''') FROM pg_catalog.pg_trigger WHERE tgnargs > 0
+			UNION ALL SELECT typdefault FROM pg_catalog.pg_type WHERE typdefault IS NOT NULL
+			UNION ALL SELECT CASE WHEN prosqlbody::text ~ ` + readsASetting + ` THEN pg_get_function_sqlbody(oid) ELSE prosrc END FROM pg_catalog.pg_proc WHERE oid >= 16384
+		) AS code (text), regexp_matches(text, '(?:''|(?:set|session|show)[[:space:]]+)([[:alnum:]_]+[.][[:alnum:]_.]+)', 'gi') AS found
+		UNION SELECT split_part(unnest(setconfig), '=', 1) FROM pg_catalog.pg_db_role_setting
+		UNION SELECT unnest(string_to_array('{names}', ' '))
+	) AS named (custom)
+	WHERE custom LIKE '%.%' AND lower(custom) NOT IN (SELECT lower(name) FROM pg_catalog.pg_settings)
 ) AS settings (name, value)`
+
+// readsASetting matches a stored expression that calls current_setting. To print the others would lock their tables for nothing.
+const readsASetting = `':funcid (2077|3294) '`
 
 // databaseSetting names the database that the application's own connections reach.
 const databaseSetting = "keelwright.database"
@@ -69,8 +80,8 @@ func (s *Server) settingsOf(parameters map[string]string) (settings, error) {
 			return nil, fmt.Errorf("this pool or connection asks for %s, but %s", strings.ToUpper(value), onlyReadCommitted)
 		case name == "default_transaction_read_only" && !slices.Contains([]string{"off", "false", "no", "0"}, lower):
 			return nil, fmt.Errorf("this pool or connection has %s=%s, and the work of a Keelwright transaction is never read-only: use another inside it", name, value)
-		case name == "standard_conforming_strings" && lower != s.reports(name):
-			return nil, fmt.Errorf("this pool or connection has %s=%s, and the Keelwright agent has %s: give both the same", name, value, s.reports(name))
+		case name == "standard_conforming_strings" && lower != s.reports[name]:
+			return nil, fmt.Errorf("this pool or connection has %s=%s, and the Keelwright agent has %s: give both the same", name, value, s.reports[name])
 		case name == databaseSetting && value != s.database:
 			return nil, fmt.Errorf("this pool or connection is for the database %q, and the Keelwright agent's is %q: only that one can join a transaction", value, s.database)
 		case slices.Contains(ignored, name), strings.HasPrefix(name, "keelwright."), strings.HasPrefix(name, "default_transaction_"):
@@ -78,15 +89,6 @@ func (s *Server) settingsOf(parameters map[string]string) (settings, error) {
 		}
 	}
 	return all, nil
-}
-
-func (s *Server) reports(name string) string {
-	for _, p := range s.parameters {
-		if p.Name == name {
-			return p.Value
-		}
-	}
-	return ""
 }
 
 var literal = strings.NewReplacer(`\`, `\\`, `'`, `''`)

@@ -1,8 +1,10 @@
 package proxy
 
 import (
+	"context"
 	"errors"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
@@ -92,7 +94,7 @@ func (c *connection) enter(s *statement, alone bool) error {
 		if c.guest, err = sqlwork.NewGuest(ctx, call, work); err != nil {
 			return err
 		}
-		c.guest.Configure(c.settings)
+		c.guest.Configure(c.asked.statement())
 	}
 	if c.hasSavepoint() || alone && c.status == idle {
 		return nil
@@ -114,6 +116,12 @@ func (c *connection) endTransaction(commit bool) error {
 		return errScopeEnded
 	}
 	defer c.scope.Transactions.Add(-1)
+	if ending := c.beforeCommit(); commit && ending != "" {
+		if err := c.run("", func(ctx context.Context, server *pgconn.PgConn) error { return server.Exec(ctx, ending).Close() }); err != nil {
+			c.abandon()
+			return err
+		}
+	}
 	return c.guest.End(commit)
 }
 
