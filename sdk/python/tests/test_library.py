@@ -528,3 +528,37 @@ class Library(unittest.TestCase):
             before = len(turns)
             cursor.fetchall()
             self.assertEqual(len(turns), before)
+
+    @unittest.skipUnless(sys.platform == "linux", "psycopg traces a connection only on Linux")
+    def test_a_made_up_setting_that_a_pool_makes_is_obeyed(self) -> None:
+        def configure(db: psycopg.Connection[Any]) -> None:
+            db.execute("""SET "app"."region" = 'north'""")
+            db.cursor().executemany("SELECT set_config(%s, %s, false)", [("app.desk", "front"), ("app.shift", "late")])
+
+        def note(_: object) -> None:
+            with connection(pool) as db:
+                db.execute("INSERT INTO notes SELECT current_setting('app.' || name, true) FROM unnest('{region,desk,shift}'::text[]) AS name")
+
+        pool = self.enterContext(psycopg_pool.ConnectionPool(URL, kwargs={"autocommit": True}, configure=configure))
+        self.kw.run(note, read_your_writes=True)
+        self.assertEqual(notes(), ["front", "late", "north"])
+
+    def test_settings_for_each_caller_do_not_use_up_the_connections(self) -> None:
+        before = len(os.listdir("/dev/fd"))
+        for caller in range(100):
+            self.kw.run(lambda _: connect(URL, options=f"-c app.caller={caller}").close())
+        self.assertLess(len(os.listdir("/dev/fd")) - before, 80)
+
+    def test_a_joined_reply_says_how_long_it_is(self) -> None:
+        """In HTTP/1.0, which has no chunks, one that was cut would otherwise look whole."""
+
+        async def app(_http: object, _receive: object, send: Any) -> None:
+            await send({"type": "http.response.start", "status": 200})
+            await send({"type": "http.response.body", "body": b"an invoice"})
+
+        async def call() -> None:
+            base = httpx.ASGITransport(app=keelwright.asgi.Middleware(app, self.billing))  # type: ignore[arg-type]
+            async with httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport("billing", base)) as client:
+                self.assertEqual((await client.get("http://billing/")).headers.get("content-length"), "10")
+
+        self.kw.run(lambda _: asyncio.run(call()))

@@ -39,6 +39,9 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
       const sent = await base(url, { ...init, method: request.method, signal: request.signal, headers, body, redirect: "manual" });
       const content = Buffer.from(await sent.arrayBuffer());
       const receipts = sent.headers.get(receiptsHeader);
+      if (receipts && sent.body && mayBeCut(sent.headers)) {
+        throw new Error("the reply closed its connection and gave no Content-Length, so fetch cannot tell whether all of it came");
+      }
       outcome = receipts ? { receipts } : { refusal: sent.headers.get(refusalHeader), detail: `${sent.status}: ${content.subarray(0, 512)}` };
       if (receipts) response = withoutReceipts(sent, content);
     } catch (error) {
@@ -47,6 +50,11 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
     // The agent answers with an error, or with again, unless there were receipts.
     if (!(await link.ask({ op: "called", scope: token, call, ...outcome })).again) return response!;
   }
+}
+
+/** On a connection that is to close, Node's fetch takes a cut for the end, even between chunks. */
+function mayBeCut(headers: Headers): boolean {
+  return !headers.has("content-length") && /close/i.test(headers.get("connection") ?? "");
 }
 
 function withoutReceipts(sent: Response, content: Buffer<ArrayBuffer>): Response {

@@ -15,7 +15,7 @@ const handlers = [
  * Returns a client for one scope, which has already counted it as busy. The object is new for each loan, and takes no
  * query once it is released, since that would run in the transaction of the next borrower.
  */
-export function lend(client: pg.PoolClient, scope: Scope): pg.PoolClient {
+export function lend(client: pg.PoolClient, scope: Scope, onRelease: (error?: Error | boolean) => void): pg.PoolClient {
   const giveBack = client.release; // the pool replaces this for each borrower
   let released = false;
 
@@ -23,6 +23,7 @@ export function lend(client: pg.PoolClient, scope: Scope): pg.PoolClient {
     if (!released) scope.busy--;
     released = true;
     giveBack(error);
+    onRelease(error);
   };
 
   const query = (config: any, ...given: any[]) => {
@@ -42,6 +43,15 @@ export function lend(client: pg.PoolClient, scope: Scope): pg.PoolClient {
   };
 
   return new Proxy(client, { get: (_, name) => (name === "query" ? query : name === "release" ? release : Reflect.get(client, name)) });
+}
+
+/** Returns a client for a listener, whose queries nobody awaits. One that fails ends the scope, and not the process. */
+export function heeded(client: pg.PoolClient, scope: Scope): pg.PoolClient {
+  const query = (...args: unknown[]) => {
+    const result = (client.query as Function)(...args);
+    return result instanceof Promise ? result.catch((error) => void scope.fail(error)) : result;
+  };
+  return new Proxy(client, { get: (_, name) => (name === "query" ? query : Reflect.get(client, name)) });
 }
 
 const guarded = new WeakSet<pg.PoolClient>();

@@ -4,7 +4,7 @@ import pg from "pg";
 
 import { UsageError } from "./errors.js";
 import type { Link } from "./link.js";
-import { guard, lend } from "./loan.js";
+import { guard, heeded, lend } from "./loan.js";
 import { current, outside, type Scope } from "./scope.js";
 
 type Callback = (error: Error | undefined, client: pg.PoolClient | undefined, release: (error?: any) => void) => void;
@@ -44,7 +44,10 @@ export class Pool extends pg.Pool {
       scope.busy--;
       throw error;
     }
-    return lend(client, scope);
+    const lent = lend(client, scope, (error) => this.emit("release", error, listeners));
+    const listeners = heeded(lent, scope);
+    this.emit("acquire", listeners); // a listener may make settings for each borrower, which the agent refuses
+    return lent;
   }
 
   #agent(link: Link): Promise<pg.Pool> {
@@ -82,6 +85,16 @@ export class Pool extends pg.Pool {
     const listeners = this.listeners("connect") as ((client: pg.PoolClient) => unknown)[];
     const config: Record<string, unknown> = { ...this.options, password: this.options.password }; // that one is hidden
     if (listeners.length === 0 && !configuring.some((name) => config[name] || process.env[name])) return undefined;
+    const names = new Set<string>(); // PostgreSQL cannot list made-up settings, so any that a statement names may be one
+    let statements = 0;
+    config.Client = class extends ((config.Client as typeof pg.Client | undefined) ?? pg.Client) {
+      override query(query: any, ...rest: any[]): any {
+        statements++;
+        const said = [query?.text ?? query, query?.values, rest[0]].flat().filter((part) => typeof part === "string");
+        for (const name of said.join(" ").replaceAll('"', "").match(/\w+(\.\w+)+/g) ?? []) names.add(name);
+        return (super.query as Function)(query, ...rest);
+      }
+    };
     const twin = new pg.Pool(config).on("error", () => {}); // this pool may have no connection to spare
     const setUp: unknown[] = [];
     twin.on("connect", (client) => setUp.push(...listeners.map((listener) => listener.call(this, client))));
@@ -89,7 +102,14 @@ export class Pool extends pg.Pool {
       const client = await twin.connect();
       try {
         await Promise.all(setUp);
-        const { rows } = await client.query({ text: probe, rowMode: "array", types: { getTypeParser: () => String } });
+        // A listener need not return its promise. Its next statement comes as its last one ends, so ahead of a second empty one.
+        for (let i = 0, before = NaN; i < maxSetUp && statements !== before + 2; i++) {
+          before = statements;
+          await client.query("");
+          await client.query("");
+        }
+        const text = probe.replace("{names}", [...names].join(" "));
+        const { rows } = await client.query({ text, rowMode: "array", types: { getTypeParser: () => String } });
         return `${(client as { connectionParameters?: { options?: string } }).connectionParameters?.options ?? ""} ${rows[0][0]}`;
       } finally {
         client.release();
@@ -99,6 +119,8 @@ export class Pool extends pg.Pool {
     }
   }
 }
+
+const maxSetUp = 100; // rounds of statements
 
 /** A pool with none of these options and variables names no database, and has the agent's settings. */
 const configuring = ["connectionString", "host", "port", "user", "database", "options", "onConnect", "PGHOST", "PGUSER", "PGDATABASE"];

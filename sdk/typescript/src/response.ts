@@ -97,8 +97,14 @@ export class HeldResponse {
   }
 
   send(): void {
-    [this.response.statusCode, this.response.statusMessage] = this.#status!;
-    this.response.end(Buffer.concat(this.#chunks));
+    const { response } = this;
+    const body = Buffer.concat(this.#chunks);
+    [response.statusCode, response.statusMessage] = this.#status!;
+    if (body.length > 0 && !response.hasHeader("content-length")) { // or in HTTP/1.0 a reply that is cut would look whole
+      response.removeHeader("transfer-encoding");
+      response.setHeader("content-length", body.length);
+    }
+    response.end(body);
   }
 }
 

@@ -446,3 +446,41 @@ test("a pool's settings are obeyed or refused", async (t) => {
   await assert.rejects(kw.run(() => pool("", elsewhere).query(insert, ["a"])), { message: /for the database "template1"/ });
   assert.deepEqual(await notes(), []);
 });
+
+test("a made-up setting that a pool's listener makes is obeyed or refused", async (t) => {
+  const [atConnect, atAcquire] = [0, 1].map(() => new Pool({ connectionString: process.env.DATABASE_URL }));
+  t.after(() => Promise.all([atConnect.end(), atAcquire.end()]));
+  atConnect.on("connect", (client) => void client.query(`SET "app"."region" = 'north'`).then(() => client.query("SELECT set_config($1, 'front', false)", ["app.desk"])));
+  atAcquire.on("acquire", (client) => void client.query("SET app.region = 'south'"));
+  const note = "INSERT INTO notes VALUES (concat(current_setting('app.region', true), current_setting('app.desk', true)))";
+  await kw.run(() => atConnect.query(note), applied);
+  await assert.rejects(kw.run(() => atAcquire.query(note), applied), { name: "AbortedError", message: /SET LOCAL/ });
+  assert.deepEqual(await notes(), ["northfront"]);
+});
+
+test("a joined reply in HTTP/1.0, which has no chunks, says how long it is", async () => {
+  routes.get("/", (_, response) => void response.end("an invoice"));
+  let reply = "";
+  const through = joinedFetch("billing", async (url, init) => { // as nginx calls a service by default
+    const socket = connect((server.address() as AddressInfo).port, "127.0.0.1");
+    socket.write(`GET /api HTTP/1.0\r\nkeelwright-ticket: ${new Headers(init!.headers).get("keelwright-ticket")}\r\n\r\n`);
+    for await (const data of socket) reply += data;
+    return new Response("", { headers: { "keelwright-receipts": /keelwright-receipts: (.*)/i.exec(reply)![1] } });
+  });
+  await kw.run(() => through(api));
+  assert.match(reply, /content-length: 10\r/i);
+});
+
+for (const [framing, body] of [["content-length: 10", "an in"], ["transfer-encoding: chunked", "5\r\nan in\r\n"]]) {
+  test(`a try does not commit if a reply with ${framing} is cut on a connection that was to close`, async (t) => {
+    routes.post("/", async (_, response) => response.json((await db.query(insert, ["invoice"])).rowCount));
+    const cutter = createHttpServer(async (request) => {
+      const { headers } = await fetch(api, { method: "POST", headers: { "keelwright-ticket": String(request.headers["keelwright-ticket"]) } });
+      const passed = [...headers].filter(([name]) => name.startsWith("keelwright")).map(([name, value]) => `${name}: ${value}\r\n`).join("");
+      request.socket.end(`HTTP/1.1 200 OK\r\nconnection: close\r\n${passed}${framing}\r\n\r\n${body}`);
+    }).listen(0, "127.0.0.1");
+    await once(cutter, "listening");
+    t.after(() => cutter.close());
+    assert.equal(await outcomeOf(() => call(`http://127.0.0.1:${(cutter.address() as AddressInfo).port}/api`, { method: "POST" }).catch(() => {})), "aborted");
+  });
+}

@@ -99,15 +99,17 @@ func TestAJoinedReplyInHTTP10SaysHowLongItIs(t *testing.T) {
 	invoice := strings.Repeat("invoice ", 512)
 	server := httptest.NewServer(kwhttp.Handler(participant, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, invoice) })))
 	defer server.Close()
-	_ = w.run(func(ctx context.Context) error {
-		conn := must(net.Dial("tcp", server.Listener.Addr().String()))
-		defer conn.Close()
-		fmt.Fprintf(conn, "GET / HTTP/1.0\r\n%s: %s\r\n\r\n", ticketHeader, must(keelwright.From(ctx).Ticket("billing", "GET /")))
-		if response := must(http.ReadResponse(bufio.NewReader(conn), nil)); response.ContentLength != int64(len(invoice)) {
-			t.Errorf("a reply of %d bytes has the status %s and the length %d", len(invoice), response.Status, response.ContentLength)
-		}
-		return errChangedMind
-	})
+	for _, version := range []string{"HTTP/1.0", "HTTP/1.1\r\nHost: billing\r\nConnection: close"} { // Node's fetch misses a cut in either
+		_ = w.run(func(ctx context.Context) error {
+			conn := must(net.Dial("tcp", server.Listener.Addr().String()))
+			defer conn.Close()
+			fmt.Fprintf(conn, "GET / %s\r\n%s: %s\r\n\r\n", version, ticketHeader, must(keelwright.From(ctx).Ticket("billing", "GET /")))
+			if response := must(http.ReadResponse(bufio.NewReader(conn), nil)); response.ContentLength != int64(len(invoice)) {
+				t.Errorf("in %q, a reply of %d bytes has the status %s and the length %d", version, len(invoice), response.Status, response.ContentLength)
+			}
+			return errChangedMind
+		})
+	}
 }
 
 func serveGRPC(t *testing.T, participant *keelwright.Service, handle func(context.Context, string) error, opts ...grpc.ServerOption) (address string) {

@@ -14,7 +14,9 @@ class Response:
     body: list[bytes] = field(default_factory=list)
 
     def add_headers(self, reply: Message) -> "Response":
-        added = reply.get("headers", {})
+        added = dict(reply.get("headers", {}))
+        if (length := sum(map(len, self.body))) and not any(name.lower() in ("content-length", "transfer-encoding") for name, _ in self.headers):
+            added["content-length"] = str(length)  # or in HTTP/1.0 a reply that is cut would look whole
         self.headers = [(name, value) for name, value in self.headers if name.lower() not in added] + list(added.items())
         return self
 

@@ -165,7 +165,11 @@ class Link:
             self.socket.close()
         for loan in self.lent.copy():
             loan.interrupt()
-        for idle in self.idle.copy().values():
+        self.close_idle()
+
+    def close_idle(self) -> None:
+        kinds, self.idle = self.idle, {}
+        for idle in kinds.copy().values():
             with suppress(IndexError):
                 while True:
                     idle.pop().finish()

@@ -1,6 +1,10 @@
 """Finds the settings of the application's own connections, so that those through the agent have the same."""
 
 import os
+import re
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
@@ -37,17 +41,24 @@ class Source:
         if known := self._known():
             return known
         with (self._pool.connection_class if self._pool else psycopg.Connection).connect(self._conninfo, **self._client()) as conn:
+            names: set[str] = set()
             if self._pool and self._pool._configure:
-                self._pool._configure(conn)
-            return self._keep(conn, psycopg.Cursor(conn, row_factory=tuple_row).execute(self._probe).fetchall())
+                with _naming(conn, names):
+                    self._pool._configure(conn)
+            return self._keep(conn, psycopg.Cursor(conn, row_factory=tuple_row).execute(self._query(names)).fetchall())
 
     async def settings_async(self) -> Settings:
         if known := self._known():
             return known
         async with await (self._pool.connection_class if self._pool else psycopg.AsyncConnection).connect(self._conninfo, **self._client()) as conn:
+            names: set[str] = set()
             if self._pool and self._pool._configure:
-                await self._pool._configure(conn)
-            return self._keep(conn, await (await psycopg.AsyncCursor(conn, row_factory=tuple_row).execute(self._probe)).fetchall())
+                with _naming(conn, names):
+                    await self._pool._configure(conn)
+            return self._keep(conn, await (await psycopg.AsyncCursor(conn, row_factory=tuple_row).execute(self._query(names))).fetchall())
+
+    def _query(self, names: set[str]) -> Any:
+        return self._probe.replace("{names}", " ".join(names))
 
     def _client(self) -> dict[str, Any]:
         return {name: value for name, value in self._options.items() if name in _OF_PSYCOPG}
@@ -67,3 +78,19 @@ class Source:
             self._link.settings.clear()
         self._link.settings[self._key] = settings = Settings(session, client | {"context": conn.adapters})
         return settings
+
+
+@contextmanager
+def _naming(conn: psycopg.BaseConnection[Any], names: set[str]) -> Iterator[None]:
+    """Adds each dotted name that passes over a connection. PostgreSQL cannot list made-up settings, and any may be one."""
+    if sys.platform != "linux":  # psycopg has no trace there
+        yield
+        return
+    with open(os.memfd_create("keelwright"), "w+b") as trace:  # a container may have nowhere to write a file
+        conn.pgconn.trace(trace.fileno())
+        try:
+            yield
+        finally:
+            conn.pgconn.untrace()
+        trace.seek(0)
+        names.update(name.decode() for name in re.findall(rb"\b[A-Za-z_]\w*(?:\.\w+)+", trace.read().replace(b'"', b"")))

@@ -18,6 +18,7 @@ from ._settings import Settings, Source
 __all__ = ["connect", "connect_async", "connection", "connection_async"]
 
 MAX_IDLE = 64
+MAX_KINDS = 32  # of settings that idle connections have, which may differ for each caller
 
 keep_the_interpreter_lock()
 
@@ -183,7 +184,9 @@ class _Loan:
         self.address = {name: database[name] for name in ("host", "port", "user", "password")}
         self.address |= {"dbname": database["name"], "sslmode": "disable", "gssencmode": "disable", "connect_timeout": SILENT_SECONDS}
         self.address |= {"options": session} if session else {}
-        self._idle = scope.link.idle.setdefault(session, [])
+        if session not in scope.link.idle and len(scope.link.idle) >= MAX_KINDS:
+            scope.link.close_idle()
+        self._session, self._idle = session, scope.link.idle.setdefault(session, [])
         self.statement = f"SET keelwright.scope = '{scope.token}'".encode()
         self.over = False
         self.scope = scope
@@ -229,7 +232,7 @@ class _Loan:
         if status in (TransactionStatus.INTRANS, TransactionStatus.INERROR) and not self.scope.joined:
             self._problem = "a database transaction was left open, which would have lost its changes: commit it or roll it back"
         reusable = not failed and status == TransactionStatus.IDLE and conn.pgconn.status == ConnStatus.OK
-        if reusable and len(self._idle) < MAX_IDLE and not link.closed.is_set():
+        if reusable and link.idle.get(self._session) is self._idle and len(self._idle) < MAX_IDLE and not link.closed.is_set():
             self._idle.append(conn.pgconn)
         else:
             conn.pgconn.finish()  # the agent rolls back whatever is open

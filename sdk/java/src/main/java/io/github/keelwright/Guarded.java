@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 record Guarded(Connection connection, Predicate<Class<?>> wraps, Check check) {
   /** Comes before each call, and throws to refuse it. */
   interface Check {
-    void before(Method method) throws SQLException;
+    void before(Method method, Object[] args) throws SQLException;
   }
 
   /** Returns a method's result, wrapped if its type is one of those. The parent is the wrapper that was called. */
@@ -25,7 +25,7 @@ record Guarded(Connection connection, Predicate<Class<?>> wraps, Check check) {
       return result;
     }
     return Proxy.newProxyInstance(Guarded.class.getClassLoader(), new Class<?>[] {type}, (proxy, method, args) -> {
-      check.before(method);
+      check.before(method, args);
       Class<?> returns = method.getReturnType();
       Object returned = ScopedConnection.forward(proxy, result, method, args);
       if (returns == Connection.class) {

@@ -27,9 +27,18 @@ final class HeldResponse extends HttpServletResponseWrapper {
     } else if (redirect) {
       super.sendRedirect(getHeader("Location"));
     } else if (chars.size() > 0) {
+      sayLength(chars.toString().getBytes(getCharacterEncoding()).length);
       chars.writeTo(super.getWriter());
     } else if (bytes.size() > 0) {
+      sayLength(bytes.size());
       bytes.writeTo(super.getOutputStream());
+    }
+  }
+
+  /** In HTTP/1.0, which has no chunks, a reply that is cut would otherwise look whole. */
+  private void sayLength(int length) {
+    if (!containsHeader("Content-Length") && !containsHeader("Transfer-Encoding")) {
+      setContentLength(length);
     }
   }
 

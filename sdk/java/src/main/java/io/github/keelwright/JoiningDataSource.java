@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Statement;
 import java.util.Properties;
+import java.util.Set;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
 import org.postgresql.Driver;
@@ -18,6 +19,7 @@ final class JoiningDataSource implements DataSource {
   private final Agent agent;
   private final DataSource plain;
   private final Properties driver;
+  private final SettingNames names = new SettingNames();
 
   JoiningDataSource(Agent agent, DataSource plain, Properties driver) {
     this.agent = agent;
@@ -41,21 +43,31 @@ final class JoiningDataSource implements DataSource {
    * may choose them for each caller, as one with a schema for each tenant does.
    */
   private Connection likePlain(Scope scope) throws SQLException {
+    Set<String> asked = names.known();
+    Settings settings = probe(scope, asked);
     var properties = (Properties) driver.clone();
-    String probe = scope.link.pool.probe();
-    boolean autoCommit;
-    Scope.enter(null);
+    properties.setProperty("options", settings.options() + " " + driver.getProperty("options", ""));
+    Connection connection = scope.connection(properties, names.watch(asked, all -> {
+      if (!probe(scope, all).equals(settings)) {
+        throw scope.fail(new ConflictException("the data source has a setting that this connection was not given, and the next one will be"));
+      }
+    }));
+    connection.setAutoCommit(settings.autoCommit());
+    return connection;
+  }
+
+  private record Settings(String options, boolean autoCommit) {}
+
+  private Settings probe(Scope scope, Set<String> madeUp) throws SQLException {
+    String probe = scope.link.pool.probe().replace("{names}", String.join(" ", madeUp));
+    Scope before = Scope.enter(null);
     try (Connection own = plain.getConnection(); PreparedStatement statement = own.prepareStatement(probe); ResultSet found = statement.executeQuery()) {
       found.next();
       Properties url = Driver.parseURL(own.getMetaData().getURL(), null);
-      properties.setProperty("options", String.join(" ", url == null ? "" : url.getProperty("options", ""), found.getString(1), driver.getProperty("options", "")));
-      autoCommit = own.getAutoCommit();
+      return new Settings((url == null ? "" : url.getProperty("options", "")) + " " + found.getString(1), own.getAutoCommit());
     } finally {
-      Scope.enter(scope);
+      Scope.enter(before);
     }
-    Connection connection = scope.connection(properties);
-    connection.setAutoCommit(autoCommit);
-    return connection;
   }
 
   @Override
@@ -68,13 +80,13 @@ final class JoiningDataSource implements DataSource {
 
   private static Connection guarded(Connection connection) {
     return ScopedConnection.proxy((proxy, method, args) -> {
-      refuseInScope(method);
+      refuseInScope(method, args);
       return new Guarded((Connection) proxy, Statement.class::isAssignableFrom, JoiningDataSource::refuseInScope)
           .wrap(ScopedConnection.forward(proxy, connection, method, args), method.getReturnType(), proxy);
     });
   }
 
-  private static void refuseInScope(Method method) throws SQLException {
+  private static void refuseInScope(Method method, Object[] args) throws SQLException {
     ScopedConnection.checkCaller(method, null);
   }
 

@@ -70,7 +70,21 @@ public final class KeelwrightHttpClient extends HttpClient {
       return plain.sendAsync(request, handler, pushes);
     }
     var call = new Call(scope, service, request.method(), request.uri()); // now, so that the scope cannot commit without it
-    return CompletableFuture.supplyAsync(() -> join(call, request, handler), Scope.propagating(Keelwright.WORKERS));
+    var sent = new CompletableFuture<HttpResponse<T>>() {
+      // After cancel or a timeout the call goes on, and must not count, since its caller may send it again.
+      @Override public boolean cancel(boolean interrupt) { return giveUp() && super.cancel(interrupt) || isCancelled(); }
+      @Override public boolean complete(HttpResponse<T> other) { return giveUp() && super.complete(other); }
+      @Override public boolean completeExceptionally(Throwable thrown) { return giveUp() && super.completeExceptionally(thrown); }
+
+      private boolean giveUp() {
+        if (isDone()) {
+          return false;
+        }
+        scope.fail(new CallException(service, Cause.ABANDONED, "its caller stopped waiting for it"));
+        return true;
+      }
+    };
+    return sent.completeAsync(() -> join(call, request, handler), Scope.propagating(Keelwright.WORKERS));
   }
 
   private <T> HttpResponse<T> join(Call call, HttpRequest request, BodyHandler<T> handler) {

@@ -5,19 +5,23 @@ import java.lang.System.Logger.Level;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
- * The idle connections to one agent's PostgreSQL port. They cost the database nothing, so there is no
- * limit, and the agent does the waiting for room. A general pool would add only what must be turned off.
+ * The idle connections to one agent's PostgreSQL port. They cost the database nothing, so any number
+ * may be lent, and the agent does the waiting for room. A general pool would add only what must be turned off.
  */
 final class Pool {
-  private final Map<Properties, Deque<Connection>> idle = new ConcurrentHashMap<>();
+  /** How many kinds of settings the idle connections may have. A data source may give each caller its own. */
+  private static final int MAX_KINDS = 32;
+
+  private final Map<Properties, Deque<Connection>> idle = new HashMap<>();
   private final Set<Connection> lent = ConcurrentHashMap.newKeySet();
   private volatile JsonNode database;
   private volatile boolean closed;
@@ -48,7 +52,7 @@ final class Pool {
 
   Connection take(Properties driver) throws SQLException {
     checkOpen();
-    Connection connection = idleWith(driver).pollFirst();
+    Connection connection = takeIdle(driver);
     lent.add(connection = connection != null ? connection : connect(driver));
     if (closed) {
       close();
@@ -69,24 +73,32 @@ final class Pool {
 
   void give(Properties driver, Connection connection) {
     lent.remove(connection);
-    idleWith(driver).addFirst(connection);
+    keepIdle(driver, connection);
     if (closed) {
       close();
     }
   }
 
-  private Deque<Connection> idleWith(Properties driver) {
-    return idle.computeIfAbsent(driver, unused -> new ConcurrentLinkedDeque<>());
+  private synchronized Connection takeIdle(Properties driver) {
+    return idle.containsKey(driver) ? idle.get(driver).pollFirst() : null;
+  }
+
+  private synchronized void keepIdle(Properties driver, Connection connection) {
+    if (idle.size() >= MAX_KINDS && !idle.containsKey(driver)) {
+      closeIdle();
+    }
+    idle.computeIfAbsent(driver, unused -> new ArrayDeque<>()).addFirst(connection);
+  }
+
+  private synchronized void closeIdle() {
+    idle.values().forEach(connections -> connections.forEach(this::discard));
+    idle.clear();
   }
 
   void close() {
     closed = true;
     lent.forEach(this::discard); // an agent that is paused does not close them
-    for (Deque<Connection> connections : idle.values()) {
-      for (Connection connection; (connection = connections.poll()) != null; ) {
-        discard(connection);
-      }
-    }
+    closeIdle();
   }
 
   /** Closes a connection without waiting for a statement that another thread is running on it. */

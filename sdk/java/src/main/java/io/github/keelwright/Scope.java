@@ -107,14 +107,14 @@ public sealed class Scope permits Transaction, Request {
    * and applied only if the whole transaction commits. Close it before the scope ends.
    */
   public Connection connection() throws SQLException {
-    return connection(new Properties());
+    return connection(new Properties(), (method, args) -> {});
   }
 
-  Connection connection(Properties driver) throws SQLException {
+  Connection connection(Properties driver, Guarded.Check watcher) throws SQLException {
     if (ended) {
       throw new SQLException("the Keelwright transaction that this thread was in has ended", ScopedConnection.INVALID_STATE);
     }
-    return ScopedConnection.open(this, driver);
+    return ScopedConnection.open(this, driver, watcher);
   }
 
   /** Makes a scope this thread's, or with null makes none so, and returns the previous one. */

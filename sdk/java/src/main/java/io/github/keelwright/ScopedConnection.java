@@ -30,16 +30,18 @@ final class ScopedConnection implements InvocationHandler {
   private final Scope scope;
   private final Properties driver;
   private final Connection physical;
+  private final Guarded.Check watcher;
   private final Queue<Statement> statements = new ConcurrentLinkedQueue<>();
   private volatile boolean reusable = true;
 
-  private ScopedConnection(Scope scope, Properties driver, Connection physical) {
+  private ScopedConnection(Scope scope, Properties driver, Connection physical, Guarded.Check watcher) {
     this.scope = scope;
     this.driver = driver;
     this.physical = physical;
+    this.watcher = watcher;
   }
 
-  static Connection open(Scope scope, Properties driver) throws SQLException {
+  static Connection open(Scope scope, Properties driver, Guarded.Check watcher) throws SQLException {
     Connection physical = scope.link.pool.take(driver);
     try (Statement statement = physical.createStatement()) {
       statement.execute("SET keelwright.scope = '" + scope.token + "'");
@@ -47,7 +49,7 @@ final class ScopedConnection implements InvocationHandler {
       scope.link.pool.discard(physical);
       throw e;
     }
-    var loan = new ScopedConnection(scope, driver, physical);
+    var loan = new ScopedConnection(scope, driver, physical, watcher);
     scope.connections.add(loan);
     return proxy(loan);
   }
@@ -61,7 +63,7 @@ final class ScopedConnection implements InvocationHandler {
     } else if ((name.equals("isClosed") || name.equals("isValid")) && !scope.connections.contains(this)) {
       return name.equals("isClosed");
     }
-    check(method);
+    check(method, args);
     if (name.startsWith("set") && !UNDONE.contains(name)) {
       reusable = false;
     }
@@ -76,7 +78,7 @@ final class ScopedConnection implements InvocationHandler {
     return Statement.class.isAssignableFrom(type) || type == ResultSet.class || type == DatabaseMetaData.class;
   }
 
-  private void check(Method method) throws SQLException {
+  private void check(Method method, Object[] args) throws SQLException {
     String name = method.getName();
     if (name.equals("unwrap")) { // the application may keep the driver's own object
       reusable = false;
@@ -86,6 +88,7 @@ final class ScopedConnection implements InvocationHandler {
       throw new SQLException("the connection has been closed, or its Keelwright transaction has ended", "08003");
     }
     checkCaller(method, scope);
+    watcher.before(method, args);
   }
 
   /**

@@ -2,15 +2,20 @@ package io.github.keelwright;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -148,5 +153,55 @@ class DataSourceTest {
       }
     });
     assertEquals(List.of(), Cluster.takeNotes("desk"));
+  }
+
+  /** Returns a data source that runs a statement on each connection, as a pool's own set-up does. */
+  private DataSource settingUp(Supplier<String> statement) {
+    return keelwright.dataSource(new DelegatingDataSource(Cluster.database("desk")) {
+      @Override
+      public Connection getConnection() throws SQLException {
+        Connection connection = super.getConnection();
+        connection.createStatement().execute(statement.get());
+        return connection;
+      }
+    });
+  }
+
+  @Test
+  void aMadeUpSettingThatOnlyTheApplicationsSqlNamesIsObeyed() {
+    var jdbc = new JdbcTemplate(settingUp(() -> "SET app.region = 'north'; SET app.desk = 'front'"));
+    assertTrue(Cluster.commits(keelwright, () -> {
+      jdbc.update("INSERT INTO notes VALUES (concat(current_setting('app.region', true), current_setting('app.unset', true)))");
+      jdbc.update("INSERT INTO notes VALUES (concat(current_setting(?, true)))", "app.desk");
+    }));
+    assertEquals(List.of("front", "north"), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void aMadeUpSettingWhoseNameIsComputedIsObeyedOrRefused() {
+    var jdbc = new JdbcTemplate(settingUp(() -> "SET app.region = 'north'"));
+    boolean committed = Cluster.commits(keelwright, () -> jdbc.update("INSERT INTO notes VALUES (concat(current_setting('app.' || 'region', true)))"));
+    boolean lost = !Cluster.takeNotes("desk").equals(committed ? List.of("north") : List.of());
+    assumeFalse(lost, "known bug record-2");
+    fail("record-2 no longer shows: remove this mark");
+  }
+
+  @Test
+  void settingsForEachCallerDoNotUseUpTheConnections() throws Exception {
+    var caller = new AtomicInteger();
+    DataSource database = settingUp(() -> "SET search_path = caller" + caller.incrementAndGet());
+    var physical = new ArrayList<Connection>();
+    for (int i = 0; i < 100; i++) {
+      keelwright.run(t -> {
+        try (Connection connection = database.getConnection()) {
+          physical.add(connection.createArrayOf("int", new Integer[0]).getResultSet().getStatement().getConnection());
+        }
+      });
+    }
+    int open = 0;
+    for (Connection connection : physical) {
+      open += connection.isClosed() ? 0 : 1;
+    }
+    assertTrue(open <= 64, open + " connections to the agent are open");
   }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -231,5 +232,36 @@ class HttpTest {
   @Test
   void controlATryWhoseReplyWasCutInItsHeaderDoesNotCommit() throws Exception {
     chargeWithOneRetry(20, HttpTest::postByRestTemplate);
+  }
+
+  @Test
+  void aTryThatGaveUpOnAnAsynchronousCallDoesNotCommit() {
+    var handled = new CountDownLatch(2);
+    var givenUp = new CountDownLatch(1);
+    handler = (request, response) -> {
+      givenUp.await();
+      handled.countDown();
+    };
+    assertThrows(AbortedException.class, () -> desk.run(t -> {
+      BILLING.sendAsync(get("/"), BodyHandlers.discarding()).orTimeout(100, TimeUnit.MILLISECONDS).exceptionally(late -> null).join();
+      givenUp.countDown();
+      BILLING.send(get("/"), BodyHandlers.discarding());
+      handled.await(1, TimeUnit.SECONDS);
+      Thread.sleep(200); // the first call's receipts come meanwhile, so the agent has no reason of its own to abort
+    }));
+    assertEquals(List.of(), Cluster.takeNotes("billing"));
+  }
+
+  /** In HTTP/1.0, which has no chunks, one that was cut would otherwise look whole. */
+  @Test
+  void aJoinedReplySaysHowLongItIs() {
+    for (WebServer.Routes routes : List.<WebServer.Routes>of((request, response) -> response.getOutputStream().write(new byte[40_000]), (request, response) -> {
+      response.setCharacterEncoding("UTF-8");
+      response.getWriter().write("é".repeat(20_000));
+    })) {
+      handler = routes;
+      desk.run(t -> assertEquals(Optional.of("40000"), BILLING.send(get("/"), BodyHandlers.discarding()).headers().firstValue("Content-Length")));
+      assertEquals(List.of("charged"), Cluster.takeNotes("billing"));
+    }
   }
 }

@@ -1,0 +1,58 @@
+"""Random SQL gives the same results inside a transaction as on the database itself, or else one of the agent's own errors."""
+
+import os
+import random
+import unittest
+from pathlib import Path
+from typing import Any
+
+import psycopg
+
+import keelwright
+from keelwright.psycopg import connect
+
+URL = os.environ["DATABASE_URL"]
+SCRIPTS = int(os.environ.get("KEELWRIGHT_SCRIPTS", 40))
+RESET, STATE, *STATEMENTS = [line for line in (Path(__file__).parents[2] / "testdata/random.sql").read_text().splitlines() if not line.startswith("--")]
+REFUSALS = ("error 0A000", "error 25000")
+
+
+def perform(seed: int) -> list[tuple[str, str]]:
+    """Returns each statement of a script, with what came of it."""
+    draw, transcript = random.Random(seed), []
+    some = draw.sample(STATEMENTS, 12)  # so that statements repeat, and get prepared
+    with connect(URL, options="-c search_path=north -c TimeZone=Asia/Tokyo -c app.zone=east", autocommit=draw.random() < 0.5) as db:
+        for sql in [*draw.choices(some, k=20), "COMMIT"]:
+            values: Any = [draw.randint(1, 4)] if "$1" in sql else None
+            try:
+                cursor = db.execute(sql.replace("$1", "%s"), values, binary=bool(values) and draw.random() < 0.5)
+                result = f"{cursor.statusmessage} {cursor.description and cursor.fetchall()}"
+            except (psycopg.Error, NotImplementedError, UnicodeError) as error:
+                result = f"error {getattr(error, 'sqlstate', None)}"
+            transcript.append((sql, result))
+    return transcript
+
+
+class RandomSQL(unittest.TestCase):
+    def test_random_sql_gives_the_same_results_or_a_clear_error(self) -> None:
+        kw, db = self.enterContext(keelwright.Keelwright()), self.enterContext(psycopg.connect(URL, autocommit=True))
+        self.addCleanup(db.execute, "DROP SCHEMA north, south CASCADE")
+        alike = 0
+        for seed in range(SCRIPTS):
+            db.execute(RESET)
+            before = db.execute(STATE).fetchall()
+            want, state = perform(seed), db.execute(STATE).fetchall()
+            db.execute(RESET)
+            tries: list[list[tuple[str, str]]] = []
+            try:
+                kw.run(lambda _: tries.append(perform(seed)), read_your_writes=True)
+            except keelwright.AbortedError:
+                state = before
+            got = tries[0] if tries else []
+            with self.subTest(seed=seed):
+                if differs := [i for i, line in enumerate(got) if line != want[i]]:
+                    self.assertIn(got[differs[0]][1], REFUSALS, f"{got[: differs[0] + 1]}, and the database gives {want[differs[0]]}")
+                elif len(tries) < 2:  # sequences do not roll back
+                    self.assertEqual(db.execute(STATE).fetchall(), state)
+                    alike += state is not before
+        self.assertGreater(alike, SCRIPTS / 4, "too few scripts committed")
