@@ -13,11 +13,12 @@ import (
 const briefLock = "a shared or named lock would not be held until the outcome of a Keelwright transaction: write a row, or read it FOR UPDATE"
 
 var (
-	errBriefLock = errors.New("mysql: " + briefLock)
-	errUse       = errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
+	errBriefLock       = errors.New("mysql: " + briefLock)
+	errReadOnlySession = errors.New("mysql: a statement in a Keelwright transaction cannot make its session read-only: use BeginTx with ReadOnly")
+	errUse             = errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
 )
 
-var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"use", "share", "get_lock", "isolation"}, Judge: judge}
+var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"use", "share", "get_lock", "isolation", "only"}, Judge: judge}
 
 func judge(t sqlwork.Tokens) error {
 	switch {
@@ -25,6 +26,8 @@ func judge(t sqlwork.Tokens) error {
 		return errBriefLock
 	case t.At(0) == "use", t.Has(";", "use"): // the connection must stay with the store's tables
 		return errUse
+	case t.Has("transaction", "read", "only"), t.Has(",", "read", "only"), t.Has("tx_read_only", "="), t.Has("transaction_read_only", "="):
+		return errReadOnlySession
 	}
 	// The server takes these, and applies them only to the session's next transaction.
 	for i, token := range t {
@@ -57,5 +60,5 @@ func probes(statement string, _ []driver.NamedValue) []string {
 	if t := gate.Scan(statement); t.At(0) != "set" && t.At(0) != "use" && !t.Has(";", "set") && !t.Has(";", "use") {
 		return nil
 	}
-	return []string{`SELECT CONCAT_WS(',', ` + sessionIsolation + ` = 'SERIALIZABLE', ` + sessionSettings + `)`}
+	return []string{`SELECT CONCAT_WS(',', ` + sessionIsolation + ` = 'SERIALIZABLE', @@sql_select_limit, ` + sessionSettings + `) LIMIT 1`}
 }

@@ -37,9 +37,9 @@ const (
 
 	// sessionSettings are those that change what a statement means.
 	sessionSettings = `DATABASE(), CURRENT_ROLE(), @@sql_mode, @@time_zone, @@lc_time_names, @@foreign_key_checks, @@unique_checks,
-		@@character_set_client, @@character_set_results, @@collation_connection, @@sql_select_limit, @@sql_safe_updates, @@sql_auto_is_null,
+		@@character_set_client, @@character_set_results, @@collation_connection, @@max_join_size, @@max_sort_length, @@sql_safe_updates, @@sql_auto_is_null,
 		@@div_precision_increment, @@group_concat_max_len, @@default_week_format, @@auto_increment_increment, @@auto_increment_offset,
-		ABS(@@timestamp - UNIX_TIMESTAMP(SYSDATE())) > 60 /*M! , @@tx_read_only, @@check_constraint_checks, @@system_versioning_asof */`
+		ABS(@@timestamp - UNIX_TIMESTAMP(SYSDATE())) > 60 /*M! , @@tx_read_only, @@old_mode, @@max_recursive_iterations, @@check_constraint_checks, @@system_versioning_asof */`
 
 	// sessionState adds the store's own settings, user variables and temporary tables. No rollback undoes those, and
 	// code that would put them back cannot once its transaction has aborted. The driver cannot reset a session,
@@ -49,6 +49,9 @@ const (
 		(SELECT GROUP_CONCAT(variable_name, '=', variable_value) FROM information_schema.user_variables WHERE variable_name NOT LIKE 'keelwright%'),
 		(SELECT variable_value FROM information_schema.session_status WHERE variable_name = 'Com_create_temporary_table') */))`
 	sessionIsFresh = `CAST(@keelwright_session AS BINARY) <=> CAST(` + sessionState + ` AS BINARY)`
+
+	// A compound statement neither shows this setting nor keeps a change to it, so it takes a round trip of its own.
+	resetSelectLimit = `SET sql_select_limit = @keelwright_select_limit`
 )
 
 func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
@@ -60,7 +63,7 @@ func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 		// The idle limit also detaches what a frozen replica has prepared, for another to finish.
 		// MySQL skips that comment, and detaches a transaction as soon as it is prepared.
 		fmt.Sprintf(`SET @keelwright_isolation = IF(%t OR %[2]s <> %s, %[2]s, NULL),
-			autocommit = 1, innodb_lock_wait_timeout = %.0[4]f /*M! , idle_transaction_timeout = %.0f */`,
+			@keelwright_select_limit = @@sql_select_limit, autocommit = 1, innodb_lock_wait_timeout = %.0[4]f /*M! , idle_transaction_timeout = %.0f */`,
 			s.namesIsolation, sessionIsolation, globalIsolation, s.lockTimeout.Seconds(), sqlstore.IdleLimit.Seconds()),
 		`SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED`,
 		`SET @keelwright_session = ` + sessionState,

@@ -23,6 +23,7 @@ func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
 		`SET time_zone = '+09:00'`:         `@@time_zone = '+09:00'`,
 		`SET timestamp = 1`:                `YEAR(NOW()) < 2000`,
 		`SET innodb_lock_wait_timeout = 9`: `@@innodb_lock_wait_timeout = 9`,
+		`SET sql_select_limit = 1`:         `@@sql_select_limit = 1`,
 		`SELECT 'acme' INTO @tenant`:       `@tenant IS NOT NULL`,
 		`CREATE TEMPORARY TABLE counts (k VARCHAR(200) PRIMARY KEY, n INT) SELECT 'stale' AS k, 1 AS n`: `(SELECT COUNT(*) FROM information_schema.session_status
 			WHERE variable_name = 'Com_create_temporary_table' AND variable_value > 0)`,

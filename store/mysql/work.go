@@ -76,6 +76,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
+		Syntax: gate.Syntax,
 		Admit: func(query string) (string, error) {
 			w.locksRows = w.locksRows || locksRows(query)
 			return s.admit(query, isolation)

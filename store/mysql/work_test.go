@@ -16,6 +16,10 @@ func TestWorkAmongReplicas(t *testing.T) { dialect.Work(t) }
 
 func TestJoinedStatements(t *testing.T) { dialect.Joined(t, mysql.OpenDB) }
 
+func TestJoinedSQLMeansWhatItDoesAlone(t *testing.T) {
+	dialect.JoinedSQLMeansWhatItDoesAlone(t, mysql.OpenDB)
+}
+
 // The connection goes back to the pool as the application left it.
 func TestAnApplicationsIsolationLevelDoesNotReachLaterWork(t *testing.T) {
 	ctx, db := t.Context(), dialect.Database(t)

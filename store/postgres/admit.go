@@ -27,10 +27,19 @@ var (
 
 var gate = sqlwork.Gate{Syntax: sqlwork.Postgres, Words: []string{"set", "advisory_lock"}, Judge: judge}
 
+// The server only warns of BEGIN in a transaction, so what followed would be kept without a COMMIT.
+var (
+	begins   = regexp.MustCompile(`(?i)^(\s|--[^\n]*\n|/\*[^*]*\*/)*(begin|start)\b`)
+	errBegin = errors.New("postgres: a statement in a Keelwright transaction cannot be BEGIN: use the driver's own way to begin")
+)
+
 // admit refuses what work cannot do as a session would.
 func (w *work) admit(query string) (string, error) {
 	if restarts(query) {
 		return "", ErrEnded
+	}
+	if begins.MatchString(query) {
+		return "", errBegin
 	}
 	return query, cmp.Or(sqlwork.CheckIsolation(w.isolation), gate.Check(query, w.routines.refused))
 }

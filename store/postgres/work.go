@@ -108,9 +108,11 @@ func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error
 
 func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 	return sqlwork.Dialect{
+		Syntax:         gate.Syntax,
 		FailureSpreads: true,
 		ReadOnly:       "SET LOCAL transaction_read_only = on",
 		AfterTx:        resetSettings,
+		CloseCursors:   "CLOSE ALL",
 		Admit:          w.admit,
 		Check: func(error) error {
 			return withPgx(conn, func(conn *pgx.Conn) error {

@@ -13,6 +13,10 @@ func TestWorkAmongReplicas(t *testing.T) { dialect.Work(t) }
 
 func TestJoinedStatements(t *testing.T) { dialect.Joined(t, postgres.OpenDB) }
 
+func TestJoinedSQLMeansWhatItDoesAlone(t *testing.T) {
+	dialect.JoinedSQLMeansWhatItDoesAlone(t, postgres.OpenDB)
+}
+
 func serve(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) *sql.DB {
 	return sqltest.OpenDB(postgres.OpenDB).Serve(t, cluster, dsn)
 }

@@ -32,7 +32,8 @@ var errCallEnded = errors.New("the call that joined the Keelwright transaction h
 // rollback would undo them, and its locks would not keep them out.
 type tx struct {
 	joined
-	done chan struct{}
+	done     chan struct{}
+	readOnly bool
 }
 
 // joined is a call's access to its session.
@@ -120,7 +121,12 @@ func (j joined) begin(ctx context.Context, opts driver.TxOptions) (*tx, error) {
 	if err := j.mark(ctx); err != nil {
 		return nil, err
 	}
-	j.open = &tx{j, make(chan struct{})}
+	if opts.ReadOnly && j.dialect.ReadOnly != "" {
+		if err := j.control(ctx, j.dialect.ReadOnly); err != nil {
+			return nil, err
+		}
+	}
+	j.open = &tx{j, make(chan struct{}), opts.ReadOnly}
 	return j.open, nil
 }
 
@@ -137,10 +143,14 @@ func (t *tx) Commit() error {
 		// This fails if a statement has, and PostgreSQL's own COMMIT would then have rolled back.
 		ctx, cancel := sqlstore.Bound(context.Background())
 		defer cancel()
-		if _, err := t.conn.ExecContext(ctx, releaseSavepoint+"; "+t.dialect.AfterTx); err != nil {
+		if _, err := t.conn.ExecContext(ctx, t.endStale()+"; "+t.dialect.CloseCursors); err != nil {
 			return errors.Join(fmt.Errorf("the transaction was rolled back: %v", err), t.undo(ctx))
 		}
 		t.stale = false
+	} else if t.readOnly { // only a function can have written
+		return t.undo(t.ctx)
+	} else if err := t.control(t.ctx, releaseSavepoint); err != nil { // or a later transaction could roll back to one of this one's
+		return err
 	}
 	t.closeTx()
 	return nil
@@ -181,6 +191,9 @@ func (j joined) run(ctx context.Context, in *tx, query string, exec func(context
 	}
 	defer j.unlock()
 	if err := j.ended(); err != nil {
+		return err
+	}
+	if err := j.checkScope(in, query); err != nil {
 		return err
 	}
 	query, err := j.dialect.Admit(query)

@@ -22,12 +22,15 @@ import (
 
 // A Dialect is what a store supplies for one session.
 type Dialect struct {
+	Syntax Syntax
 	// FailureSpreads is whether a failed statement fails the rest of its transaction, as in PostgreSQL.
 	FailureSpreads bool
 	// ReadOnly, if there is one, is a statement that forbids writes until the next rollback to a savepoint.
 	ReadOnly string
 	// AfterTx, if there is one, follows the commit of each of the application's transactions.
 	AfterTx string
+	// CloseCursors does too, unless that was a statement by itself.
+	CloseCursors string
 	// Admit returns the text to send for one of the application's statements, or refuses it.
 	Admit func(query string) (string, error)
 	// Send, if there is one, comes between such a statement and the sending of it, and may repeat it.
