@@ -10,10 +10,13 @@
 
 - What the connection string, the role or the server sets is obeyed, since the store connects in the same way. It drops a `role` only to look for its own sessions.
 - A plain connection notes its settings before a statement changes them. It refuses to join until the server shows that they have been put back (`store/internal/sqlwork/settings.go`).
+- MariaDB's own default, REPEATABLE READ, is obeyed by running the work at SERIALIZABLE (`store/mysql/isolation.go`). The store then reads its floor on another connection, and inserts a claim before it reads it, so that its own reads lock nothing.
 - A stricter isolation level is refused; see [join-7](join-7-serializable-is-lowered.md).
 
-**Tests.** `TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool`, and the case "a setting that was made outside is not dropped in silence", in `store/postgres` and `store/mysql`.
+**Tests.** `TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool`, and the case "a setting that was made outside is not dropped in silence", in `store/postgres` and `store/mysql`. `TestAJoinedCallLocksTheGapsThatTheServersDefaultWould`, and those of `store/mysql/isolation_test.go`.
 
-**Cost.** A query before a plain connection's first `SET`, and another when it next joins.
+**Cost.** A query before a plain connection's first `SET`, and another when it next joins. At MariaDB's default level a joined read conflicts with a held write, and holds up other programs' writes until the outcome. Two tries that look for missing rows in one gap, and then insert there, conflict too. Such work is logged as statements unless `binlog_format` is ROW, which makes [sql-8](sql-8-held-parts-stop-a-standby.md) likelier. READ COMMITTED in the connection string avoids all of these.
 
-**Still open.** MariaDB's own default, REPEATABLE READ, is lowered with no error, so `FOR UPDATE` locks no gap. To refuse it would refuse every server as it is installed, and the guide's own example. To obey it would be wrong in another way: the work is one transaction, so all of the application's would share one snapshot, and a count after a lock could be stale. `TestAJoinedCallLocksTheGapsThatTheServersDefaultWould` (`store/mysql`) shows it. Nor is a plain connection's setting noticed if a routine made it, or if it is a MariaDB user variable.
+**Considered.** To run the work at REPEATABLE READ itself. All of the application's transactions would share one snapshot, so a count after a lock could be stale, and `XA PREPARE` would release the gaps.
+
+**Still open.** A plain connection's setting is not noticed if a routine made it, or if it is a MariaDB user variable that no routine or trigger uses. The last case of `TestAJoinedCallSeesAVariableThatWasSetOutside` (`store/mysql`) shows it.

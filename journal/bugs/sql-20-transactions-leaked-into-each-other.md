@@ -5,7 +5,7 @@
 - A write in a `ReadOnly` transaction committed. So did one after MariaDB's `SET SESSION TRANSACTION READ ONLY`.
 - In MariaDB, `ROLLBACK TO SAVEPOINT` reached a savepoint of an earlier transaction, and undid writes that had been committed since.
 - A savepoint or a cursor worked outside any transaction, and a PostgreSQL cursor outlived its own.
-- After PostgreSQL's `BEGIN` as a statement, writes were kept without a `COMMIT`.
+- After PostgreSQL's `BEGIN` as a statement, writes were kept without a `COMMIT`. MariaDB's `SET autocommit = 0` is refused for the same reason.
 
 **Cause.** The server sees one transaction, where the application sees several.
 

@@ -8,9 +8,10 @@
 
 **Fix.** Such locks are refused, and the try aborts.
 
-- Each store's `admit.go` refuses the statement, and any use of a routine or trigger whose text has one, however deep. It reads that text from the server's catalog.
+- Each store's `admit.go` refuses the statement, and any use of a routine, view or trigger whose text has one, however deep. It reads that text from the server's catalog.
 - Before the vote the server is asked whether the session has such a lock all the same.
-- MariaDB work that has read a row `FOR UPDATE` notes which life of the server it ran in. After a restart or a failover, the store prepares nothing until that work has its outcome (`store/mysql/lost_locks.go`).
+- At MariaDB's default isolation level the work is SERIALIZABLE, and `XA PREPARE` then releases nothing; see [record-2](record-2-settings-in-go.md).
+- All joined work in MariaDB notes which life of the server it ran in. After a restart or a failover, the store prepares nothing until that work has its outcome (`store/mysql/lost_locks.go`).
 - For the isolation level, see [join-7](join-7-serializable-is-lowered.md).
 
 **Tests.** `TestAJoinedCallKeepsAnAdvisoryLockUntilTheOutcome` (`store/postgres`), `TestAJoinedCallKeepsANamedLockUntilTheOutcome`, `TestAJoinedCallKeepsASharedLockUntilTheOutcome` and `TestAJoinedCallKeepsItsRowLocksAcrossARestart` (`store/mysql`), and the case "a lock for the session is refused, and ends with the work" in both.
@@ -21,5 +22,5 @@
 
 **Still open,** in MariaDB.
 
-- A shared lock is not seen inside a routine or trigger whose text the store has not read: one that is under two seconds old, in another database, or hidden from the service's user. The server lists no locks that nobody waits for, short of the InnoDB monitor. The subtest "in a new procedure" shows it.
+- At READ COMMITTED, a shared lock is not seen inside a routine or trigger whose text the store has not read: one that is under two seconds old, in another database, or hidden from the service's user. The server lists no locks that nobody waits for, short of the InnoDB monitor. The subtest "in a new procedure" shows it.
 - After a restart or a failover, a statement outside Keelwright can take a row that was locked and not written. That lock is in no log, the store cannot learn which rows a statement locked, and it cannot stop other programs. The subtest "another program" shows it.

@@ -43,11 +43,11 @@ func TestAWriteThatSurvivesARollbackIsReported(t *testing.T) {
 			t.Run(engine+"/"+ending, func(t *testing.T) {
 				db, notes, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
 				store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
-					_, err := tx.ExecContext(ctx, `INSERT INTO `+notes.Name()+`.notes VALUES (1)`)
+					_, err := tx.ExecContext(ctx, `CALL `+notes.Name()+`.note()`)
 					sqltest.Check(t, errors.Join(err, count(ctx, tx, req)))
 					return verdict
 				})
-				notes.Do(`CREATE TABLE notes (n INT) ENGINE = ` + engine)
+				notes.Do(`CREATE TABLE notes (n INT) ENGINE = `+engine, `CREATE PROCEDURE note() INSERT INTO notes VALUES (1)`)
 				var logged bytes.Buffer
 				defer log.SetOutput(log.Writer())
 				log.SetOutput(&logged)
@@ -93,18 +93,23 @@ func TestATableThatIsMadeLaterIsRefusedToo(t *testing.T) {
 }
 
 func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
-	for _, engine := range []string{"InnoDB", "MyISAM"} { // the first is a control
-		t.Run(engine, func(t *testing.T) {
-			if engine == "MyISAM" {
+	for _, name := range []string{"InnoDB", "MyISAM", "MyISAM in a procedure"} { // the first is a control
+		t.Run(name, func(t *testing.T) {
+			write := "INSERT INTO `%s`.counts VALUES ('k', 1)"
+			engine, indirect := strings.CutSuffix(name, " in a procedure")
+			if indirect {
 				knownbug.Fails(t, "sql-19")
+				write = `CALL %s.note()`
 			}
 			db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
-			other.Do(`ALTER TABLE counts ENGINE = ` + engine)
+			other.Do(`ALTER TABLE counts ENGINE = `+engine, `CREATE PROCEDURE note() INSERT INTO counts VALUES ('k', 1)`)
 			store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
-				_, err := tx.ExecContext(ctx, `INSERT INTO `+other.Name()+`.counts VALUES ('k', 1)`)
+				_, err := tx.ExecContext(ctx, fmt.Sprintf(write, other.Name()))
 				return err
 			})
-			_ = store.Prepare(t.Context(), req) // it may refuse
+			if err := store.Prepare(t.Context(), req); err != nil && engine == "InnoDB" { // it may refuse the others
+				t.Error(err)
+			}
 			sqltest.Check(t, store.Abort(t.Context(), req.Part))
 			other.WantTotal(0)
 		})

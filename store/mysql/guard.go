@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 )
 
 // ErrEnded is the vote of a part whose handler failed on a statement that would have ended its
@@ -16,10 +17,13 @@ var ErrEnded = errors.New("mysql: none of the handler's changes were kept: a han
 
 // guarded calls a handler with a [Tx] that works only until it returns. The server itself refuses to let
 // a statement end an XA transaction. But one that came after the outcome would commit on its own.
-func guarded(conn *sql.Conn, handler func(Tx) error) error {
-	tx := &guardedTx{conn: conn}
+func (s *Store) guarded(conn *sql.Conn, handler func(Tx) error) error {
+	tx := &guardedTx{conn: conn, check: s.checkTargets}
 	defer tx.close()
 	err := handler(tx)
+	if refused := tx.refused.Load(); refused != nil {
+		return *refused
+	}
 	if number(err) == wrongXAState {
 		return fmt.Errorf("%w: %w", ErrEnded, err)
 	}
@@ -27,7 +31,9 @@ func guarded(conn *sql.Conn, handler func(Tx) error) error {
 }
 
 type guardedTx struct {
-	conn *sql.Conn
+	conn    *sql.Conn
+	check   func(query string) error
+	refused atomic.Pointer[error] // by check, which outranks whatever the handler returns
 
 	mu         sync.Mutex // held for the length of each call
 	over       bool
@@ -43,25 +49,29 @@ func (tx *guardedTx) close() {
 	}
 }
 
-func whileOpen[T any](tx *guardedTx, call func() (T, error)) (none T, _ error) {
+func whileOpen[T any](tx *guardedTx, query string, call func() (T, error)) (none T, _ error) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	if tx.over {
 		return none, ErrEnded
 	}
+	if err := tx.check(query); err != nil {
+		tx.refused.Store(&err)
+		return none, err
+	}
 	return call()
 }
 
 func (tx *guardedTx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
-	return whileOpen(tx, func() (sql.Result, error) { return tx.conn.ExecContext(ctx, query, args...) })
+	return whileOpen(tx, query, func() (sql.Result, error) { return tx.conn.ExecContext(ctx, query, args...) })
 }
 
 func (tx *guardedTx) QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
-	return whileOpen(tx, func() (*sql.Rows, error) { return tx.conn.QueryContext(ctx, query, args...) })
+	return whileOpen(tx, query, func() (*sql.Rows, error) { return tx.conn.QueryContext(ctx, query, args...) })
 }
 
 func (tx *guardedTx) PrepareContext(ctx context.Context, query string) (*sql.Stmt, error) {
-	return whileOpen(tx, func() (*sql.Stmt, error) {
+	return whileOpen(tx, query, func() (*sql.Stmt, error) {
 		statement, err := tx.conn.PrepareContext(ctx, query)
 		if err == nil {
 			tx.statements = append(tx.statements, statement)
@@ -71,7 +81,7 @@ func (tx *guardedTx) PrepareContext(ctx context.Context, query string) (*sql.Stm
 }
 
 func (tx *guardedTx) QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row {
-	row, err := whileOpen(tx, func() (*sql.Row, error) { return tx.conn.QueryRowContext(ctx, query, args...), nil })
+	row, err := whileOpen(tx, query, func() (*sql.Row, error) { return tx.conn.QueryRowContext(ctx, query, args...), nil })
 	if err != nil {
 		// Only package sql can make a row that holds an error, and it does so for a context that has ended.
 		ctx, cancel := context.WithCancel(ctx)

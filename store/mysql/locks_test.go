@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,11 +59,16 @@ func TestAJoinedCallKeepsANamedLockUntilTheOutcome(t *testing.T) {
 func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 	const isClosed = `SELECT closed FROM voyages WHERE id = 1 `
 	for name, check := range map[string]string{
-		"control":            isClosed + "FOR UPDATE",
-		"LOCK IN SHARE MODE": isClosed + "LOCK IN SHARE MODE",
-		"in a procedure":     "CALL is_closed",
-		"in a trigger":       "INSERT INTO inquiries VALUES (1) RETURNING 0",
-		"in a new procedure": "CALL made_later()",
+		"control":                       isClosed + "FOR UPDATE",
+		"LOCK IN SHARE MODE":            isClosed + "LOCK IN SHARE MODE",
+		"in a procedure":                "CALL is_closed",
+		"in a trigger":                  "INSERT INTO inquiries VALUES (1) RETURNING 0",
+		"in a new procedure":            "CALL made_later()",
+		"built":                         "EXECUTE IMMEDIATE '" + isClosed + "LOCK IN SHARE MODE'",
+		"in a view":                     "SELECT closed FROM closing",
+		"in a trigger, with a modifier": "INSERT LOW_PRIORITY inquiries VALUES (1) RETURNING 0",
+
+		"in a new procedure, at the default level": "CALL made_later()",
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name == "in a new procedure" { // whose text the store has not read, as with one that it may not read
@@ -71,8 +77,13 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 			outside, other, cluster := dialect.Database(t), dialect.Database(t), keelwrighttest.New(t)
 			outside.Do(`CREATE TABLE voyages (id INT PRIMARY KEY, closed BOOL)`, `INSERT INTO voyages VALUES (1, FALSE)`, `CREATE TABLE bookings (voyage INT)`,
 				`CREATE PROCEDURE is_closed() `+isClosed+`LOCK IN SHARE MODE`, `CREATE TABLE inquiries (voyage INT)`,
-				`CREATE TRIGGER inquire BEFORE INSERT ON inquiries FOR EACH ROW SET NEW.voyage = (`+isClosed+`LOCK IN SHARE MODE)`)
-			db, vote := serve(t, cluster, outside.DSN), make(chan struct{})
+				`CREATE TRIGGER inquire BEFORE INSERT ON inquiries FOR EACH ROW SET NEW.voyage = (`+isClosed+`LOCK IN SHARE MODE)`,
+				`CREATE FUNCTION has_closed() RETURNS BOOL RETURN (`+isClosed+`LOCK IN SHARE MODE)`, `CREATE VIEW closing AS SELECT has_closed() AS closed`)
+			dsn := outside.DSN
+			if !strings.HasSuffix(name, "default level") {
+				dsn += "&tx_isolation=%27READ-COMMITTED%27"
+			}
+			db, vote := serve(t, cluster, dsn), make(chan struct{})
 			cluster.Serve(slowWorker{other.Store().(keelwright.WorkStore), vote}, "billing")
 
 			outside.Do(`CREATE PROCEDURE made_later() CALL is_closed()`)
@@ -133,7 +144,7 @@ func (w slowWork) Prepare(ctx context.Context, req keelwright.Request) error {
 // InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote. In the control the row is written.
 func TestAJoinedCallKeepsItsRowLocksAcrossARestart(t *testing.T) {
 	const write, read = `UPDATE voyages SET n = n + 1`, `SELECT n FROM voyages FOR UPDATE`
-	for _, rival := range []string{"control", "another part", "another program"} {
+	for _, rival := range []string{"control", "another part", "another part, after a write that changed nothing", "another program"} {
 		t.Run(rival, func(t *testing.T) {
 			if rival == "another program" {
 				knownbug.Fails(t, "sql-5")
@@ -141,6 +152,8 @@ func TestAJoinedCallKeepsItsRowLocksAcrossARestart(t *testing.T) {
 			lock := read
 			if rival == "control" {
 				lock = write
+			} else if strings.HasSuffix(rival, "nothing") {
+				lock = `INSERT INTO voyages VALUES (1, 0) ON DUPLICATE KEY UPDATE n = n`
 			}
 			outside, ctx := dialect.Database(t), t.Context()
 			outside.Do(`CREATE TABLE voyages (id INT PRIMARY KEY, n INT)`, `INSERT INTO voyages VALUES (1, 0)`)

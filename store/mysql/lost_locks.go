@@ -9,26 +9,16 @@ import (
 	"strings"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote. So a restart or a
-// failover frees a row that a joined call has read FOR UPDATE, and nothing says which row that was. Such work
+// failover frees a row that a joined call has only locked, and nothing says whether there was one. Joined work
 // therefore notes the server's life in a row of its own. In any later life, nothing is prepared while it is held.
 
 // serverLife is different after a restart or a failover. It is the server's id and the time at which it started.
 const serverLife = `UUID_SHORT() >> 24`
 
 var errLostLocks = fmt.Errorf("%w: the server has restarted or failed over, and a part that has lost its row locks is still held", keelwright.ErrConflict)
-
-// locksRows reports whether a statement may lock a row without writing it.
-func locksRows(query string) bool {
-	if !sqlwork.Mentions(query, "update", "call") {
-		return false
-	}
-	t := gate.Scan(query)
-	return t.Has("for", "update") || t.Has("call")
-}
 
 // noteLocks returns the statement that writes that row. Its key is no part's, but is pruned with this one's.
 func (w *work) noteLocks(part keelwright.Part) string {

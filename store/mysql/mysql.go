@@ -34,7 +34,8 @@ import (
 // the transaction, and tx stops working when the handler returns; see [ErrEnded].
 type Handler func(ctx context.Context, tx Tx, req keelwright.Request) error
 
-// A Tx is a transaction at READ COMMITTED: the part of [sql.Tx] that cannot end it.
+// A Tx is a transaction at READ COMMITTED: the part of [sql.Tx] that cannot end it. A step shares
+// its transaction with joined calls, so in a store that has a [Store.DB] it has their level.
 type Tx interface {
 	ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error)
 	PrepareContext(ctx context.Context, query string) (*sql.Stmt, error)
@@ -58,8 +59,10 @@ type Store struct {
 	headroom           *sqlwork.Headroom
 	inUse              chan struct{} // a token for each connection taken from prepares
 
-	plain driver.Connector // as the application gave it
-	clock sqlwork.Clock
+	plain          driver.Connector // as the application gave it
+	namesIsolation bool             // its data source name does
+	joins          atomic.Bool      // the application has a pool, so work may run its SQL
+	clock          sqlwork.Clock
 
 	inspector *sqlstore.Inspector
 	watch     sqlstore.Watch
@@ -135,14 +138,15 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 		return nil, fmt.Errorf("mysql: %w", err)
 	}
 	s := &Store{
-		handler:    handler,
-		waits:      sqlstore.Waits{Longest: set.lockTimeout % time.Second},
-		workWait:   set.workWait % time.Second,
-		plain:      connector,
-		outcomes:   pool(sessions{connector, time.Second, namesIsolation(config)}, outcomeConnections),
-		stopPatrol: func() {},
-		inUse:      make(chan struct{}, set.connections),
-		attached:   map[keelwright.Part]branch{},
+		handler:        handler,
+		waits:          sqlstore.Waits{Longest: set.lockTimeout % time.Second},
+		workWait:       set.workWait % time.Second,
+		plain:          connector,
+		namesIsolation: namesIsolation(config),
+		outcomes:       pool(sessions{connector, time.Second, namesIsolation(config)}, outcomeConnections),
+		stopPatrol:     func() {},
+		inUse:          make(chan struct{}, set.connections),
+		attached:       map[keelwright.Part]branch{},
 	}
 	s.prepares = pool(checkedConnector{sessions{connector, set.lockTimeout.Truncate(time.Second), namesIsolation(config)}, s.checkLocks}, set.connections)
 	s.headroom = sqlwork.NewHeadroom(set.connections, connectionWait, func() int { return len(s.inUse) })

@@ -52,7 +52,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 		return err
 	}
 	xid := s.xid(req.Part)
-	session, err := s.fence(ctx, conn, req, "XA START "+xid)
+	session, err := s.fence(ctx, conn, req, isBelowFloor(req.Part), "XA START "+xid)
 	if number(err) == duplicateXID {
 		s.release(conn)
 		return sqlstore.ErrInspect
@@ -80,7 +80,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 		func() error {
 			defer s.evictIfAsleep(session, func() { s.handlers.Evict(req.Part) })()
 			return waiting(ctx, conn, wait, func() error {
-				return guarded(conn, func(tx Tx) error { return s.handler(ctx, tx, req) })
+				return s.guarded(conn, func(tx Tx) error { return s.handler(ctx, tx, req) })
 			})
 		},
 		func(ctx context.Context) (bool, error) { return s.end(ctx, s.attachLock(req.Part), session) },
@@ -142,17 +142,21 @@ func (s *Store) discard(conn *sql.Conn) {
 	<-s.inUse
 }
 
+func isBelowFloor(part keelwright.Part) string {
+	series, epoch := sqlstore.Range(part.Tx.Epoch())
+	return fmt.Sprintf(`EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x')`, series, epoch)
+}
+
 // fence takes the part's fence row and attach lock, and returns the session's id unless a statement failed. The
 // roster is in that row, where others can see it by a dirty read. Statements that must come
 // first share the round trip.
-func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request, first ...string) (session uint64, err error) {
+func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request, belowFloor string, first ...string) (session uint64, err error) {
 	var tethered, forgotten bool
 	var on server
-	series, epoch := sqlstore.Range(req.Tx.Epoch())
 	err = s.together(ctx, conn, append(first,
 		fmt.Sprintf(`INSERT INTO keelwright_fence (part, roster) VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), req.Roster),
-		fmt.Sprintf(`SELECT CONNECTION_ID(), GET_LOCK(%s, 0) AND GET_LOCK(%s, 0), EXISTS (SELECT 1 FROM keelwright_floor WHERE series = X'%x' AND below > X'%x'), %s`,
-			s.attachLock(req.Part), s.busyLock("CONNECTION_ID()"), series, epoch, serverColumns),
+		fmt.Sprintf(`SELECT CONNECTION_ID(), GET_LOCK(%s, 0) AND GET_LOCK(%s, 0), %s, %s`,
+			s.attachLock(req.Part), s.busyLock("CONNECTION_ID()"), belowFloor, serverColumns),
 	), on.columns(&session, &tethered, &forgotten)...)
 	switch n := number(err); {
 	case n == duplicateKey, n == lockWaitTimeout, n == deadlock:

@@ -82,9 +82,6 @@ func TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool(t *testing.T) {
 func TestAJoinedCallLocksTheGapsThatTheServersDefaultWould(t *testing.T) {
 	for _, mode := range []string{"control", "joined"} {
 		t.Run(mode, func(t *testing.T) {
-			if mode == "joined" {
-				knownbug.Fails(t, "record-2")
-			}
 			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 			db := serve(t, cluster, outside.DSN)
 			sell := func(ctx context.Context) error {
@@ -101,9 +98,39 @@ func TestAJoinedCallLocksTheGapsThatTheServersDefaultWould(t *testing.T) {
 			if mode == "control" {
 				sqltest.Check(t, sell(t.Context()))
 			} else {
-				_, _ = cluster.Client().Run(t.Context(), sell, keelwright.ReadYourWrites()) // it may refuse
+				_, err := cluster.Client().Run(t.Context(), sell, keelwright.ReadYourWrites())
+				sqltest.Check(t, err)
 			}
 			outside.WantTotal(1)
+		})
+	}
+}
+
+// Middleware sets a variable on a connection before the request joins. In the control nothing uses it.
+func TestAJoinedCallSeesAVariableThatWasSetOutside(t *testing.T) {
+	for _, c := range []struct{ name, set, insert string }{
+		{"control", `SET @scratch = 7`, `INSERT INTO counts VALUES ('k', 7)`},
+		{"in a trigger", `SET @clerk = 7`, `INSERT INTO counts VALUES ('k', 0)`},
+		{"in a statement", `SET @amount = 7`, `INSERT INTO counts VALUES ('k', COALESCE(@amount, 1))`},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			if c.name == "in a statement" {
+				knownbug.Fails(t, "record-2")
+			}
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			outside.Do(`CREATE TRIGGER sign BEFORE INSERT ON counts FOR EACH ROW SET NEW.n = COALESCE(@clerk, NEW.n)`)
+			conn, err := serve(t, cluster, outside.DSN).Conn(t.Context())
+			sqltest.Check(t, err)
+			defer conn.Close()
+			_, err = conn.ExecContext(t.Context(), c.set)
+			sqltest.Check(t, err)
+			_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				_, err := conn.ExecContext(ctx, c.insert)
+				return err
+			}, keelwright.ReadYourWrites())
+			if c.name == "control" || !strings.Contains(fmt.Sprint(err), "made outside") { // it may refuse
+				outside.WantTotal(7)
+			}
 		})
 	}
 }

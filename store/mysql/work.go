@@ -35,8 +35,9 @@ type work struct {
 	lock    string // a user lock on the work's name, by which other replicas see at once that it is here
 	id      uint64 // of the connection
 	life    uint64 // see serverLife
+	serial  bool   // see lockingReads
 
-	locksRows bool // guarded by the session
+	joined bool // it has run the application's SQL; guarded by the session
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -66,9 +67,13 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		return nil, keelwright.ErrElsewhere
 	}
 	if err == nil {
+		first := []string{`DO GET_LOCK(` + s.busyLock("CONNECTION_ID()") + `, 0)`}
+		if w.serial = isolation == "" && s.joins.Load(); w.serial {
+			first = append(first, lockingReads)
+		}
 		// Until Prepare the row names no part. It is written now to show that nothing since has been undone; see hold.
-		err = s.together(ctx, conn, []string{`DO GET_LOCK(` + s.busyLock("CONNECTION_ID()") + `, 0)`, "XA START " + w.xid,
-			fmt.Sprintf(`INSERT INTO keelwright_work VALUES (X'%x', X'%[1]x')`, w.global)})
+		err = s.together(ctx, conn, append(first, "XA START "+w.xid,
+			fmt.Sprintf(`INSERT INTO keelwright_work VALUES (X'%x', X'%[1]x')`, w.global)))
 	}
 	if err != nil {
 		s.discard(conn)
@@ -78,7 +83,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
 		Syntax: gate.Syntax,
 		Admit: func(query string) (string, error) {
-			w.locksRows = w.locksRows || locksRows(query)
+			w.joined = true
 			return s.admit(query, isolation)
 		},
 		Send: s.sendThenWait,
@@ -114,13 +119,15 @@ func (w *work) rollback(ctx context.Context) error {
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
-		return guarded(conn, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
+		return w.store.guarded(conn, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
 	})
 }
 
 // Claim implements [keelwright.Work].
 func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte) (earlier []byte, taken bool, err error) {
-	return claimStatements.Claim(ctx, w.Session, key, value)
+	statements := claimStatements
+	statements.InsertFirst = w.serial
+	return statements.Claim(ctx, w.Session, key, value)
 }
 
 // ExpireClaims implements [keelwright.WorkStore].
@@ -142,12 +149,17 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 	if s.mariaDB { // releasing them is the only way to count a session's locks, and two are ours
 		first = []string{refuseIf(`RELEASE_ALL_LOCKS() > 2`, briefLock), `DO GET_LOCK(` + w.lock + `, 0)`}
 	}
-	if _, err := s.fence(ctx, conn, req, first...); err != nil {
+	if w.serial {
+		err = w.fenceWithoutLocking(ctx, req, first)
+	} else {
+		_, err = s.fence(ctx, conn, req, isBelowFloor(req.Part), first...)
+	}
+	if err != nil {
 		return errors.Join(err, w.rollback(ctx))
 	}
 	key := sqlstore.Key(req.Part)
 	last := []string{fmt.Sprintf(`UPDATE keelwright_work SET part = X'%x' WHERE part = X'%x'`, key, w.global)}
-	if w.locksRows {
+	if w.joined {
 		last = append(last, w.noteLocks(req.Part))
 	}
 	replicated, err := s.hold(ctx, w.branch, req.Part, fmt.Sprintf(`keelwright_work WHERE part = X'%x' AND xid = X'%x'`, key, w.global), last...)

@@ -61,20 +61,12 @@ func judge(t sqlwork.Tokens) error {
 			err = errSessionSetting
 		case after == "(" && slices.Contains([]string{"pg_advisory_lock", "pg_try_advisory_lock"}, strings.TrimSuffix(token, "_shared")):
 			err = errSessionLock
-		case strings.HasPrefix(token, "'") && isCode(t[:i]):
-			err = judge(sqlwork.Postgres.Scan(token[1:]))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// isCode reports whether a string that follows some tokens is going to be run.
-func isCode(before sqlwork.Tokens) bool {
-	last := func(n int) string { return before.At(len(before) - n) }
-	return last(1) == "do" || last(3) == "do" && last(2) == "language" || last(1) == "execute" || last(3) == "execute" && last(2) == "format"
 }
 
 // lastArgument takes what follows a function's opening bracket.
@@ -97,16 +89,33 @@ func lastArgument(t sqlwork.Tokens) sqlwork.Tokens {
 
 // routines is what the store knows of the functions and procedures that did not come with the server.
 type routines struct {
-	version string
-	refused sqlwork.Refusals
-	locking bool // some routine mentions an advisory lock for the session
+	version   string
+	refused   sqlwork.Refusals
+	deferring bool // some trigger of the application's waits for the commit
+	locking   bool // some routine mentions an advisory lock for the session
 }
 
 const (
 	ownRoutines = `FROM pg_proc WHERE oid >= 16384`
 	ownTriggers = `FROM pg_trigger WHERE NOT tgisinternal`
+	ownRules    = `FROM pg_rewrite WHERE oid >= 16384`
+
+	// reachedTables says, as SQL, what else the use of a view or a table runs. A view calls its routines, and passes on
+	// reads and writes. A table passes writes on to its partitions, and through foreign keys that cascade.
+	reachedTables = `(WITH uses AS (SELECT ev_class, refclassid, refobjid FROM pg_depend
+			JOIN (SELECT oid, ev_class ` + ownRules + `) AS rule ON classid = 'pg_rewrite'::regclass AND objid = rule.oid)
+		SELECT DISTINCT kind || (SELECT lower(relname) FROM pg_class WHERE oid = rel), body FROM (
+			SELECT '` + sqlwork.View + `', ev_class, refobjid::regproc || '()' FROM uses WHERE refclassid = 'pg_proc'::regclass
+			UNION ALL SELECT '` + sqlwork.View + `', ev_class, 'from ' || refobjid::regclass FROM uses WHERE refclassid = 'pg_class'::regclass
+			UNION ALL SELECT '` + sqlwork.TriggersOf + `', ev_class, 'update ' || refobjid::regclass FROM uses WHERE refclassid = 'pg_class'::regclass
+			UNION ALL SELECT '` + sqlwork.TriggersOf + `', inhparent, 'update ' || inhrelid::regclass FROM pg_inherits
+			UNION ALL SELECT '` + sqlwork.TriggersOf + `', confrelid, 'update ' || conrelid::regclass FROM pg_constraint
+				WHERE confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd')
+		) AS reach (kind, rel, body) WHERE pg_table_is_visible(rel))`
+
 	// routinesVersion changes whenever one is made, replaced or dropped. It is read as each work begins.
-	routinesVersion = `(SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin ` + ownRoutines + ` UNION ALL SELECT xmin ` + ownTriggers + `) AS own)`
+	routinesVersion = `(SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin ` + ownRoutines + ` UNION ALL SELECT xmin FROM pg_trigger
+		UNION ALL SELECT xmin ` + ownRules + `) AS own)`
 )
 
 func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string) (*routines, error) {
@@ -117,18 +126,36 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	found, bodies := &routines{version: version}, map[string]sqlwork.Tokens{}
 	rows, _ := conn.Query(ctx, `SELECT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc) `+ownRoutines+`
 		UNION ALL SELECT '`+sqlwork.TriggersOf+`' || (SELECT lower(relname) FROM pg_class WHERE oid = tgrelid), tgfoid::regprocedure::text
-		`+ownTriggers+` AND pg_table_is_visible(tgrelid)`) // the rows have the error
+		`+ownTriggers+` AND pg_table_is_visible(tgrelid) UNION ALL `+reachedTables) // the rows have the error
 	_, err := pgx.ForEachRow(rows, []any{&name, &body}, func() error {
-		bodies[name] = append(append(bodies[name], ";"), gate.Scan(body)...)
+		bodies[name] = append(append(bodies[name], ";"), gate.ScanCode(body)...)
 		found.locking = found.locking || sqlwork.Mentions(body, "advisory_lock")
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
+	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT `+deferredTriggers+`)`).Scan(&found.deferring); err != nil {
+		return nil, err
+	}
 	found.refused = sqlwork.JudgeRoutines(bodies, judge)
 	s.routines.Store(found)
 	return found, nil
+}
+
+const deferredTriggers = `FROM pg_catalog.pg_constraint WHERE contype = 't' AND condeferred AND conname <> 'keelwright_guard'`
+
+// runDeferred returns a statement for the end of each of the application's transactions. Its deferred triggers must
+// run while its role and settings last, or a check of one tenant's rows would see none. ALL would include the store's own.
+func (r *routines) runDeferred() string {
+	if !r.deferring {
+		return ""
+	}
+	return `DO $$ DECLARE names text := (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ',') ` + deferredTriggers + `
+			AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace));
+	BEGIN IF names IS NOT NULL THEN
+		EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
+	END IF; END $$`
 }
 
 // checkLocks asks the server for a lock that no statement showed, such as one taken by SQL that a routine has built. It lists both kinds of
@@ -158,7 +185,7 @@ func probes(statement string, args []driver.NamedValue) []string {
 	if !sqlwork.Mentions(statement, "set") {
 		return nil
 	}
-	t := gate.Scan(statement)
+	t := gate.ScanCode(statement)
 	if judge(t) != errSessionSetting {
 		return nil
 	}

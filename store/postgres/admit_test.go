@@ -83,19 +83,26 @@ func TestAJoinedCallDoesNotGetLessIsolationThanItsRole(t *testing.T) {
 // undone at the application's next commit. sqlc begins each statement with a comment.
 func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
 	for name, statement := range map[string]string{
-		"control":        "SET search_path = %s",
-		"comment":        "-- name: UseTenant :exec\nSET search_path = %s",
-		"second":         "SELECT 1; SET search_path = %s",
-		"other boolean":  "SELECT set_config('search_path', '%s', 'f')",
-		"nested comment": "/* a /* b */ ' */ SET search_path = %s",
-		"block":          "DO $$ BEGIN SET search_path = %s; END $$",
-		"view":           "UPDATE pg_settings SET setting = '%s' WHERE name = 'search_path'",
-		"routine":        "SELECT enter('%s')",
-		"trigger":        "INSERT INTO visits VALUES ('%s')",
-		"built":          "DO $$ BEGIN EXECUTE concat('SET search_path = ', '%s'); END $$",
+		"control":           "SET search_path = %s",
+		"comment":           "-- name: UseTenant :exec\nSET search_path = %s",
+		"second":            "SELECT 1; SET search_path = %s",
+		"other boolean":     "SELECT set_config('search_path', '%s', 'f')",
+		"nested comment":    "/* a /* b */ ' */ SET search_path = %s",
+		"block":             "DO $$ BEGIN SET search_path = %s; END $$",
+		"view":              "UPDATE pg_settings SET setting = '%s' WHERE name = 'search_path'",
+		"routine":           "SELECT enter('%s')",
+		"trigger":           "INSERT INTO visits VALUES ('%s')",
+		"built":             "DO $$ BEGIN EXECUTE concat('SET search_path = ', '%s'); END $$",
+		"built in steps":    "DO $$ DECLARE q text := 'SET' || ' search_path = '; BEGIN q := q || '%s'; EXECUTE q; END $$",
+		"called in a block": "DO $$ BEGIN PERFORM enter('%s'); END $$",
+		"only":              "DELETE FROM ONLY visits WHERE tenant = '%s'",
+		"through a view":    "INSERT INTO latest VALUES ('%s')",
+		"in a view":         "SELECT * FROM entered WHERE name = '%s'",
+		"foreign key":       "DELETE FROM tenants WHERE name = '%s'",
+		"given":             "SELECT run('SET search_path = %s')",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "built" {
+			if name == "given" {
 				knownbug.Fails(t, "sql-10")
 			}
 			shared, tenant, cluster := dialect.Database(t), dialect.Database(t), keelwrighttest.New(t)
@@ -103,7 +110,13 @@ func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
 			shared.Do(`CREATE FUNCTION use_schema(name text) RETURNS text RETURN set_config('search_path', name, false)`,
 				`CREATE FUNCTION enter(tenant text) RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM use_schema(tenant); END'`,
 				`CREATE FUNCTION visit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM enter(NEW.tenant); RETURN NEW; END'`,
-				`CREATE TABLE visits (tenant text)`, `CREATE TRIGGER visit BEFORE INSERT ON visits FOR EACH ROW EXECUTE FUNCTION visit()`)
+				`CREATE TABLE visits (tenant text)`, `CREATE TRIGGER visit BEFORE INSERT ON visits FOR EACH ROW EXECUTE FUNCTION visit()`,
+				`CREATE FUNCTION leave() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM enter(OLD.tenant); RETURN OLD; END'`,
+				`CREATE TRIGGER leave BEFORE DELETE ON visits FOR EACH ROW EXECUTE FUNCTION leave()`,
+				`CREATE TABLE tenants (name text PRIMARY KEY)`, `INSERT INTO tenants VALUES ('`+tenant.Name()+`')`, `INSERT INTO visits SELECT name FROM tenants`,
+				`ALTER TABLE visits ADD FOREIGN KEY (tenant) REFERENCES tenants ON DELETE CASCADE`,
+				`CREATE VIEW latest AS SELECT * FROM visits`, `CREATE VIEW entered AS SELECT name, use_schema(name) FROM tenants`,
+				`CREATE FUNCTION run(statement text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE statement; END'`)
 			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 				conn, err := db.Conn(ctx)
 				if err != nil {
@@ -143,6 +156,9 @@ func TestAJoinedCallIsNotRefusedForWhatOnlyLooksLikeASetting(t *testing.T) {
 			`SELECT $q$; SET x = pg_advisory_lock(1) $q$, E'\'; SET x' -- ; SET x`,
 			`SELECT set_config('app.tenant', coalesce('a', 'b'), TRUE), coalesce(NULL, false)`,
 			`SELECT enter_locally('acme')`,
+			`DO $$ DECLARE q text := 'UPDATE ' || 'counts'; BEGIN q := q || ' SET n = 3'; EXECUTE q; RAISE NOTICE 'set it'; END $$`,
+			`DO $$ BEGIN EXECUTE format('SET LOCAL app.tenant = %L', 'acme'); EXECUTE 'SELECT set_config($1, $2, true)' USING 'app.a', 'b'; END $$`,
+			`DO $$ BEGIN EXECUTE 'SELECT set_config(''app.a'', ' || quote_literal(current_user) || ', true)'; END $$`,
 			`/* SET x */ SET LOCAL app.tenant = 'acme'`,
 		} {
 			_, err := db.ExecContext(ctx, statement)
@@ -151,4 +167,35 @@ func TestAJoinedCallIsNotRefusedForWhatOnlyLooksLikeASetting(t *testing.T) {
 		return all
 	})
 	sqltest.Check(t, err)
+}
+
+// A deferred trigger checks that a tenant's entries balance, and knows the tenant from a setting for the transaction.
+func TestAJoinedTransactionsDeferredTriggerHasItsSettings(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE entries (tenant text, amount int)`,
+		`CREATE FUNCTION balance() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			IF (SELECT sum(amount) FROM entries WHERE tenant = current_setting('app.tenant', true)) <> 0 THEN RAISE 'unbalanced'; END IF;
+			RETURN NULL; END $$`,
+		`CREATE CONSTRAINT TRIGGER balance AFTER INSERT ON entries INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION balance()`)
+	defer outside.Do(`DROP TABLE entries`) // the other tests share its catalog
+	db := serve(t, cluster, outside.DSN)
+	post := func(ctx context.Context) error {
+		for _, credit := range []int{5, 4, 5} {
+			tx, err := db.BeginTx(ctx, nil)
+			if err != nil {
+				return err
+			}
+			_, debitErr := tx.Exec(`SET LOCAL app.tenant = 'acme'; INSERT INTO entries VALUES ('acme', -5)`)
+			_, creditErr := tx.Exec(`INSERT INTO entries VALUES ('acme', $1)`, credit)
+			if err := errors.Join(debitErr, creditErr, tx.Commit()); (err == nil) != (credit == 5) {
+				return fmt.Errorf("a credit of %d gave %v", credit, err)
+			}
+		}
+		return nil
+	}
+	sqltest.Check(t, post(t.Context())) // the control
+	_, err := cluster.Client().Run(t.Context(), post, keelwright.ReadYourWrites())
+	if n := outside.Number(`SELECT count(*) FROM entries`); err != nil || n != 8 {
+		t.Errorf("Run = %v, and there are %d entries, want 8", err, n)
+	}
 }

@@ -17,7 +17,33 @@ func (s *Store) Confirm(ctx context.Context, part keelwright.Part) error {
 
 // Recover implements [keelwright.Store].
 func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
-	return s.inspector.Recover(ctx, part, raise)
+	return s.inspector.RecoverOrFindHeld(ctx, part, raise, s.findHeld)
+}
+
+// findHeld is an inspection that reads no table which a held part has locked, and so finds only that it is held.
+func (s *Store) findHeld(ctx context.Context, q sqlstore.Question) (found sqlstore.Finding, _ error) {
+	var b pgx.Batch
+	keys, stems := [][]byte{sqlstore.Key(q.Part)}, []string{s.stem(q.Part)}
+	b.Queue(raiseHeldRegisters, keys, stems, []string{q.Raise.Promised}, []string{q.Raise.Accepted})
+	s.queueReadHeld(&b, keys, stems, func(_ keelwright.Part, row sqlstore.Finding) {
+		if row.Roster != nil || !strings.HasSuffix(row.Name, rosterInTable) {
+			found = row
+		}
+	})
+	err := s.durably(ctx, &b)
+	return found, err
+}
+
+func (s *Store) queueReadHeld(b *pgx.Batch, keys [][]byte, stems []string, each func(keelwright.Part, sqlstore.Finding)) {
+	var key []byte
+	row := sqlstore.Finding{State: sqlstore.Held}
+	eachRow(b.Queue(readHeld, keys, stems), []any{&key, &row.Name, &row.Roster, &row.Register.Promised, &row.Register.Accepted}, func() (err error) {
+		if !strings.HasSuffix(row.Name, rosterInTable) {
+			_, row.Roster, err = s.parse(row.Name)
+		}
+		each(sqlstore.Part(key), row)
+		return err
+	})
 }
 
 // The statements of an inspection, in order. Each takes its snapshot before it reads pg_prepared_xacts.
@@ -72,15 +98,8 @@ func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) ([]s
 	if len(raiseKeys) > 0 {
 		b.Queue(raiseHeldRegisters, raiseKeys, raiseStems, promised, accepted)
 	}
-	held, row := map[keelwright.Part]sqlstore.Finding{}, sqlstore.Finding{}
-	eachRow(b.Queue(readHeld, keys, stems), []any{&key, &row.Name, &row.Roster, &row.Register.Promised, &row.Register.Accepted}, func() (err error) {
-		row.State = sqlstore.Held
-		if !strings.HasSuffix(row.Name, rosterInTable) {
-			_, row.Roster, err = s.parse(row.Name)
-		}
-		held[sqlstore.Part(key)] = row
-		return err
-	})
+	held := map[keelwright.Part]sqlstore.Finding{}
+	s.queueReadHeld(&b, keys, stems, func(part keelwright.Part, row sqlstore.Finding) { held[part] = row })
 	var vetoed *bool // nil if there is no committed row
 	var forgotten bool
 	states, fenced := map[keelwright.Part]sqlstore.State{}, map[keelwright.Part]bool{}

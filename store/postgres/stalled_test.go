@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 )
@@ -66,6 +65,5 @@ func TestAPartIsFinishedWhileMaintenanceWaitsForIt(t *testing.T) {
 }
 
 func TestAPartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
-	knownbug.Fails(t, "sql-16")
 	dialect.APartIsRecoveredWhileMaintenanceWaitsForIt(t)
 }

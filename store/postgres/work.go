@@ -112,6 +112,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		FailureSpreads: true,
 		ReadOnly:       "SET LOCAL transaction_read_only = on",
 		AfterTx:        resetSettings,
+		BeforeCommit:   w.routines.runDeferred(),
 		CloseCursors:   "CLOSE ALL",
 		Admit:          w.admit,
 		Check: func(error) error {
@@ -185,6 +186,11 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) error {
 	if conn.PgConn().TxStatus() != 'T' {
 		return ErrEnded
+	}
+	if w.routines.deferring { // for a last statement that ran by itself
+		if _, err := conn.Exec(ctx, w.routines.runDeferred()); err != nil {
+			return err
+		}
 	}
 	if err := w.checkLocks(ctx, conn); err != nil {
 		return err

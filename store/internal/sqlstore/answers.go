@@ -78,6 +78,29 @@ func (in *Inspector) Recover(ctx context.Context, part keelwright.Part, raise ke
 // inspectionPatience is how long Finish waits for an inspection before it does without.
 const inspectionPatience = time.Second
 
+// RecoverOrFindHeld is Recover, for a store that can also find a held part without reading the fence. An inspection may
+// be queued behind a statement such as VACUUM FULL, which waits for this very part, whose outcome waits for the answer.
+// A part that is just committing may then be called held, as it would have been a moment sooner.
+func (in *Inspector) RecoverOrFindHeld(ctx context.Context, part keelwright.Part, raise keelwright.Register,
+	findHeld func(context.Context, Question) (Finding, error)) (keelwright.Record, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	held := make(chan Finding, 1)
+	timer := time.AfterFunc(inspectionPatience, func() {
+		if found, err := findHeld(ctx, Question{Part: part, Raise: raise}); err == nil && found.State == Held && found.Register.Max(raise) == found.Register {
+			held <- found
+			cancel()
+		}
+	})
+	defer timer.Stop()
+	record, err := in.Recover(ctx, part, raise)
+	if err != nil && len(held) > 0 {
+		found := <-held
+		return keelwright.Record{State: keelwright.PartHeld, Roster: found.Roster, Register: found.Register}, nil
+	}
+	return record, err
+}
+
 // askOrEnd waits for an inspection of a part whose outcome is known. That reads the store's tables, so it may be
 // queued behind a statement such as VACUUM FULL, which waits for this very part. So if it is slow, the
 // part is ended by the name in the server's own list. The finding may then be out of date, and say [Held].

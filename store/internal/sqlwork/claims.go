@@ -18,6 +18,8 @@ type ClaimStatements struct {
 	Before string
 	// Read takes a key, and Insert a key and a value. Insert affects no row if the key is there.
 	Read, Insert string
+	// InsertFirst is for work in which the read of a missing key would lock its neighbours' gap.
+	InsertFirst bool
 	// Stamp and Delete are formats for a reading of the [Clock] and a number of rows. Neither waits for a
 	// claim that has not committed.
 	Stamp, Delete string
@@ -39,8 +41,10 @@ func (c ClaimStatements) Claim(ctx context.Context, s *Session, key keelwright.C
 			return err
 		}
 		// Reading first takes no lock, so repeats do not get in each other's way.
-		if err := read(); taken || err != nil {
-			return err
+		if !c.InsertFirst {
+			if err := read(); taken || err != nil {
+				return err
+			}
 		}
 		if n, err := affected(conn.ExecContext(ctx, c.Insert, key[:], append([]byte{}, value...))); n == 1 || err != nil {
 			return err

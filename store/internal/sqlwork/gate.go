@@ -13,11 +13,17 @@ func Mentions(sql string, words ...string) bool {
 }
 
 // Refusals has the reason why a joined call may not use a routine, by the routine's name. A table's triggers count as one
-// routine, whose name is [TriggersOf] and then the table's.
+// routine, whose name is [TriggersOf] and then the table's. So does a view, after [View].
 type Refusals map[string]error
 
-// TriggersOf begins such a name.
-const TriggersOf = "triggers of "
+// These begin such names.
+const (
+	TriggersOf = "triggers of "
+	View       = "the view "
+)
+
+// writing has the words that can come before the name of a table that is being written.
+var writing = []string{"insert", "replace", "into", "update", "truncate", "copy", "ignore", "low_priority", "high_priority", "delayed"}
 
 // JudgeRoutines finds the routines whose own statements would be refused, and those that call them.
 func JudgeRoutines(bodies map[string]Tokens, judge func(Tokens) error) Refusals {
@@ -41,7 +47,7 @@ func JudgeRoutines(bodies map[string]Tokens, judge func(Tokens) error) Refusals 
 // words lists the names of the routines and tables.
 func (r Refusals) words() (words []string) {
 	for name := range r {
-		words = append(words, strings.TrimPrefix(name, TriggersOf))
+		words = append(words, strings.TrimPrefix(strings.TrimPrefix(name, TriggersOf), View))
 	}
 	return words
 }
@@ -53,8 +59,14 @@ func (r Refusals) Of(t Tokens) (routine string, _ error) {
 		if t.At(at) == "." {
 			at -= 2
 		}
+		for t.At(at) == "only" || t.At(at) == "table" {
+			at--
+		}
+		if err := r[View+name]; err != nil {
+			return View + name, err
+		}
 		switch before := t.At(at); {
-		case slices.Contains([]string{"insert", "replace", "into", "update", "ignore", "truncate"}, before), before == "from" && t.At(at-1) == "delete":
+		case slices.Contains(writing, before), before == "from" && t.At(at-1) == "delete":
 			name = TriggersOf + name
 		case before != "call" && t.At(i+1) != "(":
 			continue
@@ -78,7 +90,7 @@ func (g Gate) Check(query string, routines Refusals) error {
 	if !Mentions(query, g.Words...) && !Mentions(query, routines.words()...) {
 		return nil
 	}
-	tokens := g.Scan(query)
+	tokens := g.ScanCode(query)
 	if name, err := routines.Of(tokens); err != nil {
 		return fmt.Errorf("in %s: %w", name, err)
 	}

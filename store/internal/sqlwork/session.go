@@ -27,9 +27,9 @@ type Dialect struct {
 	FailureSpreads bool
 	// ReadOnly, if there is one, is a statement that forbids writes until the next rollback to a savepoint.
 	ReadOnly string
-	// AfterTx, if there is one, follows the commit of each of the application's transactions.
-	AfterTx string
-	// CloseCursors does too, unless that was a statement by itself.
+	// BeforeCommit and AfterTx, if there are any, surround the commit of each of the application's transactions.
+	BeforeCommit, AfterTx string
+	// CloseCursors follows too, unless that was a statement by itself.
 	CloseCursors string
 	// Admit returns the text to send for one of the application's statements, or refuses it.
 	Admit func(query string) (string, error)

@@ -8,9 +8,9 @@ import (
 
 // A Syntax is how a server quotes, and how it writes comments.
 type Syntax struct {
-	token        *regexp.Regexp // its first group is what the server skips
-	nameQuote    string
-	nestsComment bool
+	token      *regexp.Regexp // its first group is what the server skips
+	nameQuote  string
+	isPostgres bool // in which comments nest, and DO runs a string
 }
 
 const word = `[\w\x{80}-\x{10ffff}][\w$\x{80}-\x{10ffff}]*`
@@ -33,7 +33,7 @@ func (s Syntax) Scan(sql string) (tokens Tokens) {
 		switch last := token[len(token)-1]; {
 		case match[1] != "":
 			continue
-		case token == "/*" && s.nestsComment:
+		case token == "/*" && s.isPostgres:
 			rest = afterComment(rest)
 			continue
 		case len(token) == 1:
@@ -62,6 +62,51 @@ func afterComment(rest string) string {
 		}
 	}
 	return rest
+}
+
+// ScanCode is Scan, followed by the statements that the SQL would run from its strings.
+func (s Syntax) ScanCode(sql string) Tokens {
+	t := s.Scan(sql)
+	texts := t.built()
+	for i, token := range t {
+		if strings.HasPrefix(token, "'") && s.isPostgres && (t.At(i-1) == "do" || t.At(i-3) == "do" && t.At(i-2) == "language") {
+			texts = append(texts, token[1:])
+		}
+	}
+	for _, text := range texts {
+		t = append(append(t, ";"), s.ScanCode(text)...)
+	}
+	return t
+}
+
+// built guesses at the SQL that some code builds and then gives to EXECUTE. It joins the strings of each of its
+// statements, with a name for whatever comes between them.
+func (t Tokens) built() (texts []string) {
+	if !t.Has("execute") && !t.Has("prepare") {
+		return nil
+	}
+	var text string
+	var skip bool // the rest of the statement is a message, or values
+	isString := func(i int) bool { return strings.HasPrefix(t.At(i), "'") }
+	for i := range len(t) + 1 {
+		switch token := t.At(i); {
+		case token == ";" || i == len(t):
+			if text != "" {
+				texts = append(texts, text)
+			}
+			text, skip = "", false
+		case token == "raise" || token == "signal" || token == "using":
+			skip = true
+		case !skip && isString(i):
+			if text == "" && t.At(i-1) == "|" { // it continues some earlier text
+				text = "_ "
+			}
+			if text += token[1:]; !isString(i+2) && (t.At(i+1) != "|" || !isString(i+3)) {
+				text += " _ "
+			}
+		}
+	}
+	return texts
 }
 
 // At returns a token, or "" beyond either end.

@@ -1,0 +1,32 @@
+package mysql
+
+import (
+	"context"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// lockingReads is for the work of an application whose own connections have the server's default, REPEATABLE READ.
+// Its code may rely on locks in the gaps between rows, which READ COMMITTED does not take. It may also rely on each of
+// its transactions seeing all that came before, and at REPEATABLE READ they would all share the work's first snapshot.
+// The level cannot change during the work, and only this one gives both: every read locks, and sees the newest rows.
+// It is also the only one at which XA PREPARE keeps shared locks and those on gaps.
+const lockingReads = `SET TRANSACTION ISOLATION LEVEL SERIALIZABLE`
+
+// fenceWithoutLocking is [Store.fence] for such work. It reads the floor on another connection to the same server,
+// since a lock on that would be in Forget's way.
+func (w *work) fenceWithoutLocking(ctx context.Context, req keelwright.Request, first []string) error {
+	if _, err := w.store.fence(ctx, w.conn, req, "FALSE", first...); err != nil {
+		return err
+	}
+	ctx, cancel := w.store.watch.Bound(ctx)
+	defer cancel()
+	var forgotten bool
+	var life uint64
+	err := w.store.outcomes.QueryRowContext(ctx, `SELECT `+isBelowFloor(req.Part)+`, `+serverLife).Scan(&forgotten, &life)
+	if err == nil && (forgotten || life != w.life) {
+		return sqlstore.ErrInspect
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package mysql_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/mysql"
+)
+
+const atOnce = `SET STATEMENT innodb_lock_wait_timeout = 0 FOR `
+
+// A handler reads something, and then counts in a transaction. That would have a snapshot of its own.
+func TestAJoinedTransactionSeesWhatWasCommittedBeforeItBegan(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE customers (id INT PRIMARY KEY)`)
+	db := serve(t, cluster, outside.DSN)
+	var sold, soldLater int
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		err := db.QueryRowContext(ctx, `SELECT COUNT(*) FROM customers`).Scan(new(int))
+		outside.Do(`REPLACE INTO counts VALUES ('a', 1)`)
+		tx, beginErr := db.BeginTx(ctx, nil)
+		if beginErr != nil {
+			return beginErr
+		}
+		err = errors.Join(err, tx.QueryRow(`SELECT COUNT(*) FROM counts`).Scan(&sold))
+		_, _ = outside.Exec(atOnce + `INSERT INTO counts VALUES ('b', 1)`)
+		return errors.Join(err, tx.QueryRow(`SELECT COUNT(*) FROM counts`).Scan(&soldLater), tx.Commit())
+	})
+	if err != nil || sold != 1 || soldLater != 1 {
+		t.Errorf("Run = %v, and its transaction counted %d and then %d, want 1 and 1", err, sold, soldLater)
+	}
+}
+
+func TestAPoolAtReadCommittedLocksNothingThatItOnlyReads(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	db := serve(t, cluster, outside.DSN+"&tx_isolation=%27READ-COMMITTED%27")
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		err := db.QueryRowContext(ctx, `SELECT COUNT(*) FROM counts`).Scan(new(int))
+		_, insertErr := outside.Exec(atOnce + `REPLACE INTO counts VALUES ('a', 1)`)
+		return errors.Join(err, insertErr)
+	})
+	sqltest.Check(t, err)
+}
+
+// beginJoined begins work in a store whose application has a pool at the server's default level.
+func beginJoined(t *testing.T, store *mysql.Store, name byte) keelwright.Work {
+	sqltest.Check(t, store.DB(nil).Close())
+	work, err := store.Begin(t.Context(), "yard", keelwright.WorkInfo{Name: [16]byte{name}})
+	sqltest.Check(t, err)
+	t.Cleanup(work.Discard)
+	return work
+}
+
+func TestWorkWhoseReadsLockKeepsOutOfTheStoresWay(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	store := open(t, db.DSN, count)
+	works := []keelwright.Work{beginJoined(t, store, 1), beginJoined(t, store, 2), beginJoined(t, store, 3)}
+	for i, work := range works {
+		_, taken, err := work.Claim(ctx, keelwright.ClaimKey{byte(i)}, []byte("first"))
+		if sqltest.Check(t, err); taken {
+			t.Error("a new key was taken")
+		}
+	}
+	first, second := sqltest.Request(1, "a"), sqltest.Request(2, "b")
+	sqltest.Check(t, errors.Join(works[0].Prepare(ctx, first), works[1].Prepare(ctx, second), store.Commit(ctx, first.Part), store.Forget(ctx, sqltest.Above)))
+	if value, taken, err := works[2].Claim(ctx, keelwright.ClaimKey{0}, nil); err != nil || !taken || string(value) != "first" {
+		t.Errorf("Claim = %q, %v, %v; want the first one's", value, taken, err)
+	}
+	if works[2].Prepare(ctx, first) == nil {
+		t.Error("a part below the floor was prepared again")
+	}
+	sqltest.Check(t, store.Abort(ctx, second.Part))
+}
+
+// The work has found that a voyage has no bookings, and cancels it.
+func TestAJoinedCallKeepsItsGapsLockedUntilTheOutcome(t *testing.T) {
+	for _, when := range []string{"before the vote", "after the vote"} {
+		t.Run(when, func(t *testing.T) {
+			db, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "cancelled")
+			db.Do(`CREATE TABLE bookings (id INT PRIMARY KEY)`)
+			store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+				return errors.Join(tx.QueryRowContext(ctx, `SELECT COUNT(*) FROM bookings FOR UPDATE`).Scan(new(int)), count(ctx, tx, req))
+			})
+			work := beginJoined(t, store, 1)
+			if sqltest.Check(t, work.Call(ctx, req)); when == "after the vote" {
+				sqltest.Check(t, work.Prepare(ctx, req))
+				defer func() { sqltest.Check(t, store.Abort(ctx, req.Part)) }()
+			}
+			if _, err := db.Exec(atOnce + `INSERT INTO bookings VALUES (1)`); err == nil {
+				t.Error("the voyage took a booking")
+			}
+		})
+	}
+}
+
+func TestAConnectionThatHasRaisedItsIsolationLevelDoesNotJoin(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	conn, err := serve(t, cluster, outside.DSN+"&tx_isolation=%27READ-COMMITTED%27").Conn(t.Context())
+	sqltest.Check(t, err)
+	defer conn.Close()
+	for _, level := range []string{"REPEATABLE READ", "READ COMMITTED"} { // the second is a control
+		_, err := conn.ExecContext(t.Context(), `SET SESSION TRANSACTION ISOLATION LEVEL `+level)
+		sqltest.Check(t, err)
+		_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			_, err := conn.ExecContext(ctx, `DO 0`)
+			return err
+		})
+		if (err == nil) != (level == "READ COMMITTED") {
+			t.Errorf("at %s, Run = %v", level, err)
+		}
+	}
+}
