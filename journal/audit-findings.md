@@ -311,6 +311,26 @@ The others passed there, so bugs were put into a copy.
 `forged-packets` did not notice a milder bug, in which a forged packet moved the window for replays. `reserve-schema` needed three tries at a bug and a longer lock before it caught one.
 A scenario that changed a column's type under the libraries did not show lang-2 at df0bf7a, so it was not kept.
 
+### After those bugs were fixed
+
+All 36 new scenarios, and ten of the older ones, were run once or more on commits up to 2eb5e1b, while the fixes were going in. They had five cores of a busy machine, and those without a
+database ran at 200 or 300 transactions a second. This was not the whole audit. [The list](../docs/internals/promises.md) has the promises by id.
+
+| promises | result |
+| --- | --- |
+| T13, and with it O1, S1 and S3 to S6 | Broken by a copy of a store beside its original: [check-1](bugs/check-1-a-copy-served-beside-its-original.md). A second, empty store was turned away. |
+| D15, and with it D2 and P4 | Broken in `chart-lost-volume`, with locks held for 9 s: [core-10](bugs/core-10-a-group-begun-on-empty-volumes.md). |
+| P4, for lookups | Missed by 4 ms in `force`: [check-3](bugs/check-3-a-lookup-behind-undecidable-ones.md). |
+| O16 | MariaDB listed a part that nobody began: [check-2](bugs/check-2-mariadb-lists-a-part-that-nobody-began.md). |
+| D6 | Held, in that every change was logged. But with every disk old, about 300 outcomes changed in each run, and with a late service 14 parts were split. That is core-8. |
+| D11 | The formats have changed, so builds up to df0bf7a are refused, and do not mix. |
+| T5 | Held. Up to 20 waits in a run needed the missing acceptor, each after a store had contradicted itself. |
+| T9 | Held. `final-no`, which asks for more, failed three times in one run of `sql-unruly` (seed 1125756652). In the one that was traced, a repeated prepare timed out for a part that was held. |
+| L4, S2, S6, T2 | Missed their times when three or more scenarios shared those cores, mostly with MariaDB. The scenarios passed with fewer beside them. |
+| A2, A4, A5, C2, C7, D3, D10, D13, O7, O12, O19, O20, T10 | The scenarios that try them hardest were not run. |
+| D9, L1, L2 | Not checked by the audit. |
+| the others | No rule was broken. |
+
 ## Changes to the checkers
 
 Three of the newest scenarios' loads and rules were changed after they had failed, before they were first committed. [Another reader has checked them](review-of-changed-checks.md#the-audits-newest-scenarios).
