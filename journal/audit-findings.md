@@ -271,8 +271,11 @@ At df0bf7a the audit found no wrong answer, though dozens of ways to one were th
 | scenario at df0bf7a | seed | violations | bug |
 | --- | --- | --- | --- |
 | `restored-store` | 196408918 | 95 `one-outcome`, 7 `exactly-once` | core-1 |
+| `restored-store-5` | 2015686569 | 119 `one-outcome`, 30 `exactly-once` | core-1 |
+| `far-restored-store` | 1729348840 | 152 `one-outcome`, 66 `exactly-once` | core-1 |
 | `sql-restored-store` | 4128602221 | 93 `one-outcome`, 10 `exactly-once` | core-1 |
 | `emptied-store` | 2788656636 | 334 `one-outcome` | core-1 |
+| `emptied-store-5` | 1017522849 | 313 `one-outcome` | core-1 |
 | `restored-store-and-groups` | 1941341591 | 303 `one-outcome` | core-1 |
 | `restored-past-retention` | 3348317894 | 18 `one-outcome`, 18 `exactly-once` | core-3 |
 | `doubled-store` | 1641058886 | 128 `one-outcome`, 1,391 `one-commit`, 2,743 `exactly-once` | part-1 |
@@ -289,8 +292,8 @@ At df0bf7a the audit found no wrong answer, though dozens of ways to one were th
 | `replace-interrupted` | 3584386933 | a serving acceptor stopped | ops-1 |
 | `chart-lost-volume` | 1434889854 | 241 `locks-freed`, 320 `answered` | disk-1 |
 | `clocks` | 3762305352 | 6,443 `retained` | core-12 |
+| `steps-clocks` | 1490651227 | 11,071 `retained` | core-12 |
 | `stalls-in-overload` | 4138451227 | 557 `waits-a-second` | time-13 |
-| `every-disk-old`, when it had two blackouts | 39282437 | 162 `split-is-logged`, all lookups after the second | core-8 |
 
 The others passed there, so bugs were put into a copy.
 
@@ -306,14 +309,17 @@ The others passed there, so bugs were put into a copy.
 | `add` cannot be run again | `groups-interrupted` | 3559289317 | `keeps-running` |
 | an acceptor never tries its disk again | `full-disks` | 985679758 | `keeps-running`, 10 `answered` |
 | a packet with a bad seal causes a panic | `forged-packets` | 2580652312 | 7 `keeps-running` |
+| acceptors do not warn of what they have no record of | `every-disk-old` | 521139279 | 252 `split-is-logged` |
+| the same | `every-disk-old-and-late` | 1603588582 | 287 `split-is-logged` |
 | clients use only the first group | `group-down` | 1641985386 | `commits-again` |
 
 `forged-packets` did not notice a milder bug, in which a forged packet moved the window for replays. `reserve-schema` needed three tries at a bug and a longer lock before it caught one.
-A scenario that changed a column's type under the libraries did not show lang-2 at df0bf7a, so it was not kept.
+A scenario that changed a column's type under the libraries did not show lang-2 at df0bf7a, so it was not kept. `chart-bad-disk-and-blackout` has caught nothing yet.
+`every-disk-old` first had two blackouts. That gave 162 changed outcomes that no log named (seed 39282437), as the guarantees concede for a lookup after a further restart, so it now has one.
 
 ### After those bugs were fixed
 
-All 36 new scenarios, and ten of the older ones, were run once or more on commits up to 2eb5e1b, while the fixes were going in. They had five cores of a busy machine, and those without a
+All 36 new scenarios, and eleven of the older ones, were run once or more on commits up to 2eb5e1b, while the fixes were going in. They had five cores of a busy machine, and those without a
 database ran at 200 or 300 transactions a second. This was not the whole audit. [The list](../docs/internals/promises.md) has the promises by id.
 
 | promises | result |
@@ -327,7 +333,7 @@ database ran at 200 or 300 transactions a second. This was not the whole audit. 
 | T5 | Held. Up to 20 waits in a run needed the missing acceptor, each after a store had contradicted itself. |
 | T9 | Held. `final-no`, which asks for more, failed three times in one run of `sql-unruly` (seed 1125756652). In the one that was traced, a repeated prepare timed out for a part that was held. |
 | L4, S2, S6, T2 | Missed their times when three or more scenarios shared those cores, mostly with MariaDB. The scenarios passed with fewer beside them. |
-| A2, A4, A5, C2, C7, D3, D10, D13, O7, O12, O19, O20, T10 | The scenarios that try them hardest were not run. |
+| A2, A4, A5, C2, C3, C6, C7, D3, D10, D13, L3, O2, O3, O7, O12, O14, O19, O20, T10 | The scenarios that try them hardest were not run. |
 | D9, L1, L2 | Not checked by the audit. |
 | the others | No rule was broken. |
 
