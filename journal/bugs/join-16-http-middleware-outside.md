@@ -8,4 +8,4 @@
 
 **Tests.** `TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction` (`verify/e2e/middleware`).
 
-**Cost.** A lock and a map entry for each plain transaction. The check misses one if a timeout was added to only one of the two contexts. Single statements in front of the handler, such as an access log's, are not part of the transaction, and still commit.
+**Cost.** A lock and a map entry for each plain transaction. For what the check missed, see [join-24](join-24-a-timeout-hid-the-transaction.md) and [join-27](join-27-in-front-of-the-http-handler.md).

@@ -8,4 +8,4 @@
 
 **Tests.** `TestWhatAGRPCServicesOwnInterceptorWritesAbortsWithTheTransaction` (`verify/e2e/middleware`).
 
-**Cost.** A chained interceptor that turns a call away now does so after it has joined, so the caller decides whether the try goes on, as with HTTP. A marked context may still run a `SELECT`, for authentication, and the driver cannot see whether that calls a function that writes.
+**Cost.** A chained interceptor that turns a call away now does so after it has joined, so the caller decides whether the try goes on, as with HTTP. A marked context may still run a `SELECT`, for authentication, but [only one that writes nothing](join-25-a-select-that-writes.md).

@@ -4,15 +4,23 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/middleware/kwhttp"
 	"github.com/keelwright/keelwright/store/embedded"
+	"github.com/keelwright/keelwright/store/mysql"
+	"github.com/keelwright/keelwright/store/postgres"
 )
 
 type txKey struct{}
@@ -95,13 +103,21 @@ func TestWhatAJoinedHandlerCommitsThroughAClientAbortsWithTheTransaction(t *test
 
 // The service opens one database transaction for each request, in middleware. In front of Keelwright's, that is a plain one.
 func TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction(t *testing.T) {
-	for _, place := range []string{"control, behind", "in front"} {
+	for _, place := range []string{"control, behind", "in front", "in front of a timeout", "in front, with a timeout of its own", "both timeouts"} {
 		t.Run(place, func(t *testing.T) {
+			if place == "both timeouts" {
+				knownbug.Fails(t, "join-27")
+			}
 			w := newWorld(t, httpProtocol)
 			db, participant := w.open("billing")
 			inTransaction := func(next http.Handler) http.Handler {
 				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-					tx := must(db.BeginTx(r.Context(), nil))
+					ctx, cancel := r.Context(), func() {}
+					if place == "in front, with a timeout of its own" || place == "both timeouts" {
+						ctx, cancel = context.WithTimeout(ctx, time.Minute)
+					}
+					defer cancel()
+					tx := must(db.BeginTx(ctx, nil))
 					next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), txKey{}, tx)))
 					check(tx.Commit())
 				})
@@ -109,9 +125,12 @@ func TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction(t *testin
 			routes := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				must(r.Context().Value(txKey{}).(*sql.Tx).Exec(`INSERT INTO orders (text) VALUES ('tea')`))
 			})
-			h := kwhttp.Handler(participant, inTransaction(routes))
-			if place == "in front" {
-				h = inTransaction(kwhttp.Handler(participant, routes))
+			h := inTransaction(kwhttp.Handler(participant, routes))
+			switch place {
+			case "control, behind":
+				h = kwhttp.Handler(participant, inTransaction(routes))
+			case "in front of a timeout", "both timeouts":
+				h = inTransaction(http.TimeoutHandler(kwhttp.Handler(participant, routes), time.Minute, ""))
 			}
 			server := httptest.NewServer(h)
 			defer server.Close()
@@ -121,6 +140,107 @@ func TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction(t *testin
 				t.Errorf("billing has %d charges, and Run said: %v", n, err)
 			}
 			check(billing(t.Context(), "tea")) // outside a transaction, either order will do
+		})
+	}
+}
+
+// Requests share their server's context, and in HTTP/2 their connection's. Neither makes their transactions the same.
+func TestAnotherRequestsDatabaseTransactionKeepsNobodyFromJoining(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	db, participant := w.open("billing")
+	begun := make(chan struct{})
+	server := httptest.NewUnstartedServer(kwhttp.Handler(participant, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			check(record(r.Context(), db, "tea"))
+			return
+		}
+		defer must(db.BeginTx(r.Context(), nil)).Rollback()
+		close(begun)
+		<-r.Context().Done()
+	})))
+	ctx, cancel := context.WithCancel(t.Context())
+	server.EnableHTTP2, server.Config.BaseContext = true, func(net.Listener) context.Context { return ctx }
+	server.StartTLS()
+	defer server.Close()
+	defer cancel()
+	defer must(db.BeginTx(ctx, nil)).Rollback()
+	billing := &http.Client{Transport: kwhttp.Transport("billing", server.Client().Transport)}
+	go post(billing, must(http.NewRequestWithContext(ctx, "GET", server.URL, nil)))
+	<-begun
+	check(w.run(func(ctx context.Context) error {
+		return post(billing, must(http.NewRequestWithContext(ctx, "POST", server.URL, nil)))
+	}))
+	w.want(&service{db: db}, "desk:tea")
+}
+
+// The service counts each request against a quota, in middleware, with the request's context.
+func TestAStatementOfAnHTTPServicesOwnMiddlewareAbortsWithTheTransaction(t *testing.T) {
+	for _, place := range []string{"control, behind", "in front"} {
+		t.Run(place, func(t *testing.T) {
+			if place == "in front" {
+				knownbug.Fails(t, "join-27")
+			}
+			w := newWorld(t, httpProtocol)
+			db, participant := w.open("billing")
+			counted := func(next http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					_ = record(r.Context(), db, "request")
+					next.ServeHTTP(w, r)
+				})
+			}
+			h := kwhttp.Handler(participant, counted(http.NotFoundHandler()))
+			if place == "in front" {
+				h = counted(kwhttp.Handler(participant, http.NotFoundHandler()))
+			}
+			server := httptest.NewServer(h)
+			defer server.Close()
+			billing := w.dial(t, "billing", server.Listener.Addr().String())
+			w.wantError(w.run(func(ctx context.Context) error { return errors.Join(billing(ctx, "tea"), errChangedMind) }), errChangedMind, "")
+			w.want(&service{db: db}, "")
+		})
+	}
+}
+
+// A store's own handler may read through OpenDB with its context. Here what it selects is a function that writes.
+func TestWhatAStoresHandlerSelectsWithItsContextWritesNothing(t *testing.T) {
+	mariaDB := must(localdb.New(localdb.MariaDB))
+	t.Cleanup(func() { check(mariaDB.Close()) })
+	for _, c := range []struct {
+		name                  string
+		server                *localdb.Server
+		open                  func(context.Context, string, ...keelwright.Option) (*sql.DB, *keelwright.Service, error)
+		function, placeholder string
+	}{
+		{"MariaDB", mariaDB, mysql.OpenDB, `BEGIN INSERT INTO orders VALUES (n); RETURN n; END`, "?"},
+		{"PostgreSQL", database, postgres.OpenDB, `LANGUAGE sql AS 'INSERT INTO orders VALUES (n) RETURNING n'`, "$1"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w, schema := newWorld(t, httpProtocol), fmt.Sprint("test", schemas.Add(1))
+			check(c.server.Create(schema))
+			db, _, err := c.open(t.Context(), c.server.DSN(schema), keelwright.WithProfile(must(os.ReadFile(w.cluster.ServiceProfile("billing")))))
+			check(err)
+			defer db.Close()
+			db.SetMaxOpenConns(1)
+			must(db.Exec(`CREATE TABLE orders (n int)`))
+			must(db.Exec(`CREATE FUNCTION charge(n int) RETURNS int ` + c.function))
+			must(db.Exec(`SELECT charge(7)`))
+			yard := must(embedded.Open(t.TempDir(), func(ctx context.Context, _ *embedded.Tx, _ keelwright.Request) error {
+				var n int
+				_, _ = db.ExecContext(ctx, `SELECT charge(1)`)
+				_ = db.QueryRowContext(ctx, `SELECT charge(`+c.placeholder+`)`, 2).Scan(&n)
+				if err := db.QueryRowContext(ctx, `SELECT n FROM orders WHERE n = `+c.placeholder, 7).Scan(&n); err != nil {
+					return err
+				}
+				return keelwright.Decline("it has read %d", n)
+			}))
+			defer yard.Close()
+			defer w.cluster.Serve(yard, "yard")()
+			_, err = w.client.Commit(t.Context(), keelwright.Op{Service: "yard"})
+			w.wantError(err, keelwright.ErrAborted, "it has read 7")
+			must(db.Exec(`SELECT charge(8)`)) // the connection can write again
+			if n := countOrders(db); n != 2 {
+				t.Errorf("billing has %d charges of the transaction that aborted", n-2)
+			}
 		})
 	}
 }

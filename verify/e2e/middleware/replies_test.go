@@ -112,6 +112,38 @@ func TestAJoinedReplyInHTTP10SaysHowLongItIs(t *testing.T) {
 	}
 }
 
+// A proxy drops the reply's length and uses no chunks, as nginx can be told to. It then dies halfway through the body.
+func TestARunWhoseHTTPReplyEndedOnlyWithItsConnectionDoesNotCommit(t *testing.T) {
+	for name, c := range map[string]struct {
+		rest    string // of the reply, after the receipts
+		charges int
+	}{
+		"control, a length": {"Content-Length: 7\r\n\r\ninvoice", 1},
+		"control, chunks":   {"Transfer-Encoding: chunked\r\n\r\n7\r\ninvoice\r\n0\r\n\r\n", 1},
+		"neither":           {"\r\ninv", 0},
+		"neither, gzip":     {"Content-Encoding: gzip\r\n\r\n", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, httpProtocol)
+			db, participant := w.open("billing")
+			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				reply := httptest.NewRecorder()
+				kwhttp.Handler(participant, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { check(record(r.Context(), db, "charge")) })).ServeHTTP(reply, r)
+				conn, _, err := http.NewResponseController(w).Hijack()
+				check(err)
+				defer conn.Close()
+				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\nKeelwright-Receipts: %s\r\n%s", reply.Header().Get("Keelwright-Receipts"), c.rest)
+			}))
+			defer proxy.Close()
+			billing := w.dial(t, "billing", proxy.Listener.Addr().String())
+			err := w.run(func(ctx context.Context) error { _ = billing(ctx, ""); return nil })
+			if n := countOrders(db); n != c.charges || (err == nil) != (n == 1) {
+				t.Errorf("Run returned %v and billing has %d charges, want %d", err, n, c.charges)
+			}
+		})
+	}
+}
+
 func serveGRPC(t *testing.T, participant *keelwright.Service, handle func(context.Context, string) error, opts ...grpc.ServerOption) (address string) {
 	server, listener := grpc.NewServer(kwgrpc.ServerOptions(participant, opts...)...), must(net.Listen("tcp", "127.0.0.1:0"))
 	grpc_health_v1.RegisterHealthServer(server, wordyHealth{health{handle: handle}})

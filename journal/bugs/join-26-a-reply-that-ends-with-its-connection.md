@@ -1,0 +1,11 @@
+# join-26. A reply that only its connection ended counted as whole
+
+**How it showed.** A proxy sent a reply with neither a length nor chunks, and died in the body. The caller had half of it, and the try committed.
+
+**Cause.** In such a reply a cut looks like the end, so the fix of [join-1](join-1-cut-http-reply.md) saw no error.
+
+**Fix.** `kwhttp` takes no receipts from it, and says what to change.
+
+**Tests.** `TestARunWhoseHTTPReplyEndedOnlyWithItsConnectionDoesNotCommit` (`verify/e2e/middleware`).
+
+**Cost.** Behind a proxy that drops the length and uses no chunks, every try aborts.
