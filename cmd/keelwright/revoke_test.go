@@ -96,6 +96,40 @@ func TestAnOldCopyOfTheAuthorityCannotUndoARevocation(t *testing.T) {
 	}
 }
 
+// Acceptor 2 is down during a revocation. When it returns, an old copy of the authority reaches it before its peers do.
+func TestAnAcceptorWithAnOldCopysListStillLearnsOfARevocation(t *testing.T) {
+	s := newShell(t)
+	s.found(3)
+	for _, client := range []string{"stolen", "one", "two"} {
+		s.ok("issue client " + client + " -o " + client + ".toml --authority c/authority.toml")
+	}
+	s.copyFile("c/authority.toml", "old/authority.toml")
+	s.copyFile("c/acceptor-2/acceptor.toml", "old/acceptor.toml")
+	acceptors := s.serveThree()
+	s.eventually("status -p c/admin.toml", "3 of 3 acceptors are serving")
+	s.terminate(acceptors[2])
+	s.ok("revoke client/stolen --authority c/authority.toml", "saved by acceptors 0, 1")
+	s.terminate(acceptors[0])
+	s.terminate(acceptors[1])
+
+	s.copyFile("old/acceptor.toml", "c/acceptor-2/acceptor.toml") // its machine has its own
+	s.fails("revoke client/one --authority old/authority.toml", "run this again")
+	s.start("serve -p c/acceptor-2/acceptor.toml", nil)
+	s.eventually("credentials --json --authority old/authority.toml", `"in_use": true`)
+	s.fails("revoke client/two --authority old/authority.toml", "run this again")
+	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	s.start("serve -p c/acceptor-1/acceptor.toml", nil)
+	defer s.participate("c/services/yard.toml", nil)()
+	s.eventually("status -p c/admin.toml", "0, 1, 2")
+	if s.canCommit("stolen.toml") {
+		t.Error("the revoked credential client/stolen has committed a transaction")
+	}
+	s.shutOut("stolen.toml")
+
+	s.eventually("revoke client/two --authority c/authority.toml", "saved by acceptors 0, 1, 2")
+	s.shutOut("one.toml")
+}
+
 // Finishing a rotation drops the old CA's revoked keys from the list, so a later rotation must not bring that CA back.
 func TestARevocationOutlastsAReturnToAnEarlierCA(t *testing.T) {
 	s := newShell(t)

@@ -8,4 +8,4 @@
 
 **Tests.** `TestAnOldCopyOfTheAuthorityCannotUndoARevocation` and `TestARotationIsNotFinishedWithoutHearingFromAMajority` (`cmd/keelwright`).
 
-**Cost.** Two lists that have forked stay apart until the next `revoke` merges them. `rotate-ca --finish --force` needs a majority.
+**Cost.** Two lists that have forked stay apart until the next `revoke` merges them, though [both are obeyed](guard-12-a-forked-list-kept-a-revocation-out.md). `rotate-ca --finish --force` needs a majority.
