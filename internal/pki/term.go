@@ -29,3 +29,9 @@ func TermOf(cert *x509.Certificate) KeyID {
 	}
 	return ""
 }
+
+// SplitTerm parts a key from the term, if any, that is written straight after it.
+func SplitTerm(both string) (key, term KeyID) {
+	n := min(len(both), hex.EncodedLen(16))
+	return KeyID(both[:n]), KeyID(both[n:])
+}

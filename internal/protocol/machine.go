@@ -33,7 +33,7 @@ type Identity struct {
 
 	// A client's or participant's credential. Sessions that agree in both share one account.
 	Holder string // its role and name
-	Key    string // by which it can be revoked
+	Key    string // by which it can be revoked: its key, and then any term
 
 	LookupsOnly bool // a client that may address no service at all
 

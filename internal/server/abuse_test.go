@@ -13,13 +13,19 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // revoke has every acceptor save a list without a credential, over connections that are new.
 func (g *group) revoke(authority *config.Authority, p *config.Profile) {
 	g.Helper()
-	check(authority.Revoke(p.Credential().Key))
+	g.revokeID(authority, p.Credential().Key)
+}
+
+func (g *group) revokeID(authority *config.Authority, id pki.KeyID) {
+	g.Helper()
+	check(authority.Revoke(id))
 	operator := must(admin.NewClient(must(config.Load(g.Admin()))))
 	for _, answer := range operator.Trust(g.within(settleLimit), authority.Trust().Signed) {
 		if answer.View == nil {
@@ -81,6 +87,15 @@ func TestAFloodOfInventedIDsIsRationedAndNamed(t *testing.T) {
 
 // The list is kept for customs until the vessel's key has made its claim and been revoked.
 func TestARevokedKeysClaimToHaveSettledIsWithdrawn(t *testing.T) {
+	testAClaimIsWithdrawn(t, func(c pki.Credential) pki.KeyID { return c.Key })
+}
+
+// A copy of the authority that does not know the key revokes only its holder's term.
+func TestTheClaimOfAKeyWhoseTermHasEndedIsWithdrawn(t *testing.T) {
+	testAClaimIsWithdrawn(t, func(c pki.Credential) pki.KeyID { return c.Term })
+}
+
+func testAClaimIsWithdrawn(t *testing.T, revoked func(pki.Credential) pki.KeyID) {
 	t.Parallel()
 	g := found(t)
 	for i, m := range g.members {
@@ -109,7 +124,7 @@ func TestARevokedKeysClaimToHaveSettledIsWithdrawn(t *testing.T) {
 	claim := protocol.Settled{Below: []protocol.Epoch{{Series: submit.ID.Epoch.Series, Number: math.MaxUint32}}}
 	vessel.say(claim, submit) // the second is forbidden, which shows when the first has been heard
 	g.awaitRejected(0, "the submission", func(r admin.Rejections) bool { return r.Forbidden == 1 })
-	g.revoke(authority, stolen)
+	g.revokeID(authority, revoked(stolen.Credential()))
 	customs.say(claim)
 	g.await("the list to be kept for the vessel", keptFor("vessel"))
 }

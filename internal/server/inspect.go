@@ -8,6 +8,7 @@ import (
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/buildinfo"
 	"github.com/keelwright/keelwright/internal/node"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/printable"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
@@ -80,6 +81,8 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 		Reports: st.Rationed.Reports, Claims: st.Rationed.Claims, Calls: st.Rationed.Calls,
 	}
 	for _, o := range st.Offenders {
+		key, _ := pki.SplitTerm(o.Key)
+		o.Key = string(key)
 		out.Offenders = append(out.Offenders, admin.Offender(o))
 	}
 	for _, p := range st.Peers {

@@ -73,9 +73,11 @@ func (t *trustFile) follow(ctx context.Context) error {
 	}
 }
 
-func (s *server) revoked(key string) bool {
+// revoked takes a [protocol.Identity]'s Key.
+func (s *server) revoked(keyAndTerm string) bool {
 	trust, _ := s.keyring.Trust()
-	return trust.Revokes(pki.KeyID(key))
+	key, term := pki.SplitTerm(keyAndTerm)
+	return trust.Revokes(key) || trust.Revokes(term)
 }
 
 // Trust implements [admin.Source].
