@@ -209,6 +209,44 @@ func TestDamageIsReportedOrHarmless(t *testing.T) {
 	}
 }
 
+// The owner sets a damaged archive aside, since it may be the only copy.
+func TestAnOpenThatFindsDamageDeletesNoTable(t *testing.T) {
+	intact := vfs.NewCrashableMem()
+	_, err := fill(intact)
+	must(t, err)
+	names, err := intact.List(dir)
+	must(t, err)
+	check := func(what string, damage func(vfs.FS) error) {
+		fs := intact.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		must(t, damage(fs))
+		a, err := Open(fs, dir)
+		if err == nil {
+			must(t, a.Close())
+			return
+		}
+		if left, _ := fs.List(dir); slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") && !slices.Contains(left, name) }) {
+			t.Fatalf("%s: Open deleted tables, and then said: %v", what, err)
+		}
+	}
+	for _, name := range names {
+		path := intact.PathJoin(dir, name)
+		if strings.HasPrefix(name, "marker.") {
+			check("without "+name, func(fs vfs.FS) error { return fs.Remove(path) })
+		} else if strings.HasPrefix(name, "MANIFEST") {
+			info, err := intact.Stat(path)
+			must(t, err)
+			for at := int64(0); at < info.Size(); at += 7 {
+				check(fmt.Sprintf("byte %d of %s", at, name), func(fs vfs.FS) error {
+					f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+					must(t, err)
+					_, err = f.WriteAt([]byte{0xA5}, at)
+					return errors.Join(err, f.Close())
+				})
+			}
+		}
+	}
+}
+
 // A crash came between a flush and the renaming of the file that counts them. The next flush must
 // not take the same number, or its loss would not show.
 func TestALostFlushShowsAfterAnUncountedOne(t *testing.T) {

@@ -67,22 +67,21 @@ func (a *Archive) checkFlushes() error {
 		return err
 	}
 	return a.db.Use(func(*pebble.DB) error {
-		names, err := a.db.FS.List(a.dir)
-		if err != nil {
-			return err
-		}
-		for _, name := range names {
-			if suffix, ok := strings.CutPrefix(name, flushesPrefix); ok {
-				n, err := strconv.ParseUint(suffix, 10, 64)
-				if err != nil {
-					return err
-				}
-				a.named = max(a.named, n)
-			}
-		}
 		if a.flushes < a.named {
 			return fmt.Errorf("the database holds %d of its %d flushes", a.flushes, a.named)
 		}
 		return nil
 	})
+}
+
+// namedFlushes returns the count in the name of one of the archive's files, or 0.
+func namedFlushes(names []string) (named uint64) {
+	for _, name := range names {
+		if suffix, ok := strings.CutPrefix(name, flushesPrefix); ok {
+			if n, err := strconv.ParseUint(suffix, 10, 64); err == nil {
+				named = max(named, n)
+			}
+		}
+	}
+	return named
 }

@@ -112,14 +112,22 @@ func TestALogThatWritesTwiceSurvivesEveryFlippedByteOfABatch(t *testing.T) {
 		_, err := appendAndSync(l, 2)
 		must(t, err)
 	}
-	path := l.path(l.current().number)
-	data, err := readFile(fs, path, nil)
-	must(t, err)
-	for at, b := range data {
-		flipped := crash(fs)
-		overwrite(t, flipped, path, at, []byte{b ^ 1<<(at%8)})
-		if _, got, err := reopen(t, flipped); err != nil || got != (span{1, l.Last()}) {
-			t.Fatalf("byte %d: replayed %v of %d records: %v", at, got, l.Last(), err)
+	flipEach := func(when string) {
+		path := l.path(l.current().number)
+		data, err := readFile(fs, path, nil)
+		must(t, err)
+		for at, b := range data {
+			flipped := crash(fs)
+			overwrite(t, flipped, path, at, []byte{b ^ 1<<(at%8)})
+			if _, got, err := reopen(t, flipped); err != nil || got != (span{1, l.Last()}) {
+				t.Fatalf("%s, byte %d: replayed %v of %d records: %v", when, at, got, l.Last(), err)
+			}
 		}
 	}
+	flipEach("after a sync")
+
+	fs = crash(fs)
+	l, err := Open(fs, dir, l.opts, func(uint64, []byte) error { return nil })
+	must(t, err)
+	flipEach("after Open has copied the last batch")
 }
