@@ -59,7 +59,7 @@ func (o output) health(s admin.Status) {
 	}
 	o.gauge("disk_spare_bytes", "Free space beyond its reserve. Below zero, transactions that need this disk are refused.", spare)
 	o.gauge("missing_lists", "Lists that it has yet to copy, or to see closed after a restart.", float64(s.MissingLists))
-	o.gauge("open_epochs", "Epochs that it holds in memory.", float64(s.OpenEpochs))
+	o.gauge("open_epochs", "Epochs that have not closed, in memory or spilled.", float64(s.OpenEpochs))
 	o.gauge("clients", "Clients connected.", float64(s.Clients))
 	o.histogram("sync_seconds", "How long the log's syncs take.", s.Sync)
 	const busy = "Time that a thread has worked. The group is at its top rate when either works all the time."

@@ -132,3 +132,33 @@ func TestAClosingThatLosesAMemberDoesNotPinTheLog(t *testing.T) {
 		t.Errorf("the log is still kept from record %d, and had %d at the crash", keepFrom, written)
 	}
 }
+
+// docs/guides/sizing.md allows 0.5 GB for the log, which is about a minute of syncs.
+func TestLookupsThatWaitInManyEpochsDoNotPinTheLog(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, production)
+	g.crash(2)
+	m, client := g.members[0], g.client(0, "web")
+	const interval, allowed = 5 * time.Second, time.Minute
+	var ids []protocol.ID
+	var lengths []uint64 // of the log, at each checkpoint
+	for range 6 * time.Minute / interval {
+		for range interval / time.Second {
+			for _, opener := range g.members[:2] {
+				ids = append(ids, g.mint(opener.Status().Notice.Epoch, nil, "customs").ID) // which is not running
+			}
+			for _, id := range ids {
+				client.say(protocol.Ask{ID: id})
+			}
+			g.run(time.Second)
+		}
+		lengths = append(lengths, uint64(len(m.log)))
+		keepFrom := m.Checkpoint(g.now)
+		if n := len(lengths) - 1 - int(allowed/interval); n >= 0 && keepFrom < lengths[n] {
+			t.Fatalf("with %d epochs in memory, over %v of the log is kept", m.Status().OpenEpochs, allowed)
+		}
+	}
+	if open := m.Status().OpenEpochs; open < 200 {
+		t.Fatalf("lookups wait in only %d epochs, so this shows nothing", open)
+	}
+}
