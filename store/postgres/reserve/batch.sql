@@ -195,6 +195,11 @@ BEGIN
 		IF verdict <> 'done' THEN
 			RETURN;
 		END IF;
+		IF prepares <> '{}' THEN -- see undeclaredClaim
+			names := names || ARRAY(SELECT DISTINCT 'undeclared ' || split_part(k.name, '(', 1)
+				FROM keelwright_reserved r, unnest(r.effects) AS e (effect), jsonb_object_keys(e.effect) AS k (name)
+				WHERE r.batch > seen AND k.name LIKE 'claim %' AND k.name <> ALL (ARRAY[{{template "names" .Effects}}]));
+		END IF;
 	END IF;
 
 	lock_timeout := set_config('lock_timeout', lock_timeout, true);

@@ -30,6 +30,7 @@ type table struct {
 
 // A foreignKey says that the columns From refer to the columns To of a table, which is named by its root.
 type foreignKey struct {
+	Name     string
 	Table    string
 	From, To []string
 }
@@ -43,6 +44,7 @@ type column struct {
 	collate  string // a COLLATE clause, if the column takes some different texts to be equal
 	numeric  bool
 	temporal bool // it is a date or a time, or an array or a range of those
+	zoned    bool // it has only times with a zone
 	notNull  bool
 	filled   bool // it has a default
 	serial   bool // and that is different for each row
@@ -114,7 +116,7 @@ func describeTable(ctx context.Context, conn *pgx.Conn, name string) (*table, er
 		return nil, err
 	}
 
-	rows, _ = conn.Query(ctx, `SELECT `+rootOf("confrelid")+`,
+	rows, _ = conn.Query(ctx, `SELECT conname::text, `+rootOf("confrelid")+`,
 			ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = conrelid AND attnum = k) FROM unnest(conkey) AS k),
 			ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = confrelid AND attnum = k) FROM unnest(confkey) AS k)
 		FROM pg_constraint con WHERE conrelid = $1 AND contype = 'f'
@@ -140,8 +142,9 @@ func (c *column) findBase(ctx context.Context, conn *pgx.Conn) error {
 				UNION SELECT rngsubtype, false FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
 				UNION SELECT atttypid, false FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0) AS inner_type)
 		SELECT oid, format_type(oid, -1), oid::regtype = ANY ('{int2, int4, int8, numeric}'::regtype[]),
-			EXISTS (SELECT FROM within JOIN pg_type USING (oid) WHERE typcategory = 'D') AND NOT EXISTS (SELECT FROM within JOIN pg_type USING (oid) WHERE typcategory = 'S')
-		FROM within JOIN pg_type USING (oid) WHERE same AND typbasetype = 0`, c.oid).Scan(&c.oid, &c.baseType, &c.numeric, &c.temporal)
+			EXISTS (SELECT FROM within JOIN pg_type USING (oid) WHERE typcategory = 'D') AND NOT EXISTS (SELECT FROM within JOIN pg_type USING (oid) WHERE typcategory = 'S'),
+			NOT EXISTS (SELECT FROM within JOIN pg_type USING (oid) WHERE typtype IN ('b', 'e') AND typcategory <> 'A' AND typname NOT IN ('timestamptz', 'timetz'))
+		FROM within JOIN pg_type USING (oid) WHERE same AND typbasetype = 0`, c.oid).Scan(&c.oid, &c.baseType, &c.numeric, &c.temporal, &c.zoned)
 }
 
 // indexOn names an index in which a change to the column could make two rows collide, although they differ in the key.

@@ -25,6 +25,15 @@ const (
 func (a *arguments) decide(m *mirror, p *program, batch []*op, moveHorizon bool) {
 	a.seen, a.seenToken, a.token, a.locking, a.lockTimeout = m.seen, m.token, 0, false, p.lockTimeout
 	var names []string
+	need := func(effects []string) {
+		for _, name := range effects {
+			if !slices.Contains(names, name) {
+				names = append(names, name)
+				a.names.add([]byte(name))
+			}
+		}
+	}
+	need(m.undeclaredClaims(p))
 	highest := map[uint64]uint32{} // the epoch of the parts that end, for each series
 	for _, o := range batch {
 		o.answer, a.locking = &usual, a.locking || o.kind != listOp
@@ -45,12 +54,7 @@ func (a *arguments) decide(m *mirror, p *program, batch []*op, moveHorizon bool)
 			a.releases.addPart(o.part)
 		default:
 			uses, ends := a.decidePart(m, p, o)
-			for _, name := range uses {
-				if !slices.Contains(names, name) {
-					names = append(names, name)
-					a.names.add([]byte(name))
-				}
-			}
+			need(uses)
 			if epoch := o.part.Tx.Epoch(); ends {
 				highest[epoch.Series] = max(highest[epoch.Series], epoch.Number)
 			}

@@ -38,6 +38,7 @@ type effect struct {
 
 	References []reference // what may lead to a row that another part has claimed
 	Parents    []parent    // and to one that another part of the batch is only trying
+	Claims     []*effect   // all that a foreign key which is added later could lead to
 
 	Custom    *Custom
 	signature uint32 // of a custom effect; it is saved after the arguments of each use
@@ -61,11 +62,33 @@ func (e *effect) Scope() string {
 
 // Reshaped is a condition that holds if the table has gained an index or a trigger that the effect does not allow for.
 func (e *effect) Reshaped() string {
-	known := make([]string, len(e.table.shape))
-	for i, item := range e.table.shape {
-		known[i] = literal(item)
+	return fmt.Sprintf("NOT %s <@ %s", shapeOf(literal(e.table.sql)+"::regclass"), literals(e.table.shape))
+}
+
+// ForeignKeys are the names of those that the effect allows for.
+func (e *effect) ForeignKeys() (names []string) {
+	for _, key := range e.table.foreign {
+		names = append(names, key.Name)
 	}
-	return fmt.Sprintf("NOT %s <@ ARRAY[%s]::text[]", shapeOf(literal(e.table.sql)+"::regclass"), strings.Join(known, ", "))
+	return names
+}
+
+// Undeclared returns what [undeclaredClaim] does for each table in which the effect relies on a row.
+func (e *effect) Undeclared() (names []string) {
+	if e.Kind == "take" {
+		return []string{undeclaredClaim("claim " + e.table.name), undeclaredClaim("claim " + e.table.root)}
+	}
+	for _, key := range e.table.foreign {
+		names = append(names, undeclaredClaim("claim "+key.Table))
+	}
+	return names
+}
+
+// undeclaredClaim tells a batch that a part holds rows of a table by a declaration which only another release has, so
+// that it cannot be told which rows those are. It is given that claim's name. batch.sql makes the same from the news.
+func undeclaredClaim(name string) string {
+	table, _, _ := strings.Cut(name, "(")
+	return "undeclared " + table
 }
 
 // A customRun is one of a custom effect's statements. If Declined is set, the statement must find a row.

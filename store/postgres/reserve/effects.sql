@@ -214,8 +214,31 @@ equal. Two different values could share one, which would only cost a retry. A ke
 		FROM {{template "lock keys" .}} WHERE EXISTS (SELECT FROM keelwright_locks l WHERE l.key = w.key OFFSET 0)) AS r;
 {{end}}{{end}}
 
-{{/* The statement has locked the rows that it relies on, so none of them can be cancelled between it and this check. */}}
-{{define "references"}}{{range .References}}
+{{/*
+The statement has locked the rows that it relies on, so none of them can be cancelled between it and this check.
+A foreign key that was added after Open has no statement of its own, so its columns are compared as JSON.
+*/}}
+{{define "references"}}{{with .Undeclared}}
+	IF names && {{literals .}} THEN
+		RAISE lock_not_available USING MESSAGE = {{literal $.Label}} || ' may need a row that a replica with other declarations has claimed just now';
+	END IF;
+{{end}}{{range .Claims}}
+	FOR one IN SELECT con.conkey, con.confkey, con.conrelid, con.confrelid FROM pg_constraint con
+		WHERE con.conrelid = {{literal $.Table}}::regclass AND con.contype = 'f' AND con.conname <> ALL ({{literals $.ForeignKeys}})
+		AND con.confrelid = {{literal .Table}}::regclass
+	LOOP
+		IF EXISTS (WITH w AS MATERIALIZED (SELECT uses.part, {{template "key" .}} FROM {{template "held uses" .}}),
+			pairs AS MATERIALIZED (SELECT f.attname::text AS ours, t.attname::text AS theirs FROM unnest(one.conkey, one.confkey) AS k (f, t)
+				JOIN pg_attribute f ON f.attrelid = one.conrelid AND f.attnum = k.f JOIN pg_attribute t ON t.attrelid = one.confrelid AND t.attnum = k.t),
+			theirs AS MATERIALIZED (SELECT w.part, (SELECT jsonb_object_agg(pairs.ours, to_jsonb(t.*) -> pairs.theirs) FROM pairs) AS fields
+				FROM w JOIN {{.Rows}} t ON {{template "matches" .}}),
+			ours AS MATERIALIZED (SELECT uses.part, (SELECT to_jsonb(v.*) FROM (SELECT {{range $i, $v := $.Values}}{{if $i}}, {{end}}{{.Stored}} AS {{.Column}}{{end}}) AS v) AS fields
+				FROM {{template "uses" $}})
+			SELECT FROM theirs JOIN ours ON ours.part <> theirs.part AND ours.fields @> theirs.fields) THEN
+			RAISE lock_not_available USING MESSAGE = {{literal $.Label}} || ' needs a row of ' || {{literal .Label}} || ' that is held by another just now';
+		END IF;
+	END LOOP;
+{{end}}{{range .References}}
 	IF EXISTS (WITH w AS MATERIALIZED (SELECT uses.part, {{template "key" .Claim}} FROM {{template "held uses" .Claim}}),
 		ours AS MATERIALIZED (SELECT uses.part{{range $i, $v := .Values}}, {{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" $}})
 		SELECT FROM w JOIN {{.Claim.Rows}} t ON {{template "matches" .Claim}}

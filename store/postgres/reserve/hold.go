@@ -169,12 +169,30 @@ func appendValue(out []byte, c column, value any) ([]byte, error) {
 	return appendText(out, c, string(text))
 }
 
-// relativeTime finds the words that PostgreSQL reads as a different time whenever it reads them.
-var relativeTime = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
+// An outcome reads its part's values again, later and perhaps in a session with other settings.
+var (
+	relativeTime = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
+	yearNotFirst = regexp.MustCompile(`(^|[^\d:.+-])\d\d?[-/. ]\d\d?[-/. ]\d`) // DateStyle decides which is the month
+	timeWithZone = regexp.MustCompile(`(?i)(\d{4,}-\d\d?-\d\d?[ T])?\d\d?:[\d:.]+ ?(z\b|utc\b|[+-]\d[\d:]*|[a-z]+/[\w/+-]+)`)
+)
+
+func checkTime(c column, text string) error {
+	switch {
+	case relativeTime.MatchString(text):
+		return fmt.Errorf("%q would mean another time when the outcome is applied, so give the time itself", text)
+	case c.zoned && strings.ContainsAny(timeWithZone.ReplaceAllString(text, ""), "0123456789"):
+		return fmt.Errorf("%q may mean another time when the outcome is applied, so give it with its zone, as in 2030-01-02 15:04+01", text)
+	case yearNotFirst.MatchString(text):
+		return fmt.Errorf("%q may mean another day when the outcome is applied, so give the year first, as in 2030-01-02", text)
+	}
+	return nil
+}
 
 func appendText(out []byte, c column, text string) ([]byte, error) {
-	if c.temporal && relativeTime.MatchString(text) {
-		return nil, fmt.Errorf("%q would mean another time when the outcome is applied, so give the time itself", text)
+	if c.temporal {
+		if err := checkTime(c, text); err != nil {
+			return nil, err
+		}
 	}
 	if !validText(text) {
 		return nil, errors.New("it is not valid UTF-8, or has a zero byte")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/keelwright/keelwright"
 )
@@ -17,6 +18,7 @@ type mirror struct {
 	entries     int64 // a count of the rows and parts that it has taken in
 
 	held     map[keelwright.Part]*reservation
+	claims   map[keelwright.Part][]string           // of held parts from the log, those that the program may lack; nil until that is known
 	fence    map[keelwright.Epoch]map[fenceKey]bool // true for a commit, and false for a veto
 	floors   map[uint64]uint32                      // by series
 	services map[string]uint32                      // numbered, so that the garbage collector need not scan the fence
@@ -39,8 +41,8 @@ type reservation struct {
 }
 
 func newMirror() *mirror {
-	return &mirror{behind: true, held: map[keelwright.Part]*reservation{}, fence: map[keelwright.Epoch]map[fenceKey]bool{},
-		floors: map[uint64]uint32{}, services: map[string]uint32{}}
+	return &mirror{behind: true, held: map[keelwright.Part]*reservation{}, claims: map[keelwright.Part][]string{},
+		fence: map[keelwright.Epoch]map[fenceKey]bool{}, floors: map[uint64]uint32{}, services: map[string]uint32{}}
 }
 
 // The mirror's answers, which are never changed.
@@ -118,6 +120,29 @@ func (m *mirror) forget(floors []keelwright.Epoch) {
 			delete(m.fence, epoch)
 		}
 	}
+}
+
+// undeclaredClaims returns what [undeclaredClaim] does for each claim of a held part that the program lacks.
+func (m *mirror) undeclaredClaims(p *program) (all []string) {
+	for part, names := range m.claims {
+		r := m.held[part]
+		if r != nil && names == nil {
+			var uses map[string]json.RawMessage
+			_ = json.Unmarshal(r.effects, &uses) // the server wrote it, and check reports any error
+			for name := range uses {
+				if strings.HasPrefix(name, "claim ") && p.named[name] == nil {
+					names = append(names, undeclaredClaim(name))
+				}
+			}
+			m.claims[part] = names
+		}
+		if r == nil || names == nil {
+			delete(m.claims, part)
+		} else {
+			all = append(all, names...)
+		}
+	}
+	return all
 }
 
 // appendDetails joins a register, whose strings have no zero byte, and a roster.

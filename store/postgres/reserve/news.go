@@ -46,6 +46,9 @@ func (m *mirror) follow(news []byte) error {
 			for i, key := range parts {
 				// The effects begin with jsonb's version. Copies keep one held part from pinning the whole answer.
 				m.hold(sqlstore.Part(key), &reservation{details: bytes.Clone(details[i]), effects: bytes.Clone(effects[i][1:])}, batch)
+				if bytes.Contains(effects[i], []byte(`"claim `)) {
+					m.claims[sqlstore.Part(key)] = nil
+				}
 			}
 		case 'e':
 			for _, committed := range []bool{true, false} {

@@ -139,7 +139,7 @@ func render(data templateData) (string, error) {
 		}
 		return fmt.Sprintf("\nIF %s = ANY (names) THEN%sEND IF;", literal(e.Name), &body), nil
 	}
-	t.Funcs(template.FuncMap{"statements": statements, "literal": literal, "position": func(i int) int { return i + 1 }})
+	t.Funcs(template.FuncMap{"statements": statements, "literal": literal, "literals": literals, "position": func(i int) int { return i + 1 }})
 	if _, err := t.ParseFS(sqlFiles, "*.sql"); err != nil {
 		return "", err
 	}
@@ -149,5 +149,13 @@ func render(data templateData) (string, error) {
 }
 
 var escaper = strings.NewReplacer(`\`, `\\`, `'`, `''`)
+
+func literals(texts []string) string {
+	quoted := make([]string, len(texts))
+	for i, text := range texts {
+		quoted[i] = literal(text)
+	}
+	return "ARRAY[" + strings.Join(quoted, ", ") + "]::text[]"
+}
 
 func literal(s string) string { return "E'" + escaper.Replace(s) + "'" }

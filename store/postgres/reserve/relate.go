@@ -48,6 +48,9 @@ func (e *effect) relateTo(adder *effect) {
 		e.Contested = true
 		e.Doubtful = e.Doubtful || e.Kind == "claim" && e.table.rewrites || !slices.EqualFunc(e.Locks, adder.Locks, sameColumns)
 	}
+	if adder.Kind == "claim" {
+		e.Claims = append(e.Claims, adder)
+	}
 	for _, key := range e.table.foreign {
 		if key.Table != adder.table.root {
 			continue

@@ -3,7 +3,12 @@ package reserve_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
@@ -218,4 +223,116 @@ func TestAClaimThatCouldNotBeConfirmedGetsNoVote(t *testing.T) {
 	h.replica()
 	h.Do(`CREATE UNIQUE INDEX one_each ON berths (vessel) WHERE confirmed`)
 	h.want(reserve.Migrate(t.Context(), h.DSN, berths), errFailed, "one_each depends on confirmed")
+}
+
+// A server's time zone and order of dates can change while a part is held, and replicas can differ in them.
+func TestAnOutcomeReadsATimeAsItsReservationDid(t *testing.T) {
+	for _, c := range []struct{ kind, committed, aborted, setting string }{
+		{"timestamptz", "2030-01-02 09:00Z", "2030-01-02 10:00", "timezone = 'Europe/Oslo'"},
+		{"tstzrange", "[2030-01-02 09:00Z,2030-01-03 09:00Z)", "[2030-01-02 09:00Z,2030-01-03 10:00)", "timezone = 'Europe/Oslo'"},
+		{"date", "2030-02-01", "01/02/2030", "datestyle = 'ISO, DMY'"},
+	} {
+		t.Run(c.kind, func(t *testing.T) {
+			h := newHarbor(t)
+			configure := func(settings string) {
+				h.Do(fmt.Sprintf(`DO $$ BEGIN EXECUTE format($q$ALTER DATABASE %%I SET %s$q$, current_database()); END $$`, settings))
+			}
+			configure("timezone = 'UTC'")
+			configure("datestyle = 'ISO, MDY'")
+			h.Do(fmt.Sprintf(`CREATE TABLE visits (at %s PRIMARY KEY)`, c.kind))
+			visits := &reserve.Unique{Table: "visits", Key: []string{"at"}}
+			claim := func(hold *reserve.Hold, at string) { hold.Claim(visits, at) }
+			h.serve(claim, visits)
+			h.ok(h.send(1, c.committed), h.commit(1))
+			if h.send(2, c.aborted) == nil {
+				configure(c.setting)
+				h.serve(claim, visits)
+				h.ok(h.abort(2))
+			}
+			h.wantNumber(fmt.Sprintf(`SELECT count(*) FROM visits WHERE at = '%s'`, c.committed), 1)
+			h.wantNumber(`SELECT count(*) FROM visits`, 1)
+		})
+	}
+}
+
+func TestTimesThatMeanTheSameEverywhereGetAVote(t *testing.T) {
+	h := newHarbor(t)
+	at := time.Date(2030, 1, 2, 10, 0, 0, 500_000, time.FixedZone("", 5*3600+1800))
+	n := 0
+	for kind, values := range map[string][]any{
+		"timestamptz":   {at, at.AddDate(-3000, 0, 0), "2030-01-02T10:00:00.5+05:30", "2030-01-02 10:00 -0800", "2030-01-02 10:00 UTC", "2030-01-02 10:00 America/Port-au-Prince", "infinity"},
+		"timestamptz[]": {[]time.Time{at, at}, "{}"},
+		"tstzrange":     {pgtype.Range[time.Time]{Lower: at, LowerType: pgtype.Inclusive, UpperType: pgtype.Unbounded, Valid: true}, "empty"},
+		"timetz":        {"10:00:00.5-02"},
+		"timestamp":     {at, "2030-01-02 10:00:00.25"},
+		"date":          {at, "2030-1-2", "2030/01/02", "2 Jan 2030", "20300102"},
+	} {
+		table := fmt.Sprint("times", n)
+		h.Do(fmt.Sprintf(`CREATE TABLE %s (at %s)`, table, kind))
+		rows := &reserve.Rows{Table: table, Columns: []string{"at"}}
+		var value any
+		h.serve(func(hold *reserve.Hold, _ string) { hold.Insert(rows, value) }, rows)
+		for _, value = range values {
+			n++
+			h.ok(h.send(n, ""), h.commit(n))
+		}
+	}
+}
+
+// A release begins to claim rows, while a replica of the one before it still runs.
+func TestNoPartRestsOnARowThatAnotherReleaseHasClaimed(t *testing.T) {
+	voyages := &reserve.Unique{Table: "voyages", Key: []string{"id"}, Columns: []string{"free"}}
+	free := &reserve.Counter{Table: "voyages", Column: "free", Key: []string{"id"}}
+	calls := &reserve.Unique{Table: "calls", Key: []string{"voyage"}}
+	cargo := &reserve.Rows{Table: "cargo", Columns: []string{"voyage"}}
+	for name, use := range map[string]func(*reserve.Hold, string){
+		"Take":   func(hold *reserve.Hold, _ string) { hold.Take(free, 4, 1) },
+		"Claim":  func(hold *reserve.Hold, _ string) { hold.Claim(calls, 1) },
+		"Insert": func(hold *reserve.Hold, _ string) { hold.Insert(cargo, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarbor(t)
+			h.Do(`CREATE TABLE voyages (id int PRIMARY KEY, free int)`,
+				`CREATE TABLE calls (voyage int PRIMARY KEY REFERENCES voyages ON DELETE CASCADE)`, `CREATE TABLE cargo (voyage int REFERENCES voyages)`)
+			h.serve(use, free, calls, cargo)
+			older := h.store
+			h.serve(func(hold *reserve.Hold, _ string) { hold.Claim(voyages, 1, 10) }, voyages, free, calls, cargo)
+			newer := h.store
+			h.ok(h.send(1, ""))
+
+			h.store = older
+			h.want(h.send(2, ""), conflict, "has claimed") // this batch brings the news
+			h.want(h.send(2, ""), conflict, "has claimed")
+			h.ok(newer.Commit(t.Context(), part(1)))
+			_, err := older.Held(t.Context())
+			h.ok(err, h.send(2, ""), h.commit(2))
+		})
+	}
+}
+
+func TestAForeignKeyThatIsAddedWhileTheStoreRunsDoesNotLeadToAHeldRow(t *testing.T) {
+	voyages := &reserve.Unique{Table: "voyages", Key: []string{"line", "id"}}
+	calls := &reserve.Unique{Table: "calls", Key: []string{"voyage", "line"}}
+	cargo := &reserve.Rows{Table: "cargo", Columns: []string{"voyage", "line"}}
+	for table, refer := range map[string]func(*reserve.Hold, string){
+		"calls": func(hold *reserve.Hold, id string) { hold.Claim(calls, id, "north") },
+		"cargo": func(hold *reserve.Hold, id string) { hold.Insert(cargo, id, "north") },
+	} {
+		t.Run(table, func(t *testing.T) {
+			h := newHarbor(t)
+			h.Do(`CREATE TABLE voyages (id bigint, line text, PRIMARY KEY (id, line))`,
+				`CREATE TABLE calls (line text, voyage int, PRIMARY KEY (voyage, line))`, `CREATE TABLE cargo (line text, voyage int)`)
+			h.serve(func(hold *reserve.Hold, payload string) {
+				claimed, referred, _ := strings.Cut(payload, " ")
+				if hold.Claim(voyages, "north", claimed); referred != "" {
+					refer(hold, referred)
+				}
+			}, voyages, calls, cargo)
+			h.Do(`ALTER TABLE ` + table + ` ADD FOREIGN KEY (voyage, line) REFERENCES voyages ON DELETE CASCADE`)
+			h.ok(h.send(1, "1"), h.send(3, "3 3")) // a part may refer to its own row
+			h.want(h.send(2, "2 1"), conflict, "held by another")
+			h.ok(h.commit(1), h.send(2, "2 1"), h.commit(2), h.commit(3))
+			h.wantNumber(`SELECT count(*) FROM `+table, 2)
+		})
+	}
 }
