@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -65,6 +66,16 @@ func TestLocksAreReleasedInTimeBesideALongSnapshot(t *testing.T) {
 	if *snapshotAge == 0 {
 		t.Skip("it takes minutes: run it with -snapshot 2m")
 	}
+	bookBesideASnapshot(t, *snapshotAge, 0)
+}
+
+// Nothing bounds the versions that a snapshot keeps. To save hours, the hottest row is given them at the start.
+func TestLocksAreReleasedInTimeThoughARowHasManyVersions(t *testing.T) {
+	knownbug.MayFail(t, "record-6")
+	bookBesideASnapshot(t, 10*time.Second, 2_000_000)
+}
+
+func bookBesideASnapshot(t *testing.T, duration time.Duration, versions int) {
 	const p4, perMillisecond, mostAtOnce, vessels = 5 * time.Second, 5, 4096, 1000
 	h := newHarbor(t)
 	h.Do(fmt.Sprintf(`INSERT INTO vessels SELECT n, 1e9 FROM generate_series(0, %d) AS n`, vessels))
@@ -74,14 +85,19 @@ func TestLocksAreReleasedInTimeBesideALongSnapshot(t *testing.T) {
 	dump, err := h.BeginTx(t.Context(), &sql.TxOptions{Isolation: sql.LevelRepeatableRead})
 	h.ok(err)
 	defer dump.Rollback()
-	_, err = dump.Exec(booked)
+	_, err = dump.Exec(`SELECT`)
 	h.ok(err)
+	if versions > 0 { // deleted rows with its key cost a lookup the same, and are quick to make while there is no index
+		h.Do(`ALTER TABLE vessels DROP CONSTRAINT vessels_pkey CASCADE`,
+			fmt.Sprintf(`INSERT INTO vessels SELECT 0, -1 FROM generate_series(1, %d)`, versions), `DELETE FROM vessels WHERE free < 0`,
+			`UPDATE vessels SET free = free WHERE name = '0'`, `ALTER TABLE vessels ADD PRIMARY KEY (name)`, `ALTER TABLE bookings ADD FOREIGN KEY (vessel) REFERENCES vessels`)
+	}
 
 	var bookings sync.WaitGroup
 	var inProgress, told atomic.Int64
 	skewed := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, vessels)
 	began, report := time.Now(), time.Tick(30*time.Second)
-	for n := 0; time.Since(began) < *snapshotAge; n++ {
+	for n := 0; time.Since(began) < duration; n++ {
 		select {
 		case <-report:
 			store.mu.Lock()
