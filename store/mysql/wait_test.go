@@ -87,3 +87,30 @@ func TestAStepWaitsForLessThanASecond(t *testing.T) {
 	sqltest.Check(t, errors.Join(holder.Commit(ctx, held.Part), <-result))
 	db.WantTotal(3)
 }
+
+// An INSERT ... SELECT locks the table's counter while it runs. The server reports a wait for that with another error.
+func TestAWaitForATablesCounterIsAConflict(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	db.Do(`CREATE TABLE invoices (number INT AUTO_INCREMENT PRIMARY KEY, n INT)`, `INSERT INTO counts VALUES ('a', 1), ('b', 1)`)
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+		_, err := tx.ExecContext(ctx, `INSERT INTO invoices (n) VALUES (1)`)
+		return err
+	})
+	holder, err := db.BeginTx(ctx, nil)
+	sqltest.Check(t, err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`UPDATE counts SET n = 2 WHERE k = 'b'`)
+	sqltest.Check(t, err)
+	imported := sqltest.Go(func() error {
+		_, err := db.Exec(`INSERT INTO invoices (n) SELECT n FROM counts`)
+		return err
+	})
+	sqltest.Eventually(t, "the import has begun", func() bool {
+		return db.Number(`SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Innodb_row_lock_current_waits'`) > 0
+	})
+	req := sqltest.Request(1, "k")
+	if err := store.Prepare(ctx, req); !errors.Is(err, keelwright.ErrConflict) {
+		t.Errorf("Prepare = %v, want a conflict", err)
+	}
+	sqltest.Check(t, errors.Join(holder.Rollback(), <-imported, store.Prepare(ctx, req), store.Abort(ctx, req.Part)))
+}

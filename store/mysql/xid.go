@@ -24,15 +24,20 @@ const (
 	unknownXID       = 1397 // XAER_NOTA
 	wrongXAState     = 1399 // XAER_RMFAIL
 	duplicateXID     = 1440 // XAER_DUPID
+	autoIncrement    = 1467
 	statementTimeout = 1969
 	lockNowait       = 3572
 )
 
 func number(err error) uint16 {
-	if e, ok := errors.AsType[*mysql.MySQLError](err); ok {
+	switch e, ok := errors.AsType[*mysql.MySQLError](err); {
+	case !ok:
+		return 0
+	case e.Number == autoIncrement: // is how the server reports a time-out on the lock of a table's counter
+		return lockWaitTimeout
+	default:
 		return e.Number
 	}
-	return 0
 }
 
 // The formats of our XA transactions' names.
