@@ -240,6 +240,32 @@ func TestOneNameHasOneStore(t *testing.T) {
 			c.heal()
 			return stopped && chosen.speaks()
 		},
+		"a store that first asks while the oldest group retires is served": func(c *contest) bool {
+			c = newContest(c.Uint64(), 2)
+			retiring := protocol.Layout{Groups: slices.Clone(c.layout.Groups[:1])}
+			retiring.Groups[0].Stage, retiring.Groups[0].Successor = protocol.Retiring, 1
+			for _, a := range c.acceptors[:3] {
+				a.Machine.(*acceptor.Acceptor).Amend(0, retiring, func(protocol.Layout) {})
+			}
+			store := c.serve(1, 0)
+			c.settle(c.stores, c.acceptors)
+			c.heal()
+			return store.speaks()
+		},
+		"a new group that has not yet heard from the old one gives no name away": func(c *contest) bool {
+			c = newContest(c.Uint64(), 2)
+			right := c.serve(1, 0)
+			c.settle(c.stores, c.acceptors[:3])
+			c.layout.Groups = []protocol.Group{{ID: 1, Hosts: make([]protocol.Host, 3)}}
+			for _, a := range c.acceptors[3:] {
+				a.synced = 0
+				c.restart(a)
+			}
+			wrong := c.serve(2, 0)
+			c.settle(c.stores[1:], c.acceptors[3:])
+			c.heal()
+			return !c.served[2] && wrong.refused && right.speaks()
+		},
 		"a credential cannot use up the generations": func(c *contest) bool {
 			c.serve(2, 1<<64-1)
 			c.heal()

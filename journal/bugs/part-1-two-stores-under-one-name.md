@@ -6,7 +6,7 @@
 
 **Fix.** `Store` has a new method, `Identity`, and the acceptors save which store has each name (`internal/protocol/binding.go`). An acceptor offers a name to the first store that claims it. A participant does no work until a majority has named its store, and then confirms that. What is confirmed replaces any offer, and spreads to every acceptor. So the wrong store cannot win while the right one is stopped, or through a restart or an empty disk. It stops with `ErrWrongStore`. An operator replaces a store by raising `KEELWRIGHT_STORE_GENERATION`. The identity is read again every five seconds, in case the data is exchanged under a running process.
 
-**Tests.** `keelwrighttest/one_store_test.go` has the cases that showed it, and the replacement. `TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase` is in both SQL stores. `TestOneNameHasOneStore` (`internal/protocol`) runs real acceptors and participants in 3,000 random schedules, and catches four planted bugs. The conformance suite checks each store's identity. The model and the simulator do not cover this.
+**Tests.** `keelwrighttest/one_store_test.go` has the cases that showed it, and the replacement. `TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase` is in both SQL stores. `TestOneNameHasOneStore` (`internal/protocol`) runs real acceptors and participants in 3,000 random schedules, and catches four planted bugs. The conformance suite checks each store's identity. `TestSeedsWithRivalStores` runs it in the simulator, which found [part-8](part-8-a-first-claim-was-never-answered.md). The model does not cover it.
 
 **Cost.**
 - Three new messages, one of them a record of the log. A store of your own needs the method, and a service behind the agent needs `/identity`. The SQL stores keep it in `keelwright_floor`, with no change of schema.

@@ -57,6 +57,12 @@ var basicBugs = []bug{
 	{"every-group-offers", "Two groups can each give a name to a different store.", []edit{
 		{protocol, "m.Confirmed || bd.makesOffers()", "true"},
 	}},
+	{"joining-group-offers", "A group that has heard of no other gives names away.", []edit{
+		{protocol, "len(bd.layout.Groups) == 0 || i >= 0 &&", "i < 0 ||"},
+	}},
+	{"claims-not-reconsidered", "A claim that came before it was a group's turn to offer is never answered.", []edit{
+		{protocol, "gs.binder.reconsider()", ""},
+	}},
 
 	// Closing and expiry.
 	{"seal-ignored", "A promise to a closer does not bind an epoch's transactions.", []edit{

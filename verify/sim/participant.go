@@ -33,6 +33,9 @@ func (p *participant) start() {
 	p.machine.OnInDoubt = func(part protocol.Part) { p.w.onInDoubt(p.store, part) }
 	if p.w.steps == 0 {
 		p.begin(n, p.machine, p.w.youngestInProfile())
+		if p.w.claims {
+			p.claim()
+		}
 		return
 	}
 	p.begin(n, p.startHosting(n), p.w.youngestInProfile())

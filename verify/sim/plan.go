@@ -49,6 +49,8 @@ type plan struct {
 	contentious bool // see contention.go
 	manyWipes   bool // any number of disks are wiped, whether or not the last has caught up
 	restores    bool // no acceptor's disk is harmed, and one store is; see restores.go
+	claims      bool // stores must be given their names; see rivals.go
+	rivals      bool // and another store wants them
 	drains      bool // all state must drain at the end
 }
 

@@ -13,7 +13,8 @@
 // Every promise is checked throughout: P1 to P3 against the records that really reached the disks
 // (oracle.go), and P4 against the faults in force (waits.go, talk.go). Seeds from
 // [FirstStepsSeed] on add steps, results and keys (steps.go). Those from [FirstRestoreSeed] on
-// harm a store in place of the acceptors' disks (restores.go).
+// harm a store in place of the acceptors' disks (restores.go), and those from [FirstRivalSeed] on
+// have a second store ask for a name (rivals.go).
 package sim
 
 import (

@@ -32,6 +32,7 @@ type world struct {
 	clients   []*client
 	services  []string
 	backups   []backup // of the first store
+	rival     *rival
 
 	network
 	oracle
@@ -68,7 +69,9 @@ func (g *group) majority() int { return len(g.members)/2 + 1 }
 // newWorld draws a plan and builds it. A test may adjust the plan first.
 func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, oracle: newOracle()}
-	if w.plan = drawPlan(w.dice); seed >= FirstRestoreSeed {
+	if w.plan = drawPlan(w.dice); seed >= FirstRivalSeed {
+		w.withClaims(w.dice)
+	} else if seed >= FirstRestoreSeed {
 		w.withRestores()
 	} else if seed >= FirstStepsSeed {
 		w.stepsPlan = drawStepsPlan(w.dice)
@@ -81,6 +84,9 @@ func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 		w.addStore()
 	}
 	w.addHostiles()
+	if w.rivals {
+		w.addRival()
+	}
 	for range w.groupCount {
 		w.addGroup()
 	}

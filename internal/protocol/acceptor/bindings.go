@@ -33,6 +33,20 @@ func (bd *binder) onClaim(s *session, m protocol.Claim) {
 		return
 	}
 	s.claim = m
+	bd.consider(s)
+}
+
+// reconsider follows a change of the layout, which may have made it our turn to offer. A claim is not repeated.
+func (bd *binder) reconsider() {
+	for _, s := range bd.peers.subscribers {
+		if s.claim != (protocol.Claim{}) && !s.claim.Confirmed {
+			bd.consider(s)
+		}
+	}
+}
+
+func (bd *binder) consider(s *session) {
+	m := s.claim
 	news, free := make([]protocol.Binding, len(s.Services)), m.Confirmed || bd.makesOffers()
 	for i, name := range s.Services {
 		news[i] = protocol.Binding{Service: name, Generation: m.Generation, Store: m.Store, Confirmed: m.Confirmed}
@@ -48,9 +62,10 @@ func (bd *binder) onClaim(s *session, m protocol.Claim) {
 }
 
 // makesOffers is true in the oldest active group alone. Otherwise two groups could each give a name to a different store.
+// A group that is still joining may not even have heard of the names that are taken.
 func (bd *binder) makesOffers() bool {
 	i := slices.IndexFunc(bd.layout.Groups, func(g protocol.Group) bool { return g.Stage == protocol.Active })
-	return i < 0 || bd.layout.Groups[i].ID == bd.cfg.Group
+	return len(bd.layout.Groups) == 0 || i >= 0 && bd.layout.Groups[i].ID == bd.cfg.Group
 }
 
 // learn merges bindings into ours, and returns those that have changed.

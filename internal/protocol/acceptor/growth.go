@@ -12,8 +12,9 @@ import (
 // groups keeps the layout up to date, and our sessions with acceptors that are not members.
 type groups struct {
 	*env
-	log   *durableLog
-	peers *peers
+	log    *durableLog
+	peers  *peers
+	binder *binder
 
 	outsiders []*session // members of other groups, and machines that have been replaced
 }
@@ -64,6 +65,7 @@ func (gs *groups) onLayout(theirs protocol.Layout) {
 	for _, s := range slices.Concat(gs.outsiders, gs.peers.subscribers) {
 		gs.net.Send(s.peer, gs.layout)
 	}
+	gs.binder.reconsider()
 }
 
 func (gs *groups) evict(m *member) {
