@@ -266,3 +266,38 @@ func TestAStoreThatIsExchangedWhileItIsServedStops(t *testing.T) {
 		t.Errorf("Wait returned %v", err)
 	}
 }
+
+// A crowded store can give its identity only once, as when that takes a connection and its database has no more.
+type crowded struct {
+	*embedded.DB
+	asked *atomic.Int32
+}
+
+func (s crowded) Identity(ctx context.Context, fresh uint64) (uint64, error) {
+	if s.asked.Add(1) > 1 {
+		return 0, errors.New("too many clients already")
+	}
+	return s.DB.Identity(ctx, fresh)
+}
+
+func TestADeadReplicasPartIsReleasedThoughTheIdentityCannotBeReadAgain(t *testing.T) {
+	t.Parallel()
+	cluster, store, ctx := keelwrighttest.New(t), crowded{openVessel(t), new(atomic.Int32)}, patiently(t)
+	cluster.Serve(store, "vessel")
+	for store.asked.Load() < 2 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	tx, err := cluster.Client().Begin(ctx, keelwright.Op{Service: "vessel"})
+	if err == nil {
+		err = store.Prepare(ctx, keelwright.Request{Part: keelwright.Part{Tx: tx.ID(), Service: "vessel"}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if held, err := store.Held(ctx); err == nil && len(held) == 0 {
+			return
+		}
+	}
+	t.Error("the part is still held")
+}
