@@ -25,7 +25,7 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 	c.conn.Retries.Earn()
 	avoid := sdk.NoGroup
 	for try := uint8(0); ; try++ {
-		t, err := c.begin(ctx, own, try, avoid)
+		t, err := c.begin(ctx, protocol.Submit{Ops: own, Retries: try}, false, avoid)
 		if err != nil {
 			return ID{}, err
 		}

@@ -24,6 +24,10 @@ func (id ID) Epoch() Epoch {
 	return Epoch{binary.BigEndian.Uint64(id[:8]), binary.BigEndian.Uint32(id[8:12])}
 }
 
+// hasResults reports whether each of the transaction's services keeps a result. Its client chose the last bit of the
+// hash to say so, since a service that has dropped a result cannot tell that it ever had one.
+func (id ID) hasResults() bool { return id[23]&1 != 0 }
+
 // String formats the ID as series-number-digest, in hexadecimal.
 func (id ID) String() string {
 	return fmt.Sprintf("%x-%x-%x", id[:8], id[8:12], id[12:])

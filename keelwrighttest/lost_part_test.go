@@ -3,6 +3,7 @@ package keelwrighttest_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -12,15 +13,21 @@ import (
 )
 
 // awaitAfterARestart commits a transaction, restarts its service on what restore returns, and asks whether that has applied its part.
-func awaitAfterARestart(t *testing.T, restore func(live, backup *embedded.DB, id keelwright.ID) *embedded.DB) error {
+func awaitAfterARestart(t *testing.T, results bool, restore func(live, backup *embedded.DB, id keelwright.ID) *embedded.DB) error {
 	cluster, live, backup := keelwrighttest.New(t), openVessel(t), openVessel(t)
 	for _, db := range []*embedded.DB{live, backup} { // so the backup is what the store was at first
 		if _, err := db.Identity(t.Context(), 1); err != nil {
 			t.Fatal(err)
 		}
 	}
-	stop := cluster.Serve(live, "vessel")
-	result, err := cluster.Client().Exec(patiently(t), []keelwright.Op{{Service: "vessel"}}, keelwright.ReadYourWrites())
+	stop, op := cluster.Serve(live, "vessel"), keelwright.Op{Service: "vessel"}
+	var result keelwright.Result
+	var err error
+	if results {
+		result, err = cluster.Client().Exec(patiently(t), []keelwright.Op{op}, keelwright.ReadYourWrites())
+	} else if result.ID, err = cluster.Client().Commit(patiently(t), op); err == nil {
+		_, err = cluster.Client().Await(patiently(t), result.ID, "vessel")
+	}
 	if stop(); err != nil {
 		t.Fatal(err)
 	}
@@ -31,25 +38,102 @@ func awaitAfterARestart(t *testing.T, restore func(live, backup *embedded.DB, id
 
 func TestARestoredStoreDoesNotConfirmAPartThatItHasLost(t *testing.T) {
 	t.Parallel()
-	if err := awaitAfterARestart(t, func(live, _ *embedded.DB, _ keelwright.ID) *embedded.DB { return live }); err != nil {
-		t.Errorf("the store is whole, and Await returned %v", err)
+	whole := func(live, _ *embedded.DB, _ keelwright.ID) *embedded.DB { return live }
+	restored := func(_, backup *embedded.DB, _ keelwright.ID) *embedded.DB { return backup }
+	pastItsFloor := func(_, backup *embedded.DB, id keelwright.ID) *embedded.DB {
+		floor := id.Epoch()
+		floor.Number++
+		if err := backup.Forget(t.Context(), []keelwright.Epoch{floor}); err != nil {
+			t.Error(err)
+		}
+		return backup
 	}
 	wantUnapplied := func(t *testing.T, err error) {
 		if _, ok := errors.AsType[*keelwright.UnappliedError](err); !ok || errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("the store has lost the part, and Await returned %v", err)
 		}
 	}
-	wantUnapplied(t, awaitAfterARestart(t, func(_, backup *embedded.DB, _ keelwright.ID) *embedded.DB { return backup }))
-
+	for _, results := range []bool{true, false} {
+		if err := awaitAfterARestart(t, results, whole); err != nil {
+			t.Errorf("the store is whole, and Await returned %v", err)
+		}
+		wantUnapplied(t, awaitAfterARestart(t, results, restored))
+	}
 	t.Run("once its floor has passed the part", func(t *testing.T) {
+		wantUnapplied(t, awaitAfterARestart(t, true, pastItsFloor))
+	})
+	t.Run("nor then if it kept no result", func(t *testing.T) {
 		knownbug.Fails(t, "part-6")
-		wantUnapplied(t, awaitAfterARestart(t, func(_, backup *embedded.DB, id keelwright.ID) *embedded.DB {
-			floor := id.Epoch()
-			floor.Number++
-			if err := backup.Forget(t.Context(), []keelwright.Epoch{floor}); err != nil {
-				t.Fatal(err)
+		wantUnapplied(t, awaitAfterARestart(t, false, pastItsFloor))
+	})
+}
+
+// A forgetful store finds no result once it has been told to, as after the retention.
+type forgetful struct {
+	*embedded.DB
+	expired *atomic.Bool
+}
+
+type emptyWork struct{ keelwright.Work }
+
+func (emptyWork) Claim(context.Context, keelwright.ClaimKey, []byte) ([]byte, bool, error) {
+	return nil, false, nil
+}
+
+func (s forgetful) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	work, err := s.DB.Begin(ctx, service, info)
+	if err == nil && s.expired.Load() {
+		work = emptyWork{work}
+	}
+	return work, err
+}
+
+// A lookup can outlast the results, as while an acceptor or another service is away.
+func TestAwaitDoesNotTakeAnExpiredResultForAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	var expired atomic.Bool
+	cluster, ctx := keelwrighttest.New(t), patiently(t)
+	cluster.Serve(forgetful{openVessel(t), &expired}, "vessel", "desk")
+	client, op := cluster.Client(), keelwright.Op{Service: "vessel"}
+	exec := func(opts ...keelwright.TxOption) (keelwright.ID, error) {
+		result, err := client.Exec(ctx, []keelwright.Op{op}, opts...)
+		return result.ID, err
+	}
+	awaitLate := func(t *testing.T, commit func() (keelwright.ID, error)) error {
+		expired.Store(false)
+		id, err := commit()
+		if err == nil {
+			_, err = client.Await(ctx, id, "vessel")
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		expired.Store(true)
+		_, err = client.Await(ctx, id, "vessel")
+		return err
+	}
+	wantExpired := func(t *testing.T, commit func() (keelwright.ID, error)) {
+		err := awaitLate(t, commit)
+		if _, ok := errors.AsType[*keelwright.UnappliedError](err); !ok || !errors.Is(err, keelwright.ErrExpired) {
+			t.Fatalf("the result is gone, and Await returned %v", err)
+		}
+	}
+	for range 16 { // ids are random
+		if err := awaitLate(t, func() (keelwright.ID, error) { return client.Commit(ctx, op) }); err != nil {
+			t.Fatalf("the transaction never had a result, and Await returned %v", err)
+		}
+		wantExpired(t, func() (keelwright.ID, error) { return exec() })
+		wantExpired(t, func() (keelwright.ID, error) {
+			tx, err := client.BeginWithResults(ctx, op)
+			if err != nil {
+				return keelwright.ID{}, err
 			}
-			return backup
-		}))
+			return tx.ID(), client.Submit(ctx, tx)
+		})
+	}
+
+	t.Run("if a service that has no operation keeps the key", func(t *testing.T) {
+		knownbug.Fails(t, "part-10")
+		wantExpired(t, func() (keelwright.ID, error) { return exec(keelwright.Key("desk", "order-1")) })
 	})
 }

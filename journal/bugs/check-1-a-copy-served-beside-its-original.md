@@ -6,6 +6,6 @@
 
 **Cause.** [A store's identity](part-1-two-stores-under-one-name.md) is kept with its data, so a copy has the same one, and the acceptors take it for a replica.
 
-**Left to try.** An embedded store has only one process, so it could take a new identity, which succeeds the old one, each time that it is opened. Replicas on a database could each write a random number there, and have to read each other's before both are served.
+**Left to try.** An embedded store has only one process, so it could take a new identity, which succeeds the old one, each time that it is opened. That alone would let a fresh copy stop its original, so the acceptors must also prefer the store that is connected. Replicas on a database could each write a random number there, and have to read each other's before both are served.
 
 **Test.** `TestACopyOfAStoreIsNotServedBesideItsOriginal` (`verify/audit`), which is marked as expected to fail.
