@@ -13,7 +13,7 @@ A store drops its fence about half a minute after a commit, and below that floor
 **What is left.** A part that keeps no result, as those of `Commit`, of `Run` and of a plain store do, is confirmed below the floor although it is lost. So the fix covers a caller that is waiting during a failover, but not one that asks after a slow restore.
 
 **Tried.**
-- *Keep the fence for the whole retention.* That is one line: the acceptors send floors only as far as the retention has passed. We ran it against the core's tests, and did not keep it. The reservation store holds its fence in memory, and reads it in `Open` before it can release a lock. By its guide's figures that would be 1.8 GB at 10,000 parts a second. Every list would also outlive the retention, waiting for its services. It needs a second floor, for pruning alone, and a fence on disk in every store.
+- *Keep the fence for the whole retention.* That is one line: the acceptors send floors only as far as the retention has passed. It failed four transcripts and left a lock held in one random schedule, and we did not keep it. The reservation store holds its fence in memory, and reads it in `Open` before it can release a lock. By its guide's figures that would be 1.8 GB at 10,000 parts a second. Every list would also outlive the retention, waiting for its services. It needs a second floor, for pruning alone, and a fence on disk in every store.
 - *Refuse below the floor* (by reasoning). That fails every late `Await` at a healthy store, and even a caller that has waited for a service to come back.
 - *Notice the restore*, by a floor that is lower than the service has settled (by reasoning). That misses a failover to a standby which was only seconds behind.
 
