@@ -34,6 +34,7 @@ type contestant struct {
 	store      protocol.StoreID
 	generation uint64
 	refused    bool
+	told       bool // of a rival
 }
 
 type contestLink struct {
@@ -87,7 +88,7 @@ func (c *contest) restart(n *contestant) {
 	}
 	if n.store != 0 {
 		p := participant.New(3, n, nil, nil)
-		p.RequireClaim(func(_ protocol.Binding, final bool) { n.refused = n.refused || final })
+		p.RequireClaim(func(_ protocol.Binding, final bool) { n.refused, n.told = n.refused || final, true })
 		p.Claim(n.store, n.generation)
 		n.Machine, n.refused = p, false
 		return
@@ -265,6 +266,17 @@ func TestOneNameHasOneStore(t *testing.T) {
 			c.settle(c.stores[1:], c.acceptors[3:])
 			c.heal()
 			return !c.served[2] && wrong.refused && right.speaks()
+		},
+		"a store hears of a replacement that was begun and given up, and can take its name back": func(c *contest) bool {
+			old := c.serve(1, 0)
+			c.heal()
+			abandoned := c.serve(2, 1)
+			c.settle(c.stores[1:], c.acceptors[:1])
+			c.restart(abandoned)
+			c.stores = nil
+			again := c.serve(1, 2)
+			c.heal()
+			return old.told && again.speaks()
 		},
 		"a credential cannot use up the generations": func(c *contest) bool {
 			c.serve(2, 1<<64-1)

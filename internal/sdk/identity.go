@@ -68,7 +68,7 @@ func (p *Participant) onRival(b protocol.Binding, final bool) {
 	if final {
 		p.stopForWrongStore(fmt.Errorf("%w: %s", ErrWrongStore, what))
 	} else {
-		p.warnings.warn(p.logger, "waiting for a majority to accept this store; one acceptor says that "+what)
+		p.warnings.warn(p.logger, "an acceptor gives this store no work, and says that "+what)
 	}
 }
 

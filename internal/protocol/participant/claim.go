@@ -83,7 +83,7 @@ func (p *Participant) onBound(from protocol.AcceptorID, m protocol.Bound) {
 			return b.Confirmed && b.Store != c.Store && b.Generation >= c.Generation
 		}
 		_, byMajority := p.majoritySays(from.Group(), beats)
-		if c.refused = beats(m.Binding) && (c.Confirmed || byMajority); c.refused || !c.Confirmed {
+		if c.refused = beats(m.Binding) && (c.Confirmed || byMajority); c.refused || !c.Confirmed || m.Generation > c.Generation {
 			c.onRival(m.Binding, c.refused)
 		}
 		return
