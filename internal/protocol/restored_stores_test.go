@@ -204,3 +204,126 @@ func TestARestoredStoreDoesNotDiscardOnTheWordOfAnAcceptorThatWasAway(t *testing
 	r.run(5 * time.Second)
 	r.requireOneOutcome()
 }
+
+// restoreAfterTheRetention commits t1, lets its list be dropped, and stops vessel with a copy of its store that holds the part.
+func (r *rig) restoreAfterTheRetention() {
+	vessel := r.process("vessel").store
+	r.delay("vessel", "Decision")
+	r.submit("A")
+	backup := vessel.disk.clone()
+	r.lose()
+	r.run(30*time.Second + 2*rigRetention)
+	r.require("client is told t1 committed", "port applies t1", "vessel applies t1")
+	r.down("vessel")
+	vessel.memory, vessel.disk = backup.clone(), backup
+}
+
+// commitAnother commits a transaction of vessel alone, in the series that A has open.
+func (r *rig) commitAnother(name string) {
+	m := protocol.Submit{Nonce: protocol.Nonce{1}, Ops: []protocol.Op{{Service: "vessel"}}}
+	m.ID = protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
+	r.names[m.ID] = name
+	r.call(m)
+	r.run(time.Second)
+	r.require("vessel applies " + name)
+}
+
+// A store lists all that it holds, also to a process whose credential names another service: one that shares
+// the database, or the same under a new name. That no list named that service says nothing of vessel's part.
+func TestARestoredStoreDoesNotDiscardThePartOfAnotherCredential(t *testing.T) {
+	withControl(t, "vessel opens the copy", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		r.restoreAfterTheRetention()
+		if !isControl {
+			r.process("vessel").who.Services = []string{"yard"}
+		}
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// The acceptors refuse a service for which they keep too many lists, and an operator may take days to come.
+func TestAPartThatWaitsForAnOperatorKeepsNoLaterLists(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.restoreAfterTheRetention()
+	r.up("vessel")
+	r.run(time.Second)
+	r.commitAnother("t2")
+	r.run(30*time.Second + 2*rigRetention)
+	for _, s := range r.process("A").acceptor().Status().Services {
+		if s.KeptLists > 0 {
+			t.Errorf("%d lists are kept for %s", s.KeptLists, s.Name)
+		}
+	}
+	if r.requireOneOutcome(); len(r.process("vessel").store.memory.held) != 1 {
+		t.Error("the part has been released")
+	}
+}
+
+// vessel was restored to before it prepared, so it vetoes a commit that B and C both have. B has restarted, and
+// its disk could be an old one that has forgotten an abort. So port waits for A, although P4 says that it need not.
+func TestABareMajorityDecidesThoughAServiceContradictsIt(t *testing.T) {
+	withOpenBug(t, "core-14", "A returns too", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		vessel := r.process("vessel").store
+		before := vessel.disk.clone()
+		r.delay("port vessel", "Decision")
+		r.submit("A")
+		r.require("client is told t1 committed")
+
+		r.down("A", "B", "vessel")
+		r.lose()
+		vessel.memory, vessel.disk = before.clone(), before
+		if r.up("B", "vessel"); isControl {
+			r.up("A")
+		}
+		if r.run(5 * time.Second); !r.saw("port applies t1") {
+			t.Error("a majority and both services have talked for five seconds, and port still holds its locks")
+		}
+	})
+}
+
+// A hangingStore's first Prepare passes the store's checks, and then waits until resume is called. It cannot be evicted.
+type hangingStore struct {
+	*store
+	resume func()
+}
+
+func (s *hangingStore) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span, client string) {
+	if s.resume != nil {
+		s.store.Prepare(part, payload, roster, priority, span, client)
+		return
+	}
+	s.resume = func() {
+		s.memory.held = append(s.memory.held, part)
+		s.memory.setRecord(part, roster, protocol.Register{})
+		s.disk = s.memory.clone()
+	}
+}
+
+// Nothing is restored here. But a part that comes to be held after its service has settled the epoch looks the same.
+func TestAHandlerThatReturnsAfterTheRetentionNeedsNoOperator(t *testing.T) {
+	withOpenBug(t, "core-17", "it returns within the retention", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		vessel := r.process("vessel")
+		hanging := &hangingStore{store: vessel.store}
+		r.down("vessel")
+		vessel.machine = vessel.newParticipant(3, hanging)
+		r.rewire()
+		r.run(time.Second)
+		r.submit("A")
+		r.run(30 * time.Second)
+		r.require("port discards t1")
+		if r.commitAnother("t2"); !isControl {
+			r.run(30*time.Second + 2*rigRetention)
+		}
+		hanging.resume()
+		r.down("vessel")
+		r.up("vessel")
+		if r.run(5 * time.Second); !r.saw("vessel discards t1") {
+			t.Error("everybody has talked for five seconds, and vessel still holds its locks")
+		}
+	})
+}

@@ -11,7 +11,6 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/client"
-	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
 // A rig is the transcripts' world, with groups of three and a layout. A, B and C are group 0, D, E
@@ -77,7 +76,7 @@ func (r *rig) up(names ...string) {
 			a.Synced(r.now, p.log.sync())
 			p.machine = a
 		case protocol.RoleParticipant:
-			p.machine = participant.New(3, p, p.store, nil)
+			p.machine = p.newParticipant(3, p.store)
 		case protocol.RoleClient:
 			c := client.New(3, p, func([]protocol.Epoch) {})
 			c.Replica, p.machine = 1, c

@@ -375,6 +375,7 @@ func (w *schedule) start(p *actor) {
 		p.m = a
 	case protocol.RoleParticipant:
 		p.m = participant.New(w.size, p, p, nil)
+		p.part().Services = p.who.Services
 	default:
 		c := client.New(w.size, p, func(e []protocol.Epoch) {
 			if len(e) > 0 {

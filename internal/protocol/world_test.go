@@ -91,6 +91,12 @@ func (p *process) Send(to protocol.Peer, m protocol.Message) {
 
 func (p *process) acceptor() *acceptor.Acceptor { return p.machine.(*acceptor.Acceptor) }
 
+func (p *process) newParticipant(size int, store participant.Store) *participant.Participant {
+	machine := participant.New(size, p, store, nil)
+	machine.Services = p.who.Services
+	return machine
+}
+
 func (w *world) add(name string, who protocol.Identity) *process {
 	p := &process{world: w, name: name, who: who}
 	w.processes = append(w.processes, p)
@@ -127,7 +133,7 @@ func (w *world) start(p *process) {
 		a.Synced(w.now, p.log.sync())
 		p.machine, w.incarnations[a.Status().Incarnation] = a, p.name
 	case protocol.RoleParticipant:
-		p.machine = participant.New(w.size, p, p.store, nil)
+		p.machine = p.newParticipant(w.size, p.store)
 	case protocol.RoleClient:
 		p.machine = client.New(w.size, p, func([]protocol.Epoch) {})
 		p.machine.(*client.Client).Replica = 1

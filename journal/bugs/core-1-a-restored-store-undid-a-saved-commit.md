@@ -8,8 +8,6 @@
 
 **Tests.** `TestAServiceThatLostItsPartCannotUndoASavedCommit` and `TestARestoredStoreDoesNotHoldUpACommitThatOthersProve` (`internal/protocol`), `TestRestoringOneServiceDoesNotChangeASavedOutcome` (`keelwrighttest`), `TestRandomSchedules`, and the restores of the model and the simulator.
 
-**Cost.** Where the others make no quorum, the transaction keeps its locks until all the acceptors can talk. One history with a bad disk and honest stores looks the same, and now waits too, which is a miss against P4. `TestABareRestartedMajorityMustWaitIfAStoreContradictsIt` (`verify/model`) shows that either answer could be wrong. A recovery that needs the participants takes one more round trip and sync.
-
-**Not tried.** If a veto came with the part's register, a majority and all the participants could prove most restores for what they are. That changes the contract of every store.
+**Cost.** Where the others make no quorum, the transaction keeps its locks until all the acceptors can talk. That is a miss against P4, and the open bug [core-14](core-14-a-contradicted-majority-waits.md). A recovery that needs the participants takes one more round trip and sync.
 
 **What cannot be fixed.** A store and the disks in reach that go back in time together; see `TestACommitThatBothDisksAndAStoreLostLooksLikeNoCommit`.

@@ -8,4 +8,4 @@
 
 **Test.** `TestOneHandlerThatNeverReturnsDoesNotShutItsServiceOut` (`verify/sim`).
 
-**Cost.** Suppose that a store cannot evict, its handler returns prepared after more than the retention, and the process dies before it has discarded that part. The list is gone by then, so the part may wait for an operator, as in core-3. It is never committed.
+**Cost.** A handler that returns prepared after more than the retention can leave its part for an operator; see [core-17](core-17-a-handler-that-outlasts-the-retention.md).

@@ -135,7 +135,10 @@ var recoveryBugs = []bug{
 
 	// Silence, which is never an outcome.
 	{"expired-discards", "A restored store discards a part whose list has been dropped.", []edit{
-		{protocol, "m.Outcome == protocol.Expired && !m.NoCommit {", "false {"},
+		{protocol, "(!m.NoCommit || !slices.ContainsFunc(tx.parts, isOurs))", "!slices.ContainsFunc(tx.parts, isOurs)"},
+	}},
+	{"expired-discards-anothers", "A restored store discards one service's part, because no dropped list named another.", []edit{
+		{protocol, "return slices.Contains(p.Services, s.service) }", "return true }"},
 	}},
 	{"named-not-passed-on", "An acceptor drops a list on a peer's word, and does not learn whom it named.", []edit{
 		{protocol, "if !theirs.Brief {", "if theirs.Named = nil; true {"},

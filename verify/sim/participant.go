@@ -30,6 +30,7 @@ func (p *participant) start() {
 	n := node.New(p.transport())
 	n.IsService = true
 	p.machine = coreparticipant.New(p.w.size, n, p, func(part protocol.Part, prepared bool) { p.w.onVote(p.store, part, prepared) })
+	p.machine.Services = p.store.services
 	p.machine.OnInDoubt = func(part protocol.Part) { p.w.onInDoubt(p.store, part) }
 	if p.w.steps == 0 {
 		p.begin(n, p.machine, p.w.youngestInProfile())
