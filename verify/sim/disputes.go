@@ -9,21 +9,30 @@ import (
 
 // A service that contradicts the acceptors may be right, because one of their disks is bad, or wrong, because its
 // store was restored or its credential lies. A bare majority cannot tell which, and waits for the others. That is the
-// one wait that P4 is excused here, and only once an acceptor has heard such an answer.
+// one wait that P4 is excused here, and only once a member of that majority has heard such an answer.
 
 // noteShown notes what an acceptor hears from a service, honest or not, of how a transaction must end.
-func (w *world) noteShown(m protocol.Message) {
+func (w *world) noteShown(to *process, m protocol.Message) {
 	r := asReport(m)
-	switch t := w.byID[r.ID]; {
-	case t == nil:
+	t := w.byID[r.ID]
+	if t == nil {
+		return
+	}
+	var member uint16
+	for _, a := range w.acceptors {
+		if a.process == to && a.group.id == t.ID.Epoch.Series.Group() {
+			member = 1 << a.member
+		}
+	}
+	switch {
 	case r.State == protocol.PartVetoed:
-		if t.shown[protocol.Aborted] = true; t.saved == protocol.Committed {
+		if t.shown[protocol.Aborted] |= member; t.saved == protocol.Committed {
 			w.count(commitsDisputed)
 		}
 	case r.State == protocol.PartCommitted:
-		t.shown[protocol.Committed] = true
+		t.shown[protocol.Committed] |= member
 	case r.State == protocol.PartHeld && !r.Accepted.IsZero():
-		t.shown[r.Outcome] = true
+		t.shown[r.Outcome] |= member
 	}
 }
 
@@ -42,9 +51,9 @@ func asReport(m protocol.Message) (r protocol.Report) {
 	return r
 }
 
-// undisputedSince is [protocol.Never] if some members have accepted one outcome and a service has shown the other,
-// after a bad disk, a restore or a lie. Otherwise it is 0.
-func (w *world) undisputedSince(t *transaction, members []*acceptor) time.Duration {
+// undisputedSince is since when no service has contradicted what some members may report as their highest value, or
+// [protocol.Never] if one still does. It is 0 unless there was a bad disk, a restore or a lie.
+func (w *world) undisputedSince(t *transaction, members []*acceptor) (since time.Duration) {
 	if !w.mayMislead(t) && !slices.ContainsFunc(members, func(a *acceptor) bool { return a.bad }) {
 		return 0
 	}
@@ -52,16 +61,37 @@ func (w *world) undisputedSince(t *transaction, members []*acceptor) time.Durati
 	for _, a := range members {
 		set |= 1 << a.member
 	}
-	accepted := map[protocol.Outcome]bool{protocol.Aborted: t.vetoed.disks&set != 0}
-	for _, x := range t.ballots {
-		accepted[x.value] = accepted[x.value] || x.disks&set != 0
+	type proposal struct {
+		ballot protocol.Ballot
+		value  protocol.Outcome
+		disks  uint16
+		at     [protocol.MaxMembers]time.Duration
 	}
-	for _, x := range w.closing(t.ID.Epoch).ballots {
-		value := listed(x.value, t)
-		accepted[value] = accepted[value] || x.disks&set != 0
+	proposals := []proposal{{protocol.Ballot{}, protocol.Aborted, t.vetoed.disks, t.vetoed.at}}
+	for b, x := range t.ballots {
+		proposals = append(proposals, proposal{b, x.value, x.disks, x.at})
 	}
-	if accepted[protocol.Committed] && t.shown[protocol.Aborted] || accepted[protocol.Aborted] && t.shown[protocol.Committed] {
-		return protocol.Never
+	for b, x := range w.closing(t.ID.Epoch).ballots {
+		proposals = append(proposals, proposal{b, listed(x.value, t), x.disks, x.at})
 	}
-	return 0
+	for _, p := range proposals {
+		opposite := protocol.Committed
+		if p.value == protocol.Committed {
+			opposite = protocol.Aborted
+		}
+		if p.disks&set == 0 || t.shown[opposite]&set == 0 {
+			continue
+		}
+		// A value no longer matters once a sound disk among them has one from a higher ballot.
+		superseded := protocol.Never
+		for _, higher := range proposals {
+			for _, a := range members {
+				if p.ballot.Less(higher.ballot) && higher.disks&(1<<a.member) != 0 && a.soundIn(t.ID.Epoch.Series) {
+					superseded = min(superseded, higher.at[a.member])
+				}
+			}
+		}
+		since = max(since, superseded)
+	}
+	return since
 }

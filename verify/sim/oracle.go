@@ -38,7 +38,7 @@ type transaction struct {
 	votes     map[string][2]bool // by service: whether it ever voted no, and yes
 	ballots   map[protocol.Ballot]*acceptance[protocol.Outcome]
 	vetoed    acceptance[protocol.Outcome] // the abort that ballot 0 may carry beside its commit
-	shown     [protocol.Expired]bool       // the outcomes that its services have shown to an acceptor; see disputes.go
+	shown     [protocol.Expired]uint16     // by outcome, the members to which its services have shown it; see disputes.go
 	saved     protocol.Outcome
 	holders   []holders // each time that F+1 sound disks have accepted an outcome in one ballot
 }
@@ -61,9 +61,10 @@ type closing struct {
 type acceptance[T any] struct {
 	value    T
 	disks    uint16
-	sound    uint16 // those that had lost nothing since the series opened
-	tellable bool   // F+1 disks have held it
-	wide     bool   // all have
+	sound    uint16                             // those that had lost nothing since the series opened
+	at       [protocol.MaxMembers]time.Duration // when each first did
+	tellable bool                               // F+1 disks have held it
+	wide     bool                               // all have
 }
 
 // add reports whether the value is now saved, whether or not anybody has noticed. In a higher ballot
@@ -72,6 +73,9 @@ func (x *acceptance[T]) add(a *acceptor, s protocol.SeriesID, b protocol.Ballot)
 	w, majority := a.w, a.group.majority()
 	if s.Group() != a.group.id {
 		w.violate("Paxos stays inside a group", "%s accepted a value in series %016x", a.name, uint64(s))
+	}
+	if x.disks&(1<<a.member) == 0 {
+		x.at[a.member] = w.now
 	}
 	x.disks |= 1 << a.member
 	if a.soundIn(s) {

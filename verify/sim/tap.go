@@ -91,7 +91,7 @@ func (t tap) deliver(now protocol.Time, from protocol.Peer, m protocol.Message) 
 		w.overhear(sender.Role, m)
 	}
 	if sender.Role == protocol.RoleParticipant {
-		w.noteShown(m)
+		w.noteShown(t.p, m)
 	}
 	if sender.Role == protocol.RoleParticipant && !slices.Contains(sender.Services, w.stolen) {
 		w.onHeardFromStore(m)
