@@ -25,6 +25,8 @@ func (m Model) diskSteps(s *state, i int, step stepFunc) {
 		}
 	case Old, Moving:
 		step(label{"restarts with an old disk", i, noSlot}, func(n *state) { m.lose(n, i, oldBoot) })
+	case Resumed:
+		step(label{"is resumed from a snapshot", i, noSlot}, func(n *state) { m.lose(n, i, oldBoot) })
 	case Empty, TooManyEmpty:
 		step(label{"restarts with an empty disk", i, noSlot}, func(n *state) { m.lose(n, i, emptyBoot) })
 	}
@@ -91,7 +93,7 @@ func (m Model) answerFromBadDisk(s *state, i int, p slot, step stepFunc) {
 // restartedStanding is what an answer is worth if it is not from the unrestarted boot and a whole disk.
 func (m Model) restartedStanding(b boot) standing {
 	switch {
-	case b == listlessBoot && m.Mutation == ListlessStaysUnrestarted:
+	case b == oldBoot && m.Disks == Resumed, b == listlessBoot && m.Mutation == ListlessStaysUnrestarted:
 		return unrestarted
 	case b == listlessBoot && m.Mutation == ListlessIsOnlyRestarted:
 		return restarted

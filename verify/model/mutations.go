@@ -29,6 +29,7 @@ const (
 	CloseWithoutBadDisk
 	NoStandIn
 	BadDiskNeverCounts
+	UnrestartedOnlyInBallot0 // this one is safe; see resumed_test.go
 
 	// Clients and participants that count for themselves.
 	RestartedTellsLearners

@@ -102,6 +102,10 @@ func (m Model) isQuorum(t tally, conclusive bool) bool {
 		if t.ballot0 {
 			t.Participants = quorum.All
 		}
+	case UnrestartedOnlyInBallot0:
+		if !t.ballot0 {
+			t.Unrestarted, t.Restarted = 0, t.Restarted+t.Unrestarted
+		}
 	case EvidenceAlone:
 		if conclusive {
 			return true

@@ -26,6 +26,7 @@ const (
 	Whole        Disks = iota
 	Old                // F go back in time, as far and as often as they like, and nobody can tell
 	Empty              // the same, but they are known to be bad
+	Resumed            // like Old, but memory goes back too, so that they answer as unrestarted
 	Twin               // F members' unrestarted boots each carry on beside a replacement with an old disk
 	Moving             // like Old, but once such a member has the epoch's list another may go bad
 	TooManyEmpty       // F+1 are known to be bad

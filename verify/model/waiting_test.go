@@ -110,10 +110,7 @@ func TestABareRestartedMajorityMustWaitIfAStoreContradictsIt(t *testing.T) {
 					return a.boot == b && (a.isBad() || a.accepted == commitIn0 && a.promised == 0)
 				})
 			}
-			has := func(part partState) bool {
-				return slices.ContainsFunc(s.parts[:], func(p participant) bool { return p.part == part && p.promised == 0 })
-			}
-			if s.told == told && reportsCommit(originalBoot) && (reportsCommit(restartedBoot) || reportsCommit(oldBoot)) && has(vetoed) && has(held) {
+			if s.told == told && reportsCommit(originalBoot) && (reportsCommit(restartedBoot) || reportsCommit(oldBoot)) && s.hasUnasked(vetoed) && s.hasUnasked(held) {
 				return told.String() + " was told"
 			}
 			return ""
@@ -123,4 +120,31 @@ func TestABareRestartedMajorityMustWaitIfAStoreContradictsIt(t *testing.T) {
 		}
 		t.Log(story(r))
 	}
+}
+
+// One acceptor has ballot 0's commit and one the abort of a restored store's veto. No disk is bad, and nobody lies.
+// Either may have been told, with the help of the third, which is away.
+func TestARestoredStoresVetoInBallot0CannotBeResolvedWhileAnAcceptorIsAway(t *testing.T) {
+	t.Parallel()
+	m := Model{Acceptors: 3, Ballots: "T", Restores: true}
+	for _, told := range []outcome{committed, aborted} {
+		r := m.search(func(s *state) string {
+			accepted := func(p slot) bool {
+				return slices.ContainsFunc(s.acceptors[:m.Acceptors], func(a acceptor) bool { return a.accepted == p && a.promised == 0 })
+			}
+			if s.told == told && accepted(commitIn0) && accepted(abortIn0) && s.hasUnasked(vetoed) && s.hasUnasked(held) {
+				return told.String() + " was told"
+			}
+			return ""
+		})
+		if r.Violation == "" {
+			t.Errorf("no history in which %v was told, in %d states", told, r.States)
+		}
+		t.Log(story(r))
+	}
+}
+
+// hasUnasked reports whether some participant is in a state, and has promised nothing.
+func (s *state) hasUnasked(part partState) bool {
+	return slices.ContainsFunc(s.parts[:], func(p participant) bool { return p.part == part && p.promised == 0 })
 }
