@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -77,4 +78,26 @@ func TestAFalseReportEndsWithItsRevocation(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The thief says that the yard has a new store, as an operator would have it say.
+func TestATakenNameComesBackWithTheRevocation(t *testing.T) {
+	t.Parallel()
+	run := func(t *testing.T, generation uint64) {
+		g := newGroup(t, production)
+		honest := protocol.Claim{Store: 1, Generation: 1, Confirmed: true}
+		g.service(0, "yard", "yard").willing().say(honest)
+		g.run(time.Second)
+		g.service(0, "thief", "yard").say(protocol.Claim{Store: 2, Generation: generation, Confirmed: true})
+		g.run(time.Second)
+		g.revoke("thief")
+		g.service(0, "yard", "yard").willing().say(honest)
+		g.run(5 * time.Second)
+		g.client(0, "web").mustCommit(1, "yard")
+	}
+	t.Run("control, it claims an old generation", func(t *testing.T) { run(t, 0) })
+	t.Run("fault", func(t *testing.T) {
+		knownbug.Fails(t, "core-18")
+		run(t, 2)
+	})
 }
