@@ -58,6 +58,18 @@ var joiningCases = []testCase{
 		}
 		t.wantCount("x", 0, first)
 	}},
+	{"joining: a reply that only its connection ends may have been cut, so it aborts", func(t *trial) {
+		forwarder := forwardTo(func(u *url.URL) { u.Host = t.b.address })
+		forwarder.ModifyResponse = func(r *http.Response) error {
+			r.Header.Del("Content-Length")
+			r.Header.Set("Transfer-Encoding", "identity") // which has Go's server use no chunks
+			return nil
+		}
+		proxy := httptest.NewServer(forwarder)
+		defer proxy.Close()
+		t.refuse(t.a, run(try(call(second, proxy.URL+"/script", t.add("x")))), stream.Aborted)
+		t.wantCount("x", 0, second)
+	}},
 	{"joining: a request with no ticket is handled as before, and one with a bad ticket is not handled", func(t *trial) {
 		if status, body, err := send(t.ctx, http.MethodPost, t.b.url(), of(echo("hello"))); status != http.StatusOK || string(body) != "hello" {
 			t.fatalf("with no ticket, the reply was %d %q, and the error %v", status, body, err)

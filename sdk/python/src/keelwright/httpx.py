@@ -88,6 +88,10 @@ class _Call:
         if not (receipts := response.headers.pop(RECEIPTS_HEADER, None)):
             detail = f"{response.status_code}: {body[:512].decode(errors='replace')}"
             return self._called | {"refusal": response.headers.get(REFUSAL_HEADER), "detail": detail}
+        has_body = self._original.method != "HEAD" and response.status_code not in (204, 304)
+        over_http1 = response.extensions.get("http_version", b"").startswith(b"HTTP/1")  # a transport within the process gives none
+        if has_body and over_http1 and not {"content-length", "transfer-encoding"} & response.headers.keys():
+            return self._called | {"detail": "its reply ended only with the connection, so it may have been cut: have the proxy keep Content-Length, or use chunks"}
         self.response = httpx.Response(response.status_code, headers=response.headers, stream=httpx.ByteStream(body), extensions=response.extensions)
         return self._called | {"receipts": receipts}
 

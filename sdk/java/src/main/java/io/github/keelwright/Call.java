@@ -2,8 +2,11 @@ package io.github.keelwright;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.net.URI;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 
 /** An outgoing HTTP call that joins a transaction. Once it is begun, the scope cannot commit without its receipts. */
 final class Call {
@@ -29,6 +32,14 @@ final class Call {
 
   void addHeaders(BiConsumer<String, String> header) {
     begun.path("headers").fields().forEachRemaining(field -> header.accept(field.getKey(), field.getValue().asText()));
+  }
+
+  /** Fails if only the end of its connection ended a reply, since a cut would have looked the same. */
+  static void checkFramed(String method, IntSupplier status, UnaryOperator<String> header) throws IOException {
+    boolean unframed = header.apply("Content-Length") == null && header.apply("Transfer-Encoding") == null && "close".equalsIgnoreCase(header.apply("Connection"));
+    if (unframed && !method.equals("HEAD") && status.getAsInt() != 204 && status.getAsInt() != 304) {
+      throw new IOException("its reply ended only with the connection, so it may have been cut: have the proxy keep Content-Length, or use chunks");
+    }
   }
 
   /** Reports a response with receipts. If they say that the handler failed, the agent will abort the try. */

@@ -68,6 +68,7 @@ public final class KeelwrightInterceptor implements ClientHttpRequestInterceptor
     }
     ByteArrayInputStream body;
     try {
+      Call.checkFramed(String.valueOf(request.getMethod()), () -> statusOf(response), response.getHeaders()::getFirst);
       body = new ByteArrayInputStream(response.getBody().readAllBytes());
       if (body.available() < length) { // HttpURLConnection does not report this
         throw new IOException("the reply was cut off after " + body.available() + " of its " + length + " bytes");
@@ -77,6 +78,16 @@ public final class KeelwrightInterceptor implements ClientHttpRequestInterceptor
     }
     return (ClientHttpResponse) Proxy.newProxyInstance(ClientHttpResponse.class.getClassLoader(), new Class<?>[] {ClientHttpResponse.class},
         (proxy, method, args) -> method.getName().equals("getBody") ? body : ScopedConnection.forward(proxy, response, method, args));
+  }
+
+  /** Uses reflection, because the type of a status differs between versions of Spring. */
+  private static int statusOf(ClientHttpResponse response) {
+    try {
+      Object status = ClientHttpResponse.class.getMethod("getStatusCode").invoke(response);
+      return Integer.parseInt(status.toString().substring(0, 3));
+    } catch (ReflectiveOperationException unknownToSpring) {
+      return 0;
+    }
   }
 
   private static ClientHttpResponse withoutReceipts(ClientHttpResponse response) {
