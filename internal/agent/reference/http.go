@@ -100,6 +100,8 @@ func (s *Scope) Send(service, method, url string, body []byte) (status int, repl
 		}
 		if err != nil {
 			called.Detail = err.Error()
+		} else if response.Close && response.ContentLength < 0 && response.TransferEncoding == nil {
+			called.Detail = "the reply ended only with its connection, so it may have been cut"
 		} else if status, called.Receipts = response.StatusCode, response.Header.Get(receiptsHeader); called.Receipts == "" {
 			called.Refusal, called.Detail = response.Header.Get(refusalHeader), fmt.Sprintf("%s: %.512s", response.Status, reply)
 		}
