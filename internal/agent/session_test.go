@@ -193,6 +193,19 @@ func TestResettingASettingDoesNotGiveTheAgents(t *testing.T) {
 		"SELECT 1; SET LOCAL app.zone = DEFAULT", "SELECT set_config('app.zone', NULL, true)", "DO $$ BEGIN RESET app.zone; END $$"} {
 		h.alike("-c search_path=north -c timezone=Asia/Tokyo -c app.zone=east -c role=clerk", true, []string{"BEGIN", reset, note, "COMMIT"})
 	}
+	h.check(h.exec(func(ctx context.Context, other *pgx.Conn) error {
+		config := other.Config()
+		config.RuntimeParams["options"] = "-c app.zone=east -c role=clerk"
+		conn := must(pgx.ConnectConfig(ctx, config))
+		defer conn.Close(ctx)
+		must(conn.Exec(ctx, "SET keelwright.scope = '"+h.handling.Load().Token+"'"))
+		for name, value := range map[string]any{"app.zone": nil, "role": "none"} {
+			if _, err := conn.Exec(ctx, "SELECT set_config($1, $2, true)", name, value); err == nil {
+				t.Errorf("%s was reset through a parameter", name)
+			}
+		}
+		return nil
+	}))
 	// It works if the agent's value is the connection's.
 	h.alike("-c timezone=Asia/Tokyo -c role="+h.value("SELECT current_user"), false,
 		[]string{"BEGIN", "SET LOCAL ROLE clerk", "RESET ROLE", "INSERT INTO keys VALUES (current_user)", "COMMIT"})
@@ -209,8 +222,12 @@ func TestADeferredTriggerHasTheSettingsOfItsTransaction(t *testing.T) {
 		CREATE CONSTRAINT TRIGGER limited AFTER INSERT ON keys INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION limited()`))
 	h.alike("-c app.most=1", false,
 		[]string{"BEGIN", insert("a"), insert("b"), "COMMIT"},
-		[]string{insert("a"), insert("b"), "SELECT 1"},
 		[]string{insert("a"), "BEGIN", insert("b"), "DELETE FROM keys WHERE k = 'a'", "COMMIT"})
+	var got string
+	if err := h.exec(statements(&got, insert("a"), "SET LOCAL app.most = 1; "+insert("b"))); !errors.Is(err, keelwright.ErrAborted) {
+		t.Errorf("statements by themselves gave %s, and Exec = %v", got, err)
+	}
+	h.want("")
 	h.alike("", false, []string{"BEGIN", "SET LOCAL app.most = 1", insert("a"), insert("b"), "COMMIT"})
 }
 
@@ -235,7 +252,18 @@ func TestCursorsAndSavepointsNeedTheApplicationsOwnTransaction(t *testing.T) {
 	h.alike("", false,
 		[]string{"SAVEPOINT s", insert("a"), "ROLLBACK TO s", "RELEASE s", "LOCK keys", declare, "LOCK keys; SELECT 1"},
 		[]string{"BEGIN", declare, "COMMIT", "FETCH c", "BEGIN", declare, "COMMIT"},
-		[]string{"DECLARE c CURSOR WITH HOLD FOR SELECT 1", "FETCH c", "CLOSE c"})
+		[]string{"DECLARE c CURSOR WITH HOLD FOR SELECT 1", "FETCH c", "CLOSE c"},
+		[]string{"BEGIN", "DECLARE c CURSOR WITH HOLD FOR SELECT 1", "COMMIT", "FETCH c", "CLOSE c"})
+}
+
+func TestAReadOnlyTransactionCannotWrite(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	h.alike("", false,
+		[]string{"BEGIN READ ONLY", insert("a"), "COMMIT", "START TRANSACTION READ ONLY", "SELECT 1", "COMMIT", insert("b"), "BEGIN", insert("c"), "COMMIT"},
+		[]string{"BEGIN", "SELECT 1", "BEGIN READ ONLY", insert("a"), "COMMIT", "BEGIN READ ONLY", "BEGIN", insert("b"), "COMMIT"},
+		[]string{"BEGIN", "SET TRANSACTION READ ONLY", insert("a"), "COMMIT", "SET TRANSACTION READ ONLY", insert("b"), "SET TRANSACTION READ ONLY"})
 }
 
 // The connections of one scope share the store's session, which remembers only the last id that any of them was given.

@@ -4,8 +4,8 @@
 
 **Cause.** It ran when the service voted, after the settings had been reset.
 
-**Fix.** If the connection or its transaction has settings of its own, the proxy fires the application's deferred triggers by name as that transaction commits (`beforeCommit`, in `store/postgres/proxy/session.go`).
+**Fix.** That of [sql-23](sql-23-a-deferred-trigger-without-its-settings.md), which is the same bug in Go.
 
 **Tests.** `TestADeferredTriggerHasTheSettingsOfItsTransaction` (`internal/agent`).
 
-**Cost.** One more round trip for each such transaction or lone statement. The JDBC driver always sends the JVM's time zone, so most Java applications pay it.
+**Cost.** That of sql-23.

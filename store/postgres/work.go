@@ -31,6 +31,11 @@ var errNoConnection = fmt.Errorf("postgres: %w; see postgres.WithConnections", k
 // savepoint. That could hide the store's tables, or leave a later call with another tenant's role.
 const resetSettings = `RESET ALL; RESET SESSION AUTHORIZATION; RESET ROLE; SET LOCAL ` + readOnlyDefault + ` = off`
 
+// closeCursors leaves those that were declared WITH HOLD, as a commit does.
+const closeCursors = `DO $$ DECLARE one refcursor; BEGIN
+	FOREACH one IN ARRAY array(SELECT name FROM pg_catalog.pg_cursors WHERE NOT is_holdable AND name <> '') LOOP CLOSE one; END LOOP;
+END $$`
+
 // unlockSession frees the advisory locks that would otherwise stay with the connection when the work ends.
 const unlockSession = `SELECT pg_advisory_unlock_all()`
 
@@ -113,7 +118,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		ReadOnly:       "SET LOCAL transaction_read_only = on",
 		AfterTx:        resetSettings,
 		BeforeCommit:   w.routines.runDeferred(),
-		CloseCursors:   "CLOSE ALL",
+		CloseCursors:   closeCursors,
 		Admit:          w.admit,
 		Check: func(error) error {
 			return withPgx(conn, func(conn *pgx.Conn) error {

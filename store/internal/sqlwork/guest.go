@@ -32,12 +32,9 @@ func (g *Guest) Configure(statement string) { g.joined.settings = statement }
 // InTransaction reports whether Begin has succeeded, and End has yet to be called.
 func (g *Guest) InTransaction() bool { return g.tx != nil }
 
-// IsBeside reports whether a statement that is running reads beside another guest's transaction. Only Run's send may call it.
-func (g *Guest) IsBeside() bool { return g.tx == nil && g.joined.open != nil }
-
 // Begin opens a transaction of the application.
-func (g *Guest) Begin() (err error) {
-	g.tx, err = g.joined.begin(g.joined.ctx, driver.TxOptions{})
+func (g *Guest) Begin(readOnly bool) (err error) {
+	g.tx, err = g.joined.begin(g.joined.ctx, driver.TxOptions{ReadOnly: readOnly})
 	return err
 }
 

@@ -146,7 +146,7 @@ func (t *tx) Commit() error {
 		ctx, cancel := sqlstore.Bound(context.Background())
 		defer cancel()
 		if _, err := t.conn.ExecContext(ctx, t.endStale()+"; "+t.dialect.CloseCursors); err != nil {
-			return errors.Join(fmt.Errorf("the transaction was rolled back: %v", err), t.undo(ctx))
+			return errors.Join(fmt.Errorf("the transaction was rolled back: %w", err), t.undo(ctx))
 		}
 		t.stale = false
 	} else if t.readOnly { // only a function can have written

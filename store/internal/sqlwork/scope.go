@@ -21,7 +21,7 @@ func (s *Session) checkScope(in *tx, query string) error {
 	t := s.dialect.Syntax.Scan(query)
 	isSavepoint := t.At(0) == "savepoint" || t.At(0) == "release" || t.At(0) == "rollback" && t.Has("to")
 	switch {
-	case in == nil && (isSavepoint || t.At(0) == "declare"):
+	case in == nil && (isSavepoint || t.At(0) == "declare" && !t.Has("with", "hold")):
 		return errNeedsTx
 	case isSavepoint && t.Has("keelwright"):
 		return s.fail(errOurSavepoint)

@@ -32,13 +32,12 @@ type connection struct {
 	pending    exchange
 	skipping   bool // a message has failed, so the rest are ignored until Sync
 
-	token  string
-	scope  *Scope
-	guest  *sqlwork.Guest // nil until the scope's first statement
-	hasRun bool           // a statement, in this scope
-	status byte           // of the application's transaction
-
-	madeSettings, hasCursors bool // the application's transaction may have
+	token    string
+	scope    *Scope
+	guest    *sqlwork.Guest // nil until the scope's first statement
+	hasRun   bool           // a statement, in this scope
+	status   byte           // of the application's transaction
+	readOnly bool           // that transaction is, and its savepoint may be yet to come
 }
 
 // A portal is a statement with its parameters.
@@ -108,7 +107,6 @@ func (c *connection) sync() {
 	if c.status == idle {
 		c.attempt(func() error { return c.endTransaction(true) })
 		_ = c.endTransaction(false) // if one has failed; the next statement reports a failure of this
-		c.madeSettings, c.hasCursors = false, false
 		c.tell(c.initial)
 	}
 	c.skipping = false
@@ -121,6 +119,9 @@ func (c *connection) query(s *statement) error {
 	}
 	if s.verb != forward {
 		return c.carryOut(s)
+	}
+	if err := c.checkResets(s, nil); err != nil {
+		return err
 	}
 	c.pending = exchange{statement: s, simple: true}
 	return c.pending.add(&pgproto3.Query{String: s.sql})
@@ -144,6 +145,9 @@ func (c *connection) extended(message pgproto3.FrontendMessage) error {
 		s, err := c.statement(m.PreparedStatement)
 		if err != nil {
 			return err
+		}
+		if err := c.checkResets(s, m.Parameters); err != nil {
+			return errors.Join(c.send(false), err)
 		}
 		p := portal{statement: s}
 		if m.DestinationPortal != "" {

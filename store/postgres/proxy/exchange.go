@@ -91,34 +91,27 @@ func (c *connection) send(last bool) error {
 	if err := c.enter(x.statement, last); err != nil {
 		return err
 	}
-	if x.simple || x.executes {
-		if err := c.check(x.statement, last); err != nil {
+	if (x.simple || x.executes) && last && c.status == idle {
+		if err := checkAlone(x.statement); err != nil {
 			return err
 		}
 	}
-	return c.run(x.statement.sql, func(ctx context.Context, server *pgconn.PgConn) error {
-		if err := c.takeOver(ctx, server); err != nil {
-			return err
-		}
-		failure, err := c.relay(ctx, server, x)
-		if err == nil && failure == nil {
-			err = c.follow(server)
-		}
-		if err != nil { // the connection is in no state to be used again, and closing it ends the work
-			_ = server.Close(ctx)
-			return err
-		}
-		if ending := c.beforeCommit(); ending != "" && failure == nil && (x.simple || x.executes) && !c.hasSavepoint() && !c.guest.IsBeside() {
-			return server.Exec(ctx, ending).Close()
-		}
-		return failure
-	})
-}
-
-// run has send use the store's connection for some SQL.
-func (c *connection) run(query string, send func(context.Context, *pgconn.PgConn) error) error {
-	err := c.guest.Run(query, func(ctx context.Context, conn *sql.Conn) error {
-		return conn.Raw(func(raw any) error { return send(ctx, raw.(*stdlib.Conn).Conn().PgConn()) })
+	err := c.guest.Run(x.statement.sql, func(ctx context.Context, conn *sql.Conn) error {
+		return conn.Raw(func(raw any) error {
+			server := raw.(*stdlib.Conn).Conn().PgConn()
+			if err := c.takeOver(ctx, server); err != nil {
+				return err
+			}
+			failure, err := c.relay(ctx, server, x)
+			if err == nil && failure == nil {
+				err = c.follow(server)
+			}
+			if err != nil { // the connection is in no state to be used again, and closing it ends the work
+				_ = server.Close(ctx)
+				return err
+			}
+			return failure
+		})
 	})
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (e.Code == lockNotAvailable || e.Code == deadlockDetected || e.Code == serializationFailure) {
 		c.scope.Conflict.Store(true)
@@ -171,7 +164,6 @@ func (c *connection) relay(ctx context.Context, server *pgconn.PgConn, x exchang
 		case *pgproto3.CopyInResponse:
 			return nil, refusal(featureNotSupported, "COPY FROM STDIN does not work through the Keelwright agent: use INSERT")
 		case *pgproto3.CommandComplete:
-			c.hasCursors = c.hasCursors || string(m.CommandTag) == "DECLARE CURSOR"
 			if foreignTags[string(m.CommandTag)] {
 				return nil, refusal(featureNotSupported, fmt.Sprintf("%s does not work like this through the Keelwright agent: "+
 					"send BEGIN as a statement by itself, and leave prepared statements to the driver", m.CommandTag))

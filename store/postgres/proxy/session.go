@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -22,16 +23,28 @@ var (
 	withHold         = regexp.MustCompile(`(?i)\bwith\s+hold\b`)
 )
 
-// check refuses a statement that would not do what it does in a session of the connection's own.
-func (c *connection) check(s *statement, alone bool) error {
-	if alone && c.status == idle && !isData(s.sql) && needsTransaction.MatchString(s.sql) && !withHold.MatchString(s.sql) {
+// checkAlone refuses a statement that the server would not run outside a transaction.
+func checkAlone(s *statement) error {
+	if !isData(s.sql) && needsTransaction.MatchString(s.sql) && !withHold.MatchString(s.sql) {
 		return refusal(noActiveTransaction, "this statement can only be used in transaction blocks")
 	}
-	if !sqlwork.Mentions(s.sql, "reset", "local", "set_config") {
+	return nil
+}
+
+// checkResets refuses a statement that would put one of the connection's own settings back to the agent's value.
+func (c *connection) checkResets(s *statement, parameters [][]byte) error {
+	if len(c.own) == 0 || !sqlwork.Mentions(s.sql, "reset", "local", "set_config") {
 		return nil
 	}
-	c.madeSettings = true
-	for _, name := range resets(sqlwork.Postgres.Scan(s.sql)) {
+	tokens := sqlwork.Postgres.Scan(s.sql)
+	for i, token := range tokens {
+		if n, _ := strconv.Atoi(strings.TrimPrefix(token, "$")); strings.HasPrefix(token, "$") && n >= 1 && n <= len(parameters) {
+			if tokens[i] = "null"; parameters[n-1] != nil {
+				tokens[i] = "'" + strings.ToLower(string(parameters[n-1]))
+			}
+		}
+	}
+	for _, name := range resets(tokens) {
 		if name == "all" && slices.ContainsFunc(c.own, func(name string) bool { return name != "role" }) || slices.Contains(c.own, name) {
 			return refusal(featureNotSupported, fmt.Sprintf("resetting %s would give the Keelwright agent's value, and not this connection's: name the value with SET LOCAL", name))
 		}
@@ -77,31 +90,6 @@ func settingName(t sqlwork.Tokens) (name, value string) {
 	}
 	return name, t.At(next)
 }
-
-// fireTriggers runs the deferred triggers that are waiting, and defers later ones again. Naming them leaves out the store's own.
-const fireTriggers = `DO $$ DECLARE every text; initially_deferred text; BEGIN
-	SELECT string_agg(name, ','), string_agg(name, ',') FILTER (WHERE condeferred) INTO every, initially_deferred
-	FROM pg_catalog.pg_constraint, format('%s.%I', connamespace::regnamespace, conname) AS name
-	WHERE contype = 't' AND condeferrable AND conname <> 'keelwright_guard' AND has_schema_privilege(connamespace, 'USAGE');
-	IF every IS NOT NULL THEN EXECUTE 'SET CONSTRAINTS ' || every || ' IMMEDIATE'; END IF;
-	IF initially_deferred IS NOT NULL THEN EXECUTE 'SET CONSTRAINTS ' || initially_deferred || ' DEFERRED'; END IF;
-END $$`
-
-// beforeCommit returns what the server does as a transaction commits, and not as a savepoint is released. Deferred
-// triggers may wait for the vote only if they would have the same settings then.
-func (c *connection) beforeCommit() (statements string) {
-	if len(c.own) > 0 || c.madeSettings {
-		statements = fireTriggers + ";"
-	}
-	if c.hasCursors {
-		statements += closeCursors
-	}
-	return statements
-}
-
-const closeCursors = `DO $$ DECLARE one refcursor; BEGIN
-	FOR one IN SELECT name FROM pg_catalog.pg_cursors WHERE NOT is_holdable AND statement ~* '\mdeclare\M' AND name !~ '^(<|$)' LOOP CLOSE one; END LOOP;
-END $$`
 
 // follow tells the driver of settings that its transaction has changed, since it reads and writes values by them.
 func (c *connection) follow(server *pgconn.PgConn) error {

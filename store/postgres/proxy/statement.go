@@ -29,6 +29,7 @@ type statement struct {
 	argument string // a token, a prepared statement's name, or the reason for a refusal
 	tag      string // with which it completes, unless it is forwarded
 	columns  string // of its result, when it was first parsed
+	readOnly bool   // it begins such a transaction
 }
 
 const (
@@ -63,9 +64,15 @@ var patterns = []struct {
 	{whole(`(?:begin|start|set)\s[\w\s,]*isolation\s+level[\w\s,]*`), refuse, "", onlyReadCommitted},
 }
 
+const setReadOnly = "SET LOCAL transaction_read_only = on"
+
 const onlyReadCommitted = "the work of a Keelwright transaction runs at READ COMMITTED: lock the rows that you read instead"
 
-var rollbackToSavepoint = regexp.MustCompile(`(?i)^` + gap + `*rollback` + optional + `\s+to\s`)
+var (
+	rollbackToSavepoint = regexp.MustCompile(`(?i)^` + gap + `*rollback` + optional + `\s+to\s`)
+	readOnly            = whole(`[\w\s,]+\sread\s+only[\w\s,]*`)
+	setTransaction      = regexp.MustCompile(`(?i)^` + gap + `*set\s+transaction\s`)
+)
 
 // classify decides what to do with some SQL.
 func classify(sql string, types []uint32) *statement {
@@ -80,6 +87,9 @@ func classify(sql string, types []uint32) *statement {
 			}
 			break
 		}
+	}
+	if s.readOnly = readOnly.MatchString(sql); s.readOnly && s.verb == ignore && setTransaction.MatchString(sql) {
+		s.verb, s.sql = forward, setReadOnly
 	}
 	return s
 }

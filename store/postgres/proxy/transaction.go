@@ -2,9 +2,9 @@ package proxy
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
@@ -45,9 +45,17 @@ func (c *connection) carryOut(s *statement) error {
 		}
 	case c.status == failed:
 		return errFailed
+	case s.verb == begin && s.readOnly && c.hasSavepoint(): // a second BEGIN only warns, but its mode counts
+		if err := c.guest.Run(setReadOnly, func(ctx context.Context, conn *sql.Conn) error {
+			_, err := conn.ExecContext(ctx, setReadOnly)
+			return err
+		}); err != nil {
+			return err
+		}
+		c.status = inTransaction
 	case s.verb == begin:
 		// The savepoint waits for the first statement, since the connection may have no scope yet.
-		c.status = inTransaction
+		c.status, c.readOnly = inTransaction, s.readOnly || c.status == inTransaction && c.readOnly
 	case s.verb == deallocate && s.argument == "":
 		clear(c.statements)
 	case s.verb == deallocate:
@@ -99,7 +107,7 @@ func (c *connection) enter(s *statement, alone bool) error {
 	if c.hasSavepoint() || alone && c.status == idle {
 		return nil
 	}
-	if err := c.guest.Begin(); err != nil {
+	if err := c.guest.Begin(c.status != idle && c.readOnly); err != nil {
 		return err
 	}
 	c.scope.Transactions.Add(1)
@@ -116,12 +124,6 @@ func (c *connection) endTransaction(commit bool) error {
 		return errScopeEnded
 	}
 	defer c.scope.Transactions.Add(-1)
-	if ending := c.beforeCommit(); commit && ending != "" {
-		if err := c.run("", func(ctx context.Context, server *pgconn.PgConn) error { return server.Exec(ctx, ending).Close() }); err != nil {
-			c.abandon()
-			return err
-		}
-	}
 	return c.guest.End(commit)
 }
 
