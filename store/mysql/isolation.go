@@ -2,6 +2,7 @@ package mysql
 
 import (
 	"context"
+	"errors"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
@@ -13,6 +14,16 @@ import (
 // The level cannot change during the work, and only this one gives both: every read locks, and sees the newest rows.
 // It is also the only one at which XA PREPARE keeps shared locks and those on gaps.
 const lockingReads = `SET TRANSACTION ISOLATION LEVEL SERIALIZABLE`
+
+// At that level the server may log statements in the place of rows. A standby that runs them again can need a held
+// part's row, which stops it for good.
+const (
+	logRows        = `SET SESSION binlog_format = ROW`
+	logsStatements = `(` + isReplicated + `) AND @@binlog_format <> 'ROW'`
+)
+
+var errLogsStatements = errors.New("mysql: work at the server's default isolation level would be logged as statements, which could stop the standby for good: " +
+	"set binlog_format = ROW on the server, or ask for READ COMMITTED in the data source name")
 
 // fenceWithoutLocking is [Store.fence] for such work. It reads the floor on another connection to the same server,
 // since a lock on that would be in Forget's way.

@@ -3,6 +3,8 @@ package mysql_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -113,4 +115,23 @@ func TestAConnectionThatHasRaisedItsIsolationLevelDoesNotJoin(t *testing.T) {
 			t.Errorf("at %s, Run = %v", level, err)
 		}
 	}
+}
+
+// The clerk may not choose how its session is logged.
+func TestAStandbyIsNotSentTheStatementsOfWorkWhoseReadsLock(t *testing.T) {
+	db, ctx := dialect.Pair(t).Database(t), t.Context()
+	db.Do(`CREATE USER clerk@localhost`, `GRANT ALL ON `+db.Name()+`.* TO clerk@localhost`)
+	logged := func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+		return tx.QueryRowContext(ctx, `SELECT 1 FROM DUAL WHERE @@binlog_format = 'ROW'`).Scan(new(int))
+	}
+	sqltest.Check(t, beginJoined(t, open(t, db.DSN, logged), 1).Call(ctx, sqltest.Request(1, "")))
+
+	_, address, _ := strings.Cut(db.DSN, "@")
+	store := open(t, "clerk@"+address, logged)
+	sqltest.Check(t, store.DB(nil).Close())
+	if _, err := store.Begin(ctx, "yard", keelwright.WorkInfo{}); !strings.Contains(fmt.Sprint(err), "set binlog_format = ROW") {
+		t.Fatalf("Begin = %v", err)
+	}
+	db.Do(`SET GLOBAL binlog_format = ROW`)
+	sqltest.Check(t, beginJoined(t, store, 2).Call(ctx, sqltest.Request(2, "")))
 }

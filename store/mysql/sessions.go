@@ -59,6 +59,7 @@ func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, _ = conn.(driver.ExecerContext).ExecContext(ctx, logRows, nil) // needs a privilege; see logsStatements
 	for _, statement := range []string{
 		// The idle limit also detaches what a frozen replica has prepared, for another to finish.
 		// MySQL skips that comment, and detaches a transaction as soon as it is prepared.

@@ -59,16 +59,19 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	}
 	w := &work{store: s, service: service, global: s.scope + rand.Text(), lock: "'" + sqlwork.LockName(service, info) + "'"}
 	w.branch = branch{conn, workXID(w.global)}
-	var locked bool
+	var locked, asStatements bool
 	var isolation string
-	if err = conn.QueryRowContext(ctx, `SELECT CONNECTION_ID(), GET_LOCK(`+w.lock+`, 0), `+serverLife+`, `+chosenIsolation).
-		Scan(&w.id, &locked, &w.life, &isolation); err == nil && !locked {
+	if err = conn.QueryRowContext(ctx, `SELECT CONNECTION_ID(), GET_LOCK(`+w.lock+`, 0), `+serverLife+`, `+chosenIsolation+`, `+logsStatements).
+		Scan(&w.id, &locked, &w.life, &isolation, &asStatements); err == nil && !locked {
 		s.release(conn)
 		return nil, keelwright.ErrElsewhere
 	}
+	if w.serial = isolation == "" && s.joins.Load(); err == nil && w.serial && asStatements {
+		err = errLogsStatements
+	}
 	if err == nil {
 		first := []string{`DO GET_LOCK(` + s.busyLock("CONNECTION_ID()") + `, 0)`}
-		if w.serial = isolation == "" && s.joins.Load(); w.serial {
+		if w.serial {
 			first = append(first, lockingReads)
 		}
 		// Until Prepare the row names no part. It is written now to show that nothing since has been undone; see hold.
@@ -158,11 +161,12 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 		return errors.Join(err, w.rollback(ctx))
 	}
 	key := sqlstore.Key(req.Part)
-	last := []string{fmt.Sprintf(`UPDATE keelwright_work SET part = X'%x' WHERE part = X'%x'`, key, w.global)}
+	// If reads lock, a scan of this small table would lock other work's rows, and a held part may have a gap that these need.
+	last := []string{fmt.Sprintf(Patiently+`UPDATE keelwright_work FORCE INDEX (PRIMARY) SET part = X'%x' WHERE part = X'%x'`, key, w.global)}
 	if w.joined {
-		last = append(last, w.noteLocks(req.Part))
+		last = append(last, Patiently+w.noteLocks(req.Part))
 	}
-	replicated, err := s.hold(ctx, w.branch, req.Part, fmt.Sprintf(`keelwright_work WHERE part = X'%x' AND xid = X'%x'`, key, w.global), last...)
+	replicated, err := s.hold(ctx, w.branch, req.Part, fmt.Sprintf(`keelwright_work FORCE INDEX (PRIMARY) WHERE part = X'%x' AND xid = X'%x'`, key, w.global), last...)
 	if err != nil || !replicated {
 		return err
 	}
