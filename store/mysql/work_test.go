@@ -51,3 +51,26 @@ func TestAnApplicationsIsolationLevelDoesNotReachLaterWork(t *testing.T) {
 func serve(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) *sql.DB {
 	return sqltest.OpenDB(mysql.OpenDB).Serve(t, cluster, dsn)
 }
+
+// A rollback undoes the newest change first, so for most of a long one the work's row names no part.
+func TestWorkThatIsBeingUndoneIsNotListedAsAnotherPart(t *testing.T) {
+	ctx, db, req := t.Context(), dialect.Database(t), sqltest.Request(1, "k")
+	owner, other := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+		_, err := tx.ExecContext(ctx, `INSERT INTO counts SELECT seq, 1 FROM seq_1_to_20000`)
+		return err
+	}), db.Store()
+	work, err := owner.Begin(ctx, req.Service, keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	sqltest.Check(t, errors.Join(work.Call(ctx, req), work.Prepare(ctx, req)))
+	aborted := sqltest.Go(func() error { return owner.Abort(ctx, req.Part) })
+	for len(aborted) == 0 && !t.Failed() {
+		held, err := other.Held(ctx)
+		sqltest.Check(t, err)
+		for _, h := range held {
+			if h != req.Part {
+				t.Errorf("Held lists %v, which nobody began", h)
+			}
+		}
+	}
+	sqltest.Check(t, <-aborted)
+}

@@ -93,9 +93,9 @@ func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright
 	if err = errors.Join(err, malformed); err != nil || len(works) == 0 {
 		return xids, err
 	}
-	// Work whose row has gone has been finished since it was listed.
+	// Work whose row has gone has been finished since it was listed. A row that names no part again is being rolled back.
 	var key []byte
-	err = read(ctx, conn, dirty, `SELECT part, xid FROM keelwright_work WHERE xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
+	err = read(ctx, conn, dirty, `SELECT part, xid FROM keelwright_work WHERE part <> xid AND xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
 		xids[sqlstore.Part(key)] = workXID(data)
 	})
 	return xids, err
