@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
@@ -230,4 +231,37 @@ func FuzzPacket(f *testing.F) {
 		l.send(100)
 		n.await(t, "delivery", 100*ms, l.settled)
 	})
+}
+
+// Each end gets the processor only now and then, as on a starved machine, and no packet is lost. That must slow
+// a handshake down. But both ends give one up after five seconds even if it is advancing, and then begin again.
+func TestAStarvedHandshakeIsNotBegunAgain(t *testing.T) {
+	for _, wait := range []time.Duration{500 * ms, 2 * time.Second} {
+		t.Run(fmt.Sprint("meanWait=", wait), func(t *testing.T) {
+			if wait > time.Second {
+				knownbug.Fails(t, "record-9")
+			}
+			var slowest time.Duration
+			again := 0
+			for seed := range uint64(100) {
+				n := newNetwork(seed, netfault.Conditions{})
+				for _, h := range []*host{n.dialer, n.listener} {
+					var turn func()
+					turn = func() {
+						h.resume()
+						n.at(n.now+us, func() { h.paused = true })
+						n.at(n.now+wait/2+time.Duration(n.rand.Int64N(int64(wait))), turn)
+					}
+					n.at(0, turn)
+				}
+				n.await(t, "a session", time.Hour, n.up)
+				if slowest = max(slowest, n.now); n.dialer.Stats().HandshakeFailures > 0 {
+					again++
+				}
+			}
+			if t.Logf("the slowest took %v", slowest.Round(100*ms)); again > 0 {
+				t.Errorf("%d of 100 were given up and begun again", again)
+			}
+		})
+	}
 }
