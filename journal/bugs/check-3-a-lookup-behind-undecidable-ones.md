@@ -1,9 +1,11 @@
-# check-3. A lookup takes just over five seconds, behind thousands that can have no answer
+# check-3. A lookup waited behind thousands that could have no answer
 
-**Open.**
+**How it showed.** At the end of the audit's `force`, one client looks up about 8,000 ids whose disks were all lost, and then later ones. Up to three of those, which had reached no service, were answered after 5.00 s (seeds 811515052 and 917780806). No lock waited.
 
-**How it showed.** At the end of the audit's `force`, one client looks up about 8,000 ids whose disks were all lost, and then later ones. Up to three of those, which had reached no service, were answered after 5.00 s. That was so in two runs of two (seeds 811515052 and 917780806), and in none of three at df0bf7a. No lock waited.
+**Cause.** An acceptor runs 4,096 recoveries by id alone for each credential. The hopeless ones took every place, so the others were ignored, and asked again each second until a place was free. The same happened, for as long as the client kept asking, behind lookups whose first service was down while an acceptor was away.
 
-**Cause.** Not found. The times are too alike for a busy machine, and suggest a timer.
+**Fix.** Lookups that look stuck from the start may take only half of the places (`looksStuck`, in `acceptor/orphans.go`).
 
-**Test.** Only that scenario.
+**Test.** `TestLookupsThatCannotBeAnsweredLeaveRoomForOneThatCan` (`verify/sim`), for both cases.
+
+**Cost.** Half as many of those lookups are under way at once. A first service that answers pings, and has a stalled disk, is not seen as a cause, so its lookups can still take every place.

@@ -8,6 +8,6 @@
 
 **Tests.** `TestP4HoldsOnLongLinksWhenACoordinatorDies` and `TestP4HoldsOnSlowDisksWhenAHandlerHangs` (`verify/sim`). With seven other seeds for the first, and twenty for the second, the slowest took 4.9 s.
 
-**Cost.** Slow votes abort sooner: with the default deadline, from a round trip of about 135 ms or a lag of 375 ms. After a stall of a second that lasts for up to 15 s.
+**Cost.** Slow votes abort sooner: with the default deadline, from a round trip of about 135 ms or a lag of 375 ms. After a stall of a second, that lasts for up to 15 s. A service that takes two seconds still commits at a round trip of 200 ms, and never at 300 ms, where it used to.
 
 **What failed.** A floor of 1.5 s. With the round trip that core-1 adds to a recovery, a call took 5.03 s.

@@ -5,10 +5,12 @@ package sim
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
 
@@ -85,6 +87,78 @@ func TestLookupsAfterAnOutageAreAnsweredInTimeWhileAnAcceptorIsAway(t *testing.T
 						c.do(func() { c.lookUp(tx) })
 					}
 				})
+			})
+		})
+	}
+}
+
+// A client has 8,000 lookups that can have no answer, and then makes one that can.
+func TestLookupsThatCannotBeAnsweredLeaveRoomForOneThatCan(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(*world){
+		"every disk is lost": func(w *world) {
+			for _, a := range w.acceptors {
+				w.inflict(fault{name: "bad disk", processes: []*process{a.process}, kill: true, then: func() { a.markBad(); a.wipe() }}, ms)
+			}
+		},
+		"an acceptor and their first service are down": func(w *world) {
+			w.killFor(time.Hour, w.acceptors[2])
+			w.inflict(fault{name: "kill", processes: w.stores[0].processes, kill: true}, time.Hour)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playAsDeployed(t, func(p *plan) { p.manyWipes = true }, func(w *world) {
+				c := w.clients[0]
+				lookUp := func(epoch protocol.Epoch, services []string) {
+					tx := w.mint(epoch, services)
+					c.do(func() { c.lookUp(tx) })
+				}
+				old := c.epochs[0]
+				w.submitNow(w.mint(old, w.services)).stuck = w.services[2] // so that somebody vouches for the epoch
+				w.runFor(50 * ms)
+				harm(w)
+				w.runFor(settleTime)
+				for range 8000 {
+					lookUp(old, w.services)
+					w.runFor(ms)
+				}
+				stuck := len(c.calls)
+				lookUp(c.epochs[0], w.services[1:])
+				if w.runFor(settleTime); stuck < 8000 || len(c.calls) != stuck {
+					t.Errorf("%d calls waited before the last lookup, and %d five seconds after it", stuck, len(c.calls))
+				}
+			})
+		})
+	}
+}
+
+// The brief's slow service takes two seconds. A phase that waited for a majority to return says nothing of how long an abort takes.
+func TestASlowServiceCommitsAgainAsSoonAsAnOutageEnds(t *testing.T) {
+	t.Parallel()
+	for name, outage := range map[string]func(*world){
+		"a majority restarts": func(w *world) { w.killFor(time.Second, w.acceptors[1:]...) },
+		"the network fails":   func(w *world) { w.inflict(w.cut("partition", w.processes, w.processes), time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playAsDeployed(t, unadjusted, func(w *world) {
+				c := w.clients[0]
+				submit := func() *transaction { return w.submitNow(w.mint(pick(w.dice, c.epochs...), w.services[:2])) }
+				for range 100 {
+					submit()
+					w.runFor(ms)
+				}
+				outage(w)
+				w.runFor(2 * time.Second)
+				var slow []*transaction
+				for range 100 {
+					slow = append(slow, submit())
+					slow[len(slow)-1].takes = 2 * time.Second
+					w.runFor(100 * ms)
+				}
+				w.runFor(settleTime)
+				if left := slices.DeleteFunc(slow, func(tx *transaction) bool { return tx.saved == protocol.Committed }); len(left) > 0 {
+					t.Errorf("with nothing down, %d of 100 did not commit", len(left))
+				}
 			})
 		})
 	}

@@ -32,6 +32,7 @@ type transaction struct {
 	custody   custody
 	hostile   bool               // a hostile peer made it up
 	stuck     string             // a service whose every prepare of it hangs
+	takes     time.Duration      // to prepare, at its first service
 	exposed   bool               // a hostile service may take part in it
 	wasVetoed bool               // by some store
 	reached   bool               // some store was asked to prepare it

@@ -79,6 +79,9 @@ func (p *participant) Prepare(part protocol.Part, payload []byte, roster protoco
 	w := p.w
 	w.onPrepare(part)
 	var delay time.Duration
+	if t := w.byID[part.ID]; t.takes > 0 && t.Ops[0].Service == part.Service {
+		delay = t.takes
+	}
 	if w.chance(w.slowPrepares/5) || w.byID[part.ID].stuck == part.Service {
 		p.hung = append(p.hung, hold{Part: part, since: w.now})
 		return
