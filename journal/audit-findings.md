@@ -326,8 +326,8 @@ database ran at 200 or 300 transactions a second. This was not the whole audit. 
 | --- | --- |
 | T13, and with it O1, S1 and S3 to S6 | Broken by a copy of a store beside its original: [check-1](bugs/check-1-a-copy-served-beside-its-original.md). A second, empty store was turned away. |
 | D15, and with it D2 and P4 | Broken in `chart-lost-volume`, with locks held for 9 s: [core-10](bugs/core-10-a-group-begun-on-empty-volumes.md). |
-| P4, for lookups | Missed by 4 ms in `force`: [check-3](bugs/check-3-a-lookup-behind-undecidable-ones.md). |
-| O16 | MariaDB listed a part that nobody began: [check-2](bugs/check-2-mariadb-lists-a-part-that-nobody-began.md). |
+| P4, for lookups | Missed by 4 ms in `force`, and since fixed: [check-3](bugs/check-3-a-lookup-behind-undecidable-ones.md). |
+| O16 | MariaDB listed a part that nobody began, since fixed: [check-2](bugs/check-2-mariadb-lists-a-part-that-nobody-began.md). |
 | D6 | Held, in that every change was logged. But with every disk old, about 300 outcomes changed in each run, and with a late service 14 parts were split. That is core-8. |
 | D11 | The formats have changed, so builds up to df0bf7a are refused, and do not mix. |
 | T5 | Held. Up to 20 waits in a run needed the missing acceptor, each after a store had contradicted itself. |
