@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 )
 
@@ -228,4 +230,36 @@ func TestARotationIsNotFinishedWithoutHearingFromAMajority(t *testing.T) {
 	s.fails("rotate-ca --finish --force"+authority, "nothing was changed")
 	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
 	s.eventually("rotate-ca --finish --force"+authority, "Only the CA")
+}
+
+// One copy of the authority signs the end of a rotation, and dies before it has told anybody. The other then revokes
+// a key of the new CA. When the first is used again, its list drops that key among those of the old CA.
+func TestTheLateEndOfARotationUndoesNoRevocation(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	const authority, serve = " --authority c/authority.toml", "serve -p c/acceptor-0/acceptor.toml"
+	acceptor := s.start(serve, nil)
+	s.eventually("rotate-ca"+authority, "both are trusted")
+	s.ok("rotate c/acceptor-0/acceptor.toml c/admin.toml" + authority)
+	for _, client := range []string{"stolen", "other", "honest"} {
+		s.ok("issue client " + client + " -o " + client + ".toml" + authority)
+	}
+	late := must(config.LoadAuthority(filepath.Join(s.dir, "c/authority.toml")))
+	if err := errors.Join(late.FinishRotation(), late.Revoke(late.CurrentTerms("client/other")...), late.Save(filepath.Join(s.dir, "late/authority.toml"))); err != nil {
+		t.Fatal(err)
+	}
+	s.copyFile("c/acceptor-0/acceptor.toml", "machine.toml")
+	s.copyFile("c/admin.toml", "admin.toml")
+	s.ok("revoke client/stolen"+authority, "saved by")
+	restart := func() {
+		s.terminate(acceptor)
+		s.copyFile("machine.toml", "c/acceptor-0/acceptor.toml") // a machine has its own, which no command rewrites
+		acceptor = s.start(serve, nil)
+		s.eventually("status -p admin.toml", "1 of 1")
+	}
+	restart()
+	s.ok("revoke client/other --authority late/authority.toml", "saved by")
+	restart()
+	s.dial("honest.toml")
+	s.shutOut("stolen.toml")
 }

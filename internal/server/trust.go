@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,20 +26,34 @@ type trustFile struct {
 	saved *pki.Trust
 }
 
-// restore gives the keyring the list that was saved, if there is one.
+// maxRevokedBytes bounds what is read of the file of revocations. It has room for a hundred full lists.
+const maxRevokedBytes = 16 << 20
+
+// restore gives the keyring what was saved, if anything.
 func (t *trustFile) restore() error {
-	f, err := t.dir.fs.Open(t.dir.join(trustName))
+	lines, revokedErr := t.read(revokedName, maxRevokedBytes)
+	var revoked []pki.KeyID
+	for key := range strings.FieldsSeq(string(lines)) {
+		revoked = append(revoked, pki.KeyID(key))
+	}
+	t.keyring.RestoreRevoked(slices.DeleteFunc(revoked, func(key pki.KeyID) bool { return !key.Valid() }))
+	signed, err := t.read(trustName, pki.MaxTrustBytes)
+	if signed != nil && err == nil {
+		err = t.keyring.Restore(signed)
+	}
+	return errors.Join(err, revokedErr)
+}
+
+// read returns nil for a file that is missing.
+func (t *trustFile) read(name string, limit int64) ([]byte, error) {
+	f, err := t.dir.fs.Open(t.dir.join(name))
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer f.Close()
-	signed, err := io.ReadAll(io.LimitReader(f, pki.MaxTrustBytes))
-	if err != nil {
-		return err
-	}
-	return t.keyring.Restore(signed)
+	return io.ReadAll(io.LimitReader(f, limit))
 }
 
 // save returns the keyring's list once that is on disk.
@@ -49,7 +64,16 @@ func (t *trustFile) save() (*pki.Trust, error) {
 	if trust == t.saved || trust.Signed == nil {
 		return trust, nil
 	}
-	if err := t.dir.replaceFile(trustName, slices.Clone(trust.Signed)); err != nil {
+	// The list that ends a rotation drops revocations, and may have been signed before the latest.
+	var lines []byte
+	for _, key := range trust.Revoked {
+		lines = fmt.Appendln(lines, key)
+	}
+	err := t.dir.replaceFile(revokedName, lines)
+	if err == nil {
+		err = t.dir.replaceFile(trustName, slices.Clone(trust.Signed))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the trust list is in force, but cannot be saved: %w", err)
 	}
 	t.saved = trust

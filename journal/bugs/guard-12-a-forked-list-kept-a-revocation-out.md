@@ -4,7 +4,7 @@
 
 **Cause.** Since [guard-3](guard-3-an-old-authority.md), a process takes no list that lacks one of its revocations. Of two lists that had forked, it obeyed only the first.
 
-**Fix.** A process obeys the revocations of every authentic list that it has seen, whichever it keeps and passes on (`Keyring.heed`). After a restart it hears them again from the peers without which it cannot serve.
+**Fix.** A process obeys the revocations of every authentic list that it has seen, whichever it keeps and passes on (`Keyring.heed`).
 
 **Tests.** `TestAnAcceptorWithAnOldCopysListStillLearnsOfARevocation` (`cmd/keelwright`).
 
