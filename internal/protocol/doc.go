@@ -58,6 +58,7 @@
 //	epoch         a short run of transactions, which are closed and forgotten together
 //	minting       making a transaction's id, which names a current epoch
 //	series        a run of epochs that one incarnation has opened
+//	era           a group's founding and its count of replacements, which each series is stamped with
 //	reach         the end of the epochs that a majority has allowed a series
 //	closing       one ballot for a whole epoch, which chooses its list
 //	list          the transactions of an epoch that committed; all others aborted

@@ -18,8 +18,8 @@ const (
 // A Member is an acceptor's number in its group, from 0 to 2F.
 type Member uint16
 
-// A SeriesID names a run of epochs. Its top 16 bits are the acceptor that opened it, and the
-// rest is random.
+// A SeriesID names a run of epochs. Its top 16 bits are the acceptor that opened it, the next 16
+// stand for its [Era], and the rest is random.
 type SeriesID uint64
 
 // Opener is the member that opened the series, and the first choice of coordinator in it.

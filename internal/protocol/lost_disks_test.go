@@ -99,7 +99,7 @@ func TestEveryDiskLosingItsLastWritesDoesNotSplitATransaction(t *testing.T) {
 
 // C was replaced, and the group caught up. Later A loses its directory, and meets only the old C.
 func TestAReplacedMachineThatReturnsCannotChangeAnOutcome(t *testing.T) {
-	withOpenBug(t, "core-9", "A meets the new C", func(t *testing.T, isControl bool) {
+	withControl(t, "A meets the new C", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{spare: true})
 		r.down("C")
 		r.up("C2")
@@ -120,6 +120,70 @@ func TestAReplacedMachineThatReturnsCannotChangeAnOutcome(t *testing.T) {
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
 	})
+}
+
+// The same, but t1 is older than the replacement, and neither service is there to hear of its abort.
+func TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement(t *testing.T) {
+	withOpenBug(t, "core-9", "A meets the new C", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.delay("A B C", "Vote")
+		r.submit("A")
+		r.down("C", "port", "vessel")
+		r.lose()
+		r.up("C2")
+		r.run(30 * time.Second)
+		r.require("client is told t1 aborted (port unreachable)")
+
+		r.down("A", "B", "C2")
+		r.wipe("A")
+		r.up("A", map[bool]string{true: "C2", false: "C"}[isControl], "port", "vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// A group that has lost every disk looks like a new one from the Helm chart, and comes to trust its disks
+// as that does. It must not trust them about a transaction from before.
+func TestAGroupThatLostEveryDiskDoesNotGuessAboutItsEarlierLife(t *testing.T) {
+	for name, setup := range map[string]rigSetup{"formatted by init": {}, "begun on empty volumes": {emptyVolumes: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRig(t, setup)
+			r.delay("A", "Vote")
+			r.delay("port vessel", "Decision")
+			r.process("A").acceptor().GiveUp(r.now, r.submit("A"))
+			r.run(0)
+			r.require("client is told t1 aborted (port timeout)")
+
+			r.down("A", "B", "C", "port", "vessel")
+			r.lose()
+			r.wipe("A", "B", "C")
+			r.up("A", "B", "C")
+			r.run(5 * time.Second)
+			r.down("C")
+			r.up("port", "vessel")
+			r.run(5 * time.Second)
+			r.requireOneOutcome()
+		})
+	}
+}
+
+// Pods start in any order, and may restart before all are there.
+func TestMembersAgreeOnTheirFoundingThoughOneRestartsDuringIt(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{emptyVolumes: true})
+	r.down("A", "B", "C")
+	r.wipe("A", "B", "C")
+	for _, step := range []func(){func() { r.up("A", "B") }, func() { r.down("A"); r.up("C") }, func() { r.up("A") }} {
+		step()
+		r.run(time.Second)
+	}
+	want := r.process("A").acceptor().Status().Era
+	for _, p := range r.processes[:3] {
+		if st := p.acceptor().Status(); !st.Informed || st.Era != want {
+			t.Errorf("%s is informed: %v, in era %v, and A is in %v", p.name, st.Informed, st.Era, want)
+		}
+	}
 }
 
 // "An acceptor can forget only by restarting" is not so of a virtual machine whose snapshot includes its memory. One
@@ -152,7 +216,7 @@ func TestOneAcceptorResumedFromASnapshotCannotChangeAnOutcome(t *testing.T) {
 // "Locks are released even if the majority does include up to F bad disks." This is testdata/series_nobody_knows.txt,
 // in a group that began on empty volumes, as every group that the Helm chart makes does.
 func TestAGroupThatBeganOnEmptyVolumesSurvivesOneLostDisk(t *testing.T) {
-	withOpenBug(t, "core-10", "the disks were formatted by init", func(t *testing.T, isControl bool) {
+	withControl(t, "the disks were formatted by init", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{emptyVolumes: !isControl})
 		for _, name := range []string{"A", "B", "C"} { // a long and healthy life
 			r.down(name)

@@ -15,6 +15,7 @@ type (
 		Earlier      IncarnationRange // as in Hello
 		Seen         []Position       // likewise
 		Informed     bool             // likewise
+		Founding     uint16           // likewise
 		Uptime       time.Duration    // the sum over all incarnations: the only clock that outlives one
 	}
 

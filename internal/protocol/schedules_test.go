@@ -39,6 +39,7 @@ type harmKind string
 
 const (
 	fBadDisks      harmKind = "F bad disks"      // empty, old or without their archive, until the group has caught up
+	emptyVolumes   harmKind = "empty volumes"    // the same, in a group that began as the Helm chart's do
 	restoredStore  harmKind = "a restored store" // service p goes back to a backup, and no acceptor's disk is bad
 	lyingService   harmKind = "a lying service"  // p forges votes and reports, and no acceptor's disk is bad
 	manyEmptyDisks harmKind = "many empty disks" // any number, and an operator forces what can never be decided
@@ -46,7 +47,7 @@ const (
 )
 
 func TestRandomSchedules(t *testing.T) {
-	for _, harm := range []harmKind{fBadDisks, restoredStore, lyingService, manyEmptyDisks, manyOldDisks} {
+	for _, harm := range []harmKind{fBadDisks, emptyVolumes, restoredStore, lyingService, manyEmptyDisks, manyOldDisks} {
 		t.Run(string(harm), func(t *testing.T) {
 			if harm == manyOldDisks && !strings.Contains(flag.Lookup("test.run").Value.String(), "old") {
 				t.Skip("known bug core-8: about one seed in ten fails; ask for it with -run RandomSchedules/old")
@@ -649,7 +650,7 @@ func (w *schedule) fault(weights []int) {
 		if w.harm == restoredStore {
 			w.restore(w.dbs[0])
 		}
-		if len(w.victims[g]) == 0 || w.harm != fBadDisks {
+		if len(w.victims[g]) == 0 || w.harm != fBadDisks && w.harm != emptyVolumes {
 			return
 		}
 		p := oneOf(w, w.victims[g]...)
@@ -820,7 +821,9 @@ func playSchedule(seed uint64, harm harmKind) (err string) {
 	}
 	for i := range w.groups * w.size {
 		p := &actor{w: w, name: fmt.Sprintf("%c%d", 'A'+i%w.size, i/w.size), log: newLog(), layout: layout, who: protocol.Identity{Role: protocol.RoleAcceptor, Group: protocol.GroupID(i / w.size), Member: protocol.Member(i % w.size)}}
-		p.log.Append(protocol.Founding())
+		if harm != emptyVolumes {
+			p.log.Append(protocol.Founding())
+		}
 		p.log.sync()
 		w.accs, w.procs = append(w.accs, p), append(w.procs, p)
 	}
@@ -840,6 +843,9 @@ func playSchedule(seed uint64, harm harmKind) (err string) {
 		w.start(p)
 	}
 	w.run(500 * time.Millisecond)
+	if harm == emptyVolumes {
+		w.run(5 * time.Second) // to catch up
+	}
 	choose := func(g int) {
 		w.victims[g] = nil
 		for _, a := range w.accs[g*w.size:][:w.size] {

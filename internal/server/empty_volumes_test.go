@@ -11,7 +11,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/wire"
@@ -37,16 +36,13 @@ func TestOneCredentialCannotFillTheDisksOfAClusterFromTheChart(t *testing.T) {
 	}
 }
 
-// P4: "Locks are released even if the majority does include up to F bad disks." In a cluster from the chart
-// no disk ever counts as informed, so one that was never lost counts as lost in a series that it has missed.
+// P4: "Locks are released even if the majority does include up to F bad disks." A disk from the chart began
+// empty, and must not count as lost in a later series that it has missed.
 func TestLocksAreReleasedWithOneBadDiskInAClusterFromTheChart(t *testing.T) {
 	t.Parallel()
 	for name, start := range foundings {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == "from the chart" {
-				knownbug.Fails(t, "core-10")
-			}
 			g, store := startAndRestartGroup(t, start)
 			g.members[2].stop()
 			g.members[1].stop()
@@ -74,15 +70,12 @@ func TestLocksAreReleasedWithOneBadDiskInAClusterFromTheChart(t *testing.T) {
 	}
 }
 
-// The same cause keeps a restarted pod from being ready, and its status from being true, while another is away.
+// A restarted pod is ready, and its status is true, while another is away.
 func TestARestartedAcceptorFromTheChartIsReadyWithAMajority(t *testing.T) {
 	t.Parallel()
 	for name, start := range foundings {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == "from the chart" {
-				knownbug.Fails(t, "core-10")
-			}
 			g, _ := startAndRestartGroup(t, start)
 			g.members[2].stop()
 			g.members[1].stop()

@@ -78,6 +78,15 @@ var recoveryBugs = []bug{
 	{"informed-by-a-majority", "A new disk takes one peer's catalog for all that it has lost.", []edit{
 		{protocol, "d.HasEveryCatalog() &&", "d.catalogs.Count()+1 > len(d.seen)/2 &&"},
 	}},
+	{"replacement-leaves-no-stamp", "A replaced machine is believed about a series from after its replacement.", []edit{
+		{protocol, "own.Stage, own.Replacements()", "own.Stage, 0"},
+	}},
+	{"every-founding-is-the-first", "A group that has lost every disk is believed about the series from before.", []edit{
+		{protocol, "d.founding = max(uint16(d.incarnation>>1), 1)", "d.founding = 0"},
+	}},
+	{"empty-volumes-stay-lost", "A group that began on empty volumes never trusts its disks.", []edit{
+		{protocol, "(d.founded || memberZeroIsUp)", "d.founded"},
+	}},
 	{"joined-by-a-majority", "The status does the same.", []edit{
 		{protocol, "d.HasEveryCatalog() ||", "d.catalogs.Count()+1 > len(d.seen)/2 ||"},
 	}},

@@ -49,7 +49,7 @@ func (w *world) addGroup() {
 		a := &acceptor{group: g, member: protocol.Member(i), disk: disk{archive: newMemArchive()}, boots: []protocol.Incarnation{0}}
 		a.process = w.addProcess(a, pki.RoleAcceptor, pki.AcceptorName(uint16(g.id.Acceptor(a.member))), nil)
 		a.reaches, a.promises = map[protocol.SeriesID][]mark{}, newPromises()
-		a.newLog(true)
+		a.newLog(!w.emptyVolumes)
 		a.snapshots = []disk{a.disk.clone()}
 		g.members = append(g.members, a)
 	}

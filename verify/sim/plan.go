@@ -46,12 +46,13 @@ type plan struct {
 
 	stepsPlan
 
-	contentious bool // see contention.go
-	manyWipes   bool // any number of disks are wiped, whether or not the last has caught up
-	restores    bool // no acceptor's disk is harmed, and one store is; see restores.go
-	claims      bool // stores must be given their names; see rivals.go
-	rivals      bool // and another store wants them
-	drains      bool // all state must drain at the end
+	contentious  bool // see contention.go
+	manyWipes    bool // any number of disks are wiped, whether or not the last has caught up
+	restores     bool // no acceptor's disk is harmed, and one store is; see restores.go
+	claims       bool // stores must be given their names; see rivals.go
+	rivals       bool // and another store wants them
+	emptyVolumes bool // see empty_volumes.go
+	drains       bool // all state must drain at the end
 }
 
 func drawPlan(d dice) plan {

@@ -22,7 +22,7 @@ func (w *world) planReplacement() {
 	spare.certificate.URIs[0].RawQuery = "generation=1"
 	spare.name, spare.switchedOff = old.name+"-replacement", true
 	spare.newLog(false)
-	w.after(w.between(100*ms, w.chaosTime), func() { w.replace(old, spare) })
+	w.after(w.quietStart()+w.between(100*ms, w.chaosTime), func() { w.replace(old, spare) })
 }
 
 func (w *world) replace(old, spare *acceptor) {

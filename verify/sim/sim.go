@@ -14,7 +14,8 @@
 // (oracle.go), and P4 against the faults in force (waits.go, talk.go). Seeds from
 // [FirstStepsSeed] on add steps, results and keys (steps.go). Those from [FirstRestoreSeed] on
 // harm a store in place of the acceptors' disks (restores.go), and those from [FirstRivalSeed] on
-// have a second store ask for a name (rivals.go).
+// have a second store ask for a name (rivals.go). Those from [FirstEmptyVolumesSeed] on begin
+// as a cluster from the Helm chart does.
 package sim
 
 import (

@@ -69,7 +69,9 @@ func (g *group) majority() int { return len(g.members)/2 + 1 }
 // newWorld draws a plan and builds it. A test may adjust the plan first.
 func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, oracle: newOracle()}
-	if w.plan = drawPlan(w.dice); seed >= FirstRivalSeed {
+	if w.plan = drawPlan(w.dice); seed >= FirstEmptyVolumesSeed {
+		w.emptyVolumes = true
+	} else if seed >= FirstRivalSeed {
 		w.withClaims(w.dice)
 	} else if seed >= FirstRestoreSeed {
 		w.withRestores()

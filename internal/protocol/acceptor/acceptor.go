@@ -104,7 +104,7 @@ func (a *Acceptor) connectParts() {
 		env: &a.env, closer: &a.closer, ledger: &a.ledger, log: &a.log,
 		peers: &a.peers, admission: &a.admission,
 	}
-	a.groups = groups{env: &a.env, log: &a.log, peers: &a.peers, binder: &a.binder}
+	a.groups = groups{env: &a.env, log: &a.log, peers: &a.peers, binder: &a.binder, catchUp: &a.catchUp}
 	a.handover = handover{env: &a.env, ledger: &a.ledger, log: &a.log, groups: &a.groups}
 	a.admission = admission{
 		env: &a.env, coordinator: &a.coordinator, takeover: &a.takeover, ledger: &a.ledger,

@@ -12,9 +12,10 @@ import (
 // groups keeps the layout up to date, and our sessions with acceptors that are not members.
 type groups struct {
 	*env
-	log    *durableLog
-	peers  *peers
-	binder *binder
+	log     *durableLog
+	peers   *peers
+	binder  *binder
+	catchUp *catchUp
 
 	outsiders []*session // members of other groups, and machines that have been replaced
 }
@@ -52,10 +53,13 @@ func (a *Acceptor) Dials(other protocol.AcceptorID) bool {
 // onLayout passes on whatever is news. Everybody is also sent the layout on connecting, so
 // nothing needs repeating.
 func (gs *groups) onLayout(theirs protocol.Layout) {
+	era := gs.peers.own().Era
 	if !gs.learnLayout(theirs) {
 		return
 	}
-	gs.log.append(gs.layout)
+	if gs.log.append(gs.layout); gs.peers.own().Era != era {
+		gs.catchUp.broadcastHello()
+	}
 	for i := range gs.peers.members {
 		if m := &gs.peers.members[i]; m.session != nil && gs.layout.Replaced(m.session.Identity) {
 			gs.evict(m)
@@ -76,7 +80,7 @@ func (gs *groups) evict(m *member) {
 func (gs *groups) learnLayout(theirs protocol.Layout) (changed bool) {
 	gs.layout, changed = gs.layout.Merge(theirs, gs.cfg.Size)
 	if own, ok := gs.layout.Group(gs.cfg.Group); ok {
-		gs.stage = own.Stage
+		gs.stage, gs.peers.own().Era.Replacements = own.Stage, own.Replacements()
 		given, _ := gs.cfg.Layout.Group(gs.cfg.Group)
 		gs.superseded = given.Hosts != nil && (own.Token != given.Token || own.Hosts[gs.cfg.Self].Generation > given.Hosts[gs.cfg.Self].Generation)
 	}

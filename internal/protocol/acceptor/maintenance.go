@@ -50,7 +50,7 @@ func (cu *catchUp) reviewDisk() {
 		cu.peers.own().Stalled = stalled
 		cu.broadcastHello()
 	}
-	if !cu.repaired {
+	if cu.becomeInformed(); !cu.repaired {
 		cu.repaired = cu.claimLostIncarnations()
 	}
 }

@@ -101,7 +101,11 @@ func (mt *minter) openSeries() {
 	if old := mt.minting.series; old != nil {
 		mt.ledger.stopMinting(old, old.Reach)
 	}
-	s := mt.ledger.seriesNamed(protocol.SeriesID(mt.cfg.Group.Acceptor(mt.cfg.Self))<<48 | protocol.SeriesID(mt.cfg.Rand.Uint64()>>16|1))
+	var id protocol.SeriesID
+	for id == 0 || mt.ledger.series[id] != nil {
+		id = mt.era().NewSeries(mt.cfg.Group.Acceptor(mt.cfg.Self), mt.cfg.Rand.Uint32())
+	}
+	s := mt.ledger.seriesNamed(id)
 	for i := range protocol.Member(mt.cfg.Size) {
 		named := cmp.Or(mt.peers.members[i].Incarnation, mt.disk.LastSeen(i))
 		s.Incarnations = append(s.Incarnations, named)
@@ -116,6 +120,17 @@ func (mt *minter) openSeries() {
 	}
 	mt.log.append(s.record())
 	mt.minting = minting{series: s, rolledAt: mt.now, previous: previous}
+}
+
+// era is that of a series which we open now. Until our disk is informed, the founding is the one that it is likely
+// to take. A wrong guess could only make a member that misses the series count as lost in it.
+func (mt *minter) era() protocol.Era {
+	era := mt.peers.own().Era
+	if !mt.peers.own().Informed {
+		i := slices.IndexFunc(mt.peers.members, func(m member) bool { return m.Informed })
+		era.Founding = mt.peers.members[max(i, 0)].Era.Founding
+	}
+	return era
 }
 
 func (mt *minter) onExtend(from protocol.Member, m protocol.Extend) {

@@ -90,7 +90,7 @@ func (co *coordinator) noteAbortByList(to *session, id protocol.ID) {
 // the opening of an epoch, its transactions look invented, and their locks would be held in silence.
 func (co *coordinator) noteUnknownEpoch(from *session, m protocol.Ask, services []string) {
 	i := slices.IndexFunc(services, from.has)
-	if from.Role == protocol.RoleParticipant && i >= 0 && m.Age >= unknownEpochWait && co.ledger.unheardOf(m.ID.Epoch) && co.admission.knowsEveryEpoch() {
+	if from.Role == protocol.RoleParticipant && i >= 0 && m.Age >= unknownEpochWait && co.ledger.unheardOf(m.ID.Epoch) && co.admission.knowsEveryEpoch(m.ID.Epoch.Series) {
 		co.noteUnrecorded(Unrecorded{ID: m.ID, HeldBy: services[i]})
 	}
 }

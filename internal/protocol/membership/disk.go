@@ -14,7 +14,9 @@ type Disk struct {
 	earlier     protocol.IncarnationRange // those that no longer fit in the lineage
 	seen        []protocol.Position       // for each member, the latest that we have heard from it; zero if nothing
 
-	catalogs, informedCatalogs protocol.Members // who has sent this incarnation its Catalog
+	catalogs protocol.Members // who has sent this incarnation its Catalog
+	founding uint16           // see [Disk.NoteCatalog]
+	founded  bool             // the founding is that of an informed disk
 }
 
 // NewDisk returns the state of an empty disk, in a group of the given size.
@@ -28,6 +30,7 @@ func (d *Disk) Restore(r protocol.DiskRecord) {
 	protocol.Assert(d.incarnation == 0, "the log is replayed before an incarnation begins")
 	d.lineage, d.earlier = slices.Clone(r.Incarnations), r.Earlier
 	copy(d.seen, r.Seen)
+	d.founding, d.founded = r.Founding, r.Informed
 }
 
 // Record is the inverse of restore.
@@ -37,6 +40,7 @@ func (d *Disk) Record(informed bool, uptime protocol.Time) protocol.DiskRecord {
 		Earlier:      d.earlier,
 		Seen:         d.AllSeen(),
 		Informed:     informed,
+		Founding:     d.founding,
 		Uptime:       uptime,
 	}
 }
@@ -48,11 +52,14 @@ func (d *Disk) Start(lastIndex uint64, random *rand.Rand) {
 		d.lineage[n-1].Index = lastIndex
 	}
 	d.drawIncarnation(random)
+	if !d.founded {
+		d.founding = max(uint16(d.incarnation>>1), 1)
+	}
 }
 
-// Describe fills in the incarnation and the lineage of what we tell our peers.
+// Describe fills in the incarnation, the lineage and the founding in what we tell our peers.
 func (d *Disk) Describe(own *protocol.Hello) {
-	own.Incarnation, own.Earlier, own.Lineage = d.incarnation, d.earlier, nil
+	own.Incarnation, own.Earlier, own.Lineage, own.Era.Founding = d.incarnation, d.earlier, nil, d.founding
 	for _, p := range d.lineage {
 		own.Lineage = append(own.Lineage, p.Incarnation)
 	}
@@ -81,9 +88,12 @@ func (d *Disk) NotePosition(from protocol.Member, p protocol.Position) {
 }
 
 // NoteCatalog notes that a member has sent its whole catalog.
-func (d *Disk) NoteCatalog(from protocol.Member, informed bool) {
-	if d.catalogs.Add(from); informed {
-		d.informedCatalogs.Add(from)
+//
+// A new disk takes its founding from an informed one. If there is none, the group is new or has lost every disk, and
+// cannot tell which. It then takes the founding that member 0 drew when it started, which no earlier series has.
+func (d *Disk) NoteCatalog(from protocol.Member, m protocol.Catalog) {
+	if d.catalogs.Add(from); !d.founded && (m.Informed || from == 0) {
+		d.founding, d.founded = m.Founding, m.Informed
 	}
 }
 
@@ -93,11 +103,15 @@ func (d *Disk) CatalogsFrom() protocol.Members { return d.catalogs }
 // HasEveryCatalog reports whether all the other members have.
 func (d *Disk) HasEveryCatalog() bool { return d.catalogs.Count()+1 >= len(d.seen) }
 
-// IsInformed reports whether a new disk has had the catalogs of all the others, of whom F were
-// informed themselves. It then knows of every series in which a wide quorum has decided anything, so
-// it can have forgotten nothing that matters of any other.
-func (d *Disk) IsInformed() bool {
-	return d.HasEveryCatalog() && d.informedCatalogs.Count() >= len(d.seen)/2
+// BecomeInformed reports whether a new disk has had the catalogs of all the others. It then knows of every series
+// since its founding in which a wide quorum has decided anything, because the member that it has the founding
+// from does. So it can have forgotten nothing that matters of any other series in its era.
+//
+// A new founding waits while member 0 is away, since that would draw another as it restarts.
+func (d *Disk) BecomeInformed(memberZeroIsUp bool) bool {
+	informed := d.HasEveryCatalog() && (d.founded || memberZeroIsUp)
+	d.founded = d.founded || informed
+	return informed
 }
 
 // Joined reports whether we have heard from enough members to know which lists we lack.

@@ -36,7 +36,7 @@ func (m *Member) LostIn(s *protocol.Series, i protocol.Member) bool {
 	case m.Incarnation == 0:
 		return false // we have yet to hear from it
 	case s.Incarnations == nil:
-		return !m.Informed
+		return !m.Informed || !m.Era.Includes(s.ID)
 	}
 	return !m.Holds(s.Incarnations[i]) && !slices.ContainsFunc(s.Unconfirmed, m.Holds)
 }
