@@ -32,6 +32,28 @@ func TestRetiringAGroupThatLostTwoDisksDoesNotChangeAnOutcome(t *testing.T) {
 	})
 }
 
+// "Expired" says that a transaction was decided, and long ago. One whose epoch was lost before it closed never was.
+func TestASuccessorDoesNotSayExpiredOfAnEpochThatWasLost(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{groups: 2})
+	r.run(30 * time.Second) // the series has some lists to hand over
+	r.delay("A B C", "Submit")
+	r.submit("C")
+	r.down("A", "B", "client")
+	r.lose()
+	r.wipe("A", "B")
+	r.up("A", "B", "client")
+	r.run(30 * time.Second)
+	r.retireInto(1)
+	r.run(2 * rigRetention)
+	if !r.process("D").acceptor().Layout().Retired(0) {
+		t.Fatal("the group has not retired")
+	}
+	if r.lookUp(); r.saw("client is told t1 expired") {
+		t.Error("the client is told that t1 has expired, though it was never decided")
+	}
+}
+
 // Run again, `keelwright retire` chooses the youngest group that is healthy by then. No disk is bad. A group that is
 // Recovering is refused every `keelwright replace`, and one with missing lists never finishes one.
 func TestAGroupThatIsNoLongerTheSuccessorMissesNoLists(t *testing.T) {
