@@ -19,9 +19,10 @@ func forceCommand() *cobra.Command {
 		Short: "Release a transaction whose outcome the acceptors have lost, or no longer keep",
 		Long: `Have the services commit or abort a transaction that the acceptors can never decide.
 
-That is one whose outcome was lost with a majority of the disks, or one that a restored store holds
-after its outcome has expired. It is refused for any other, and unless every acceptor of the group
-answers. Keelwright cannot check the outcome that you give, and it cannot be changed afterwards.
+That is one whose outcome was lost with a majority of the disks, one whose abort a service disputes
+after that majority restarted, or one that a restored store holds after its outcome has expired.
+It is refused for any other, and unless every acceptor of the group answers.
+Keelwright cannot check the outcome that you give, and it cannot be changed afterwards.
 So first ask the transaction's client and ALL of its services:
 
   --commit  if the client was told "committed", or any service has applied its part

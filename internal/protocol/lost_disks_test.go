@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // With F+1 disks known to be bad, "transactions wait rather than guess". Here B helps to abort t1 in a series that it has
@@ -46,9 +46,6 @@ func TestALookupDoesNotSayAbortedOfWhatEveryServiceHasApplied(t *testing.T) {
 		{"every disk loses its last writes", "A B C", ""},
 	} {
 		t.Run(x.name, func(t *testing.T) {
-			if !strings.HasPrefix(x.name, "control") {
-				knownbug.Fails(t, "core-8")
-			}
 			r := startRig(t, rigSetup{})
 			r.isolate("C")
 			for _, p := range r.processes[:3] {
@@ -74,27 +71,76 @@ func TestALookupDoesNotSayAbortedOfWhatEveryServiceHasApplied(t *testing.T) {
 
 // The services' disks are honest, so between them they know the outcome. vessel only takes longer to start.
 func TestEveryDiskLosingItsLastWritesDoesNotSplitATransaction(t *testing.T) {
-	withOpenBug(t, "core-8", "vessel is back at once", func(t *testing.T, isControl bool) {
+	withControl(t, "vessel is back at once", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
-		for _, p := range r.processes[:3] {
-			p.backup = p.log.clone()
-		}
-		r.delay("vessel", "Decision")
-		r.submit("A")
-		r.require("client is told t1 committed", "port applies t1")
-
-		r.down("A", "B", "C", "vessel")
-		r.lose()
-		for _, p := range r.processes[:3] {
-			p.log = p.backup
-		}
-		if r.up("A", "B", "C"); !isControl {
+		if commitAndLoseEveryRecord(r, "vessel"); !isControl {
 			r.run(5 * time.Second)
 		}
 		r.up("vessel")
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
 	})
+}
+
+// The same power cut, but vessel returns long after t1's epoch has closed without it. An operator takes longer still.
+func TestADisputedAbortWaitsForAnOperator(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	earlier := protocol.Submit{Nonce: protocol.Nonce{1}, Ops: []protocol.Op{{Service: "vessel"}}} // its list keeps the series in use
+	earlier.ID = protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, earlier.Nonce, earlier.Ops)
+	r.call(earlier)
+	r.run(0)
+	id := commitAndLoseEveryRecord(r, "vessel")
+	r.run(rigRetention / 2)
+	r.up("vessel")
+	r.run(10 * time.Second)
+	r.down("port") // what it has said is remembered
+	r.run(rigRetention)
+	r.up("port")
+	r.run(3 * rigRetention)
+	for _, p := range r.processes[:3] {
+		if v := p.acceptor().Inspect(id); !v.Undecidable || v.Outcome != protocol.Undecided {
+			t.Errorf("%s would not let an operator force it: %+v", p.name, v)
+		}
+		p.acceptor().Force(r.now, id, true, func(error) {})
+	}
+	r.run(time.Second)
+	r.require("vessel applies t1")
+	r.requireOneOutcome()
+}
+
+// The same again, but now it is the service that applied t1 that is late. To the acceptors and vessel this looks
+// like a power cut that lost nothing, and came before port had prepared.
+func TestEveryDiskLosingItsLastWritesDoesNotSplitATransactionWhoseWitnessIsAway(t *testing.T) {
+	withOpenBug(t, "core-8", "port is back at once", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		if commitAndLoseEveryRecord(r, "port"); !isControl {
+			r.run(5 * time.Second)
+		}
+		r.up("port")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// commitAndLoseEveryRecord has port apply t1 while vessel holds it. A power cut then takes the acceptors' last writes,
+// and one service, which stays down.
+func commitAndLoseEveryRecord(r *rig, late string) protocol.ID {
+	for _, p := range r.processes[:3] {
+		p.backup = p.log.clone()
+	}
+	r.delay("vessel", "Decision")
+	id := r.submit("A")
+	r.require("client is told t1 committed", "port applies t1")
+	r.process("port").store.disk = r.process("port").store.memory.clone()
+
+	r.down("A", "B", "C", late)
+	r.lose()
+	for _, p := range r.processes[:3] {
+		p.log = p.backup
+	}
+	r.up("A", "B", "C")
+	return id
 }
 
 // C was replaced, and the group caught up. Later A loses its directory, and meets only the old C.

@@ -50,7 +50,7 @@ func TestRandomSchedules(t *testing.T) {
 	for _, harm := range []harmKind{fBadDisks, emptyVolumes, restoredStore, lyingService, manyEmptyDisks, manyOldDisks} {
 		t.Run(string(harm), func(t *testing.T) {
 			if harm == manyOldDisks && !strings.Contains(flag.Lookup("test.run").Value.String(), "old") {
-				t.Skip("known bug core-8: about one seed in ten fails; ask for it with -run RandomSchedules/old")
+				t.Skip("known bug core-8: about one seed in twenty fails; ask for it with -run RandomSchedules/old")
 			}
 			var next, failed atomic.Uint64
 			var wg sync.WaitGroup

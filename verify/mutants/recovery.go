@@ -39,6 +39,18 @@ var recoveryBugs = []bug{
 	{"closing-waits-for-nobody", "After a majority has restarted, epochs close before the participants can turn up.", []edit{
 		{protocol, "if cl.peers.majorityRestarted(s) && cl.now < cl.coordinator.reconnectedBy(s) {", "if false {"},
 	}},
+	{"list-is-never-doubted", "After a majority has restarted, a list's abort is told without asking the services.", []edit{
+		{protocol, "s != nil && db.peers.majorityRestarted(s)", "s != nil && false"},
+	}},
+	{"floors-rise-before-the-doubts", "After a majority has restarted, the services forget at once what they have applied.", []edit{
+		{protocol, "below = min(below, s.Expired)", ""},
+	}},
+	{"dispute-expires", "A service forgets that it has applied a part while another still waits for an operator.", []edit{
+		{protocol, "!slices.Contains(disputed, s.ID)", "len(disputed) >= 0"},
+	}},
+	{"timer-aborts-what-was-applied", "A ballot gives up on a service that is away, though another has applied its part.", []edit{
+		{protocol, "c.reportsDue == 0 || applied ||", "c.reportsDue == 0 || applied && false ||"},
+	}},
 	{"lost-disks-count-apart", "Two disks that are known to be lost count as two.", []edit{
 		{protocol, "min(a.Lost, a.Size/2)", "a.Lost"},
 	}},

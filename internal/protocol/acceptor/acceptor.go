@@ -21,6 +21,7 @@ type Acceptor struct {
 	gatherer    gatherer
 	coordinator coordinator
 	takeover    takeover
+	doubter     doubter
 	closer      closer
 	ledger      ledger
 	log         durableLog
@@ -50,6 +51,7 @@ func New(cfg Config, net protocol.Network, storage Storage) *Acceptor {
 	a.peers.tagged = map[protocol.ServiceTag]string{}
 	a.binder.bindings = map[string]protocol.Binding{}
 	a.admission.accounts = map[credential]*account{}
+	a.doubter.doubts = map[protocol.ID]*doubt{}
 	a.ledger.series = map[protocol.SeriesID]*series{}
 	a.ledger.epochs = map[protocol.Epoch]*epoch{}
 	a.disk = membership.NewDisk(cfg.Size)
@@ -85,8 +87,9 @@ func (a *Acceptor) connectParts() {
 	a.gatherer = gatherer{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
 	a.coordinator = coordinator{
 		env: &a.env, takeover: &a.takeover, closer: &a.closer, ledger: &a.ledger,
-		peers: &a.peers, admission: &a.admission, reader: &a.reader, calls: &a.calls,
+		peers: &a.peers, admission: &a.admission, reader: &a.reader, calls: &a.calls, doubter: &a.doubter,
 	}
+	a.doubter = doubter{env: &a.env, coordinator: &a.coordinator, ledger: &a.ledger, peers: &a.peers, admission: &a.admission}
 	a.takeover = takeover{env: &a.env, coordinator: &a.coordinator, closer: &a.closer, peers: &a.peers, admission: &a.admission}
 	a.closer = closer{
 		env: &a.env, coordinator: &a.coordinator, ledger: &a.ledger, log: &a.log,
@@ -102,7 +105,7 @@ func (a *Acceptor) connectParts() {
 	a.minter = minter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
 	a.pruner = pruner{
 		env: &a.env, closer: &a.closer, ledger: &a.ledger, log: &a.log,
-		peers: &a.peers, admission: &a.admission,
+		peers: &a.peers, admission: &a.admission, doubter: &a.doubter,
 	}
 	a.groups = groups{env: &a.env, log: &a.log, peers: &a.peers, binder: &a.binder, catchUp: &a.catchUp}
 	a.handover = handover{env: &a.env, ledger: &a.ledger, log: &a.log, groups: &a.groups}

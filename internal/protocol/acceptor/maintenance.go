@@ -28,6 +28,7 @@ func (a *Acceptor) maintain() {
 	a.catchUp.sendTombstones()
 	a.pruner.sendFloors()
 	a.reader.serveLookups()
+	a.doubter.timers.Fire(a.now, a.doubter.wake)
 	a.catchUp.fetchLists()
 	a.handover.fetchOffered()
 	a.handover.handOver()

@@ -35,8 +35,8 @@ const (
 type Unrecorded struct {
 	ID      protocol.ID
 	Outcome protocol.Outcome
-	// AppliedBy is a service that had applied its part. If the outcome is an abort, the transaction has
-	// two outcomes. If it is empty, some participant could not be asked, and probably nothing is wrong.
+	// AppliedBy is a service that had applied its part. If the outcome is an abort, it is
+	// disputed; see doubt.go. If it is empty, some participant could not be asked, and probably nothing is wrong.
 	AppliedBy string
 	// HeldBy is a service that says it holds a part, in an epoch that no acceptor knows. There is no outcome.
 	HeldBy string
@@ -53,9 +53,11 @@ func (co *coordinator) reconnectedBy(s *series) protocol.Time {
 
 // awaitsReports reports whether a phase 1 that has found no record should still wait for the
 // participants, and sees to it that they have been asked. Only a participant that has yet to connect
-// prolongs the wait. A new ballot does not, or rivals could go on for ever.
+// prolongs the wait. A new ballot does not, or rivals could go on for ever. But no timer aborts what a
+// service has applied, unless another has vetoed it.
 func (co *coordinator) awaitsReports(c *coordination) bool {
-	if early := co.now < co.reconnectedBy(c.epoch.series); c.reportsDue == 0 || early && co.lacksParticipant(c) {
+	early, applied := co.now < co.reconnectedBy(c.epoch.series), c.AppliedBy() != "" && !c.Vetoed()
+	if c.reportsDue == 0 || applied || early && co.lacksParticipant(c) {
 		c.reportsDue = co.now + reportWait
 	}
 	if co.now >= c.reportsDue {
@@ -68,10 +70,9 @@ func (co *coordinator) awaitsReports(c *coordination) bool {
 	return true
 }
 
-// lacksParticipant reports whether some participant cannot be asked yet. One that has applied its part
-// no longer has the roster, so the others are then unknown until one of them asks.
+// lacksParticipant reports whether some participant cannot be asked yet.
 func (co *coordinator) lacksParticipant(c *coordination) bool {
-	return len(c.Services()) == 0 && c.AppliedBy() != "" || slices.ContainsFunc(c.askableServices(), func(name string) bool {
+	return slices.ContainsFunc(c.askableServices(), func(name string) bool {
 		svc := co.peers.services[name]
 		return svc == nil || svc.routeUnderWay(co.now, c.id) == nil
 	})
