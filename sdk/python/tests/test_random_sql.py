@@ -14,7 +14,7 @@ from keelwright.psycopg import connect
 URL = os.environ["DATABASE_URL"]
 SCRIPTS = int(os.environ.get("KEELWRIGHT_SCRIPTS", 40))
 RESET, STATE, *STATEMENTS = [line for line in (Path(__file__).parents[2] / "testdata/random.sql").read_text().splitlines() if not line.startswith("--")]
-REFUSALS = ("error 0A000", "error 25000")
+REFUSALS = ("error 0A000", "error 25000", "error 55P03", "error 57P01")  # the last two are a lock conflict and the end of the lease
 
 
 def perform(seed: int) -> list[tuple[str, str]]:

@@ -8,7 +8,7 @@ import { Pool } from "keelwright/pg";
 const scripts = Number(process.env.KEELWRIGHT_SCRIPTS ?? 40);
 const lines = readFileSync(new URL("../../../testdata/random.sql", import.meta.url), "utf8").trim().split("\n");
 const [reset, state, ...statements] = lines.filter((line) => !line.startsWith("--"));
-const refusals = ["error 0A000", "error 25000"];
+const refusals = ["error 0A000", "error 25000", "error 55P03", "error 57P01"]; // the last two are a lock conflict and the end of the lease
 
 /** Returns each statement of a script, with what came of it. */
 async function perform(pool: Pool, seed: number): Promise<string[][]> {

@@ -24,7 +24,7 @@ import org.springframework.jdbc.core.JdbcTemplate;
 /** Random SQL gives the same results inside a transaction as on the database itself, or else one of the agent's own errors. */
 class RandomSqlTest {
   private static final int SCRIPTS = Integer.parseInt(System.getenv().getOrDefault("KEELWRIGHT_SCRIPTS", "40"));
-  private static final Set<String> REFUSALS = Set.of("error 0A000", "error 25000");
+  private static final Set<String> REFUSALS = Set.of("error 0A000", "error 25000", "error 55P03", "error 57P01"); // the last two are a lock conflict and the end of the lease
 
   private record Line(String sql, String result) {}
 
