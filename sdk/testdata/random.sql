@@ -1,6 +1,7 @@
 -- Each library's tests run random scripts of these statements, on the database itself and inside a transaction.
 -- The first resets the database, the second shows what is in it, and the rest are drawn. $1 is a small number.
 -- The pool has search_path=north, TimeZone=Asia/Tokyo and app.zone=east, and the agent has none of those.
+-- Only one script in four draws those that the agent refuses, since a script ends at its first difference.
 DROP SCHEMA IF EXISTS north, south CASCADE; CREATE SCHEMA north; CREATE SCHEMA south; CREATE TABLE north.items (id int PRIMARY KEY, n int CHECK (n < 40), note text); CREATE TABLE south.items (LIKE north.items INCLUDING ALL); CREATE TABLE north.log (id serial, note text); INSERT INTO north.items VALUES (1, 1), (2, 2)
 SELECT concat((SELECT json_agg(t ORDER BY id) FROM north.items t), (SELECT json_agg(t ORDER BY id) FROM south.items t), (SELECT json_agg(t ORDER BY id) FROM north.log t))
 BEGIN
@@ -43,18 +44,18 @@ FETCH rest
 LOCK items
 SET LOCAL search_path = south
 SET LOCAL search_path = south; INSERT INTO items (id, n) VALUES (7, 7)
-SET LOCAL search_path TO DEFAULT
+SET LOCAL search_path TO DEFAULT -- refused
 SET LOCAL TIME ZONE 'America/Lima'
-SET LOCAL TIME ZONE LOCAL
+SET LOCAL TIME ZONE LOCAL -- refused
 SET LOCAL DateStyle = 'SQL, DMY'
 SET LOCAL IntervalStyle = sql_standard
-SET LOCAL client_encoding = LATIN1
+SET LOCAL client_encoding = LATIN1 -- refused
 SET LOCAL bytea_output = escape
 SELECT set_config('app.zone', 'west', true)
-SELECT set_config('app.zone', NULL, true)
-RESET search_path
-RESET ALL
-SET search_path = south
+SELECT set_config('app.zone', NULL, true) -- refused
+RESET search_path -- refused
+RESET ALL -- refused
+SET search_path = south -- refused
 ALTER TABLE items ALTER n TYPE bigint
 ALTER TABLE items ALTER n TYPE real
 ALTER TABLE items ADD extra int DEFAULT 5

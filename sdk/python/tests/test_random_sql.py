@@ -20,7 +20,7 @@ REFUSALS = ("error 0A000", "error 25000", "error 55P03", "error 57P01")  # the l
 def perform(seed: int) -> list[tuple[str, str]]:
     """Returns each statement of a script, with what came of it."""
     draw, transcript = random.Random(seed), []
-    some = draw.sample(STATEMENTS, 12)  # so that statements repeat, and get prepared
+    some = draw.sample([sql for sql in STATEMENTS if seed % 4 == 0 or not sql.endswith("refused")], 12)  # so that statements repeat, and get prepared
     with connect(URL, options="-c search_path=north -c TimeZone=Asia/Tokyo -c app.zone=east", autocommit=draw.random() < 0.5) as db:
         for sql in [*draw.choices(some, k=20), "COMMIT"]:
             values: Any = [draw.randint(1, 4)] if "$1" in sql else None

@@ -14,7 +14,8 @@ const refusals = ["error 0A000", "error 25000", "error 55P03", "error 57P01"]; /
 async function perform(pool: Pool, seed: number): Promise<string[][]> {
   let last = seed * 7919 + 1;
   const draw = (n: number) => (last = (last * 48271) % 2147483647) % n;
-  const some = Array.from({ length: 12 }, () => statements[draw(statements.length)]); // so that prepared statements are used again
+  const allowed = statements.filter((sql) => seed % 4 === 0 || !sql.endsWith("refused"));
+  const some = Array.from({ length: 12 }, () => allowed[draw(allowed.length)]); // so that prepared statements are used again
   const transcript = [];
   const client = await pool.connect();
   for (const text of [...Array.from({ length: 20 }, () => some[draw(some.length)]), "COMMIT"]) {

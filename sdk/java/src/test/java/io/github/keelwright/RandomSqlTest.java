@@ -71,7 +71,8 @@ class RandomSqlTest {
   /** Returns each statement of a script, with what came of it. */
   private static List<Line> perform(DataSource pool, List<String> statements, int seed) {
     var draw = new Random(seed * 7919L);
-    List<String> some = draw.ints(12, 0, statements.size()).mapToObj(statements::get).toList(); // so that prepared statements are used again
+    List<String> allowed = statements.stream().filter(sql -> seed % 4 == 0 || !sql.endsWith("refused")).toList();
+    List<String> some = draw.ints(12, 0, allowed.size()).mapToObj(allowed::get).toList(); // so that prepared statements are used again
     var transcript = new ArrayList<Line>();
     try (Connection connection = pool.getConnection()) {
       connection.setAutoCommit(draw.nextBoolean());
