@@ -15,7 +15,7 @@
 
 **Tests.** `TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool`, and the case "a setting that was made outside is not dropped in silence", in `store/postgres` and `store/mysql`. `TestAJoinedCallLocksTheGapsThatTheServersDefaultWould`, and those of `store/mysql/isolation_test.go`.
 
-**Cost.** A query before a plain connection's first `SET`, and another when it next joins. At MariaDB's default level a joined read conflicts with a held write, and holds up other programs' writes until the outcome. Two tries that look for missing rows in one gap, and then insert there, conflict too. It needs `binlog_format = ROW`, since statements stopped a standby in one run of four ([sql-8](sql-8-held-parts-stop-a-standby.md)). The store sets that if its user may, and otherwise refuses such work beside a semi-synchronous standby. An asynchronous one is not protected. READ COMMITTED in the connection string avoids all of these.
+**Cost.** A query before a plain connection's first `SET`, and another when it next joins. At MariaDB's default level a joined read conflicts with a held write, and holds up other programs' writes until the outcome. Two tries that look for missing rows in one gap, and then insert there, conflict too. With six clients that each looked for a new, rising key and inserted it, 546 of 842 transactions failed on deadlocks after their tries, and none at READ COMMITTED. With six that read one row and then updated it, 54 of 183 did. It needs `binlog_format = ROW`, since statements stopped a standby in one run of four ([sql-8](sql-8-held-parts-stop-a-standby.md)). The store sets that if its user may, and otherwise refuses such work on a server with a binary log ([sql-25](sql-25-a-log-that-could-not-be-replayed.md)). READ COMMITTED in the connection string avoids all of these.
 
 **Considered.** To run the work at REPEATABLE READ itself. All of the application's transactions would share one snapshot, so a count after a lock could be stale, and `XA PREPARE` would release the gaps.
 

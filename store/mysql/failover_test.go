@@ -157,3 +157,12 @@ func TestNoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
 		})
 	}
 }
+
+// The server waits for a standby only when it has logged something. This one has no standby at all.
+func TestNoVoteIsGivenInADatabaseThatIsLeftOutOfTheLog(t *testing.T) {
+	db := dialect.Private(t)
+	db.Restart("log_bin=binlog", "sync_binlog=1", "binlog_do_db=another", "rpl_semi_sync_master_enabled=ON", "rpl_semi_sync_master_timeout=60000")
+	if err := db.Store().Prepare(t.Context(), sqltest.Request(1, "k")); !strings.Contains(fmt.Sprint(err), "binlog_do_db") {
+		t.Errorf("Prepare = %v", err)
+	}
+}

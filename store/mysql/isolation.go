@@ -16,13 +16,13 @@ import (
 const lockingReads = `SET TRANSACTION ISOLATION LEVEL SERIALIZABLE`
 
 // At that level the server may log statements in the place of rows. A standby that runs them again can need a held
-// part's row, which stops it for good.
+// part's row, which stops it for good. MariaDB also garbles those of the vote, so that nobody can replay the log.
 const (
 	logRows        = `SET SESSION binlog_format = ROW`
-	logsStatements = `(` + isReplicated + `) AND @@binlog_format <> 'ROW'`
+	logsStatements = `@@log_bin AND @@sql_log_bin AND @@binlog_format <> 'ROW'`
 )
 
-var errLogsStatements = errors.New("mysql: work at the server's default isolation level would be logged as statements, which could stop the standby for good: " +
+var errLogsStatements = errors.New("mysql: work at the server's default isolation level would be logged as statements, which could stop a standby or a restore for good: " +
 	"set binlog_format = ROW on the server, or ask for READ COMMITTED in the data source name")
 
 // fenceWithoutLocking is [Store.fence] for such work. It reads the floor on another connection to the same server,

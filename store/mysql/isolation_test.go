@@ -135,3 +135,24 @@ func TestAStandbyIsNotSentTheStatementsOfWorkWhoseReadsLock(t *testing.T) {
 	db.Do(`SET GLOBAL binlog_format = ROW`)
 	sqltest.Check(t, beginJoined(t, store, 2).Call(ctx, sqltest.Request(2, "")))
 }
+
+// Nothing tells the server that its log has a reader, which may be a replica for reports, or a later restore.
+func TestAnAsynchronousStandbyIsNotStoppedByWorkWhoseReadsLock(t *testing.T) {
+	pair, cluster := dialect.Pair(t), keelwrighttest.New(t)
+	db := pair.Database(t)
+	db.Do(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`, `CREATE USER clerk@localhost`, `GRANT ALL ON `+db.Name()+`.* TO clerk@localhost`)
+	_, address, _ := strings.Cut(db.DSN, "@")
+	pool := serve(t, cluster, "clerk@"+address)
+	insert := func(ctx context.Context) error {
+		_, err := pool.ExecContext(ctx, `INSERT INTO counts VALUES ('k', 1)`)
+		return err
+	}
+	_, err := cluster.Client().Run(t.Context(), insert, keelwright.ReadYourWrites())
+	if strings.Contains(fmt.Sprint(err), "set binlog_format = ROW") { // it may refuse
+		db.Do(`SET GLOBAL binlog_format = ROW`)
+		_, err = cluster.Client().Run(t.Context(), insert, keelwright.ReadYourWrites())
+	}
+	sqltest.Check(t, err)
+	standby := pair.Promoted(db)
+	sqltest.Eventually(t, "the standby has the row", func() bool { return standby.QueryRow(`SELECT n FROM counts`).Scan(new(int)) == nil })
+}

@@ -95,8 +95,11 @@ func (s *Store) durably(ctx context.Context, look func(*sql.Conn) error) error {
 	if err := look(conn); err != nil {
 		return err
 	}
+	if !on.replicated {
+		return exec(ctx, conn, flush)
+	}
 	for {
-		if err := exec(ctx, conn, `INSERT INTO keelwright_flush VALUES (0, 1) ON DUPLICATE KEY UPDATE count = count + 1`); err != nil || !on.replicated {
+		if err := s.together(ctx, conn, loggedFlush); err != nil {
 			return err
 		}
 		after, err := readReplication(ctx, conn)
@@ -111,6 +114,12 @@ func (s *Store) durably(ctx context.Context, look func(*sql.Conn) error) error {
 		before = after
 	}
 }
+
+const flush = `INSERT INTO keelwright_flush VALUES (0, 1) ON DUPLICATE KEY UPDATE count = count + 1`
+
+// loggedFlush fails if the server's filters keep the change out of its log, since it then waits for no standby.
+var loggedFlush = []string{`SET @keelwright_logged = @@last_gtid`, flush, refuseIf(`CAST(@keelwright_logged AS BINARY) = CAST(@@last_gtid AS BINARY)`,
+	"the standby is sent nothing of this database, so a failover would lose it: change binlog_do_db or binlog_ignore_db")}
 
 type replication struct {
 	on    bool

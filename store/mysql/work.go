@@ -95,6 +95,9 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 			case wrongXAState:
 				return ErrEnded
 			case deadlock:
+				if w.serial {
+					return errors.New("the server rolled it back to end a deadlock: its reads lock, unless the data source name asks for READ COMMITTED")
+				}
 				return errors.New("the server rolled it back to end a deadlock")
 			case engineError:
 				return errors.New("the server rolled it back: begin any SKIP LOCKED with mysql.Patiently")
