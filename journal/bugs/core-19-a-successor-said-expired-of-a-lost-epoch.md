@@ -1,4 +1,4 @@
-# core-14. A successor said *expired* of an epoch that was lost
+# core-19. A successor said *expired* of an epoch that was lost
 
 **How it showed.** In the simulator, a group lost two disks and was retired. A client was then told *expired*, which means decided long ago, of a transaction that was never decided.
 
