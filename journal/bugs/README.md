@@ -12,12 +12,19 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-5](core-5-an-acceptor-resumed-from-a-snapshot.md) | One acceptor resumed from a snapshot of its memory changes an outcome | partly open |
 | [core-6](core-6-retiring-a-group-changed-an-outcome.md) | Retiring a group that had lost two disks changed an outcome | fixed |
 | [core-7](core-7-an-abort-in-a-series-that-a-member-did-not-know.md) | Two lost disks contradicted an abort in a series that the third member did not know | fixed |
-| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | open |
-| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | open |
-| [core-10](core-10-a-group-begun-on-empty-volumes.md) | A group begun on empty volumes never trusts its disks | open |
+| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | partly open |
+| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | partly open |
+| [core-10](core-10-a-group-begun-on-empty-volumes.md) | A group begun on empty volumes never trusted its disks | fixed |
 | [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
 | [core-12](core-12-one-clock-shortened-the-retention.md) | One acceptor's clock shortened the retention for all | fixed |
 | [core-13](core-13-two-transactions-with-one-id.md) | A client can find two transactions with one id | open |
+| [core-14](core-14-a-contradicted-majority-waits.md) | A bare majority waits if a service contradicts it | open |
+| [core-15](core-15-a-restored-store-discarded-anothers-part.md) | A restored store still discarded a commit, under another service's credential | fixed |
+| [core-16](core-16-a-part-in-doubt-kept-every-later-list.md) | A part that waited for an operator kept every later list | fixed |
+| [core-17](core-17-a-handler-that-outlasts-the-retention.md) | A handler that outlasts the retention can leave a part for an operator | open |
+| [core-18](core-18-a-taken-name-outlasts-the-revocation.md) | A name that a thief has taken stays taken after the revocation | open |
+| [core-19](core-19-a-successor-said-expired-of-a-lost-epoch.md) | A successor said *expired* of an epoch that was lost | fixed |
+| [core-20](core-20-a-second-founding-leaves-locks.md) | A series from a second founding can keep its locks after one more lost disk | open |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
 | [part-3](part-3-the-typescript-example-loses-commits.md) | The TypeScript example participant lost commits in a restart that overlapped | fixed |
@@ -25,12 +32,18 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [part-5](part-5-an-acceptor-can-crash-the-others.md) | One faulty acceptor could make the others crash at every start | fixed |
 | [part-6](part-6-a-restored-store-confirms-a-lost-part.md) | `ReadYourWrites` and `Await` confirmed a part that a restored store had lost | partly open |
 | [part-7](part-7-two-parts-pass-each-others-floor.md) | In the embedded store, two parts could each pass the other's floor | fixed |
+| [part-8](part-8-a-first-claim-was-never-answered.md) | A service that first started while a group retired was never served | fixed |
+| [part-9](part-9-a-new-group-gave-a-name-away.md) | A new group could give a name to a second store, and so stop the right one | fixed |
+| [part-10](part-10-an-expired-result-looked-empty.md) | `Await` returned nil, and no value, for a result that had expired | partly open |
+| [part-11](part-11-a-failed-identity-kept-locks.md) | A store whose identity could not be read again kept a dead replica's locks | fixed |
+| [part-12](part-12-an-abandoned-replacement-was-silent.md) | A replacement that was given up shut the running store out, with nothing in its log | fixed |
 | [ops-1](ops-1-an-interrupted-replace.md) | An interrupted `replace` later stopped a healthy acceptor | fixed |
 | [ops-2](ops-2-a-third-disk-of-five.md) | In a group of five, `replace` gave away a third disk | fixed |
 | [ops-3](ops-3-a-later-archive-format.md) | An acceptor deleted an archive in a later Pebble format | fixed |
 | [ops-4](ops-4-force-reported-success-too-soon.md) | `force --abort` reported success, and the transaction then committed | fixed |
 | [ops-5](ops-5-revoking-from-an-old-copy.md) | `revoke HOLDER` from a backup left the holder's key working | fixed |
 | [ops-6](ops-6-force-against-a-spilled-outcome.md) | The admin API forced against an outcome that the acceptor knew | fixed |
+| [ops-7](ops-7-an-ended-term-kept-its-word.md) | A key that was revoked by its term was still believed | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |
 | [disk-4](disk-4-damage-deleted-the-tables.md) | The embedded store deleted its intact tables when it found damage | fixed |
@@ -40,6 +53,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [disk-8](disk-8-a-volume-that-has-gone.md) | A running acceptor formatted a directory in place of a detached volume | fixed |
 | [disk-9](disk-9-rejoin-if-empty.md) | `--rejoin-if-empty` deleted files in a directory that was not empty | fixed |
 | [disk-10](disk-10-a-damaged-last-batch-was-dropped.md) | The embedded store silently dropped its last synced batch if that was damaged | partly open |
+| [disk-11](disk-11-damage-deleted-the-archives-tables.md) | An acceptor's archive lost its intact tables before it was set aside | fixed |
+| [disk-12](disk-12-open-copied-the-last-batch-once.md) | After a restart, the embedded store had only one copy of its last batch | fixed |
+| [disk-13](disk-13-many-waits-pinned-the-log.md) | Lookups that waited in many epochs still pinned the log | fixed |
 | [sql-1](sql-1-half-a-part-after-skip-locked.md) | MariaDB committed half of a part after `SKIP LOCKED` | fixed |
 | [sql-2](sql-2-a-take-from-a-claimed-row.md) | A committed `Take` vanished with a row that another part had claimed | fixed |
 | [sql-3](sql-3-a-handler-takes-another-role.md) | The service could not finish a part whose handler had taken another role | fixed |
@@ -59,11 +75,21 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-17](sql-17-a-large-log-could-not-be-read.md) | A restarted reservation store could not read a large log | fixed |
 | [sql-18](sql-18-session-state-passes-on.md) | A session's state passed to the connection's next transaction | fixed |
 | [sql-19](sql-19-tables-without-transactions.md) | A write to a MyISAM table survives an abort | partly open |
+| [sql-20](sql-20-transactions-leaked-into-each-other.md) | What one of the application's transactions could not do alone, it could do joined | fixed |
+| [sql-21](sql-21-a-limit-on-rows-passed-on.md) | One transaction's `sql_select_limit` cut the results of the next | fixed |
+| [sql-22](sql-22-a-lock-without-a-write.md) | After a restart, MariaDB lost a lock that no `FOR UPDATE` had taken | fixed |
+| [sql-23](sql-23-a-deferred-trigger-without-its-settings.md) | A joined transaction's deferred trigger ran without its role and settings | fixed |
+| [sql-24](sql-24-a-wait-for-a-counter.md) | A wait for a MariaDB table's counter was not tried again | fixed |
+| [sql-25](sql-25-a-log-that-could-not-be-replayed.md) | One joined call stopped an asynchronous MariaDB replica | fixed |
+| [sql-26](sql-26-a-database-left-out-of-the-log.md) | MariaDB voted in a database that its standby was never sent | fixed |
 | [sql-30](sql-30-held-rows-collided.md) | Two held rows could collide in an index that their locks did not cover | fixed |
 | [sql-31](sql-31-outcomes-reached-inheriting-tables.md) | An outcome also changed the tables that inherit | fixed |
 | [sql-32](sql-32-a-swallowed-delete.md) | A rule that swallows deletes left an aborted claim's row | fixed |
 | [sql-33](sql-33-currval-of-another-part.md) | `currval` in a `Custom` gave another part's value | fixed |
 | [sql-34](sql-34-confirmed-was-not-tried.md) | A constraint that depends on `Confirmed` was not tried before the vote | fixed |
+| [sql-35](sql-35-a-time-with-no-zone.md) | An abort deleted another row, because a time meant something else by then | fixed |
+| [sql-36](sql-36-a-claim-of-another-release.md) | A committed `Take` vanished with a row that another release had claimed | fixed |
+| [sql-37](sql-37-a-later-foreign-key.md) | A foreign key that was added while the store ran could lead to a held row | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
@@ -87,6 +113,10 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-21](join-21-release-behind-a-hang.md) | A service that stopped could still leave work open, behind a job that hung | fixed |
 | [join-22](join-22-kafka-acks.md) | A Kafka client that did not wait for its brokers could lose events | fixed |
 | [join-23](join-23-relay-in-a-transaction.md) | A relay that was started with a transaction's context published an event that aborted | fixed |
+| [join-24](join-24-a-timeout-hid-the-transaction.md) | A timeout hid a database transaction from `kwhttp.Handler` | fixed |
+| [join-25](join-25-a-select-that-writes.md) | A `SELECT` that called a writing function survived an abort | fixed |
+| [join-26](join-26-a-reply-that-ends-with-its-connection.md) | A reply that only its connection ended counted as whole | fixed |
+| [join-27](join-27-in-front-of-the-http-handler.md) | What middleware writes in front of `kwhttp.Handler` can survive an abort | open |
 | [lang-1](lang-1-begin-reached-the-next-scope.md) | A `BEGIN` left by one transaction made the next commit without a service's writes | fixed |
 | [lang-2](lang-2-prepared-statement-after-alter-type.md) | After a column changed its type, a prepared statement read and wrote wrong values | fixed |
 | [lang-3](lang-3-java-reply-cut-off.md) | A Java call whose reply was cut off counted as received, so a retry charged twice | fixed |
@@ -103,6 +133,13 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-14](lang-14-failed-step-did-not-end-the-try.md) | A step that failed inside the library did not end the try | fixed |
 | [lang-15](lang-15-lastval-of-another-connection.md) | `lastval()` on one connection gave the id that another had inserted | fixed |
 | [lang-16](lang-16-proxy-filled-by-strangers.md) | Any local user could shut the application out of the proxy | fixed |
+| [lang-17](lang-17-reset-gave-the-agents-value.md) | `RESET` gave the agent's setting, and not the pool's | fixed |
+| [lang-18](lang-18-deferred-trigger-lost-its-settings.md) | A deferred trigger ran without its transaction's settings | fixed |
+| [lang-19](lang-19-driver-not-told-of-settings.md) | A driver was not told that its transaction had changed a setting | fixed |
+| [lang-20](lang-20-cursors-outside-a-transaction.md) | `SAVEPOINT`, `LOCK` and cursors worked outside the application's transaction | fixed |
+| [lang-21](lang-21-cut-reply-looked-whole.md) | A reply that was cut looked whole, on a connection that was to close | fixed |
+| [lang-22](lang-22-java-call-that-was-given-up.md) | A Java call that its caller had given up still counted, so a retry charged twice | fixed |
+| [lang-23](lang-23-idle-connections-for-each-caller.md) | Settings for each caller used up the proxy's connections | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |
@@ -114,6 +151,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [guard-9](guard-9-a-service-answered-for-an-invented-name.md) | A service could answer for an invented name | fixed |
 | [guard-10](guard-10-a-small-submission-holds-its-envelope.md) | A one-byte submission could hold 8 MiB of an acceptor's memory | fixed |
 | [guard-11](guard-11-unescaped-reason.md) | A service's reason reached an error's text unescaped | fixed |
+| [guard-12](guard-12-a-forked-list-kept-a-revocation-out.md) | An old copy's list kept a revocation from an acceptor | fixed |
+| [guard-13](guard-13-the-late-end-of-a-rotation.md) | The late end of a rotation undid a revocation | fixed |
 | [time-1](time-1-waiting-services-buried-the-acceptors.md) | Hundreds of waiting services buried the acceptors in probes | fixed |
 | [time-2](time-2-one-hung-handler-shut-its-service-out.md) | One handler that never returned shut its service out | fixed |
 | [time-3](time-3-lookups-were-rationed-as-vetoes.md) | Lookups after an outage were rationed to 128 a second | fixed |
@@ -128,6 +167,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-12](time-12-lease-too-long.md) | Unprepared work held its locks for over three seconds | fixed |
 | [time-13](time-13-a-moments-silence-was-called-an-outage.md) | A moment's silence under overload was called an outage | fixed |
 | [time-14](time-14-saved-transactions-wait-under-overload.md) | Saved transactions wait without bound under overload | open |
+| [time-15](time-15-a-slow-service-was-aborted-after-an-outage.md) | A slow service's transactions were aborted for seconds after an outage | fixed |
 | [outside-1](outside-1-a-restored-store-seen-from-outside.md) | One restored store turned told commits into aborts | fixed |
 | [outside-2](outside-2-sick-replica.md) | Results waited for as long as one replica had lost its database | fixed |
 | [record-1](record-1-connection-from-before-the-transaction.md) | In Python and TypeScript, a connection from before the transaction committed at once | fixed |
@@ -136,7 +176,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-3](record-3-postgres-votes-without-fsync.md) | PostgreSQL voted on a server that had stopped syncing | fixed |
 | [record-4](record-4-a-slow-service-was-refused.md) | A slow but healthy service had nearly everything refused | fixed |
 | [record-5](record-5-disks-fill-while-one-is-away.md) | While one acceptor was away, the others' disks filled | fixed |
-| [record-6](record-6-beside-a-long-snapshot.md) | The reservation store was thought to be late beside a long snapshot | fixed |
+| [record-6](record-6-beside-a-long-snapshot.md) | The reservation store is late beside a very long snapshot | open |
 | [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | fixed |
 | [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | open |
 | [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that is served beside its original takes half of the service's work | open |
+| [check-2](check-2-mariadb-lists-a-part-that-nobody-began.md) | The MariaDB store listed a part that nobody began | fixed |
+| [check-3](check-3-a-lookup-behind-undecidable-ones.md) | A lookup waited behind thousands that could have no answer | fixed |
