@@ -172,7 +172,8 @@ func appendValue(out []byte, c column, value any) ([]byte, error) {
 // An outcome reads its part's values again, later and perhaps in a session with other settings.
 var (
 	relativeTime = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
-	yearNotFirst = regexp.MustCompile(`(^|[^\d:.+-])\d\d?[-/. ]\d\d?[-/. ]\d`) // DateStyle decides which is the month
+	// DateStyle decides what two short numbers at the start are, and three anywhere. Commas in a composite do not count.
+	yearNotFirst = regexp.MustCompile(`^[^\d(]*\d\d?[^\d:]+\d\d?([^\d:]|$)|(^|[^\d:.+/-])\d\d?[-/. ]\d\d?[-/. ]\d`)
 	timeWithZone = regexp.MustCompile(`(?i)(\d{4,}-\d\d?-\d\d?[ T])?\d\d?:[\d:.]+ ?(z\b|utc\b|[+-]\d[\d:]*|[a-z]+/[\w/+-]+)`)
 )
 

@@ -231,6 +231,8 @@ func TestAnOutcomeReadsATimeAsItsReservationDid(t *testing.T) {
 		{"timestamptz", "2030-01-02 09:00Z", "2030-01-02 10:00", "timezone = 'Europe/Oslo'"},
 		{"tstzrange", "[2030-01-02 09:00Z,2030-01-03 09:00Z)", "[2030-01-02 09:00Z,2030-01-03 10:00)", "timezone = 'Europe/Oslo'"},
 		{"date", "2030-02-01", "01/02/2030", "datestyle = 'ISO, DMY'"},
+		{"date", "2030-02-01", "01, 02, 2030", "datestyle = 'ISO, DMY'"},
+		{"date", "2002-01-03", "02-Jan-03", "datestyle = 'ISO, YMD'"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
 			h := newHarbor(t)
@@ -264,8 +266,10 @@ func TestTimesThatMeanTheSameEverywhereGetAVote(t *testing.T) {
 		"timestamptz[]": {[]time.Time{at, at}, "{}"},
 		"tstzrange":     {pgtype.Range[time.Time]{Lower: at, LowerType: pgtype.Inclusive, UpperType: pgtype.Unbounded, Valid: true}, "empty"},
 		"timetz":        {"10:00:00.5-02"},
-		"timestamp":     {at, "2030-01-02 10:00:00.25"},
-		"date":          {at, "2030-1-2", "2030/01/02", "2 Jan 2030", "20300102"},
+		"timestamp":     {at, "2030-01-02 10:00:00.25", "2030/01/02 10:00", "Jan 2 10:00 2030"},
+		"date":          {at, "2030-1-2", "2030/01/02", "2 Jan 2030", "Jan 2, 2030", "20300102"},
+		"daterange":     {"[2030-01-02,2030-01-05)"},
+		"time[]":        {"{10:00,11:30}"},
 	} {
 		table := fmt.Sprint("times", n)
 		h.Do(fmt.Sprintf(`CREATE TABLE %s (at %s)`, table, kind))
