@@ -94,3 +94,36 @@ func TestARegisterTakesNoProposalThatAMajorityLacks(t *testing.T) {
 	r.run(5 * time.Second)
 	r.require("port applies t1", "vessel applies t1")
 }
+
+// Every disk is whole, and two acceptors merely restart. The operator does as `keelwright force --help` says.
+func TestAServiceThatDisputesASavedAbortCannotHaveItForced(t *testing.T) {
+	withOpenBug(t, "core-25", "only one acceptor restarts", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		r.delay("A", "Vote")
+		r.delay("port vessel", "Decision")
+		id := r.submit("A")
+		r.process("A").acceptor().GiveUp(r.now, id)
+		r.run(0)
+		r.require("client is told t1 aborted (port timeout)")
+
+		r.down("vessel")
+		r.lose()
+		port := r.process("port") // applies its part all the same
+		port.machine.Receive(r.now, port.links[0].peer, protocol.Decision{ID: id, Outcome: protocol.Committed})
+		r.run(0)
+		r.require("port applies t1")
+		for _, name := range map[bool][]string{true: {"A"}, false: {"A", "B"}}[isControl] {
+			r.down(name)
+			r.up(name)
+		}
+		r.run(10 * time.Second)
+		r.up("vessel")
+		r.run(30 * time.Second)
+		for _, p := range r.processes[:3] {
+			p.acceptor().Force(r.now, id, true, func(error) {})
+		}
+		if r.run(time.Second); r.saw("vessel applies t1") {
+			t.Error("the client was told aborted, and vessel, which is honest, has applied its part")
+		}
+	})
+}

@@ -123,6 +123,66 @@ func TestEveryDiskLosingItsLastWritesDoesNotSplitATransactionWhoseWitnessIsAway(
 	})
 }
 
+// A dispute is kept in memory alone. port is up throughout.
+func TestADisputeOutlastsTheRestartOfOneAcceptor(t *testing.T) {
+	withOpenBug(t, "core-26", "nobody restarts", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		commitAndLoseEveryRecord(r, "vessel")
+		r.run(10 * time.Second)
+		r.up("vessel")
+		if r.run(2 * rigRetention); !isControl {
+			r.down("B")
+			r.up("B")
+		}
+		r.run(30 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// Every acceptor has saved the operator's order to commit. port is up throughout.
+func TestAServiceThatMissedAForcedCommitIsNotToldToDiscard(t *testing.T) {
+	withOpenBug(t, "core-26", "vessel is back within the retention", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		id := commitAndLoseEveryRecord(r, "vessel")
+		r.run(10 * time.Second)
+		r.lookUp()
+		r.down("client")
+		for _, p := range r.processes[:3] {
+			p.acceptor().Force(r.now, id, true, func(error) {})
+		}
+		if r.run(time.Second); !isControl {
+			r.run(2 * rigRetention)
+		}
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// A lookup has only the first service asked. vessel has applied t1, and is up throughout.
+func TestALookupHearsOfACommitFromAServiceThatIsNotTheFirst(t *testing.T) {
+	withOpenBug(t, "core-26", "port is up too", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		for _, p := range r.processes[:3] {
+			p.backup = p.log.clone()
+		}
+		r.submit("A")
+		r.require("port applies t1", "vessel applies t1")
+		r.run(time.Second)
+
+		if r.down("A", "B", "C"); !isControl {
+			r.down("port")
+		}
+		for _, p := range r.processes[:3] {
+			p.log = p.backup
+		}
+		r.up("A", "B", "C")
+		r.run(10 * time.Second)
+		r.lookUp()
+		r.requireOneOutcome()
+	})
+}
+
 // commitAndLoseEveryRecord has port apply t1 while vessel holds it. A power cut then takes the acceptors' last writes,
 // and one service, which stays down.
 func commitAndLoseEveryRecord(r *rig, late string) protocol.ID {
