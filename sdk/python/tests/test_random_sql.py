@@ -14,7 +14,8 @@ from keelwright.psycopg import connect
 URL = os.environ["DATABASE_URL"]
 SCRIPTS = int(os.environ.get("KEELWRIGHT_SCRIPTS", 40))
 RESET, STATE, *STATEMENTS = [line for line in (Path(__file__).parents[2] / "testdata/random.sql").read_text().splitlines() if not line.startswith("--")]
-REFUSALS = ("error 0A000", "error 25000", "error 55P03", "error 57P01")  # the last two are a lock conflict and the end of the lease
+REFUSALS = ("error 0A000", "error 25000")
+ENDS_THE_TRY = ("error 55P03", "error 57P01")  # a lock conflict, and the end of the lease
 
 
 def perform(seed: int) -> list[tuple[str, str]]:
@@ -51,7 +52,8 @@ class RandomSQL(unittest.TestCase):
             got = tries[0] if tries else []
             with self.subTest(seed=seed):
                 if differs := [i for i, line in enumerate(got) if line != want[i]]:
-                    self.assertIn(got[differs[0]][1], REFUSALS, f"{got[: differs[0] + 1]}, and the database gives {want[differs[0]]}")
+                    allowed = REFUSALS + (ENDS_THE_TRY if state is before or len(tries) > 1 else ())
+                    self.assertIn(got[differs[0]][1], allowed, f"{got[: differs[0] + 1]}, and the database gives {want[differs[0]]}")
                 elif len(tries) < 2:  # sequences do not roll back
                     self.assertEqual(db.execute(STATE).fetchall(), state)
                     alike += state is not before

@@ -8,7 +8,8 @@ import { Pool } from "keelwright/pg";
 const scripts = Number(process.env.KEELWRIGHT_SCRIPTS ?? 40);
 const lines = readFileSync(new URL("../../../testdata/random.sql", import.meta.url), "utf8").trim().split("\n");
 const [reset, state, ...statements] = lines.filter((line) => !line.startsWith("--"));
-const refusals = ["error 0A000", "error 25000", "error 55P03", "error 57P01"]; // the last two are a lock conflict and the end of the lease
+const refusals = ["error 0A000", "error 25000"];
+const endsTheTry = ["error 55P03", "error 57P01"]; // a lock conflict, and the end of the lease
 
 /** Returns each statement of a script, with what came of it. */
 async function perform(pool: Pool, seed: number): Promise<string[][]> {
@@ -44,7 +45,8 @@ test("random SQL gives the same results inside a transaction as on the database 
       .then(() => true, (error) => (error instanceof AbortedError ? false : Promise.reject(error)));
     const got = tries[0] ?? [];
     const differs = got.findIndex(([, result], i) => result !== want[i][1]);
-    if (differs >= 0 && !refusals.includes(got[differs][1])) {
+    const allowed = committed && tries.length < 2 ? refusals : [...refusals, ...endsTheTry];
+    if (differs >= 0 && !allowed.includes(got[differs][1])) {
       wrong.push(`seed ${seed}: ${JSON.stringify(got.slice(0, differs + 1))}, and the database gives ${want[differs][1]}`);
     } else if (differs < 0 && tries.length < 2) { // sequences do not roll back
       assert.equal(await contents(), committed ? after : before, `seed ${seed}`);

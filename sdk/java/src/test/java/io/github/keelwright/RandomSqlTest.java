@@ -24,7 +24,8 @@ import org.springframework.jdbc.core.JdbcTemplate;
 /** Random SQL gives the same results inside a transaction as on the database itself, or else one of the agent's own errors. */
 class RandomSqlTest {
   private static final int SCRIPTS = Integer.parseInt(System.getenv().getOrDefault("KEELWRIGHT_SCRIPTS", "40"));
-  private static final Set<String> REFUSALS = Set.of("error 0A000", "error 25000", "error 55P03", "error 57P01"); // the last two are a lock conflict and the end of the lease
+  private static final Set<String> REFUSALS = Set.of("error 0A000", "error 25000");
+  private static final Set<String> ENDS_THE_TRY = Set.of("error 55P03", "error 57P01"); // a lock conflict, and the end of the lease
 
   private record Line(String sql, String result) {}
 
@@ -54,7 +55,8 @@ class RandomSqlTest {
         boolean committed = Cluster.commits(keelwright, () -> tries.add(perform(pool, statements, seed)));
         List<Line> got = tries.isEmpty() ? List.of() : tries.get(0);
         int differs = IntStream.range(0, got.size()).filter(i -> !got.get(i).equals(want.get(i))).findFirst().orElse(-1);
-        if (differs >= 0 && !REFUSALS.contains(got.get(differs).result())) {
+        boolean ended = differs >= 0 && ENDS_THE_TRY.contains(got.get(differs).result()) && (!committed || tries.size() > 1);
+        if (differs >= 0 && !ended && !REFUSALS.contains(got.get(differs).result())) {
           wrong.add("seed " + seed + ": " + got.subList(0, differs + 1) + ", and the database gives " + want.get(differs).result());
         } else if (differs < 0 && tries.size() < 2) { // sequences do not roll back
           assertEquals(committed ? after : before, db.queryForObject(state, String.class), "seed " + seed);
