@@ -4,7 +4,7 @@
 
 **Cause.** In such a reply a cut looks like the end, so the fix of [join-1](join-1-cut-http-reply.md) saw no error.
 
-**Fix.** The callers in Go, Python and Java take no receipts from it, and say what to change. TypeScript's has done so since [lang-21](lang-21-cut-reply-looked-whole.md). Java's knows such a reply by `Connection: close`.
+**Fix.** The callers in Go, Python and Java take no receipts from it, and say what to change. TypeScript's has done so since [lang-21](lang-21-cut-reply-looked-whole.md). See also [join-28](join-28-cut-reply-in-http-1-0.md).
 
 **Tests.** `TestARunWhoseHTTPReplyEndedOnlyWithItsConnectionDoesNotCommit` (`verify/e2e/middleware`), and "a reply that only its connection ends…" in the libraries' conformance suite.
 

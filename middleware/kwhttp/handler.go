@@ -48,8 +48,9 @@ func Handler(service *keelwright.Service, next http.Handler) http.Handler {
 			return nil
 		})
 		w.Header().Set(propagation.ReceiptsHeader, receipts)
-		w.Header().Set("Cache-Control", "no-store")                            // it shows changes that may never commit
-		if (r.Close || !r.ProtoAtLeast(1, 1)) && r.Method != http.MethodHead { // or a reply that is cut could look whole
+		w.Header().Set("Cache-Control", "no-store") // it shows changes that may never commit
+		closes := r.Close || !r.ProtoAtLeast(1, 1) || w.Header().Get("Connection") == "close"
+		if closes && r.Method != http.MethodHead { // or a reply that is cut could look whole
 			w.Header().Set("Content-Length", strconv.Itoa(held.body.Len()))
 		}
 		w.WriteHeader(cmp.Or(held.status, http.StatusOK))

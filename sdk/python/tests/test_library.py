@@ -552,13 +552,15 @@ class Library(unittest.TestCase):
     def test_a_joined_reply_says_how_long_it_is(self) -> None:
         """In HTTP/1.0, which has no chunks, one that was cut would otherwise look whole."""
 
-        async def app(_http: object, _receive: object, send: Any) -> None:
-            await send({"type": "http.response.start", "status": 200})
-            await send({"type": "http.response.body", "body": b"an invoice"})
+        async def app(http: Any, _receive: object, send: Any) -> None:
+            await send({"type": "http.response.start", "status": 204 if http["method"] == "DELETE" else 200})
+            await send({"type": "http.response.body", "body": b"an invoice" if http["method"] == "GET" else b""})
 
         async def call() -> None:
             base = httpx.ASGITransport(app=keelwright.asgi.Middleware(app, self.billing))  # type: ignore[arg-type]
             async with httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport("billing", base)) as client:
                 self.assertEqual((await client.get("http://billing/")).headers.get("content-length"), "10")
+                for method, length in ("POST", "0"), ("HEAD", None), ("DELETE", None):
+                    self.assertEqual((await client.request(method, "http://billing/")).headers.get("content-length"), length, method)
 
         self.kw.run(lambda _: asyncio.run(call()))

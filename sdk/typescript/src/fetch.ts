@@ -39,7 +39,7 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
       const sent = await base(url, { ...init, method: request.method, signal: request.signal, headers, body, redirect: "manual" });
       const content = Buffer.from(await sent.arrayBuffer());
       const receipts = sent.headers.get(receiptsHeader);
-      if (receipts && sent.body && mayBeCut(sent.headers)) {
+      if (receipts && sent.body && mayBeCut(sent)) {
         throw new Error("the reply closed its connection and gave no Content-Length, so fetch cannot tell whether all of it came");
       }
       outcome = receipts ? { receipts } : { refusal: sent.headers.get(refusalHeader), detail: `${sent.status}: ${content.subarray(0, 512)}` };
@@ -53,8 +53,9 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
 }
 
 /** On a connection that is to close, Node's fetch takes a cut for the end, even between chunks. */
-function mayBeCut(headers: Headers): boolean {
-  return !headers.has("content-length") && /close/i.test(headers.get("connection") ?? "");
+function mayBeCut({ url, headers }: Response): boolean {
+  const unframed = url.startsWith("http:") && !headers.has("transfer-encoding"); // over TLS it may be HTTP/2, which needs no chunks
+  return !headers.has("content-length") && (unframed || /close/i.test(headers.get("connection") ?? ""));
 }
 
 function withoutReceipts(sent: Response, content: Buffer<ArrayBuffer>): Response {

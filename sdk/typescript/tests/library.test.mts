@@ -471,13 +471,18 @@ test("a joined reply in HTTP/1.0, which has no chunks, says how long it is", asy
   assert.match(reply, /content-length: 10\r/i);
 });
 
-for (const [framing, body] of [["content-length: 10", "an in"], ["transfer-encoding: chunked", "5\r\nan in\r\n"]]) {
+const closing = "HTTP/1.1 200 OK\r\nconnection: close";
+for (const [head, framing, body] of [
+  [closing, "content-length: 10", "an in"],
+  [closing, "transfer-encoding: chunked", "5\r\nan in\r\n"],
+  ["HTTP/1.0 200 OK", "server: HTTP/1.0", "an in"],
+]) {
   test(`a try does not commit if a reply with ${framing} is cut on a connection that was to close`, async (t) => {
     routes.post("/", async (_, response) => response.json((await db.query(insert, ["invoice"])).rowCount));
     const cutter = createHttpServer(async (request) => {
       const { headers } = await fetch(api, { method: "POST", headers: { "keelwright-ticket": String(request.headers["keelwright-ticket"]) } });
       const passed = [...headers].filter(([name]) => name.startsWith("keelwright")).map(([name, value]) => `${name}: ${value}\r\n`).join("");
-      request.socket.end(`HTTP/1.1 200 OK\r\nconnection: close\r\n${passed}${framing}\r\n\r\n${body}`);
+      request.socket.end(`${head}\r\n${passed}${framing}\r\n\r\n${body}`);
     }).listen(0, "127.0.0.1");
     await once(cutter, "listening");
     t.after(() => cutter.close());

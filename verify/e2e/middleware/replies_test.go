@@ -112,6 +112,28 @@ func TestAJoinedReplyInHTTP10SaysHowLongItIs(t *testing.T) {
 	}
 }
 
+// Node's fetch misses a cut on a connection that is to close, so the TypeScript library needs the length.
+func TestAJoinedReplyThatClosesItsConnectionSaysHowLongItIs(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	_, participant := w.open("billing")
+	invoice := strings.Repeat("invoice ", 512)
+	server := httptest.NewServer(kwhttp.Handler(participant, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Connection", "close")
+		fmt.Fprint(w, invoice)
+	})))
+	defer server.Close()
+	_ = w.run(func(ctx context.Context) error {
+		request := must(http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil))
+		request.Header.Set(ticketHeader, must(keelwright.From(ctx).Ticket("billing", "GET /")))
+		response := must(server.Client().Do(request))
+		defer response.Body.Close()
+		if response.ContentLength != int64(len(invoice)) {
+			t.Errorf("a reply of %d bytes has the status %s and the length %d", len(invoice), response.Status, response.ContentLength)
+		}
+		return errChangedMind
+	})
+}
+
 // A proxy drops the reply's length and uses no chunks, as nginx can be told to. It then dies halfway through the body.
 func TestARunWhoseHTTPReplyEndedOnlyWithItsConnectionDoesNotCommit(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -13,9 +13,11 @@ class Response:
     headers: list[tuple[str, str]] = field(default_factory=list)
     body: list[bytes] = field(default_factory=list)
 
-    def add_headers(self, reply: Message) -> "Response":
+    def add_headers(self, reply: Message, method: str = "GET") -> "Response":
         added = dict(reply.get("headers", {}))
-        if (length := sum(map(len, self.body))) and not any(name.lower() in ("content-length", "transfer-encoding") for name, _ in self.headers):
+        length = sum(map(len, self.body))
+        has_body = length > 0 or method != "HEAD" and self.status not in (204, 304)
+        if has_body and not any(name.lower() in ("content-length", "transfer-encoding") for name, _ in self.headers):
             added["content-length"] = str(length)  # or in HTTP/1.0 a reply that is cut would look whole
         self.headers = [(name, value) for name, value in self.headers if name.lower() not in added] + list(added.items())
         return self

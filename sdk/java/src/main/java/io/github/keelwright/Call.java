@@ -35,8 +35,9 @@ final class Call {
   }
 
   /** Fails if only the end of its connection ended a reply, since a cut would have looked the same. */
-  static void checkFramed(String method, IntSupplier status, UnaryOperator<String> header) throws IOException {
-    boolean unframed = header.apply("Content-Length") == null && header.apply("Transfer-Encoding") == null && "close".equalsIgnoreCase(header.apply("Connection"));
+  static void checkFramed(String method, boolean knownHttp1, IntSupplier status, UnaryOperator<String> header) throws IOException {
+    boolean http1 = knownHttp1 || "close".equalsIgnoreCase(header.apply("Connection"));
+    boolean unframed = http1 && header.apply("Content-Length") == null && header.apply("Transfer-Encoding") == null;
     if (unframed && !method.equals("HEAD") && status.getAsInt() != 204 && status.getAsInt() != 304) {
       throw new IOException("its reply ended only with the connection, so it may have been cut: have the proxy keep Content-Length, or use chunks");
     }

@@ -99,7 +99,7 @@ public final class KeelwrightHttpClient extends HttpClient {
           return BodySubscribers.ofByteArray();
         });
         if (response.headers().firstValue(Call.RECEIPTS).isPresent()) {
-          Call.checkFramed(request.method(), response::statusCode, name -> head.get().headers().firstValue(name).orElse(null));
+          Call.checkFramed(request.method(), response.version() == Version.HTTP_1_1, response::statusCode, name -> head.get().headers().firstValue(name).orElse(null));
           body = deliver(BodyPublishers.ofByteArray(response.body()), handler.apply(head.get()));
         }
       } catch (IOException | RuntimeException e) {

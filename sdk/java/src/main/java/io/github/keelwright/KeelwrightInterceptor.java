@@ -68,7 +68,7 @@ public final class KeelwrightInterceptor implements ClientHttpRequestInterceptor
     }
     ByteArrayInputStream body;
     try {
-      Call.checkFramed(String.valueOf(request.getMethod()), () -> statusOf(response), response.getHeaders()::getFirst);
+      Call.checkFramed(String.valueOf(request.getMethod()), false, () -> statusOf(response), response.getHeaders()::getFirst);
       body = new ByteArrayInputStream(response.getBody().readAllBytes());
       if (body.available() < length) { // HttpURLConnection does not report this
         throw new IOException("the reply was cut off after " + body.available() + " of its " + length + " bytes");

@@ -5,8 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -24,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -232,6 +237,49 @@ class HttpTest {
   @Test
   void controlATryWhoseReplyWasCutInItsHeaderDoesNotCommit() throws Exception {
     chargeWithOneRetry(20, HttpTest::postByRestTemplate);
+  }
+
+  /** Charges through a proxy that answers in HTTP/1.0, with no length, and dies in the body. */
+  private static boolean commitsAfterACutInHttp10(Post post) throws IOException {
+    handler = (request, response) -> response.getWriter().write("an invoice");
+    URI uri = server.uri("/");
+    try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Keelwright.daemon("proxy", () -> {
+        try (var caller = proxy.accept(); var service = new Socket(uri.getHost(), uri.getPort())) {
+          service.getOutputStream().write(("GET / HTTP/1.0\r\n" + ourHeaders(caller) + "\r\n").getBytes(UTF_8));
+          caller.getOutputStream().write(("HTTP/1.0 200 OK\r\n" + ourHeaders(service) + "\r\nan in").getBytes(UTF_8));
+        } catch (IOException ended) {
+          // the test is over
+        }
+      }).start();
+      boolean committed = Cluster.commits(desk, () -> {
+        try {
+          post.to(URI.create("http://127.0.0.1:" + proxy.getLocalPort() + "/"));
+        } catch (Exception ignored) {
+          // the try must abort all the same
+        }
+      });
+      assertEquals(committed ? List.of("charged") : List.of(), Cluster.takeNotes("billing"));
+      return committed;
+    }
+  }
+
+  private static String ourHeaders(Socket from) throws IOException {
+    return new BufferedReader(new InputStreamReader(from.getInputStream(), UTF_8)).lines().takeWhile(line -> !line.isEmpty())
+        .filter(line -> line.matches("(?i)keelwright-.*")).map(line -> line + "\r\n").collect(Collectors.joining());
+  }
+
+  @Test
+  void aTryWhoseReplyWasCutInHttp10DoesNotCommitWithHttpClient() throws IOException {
+    assertEquals(false, commitsAfterACutInHttp10(uri -> BILLING.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString())));
+  }
+
+  @Test
+  void aTryWhoseReplyWasCutInHttp10DoesNotCommitWithRestTemplate() throws IOException {
+    var template = new RestTemplate();
+    template.getInterceptors().add(new KeelwrightInterceptor("billing"));
+    assumeFalse(commitsAfterACutInHttp10(uri -> template.getForObject(uri, String.class)), "known bug join-28");
+    fail("join-28 no longer shows: remove this mark");
   }
 
   @Test
