@@ -25,7 +25,8 @@ It is refused for any other, and unless every acceptor of the group answers.
 Keelwright cannot check the outcome that you give, and it cannot be changed afterwards.
 So first ask the transaction's client and ALL of its services:
 
-  --commit  if the client was told "committed", or any service has applied its part
+  --commit  if the client was told "committed"; or if it was told nothing, and a service
+            has applied its part
   --abort   otherwise
 
 Only the services that are connected are told. For one that was away, force it again, the same way.

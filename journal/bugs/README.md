@@ -25,6 +25,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-18](core-18-a-taken-name-outlasts-the-revocation.md) | A name that a thief has taken stays taken after the revocation | open |
 | [core-19](core-19-a-successor-said-expired-of-a-lost-epoch.md) | A successor said *expired* of an epoch that was lost | fixed |
 | [core-20](core-20-a-second-founding-leaves-locks.md) | A series from a second founding can keep its locks after one more lost disk | open |
+| [core-25](core-25-a-false-dispute-opens-force.md) | A false dispute lets `force` overrule a saved abort | open |
+| [core-26](core-26-a-witness-in-reach-is-not-heard.md) | A service that applied a lost commit is in reach, and is not heard | open |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
 | [part-3](part-3-the-typescript-example-loses-commits.md) | The TypeScript example participant lost commits in a restart that overlapped | fixed |
@@ -90,6 +92,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-35](sql-35-a-time-with-no-zone.md) | An abort deleted another row, because a time meant something else by then | fixed |
 | [sql-36](sql-36-a-claim-of-another-release.md) | A committed `Take` vanished with a row that another release had claimed | fixed |
 | [sql-37](sql-37-a-later-foreign-key.md) | A foreign key that was added while the store ran could lead to a held row | fixed |
+| [sql-38](sql-38-other-spellings-of-a-date.md) | Other spellings of a date still let an abort delete another row | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
@@ -117,6 +120,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-25](join-25-a-select-that-writes.md) | A `SELECT` that called a writing function survived an abort | fixed |
 | [join-26](join-26-a-reply-that-ends-with-its-connection.md) | A reply that only its connection ended counted as whole | fixed |
 | [join-27](join-27-in-front-of-the-http-handler.md) | What middleware writes in front of `kwhttp.Handler` can survive an abort | open |
+| [join-28](join-28-cut-reply-in-http-1-0.md) | A cut reply in HTTP/1.0 counted as whole, in TypeScript and Java | partly open |
 | [lang-1](lang-1-begin-reached-the-next-scope.md) | A `BEGIN` left by one transaction made the next commit without a service's writes | fixed |
 | [lang-2](lang-2-prepared-statement-after-alter-type.md) | After a column changed its type, a prepared statement read and wrote wrong values | fixed |
 | [lang-3](lang-3-java-reply-cut-off.md) | A Java call whose reply was cut off counted as received, so a retry charged twice | fixed |
@@ -140,6 +144,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-21](lang-21-cut-reply-looked-whole.md) | A reply that was cut looked whole, on a connection that was to close | fixed |
 | [lang-22](lang-22-java-call-that-was-given-up.md) | A Java call that its caller had given up still counted, so a retry charged twice | fixed |
 | [lang-23](lang-23-idle-connections-for-each-caller.md) | Settings for each caller used up the proxy's connections | fixed |
+| [lang-24](lang-24-whole-replies-with-no-length.md) | Some whole replies had no length, which a TypeScript caller needs | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |
