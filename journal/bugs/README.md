@@ -92,7 +92,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-35](sql-35-a-time-with-no-zone.md) | An abort deleted another row, because a time meant something else by then | fixed |
 | [sql-36](sql-36-a-claim-of-another-release.md) | A committed `Take` vanished with a row that another release had claimed | fixed |
 | [sql-37](sql-37-a-later-foreign-key.md) | A foreign key that was added while the store ran could lead to a held row | fixed |
-| [sql-38](sql-38-other-spellings-of-a-date.md) | Other spellings of a date still let an abort delete another row | fixed |
+| [sql-38](sql-38-other-spellings-of-a-date.md) | Other spellings of a date still let an abort delete another row | partly open |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

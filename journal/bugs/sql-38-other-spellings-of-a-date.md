@@ -1,5 +1,7 @@
 # sql-38. Other spellings of a date still let an abort delete another row
 
+**Partly open.** The case of a range is expected to fail. Not tried: to have the server write each value back in ISO form before the vote, in place of these patterns.
+
 **How it showed.** As [sql-35](sql-35-a-time-with-no-zone.md) did, after a change of `DateStyle`, with `01, 02, 2030` or `02-Jan-03` in a claim's key. And `2030/01/02 10:00` was refused, though its year is first.
 
 **Cause.** The check knew only three numbers with one of four characters between them. PostgreSQL takes almost anything as a separator.

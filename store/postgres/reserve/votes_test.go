@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
 
@@ -233,8 +234,12 @@ func TestAnOutcomeReadsATimeAsItsReservationDid(t *testing.T) {
 		{"date", "2030-02-01", "01/02/2030", "datestyle = 'ISO, DMY'"},
 		{"date", "2030-02-01", "01, 02, 2030", "datestyle = 'ISO, DMY'"},
 		{"date", "2002-01-03", "02-Jan-03", "datestyle = 'ISO, YMD'"},
+		{"daterange", "[2002-01-01,2002-01-03)", "[2002-01-01,02-Jan-03)", "datestyle = 'ISO, YMD'"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
+			if c.kind == "daterange" {
+				knownbug.Fails(t, "sql-38")
+			}
 			h := newHarbor(t)
 			configure := func(settings string) {
 				h.Do(fmt.Sprintf(`DO $$ BEGIN EXECUTE format($q$ALTER DATABASE %%I SET %s$q$, current_database()); END $$`, settings))
