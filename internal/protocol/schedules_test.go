@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/client"
@@ -43,14 +44,15 @@ const (
 	restoredStore  harmKind = "a restored store" // service p goes back to a backup, and no acceptor's disk is bad
 	lyingService   harmKind = "a lying service"  // p forges votes and reports, and no acceptor's disk is bad
 	manyEmptyDisks harmKind = "many empty disks" // any number, and an operator forces what can never be decided
-	manyOldDisks   harmKind = "many old disks"   // any number, which is beyond the guarantees; only run if asked for
+	manyOldDisks   harmKind = "many old disks"   // any number, which is beyond the guarantees
 )
 
 func TestRandomSchedules(t *testing.T) {
 	for _, harm := range []harmKind{fBadDisks, emptyVolumes, restoredStore, lyingService, manyEmptyDisks, manyOldDisks} {
 		t.Run(string(harm), func(t *testing.T) {
-			if harm == manyOldDisks && !strings.Contains(flag.Lookup("test.run").Value.String(), "old") {
-				t.Skip("known bug core-8: about one seed in twenty fails; ask for it with -run RandomSchedules/old")
+			t.Parallel()
+			if harm == manyOldDisks {
+				knownbug.Fails(t, "core-8") // about one seed in twenty
 			}
 			var next, failed atomic.Uint64
 			var wg sync.WaitGroup
