@@ -356,3 +356,61 @@ The reviewer's own 767f230 gives each sample in the test of the coalescing inter
 | `second-thread` throttles the acceptors | Fine, since the run must show that the second thread was used. |
 
 The libraries' rate has since been restored to 200 bookings a second. Those three scenarios fail until the cause is found.
+
+## Since df0bf7a
+
+This covers the changes up to 80f1a25. It is compiled from the authors' and reviewers' own lists, and from the diff's removed lines, so it is less thorough than the reviews above.
+The middle column says how somebody other than the author checked the change. Tests that only gained cases, and edits to helpers, are left out.
+
+### Looser
+
+| change | checked | verdict |
+| --- | --- | --- |
+| 9f646c7: `TestUpgrade` starts from HEAD | read, run | **Looser.** The formats changed, so it shows only a rolling restart. `TestAnIncompatibleBuildIsRefused` covers df0bf7a. It should be pinned to a commit again. |
+| a71aa36: Java's conformance application takes connections from the scope | read | **Looser,** and not restored. The suite and the audit skip `JoiningDataSource`, so nothing tests it under faults. |
+| 9f646c7, 43d53de: the simulator excuses P4 while a service contradicts a bare majority | 9f646c7 read and run, 43d53de read | **Looser** than at df0bf7a: this is core-14. The first form was too wide, and 43d53de only tightens it. It still does not check that the wait is as narrow as the protocol makes it. |
+| 82dc6d0: the model's liveness has the same excuse, and some of its planted faults need more to show | **nobody** | **Looser** in the same way. |
+| 9f646c7: three transcripts now wait for the third acceptor | read | **Looser** in time, for core-14. They end with the same outcomes. |
+| 2e41a96: `helping_after_the_floor_rose` waits 80 s, not 50, and ends in *expired* | read | **Looser.** It no longer checks the outcome that is told. Only its author reran its planted bug. |
+| cf99a71: the differential test of joined SQL (new) | **nobody** | **Blind spots.** `ROW_COUNT()` was taken out because it differs, and that is not fixed. It has one connection, no arguments and no concurrency. |
+| 224532c, 2229778, 0ed6809: the libraries' differential tests (new) | read; run, but for 0ed6809 | 224532c accepted two errors even from a try that committed, which 0ed6809 ends. 2229778 changed the draw after a failure. **Blind spots:** any statement may be refused, and nothing is compared after the first difference. |
+| 63375ad, 7462ded: the audit's excuses after a lost store, or with every disk old | read | As strict in every older scenario. **Looser** than needed in the new ones: a part first voted after a restore is excused, and a changed outcome that only a client knew is just counted. |
+| 473e440, 65dfd32: `TestTheLargestTransactionCommits` and all of `verify/sim` run without the race detector | read | Same seeds and sizes, but **looser** by that detector. |
+| 3f2c534: `TestAPrepareThatHangsDoesNotFreezeAnotherService` lost a case | read | It passes without the fix. A new case of `keelwright conform` is the real test. |
+| 189a877: the test of a sleeping handler lost its other sleepers | read | They never caused the stall. It shows the early eviction only, within the same 5 s. |
+
+### As strict, or stricter
+
+| change | checked | verdict |
+| --- | --- | --- |
+| 67e6b5e: three transcripts discard earlier | read | As strict. |
+| 2e41a96: `every_disk_loses_its_last_writes` | read | Stricter: three wrong answers became waits. |
+| 33714a3: the model proposes a commit without names only if an acceptor reported it | read | Right. The code does the same. |
+| 58fd269, c8f6dfe: the audit keeps its own 3 s for the lease, and accepts *unknown* on a keyed `UnappliedError` | read | As strict. |
+| 58fd269, b954e18, fbfd184: the lease in a message, `TestEveryByteIsCovered`, and a test split between two modules | read | As strict. |
+| e21af22: the test of guard-5 repeats its claim | read | Sound, with two controls. |
+| 95ef6a2: the stores' suite allows for calls that are in doubt | read | As strict, since a failed call still fails the case. |
+| 67c3275, 89f1e0c: the tests of session locks, shared locks, gaps and surviving writes hide their SQL better | read | As strict, or stricter. |
+| d048788: one case is skipped on PostgreSQL 14 | read | Right: that version lacks the syntax. |
+| f9c0ae4: `TestEscrow` expects a conflict where an overdraft passed | read | Right, and both inputs are still asserted. |
+| f8b3f76: the lab gives every store one identity | read | As strict. The lab does not exercise the refusal of a wrong store. |
+| 3f2c534, a71aa36: the conformance tests' sound service, and their environment | read | As strict. |
+| 4212b7f, 4a6933f, 6bdf7ca: a story cuts a service off in place of stopping it, a hostile test has more aborts, and a test of row locks has more rivals | read | As strict, or stricter. |
+| 8f93c00: part-6's cases run both ways | read | Stricter. |
+| 17c3312: `TestEveryPageIsInItsIndex` allows an index of bugs | read | As strict. |
+| 65dfd32, 80f1a25: `scripts/test` runs the slow tests apart, some in the background | read; its job control run with stand-ins | Every test still runs at its full size, and each failure fails the script. On 16 cores or more, tests with real deadlines now overlap the libraries'. |
+| 80f1a25: `TestRandomSchedules` always runs core-8's mode, which must fail | read; one failing seed run | Stricter. It used to be skipped. |
+
+### Checked by nobody but their authors
+
+| commit | change |
+| --- | --- |
+| 9f646c7, 61aa3c4 | The golden bytes of the wire and the log, the label's numbers, and core-4's test, which now sets `group_size`. |
+| 669634b, 756e4e0, 42ae920, 61aa3c4 | The simulator's rules for restored stores, rival stores and empty volumes. One was corrected after seed 2000000723 failed. |
+| 756e4e0 | The transcript `every_disk_lost` shows the opposite order refused. |
+| 67e6b5e, 9f646c7, 3b77c6b, 43ef5ae | Planted bugs that were moved, reversed or given a second edit. |
+| 63375ad, 7462ded, 2eb5e1b | The refactored load of `joined-…`. New scenarios that were changed after a run: an unplugged replica counts as down for 2 s longer, `every-disk-old` has one blackout and not two, and `libraries-schema` was dropped. |
+| 0ea1225, 1ed6b39, e63fee5, 8a1f4e1 | join-5's refusal may come from `Close`, part-3's test waits for an answer, the hostile archive drops lists differently, and the agent's hanging service has a bounded wait. |
+| a71aa36, f45a29d, 5710915 | Python's event-loop test sends to another service, its tests wait for a paused agent, and lang-12's test is marked as one that may fail. |
+| 63d4178 | Of the lab's two scenarios for a restart on slow disks, one was dropped. |
+| 7db282f | record-2's open case gives the probe its setting's name, and is unmarked. |

@@ -1,6 +1,6 @@
 # sql-38. Other spellings of a date still let an abort delete another row
 
-**Partly open.** The case of a range is expected to fail. Not tried: to have the server write each value back in ISO form before the vote, in place of these patterns.
+**Partly open.** The case of a range is expected to fail. A date that follows its time, as in `10:00 01,02,2030`, gets past the patterns too, and has no test. Not tried: to have the server write each value back in ISO form before the vote, in place of these patterns.
 
 **How it showed.** As [sql-35](sql-35-a-time-with-no-zone.md) did, after a change of `DateStyle`, with `01, 02, 2030` or `02-Jan-03` in a claim's key. And `2030/01/02 10:00` was refused, though its year is first.
 
