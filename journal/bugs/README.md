@@ -46,6 +46,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-5](ops-5-revoking-from-an-old-copy.md) | `revoke HOLDER` from a backup left the holder's key working | fixed |
 | [ops-6](ops-6-force-against-a-spilled-outcome.md) | The admin API forced against an outcome that the acceptor knew | fixed |
 | [ops-7](ops-7-an-ended-term-kept-its-word.md) | A key that was revoked by its term was still believed | fixed |
+| [disk-1](disk-1-a-cluster-from-the-chart-kept-locks.md) | A cluster from the Helm chart kept locks after one lost disk | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |
 | [disk-4](disk-4-damage-deleted-the-tables.md) | The embedded store deleted its intact tables when it found damage | fixed |
@@ -183,6 +184,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-5](record-5-disks-fill-while-one-is-away.md) | While one acceptor was away, the others' disks filled | fixed |
 | [record-6](record-6-beside-a-long-snapshot.md) | The reservation store is late beside a very long snapshot | open |
 | [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | fixed |
+| [record-8](record-8-lookups-wait-with-a-majority-up.md) | Lookups by id waited although a majority was up | partly open |
 | [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | open |
 | [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that is served beside its original takes half of the service's work | open |
 | [check-2](check-2-mariadb-lists-a-part-that-nobody-began.md) | The MariaDB store listed a part that nobody began | fixed |

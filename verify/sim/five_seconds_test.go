@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/storage/wal"
@@ -131,16 +132,7 @@ func TestTheListedWaitsEndWhenTheAcceptorReturns(t *testing.T) {
 			stop(w, w.stores[0])
 			lookUp(w, w.mint(epoch, w.services))
 		}, false},
-		"the only disk in reach that knew of a commit is lost": {func(w *world, epoch protocol.Epoch) {
-			back := w.inflict(w.cut("isolate", []*process{w.acceptors[2].process}, w.processes), time.Hour)
-			tx := w.submitNow(w.mint(epoch, w.services))
-			w.runFor(500 * ms)
-			w.killFor(20*time.Second, w.acceptors[0])
-			w.groups[0].victim = w.acceptors[1]
-			w.inflict(w.acceptors[1].suffer((*acceptor).wipe), ms)
-			back()
-			lookUp(w, tx)
-		}, false},
+		"the only disk in reach that knew of a commit is lost": {lookUpBehindALostDisk, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			playAsDeployed(t, unadjusted, func(w *world) {
@@ -156,4 +148,27 @@ func TestTheListedWaitsEndWhenTheAcceptorReturns(t *testing.T) {
 			})
 		})
 	}
+}
+
+func lookUpBehindALostDisk(w *world, epoch protocol.Epoch) {
+	back := w.inflict(w.cut("isolate", []*process{w.acceptors[2].process}, w.processes), time.Hour)
+	tx := w.submitNow(w.mint(epoch, w.services))
+	w.runFor(500 * ms)
+	w.killFor(20*time.Second, w.acceptors[0])
+	w.groups[0].victim = w.acceptors[1]
+	w.inflict(w.acceptors[1].suffer((*acceptor).wipe), ms)
+	back()
+	c := w.clients[0]
+	c.do(func() { c.lookUp(tx) })
+}
+
+// TestTheListedWaitsEndWhenTheAcceptorReturns is the control.
+func TestALookupIsAnsweredInTimeThoughTheOnlyDiskInReachThatKnewOfItIsLost(t *testing.T) {
+	knownbug.Fails(t, "record-8")
+	playAsDeployed(t, unadjusted, func(w *world) {
+		lookUpBehindALostDisk(w, w.clients[0].epochs[0])
+		if w.runFor(6 * time.Second); len(w.clients[0].calls) > 0 {
+			t.Error("a majority and every service have talked for five seconds, and the lookup still waits")
+		}
+	})
 }
