@@ -90,7 +90,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 
 ## Results
 
-The last run was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
+[The last run](#the-whole-audit-at-80f1a25) is below. The one before was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
 The five `libraries-…` ran on one of 32 cores, at 60 bookings a second, and committed 16,986. **At 200 a second three of those five fail;** see finding 23.
 "Slowest lock" counts from when P4's conditions were met; about 3 s is the vote deadline. The slowest answer took 3.6 s on that clock.
 2,874 lookups waited for a bad disk, and 20 for a service that does not exist. `force` was refused 18 times, and committed 94 transactions and aborted 20.
@@ -336,6 +336,38 @@ database ran at 200 or 300 transactions a second. This was not the whole audit. 
 | A2, A4, A5, C2, C3, C6, C7, D3, D10, D13, L3, O2, O3, O7, O12, O14, O19, O20, T10 | The scenarios that try them hardest were not run. |
 | D9, L1, L2 | Not checked by the audit. |
 | the others | No rule was broken. |
+
+### The whole audit at 80f1a25
+
+All 145 scenarios ran once, with fresh seeds, in 15 minutes on one machine of 32 cores. **133 passed and 12 failed.** Of 2,628,404 commits, the only wrong answers were check-1's and core-8's.
+Some twenty ran at once, so the load average was mostly 250 to 370. Outside `libraries-…`, the slowest lock took 3.8 s and the slowest answer 4.2 s once P4's conditions were met.
+2,890 lookups waited for a bad disk, and 16 for a service that does not exist. The last column is the same seed on a quieter machine, which undoes no failure.
+
+| failed | seed | violations | why | again |
+| --- | --- | --- | --- | --- |
+| `copied-store` | 241392438 | 2,654 `exactly-once`, 1,466 `one-commit`, 6,160 `saw-what-commits`, 1,441 `result-kept`, 12 `error-is-final` | check-1 | not run |
+| `libraries-applications` | 569138525 | 658 `answered`, 1 `commits-again` | lang-12, on a starved machine. Four of the late answers were TypeScript's. | 3 `answered`, all threaded Python's |
+| `libraries-agents` | 2046774084 | 1,044 `answered`, 1 `commits-again` | The same, with none of TypeScript's. | stopped unfinished |
+| `libraries-databases` | 696105314 | 617 `answered` | The same, with two. | passed |
+| `libraries-chaos` | 422800659 | 111 `answered`, 2 `commits-again` | The same, with none. Python with asyncio also committed nothing in one calm. | passed |
+| `libraries-bad-disk-and-blackout` | 3030714994 | 16 `answered` | The same, with none. | passed |
+| `force` | 2977623686 | 1 each of `keeps-running`, `locks-freed` and `exactly-once` | 118 orders worked. One was refused with "run this again", and the audit's 30 s ended before it did, so that part was still held. Why it was refused was not traced. | passed |
+| `joined-restarts` | 11343254 | 84 `result-kept`, 48 `result-in-time`, 158 `stalls-cost-time` | The audit's proxy spent 90 s looking for the senders of packets, and meanwhile kept the services from two acceptors. When it had caught up, results came. | passed |
+| `groups-interrupted` | 1147131708 | 1 `keeps-running` | The script waits for group 1. But `add`, if killed among its writes, leaves a folder and takes the next number. It failed twice more under that load, once with seed 1914004506. | passed |
+| `sql-schema` | 810036803 | 1 `result-in-time` | 5.18 s, while a database's threads queued for a processor 18 s a second. | passed |
+| `vandal-5` | 719326206 | 5 `stalls-cost-time` | Refused as *busy*, on a starved machine. | passed |
+| `stalls-in-overload` | 3553128443 | 3 `waits-a-second` | The two that were traced had waited 1.3 s, been refused, and been submitted again. The rule times only the second call. | passed |
+
+| promises | result |
+| --- | --- |
+| T13, and with it O1, S1 and S3 to S6 | Broken by a copy of a store beside its original: [check-1](bugs/check-1-a-copy-served-beside-its-original.md). |
+| A4 and A5, and with them P3's last sentence and P4's answers | Missed their times in the libraries: [lang-12](bugs/lang-12-threaded-python-collapses.md). No lock was late, and no answer wrong. |
+| D6 | Held, in that every change was logged. But 7 outcomes changed in `every-disk-old` (seed 1928074216), and 25 with a late service (2200784678). That is core-8, and breaks P2. |
+| D11 | Builds up to df0bf7a are refused, and do not mix. So `…upgrade…` went from this commit to itself. |
+| L4, S3, S6 | Missed their times in `vandal-5`, `sql-schema` and `joined-restarts`, through the machine or the proxy. |
+| D7, O8, O11 | A rule failed once for each, as above. None is shown to be broken. |
+| D9, L1, L2 | Not checked by the audit. |
+| the others | No rule was broken. That includes D15 and O16, which were before. |
 
 ## Changes to the checkers
 

@@ -6,7 +6,7 @@
 
 **Cause.** Once threads queue for the interpreter's lock, each call that gives it up hands it to another core. Without its C extension, psycopg makes 76 such calls for one borrowed connection and one statement. Flask's server and the sockets make the rest.
 
-**Fix.** `sdk/python/src/keelwright/_libpq.py` rebinds the functions of libpq that never wait, so that they keep the lock. The application then slept 120,000 to 150,000 times in a run, where it had slept 395,000. An earlier trial of it, on three cores, committed 100%. On four cores of a machine with a load average near 100 it committed 39 to 76% in four runs, against 100% on one core. The audit's `libraries-…` scenarios have not been run again.
+**Fix.** `sdk/python/src/keelwright/_libpq.py` rebinds the functions of libpq that never wait, so that they keep the lock. The application then slept 120,000 to 150,000 times in a run, where it had slept 395,000. An earlier trial of it, on three cores, committed 100%. On four cores of a machine with a load average near 100 it committed 39 to 76% in four runs, against 100% on one core. The audit's `libraries-…` scenarios [still fail](../audit-findings.md#the-whole-audit-at-80f1a25).
 
 **Tests.** `test_reading_rows_does_not_hand_the_interpreter_to_another_thread` (Python) shows the part that is fixed. `TestAThreadedPythonApplicationKeepsUpOnSeveralCores` (`internal/agent`, without the race detector) measures the rest, and is marked as one that may fail.
 

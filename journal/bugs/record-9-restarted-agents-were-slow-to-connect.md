@@ -6,6 +6,8 @@
 
 **What has changed.** Three causes of slow connections are fixed: dead processes' handshakes (time-10), which give the same log line; slow dials (time-11); and probes that fill a starved acceptor's socket (time-1). None has been shown to be this one's.
 
+**A lead.** The audit's proxy can cause the same log line. In [one run](../audit-findings.md#the-whole-audit-at-80f1a25) of `joined-restarts` on a starved machine, its search for senders kept services from connecting for over a minute.
+
 **What failed.** Ten later runs of the audit did not show it, eight of them beside busy loops. All were before those fixes.
 
 **Test.** `TestAStarvedHandshakeIsNotBegunAgain` (`internal/transport`), marked as expected to fail. In virtual time, each end runs only once in about two seconds. Both give a handshake up after 5 s even if it is advancing, so two in a hundred begin again, with the same log line, and the slowest takes 20 s.
