@@ -340,7 +340,7 @@ database ran at 200 or 300 transactions a second. This was not the whole audit. 
 ### The whole audit at 80f1a25
 
 All 145 scenarios ran once, with fresh seeds, in 15 minutes on one machine of 32 cores. **133 passed and 12 failed.** Of 2,628,404 commits, the only wrong answers were check-1's and core-8's.
-Some twenty ran at once, so the load average was mostly 250 to 370. Outside `libraries-…`, the slowest lock took 3.8 s and the slowest answer 4.2 s once P4's conditions were met.
+Some twenty ran at once, so the load average was mostly 250 to 370. In those that passed, the slowest lock took 3.8 s and the slowest answer 4.2 s once P4's conditions were met.
 2,890 lookups waited for a bad disk, and 16 for a service that does not exist. The last column is the same seed on a quieter machine, which undoes no failure.
 
 | failed | seed | violations | why | again |
