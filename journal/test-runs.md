@@ -104,3 +104,9 @@ the original), and in 10 of 10 when a panic's cause was dropped. The excuse is w
 that run in parallel counts. But it only buys another try, which must give the right answer.
 
 A change to the simulator's rule for witnesses, after seed 1504 had failed at 96a5e75, was reviewed too. That rule went with the witnesses.
+
+## The lab's tests run alone
+
+At 86c9e67, beside seven other packages, `TestSeparateMachines` failed once. Every promise held, but its services made no sync in its window of three seconds, and the disk took up to 202 ms to sync.
+The run's files were not kept, so a slow start of the services is the likely cause, and not a proven one. With eight copies on three cores, the test failed 4 runs of 24 at df0bf7a, and 4 of 24 after the fixes.
+`scripts/test` now runs `verify/lab` after the other packages. The test itself is unchanged.
