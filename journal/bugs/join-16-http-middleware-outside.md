@@ -8,4 +8,4 @@
 
 **Tests.** `TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction` (`verify/e2e/middleware`).
 
-**Cost.** A lock and a map entry for each plain transaction. For what the check missed, see [join-24](join-24-a-timeout-hid-the-transaction.md) and [join-27](join-27-in-front-of-the-http-handler.md).
+**Cost.** None now. The fix of [join-27](join-27-in-front-of-the-http-handler.md) has replaced this one.

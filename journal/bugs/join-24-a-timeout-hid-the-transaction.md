@@ -8,4 +8,4 @@
 
 **Tests.** `TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction` (`verify/e2e/middleware`). `TestAnotherRequestsDatabaseTransactionKeepsNobodyFromJoining` is the control.
 
-**Cost.** Package `context` does not tell a context's parent, so it is read by reflection from the embedded field. If that changes, the test fails. What remains is [join-27](join-27-in-front-of-the-http-handler.md).
+**Cost.** None now. The fix of [join-27](join-27-in-front-of-the-http-handler.md) has replaced this one.

@@ -1,13 +1,11 @@
-# join-27. What middleware writes in front of `kwhttp.Handler` can survive an abort
+# join-27. What middleware wrote in front of `kwhttp.Handler` survived an abort
 
-**Open.**
+**How it showed.** Middleware in front of the handler ran a single statement with the request's context. `Run` said that nothing was applied, and the row stayed.
 
-**How it shows.** Middleware in front of the handler runs a single statement with the request's context. `Run` says that nothing was applied, and the row stays. So does a database transaction there, if it has a timeout of its own and the handler is behind another.
+**Cause.** The statement had committed before any of Keelwright's code saw the request, and the context says nothing of a ticket.
 
-**Cause.** The statement has committed before any of Keelwright's code sees the request. The driver gets only the context. Package `net/http` puts nothing of the request in that, and has no hook that runs before the first handler, as gRPC has.
+**Fix.** `kwhttp.Handler` is gone. `kwhttp.Install` takes the `http.Server`, and puts itself in front of whatever handler that has when it starts, from `BaseContext` and `ConnContext`. So all middleware runs in the transaction. This replaces the search for open transactions of [join-16](join-16-http-middleware-outside.md) and [join-24](join-24-a-timeout-hid-the-transaction.md). Package `h2c` would serve requests behind its back, so no handler is offered a connection for that.
 
-**Tests.** `TestAStatementOfAnHTTPServicesOwnMiddlewareAbortsWithTheTransaction`, and the case `both timeouts` of `TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction` (`verify/e2e/middleware`). Both are expected to fail.
+**Tests.** `TestAStatementOfAnHTTPServicesOwnMiddlewareAbortsWithTheTransaction`, `TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction` and `TestNoRequestGoesRoundKeelwrightInHTTP2` (`verify/e2e/middleware`).
 
-**What was considered.** To refuse the call afterwards would not undo the statement, and would shut out every service with an access log. To refuse all writes under a request that has not passed the handler would break requests that carry no transaction. With two timeouts the contexts share only ancestors, and in HTTP/2 so do those of different requests.
-
-**Left to try.** Wrap the `http.Server` in place of its routes, so that nothing can come in front. That changes the API.
+**Cost.** The API has changed. An access log does not see the calls that Keelwright refuses, and authentication runs after a call has joined. HTTP/2 without TLS needs the server's `Protocols`. A program that takes the handler out of that server, or replaces the handler and both hooks, has undone the installation. Every joined call is then refused, but what ran before the refusal is not undone, as in a service with no middleware.

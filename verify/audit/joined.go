@@ -79,7 +79,7 @@ func serveJoined(ctx context.Context, h habits, w *watched, service *keelwright.
 		go app.grpcServer(service).Serve(ln)
 		return nil
 	}
-	routes := kwhttp.Handler(service, http.HandlerFunc(func(rw http.ResponseWriter, req *http.Request) {
+	routes := kwhttp.Install(&http.Server{Handler: http.HandlerFunc(func(rw http.ResponseWriter, req *http.Request) {
 		payload, err := io.ReadAll(req.Body)
 		var text string
 		if err == nil {
@@ -90,12 +90,13 @@ func serveJoined(ctx context.Context, h habits, w *watched, service *keelwright.
 			return
 		}
 		io.WriteString(rw, text)
-	}))
-	go http.Serve(ln, http.HandlerFunc(func(rw http.ResponseWriter, req *http.Request) {
+	})}, service)
+	go http.Serve(ln, http.HandlerFunc(func(rw http.ResponseWriter, req *http.Request) { // it stands for the network
+		req = req.WithContext(context.WithValue(req.Context(), http.ServerContextKey, routes))
 		if h.Careless && rand.N(50) == 0 {
 			rw = cutReply{rw}
 		}
-		if routes.ServeHTTP(rw, req); rand.N(100) == 0 {
+		if routes.Handler.ServeHTTP(rw, req); rand.N(100) == 0 {
 			panic(http.ErrAbortHandler) // the work is done, and the reply is lost
 		}
 	}))

@@ -16,7 +16,7 @@ import (
 // a handler that is merely late should still get receipts, which tell its caller to try again.
 const joinLimit = time.Minute
 
-// join admits an HTTP request that carries a ticket, as kwhttp.Handler does.
+// join admits an HTTP request that carries a ticket, as kwhttp does.
 func (c *connection) join(r *Request) *Error {
 	if c.Service == nil {
 		return malformed("this agent takes no joined calls: start it with --service and --postgres")

@@ -51,8 +51,8 @@ func serveGo(clientProfile, serviceProfile, dsn, address string) error {
 	s := goService{client, store.DB(service)}
 	http.HandleFunc("GET /ready", func(http.ResponseWriter, *http.Request) {})
 	http.HandleFunc("POST /client", s.serveClient)
-	http.Handle("POST /script", kwhttp.Handler(service, http.HandlerFunc(s.serveScript)))
-	return http.ListenAndServe(address, nil)
+	http.HandleFunc("POST /script", s.serveScript)
+	return kwhttp.Install(&http.Server{Addr: address}, service).ListenAndServe()
 }
 
 type goService struct {

@@ -157,6 +157,20 @@ func (w *world) wantError(err, target error, text string) {
 
 const ticketHeader = "keelwright-ticket"
 
+// reach hands requests to a server as the network would, for a test that stands between the two.
+func reach(server *http.Server) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server.Handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), http.ServerContextKey, server)))
+	})
+}
+
+func serveHTTP(service *keelwright.Service, routes http.HandlerFunc) *httptest.Server {
+	server := httptest.NewUnstartedServer(routes)
+	kwhttp.Install(server.Config, service)
+	server.Start()
+	return server
+}
+
 var httpProtocol = protocol{
 	name: "http",
 	listen: func(t *testing.T, service *keelwright.Service, handle func(context.Context, string) error, seen func(string)) string {
@@ -166,7 +180,7 @@ var httpProtocol = protocol{
 			}
 		})
 		if service != nil {
-			h = kwhttp.Handler(service, h)
+			h = reach(kwhttp.Install(&http.Server{Handler: h}, service))
 		}
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			seen(r.Header.Get(ticketHeader))

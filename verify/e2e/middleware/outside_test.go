@@ -16,7 +16,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/middleware/kwhttp"
 	"github.com/keelwright/keelwright/store/embedded"
 	"github.com/keelwright/keelwright/store/mysql"
@@ -101,13 +100,10 @@ func TestWhatAJoinedHandlerCommitsThroughAClientAbortsWithTheTransaction(t *test
 	}
 }
 
-// The service opens one database transaction for each request, in middleware. In front of Keelwright's, that is a plain one.
+// The service opens one database transaction for each request, in middleware. It may add that after Keelwright's.
 func TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction(t *testing.T) {
 	for _, place := range []string{"control, behind", "in front", "in front of a timeout", "in front, with a timeout of its own", "both timeouts"} {
 		t.Run(place, func(t *testing.T) {
-			if place == "both timeouts" {
-				knownbug.Fails(t, "join-27")
-			}
 			w := newWorld(t, httpProtocol)
 			db, participant := w.open("billing")
 			inTransaction := func(next http.Handler) http.Handler {
@@ -125,14 +121,17 @@ func TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction(t *testin
 			routes := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				must(r.Context().Value(txKey{}).(*sql.Tx).Exec(`INSERT INTO orders (text) VALUES ('tea')`))
 			})
-			h := inTransaction(kwhttp.Handler(participant, routes))
-			switch place {
+			server := httptest.NewUnstartedServer(routes)
+			switch s := server.Config; place {
 			case "control, behind":
-				h = kwhttp.Handler(participant, inTransaction(routes))
+				s.Handler = inTransaction(routes)
+				kwhttp.Install(s, participant)
 			case "in front of a timeout", "both timeouts":
-				h = inTransaction(http.TimeoutHandler(kwhttp.Handler(participant, routes), time.Minute, ""))
+				s.Handler = inTransaction(http.TimeoutHandler(kwhttp.Install(s, participant).Handler, time.Minute, ""))
+			default:
+				s.Handler = inTransaction(kwhttp.Install(s, participant).Handler)
 			}
-			server := httptest.NewServer(h)
+			server.Start()
 			defer server.Close()
 			billing := w.dial(t, "billing", server.Listener.Addr().String())
 			err := w.run(func(ctx context.Context) error { return errors.Join(billing(ctx, "tea"), errChangedMind) })
@@ -140,6 +139,10 @@ func TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction(t *testin
 				t.Errorf("billing has %d charges, and Run said: %v", n, err)
 			}
 			check(billing(t.Context(), "tea")) // outside a transaction, either order will do
+			check(w.run(func(ctx context.Context) error { return billing(ctx, "tea") }))
+			if n := countOrders(db); n != 2 {
+				t.Errorf("billing has %d charges, want 2", n)
+			}
 		})
 	}
 }
@@ -149,7 +152,7 @@ func TestAnotherRequestsDatabaseTransactionKeepsNobodyFromJoining(t *testing.T) 
 	w := newWorld(t, httpProtocol)
 	db, participant := w.open("billing")
 	begun := make(chan struct{})
-	server := httptest.NewUnstartedServer(kwhttp.Handler(participant, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
 			check(record(r.Context(), db, "tea"))
 			return
@@ -157,9 +160,10 @@ func TestAnotherRequestsDatabaseTransactionKeepsNobodyFromJoining(t *testing.T) 
 		defer must(db.BeginTx(r.Context(), nil)).Rollback()
 		close(begun)
 		<-r.Context().Done()
-	})))
+	}))
 	ctx, cancel := context.WithCancel(t.Context())
 	server.EnableHTTP2, server.Config.BaseContext = true, func(net.Listener) context.Context { return ctx }
+	kwhttp.Install(server.Config, participant)
 	server.StartTLS()
 	defer server.Close()
 	defer cancel()
@@ -175,11 +179,8 @@ func TestAnotherRequestsDatabaseTransactionKeepsNobodyFromJoining(t *testing.T) 
 
 // The service counts each request against a quota, in middleware, with the request's context.
 func TestAStatementOfAnHTTPServicesOwnMiddlewareAbortsWithTheTransaction(t *testing.T) {
-	for _, place := range []string{"control, behind", "in front"} {
+	for _, place := range []string{"control, behind", "in front", "in front, with a BaseContext", "in front, with a ConnContext", "in place of the routes"} {
 		t.Run(place, func(t *testing.T) {
-			if place == "in front" {
-				knownbug.Fails(t, "join-27")
-			}
 			w := newWorld(t, httpProtocol)
 			db, participant := w.open("billing")
 			counted := func(next http.Handler) http.Handler {
@@ -188,17 +189,60 @@ func TestAStatementOfAnHTTPServicesOwnMiddlewareAbortsWithTheTransaction(t *test
 					next.ServeHTTP(w, r)
 				})
 			}
-			h := kwhttp.Handler(participant, counted(http.NotFoundHandler()))
-			if place == "in front" {
-				h = counted(kwhttp.Handler(participant, http.NotFoundHandler()))
+			server := httptest.NewUnstartedServer(http.NotFoundHandler())
+			s := server.Config
+			if place == "control, behind" {
+				s.Handler = counted(s.Handler)
+				kwhttp.Install(s, participant)
+			} else {
+				s.Handler = counted(kwhttp.Install(s, participant).Handler)
 			}
-			server := httptest.NewServer(h)
+			switch place {
+			case "in front, with a BaseContext":
+				s.BaseContext = func(net.Listener) context.Context { return t.Context() }
+			case "in front, with a ConnContext":
+				s.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
+			case "in place of the routes":
+				s.Handler = counted(http.NotFoundHandler())
+			}
+			server.Start()
 			defer server.Close()
 			billing := w.dial(t, "billing", server.Listener.Addr().String())
 			w.wantError(w.run(func(ctx context.Context) error { return errors.Join(billing(ctx, "tea"), errChangedMind) }), errChangedMind, "")
 			w.want(&service{db: db}, "")
 		})
 	}
+}
+
+// Package h2c takes a connection over, and then hands its requests straight to the routes.
+func TestNoRequestGoesRoundKeelwrightInHTTP2(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	_, participant := w.open("billing")
+	server := serveHTTP(participant, func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == "PRI" || r.Header.Get("Upgrade") != "" {
+			t.Errorf("the handler was offered the connection, by %s %v", r.Method, r.Header)
+		}
+	})
+	defer server.Close()
+	for _, request := range []string{"PRI * HTTP/2.0\r\n\r\n", "GET / HTTP/1.1\r\nHost: billing\r\nUpgrade: h2c\r\n\r\n"} {
+		conn := must(net.Dial("tcp", server.Listener.Addr().String()))
+		must(conn.Write([]byte(request)))
+		must(conn.Read(make([]byte, 1)))
+		conn.Close()
+	}
+}
+
+func TestOneHTTPServerJoinsEachOfItsServices(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	_, yard := w.open("yard")
+	db, billing := w.open("billing")
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { check(record(r.Context(), db, "tea")) }))
+	kwhttp.Install(server.Config, yard, billing)
+	server.Start()
+	defer server.Close()
+	call := w.dial(t, "billing", server.Listener.Addr().String())
+	check(w.run(func(ctx context.Context) error { return call(ctx, "") }))
+	w.want(&service{db: db}, "desk:tea")
 }
 
 // A store's own handler may read through OpenDB with its context. Here what it selects is a function that writes.

@@ -59,10 +59,10 @@ func TestARunWhoseHTTPReplyWasLostDoesNotCommit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, httpProtocol)
 			db, participant := w.open("billing")
-			server := httptest.NewServer(kwhttp.Handler(participant, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			server := serveHTTP(participant, func(w http.ResponseWriter, r *http.Request) {
 				check(record(r.Context(), db, "charge"))
 				fmt.Fprint(w, strings.Repeat("invoice ", 512))
-			})))
+			})
 			defer server.Close()
 			url, billing := "http://"+cutter(t, server.Listener.Addr().String(), delivered), kwhttp.Client("billing")
 			charge := func(ctx context.Context) error {
@@ -97,7 +97,7 @@ func TestAJoinedReplyInHTTP10SaysHowLongItIs(t *testing.T) {
 	w := newWorld(t, httpProtocol)
 	_, participant := w.open("billing")
 	invoice := strings.Repeat("invoice ", 512)
-	server := httptest.NewServer(kwhttp.Handler(participant, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, invoice) })))
+	server := serveHTTP(participant, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, invoice) })
 	defer server.Close()
 	for _, version := range []string{"HTTP/1.0", "HTTP/1.1\r\nHost: billing\r\nConnection: close"} { // Node's fetch misses a cut in either
 		_ = w.run(func(ctx context.Context) error {
@@ -117,10 +117,10 @@ func TestAJoinedReplyThatClosesItsConnectionSaysHowLongItIs(t *testing.T) {
 	w := newWorld(t, httpProtocol)
 	_, participant := w.open("billing")
 	invoice := strings.Repeat("invoice ", 512)
-	server := httptest.NewServer(kwhttp.Handler(participant, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	server := serveHTTP(participant, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Connection", "close")
 		fmt.Fprint(w, invoice)
-	})))
+	})
 	defer server.Close()
 	_ = w.run(func(ctx context.Context) error {
 		request := must(http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil))
@@ -150,7 +150,8 @@ func TestARunWhoseHTTPReplyEndedOnlyWithItsConnectionDoesNotCommit(t *testing.T)
 			db, participant := w.open("billing")
 			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				reply := httptest.NewRecorder()
-				kwhttp.Handler(participant, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { check(record(r.Context(), db, "charge")) })).ServeHTTP(reply, r)
+				charge := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { check(record(r.Context(), db, "charge")) })
+				reach(kwhttp.Install(&http.Server{Handler: charge}, participant)).ServeHTTP(reply, r)
 				conn, _, err := http.NewResponseController(w).Hijack()
 				check(err)
 				defer conn.Close()

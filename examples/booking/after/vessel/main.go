@@ -42,7 +42,7 @@ func main() {
 		var slots []Slot
 		answer(w, &slots, db.WithContext(r.Context()).Find(&slots, "booking = ?", r.FormValue("booking")).Error)
 	})
-	log.Fatal(http.ListenAndServe(os.Getenv("LISTEN"), kwhttp.Handler(service, routes)))
+	log.Fatal(kwhttp.Install(&http.Server{Addr: os.Getenv("LISTEN"), Handler: routes}, service).ListenAndServe())
 }
 
 var errSoldOut = errors.New("sold out")

@@ -42,7 +42,9 @@ func (p *peer) start(ctx context.Context, w *world) error {
 		return err
 	}
 	p.db = store.DB(service)
-	p.http = httptest.NewServer(kwhttp.Handler(service, script.Handler(func(*http.Request) script.Environment { return environment{db: p.db} })))
+	p.http = httptest.NewUnstartedServer(script.Handler(func(*http.Request) script.Environment { return environment{db: p.db} }))
+	kwhttp.Install(p.http.Config, service)
+	p.http.Start()
 	p.closers = append(p.closers, service.Close, p.db.Close)
 	if p.client, err = keelwright.Dial(ctx, w.cluster.Client(), logger); err == nil {
 		p.closers = append(p.closers, p.client.Close)
