@@ -4,7 +4,7 @@
 
 **Cause.** The checks before the vote (`effects.sql`) took the values as given, and tried a whole batch together.
 
-**Fix.** A `Custom`'s arguments are assigned to their types before the vote. Parts whose rows refer to each other's are tried one by one. A claim votes no unless its key then finds one more row than before. Relative times are refused. A row whose locked key a trigger changes is tried as in sql-30.
+**Fix.** A `Custom`'s arguments are assigned to their types before the vote. Parts whose rows refer to each other's are tried one by one. A claim votes no unless its key then finds one more row than before. A relative time is read once ([sql-38](sql-38-other-spellings-of-a-date.md)). A row whose locked key a trigger changes is tried as in sql-30.
 
 **Tests.** `TestAValueOfTheWrongTypeVotesNoThoughThereIsNoReserve`, `TestAPartThatGotAVoteCanCommitWhateverBecomesOfItsBatch`, `TestOutcomesFindARowWhoseKeyIsNotStoredAsGiven` and `TestAnAbortDoesNotDeleteAnotherRowInPlaceOfItsOwn` (`store/postgres/reserve`).
 

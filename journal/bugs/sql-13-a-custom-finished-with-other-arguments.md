@@ -9,4 +9,4 @@ Types alone would miss two texts that change places. A hash of every statement w
 
 **Tests.** `TestAReplicaDoesNotFinishAPartWithOtherArguments`, `TestAReplicaDoesNotFinishAPartWhoseArgumentsMeanSomethingElse` and `TestAPartThatAnEarlierReleaseReservedIsFinished` (`store/postgres/reserve`).
 
-**Cost.** Ten bytes for each use. A harmless edit of `Reserve` now needs a new name or `Replaces`. Old and new builds finish each other's parts, and for an old part only the number of arguments is compared.
+**Cost.** Ten bytes for each use. A harmless edit of `Reserve` now needs a new name or `Replaces`. For a part that an earlier build reserved, only the number of arguments is compared.

@@ -4,8 +4,6 @@
 
 **Cause.** The reservation store saves a part's values as text, and each step reads them with its own session's settings.
 
-**Fix.** Such text votes no, as `now` does. A `timestamptz` or `timetz` needs its zone, and a date in numbers needs its year first. A `time.Time` always has both.
+**Fix.** That of [sql-38](sql-38-other-spellings-of-a-date.md). The first fix refused such text by patterns, and missed some.
 
 **Tests.** `TestAnOutcomeReadsATimeAsItsReservationDid` and `TestTimesThatMeanTheSameEverywhereGetAVote` (`store/postgres/reserve`).
-
-**Cost.** A handler that gave such text must change. The check does not look inside a composite that also has text, nor for a missing zone in one that has other types. Nor does it cover `IntervalStyle` and `lc_monetary`.

@@ -1,13 +1,16 @@
-# sql-38. Other spellings of a date still let an abort delete another row
+# sql-38. An abort deleted another row, because a value meant something else by then
 
-**Partly open.** The case of a range is expected to fail. A date that follows its time, as in `10:00 01,02,2030`, gets past the patterns too, and has no test. Not tried: to have the server write each value back in ISO form before the vote, in place of these patterns.
+**How it showed.** As [sql-35](sql-35-a-time-with-no-zone.md) did, after a change of `DateStyle`, with a date in a range, an array or a composite, or after a time of day.
+`IntervalStyle`, `lc_monetary` and the `search_path` of a `regclass` did the same.
 
-**How it showed.** As [sql-35](sql-35-a-time-with-no-zone.md) did, after a change of `DateStyle`, with `01, 02, 2030` or `02-Jan-03` in a claim's key. And `2030/01/02 10:00` was refused, though its year is first.
+**Cause.** A part's values were saved as the handler's text, and each step read them again with its own session's settings.
 
-**Cause.** The check knew only three numbers with one of four characters between them. PostgreSQL takes almost anything as a separator.
+**Fix.** The server reads each value once, before the vote. It saves the value as printed with fixed settings, and every step parses it with those (`keelwright_print` and `keelwright_parse`, in `batch.sql`).
+Only a few types, such as numbers and text, are known to need none of that. A `Custom` can convert a value by itself, so the part also saves the session's formats, and its outcome runs with them.
 
-**Fix.** A value also votes no if its first two numbers each have fewer than three digits, and are not a time of day.
+**Tests.** `TestAValueIsReadOnlyOnce`, `TestNowIsTheTimeOfTheReservation`, `TestACustomIsFinishedWithTheSettingsThatItWasReservedWith` and `TestAnOutcomeReadsATimeAsItsReservationDid` (`store/postgres/reserve`).
+The cases of money run only where there is a German locale.
 
-**Tests.** `TestAnOutcomeReadsATimeAsItsReservationDid` and `TestTimesThatMeanTheSameEverywhereGetAVote` (`store/postgres/reserve`).
+**Cost.** A part with such a value or a `Custom` saves about 130 bytes more, and is sent back to its replica. An earlier build leaves it held, and says that it lacks the declaration `settings`. Parts that an earlier build reserved are read as before.
 
-**Cost.** A year needs all its digits. The new rule sees only the first date of an array or a range, and nothing after an opening parenthesis, where commas may separate a composite's fields.
+**What failed.** Refusing ambiguous text by patterns, twice. PostgreSQL takes too many spellings.

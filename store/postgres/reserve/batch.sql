@@ -25,6 +25,23 @@ An answer is a JSON object with a "part" and an "is". An operation that succeeds
 */}}
 
 {{/*
+A handler's text may mean another value in another session or at another time, as 01/02/2030 and now do. So it is read only once,
+as a plain statement would read it. What is saved, and what every step uses, is its normal form: the value as the server prints
+it with fixed settings, alone in a JSON array. That is parsed with the same settings, so no step depends on its session's.
+*/}}
+{{define "fixed settings" -}}
+SET DateStyle = 'ISO, YMD' SET TimeZone = 'UTC' SET IntervalStyle = postgres SET lc_monetary = 'C' SET extra_float_digits = 3
+SET array_nulls = on SET xmloption = content SET search_path = pg_catalog
+{{- end}}
+CREATE FUNCTION {{.Schema}}.keelwright_print_{{.Hash}}(value anyelement) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT {{template "fixed settings"}}
+AS {{.Quote}} BEGIN RETURN jsonb_build_array(format('%s', value)); END {{.Quote}};
+
+CREATE FUNCTION {{.Schema}}.keelwright_parse_{{.Hash}}(printed text, INOUT value anyelement) LANGUAGE plpgsql STABLE {{template "fixed settings"}}
+AS {{.Quote}} BEGIN value := printed; END {{.Quote}};
+
+{{define "settings"}}jsonb_build_array({{range $i, $name := .Settings}}{{if $i}}, {{end}}current_setting('{{.}}'){{end}}){{end}}
+
+{{/*
 Takes some parts through one step, with one statement for each kind of change that they make. If that
 fails it is rolled back, the parts that cannot succeed are answered, and the rest are tried again: together if
 the cause was found, and otherwise one by one. The names must include those of all the parts' effects.
@@ -40,6 +57,7 @@ DECLARE
 	answers jsonb := '[]';
 	one record;
 	ok boolean;
+	settings jsonb := jsonb_build_object('{{.SettingsKey}}', jsonb_build_array({{template "settings" .}}));
 	changed bigint;
 	doubtful boolean := false; -- the parts' locks may not cover every row that theirs could collide with
 BEGIN
@@ -48,7 +66,10 @@ BEGIN
 	{{- end}}
 	BEGIN
 		IF step = 'reserve' THEN
+			{{- range .Effects}}{{statements "normalize" .}}{{end}}
 			INSERT INTO keelwright_reserved VALUES (batch, parts, details, effects);
+			SELECT coalesce(jsonb_agg(jsonb_build_object('part', x.part, 'is', 'saved', 'effects', x.effect)), '[]') INTO answers
+			FROM unnest(parts, effects) AS x (part, effect) WHERE x.effect ? '{{.SettingsKey}}';
 			{{- range .Effects}}{{statements "locks" .}}{{end}}
 			{{- range .Effects}}{{statements "reserve" .}}{{if eq .Kind "claim" "take"}}{{statements "references" .}}{{end}}{{end}}
 			{{- with .Rehearsed}}
@@ -119,6 +140,36 @@ BEGIN
 	answers := '[]';
 	FOR one IN SELECT * FROM unnest(parts, details, effects) AS x (part, detail, effect) LOOP
 		answers := answers || keelwright_step_{{.Hash}}(step, batch, names, ARRAY[one.part], ARRAY[one.detail], ARRAY[one.effect]);
+	END LOOP;
+	RETURN answers;
+END {{.Quote}};
+
+{{/*
+Confirms or cancels some parts, each with the settings that it was reserved with. A custom statement may turn a date into a time,
+or text into a date, and must get what Reserve got.
+*/}}
+CREATE FUNCTION {{.Schema}}.keelwright_finish_{{.Hash}}(step text, names text[], parts bytea[], effects jsonb[]) RETURNS jsonb LANGUAGE plpgsql AS {{.Quote}}
+#variable_conflict use_variable
+DECLARE
+	ours jsonb := {{template "settings" .}};
+	alike record;
+	answers jsonb := '[]';
+BEGIN
+	FOR alike IN SELECT coalesce(x.effect -> '{{.SettingsKey}}' -> 0, ours) AS settings, array_agg(x.part ORDER BY x.n) AS parts, array_agg(x.effect ORDER BY x.n) AS effects
+		FROM unnest(parts, effects) WITH ORDINALITY AS x (part, effect, n) GROUP BY 1
+	LOOP
+		IF alike.settings = ours THEN
+			answers := answers || keelwright_step_{{.Hash}}(step, NULL, names, alike.parts, NULL, alike.effects);
+			CONTINUE;
+		END IF;
+		BEGIN
+			PERFORM {{range $i, $name := .Settings}}{{if $i}}, {{end}}set_config('{{.}}', alike.settings ->> {{$i}}, true){{end}};
+			answers := answers || keelwright_step_{{.Hash}}(step, NULL, names, alike.parts, NULL, alike.effects);
+			PERFORM {{range $i, $name := .Settings}}{{if $i}}, {{end}}set_config('{{.}}', ours ->> {{$i}}, true){{end}};
+		EXCEPTION WHEN invalid_parameter_value THEN -- this server lacks a locale or a time zone
+			SELECT answers || jsonb_agg(jsonb_build_object('part', p, 'is', 'failed', 'why', 'restoring the settings that the part was reserved with: ' || SQLERRM))
+			INTO answers FROM unnest(alike.parts) AS p;
+		END;
 	END LOOP;
 	RETURN answers;
 END {{.Quote}};
@@ -206,10 +257,10 @@ BEGIN
 	SET CONSTRAINTS ALL IMMEDIATE; -- or one part could fail the commit of all
 	BEGIN
 		IF commits <> '{}' THEN
-			answers := keelwright_step_{{.Hash}}('confirm', NULL, names, commits, NULL, commit_effects);
+			answers := keelwright_finish_{{.Hash}}('confirm', names, commits, commit_effects);
 		END IF;
 		IF aborts <> '{}' THEN
-			answers := answers || keelwright_step_{{.Hash}}('cancel', NULL, names, aborts, NULL, abort_effects);
+			answers := answers || keelwright_finish_{{.Hash}}('cancel', names, aborts, abort_effects);
 		END IF;
 	EXCEPTION WHEN query_canceled THEN
 		-- The sender must know whether the outcomes took the time, or a wait for the store's lock did.

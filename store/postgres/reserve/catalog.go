@@ -43,8 +43,7 @@ type column struct {
 	fullType string
 	collate  string // a COLLATE clause, if the column takes some different texts to be equal
 	numeric  bool
-	temporal bool // it is a date or a time, or an array or a range of those
-	zoned    bool // it has only times with a zone
+	plain    bool // a text is the same value of the type in every session and at every time
 	notNull  bool
 	filled   bool // it has a default
 	serial   bool // and that is different for each row
@@ -137,14 +136,10 @@ func describeTable(ctx context.Context, conn *pgx.Conn, name string) (*table, er
 
 // findBase replaces the column's type with the one under all its domains, since a cast to a domain would also cut a value.
 func (c *column) findBase(ctx context.Context, conn *pgx.Conn) error {
-	return conn.QueryRow(ctx, `WITH RECURSIVE within (oid, same) AS (SELECT $1::oid, true UNION
-			SELECT inner_type.* FROM within JOIN pg_type t USING (oid), LATERAL (SELECT t.typbasetype, within.same UNION SELECT t.typelem, false
-				UNION SELECT rngsubtype, false FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
-				UNION SELECT atttypid, false FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0) AS inner_type)
+	return conn.QueryRow(ctx, `WITH RECURSIVE under (oid) AS (SELECT $1::oid UNION SELECT typbasetype FROM under JOIN pg_type USING (oid))
 		SELECT oid, format_type(oid, -1), oid::regtype = ANY ('{int2, int4, int8, numeric}'::regtype[]),
-			EXISTS (SELECT FROM within JOIN pg_type USING (oid) WHERE typcategory = 'D') AND NOT EXISTS (SELECT FROM within JOIN pg_type USING (oid) WHERE typcategory = 'S'),
-			NOT EXISTS (SELECT FROM within JOIN pg_type USING (oid) WHERE typtype IN ('b', 'e') AND typcategory <> 'A' AND typname NOT IN ('timestamptz', 'timetz'))
-		FROM within JOIN pg_type USING (oid) WHERE same AND typbasetype = 0`, c.oid).Scan(&c.oid, &c.baseType, &c.numeric, &c.temporal, &c.zoned)
+			typtype = 'e' OR oid::regtype = ANY ('{bool, int2, int4, int8, numeric, float4, float8, text, varchar, bpchar, bytea, uuid, json, jsonb}'::regtype[])
+		FROM under JOIN pg_type USING (oid) WHERE typbasetype = 0`, c.oid).Scan(&c.oid, &c.baseType, &c.numeric, &c.plain)
 }
 
 // indexOn names an index in which a change to the column could make two rows collide, although they differ in the key.

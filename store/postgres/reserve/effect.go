@@ -52,6 +52,11 @@ func (e *effect) Guarded() bool  { return e.table.guarded }
 func (e *effect) Rewrites() bool { return e.table.rewrites }
 func (e *effect) Keeps() bool    { return e.table.keeps }
 
+// Sensitive reports whether the session's settings could change what a use means.
+func (e *effect) Sensitive() bool {
+	return e.Custom != nil || slices.ContainsFunc(e.params, func(c column) bool { return !c.plain })
+}
+
 // Scope is what the effect's locks are taken in. A table and its partitions share one.
 func (e *effect) Scope() string {
 	if e.table == nil {
@@ -106,14 +111,21 @@ type value struct {
 	SQL    string // reads the argument from the JSON array u
 	Stored string // the same, as the column would store it
 
-	BaseType, Type string
+	// Normal is the argument's normal form, which batch.sql explains. It is empty if the type is plain, and needs none.
+	Normal string
+	Type   string
 }
 
 func (e *effect) setParams(params []column, keyLength int) {
 	e.params = params
 	for i, c := range params {
-		sql := fmt.Sprintf("(u ->> %d)::%s", i, c.baseType)
-		e.Values = append(e.Values, value{Column: identifier(c.name), SQL: sql + c.collate, Stored: sql + "::" + c.fullType + c.collate, BaseType: c.baseType, Type: c.fullType})
+		sql, normal := fmt.Sprintf("(u ->> %d)::%s", i, c.baseType), ""
+		if !c.plain {
+			// Text that has no normal form yet is read with the session's settings. An earlier release saved it so.
+			sql = fmt.Sprintf("(CASE jsonb_typeof(u -> %[1]d) WHEN 'array' THEN keelwright_parse_%[2]s(u -> %[1]d ->> 0, NULL::%[3]s) ELSE %[4]s END)", i, hashMark, c.baseType, sql)
+			normal = fmt.Sprintf("coalesce(keelwright_print_%s(%s), 'null')", hashMark, sql)
+		}
+		e.Values = append(e.Values, value{Column: identifier(c.name), SQL: sql + c.collate, Stored: sql + "::" + c.fullType + c.collate, Normal: normal, Type: c.fullType})
 		e.params[i].notNull = c.notNull || i < keyLength
 	}
 	e.Key = e.Values[:keyLength]
@@ -286,7 +298,7 @@ var (
 
 func (b builtIn) resolve(context.Context, *pgx.Conn) (*effect, error) {
 	e := &effect{Kind: b.kind, Name: b.kind, Label: "a lock"}
-	e.setParams(slices.Repeat([]column{{name: "name", oid: pgtype.TextOID, baseType: "text", fullType: "text"}}, b.params), 0)
+	e.setParams(slices.Repeat([]column{{name: "name", oid: pgtype.TextOID, baseType: "text", fullType: "text", plain: true}}, b.params), 0)
 	if b == lockDeclaration {
 		e.Locks = [][]value{e.Values}
 	}

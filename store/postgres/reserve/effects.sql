@@ -2,6 +2,7 @@
 The statements for each kind of declaration, as Go templates whose data is an effect. They become part of
 keelwright_step in batch.sql, and use its variables. A kind has a template for each step in which it has work:
 
+	normalize                  puts the arguments in their normal form, and adds the session's settings to the part
 	reserve, confirm, cancel   make the change for all the parts, or raise an error
 	references                 after a row is taken from, inserted or tried, raises an error if that rests on a row which another part holds
 	doubt                      notes if the locks may not keep apart all rows that collide
@@ -16,6 +17,15 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 
 {{define "columns"}}{{range $i, $v := .Values}}{{if $i}}, {{end}}{{.Column}}{{end}}{{end}}
 {{define "values"}}{{range $i, $v := .Values}}{{if $i}}, {{end}}{{.SQL}}{{end}}{{end}}
+
+{{define "arguments"}}uses.part{{range $i, $v := .Values}}, {{.SQL}} AS a{{$i}}{{end}}{{end}}
+
+{{define "normalize"}}{{if .Sensitive}}
+	effects := ARRAY(SELECT CASE WHEN x.effect ? {{literal .Name}} THEN x.effect || settings || jsonb_build_object({{literal .Name}}, (
+			SELECT jsonb_agg({{range .Values}}{{if .Normal}}jsonb_set({{end}}{{end}}u{{range $i, $v := .Values}}{{with .Normal}}, '{ {{- $i -}} }', {{.}}){{end}}{{end}} ORDER BY uses.n)
+			FROM jsonb_array_elements(x.effect -> {{literal .Name}}) WITH ORDINALITY AS uses (u, n))) ELSE x.effect END
+		FROM unnest(effects) WITH ORDINALITY AS x (effect, n) ORDER BY x.n);
+{{end}}{{end}}
 
 {{/* These select a key as k0, k1 and so on, and match them with the row t, and with the row held. */}}
 {{define "key"}}{{range $i, $v := .Key}}{{if $i}}, {{end}}{{if eq $.Kind "claim"}}{{.Stored}}{{else}}{{.SQL}}{{end}} AS k{{$i}}{{end}}{{end}}
@@ -103,10 +113,10 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 
 {{/* Assigning to variables of the full types makes the same checks as an insert does. A cast would cut a value that is too long. */}}
 {{define "check types"}}{{if .Values}}
-	FOR one IN SELECT * FROM {{template "uses" .}} LOOP
+	FOR one IN SELECT {{template "arguments" .}} FROM {{template "uses" .}} LOOP
 		DECLARE
 			{{- range $i, $v := .Values}}
-			v{{$i}} {{.Type}} := (one.u ->> {{$i}})::{{.BaseType}};
+			v{{$i}} {{.Type}} := one.a{{$i}};
 			{{- end}}
 		BEGIN
 		END;
@@ -163,13 +173,13 @@ If a trigger changes a value that is locked, the lock is not on what the commit 
 
 {{/* In a batch, currval could give another part's value. It fails instead, and the parts are then run one by one. */}}
 {{define "run"}}{{if .SQL}}
-	FOR one IN SELECT * FROM {{template "uses" .Effect}} LOOP
+	FOR one IN SELECT {{template "arguments" .Effect}} FROM {{template "uses" .Effect}} LOOP
 		IF cardinality(parts) > 1 THEN
 			DISCARD SEQUENCES;
 		END IF;
 		running := one.part;
 		running_since := clock_timestamp();
-		EXECUTE {{literal .SQL}}{{range $i, $v := .Effect.Values}}{{if $i}},{{else}} USING{{end}} (one.u ->> {{$i}})::{{.BaseType}}::{{.Type}}{{end}};
+		EXECUTE {{literal .SQL}}{{range $i, $v := .Effect.Values}}{{if $i}},{{else}} USING{{end}} one.a{{$i}}::{{.Type}}{{end}};
 		{{- with .Declined}}
 		GET DIAGNOSTICS changed = ROW_COUNT;
 		IF changed = 0 THEN

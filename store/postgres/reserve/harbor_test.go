@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -73,6 +74,20 @@ func (h *harbor) serve(use func(hold *reserve.Hold, payload string), opts ...res
 		use(hold, string(req.Payload))
 		return nil
 	}, opts...)
+}
+
+// configure changes a setting, given as name = value, for the stores that are opened later. A search_path is added to the test's own schema.
+func (h *harbor) configure(setting string) {
+	dsn, err := url.Parse(h.DSN)
+	h.ok(err)
+	query := dsn.Query()
+	name, value, _ := strings.Cut(strings.ReplaceAll(setting, "'", ""), " = ")
+	if own, _, _ := strings.Cut(query.Get(name), ","); name == "search_path" {
+		value = own + "," + value
+	}
+	query.Set(name, value)
+	dsn.RawQuery = strings.ReplaceAll(query.Encode(), "+", "%20")
+	h.DSN = dsn.String()
 }
 
 // within reports whether the condition comes to hold in time.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -149,7 +148,7 @@ func appendValue(out []byte, c column, value any) ([]byte, error) {
 	// pgx takes about a microsecond to choose an encoder, so the commonest cases go round it.
 	switch v := value.(type) {
 	case string:
-		return appendText(out, c, v)
+		return appendText(out, v)
 	case int, int32, int64:
 		if c.numeric {
 			return appendNumber(out, reflect.ValueOf(v).Int()), nil
@@ -166,35 +165,10 @@ func appendValue(out []byte, c column, value any) ([]byte, error) {
 	case text == nil:
 		return append(out, "null"...), nil
 	}
-	return appendText(out, c, string(text))
+	return appendText(out, string(text))
 }
 
-// An outcome reads its part's values again, later and perhaps in a session with other settings.
-var (
-	relativeTime = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
-	// DateStyle decides what two short numbers at the start are, and three anywhere. Commas in a composite do not count.
-	yearNotFirst = regexp.MustCompile(`^[^\d(]*\d\d?[^\d:]+\d\d?([^\d:]|$)|(^|[^\d:.+/-])\d\d?[-/. ]\d\d?[-/. ]\d`)
-	timeWithZone = regexp.MustCompile(`(?i)(\d{4,}-\d\d?-\d\d?[ T])?\d\d?:[\d:.]+ ?(z\b|utc\b|[+-]\d[\d:]*|[a-z]+/[\w/+-]+)`)
-)
-
-func checkTime(c column, text string) error {
-	switch {
-	case relativeTime.MatchString(text):
-		return fmt.Errorf("%q would mean another time when the outcome is applied, so give the time itself", text)
-	case c.zoned && strings.ContainsAny(timeWithZone.ReplaceAllString(text, ""), "0123456789"):
-		return fmt.Errorf("%q may mean another time when the outcome is applied, so give it with its zone, as in 2030-01-02 15:04+01", text)
-	case yearNotFirst.MatchString(text):
-		return fmt.Errorf("%q may mean another day when the outcome is applied, so give the year first, as in 2030-01-02", text)
-	}
-	return nil
-}
-
-func appendText(out []byte, c column, text string) ([]byte, error) {
-	if c.temporal {
-		if err := checkTime(c, text); err != nil {
-			return nil, err
-		}
-	}
+func appendText(out []byte, text string) ([]byte, error) {
 	if !validText(text) {
 		return nil, errors.New("it is not valid UTF-8, or has a zero byte")
 	}

@@ -30,7 +30,7 @@ type fenceKey struct {
 	service uint32
 }
 
-// A reservation is what is saved for a held part. Its details and effects never change.
+// A reservation is what is saved for a held part. Its details and effects never change once it is held.
 type reservation struct {
 	details []byte   // the register and the roster
 	effects []byte   // JSON
@@ -167,6 +167,7 @@ func (r *reservation) check(p *program) error {
 	if err := json.Unmarshal(r.effects, &uses); err != nil {
 		return fmt.Errorf("reading what the part has reserved: %w", err)
 	}
+	delete(uses, settingsKey)
 	names := make([]string, 0, len(uses))
 	for name, each := range uses {
 		e := p.named[name]

@@ -1,7 +1,6 @@
 package reserve
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -71,14 +70,15 @@ type answer struct {
 	Part bytea
 	Why  string // for a refusal
 
-	Value   bytea   // for a claim that has been committed
-	Seconds float64 // for a slow batch
+	Value   bytea           // for a claim that has been committed
+	Seconds float64         // for a slow batch
+	Effects json.RawMessage // for a part that was saved in another form than it was sent in
 }
 
 // usual is the answer for an op that batch.sql does not mention, and so has succeeded. It is never changed.
 var usual answer
 
-// The values of Is: a part's states, the ways in which an op is refused, and the time of a slow batch.
+// The values of Is: a part's states, the ways in which an op is refused, the time of a slow batch, and what was saved for a part.
 const (
 	isHeld      = "held"
 	isCommitted = "committed"
@@ -90,7 +90,8 @@ const (
 	isConflict = "conflict"
 	isFailed   = "failed"
 
-	isSlow = "slow"
+	isSlow  = "slow"
+	isSaved = "saved"
 )
 
 // result reads the answer as the op's method must return it.
@@ -138,7 +139,11 @@ func deliver(encoded []byte, batch []*op) (worked time.Duration, _ error) {
 		}
 	}
 	for _, o := range batch {
-		o.answer = cmp.Or(byPart[o.part], o.answer)
+		if a := byPart[o.part]; a != nil && a.Is == isSaved {
+			o.reservation.effects = a.Effects
+		} else if a != nil {
+			o.answer = a
+		}
 	}
 	return worked, nil
 }

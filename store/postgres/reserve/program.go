@@ -63,17 +63,15 @@ func compile(ctx context.Context, conn *pgx.Conn, set settings) (*program, error
 	}
 	relate(effects)
 
-	data := templateData{Schema: p.schema, SearchPath: strings.Join(schemas, ", "), Effects: effects}
-	text, err := render(data)
-	if err != nil {
-		return nil, err
-	}
+	text, err := render(templateData{Schema: p.schema, SearchPath: strings.Join(schemas, ", "), Hash: hashMark, Effects: effects})
 	sum := sha256.Sum256([]byte(text))
 	p.hash = hex.EncodeToString(sum[:8])
-	data.Hash = p.hash
-	p.source, err = render(data)
+	p.source = strings.ReplaceAll(text, hashMark, p.hash)
 	return p, err
 }
+
+// hashMark stands for the hash until that is known. No name or statement of the application's can contain it.
+const hashMark = "\x00"
 
 // templateData is what batch.sql is filled in with.
 type templateData struct {
@@ -104,6 +102,18 @@ func (templateData) Unsynced() string { return unsynced }
 
 // Parameters are those of keelwright_batch.
 func (templateData) Parameters() []parameter { return new(arguments).parameters() }
+
+// settingsKey is where a part's effects have the values of [templateData.Settings]. No effect has that name.
+const settingsKey = "settings"
+
+// SettingsKey is [settingsKey].
+func (templateData) SettingsKey() string { return settingsKey }
+
+// Settings are those that decide how a statement turns text into values, and one type into another.
+func (templateData) Settings() []string {
+	return []string{"TimeZone", "timezone_abbreviations", "DateStyle", "IntervalStyle", "lc_monetary", "lc_numeric", "lc_time",
+		"extra_float_digits", "array_nulls", "xmloption", "default_text_search_config"}
+}
 
 // Backward returns the effects in the order in which they are undone.
 func (d templateData) Backward() []*effect {

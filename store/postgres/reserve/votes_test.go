@@ -1,6 +1,7 @@
 package reserve_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
 
@@ -237,22 +237,16 @@ func TestAnOutcomeReadsATimeAsItsReservationDid(t *testing.T) {
 		{"daterange", "[2002-01-01,2002-01-03)", "[2002-01-01,02-Jan-03)", "datestyle = 'ISO, YMD'"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
-			if c.kind == "daterange" {
-				knownbug.Fails(t, "sql-38")
-			}
 			h := newHarbor(t)
-			configure := func(settings string) {
-				h.Do(fmt.Sprintf(`DO $$ BEGIN EXECUTE format($q$ALTER DATABASE %%I SET %s$q$, current_database()); END $$`, settings))
-			}
-			configure("timezone = 'UTC'")
-			configure("datestyle = 'ISO, MDY'")
+			h.configure("timezone = 'UTC'")
+			h.configure("datestyle = 'ISO, MDY'")
 			h.Do(fmt.Sprintf(`CREATE TABLE visits (at %s PRIMARY KEY)`, c.kind))
 			visits := &reserve.Unique{Table: "visits", Key: []string{"at"}}
 			claim := func(hold *reserve.Hold, at string) { hold.Claim(visits, at) }
 			h.serve(claim, visits)
 			h.ok(h.send(1, c.committed), h.commit(1))
 			if h.send(2, c.aborted) == nil {
-				configure(c.setting)
+				h.configure(c.setting)
 				h.serve(claim, visits)
 				h.ok(h.abort(2))
 			}
@@ -260,6 +254,102 @@ func TestAnOutcomeReadsATimeAsItsReservationDid(t *testing.T) {
 			h.wantNumber(`SELECT count(*) FROM visits`, 1)
 		})
 	}
+}
+
+// Each text gets a vote, and means what it would in a plain statement just then, to every step and every replica.
+func TestAValueIsReadOnlyOnce(t *testing.T) {
+	schemas := emptyHarbor(t)
+	schemas.Do(`CREATE SCHEMA north CREATE TABLE quays ()`, `CREATE SCHEMA south CREATE TABLE quays ()`)
+	t.Cleanup(func() { schemas.Do(`DROP SCHEMA north, south CASCADE`) })
+	const dayFirst, german = "datestyle = 'SQL, DMY'", "lc_monetary = 'de_DE.utf8'"
+	for _, c := range []struct{ kind, text, before, after string }{
+		{kind: "timestamp", text: "10:00 01,02,2030", after: dayFirst},
+		{kind: "timestamptz", text: "2030-01-02 10:00", after: "timezone = 'Asia/Kolkata'"},
+		{kind: "timestamptz", text: "2030-01-02 10:00 IST", before: "timezone_abbreviations = 'India'", after: "timezone_abbreviations = 'Default'"},
+		{kind: "timestamptz", text: "2030-01-02 10:00", before: dayFirst + "; timezone = 'Asia/Kolkata'", after: "timezone = 'UTC'"},
+		{kind: "timetz", text: "10:00", after: "timezone = 'Asia/Kolkata'"},
+		{kind: "date[]", text: "{2030-01-01,01/02/2030,NULL}", after: dayFirst + "; array_nulls = off"},
+		{kind: "datemultirange", text: "{[2002-01-01,01/02/2030)}", after: dayFirst},
+		{kind: "stay", text: `("now, or \"never\"",01/02/2030,"{2030-01-02 10:00}")`, after: dayFirst + "; timezone = 'Asia/Kolkata'"},
+		{kind: "stay", text: "(,,)", after: dayFirst},
+		{kind: "day", text: "01/02/2030", after: dayFirst},
+		{kind: "day[]", text: "{01/02/2030}", after: dayFirst},
+		{kind: "interval", text: "-1 2:00:00", after: "intervalstyle = sql_standard"},
+		{kind: "interval", text: "-1 2:00:00", before: "intervalstyle = sql_standard", after: "intervalstyle = postgres"},
+		{kind: "money", text: "1,234.50", after: german},
+		{kind: "money", text: "1,23", before: german, after: "lc_monetary = C"},
+		{kind: "float8[]", text: "{0.12345678901234567}", before: "extra_float_digits = -5", after: "extra_float_digits = 1"},
+		{kind: "regclass", text: "quays", before: "search_path = north", after: "search_path = south"},
+	} {
+		t.Run(c.kind, func(t *testing.T) {
+			h := emptyHarbor(t)
+			if _, err := h.Exec("SET " + german); err != nil && c.kind == "money" {
+				t.Skip("the server has no German locale")
+			}
+			h.Do(`CREATE DOMAIN day AS date; CREATE TYPE stay AS (note text, day day, calls timestamptz[])`,
+				fmt.Sprintf(`CREATE TABLE meant (v %[1]s); CREATE TABLE notes (v %[1]s); CREATE TABLE claims (n int, v %[1]s, ok boolean, PRIMARY KEY (n, v))`, c.kind))
+			claims := &reserve.Unique{Table: "claims", Key: []string{"n", "v"}, Confirmed: "ok"}
+			notes := &reserve.Rows{Table: "notes", Columns: []string{"v"}}
+			note := &reserve.Custom{Name: "note", Confirm: `INSERT INTO notes VALUES ($1)`}
+			meant := &reserve.Custom{Name: "meant", Reserve: fmt.Sprintf(`INSERT INTO meant VALUES ($1::text::%s)`, c.kind)}
+			serve := func(settings string) {
+				for setting := range strings.SplitSeq(settings, "; ") {
+					h.configure(setting)
+				}
+				h.serve(func(hold *reserve.Hold, n string) {
+					hold.Claim(claims, n, c.text)
+					hold.Insert(notes, c.text)
+					if hold.Run(note, c.text); n == "1" {
+						hold.Run(meant, c.text)
+					}
+				}, claims, notes, note, meant)
+			}
+			serve("timezone = 'UTC'; datestyle = 'ISO, MDY'; " + cmp.Or(c.before, "intervalstyle = postgres"))
+			h.ok(h.send(1, "1"), h.send(2, "2"))
+			serve(c.after)
+			h.ok(h.commit(1), h.abort(2))
+			h.wantNumber(`SELECT count(*) FROM claims`, 1)
+			h.wantNumber(`SELECT count(*) FROM claims JOIN meant USING (v) WHERE ok`, 1)
+			h.wantNumber(`SELECT count(*) FROM notes JOIN meant USING (v)`, 2)
+		})
+	}
+}
+
+// The replica that reserved a part finishes it from its own memory, and any other from the log.
+func TestNowIsTheTimeOfTheReservation(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE visits (at timestamptz PRIMARY KEY, day date)`, `CREATE TABLE notes (at timestamptz)`)
+	visits := &reserve.Unique{Table: "visits", Key: []string{"at"}, Columns: []string{"day"}}
+	notes := &reserve.Rows{Table: "notes", Columns: []string{"at"}}
+	visit := func(hold *reserve.Hold, _ string) {
+		hold.Claim(visits, "now", "today")
+		hold.Insert(notes, "now")
+	}
+	h.serve(visit, visits, notes)
+	h.ok(h.send(1, ""), h.send(2, ""), h.send(3, ""), h.send(4, ""), h.commit(1), h.abort(2))
+	h.serve(visit, visits, notes)
+	h.ok(h.commit(3), h.abort(4))
+	h.wantNumber(`SELECT count(*) FROM visits`, 2)
+	h.wantNumber(`SELECT count(*) FROM visits JOIN notes USING (at)`, 2)
+}
+
+// Here the statements themselves turn text into a date, and a date into a time.
+func TestACustomIsFinishedWithTheSettingsThatItWasReservedWith(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE visits (at timestamptz)`)
+	visit := &reserve.Custom{Name: "visit", Reserve: `INSERT INTO visits VALUES ($1::text::date)`, Cancel: `DELETE FROM visits WHERE at = $1::text::date`}
+	serve := func(zone, style string) {
+		h.configure("timezone = '" + zone + "'")
+		h.configure("datestyle = " + style)
+		h.serve(func(hold *reserve.Hold, day string) { hold.Run(visit, day) }, visit)
+	}
+	serve("UTC", "MDY")
+	h.ok(h.send(1, "01/02/2030"))
+	serve("Europe/Oslo", "DMY")
+	h.ok(h.send(2, "03/04/2030"))
+	h.ok(h.together(func() error { return h.abort(1) }, func() error { return h.abort(2) }, func() error { return h.send(3, "01/02/2030") })...)
+	h.wantNumber(`SELECT count(*) FROM visits`, 1)
+	h.wantNumber(`SELECT count(*) FROM visits WHERE at = '2030-01-31 23:00Z'`, 1)
 }
 
 func TestTimesThatMeanTheSameEverywhereGetAVote(t *testing.T) {
