@@ -104,11 +104,18 @@ func (h *Host) complete(ctx context.Context, work Work, req Request, in steps.In
 		}
 		result = hasResult + string(req.Result.Value)
 	}
-	if in.Key != "" {
-		id := req.Part.ID.Bytes()
-		err = h.claimAnew(ctx, work, recordKey(req.Part.Service, in.Key), slices.Concat(id[:], in.Record))
+	if in.Key == "" {
+		return result, nil
 	}
-	return result, err
+	id := req.Part.ID.Bytes()
+	kept := slices.Concat(id[:], in.Record)
+	// If any service keeps a result then all do, so that a client can tell from the id that one has expired.
+	if _, record, err := steps.DecodeKept(kept); err == nil && record.Whole > 0 && !in.Whole {
+		if err := h.claimAnew(ctx, work, resultKey(req.Part), nil); err != nil {
+			return "", err
+		}
+	}
+	return result, h.claimAnew(ctx, work, recordKey(req.Part.Service, in.Key), kept)
 }
 
 func (h *Host) claimAnew(ctx context.Context, work Work, key ClaimKey, value []byte) error {
