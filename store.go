@@ -119,13 +119,15 @@ type Store interface {
 	// It is called twice a second, and more often while a client waits to read its writes.
 	Held(ctx context.Context) ([]Part, error)
 
-	// Confirm changes nothing. It returns nil if the part has committed, or is not held and is below a floor.
-	// It returns [ErrConflict] if the part is held or it cannot tell yet, and otherwise [ErrLost]. It is called
+	// Confirm changes nothing. It returns nil only if it has a record that the part has committed: a floor
+	// is none, since it also passes a part that was lost. It returns [ErrConflict] if the part is held or it
+	// cannot tell yet. Otherwise it returns [ErrForgotten] below a floor, and [ErrLost] above it. It is called
 	// for a client that waits to read its writes, once Held has left the part out and a Sync has followed.
 	Confirm(ctx context.Context, part Part) error
 
 	// Forget raises a floor for each given epoch's series, never lowering one, and may then
-	// drop the fence of that series' earlier epochs. Parts still held there stay held.
+	// drop the fence of that series' earlier epochs. Parts still held there stay held. Of each
+	// commit it keeps enough for Confirm, such as a short hash, for the cluster's retention.
 	Forget(ctx context.Context, floors []Epoch) error
 
 	// Sync makes durable the effect of every call that returned before it began, and whatever

@@ -39,7 +39,8 @@ type WorkStore interface {
 	Begin(ctx context.Context, service string, info WorkInfo) (Work, error)
 
 	// ExpireClaims may drop the claims that were committed longer ago than the retention. It must
-	// drop none sooner, whatever the wall clock does. It is called about once a minute.
+	// drop none sooner, whatever the wall clock does. It is called about once a minute. The records
+	// that Forget has left for Confirm may go likewise.
 	ExpireClaims(ctx context.Context, retention time.Duration) error
 }
 

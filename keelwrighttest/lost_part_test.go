@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -40,14 +39,16 @@ func TestARestoredStoreDoesNotConfirmAPartThatItHasLost(t *testing.T) {
 	t.Parallel()
 	whole := func(live, _ *embedded.DB, _ keelwright.ID) *embedded.DB { return live }
 	restored := func(_, backup *embedded.DB, _ keelwright.ID) *embedded.DB { return backup }
-	pastItsFloor := func(_, backup *embedded.DB, id keelwright.ID) *embedded.DB {
+	pass := func(db *embedded.DB, id keelwright.ID) *embedded.DB {
 		floor := id.Epoch()
 		floor.Number++
-		if err := backup.Forget(t.Context(), []keelwright.Epoch{floor}); err != nil {
+		if err := db.Forget(t.Context(), []keelwright.Epoch{floor}); err != nil {
 			t.Error(err)
 		}
-		return backup
+		return db
 	}
+	pastItsFloor := func(_, backup *embedded.DB, id keelwright.ID) *embedded.DB { return pass(backup, id) }
+	wholeAndLate := func(live, _ *embedded.DB, id keelwright.ID) *embedded.DB { return pass(live, id) }
 	wantUnapplied := func(t *testing.T, err error) {
 		if _, ok := errors.AsType[*keelwright.UnappliedError](err); !ok || errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("the store has lost the part, and Await returned %v", err)
@@ -57,13 +58,15 @@ func TestARestoredStoreDoesNotConfirmAPartThatItHasLost(t *testing.T) {
 		if err := awaitAfterARestart(t, results, whole); err != nil {
 			t.Errorf("the store is whole, and Await returned %v", err)
 		}
+		if err := awaitAfterARestart(t, results, wholeAndLate); err != nil {
+			t.Errorf("the store is whole, though its floor has passed the part, and Await returned %v", err)
+		}
 		wantUnapplied(t, awaitAfterARestart(t, results, restored))
 	}
 	t.Run("once its floor has passed the part", func(t *testing.T) {
 		wantUnapplied(t, awaitAfterARestart(t, true, pastItsFloor))
 	})
 	t.Run("nor then if it kept no result", func(t *testing.T) {
-		knownbug.Fails(t, "part-6")
 		wantUnapplied(t, awaitAfterARestart(t, false, pastItsFloor))
 	})
 }
@@ -133,7 +136,14 @@ func TestAwaitDoesNotTakeAnExpiredResultForAnEmptyOne(t *testing.T) {
 	}
 
 	t.Run("if a service that has no operation keeps the key", func(t *testing.T) {
-		knownbug.Fails(t, "part-10")
 		wantExpired(t, func() (keelwright.ID, error) { return exec(keelwright.Key("desk", "order-1")) })
+		expired.Store(false)
+		id, err := exec(keelwright.Key("desk", "order-2"))
+		if err == nil {
+			_, err = client.Await(ctx, id, "vessel", "desk")
+		}
+		if err != nil {
+			t.Fatalf("nothing has expired, and Await returned %v", err)
+		}
 	})
 }

@@ -158,8 +158,10 @@ func (s *Store) Confirm(ctx context.Context, p keelwright.Part) error {
 		return err
 	}
 	switch r.State {
-	case "committed", "forgotten":
+	case "committed":
 		return nil
+	case "forgotten":
+		return keelwright.ErrForgotten
 	case "held":
 		return keelwright.ErrConflict
 	case "new", "vetoed":

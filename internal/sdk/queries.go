@@ -105,5 +105,8 @@ func (h *Host) answerApplied(q *steps.Query) {
 	case errors.Is(err, ErrLost):
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Failed, Service: q.Part.Service,
 			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or it had none in this transaction"}))
+	case errors.Is(err, ErrForgotten):
+		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Stale, Service: q.Part.Service,
+			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or the retention has passed, or it had none in this transaction"}))
 	}
 }

@@ -67,11 +67,13 @@ func (f *fence) state(part keelwright.Part) (state keelwright.PartState, ok bool
 // add needs nothing from the tables, so an outcome never waits for them.
 func (f *fence) add(part keelwright.Part, state keelwright.PartState) {
 	e, digest := part.Tx.Epoch(), part.Tx[digestOffset:]
-	if f.forgot(e) {
-		return // the floor fences it
+	var ef *epochFence
+	if !f.forgot(e) {
+		ef = f.epoch(e)
+		ef.parts[fenceKey{[16]byte(digest), f.number(part.Service)}] = state
+	} else if ef = f.unsaved[e]; ef == nil { // the floor fences it, so only the tables need it
+		ef = &epochFence{}
 	}
-	ef := f.epoch(e)
-	ef.parts[fenceKey{[16]byte(digest), f.number(part.Service)}] = state
 	if ef.chunk == nil {
 		f.unsaved[e] = ef
 	}
@@ -119,20 +121,16 @@ func (f *fence) evict(inUse *epochFence, written uint64) {
 
 func (ef *epochFence) size() int { return epochOverhead + max(len(ef.parts), ef.reserved) }
 
-// raise reports whether the floor rose. The new floor and the deletion go in one checkpoint,
-// so no crash can leave a part behind neither.
+// raise reports whether the floor rose. The tables keep what is below it for a while; see receipts.go.
 func (f *fence) raise(floor keelwright.Epoch, cp *checkpoint) bool {
-	old := keelwright.Epoch{Series: floor.Series, Number: f.floors[floor.Series]}
-	if floor.Number <= old.Number {
+	if floor.Number <= f.floors[floor.Series] {
 		return false
 	}
 	f.floors[floor.Series] = floor.Number
 	cp.set(binary.BigEndian.AppendUint64([]byte{keyFloor}, floor.Series), binary.BigEndian.AppendUint32(nil, floor.Number))
-	cp.deleteRange(fencePrefix(old), fencePrefix(floor))
 	for e := range f.epochs {
 		if f.forgot(e) {
 			delete(f.epochs, e)
-			delete(f.unsaved, e)
 		}
 	}
 	return true

@@ -39,18 +39,24 @@ func (db *DB) loadEpoch(e keelwright.Epoch) error {
 // readEpoch runs without db.mu.
 func (db *DB) readEpoch(e keelwright.Epoch, reserve int) (map[fenceKey]keelwright.PartState, error) {
 	parts, numbers := make(map[fenceKey]keelwright.PartState, reserve), map[string]uint32{}
-	return parts, db.tables.scan(fencePrefix(e), func(key, value *decoder) error {
+	return parts, db.tables.scanFence(e, func(digest, service []byte, state keelwright.PartState) {
+		n := numbers[string(service)]
+		if n == 0 {
+			db.mu.Lock()
+			n = db.fence.number(string(service))
+			db.mu.Unlock()
+			numbers[string(service)] = n
+		}
+		parts[fenceKey{[16]byte(digest), n}] = state
+	})
+}
+
+func (t tables) scanFence(e keelwright.Epoch, each func(digest, service []byte, state keelwright.PartState)) error {
+	return t.scan(fencePrefix(e), func(key, value *decoder) error {
 		key.uint64() // it only keeps the chunks apart
 		for value.more() {
 			digest, state, service := value.fixed(len(fenceKey{}.digest)), keelwright.PartState(value.byte()), value.text()
-			n := numbers[string(service)]
-			if n == 0 {
-				db.mu.Lock()
-				n = db.fence.number(string(service))
-				db.mu.Unlock()
-				numbers[string(service)] = n
-			}
-			parts[fenceKey{[16]byte(digest), n}] = state
+			each(digest, service, state)
 		}
 		return nil
 	})

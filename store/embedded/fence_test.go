@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -75,6 +76,13 @@ func TestTheFenceIsBoundedInMemoryWhileFloorsDoNotRise(t *testing.T) {
 	}
 
 	check(t, errors.Join(db.Forget(ctx, []keelwright.Epoch{{Number: epochs - 1}}), db.flush()))
+	for _, want := range []error{nil, nil, keelwright.ErrForgotten} { // a minute passes each time
+		db.age.since = time.Now().Add(-ageStep)
+		check(t, errors.Join(db.ExpireClaims(ctx, ageStep), db.flush()))
+		if err := db.Confirm(ctx, part(straggler)); !errors.Is(err, want) {
+			t.Fatalf("below the floor, Confirm = %v, want %v", err, want)
+		}
+	}
 	check(t, db.tables.scan([]byte{keyFence}, func(key, value *decoder) error {
 		if e := key.epoch(); e.Number != epochs-1 {
 			t.Errorf("the tables still have epoch %d", e.Number)

@@ -42,6 +42,7 @@ const (
 	keyRegister   = 'g' // part               → its register, while it is held
 	keyFence      = 'f' // epoch log index(8) → digest(16) state(1) service(text) of each part committed or vetoed
 	keyFloor      = 'o' // series(8)          → number(4)
+	keyRaised     = 'm' // age(8) series(8)   → the number(4) to which the floor rose at that age
 	keyLedger     = 'l' // last index(8)      → first index(8), then part and text for each entry
 	keyCheckpoint = 'c' //                    → version(1), last log index(8), last ledger index(8)
 )

@@ -86,6 +86,9 @@ func (db *DB) ExpireClaims(ctx context.Context, retention time.Duration) error {
 		return err
 	}
 	before := age - (retention + ageStep).Milliseconds() - 1
+	if err := db.dropOldFence(before); err != nil {
+		return err
+	}
 	for from := []byte(nil); before >= 0; {
 		var keys []string
 		if keys, from, err = db.keptBefore(from, before); err != nil {

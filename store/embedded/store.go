@@ -162,11 +162,12 @@ func (db *DB) Held(context.Context) ([]keelwright.Part, error) {
 // Confirm implements [keelwright.Store].
 func (db *DB) Confirm(_ context.Context, part keelwright.Part) error {
 	db.mu.Lock()
-	defer db.mu.Unlock()
-	switch state, err := db.state(part); {
-	case errors.Is(err, keelwright.ErrForgotten), state == keelwright.PartCommitted:
-		return nil
-	case err != nil:
+	state, err := db.state(part)
+	db.mu.Unlock()
+	switch {
+	case errors.Is(err, keelwright.ErrForgotten):
+		return db.confirmOld(part)
+	case err != nil, state == keelwright.PartCommitted:
 		return err
 	case state == keelwright.PartHeld:
 		return keelwright.ErrConflict
@@ -182,7 +183,7 @@ func (db *DB) Forget(_ context.Context, floors []keelwright.Epoch) error {
 		return err
 	}
 	for _, floor := range floors {
-		if db.fence.raise(floor, db.pending) {
+		if db.raiseFloor(floor) {
 			db.append(appendEpoch([]byte{recordForget}, floor))
 		}
 	}

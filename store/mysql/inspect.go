@@ -14,7 +14,14 @@ import (
 
 // Confirm implements [keelwright.Store].
 func (s *Store) Confirm(ctx context.Context, part keelwright.Part) error {
-	return s.inspector.Confirm(ctx, part)
+	return s.inspector.Confirm(ctx, part, s.findReceipt)
+}
+
+func (s *Store) findReceipt(ctx context.Context, part keelwright.Part) (found bool, err error) {
+	receipt, first, last := sqlstore.Receipt(part)
+	err = s.outcomes.QueryRowContext(ctx, fmt.Sprintf(`SELECT COUNT(*) > 0 FROM keelwright_claim
+		WHERE k BETWEEN X'%x' AND X'%x' AND INSTR(value, X'%x') > 0`, first, last, receipt)).Scan(&found)
+	return found, err
 }
 
 // Recover implements [keelwright.Store].

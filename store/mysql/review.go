@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
@@ -68,15 +69,12 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 	}
 	for _, floor := range floors {
 		series, below := sqlstore.Range(floor)
-		for _, table := range []string{"keelwright_fence", "keelwright_work"} {
-			if err := s.prune(ctx, table, series, below); err != nil {
-				return err
-			}
-		}
-		for more := true; more; {
-			var err error
-			if more, err = s.pruneRegisters(ctx, series, below); err != nil {
-				return err
+		for _, prune := range []func(context.Context, []byte, []byte) (bool, error){s.pruneFence, s.pruneWork, s.pruneRegisters} {
+			for more := true; more; {
+				var err error
+				if more, err = prune(ctx, series, below); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -87,24 +85,64 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 // part which only the next review can find, so this review must not wait for it.
 func yield(ctx context.Context, conn *sql.Conn) error {
 	err := exec(ctx, conn, `/*M! SET STATEMENT lock_wait_timeout = 0 FOR */
-		SELECT 1 FROM keelwright_fence, keelwright_floor, keelwright_register, keelwright_work LIMIT 0`)
+		SELECT 1 FROM keelwright_claim, keelwright_fence, keelwright_floor, keelwright_register, keelwright_work LIMIT 0`)
 	if number(err) == lockWaitTimeout {
 		return fmt.Errorf("mysql: maintenance has locked one of the store's tables: %w", err)
 	}
 	return err
 }
 
-// prune deletes a table's committed rows in [from, to). A plain DELETE would wait for the rows of held
-// parts, and for the one after the range.
-func (s *Store) prune(ctx context.Context, table string, from, to []byte) error {
-	for {
-		deleted, err := s.change(ctx, `DELETE %[1]s FROM (
-				SELECT part FROM %[1]s FORCE INDEX (PRIMARY) WHERE part >= X'%[2]x' AND part < X'%[3]x' LIMIT %[4]d FOR UPDATE SKIP LOCKED
-			) AS old STRAIGHT_JOIN %[1]s FORCE INDEX (PRIMARY) ON %[1]s.part = old.part`, table, from, to, sqlstore.PruneBatch)
-		if err != nil || deleted < sqlstore.PruneBatch {
-			return err
-		}
+// pruneFence exchanges a batch of the committed fence rows in [from, to) for receipts. It deletes only rows that
+// it has read, since a held part may commit meanwhile.
+func (s *Store) pruneFence(ctx context.Context, from, to []byte) (more bool, err error) {
+	parts, err := s.writeReceipts(ctx, from, to)
+	if len(parts) == 0 || err != nil {
+		return false, err
 	}
+	deleted, err := s.prune(ctx, "keelwright_fence", from, to, `part IN `+keys(parts))
+	return deleted == sqlstore.PruneBatch, err
+}
+
+// writeReceipts returns the parts that it has dealt with, including the vetoed ones, which get none.
+func (s *Store) writeReceipts(ctx context.Context, from, to []byte) (parts []keelwright.Part, err error) {
+	ctx, cancel := s.watch.Bound(ctx)
+	defer cancel()
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	var key []byte
+	var vetoed bool
+	var committed []keelwright.Part
+	err = read(ctx, conn, clean, fmt.Sprintf(`SELECT part, vetoed FROM keelwright_fence WHERE part >= X'%x' AND part < X'%x' LIMIT %d`,
+		from, to, sqlstore.PruneBatch), []any{&key, &vetoed}, func() {
+		if parts = append(parts, sqlstore.Part(key)); !vetoed {
+			committed = append(committed, sqlstore.Part(key))
+		}
+	})
+	if len(committed) == 0 || err != nil {
+		return parts, err
+	}
+	var rows []string
+	for k, receipts := range sqlstore.ReceiptRows(committed) {
+		rows = append(rows, fmt.Sprintf(`(X'%x', X'%x')`, k[:], receipts))
+	}
+	slices.Sort(rows) // or two replicas could deadlock
+	return parts, exec(ctx, conn, `INSERT IGNORE INTO keelwright_claim (k, value) VALUES `+strings.Join(rows, ","))
+}
+
+func (s *Store) pruneWork(ctx context.Context, from, to []byte) (more bool, err error) {
+	deleted, err := s.prune(ctx, "keelwright_work", from, to, "TRUE")
+	return deleted == sqlstore.PruneBatch, err
+}
+
+// prune deletes a batch of a table's committed rows in [from, to) that meet a condition. A plain DELETE would wait for the
+// rows of held parts, and for the one after the range.
+func (s *Store) prune(ctx context.Context, table string, from, to []byte, condition string) (deleted int64, err error) {
+	return s.change(ctx, `DELETE %[1]s FROM (
+			SELECT part FROM %[1]s FORCE INDEX (PRIMARY) WHERE part >= X'%[2]x' AND part < X'%[3]x' AND %[5]s LIMIT %[4]d FOR UPDATE SKIP LOCKED
+		) AS old STRAIGHT_JOIN %[1]s FORCE INDEX (PRIMARY) ON %[1]s.part = old.part`, table, from, to, sqlstore.PruneBatch, condition)
 }
 
 func (s *Store) raiseFloors(ctx context.Context, floors []keelwright.Epoch) error {

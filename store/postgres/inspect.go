@@ -12,7 +12,14 @@ import (
 
 // Confirm implements [keelwright.Store].
 func (s *Store) Confirm(ctx context.Context, part keelwright.Part) error {
-	return s.inspector.Confirm(ctx, part)
+	return s.inspector.Confirm(ctx, part, s.findReceipt)
+}
+
+func (s *Store) findReceipt(ctx context.Context, part keelwright.Part) (found bool, err error) {
+	receipt, first, last := sqlstore.Receipt(part)
+	err = s.outcomes.QueryRow(ctx, `SELECT EXISTS (SELECT FROM keelwright_claim WHERE `+sqlstore.HasReceipt+`)`,
+		pgx.QueryExecModeCacheDescribe, receipt, first, last).Scan(&found)
+	return found, err
 }
 
 // Recover implements [keelwright.Store].

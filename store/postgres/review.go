@@ -79,7 +79,7 @@ func (s *Store) raise(ctx context.Context, floors []keelwright.Epoch) error {
 	defer cancel()
 	// A statement such as VACUUM FULL may be waiting for a part which only the next review can find, so this one must not wait for it.
 	if _, err := s.outcomes.Exec(ctx, `SET LOCAL lock_timeout = '200ms';
-		LOCK keelwright_fence, keelwright_floor, keelwright_register IN ACCESS SHARE MODE`); sqlState(err) == lockNotAvailable {
+		LOCK keelwright_claim, keelwright_fence, keelwright_floor, keelwright_register IN ACCESS SHARE MODE`); sqlState(err) == lockNotAvailable {
 		return fmt.Errorf("postgres: maintenance has locked one of the store's tables: %w", err)
 	} else if err != nil {
 		return err
@@ -95,12 +95,15 @@ func (s *Store) raise(ctx context.Context, floors []keelwright.Epoch) error {
 	return s.durably(ctx, &b)
 }
 
-// These delete a batch of rows, and leave alone those that another replica is deleting.
+// pruneFence exchanges a batch of rows for receipts. It does not see the rows of held parts, and leaves alone those that
+// another replica is deleting.
+var pruneFence = `WITH gone AS (DELETE FROM keelwright_fence WHERE ctid = ANY (ARRAY(
+		SELECT ctid FROM keelwright_fence WHERE part >= $1 AND part < $2 LIMIT $3 FOR UPDATE SKIP LOCKED)) RETURNING part, vetoed),
+	kept AS (` + sqlstore.InsertReceipts("keelwright_claim", "SELECT part FROM gone WHERE NOT vetoed") + `)
+	SELECT FROM gone`
+
 const (
-	// This does not see the rows of held parts.
-	pruneFence = `DELETE FROM keelwright_fence WHERE ctid = ANY (ARRAY(
-		SELECT ctid FROM keelwright_fence WHERE part >= $1 AND part < $2 LIMIT $3 FOR UPDATE SKIP LOCKED))`
-	// CASE keeps the lock from being tried on rows outside the range.
+	// This deletes a batch of rows likewise. CASE keeps the lock from being tried on rows outside the range.
 	pruneRegisters = `DELETE FROM keelwright_register WHERE ctid = ANY (ARRAY(
 		SELECT ctid FROM keelwright_register WHERE part >= $1 AND part < $2
 		AND CASE WHEN part >= $1 AND part < $2 THEN pg_try_advisory_xact_lock(` + attemptLock + `) END

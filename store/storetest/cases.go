@@ -34,6 +34,30 @@ var cases = []testCase{
 		t.forget(1, 6)
 		t.confirm(first, nil)
 	}},
+	{"a floor confirms nothing, and what committed below it is still confirmed", func(t *trial) {
+		late, aborted, lost := part(1, 4, 1, "yard"), part(1, 4, 2, "yard"), part(1, 4, 3, "yard")
+		t.prepare(first, "a")
+		t.commit(first)
+		t.prepare(aborted, "a")
+		t.abort(aborted)
+		t.prepare(late, "a")
+		t.forget(1, 6)
+		t.confirm(late, keelwright.ErrConflict)
+		t.commit(late)
+		for floor := range uint32(2) {
+			t.confirm(first, nil)
+			t.confirm(late, nil)
+			for _, p := range []keelwright.Part{second, lost, {Tx: first.Tx, Service: "vessel"}} {
+				t.confirm(p, keelwright.ErrForgotten)
+			}
+			if t.store.Confirm(t.Context(), aborted) == nil {
+				t.Fatalf("Confirm(%v) = nil, and the part was aborted", aborted)
+			}
+			t.forget(1, 7+floor)
+			t.sync()
+			t.crash()
+		}
+	}},
 	{"the first identity is kept, with no sync", func(t *trial) {
 		t.wantIdentity(someIdentity)
 		t.crash()

@@ -123,6 +123,8 @@ func (w *watched) endpoint(req *http.Request) (reply map[string]any, err error) 
 			reply["state"], err = "held", nil
 		case errors.Is(err, keelwright.ErrLost):
 			reply["state"], err = "new", nil
+		case errors.Is(err, keelwright.ErrForgotten):
+			reply["state"], err = "forgotten", nil
 		}
 	case "/identity":
 		var identity uint64

@@ -32,6 +32,7 @@ type plainStore struct {
 	fence     map[keelwright.ID]keelwright.PartState // committed or vetoed
 	registers map[keelwright.ID]keelwright.Register
 	floors    map[uint64]uint32
+	receipts  map[keelwright.ID]bool
 	ledger    []step
 	identity  uint64
 }
@@ -54,7 +55,7 @@ func openPlain(dir, service string) (store, error) {
 		return nil, err
 	}
 	s := &plainStore{
-		service: service, file: f,
+		service: service, file: f, receipts: map[keelwright.ID]bool{},
 		held: map[keelwright.ID]step{}, locks: map[string]bool{}, floors: map[uint64]uint32{},
 		fence: map[keelwright.ID]keelwright.PartState{}, registers: map[keelwright.ID]keelwright.Register{},
 	}
@@ -78,7 +79,7 @@ func (s *plainStore) apply(st step) {
 		delete(s.held, st.Tx)
 		delete(s.locks, parseOrder(prepare.Payload).key)
 		if st.Do == "commit" {
-			s.fence[st.Tx] = keelwright.PartCommitted
+			s.fence[st.Tx], s.receipts[st.Tx] = keelwright.PartCommitted, true
 			s.ledger = append(s.ledger, step{Tx: st.Tx, Payload: prepare.Payload})
 		}
 	case "identify":
@@ -168,10 +169,13 @@ func (s *plainStore) Confirm(_ context.Context, part keelwright.Part) error {
 	if _, held := s.held[part.Tx]; held {
 		return keelwright.ErrConflict
 	}
-	if s.fence[part.Tx] != keelwright.PartCommitted && !s.forgotten(part.Tx) {
-		return keelwright.ErrLost
+	switch {
+	case s.receipts[part.Tx]:
+		return nil
+	case s.forgotten(part.Tx):
+		return keelwright.ErrForgotten
 	}
-	return nil
+	return keelwright.ErrLost
 }
 
 func (s *plainStore) Abort(_ context.Context, part keelwright.Part) error {

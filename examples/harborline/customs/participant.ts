@@ -1,6 +1,6 @@
 // The participant's side of docs/guides/agent-http.md, with only Node's standard library.
 //
-// All state is one JSON file, replaced whole by each call that changes it. That suits an example,
+// All state but the receipts is one JSON file, replaced whole by each call that changes it. That suits an example,
 // where a real service would use a transaction of its database. A transaction runs to its end without
 // yielding, so they never interleave. The handler's check runs between two of them, so that one which
 // hangs cannot keep out /recover.
@@ -40,6 +40,7 @@ interface State<Data, Change> {
   data: Data;
   parts: Record<string, Held<Change> | Finished>;
   floors: Record<string, number>;
+  receipts?: Record<string, number>;
   identity?: string;
 }
 
@@ -49,6 +50,7 @@ class Participant<Data, Change> {
   constructor(
     private handler: Handler<Data, Change>,
     private state: State<Data, Change>,
+    private receipts: Receipts,
   ) {}
 
   call(endpoint: string, request: any): object | void {
@@ -59,8 +61,10 @@ class Participant<Data, Change> {
         return this.abort(request);
       case "/recover":
         return this.recover(request);
-      case "/state":
-        return { state: this.find(request).state };
+      case "/state": {
+        const { state } = this.find(request);
+        return { state: state === "forgotten" && this.receipts.has(nameOf(request)) ? "committed" : state };
+      }
       case "/held":
         return { held: this.held().map(({ tx, service }) => ({ tx, service })) };
       case "/forget":
@@ -126,9 +130,43 @@ class Participant<Data, Change> {
   private forget(raised: Epoch[]) {
     const { parts, floors } = this.state;
     for (const { series, epoch } of raised) floors[series] = Math.max(epoch, floors[series] ?? 0);
-    for (const [name, { series, epoch, state }] of Object.entries(parts)) {
-      if (state !== "held" && epoch < (floors[series] ?? 0)) delete parts[name];
+    const old = Object.entries(parts).filter(([, { series, epoch, state }]) => state !== "held" && epoch < (floors[series] ?? 0));
+    this.receipts.add(old.flatMap(([name, { state }]) => (state === "committed" ? [name] : [])));
+    for (const [name] of old) delete parts[name];
+  }
+}
+
+const RETENTION_MS = 3_600_000; // the cluster's
+
+/**
+ * The names of the commits that are below a floor, in one file for each stretch of the retention. The state
+ * has the files' lengths, so that a restored copy of it does not confirm what came later.
+ */
+class Receipts {
+  constructor(
+    private dir: string,
+    private lengths: Record<string, number>,
+  ) {}
+
+  add(names: string[]) {
+    if (names.length === 0) return;
+    const now = Math.floor(Date.now() / RETENTION_MS);
+    const file = `${this.dir}/${now}`;
+    fs.appendFileSync(file, "");
+    fs.truncateSync(file, this.lengths[now] ?? 0);
+    fs.appendFileSync(file, `${names.join("\n")}\n`);
+    sync(file);
+    sync(this.dir);
+    this.lengths[now] = fs.statSync(file).size;
+    for (const old of fs.readdirSync(this.dir).filter((name) => Number(name) < now - 1)) {
+      fs.rmSync(`${this.dir}/${old}`);
+      delete this.lengths[old];
     }
+  }
+
+  has(name: string): boolean {
+    const read = (file: string) => fs.readFileSync(`${this.dir}/${file}`).subarray(0, this.lengths[file] ?? 0);
+    return fs.readdirSync(this.dir).some((file) => read(file).includes(`${name}\n`));
   }
 }
 
@@ -170,6 +208,7 @@ function lock(path: string) {
 export function serve<Data, Change>(socket: string, path: string, handler: Handler<Data, Change>) {
   process.umask(0o077);
   lock(`${path}.lock`); // two processes would each overwrite what the other has saved
+  fs.mkdirSync(`${path}.receipts`, { recursive: true });
   const empty: State<Data, Change> = { data: handler.empty, parts: {}, floors: {} };
   let saved = fs.existsSync(path) ? fs.readFileSync(path, "utf8") : JSON.stringify(empty);
   save(path, saved); // we may have been killed between a rename and its sync
@@ -177,7 +216,7 @@ export function serve<Data, Change>(socket: string, path: string, handler: Handl
   // Each transaction works on a copy, so one that throws changes nothing.
   function transact<T>(work: (participant: Participant<Data, Change>) => T): T {
     const state: State<Data, Change> = JSON.parse(saved);
-    const result = work(new Participant(handler, state));
+    const result = work(new Participant(handler, state, new Receipts(`${path}.receipts`, (state.receipts ??= {}))));
     const text = JSON.stringify(state);
     if (text !== saved) save(path, (saved = text));
     return result;

@@ -21,6 +21,7 @@ import socketserver
 import sqlite3
 import sys
 import threading
+import time
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS parts (
@@ -30,9 +31,12 @@ CREATE TABLE IF NOT EXISTS parts (
 CREATE UNIQUE INDEX IF NOT EXISTS locks ON parts (service, key) WHERE state = 'held';
 CREATE INDEX IF NOT EXISTS parts_by_epoch ON parts (series, epoch);
 CREATE TABLE IF NOT EXISTS floors (series TEXT PRIMARY KEY, epoch INTEGER);
+CREATE TABLE IF NOT EXISTS receipts (tx TEXT, service TEXT, since REAL, PRIMARY KEY (tx, service));
+CREATE INDEX IF NOT EXISTS receipts_by_age ON receipts (since);
 CREATE TABLE IF NOT EXISTS store (identity TEXT NOT NULL);
 """
 PART = "tx = :tx AND service = :service"
+RETENTION = 3600  # the cluster's, in seconds
 
 
 class Decline(Exception):
@@ -54,7 +58,7 @@ class Participant:
             "/commit": self.commit,
             "/abort": self.abort,
             "/recover": self.recover,
-            "/state": lambda part: {"state": self.state(part)},
+            "/state": lambda part: {"state": "committed" if self.exists(f"receipts WHERE {PART}", part) else self.state(part)},
             "/held": self.held,
             "/forget": self.forget,
             "/identity": self.identity,
@@ -151,7 +155,10 @@ class Participant:
                 " ON CONFLICT (series) DO UPDATE SET epoch = max(epoch, excluded.epoch)",
                 floor,
             )
-            self.db.execute("DELETE FROM parts WHERE series = :series AND epoch < :epoch AND state != 'held'", floor)
+            below = "FROM parts WHERE series = :series AND epoch < :epoch"
+            self.db.execute(f"INSERT INTO receipts SELECT tx, service, :now {below} AND state = 'committed'", {**floor, "now": time.time()})
+            self.db.execute(f"DELETE {below} AND state != 'held'", floor)
+        self.db.execute("DELETE FROM receipts WHERE since < ?", [time.time() - RETENTION])
 
     def identity(self, request):
         self.db.execute("INSERT INTO store SELECT :fresh WHERE NOT EXISTS (SELECT 1 FROM store)", request)

@@ -56,6 +56,8 @@ func TestEachFlawIsCaught(t *testing.T) {
 	for flaw, by := range map[string]string{
 		"no fence":                                "a prepare after the commit is fenced",
 		"no floor":                                "a prepare after the commit is forgotten is not applied",
+		"no receipts":                             "a floor confirms nothing, and what committed below it is still confirmed",
+		"a floor passes for a commit":             "a floor confirms nothing, and what committed below it is still confirmed",
 		"floors fall":                             "floors only rise, each in its own series",
 		"the identity is not kept":                "the first identity is kept, with no sync",
 		"no locks":                                "commit applies and releases",

@@ -13,11 +13,12 @@ import (
 
 // A flawed service keeps the contract in memory, but for one named mistake.
 type flawed struct {
-	flaw   string
-	mu     sync.Mutex
-	parts  map[part]message
-	floors map[string]int
-	counts map[[2]string]int
+	flaw     string
+	mu       sync.Mutex
+	parts    map[part]message
+	floors   map[string]int
+	receipts map[part]bool
+	counts   map[[2]string]int
 
 	identity string
 
@@ -50,7 +51,7 @@ func decode(r *http.Request) (m message) {
 }
 
 func newFlawed(flaw string) *flawed {
-	return &flawed{flaw: flaw, parts: map[part]message{}, floors: map[string]int{}, counts: map[[2]string]int{}}
+	return &flawed{flaw: flaw, parts: map[part]message{}, floors: map[string]int{}, receipts: map[part]bool{}, counts: map[[2]string]int{}}
 }
 
 func serve(t *testing.T, flaw string) string { return newFlawed(flaw).serve(t) }
@@ -104,7 +105,11 @@ func (s *flawed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		reply = map[string]string{"identity": s.identity}
 	case "/state":
-		reply = message{State: s.find(m).State}
+		state := s.find(m).State
+		if s.receipts[m.part] || state == "forgotten" && s.flaw == "a floor passes for a commit" {
+			state = "committed"
+		}
+		reply = message{State: state}
 	case "/count":
 		reply = map[string]int{"count": s.counts[[2]string{m.Service, m.Key}]}
 	}
@@ -203,6 +208,7 @@ func (s *flawed) forget(floors []message) {
 	}
 	for _, p := range s.parts {
 		if p.Epoch < s.floors[p.Series] && (p.State != "held" || s.flaw == "forget drops what is held") {
+			s.receipts[p.part] = p.State == "committed" && s.flaw != "no receipts"
 			delete(s.parts, p.part)
 		}
 	}

@@ -119,11 +119,19 @@ func (in *Inspector) askOrEnd(ctx context.Context, part keelwright.Part, find fu
 	return found, err
 }
 
-// Confirm is the store's method of that name.
-func (in *Inspector) Confirm(ctx context.Context, part keelwright.Part) error {
+// Confirm is the store's method of that name. A receipt is written before its fence row goes, so it is looked for afterwards.
+func (in *Inspector) Confirm(ctx context.Context, part keelwright.Part, findReceipt func(context.Context, keelwright.Part) (bool, error)) error {
 	switch found, err := in.Ask(ctx, Question{Part: part}); {
-	case err != nil, found.State == Committed, found.State == Forgotten:
+	case err != nil, found.State == Committed:
 		return err
+	case found.State == Forgotten:
+		select {
+		case in.receiptTurn <- struct{}{}:
+			defer func() { <-in.receiptTurn }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		return ConfirmByReceipt(findReceipt(ctx, part))
 	case found.State == Held, found.State == Busy:
 		return keelwright.ErrConflict
 	}

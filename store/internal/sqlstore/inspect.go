@@ -62,6 +62,8 @@ type Inspector struct {
 	inspect func(context.Context, []Question) ([]Finding, error)
 	room    chan struct{} // a token for each entry of queue
 
+	receiptTurn chan struct{} // one search for a receipt at a time, so that outcomes still find a connection
+
 	mu      sync.Mutex
 	queue   []*inquiry
 	running bool
@@ -78,7 +80,7 @@ type inquiry struct {
 // NewInspector takes the function that asks the server, which must keep to rule 4. Its questions are
 // about distinct parts, and in the order of their keys, so that two replicas cannot deadlock.
 func NewInspector(inspect func(context.Context, []Question) ([]Finding, error)) *Inspector {
-	return &Inspector{inspect: inspect, room: make(chan struct{}, InspectBatch)}
+	return &Inspector{inspect: inspect, room: make(chan struct{}, InspectBatch), receiptTurn: make(chan struct{}, 1)}
 }
 
 // Ask waits for an inspection. If the context ends first, the inspection still takes place.

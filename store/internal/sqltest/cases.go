@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -207,6 +208,11 @@ var cases = []struct {
 			t.Fatalf("%d rows are left", n)
 		}
 	}},
+	{"receipts are kept for the retention, and no longer", func(ctx context.Context, t *testing.T, db *Database) {
+		store := db.replica()
+		Check(t, errors.Join(store.Prepare(ctx, req), store.Commit(ctx, req.Part), store.Forget(ctx, Above)))
+		WantReceiptToExpire(t, store.(keelwright.WorkStore), req.Part)
+	}},
 	{"stores on one server keep apart", func(ctx context.Context, t *testing.T, db *Database) {
 		ours, other := db.Store(), db.dialect.Database(t)
 		theirs := other.Store()
@@ -340,4 +346,16 @@ func (db *Database) Escrow(store keelwright.Store) {
 	book(6, nil)
 	Check(t, store.Commit(ctx, Request(6, "").Part))
 	book(7, keelwright.ErrDeclined)
+}
+
+// WantReceiptToExpire is for a commit whose row has left the fence.
+func WantReceiptToExpire(t *testing.T, store keelwright.WorkStore, part keelwright.Part) {
+	t.Helper()
+	for range 3 {
+		Check(t, errors.Join(store.ExpireClaims(t.Context(), time.Hour), store.Confirm(t.Context(), part)))
+	}
+	Check(t, store.ExpireClaims(t.Context(), 0))
+	if err := store.Confirm(t.Context(), part); !errors.Is(err, keelwright.ErrForgotten) {
+		t.Fatalf("after the retention, Confirm = %v", err)
+	}
 }

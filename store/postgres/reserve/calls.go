@@ -3,9 +3,11 @@ package reserve
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
 // Prepare implements [keelwright.Store]. It runs the handler, and then waits for a batch.
@@ -110,12 +112,23 @@ func (s *Store) Confirm(ctx context.Context, part keelwright.Part) error {
 	switch err := s.do(o); {
 	case errors.Is(err, keelwright.ErrVetoed):
 		return keelwright.ErrLost
-	case err != nil && !errors.Is(err, keelwright.ErrForgotten):
+	case errors.Is(err, keelwright.ErrForgotten):
+		return sqlstore.ConfirmByReceipt(s.findCommit(ctx, part))
+	case err != nil:
 		return err
 	case o.answer.Is == isHeld:
 		return keelwright.ErrConflict
 	}
 	return nil
+}
+
+// findCommit looks for a part that the mirror has forgotten. One snapshot has either its receipt or its row of the log.
+func (s *Store) findCommit(ctx context.Context, part keelwright.Part) (found bool, err error) {
+	receipt, first, last := sqlstore.Receipt(part)
+	err = s.history.QueryRowContext(ctx, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %[1]s.keelwright_claim WHERE %[2]s)
+		OR EXISTS (SELECT FROM %[1]s.keelwright_log WHERE $4::bytea = ANY (committed))`, s.program.schema, sqlstore.HasReceipt),
+		receipt, first, last, sqlstore.Key(part)).Scan(&found)
+	return found, err
 }
 
 // Forget implements [keelwright.Store].

@@ -92,12 +92,13 @@ func (j *janitor) tidy(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := j.prune(ctx, "keelwright_reserved", "true"); err != nil {
+	if err := j.prune(ctx, "keelwright_reserved", "true", ""); err != nil {
 		return err
 	}
 	forgotten := fmt.Sprintf(`(epochs <> '{}' OR batch < horizon_now - %d) AND NOT EXISTS (SELECT FROM unnest(epochs) AS e
 		WHERE NOT EXISTS (SELECT FROM %s.keelwright_floor f WHERE f.series = substr(e, 1, 8) AND e < f.below))`, keepBatches, j.schema)
-	if err := j.prune(ctx, "keelwright_log", forgotten); err != nil {
+	keep := `, kept AS (` + sqlstore.InsertReceipts(j.schema+".keelwright_claim", "SELECT unnest(committed) AS part FROM gone") + `)`
+	if err := j.prune(ctx, "keelwright_log", forgotten, keep); err != nil {
 		return err
 	}
 	if j.writes.Load() < vacuumAfterOps && j.pruned < vacuumAfterRows {
@@ -111,12 +112,13 @@ func (j *janitor) tidy(ctx context.Context) (err error) {
 }
 
 // prune deletes a table's rows that are before the horizon and meet a condition, a few at a time. It stops if another replica is pruning.
-func (j *janitor) prune(ctx context.Context, table, condition string) error {
+// The rows are named gone in any further clauses.
+func (j *janitor) prune(ctx context.Context, table, condition, clauses string) error {
 	statement := fmt.Sprintf(`WITH gone AS (DELETE FROM %[1]s.%[2]s WHERE ctid = ANY (ARRAY(
 			SELECT t.ctid FROM %[1]s.%[2]s t, (SELECT horizon AS horizon_now FROM %[1]s.keelwright_log ORDER BY batch DESC LIMIT 1) AS head
 			WHERE batch >= $1 AND batch < horizon_now AND %[3]s
-			AND (SELECT pg_try_advisory_xact_lock($2::text::regclass::oid::int, 0)) ORDER BY batch LIMIT %[4]d)) RETURNING batch)
-		SELECT count(*), coalesce(max(batch), 0) FROM gone`, j.schema, table, condition, pruneRows)
+			AND (SELECT pg_try_advisory_xact_lock($2::text::regclass::oid::int, 0)) ORDER BY batch LIMIT %[4]d)) RETURNING *)%[5]s
+		SELECT count(*), coalesce(max(batch), 0) FROM gone`, j.schema, table, condition, pruneRows, clauses)
 	for from := int64(0); ; {
 		var n int64
 		if err := j.conn.QueryRow(ctx, statement, from, j.schema+"."+table).Scan(&n, &from); err != nil {

@@ -95,6 +95,14 @@ func TestTheHorizonPassesOnlyWhatIsGone(t *testing.T) {
 	h.wantHeld(h.store)
 }
 
+func TestACommitIsConfirmedOnceItsRowIsPruned(t *testing.T) {
+	h, ctx := newHarbor(t), t.Context()
+	h.ok(h.prepare(1, aurora(1)), h.prepare(2, aurora(2)), h.commit(1), h.abort(2), h.store.Forget(ctx, sqltest.Above))
+	sqltest.Eventually(t, "the fence is pruned", func() bool { return h.Number(`SELECT count(*) FROM keelwright_fence`) == 0 })
+	h.want(h.store.Confirm(ctx, part(2)), keelwright.ErrForgotten, "")
+	sqltest.WantReceiptToExpire(t, h.store, part(1))
+}
+
 // The row that ended the part is pruned before the second replica has read it. The last row that it read may be pruned too.
 func TestAReplicaThatMissedARowDoesNotFinishAPartAgain(t *testing.T) {
 	for _, lastRowKept := range []bool{true, false} {

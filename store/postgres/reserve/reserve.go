@@ -20,11 +20,13 @@ package reserve
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
@@ -45,6 +47,7 @@ type Store struct {
 	program *program
 	batcher *batcher
 	janitor *janitor
+	history *sql.DB // one more connection, while old parts are being confirmed
 	config  *pgx.ConnConfig
 	clock   sqlwork.Clock
 }
@@ -86,6 +89,9 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	}
 	janitor := startJanitor(config, program.schema)
 	s := &Store{handler: handler, program: program, config: config, janitor: janitor, batcher: startBatcher(config, program, janitor)}
+	s.history = stdlib.OpenDB(*config)
+	s.history.SetMaxOpenConns(1)
+	s.history.SetConnMaxIdleTime(time.Second)
 	_, _ = s.Held(ctx) // reads the log, so that the first votes need not wait for that; if it fails, the next call tries again
 	return s, nil
 }
@@ -108,5 +114,5 @@ func (s *Store) Sync(context.Context) error { return nil }
 func (s *Store) Close() error {
 	s.batcher.close()
 	s.janitor.close()
-	return nil
+	return s.history.Close()
 }
