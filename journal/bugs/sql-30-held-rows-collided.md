@@ -4,8 +4,8 @@
 
 **Cause.** Locks are worked out in `Open`, from the values that each declaration gives.
 
-**Fix.** Each batch looks whether the table has gained a unique index, a trigger or its first constraint. If so, or if the locks of two declarations differ, or a trigger has changed a locked value, it tries its rows beside those of all held parts.
-Such a part leaves a mark, so that later parts are tried beside it too, even by a replica that has since been restarted. An index that is made while two colliding parts are already held is like a row that the application inserts itself: the part stays held, and is logged.
+**Fix.** Each batch looks whether the table has gained a unique index or a trigger. If so, or if the locks of two declarations differ, or a trigger has changed a locked value, it tries its rows beside those of all held parts.
+Such a part leaves a mark, so that later parts are tried beside it too, even by a replica that has since been restarted. An index that is made while two colliding parts are already held is like a row that the application inserts itself: see [sql-52](sql-52-the-application-blocks-an-outcome.md).
 
 **Tests.** `TestTwoHeldRowsNeverCollide` and `TestAConstraintThatIsAddedWhileTheStoreRunsIsTriedBeforeTheVote` (`store/postgres/reserve`).
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestNoPartRestsOnARowThatAnotherReleaseHasClaimed` (`store/postgres/reserve`).
 
-**Cost.** Conflicts during such an upgrade, unless the declaration is deployed before its first use, as the guide says. A batch that follows another replica's makes one more query. The table is known by the name in the declaration, so a claim that names a partition is not seen by a replica that names the whole.
+**Cost.** Conflicts during such an upgrade, unless the declaration is deployed before its first use, as the guide says. A batch that follows another replica's makes one more query. [sql-50](sql-50-another-releases-claim-in-a-partition.md) was a hole in this.

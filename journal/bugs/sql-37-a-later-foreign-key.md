@@ -8,4 +8,4 @@
 
 **Test.** `TestAForeignKeyThatIsAddedWhileTheStoreRunsDoesNotLeadToAHeldRow` (`store/postgres/reserve`).
 
-**Cost.** In each batch, a lookup in the catalog for each pair of a `Unique` and a declaration that adds rows. Until a restart, values are compared as JSON, which does not ignore case as `citext` does.
+**Cost.** In each batch, a lookup in the catalog for each pair of a `Unique` and a declaration that adds rows. [sql-49](sql-49-a-reference-that-the-arguments-hid.md) was a hole in this.

@@ -59,6 +59,8 @@ DECLARE
 	ok boolean;
 	settings jsonb := jsonb_build_object('{{.SettingsKey}}', jsonb_build_array({{template "settings" .}}));
 	changed bigint;
+	added text[];
+	may_resist boolean := false; -- something could make an abort fail
 	doubtful boolean := false; -- the parts' locks may not cover every row that theirs could collide with
 BEGIN
 	{{- if .HasCustom}}
@@ -72,6 +74,14 @@ BEGIN
 			FROM unnest(parts, effects) AS x (part, effect) WHERE x.effect ? '{{.SettingsKey}}';
 			{{- range .Effects}}{{statements "locks" .}}{{end}}
 			{{- range .Effects}}{{statements "reserve" .}}{{if eq .Kind "claim" "take"}}{{statements "references" .}}{{end}}{{end}}
+			{{- range .Effects}}{{statements "resist" .}}{{end}}
+			IF may_resist THEN
+				BEGIN
+					{{- range .Backward}}{{statements "cancel" .}}{{end}}
+					RAISE SQLSTATE 'KW002'; -- undoes the trial
+				EXCEPTION WHEN SQLSTATE 'KW002' THEN
+				END;
+			END IF;
 			{{- with .Rehearsed}}
 			IF names && ARRAY[{{template "names" .}}] THEN
 				{{- range .}}{{statements "doubt" .}}{{end}}
@@ -87,7 +97,7 @@ BEGIN
 				END IF;
 				IF doubtful OR EXISTS (SELECT FROM keelwright_locks l WHERE l.key BETWEEN 0 AND {{$.LastMark}}) THEN
 					BEGIN
-						{{- range .}}{{if eq .Kind "insert"}}{{template "insert beside" .}}{{end}}{{end}}
+						{{- range .}}{{if eq .Kind "insert"}}{{template "insert beside" .}}{{else}}{{template "claim beside" .}}{{end}}{{end}}
 						RAISE SQLSTATE 'KW002';
 					EXCEPTION WHEN SQLSTATE 'KW002' THEN
 					WHEN unique_violation OR exclusion_violation THEN

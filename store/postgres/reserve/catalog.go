@@ -17,11 +17,9 @@ type table struct {
 	root    string // the name of the table that it is a partition of, or its own
 	columns []column
 	keys    [][]string // the columns of each unique index that covers all rows and has no expressions
-	guarded bool       // something other than a column's type or NOT NULL could reject a row
 	foreign []foreignKey
 
 	rewrites bool     // a trigger or a rule may change a row on its way in
-	keeps    bool     // a trigger, a rule or a policy may keep a row from being deleted
 	shape    []string // what [shapeOf] found
 
 	// irregular names an index that can reject a row because of another, and by more than equal values in its columns.
@@ -50,39 +48,41 @@ type column struct {
 	computed bool // it cannot be given a value
 }
 
-// These are bits of pg_trigger.tgtype, for triggers that run for each row.
-const beforeInsert, beforeDelete = 1 | 2 | 4, 1 | 2 | 8
+// These are bits of pg_trigger.tgtype. The first is for triggers that run for each row.
+const beforeInsert, onInsertOrDelete, onUpdate = 1 | 2 | 4, 4 | 8, 16
 
-// isGuarded is [table.guarded] for the row c of pg_class.
-const isGuarded = `(relkind = 'p' OR relispartition OR relhastriggers OR relhasrules OR relrowsecurity OR relchecks > 0 OR relhasindex
-	OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''))`
-
-// rootOf returns an expression for [table.root].
-func rootOf(oid string) string {
+// nameOf returns an expression for [table.name].
+func nameOf(oid string) string {
 	return `(SELECT CASE WHEN nspname = current_schema() THEN relname::text ELSE nspname || '.' || relname END
-		FROM pg_class root JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE root.oid = coalesce(pg_partition_root(` + oid + `), ` + oid + `))`
+		FROM pg_class named JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE named.oid = ` + oid + `)`
+}
+
+// rootOf returns an expression for the table that this one is a partition of, or else for itself.
+func rootOf(oid string) string { return fmt.Sprintf(`coalesce(pg_partition_root(%[1]s), %[1]s)`, oid) }
+
+// treeOf returns a query for a table and its partitions.
+func treeOf(oid string) string {
+	return fmt.Sprintf(`(SELECT %[1]s::oid AS relid UNION SELECT p.relid::oid FROM pg_partition_tree(%[1]s) AS p)`, oid)
 }
 
 // shapeOf returns an expression that lists what decides how a table's rows must be checked before a vote. A batch
 // evaluates it again, to see if the table has gained any of that. It has no OID, and so stays the same after a restore or a REINDEX.
 func shapeOf(regclass string) string {
-	return fmt.Sprintf(`ARRAY(WITH tree AS MATERIALIZED (SELECT %[1]s::oid AS relid UNION SELECT p.relid::oid FROM pg_partition_tree(%[1]s) AS p)
-		SELECT 'guarded' FROM pg_class c WHERE c.oid = %[1]s AND %[2]s
-		UNION SELECT substring(pg_get_indexdef(indexrelid) FROM ' USING .*') FROM tree JOIN pg_index ON indrelid = relid
+	return fmt.Sprintf(`ARRAY(WITH tree AS MATERIALIZED %[2]s
+		SELECT substring(pg_get_indexdef(indexrelid) FROM ' USING .*') FROM tree JOIN pg_index ON indrelid = relid
 			WHERE (indisunique OR indisexclusion) AND (indrelid = %[1]s OR NOT (SELECT relispartition FROM pg_class WHERE oid = indexrelid))
-		UNION SELECT 'trigger ' || tgname FROM tree JOIN pg_trigger ON tgrelid = relid WHERE tgtype & %[3]d = %[3]d ORDER BY 1)`, regclass, isGuarded, beforeInsert)
+		UNION SELECT 'trigger ' || tgname FROM tree JOIN pg_trigger ON tgrelid = relid WHERE tgtype & %[3]d = %[3]d ORDER BY 1)`, regclass, treeOf(regclass), beforeInsert)
 }
 
 func describeTable(ctx context.Context, conn *pgx.Conn, name string) (*table, error) {
 	t := &table{}
 	var oid uint32
-	const hasTrigger = `EXISTS (SELECT FROM pg_trigger WHERE tgtype & %[1]d = %[1]d AND (tgrelid = c.oid OR tgrelid IN (SELECT relid FROM pg_partition_tree(c.oid))))`
 	err := conn.QueryRow(ctx, `SELECT c.oid, format('%I.%I', nspname, relname), format('%s%I.%I', CASE relkind WHEN 'r' THEN 'ONLY ' END, nspname, relname),
-			CASE WHEN nspname = current_schema() THEN relname::text ELSE nspname || '.' || relname END, `+rootOf("c.oid")+`, `+isGuarded+`,
-			relhasrules OR `+fmt.Sprintf(hasTrigger, beforeInsert)+`, relhasrules OR relrowsecurity OR `+fmt.Sprintf(hasTrigger, beforeDelete)+`, `+shapeOf("to_regclass($1)")+`
+			`+nameOf("c.oid")+`, `+nameOf(rootOf("c.oid"))+`,
+			relhasrules OR `+fmt.Sprintf(`EXISTS (SELECT FROM pg_trigger WHERE tgtype & %[1]d = %[1]d AND tgrelid IN %s)`, beforeInsert, treeOf("c.oid"))+`, `+shapeOf("to_regclass($1)")+`
 		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE c.oid = to_regclass($1) AND relkind IN ('r', 'p') AND relpersistence = 'p'`, name,
-	).Scan(&oid, &t.sql, &t.only, &t.name, &t.root, &t.guarded, &t.rewrites, &t.keeps, &t.shape)
+	).Scan(&oid, &t.sql, &t.only, &t.name, &t.root, &t.rewrites, &t.shape)
 	if err == pgx.ErrNoRows {
 		return nil, fmt.Errorf("there is no table %q, or it is unlogged or a view", name)
 	} else if err != nil {
@@ -115,7 +115,7 @@ func describeTable(ctx context.Context, conn *pgx.Conn, name string) (*table, er
 		return nil, err
 	}
 
-	rows, _ = conn.Query(ctx, `SELECT conname::text, `+rootOf("confrelid")+`,
+	rows, _ = conn.Query(ctx, `SELECT conname::text, `+nameOf(rootOf("confrelid"))+`,
 			ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = conrelid AND attnum = k) FROM unnest(conkey) AS k),
 			ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = confrelid AND attnum = k) FROM unnest(confkey) AS k)
 		FROM pg_constraint con WHERE conrelid = $1 AND contype = 'f'

@@ -30,8 +30,8 @@ type Unique struct {
 // Rows are what [Hold.Insert] adds to a table on a commit, such as bookings or an outbox's messages.
 // Nobody sees one sooner.
 //
-// A commit must not fail, so the store checks the row before it votes. If the table has constraints or
-// triggers, it does so by inserting the row and rolling that back. It also keeps other parts from holding a
+// A commit must not fail, so before it votes the store inserts the row and rolls that back.
+// It also keeps other parts from holding a
 // row with the same values in a unique index of plain columns. It cannot do so for a partial index, an index of
 // expressions or an exclusion constraint, so [Open] refuses a table that has one. Nor can it stop the application from
 // inserting that key itself in the meantime, so use a [Unique] if that can happen.

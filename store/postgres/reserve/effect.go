@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
@@ -38,7 +39,8 @@ type effect struct {
 
 	References []reference // what may lead to a row that another part has claimed
 	Parents    []parent    // and to one that another part of the batch is only trying
-	Claims     []*effect   // all that a foreign key which is added later could lead to
+	Adders     []*effect   // all that a foreign key could lead to
+	loose      []string    // the foreign keys for which the arguments do not show what a row refers to
 
 	Custom    *Custom
 	signature uint32 // of a custom effect; it is saved after the arguments of each use
@@ -48,9 +50,7 @@ type effect struct {
 
 func (e *effect) Table() string  { return e.table.sql }
 func (e *effect) Rows() string   { return e.table.only }
-func (e *effect) Guarded() bool  { return e.table.guarded }
 func (e *effect) Rewrites() bool { return e.table.rewrites }
-func (e *effect) Keeps() bool    { return e.table.keeps }
 
 // Sensitive reports whether the session's settings could change what a use means.
 func (e *effect) Sensitive() bool {
@@ -65,28 +65,55 @@ func (e *effect) Scope() string {
 	return e.table.root
 }
 
+func (e *effect) regclass() string { return literal(e.table.sql) + "::regclass" }
+
+// Root is an expression for the table, or for the one that it is a partition of.
+func (e *effect) Root() string { return rootOf(e.regclass()) }
+
 // Reshaped is a condition that holds if the table has gained an index or a trigger that the effect does not allow for.
 func (e *effect) Reshaped() string {
-	return fmt.Sprintf("NOT %s <@ %s", shapeOf(literal(e.table.sql)+"::regclass"), literals(e.table.shape))
+	return fmt.Sprintf("NOT %s <@ %s", shapeOf(e.regclass()), literals(e.table.shape))
 }
 
-// ForeignKeys are the names of those that the effect allows for.
-func (e *effect) ForeignKeys() (names []string) {
-	for _, key := range e.table.foreign {
-		names = append(names, key.Name)
-	}
-	return names
-}
-
-// Undeclared returns what [undeclaredClaim] does for each table in which the effect relies on a row.
-func (e *effect) Undeclared() (names []string) {
+// MayResist is a condition that holds if a trigger, a rule, a policy or the role's privileges could keep a take or a claim from being undone.
+func (e *effect) MayResist() string {
+	events, privilege := onInsertOrDelete, "DELETE"
 	if e.Kind == "take" {
-		return []string{undeclaredClaim("claim " + e.table.name), undeclaredClaim("claim " + e.table.root)}
+		events, privilege = onUpdate, "UPDATE"
 	}
+	return fmt.Sprintf(`NOT has_table_privilege(%[1]s, '%[2]s') OR EXISTS (SELECT FROM %[3]s AS tree JOIN pg_class c ON c.oid = tree.relid
+		WHERE relhasrules OR relrowsecurity OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal AND tgtype & %[4]d <> 0))`,
+		e.regclass(), privilege, treeOf(e.regclass()), events)
+}
+
+// foreignKeys returns a FROM and a WHERE for the table's foreign keys as they are now, each as con.
+func (e *effect) foreignKeys() string {
+	return "FROM " + treeOf(e.Root()) + " AS own JOIN pg_constraint con ON con.conrelid = own.relid WHERE con.contype = 'f' AND con.conparentid = 0"
+}
+
+// LooseKeys returns the same for those that References and Parents may not cover. More conditions can follow.
+func (e *effect) LooseKeys() string {
+	var covered []string
 	for _, key := range e.table.foreign {
-		names = append(names, undeclaredClaim("claim "+key.Table))
+		if !slices.Contains(e.loose, key.Name) {
+			covered = append(covered, key.Name)
+		}
 	}
-	return names
+	var roots []string
+	for _, adder := range e.Adders {
+		roots = append(roots, adder.Root())
+	}
+	return fmt.Sprintf("%s AND CASE WHEN %s IN (%s) THEN con.conname <> ALL (%s) OR %s END",
+		e.foreignKeys(), rootOf("con.confrelid"), strings.Join(roots, ", "), literals(covered), e.Reshaped())
+}
+
+// Undeclared is a query for what [undeclaredClaim] gives for each table in which the effect relies on a row, and for each of its partitions.
+func (e *effect) Undeclared() string {
+	roots := "SELECT " + e.Root()
+	if e.Kind != "take" {
+		roots = "SELECT " + rootOf("con.confrelid") + " " + e.foreignKeys()
+	}
+	return fmt.Sprintf("SELECT 'undeclared claim ' || split_part(%s, '(', 1) FROM (%s) AS roots (root), LATERAL %s AS tree", nameOf("tree.relid"), roots, treeOf("roots.root"))
 }
 
 // undeclaredClaim tells a batch that a part holds rows of a table by a declaration which only another release has, so
@@ -246,6 +273,9 @@ func (c *Custom) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 			fmt.Fprintf(signature, "%s %q\n", step.name, strings.Fields(step.sql))
 		}
 	}
+	if err := c.checkPrivileges(ctx, conn, oids); err != nil {
+		return nil, err
+	}
 	params := make([]column, len(oids))
 	for i, oid := range oids {
 		p := &params[i]
@@ -265,6 +295,25 @@ func (c *Custom) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	e := &effect{Kind: "custom", Name: "custom " + c.Name, Custom: &custom, signature: signature.Sum32()}
 	e.setParams(params, 0)
 	return e, nil
+}
+
+// checkPrivileges makes sure that the role may run the outcomes' statements. The server checks that when it explains one, and not when it prepares it.
+func (c *Custom) checkPrivileges(ctx context.Context, conn *pgx.Conn, oids []uint32) error {
+	const insufficientPrivilege = "42501"
+	for _, sql := range []string{c.Confirm, c.Cancel} {
+		if _, err := conn.Exec(ctx, "SAVEPOINT explaining"); err != nil {
+			return err
+		}
+		// Other errors mean nothing: a CALL cannot be explained, and the arguments are null.
+		err := conn.PgConn().ExecParams(ctx, "EXPLAIN (COSTS OFF) "+sql, make([][]byte, len(oids)), oids, nil, nil).Read().Err
+		if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == insufficientPrivilege {
+			return fmt.Errorf("the role could not finish a part that uses %q: %w", c.Name, err)
+		}
+		if _, err := conn.Exec(ctx, "ROLLBACK TO explaining; RELEASE explaining"); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkUse makes sure that a saved use of a custom effect means to this replica what it meant to the one that reserved it.

@@ -5,9 +5,10 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 	normalize                  puts the arguments in their normal form, and adds the session's settings to the part
 	reserve, confirm, cancel   make the change for all the parts, or raise an error
 	references                 after a row is taken from, inserted or tried, raises an error if that rests on a row which another part holds
+	resist                     notes if something could make its cancel fail, so that the abort is tried
 	doubt                      notes if the locks may not keep apart all rows that collide
 	trial                      makes the change that a commit would, to be undone
-	beside                     inserts the rows of every held part, to be undone
+	beside                     commits the rows of every held part, to be undone
 	explain                    after a failed reserve, adds to reasons the parts that could not succeed even alone
 */}}
 
@@ -53,7 +54,18 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 {{define "take cancel"}}
 	UPDATE {{.Rows}} t SET {{.Column}} = t.{{.Column}} + w.amount
 	FROM (SELECT {{template "key" .}}, {{template "amount" .}} FROM {{template "uses" .}} GROUP BY {{template "positions" .}}) AS w WHERE {{template "matches" .}};
+	-- Nothing need be given back to a row that the application has deleted since the vote.
+	GET DIAGNOSTICS changed = ROW_COUNT;
+	IF changed < (SELECT count(*) FROM (SELECT DISTINCT {{template "key" .}} FROM {{template "uses" .}}) AS w) THEN
+		IF step = 'reserve' OR changed < (SELECT count(*) FROM (SELECT DISTINCT {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}}) THEN
+			RAISE data_exception USING MESSAGE = 'a trigger or a policy of ' || {{literal .Label}} || ' keeps an abort from giving back what was taken';
+		END IF;
+	END IF;
 {{end}}
+
+{{define "resist"}}{{if eq .Kind "take" "claim"}}
+	may_resist := may_resist OR {{.MayResist}};
+{{end}}{{end}}
 
 {{define "take explain"}}
 	WITH w AS (SELECT {{template "key" .}}, uses.part, {{template "amount" .}}, {{template "minimum" .}} FROM {{template "uses" .}} GROUP BY {{template "positions" .}}, uses.part),
@@ -70,20 +82,13 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 {{/* Counts the rows that have the keys of the uses. */}}
 {{define "claimed"}}(SELECT count(*) FROM (SELECT {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}}){{end}}
 
-{{/* An outcome finds the row by the key that was given. So that must lead to this row, and a delete must remove it. */}}
+{{/* An outcome finds the row by the key that was given, so that must lead to this row. */}}
 {{define "claim reserve"}}
 	changed := {{template "claimed" .}};
-	INSERT INTO {{.Table}} ({{template "columns" .}}{{with .Column}}, {{.}}{{end}}) SELECT {{template "values" .}}{{if .Column}}, false{{end}} FROM {{template "uses" .}};
+	{{- template "add rows" .}}
 	IF {{template "claimed" .}} - changed <> (SELECT count(*) FROM {{template "uses" .}}) THEN
 		RAISE data_exception USING MESSAGE = {{literal .Label}} || ' did not store the key as it was given, so no outcome could find the row';
 	END IF;
-	{{- if .Keeps}}
-	BEGIN
-		{{- template "claim cancel" .}}
-		RAISE SQLSTATE 'KW002'; -- undoes the delete
-	EXCEPTION WHEN SQLSTATE 'KW002' OR foreign_key_violation THEN -- a trigger's row may refer to it
-	END;
-	{{- end}}
 {{end}}
 
 {{define "claim trial"}}{{template "claim confirm" .}}{{end}}
@@ -93,6 +98,10 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 	IF EXISTS (SELECT FROM (SELECT {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}} WHERE t.{{.Column}} IS NOT TRUE) THEN
 		RAISE data_exception USING MESSAGE = 'a rule, a trigger or a policy of ' || {{literal .Label}} || ' keeps a claimed row from being confirmed';
 	END IF;
+{{end}}{{end}}
+
+{{define "claim beside"}}{{if .Column}}
+	UPDATE {{.Rows}} t SET {{.Column}} = true FROM (SELECT {{template "key" .}} FROM {{template "held uses" .}}) AS w WHERE {{template "matches" .}};
 {{end}}{{end}}
 
 {{define "claim cancel"}}
@@ -123,11 +132,9 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 	END LOOP;
 {{end}}{{end}}
 
-{{define "insert reserve"}}{{if not .Guarded}}{{template "check types" .}}{{end}}{{end}}
-
-{{define "doubt"}}{{if .Contested}}
+{{define "doubt"}}
 	doubtful := doubtful OR {{if .Doubtful}}true{{else}}{{.Reshaped}}{{end}};
-{{end}}{{end}}
+{{end}}
 
 {{/* Counts the rows that have the values which the uses have locked. */}}
 {{define "locked"}}0{{range .Locks}} + (SELECT count(*) FROM (SELECT DISTINCT {{range $i, $v := .}}{{if $i}}, {{end}}{{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" $}}) AS w
@@ -145,18 +152,16 @@ If a trigger changes a value that is locked, the lock is not on what the commit 
 		RAISE lock_not_available;
 	END IF;
 	{{- end}}
-	IF {{.Guarded}} OR doubtful THEN
-		{{- if .Rewrites}}
-		changed := {{template "locked" .}};
-		{{- end}}
-		{{- template "insert confirm" .}}
-		{{- if .Rewrites}}
-		doubtful := doubtful OR {{template "locked" .}} - changed <> 0{{range .Locks}}
-			+ (SELECT count(*) FROM {{template "uses" $}} WHERE {{range $i, $v := .}}{{if $i}} AND {{end}}{{.SQL}} IS NOT NULL{{end}}){{end}}
-			{{- range .Locks}} OR EXISTS (SELECT FROM {{template "uses" $}} WHERE {{range $i, $v := .}}{{if $i}} OR {{end}}{{.SQL}} IS NULL{{end}}){{end}};
-		{{- end}}
-		{{- template "references" .}}
-	END IF;
+	{{- if .Rewrites}}
+	changed := {{template "locked" .}};
+	{{- end}}
+	{{- template "add rows" .}}
+	{{- if .Rewrites}}
+	doubtful := doubtful OR {{template "locked" .}} - changed <> 0{{range .Locks}}
+		+ (SELECT count(*) FROM {{template "uses" $}} WHERE {{range $i, $v := .}}{{if $i}} AND {{end}}{{.SQL}} IS NOT NULL{{end}}){{end}}
+		{{- range .Locks}} OR EXISTS (SELECT FROM {{template "uses" $}} WHERE {{range $i, $v := .}}{{if $i}} OR {{end}}{{.SQL}} IS NULL{{end}}){{end}};
+	{{- end}}
+	{{- template "references" .}}
 {{end}}
 
 {{define "insert beside"}}
@@ -164,8 +169,46 @@ If a trigger changes a value that is locked, the lock is not on what the commit 
 {{end}}
 
 {{define "insert confirm"}}
-	INSERT INTO {{.Table}} ({{template "columns" .}}) SELECT {{template "values" .}} FROM {{template "uses" .}};
+	{{template "insert" .}};
 {{end}}
+
+{{define "insert" -}}
+INSERT INTO {{.Table}} AS t ({{template "columns" .}}{{with .Column}}, {{.}}{{end}}) SELECT {{template "values" .}}{{if .Column}}, false{{end}} FROM {{template "uses" .}}
+{{- end}}
+
+{{/*
+Inserts rows before the vote. The arguments do not show what a row refers to if a default or a trigger sets the column, or if the
+foreign key is newer than Open. Then each part goes alone, and its rows are compared, as they were stored, with those that others have claimed.
+*/}}
+{{define "add rows"}}
+	{{- if not .Adders}}
+	{{template "insert" .}};
+	{{- else}}
+	IF NOT EXISTS (SELECT {{.LooseKeys}}) THEN
+		{{template "insert" .}};
+	ELSIF cardinality(parts) > 1 THEN
+		RAISE lock_not_available;
+	ELSE
+		added := '{}';
+		FOR one IN {{template "insert" .}} RETURNING (t.*)::text AS line LOOP
+			added := added || one.line;
+		END LOOP;
+		{{- range .Adders}}{{if eq .Kind "claim"}}
+		FOR one IN SELECT (SELECT string_agg(format('ours.%I = theirs.%I', f.attname, t.attname), ' AND ') FROM unnest(con.conkey, con.confkey) AS k (f, t)
+				JOIN pg_attribute f ON f.attrelid = con.conrelid AND f.attnum = k.f JOIN pg_attribute t ON t.attrelid = con.confrelid AND t.attnum = k.t) AS equal
+			{{$.LooseKeys}} AND coalesce(pg_partition_root(con.confrelid), con.confrelid) = {{.Root}}
+		LOOP
+			EXECUTE format('SELECT EXISTS (SELECT FROM unnest($1::%s[]) AS ours JOIN unnest($2::%s[]) AS theirs ON %s)', {{literal $.Table}}, {{literal .Table}}, one.equal)
+			INTO ok USING added, ARRAY(WITH w AS MATERIALIZED (SELECT {{template "key" .}} FROM {{template "held uses" .}} WHERE uses.part <> parts[1])
+				SELECT (t.*)::text FROM w JOIN {{.Rows}} t ON {{template "matches" .}});
+			IF ok THEN
+				RAISE lock_not_available USING MESSAGE = {{literal $.Label}} || ' needs a row of ' || {{literal .Label}} || ' that is held by another just now';
+			END IF;
+		END LOOP;
+		{{- end}}{{end}}
+	END IF;
+	{{- end}}
+{{- end}}
 
 {{define "custom reserve"}}{{template "check types" .}}{{template "run" .Run .Custom.Reserve .Custom.Declined}}{{end}}
 {{define "custom confirm"}}{{template "run" .Run .Custom.Confirm ""}}{{end}}
@@ -224,31 +267,14 @@ equal. Two different values could share one, which would only cost a retry. A ke
 		FROM {{template "lock keys" .}} WHERE EXISTS (SELECT FROM keelwright_locks l WHERE l.key = w.key OFFSET 0)) AS r;
 {{end}}{{end}}
 
-{{/*
-The statement has locked the rows that it relies on, so none of them can be cancelled between it and this check.
-A foreign key that was added after Open has no statement of its own, so its columns are compared as JSON.
-*/}}
-{{define "references"}}{{with .Undeclared}}
-	IF names && {{literals .}} THEN
-		RAISE lock_not_available USING MESSAGE = {{literal $.Label}} || ' may need a row that a replica with other declarations has claimed just now';
-	END IF;
-{{end}}{{range .Claims}}
-	FOR one IN SELECT con.conkey, con.confkey, con.conrelid, con.confrelid FROM pg_constraint con
-		WHERE con.conrelid = {{literal $.Table}}::regclass AND con.contype = 'f' AND con.conname <> ALL ({{literals $.ForeignKeys}})
-		AND con.confrelid = {{literal .Table}}::regclass
-	LOOP
-		IF EXISTS (WITH w AS MATERIALIZED (SELECT uses.part, {{template "key" .}} FROM {{template "held uses" .}}),
-			pairs AS MATERIALIZED (SELECT f.attname::text AS ours, t.attname::text AS theirs FROM unnest(one.conkey, one.confkey) AS k (f, t)
-				JOIN pg_attribute f ON f.attrelid = one.conrelid AND f.attnum = k.f JOIN pg_attribute t ON t.attrelid = one.confrelid AND t.attnum = k.t),
-			theirs AS MATERIALIZED (SELECT w.part, (SELECT jsonb_object_agg(pairs.ours, to_jsonb(t.*) -> pairs.theirs) FROM pairs) AS fields
-				FROM w JOIN {{.Rows}} t ON {{template "matches" .}}),
-			ours AS MATERIALIZED (SELECT uses.part, (SELECT to_jsonb(v.*) FROM (SELECT {{range $i, $v := $.Values}}{{if $i}}, {{end}}{{.Stored}} AS {{.Column}}{{end}}) AS v) AS fields
-				FROM {{template "uses" $}})
-			SELECT FROM theirs JOIN ours ON ours.part <> theirs.part AND ours.fields @> theirs.fields) THEN
-			RAISE lock_not_available USING MESSAGE = {{literal $.Label}} || ' needs a row of ' || {{literal .Label}} || ' that is held by another just now';
+{{/* The statement has locked the rows that it relies on, so none of them can be cancelled between it and this check. */}}
+{{define "references"}}
+	IF EXISTS (SELECT FROM unnest(names) AS n WHERE n LIKE 'undeclared %') THEN
+		IF names && ARRAY({{.Undeclared}}) THEN
+			RAISE lock_not_available USING MESSAGE = {{literal $.Label}} || ' may need a row that a replica with other declarations has claimed just now';
 		END IF;
-	END LOOP;
-{{end}}{{range .References}}
+	END IF;
+{{range .References}}
 	IF EXISTS (WITH w AS MATERIALIZED (SELECT uses.part, {{template "key" .Claim}} FROM {{template "held uses" .Claim}}),
 		ours AS MATERIALIZED (SELECT uses.part{{range $i, $v := .Values}}, {{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" $}})
 		SELECT FROM w JOIN {{.Claim.Rows}} t ON {{template "matches" .Claim}}

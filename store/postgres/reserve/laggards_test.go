@@ -101,9 +101,9 @@ func TestAbortsAreAppliedThoughAForeignKeyHasNoIndex(t *testing.T) {
 func TestAnAbortIsAppliedThoughItTakesOverASecond(t *testing.T) {
 	t.Parallel()
 	h := newHarbor(t)
+	h.ok(h.prepare(1, order{Vessel: "aurora", Slots: 1, Port: "oslo", Day: "2030-01-02"}))
 	h.Do(`CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(1.2); RETURN OLD; END $$`,
 		`CREATE TRIGGER slow BEFORE DELETE ON berths FOR EACH ROW EXECUTE FUNCTION dawdle()`)
-	h.ok(h.prepare(1, order{Vessel: "aurora", Slots: 1, Port: "oslo", Day: "2030-01-02"}))
 	var err error
 	if !within(10*time.Second, func() bool { err = h.abort(1); return err == nil }) {
 		t.Errorf("after 10 s the part is still held: %v", err)

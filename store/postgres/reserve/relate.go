@@ -48,8 +48,8 @@ func (e *effect) relateTo(adder *effect) {
 		e.Contested = true
 		e.Doubtful = e.Doubtful || e.Kind == "claim" && e.table.rewrites || !slices.EqualFunc(e.Locks, adder.Locks, sameColumns)
 	}
-	if adder.Kind == "claim" {
-		e.Claims = append(e.Claims, adder)
+	if adder.Kind == "claim" || e.Kind == "insert" {
+		e.Adders = append(e.Adders, adder)
 	}
 	for _, key := range e.table.foreign {
 		if key.Table != adder.table.root {
@@ -66,12 +66,25 @@ func (e *effect) relateTo(adder *effect) {
 				p.From, p.To = append(p.From, from), append(p.To, to)
 			}
 		}
-		if adder.Kind == "claim" && len(r.Values) > 0 {
+		switch {
+		case adder.Kind == "insert" && e.Kind == "claim": // rows are claimed before any is tried
+		case e.table.rewrites:
+			e.loose = append(e.loose, key.Name)
+		case slices.ContainsFunc(key.From, e.leavesNull):
+		case adder.Kind == "claim" && len(r.Values) > 0:
 			e.References = append(e.References, r)
-		} else if e.Kind == "insert" && len(p.From) > 0 {
+		case adder.Kind == "insert" && len(p.From) > 0 && !adder.table.rewrites:
 			e.Parents = append(e.Parents, p)
+		default:
+			e.loose = append(e.loose, key.Name)
 		}
 	}
+}
+
+// leavesNull reports whether a column gets neither a value nor a default.
+func (e *effect) leavesNull(name string) bool {
+	_, given := e.valueOf(name)
+	return !given && slices.ContainsFunc(e.table.columns, func(c column) bool { return c.name == name && !c.filled })
 }
 
 func sameColumns(a, b []value) bool {

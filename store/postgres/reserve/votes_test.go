@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
 
@@ -432,6 +433,178 @@ func TestAForeignKeyThatIsAddedWhileTheStoreRunsDoesNotLeadToAHeldRow(t *testing
 			h.want(h.send(2, "2 1"), conflict, "held by another")
 			h.ok(h.commit(1), h.send(2, "2 1"), h.commit(2), h.commit(3))
 			h.wantNumber(`SELECT count(*) FROM `+table, 2)
+		})
+	}
+}
+
+// actAsClerk has the stores that are opened later use a role with the usual privileges, but for one.
+func (h *harbor) actAsClerk(lacking string, declared ...reserve.Option) {
+	h.ok(reserve.Migrate(h.t.Context(), h.DSN, declared...))
+	var schema string
+	h.ok(h.QueryRow(`SELECT current_schema()`).Scan(&schema))
+	h.Do(fmt.Sprintf(`CREATE ROLE clerk_%[1]s LOGIN; GRANT USAGE ON SCHEMA %[1]s TO clerk_%[1]s;
+		GRANT ALL ON ALL TABLES IN SCHEMA %[1]s TO clerk_%[1]s; REVOKE %[2]s FROM clerk_%[1]s`, schema, lacking))
+	h.DSN += "&user=clerk_" + schema
+}
+
+// The table has no index, constraint or trigger.
+func TestARowOfAPlainTableIsTriedToo(t *testing.T) {
+	notes := &reserve.Rows{Table: "notes", Columns: []string{"body"}}
+	for why, c := range map[string]struct{ lacking, change string }{
+		"permission denied": {lacking: "INSERT ON notes"},
+		"not-null":          {change: `ALTER TABLE notes ADD author text NOT NULL`},
+		"app.author":        {change: `ALTER TABLE notes ADD author text; ALTER TABLE notes ALTER author SET DEFAULT current_setting('app.author')`},
+	} {
+		t.Run(why, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(`CREATE TABLE notes (body text)`)
+			h.actAsClerk(cmp.Or(c.lacking, "DELETE ON notes"), notes)
+			h.serve(func(hold *reserve.Hold, body string) { hold.Insert(notes, body) }, notes)
+			h.Do(c.change + ";")
+			h.want(h.send(1, "fragile"), errFailed, why)
+		})
+	}
+}
+
+func TestOpenRefusesACustomThatItsRoleCouldNotFinish(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE notes (body text)`)
+	note := &reserve.Custom{Name: "note", Reserve: `INSERT INTO notes VALUES ($1)`, Cancel: `DELETE FROM notes WHERE body = $1`}
+	h.actAsClerk("DELETE ON notes", note)
+	_, err := reserve.Open(t.Context(), h.DSN, book, note)
+	h.want(err, errFailed, "permission denied")
+}
+
+func TestAPartThatCouldNotAbortGetsNoVote(t *testing.T) {
+	const calls = `CREATE TABLE calls (port text, day date, FOREIGN KEY (port, day) REFERENCES berths %s); GRANT ALL ON calls TO PUBLIC;`
+	trigger := func(when, body string) string {
+		return `CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + body + `; END $$; CREATE TRIGGER f ` + when + ` EXECUTE FUNCTION f()`
+	}
+	addCall := trigger("AFTER INSERT ON berths FOR EACH ROW", `INSERT INTO calls VALUES (NEW.port, NEW.day); RETURN NULL`)
+	const growing = "BEFORE UPDATE ON vessels FOR EACH ROW WHEN (NEW.free > OLD.free)"
+	for name, c := range map[string]struct{ lacking, change, why string }{
+		"control: a trigger's row goes with the claim": {change: fmt.Sprintf(calls, "ON DELETE CASCADE") + addCall},
+		"a trigger's row refers to the claim":          {change: fmt.Sprintf(calls, "") + addCall, why: "foreign key"},
+		"the role may not delete":                      {lacking: "DELETE ON berths", why: "permission denied"},
+		"a trigger forbids deletes":                    {change: trigger("AFTER DELETE ON berths", `RAISE 'rows are for ever'`), why: "for ever"},
+		"a trigger forbids giving back":                {change: trigger(growing, `RAISE 'stock only falls'`), why: "only falls"},
+		"a trigger swallows what is given back":        {change: trigger(growing, `RETURN NULL`), why: "giving back"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarbor(t)
+			h.actAsClerk(cmp.Or(c.lacking, "DELETE ON vessels"), slots, berths, bookings, charge)
+			h.store = h.replica()
+			h.Do(c.change + ";")
+			vote := h.prepare(1, order{Vessel: "aurora", Slots: 1, Port: "oslo", Day: "2030-01-02", Account: "acme"})
+			if c.why == "" {
+				h.ok(vote, h.abort(1))
+			} else if vote == nil || !strings.Contains(vote.Error(), c.why) {
+				t.Errorf("the vote was %v, and an abort gives %v", vote, h.abort(1))
+			}
+			h.wantNumber(freeOnAurora, 10)
+			h.wantNumber(`SELECT (SELECT count(*) FROM berths) + (SELECT pending FROM accounts)`, 0)
+		})
+	}
+}
+
+// In each case the second part's row refers to the first's, though its arguments do not show that.
+func TestNoRowRestsOnAnotherPartsHoweverItRefersToIt(t *testing.T) {
+	const plain, key = `CREATE TABLE voyages (code text PRIMARY KEY);`, `ALTER TABLE boxes ADD FOREIGN KEY (code) REFERENCES voyages;`
+	const boxes = `CREATE TABLE boxes (n int PRIMARY KEY, code text DEFAULT 'V1');`
+	for name, c := range map[string]struct {
+		before, after string // Open
+		claimed       string
+		code          any
+	}{
+		"by a default":               {before: plain + boxes + key},
+		"by a trigger":               {before: plain + boxes + key + upperCase, code: "v1"},
+		"by a trigger that is newer": {before: plain + boxes + key, after: upperCase, code: "v1"},
+		"by a key that is newer":     {before: plain + boxes, after: key, code: "V1"},
+		"by one that ignores case":   {after: key, code: "v1", before: `CREATE COLLATION anycase (provider = icu, locale = 'und-u-ks-level2', deterministic = false);` + strings.ReplaceAll(plain+boxes, "text", "text COLLATE anycase")},
+		"by one to a partition's whole": {after: key, code: "V1", claimed: "others",
+			before: `CREATE TABLE voyages (code text PRIMARY KEY) PARTITION BY LIST (code); CREATE TABLE others PARTITION OF voyages DEFAULT;` + boxes},
+	} {
+		for _, kinds := range []string{"claim claim", "claim insert", "insert insert"} {
+			t.Run(name+", "+kinds, func(t *testing.T) {
+				h := emptyHarbor(t)
+				h.Do(c.before)
+				columns, values := []string{"n", "code"}, []any{1, c.code}
+				if c.code == nil {
+					columns, values = columns[:1], values[:1]
+				}
+				table := cmp.Or(c.claimed, "voyages")
+				claimVoyage, insertVoyage := &reserve.Unique{Table: table, Key: []string{"code"}}, &reserve.Rows{Table: table, Columns: []string{"code"}}
+				claimBox, insertBox := &reserve.Unique{Table: "boxes", Key: columns[:1], Columns: columns[1:]}, &reserve.Rows{Table: "boxes", Columns: columns}
+				h.serve(func(hold *reserve.Hold, what string) {
+					switch what {
+					case "claim voyage":
+						hold.Claim(claimVoyage, "V1")
+					case "insert voyage":
+						hold.Insert(insertVoyage, "V1")
+					case "claim box":
+						hold.Claim(claimBox, values...)
+					default:
+						hold.Insert(insertBox, values...)
+					}
+				}, claimVoyage, insertVoyage, claimBox, insertBox)
+				h.Do(c.after + ";")
+				first, second, _ := strings.Cut(kinds, " ")
+				votes := h.together(func() error { return h.send(1, first+" voyage") }, func() error { return h.send(2, second+" box") })
+				if h.ok(votes[0]); votes[1] == nil {
+					t.Fatalf("the second part got a vote; the first's abort gives %v, and the second's commit %v", h.abort(1), h.commit(2))
+				}
+				h.ok(h.commit(1), h.send(2, second+" box"), h.commit(2))
+				h.wantNumber(`SELECT count(*) FROM boxes`, 1)
+			})
+		}
+	}
+}
+
+func TestAnotherReleasesClaimIsSeenThroughPartitionsAndNewerKeys(t *testing.T) {
+	voyages := &reserve.Unique{Table: "others", Key: []string{"id"}, Columns: []string{"free"}}
+	free := &reserve.Counter{Table: "voyages", Column: "free", Key: []string{"id"}}
+	cargo := &reserve.Rows{Table: "cargo", Columns: []string{"voyage"}}
+	for name, use := range map[string]func(*reserve.Hold, string){
+		"Take":   func(hold *reserve.Hold, _ string) { hold.Take(free, 4, 1) },
+		"Insert": func(hold *reserve.Hold, _ string) { hold.Insert(cargo, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(`CREATE TABLE voyages (id int PRIMARY KEY, free int) PARTITION BY LIST (id)`, `CREATE TABLE others PARTITION OF voyages DEFAULT`, `CREATE TABLE cargo (voyage int)`)
+			h.serve(use, free, cargo)
+			older := h.store
+			h.Do(`ALTER TABLE cargo ADD FOREIGN KEY (voyage) REFERENCES voyages`)
+			h.serve(func(hold *reserve.Hold, _ string) { hold.Claim(voyages, 1, 10) }, voyages)
+			h.ok(h.send(1, ""))
+			h.store = older
+			h.want(h.send(2, ""), conflict, "has claimed")
+		})
+	}
+}
+
+func TestTwoHeldClaimsCanBothBeConfirmedUnderANewerIndex(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`CREATE UNIQUE INDEX one_each ON berths (vessel) WHERE confirmed`)
+	berth := func(vessel, port string) order { return order{Vessel: vessel, Port: port, Day: "2030-01-02"} }
+	h.ok(h.prepare(1, berth("aurora", "oslo")))
+	h.want(h.prepare(2, berth("aurora", "bergen")), conflict, "held by another")
+	h.ok(h.prepare(3, berth("borealis", "bergen")), h.commit(1), h.commit(3))
+}
+
+// Nothing of an Insert is in its table while the part is held, so the server cannot keep the application from doing these.
+func TestACommitIsAppliedWhateverTheApplicationHasDoneSinceTheVote(t *testing.T) {
+	for name, statement := range map[string]string{
+		"inserted the key":   `INSERT INTO bookings VALUES ('ref1', 'borealis', 1)`,
+		"deleted the parent": `DELETE FROM vessels WHERE name = 'aurora'`,
+		"added a constraint": `ALTER TABLE bookings ADD CHECK (slots > 1)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Fails(t, "sql-52")
+			h := newHarbor(t)
+			h.ok(h.prepare(1, aurora(1)))
+			_, _ = h.Exec(statement) // it would be right to refuse it
+			h.ok(h.commit(1))
 		})
 	}
 }
