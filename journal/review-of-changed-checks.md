@@ -367,7 +367,7 @@ The middle column says how somebody other than the author checked the change. Te
 | change | checked | verdict |
 | --- | --- | --- |
 | 9f646c7: `TestUpgrade` starts from HEAD | read, run | **Looser.** The formats changed, so it shows only a rolling restart. `TestAnIncompatibleBuildIsRefused` covers df0bf7a. It should be pinned to a commit again. |
-| a71aa36: Java's conformance application takes connections from the scope | read | **Looser,** and not restored. The suite and the audit skip `JoiningDataSource`, so nothing tests it under faults. |
+| a71aa36: Java's conformance application takes connections from the scope | read | **Looser,** since the suite and the audit skipped `JoiningDataSource`. It has been restored: the application now wraps a pool of its own. |
 | 9f646c7, 43d53de: the simulator excuses P4 while a service contradicts a bare majority | 9f646c7 read and run, 43d53de read | **Looser** than at df0bf7a: this is core-14. The first form was too wide, and 43d53de only tightens it. It still does not check that the wait is as narrow as the protocol makes it. |
 | 82dc6d0: the model's liveness has the same excuse, and some of its planted faults need more to show | **nobody** | **Looser** in the same way. |
 | 9f646c7: three transcripts now wait for the third acceptor | read | **Looser** in time, for core-14. They end with the same outcomes. |

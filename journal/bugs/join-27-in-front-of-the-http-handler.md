@@ -4,7 +4,7 @@
 
 **Cause.** The statement had committed before any of Keelwright's code saw the request, and the context says nothing of a ticket.
 
-**Fix.** `kwhttp.Handler` is gone. `kwhttp.Install` takes the `http.Server`, and puts itself in front of whatever handler that has when it starts, from `BaseContext` and `ConnContext`. So all middleware runs in the transaction. This replaces the search for open transactions of [join-16](join-16-http-middleware-outside.md) and [join-24](join-24-a-timeout-hid-the-transaction.md). Package `h2c` would serve requests behind its back, so no handler is offered a connection for that.
+**Fix.** `kwhttp.Handler` is gone. `kwhttp.Install` takes the `http.Server`, and puts itself in front of whatever handler that has when it starts, from `BaseContext` and `ConnContext`. So all middleware runs in the transaction. This replaces the search for open transactions of [join-16](join-16-http-middleware-outside.md) and [join-24](join-24-a-timeout-hid-the-transaction.md). Package `h2c` would serve requests behind its back, so no handler is offered a connection for that. For the other languages, see [join-29](join-29-in-front-of-the-libraries-middleware.md).
 
 **Tests.** `TestAStatementOfAnHTTPServicesOwnMiddlewareAbortsWithTheTransaction`, `TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction` and `TestNoRequestGoesRoundKeelwrightInHTTP2` (`verify/e2e/middleware`).
 

@@ -8,4 +8,4 @@
 
 **Tests.** "a try does not commit if a reply… is cut on a connection that was to close" (TypeScript), and "a joined reply says how long it is" (all three).
 
-**Cost.** Behind a proxy that both drops the length, as by compressing, and closes the connection, a TypeScript caller's tries abort.
+**Cost.** Few whole replies are refused now: see [join-28](join-28-cut-reply-in-http-1-0.md).

@@ -8,4 +8,4 @@
 
 **Tests.** `aTryThatGaveUpOnAnAsynchronousCallDoesNotCommit` (Java).
 
-**Cost.** None. A caller that only stops waiting, with `get(timeout)` or on a dependent stage, has not given the call up, and it still counts.
+**Cost.** A timeout in `get`, or on a dependent stage, gives the call up too (`aTryThatStoppedWaitingForACallDoesNotCommit`), so a caller cannot poll with `get`. A future that only watches the call, as that of `allOf` does, cannot reach it. The call then still delivers its reply, and counts.

@@ -4,6 +4,6 @@
 
 **Cause.** Python's middleware gave an empty reply no length, and some servers close every connection. `kwhttp` gave none when the handler, and not the request, asked to close.
 
-**Fix.** Both now give one. `kwhttp` cannot see that its server has turned keep-alives off: a handler there must set `Content-Length` on a reply of over 2 KB to a TypeScript caller, or the try aborts.
+**Fix.** Both now give one. `kwhttp` cannot see that its server has turned keep-alives off, and there the caller relies on the length of [join-28](join-28-cut-reply-in-http-1-0.md).
 
 **Tests.** `test_a_joined_reply_says_how_long_it_is` (Python) and `TestAJoinedReplyThatClosesItsConnectionSaysHowLongItIs` (`verify/e2e/middleware`).

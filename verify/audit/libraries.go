@@ -105,7 +105,7 @@ func (r *rig) launchApp(service string) *process {
 	}
 	language, variant, _ := strings.Cut(service, "-")
 	cmd := exec.Command(filepath.Join(dir, language, "conformance-app"), "./"+socketOf(service), fmt.Sprint(r.Ports[service]))
-	p := r.spawn(service+appSuffix, false, cmd, "INTERFACE="+variant)
+	p := r.spawn(service+appSuffix, false, cmd, "INTERFACE="+variant, "KEELWRIGHT_TEST_DATABASE="+postgreSQL.source(home(r.dir, service)))
 	go func() {
 		for ; !p.exited(); time.Sleep(50 * time.Millisecond) {
 			since := now()

@@ -14,9 +14,10 @@ import time
 import unittest
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any
+from unittest import mock
 from wsgiref.simple_server import WSGIRequestHandler, make_server
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 
@@ -104,9 +105,11 @@ class Library(unittest.TestCase):
         self.kw.run(lambda _: code(), read_your_writes=True)
         self.assertEqual(notes(), want)
 
-    def serve_wsgi(self, app: WSGIApplication) -> httpx.Client:
+    def serve_wsgi(self, app: WSGIApplication, bare: bool = False) -> httpx.Client:
         """Uses the standard library's server, which does not keep the path as it was sent."""
-        server = self.enterContext(make_server("127.0.0.1", 0, keelwright.wsgi.Middleware(app, self.billing), handler_class=Quiet))
+        if not bare:
+            app = keelwright.wsgi.Middleware(app, self.billing)
+        server = self.enterContext(make_server("127.0.0.1", 0, app, handler_class=Quiet))
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.shutdown)
         return self.enterContext(httpx.Client(base_url=f"http://127.0.0.1:{server.server_port}", transport=keelwright.httpx.Transport("billing")))
@@ -542,6 +545,99 @@ class Library(unittest.TestCase):
         pool = self.enterContext(psycopg_pool.ConnectionPool(URL, kwargs={"autocommit": True}, configure=configure))
         self.kw.run(note, read_your_writes=True)
         self.assertEqual(notes(), ["front", "late", "north"])
+
+    def test_a_made_up_setting_is_obeyed_or_refused_however_a_pool_makes_it(self) -> None:
+        def saying(statement: Any) -> Any:
+            return lambda db: db.execute(statement)
+
+        class Regional(psycopg.Connection[Any]):
+            @classmethod
+            def connect(cls, *args: Any, **options: Any) -> Any:
+                north(db := super().connect(*args, **options))
+                return db
+
+        class ForEachBorrower(psycopg_pool.ConnectionPool):
+            def getconn(self, timeout: float | None = None) -> Any:
+                north(db := super().getconn(timeout))
+                return db
+
+        def note(_: object) -> None:
+            with connection(pool) as db:
+                db.execute("INSERT INTO notes VALUES (concat(current_setting('app.region', true)))")
+
+        north, ordinary = saying("SET app.region = 'north'"), psycopg_pool.ConnectionPool
+        with connect(URL) as db:
+            db.execute("CREATE FUNCTION choose(name text) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.' || name, 'north', false)$$")
+        self.addCleanup(lambda: connect(URL, autocommit=True).execute("DROP FUNCTION choose").connection.close())
+        cases: dict[str, tuple[Any, dict[str, Any], str]] = {
+            "as it connects": (ordinary, {"connection_class": Regional}, ""),
+            "by a computed name": (ordinary, {"configure": saying("SELECT\nset_config('app.' || 'region', 'north', false)")}, "whose name it computes"),
+            "by a routine": (ordinary, {"configure": saying("SELECT choose('region')")}, "whose name it computes"),
+            "in a subclass": (ForEachBorrower, {}, "its own getconn"),
+            "in a check": (ordinary, {}, "SET"),
+            "darwin": (ordinary, {"configure": north}, "only on Linux"),
+        }
+        for name, (kind, options, refusal) in cases.items():
+            with self.subTest(name), kind(URL, kwargs={"autocommit": True}, min_size=1, **options) as pool:
+                pool._check = north if name == "in a check" else None  # which psycopg_pool has had since 3.2
+                expected: Any = self.assertRaisesRegex(Exception, refusal) if refusal else nullcontext()
+                with mock.patch("sys.platform", name if name == "darwin" else sys.platform), expected:
+                    self.kw.run(note, read_your_writes=True)
+                self.assertEqual(notes(), ["north"])  # of the first case
+
+    def test_what_wsgi_middleware_in_front_writes_does_not_survive_an_abort(self) -> None:
+        def routes(_: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
+            start_response("200 OK", [])
+            return []
+
+        def front(environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+            with suppress(keelwright.UsageError):
+                write("before")
+            body = keelwright.wsgi.Middleware(routes, self.billing)(environ, start_response)
+            with suppress(keelwright.UsageError):
+                write("after")
+            with keelwright.outside():
+                write("log")
+            return body
+
+        def decline(_: object) -> None:
+            client.get("/")
+            raise Decline("no")
+
+        client = self.serve_wsgi(front, bare=True)
+        self.assertRaisesRegex(AbortedError, "applied: no$", self.kw.run, decline)
+        self.assertEqual(notes(), ["log"])
+        client.get("/")
+        self.assertEqual(notes(), ["after", "before", "log", "log"])
+
+    def abort_behind_asgi_middleware(self, act: Callable[[], Any]) -> None:
+        async def front(http: Any, receive: Any, send: Any) -> None:
+            with suppress(keelwright.UsageError):
+                await act()
+            await keelwright.asgi.Middleware(Response(), self.billing)(http, receive, send)
+
+        async def server(*request: Any) -> None:
+            await asyncio.create_task(front(*request), context=contextvars.Context())
+
+        async def call() -> None:
+            base = httpx.ASGITransport(app=server)
+            async with httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport("billing", base)) as client:
+                await client.get("http://billing/")
+            raise Decline("no")
+
+        self.assertRaisesRegex(AbortedError, "applied: no$", self.kw.run, lambda _: asyncio.run(call()))
+        self.assertEqual(notes(), [])
+
+    def test_what_asgi_middleware_in_front_writes_does_not_survive_an_abort(self) -> None:
+        async def count() -> None:
+            async with await connect_async(URL) as db:
+                await db.execute(INSERT, ["quota"])
+
+        self.abort_behind_asgi_middleware(count)
+
+    @unittest.expectedFailure  # known bug join-29
+    def test_what_middleware_in_front_writes_in_another_thread_does_not_survive_an_abort(self) -> None:
+        self.abort_behind_asgi_middleware(lambda: asyncio.to_thread(write, "quota"))
 
     def test_settings_for_each_caller_do_not_use_up_the_connections(self) -> None:
         before = len(os.listdir("/dev/fd"))

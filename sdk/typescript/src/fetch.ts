@@ -1,6 +1,6 @@
 import { CallError, describe } from "./errors.js";
-import { current, type Scope } from "./scope.js";
-import { receiptsHeader, refusalHeader } from "./wire.js";
+import { currentScope, type Scope } from "./scope.js";
+import { lengthHeader, receiptsHeader, refusalHeader } from "./wire.js";
 
 /**
  * Returns a `fetch` for one service. Inside a transaction its requests join that transaction, and it follows no
@@ -9,7 +9,7 @@ import { receiptsHeader, refusalHeader } from "./wire.js";
 export function joinedFetch(service: string, base: typeof fetch = (...args) => fetch(...args)): typeof fetch {
   if (typeof service !== "string" || !service) throw new TypeError("joinedFetch needs the name of the service that it calls");
   return async (input, init) => {
-    const scope = current.getStore();
+    const scope = currentScope();
     if (!scope) return base(input, init);
     scope.checkOpen();
     scope.busy++;
@@ -39,9 +39,7 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
       const sent = await base(url, { ...init, method: request.method, signal: request.signal, headers, body, redirect: "manual" });
       const content = Buffer.from(await sent.arrayBuffer());
       const receipts = sent.headers.get(receiptsHeader);
-      if (receipts && sent.body && mayBeCut(sent)) {
-        throw new Error("the reply closed its connection and gave no Content-Length, so fetch cannot tell whether all of it came");
-      }
+      if (receipts && sent.body && !isWhole(sent, content)) throw new Error("its reply may have been cut: have the proxy keep Content-Length");
       outcome = receipts ? { receipts } : { refusal: sent.headers.get(refusalHeader), detail: `${sent.status}: ${content.subarray(0, 512)}` };
       if (receipts) response = withoutReceipts(sent, content);
     } catch (error) {
@@ -52,15 +50,19 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
   }
 }
 
-/** On a connection that is to close, Node's fetch takes a cut for the end, even between chunks. */
-function mayBeCut({ url, headers }: Response): boolean {
-  const unframed = url.startsWith("http:") && !headers.has("transfer-encoding"); // over TLS it may be HTTP/2, which needs no chunks
-  return !headers.has("content-length") && (unframed || /close/i.test(headers.get("connection") ?? ""));
+function isWhole({ url, headers }: Response, content: Buffer): boolean {
+  const chunked = headers.has("transfer-encoding");
+  const closes = /close/i.test(headers.get("connection") ?? "");
+  if (headers.has("content-length") || (chunked && !closes)) return true;
+  if (!chunked && (closes || url.startsWith("http:"))) return false; // only its connection ended it
+  // Node's fetch takes a cut for the end even between chunks, if the connection was to close. Nor does it tell HTTP/2 from HTTP/1.0.
+  return headers.get(lengthHeader) === String(content.length);
 }
 
 function withoutReceipts(sent: Response, content: Buffer<ArrayBuffer>): Response {
   const headers = new Headers(sent.headers);
   headers.delete(receiptsHeader);
+  headers.delete(lengthHeader);
   const response = new Response(content.length > 0 ? content : null, { status: sent.status, statusText: sent.statusText, headers });
   return Object.defineProperty(response, "url", { value: sent.url });
 }

@@ -4,8 +4,8 @@ import { Exchange, opsOf, resultOf } from "./client.js";
 import type { Outcome, Payloads, RequestOptions, Result, Transaction, TransactionOptions } from "./client.js";
 import { Conflict, Decline, describe, KeelwrightError, UsageError } from "./errors.js";
 import { Link } from "./link.js";
-import { join, type Middleware } from "./middleware.js";
-import { inTransaction, outside, Scope } from "./scope.js";
+import { join, markRequests, type Middleware } from "./middleware.js";
+import { currentScope, outside, Scope } from "./scope.js";
 import { type Bytes, decode, encode, type Message, type Request, type Trace, traceOf } from "./wire.js";
 
 const reconnectPauseMs = 50;
@@ -112,6 +112,7 @@ export class Keelwright {
 
   /** Returns middleware for Express or node:http, by which a request that carries a transaction joins it. */
   middleware(): Middleware {
+    markRequests();
     return (request, response, next) => join(request, response, next, () => this.#link(requestWaitMs), (work) => this.#track(work));
   }
 
@@ -129,7 +130,7 @@ export class Keelwright {
   }
 
   async #transact(request: Request, options: TransactionOptions, code?: (tx: Transaction) => unknown): Promise<Message> {
-    if (inTransaction() && request.op !== "lookup" && request.op !== "await") {
+    if (request.op !== "lookup" && request.op !== "await" && currentScope()) {
       throw new UsageError({ message: `${request.op} cannot be part of another transaction: make a step or a joined call instead` });
     }
     const { key, readYourWrites, timeoutMs, trace, ...others } = options;

@@ -3,7 +3,7 @@ import { AsyncResource } from "node:async_hooks";
 import type pg from "pg";
 
 import { UsageError } from "./errors.js";
-import { current, outside, type Scope } from "./scope.js";
+import { currentScope, outside, type Scope } from "./scope.js";
 
 /** The methods by which pg hands a server's messages to a query object, such as a cursor or a stream. */
 const handlers = [
@@ -76,7 +76,7 @@ export function guard(client: pg.PoolClient): pg.PoolClient {
 }
 
 function checkCaller(lender: Scope | undefined): void {
-  const caller = current.getStore();
+  const caller = currentScope();
   if (!caller || caller === lender) return;
   throw caller.fail(new UsageError({
     message: "this database client was checked out before the Keelwright transaction, so its queries would not be part of it: take one from the pool inside the transaction",

@@ -1,3 +1,4 @@
+import { subscribe } from "node:diagnostics_channel";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
 
@@ -5,7 +6,7 @@ import { describe, report } from "./errors.js";
 import { watchHandlers } from "./express.js";
 import type { Link } from "./link.js";
 import { HeldResponse } from "./response.js";
-import { current, Scope } from "./scope.js";
+import { current, Scope, ticketed } from "./scope.js";
 import { refusalHeader, ticketHeader } from "./wire.js";
 
 /** How long a handler that has responded may go on using the database, as when it commits in a `finally`. */
@@ -15,6 +16,18 @@ export type Middleware = (request: IncomingMessage, response: ServerResponse, ne
 
 /** The scope of each request that has joined. Its ticket is then gone, and it may pass the middleware again. */
 const scopes = new WeakMap<IncomingMessage, Scope>();
+
+let marking = false;
+
+/** @internal Node announces each request before any middleware has it, so what is in front of ours can be refused. */
+export function markRequests(): void {
+  if (marking) return;
+  marking = true;
+  subscribe("http.server.request.start", (message) => {
+    current.enterWith(undefined); // a connection that is kept alive may have an earlier request's context
+    ticketed.enterWith(ticketHeader in (message as { request: IncomingMessage }).request.headers);
+  });
+}
 
 /** @internal */
 export function join(

@@ -5,7 +5,7 @@ import pg from "pg";
 import { UsageError } from "./errors.js";
 import type { Link } from "./link.js";
 import { guard, heeded, lend } from "./loan.js";
-import { current, outside, type Scope } from "./scope.js";
+import { currentScope, outside, type Scope } from "./scope.js";
 
 type Callback = (error: Error | undefined, client: pg.PoolClient | undefined, release: (error?: any) => void) => void;
 
@@ -19,14 +19,16 @@ export class Pool extends pg.Pool {
   override connect(): Promise<pg.PoolClient>;
   override connect(callback: Callback): void;
   override connect(callback?: Callback): Promise<pg.PoolClient> | void {
-    const scope = current.getStore();
     // pg calls back in the context of whoever released a client, or opened its socket.
     const bound = callback && AsyncResource.bind(callback);
-    if (!scope) {
-      if (!bound) return super.connect().then(guard);
-      return super.connect((error, client, release) => bound(error, client && guard(client), client?.release ?? release));
+    let connecting: Promise<pg.PoolClient>;
+    try {
+      const scope = currentScope();
+      if (!scope && bound) return super.connect((error, client, release) => bound(error, client && guard(client), client?.release ?? release));
+      connecting = scope ? this.#connect(scope) : super.connect().then(guard);
+    } catch (error) {
+      connecting = Promise.reject(error);
     }
-    const connecting = this.#connect(scope);
     if (!bound) return connecting;
     connecting.then((client) => bound(undefined, client, client.release), (error) => bound(error, undefined, () => {}));
   }
@@ -86,10 +88,10 @@ export class Pool extends pg.Pool {
     const config: Record<string, unknown> = { ...this.options, password: this.options.password }; // that one is hidden
     if (listeners.length === 0 && !configuring.some((name) => config[name] || process.env[name])) return undefined;
     const names = new Set<string>(); // PostgreSQL cannot list made-up settings, so any that a statement names may be one
-    let statements = 0;
+    const statements: string[] = [];
     config.Client = class extends ((config.Client as typeof pg.Client | undefined) ?? pg.Client) {
       override query(query: any, ...rest: any[]): any {
-        statements++;
+        statements.push(String(query?.text ?? query));
         const said = [query?.text ?? query, query?.values, rest[0]].flat().filter((part) => typeof part === "string");
         for (const name of said.join(" ").replaceAll('"', "").match(/\w+(\.\w+)+/g) ?? []) names.add(name);
         return (super.query as Function)(query, ...rest);
@@ -103,13 +105,20 @@ export class Pool extends pg.Pool {
       try {
         await Promise.all(setUp);
         // A listener need not return its promise. Its next statement comes as its last one ends, so ahead of a second empty one.
-        for (let i = 0, before = NaN; i < maxSetUp && statements !== before + 2; i++) {
-          before = statements;
+        for (let i = 0, before = NaN; i < maxSetUp && statements.length !== before + 2; i++) {
+          before = statements.length;
           await client.query("");
           await client.query("");
         }
+        const said = statements.join(";").replaceAll('"', "");
         const text = probe.replace("{names}", [...names].join(" "));
         const { rows } = await client.query({ text, rowMode: "array", types: { getTypeParser: () => String } });
+        if (computesName.test(said) || (rows[0][0].includes("keelwright.sets_computed=") && callsRoutine.test(said))) {
+          throw new UsageError({
+            message: "this pool's set-up may make a setting whose name it computes, and that would be missing inside a Keelwright transaction: " +
+              "make each with SET or set_config, with its name spelt out or as a parameter",
+          });
+        }
         return `${(client as { connectionParameters?: { options?: string } }).connectionParameters?.options ?? ""} ${rows[0][0]}`;
       } finally {
         client.release();
@@ -121,6 +130,9 @@ export class Pool extends pg.Pool {
 }
 
 const maxSetUp = 100; // rounds of statements
+
+const computesName = /set_config(?!\s*\(\s*('[\w.]+'|\$\d+)(::\w+)?\s*,)|\bexecute\b/i;
+const callsRoutine = /\b(?!set_config\b)\w+\s*\(/i;
 
 /** A pool with none of these options and variables names no database, and has the agent's settings. */
 const configuring = ["connectionString", "host", "port", "user", "database", "options", "onConnect", "PGHOST", "PGUSER", "PGDATABASE"];

@@ -1,5 +1,7 @@
 import type { OutgoingHttpHeaders, ServerResponse } from "node:http";
 
+import { lengthHeader } from "./wire.js";
+
 const endings = ["finish", "close"];
 
 /** Keeps what a handler writes, since the receipts go in a header and are known only when it has finished. */
@@ -100,6 +102,7 @@ export class HeldResponse {
     const { response } = this;
     const body = Buffer.concat(this.#chunks);
     [response.statusCode, response.statusMessage] = this.#status!;
+    response.setHeader(lengthHeader, body.length);
     if (body.length > 0 && !response.hasHeader("content-length")) { // or in HTTP/1.0 a reply that is cut would look whole
       response.removeHeader("transfer-encoding");
       response.setHeader("content-length", body.length);

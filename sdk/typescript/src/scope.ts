@@ -1,10 +1,23 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 
-import { EndedError, report } from "./errors.js";
+import { EndedError, report, UsageError } from "./errors.js";
 import type { Link } from "./link.js";
 
 /** The scope of the code that is running, if it is inside a transaction. */
 export const current = new AsyncLocalStorage<Scope | undefined>();
+
+/** Whether the code that is running was started by an HTTP request that carries a transaction. */
+export const ticketed = new AsyncLocalStorage<boolean>();
+
+/** Returns the scope for a query or a call. It throws if that belongs to a transaction, but would not be part of it. */
+export function currentScope(): Scope | undefined {
+  const scope = current.getStore();
+  if (scope || !ticketed.getStore()) return scope;
+  throw new UsageError({
+    message: "this request belongs to a Keelwright transaction, but this code is in front of the middleware, where no abort would undo it: " +
+      "add kw.middleware() before any other, or run this with outside()",
+  });
+}
 
 /** One run of the application's code inside a transaction: a try, a handler or a joined request. */
 export class Scope {
@@ -74,5 +87,5 @@ export function inTransaction(): boolean {
 
 /** Runs a function, and whatever it starts, outside any transaction. What it does is never undone. */
 export function outside<T>(code: () => T): T {
-  return current.run(undefined, code);
+  return ticketed.run(false, () => current.run(undefined, code));
 }

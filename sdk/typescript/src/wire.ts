@@ -51,6 +51,7 @@ export interface Message extends Trace {
 
 export const ticketHeader = "keelwright-ticket";
 export const receiptsHeader = "keelwright-receipts";
+export const lengthHeader = "keelwright-length";
 export const refusalHeader = "keelwright-refusal";
 
 export function encode(what: string, bytes: Bytes): string {

@@ -465,7 +465,7 @@ test("a joined reply in HTTP/1.0, which has no chunks, says how long it is", asy
     const socket = connect((server.address() as AddressInfo).port, "127.0.0.1");
     socket.write(`GET /api HTTP/1.0\r\nkeelwright-ticket: ${new Headers(init!.headers).get("keelwright-ticket")}\r\n\r\n`);
     for await (const data of socket) reply += data;
-    return new Response("", { headers: { "keelwright-receipts": /keelwright-receipts: (.*)/i.exec(reply)![1] } });
+    return new Response("", { headers: { "content-length": "0", "keelwright-receipts": /keelwright-receipts: (.*)/i.exec(reply)![1] } });
   });
   await kw.run(() => through(api));
   assert.match(reply, /content-length: 10\r/i);
@@ -487,5 +487,44 @@ for (const [head, framing, body] of [
     await once(cutter, "listening");
     t.after(() => cutter.close());
     assert.equal(await outcomeOf(() => call(`http://127.0.0.1:${(cutter.address() as AddressInfo).port}/api`, { method: "POST" }).catch(() => {})), "aborted");
+  });
+}
+
+for (const [body, outcome] of [["an invoice", "committed"], ["an in", "aborted"]]) {
+  test(`over TLS, a try is ${outcome} if a reply with no framing says "${body}"`, async () => {
+    routes.post("/", async (_, response) => (await db.query(insert, ["invoice"]), response.end("an invoice")));
+    // This is all that fetch shows of HTTP/2, and of HTTP/1.0 from a proxy that has died.
+    const overTLS = joinedFetch("billing", async (url, init) => {
+      const headers = [...(await fetch(url, init)).headers].filter(([name]) => name.startsWith("keelwright"));
+      return Object.defineProperty(new Response(body, { headers }), "url", { value: "https://billing/" });
+    });
+    assert.equal(await outcomeOf(() => overTLS(api, { method: "POST" }).catch(() => {})), outcome);
+    assert.deepEqual(await notes(), outcome === "committed" ? ["invoice"] : []);
+  });
+}
+
+test("what middleware in front of ours writes does not survive an abort", async (t) => {
+  const refusals: string[] = [];
+  const front = express().use(async (_, __, next) => {
+    await db.query(insert, ["quota"]).catch((error) => refusals.push(error.message));
+    await outside(() => db.query(insert, ["log"]));
+    next();
+  }, billing.middleware(), (_, response) => void response.end()).listen(0, "127.0.0.1");
+  await once(front, "listening");
+  t.after(() => (front.closeAllConnections(), front.close()));
+  const url = `http://127.0.0.1:${(front.address() as AddressInfo).port}/`;
+  assert.equal(await outcomeOf(() => call(url).then(() => Promise.reject(new Decline("no")))), "aborted");
+  assert.deepEqual(await notes(), ["log"]);
+  assert.match(refusals.join(), /add kw.middleware\(\) before any other/);
+  for (let i = 0; i < 3; i++) await (await call(url)).text(); // with no transaction, and on the same connection
+  assert.deepEqual(await notes(), ["log", "log", "log", "log", "quota", "quota", "quota"]);
+});
+
+for (const setUp of ["SELECT set_config('app.' || 'region', 'north', false)", "SELECT choose('region')"]) {
+  test(`a made-up setting that a pool makes by ${setUp} is refused`, async (t) => {
+    await db.query("CREATE FUNCTION choose(name text) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.' || name, 'north', false)$$");
+    const pool = new Pool({ connectionString: process.env.DATABASE_URL }).on("connect", (client) => void client.query(setUp));
+    t.after(() => Promise.all([pool.end(), db.query("DROP FUNCTION choose")]));
+    await assert.rejects(kw.run(() => pool.query("INSERT INTO notes VALUES (current_setting('app.region', true))")), /whose name it computes/);
   });
 }

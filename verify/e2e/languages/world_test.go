@@ -113,7 +113,7 @@ func (w *world) addService(language, dsn string) {
 		return c.Spawn("agent-"+language, "agent", "--socket", socket, "--client", c.Client(), "--service", c.Service(language), "--postgres", dsn)
 	})
 	add(language, func() (*subprocess.Process, error) {
-		return c.SpawnProgram(language, filepath.Join(sdk, language, "conformance-app"), socket, port)
+		return c.SpawnProgram(language, "env", "KEELWRIGHT_TEST_DATABASE="+dsn, filepath.Join(sdk, language, "conformance-app"), socket, port)
 	})
 }
 

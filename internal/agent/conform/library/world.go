@@ -105,7 +105,8 @@ func (n *node) spawn() (err error) {
 	}
 	if err == nil && (n.app == nil || !n.app.Running()) {
 		_, port, _ := net.SplitHostPort(n.address)
-		n.app, err = n.cluster.SpawnProgram("application-"+n.name, n.cfg.Command[0], slices.Concat(n.cfg.Command[1:], []string{socket, port})...)
+		n.app, err = n.cluster.SpawnProgram("application-"+n.name, "env",
+			slices.Concat([]string{"KEELWRIGHT_TEST_DATABASE=" + n.server.DSN(n.service)}, n.cfg.Command, []string{socket, port})...)
 	}
 	return err
 }

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from ._errors import AbortedError, KeelwrightError, UsageError, error_of
 from ._link import Link
-from ._scope import Scope, in_transaction
+from ._scope import Scope, acting_scope
 from ._types import Key, Message, Trace, encode, trace_of
 
 REQUEST_WAIT = 2.0  # for an agent that is restarting
@@ -17,7 +17,7 @@ class Exchange:
         self, request: Message, trace: Callable[[], Trace], timeout: float, key: Key | None = None, read_your_writes: bool = False
     ) -> None:
         asks = request["op"] in ("lookup", "await")
-        if in_transaction() and not asks:
+        if not asks and acting_scope():
             raise UsageError(f"{request['op']} cannot be part of another transaction: make a step or a joined call instead")
         if not 0 < timeout <= 600:
             raise ValueError(f"timeout must be above 0 and at most 600 seconds, and it is {timeout}")

@@ -2,7 +2,7 @@ from dataclasses import dataclass, field
 
 from ._errors import describe
 from ._link import logger
-from ._types import REFUSAL_HEADER, Message
+from ._types import LENGTH_HEADER, REFUSAL_HEADER, Message
 
 
 @dataclass
@@ -16,6 +16,7 @@ class Response:
     def add_headers(self, reply: Message, method: str = "GET") -> "Response":
         added = dict(reply.get("headers", {}))
         length = sum(map(len, self.body))
+        added[LENGTH_HEADER] = str(length)
         has_body = length > 0 or method != "HEAD" and self.status not in (204, 304)
         if has_body and not any(name.lower() in ("content-length", "transfer-encoding") for name, _ in self.headers):
             added["content-length"] = str(length)  # or in HTTP/1.0 a reply that is cut would look whole

@@ -1,11 +1,13 @@
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from types import FrameType
 
 from ._errors import CallError, EndedError, UsageError, describe, report
 from ._link import Link
-from ._types import Message
+from ._types import TICKET_HEADER, Message
 
 
 class Scope:
@@ -83,6 +85,34 @@ class Scope:
 
 
 current: ContextVar[Scope | None] = ContextVar("keelwright_scope", default=None)
+_outside: ContextVar[bool] = ContextVar("keelwright_outside", default=False)
+
+TICKET_KEY = "HTTP_KEELWRIGHT_TICKET"  # of a WSGI request
+TICKETED_KEY = "keelwright.ticketed"  # of one whose ticket the middleware has taken
+
+
+def acting_scope() -> Scope | None:
+    """Returns the scope for a statement or a call. It raises if that belongs to a transaction, but would not be part of it."""
+    if (scope := current.get()) or _outside.get():
+        return scope
+    # Neither WSGI nor ASGI has a hook in front of the application. But all middleware is given the request as an argument.
+    frame: FrameType | None = sys._getframe()
+    while frame:
+        if (count := frame.f_code.co_argcount) >= 2 and any(map(_has_ticket, map(frame.f_locals.get, frame.f_code.co_varnames[:count]))):
+            raise UsageError(
+                "this request belongs to a Keelwright transaction, but this code is in front of the middleware, where no abort would undo it: "
+                "put Keelwright's middleware outermost, or run this under outside()"
+            )
+        frame = frame.f_back
+    return None
+
+
+def _has_ticket(request: object) -> bool:
+    if not isinstance(request, dict):
+        return False
+    if "asgi" in request and request.get("type") == "http":
+        return any(name.lower() == TICKET_HEADER.encode() for name, _ in request["headers"])
+    return TICKET_KEY in request or TICKETED_KEY in request
 
 
 @contextmanager
@@ -97,8 +127,12 @@ def within(scope: Scope | None) -> Iterator[None]:
 @contextmanager
 def outside() -> Iterator[None]:
     """Runs a block, and the tasks that it starts, outside any transaction. What it does is never undone."""
-    with within(None):
-        yield
+    outer = _outside.set(True)
+    try:
+        with within(None):
+            yield
+    finally:
+        _outside.reset(outer)
 
 
 def in_transaction() -> bool:

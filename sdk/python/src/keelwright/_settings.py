@@ -3,8 +3,6 @@
 import os
 import re
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
@@ -19,6 +17,10 @@ MAX_KNOWN = 256
 
 _OF_PSYCOPG = ("autocommit", "row_factory", "cursor_factory", "context", "prepare_threshold")
 _VARIABLES = ("PGHOST", "PGUSER", "PGDATABASE", "PGSERVICE")
+
+_STATEMENT = re.compile(r"\t(?:Query|Parse)\t(.*?)(?=\n[-\d:. ]*\t?[FB]\t|\Z)", re.S)  # in libpq's trace
+_COMPUTES_NAME = re.compile(r"set_config(?!\s*\(\s*('[\w.]+'|\$\d+)(::\w+)?\s*,)|\bexecute\b", re.I)
+_CALLS_ROUTINE = re.compile(r"\b(?!set_config\b)\w+\s*\(", re.I)
 
 
 @dataclass
@@ -40,25 +42,20 @@ class Source:
     def settings(self) -> Settings:
         if known := self._known():
             return known
-        with (self._pool.connection_class if self._pool else psycopg.Connection).connect(self._conninfo, **self._client()) as conn:
-            names: set[str] = set()
+        with _SetUp(self._pool, psycopg.Connection) as set_up, set_up.watched.connect(self._conninfo, **self._client()) as conn:
             if self._pool and self._pool._configure:
-                with _naming(conn, names):
-                    self._pool._configure(conn)
-            return self._keep(conn, psycopg.Cursor(conn, row_factory=tuple_row).execute(self._query(names)).fetchall())
+                self._pool._configure(conn)
+            return self._keep(conn, set_up, psycopg.Cursor(conn, row_factory=tuple_row).execute(set_up.finish(conn, self._probe)).fetchall())
 
     async def settings_async(self) -> Settings:
         if known := self._known():
             return known
-        async with await (self._pool.connection_class if self._pool else psycopg.AsyncConnection).connect(self._conninfo, **self._client()) as conn:
-            names: set[str] = set()
-            if self._pool and self._pool._configure:
-                with _naming(conn, names):
+        with _SetUp(self._pool, psycopg.AsyncConnection) as set_up:
+            async with await set_up.watched.connect(self._conninfo, **self._client()) as conn:
+                if self._pool and self._pool._configure:
                     await self._pool._configure(conn)
-            return self._keep(conn, await (await psycopg.AsyncCursor(conn, row_factory=tuple_row).execute(self._query(names))).fetchall())
-
-    def _query(self, names: set[str]) -> Any:
-        return self._probe.replace("{names}", " ".join(names))
+                found = await psycopg.AsyncCursor(conn, row_factory=tuple_row).execute(set_up.finish(conn, self._probe))
+                return self._keep(conn, set_up, await found.fetchall())
 
     def _client(self) -> dict[str, Any]:
         return {name: value for name, value in self._options.items() if name in _OF_PSYCOPG}
@@ -69,7 +66,8 @@ class Source:
         known: Settings | None = self._link.settings.get(self._key)
         return known if self._pool or not known else Settings(known.session, self._options)
 
-    def _keep(self, conn: psycopg.BaseConnection[Any], rows: list[tuple[Any, ...]]) -> Settings:
+    def _keep(self, conn: psycopg.BaseConnection[Any], set_up: "_SetUp", rows: list[tuple[Any, ...]]) -> Settings:
+        set_up.check(rows[0][0])
         session = f"{conn.info.options} {rows[0][0]}"
         if conn.isolation_level:
             session += " -c default_transaction_isolation=" + conn.isolation_level.name.replace("_", "\\ ")
@@ -80,17 +78,52 @@ class Source:
         return settings
 
 
-@contextmanager
-def _naming(conn: psycopg.BaseConnection[Any], names: set[str]) -> Iterator[None]:
-    """Adds each dotted name that passes over a connection. PostgreSQL cannot list made-up settings, and any may be one."""
-    if sys.platform != "linux":  # psycopg has no trace there
-        yield
-        return
-    with open(os.memfd_create("keelwright"), "w+b") as trace:  # a container may have nowhere to write a file
-        conn.pgconn.trace(trace.fileno())
-        try:
-            yield
-        finally:
+class _SetUp:
+    """What a pool says on a new connection. PostgreSQL cannot list made-up settings, and any dotted name there may be one."""
+
+    def __init__(self, pool: Any, plain: type[Any]) -> None:
+        for name in ("connection", "getconn", "_connect"):
+            if pool and not getattr(getattr(pool, name, None), "__module__", "psycopg_pool").startswith("psycopg_pool"):
+                raise _unseen(f"this pool has its own {name}(), which a Keelwright transaction goes round")
+        self._said, self._spoke = "", False
+        # psycopg has a trace only on Linux. A container may have nowhere to write a file.
+        self._trace = trace = open(os.memfd_create("keelwright"), "w+b") if sys.platform == "linux" else None
+        set_up, base = self, pool.connection_class if pool else plain
+
+        class Watched(base):  # type: ignore[misc, valid-type]
+            def __init__(self, pgconn: Any, *args: Any, **options: Any) -> None:
+                if trace:
+                    pgconn.trace(trace.fileno())
+                super().__init__(pgconn, *args, **options)
+
+            def _start_query(self) -> Any:
+                set_up._spoke = True
+                return super()._start_query()
+
+        self.watched: Any = Watched
+
+    def __enter__(self) -> "_SetUp":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._trace:
+            self._trace.close()
+
+    def finish(self, conn: psycopg.BaseConnection[Any], probe: str) -> Any:
+        """Returns the probe, with the names that were said."""
+        if self._trace:
             conn.pgconn.untrace()
-        trace.seek(0)
-        names.update(name.decode() for name in re.findall(rb"\b[A-Za-z_]\w*(?:\.\w+)+", trace.read().replace(b'"', b"")))
+            self._trace.seek(0)
+            self._said = self._trace.read().decode(errors="replace").replace('"', "")
+        elif self._spoke:
+            raise _unseen("this pool runs statements on a new connection, and only on Linux can Keelwright see them")
+        return probe.replace("{names}", " ".join(set(re.findall(r"\b[^\W\d]\w*(?:\.\w+)+", self._said))))
+
+    def check(self, found: str) -> None:
+        statements = ";".join(_STATEMENT.findall(self._said))
+        if _COMPUTES_NAME.search(statements) or "keelwright.sets_computed=" in found and _CALLS_ROUTINE.search(statements):
+            raise _unseen("this pool's set-up may make a setting whose name it computes")
+
+
+def _unseen(why: str) -> UsageError:
+    return UsageError(f"{why}, so a setting could be missing inside the transaction: give the pool its settings in the connection parameter options")

@@ -12,6 +12,7 @@ Outcome: TypeAlias = Literal["committed", "aborted", "expired"]
 
 TICKET_HEADER = "keelwright-ticket"
 RECEIPTS_HEADER = "keelwright-receipts"
+LENGTH_HEADER = "keelwright-length"
 REFUSAL_HEADER = "keelwright-refusal"
 
 

@@ -3,7 +3,7 @@
 import httpx
 
 from ._errors import describe
-from ._scope import Scope, current
+from ._scope import Scope, acting_scope
 from ._types import RECEIPTS_HEADER, REFUSAL_HEADER, Message
 
 __all__ = ["AsyncTransport", "Transport"]
@@ -17,7 +17,7 @@ class Transport(httpx.BaseTransport):
         self._base = base or httpx.HTTPTransport()
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
-        if not (scope := current.get()):
+        if not (scope := acting_scope()):
             return self._base.handle_request(request)
         call = _Call(scope, self._service, request)
         call.begin(scope.ask(call.request))
@@ -45,7 +45,7 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         self._base = base or httpx.AsyncHTTPTransport()
 
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
-        if not (scope := current.get()):
+        if not (scope := acting_scope()):
             return await self._base.handle_async_request(request)
         call = _Call(scope, self._service, request)
         call.begin(await scope.ask_async(call.request))

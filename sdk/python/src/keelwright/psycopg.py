@@ -12,7 +12,7 @@ from psycopg.pq.abc import PGconn
 
 from ._libpq import keep_the_interpreter_lock
 from ._link import SILENT_SECONDS
-from ._scope import Scope, current
+from ._scope import Scope, acting_scope, current
 from ._settings import Settings, Source
 
 __all__ = ["connect", "connect_async", "connection", "connection_async"]
@@ -25,14 +25,14 @@ keep_the_interpreter_lock()
 
 def connect(conninfo: str = "", **options: Any) -> psycopg.Connection[Any]:
     """Is psycopg.connect. Inside a transaction the connection goes through the agent, with the same settings."""
-    if not (scope := current.get()):
+    if not (scope := acting_scope()):
         return _Plain.connect(conninfo, **options)
     return _borrow(scope, Source(scope.link, conninfo, options).settings())
 
 
 async def connect_async(conninfo: str = "", **options: Any) -> psycopg.AsyncConnection[Any]:
     """Is psycopg.AsyncConnection.connect, in the same way."""
-    if not (scope := current.get()):
+    if not (scope := acting_scope()):
         plain: psycopg.AsyncConnection[Any] = await _AsyncPlain.connect(conninfo, **options)
         return plain
     return await _borrow_async(scope, await Source(scope.link, conninfo, options).settings_async())
@@ -41,8 +41,10 @@ async def connect_async(conninfo: str = "", **options: Any) -> psycopg.AsyncConn
 @contextmanager
 def connection(pool: Any) -> Iterator[psycopg.Connection[Any]]:
     """Is pool.connection() of psycopg_pool. Inside a transaction the connection goes through the agent, with the pool's settings."""
-    if scope := current.get():
+    if scope := acting_scope():
         with _borrow(scope, Source(scope.link, pool.conninfo, pool.kwargs or {}, pool).settings()) as conn:
+            if check := getattr(pool, "_check", None):  # it may make settings for each borrower, which the agent refuses
+                check(conn)
             yield conn
     else:
         with pool.connection() as conn, _guarded(conn):
@@ -52,8 +54,10 @@ def connection(pool: Any) -> Iterator[psycopg.Connection[Any]]:
 @asynccontextmanager
 async def connection_async(pool: Any) -> AsyncIterator[psycopg.AsyncConnection[Any]]:
     """Is the same for an AsyncConnectionPool."""
-    if scope := current.get():
+    if scope := acting_scope():
         async with await _borrow_async(scope, await Source(scope.link, pool.conninfo, pool.kwargs or {}, pool).settings_async()) as conn:
+            if check := getattr(pool, "_check", None):
+                await check(conn)
             yield conn
     else:
         async with pool.connection() as conn:
@@ -91,7 +95,7 @@ async def _borrow_async(scope: Scope, settings: Settings) -> psycopg.AsyncConnec
 
 def _check_caller(lender: Scope | None) -> None:
     """Keeps a connection from being used inside a transaction that it is no part of, whose abort would not undo its changes."""
-    if (caller := current.get()) and caller is not lender:
+    if (caller := current.get() if lender else acting_scope()) and caller is not lender:
         why = "this connection was opened before the Keelwright transaction, so its statements would not be part of it: open one inside the transaction"
         caller.fail(why)
         raise psycopg.errors.InvalidTransactionState(why)

@@ -10,7 +10,7 @@ from ._agent import Agent
 from ._errors import KeelwrightError
 from ._exchange import REQUEST_WAIT
 from ._held import Response, failed, refused, unavailable
-from ._scope import Scope, within
+from ._scope import TICKET_KEY, TICKETED_KEY, Scope, within
 
 __all__ = ["Middleware"]
 
@@ -25,8 +25,9 @@ class Middleware:
         self._kw = kw
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
-        if (ticket := environ.pop("HTTP_KEELWRIGHT_TICKET", None)) is None:
+        if (ticket := environ.pop(TICKET_KEY, None)) is None:
             return self._app(environ, start_response)
+        environ[TICKETED_KEY] = True  # for middleware in front, which may write once this has returned
         try:
             with self._kw._working():
                 response = self._join(ticket, environ)

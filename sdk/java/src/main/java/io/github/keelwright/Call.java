@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 final class Call {
   static final String TICKET = "Keelwright-Ticket";
   static final String RECEIPTS = "Keelwright-Receipts";
+  static final String LENGTH = "Keelwright-Length";
   static final String REFUSAL = "Keelwright-Refusal";
 
   /** How much of a response with no receipts goes into the error. */
@@ -34,11 +35,12 @@ final class Call {
     begun.path("headers").fields().forEachRemaining(field -> header.accept(field.getKey(), field.getValue().asText()));
   }
 
-  /** Fails if only the end of its connection ended a reply, since a cut would have looked the same. */
-  static void checkFramed(String method, boolean knownHttp1, IntSupplier status, UnaryOperator<String> header) throws IOException {
+  /** Fails unless a cut in a reply's body would have shown. Where it may be HTTP/2, which needs no chunks, the service's own count decides. */
+  static void checkWhole(String method, boolean knownHttp1, int read, IntSupplier status, UnaryOperator<String> header) throws IOException {
     boolean http1 = knownHttp1 || "close".equalsIgnoreCase(header.apply("Connection"));
-    boolean unframed = http1 && header.apply("Content-Length") == null && header.apply("Transfer-Encoding") == null;
-    if (unframed && !method.equals("HEAD") && status.getAsInt() != 204 && status.getAsInt() != 304) {
+    boolean framed = header.apply("Content-Length") != null || header.apply("Transfer-Encoding") != null;
+    boolean counted = !http1 && String.valueOf(read).equals(header.apply(LENGTH));
+    if (!framed && !counted && !method.equals("HEAD") && status.getAsInt() != 204 && status.getAsInt() != 304) {
       throw new IOException("its reply ended only with the connection, so it may have been cut: have the proxy keep Content-Length, or use chunks");
     }
   }

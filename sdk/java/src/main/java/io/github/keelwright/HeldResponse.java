@@ -22,6 +22,7 @@ final class HeldResponse extends HttpServletResponseWrapper {
   }
 
   void release() throws IOException {
+    setIntHeader(Call.LENGTH, error ? -1 : 0); // the container writes an error's page
     if (error) {
       super.sendError(getStatus(), errorMessage);
     } else if (redirect) {
@@ -37,6 +38,7 @@ final class HeldResponse extends HttpServletResponseWrapper {
 
   /** In HTTP/1.0, which has no chunks, a reply that is cut would otherwise look whole. */
   private void sayLength(int length) {
+    setIntHeader(Call.LENGTH, length);
     if (!containsHeader("Content-Length") && !containsHeader("Transfer-Encoding")) {
       setContentLength(length);
     }

@@ -19,9 +19,10 @@ final class JoiningDataSource implements DataSource {
   private final Agent agent;
   private final DataSource plain;
   private final Properties driver;
-  private final SettingNames names = new SettingNames();
+  private final SettingNames names;
 
-  JoiningDataSource(Agent agent, DataSource plain, Properties driver) {
+  JoiningDataSource(Agent agent, DataSource plain, Properties driver, Set<String> declared) {
+    this.names = new SettingNames(declared);
     this.agent = agent;
     this.plain = plain;
     this.driver = driver;
@@ -45,9 +46,12 @@ final class JoiningDataSource implements DataSource {
   private Connection likePlain(Scope scope) throws SQLException {
     Set<String> asked = names.known();
     Settings settings = probe(scope, asked);
+    if (settings.options().contains("keelwright.reads_computed=")) {
+      names.checkComputed(scope, "a function, a view or a policy in the database");
+    }
     var properties = (Properties) driver.clone();
     properties.setProperty("options", settings.options() + " " + driver.getProperty("options", ""));
-    Connection connection = scope.connection(properties, names.watch(asked, all -> {
+    Connection connection = scope.connection(properties, names.watch(scope, asked, all -> {
       if (!probe(scope, all).equals(settings)) {
         throw scope.fail(new ConflictException("the data source has a setting that this connection was not given, and the next one will be"));
       }

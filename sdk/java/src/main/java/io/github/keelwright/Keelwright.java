@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import javax.sql.DataSource;
@@ -153,7 +154,16 @@ public final class Keelwright implements AutoCloseable {
 
   /** Is {@link #dataSource(DataSource)} with properties for the driver inside a scope, such as {@code stringtype}. */
   public DataSource dataSource(DataSource plain, Properties driver) {
-    return new JoiningDataSource(agent, Objects.requireNonNull(plain, "plain"), (Properties) driver.clone());
+    return new JoiningDataSource(agent, Objects.requireNonNull(plain, "plain"), (Properties) driver.clone(), null);
+  }
+
+  /**
+   * Is {@link #dataSource(DataSource, Properties)} for SQL that computes the name of a setting which it reads. Without this, that is refused.
+   *
+   * @param settings all the custom settings, such as {@code app.region}, that {@code plain} makes on its connections. There may be none.
+   */
+  public DataSource dataSource(DataSource plain, Properties driver, Set<String> settings) {
+    return new JoiningDataSource(agent, Objects.requireNonNull(plain, "plain"), (Properties) driver.clone(), Set.copyOf(settings));
   }
 
   /** Reports whether the agent is connected now. It suits a readiness probe. */

@@ -7,8 +7,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
+import jakarta.servlet.FilterRegistration;
+import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletRequestEvent;
+import jakarta.servlet.ServletRequestListener;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
@@ -20,7 +24,7 @@ import java.util.Enumeration;
 
 /**
  * Has a request that carries a Keelwright ticket join its caller's transaction. Any other request is
- * handled as before. Put it ahead of any filter that uses the database.
+ * handled as before.
  *
  * <p>A joined request runs in a {@link Scope}, and cannot be asynchronous. Its response is held in
  * memory until the handler returns. An exception that gets this far discards the service's work. A
@@ -30,9 +34,32 @@ import java.util.Enumeration;
 public final class KeelwrightFilter extends HttpFilter {
   private final transient Agent agent;
 
-  /** Takes a connection to an agent that has {@code --service} and {@code --postgres}. */
-  public KeelwrightFilter(Keelwright keelwright) {
+  private KeelwrightFilter(Keelwright keelwright) {
     this.agent = keelwright.agent;
+  }
+
+  /**
+   * Adds the filter to an application that is starting, ahead of those that it declares. If another is still in front,
+   * its statements and calls for a joined request fail, since no abort would undo them.
+   *
+   * @param keelwright a connection to an agent that has {@code --service} and {@code --postgres}
+   */
+  public static void install(ServletContext context, Keelwright keelwright) {
+    FilterRegistration.Dynamic filter = context.addFilter("keelwright", new KeelwrightFilter(keelwright));
+    filter.setAsyncSupported(true);
+    filter.addMappingForUrlPatterns(null, false, "/*");
+    context.addListener(new ServletRequestListener() { // the container calls it before any filter
+      @Override
+      public void requestInitialized(ServletRequestEvent event) {
+        boolean ticketed = event.getServletRequest() instanceof HttpServletRequest request && request.getHeader(Call.TICKET) != null;
+        Scope.enter(ticketed ? Scope.UNJOINED : null);
+      }
+
+      @Override
+      public void requestDestroyed(ServletRequestEvent event) {
+        Scope.enter(null);
+      }
+    });
   }
 
   @Override
@@ -97,7 +124,9 @@ public final class KeelwrightFilter extends HttpFilter {
   private static Answer text(HttpServletResponse response, int status, String body) {
     response.setStatus(status);
     response.setContentType("text/plain; charset=utf-8");
-    return () -> response.getOutputStream().write(body.getBytes(UTF_8));
+    byte[] bytes = body.getBytes(UTF_8);
+    response.setContentLength(bytes.length);
+    return () -> response.getOutputStream().write(bytes);
   }
 
   private static void setHeaders(HttpServletResponse response, JsonNode reply) {

@@ -22,8 +22,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Flow;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -70,21 +73,46 @@ public final class KeelwrightHttpClient extends HttpClient {
       return plain.sendAsync(request, handler, pushes);
     }
     var call = new Call(scope, service, request.method(), request.uri()); // now, so that the scope cannot commit without it
-    var sent = new CompletableFuture<HttpResponse<T>>() {
-      // After cancel or a timeout the call goes on, and must not count, since its caller may send it again.
-      @Override public boolean cancel(boolean interrupt) { return giveUp() && super.cancel(interrupt) || isCancelled(); }
-      @Override public boolean complete(HttpResponse<T> other) { return giveUp() && super.complete(other); }
-      @Override public boolean completeExceptionally(Throwable thrown) { return giveUp() && super.completeExceptionally(thrown); }
+    return new Pending<HttpResponse<T>>(scope).completeAsync(() -> join(call, request, handler), Scope.propagating(Keelwright.WORKERS));
+  }
 
-      private boolean giveUp() {
-        if (isDone()) {
-          return false;
-        }
-        scope.fail(new CallException(service, Cause.ABANDONED, "its caller stopped waiting for it"));
-        return true;
+  /**
+   * The future of a joined call, or of a stage that depends on one. After cancel or a timeout the call goes on,
+   * and must not count, since its caller may send it again.
+   */
+  private final class Pending<T> extends CompletableFuture<T> {
+    private final Scope scope;
+
+    Pending(Scope scope) {
+      this.scope = scope;
+    }
+
+    @Override public <U> CompletableFuture<U> newIncompleteFuture() { return new Pending<>(scope); }
+    @Override public boolean cancel(boolean interrupt) { return giveUp() && super.cancel(interrupt) || isCancelled(); }
+    @Override public boolean complete(T other) { return giveUp() && super.complete(other); }
+    @Override public boolean completeExceptionally(Throwable thrown) { return giveUp() && super.completeExceptionally(thrown); }
+
+    @Override
+    public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+      try {
+        return super.get(timeout, unit);
+      } catch (InterruptedException | TimeoutException e) {
+        abandon(); // even if the reply has come since
+        throw e;
       }
-    };
-    return sent.completeAsync(() -> join(call, request, handler), Scope.propagating(Keelwright.WORKERS));
+    }
+
+    private boolean giveUp() {
+      if (isDone()) {
+        return false;
+      }
+      abandon();
+      return true;
+    }
+
+    private void abandon() {
+      scope.fail(new CallException(service, Cause.ABANDONED, "its caller stopped waiting for it"));
+    }
   }
 
   private <T> HttpResponse<T> join(Call call, HttpRequest request, BodyHandler<T> handler) {
@@ -99,7 +127,9 @@ public final class KeelwrightHttpClient extends HttpClient {
           return BodySubscribers.ofByteArray();
         });
         if (response.headers().firstValue(Call.RECEIPTS).isPresent()) {
-          Call.checkFramed(request.method(), response.version() == Version.HTTP_1_1, response::statusCode, name -> head.get().headers().firstValue(name).orElse(null));
+          if (response.version() == Version.HTTP_1_1) {
+            Call.checkWhole(request.method(), true, response.body().length, response::statusCode, name -> head.get().headers().firstValue(name).orElse(null));
+          }
           body = deliver(BodyPublishers.ofByteArray(response.body()), handler.apply(head.get()));
         }
       } catch (IOException | RuntimeException e) {

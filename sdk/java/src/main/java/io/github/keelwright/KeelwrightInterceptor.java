@@ -34,6 +34,9 @@ public final class KeelwrightInterceptor implements ClientHttpRequestInterceptor
     }
     var call = new Call(scope, service, String.valueOf(request.getMethod()), request.getURI());
     call.addHeaders(request.getHeaders()::set);
+    if (request.getHeaders().getFirst("Accept-Encoding") == null) { // a client that decompresses by itself drops the length
+      request.getHeaders().set("Accept-Encoding", "identity");
+    }
     while (true) {
       ClientHttpResponse response;
       try {
@@ -68,8 +71,8 @@ public final class KeelwrightInterceptor implements ClientHttpRequestInterceptor
     }
     ByteArrayInputStream body;
     try {
-      Call.checkFramed(String.valueOf(request.getMethod()), false, () -> statusOf(response), response.getHeaders()::getFirst);
       body = new ByteArrayInputStream(response.getBody().readAllBytes());
+      Call.checkWhole(String.valueOf(request.getMethod()), false, body.available(), () -> statusOf(response), response.getHeaders()::getFirst);
       if (body.available() < length) { // HttpURLConnection does not report this
         throw new IOException("the reply was cut off after " + body.available() + " of its " + length + " bytes");
       }

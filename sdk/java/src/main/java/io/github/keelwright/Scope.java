@@ -25,6 +25,9 @@ public sealed class Scope permits Transaction, Request {
   /** Stands for the scope of a task that may belong to any transaction, or to none. */
   private static final Scope UNKNOWN = new Scope(null, null, Link.message("").put("scope", ""), null);
 
+  /** Stands for the scope of a request that carries a transaction, while it is outside {@link KeelwrightFilter}. */
+  static final Scope UNJOINED = new Scope(null, null, Link.message("").put("scope", ""), null);
+
   final Agent agent;
   final Link link;
   final String token;
@@ -48,12 +51,16 @@ public sealed class Scope permits Transaction, Request {
   /**
    * Returns this thread's scope, if it is inside a transaction.
    *
-   * @throws IllegalStateException in a stage whose scope cannot be known: see {@link #propagating}
+   * @throws IllegalStateException in a stage whose scope cannot be known: see {@link #propagating}. It is
+   *     also thrown in a filter that has a joined request before {@link KeelwrightFilter}.
    */
   public static Optional<Scope> current() {
     if (CURRENT.get() == UNKNOWN) {
       throw new IllegalStateException("nobody can tell which Keelwright transaction this stage of a CompletableFuture belongs to: "
           + "call Scope.propagating inside the transaction, and outside one give the stage the plain executor");
+    } else if (CURRENT.get() == UNJOINED) {
+      throw new IllegalStateException("this request belongs to a Keelwright transaction, but this code is in front of KeelwrightFilter, where no abort "
+          + "would undo it: install that before other filters, or use a data source or a client that is not wrapped");
     }
     return Optional.ofNullable(CURRENT.get());
   }
@@ -61,7 +68,7 @@ public sealed class Scope permits Transaction, Request {
   /** Returns this thread's scope, unless it has none or that cannot be known. */
   static Scope currentOr(Scope other) {
     Scope scope = CURRENT.get();
-    return scope == null || scope == UNKNOWN ? other : scope;
+    return scope == null || scope == UNKNOWN || scope == UNJOINED ? other : scope;
   }
 
   /**

@@ -10,15 +10,26 @@ import java.util.regex.Pattern;
 
 /**
  * The settings with made-up names, such as {@code app.region}, that the application's SQL has read. PostgreSQL
- * cannot list those, and nobody sees the statements with which a data source makes them.
+ * cannot list those, and nobody sees the statements with which a data source makes them. So SQL that reads one
+ * without showing its name is refused, unless the application has declared them all.
  */
 final class SettingNames {
   private static final int MAX_NAMES = 1024;
-  private static final String NAME = "[a-z_]\\w*(?:\\.\\w+)+";
-  private static final Pattern READ = Pattern.compile("(?i)(?:current_setting\\s*\\(\\s*e?'|\\bshow\\s+\"?)(" + NAME + ")|current_setting\\s*\\(\\s*\\?");
-  private static final Pattern PARAMETER = Pattern.compile("(?i)" + NAME);
+  private static final String NAME = "[\\w$]+(?:\\.[\\w$]+)+";
+  private static final Pattern PARAMETER = Pattern.compile("(?U)" + NAME);
+  private static final Pattern READ = Pattern.compile("(?iU)\\bshow\\b(?=[^;]*?(?<shown>" + NAME + "))|\\bcurrent_setting\\s*(?=[(/-])"
+      + "(?:\\(\\s*(?:e?'(?<literal>[\\w$.]+)'|(?<parameter>\\?))(?:::\\w+)?\\s*[,)])?");
 
   private final Set<String> known = ConcurrentHashMap.newKeySet();
+  private final Set<String> declared;
+
+  /** Takes the names that the application has declared, or null. */
+  SettingNames(Set<String> declared) {
+    if (declared != null && !declared.stream().allMatch(PARAMETER.asMatchPredicate())) {
+      throw new IllegalArgumentException("a custom setting has a name such as app.region, and these are " + declared);
+    }
+    this.declared = declared;
+  }
 
   interface Listener {
     /** Takes all the names that a connection has needed, before it runs a statement that reads a new one. */
@@ -26,11 +37,22 @@ final class SettingNames {
   }
 
   Set<String> known() {
-    return new TreeSet<>(known);
+    var all = new TreeSet<>(known);
+    all.addAll(declared == null ? Set.of() : declared);
+    return all;
+  }
+
+  void checkComputed(Scope scope, String reader) throws SQLException {
+    if (declared == null) {
+      String why = reader + " reads a setting whose name it computes, and Keelwright cannot tell whether the data source has made that: "
+          + "list the custom settings that it makes, even if there are none, in dataSource(pool, properties, settings)";
+      scope.fail(new IllegalStateException(why));
+      throw new SQLException(why, ScopedConnection.INVALID_STATE);
+    }
   }
 
   /** Returns a check for the calls on one connection, which has been given the settings with some names. */
-  Guarded.Check watch(Set<String> given, Listener listener) {
+  Guarded.Check watch(Scope scope, Set<String> given, Listener listener) {
     Set<String> needed = ConcurrentHashMap.newKeySet();
     needed.addAll(given);
     var byParameter = new AtomicBoolean();
@@ -38,11 +60,14 @@ final class SettingNames {
       String call = method.getName();
       var read = new TreeSet<String>();
       if (args != null && args[0] instanceof String sql && (call.startsWith("prepare") || call.startsWith("execute") || call.equals("addBatch"))) {
-        for (Matcher found = READ.matcher(sql); found.find(); ) {
-          if (found.group(1) == null) {
+        for (Matcher found = READ.matcher(sql.replace("\"", "")); found.find(); ) {
+          String name = found.group("shown") != null ? found.group("shown") : found.group("literal");
+          if (name != null) {
+            read.add(name);
+          } else if (found.group("parameter") != null) {
             byParameter.set(true);
           } else {
-            read.add(found.group(1));
+            checkComputed(scope, "this statement");
           }
         }
       } else if (byParameter.get() && call.startsWith("set") && args != null && args.length > 1 && args[1] instanceof String value

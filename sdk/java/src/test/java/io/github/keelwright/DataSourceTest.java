@@ -2,14 +2,14 @@ package io.github.keelwright;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.fail;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -157,14 +157,18 @@ class DataSourceTest {
 
   /** Returns a data source that runs a statement on each connection, as a pool's own set-up does. */
   private DataSource settingUp(Supplier<String> statement) {
-    return keelwright.dataSource(new DelegatingDataSource(Cluster.database("desk")) {
+    return keelwright.dataSource(pool(statement));
+  }
+
+  private static DataSource pool(Supplier<String> statement) {
+    return new DelegatingDataSource(Cluster.database("desk")) {
       @Override
       public Connection getConnection() throws SQLException {
         Connection connection = super.getConnection();
         connection.createStatement().execute(statement.get());
         return connection;
       }
-    });
+    };
   }
 
   @Test
@@ -181,9 +185,21 @@ class DataSourceTest {
   void aMadeUpSettingWhoseNameIsComputedIsObeyedOrRefused() {
     var jdbc = new JdbcTemplate(settingUp(() -> "SET app.region = 'north'"));
     boolean committed = Cluster.commits(keelwright, () -> jdbc.update("INSERT INTO notes VALUES (concat(current_setting('app.' || 'region', true)))"));
-    boolean lost = !Cluster.takeNotes("desk").equals(committed ? List.of("north") : List.of());
-    assumeFalse(lost, "known bug record-2");
-    fail("record-2 no longer shows: remove this mark");
+    assertEquals(committed ? List.of("north") : List.of(), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void aMadeUpSettingWhoseNameAFunctionComputesIsRefusedUntilItIsDeclared() {
+    String note = "INSERT INTO notes VALUES (concat(setting('region')))";
+    DataSource pool = pool(() -> "SET app.region = 'north'");
+    plain.execute("CREATE FUNCTION setting(name text) RETURNS text LANGUAGE sql AS $$SELECT current_setting('app.' || name, true)$$");
+    try {
+      assertEquals(false, Cluster.commits(keelwright, () -> new JdbcTemplate(keelwright.dataSource(pool)).update(note)));
+      assertTrue(Cluster.commits(keelwright, () -> new JdbcTemplate(keelwright.dataSource(pool, new Properties(), Set.of("app.region"))).update(note)));
+      assertEquals(List.of("north"), Cluster.takeNotes("desk"));
+    } finally {
+      plain.execute("DROP FUNCTION setting");
+    }
   }
 
   @Test

@@ -5,8 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.fail;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -23,11 +21,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -241,13 +242,17 @@ class HttpTest {
 
   /** Charges through a proxy that answers in HTTP/1.0, with no length, and dies in the body. */
   private static boolean commitsAfterACutInHttp10(Post post) throws IOException {
+    return commitsInHttp10("an in", post);
+  }
+
+  private static boolean commitsInHttp10(String delivered, Post post) throws IOException {
     handler = (request, response) -> response.getWriter().write("an invoice");
     URI uri = server.uri("/");
     try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Keelwright.daemon("proxy", () -> {
         try (var caller = proxy.accept(); var service = new Socket(uri.getHost(), uri.getPort())) {
           service.getOutputStream().write(("GET / HTTP/1.0\r\n" + ourHeaders(caller) + "\r\n").getBytes(UTF_8));
-          caller.getOutputStream().write(("HTTP/1.0 200 OK\r\n" + ourHeaders(service) + "\r\nan in").getBytes(UTF_8));
+          caller.getOutputStream().write(("HTTP/1.0 200 OK\r\n" + ourHeaders(service) + "\r\n" + delivered).getBytes(UTF_8));
         } catch (IOException ended) {
           // the test is over
         }
@@ -278,12 +283,48 @@ class HttpTest {
   void aTryWhoseReplyWasCutInHttp10DoesNotCommitWithRestTemplate() throws IOException {
     var template = new RestTemplate();
     template.getInterceptors().add(new KeelwrightInterceptor("billing"));
-    assumeFalse(commitsAfterACutInHttp10(uri -> template.getForObject(uri, String.class)), "known bug join-28");
-    fail("join-28 no longer shows: remove this mark");
+    assertEquals(false, commitsAfterACutInHttp10(uri -> template.getForObject(uri, String.class)));
+    assertEquals(true, commitsInHttp10("an invoice", uri -> template.getForObject(uri, String.class))); // to Spring, HTTP/2 looks the same
+  }
+
+  @Test
+  void whatAFilterInFrontWritesDoesNotSurviveAnAbort() throws Exception {
+    var jdbc = new JdbcTemplate(billing.dataSource(Cluster.database("billing")));
+    var refusals = new CopyOnWriteArrayList<String>();
+    Runnable count = () -> {
+      try {
+        jdbc.update("INSERT INTO notes VALUES ('quota')");
+      } catch (RuntimeException e) {
+        refusals.add(e.getMessage());
+      }
+    };
+    var request = HttpRequest.newBuilder(new WebServer(billing, Cluster.DIR, 0, (in, out) -> {}, (in, out, chain) -> {
+      count.run();
+      chain.doFilter(in, out);
+      count.run();
+    }).uri("/")).build();
+    assertThrows(AbortedException.class, () -> desk.run(t -> {
+      BILLING.send(request, BodyHandlers.discarding());
+      throw new DeclineException("no");
+    }));
+    assertEquals(List.of(), Cluster.takeNotes("billing"));
+    assertTrue(refusals.get(0).contains("in front of KeelwrightFilter"), refusals.toString());
+    BILLING.send(request, BodyHandlers.discarding());
+    assertEquals(List.of("quota", "quota"), Cluster.takeNotes("billing"));
   }
 
   @Test
   void aTryThatGaveUpOnAnAsynchronousCallDoesNotCommit() {
+    giveUpAndCallAgain(sent -> sent.orTimeout(100, TimeUnit.MILLISECONDS).exceptionally(late -> null).join());
+  }
+
+  @Test
+  void aTryThatStoppedWaitingForACallDoesNotCommit() {
+    giveUpAndCallAgain(sent -> assertThrows(TimeoutException.class, () -> sent.get(100, TimeUnit.MILLISECONDS)));
+    giveUpAndCallAgain(sent -> sent.thenApply(HttpResponse::statusCode).completeOnTimeout(504, 100, TimeUnit.MILLISECONDS).join());
+  }
+
+  private static void giveUpAndCallAgain(Consumer<CompletableFuture<HttpResponse<Void>>> giveUp) {
     var handled = new CountDownLatch(2);
     var givenUp = new CountDownLatch(1);
     handler = (request, response) -> {
@@ -291,7 +332,7 @@ class HttpTest {
       handled.countDown();
     };
     assertThrows(AbortedException.class, () -> desk.run(t -> {
-      BILLING.sendAsync(get("/"), BodyHandlers.discarding()).orTimeout(100, TimeUnit.MILLISECONDS).exceptionally(late -> null).join();
+      giveUp.accept(BILLING.sendAsync(get("/"), BodyHandlers.discarding()));
       givenUp.countDown();
       BILLING.send(get("/"), BodyHandlers.discarding());
       handled.await(1, TimeUnit.SECONDS);

@@ -1,5 +1,6 @@
 package io.github.keelwright;
 
+import jakarta.servlet.Filter;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
@@ -11,8 +12,6 @@ import java.nio.file.Path;
 import org.apache.catalina.Context;
 import org.apache.catalina.LifecycleException;
 import org.apache.catalina.startup.Tomcat;
-import org.apache.tomcat.util.descriptor.web.FilterDef;
-import org.apache.tomcat.util.descriptor.web.FilterMap;
 import org.apache.tomcat.util.modeler.Registry;
 
 /** A Tomcat on the loopback address, with one servlet behind the filter. */
@@ -23,7 +22,7 @@ public final class WebServer {
 
   private final Tomcat tomcat = new Tomcat();
 
-  public WebServer(Keelwright keelwright, Path scratch, int port, Routes routes) throws IOException, LifecycleException {
+  public WebServer(Keelwright keelwright, Path scratch, int port, Routes routes, Filter... inFront) throws IOException, LifecycleException {
     Registry.disableRegistry(); // which shortens its start
     tomcat.setSilent(true);
     tomcat.setBaseDir(Files.createTempDirectory(scratch, "tomcat").toString());
@@ -42,15 +41,12 @@ public final class WebServer {
     }).setAsyncSupported(true);
     context.addServletMappingDecoded("/", "routes");
 
-    var filter = new FilterDef();
-    filter.setFilterName("keelwright");
-    filter.setFilter(new KeelwrightFilter(keelwright));
-    filter.setAsyncSupported("true");
-    context.addFilterDef(filter);
-    var mapping = new FilterMap();
-    mapping.setFilterName("keelwright");
-    mapping.addURLPattern("/*");
-    context.addFilterMap(mapping);
+    context.addServletContainerInitializer((classes, application) -> {
+      for (Filter filter : inFront) {
+        application.addFilter(filter.toString(), filter).addMappingForUrlPatterns(null, false, "/*");
+      }
+      KeelwrightFilter.install(application, keelwright);
+    }, null);
     tomcat.start();
   }
 

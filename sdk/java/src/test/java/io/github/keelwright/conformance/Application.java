@@ -13,7 +13,6 @@ import io.github.keelwright.Op;
 import io.github.keelwright.Options;
 import io.github.keelwright.RefusedException;
 import io.github.keelwright.Result;
-import io.github.keelwright.Scope;
 import io.github.keelwright.TraceContext;
 import io.github.keelwright.UnappliedException;
 import io.github.keelwright.UnknownOutcomeException;
@@ -22,12 +21,9 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Locale;
-import org.springframework.jdbc.datasource.DelegatingDataSource;
 
 /** The test application of {@code keelwright conform library}. It uses only the library's public interface. */
 public final class Application {
@@ -38,12 +34,7 @@ public final class Application {
 
   private Application(Keelwright keelwright) {
     this.keelwright = keelwright;
-    this.script = new Script(new DelegatingDataSource() { // the suite has no database but the agent's
-      @Override
-      public Connection getConnection() throws SQLException {
-        return Scope.current().orElseThrow().connection();
-      }
-    });
+    this.script = new Script(keelwright.dataSource(new Database(System.getenv("KEELWRIGHT_TEST_DATABASE"))));
   }
 
   public static void main(String[] args) throws Exception {
