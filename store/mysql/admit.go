@@ -2,9 +2,7 @@ package mysql
 
 import (
 	"cmp"
-	"database/sql/driver"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -15,12 +13,14 @@ import (
 const briefLock = "a shared or named lock would not be held until the outcome of a Keelwright transaction: write a row, or read it FOR UPDATE"
 
 var (
-	errBriefLock       = errors.New("mysql: " + briefLock)
+	errBriefLock  = errors.New("mysql: " + briefLock)
+	errUnreadable = errors.New("mysql: at READ COMMITTED a shared lock would not be held until the outcome, and the store cannot read this SQL to see that it takes none: " +
+		"grant the service's user TRIGGER, SHOW VIEW and SELECT on mysql.proc, and give EXECUTE IMMEDIATE or PREPARE only a literal, or use the server's default isolation level")
 	errReadOnlySession = errors.New("mysql: a statement in a Keelwright transaction cannot make its session read-only: use BeginTx with ReadOnly")
 	errUse             = errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
 )
 
-var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"use", "share", "get_lock", "isolation", "only", "autocommit"}, Judge: judge}
+var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"use", "share", "get_lock", "isolation", "only", "autocommit", "execute", "prepare"}}
 
 func judge(t sqlwork.Tokens) error {
 	switch {
@@ -45,42 +45,30 @@ func judge(t sqlwork.Tokens) error {
 	return nil
 }
 
+// isUnreadable reports whether some code runs a text that it does not hold whole.
+func isUnreadable(t sqlwork.Tokens) bool {
+	for i := range t {
+		isText := t.At(i-2) == "execute" && t.At(i-1) == "immediate" || t.At(i-3) == "prepare" && t.At(i-1) == "from"
+		if isText && (!strings.HasPrefix(t[i], "'") || !slices.Contains([]string{"", ";", "using"}, t.At(i+1))) {
+			return true
+		}
+	}
+	return false
+}
+
 // admit refuses what work cannot do as a session would. It also adds [Patiently], of which code that joins knows nothing.
-func (s *Store) admit(query, chosenIsolation string) (string, error) {
-	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), gate.Check(query, s.catalog.Load().routines), s.checkTargets(query)); err != nil {
+func (w *work) admit(query, chosenIsolation string) (string, error) {
+	judgeAll := func(t sqlwork.Tokens) error {
+		if err := judge(t); err != nil || w.serial || !isUnreadable(t) {
+			return err
+		}
+		return errUnreadable
+	}
+	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), w.store.checkReach(query, judgeAll, gate.Words...)); err != nil {
 		return "", err
 	}
 	if sqlwork.Mentions(query, "skip") && !strings.Contains(query, Patiently) && gate.Scan(query).Has("skip", "locked") {
 		query = Patiently + query
 	}
 	return query, nil
-}
-
-// probes implements [sqlwork.Probes].
-func (s *Store) probes(statement string, _ []driver.NamedValue) (queries []string) {
-	if !sqlwork.Mentions(statement, "set", "use", "@") {
-		return nil
-	}
-	t := gate.Scan(statement)
-	// Other variables are a query's scratch space, and nobody puts those back.
-	for _, name := range userVariables(t) {
-		if slices.Contains(s.catalog.Load().variables, name) {
-			queries = append(queries, "SELECT CAST(@`"+name+"` AS BINARY) LIMIT 1")
-		}
-	}
-	if t.At(0) != "set" && t.At(0) != "use" && !t.Has(";", "set") && !t.Has(";", "use") {
-		return queries
-	}
-	// A session may fall from the server's default to READ COMMITTED, but not rise from that.
-	isRaised := fmt.Sprintf(`%s = 'SERIALIZABLE' OR %[1]s = 'REPEATABLE-READ' AND (%t OR %s <> %[1]s)`, sessionIsolation, s.namesIsolation, globalIsolation)
-	return append(queries, `SELECT CONCAT_WS(',', `+isRaised+`, @@sql_select_limit, `+sessionSettings+`) LIMIT 1`)
-}
-
-func userVariables(t sqlwork.Tokens) (names []string) {
-	for i, token := range t {
-		if t.At(i-1) == "@" && t.At(i-2) != "@" && token != "@" && !strings.Contains(token, "`") {
-			names = append(names, strings.TrimPrefix(token, "'"))
-		}
-	}
-	return names
 }

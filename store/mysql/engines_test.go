@@ -36,7 +36,7 @@ func TestATableThatCannotRollBackIsRefusedWithTheFix(t *testing.T) {
 	}
 }
 
-// The table is in a database at which the store does not look. InnoDB is there to show that an ordinary rollback is quiet.
+// The store cannot see the write, whose SQL is built as it runs. InnoDB is there to show that an ordinary rollback is quiet.
 func TestAWriteThatSurvivesARollbackIsReported(t *testing.T) {
 	for _, engine := range append([]string{"InnoDB"}, withoutTransactions...) {
 		for ending, verdict := range map[string]error{"aborted": nil, "conflict": keelwright.ErrConflict} {
@@ -47,7 +47,7 @@ func TestAWriteThatSurvivesARollbackIsReported(t *testing.T) {
 					sqltest.Check(t, errors.Join(err, count(ctx, tx, req)))
 					return verdict
 				})
-				notes.Do(`CREATE TABLE notes (n INT) ENGINE = `+engine, `CREATE PROCEDURE note() INSERT INTO notes VALUES (1)`)
+				notes.Do(`CREATE TABLE notes (n INT) ENGINE = `+engine, `CREATE PROCEDURE note() EXECUTE IMMEDIATE CONCAT('INSERT INTO ', REVERSE('seton'), ' VALUES (1)')`)
 				var logged bytes.Buffer
 				defer log.SetOutput(log.Writer())
 				log.SetOutput(&logged)
@@ -92,26 +92,42 @@ func TestATableThatIsMadeLaterIsRefusedToo(t *testing.T) {
 	}
 }
 
+// The other database's table, and all the code, are made a moment before the write.
 func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
-	for _, name := range []string{"InnoDB", "MyISAM", "MyISAM in a procedure"} { // the first is a control
+	for name, write := range map[string]string{
+		"InnoDB":                "INSERT INTO `%s`.counts VALUES ('k', 1)",       // a control
+		"MyISAM, only read":     "INSERT INTO counts SELECT k, n FROM %s.counts", // another
+		"MyISAM":                "INSERT INTO `%s`.counts VALUES ('k', 1)",
+		"MyISAM in a procedure": "CALL %s.note()",
+		"MyISAM in a function":  "SELECT noted() -- %s",
+		"MyISAM in a trigger":   "DELETE FROM visits -- %s",
+		"MyISAM in a view":      "UPDATE theirs SET n = 1 -- %s",
+		"MyISAM in a join":      "UPDATE (SELECT 1 FROM visits WHERE n = 1) v, %s.counts c SET c.n = 1",
+		"MyISAM of its own":     "INSERT INTO notes VALUES (1) -- %s",
+		"MyISAM, built":         "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
+	} {
 		t.Run(name, func(t *testing.T) {
-			write := "INSERT INTO `%s`.counts VALUES ('k', 1)"
-			engine, indirect := strings.CutSuffix(name, " in a procedure")
-			if indirect {
+			if name == "MyISAM, built" {
 				knownbug.Fails(t, "sql-19")
-				write = `CALL %s.note()`
 			}
 			db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
-			other.Do(`ALTER TABLE counts ENGINE = `+engine, `CREATE PROCEDURE note() INSERT INTO counts VALUES ('k', 1)`)
 			store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 				_, err := tx.ExecContext(ctx, fmt.Sprintf(write, other.Name()))
 				return err
 			})
-			if err := store.Prepare(t.Context(), req); err != nil && engine == "InnoDB" { // it may refuse the others
+			other.Do(`ALTER TABLE counts ENGINE = `+name[:6], `INSERT INTO counts VALUES ('old', 0)`, `CREATE PROCEDURE note() INSERT INTO counts VALUES ('k', 1)`)
+			db.Do(`CREATE FUNCTION noted() RETURNS INT BEGIN CALL `+other.Name()+`.note(); RETURN 1; END`, `CREATE VIEW theirs AS SELECT * FROM `+other.Name()+`.counts`,
+				`CREATE TABLE visits SELECT 1 AS n`, `CREATE TRIGGER depart AFTER DELETE ON visits FOR EACH ROW DO noted()`, `CREATE TABLE notes (n INT)`)
+			if name == "MyISAM of its own" {
+				db.Do(`ALTER TABLE notes ENGINE = MyISAM`)
+			}
+			if err := store.Prepare(t.Context(), req); err != nil && (name == "InnoDB" || name == "MyISAM, only read") { // it may refuse the others
 				t.Error(err)
 			}
 			sqltest.Check(t, store.Abort(t.Context(), req.Part))
-			other.WantTotal(0)
+			if other.WantTotal(0); db.Number(`SELECT COUNT(*) FROM notes`) > 0 {
+				t.Error("a note was kept")
+			}
 		})
 	}
 }

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
@@ -34,6 +37,37 @@ func TestAJoinedTransactionSeesWhatWasCommittedBeforeItBegan(t *testing.T) {
 	})
 	if err != nil || sold != 1 || soldLater != 1 {
 		t.Errorf("Run = %v, and its transaction counted %d and then %d, want 1 and 1", err, sold, soldLater)
+	}
+}
+
+// Each client looks for a new key, and then inserts it. In a database of its own none would fail.
+func TestWorkThatReadsBeforeItWritesCommitsAtTheDefaultLevel(t *testing.T) {
+	const clients, each = 8, 40
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	db, client := serve(t, cluster, outside.DSN), cluster.Client()
+	var keys, failed atomic.Int64
+	var running sync.WaitGroup
+	for range clients {
+		running.Go(func() {
+			for range each {
+				key := fmt.Sprintf("%05d", keys.Add(1))
+				if _, err := client.Run(t.Context(), func(ctx context.Context) error {
+					if err := db.QueryRowContext(ctx, `SELECT COUNT(*) FROM counts WHERE k = ?`, key).Scan(new(int)); err != nil {
+						return err
+					}
+					time.Sleep(2 * time.Millisecond)
+					_, err := db.ExecContext(ctx, `INSERT INTO counts VALUES (?, 1)`, key)
+					return err
+				}, keelwright.ReadYourWrites()); err != nil {
+					failed.Add(1)
+				}
+			}
+		})
+	}
+	running.Wait()
+	t.Logf("%d failed", failed.Load())
+	if outside.WantTotal(clients*each - failed.Load()); failed.Load() > clients*each/10 {
+		t.Errorf("%d of %d transactions failed", failed.Load(), clients*each)
 	}
 }
 

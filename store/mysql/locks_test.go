@@ -67,19 +67,27 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 		"built":                         "EXECUTE IMMEDIATE '" + isClosed + "LOCK IN SHARE MODE'",
 		"in a view":                     "SELECT closed FROM closing",
 		"in a trigger, with a modifier": "INSERT LOW_PRIORITY inquiries VALUES (1) RETURNING 0",
+		"in another database":           "CALL elsewhere.is_closed()",
+		"in a hidden procedure":         "CALL is_closed",
+		"in a hidden trigger":           "INSERT INTO inquiries VALUES (1) RETURNING 0",
+		"in a hidden view":              "SELECT closed FROM closing",
+		"built as it runs":              "EXECUTE IMMEDIATE CONCAT('" + isClosed + "LOCK IN ', REVERSE('ERAHS'), ' MODE')",
 
 		"in a new procedure, at the default level": "CALL made_later()",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "in a new procedure" { // whose text the store has not read, as with one that it may not read
-				knownbug.MayFail(t, "sql-5")
-			}
 			outside, other, cluster := dialect.Database(t), dialect.Database(t), keelwrighttest.New(t)
 			outside.Do(`CREATE TABLE voyages (id INT PRIMARY KEY, closed BOOL)`, `INSERT INTO voyages VALUES (1, FALSE)`, `CREATE TABLE bookings (voyage INT)`,
 				`CREATE PROCEDURE is_closed() `+isClosed+`LOCK IN SHARE MODE`, `CREATE TABLE inquiries (voyage INT)`,
 				`CREATE TRIGGER inquire BEFORE INSERT ON inquiries FOR EACH ROW SET NEW.voyage = (`+isClosed+`LOCK IN SHARE MODE)`,
 				`CREATE FUNCTION has_closed() RETURNS BOOL RETURN (`+isClosed+`LOCK IN SHARE MODE)`, `CREATE VIEW closing AS SELECT has_closed() AS closed`)
-			dsn := outside.DSN
+			other.Do(`CREATE PROCEDURE is_closed() CALL ` + outside.Name() + `.is_closed()`)
+			check, dsn := strings.Replace(check, "elsewhere", other.Name(), 1), outside.DSN
+			if strings.Contains(name, "hidden") {
+				outside.Do(`CREATE USER `+outside.Name()+`@localhost`,
+					`GRANT SELECT, INSERT, UPDATE, DELETE, CREATE, EXECUTE ON `+outside.Name()+`.* TO `+outside.Name()+`@localhost`)
+				dsn = strings.Replace(dsn, "root", outside.Name(), 1)
+			}
 			if !strings.HasSuffix(name, "default level") {
 				dsn += "&tx_isolation=%27READ-COMMITTED%27"
 			}
@@ -144,7 +152,7 @@ func (w slowWork) Prepare(ctx context.Context, req keelwright.Request) error {
 // InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote. In the control the row is written.
 func TestAJoinedCallKeepsItsRowLocksAcrossARestart(t *testing.T) {
 	const write, read = `UPDATE voyages SET n = n + 1`, `SELECT n FROM voyages FOR UPDATE`
-	for _, rival := range []string{"control", "another part", "another part, after a write that changed nothing", "another program"} {
+	for _, rival := range []string{"control", "another part", "another part, after a write that changed nothing", "its own pool", "another program"} {
 		t.Run(rival, func(t *testing.T) {
 			if rival == "another program" {
 				knownbug.Fails(t, "sql-5")
@@ -181,6 +189,15 @@ func TestAJoinedCallKeepsItsRowLocksAcrossARestart(t *testing.T) {
 				if _, err := outside.Exec(read + " NOWAIT"); err == nil {
 					t.Error("while the first part is held, its row is free")
 				}
+			} else if rival == "its own pool" {
+				pool := store.DB(nil)
+				defer pool.Close()
+				waiting, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+				defer cancel()
+				if _, err := pool.ExecContext(waiting, read); err == nil {
+					t.Error("while the first part is held, its row is free")
+				}
+				defer func() { sqltest.Check(t, pool.QueryRow(read).Scan(new(int))) }()
 			} else if err := store.Prepare(ctx, second); !errors.Is(err, keelwright.ErrConflict) {
 				t.Errorf("while the first part is held, the second's vote is %v", err)
 			}

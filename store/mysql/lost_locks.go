@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
 // InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote. So a restart or a
@@ -51,6 +53,27 @@ func (s *Store) checkLocks(ctx context.Context) error {
 		return errLostLocks
 	}
 	return err
+}
+
+// awaitLocks does the same for the application's own connections. Their statements would have waited for those rows.
+func (s *Store) awaitLocks(ctx context.Context) error {
+	ctx, cancel := sqlstore.Bound(ctx)
+	defer cancel()
+	for {
+		err := s.checkLocks(ctx)
+		if err != nil && s.isClosed() {
+			return nil
+		}
+		if !errors.Is(err, errLostLocks) || sqlstore.Sleep(ctx, 50*time.Millisecond) != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) isClosed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.attached == nil
 }
 
 // A checkedConnector makes a connection only if a check passes afterwards.

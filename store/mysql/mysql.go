@@ -67,8 +67,10 @@ type Store struct {
 	inspector *sqlstore.Inspector
 	watch     sqlstore.Watch
 
-	catalog    atomic.Pointer[catalog]
-	stopPatrol func()
+	catalog        atomic.Pointer[catalog]
+	readingCatalog chan struct{} // a lock
+	stopPatrol     func()
+	turns          turns
 
 	mu sync.Mutex
 	// MariaDB ties a prepared transaction to its connection for as long as that lives.
@@ -145,6 +147,7 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 		namesIsolation: namesIsolation(config),
 		outcomes:       pool(sessions{connector, time.Second, namesIsolation(config)}, outcomeConnections),
 		stopPatrol:     func() {},
+		readingCatalog: make(chan struct{}, 1),
 		inUse:          make(chan struct{}, set.connections),
 		attached:       map[keelwright.Part]branch{},
 	}

@@ -29,14 +29,7 @@ func (s *Store) startPatrol() {
 			}
 		})
 	}
-	every(catalogInterval, func(ctx context.Context) error {
-		conn, err := s.outcomes.Conn(ctx)
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		return s.readCatalog(ctx, conn)
-	})
+	every(catalogInterval, func(ctx context.Context) error { return s.readCatalogSince(ctx, time.Now()) })
 	if s.mariaDB {
 		began := map[statement]time.Time{}
 		every(stallCheckInterval, func(ctx context.Context) error { return s.endStalled(ctx, began) })

@@ -152,12 +152,13 @@ func isBelowFloor(part keelwright.Part) string {
 // first share the round trip.
 func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request, belowFloor string, first ...string) (session uint64, err error) {
 	var tethered, forgotten bool
+	var version string
 	var on server
 	err = s.together(ctx, conn, append(first,
 		fmt.Sprintf(`INSERT INTO keelwright_fence (part, roster) VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), req.Roster),
-		fmt.Sprintf(`SELECT CONNECTION_ID(), GET_LOCK(%s, 0) AND GET_LOCK(%s, 0), %s, %s`,
-			s.attachLock(req.Part), s.busyLock("CONNECTION_ID()"), belowFloor, serverColumns),
-	), on.columns(&session, &tethered, &forgotten)...)
+		fmt.Sprintf(`SELECT CONNECTION_ID(), GET_LOCK(%s, 0) AND GET_LOCK(%s, 0), %s, %s, %s`,
+			s.attachLock(req.Part), s.busyLock("CONNECTION_ID()"), belowFloor, catalogVersion, serverColumns),
+	), on.columns(&session, &tethered, &forgotten, &version)...)
 	switch n := number(err); {
 	case n == duplicateKey, n == lockWaitTimeout, n == deadlock:
 		return 0, sqlstore.ErrInspect
@@ -167,6 +168,9 @@ func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Reques
 		return session, on.check()
 	case forgotten || !tethered:
 		return session, sqlstore.ErrInspect
+	}
+	if err := s.freshenCatalog(ctx, version); err != nil {
+		return session, err
 	}
 	return session, s.catalog.Load().unfit
 }

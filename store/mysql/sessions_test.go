@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"
@@ -112,13 +111,13 @@ func TestAJoinedCallSeesAVariableThatWasSetOutside(t *testing.T) {
 		{"control", `SET @scratch = 7`, `INSERT INTO counts VALUES ('k', 7)`},
 		{"in a trigger", `SET @clerk = 7`, `INSERT INTO counts VALUES ('k', 0)`},
 		{"in a statement", `SET @amount = 7`, `INSERT INTO counts VALUES ('k', COALESCE(@amount, 1))`},
+		{"by a procedure", `CALL sign_in()`, `INSERT INTO counts VALUES ('k', 0)`},
+		{"a setting, by a procedure", `CALL go_east()`, `INSERT INTO counts VALUES ('k', HOUR(FROM_UNIXTIME(0)))`},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			if c.name == "in a statement" {
-				knownbug.Fails(t, "record-2")
-			}
 			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-			outside.Do(`CREATE TRIGGER sign BEFORE INSERT ON counts FOR EACH ROW SET NEW.n = COALESCE(@clerk, NEW.n)`)
+			outside.Do(`CREATE TRIGGER sign BEFORE INSERT ON counts FOR EACH ROW SET NEW.n = COALESCE(@clerk, NEW.n)`,
+				`CREATE PROCEDURE sign_in() SET @clerk = 7`, `CREATE PROCEDURE go_east() SET time_zone = '+07:00'`)
 			conn, err := serve(t, cluster, outside.DSN).Conn(t.Context())
 			sqltest.Check(t, err)
 			defer conn.Close()
@@ -133,4 +132,27 @@ func TestAJoinedCallSeesAVariableThatWasSetOutside(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAVariableJoinsWithItsTypeAndDoesNotComeBackOnceReplaced(t *testing.T) {
+	const show = `SELECT CONCAT_WS(' ', @i / 2, @u, @d * 3, @f * 3, @s = 'É', COLLATION(@s), HEX(@b), LENGTH(@long), @i < '10', @text < '10')`
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	conn, err := serve(t, cluster, outside.DSN).Conn(t.Context())
+	sqltest.Check(t, err)
+	defer conn.Close()
+	_, err = conn.ExecContext(t.Context(), `SET @I = 7, @u = ~0, @d = 1.50, @f = 1e0 / 7, @s = 'é' COLLATE utf8mb4_bin, @b = X'ff00', @long = REPEAT('x', 5000), @text = '7'`)
+	var plain, joined string
+	sqltest.Check(t, errors.Join(err, conn.QueryRowContext(t.Context(), show).Scan(&plain)))
+	_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		err := conn.QueryRowContext(ctx, show).Scan(&joined)
+		_, setErr := conn.ExecContext(ctx, `SET @i = NULL`)
+		return errors.Join(err, setErr)
+	})
+	if err != nil || joined != plain {
+		t.Errorf("Run = %v, and saw %q, want %q", err, joined, plain)
+	}
+	_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		return conn.QueryRowContext(ctx, `SELECT 1 FROM DUAL WHERE @i IS NULL AND @text = 7`).Scan(new(int))
+	})
+	sqltest.Check(t, err)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
@@ -56,7 +57,7 @@ func (s *Store) setUp(ctx context.Context) error {
 	if _, err := s.listed(ctx, conn); err != nil {
 		return fmt.Errorf("listing prepared transactions (on MySQL, grant XA_RECOVER_ADMIN): %w", err)
 	}
-	if err := s.readCatalog(ctx, conn); err != nil {
+	if err := s.readCatalogSince(ctx, time.Now()); err != nil {
 		return err
 	}
 	return s.catalog.Load().unfit

@@ -37,7 +37,9 @@ type work struct {
 	life    uint64 // see serverLife
 	serial  bool   // see lockingReads
 
-	joined bool // it has run the application's SQL; guarded by the session
+	// The session guards these.
+	joined bool   // it has run the application's SQL
+	kind   uint64 // see turns
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -60,14 +62,17 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	w := &work{store: s, service: service, global: s.scope + rand.Text(), lock: "'" + sqlwork.LockName(service, info) + "'"}
 	w.branch = branch{conn, workXID(w.global)}
 	var locked, asStatements bool
-	var isolation string
-	if err = conn.QueryRowContext(ctx, `SELECT CONNECTION_ID(), GET_LOCK(`+w.lock+`, 0), `+serverLife+`, `+chosenIsolation+`, `+logsStatements).
-		Scan(&w.id, &locked, &w.life, &isolation, &asStatements); err == nil && !locked {
+	var isolation, version string
+	if err = conn.QueryRowContext(ctx, `SELECT CONNECTION_ID(), GET_LOCK(`+w.lock+`, 0), `+serverLife+`, `+chosenIsolation+`, `+logsStatements+`, `+catalogVersion).
+		Scan(&w.id, &locked, &w.life, &isolation, &asStatements, &version); err == nil && !locked {
 		s.release(conn)
 		return nil, keelwright.ErrElsewhere
 	}
 	if w.serial = isolation == "" && s.joins.Load(); err == nil && w.serial && asStatements {
 		err = errLogsStatements
+	}
+	if err == nil {
+		err = s.freshenCatalog(ctx, version)
 	}
 	if err == nil {
 		first := []string{`DO GET_LOCK(` + s.busyLock("CONNECTION_ID()") + `, 0)`}
@@ -87,7 +92,11 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		Syntax: gate.Syntax,
 		Admit: func(query string) (string, error) {
 			w.joined = true
-			return s.admit(query, isolation)
+			query, err := w.admit(query, isolation)
+			if err == nil {
+				err = w.awaitTurn(query)
+			}
+			return query, err
 		},
 		Send: s.sendThenWait,
 		Check: func(err error) error {
@@ -96,6 +105,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 				return ErrEnded
 			case deadlock:
 				if w.serial {
+					s.turns.noteDeadlock(w.kind)
 					return errors.New("the server rolled it back to end a deadlock: its reads lock, unless the data source name asks for READ COMMITTED")
 				}
 				return errors.New("the server rolled it back to end a deadlock")
@@ -125,7 +135,14 @@ func (w *work) rollback(ctx context.Context) error {
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
-		return w.store.guarded(conn, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
+		if err := w.awaitTurn("step"); err != nil {
+			return err
+		}
+		err := w.store.guarded(conn, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
+		if number(err) == deadlock {
+			w.store.turns.noteDeadlock(w.kind)
+		}
+		return err
 	})
 }
 
@@ -153,7 +170,7 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 	defer cancel()
 	var first []string
 	if s.mariaDB { // releasing them is the only way to count a session's locks, and two are ours
-		first = []string{refuseIf(`RELEASE_ALL_LOCKS() > 2`, briefLock), `DO GET_LOCK(` + w.lock + `, 0)`}
+		first = []string{`DO RELEASE_LOCK(` + s.turnLock() + `)`, refuseIf(`RELEASE_ALL_LOCKS() > 2`, briefLock), `DO GET_LOCK(` + w.lock + `, 0)`}
 	}
 	if w.serial {
 		err = w.fenceWithoutLocking(ctx, req, first)

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"database/sql/driver"
 	"errors"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -17,9 +15,6 @@ import (
 )
 
 var (
-	// resetSettings would undo such a setting behind the application's back. Nothing on the server tells it from one for the transaction.
-	errSessionSetting = errors.New("postgres: a statement in a Keelwright transaction has no session of its own to change: " +
-		"use SET LOCAL, or set_config with true, inside a database transaction")
 	// A prepared transaction cannot keep such a lock, and the application releases it even sooner.
 	errSessionLock = errors.New("postgres: an advisory lock for the session would end before others can see the changes of a Keelwright transaction: " +
 		"use pg_advisory_xact_lock, which is held until the outcome")
@@ -41,10 +36,11 @@ func (w *work) admit(query string) (string, error) {
 	if begins.MatchString(query) {
 		return "", errBegin
 	}
+	w.joined, w.names = true, addNames(w.names, query)
 	return query, cmp.Or(sqlwork.CheckIsolation(w.isolation), gate.Check(query, w.routines.refused))
 }
 
-// judge takes statements, or the body of a routine.
+// judge takes statements, or the body of a routine. It refuses early what the server would show only at the vote.
 func judge(t sqlwork.Tokens) error {
 	for i, token := range t {
 		var err error
@@ -91,6 +87,7 @@ func lastArgument(t sqlwork.Tokens) sqlwork.Tokens {
 type routines struct {
 	version   string
 	refused   sqlwork.Refusals
+	settings  settingNames
 	deferring bool // some trigger of the application's waits for the commit
 	locking   bool // some routine mentions an advisory lock for the session
 }
@@ -115,7 +112,7 @@ const (
 
 	// routinesVersion changes whenever one is made, replaced or dropped. It is read as each work begins.
 	routinesVersion = `(SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin ` + ownRoutines + ` UNION ALL SELECT xmin FROM pg_trigger
-		UNION ALL SELECT xmin ` + ownRules + `) AS own)`
+		UNION ALL SELECT xmin ` + ownRules + ` UNION ALL SELECT xmin FROM pg_policy UNION ALL SELECT xmin FROM pg_attrdef) AS own)`
 )
 
 func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string) (*routines, error) {
@@ -136,6 +133,9 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		return nil, err
 	}
 	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT `+deferredTriggers+`)`).Scan(&found.deferring); err != nil {
+		return nil, err
+	}
+	if found.settings, err = readSettingNames(ctx, conn); err != nil {
 		return nil, err
 	}
 	found.refused = sqlwork.JudgeRoutines(bodies, judge)
@@ -170,43 +170,4 @@ func (w *work) checkLocks(ctx context.Context, conn *pgx.Conn) error {
 		return errSessionLock
 	}
 	return err
-}
-
-// sessionSettings shows those that change what a statement means.
-const sessionSettings = `SELECT concat_ws(',', current_user, session_user, string_agg(name || '=' || setting, ',' ORDER BY name)) FROM pg_settings
-	WHERE setting <> reset_val AND source = 'session' AND name !~ 'timeout$|^client_min_messages$|^transaction_'
-	AND category ~ '^(Client Connection Defaults|Version and Platform)'`
-
-// customSetting matches the name of an application's own setting, which pg_settings does not list.
-var customSetting = regexp.MustCompile(`^\w+(\.\w+)+$`)
-
-// probes implements [sqlwork.Probes].
-func probes(statement string, args []driver.NamedValue) []string {
-	if !sqlwork.Mentions(statement, "set") {
-		return nil
-	}
-	t := gate.ScanCode(statement)
-	if judge(t) != errSessionSetting {
-		return nil
-	}
-	queries := []string{sessionSettings}
-	for i, token := range t {
-		var name string
-		switch first := t.At(i + 2); {
-		case (token == "set" || token == "session") && first == ".":
-			name = t.At(i+1) + "." + t.At(i+3)
-		case token == "set" || token == "session":
-			name = t.At(i + 1) // in quotes
-		case token == "set_config" && strings.HasPrefix(first, "'"):
-			name = first[1:]
-		case token == "set_config":
-			if n, _ := strconv.Atoi(strings.TrimPrefix(first, "$")); n >= 1 && n <= len(args) {
-				name, _ = args[n-1].Value.(string)
-			}
-		}
-		if customSetting.MatchString(name) {
-			queries = append(queries, `SELECT coalesce(current_setting('`+name+`', true), '')`)
-		}
-	}
-	return queries
 }

@@ -2,14 +2,17 @@ package postgres_test
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // A handler guards "count, then insert" with an advisory lock, which is right in a database of its own. In a
@@ -100,11 +103,10 @@ func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
 		"in a view":         "SELECT * FROM entered WHERE name = '%s'",
 		"foreign key":       "DELETE FROM tenants WHERE name = '%s'",
 		"given":             "SELECT run('SET search_path = %s')",
+		"from a table":      "SELECT run(text) FROM chores WHERE text LIKE '%%%s'",
+		"under a local one": "SELECT run(text), set_config('search_path', NULL, true) FROM chores WHERE text LIKE '%%%s'",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "given" {
-				knownbug.Fails(t, "sql-10")
-			}
 			shared, tenant, cluster := dialect.Database(t), dialect.Database(t), keelwrighttest.New(t)
 			db := serve(t, cluster, shared.DSN)
 			shared.Do(`CREATE FUNCTION use_schema(name text) RETURNS text RETURN set_config('search_path', name, false)`,
@@ -116,6 +118,7 @@ func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
 				`CREATE TABLE tenants (name text PRIMARY KEY)`, `INSERT INTO tenants VALUES ('`+tenant.Name()+`')`, `INSERT INTO visits SELECT name FROM tenants`,
 				`ALTER TABLE visits ADD FOREIGN KEY (tenant) REFERENCES tenants ON DELETE CASCADE`,
 				`CREATE VIEW latest AS SELECT * FROM visits`, `CREATE VIEW entered AS SELECT name, use_schema(name) FROM tenants`,
+				`CREATE TABLE chores AS SELECT 'SET search_path = ' || name AS text FROM tenants`,
 				`CREATE FUNCTION run(statement text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE statement; END'`)
 			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 				conn, err := db.Conn(ctx)
@@ -142,6 +145,79 @@ func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
 				t.Errorf("Run returned %v, and %d of the tenant's 2 rows went to another schema", err, n)
 			}
 		})
+	}
+}
+
+// The SQL that makes the setting is in a table, where only the server sees it. It runs in the transaction, or before it.
+func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
+	for _, c := range []struct{ name, set, value string }{
+		{"control", `SET LOCAL app.control = 7`, `7`},
+		{"built in", `SET TIME ZONE 7`, `extract(timezone_hour FROM now())`},
+		{"role", `SET ROLE pg_write_all_data`, `CASE current_user WHEN 'pg_write_all_data' THEN 7 ELSE 0 END`},
+		{"read by a routine", `SET app.in_code = 7`, `amount()`},
+		{"read by a statement", `SET app.in_text = 7`, `('0' || current_setting('app.in_text'))::int`},
+		{"named nowhere", `SET app.nowhere = 7`, `('0' || current_setting('app' || '.nowhere'))::int`},
+	} {
+		for _, when := range []string{"inside", "before"} {
+			t.Run(c.name+"/"+when, func(t *testing.T) {
+				if c.name == "named nowhere" {
+					knownbug.Fails(t, map[string]string{"inside": "sql-10", "before": "record-2"}[when])
+				}
+				outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+				outside.Do(`CREATE TABLE chores AS SELECT $$`+c.set+`$$ AS text`,
+					`CREATE FUNCTION chore() RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM chores); END'`,
+					`CREATE FUNCTION amount() RETURNS int RETURN ('0' || current_setting('app.in_code'))::int`)
+				conn, err := serve(t, cluster, outside.DSN).Conn(t.Context())
+				sqltest.Check(t, err)
+				defer conn.Close()
+				statements := []string{`SELECT chore()`, `INSERT INTO counts VALUES ('k', ` + c.value + `)`}
+				if when == "before" {
+					_, err = conn.ExecContext(t.Context(), statements[0])
+					sqltest.Check(t, err)
+					statements = statements[1:]
+				}
+				_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) (all error) {
+					for _, statement := range statements {
+						_, err := conn.ExecContext(ctx, statement)
+						all = errors.Join(all, err)
+					}
+					return all
+				}, keelwright.ReadYourWrites())
+				if err == nil || c.name == "control" {
+					outside.WantTotal(7)
+				} else if !strings.Contains(err.Error(), "session") {
+					t.Errorf("Run = %v", err)
+				}
+			})
+		}
+	}
+}
+
+// The session has prepared its part and found a setting, and its rollback is on the way.
+func TestNobodyVotesForAPartThatIsAboutToBeRolledBack(t *testing.T) {
+	db, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
+	const hidden = `DO $$ BEGIN EXECUTE reverse('7 ENOZ EMIT TES'); END $$`
+	store, proxy := db.Proxied()
+	other := db.Store()
+	work, err := store.(keelwright.WorkStore).Begin(ctx, req.Service, keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	guest, err := sqlwork.NewGuest(ctx, nil, work)
+	sqltest.Check(t, err)
+	sqltest.Check(t, guest.Run(hidden, func(ctx context.Context, conn *sql.Conn) error {
+		_, err := conn.ExecContext(ctx, hidden)
+		return err
+	}))
+	caught := proxy.Catch("ROLLBACK PREPARED")
+	vote := sqltest.Go(func() error { return work.Prepare(ctx, req) })
+	rollback := <-caught
+	if record, err := other.Recover(ctx, req.Part, keelwright.Register{}); !errors.Is(err, keelwright.ErrConflict) || other.Prepare(ctx, req) == nil {
+		t.Errorf("another replica voted for it: Recover = %v, %v", record, err)
+	}
+	if rollback.Deliver(); <-vote == nil {
+		t.Error("it voted prepared")
+	}
+	if record, err := other.Recover(ctx, req.Part, keelwright.Register{}); err != nil || record.State != keelwright.PartVetoed {
+		t.Errorf("afterwards Recover = %v, %v", record, err)
 	}
 }
 

@@ -25,7 +25,7 @@ func OpenDB(ctx context.Context, connString string, opts ...keelwright.Option) (
 	if err != nil {
 		return nil, nil, errors.Join(err, store.Close())
 	}
-	return sqlwork.OpenDB(stdlib.GetConnector(*store.plain), probes, service, func() error { return errors.Join(service.Close(), store.Close()) }), service, nil
+	return sqlwork.OpenDB(stdlib.GetConnector(*store.plain), store.newSentry, service, func() error { return errors.Join(service.Close(), store.Close()) }), service, nil
 }
 
 // joinedConnections is more than the default, since work keeps its connection between calls.
@@ -36,7 +36,7 @@ const joinedConnections = 32
 // service's work, and a database transaction that is begun with such a context is a savepoint in that
 // work. Every other statement runs as it would with pgx's own driver. docs/guides/joining.md has the differences.
 func (s *Store) DB(service *keelwright.Service) *sql.DB {
-	return sqlwork.OpenDB(stdlib.GetConnector(*s.plain), probes, service, func() error { return nil })
+	return sqlwork.OpenDB(stdlib.GetConnector(*s.plain), s.newSentry, service, func() error { return nil })
 }
 
 // NoHandler is the [Handler] of a store that takes only joined calls.

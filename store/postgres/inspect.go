@@ -44,10 +44,16 @@ func (s *Store) findHeld(ctx context.Context, q sqlstore.Question) (found sqlsto
 func (s *Store) queueReadHeld(b *pgx.Batch, keys [][]byte, stems []string, each func(keelwright.Part, sqlstore.Finding)) {
 	var key []byte
 	row := sqlstore.Finding{State: sqlstore.Held}
+	unchecked := map[keelwright.Part]bool{}
+	eachRow(b.Queue(readUnchecked, keys), []any{&key}, func() error {
+		unchecked[sqlstore.Part(key)] = true
+		return nil
+	})
 	eachRow(b.Queue(readHeld, keys, stems), []any{&key, &row.Name, &row.Roster, &row.Register.Promised, &row.Register.Accepted}, func() (err error) {
 		if !strings.HasSuffix(row.Name, rosterInTable) {
 			_, row.Roster, err = s.parse(row.Name)
 		}
+		row.Unchecked = unchecked[sqlstore.Part(key)]
 		each(sqlstore.Part(key), row)
 		return err
 	})
@@ -65,6 +71,9 @@ const (
 		SELECT part, promised, accepted FROM unnest($1::bytea[], $2::text[], $3::text[], $4::text[]) AS q (part, stem, promised, accepted)
 		WHERE stem IN (SELECT ` + stemOfGID + ` FROM pg_prepared_xacts) ORDER BY part
 		ON CONFLICT (part) DO UPDATE SET promised = greatest(r.promised, excluded.promised), accepted = greatest(r.accepted, excluded.accepted)`
+
+	// See holdUnlessChanged. No check of the other parts can begin until the inspection ends.
+	readUnchecked = `SELECT part FROM unnest($1::bytea[]) AS part WHERE NOT pg_try_advisory_xact_lock_shared(` + checkLock + `)`
 
 	readHeld = `SELECT q.part, gid, roster, coalesce(promised, ''), coalesce(accepted, '')
 		FROM unnest($1::bytea[], $2::text[]) AS q (part, stem) JOIN pg_prepared_xacts ON stem = ` + stemOfGID + `

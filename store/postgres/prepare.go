@@ -25,6 +25,7 @@ const (
 	readOnlyTransaction  = "25006"
 	inFailedTransaction  = "25P02"
 	outOfMemory          = "53200"
+	invalidText          = "22P02"
 	divisionByZero       = "22012"
 
 	integrityViolations = "23" // a class of codes
@@ -103,8 +104,8 @@ var (
 	beforePrepare = []string{
 		`SET LOCAL ` + stage + ` = prepare`,
 		`SET CONSTRAINTS ALL IMMEDIATE`,
-		`SELECT set_config('role', NULL, false), set_config('synchronous_commit', NULL, false), set_config('client_min_messages', NULL, false),
-			set_config('` + readOnlyDefault + `', NULL, false)`, // a setting of NULL is a RESET
+		`SELECT set_config('role', NULL, true), set_config('synchronous_commit', NULL, true), set_config('client_min_messages', NULL, true),
+			set_config('` + readOnlyDefault + `', NULL, true)`, // a setting of NULL is a RESET
 	}
 	// What a handler has done to its session must not reach the next part.
 	afterPrepare = []string{`RESET ALL`, `RESET SESSION AUTHORIZATION`, `RESET ROLE`, readFsync + `, pg_advisory_unlock_all()`}

@@ -27,10 +27,6 @@ const connectionWait = 500 * time.Millisecond
 // errNoConnection is not a conflict, because clients retry those, and that would add to the overload.
 var errNoConnection = fmt.Errorf("postgres: %w; see postgres.WithConnections", keelwright.ErrNoRoom)
 
-// resetSettings ends what the application has set with SET LOCAL, which would otherwise outlive its
-// savepoint. That could hide the store's tables, or leave a later call with another tenant's role.
-const resetSettings = `RESET ALL; RESET SESSION AUTHORIZATION; RESET ROLE; SET LOCAL ` + readOnlyDefault + ` = off`
-
 // closeCursors leaves those that were declared WITH HOLD, as a commit does.
 const closeCursors = `DO $$ DECLARE one refcursor; BEGIN
 	FOREACH one IN ARRAY array(SELECT name FROM pg_catalog.pg_cursors WHERE NOT is_holdable AND name <> '') LOOP CLOSE one; END LOOP;
@@ -40,7 +36,6 @@ END $$`
 const unlockSession = `SELECT pg_advisory_unlock_all()`
 
 var claimStatements = sqlwork.ClaimStatements{
-	Before: resetSettings,
 	Read:   `SELECT value FROM keelwright_claim WHERE k = $1`,
 	Insert: `INSERT INTO keelwright_claim VALUES ($1, $2) ON CONFLICT DO NOTHING`,
 	Stamp:  `UPDATE keelwright_claim SET stamp = %d WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp IS NULL LIMIT %d))`,
@@ -58,6 +53,10 @@ type work struct {
 
 	isolation string // that the application's own connections have by default
 	routines  *routines
+
+	// The session guards these.
+	joined bool     // it has run the application's SQL
+	names  []string // that may be those of settings, in that SQL
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -116,7 +115,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		Syntax:         gate.Syntax,
 		FailureSpreads: true,
 		ReadOnly:       "SET LOCAL transaction_read_only = on",
-		AfterTx:        resetSettings,
+		AfterTx:        w.resetSettings,
 		BeforeCommit:   w.routines.runDeferred(),
 		CloseCursors:   closeCursors,
 		Admit:          w.admit,
@@ -153,7 +152,9 @@ func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 
 // Claim implements [keelwright.Work].
 func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte) (earlier []byte, taken bool, err error) {
-	return claimStatements.Claim(ctx, w.Session, key, value)
+	statements := claimStatements
+	statements.Before = w.resetSettings
+	return statements.Claim(ctx, w.Session, key, value)
 }
 
 // ExpireClaims implements [keelwright.WorkStore].
@@ -183,7 +184,10 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 		if err := w.fence(ctx, conn, req.Part); err != nil {
 			return err
 		}
-		return w.store.hold(ctx, conn, req.Part, name)
+		if !w.joined { // a handler of payloads has its session to itself
+			return w.store.hold(ctx, conn, req.Part, name)
+		}
+		return w.holdUnlessChanged(ctx, conn, req.Part, name)
 	})
 }
 
@@ -201,7 +205,7 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 		return err
 	}
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
-	row, err := lastRow(ctx, conn, fmt.Sprintf(resetSettings+"; "+unlockSession+`;
+	row, err := lastRow(ctx, conn, w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;
 		UPDATE keelwright_fence f SET part = ours.part FROM (SELECT part FROM (VALUES (decode('%x', 'hex'))) AS key (part),
 			pg_advisory_xact_lock(`+attemptLock+`)) AS ours WHERE f.part = %s;
 		SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = decode('%x', 'hex') AND below > decode('%x', 'hex')),

@@ -41,7 +41,7 @@ func (in *Inspector) Prepare(ctx context.Context, part keelwright.Part, attempt 
 			return err
 		}
 		switch found, err := in.Ask(ctx, Question{Part: part}); {
-		case err != nil, found.State == Held, found.State == Committed:
+		case err != nil, found.State == Held && !found.Unchecked, found.State == Committed:
 			return err
 		case found.State == Forgotten:
 			return keelwright.ErrForgotten
@@ -58,7 +58,7 @@ func (in *Inspector) Recover(ctx context.Context, part keelwright.Part, raise ke
 		switch found, err := in.Ask(ctx, Question{Part: part, Veto: true, Raise: raise}); {
 		case err != nil:
 			return err
-		case found.State == Held && found.Register.Max(raise) == found.Register: // else it was prepared after the raise
+		case found.heldAt(raise):
 			record = keelwright.Record{State: keelwright.PartHeld, Roster: found.Roster, Register: found.Register}
 		case found.State == Committed:
 			record.State = keelwright.PartCommitted
@@ -75,6 +75,11 @@ func (in *Inspector) Recover(ctx context.Context, part keelwright.Part, raise ke
 	return record, err
 }
 
+// heldAt reports whether Recover may say that a part is held. Its register is lower if it was prepared after the raise.
+func (f Finding) heldAt(raise keelwright.Register) bool {
+	return f.State == Held && !f.Unchecked && f.Register.Max(raise) == f.Register
+}
+
 // inspectionPatience is how long Finish waits for an inspection before it does without.
 const inspectionPatience = time.Second
 
@@ -87,7 +92,7 @@ func (in *Inspector) RecoverOrFindHeld(ctx context.Context, part keelwright.Part
 	defer cancel()
 	held := make(chan Finding, 1)
 	timer := time.AfterFunc(inspectionPatience, func() {
-		if found, err := findHeld(ctx, Question{Part: part, Raise: raise}); err == nil && found.State == Held && found.Register.Max(raise) == found.Register {
+		if found, err := findHeld(ctx, Question{Part: part, Raise: raise}); err == nil && found.heldAt(raise) {
 			held <- found
 			cancel()
 		}

@@ -53,6 +53,8 @@ type Finding struct {
 	Name     string // of the prepared transaction
 	Roster   []byte
 	Register keelwright.Register
+	// Unchecked means that the session which prepared it may yet roll it back, so nobody may vote for it.
+	Unchecked bool
 }
 
 // An Inspector lets many callers share one inspection, which begins after they all asked. An

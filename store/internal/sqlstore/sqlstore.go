@@ -19,7 +19,8 @@
 //     statement that prepares, it is tempting to clean up. But another replica may already have
 //     found the part held and voted for it, and the transaction may commit. So Prepare votes no,
 //     which only asks for an abort, and leaves the part to its outcome. If the statement lands
-//     later still, Held lists it at the participant's next review.
+//     later still, Held lists it at the participant's next review. The one exception is a part that
+//     every inspection has found [Finding.Unchecked].
 //
 //  3. Commit and Abort return nil only once the part is known not to be held, and never wait
 //     for a connection that a Prepare could be using.

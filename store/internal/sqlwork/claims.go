@@ -15,7 +15,7 @@ import (
 // ClaimStatements are a store's SQL for the table keelwright_claim.
 type ClaimStatements struct {
 	// Before, if there is one, undoes any setting of the application's that could hide the table.
-	Before string
+	Before func() string
 	// Read takes a key, and Insert a key and a value. Insert affects no row if the key is there.
 	Read, Insert string
 	// InsertFirst is for work in which the read of a missing key would lock its neighbours' gap.
@@ -28,8 +28,8 @@ type ClaimStatements struct {
 // Claim implements [keelwright.Work].
 func (c ClaimStatements) Claim(ctx context.Context, s *Session, key keelwright.ClaimKey, value []byte) (earlier []byte, taken bool, err error) {
 	err = s.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
-		if c.Before != "" {
-			if _, err := conn.ExecContext(ctx, c.Before); err != nil {
+		if c.Before != nil {
+			if _, err := conn.ExecContext(ctx, c.Before()); err != nil {
 				return err
 			}
 		}

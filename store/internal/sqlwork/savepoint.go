@@ -95,7 +95,7 @@ func (j joined) mark(ctx context.Context) error {
 // endStale releases the savepoint of a statement that ran by itself. That was a transaction too, so what it
 // has set for the transaction ends with it.
 func (s *Session) endStale() string {
-	return s.dialect.BeforeCommit + "; " + releaseSavepoint + "; " + s.dialect.AfterTx
+	return s.dialect.BeforeCommit + "; " + releaseSavepoint + "; " + s.dialect.AfterTx()
 }
 
 // undo rolls the application's transaction back.
@@ -230,7 +230,7 @@ func (j joined) readBeside(ctx context.Context, send func(context.Context, *sql.
 	defer cancel()
 	begin := setSavepoint + "_read; " + j.dialect.ReadOnly
 	if j.settings != j.open.settings {
-		begin += "; " + j.dialect.AfterTx + "; " + j.settings
+		begin += "; " + j.dialect.AfterTx() + "; " + j.settings
 	}
 	if _, err := j.conn.ExecContext(bound, begin); err != nil {
 		return fmt.Errorf("%w (%v)", errOverlap, err) // the open transaction has failed

@@ -28,7 +28,8 @@ type Dialect struct {
 	// ReadOnly, if there is one, is a statement that forbids writes until the next rollback to a savepoint.
 	ReadOnly string
 	// BeforeCommit and AfterTx, if there are any, surround the commit of each of the application's transactions.
-	BeforeCommit, AfterTx string
+	BeforeCommit string
+	AfterTx      func() string
 	// CloseCursors follows too, unless that was a statement by itself.
 	CloseCursors string
 	// Admit returns the text to send for one of the application's statements, or refuses it.

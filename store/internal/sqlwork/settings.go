@@ -2,57 +2,64 @@ package sqlwork
 
 import (
 	"context"
+	"database/sql"
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"io"
 )
 
-// Probes takes a statement that is about to run on one of the application's own connections. If that may change the
-// session, it returns queries that show the settings concerned. Each has one value.
-type Probes func(statement string, args []driver.NamedValue) (queries []string)
+// A Sentry watches the session of one of the application's own connections. In a database of its own a joined statement
+// would have run there, with whatever earlier statements left behind. Their text does not show that, so a Sentry asks the server.
+type Sentry interface {
+	// BeforePlain comes before each statement on that connection.
+	BeforePlain(ctx context.Context, ask Ask, statement string, args []driver.NamedValue) error
+	// BeforeJoined comes before each later one that goes to a work's session instead. It returns [ErrPoolSetting], or any
+	// statement that the session must run first.
+	BeforeJoined(ctx context.Context, ask Ask, work *Session, statement string, args []driver.NamedValue) (first string, _ error)
+}
 
-var errPoolSetting = errors.New("this connection's session has a setting that was made outside the Keelwright transaction, " +
+// An Ask runs a query of one column on the plain connection.
+type Ask func(ctx context.Context, query string) ([]string, error)
+
+// ErrPoolSetting refuses a connection until its settings have been put back.
+var ErrPoolSetting = errors.New("this connection's session has a setting that was made outside the Keelwright transaction, " +
 	"and the transaction's work runs on another connection, which lacks it: put the setting in the connection string, or make it inside the transaction")
 
-// noteSettings remembers what a plain connection's settings were before a statement changed them.
-func (c *conn) noteSettings(ctx context.Context, statement string, args []driver.NamedValue) error {
-	for _, probe := range c.connector.probes(statement, args) {
-		if _, known := c.original[probe]; known {
-			continue
-		}
-		value, err := c.read(ctx, probe)
-		if err != nil {
-			return err
-		}
-		if c.original == nil {
-			c.original = map[string]string{}
-		}
-		c.original[probe] = value
+func (c *conn) beforePlain(ctx context.Context, statement string, args []driver.NamedValue) error {
+	if c.sentry == nil {
+		c.sentry = c.connector.newSentry()
 	}
-	return nil
+	return c.sentry.BeforePlain(ctx, c.ask, statement, args)
 }
 
-// checkSettings comes before a joined statement. In a database of its own that would have run on the plain connection,
-// so it is refused unless the settings there have been put back.
-func (c *conn) checkSettings(ctx context.Context) error {
-	for probe, original := range c.original {
-		switch value, err := c.read(ctx, probe); {
-		case err != nil:
-			return err
-		case value != original:
-			return errPoolSetting
-		}
+func (c *conn) beforeJoined(ctx context.Context, j joined, statement string, args []driver.NamedValue) error {
+	if c.sentry == nil {
+		return nil
 	}
-	clear(c.original)
-	return nil
+	first, err := c.sentry.BeforeJoined(ctx, c.ask, j.Session, statement, args)
+	if err != nil || first == "" {
+		return err
+	}
+	return j.run(ctx, c.tx, first, func(ctx context.Context, session *sql.Conn, query string) error {
+		if _, err := session.ExecContext(ctx, query); err != nil {
+			return j.fail(err)
+		}
+		return nil
+	})
 }
 
-func (c *conn) read(ctx context.Context, query string) (string, error) {
+func (c *conn) ask(ctx context.Context, query string) (column []string, _ error) {
 	rows, err := c.plain.QueryContext(ctx, query, nil)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	row := make([]driver.Value, 1)
-	err = rows.Next(row)
-	return fmt.Sprintf("%s", row[0]), errors.Join(err, rows.Close())
+	for err = rows.Next(row); err == nil; err = rows.Next(row) {
+		column = append(column, fmt.Sprintf("%s", row[0]))
+	}
+	if err == io.EOF {
+		err = nil
+	}
+	return column, errors.Join(err, rows.Close())
 }

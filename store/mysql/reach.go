@@ -1,0 +1,122 @@
+package mysql
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// A walk goes through all the code that a statement can reach, in any database. The server cannot be asked instead: it
+// has no way to forbid a write that it cannot undo, and does not show which locks XA PREPARE would release.
+type walk struct {
+	store   *Store
+	catalog *catalog
+	judge   func(sqlwork.Tokens) error
+	visited map[place]bool
+}
+
+type place struct {
+	database, name string
+	written        bool
+}
+
+// checkReach refuses a statement that could write to a table without transactions, or reach code that judge refuses.
+// All that judge refuses has one of the given words.
+func (s *Store) checkReach(query string, judge func(sqlwork.Tokens) error, words ...string) error {
+	w := walk{s, s.catalog.Load(), judge, map[place]bool{}}
+	own, err := s.schema(w.catalog, w.catalog.own)
+	if err != nil || !w.mayNameADatabase(query) && !sqlwork.Mentions(query, words...) && !sqlwork.Mentions(query, own.names...) {
+		return err
+	}
+	return w.through(w.catalog.own, gate.ScanCode(query), false)
+}
+
+// checkWrites is checkReach for a handler of payloads.
+func (s *Store) checkWrites(query string) error {
+	return s.checkReach(query, func(sqlwork.Tokens) error { return nil })
+}
+
+// mayNameADatabase saves scanning most statements.
+func (w walk) mayNameADatabase(query string) bool {
+	if !strings.Contains(query, ".") {
+		return false
+	}
+	query = strings.ToLower(query)
+	for name := range w.catalog.databases {
+		if strings.Contains(query, name) {
+			return true
+		}
+	}
+	return false
+}
+
+// through takes code that runs in a database. If it is a view that is being written, so is each of its tables.
+func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error {
+	if err := w.judge(t); err != nil {
+		return err
+	}
+	written := targets(t)
+	for i, name := range t {
+		at := place{database, name, allWritten || written[i]}
+		if t.At(i-1) == "." && w.catalog.databases[t.At(i-2)] != nil {
+			at.database = t.At(i - 2)
+		} else if t.At(i-1) == "." && t.At(i-2) != "update" && t.At(i-2) != "from" && !slices.Contains(writeWords, t.At(i-2)) {
+			continue // a column
+		}
+		isCall := t.At(i+1) == "(" || t.At(i+1) == "." || t.At(i-1) == "call" || t.At(i-3) == "call"
+		if err := w.visit(at, isCall); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w walk) visit(at place, isCall bool) error {
+	in, err := w.store.schema(w.catalog, at.database)
+	if err != nil {
+		return err
+	}
+	if engine := in.engines[at.name]; engine != "" && at.written {
+		return fmt.Errorf("mysql: no abort could undo a write to a table that is %s: run ALTER TABLE %s.%s ENGINE = InnoDB", engine, at.database, at.name)
+	}
+	for name, runs := range map[string]bool{at.name: isCall, sqlwork.TriggersOf + at.name: at.written, sqlwork.View + at.name: true} {
+		next := place{at.database, name, at.written && strings.HasPrefix(name, sqlwork.View)}
+		if code := in.code[name]; runs && code != nil && !w.visited[next] {
+			w.visited[next] = true
+			if err := w.through(at.database, code, next.written); err != nil {
+				return fmt.Errorf("in %s: %w", name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// writeWords can come between the start of an INSERT, a REPLACE or a LOAD and the name of its table.
+var writeWords = []string{"insert", "replace", "into", "table", "ignore", "low_priority", "high_priority", "delayed"}
+
+// targets marks the names that may be those of tables which are written. An UPDATE or a DELETE may write any that it joins.
+func targets(t sqlwork.Tokens) []bool {
+	written := make([]bool, len(t))
+	for i, token := range t {
+		switch {
+		case token == "update" && t.At(i-1) != "for" && t.At(i-1) != "key", token == "delete":
+			for j, depth := i+1, 0; j < len(t) && t[j] != ";" && (depth > 0 || t[j] != "set" && t[j] != "where"); j++ {
+				if written[j] = true; t[j] == "(" {
+					depth++
+				} else if t[j] == ")" {
+					depth--
+				}
+			}
+		case !slices.Contains(writeWords, t.At(i-1)):
+		case t.At(i+1) == "." && i+2 < len(t):
+			written[i+2] = true
+		case token == "." && i+1 < len(t):
+			written[i+1] = true
+		default:
+			written[i] = true
+		}
+	}
+	return written
+}

@@ -1,0 +1,114 @@
+package mysql
+
+import (
+	"context"
+	"database/sql/driver"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// A sentry implements [sqlwork.Sentry]. It refuses a connection whose settings have changed. Its user variables are copied
+// to the work instead, since most are a query's scratch space, which nobody puts back.
+type sentry struct {
+	settings  string   // a query
+	original  []string // its answer before the first statement
+	used      bool     // since the server was last asked
+	variables []string // the names of those that have had a value
+	copy      string   // a statement that sets them
+	copiedTo  *sqlwork.Session
+}
+
+func (s *Store) newSentry() sqlwork.Sentry {
+	// A session may fall from the server's default to READ COMMITTED, but not rise from that.
+	isRaised := fmt.Sprintf(`%s = 'SERIALIZABLE' OR %[1]s = 'REPEATABLE-READ' AND (%t OR %s <> %[1]s)`, sessionIsolation, s.namesIsolation, globalIsolation)
+	return &sentry{settings: `SELECT CONCAT_WS(',', ` + isRaised + `, @@autocommit, @@sql_select_limit, ` + sessionSettings + `) LIMIT 1`}
+}
+
+func (s *sentry) BeforePlain(ctx context.Context, ask sqlwork.Ask, _ string, _ []driver.NamedValue) (err error) {
+	if s.used = true; s.original == nil {
+		s.original, err = ask(ctx, s.settings)
+	}
+	return err
+}
+
+func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, work *sqlwork.Session, statement string, _ []driver.NamedValue) (first string, _ error) {
+	if s.used {
+		if err := s.inspect(ctx, ask); err != nil {
+			return "", err
+		}
+		s.used, s.copiedTo = false, nil
+	}
+	if s.copiedTo != work {
+		first, s.copiedTo = s.copy, work
+	}
+	// What the statement replaces in the work must not come back from here in the next.
+	for _, name := range s.replacedBy(statement) {
+		if _, err := ask(ctx, `SET `+variable(name)+` = NULL`); err != nil {
+			s.copiedTo = nil
+			return "", err
+		}
+		s.variables = slices.DeleteFunc(s.variables, func(other string) bool { return other == name })
+		if err := s.readVariables(ctx, ask); err != nil {
+			s.used = true
+			return "", err
+		}
+	}
+	return first, nil
+}
+
+func (s *sentry) inspect(ctx context.Context, ask sqlwork.Ask) error {
+	switch now, err := ask(ctx, s.settings); {
+	case err != nil:
+		return err
+	case !slices.Equal(now, s.original):
+		return sqlwork.ErrPoolSetting
+	}
+	names, err := ask(ctx, `SELECT LOWER(variable_name) FROM /*M! information_schema.user_variables */
+		/*!80000 performance_schema.user_variables_by_thread */ WHERE variable_value IS NOT NULL /*!80000 AND thread_id = PS_CURRENT_THREAD_ID() */`)
+	if err != nil {
+		return err
+	}
+	s.variables = slices.Compact(slices.Sorted(slices.Values(append(s.variables, names...))))
+	return s.readVariables(ctx, ask)
+}
+
+// readVariables has the server write each value as a literal of the same type.
+func (s *sentry) readVariables(ctx context.Context, ask sqlwork.Ask) error {
+	var assignments []string
+	for _, name := range s.variables {
+		literal, err := ask(ctx, fmt.Sprintf(`SELECT CAST(CASE WHEN %[1]s IS NULL THEN 'NULL'
+			WHEN kind LIKE 'INT%%' OR kind = 'DECIMAL' THEN CAST(%[1]s AS BINARY)
+			WHEN kind = 'DOUBLE' THEN CONCAT('CAST(''', CAST(%[1]s AS BINARY), ''' AS DOUBLE)')
+			ELSE CONCAT('_', CHARSET(%[1]s), ' X''', HEX(CAST(%[1]s AS BINARY)), ''' COLLATE ''', COLLATION(%[1]s), '''') END AS BINARY)
+			FROM (SELECT /*M! MAX(variable_type) AS kind FROM information_schema.user_variables WHERE LOWER(variable_name) = _utf8mb4 X'%[2]x' */
+				/*!80000 '' AS kind */) AS one`, variable(name), name))
+		if err != nil {
+			return err
+		}
+		assignments = append(assignments, variable(name)+" = "+literal[0])
+	}
+	if s.copy = ""; assignments != nil {
+		s.copy = "SET " + strings.Join(assignments, ", ")
+	}
+	return nil
+}
+
+func variable(name string) string { return "@`" + strings.ReplaceAll(name, "`", "``") + "`" }
+
+// replacedBy lists the variables that a statement assigns.
+func (s *sentry) replacedBy(statement string) (names []string) {
+	if len(s.variables) == 0 || !strings.Contains(statement, "@") {
+		return nil
+	}
+	t := gate.Scan(statement)
+	for i, name := range t {
+		assigned := t.At(i+1) == ":" || t.At(i+1) == "=" && t.At(0) == "set" || slices.Contains(t[:i], "into") && t.At(0) == "select"
+		if t.At(i-1) == "@" && assigned && slices.Contains(s.variables, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,192 @@
+package postgres
+
+import (
+	"context"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// What the application sets with SET LOCAL must end with its own transaction, which is only a savepoint. Otherwise it could
+// hide the store's tables, or leave a later call with another tenant's role. So the store resets the settings there.
+//
+// That also undoes a SET for the session, and until the work ends nothing on the server tells the two apart. But a reset
+// that is itself local only masks the session's value, and RESET ALL then passes that setting by. PREPARE TRANSACTION brings
+// the value back, whatever SQL made it. If there is one, the part is rolled back.
+//
+// This needs the settings' names, and PostgreSQL does not list those that the application has made up. They are taken from
+// the database's code and from the statements, in any of which a setting would be either made or read.
+
+var errSessionSetting = errors.New("postgres: a statement in a Keelwright transaction has no session of its own to change: " +
+	"use SET LOCAL, or set_config with true, inside a database transaction")
+
+const (
+	// changesMeaning picks the rows of pg_settings that change what a statement does.
+	changesMeaning = `name !~ 'timeout$|^client_min_messages$|^transaction_' AND category ~ '^(Client Connection Defaults|Version and Platform)'`
+
+	// watchedSettings lists those that the store's user may set, and the names in the database's code.
+	watchedSettings = `SELECT name FROM pg_settings WHERE ` + changesMeaning + `
+		AND (context = 'user' OR name = 'session_replication_role' AND current_setting('is_superuser')::bool)
+		UNION SELECT lower(custom) FROM (` + sqlwork.NamesInPostgresCode + `) AS named (custom) WHERE custom ~ '^[[:alpha:]_]\w*(\.\w+)+$'`
+
+	resetRest = `RESET ALL; SET LOCAL ` + readOnlyDefault + ` = off`
+
+	// maxNames bounds the names that are taken from statements, whose data may look the same.
+	maxNames = 500
+)
+
+var customName = regexp.MustCompile(`(?i)(?:^|['"]|(?:set|session|local|show)\s+)([a-z_]\w*(?:\.\w+)+)`)
+
+// settingNames are the names that are watched.
+type settingNames struct {
+	builtIn, inCode []string
+	extensions      []string // the server's own names that have a dot
+}
+
+func readSettingNames(ctx context.Context, conn *pgx.Conn) (n settingNames, _ error) {
+	var all []string
+	err := conn.QueryRow(ctx, `SELECT array(`+watchedSettings+`), array(SELECT lower(name) FROM pg_settings WHERE name LIKE '%.%')`).Scan(&all, &n.extensions)
+	for _, name := range all {
+		if !strings.Contains(name, ".") {
+			n.builtIn = append(n.builtIn, name)
+		} else if n.isCustom(name) {
+			n.inCode = append(n.inCode, name)
+		}
+	}
+	return n, err
+}
+
+func (n settingNames) isCustom(name string) bool {
+	return !slices.Contains(n.extensions, name) && !strings.HasPrefix(name, "keelwright.") && !strings.HasPrefix(name, "plpgsql.")
+}
+
+// with adds the names that were seen in statements to some others.
+func (n settingNames) with(others, seen []string) []string {
+	return slices.Concat(others, n.inCode, slices.DeleteFunc(slices.Clone(seen), func(name string) bool { return !n.isCustom(name) }))
+}
+
+// addNames adds whatever in some text may be the name of a setting.
+func addNames(seen []string, text string) []string {
+	if !strings.Contains(text, ".") {
+		return seen
+	}
+	for _, match := range customName.FindAllStringSubmatch(text, -1) {
+		if name := strings.ToLower(match[1]); len(seen) < maxNames && !slices.Contains(seen, name) {
+			seen = append(seen, name)
+		}
+	}
+	return seen
+}
+
+// each is a table of names. Resetting one that the session lacks would bring it into being.
+func each(names []string) string {
+	return ` FROM pg_catalog.unnest('{` + strings.Join(names, ",") + `}'::pg_catalog.text[]) AS name WHERE pg_catalog.current_setting(name, true) IS NOT NULL`
+}
+
+// changed lists the settings whose values are not those that the session began with. Its resets end with the statement.
+func changed(names []string) string {
+	return `SELECT name` + each(slices.Concat([]string{"role", "session_authorization"}, names)) + `
+		AND CASE WHEN pg_catalog.current_setting(name, true) IS NOT NULL THEN pg_catalog.current_setting(name) <> pg_catalog.set_config(name, NULL, true) END`
+}
+
+func (w *work) watched() []string {
+	return w.routines.settings.with(w.routines.settings.builtIn, w.names)
+}
+
+// resetSettings ends one of the application's transactions.
+func (w *work) resetSettings() string {
+	return `SET LOCAL SESSION AUTHORIZATION DEFAULT; SET LOCAL role TO DEFAULT;
+		SELECT pg_catalog.count(pg_catalog.set_config(name, NULL, true))` + each(w.watched()) + `; ` + resetRest
+}
+
+// checkLock is the key of an advisory lock, which a session has from before it prepares part until it has checked its settings.
+const checkLock = `hashtextextended(encode(part, 'hex'), 0)`
+
+// holdUnlessChanged is [Store.hold] for work that has run the application's SQL. To say that a part is held is to vote for it,
+// so no inspection says that while checkLock is taken. Nobody has voted, then, and rule 2 of package sqlstore does not forbid
+// the rollback. If all is well, the server releases the lock in the same round trip.
+func (w *work) holdUnlessChanged(ctx context.Context, conn *pgx.Conn, part keelwright.Part, name string) error {
+	run := func(statements ...[]string) ([]*pgconn.Result, error) {
+		return successes(conn.PgConn().Exec(ctx, strings.Join(slices.Concat(statements...), "; ")))
+	}
+	prepare := slices.Concat([]string{fmt.Sprintf(`SELECT pg_advisory_lock(`+checkLock+`) FROM decode('%x', 'hex') AS part`, sqlstore.Key(part))},
+		beforePrepare, []string{"PREPARE TRANSACTION " + quote(name)})
+	// No name is a number, so this fails if there is one, and the server skips the rest.
+	results, err := run(prepare, []string{`SELECT name::int FROM (` + changed(w.watched()) + `) AS lost`}, afterPrepare)
+	if err == nil {
+		return w.store.held(conn, part, name, synced(results, nil))
+	}
+	defer func() { // until then the lock stays
+		if conn.PgConn().TxStatus() != 'I' { // giveUp releases it
+			return
+		}
+		if _, err := run(afterPrepare); err != nil {
+			_ = conn.Close(ctx)
+		}
+	}()
+	if len(results) != len(prepare) || sqlState(err) == "" {
+		return w.store.held(conn, part, name, err)
+	}
+	if _, failed := run([]string{`RESET SESSION AUTHORIZATION`, `RESET ROLE`}); failed == nil {
+		_, _ = run([]string{rollback + quote(name)}) // failing that, the part is left to its outcome
+	}
+	if sqlState(err) == invalidText {
+		return errSessionSetting
+	}
+	return err
+}
+
+// A sentry implements [sqlwork.Sentry]. It asks again after any plain statement, and for each new name.
+type sentry struct {
+	store   *Store
+	seen    []string
+	checked *routines // nil if it has to ask
+}
+
+func (s *Store) newSentry() sqlwork.Sentry { return &sentry{store: s} }
+
+func (s *sentry) note(statement string, args []driver.NamedValue) {
+	s.seen = addNames(s.seen, statement)
+	for _, arg := range args {
+		if text, ok := arg.Value.(string); ok && sqlwork.Mentions(statement+text, "set") {
+			s.seen = addNames(s.seen, text)
+		}
+	}
+}
+
+func (s *sentry) BeforePlain(_ context.Context, _ sqlwork.Ask, statement string, args []driver.NamedValue) error {
+	s.note(statement, args)
+	s.checked = nil
+	return nil
+}
+
+func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, _ *sqlwork.Session, statement string, args []driver.NamedValue) (string, error) {
+	if len(s.seen) == maxNames && s.checked != nil { // all were found unchanged, so they can make room
+		s.seen = nil
+	}
+	known, code := len(s.seen), s.store.routines.Load()
+	if s.note(statement, args); s.checked == code && len(s.seen) == known {
+		return "", nil
+	}
+	s.checked = nil
+	names, err := ask(ctx, `SELECT name FROM pg_catalog.pg_settings WHERE setting <> reset_val AND source = 'session' AND `+changesMeaning+`
+		UNION ALL `+changed(code.settings.with(nil, s.seen)))
+	if err != nil {
+		return "", err
+	}
+	if len(names) > 0 {
+		return "", sqlwork.ErrPoolSetting
+	}
+	s.checked = code
+	return "", nil
+}
