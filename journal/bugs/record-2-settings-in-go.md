@@ -9,14 +9,14 @@
 **Fix.**
 
 - What the connection string, the role or the server sets is obeyed, since the store connects in the same way. It drops a `role` only to look for its own sessions.
-- A plain connection notes its settings before a statement changes them. It refuses to join until the server shows that they have been put back (`store/internal/sqlwork/settings.go`).
+- If a plain connection has run anything since it last joined, the server is asked for its settings, and it refuses to join until they have been put back (`Sentry`, in `store/internal/sqlwork/settings.go`). MariaDB's user variables are copied to the work, since most are scratch space.
 - MariaDB's own default, REPEATABLE READ, is obeyed by running the work at SERIALIZABLE (`store/mysql/isolation.go`). The store then reads its floor on another connection, and inserts a claim before it reads it, so that its own reads lock nothing.
 - A stricter isolation level is refused; see [join-7](join-7-serializable-is-lowered.md).
 
-**Tests.** `TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool`, and the case "a setting that was made outside is not dropped in silence", in `store/postgres` and `store/mysql`. `TestAJoinedCallLocksTheGapsThatTheServersDefaultWould`, and those of `store/mysql/isolation_test.go`.
+**Tests.** `TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool`, and the case "a setting that was made outside is not dropped in silence", in `store/postgres` and `store/mysql`. `TestASettingThatNoTextShowsIsObeyedOrRefused` (`store/postgres`). `TestAJoinedCallSeesAVariableThatWasSetOutside`, `TestAVariableJoinsWithItsTypeAndDoesNotComeBackOnceReplaced`, `TestAJoinedCallLocksTheGapsThatTheServersDefaultWould`, and those of `store/mysql/isolation_test.go`.
 
-**Cost.** A query before a plain connection's first `SET`, and another when it next joins. At MariaDB's default level a joined read conflicts with a held write, and holds up other programs' writes until the outcome. Two tries that look for missing rows in one gap, and then insert there, conflict too. With six clients that each looked for a new, rising key and inserted it, 546 of 842 transactions failed on deadlocks after their tries, and none at READ COMMITTED. With six that read one row and then updated it, 54 of 183 did. It needs `binlog_format = ROW`, since statements stopped a standby in one run of four ([sql-8](sql-8-held-parts-stop-a-standby.md)). The store sets that if its user may, and otherwise refuses such work on a server with a binary log ([sql-25](sql-25-a-log-that-could-not-be-replayed.md)). READ COMMITTED in the connection string avoids all of these.
+**Cost.** A query or two when a connection joins after any plain statement, and one for each user variable. Work that was given a variable costs a new connection. At MariaDB's default level a joined read conflicts with a held write, holds up other programs' writes until the outcome, and can deadlock ([sql-40](sql-40-reads-before-writes-deadlocked.md)). It needs `binlog_format = ROW`, since statements stopped a standby in one run of four ([sql-8](sql-8-held-parts-stop-a-standby.md)). The store sets that if its user may, and otherwise refuses such work on a server with a binary log ([sql-25](sql-25-a-log-that-could-not-be-replayed.md)). READ COMMITTED in the connection string avoids all of these.
 
 **Considered.** To run the work at REPEATABLE READ itself. All of the application's transactions would share one snapshot, so a count after a lock could be stale, and `XA PREPARE` would release the gaps.
 
-**Still open.** A plain connection's setting is not noticed if a routine made it, or if it is a MariaDB user variable that no routine or trigger uses. The last case of `TestAJoinedCallSeesAVariableThatWasSetOutside` (`store/mysql`) shows it.
+**Still open.** In PostgreSQL, a setting with a made-up name that is in neither the database's code nor any of the connection's statements, so that it is computed both where it is set and where it is read. The server lists no such settings. The subtest "named nowhere" shows it.

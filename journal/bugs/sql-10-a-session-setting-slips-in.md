@@ -6,10 +6,15 @@
 
 **Cause.** Two patterns looked only at the start of the text, and for the word `false`. The store resets all settings after each of the application's transactions, to end its `SET LOCAL`.
 
-**Fix.** The text is split into tokens as the server would (`store/internal/sqlwork/tokens.go`), and every statement is judged. So are `DO` blocks, `UPDATE pg_settings`, the routines that a statement calls and the triggers of the tables that it writes, whose text comes from the catalog. Writes are followed through views, partitions and foreign keys, and the strings that a routine joins for `EXECUTE` are judged as SQL. `set_config` is allowed only with a literal true.
+**Fix.** The server is made to show it (`store/postgres/settings.go`). The store resets each setting with a local one, which only masks the session's value. `PREPARE TRANSACTION` brings that value back, whatever SQL made it, and the part is then rolled back. Until that check ends the session has an advisory lock, and no inspection votes for the part. The text of statements and routines is still judged (`admit.go`), so that most such settings fail at once.
 
-**Tests.** `TestAJoinedCallDoesNotLoseASessionSettingInSilence` and `TestAJoinedCallIsNotRefusedForWhatOnlyLooksLikeASetting` (`store/postgres`).
+**Tests.** `TestAJoinedCallDoesNotLoseASessionSettingInSilence`, `TestASettingThatNoTextShowsIsObeyedOrRefused`, `TestNobodyVotesForAPartThatIsAboutToBeRolledBack` and `TestAJoinedCallIsNotRefusedForWhatOnlyLooksLikeASetting` (`store/postgres`).
 
-**Cost.** A statement that has the letters "set" is scanned. A routine that sets something for the session is refused even if it would put it back.
+**Cost.** A statement over some fifty names after each of the application's transactions, and two at the vote, with no further round trip. A routine that sets something for the session is refused even if it would put it back.
 
-**Still open.** SQL that a routine is given as an argument or reads from a table, and a trigger or view outside the store's `search_path`. The subtest "given" shows it. Asking the server does not help: until a transaction ends, nothing shows whether a setting is for it or for the session, and routines that use `SET LOCAL` must go on working.
+**Tried.** Only to vote no after the check. The inquiry that followed found the part held, and the transaction committed.
+
+**Still open.** Both need a `SET` that no text shows, such as one that a routine reads from a table.
+
+- Its name is made up, like `app.tenant`, and is in neither the database's code nor any statement so far. PostgreSQL lists no such settings, and the only reset that needs no name, `RESET ALL`, leaves no trace. Without that reset a `SET LOCAL` would reach the next transaction. The subtest "named nowhere" shows it.
+- The service or the server dies in the round trip between the check and the rollback.

@@ -8,19 +8,16 @@
 
 **Fix.** Such locks are refused, and the try aborts.
 
-- Each store's `admit.go` refuses the statement, and any use of a routine, view or trigger whose text has one, however deep. It reads that text from the server's catalog.
+- Each store's `admit.go` refuses the statement, and any use of a routine, view or trigger whose text has one, however deep. It reads that text from the server's catalog; see [sql-19](sql-19-tables-without-transactions.md) for MariaDB's. At READ COMMITTED, MariaDB's store also refuses SQL that it cannot read.
 - Before the vote the server is asked whether the session has such a lock all the same.
 - At MariaDB's default isolation level the work is SERIALIZABLE, and `XA PREPARE` then releases nothing; see [record-2](record-2-settings-in-go.md).
-- All joined work in MariaDB notes which life of the server it ran in. After a restart or a failover, the store prepares nothing until that work has its outcome (`store/mysql/lost_locks.go`).
+- All joined work in MariaDB notes which life of the server it ran in. After a restart or a failover, the store prepares nothing, and the application's pool waits, until that work has its outcome (`store/mysql/lost_locks.go`).
 - For the isolation level, see [join-7](join-7-serializable-is-lowered.md).
 
 **Tests.** `TestAJoinedCallKeepsAnAdvisoryLockUntilTheOutcome` (`store/postgres`), `TestAJoinedCallKeepsANamedLockUntilTheOutcome`, `TestAJoinedCallKeepsASharedLockUntilTheOutcome` and `TestAJoinedCallKeepsItsRowLocksAcrossARestart` (`store/mysql`), and the case "a lock for the session is refused, and ends with the work" in both.
 
-**Cost.** Code that used those locks has to change. After such a restart the whole service waits for those outcomes, and not only their rows. A routine is known by its name alone, so one of the same name in another schema is refused too. PostgreSQL reads a summary of `pg_proc` as each work begins.
+**Cost.** Code that used those locks has to change. A MariaDB user at READ COMMITTED must be allowed to read the routines, triggers and views that it uses. After such a restart the whole service waits for those outcomes, and not only their rows. In PostgreSQL a routine is known by its name alone, so one of the same name in another schema is refused too. PostgreSQL reads a summary of `pg_proc` as each work begins.
 
 **Tried.** Turning a session's advisory lock into one for the transaction would hold it until the outcome. But all the calls of one transaction share a session, so it would not keep two of them apart.
 
-**Still open,** in MariaDB.
-
-- At READ COMMITTED, a shared lock is not seen inside a routine or trigger whose text the store has not read: one that is under two seconds old, in another database, or hidden from the service's user. The server lists no locks that nobody waits for, short of the InnoDB monitor. The subtest "in a new procedure" shows it.
-- After a restart or a failover, a statement outside Keelwright can take a row that was locked and not written. That lock is in no log, the store cannot learn which rows a statement locked, and it cannot stop other programs. The subtest "another program" shows it.
+**Still open.** After MariaDB restarts or fails over, another program can take a row that was locked and not written. That lock is in no log, the server lists no locks that nobody waits for, and the other program may connect before the store does. The subtest "another program" shows it.

@@ -3,6 +3,7 @@ package mysql
 import (
 	"cmp"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +17,8 @@ var (
 	errBriefLock  = errors.New("mysql: " + briefLock)
 	errUnreadable = errors.New("mysql: at READ COMMITTED a shared lock would not be held until the outcome, and the store cannot read this SQL to see that it takes none: " +
 		"grant the service's user TRIGGER, SHOW VIEW and SELECT on mysql.proc, and give EXECUTE IMMEDIATE or PREPARE only a literal, or use the server's default isolation level")
+	errOthersResult = errors.New("mysql: the connections in a Keelwright transaction share a session, whose ROW_COUNT(), FOUND_ROWS() or LAST_INSERT_ID() is not this one's: " +
+		"use the statement's own result, or run both statements in one database transaction, inside the Keelwright transaction")
 	errReadOnlySession = errors.New("mysql: a statement in a Keelwright transaction cannot make its session read-only: use BeginTx with ReadOnly")
 	errUse             = errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
 )
@@ -54,6 +57,23 @@ func isUnreadable(t sqlwork.Tokens) bool {
 		}
 	}
 	return false
+}
+
+var mayInsert = regexp.MustCompile(`(?is)^(\s|--[^\n]*\n|/\*.*?\*/)*(insert|replace|load|call|begin|execute|update.*last_insert_id|(select|do)\s+last_insert_id)\b`)
+
+// checkResults refuses a statement that asks for the result of an earlier one, if the session has that of another connection.
+func (w *work) checkResults(query string, from, previous sqlwork.Sender) error {
+	if sqlwork.Mentions(query, "row_count", "found_rows", "last_insert_id") {
+		t := gate.Scan(query)
+		// A compound statement may ask about one of its own.
+		if t.At(0) != "begin" && (from != previous && (t.Has("row_count", "(") || t.Has("found_rows", "(")) || from != w.inserter && t.Has("last_insert_id", "(", ")")) {
+			return errOthersResult
+		}
+	}
+	if mayInsert.MatchString(query) {
+		w.inserter = from
+	}
+	return nil
 }
 
 // admit refuses what work cannot do as a session would. It also adds [Patiently], of which code that joins knows nothing.

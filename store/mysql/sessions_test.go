@@ -156,3 +156,37 @@ func TestAVariableJoinsWithItsTypeAndDoesNotComeBackOnceReplaced(t *testing.T) {
 	})
 	sqltest.Check(t, err)
 }
+
+// Something comes between a statement and the question about its result.
+func TestAJoinedCallIsNotGivenAnotherConnectionsResult(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE orders (id INT PRIMARY KEY AUTO_INCREMENT)`)
+	db := serve(t, cluster, outside.DSN)
+	for _, between := range []string{"nothing", "another connection", "the start of the transaction"} {
+		for _, question := range []string{`ROW_COUNT()`, `LAST_INSERT_ID()`} {
+			conn, err := db.Conn(t.Context())
+			sqltest.Check(t, err)
+			var got, want int64
+			_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				first := ctx
+				if between == "the start of the transaction" {
+					first = t.Context()
+				}
+				result, err := conn.ExecContext(first, `INSERT INTO orders VALUES (), ()`)
+				if err != nil {
+					return err
+				}
+				if want, _ = result.LastInsertId(); question == `ROW_COUNT()` {
+					want = 2
+				}
+				if between == "another connection" {
+					_, err = db.ExecContext(ctx, `INSERT INTO orders VALUES ()`)
+				}
+				return errors.Join(err, conn.QueryRowContext(ctx, `SELECT `+question).Scan(&got))
+			})
+			if sqltest.Check(t, conn.Close()); got != want && (between == "nothing" || !strings.Contains(fmt.Sprint(err), "share a session")) {
+				t.Errorf("after %s, %s = %d, want %d; Run = %v", between, question, got, want, err)
+			}
+		}
+	}
+}

@@ -38,8 +38,9 @@ type work struct {
 	serial  bool   // see lockingReads
 
 	// The session guards these.
-	joined bool   // it has run the application's SQL
-	kind   uint64 // see turns
+	joined   bool           // it has run the application's SQL
+	kind     uint64         // see turns
+	inserter sqlwork.Sender // see checkResults
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -90,8 +91,11 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
 		Syntax: gate.Syntax,
-		Admit: func(query string) (string, error) {
+		Admit: func(query string, from, previous sqlwork.Sender) (string, error) {
 			w.joined = true
+			if err := w.checkResults(query, from, previous); err != nil {
+				return "", err
+			}
 			query, err := w.admit(query, isolation)
 			if err == nil {
 				err = w.awaitTurn(query)
@@ -135,6 +139,7 @@ func (w *work) rollback(ctx context.Context) error {
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
+		w.inserter = nil
 		if err := w.awaitTurn("step"); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ var (
 )
 
 // admit refuses what work cannot do as a session would.
-func (w *work) admit(query string) (string, error) {
+func (w *work) admit(query string, _, _ sqlwork.Sender) (string, error) {
 	if restarts(query) {
 		return "", ErrEnded
 	}

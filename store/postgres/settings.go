@@ -37,7 +37,8 @@ const (
 	// watchedSettings lists those that the store's user may set, and the names in the database's code.
 	watchedSettings = `SELECT name FROM pg_settings WHERE ` + changesMeaning + `
 		AND (context = 'user' OR name = 'session_replication_role' AND current_setting('is_superuser')::bool)
-		UNION SELECT lower(custom) FROM (` + sqlwork.NamesInPostgresCode + `) AS named (custom) WHERE custom ~ '^[[:alpha:]_]\w*(\.\w+)+$'`
+		UNION SELECT lower(custom) FROM (WITH code (text) AS (` + sqlwork.PostgresCode + `) ` + sqlwork.NamesInCode + `) AS named (custom)
+		WHERE custom ~ '^[[:alpha:]_]\w*(\.\w+)+$'`
 
 	resetRest = `RESET ALL; SET LOCAL ` + readOnlyDefault + ` = off`
 

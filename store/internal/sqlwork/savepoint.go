@@ -42,6 +42,7 @@ type joined struct {
 	call *keelwright.Call
 	ctx  context.Context // the call's own, which ends with it
 
+	from     Sender
 	settings string // a statement that begins each of a guest's transactions
 }
 
@@ -88,7 +89,7 @@ func (j joined) mark(ctx context.Context) error {
 	if j.settings != "" {
 		statement += "; " + j.settings
 	}
-	j.stale = true
+	j.stale, j.latest = true, j.from
 	return j.control(ctx, statement)
 }
 
@@ -198,7 +199,8 @@ func (j joined) run(ctx context.Context, in *tx, query string, exec func(context
 	if err := j.checkScope(in, query); err != nil {
 		return err
 	}
-	query, err := j.dialect.Admit(query)
+	query, err := j.dialect.Admit(query, j.from, j.latest)
+	j.latest = j.from
 	if err != nil {
 		return j.fail(err)
 	}

@@ -32,8 +32,9 @@ type Dialect struct {
 	AfterTx      func() string
 	// CloseCursors follows too, unless that was a statement by itself.
 	CloseCursors string
-	// Admit returns the text to send for one of the application's statements, or refuses it.
-	Admit func(query string) (string, error)
+	// Admit returns the text to send for one of the application's statements, or refuses it. It is told
+	// who sends that, and who sent the one before.
+	Admit func(query string, from, previous Sender) (string, error)
 	// Send, if there is one, comes between such a statement and the sending of it, and may repeat it.
 	Send func(query string, send func(query string) error) error
 	// Check is called after each of the application's statements, with its error. It returns an error
@@ -48,6 +49,9 @@ type Dialect struct {
 	Kill func(context.Context)
 }
 
+// A Sender stands for one of the application's connections, which all share the session.
+type Sender *byte
+
 // A Session is a connection with an open transaction. It is safe for concurrent use.
 type Session struct {
 	conn    *sql.Conn
@@ -60,10 +64,11 @@ type Session struct {
 
 	discard sync.Once
 
-	turn  chan struct{} // holds a token while the connection is in use, and guards the fields below
-	given bool          // the connection has been given up, or handed to Prepare
-	stale bool          // the savepoint exists, and is no longer needed
-	open  *tx           // the application's transaction
+	turn   chan struct{} // holds a token while the connection is in use, and guards the fields below
+	given  bool          // the connection has been given up, or handed to Prepare
+	stale  bool          // the savepoint exists, and is no longer needed
+	open   *tx           // the application's transaction
+	latest Sender        // of the last statement
 }
 
 // statementGrace is how long Discard waits for a running statement, since ending one costs a connection.
@@ -135,6 +140,7 @@ func (s *Session) Use(ctx context.Context, use func(context.Context, *sql.Conn) 
 		return err
 	}
 	defer s.unlock()
+	s.latest = nil
 	if s.stale && s.dialect.FailureSpreads {
 		s.stale = false
 		if err := s.control(ctx, s.endStale()); err != nil {

@@ -27,7 +27,7 @@ var ErrPoolSetting = errors.New("this connection's session has a setting that wa
 	"and the transaction's work runs on another connection, which lacks it: put the setting in the connection string, or make it inside the transaction")
 
 func (c *conn) beforePlain(ctx context.Context, statement string, args []driver.NamedValue) error {
-	if c.sentry == nil {
+	if c.sender = nil; c.sentry == nil {
 		c.sentry = c.connector.newSentry()
 	}
 	return c.sentry.BeforePlain(ctx, c.ask, statement, args)
@@ -41,6 +41,7 @@ func (c *conn) beforeJoined(ctx context.Context, j joined, statement string, arg
 	if err != nil || first == "" {
 		return err
 	}
+	j.from = new(byte)
 	return j.run(ctx, c.tx, first, func(ctx context.Context, session *sql.Conn, query string) error {
 		if _, err := session.ExecContext(ctx, query); err != nil {
 			return j.fail(err)

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // Probe is a query for one of the application's own connections to the database. It gives that session's
@@ -14,16 +16,7 @@ import (
 // PostgreSQL does not list settings whose names the application made up. So the query looks for names in the
 // code that the database holds, and a library puts any others that it has seen in place of {names}, with spaces between.
 // If that code computes a name, which nobody can then see, the text has keelwright.reads_computed or keelwright.sets_computed.
-const Probe = `WITH code (text) AS MATERIALIZED (
-	SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_catalog.pg_policy
-	UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef WHERE adbin::text ~ ` + readsASetting + `
-	UNION ALL SELECT pg_get_ruledef(oid) FROM pg_catalog.pg_rewrite WHERE oid >= 16384 AND concat(ev_qual, ev_action) ~ ` + readsASetting + `
-	UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_catalog.pg_constraint WHERE conbin::text ~ ` + readsASetting + `
-	UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_catalog.pg_trigger WHERE tgqual::text ~ ` + readsASetting + `
-	UNION ALL SELECT '''' || replace(encode(tgargs, 'escape'), chr(92) || '000', '''') FROM pg_catalog.pg_trigger WHERE tgnargs > 0
-	UNION ALL SELECT typdefault FROM pg_catalog.pg_type WHERE typdefault IS NOT NULL
-	UNION ALL SELECT CASE WHEN prosqlbody::text ~ ` + readsASetting + ` THEN pg_get_function_sqlbody(oid) ELSE prosrc END FROM pg_catalog.pg_proc WHERE oid >= 16384
-) SELECT string_agg('-c ' || regexp_replace(name || '=' || value, E'([\\\\\\s])', E'\\\\\\1', 'g'), ' ' ORDER BY name) FROM (
+const Probe = `WITH code (text) AS MATERIALIZED (` + sqlwork.PostgresCode + `) SELECT string_agg('-c ' || regexp_replace(name || '=' || value, E'([\\\\\\s])', E'\\\\\\1', 'g'), ' ' ORDER BY name) FROM (
 	SELECT name, current_setting(name) FROM pg_catalog.pg_settings
 	WHERE name IN ('search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'default_transaction_isolation')
 		OR source IN ('client', 'session', 'user', 'database user') AND (context = 'user' OR name = 'session_replication_role')
@@ -31,7 +24,7 @@ const Probe = `WITH code (text) AS MATERIALIZED (
 	UNION SELECT 'keelwright.reads_computed', 'on' FROM code WHERE text ~* E'current_setting` + computedArgument + `|''show` + computedWord + `'
 	UNION SELECT 'keelwright.sets_computed', 'on' FROM code WHERE text ~* E'set_config` + computedArgument + `|''set( session)*` + computedWord + `'
 	UNION SELECT custom, nullif(current_setting(custom, true), '') FROM (
-		SELECT found[1] FROM code, regexp_matches(text, '(?:''|(?:set|session|show)[[:space:]]+)([[:alnum:]_]+[.][[:alnum:]_.]+)', 'gi') AS found
+		` + sqlwork.NamesInCode + `
 		UNION SELECT split_part(unnest(setconfig), '=', 1) FROM pg_catalog.pg_db_role_setting
 		UNION SELECT unnest(string_to_array('{names}', ' '))
 	) AS named (custom)
@@ -44,9 +37,6 @@ const (
 	computedArgument = `(?![[:space:]]*[(][[:space:]]*''[[:alnum:]_.]+''(::text)*[[:space:]]*[,)])`
 	computedWord     = `[[:space:]]+[[:alnum:]_."]*(''[[:space:]]*[|,]|%)`
 )
-
-// readsASetting matches a stored expression that calls current_setting. To print the others would lock their tables for nothing.
-const readsASetting = `':funcid (2077|3294) '`
 
 // databaseSetting names the database that the application's own connections reach.
 const databaseSetting = "keelwright.database"
