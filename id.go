@@ -8,9 +8,9 @@ import (
 )
 
 // An ID names a transaction and certifies it. It is the name of an [Epoch] (12 bytes, big-endian),
-// a hash of the transaction's services and payloads (12 bytes), and a checksum of its first
-// service's name (4 bytes). Nobody can make a second transaction with the ID of somebody else's.
-type ID [28]byte
+// a hash of the transaction's services and payloads (20 bytes), and a checksum of its first
+// service's name (4 bytes). Nobody can make two transactions with one ID.
+type ID [36]byte
 
 // An Epoch is a short run of transactions that the acceptors prune together. Only a [Store]
 // needs to know of epochs. Those of one series are ordered by number.
@@ -26,7 +26,7 @@ func (id ID) Epoch() Epoch {
 
 // hasResults reports whether each of the transaction's services keeps a result. Its client chose the last bit of the
 // hash to say so, since a service that has dropped a result cannot tell that it ever had one.
-func (id ID) hasResults() bool { return id[23]&1 != 0 }
+func (id ID) hasResults() bool { return id[31]&1 != 0 }
 
 // String formats the ID as series-number-digest, in hexadecimal.
 func (id ID) String() string {
@@ -37,7 +37,7 @@ func (id ID) String() string {
 func ParseID(s string) (ID, error) {
 	raw, err := hex.DecodeString(strings.ReplaceAll(s, "-", ""))
 	if err != nil || len(raw) != len(ID{}) || ID(raw).String() != strings.ToLower(s) {
-		return ID{}, fmt.Errorf("%w: %q is not a transaction id, which is 16, 8 and 32 hexadecimal digits joined by dashes", ErrInvalid, s)
+		return ID{}, fmt.Errorf("%w: %q is not a transaction id, which is 16, 8 and 48 hexadecimal digits joined by dashes", ErrInvalid, s)
 	}
 	return ID(raw), nil
 }

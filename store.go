@@ -25,15 +25,15 @@ type Request struct {
 	// random. That favours work which has lost before, but does not promise it a turn.
 	Priority uint64
 	// Roster lists the transaction's services, in a form that only Keelwright reads. The store
-	// saves it with the held part, and gives it back from Recover. It takes 16 bytes, and for
-	// each service one byte more than its name: about 70 in all, and at most [MaxRosterBytes].
+	// saves it with the held part, and gives it back from Recover. It takes 24 bytes, and for
+	// each service one byte more than its name: about 80 in all, and at most [MaxRosterBytes].
 	Roster []byte
 
 	result *sdk.ResultSlot // nil if the client wants none
 }
 
 // MaxRosterBytes is the size of the longest [Request.Roster].
-const MaxRosterBytes = 16 + MaxServices*65
+const MaxRosterBytes = 24 + MaxServices*65
 
 // A PartState is what a store knows of a part when it is asked to Recover it.
 type PartState uint8

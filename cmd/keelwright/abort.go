@@ -22,7 +22,7 @@ transaction has committed, or its last vote arrives in time, the ballot finds th
 majority it cannot finish, and nothing can: the transaction may have committed.
 
 The exit status is 0 only if the transaction is aborted, and the abort is saved.`,
-		Example: `  keelwright abort 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c8d2b7310e6f4a9c5
+		Example: `  keelwright abort 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c31d80a6e97c2f45b8d2b7310e6f4a9c5
   keelwright abort "$id" --profile prod/admin.toml --json | jq -r .outcome`,
 		Args: oneArgument("the transaction's id"),
 		RunE: flags.withTransaction(func(cmd *cobra.Command, client *admin.Client, id keelwright.ID) error {

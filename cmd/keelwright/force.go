@@ -31,7 +31,7 @@ So first ask the transaction's client and ALL of its services:
 
 Only the services that are connected are told. For one that was away, force it again, the same way.
 Lookups stay unknown, or expired.`,
-		Example: `  keelwright force 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c8d2b7310e6f4a9c5 --abort`,
+		Example: `  keelwright force 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c31d80a6e97c2f45b8d2b7310e6f4a9c5 --abort`,
 		Args:    oneArgument("the transaction's id"),
 		RunE: flags.withTransaction(func(cmd *cobra.Command, client *admin.Client, id keelwright.ID) error {
 			outcome := keelwright.Aborted

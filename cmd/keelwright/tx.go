@@ -25,7 +25,7 @@ func txCommand() *cobra.Command {
 An acceptor that only stored the votes does not know the outcome until the epoch closes. So
 if votes were accepted and nobody is coordinating, the outcome is looked up through the
 protocol, as a client would. That decides a transaction that was left undecided.`,
-		Example: `  keelwright tx 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c8d2b7310e6f4a9c5
+		Example: `  keelwright tx 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c31d80a6e97c2f45b8d2b7310e6f4a9c5
   keelwright tx "$id" --profile prod/admin.toml --json | jq -r .outcome`,
 		Args: oneArgument("the transaction's id"),
 		RunE: flags.withTransaction(func(cmd *cobra.Command, client *admin.Client, id keelwright.ID) error {

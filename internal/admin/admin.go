@@ -25,11 +25,11 @@ import (
 // A Source is the acceptor behind the API. Its methods are called concurrently.
 type Source interface {
 	Status(ctx context.Context) (Status, error)
-	Transaction(ctx context.Context, id [28]byte) (Transaction, error)
+	Transaction(ctx context.Context, id [protocol.IDBytes]byte) (Transaction, error)
 	Pending(ctx context.Context, atLeast time.Duration) (Pending, error)
 	Recent(Filter) Recent
-	GiveUp(ctx context.Context, id [28]byte) error
-	Force(ctx context.Context, id [28]byte, commit bool) error
+	GiveUp(ctx context.Context, id [protocol.IDBytes]byte) error
+	Force(ctx context.Context, id [protocol.IDBytes]byte, commit bool) error
 	Layout(ctx context.Context) (protocol.Layout, error)
 	Amend(ctx context.Context, change protocol.Layout) (protocol.Layout, error)
 	// Trust returns once the keyring's list is on disk.

@@ -35,9 +35,9 @@ func (source) Pending(context.Context, time.Duration) (Pending, error) { return 
 
 func (source) Recent(Filter) Recent { return Recent{} }
 
-func (source) GiveUp(context.Context, [28]byte) error { return nil }
+func (source) GiveUp(context.Context, [protocol.IDBytes]byte) error { return nil }
 
-func (source) Force(context.Context, [28]byte, bool) error { return nil }
+func (source) Force(context.Context, [protocol.IDBytes]byte, bool) error { return nil }
 
 func (source) Trust(context.Context) (Trust, error) { return Trust{}, nil }
 
@@ -47,7 +47,7 @@ func (source) Amend(_ context.Context, change protocol.Layout) (protocol.Layout,
 	return change, nil
 }
 
-func (source) Transaction(_ context.Context, id [28]byte) (Transaction, error) {
+func (source) Transaction(_ context.Context, id [protocol.IDBytes]byte) (Transaction, error) {
 	if id != knownID {
 		return Transaction{}, errors.New("the disk has failed")
 	}

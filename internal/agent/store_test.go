@@ -18,7 +18,7 @@ import (
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
-var somePart = keelwright.Part{Tx: must(keelwright.ParseID("8002a1b2c3d4e5f6-0000002a-000102030405060708090a0b0c0d0e0f")), Service: "yard"}
+var somePart = keelwright.Part{Tx: must(keelwright.ParseID("8002a1b2c3d4e5f6-0000002a-000102030405060708090a0b0c0d0e0f1011121314151617")), Service: "yard"}
 
 func storeAt(t *testing.T, handler http.HandlerFunc) *Store {
 	server := httptest.NewServer(handler)
@@ -38,7 +38,7 @@ func TestWhatTheServiceIsSent(t *testing.T) {
 			t.Errorf("sent %s\nwant %s", got, want)
 		}
 	}
-	ctx, part := t.Context(), `"tx":"8002a1b2c3d4e5f6-0000002a-000102030405060708090a0b0c0d0e0f","service":"yard","series":"8002a1b2c3d4e5f6","epoch":42`
+	ctx, part := t.Context(), `"tx":"8002a1b2c3d4e5f6-0000002a-000102030405060708090a0b0c0d0e0f1011121314151617","service":"yard","series":"8002a1b2c3d4e5f6","epoch":42`
 	want(s.Prepare(ctx, keelwright.Request{Part: somePart, Priority: 255, Roster: []byte{0, 255}}),
 		`POST /base/prepare {`+part+`,"priority":"00000000000000ff","roster":"AP8=","payload":""}`)
 	want(s.Commit(ctx, somePart), `POST /base/commit {`+part+`}`)

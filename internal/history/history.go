@@ -5,7 +5,7 @@
 // So the bound is on memory, whatever the entries hold, and the garbage collector has no pointers to
 // follow. Bytes that have been written never change, so a search reads them without the lock.
 //
-//	entry  id(28) at(8) took(8) outcome(1) cause(1) text(key) text(service) text(reason) text(name)... size(2)
+//	entry  id(36) at(8) took(8) outcome(1) cause(1) text(key) text(service) text(reason) text(name)... size(2)
 //	text   length(2) bytes
 //
 // Numbers are little-endian. An entry ends with its size, since a search goes from the newest back.
@@ -28,7 +28,7 @@ const (
 	commitChunks = 256 // 16 MiB
 	abortChunks  = 64  // 4 MiB
 
-	headBytes    = 28 + 8 + 8 + 1 + 1
+	headBytes    = protocol.IDBytes + 8 + 8 + 1 + 1
 	maxTextBytes = 256 // the limit of a key and of a reason; anything longer is cut
 )
 
@@ -174,7 +174,9 @@ func cutLast(chunk []byte) (before, entry []byte) {
 	return chunk[:start], chunk[start:end]
 }
 
-func timeOf(entry []byte) time.Duration { return time.Duration(binary.LittleEndian.Uint64(entry[28:])) }
+func timeOf(entry []byte) time.Duration {
+	return time.Duration(binary.LittleEndian.Uint64(entry[protocol.IDBytes:]))
+}
 
 func decode(b []byte, now time.Duration) Entry {
 	var texts []string
@@ -183,8 +185,8 @@ func decode(b []byte, now time.Duration) Entry {
 		texts, rest = append(texts, string(rest[2:end])), rest[end:]
 	}
 	return Entry{
-		ID: protocol.IDFromBytes([28]byte(b)), Age: now - timeOf(b), Took: time.Duration(binary.LittleEndian.Uint64(b[36:])),
-		Outcome: protocol.Outcome(b[44]), Why: protocol.Why{Cause: protocol.Cause(b[45]), Service: texts[1], Reason: texts[2]},
+		ID: protocol.IDFromBytes([protocol.IDBytes]byte(b)), Age: now - timeOf(b), Took: time.Duration(binary.LittleEndian.Uint64(b[protocol.IDBytes+8:])),
+		Outcome: protocol.Outcome(b[headBytes-2]), Why: protocol.Why{Cause: protocol.Cause(b[headBytes-1]), Service: texts[1], Reason: texts[2]},
 		Key: []byte(texts[0]), Services: texts[3:],
 	}
 }

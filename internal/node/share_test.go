@@ -134,7 +134,7 @@ func (g *greeting) Step(flight []byte) ([]byte, *transport.Keys, error) {
 }
 
 func TestAFloodDelaysOtherCredentialsByOneAllowanceAndLosesNothing(t *testing.T) {
-	const sessions, envelopes, each = 16, 400, 50
+	const sessions, envelopes, each = 16, 500, 40
 	h := newHall()
 	flooder, other := h.call("f", sessions), h.call("o", 1)
 	h.run(time.Second)

@@ -39,9 +39,12 @@ type Epoch struct {
 
 func (e Epoch) String() string { return fmt.Sprintf("%016x-%08x", uint64(e.Series), e.Number) }
 
-// A Digest identifies a transaction within its epoch. It is 12 bytes of a hash of the epoch and the
+// A Digest identifies a transaction within its epoch. It is 20 bytes of a hash of the epoch and the
 // [Roster], and then a [ServiceTag].
-type Digest [16]byte
+type Digest [24]byte
+
+// IDBytes is the size of [ID.Bytes].
+const IDBytes = 12 + len(Digest{})
 
 // Compare orders digests by their bytes.
 func (d Digest) Compare(other Digest) int { return bytes.Compare(d[:], other[:]) }
@@ -55,7 +58,7 @@ type ID struct {
 func (id ID) String() string { return fmt.Sprintf("%s-%x", id.Epoch, id.Digest[:]) }
 
 // Bytes returns the ID as series, number and digest, big-endian.
-func (id ID) Bytes() (b [28]byte) {
+func (id ID) Bytes() (b [IDBytes]byte) {
 	binary.BigEndian.PutUint64(b[:], uint64(id.Epoch.Series))
 	binary.BigEndian.PutUint32(b[8:], id.Epoch.Number)
 	copy(b[12:], id.Digest[:])
@@ -63,7 +66,7 @@ func (id ID) Bytes() (b [28]byte) {
 }
 
 // IDFromBytes is the inverse of [ID.Bytes].
-func IDFromBytes(b [28]byte) ID {
+func IDFromBytes(b [IDBytes]byte) ID {
 	return ID{Epoch{SeriesID(binary.BigEndian.Uint64(b[:])), binary.BigEndian.Uint32(b[8:])}, Digest(b[12:])}
 }
 

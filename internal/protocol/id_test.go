@@ -5,14 +5,12 @@ import (
 	"math/bits"
 	"testing"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // Two transactions with one id split it. The search for such a pair takes the square root of the number of ids, and
 // can be done ahead of time, since an epoch's name is known long before it opens.
 func TestAnIDIsTooLongForItsClientToFindACollision(t *testing.T) {
-	knownbug.Fails(t, "core-13")
 	ops := []protocol.Op{{Service: "port"}, {Service: "vessel"}}
 	first := protocol.Mint(protocol.Epoch{Series: 1}, protocol.Nonce{}, ops).Digest
 	var varies protocol.Digest

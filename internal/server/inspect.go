@@ -109,7 +109,7 @@ func byCause(counts []uint64) map[string]uint64 {
 }
 
 // Transaction implements [admin.Source].
-func (s *server) Transaction(ctx context.Context, id [28]byte) (admin.Transaction, error) {
+func (s *server) Transaction(ctx context.Context, id [protocol.IDBytes]byte) (admin.Transaction, error) {
 	v, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Incarnation) acceptor.View {
 		return b.Acceptor.Inspect(protocol.IDFromBytes(id))
 	})

@@ -156,7 +156,7 @@ func (r Record) Encode() []byte {
 // DecodeKept reads what a service keeps under a key: the transaction's id, and then its record.
 func DecodeKept(b []byte) (protocol.ID, Record, error) {
 	d := decoder{rest: b}
-	id := protocol.IDFromBytes([28]byte(d.fixed(28)))
+	id := protocol.IDFromBytes([protocol.IDBytes]byte(d.fixed(protocol.IDBytes)))
 	r := Record{Whole: int(d.byte()), Values: map[string][]byte{}}
 	for n := d.count(); n > 0 && d.err == nil; n-- {
 		service := string(d.text())

@@ -65,7 +65,7 @@ func (qs *Queries) Start(now protocol.Time, key Key, r Request, route Route) *Qu
 	}
 	q := &Query{Client: key.Client, Kind: r.Kind, tag: route.Tag, route: route, began: now}
 	if r.Kind != Check {
-		q.Part = protocol.Part{ID: protocol.IDFromBytes([28]byte(r.Data)), Service: key.Service}
+		q.Part = protocol.Part{ID: protocol.IDFromBytes([protocol.IDBytes]byte(r.Data)), Service: key.Service}
 	}
 	qs.byID[id] = q
 	qs.perClient[key.Client]++

@@ -64,8 +64,6 @@ func random[T ~uint64](c *codec, x *T) {
 	}
 }
 
-func (c *codec) array(x *[16]byte) { c.fixed(x[:]) }
-
 func (c *codec) fixed(x []byte) {
 	if c.reading {
 		copy(x, c.take(uint64(len(x))))
@@ -169,7 +167,7 @@ func (c *codec) id(id *protocol.ID) {
 		c.epochName(&id.Epoch)
 		c.epoch, c.hasEpoch = id.Epoch, true
 	}
-	c.array((*[16]byte)(&id.Digest))
+	c.fixed(id.Digest[:])
 }
 
 func (c *codec) ballot(b *protocol.Ballot) {

@@ -4,8 +4,8 @@
 //
 //	envelope  version(1) message...
 //	message   tag(1) field...
-//	id        series(8) number(uvarint) digest(16)
-//	          or just digest(16), if the tag's top bit says "same epoch as the id before"
+//	id        series(8) number(uvarint) digest(24)
+//	          or just digest(24), if the tag's top bit says "same epoch as the id before"
 //	span      trace(16) span(8) flags state, ending a Submit, Prepare or Request whose tag has bit 0x40
 //	ballot    round(uvarint), then owner(8) unless the round is 0
 //	bytes     length(uvarint) byte...
@@ -23,7 +23,7 @@ import (
 )
 
 // Version is the format's version.
-const Version = 4
+const Version = 5
 
 var (
 	// ErrMalformed means that the bytes are not an envelope.
@@ -99,7 +99,7 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 
 // EncodeList encodes a closed list for the archive.
 func EncodeList(list protocol.List) []byte {
-	c := codec{buf: append(make([]byte, 0, 16*len(list.Committed)+8*len(list.Services)+16), Version)}
+	c := codec{buf: append(make([]byte, 0, len(protocol.Digest{})*len(list.Committed)+8*len(list.Services)+16), Version)}
 	c.list(&list)
 	return c.buf
 }

@@ -39,7 +39,7 @@ type epochFence struct {
 
 // A fenceKey has no pointers, so the collector does not scan millions of them.
 type fenceKey struct {
-	digest  [16]byte
+	digest  [24]byte
 	service uint32
 }
 
@@ -60,7 +60,7 @@ func (f *fence) forgot(e keelwright.Epoch) bool { return e.Number < f.floors[e.S
 // state reports what the fence says of a part, unless that takes [DB.loadEpoch].
 func (f *fence) state(part keelwright.Part) (state keelwright.PartState, ok bool) {
 	ef := f.epoch(part.Tx.Epoch())
-	state = ef.parts[fenceKey{[16]byte(part.Tx[digestOffset:]), f.services[part.Service]}]
+	state = ef.parts[fenceKey{[24]byte(part.Tx[digestOffset:]), f.services[part.Service]}]
 	return state, state != unknown || ef.complete
 }
 
@@ -70,7 +70,7 @@ func (f *fence) add(part keelwright.Part, state keelwright.PartState) {
 	var ef *epochFence
 	if !f.forgot(e) {
 		ef = f.epoch(e)
-		ef.parts[fenceKey{[16]byte(digest), f.number(part.Service)}] = state
+		ef.parts[fenceKey{[24]byte(digest), f.number(part.Service)}] = state
 	} else if ef = f.unsaved[e]; ef == nil { // the floor fences it, so only the tables need it
 		ef = &epochFence{}
 	}

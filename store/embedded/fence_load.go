@@ -47,7 +47,7 @@ func (db *DB) readEpoch(e keelwright.Epoch, reserve int) (map[fenceKey]keelwrigh
 			db.mu.Unlock()
 			numbers[string(service)] = n
 		}
-		parts[fenceKey{[16]byte(digest), n}] = state
+		parts[fenceKey{[24]byte(digest), n}] = state
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 // The formats, in which text is a uvarint length and that many bytes, a list is a uvarint length
 // and that many items, and fixed-width numbers are big-endian:
 //
-//	part      id(28) service(text)
+//	part      id(36) service(text)
 //	epoch     series(8) number(4)
 //	register  promised(text) accepted(text)
 //	value     0, or 1 and text
@@ -40,7 +40,7 @@ const (
 	keyRow        = 'r' // service(text) key  → count(varint) value
 	keyHeld       = 'h' // part               → its prepare record
 	keyRegister   = 'g' // part               → its register, while it is held
-	keyFence      = 'f' // epoch log index(8) → digest(16) state(1) service(text) of each part committed or vetoed
+	keyFence      = 'f' // epoch log index(8) → digest(24) state(1) service(text) of each part committed or vetoed
 	keyFloor      = 'o' // series(8)          → number(4)
 	keyRaised     = 'm' // age(8) series(8)   → the number(4) to which the floor rose at that age
 	keyLedger     = 'l' // last index(8)      → first index(8), then part and text for each entry

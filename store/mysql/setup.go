@@ -15,18 +15,15 @@ import (
 // Schema makes the store's tables. Run it as a migration if the service's user may not create
 // tables; that user then needs SELECT, INSERT, UPDATE and DELETE on them.
 const Schema = `
-CREATE TABLE IF NOT EXISTS keelwright_fence (part VARBINARY(92) PRIMARY KEY, vetoed BOOL NOT NULL DEFAULT FALSE, roster BLOB) ENGINE = InnoDB;
-CREATE TABLE IF NOT EXISTS keelwright_register (part VARBINARY(92) PRIMARY KEY,
+CREATE TABLE IF NOT EXISTS keelwright_fence (part VARBINARY(100) PRIMARY KEY, vetoed BOOL NOT NULL DEFAULT FALSE, roster BLOB) ENGINE = InnoDB;
+CREATE TABLE IF NOT EXISTS keelwright_register (part VARBINARY(100) PRIMARY KEY,
 	promised VARBINARY(32) NOT NULL, accepted VARBINARY(32) NOT NULL) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_floor (series BINARY(8) PRIMARY KEY, below BINARY(12) NOT NULL) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_flush (id TINYINT PRIMARY KEY, count BIGINT NOT NULL) ENGINE = InnoDB;
-` + workTables + `
-CREATE TABLE IF NOT EXISTS keelwright_format (version INT PRIMARY KEY) ENGINE = InnoDB SELECT 3 AS version;
-` + sqlstore.Upgrade
-
-const workTables = `CREATE TABLE IF NOT EXISTS keelwright_work (part VARBINARY(92) PRIMARY KEY, xid VARBINARY(64) NOT NULL, KEY (xid)) ENGINE = InnoDB;
+CREATE TABLE IF NOT EXISTS keelwright_work (part VARBINARY(100) PRIMARY KEY, xid VARBINARY(64) NOT NULL, KEY (xid)) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_claim (k BINARY(32) PRIMARY KEY, value MEDIUMBLOB NOT NULL, stamp BIGINT, KEY (stamp)) ENGINE = InnoDB;
-CREATE TABLE IF NOT EXISTS keelwright_clock (id TINYINT PRIMARY KEY, micros BIGINT NOT NULL) ENGINE = InnoDB SELECT 0 AS id, 0 AS micros;`
+CREATE TABLE IF NOT EXISTS keelwright_clock (id TINYINT PRIMARY KEY, micros BIGINT NOT NULL) ENGINE = InnoDB SELECT 0 AS id, 0 AS micros;
+CREATE TABLE IF NOT EXISTS keelwright_format (version INT PRIMARY KEY) ENGINE = InnoDB SELECT 4 AS version`
 
 // setUp checks the server and the tables, and works out the store's scope.
 func (s *Store) setUp(ctx context.Context) error {
@@ -36,11 +33,7 @@ func (s *Store) setUp(ctx context.Context) error {
 	if err := s.makeTables(ctx); err != nil {
 		return err
 	}
-	err := sqlstore.CheckFormat(s.outcomes.QueryRowContext(ctx, sqlstore.FormatQuery))
-	if errors.Is(err, sqlstore.ErrOldFormat) {
-		err = s.migrate(ctx, workTables+sqlstore.Upgrade)
-	}
-	if err != nil {
+	if err := sqlstore.CheckFormat(s.outcomes.QueryRowContext(ctx, sqlstore.FormatQuery)); err != nil {
 		return err
 	}
 	var database string
@@ -99,11 +92,7 @@ func (s *Store) makeTables(ctx context.Context) error {
 	if err != nil || made {
 		return err
 	}
-	return s.migrate(ctx, Schema)
-}
-
-func (s *Store) migrate(ctx context.Context, statements string) error {
-	for statement := range strings.SplitSeq(statements, ";") {
+	for statement := range strings.SplitSeq(Schema, ";") {
 		if _, err := s.outcomes.ExecContext(ctx, statement); err != nil {
 			return fmt.Errorf("creating the store's tables (grant CREATE on the database, or run mysql.Schema as its owner): %w", err)
 		}

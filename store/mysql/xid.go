@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"database/sql"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
@@ -47,9 +46,9 @@ const (
 )
 
 // xid is a part's name in XA statements, which take no parameters. Its global part is the scope and
-// the id in hexadecimal, which fill the 64 bytes allowed, and its branch is the service.
+// the id's bytes, which in hexadecimal would not fit, and its branch is the service.
 func (s *Store) xid(part keelwright.Part) string {
-	return fmt.Sprintf("'%s%x', X'%x', %d", s.scope, part.Tx[:], part.Service, formatID)
+	return fmt.Sprintf("X'%x%x', X'%x', %d", s.scope, part.Tx[:], part.Service, formatID)
 }
 
 // workXID names work, which has to begin before its transaction has an id. The server cannot rename it,
@@ -81,12 +80,11 @@ func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright
 		if ours && format == workFormatID {
 			works = append(works, fmt.Sprintf("X'%x'", data))
 		} else if ours && format == formatID {
-			id, err := hex.DecodeString(text)
-			if err != nil || len(id) != len(keelwright.ID{}) {
+			if len(text) != len(keelwright.ID{}) {
 				malformed = fmt.Errorf("mysql: the XA transaction %q has the store's format, but no transaction id", data)
 				return
 			}
-			part := keelwright.Part{Tx: keelwright.ID(id), Service: data[globalBytes:]}
+			part := keelwright.Part{Tx: keelwright.ID([]byte(text)), Service: data[globalBytes:]}
 			xids[part] = s.xid(part)
 		}
 	})

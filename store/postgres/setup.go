@@ -19,14 +19,11 @@ CREATE TABLE IF NOT EXISTS keelwright_fence (part bytea PRIMARY KEY, vetoed bool
 CREATE TABLE IF NOT EXISTS keelwright_floor (series bytea PRIMARY KEY, below bytea NOT NULL);
 CREATE TABLE IF NOT EXISTS keelwright_register (part bytea PRIMARY KEY, roster bytea,
 	promised text COLLATE "C" NOT NULL DEFAULT '', accepted text COLLATE "C" NOT NULL DEFAULT '');
-` + guardTrigger + workTables + `
-CREATE TABLE IF NOT EXISTS keelwright_format (version) AS SELECT 3;
-` + sqlstore.Upgrade
-
-const workTables = `
+` + guardTrigger + `
 CREATE TABLE IF NOT EXISTS keelwright_claim (k bytea PRIMARY KEY, value bytea NOT NULL, stamp bigint);
 CREATE INDEX IF NOT EXISTS keelwright_claim_stamp ON keelwright_claim (stamp);
-CREATE TABLE IF NOT EXISTS keelwright_clock (micros) AS SELECT 0::bigint;`
+CREATE TABLE IF NOT EXISTS keelwright_clock (micros) AS SELECT 0::bigint;
+CREATE TABLE IF NOT EXISTS keelwright_format (version) AS SELECT 4`
 
 // configure checks the server, and sets what all of the store's connections have in common. A setting
 // that is sent on connecting outranks the server's and the role's, and is what RESET goes back to.
@@ -67,11 +64,7 @@ func (s *Store) setUp(ctx context.Context) error {
 	if err := s.makeTables(ctx); err != nil {
 		return err
 	}
-	err := sqlstore.CheckFormat(s.outcomes.QueryRow(ctx, sqlstore.FormatQuery))
-	if errors.Is(err, sqlstore.ErrOldFormat) {
-		err = s.migrate(ctx, workTables+sqlstore.Upgrade)
-	}
-	if err != nil {
+	if err := sqlstore.CheckFormat(s.outcomes.QueryRow(ctx, sqlstore.FormatQuery)); err != nil {
 		return err
 	}
 	// Prepared transactions share one name space for the whole server. Object ids tell this store's
@@ -114,13 +107,9 @@ func (s *Store) makeTables(ctx context.Context) error {
 	if err != nil || made {
 		return err
 	}
-	return s.migrate(ctx, Schema)
-}
-
-func (s *Store) migrate(ctx context.Context, statements string) error {
 	// IF NOT EXISTS does not keep apart two replicas that start together.
-	err := pgx.BeginFunc(ctx, s.outcomes, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('keelwright'));`+statements)
+	err = pgx.BeginFunc(ctx, s.outcomes, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('keelwright'));`+Schema)
 		return err
 	})
 	if err != nil {

@@ -22,7 +22,7 @@ const (
 
 // A message is written as follows, with lengths as uvarints. Many travel in one batch.
 //
-//	kind | outcome | cause | retries | number of ops | id:28 | service | (service | payload) ...
+//	kind | outcome | cause | retries | number of ops | id:36 | service | (service | payload) ...
 type message struct {
 	kind    kind
 	outcome keelwright.Outcome

@@ -78,7 +78,7 @@ func (p *participant) handle(now protocol.Time, key steps.Key, r steps.Request, 
 			}
 		})
 	case steps.Await, steps.Fetch:
-		p.await(protocol.Part{ID: protocol.IDFromBytes([28]byte(r.Data)), Service: key.Service}, route)
+		p.await(protocol.Part{ID: protocol.IDFromBytes([protocol.IDBytes]byte(r.Data)), Service: key.Service}, route)
 	default:
 		switch call, reply, err := p.table.Enter(now, key, route.Tag, r.After, route); {
 		case err == nil:

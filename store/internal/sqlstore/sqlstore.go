@@ -40,7 +40,6 @@ package sqlstore
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -72,13 +71,7 @@ const (
 // format is the version of the tables, of their keys, and of the names of prepared transactions.
 // It is the one row of keelwright_format, a table that is made last and so also shows that the
 // others were. Once it exists nothing is made again: a fence that has gone must not come back empty.
-const format = 3
-
-// Upgrade follows a store's statements that add the tables for work and claims, which are all that format 2 lacks.
-const Upgrade = `UPDATE keelwright_format SET version = 3 WHERE version = 2`
-
-// ErrOldFormat is [CheckFormat]'s answer for tables that can be upgraded.
-var ErrOldFormat = errors.New("the store's tables have format 2")
+const format = 4
 
 // FormatQuery reads the row that [CheckFormat] takes.
 const FormatQuery = `SELECT MAX(version) FROM keelwright_format`
@@ -94,9 +87,6 @@ func CheckFormat(row interface{ Scan(...any) error }) error {
 	var version int
 	if err := row.Scan(&version); err != nil {
 		return fmt.Errorf("reading the version of the store's tables from keelwright_format: %w", err)
-	}
-	if version == 2 {
-		return ErrOldFormat
 	}
 	if version != format {
 		return fmt.Errorf("the store's tables have format %d, and this build knows only %d: run the release that made them", version, format)

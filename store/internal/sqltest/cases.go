@@ -249,18 +249,16 @@ var cases = []struct {
 		}
 		Check(t, replicas.Wait())
 	}},
-	{"tables of format 2 are upgraded beside a held part", func(ctx context.Context, t *testing.T, db *Database) {
+	{"tables with shorter ids are refused, and keep their held parts", func(ctx context.Context, t *testing.T, db *Database) {
 		old, req := db.Store(), Request(1, "k")
-		db.Do(`UPDATE keelwright_format SET version = 2`, `DROP TABLE IF EXISTS keelwright_claim, keelwright_clock, keelwright_work`)
+		db.Do(`UPDATE keelwright_format SET version = 3`)
 		Check(t, old.Prepare(ctx, req))
-		db.Store()
-		if db.Number(`SELECT version + (SELECT COUNT(*) FROM keelwright_claim) FROM keelwright_format`) != 3 {
-			t.Error("the format is not 3")
+		if _, err := db.dialect.Open(ctx, db.DSN); err == nil || !strings.Contains(err.Error(), "format 3") {
+			t.Errorf("Open = %v, want it to name the format", err)
 		}
 		Check(t, old.Commit(ctx, req.Part))
 		db.WantTotal(1)
 	}},
-
 	{"tables of an unknown format are refused, and left as they are", func(ctx context.Context, t *testing.T, db *Database) {
 		Check(t, db.Store().Close())
 		db.Do(`UPDATE keelwright_format SET version = 99`, `DROP TABLE keelwright_floor`)

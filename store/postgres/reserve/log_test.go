@@ -51,7 +51,7 @@ func (h *harbor) vetoMany(from, count int) {
 func TestTheFenceIsPrunedAndVacuumed(t *testing.T) {
 	h, ctx := newHarbor(t), t.Context()
 	id := part(1).Tx
-	h.Do(fmt.Sprintf(`INSERT INTO keelwright_log SELECT n, n, n, false, ARRAY[epoch], ARRAY[epoch || int8send(n) || int8send(n)], '{}'
+	h.Do(fmt.Sprintf(`INSERT INTO keelwright_log SELECT n, n, n, false, ARRAY[epoch], ARRAY[epoch || int8send(n) || int8send(n) || int8send(n)], '{}'
 		FROM generate_series(2::bigint, 5001) AS n, decode('%x', 'hex') AS epoch`, id[:12]))
 	next := later(2, aurora(1))
 	h.ok(h.store.Prepare(ctx, next), h.store.Commit(ctx, next.Part), h.prepare(1, aurora(1)), h.store.Forget(ctx, sqltest.Above))

@@ -26,7 +26,7 @@ type mirror struct {
 
 // A fenceKey names a part within its epoch.
 type fenceKey struct {
-	digest  [16]byte
+	digest  [24]byte
 	service uint32
 }
 
@@ -80,7 +80,7 @@ func (m *mirror) key(part keelwright.Part) fenceKey {
 		service = uint32(len(m.services))
 		m.services[part.Service] = service
 	}
-	return fenceKey{[16]byte(part.Tx[epochBytes:]), service}
+	return fenceKey{[24]byte(part.Tx[epochBytes:]), service}
 }
 
 // epochBytes is the length of the epoch with which an id begins.

@@ -17,7 +17,7 @@ import (
 
 // format is the version of the tables. Package postgres numbers its own from 1 in a table of the same name,
 // so that neither store starts afresh in a schema where the other has held parts and a fence.
-const format = 104
+const format = 105
 
 //go:embed tables.sql
 var tables string

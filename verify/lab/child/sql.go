@@ -26,11 +26,11 @@ import (
 // An exclusive order uses lane 0 of its item. One in escrow uses any lane that is free, and opens
 // a new one if none is, since the lab's stock never runs out.
 
-const ledgerTable = `CREATE TABLE ledger (tx CHAR(58) NOT NULL, service INT NOT NULL, item BIGINT NOT NULL)`
+const ledgerTable = `CREATE TABLE ledger (tx CHAR(74) NOT NULL, service INT NOT NULL, item BIGINT NOT NULL)`
 
 // A step puts the id of its work in the ledger, since the transaction has none yet. A row here, added
 // when the work is prepared, says which transaction that became.
-const ownersTable = `CREATE TABLE owners (work CHAR(58) PRIMARY KEY, tx CHAR(58) NOT NULL, run CHAR(32) NOT NULL)`
+const ownersTable = `CREATE TABLE owners (work CHAR(74) PRIMARY KEY, tx CHAR(74) NOT NULL, run CHAR(32) NOT NULL)`
 
 // owner returns that row, if it is what a handler is being called to add.
 func owner(ctx context.Context, req keelwright.Request) []any {

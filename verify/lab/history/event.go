@@ -10,7 +10,7 @@
 // The delay is the time since the block's previous record, or since the clock's origin. The
 // fields, in this order and where the kind has them:
 //
-//	tx        distance back to the id's bytes in this block:uvarint, or 0 and the 28 bytes
+//	tx        distance back to the id's bytes in this block:uvarint, or 0 and the 36 bytes
 //	service   uvarint
 //	number    uvarint
 //	booking   uvarint

@@ -3,7 +3,7 @@ package history
 import (
 	"bufio"
 	"bytes"
-	"crypto/sha256"
+	"crypto/sha512"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,7 +17,10 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-func testID(n int) keelwright.ID { return sha256.Sum224(fmt.Append(nil, n)) }
+func testID(n int) keelwright.ID {
+	sum := sha512.Sum512(fmt.Append(nil, n))
+	return keelwright.ID(sum[:])
+}
 
 func must(t testing.TB, err error) {
 	t.Helper()

@@ -3,7 +3,7 @@ package report
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -58,7 +58,8 @@ func (f *forgery) arrive(ms int, traits history.Traits, services ...history.Serv
 // book adds a booking of one transaction, which holds its locks for all of its wait.
 func (f *forgery) book(ms, wait int, result history.Result, traits history.Traits, services ...history.Service) keelwright.ID {
 	f.arrive(ms, traits, services...)
-	tx := keelwright.ID(sha256.Sum224(fmt.Append(nil, f.bookings)))
+	sum := sha512.Sum512(fmt.Append(nil, f.bookings))
+	tx := keelwright.ID(sum[:])
 	start, end, outcome := at(ms), at(ms+wait), history.Aborted
 	if result == history.ResultCommitted {
 		outcome = history.Committed

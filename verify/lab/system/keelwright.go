@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/verify/lab/scenario"
 )
@@ -84,7 +85,7 @@ func (p product) Accept(ctx context.Context, n Node, opts AcceptOptions) error {
 	if err != nil {
 		return err
 	}
-	options := server.Options{FS: opts.FS, Logger: p.logger, Ready: opts.Ready, OnBallot: func(id [28]byte) { opts.Ballot(id) }}
+	options := server.Options{FS: opts.FS, Logger: p.logger, Ready: opts.Ready, OnBallot: func(id [protocol.IDBytes]byte) { opts.Ballot(id) }}
 	err = server.Run(ctx, profile, options)
 	if !opts.LostDisk || !errors.Is(err, server.ErrNotFormatted) {
 		return err
