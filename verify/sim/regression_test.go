@@ -17,7 +17,11 @@ import (
 // calmWorld is one group, connected, with no faults and no load.
 func calmWorld(t *testing.T, adjust func(*plan)) *world {
 	t.Helper()
-	w := newWorld(1, nil, func(p *plan) {
+	return seededCalmWorld(1, adjust)
+}
+
+func seededCalmWorld(seed uint64, adjust func(*plan)) *world {
+	w := newWorld(seed, nil, func(p *plan) {
 		*p = plan{
 			size: 3, groupCount: 1, storeCount: 1, clientCount: 1,
 			voteDeadline: 3 * time.Second, retention: 3 * time.Second, checkpointInterval: 500 * ms,
@@ -66,13 +70,19 @@ func TestLateHandshakeOfADeadBootDoesNotShutOutTheLiveOne(t *testing.T) {
 // Acceptors that are starved of CPU look to each other like this: round trips grow a hundredfold,
 // so the links' windows shrink to their floor, and each phase waits in a queue.
 func TestSlowLinksBetweenAcceptorsSetOffNoDuels(t *testing.T) {
-	t.Run("aborts in ballot 0", func(t *testing.T) { abortOverSlowLinks(t, false) })
-	t.Run("aborts in higher ballots", func(t *testing.T) { abortOverSlowLinks(t, true) })
+	t.Run("aborts in ballot 0", func(t *testing.T) { abortOverSlowLinks(t, 1, false) })
+	t.Run("aborts in higher ballots", func(t *testing.T) { abortOverSlowLinks(t, 1, true) })
 }
 
-func abortOverSlowLinks(t *testing.T, recoveriesFail bool) {
+func TestASavedTransactionThatIsSentBackAgainAndAgainIsAnsweredInTime(t *testing.T) {
+	for seed := range uint64(10) {
+		abortOverSlowLinks(t, 2+seed, true)
+	}
+}
+
+func abortOverSlowLinks(t *testing.T, seed uint64, recoveriesFail bool) {
 	const transactions, perBurst = 1500, 5
-	w := calmWorld(t, func(p *plan) {
+	w := seededCalmWorld(seed, func(p *plan) {
 		p.declines, p.meddling, p.slowPrepares, p.storeErrors = 1, 0, 0, 0
 		p.recoveriesFail = recoveriesFail
 		p.savedFirst = true // or many would be refused

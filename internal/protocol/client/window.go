@@ -118,15 +118,15 @@ func (c *Client) letIn(e *request) {
 	c.dispatch(e)
 }
 
-// bypassWindow lets in a transaction that has waited too long, unless too many others have been let in like
+// mayBypass reports whether a transaction that cannot be refused has waited too long, unless too many others have been let in for
 // that and not answered. Those include any whose callers gave up, since the acceptors carry on with them.
-func (c *Client) bypassWindow(e *request) {
+func (c *Client) mayBypass(e *request) bool {
 	w := &c.window
-	if c.Now < e.began+longestInLine || w.bypassing >= 8*maxBypassing || w.bytes >= maxWindowBytes {
-		c.schedule.Set(e, max(e.began+longestInLine, c.Now+flow.RetryInterval))
-		return
-	}
-	w.bypassing += 8
+	return !e.refusable() && c.Now >= e.began+longestInLine && w.bypassing < 8*maxBypassing && w.bytes < maxWindowBytes
+}
+
+func (c *Client) bypassWindow(e *request) {
+	c.window.bypassing += 8
 	e.unconditional, e.bypassed = true, true
 	c.letIn(e)
 }
