@@ -80,7 +80,9 @@ type Store interface {
 	// Prepare is fenced. For a part that the store holds or has committed, it changes nothing
 	// and returns nil. For any other part below a floor given to Forget, it returns
 	// [ErrForgotten], and for one that Recover has vetoed, [ErrVetoed]. These checks belong in
-	// the local transaction that records the change.
+	// the local transaction that records the change. If more than a second has passed since, as when
+	// a handler has hung, it looks at the floor again before it holds the part, unless Held has been
+	// listing it: the acceptors forget the outcomes that a review has passed over.
 	//
 	// The context ends once the vote can no longer matter. It carries the client's OpenTelemetry
 	// span, if there was one.

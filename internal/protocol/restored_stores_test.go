@@ -288,7 +288,8 @@ func TestABareMajorityDecidesThoughAServiceContradictsIt(t *testing.T) {
 // A hangingStore's first Prepare passes the store's checks, and then waits until resume is called. It cannot be evicted.
 type hangingStore struct {
 	*store
-	resume func()
+	resume     func()
+	looksAgain bool // at the floor, as the contract demands. Within the retention nothing depends on that
 }
 
 func (s *hangingStore) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span, client string) {
@@ -297,18 +298,21 @@ func (s *hangingStore) Prepare(part protocol.Part, payload []byte, roster protoc
 		return
 	}
 	s.resume = func() {
+		if s.looksAgain && s.memory.isBelowFloor(part) {
+			return
+		}
 		s.memory.held = append(s.memory.held, part)
 		s.memory.setRecord(part, roster, protocol.Register{})
 		s.disk = s.memory.clone()
 	}
 }
 
-// Nothing is restored here. But a part that comes to be held after its service has settled the epoch looks the same.
+// Nothing is restored here. But a part that came to be held after its service had settled the epoch would look the same.
 func TestAHandlerThatReturnsAfterTheRetentionNeedsNoOperator(t *testing.T) {
-	withOpenBug(t, "core-17", "it returns within the retention", func(t *testing.T, isControl bool) {
+	withControl(t, "it returns within the retention", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
 		vessel := r.process("vessel")
-		hanging := &hangingStore{store: vessel.store}
+		hanging := &hangingStore{store: vessel.store, looksAgain: !isControl}
 		r.down("vessel")
 		vessel.machine = vessel.newParticipant(3, hanging)
 		r.rewire()
@@ -322,7 +326,7 @@ func TestAHandlerThatReturnsAfterTheRetentionNeedsNoOperator(t *testing.T) {
 		hanging.resume()
 		r.down("vessel")
 		r.up("vessel")
-		if r.run(5 * time.Second); !r.saw("vessel discards t1") {
+		if r.run(5 * time.Second); len(vessel.store.memory.held) > 0 || isControl && !r.saw("vessel discards t1") {
 			t.Error("everybody has talked for five seconds, and vessel still holds its locks")
 		}
 	})

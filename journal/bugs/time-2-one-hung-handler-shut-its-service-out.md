@@ -8,4 +8,4 @@
 
 **Test.** `TestOneHandlerThatNeverReturnsDoesNotShutItsServiceOut` (`verify/sim`).
 
-**Cost.** A handler that returns prepared after more than the retention can leave its part for an operator; see [core-17](core-17-a-handler-that-outlasts-the-retention.md).
+**Cost.** A store must look at its floor again after a slow handler; see [core-17](core-17-a-handler-that-outlasts-the-retention.md).

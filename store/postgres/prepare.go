@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -74,6 +75,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	open.lockWait, endWait = s.waits.Begin(req.Priority)
 	defer endWait()
 	var queued []*pgx.QueuedQuery
+	began := time.Now()
 	err = s.handlers.Run(req.Part,
 		func() (err error) {
 			queued, err = guarded(conn.Conn(), open, func(tx Tx) error { return s.handler(ctx, tx, req) })
@@ -83,6 +85,9 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 		func() { _ = conn.Conn().Close(ctx) }) // the server may have closed it first
 	if errors.Is(err, sqlstore.ErrEvicted) {
 		return err
+	}
+	if err == nil && open.sent && time.Since(began) > slowHandler {
+		err = s.checkFloorAgain(wanted, req.Part)
 	}
 	if err == nil && len(queued) > 0 && wanted.Err() == nil {
 		return s.held(conn.Conn(), req.Part, name, open.holdQueued(ctx, queued, name))
@@ -96,6 +101,18 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 		return err
 	}
 	return s.hold(ctx, conn.Conn(), req.Part, name)
+}
+
+// slowHandler is how long a reading of the floor is good for; see [keelwright.Store.Prepare].
+const slowHandler = time.Second
+
+// checkFloorAgain uses another connection, since the handler's may have an old snapshot, or other settings.
+func (s *Store) checkFloorAgain(ctx context.Context, part keelwright.Part) error {
+	found, err := s.inspector.Ask(ctx, sqlstore.Question{Part: part})
+	if err == nil && found.State == sqlstore.Forgotten {
+		return keelwright.ErrForgotten
+	}
+	return err
 }
 
 var (

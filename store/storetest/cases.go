@@ -214,6 +214,7 @@ var cases = []testCase{
 		t.wantHeld()
 		t.wantCount("yard", "k", 1)
 	}},
+	{"a slow handler's part is not held once a review has passed it over", slowHandler},
 	{"an abort that overtakes its prepare strands no lock", func(t *trial) {
 		t.abort(first)
 		// Either the late prepare is refused, or it is listed, so that its outcome is asked for.
@@ -286,6 +287,26 @@ var cases = []testCase{
 		t.wantCount("yard", "k", 2)
 	}},
 	{"concurrent parts apply once while the floor rises", concurrent},
+}
+
+// slowHandler reviews the store while a handler runs. What that review leaves out below its floor, the acceptors may forget.
+func slowHandler(t *trial) {
+	var review sync.WaitGroup
+	var passedOver atomic.Bool
+	var inTime bool // a store may also make the review wait
+	err := t.prepareWith(first, "k", func() error {
+		review.Go(func() {
+			err := t.store.Forget(t.Context(), []keelwright.Epoch{{Series: 1, Number: 6}})
+			held, heldErr := t.store.Held(t.Context())
+			passedOver.Store(err == nil && heldErr == nil && len(held) == 0)
+		})
+		time.Sleep(1100 * time.Millisecond)
+		inTime = passedOver.Load()
+		return nil
+	})
+	if review.Wait(); inTime && (err == nil || len(t.held()) > 0) {
+		t.Fatalf("Prepare = %v, and Held() = %v: it must look at the floor again after a slow handler", err, t.held())
+	}
 }
 
 func concurrent(t *trial) {

@@ -66,6 +66,7 @@ func TestEachFlawIsCaught(t *testing.T) {
 		"prepare is not atomic":                   "a stalled prepare does not apply its part again",
 		"a stalled prepare misses a veto":         "a stalled prepare and a veto agree on the winner",
 		"a stalled prepare misses the floor":      "nor does one that the floor has passed meanwhile",
+		"a stalled prepare misses any floor":      "a stalled prepare holds nothing below a floor that has risen meanwhile",
 		"the handler runs with the record locked": "a prepare that hangs does not keep out a veto",
 		"the handler does not stall":              "the test handler stalls when asked to",
 		"prepare ignores a veto":                  "a synced veto is final",

@@ -22,6 +22,7 @@ var overlapCases = []struct {
 	{"the test handler stalls when asked to", stalls},
 	{"a stalled prepare does not apply its part again", func(t storetest.T, s *subject) { overtake(t, s, false) }},
 	{"nor does one that the floor has passed meanwhile", func(t storetest.T, s *subject) { overtake(t, s, true) }},
+	{"a stalled prepare holds nothing below a floor that has risen meanwhile", stalledFloor},
 	{"a stalled prepare and a veto agree on the winner", stalledVeto},
 	{"a stalled prepare and another part do not both get the lock", stalledLock},
 	{"a prepare that hangs does not keep out a veto", hungVeto},
@@ -104,6 +105,24 @@ func overtake(t storetest.T, s *subject, forget bool) {
 	req := request(1)
 	_ = whileStalled(t, s, req, func() { offer(t, s, req, forget) }) // either vote is right
 	wantAppliedOnce(t, s, req, 1)
+}
+
+// stalledFloor allows the part only if a review has seen it. The acceptors forget the outcome of one that is passed over.
+func stalledFloor(t storetest.T, s *subject) {
+	var before []keelwright.Part
+	var forgetErr, heldErr error
+	vote := whileStalled(t, s, request(1), func() {
+		forgetErr = s.Forget(t.Context(), []keelwright.Epoch{{Number: 2}})
+		before, heldErr = s.Held(t.Context())
+	})
+	after, err := s.Held(t.Context())
+	if err := errors.Join(forgetErr, heldErr, err); err != nil {
+		t.Fatal(err)
+	}
+	if len(after) > len(before) {
+		t.Fatalf("Prepare = %v, and then Held = %v: /prepare must read the floor again after the handler "+
+			"(see \"What each call does\" in docs/guides/agent-http.md)", vote, after)
+	}
 }
 
 func stalledVeto(t storetest.T, s *subject) {
