@@ -10,9 +10,12 @@
 and the reader takes either. Also, a store that goes idle records the log's end in its manifest (`Log.Seal`), so from then on even the loss of both copies is `ErrDamaged`.
 
 **What is left.** A disk that has lost all that was written for a sync is, bit for bit, one that crashed before the write. A second sync for each vote would double the wait for the disk, and would not end this:
-its marker is one more block, and losing it together with the batch is the same fault as losing both copies. Only another machine can know. If the transaction committed, the acceptors say so, and the service logs `ErrLost`.
+its marker is one more block, and losing it together with the batch is the same fault as losing both copies. Any rule by which `Open` refused that disk would also refuse one after a plain power cut.
+Only another machine can know, and the acceptors do not record which services each commit had, so the service is seldom told.
 
-**Tests.** `TestAFlippedBitInASyncedVoteIsNoticed`, `TestADamagedBlockLosesNoVoteHoweverSoonTheCrashComes` and `TestTheLossOfAWholeSyncedWriteIsNoticed` (`store/embedded`), whose second case is expected to fail.
+The loss is then that of a restore, and is never confirmed: `Await` and `ReadYourWrites` fail for such a part, however late they ask ([part-6](part-6-a-restored-store-confirms-a-lost-part.md)). If what was lost is only the record of an outcome, the part is still held, and is finished again.
+
+**Tests.** `TestAFlippedBitInASyncedVoteIsNoticed`, `TestADamagedBlockLosesNoVoteHoweverSoonTheCrashComes` and `TestTheLossOfAWholeSyncedWriteIsNoticed` (`store/embedded`), whose last case is expected to fail.
 `TestALogThatWritesTwiceSurvivesEveryFlippedByteOfABatch` (`internal/storage/wal`).
 
 **Cost.** The store writes twice as many bytes of log, and makes two syncs in the background each time it goes idle. In one run of `BenchmarkBookings` on a shared machine it still did 100,000 a second, and the p50 at 30,000 went from 1.1 to 1.8 ms.

@@ -234,6 +234,17 @@ func TestTheLossOfAWholeSyncedWriteIsNoticed(t *testing.T) {
 		path, vote := findVote(t, crashed)
 		wantVoteOrDamage(t, erase(t, crashed, path, vote, 2*blockBytes), true)
 	})
+	t.Run("a part that is lost so is never confirmed", func(t *testing.T) {
+		crashed, path, vote := crashAfterAVote(t)
+		db := open(t, erase(t, crashed, path, vote, 2*blockBytes), scripted)
+		if commit, confirm := db.Commit(t.Context(), part(1)), db.Confirm(t.Context(), part(1)); !errors.Is(commit, keelwright.ErrLost) || !errors.Is(confirm, keelwright.ErrLost) {
+			t.Errorf("Commit = %v, and Confirm = %v", commit, confirm)
+		}
+		check(t, db.Forget(t.Context(), []keelwright.Epoch{{Number: 1}}))
+		if err := db.Confirm(t.Context(), part(1)); !errors.Is(err, keelwright.ErrForgotten) {
+			t.Errorf("below the floor, Confirm = %v", err)
+		}
+	})
 	t.Run("straight after the sync", func(t *testing.T) {
 		knownbug.Fails(t, "disk-10")
 		crashed, path, vote := crashAfterAVote(t)
