@@ -13,7 +13,7 @@ import (
 
 // participantConfig finds out once which of the optional interfaces a store has.
 func participantConfig(store Store, trace Trace) sdk.ParticipantConfig {
-	cfg := sdk.ParticipantConfig{Store: storeAdapter{store}, NewStep: newStepJob, OnReady: trace.Ready}
+	cfg := sdk.ParticipantConfig{Store: storeAdapter{store}, NewStep: newStepJob, OnReady: trace.Ready, OnStuck: trace.Stuck}
 	if s, ok := store.(AsyncStore); ok {
 		cfg.Async = asyncAdapter{s}
 	}

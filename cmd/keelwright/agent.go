@@ -66,6 +66,7 @@ killed at any time.`,
 	flags.StringVar(&cfg.Key, "tls-key", "", "that certificate's key, a PEM `FILE`")
 	flags.StringVar(&cfg.ClientCA, "tls-client-ca", "", "the CA whose certificates may call the API, a PEM `FILE`")
 	flags.StringVar(&cfg.URL, "url", "", "the `ADDRESS` of a service that keeps its own records: an http:// URL on loopback, or unix:PATH")
+	flags.StringVar(&cfg.Metrics, "metrics", "", "the `HOST:PORT` at which Prometheus reads how many parts are stuck or lost")
 	logs.register(cmd)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-client-ca")
 	cmd.MarkFlagsMutuallyExclusive("postgres", "url")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/stream"
+	"github.com/keelwright/keelwright/internal/monitor"
 	"github.com/keelwright/keelwright/store/postgres"
 	"github.com/keelwright/keelwright/store/postgres/proxy"
 )
@@ -33,11 +34,15 @@ type Config struct {
 	Listen              string // the HTTP API's address, if it is wanted; see [Listen]
 	Cert, Key, ClientCA string // all or none; see [MutualTLS]
 	URL                 string // the address of a service that keeps its own records; see [NewService]
+
+	Metrics string // the host and port for Prometheus, if any
+
+	metricsListener net.Listener // a test's, in place of that
 }
 
 // Run runs an agent until ctx ends or some part of it fails.
 func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
-	a := &agent{Config: cfg, logger: logger, server: stream.NewServer(logger)}
+	a := &agent{Config: cfg, logger: logger, server: stream.NewServer(logger), metrics: monitor.NewParts()}
 	running, stop := context.WithCancel(ctx)
 	a.parts, running = errgroup.WithContext(running)
 	err := a.start(running)
@@ -56,6 +61,7 @@ type agent struct {
 	Config
 	logger  *slog.Logger
 	server  *stream.Server
+	metrics monitor.Parts
 	parts   *errgroup.Group
 	closers []func() error // called in reverse, once the parts have ended
 }
@@ -79,6 +85,9 @@ func (a *agent) start(ctx context.Context) (err error) {
 		if api, err = a.listenForAPI(); err != nil {
 			return err
 		}
+	}
+	if err := a.serveMetrics(ctx); err != nil {
+		return err
 	}
 	if a.URL != "" {
 		a.parts.Go(func() error { return a.forward(ctx) })
@@ -130,6 +139,28 @@ func (a *agent) listenForAPI() (_ net.Listener, err error) {
 	return a.listen(a.Listen, mutual)
 }
 
+func (a *agent) serveMetrics(ctx context.Context) (err error) {
+	ln := a.metricsListener
+	if a.Metrics != "" {
+		if ln, err = net.Listen("tcp", a.Metrics); err != nil {
+			return err
+		}
+	}
+	if ln != nil {
+		a.parts.Go(func() error { return a.metrics.Serve(ctx, ln) })
+	}
+	return nil
+}
+
+// trace has a service report to the metrics.
+func (a *agent) trace(ready func()) keelwright.Option {
+	return keelwright.WithTrace(keelwright.Trace{
+		Ready: ready,
+		Lost:  func(keelwright.Part) { a.metrics.Lost.Inc() },
+		Stuck: func(parts int) { a.metrics.Stuck.Set(float64(parts)) },
+	})
+}
+
 // forward serves a service that keeps its own records.
 func (a *agent) forward(ctx context.Context) error {
 	store, err := NewStore(a.URL)
@@ -137,7 +168,7 @@ func (a *agent) forward(ctx context.Context) error {
 		return err
 	}
 	ready := func() { a.logger.Info("taking part in transactions", "url", a.URL) }
-	return keelwright.Serve(ctx, a.Service, store, keelwright.WithLogger(a.logger), keelwright.WithTrace(keelwright.Trace{Ready: ready}))
+	return keelwright.Serve(ctx, a.Service, store, keelwright.WithLogger(a.logger), a.trace(ready))
 }
 
 // host serves a service whose records the agent keeps, and returns once clients can reach it. The service
@@ -153,7 +184,7 @@ func (a *agent) host(ctx context.Context) error {
 	}
 	ready := make(chan struct{})
 	service, err := keelwright.Start(context.WithoutCancel(ctx), a.Service, a.server.Store(records),
-		keelwright.WithLogger(a.logger), keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }}))
+		keelwright.WithLogger(a.logger), a.trace(func() { close(ready) }))
 	if err != nil {
 		return err
 	}

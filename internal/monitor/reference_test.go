@@ -48,5 +48,13 @@ func TestReferenceOfMetrics(t *testing.T) {
 		slices.Sort(values[name])
 		page += generated.Row(name, strings.Join(slices.Compact(values[name]), ", "))
 	}
+	page += "\nAn agent that is started with `--metrics` serves these. A service in Go gets the same two from `Trace.Stuck` and `Trace.Lost`.\n\n" +
+		generated.Header("metric", "type", "meaning")
+	if families, err = NewParts().registry().Gather(); err != nil {
+		t.Fatal(err)
+	}
+	for _, family := range families {
+		page += generated.Row("`"+family.GetName()+"`", strings.ToLower(family.GetType().String()), family.GetHelp())
+	}
 	generated.Page(t, "../../docs/reference/metrics.md", page)
 }

@@ -199,8 +199,21 @@ func (p *Participant) Review(floors []protocol.Epoch) {
 		if err != nil && p.ctx.Err() == nil {
 			p.logger.Warn("could not review the store; trying again", "err", err)
 		}
-		p.runner.Turn(func(now time.Duration) { p.machine.Reviewed(now, held, err == nil) })
+		p.runner.Turn(func(now time.Duration) {
+			p.machine.Reviewed(now, held, err == nil)
+			p.reportStuck()
+		})
 	})
+}
+
+func (p *Participant) reportStuck() {
+	if p.cfg.OnStuck == nil {
+		return
+	}
+	if n := p.machine.Stuck(); n != p.stuck {
+		p.stuck = n
+		p.cfg.OnStuck(n)
+	}
 }
 
 func (p *Participant) review(floors []protocol.Epoch) ([]protocol.Part, error) {
