@@ -639,6 +639,17 @@ class Library(unittest.TestCase):
     def test_what_middleware_in_front_writes_in_another_thread_does_not_survive_an_abort(self) -> None:
         self.abort_behind_asgi_middleware(lambda: asyncio.to_thread(write, "quota"))
 
+    def test_no_thread_waits_for_another_to_get_its_turn(self) -> None:
+        """Under load a turn is long in coming, so whatever waits for one serves a few dozen requests a second."""
+        link, threads = self.kw._link(10), self.enterContext(ThreadPoolExecutor())
+        with link._write_lock:  # as a writer has it, who is waiting for the interpreter's lock
+            replies = threads.submit(link.request, {"op": "hello", "version": 1}).result(10)
+        self.assertTrue(replies.get(timeout=10))
+
+        self.billing.serve({"billing": lambda _: "handled"})
+        with mock.patch("threading.Thread.start", side_effect=RuntimeError("this waits for the new thread's turn")):
+            self.assertEqual(self.kw.exec({"billing": ""}, timeout=3).values["billing"], b"handled")
+
     def test_settings_for_each_caller_do_not_use_up_the_connections(self) -> None:
         before = len(os.listdir("/dev/fd"))
         for caller in range(100):

@@ -1,4 +1,4 @@
-import threading
+import _thread
 from collections.abc import Callable, Mapping, Sequence
 from typing import TypeAlias, cast
 
@@ -97,7 +97,8 @@ class Keelwright(Agent):
     def _on_handle(self, link: Link, event: Message) -> None:
         try:
             # An executor would refuse work once the main thread had returned, and a handler that hung would stop the exit.
-            threading.Thread(target=self._handle, args=(link, event), name="keelwright-handler", daemon=True).start()
+            # Thread.start would wait for the new thread's turn, and meanwhile nobody would get a reply.
+            _thread.start_new_thread(self._handle, (link, event))
         except RuntimeError as error:  # there are too many threads, or the interpreter is exiting
             link.send({"op": "end", "scope": event["scope"], "error": {"cause": "conflict", "reason": str(error)}})
 

@@ -5,7 +5,6 @@ import logging
 import queue
 import socket
 import threading
-from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -30,13 +29,12 @@ class Link:
         self.idle: dict[str, list[Any]] = {}  # connections to the agent's database, by their settings
         self.lent: set[Any] = set()  # the loans of the others
         self.settings: dict[object, Any] = {}  # of the application's pools and connection strings
-        self.backlog: deque[bytes] = deque()  # what the socket has had no room for
+        self.backlog: list[bytes] = []  # what has yet to be written
         self._silence = 0
         self.closed = threading.Event()
         self._ids = itertools.count(1)
-        self._waiting: dict[int, Deliver] = {}
-        self._waiting_lock = threading.Lock()
-        self._write_lock = threading.Lock()  # apart from the other, so that a full socket cannot stop the reading
+        self._waiting: dict[int, Deliver] = {}  # whoever removes one gives it its last message. Threads would queue for a lock.
+        self._write_lock = threading.Lock()
         self.socket = socket.socket(socket.AF_UNIX)
         try:
             self.socket.connect(path)
@@ -67,10 +65,10 @@ class Link:
             pass  # each request in progress reports the loss
         finally:
             self.close()
-            with self._waiting_lock:
-                self.closed.set()
-            while self._waiting:
-                self._waiting.popitem()[1](None)
+            self.closed.set()
+            with suppress(KeyError):
+                while True:
+                    self._waiting.popitem()[1](None)
 
     def _receive(self, message: Message, on_handle: Callable[["Link", Message], None]) -> None:
         event = message.get("event")
@@ -88,40 +86,53 @@ class Link:
         self._write(_line(request))
 
     def _write(self, line: bytes) -> None:
-        """Never waits for room in the socket, since the caller may be an event loop."""
-        with self._write_lock:
-            if self.backlog:
-                return self.backlog.append(line)
+        """Never waits for room in the socket, since the caller may be an event loop.
+
+        Nor does it wait for another writer, who sends this line too. A writer gives up the interpreter's lock, and under
+        load is slow to get it back. If all took turns, the process could send only one line in each such wait.
+        """
+        self.backlog.append(line)
+        self._flush()
+
+    def _flush(self) -> None:
+        while self.backlog and self._write_lock.acquire(blocking=False):
             try:
+                lines = self.backlog[:]
+                rest = b"".join(lines)
                 with suppress(BlockingIOError):
-                    line = line[self.socket.send(line, socket.MSG_DONTWAIT) :]
-                if line:
-                    self.backlog.append(line)
+                    rest = rest[self.socket.send(rest, socket.MSG_DONTWAIT) :]
+                self.backlog[: len(lines)] = [rest] if rest else []
+                if rest:
                     threading.Thread(target=self._drain, name="keelwright-write", daemon=True).start()
+                    return  # that thread has the lock now
             except BaseException as error:  # half a line may have gone
                 self.close()
+                self.backlog.clear()
+                self._write_lock.release()
                 if not isinstance(error, OSError):
                     raise
+            else:
+                self._write_lock.release()
 
     def _drain(self) -> None:
-        while True:
-            try:
+        try:
+            while self.backlog:
                 self.socket.sendall(self.backlog[0])
-            except OSError:
-                self.close()
-            with self._write_lock:
-                self.backlog.popleft()
-                if not self.backlog:
-                    return
+                del self.backlog[0]
+        except OSError:
+            self.close()
+            self.backlog.clear()
+        self._write_lock.release()
+        self._flush()
 
     def _start(self, request: Message, deliver: Deliver) -> None:
         number = next(self._ids)
         line = _line({**request, "id": number})
-        with self._waiting_lock:
-            if self.closed.is_set():
-                return deliver(None)
-            self._waiting[number] = deliver
-        self._write(line)
+        self._waiting[number] = deliver
+        if not self.closed.is_set():
+            self._write(line)
+        elif self._waiting.pop(number, None):
+            deliver(None)
 
     def request(self, request: Message) -> queue.SimpleQueue[Message | None]:
         """Returns a queue of the request's events. Last comes its reply, or None if the agent is lost."""
