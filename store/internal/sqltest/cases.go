@@ -169,6 +169,9 @@ var cases = []struct {
 		if n := db.Number("SELECT COUNT(*) FROM keelwright_fence"); n != 1 {
 			t.Fatalf("the fence has %d rows, want only that of the part that was held", n)
 		}
+		for n := uint32(0); n <= 2*sqlstore.PruneBatch; n += sqlstore.PruneBatch / 4 {
+			Check(t, store.Confirm(ctx, Request(n+2, "").Part))
+		}
 	}},
 	{"a register is kept for a prepare that passed the floor before it rose", func(ctx context.Context, t *testing.T, db *Database) {
 		for i, size := range []int{8, keelwright.MaxRosterBytes} {
