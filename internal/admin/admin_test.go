@@ -6,6 +6,7 @@ import (
 	"net"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,12 +56,14 @@ func (source) Transaction(_ context.Context, id [protocol.IDBytes]byte) (Transac
 }
 
 // serveOne starts acceptor 0 of three. Nothing listens for the others.
-func serveOne(t *testing.T) *config.Authority {
+func serveOne(t *testing.T) *config.Authority { return serveFrom(t, source{}) }
+
+func serveFrom(t *testing.T, src Source) *config.Authority {
 	ln := must(net.Listen("tcp", "127.0.0.1:0"))
 	a := must(config.NewAuthority([]string{ln.Addr().String(), "127.0.0.1:1", "127.0.0.1:2"}))
 	p := must(a.Acceptor(0, config.ServerSettings{Dir: "unused"}))
 	served := make(chan error)
-	go func() { served <- Serve(t.Context(), NewListener(ln), config.NewKeyring(p, time.Now), source{}) }()
+	go func() { served <- Serve(t.Context(), NewListener(ln), config.NewKeyring(p, time.Now), src) }()
 	t.Cleanup(func() {
 		if err := <-served; err != nil {
 			t.Error(err)
@@ -86,6 +89,26 @@ func TestViewsAndFailuresReachTheClient(t *testing.T) {
 	}
 	if got := askAll[Transaction](t.Context(), client, "/v1/tx/nonsense", nil)[0]; !strings.HasPrefix(got.Error, "400") {
 		t.Errorf("a malformed id: %+v", got)
+	}
+}
+
+// A hesitantSource refuses its first order.
+type hesitantSource struct {
+	source
+	orders atomic.Int32
+}
+
+func (s *hesitantSource) Force(context.Context, [protocol.IDBytes]byte, bool) error {
+	if s.orders.Add(1) == 1 {
+		return errors.New("the acceptors may yet decide it")
+	}
+	return nil
+}
+
+func TestForceOutlastsAMomentsRefusal(t *testing.T) {
+	client := must(NewClient(must(serveFrom(t, new(hesitantSource)).Admin("on-call"))))
+	if err := client.order(t.Context(), client.profile.Acceptors[0], "/v1/tx/"+knownID.String()+"/force/aborted"); err != nil {
+		t.Error(err)
 	}
 }
 
