@@ -83,12 +83,16 @@ func (o Outcome) String() string {
 	return [...]string{"undecided", "committed", "aborted", "expired"}[o]
 }
 
-// Why explains a "no", an abort or a refusal. It informs people and retries, and has no part
-// in safety.
+// Why explains a "no", an abort or a refusal. It informs people and retries, and only
+// Presumed has a part in safety.
 type Why struct {
 	Cause   Cause
 	Service string
 	Reason  string
+
+	// Presumed marks an abort that was chosen for want of a record, which a majority of the disks may have lost,
+	// and without asking the services. It never leaves the acceptors; see acceptor/doubt.go.
+	Presumed bool
 }
 
 // A Cause is the kind of a [Why].
@@ -120,4 +124,13 @@ func (l List) Outcome(d Digest) Outcome {
 		return Committed
 	}
 	return Aborted
+}
+
+// Why is all that a sorted list can say of why a transaction has its outcome.
+func (l List) Why(d Digest) Why {
+	if !l.Doubtful || l.Outcome(d) == Committed {
+		return Why{}
+	}
+	_, saved := slices.BinarySearchFunc(l.Aborted, d, Digest.Compare)
+	return Why{Presumed: !saved}
 }

@@ -147,6 +147,11 @@ func (s *store) Recover(part protocol.Part, raise protocol.Register) {
 	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Recovered(s.owner.world.now, part, r, true) })
 }
 
+func (s *store) Confirm(part protocol.Part) {
+	applied := slices.Contains(s.memory.applied, part)
+	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Confirmed(s.owner.world.now, part, applied) })
+}
+
 func (s *store) Interrupt(protocol.Part) {}
 
 func (s *store) Finish(part protocol.Part, outcome protocol.Outcome) {

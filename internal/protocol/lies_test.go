@@ -97,7 +97,7 @@ func TestARegisterTakesNoProposalThatAMajorityLacks(t *testing.T) {
 
 // Every disk is whole, and two acceptors merely restart. The operator does as `keelwright force --help` says.
 func TestAServiceThatDisputesASavedAbortCannotHaveItForced(t *testing.T) {
-	withOpenBug(t, "core-25", "only one acceptor restarts", func(t *testing.T, isControl bool) {
+	withControl(t, "only one acceptor restarts", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
 		r.delay("A", "Vote")
 		r.delay("port vessel", "Decision")
@@ -124,6 +124,38 @@ func TestAServiceThatDisputesASavedAbortCannotHaveItForced(t *testing.T) {
 		}
 		if r.run(time.Second); r.saw("vessel applies t1") {
 			t.Error("the client was told aborted, and vessel, which is honest, has applied its part")
+		}
+	})
+}
+
+// The same lie, about an abort that no acceptor had a record of until the client was told of it.
+func TestAServiceCannotDisputeAPresumedAbortThatWasTold(t *testing.T) {
+	withControl(t, "nobody was told", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		r.delay("A B C", "Vote DirectVote")
+		id := r.submit("A")
+		r.down("A", "B", "C", "port", "vessel", "client")
+		r.lose()
+		r.up("A", "B", "C", "client")
+		if r.run(10 * time.Second); !isControl {
+			r.lookUp()
+			r.require("client is told t1 aborted")
+		}
+
+		r.down("A", "B", "C")
+		r.up("port")
+		r.run(time.Second)
+		r.delay("A B C", "Ask")
+		r.up("A", "B", "C")
+		port := r.process("port")
+		port.machine.Receive(r.now, port.links[0].peer, protocol.Decision{ID: id, Outcome: protocol.Committed})
+		r.run(0)
+		r.require("port applies t1")
+		r.lose()
+		r.up("vessel")
+		r.run(5 * time.Second)
+		if err := r.force(id, true, "A", "B", "C"); (err == nil) != isControl || r.saw("vessel applies t1") != isControl {
+			t.Errorf("the operator was told %v, after %q", err, r.lines)
 		}
 	})
 }

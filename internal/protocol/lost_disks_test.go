@@ -123,9 +123,9 @@ func TestEveryDiskLosingItsLastWritesDoesNotSplitATransactionWhoseWitnessIsAway(
 	})
 }
 
-// A dispute is kept in memory alone. port is up throughout.
+// port is up throughout.
 func TestADisputeOutlastsTheRestartOfOneAcceptor(t *testing.T) {
-	withOpenBug(t, "core-26", "nobody restarts", func(t *testing.T, isControl bool) {
+	withControl(t, "nobody restarts", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
 		commitAndLoseEveryRecord(r, "vessel")
 		r.run(10 * time.Second)
@@ -141,7 +141,7 @@ func TestADisputeOutlastsTheRestartOfOneAcceptor(t *testing.T) {
 
 // Every acceptor has saved the operator's order to commit. port is up throughout.
 func TestAServiceThatMissedAForcedCommitIsNotToldToDiscard(t *testing.T) {
-	withOpenBug(t, "core-26", "vessel is back within the retention", func(t *testing.T, isControl bool) {
+	withControl(t, "vessel is back within the retention", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
 		id := commitAndLoseEveryRecord(r, "vessel")
 		r.run(10 * time.Second)
@@ -159,47 +159,148 @@ func TestAServiceThatMissedAForcedCommitIsNotToldToDiscard(t *testing.T) {
 	})
 }
 
-// A lookup has only the first service asked. vessel has applied t1, and is up throughout.
+// An id names only its first service. vessel has applied t1, and is up throughout.
 func TestALookupHearsOfACommitFromAServiceThatIsNotTheFirst(t *testing.T) {
-	withOpenBug(t, "core-26", "port is up too", func(t *testing.T, isControl bool) {
+	withControl(t, "port is up too", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
-		for _, p := range r.processes[:3] {
-			p.backup = p.log.clone()
-		}
+		r.backUp()
 		r.submit("A")
 		r.require("port applies t1", "vessel applies t1")
-		r.run(time.Second)
-
-		if r.down("A", "B", "C"); !isControl {
+		if r.run(time.Second); !isControl {
 			r.down("port")
 		}
-		for _, p := range r.processes[:3] {
-			p.log = p.backup
-		}
-		r.up("A", "B", "C")
+		r.loseEveryLastWrite()
 		r.run(10 * time.Second)
 		r.lookUp()
 		r.requireOneOutcome()
 	})
 }
 
-// commitAndLoseEveryRecord has port apply t1 while vessel holds it. A power cut then takes the acceptors' last writes,
-// and one service, which stays down.
-func commitAndLoseEveryRecord(r *rig, late string) protocol.ID {
+// B's disk is lost too, long after the dispute began. It must hear of that before it answers vessel.
+func TestADisputeOutlastsADiskAndItsWitness(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	commitAndLoseEveryRecord(r, "vessel")
+	r.run(10 * time.Second)
+	r.lookUp()
+	r.run(2 * rigRetention)
+	r.down("B", "port")
+	r.wipe("B")
+	r.delay("B", "Findings")
+	r.up("B", "vessel")
+	r.run(5 * time.Second)
+	r.down("B")
+	r.lose()
+	r.up("B")
+	r.run(10 * time.Second)
+	r.requireOneOutcome()
+}
+
+// Nobody asks about t1 until its group has retired. port is up throughout.
+func TestASuccessorAsksTheServicesToo(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{groups: 2})
+	id := commitAndLoseEveryRecord(r, "vessel")
+	r.run(10 * time.Second)
+	r.retireInto(1)
+	r.run(30 * time.Second)
+	r.down("A", "B", "C")
+	r.up("vessel")
+	r.run(5 * time.Second)
+	if err := r.force(id, true, "D", "E", "F"); err != nil {
+		t.Error(err)
+	}
+	r.require("vessel applies t1")
+	r.requireOneOutcome()
+}
+
+// The lookup comes while t1's epoch is still open, so a ballot answers it.
+func TestAnEarlyLookupDoesNotSayAbortedOfWhatAServiceHasApplied(t *testing.T) {
+	for name, prepare := range map[string]func(*rig){
+		"the first service is down":           func(r *rig) { r.down("port") },
+		"the client may only address another": func(r *rig) { r.process("client").who.Services = []string{"vessel"} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRig(t, rigSetup{})
+			r.backUp()
+			r.submit("A")
+			r.require("port applies t1", "vessel applies t1")
+			r.run(time.Second)
+
+			prepare(r)
+			r.loseEveryLastWrite()
+			r.run(100 * time.Millisecond)
+			r.lookUp()
+			r.requireOneOutcome()
+		})
+	}
+}
+
+// The disks lose half a minute, with t1's list. The services have pruned their records of duplicates on its word.
+func TestALookupHearsOfACommitThatIsBelowTheServicesFloors(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.backUp()
+	r.submit("A")
+	r.run(30 * time.Second)
+	if len(r.process("port").store.memory.fence) > 0 {
+		t.Fatal("port has not pruned its record")
+	}
+	r.loseEveryLastWrite()
+	r.run(10 * time.Second)
+	r.lookUp()
+	r.requireOneOutcome()
+}
+
+// A lookup aborts t1 before it is submitted, which no service hears of. The disks lose that.
+func TestATransactionIsNotBegunAfterItsAbortMayHaveBeenLost(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.backUp()
+	r.delay("A B C", "Submit")
+	r.submit("A")
+	r.down("client")
+	r.lose()
+	r.up("client")
+	r.run(100 * time.Millisecond)
+	r.lookUp()
+	r.require("client is told t1 aborted")
+
+	r.loseEveryLastWrite()
+	r.run(100 * time.Millisecond)
+	r.submitAgain()
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
+}
+
+func (r *rig) backUp() {
 	for _, p := range r.processes[:3] {
 		p.backup = p.log.clone()
 	}
-	r.delay("vessel", "Decision")
-	id := r.submit("A")
-	r.require("client is told t1 committed", "port applies t1")
-	r.process("port").store.disk = r.process("port").store.memory.clone()
+}
 
-	r.down("A", "B", "C", late)
+// loseEveryLastWrite is a power cut that takes the first group's disks back to backUp.
+func (r *rig) loseEveryLastWrite() {
+	r.down("A", "B", "C")
 	r.lose()
 	for _, p := range r.processes[:3] {
 		p.log = p.backup
 	}
 	r.up("A", "B", "C")
+}
+
+// commitAndLoseEveryRecord has port apply t1 while vessel holds it. A power cut then takes the acceptors' last writes,
+// and one service, which stays down.
+func commitAndLoseEveryRecord(r *rig, late string) protocol.ID {
+	r.backUp()
+	r.delay("vessel", "Decision")
+	id := r.submit("A")
+	r.require("client is told t1 committed", "port applies t1")
+	r.process("port").store.disk = r.process("port").store.memory.clone()
+
+	r.down(late)
+	r.loseEveryLastWrite()
 	return id
 }
 

@@ -26,12 +26,7 @@ type (
 		ClosedAt  []Mark
 		Settled   []ServiceFloor
 		Spilled   Ranges // open epochs whose state is in the archive
-	}
-
-	// Forced is what an operator has had the participants told. It is no decision.
-	Forced struct {
-		ID      ID
-		Outcome Outcome
+		Doubtful  Ranges // epochs whose lists are so
 	}
 
 	// EpochRecord is all of an acceptor's state for an open epoch. It replaces the epoch's earlier records.

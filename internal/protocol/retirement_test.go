@@ -84,3 +84,35 @@ func TestAGroupThatIsNoLongerTheSuccessorMissesNoLists(t *testing.T) {
 		}
 	})
 }
+
+// Every disk is lost, so the successor gets no list. vessel is away for both orders.
+func TestAnOrderIsNotReversedOnceItsGroupHasRetired(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{groups: 2})
+	r.delay("port vessel", "Decision")
+	id := r.submit("A")
+	r.down("A", "B", "C", "vessel")
+	r.lose()
+	r.wipe("A", "B", "C")
+	r.up("A", "B", "C")
+	r.run(10 * time.Second)
+	if err := r.force(id, true, "A", "B", "C"); err != nil {
+		t.Fatal(err)
+	}
+	r.require("port applies t1")
+	r.run(10 * time.Second)
+	r.retireInto(1)
+	r.run(30 * time.Second)
+	r.down("A", "B", "C")
+	r.up("vessel")
+	r.run(time.Second)
+
+	if r.force(id, false, "D", "E", "F") == nil {
+		t.Error("the successor took the opposite order")
+	}
+	if err := r.force(id, true, "D", "E", "F"); err != nil {
+		t.Error(err)
+	}
+	r.require("vessel applies t1")
+	r.requireOneOutcome()
+}

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -138,6 +139,23 @@ func (r *rig) retireInto(successor protocol.GroupID) {
 	if err := r.process("C").acceptor().Amend(r.now, protocol.Layout{Groups: []protocol.Group{change}}, func(protocol.Layout) {}); err != nil {
 		r.t.Fatal(err)
 	}
+}
+
+// force does what `keelwright force` does, at a group's members.
+func (r *rig) force(id protocol.ID, commit bool, members ...string) (refusal error) {
+	for _, name := range members {
+		if !r.process(name).acceptor().Inspect(id).Undecidable {
+			return fmt.Errorf("%s would not let an operator force it", name)
+		}
+	}
+	for _, name := range members {
+		refusal = fmt.Errorf("%s has not answered", name)
+		r.process(name).acceptor().Force(r.now, id, commit, func(err error) { refusal = err })
+		if r.run(100 * time.Millisecond); refusal != nil {
+			break
+		}
+	}
+	return refusal
 }
 
 func (r *rig) lookUp() {

@@ -336,6 +336,9 @@ func (p *actor) Recover(part protocol.Part, raise protocol.Register) {
 		p.later(func() { p.part().Recovered(p.now(), part, r, ok) })
 	})
 }
+func (p *actor) Confirm(part protocol.Part) {
+	p.later(func() { p.part().Confirmed(p.now(), part, p.db.mem.count[part.ID] > 0) })
+}
 func (p *actor) Sync() {
 	p.later(func() {
 		p.db.disk = p.db.mem.clone()

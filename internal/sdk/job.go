@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/workerpool"
 )
 
@@ -68,7 +70,7 @@ func (p *Participant) newJob(kind jobKind, part protocol.Part) *Job {
 	return j
 }
 
-// Prepare implements [participant.Store], as do Interrupt, Finish, Recover, Sync and Review.
+// Prepare implements [participant.Store], as do Interrupt, Finish, Recover, Confirm, Sync and Review.
 func (p *Participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span, client string) {
 	j := p.newJob(prepareJob, part)
 	j.ctx.Context = withSpan(p.prepareCtx, span)
@@ -110,6 +112,15 @@ func (p *Participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 
 func (p *Participant) Recover(part protocol.Part, raise protocol.Register) {
 	p.newJob(recoverJob, part).recovery = &recovery{raise: raise}
+}
+
+func (p *Participant) Confirm(part protocol.Part) {
+	p.pool.Go(func() {
+		ctx, cancel := context.WithTimeout(p.ctx, steps.Lease) // one call that hangs must not hold up every later one
+		defer cancel()
+		err := p.guard(func() error { return p.cfg.Store.Confirm(ctx, part) })
+		p.runner.Turn(func(now time.Duration) { p.machine.Confirmed(now, part, err == nil) })
+	})
 }
 
 func (p *Participant) Sync() { p.newJob(syncJob, protocol.Part{}) }

@@ -126,6 +126,10 @@ func (s *server) Transaction(ctx context.Context, id [protocol.IDBytes]byte) (ad
 	if v.Outcome != protocol.Undecided {
 		out.Outcome = v.Outcome.String()
 	}
+	if v.Why.Presumed && v.Outcome == protocol.Undecided {
+		out.Accepted = "presumed" // so that `keelwright tx` looks it up
+	}
+	v.Why.Presumed = false
 	// A closed list keeps no causes, and a recovery may never learn one. Both leave the zero value.
 	if v.Outcome == protocol.Aborted && v.Why != (protocol.Why{}) {
 		out.Cause, out.Service, out.Reason = v.Why.Cause.String(), printable.String(v.Why.Service), printable.String(v.Why.Reason)

@@ -1,13 +1,13 @@
-# core-25. A false dispute lets `force` overrule a saved abort
+# core-25. A false dispute let `force` overrule a saved abort
 
-**Open.** The fix of [core-8](core-8-more-than-f-old-disks.md) caused it.
+**How it showed.** A client was told *aborted*, and one service applied its part all the same. Two acceptors restarted, with whole disks. The other service then kept its locks, and `force --commit` had it apply its part.
 
-**How it showed.** A client was told *aborted*, and one service applied its part all the same. Two acceptors restarted, with whole disks. The other service then kept its locks, and `force --commit` had it apply its part. Before, it discarded the part, and `force` was refused.
+**Cause.** The first fix of [core-8](core-8-more-than-f-old-disks.md) let one service's word dispute any abort in a list, once a majority had restarted. A list did not say whether an abort was saved or only presumed.
 
-**Cause.** After a majority has restarted, one service's word makes an abort disputed, and `undecidable` takes any dispute for a lost outcome. A list does not say whether an abort was saved or only presumed.
+**Fix.** Only a presumed abort can be disputed, and only until somebody is told of it. A list that is made after a majority has restarted says so, and names the aborts that had a record.
+An acceptor saves that it tells a presumed abort before it does, and `force` takes every member's word. To name the saved aborts would not have been enough.
 
-**Test.** `TestAServiceThatDisputesASavedAbortCannotHaveItForced` (`internal/protocol`), which is expected to fail.
+**Tests.** `TestAServiceThatDisputesASavedAbortCannotHaveItForced` and `TestAServiceCannotDisputeAPresumedAbortThatWasTold` (`internal/protocol`), the model in `verify/model/disputes`, `TestSeedsWithLostWrites` (`verify/sim`), and two planted bugs.
 
-**Why core-8's fix stays.** That bug split transactions with no liar and no operator. To refuse `force` for every dispute would leave a true one no way to commit.
-
-**Not tried.** Lists could name the aborts that were saved, so that those are never disputed. Meanwhile the command's help says to ask the client first, which is no fix.
+**Cost.** New formats for lists and the log. A presumed abort is told one sync later. A group remembers 16,384 of those one by one. Beyond that it notes only the epoch, and refuses `force` for its disputes.
+If the disks did lose a commit and its abort was told while the witness was away, that abort now stands.

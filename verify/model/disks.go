@@ -23,7 +23,7 @@ func (m Model) diskSteps(s *state, i int, step stepFunc) {
 		if a.boot == originalBoot {
 			step(label{"gets a twin with an old disk", i, noSlot}, func(n *state) { n.acceptors[i].boot = twinBoots })
 		}
-	case Old, Moving:
+	case Old, AllOld, Moving:
 		step(label{"restarts with an old disk", i, noSlot}, func(n *state) { m.lose(n, i, oldBoot) })
 	case Resumed:
 		step(label{"is resumed from a snapshot", i, noSlot}, func(n *state) { m.lose(n, i, oldBoot) })
@@ -45,7 +45,7 @@ func (m Model) mayLoseADisk(s *state) bool {
 	if m.OnlyOne && bad > 0 {
 		return false
 	}
-	return m.Disks != Whole && bad < m.tolerated() || m.Disks == TooManyEmpty && bad == m.tolerated()
+	return m.Disks == AllOld || m.Disks != Whole && bad < m.tolerated() || m.Disks == TooManyEmpty && bad == m.tolerated()
 }
 
 // lose makes a member's disk bad. A phase that is under way will not count its answers from now

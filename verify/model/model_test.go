@@ -101,7 +101,7 @@ func TestRulesAreSafeAndLive(t *testing.T) {
 }
 
 func name(m Model) string {
-	disks := [...]string{"whole", "old", "empty", "resumed", "twin", "moving", "too-many-empty"}[m.Disks]
+	disks := [...]string{"whole", "old", "empty", "resumed", "twin", "all-old", "moving", "too-many-empty"}[m.Disks]
 	if m.OnlyOne {
 		disks = "one-" + disks
 	}

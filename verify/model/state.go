@@ -28,6 +28,7 @@ const (
 	Empty              // the same, but they are known to be bad
 	Resumed            // like Old, but memory goes back too, so that they answer as unrestarted
 	Twin               // F members' unrestarted boots each carry on beside a replacement with an old disk
+	AllOld             // like Old, but all of them, which no rule survives; see lost_writes_test.go
 	Moving             // like Old, but once such a member has the epoch's list another may go bad
 	TooManyEmpty       // F+1 are known to be bad
 )

@@ -40,13 +40,31 @@ var recoveryBugs = []bug{
 		{protocol, "if cl.peers.majorityRestarted(s) && cl.now < cl.coordinator.reconnectedBy(s) {", "if false {"},
 	}},
 	{"list-is-never-doubted", "After a majority has restarted, a list's abort is told without asking the services.", []edit{
-		{protocol, "s != nil && db.peers.majorityRestarted(s)", "s != nil && false"},
+		{protocol, "list.Doubtful = doubtful && latest.IsZero()", "list.Doubtful = doubtful && false"},
 	}},
 	{"floors-rise-before-the-doubts", "After a majority has restarted, the services forget at once what they have applied.", []edit{
-		{protocol, "below = min(below, s.Expired)", ""},
+		{protocol, "below = min(below, max(s.doubtful[0].From, s.Expired))", ""},
 	}},
-	{"dispute-expires", "A service forgets that it has applied a part while another still waits for an operator.", []edit{
-		{protocol, "!slices.Contains(disputed, s.ID)", "len(disputed) >= 0"},
+	{"dispute-expires", "A part that waits for an operator is discarded once its list is dropped, if its witness has forgotten.", []edit{
+		{protocol, "case co.repeatOrder(to, id), co.findings.disputed(id), !co.findings.caughtUp():", "case co.repeatOrder(to, id), !co.findings.caughtUp():"},
+	}},
+	{"saved-abort-is-presumed", "A list does not name the aborts that were saved, so a service can dispute them.", []edit{
+		{protocol, "} else if list.Doubtful && !value.Presumed {", "} else if false {"},
+	}},
+	{"told-abort-is-forgotten", "An acceptor does not save that it has told a presumed abort.", []edit{
+		{protocol, "db.findings.saveTold(id)", ""},
+	}},
+	{"order-is-not-repeated", "A service that missed a forced commit is told to discard its part.", []edit{
+		{protocol, "if to.Role != protocol.RoleParticipant || order.Outcome == protocol.Undecided {", "if true {"},
+	}},
+	{"orders-stay-behind", "A group retires without handing its operators' orders over.", []edit{
+		{protocol, "if ho.stage < protocol.Retiring || len(ho.findings.all) == 0 {", "if true {"},
+	}},
+	{"only-the-first-is-a-witness", "A lookup's presumed abort is put to the first service alone, though that is down.", []edit{
+		{protocol, "if x.services == nil && !answered &&", "if false && !answered &&"},
+	}},
+	{"lost-abort-is-submitted", "After a majority has restarted, a transaction from before is begun afresh.", []edit{
+		{protocol, "!ad.peers.canDecideIn(s), ad.peers.majorityRestarted(s):", "!ad.peers.canDecideIn(s):"},
 	}},
 	{"timer-aborts-what-was-applied", "A ballot gives up on a service that is away, though another has applied its part.", []edit{
 		{protocol, "c.reportsDue == 0 || applied ||", "c.reportsDue == 0 || applied && false ||"},

@@ -94,7 +94,7 @@ func (a *acceptor) start() {
 			Self: a.member, Size: len(a.group.members), Services: w.services,
 			Group: a.group.id, Layout: a.profile(),
 			VoteDeadline: w.voteDeadline, Retention: w.retention, Epochs: w.epochs,
-			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Revoked: w.isRevoked,
 		},
 		Transport: a.transport(), FS: a.fs, LogDir: logDir, Log: a.logOptions(), Archive: a.archive,
 	})

@@ -119,7 +119,7 @@ func (w *world) mint(epoch protocol.Epoch, services []string) *transaction {
 	_, _ = w.Read(m.Nonce[:])
 	m.ID = protocol.Mint(epoch, m.Nonce, m.Ops)
 	t := w.transaction(m.ID)
-	t.Submit, t.exposed = m, slices.Contains(services, w.stolen) && w.now < w.revokedAt
+	t.Submit, t.exposed = m, slices.Contains(services, w.stolen) && w.now < w.revokedAt || w.lostSeries[epoch.Series]
 	return t
 }
 

@@ -31,6 +31,7 @@ type hostile struct {
 	*process
 	role     protocol.Role
 	services []string // that its credential names
+	key      string   // by which the acceptors know it
 	layout   protocol.Layout
 	gap      time.Duration // the mean, between its messages
 }
@@ -50,6 +51,7 @@ func (w *world) addHostiles() {
 func (w *world) addHostile(role protocol.Role, credential pki.Role, service string) {
 	h := &hostile{role: role, services: []string{service}, gap: w.between(10*ms, 100*ms)}
 	h.process = w.addProcess(h, credential, "hostile-"+credential.String(), h.services)
+	h.key = string(pki.KeyOf(h.certificate))
 	w.hostiles = append(w.hostiles, h)
 }
 
@@ -67,6 +69,10 @@ func (w *world) revoke() {
 		}
 	}
 	w.enforce()
+}
+
+func (w *world) isRevoked(key string) bool {
+	return w.revokedAt != protocol.Never && slices.ContainsFunc(w.hostiles, func(h *hostile) bool { return h.key == key })
 }
 
 func (h *hostile) start() {

@@ -270,6 +270,10 @@ func (w *world) saveList(c *closing, list []protocol.Digest) {
 
 // tell checks what a client or a participant is told.
 func (w *world) tell(who string, t *transaction, outcome protocol.Outcome) {
+	if w.losesWrites && t.exposed {
+		w.tellAfterLostWrites(who, t, outcome)
+		return
+	}
 	if !w.tellable(t, outcome) {
 		w.violate("P2", "%s is told that %v %v, which F+1 disks never held", who, t.ID, outcome)
 	}

@@ -132,6 +132,10 @@ func (p *participant) Recover(part protocol.Part, raise protocol.Register) {
 	}, func() { p.machine.Recovered(p.clock(), part, r, ok) })
 }
 
+func (p *participant) Confirm(part protocol.Part) {
+	p.job(0, func() {}, func() { p.machine.Confirmed(p.clock(), part, p.store.applied[part] > 0) })
+}
+
 func (p *participant) Sync() {
 	through := p.store.synced + len(p.store.unsynced)
 	p.awaitDisk(func() {

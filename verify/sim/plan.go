@@ -52,6 +52,7 @@ type plan struct {
 	claims       bool // stores must be given their names; see rivals.go
 	rivals       bool // and another store wants them
 	emptyVolumes bool // see empty_volumes.go
+	losesWrites  bool // see lost_writes.go
 	drains       bool // all state must drain at the end
 }
 

@@ -107,6 +107,7 @@ func (r *rival) losePower() {}
 func (r *rival) Prepare(protocol.Part, []byte, protocol.Roster, uint64, *protocol.Span, string) {
 	r.served()
 }
+func (r *rival) Confirm(protocol.Part)                    { r.served() }
 func (r *rival) Recover(protocol.Part, protocol.Register) { r.served() }
 func (r *rival) Finish(protocol.Part, protocol.Outcome)   { r.served() }
 func (r *rival) Interrupt(protocol.Part)                  {}

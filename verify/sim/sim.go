@@ -15,7 +15,8 @@
 // [FirstStepsSeed] on add steps, results and keys (steps.go). Those from [FirstRestoreSeed] on
 // harm a store in place of the acceptors' disks (restores.go), and those from [FirstRivalSeed] on
 // have a second store ask for a name (rivals.go). Those from [FirstEmptyVolumesSeed] on begin
-// as a cluster from the Helm chart does.
+// as a cluster from the Helm chart does, and in those from [FirstLostWritesSeed] on every disk loses its last
+// writes (lost_writes.go).
 package sim
 
 import (

@@ -38,6 +38,7 @@ type world struct {
 	oracle
 	operator
 	hostility
+	lostWrites
 	heldShares map[reflect.Type]float64 // of each kind of message; see contention.go
 	round      int
 	faults     []*fault
@@ -69,7 +70,9 @@ func (g *group) majority() int { return len(g.members)/2 + 1 }
 // newWorld draws a plan and builds it. A test may adjust the plan first.
 func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, oracle: newOracle()}
-	if w.plan = drawPlan(w.dice); seed >= FirstEmptyVolumesSeed {
+	if w.plan = drawPlan(w.dice); seed >= FirstLostWritesSeed {
+		w.withLostWrites()
+	} else if seed >= FirstEmptyVolumesSeed {
 		w.emptyVolumes = true
 	} else if seed >= FirstRivalSeed {
 		w.withClaims(w.dice)
@@ -96,7 +99,7 @@ func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 		w.addClient()
 	}
 	w.saved = map[*acceptor]protocol.Layout{}
-	if seed%replacesEvery == 0 && !w.manyWipes && !w.restores {
+	if seed%replacesEvery == 0 && !w.manyWipes && !w.restores && !w.losesWrites {
 		w.planReplacement()
 	}
 	w.wire()

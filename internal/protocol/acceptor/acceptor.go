@@ -22,6 +22,7 @@ type Acceptor struct {
 	coordinator coordinator
 	takeover    takeover
 	doubter     doubter
+	findings    findings
 	closer      closer
 	ledger      ledger
 	log         durableLog
@@ -87,9 +88,10 @@ func (a *Acceptor) connectParts() {
 	a.gatherer = gatherer{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
 	a.coordinator = coordinator{
 		env: &a.env, takeover: &a.takeover, closer: &a.closer, ledger: &a.ledger,
-		peers: &a.peers, admission: &a.admission, reader: &a.reader, calls: &a.calls, doubter: &a.doubter,
+		peers: &a.peers, admission: &a.admission, reader: &a.reader, calls: &a.calls, doubter: &a.doubter, findings: &a.findings,
 	}
-	a.doubter = doubter{env: &a.env, coordinator: &a.coordinator, ledger: &a.ledger, peers: &a.peers, admission: &a.admission}
+	a.doubter = doubter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers, admission: &a.admission, findings: &a.findings}
+	a.findings = findings{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
 	a.takeover = takeover{env: &a.env, coordinator: &a.coordinator, closer: &a.closer, peers: &a.peers, admission: &a.admission}
 	a.closer = closer{
 		env: &a.env, coordinator: &a.coordinator, ledger: &a.ledger, log: &a.log,
@@ -105,10 +107,10 @@ func (a *Acceptor) connectParts() {
 	a.minter = minter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
 	a.pruner = pruner{
 		env: &a.env, closer: &a.closer, ledger: &a.ledger, log: &a.log,
-		peers: &a.peers, admission: &a.admission, doubter: &a.doubter,
+		peers: &a.peers, admission: &a.admission, findings: &a.findings,
 	}
 	a.groups = groups{env: &a.env, log: &a.log, peers: &a.peers, binder: &a.binder, catchUp: &a.catchUp}
-	a.handover = handover{env: &a.env, ledger: &a.ledger, log: &a.log, groups: &a.groups}
+	a.handover = handover{env: &a.env, ledger: &a.ledger, log: &a.log, groups: &a.groups, findings: &a.findings}
 	a.admission = admission{
 		env: &a.env, coordinator: &a.coordinator, takeover: &a.takeover, ledger: &a.ledger,
 		peers: &a.peers, minter: &a.minter,

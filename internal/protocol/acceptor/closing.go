@@ -116,7 +116,7 @@ func (cl *closer) advanceClosing(c *closing) bool {
 	case !cl.peers.answers(c.tally, e.series).Wide():
 		return false
 	case c.phase == paxos.Promising:
-		c.phase, c.tally, c.list, c.promises = paxos.Accepting, cl.peers.newTally(), paxos.SafeList(c.promises, cl.cfg.Size), nil
+		c.phase, c.tally, c.list, c.promises = paxos.Accepting, cl.peers.newTally(), paxos.SafeList(c.promises, cl.cfg.Size, cl.peers.majorityRestarted(e.series)), nil
 		cl.peers.broadcast(c.request(), 0)
 	default:
 		cl.stats.EpochsClosed++
@@ -127,12 +127,11 @@ func (cl *closer) advanceClosing(c *closing) bool {
 }
 
 // free forgets an epoch that has closed, and answers whoever was still waiting in it.
-func (cl *closer) free(e *epoch, outcome func(protocol.Digest) protocol.Outcome) {
+func (cl *closer) free(e *epoch, outcome func(protocol.Digest) (protocol.Outcome, protocol.Why)) {
 	for _, d := range slices.SortedFunc(maps.Keys(e.coordinations), protocol.Digest.Compare) {
 		cl.stats.DecidedByClosing++
-		c := e.coordinations[d]
-		c.unrecorded = len(c.Services()) > 0 && !c.HasEvidence() && cl.peers.majorityRestarted(e.series)
-		cl.coordinator.decide(c, outcome(d), protocol.Why{})
+		ended, why := outcome(d)
+		cl.coordinator.decide(e.coordinations[d], ended, why)
 	}
 	if e.closing != nil {
 		cl.closings.Cancel(e.closing)

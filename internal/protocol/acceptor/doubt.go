@@ -11,172 +11,215 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
 
-// A list aborts whatever no acceptor had a record of, and after a majority has restarted they may all have lost the
-// record of a commit; see unrecorded.go. So in such a series nobody is told of an abort that has no reason until the
-// transaction's services have been asked, as far as they are known and in reach. They keep their records of duplicates
-// for this; see [pruner.floors].
+// After a majority has restarted, the acceptors may all have lost the record of a commit; see unrecorded.go. An abort
+// that they then choose for want of a record, and without asking the transaction's services, is only presumed. Nobody is
+// told of it until those have been asked, as far as they are in reach. They keep their records of duplicates for
+// this; see [pruner.floors].
 //
 // If one says that it has applied its part, the abort is disputed, and nobody is told anything. We cannot say that it
-// committed, since that service may be lying about an abort that was saved. The parts that are still held wait for an
-// operator, and a lookup waits until it expires.
+// committed, since that service may be lying. The parts that are still held wait for an operator, and a lookup waits
+// until it expires.
+//
+// Otherwise we save that the abort was told, and only then tell it. An operator needs every member's word that there is
+// a dispute. So with whole disks no lie can have an abort overruled that anybody has heard of.
 
 const (
 	// doubtWait is how long the services get to answer. It is spent from the 5 s in which locks are released.
 	doubtWait = 500 * time.Millisecond
 
-	// disputeMemory is how long a dispute outlasts the last request for its outcome. Whoever holds a part asks each member in turn.
-	disputeMemory = time.Minute
+	// lookupDoubtWait is the same if only clients wait. Their lookups hold no locks, but can come by the thousand.
+	lookupDoubtWait = 1500 * time.Millisecond
 )
 
-// A doubt is an abort that waits for the services' word.
+// A doubt is one round of asking the services about a presumed abort.
 type doubt struct {
 	flow.Timer
 	id       protocol.ID
+	payer    *account
+	began    protocol.Time
+	wait     time.Duration
 	waiting  []protocol.Peer
-	asked    map[string]bool   // in this round; true until the service has answered
-	complete bool              // we know whom to ask: every service, or for a client the first
-	applied  map[string]string // the key of each credential that says so, by service
+	services []string        // nil until somebody has shown us the roster
+	asked    map[string]bool // with an inquiry; true until the service has answered
+	polled   map[string]bool // likewise with a question
+	applied  []string        // the services that say so
 }
 
-// The doubter holds back those aborts.
+// The doubter holds back presumed aborts.
 type doubter struct {
 	*env
-	coordinator *coordinator
-	ledger      *ledger
-	peers       *peers
-	admission   *admission
+	ledger    *ledger
+	log       *durableLog
+	peers     *peers
+	admission *admission
+	findings  *findings
 
-	doubts map[protocol.ID]*doubt
-	timers flow.Timers[*doubt]
-}
-
-// inDoubt reports whether a decision must be held back.
-func (db *doubter) inDoubt(to *session, d protocol.Decision) bool {
-	if to == nil || d.Outcome == protocol.Committed {
-		return false
-	}
-	if d.Outcome == protocol.Expired {
-		return to.Role == protocol.RoleParticipant && db.disputed(d.ID)
-	}
-	s := db.ledger.series[d.ID.Epoch.Series]
-	return d.Why == protocol.Why{} && s != nil && db.peers.majorityRestarted(s)
+	startedAt protocol.Time
+	doubts    map[protocol.ID]*doubt
+	timers    flow.Timers[*doubt]
 }
 
 // holdBack asks the services, which are nil if they are not known, and tells the abort unless one disputes it.
 func (db *doubter) holdBack(to *session, id protocol.ID, services []string) {
 	x := db.doubts[id]
-	if x == nil {
-		x = &doubt{id: id, applied: map[string]string{}}
-		if !db.admission.mayDoubt(to.account) {
-			// A client asks again. But a participant holds locks, and with whole disks those must not wait.
-			if db.admission.reject(to.account, &db.rationed.Lookups); to.Role == protocol.RoleParticipant {
-				x.waiting = []protocol.Peer{to.peer}
-				db.release(x, false)
-			}
-			return
-		}
+	switch {
+	case x != nil:
+	case db.findings.has(id, protocol.AbortTold):
+		db.tell([]protocol.Peer{to.peer}, id)
+		return
+	case db.admission.mayDoubt(to.account):
+		x = &doubt{id: id, payer: to.account, began: db.now, wait: lookupDoubtWait, asked: map[string]bool{}, polled: map[string]bool{}}
 		db.doubts[id] = x
-	}
-	if x.asked == nil {
-		x.asked, x.complete = map[string]bool{}, true
-		db.timers.Set(x, db.now+doubtWait)
+	default:
+		// A client asks again. But a participant holds locks, and with whole disks those must not wait.
+		if db.admission.reject(to.account, &db.rationed.Lookups); to.Role == protocol.RoleParticipant {
+			db.conclude(&doubt{id: id, waiting: []protocol.Peer{to.peer}})
+		}
+		return
 	}
 	if len(x.waiting) < maxWatchers && !slices.Contains(x.waiting, to.peer) {
 		x.waiting = append(x.waiting, to.peer)
 	}
-	// A participant that has only just found its part asks again, with the roster.
-	x.complete = services != nil || x.complete && to.Role == protocol.RoleClient
-	if first := db.peers.tagged[id.FirstService()]; services == nil && to.Role == protocol.RoleClient && (len(to.Services) == 0 || to.has(first)) {
-		services = []string{first}
+	if x.services == nil {
+		x.services = services
 	}
-	for _, name := range slices.Concat(services, slices.Sorted(maps.Keys(x.applied))) {
-		db.ask(x, name, to)
+	if to.Role == protocol.RoleParticipant && slices.ContainsFunc(services, to.has) {
+		x.wait = min(x.wait, db.now-x.began+doubtWait)
 	}
-	db.endIfAnswered(x)
+	db.advance(x)
 }
 
-func (db *doubter) ask(x *doubt, name string, onBehalfOf *session) {
+// known is the services that are sure to have a part: all of them, or else perhaps the first.
+func (db *doubter) known(x *doubt) []string {
+	if first := db.peers.tagged[x.id.FirstService()]; x.services == nil && first != "" {
+		return []string{first}
+	}
+	return x.services
+}
+
+// advance asks whoever has yet to be asked, and ends the round once nobody is worth waiting for.
+func (db *doubter) advance(x *doubt) {
+	awaited, answered := false, false
+	for _, name := range db.known(x) {
+		db.ask(x, name, x.asked, protocol.Inquiry{ID: x.id, Service: name, Account: x.payer.tag})
+		waits, asked := x.asked[name]
+		awaited, answered = awaited || waits || x.polled[name], answered || asked && !waits
+		if !asked && db.now < db.startedAt+reconnectWait {
+			awaited, x.began = true, db.now // it may not have found us yet
+		}
+	}
+	// An id names only its first service. If that one is silent, any of the others may be the witness.
+	if x.services == nil && !answered && (!awaited || db.now-x.began >= x.wait/2) {
+		for _, name := range slices.Sorted(maps.Keys(db.peers.services)) {
+			if db.poll(x, name) {
+				db.admission.chargeDoubt(x.payer)
+			}
+			awaited = awaited || x.polled[name]
+		}
+	}
+	// A dispute uses up the round, so that those who keep asking do not have the services asked as often.
+	if db.now < x.began+x.wait && (awaited || db.contradicted(x) || !db.findings.caughtUp()) {
+		db.timers.Set(x, min(x.began+x.wait, db.now+flow.RetryInterval))
+		return
+	}
+	db.conclude(x)
+}
+
+// ask sends a service a message, unless it is away or among those that have been sent one, and reports whether it did.
+func (db *doubter) ask(x *doubt, name string, sent map[string]bool, m protocol.Message) bool {
 	svc := db.peers.services[name]
-	if _, asked := x.asked[name]; asked || svc == nil {
-		return
+	if _, again := sent[name]; again || svc == nil {
+		return false
 	}
-	if replica := svc.routeUnderWay(db.now, x.id); replica != nil {
-		x.asked[name] = true
-		db.net.Send(replica.peer, protocol.Inquiry{ID: x.id, Service: name, Account: onBehalfOf.account.tag})
+	replica := svc.routeUnderWay(db.now, x.id)
+	if replica != nil {
+		sent[name] = true
+		db.net.Send(replica.peer, m)
 	}
+	return replica != nil
 }
 
-// onReport takes a report that has come from the service which it names.
-func (db *doubter) onReport(from *session, m protocol.Report) {
+// poll asks in a way that leaves no veto in the service's store, and that can see below its floor.
+func (db *doubter) poll(x *doubt, name string) bool {
+	return db.ask(x, name, x.polled, protocol.Question{Part: protocol.Part{ID: x.id, Service: name}})
+}
+
+// onReport takes a report that has come from the service which it names, and the services in its roster, if any.
+func (db *doubter) onReport(from *session, m protocol.Report, services []string) {
 	x := db.doubts[m.ID]
-	if x == nil {
+	if x == nil || !x.asked[m.Service] {
 		return
 	}
-	if _, asked := x.asked[m.Service]; !asked {
-		return
+	if x.asked[m.Service] = false; x.services == nil {
+		x.services = services
 	}
-	x.asked[m.Service] = false
-	if _, again := x.applied[m.Service]; m.State == protocol.PartCommitted && !again {
-		db.noteUnrecorded(Unrecorded{ID: m.ID, Outcome: protocol.Aborted, AppliedBy: m.Service})
-	}
-	if delete(x.applied, m.Service); m.State == protocol.PartCommitted {
-		x.applied[m.Service] = from.Key
-	}
-	if m.State == protocol.PartVetoed {
-		db.release(x, true) // it can never have committed
-	} else {
-		db.endIfAnswered(x)
-	}
-}
-
-func (db *doubter) endIfAnswered(x *doubt) {
-	for _, awaited := range x.asked {
-		if awaited {
+	switch m.State {
+	case protocol.PartVetoed:
+		if slices.Contains(db.known(x), m.Service) { // it can never have committed
+			db.end(x)
+			db.tell(x.waiting, x.id)
 			return
 		}
+	case protocol.PartCommitted:
+		db.noteApplied(x, m.Service, from.Key)
+	case protocol.PartForgotten: // the disks may have lost an earlier list, too
+		db.poll(x, m.Service)
 	}
-	if x.complete && len(x.applied) == 0 {
-		db.release(x, false)
+	db.advance(x)
+}
+
+func (db *doubter) onTestimony(from *session, m protocol.Testimony) {
+	if x := db.doubts[m.ID]; x != nil && from.has(m.Service) && x.polled[m.Service] {
+		if x.polled[m.Service] = false; m.Applied {
+			db.noteApplied(x, m.Service, from.Key)
+		}
+		db.advance(x)
 	}
 }
 
-// wake ends a round of asking, or forgets a dispute that nobody asks about any more.
-func (db *doubter) wake(x *doubt) {
-	maps.DeleteFunc(x.applied, func(_, key string) bool { return db.revoked(key) })
-	if x.asked == nil || len(x.applied) == 0 {
-		db.release(x, false)
+func (db *doubter) noteApplied(x *doubt, service, key string) {
+	if x.applied = append(x.applied, service); !db.findings.disputed(x.id) {
+		db.noteUnrecorded(Unrecorded{ID: x.id, Outcome: protocol.Aborted, AppliedBy: service})
+	}
+	if slices.Contains(db.known(x), service) {
+		db.findings.saveDispute(x.id, service, key)
+	}
+}
+
+// contradicted reports whether a service says that it has applied its part. The word of one that may have no part
+// holds only for this round, and only until the roster is known: it keeps no lock, and gives an operator no say.
+func (db *doubter) contradicted(x *doubt) bool {
+	return db.findings.disputed(x.id) || db.findings.order(x.id) != protocol.Undecided ||
+		slices.ContainsFunc(x.applied, func(name string) bool { return x.services == nil || slices.Contains(x.services, name) })
+}
+
+// conclude ends a round in which no service has vetoed. Whoever is not told will ask again.
+func (db *doubter) conclude(x *doubt) {
+	if db.end(x); db.contradicted(x) || !db.findings.caughtUp() {
 		return
 	}
-	x.asked, x.waiting = nil, nil
-	db.timers.Set(x, db.now+disputeMemory)
+	if !db.findings.has(x.id, protocol.AbortTold) {
+		db.noteUnrecorded(Unrecorded{ID: x.id, Outcome: protocol.Aborted})
+	}
+	db.tell(x.waiting, x.id)
 }
 
-// release tells those who wait that the transaction has aborted.
-func (db *doubter) release(x *doubt, vetoed bool) {
+func (db *doubter) end(x *doubt) {
 	delete(db.doubts, x.id)
 	db.timers.Cancel(x)
-	for _, p := range x.waiting {
-		if to := db.peers.sessions[p]; to != nil {
-			if !vetoed && db.ledger.epoch(x.id.Epoch) == nil {
-				db.coordinator.noteAbortByList(to, x.id)
+}
+
+// tell says that a transaction has aborted, once it is on our disk that we did.
+func (db *doubter) tell(waiting []protocol.Peer, id protocol.ID) {
+	if db.findings.order(id) != protocol.Undecided || len(db.log.unsynced) >= maxUnsynced {
+		return
+	}
+	db.findings.saveTold(id)
+	db.log.onceSynced(func() {
+		for _, p := range waiting {
+			if db.peers.sessions[p] != nil {
+				db.net.Send(p, protocol.Decision{ID: id, Outcome: protocol.Aborted})
 			}
-			db.net.Send(p, protocol.Decision{ID: x.id, Outcome: protocol.Aborted})
 		}
-	}
-}
-
-// disputed reports whether a service says that it has applied a transaction that we have as aborted.
-func (db *doubter) disputed(id protocol.ID) bool {
-	x := db.doubts[id]
-	return x != nil && len(x.applied) > 0
-}
-
-// disputedSeries is those that have such a transaction.
-func (db *doubter) disputedSeries() (all []protocol.SeriesID) {
-	for _, x := range db.timers.Scheduled() {
-		if len(x.applied) > 0 && !slices.Contains(all, x.id.Epoch.Series) {
-			all = append(all, x.id.Epoch.Series)
-		}
-	}
-	return all
+	})
 }

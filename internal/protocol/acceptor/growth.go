@@ -127,6 +127,12 @@ func (a *Acceptor) fromOutsider(from protocol.Peer, m protocol.Message) {
 		a.groups.onLayout(m)
 	case protocol.Bindings:
 		a.binder.onBindings(m.All)
+	case protocol.Findings:
+		if s := a.groups.outsiders[i]; s.Group < a.cfg.Group {
+			a.findings.onFindings(s, m)
+		}
+	case protocol.FindingsSaved:
+		a.groups.outsiders[i].findings.saved = m.UpTo
 	case protocol.HandoverOffer:
 		a.handover.onHandoverOffer(from, m)
 	case protocol.Fetch:

@@ -7,7 +7,7 @@ import (
 )
 
 // A retiring group opens no more epochs, and closes those that it has in the ordinary way. What
-// is left are facts: lists, floors, and how far each service has settled. Those it copies to its
+// is left are facts: lists, floors, findings, and how far each service has settled. Those it copies to its
 // successor. No live transaction moves, and the successor never votes in an epoch of another group.
 //
 //	member --HandoverOffer--> each of the successor's members, which fetch the lists that they lack
@@ -21,9 +21,10 @@ import (
 // handover is both sides of a group's retirement.
 type handover struct {
 	*env
-	ledger *ledger
-	log    *durableLog
-	groups *groups
+	ledger   *ledger
+	log      *durableLog
+	groups   *groups
+	findings *findings
 
 	successor protocol.GroupID
 	acks      map[protocol.SeriesID][]protocol.Ranges // from each of the successor's members
@@ -41,6 +42,7 @@ type offer struct {
 
 // handOver is a retiring member's periodic task.
 func (ho *handover) handOver() {
+	hasFindings := ho.handOverFindings()
 	if ho.stage != protocol.Retiring || ho.now < ho.offerDue {
 		return
 	}
@@ -60,7 +62,7 @@ func (ho *handover) handOver() {
 			}
 		}
 	}
-	if pending > 0 {
+	if pending > 0 || !hasFindings {
 		ho.done = 0 // what was said before we learned of these may not cover them
 		return
 	}
@@ -68,6 +70,25 @@ func (ho *handover) handOver() {
 	for m := range protocol.Member(ho.cfg.Size) {
 		ho.log.reply(m, protocol.HandoverDone{Successor: ho.successor})
 	}
+}
+
+// handOverFindings reports whether each of the successor's members has saved all of ours. It goes on after we
+// have retired, since an operator may give an order at the last moment.
+func (ho *handover) handOverFindings() bool {
+	if ho.stage < protocol.Retiring || len(ho.findings.all) == 0 {
+		return true
+	}
+	var saved protocol.Members
+	successor := ho.layout.Successor(ho.cfg.Group, protocol.Retiring)
+	for _, to := range ho.groups.outsiders {
+		if to.Group != successor {
+			continue
+		}
+		if ho.findings.feed(to); to.findings.saved == ho.findings.latest {
+			saved.Add(to.Member)
+		}
+	}
+	return saved.Count() >= ho.cfg.Size
 }
 
 // unacknowledged counts the lists of a series that the successor has yet to save. It is 0 only once each

@@ -28,7 +28,8 @@ func (a *Acceptor) maintain() {
 	a.catchUp.sendTombstones()
 	a.pruner.sendFloors()
 	a.reader.serveLookups()
-	a.doubter.timers.Fire(a.now, a.doubter.wake)
+	a.doubter.timers.Fire(a.now, a.doubter.advance)
+	a.findings.feedMembers()
 	a.catchUp.fetchLists()
 	a.handover.fetchOffered()
 	a.handover.handOver()
@@ -39,6 +40,7 @@ func (a *Acceptor) maintain() {
 	if remind {
 		a.reminderDue = a.now + reminderInterval
 		a.admission.pruneAccounts()
+		a.findings.prune()
 		a.pruner.countKeptLists()
 	}
 }

@@ -70,14 +70,3 @@ func (ps *peers) majorityRestarted(s *series) bool {
 	}
 	return ps.isMajority(restarted) && !ps.inherited(s.ID)
 }
-
-// majorityUnrestarted reports whether that is ruled out. A member that we have yet to hear from rules nothing out.
-func (ps *peers) majorityUnrestarted(s *series) bool {
-	var unrestarted protocol.Members
-	for i, named := range s.Incarnations {
-		if named != 0 && ps.members[i].Incarnation == named {
-			unrestarted.Add(protocol.Member(i))
-		}
-	}
-	return ps.isMajority(unrestarted)
-}

@@ -63,6 +63,14 @@ func (lg *ledger) peekAtEpoch(name protocol.Epoch) *epoch {
 	return lg.epoch(name)
 }
 
+// peekAtOutcome is [ledger.outcome] for an epoch that may be spilled.
+func (lg *ledger) peekAtOutcome(id protocol.ID) (protocol.Outcome, protocol.Why) {
+	if e := lg.peekAtEpoch(id.Epoch); e != nil {
+		return e.Outcome(id.Digest)
+	}
+	return lg.outcome(id)
+}
+
 // applyEpochRecord replaces an epoch's state. The record of a spill holds all of it too, since
 // the archive is not durable until the log is trimmed.
 func (lg *ledger) applyEpochRecord(r protocol.EpochRecord) {

@@ -46,7 +46,7 @@ type Unrecorded struct {
 // so it is made only once a wide quorum is within reach.
 func (co *coordinator) reconnectedBy(s *series) protocol.Time {
 	if s.reconnectedBy == 0 {
-		s.reconnectedBy, s.openAtRestart = co.now+reconnectWait, s.unclosed()
+		s.reconnectedBy = co.now + reconnectWait
 	}
 	return s.reconnectedBy
 }
@@ -76,15 +76,6 @@ func (co *coordinator) lacksParticipant(c *coordination) bool {
 		svc := co.peers.services[name]
 		return svc == nil || svc.routeUnderWay(co.now, c.id) == nil
 	})
-}
-
-// noteAbortByList follows an answer of aborted that rests on the closing of an epoch. Clients look up
-// ordinary aborts long after a rolling restart, so theirs count only if the epoch was still open then.
-func (co *coordinator) noteAbortByList(to *session, id protocol.ID) {
-	s := co.ledger.series[id.Epoch.Series]
-	if s != nil && co.peers.majorityRestarted(s) && (to.Role == protocol.RoleParticipant || s.openAtRestart.Has(id.Epoch.Number)) {
-		co.noteUnrecorded(Unrecorded{ID: id, Outcome: protocol.Aborted})
-	}
 }
 
 // noteUnknownEpoch follows a request for a recovery that we did not take up. If every disk has lost

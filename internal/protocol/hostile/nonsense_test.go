@@ -76,6 +76,8 @@ func (o *outsider) Finish(part protocol.Part, _ protocol.Outcome) {
 	o.jobs = append(o.jobs, func(p *participant.Participant) { p.Finished(o.b.now, part, o.b.rand.IntN(9) > 0) })
 }
 
+func (*outsider) Confirm(protocol.Part) {}
+
 func (o *outsider) Recover(part protocol.Part, raise protocol.Register) {
 	o.jobs = append(o.jobs, func(p *participant.Participant) {
 		state := pick(o.b.rand, protocol.PartHeld, protocol.PartVetoed, protocol.PartCommitted, protocol.PartForgotten)

@@ -41,6 +41,8 @@ func (s *slowService) Prepare(part protocol.Part, _ []byte, _ protocol.Roster, _
 	s.prepares = append(s.prepares, part)
 }
 
+func (*slowService) Confirm(protocol.Part) {}
+
 func (s *slowService) Recover(part protocol.Part, _ protocol.Register) {
 	s.recovers = append(s.recovers, part)
 }

@@ -61,7 +61,7 @@ func (p *Participant) putsOff(from protocol.Peer, m protocol.Message) bool {
 		return false
 	}
 	switch m.(type) {
-	case protocol.Prepare, protocol.Inquiry, protocol.Floors:
+	case protocol.Prepare, protocol.Inquiry, protocol.Question, protocol.Floors:
 		if len(p.claim.early) < maxEarlyMessages {
 			p.claim.early = append(p.claim.early, earlyMessage{from, m})
 		}

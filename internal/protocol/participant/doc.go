@@ -6,6 +6,7 @@
 //	claim.go         it does nothing in a service's name until the acceptors have given that to its store
 //	register.go      the participant as a stand-in for an acceptor, and how a "no" is made final
 //	settlement.go    when it tells the acceptors that it no longer needs an outcome
+//	witness.go       what it has applied, when an acceptor presumes an abort
 //
 // The other files say "Progress" in their first line. They decide when to ask, and in which order.
 package participant

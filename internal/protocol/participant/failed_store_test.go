@@ -13,12 +13,14 @@ type syncCounter struct{ syncs int }
 func (*syncCounter) Prepare(protocol.Part, []byte, protocol.Roster, uint64, *protocol.Span, string) {}
 func (*syncCounter) Interrupt(protocol.Part)                                                        {}
 func (*syncCounter) Finish(protocol.Part, protocol.Outcome)                                         {}
-func (*syncCounter) Recover(protocol.Part, protocol.Register)                                       {}
-func (*syncCounter) Review([]protocol.Epoch)                                                        {}
-func (s *syncCounter) Sync()                                                                        { s.syncs++ }
-func (*syncCounter) Send(protocol.Peer, protocol.Message)                                           {}
-func (*syncCounter) RoundTrip(protocol.Peer) time.Duration                                          { return time.Millisecond }
-func (*syncCounter) Distance(protocol.Peer) time.Duration                                           { return 0 }
+func (*syncCounter) Confirm(protocol.Part)                                                          {}
+
+func (*syncCounter) Recover(protocol.Part, protocol.Register) {}
+func (*syncCounter) Review([]protocol.Epoch)                  {}
+func (s *syncCounter) Sync()                                  { s.syncs++ }
+func (*syncCounter) Send(protocol.Peer, protocol.Message)     {}
+func (*syncCounter) RoundTrip(protocol.Peer) time.Duration    { return time.Millisecond }
+func (*syncCounter) Distance(protocol.Peer) time.Duration     { return 0 }
 
 func (*syncCounter) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 

@@ -4,6 +4,7 @@ package participant
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
@@ -128,7 +129,15 @@ func (p *Participant) report(f pendingReport) {
 	if f.State == protocol.PartHeld && !s.pastFirstVote() && !f.local.pastFirstVote() && p.onVote != nil {
 		p.onVote(f.part, true)
 	}
-	p.sendToEach(f.askers, f.part.ID, protocol.Report{ID: f.part.ID, Service: f.part.Service, State: f.State, Register: f.Register, Roster: f.Roster})
+	m := protocol.Report{ID: f.part.ID, Service: f.part.Service, State: f.State, Register: f.Register, Roster: f.Roster}
+	series := m.ID.Epoch.Series
+	for _, g := range append(p.Successors(series), series.Group()) { // any of them may be the one that asked
+		for i := range protocol.Member(p.Size) {
+			if _, online := slices.BinarySearch(p.Online, g.Acceptor(i)); online && f.askers.Has(i) {
+				p.Send(g.Acceptor(i), m)
+			}
+		}
+	}
 }
 
 // pastFirstVote reports whether a part, which may be nil, has voted prepared or has its outcome.

@@ -14,6 +14,8 @@ type recoverRecorder struct {
 	asked []protocol.Part
 }
 
+func (*recoverRecorder) Confirm(protocol.Part) {}
+
 func (s *recoverRecorder) Recover(part protocol.Part, _ protocol.Register) {
 	s.asked = append(s.asked, part)
 }

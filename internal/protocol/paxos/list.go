@@ -22,7 +22,7 @@ func (in *Instances) Close1b(name protocol.Epoch) protocol.Close1b {
 		}
 		switch p := in.contestedProposal(en); {
 		case p != nil && !p.Ballot.Less(in.closingAccepted):
-			m.Contested = append(m.Contested, protocol.Contested{Digest: en.digest, Ballot: p.Ballot, Outcome: p.Votes.Outcome()})
+			m.Contested = append(m.Contested, protocol.Contested{Digest: en.digest, Ballot: p.Ballot, Outcome: p.Votes.Outcome(), Presumed: p.Votes.Why.Presumed})
 		case p == nil && en.rosterSize > 0 && in.closingAccepted.IsZero():
 			m.List.Committed = append(m.List.Committed, en.digest)
 		}
@@ -40,7 +40,9 @@ type ClosingPromise struct {
 // the value from the highest ballot, or an abort if there is none. An accepted list gives a value to
 // every transaction, so lists are never merged, and only a higher ballot can change the highest.
 // Between the two values of ballot 0 it chooses as [outranks] says, for a group of the given size.
-func SafeList(promises []ClosingPromise, size int) protocol.List {
+//
+// doubtful says that a majority has restarted since the series opened. An accepted list has settled that already.
+func SafeList(promises []ClosingPromise, size int, doubtful bool) protocol.List {
 	protocol.Assert(len(promises) > 0, "a list is chosen from a quorum's promises")
 	var latest protocol.Ballot // in which a list was accepted
 	var list protocol.List
@@ -48,8 +50,13 @@ func SafeList(promises []ClosingPromise, size int) protocol.List {
 		latest, list.Services = protocol.Higher(latest, p.Accepted), union(list.Services, p.List.Services)
 	}
 	values := make(map[protocol.Digest]protocol.Contested, len(promises[0].List.Committed))
+	list.Doubtful = doubtful && latest.IsZero()
 	for _, p := range promises {
 		if p.Accepted == latest {
+			list.Doubtful = list.Doubtful || p.List.Doubtful
+			for _, d := range p.List.Aborted {
+				values[d] = protocol.Contested{Ballot: latest, Outcome: protocol.Aborted}
+			}
 			for _, d := range p.List.Committed {
 				values[d] = protocol.Contested{Ballot: latest, Outcome: protocol.Committed}
 			}
@@ -60,6 +67,9 @@ func SafeList(promises []ClosingPromise, size int) protocol.List {
 		for _, c := range p.Contested {
 			if c.Ballot.IsZero() && c.Outcome == protocol.Aborted {
 				abortedInZero[c.Digest] |= 1 << p.From
+				if _, other := values[c.Digest]; !other && latest.IsZero() {
+					values[c.Digest] = c
+				}
 			}
 			if protocol.Higher(latest, values[c.Digest].Ballot).Less(c.Ballot) {
 				values[c.Digest] = c
@@ -71,8 +81,11 @@ func SafeList(promises []ClosingPromise, size int) protocol.List {
 		outvoted := value.Ballot.IsZero() && abortedInZero[d].Count() > size/2
 		if value.Outcome == protocol.Committed && !outvoted {
 			list.Committed = append(list.Committed, d)
+		} else if list.Doubtful && !value.Presumed {
+			list.Aborted = append(list.Aborted, d)
 		}
 	}
+	slices.SortFunc(list.Aborted, protocol.Digest.Compare)
 	slices.SortFunc(list.Committed, protocol.Digest.Compare)
 	return list
 }

@@ -49,7 +49,7 @@ func TestSafeList(t *testing.T) {
 			for i, m := range tc.promises {
 				promises = append(promises, ClosingPromise{protocol.Member(i), m})
 			}
-			got := SafeList(promises, len(promises))
+			got := SafeList(promises, len(promises), false)
 			if !slices.Equal(got.Committed, tc.want.Committed) || !slices.Equal(got.Services, tc.want.Services) {
 				t.Errorf("%s: got %v, want %v", tc.name, got, tc.want)
 			}
@@ -71,7 +71,7 @@ func TestSafeListKeepsWhatAMajorityAcceptedInBallotZero(t *testing.T) {
 		{"two commits", []ClosingPromise{{0, commit}, {1, abort}, {2, commit}}, protocol.Committed},
 		{"one abort, reported twice", []ClosingPromise{{0, commit}, {1, abort}, {1, abort}, {2, commit}}, protocol.Committed},
 	} {
-		if got := SafeList(tc.promises, 3).Outcome(protocol.Digest{'a'}); got != tc.want {
+		if got := SafeList(tc.promises, 3, false).Outcome(protocol.Digest{'a'}); got != tc.want {
 			t.Errorf("%s: %v, want %v", tc.name, got, tc.want)
 		}
 	}

@@ -84,8 +84,8 @@ func detailBytes(c *protocol.Contest) int {
 }
 
 func dropDetail(c *protocol.Contest) {
-	c.Why = protocol.Why{Cause: c.Why.Cause}
+	c.Why = protocol.Why{Cause: c.Why.Cause, Presumed: c.Why.Presumed}
 	if p := c.Accepted; p != nil {
-		c.Accepted = &protocol.Proposal{Ballot: p.Ballot, Votes: protocol.Votes{Aborted: p.Votes.Aborted, Why: protocol.Why{Cause: p.Votes.Why.Cause}}}
+		c.Accepted = &protocol.Proposal{Ballot: p.Ballot, Votes: protocol.Votes{Aborted: p.Votes.Aborted, Why: protocol.Why{Cause: p.Votes.Why.Cause, Presumed: p.Votes.Why.Presumed}}}
 	}
 }

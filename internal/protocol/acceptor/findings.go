@@ -1,0 +1,195 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package acceptor
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// Disputes, the presumed aborts that have been told, and operators' orders must all outlast a restart, a new disk and a
+// retirement, and a dispute or an order must outlast its epoch's list. So each member logs those that it hears of,
+// and passes them on to the rest of its group and to its successor. They only add up, so that takes no ballot.
+
+const (
+	// maxToldAborts bounds the presumed aborts that are remembered one by one, since anybody can invent an id.
+	maxToldAborts = 1 << 14
+
+	// maxDisputes bounds those that are saved on one credential's word. Any more hold only while it repeats them.
+	maxDisputes = 1 << 14
+
+	findingsPerPiece = 512
+)
+
+// findings is all that we have found or been told of.
+type findings struct {
+	*env
+	ledger *ledger
+	log    *durableLog
+	peers  *peers
+
+	all      []numberedFinding // oldest first
+	latest   uint64
+	byID     map[protocol.ID][]protocol.Finding
+	told     int
+	disputes map[string]int               // by key
+	lowest   map[protocol.SeriesID]uint32 // the first epoch with a dispute that is open; nil when out of date
+	heard    protocol.Members             // those that have sent us all that they had
+}
+
+type numberedFinding struct {
+	protocol.Finding
+	number uint64
+}
+
+// A findingsFeed is how far another acceptor has got with ours, on one session.
+type findingsFeed struct {
+	begun       bool
+	sent, saved uint64
+}
+
+func (fd *findings) has(id protocol.ID, kind protocol.FindingKind) bool {
+	return slices.ContainsFunc(fd.byID[id], func(f protocol.Finding) bool { return f.Kind == kind })
+}
+
+// order is what an operator has had the participants told, or Undecided.
+func (fd *findings) order(id protocol.ID) protocol.Outcome {
+	switch {
+	case fd.has(id, protocol.ForcedCommit):
+		return protocol.Committed
+	case fd.has(id, protocol.ForcedAbort):
+		return protocol.Aborted
+	}
+	return protocol.Undecided
+}
+
+// disputed reports whether a service says that it has applied a transaction whose abort we have not told anybody of.
+func (fd *findings) disputed(id protocol.ID) bool {
+	believed := func(f protocol.Finding) bool { return f.Kind == protocol.AbortDisputed && !fd.revoked(f.Key) }
+	return slices.ContainsFunc(fd.byID[id], believed) && !fd.has(id, protocol.AbortTold)
+}
+
+// firstDisputed is a series' first epoch with a dispute that waits for an operator.
+func (fd *findings) firstDisputed(s protocol.SeriesID) (n uint32, ok bool) {
+	if fd.lowest == nil {
+		fd.lowest = map[protocol.SeriesID]uint32{}
+		for _, f := range fd.all {
+			e := f.ID.Epoch
+			if n, ok := fd.lowest[e.Series]; (!ok || e.Number < n) && fd.disputed(f.ID) && fd.order(f.ID) == protocol.Undecided {
+				fd.lowest[e.Series] = e.Number
+			}
+		}
+	}
+	n, ok = fd.lowest[s]
+	return n, ok
+}
+
+// caughtUp reports whether we have a majority's findings. Until then a new disk may lack a dispute.
+func (fd *findings) caughtUp() bool { return fd.peers.isMajority(fd.heard | 1<<fd.cfg.Self) }
+
+// saveDispute and saveTold keep within the bounds. A finding of another member's is within that member's.
+func (fd *findings) saveDispute(id protocol.ID, service, key string) {
+	if fd.disputes[key] < maxDisputes {
+		fd.save(protocol.Finding{ID: id, Kind: protocol.AbortDisputed, Service: service, Key: key})
+	}
+}
+
+func (fd *findings) saveTold(id protocol.ID) {
+	if fd.told < maxToldAborts || fd.disputed(id) {
+		fd.save(protocol.Finding{ID: id, Kind: protocol.AbortTold})
+	} else {
+		fd.save(protocol.Finding{ID: protocol.ID{Epoch: id.Epoch}, Kind: protocol.AnyAbortTold})
+	}
+}
+
+func (fd *findings) save(f protocol.Finding) {
+	if fd.add(f) {
+		fd.log.append(f)
+	}
+}
+
+// add reports whether a finding is new. Of two opposite orders, the first stands.
+func (fd *findings) add(f protocol.Finding) bool {
+	if slices.Contains(fd.byID[f.ID], f) || f.Kind >= protocol.ForcedCommit && fd.order(f.ID) != protocol.Undecided {
+		return false
+	}
+	fd.latest++
+	fd.all = append(fd.all, numberedFinding{f, fd.latest})
+	fd.index(f)
+	return true
+}
+
+func (fd *findings) index(f protocol.Finding) {
+	if fd.byID == nil {
+		fd.byID, fd.disputes = map[protocol.ID][]protocol.Finding{}, map[string]int{}
+	}
+	fd.byID[f.ID], fd.lowest = append(fd.byID[f.ID], f), nil
+	switch f.Kind {
+	case protocol.AbortDisputed:
+		fd.disputes[f.Key]++
+	case protocol.AbortTold:
+		fd.told++
+	}
+}
+
+// prune forgets the disputes that have ended, and what was told of epochs that have been dropped. Orders are kept for good.
+func (fd *findings) prune() {
+	before := len(fd.all)
+	fd.all = slices.DeleteFunc(fd.all, func(f numberedFinding) bool {
+		switch s := fd.ledger.series[f.ID.Epoch.Series]; f.Kind {
+		case protocol.AbortDisputed:
+			return fd.revoked(f.Key) || fd.has(f.ID, protocol.AbortTold) || fd.order(f.ID) != protocol.Undecided
+		case protocol.AbortTold, protocol.AnyAbortTold:
+			return s != nil && s.Dropped.Has(f.ID.Epoch.Number)
+		}
+		return false
+	})
+	if len(fd.all) < before {
+		fd.byID, fd.disputes, fd.told, fd.lowest = nil, nil, 0, nil
+		for _, f := range fd.all {
+			fd.index(f.Finding)
+		}
+	}
+}
+
+// feed sends another acceptor the next piece of what it lacks, once it has saved the last.
+func (fd *findings) feed(to *session) {
+	x := &to.findings
+	if x.begun && (x.saved < x.sent || x.sent == fd.latest) {
+		return
+	}
+	i, _ := slices.BinarySearchFunc(fd.all, x.sent+1, func(f numberedFinding, n uint64) int { return cmp.Compare(f.number, n) })
+	piece, m := fd.all[i:], protocol.Findings{UpTo: fd.latest, Last: true}
+	if len(piece) > findingsPerPiece {
+		piece = piece[:findingsPerPiece]
+		m.UpTo, m.Last = piece[len(piece)-1].number, false
+	}
+	for _, f := range piece {
+		m.All = append(m.All, f.Finding)
+	}
+	x.begun, x.sent = true, m.UpTo
+	fd.net.Send(to.peer, m)
+}
+
+// feedMembers runs periodically.
+func (fd *findings) feedMembers() {
+	for i := range fd.peers.members {
+		if s := fd.peers.members[i].session; s != nil {
+			fd.feed(s)
+		}
+	}
+}
+
+func (fd *findings) onFindings(from *session, m protocol.Findings) {
+	for _, f := range m.All {
+		fd.save(f)
+	}
+	if m.Last && from.Group == fd.cfg.Group {
+		fd.heard.Add(from.Member)
+	}
+	if m.UpTo > 0 {
+		fd.log.onceSynced(func() { fd.net.Send(from.peer, protocol.FindingsSaved{UpTo: m.UpTo}) })
+	}
+}

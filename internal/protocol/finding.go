@@ -1,0 +1,52 @@
+package protocol
+
+// A Finding is something that an acceptor keeps about a transaction beside its ballots, because an operator may
+// have to act on it. It is no decision. It is a record of the log, too.
+type Finding struct {
+	ID   ID
+	Kind FindingKind
+
+	// Who disputes the abort, and with the key of which credential.
+	Service, Key string
+}
+
+// A FindingKind says what was found.
+type FindingKind uint8
+
+// The kinds.
+const (
+	AbortDisputed FindingKind = iota + 1 // a service says that it has applied what is presumed to have aborted
+	AbortTold                            // somebody may have been told of that abort, so it stands
+	AnyAbortTold                         // the same may be so of any in the epoch; the id has no digest
+	ForcedCommit                         // an operator has had the participants told so
+	ForcedAbort
+)
+
+type (
+	// Findings is the next few of the sender's findings, for its own group or its successor.
+	Findings struct {
+		All  []Finding
+		UpTo uint64 // how far the sender has got, in its own numbering
+		Last bool   // it has no more
+	}
+
+	// FindingsSaved answers a Findings once those are on disk.
+	FindingsSaved struct{ UpTo uint64 }
+)
+
+type (
+	// Question asks a participant whether it has applied a part. It may have had none in that transaction.
+	Question struct{ Part }
+
+	// Testimony answers a Question. Only "applied" shows anything.
+	Testimony struct {
+		Part
+		Applied bool
+	}
+)
+
+func (Question) message()      {}
+func (Testimony) message()     {}
+func (Finding) message()       {}
+func (Findings) message()      {}
+func (FindingsSaved) message() {}

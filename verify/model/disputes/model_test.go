@@ -1,0 +1,47 @@
+package disputes
+
+import (
+	"strings"
+	"testing"
+)
+
+var (
+	lying = Model{Lies: true, Away: true}
+	lost  = Model{LosesWrites: true}
+)
+
+func TestTheRulesHold(t *testing.T) {
+	for name, m := range map[string]Model{"no lie changes an outcome while the disks are whole": lying, "a witness that answers is heard": lost} {
+		r := m.Explore()
+		if r.Violation != "" || !r.Forces {
+			t.Errorf("%s: %+v", name, r)
+		}
+		t.Logf("%s: %d states", name, r.States)
+	}
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	for _, x := range []struct {
+		without  string
+		mutation Mutation
+		in       Model
+		want     string
+	}{
+		{"a list names the aborts that were saved", ListNamesNoAborts, lying, BothTold},
+		{"an acceptor saves that it tells a presumed abort", TellingNotSaved, lying, BothTold},
+		{"an order takes every member's word", OneMembersWord, lying, BothTold},
+		{"the services are asked", NobodyIsAsked, lost, Split},
+		{"all of them are", OnlyTheFirstIsAsked, lost, Split},
+		{"a dispute is saved", DisputeNotSaved, lost, Split},
+		{"and passed on", DisputeNotShared, lost, Split},
+		{"an order outlasts the dispute and the list", OrderIgnored, lost, Split},
+		{"the witness answers, which is the open bug core-8", None, Model{LosesWrites: true, Away: true}, Split},
+	} {
+		x.in.Mutation = x.mutation
+		r := x.in.Explore()
+		if r.Violation != x.want {
+			t.Errorf("without the rule that %s: %+v", x.without, r)
+		}
+		t.Logf("without the rule that %s: %s", x.without, strings.Join(r.Trace, "; "))
+	}
+}

@@ -1,0 +1,18 @@
+package sim
+
+import (
+	"runtime"
+	"testing"
+)
+
+func TestSeedsWithLostWrites(t *testing.T) {
+	sum := Sweep(t.Context(), FirstLostWritesSeed, FirstLostWritesSeed+19, runtime.GOMAXPROCS(0), nil)
+	for _, r := range sum.Failed {
+		t.Errorf("%v\nreplay it with: go run ./cmd/keelwright-lab sim --seed %d -v", r.Violation, r.Seed)
+	}
+	for _, name := range []string{commitsLostEverywhere, commitsForced, forcedPastRetention, abortsPresumed} {
+		if sum.Counters[name] == 0 {
+			t.Errorf("%s never happened, so nothing is known of it", name)
+		}
+	}
+}
