@@ -78,6 +78,10 @@ func (s *Store) readCatalogSince(ctx context.Context, asked time.Time) error {
 	}
 	own, ownErr := readSchema(ctx, conn, []string{name})
 	c.schemas.Store(c.own, own)
+	// The server leaves out a table that a migration or maintenance has locked, which may be waiting for a held part.
+	if skipped, _ := hasWarning(ctx, conn, lockWaitTimeout); skipped { // if the connection has failed, so does the next read
+		c.changed = time.Now()
+	}
 	engines, enginesErr := checkEngines(ctx, conn)
 	keys, keysErr := checkKeys(ctx, conn)
 	c.unfit = errors.Join(engines, keys)
@@ -115,7 +119,7 @@ const hiddenCode = "EXECUTE IMMEDIATE hidden"
 func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schema, error) {
 	found := &schema{engines: map[string]string{}, code: map[string]sqlwork.Tokens{}}
 	for _, database := range databases {
-		rows, err := conn.QueryContext(ctx, `SELECT 'table', LOWER(table_name), engine FROM information_schema.tables
+		rows, err := conn.QueryContext(ctx, impatiently+`SELECT 'table', LOWER(table_name), engine FROM information_schema.tables
 				WHERE table_schema = ? AND `+lacksTransactions+`
 			UNION ALL SELECT '', LOWER(routine_name), routine_definition FROM information_schema.routines WHERE routine_schema = ?
 			UNION ALL SELECT '`+sqlwork.TriggersOf+`', LOWER(event_object_table), action_statement FROM information_schema.triggers WHERE event_object_schema = ?

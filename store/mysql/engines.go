@@ -29,7 +29,7 @@ func checkKeys(ctx context.Context, conn *sql.Conn) (unfit, err error) {
 	var name string
 	var names []string
 	// A unique key with no NULLs counts as a primary one.
-	err = read(ctx, conn, clean, `SELECT table_name FROM information_schema.tables
+	err = read(ctx, conn, clean, impatiently+`SELECT table_name FROM information_schema.tables
 		WHERE (`+isReplicated+`) AND table_schema = DATABASE() AND table_type IN ('BASE TABLE', 'SYSTEM VERSIONED')
 		AND table_name IN (SELECT table_name FROM information_schema.columns WHERE table_schema = DATABASE()
 			GROUP BY table_name HAVING SUM(column_key = 'PRI') = 0)
@@ -45,7 +45,7 @@ func checkKeys(ctx context.Context, conn *sql.Conn) (unfit, err error) {
 func checkEngines(ctx context.Context, conn *sql.Conn) (unfit, err error) {
 	var name, engine string
 	var fixes []string
-	err = read(ctx, conn, clean, `SELECT table_name, engine FROM information_schema.tables
+	err = read(ctx, conn, clean, impatiently+`SELECT table_name, engine FROM information_schema.tables
 		WHERE table_schema = DATABASE() AND `+lacksTransactions+` ORDER BY table_name LIMIT 20`, []any{&name, &engine}, func() {
 		fixes = append(fixes, fmt.Sprintf("ALTER TABLE `%s` ENGINE = InnoDB (it is %s)", strings.ReplaceAll(name, "`", "``"), engine))
 	})
@@ -58,10 +58,7 @@ func checkEngines(ctx context.Context, conn *sql.Conn) (unfit, err error) {
 
 // checkUndone follows a rollback. It catches a write that checkReach could not see, because its SQL is hidden or built as it runs.
 func checkUndone(ctx context.Context, conn *sql.Conn, part keelwright.Part) error {
-	var level, message string
-	var code int
-	var kept bool
-	err := read(ctx, conn, clean, `SHOW WARNINGS`, []any{&level, &code, &message}, func() { kept = kept || code == incompleteRollback })
+	kept, err := hasWarning(ctx, conn, incompleteRollback)
 	if !kept {
 		return err
 	}

@@ -26,7 +26,7 @@ func (s *Store) findReceipt(ctx context.Context, part keelwright.Part) (found bo
 
 // Recover implements [keelwright.Store].
 func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
-	return s.inspector.Recover(ctx, part, raise)
+	return s.inspector.RecoverOrFindHeld(ctx, part, raise, s.findHeld)
 }
 
 // inspect answers questions on one connection. Each statement commits by itself, so a replica that

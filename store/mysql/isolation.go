@@ -28,7 +28,7 @@ var errLogsStatements = errors.New("mysql: work at the server's default isolatio
 // fenceWithoutLocking is [Store.fence] for such work. It reads the floor on another connection to the same server,
 // since a lock on that would be in Forget's way.
 func (w *work) fenceWithoutLocking(ctx context.Context, req keelwright.Request, first []string) error {
-	if _, err := w.store.fence(ctx, w.conn, req, "FALSE", first...); err != nil {
+	if _, err := w.store.fence(ctx, w.conn, req, w.global, "FALSE", first...); err != nil {
 		return err
 	}
 	ctx, cancel := w.store.watch.Bound(ctx)

@@ -25,7 +25,7 @@ var errLostLocks = fmt.Errorf("%w: the server has restarted or failed over, and 
 // noteLocks returns the statement that writes that row. Its key is no part's, but is pruned with this one's.
 func (w *work) noteLocks(part keelwright.Part) string {
 	service := sha256.Sum256([]byte(part.Service))
-	return fmt.Sprintf(`INSERT INTO keelwright_work VALUES (X'%x00%x', '%s %d')`, part.Tx[:], service, w.global, w.life)
+	return fmt.Sprintf(`INSERT INTO keelwright_work (part, xid) VALUES (X'%x00%x', '%s %d')`, part.Tx[:], service, w.global, w.life)
 }
 
 // checkLocks comes before the use of each new connection for a handler, since no connection outlives its server.
@@ -47,7 +47,7 @@ func (s *Store) checkLocks(ctx context.Context) error {
 		return err
 	}
 	var lost bool
-	err = read(ctx, conn, dirty, `SELECT COUNT(*) > 0 FROM keelwright_work WHERE (`+strings.Join(held, " OR ")+`)
+	err = read(ctx, conn, dirty, impatiently+`SELECT COUNT(*) > 0 FROM keelwright_work WHERE (`+strings.Join(held, " OR ")+`)
 		AND SUBSTRING_INDEX(xid, ' ', -1) <> `+serverLife, []any{&lost}, func() {})
 	if lost {
 		return errLostLocks
@@ -64,7 +64,7 @@ func (s *Store) awaitLocks(ctx context.Context) error {
 		if err != nil && s.isClosed() {
 			return nil
 		}
-		if !errors.Is(err, errLostLocks) || sqlstore.Sleep(ctx, 50*time.Millisecond) != nil {
+		if !errors.Is(err, errLostLocks) && number(err) != lockWaitTimeout || sqlstore.Sleep(ctx, 50*time.Millisecond) != nil {
 			return err
 		}
 	}

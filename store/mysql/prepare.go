@@ -52,7 +52,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 		return err
 	}
 	xid := s.xid(req.Part)
-	session, err := s.fence(ctx, conn, req, isBelowFloor(req.Part), "XA START "+xid)
+	session, err := s.fence(ctx, conn, req, "", isBelowFloor(req.Part), "XA START "+xid)
 	if number(err) == duplicateXID {
 		s.release(conn)
 		return sqlstore.ErrInspect
@@ -92,7 +92,8 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 		return err
 	}
 	mayBeHeld = true
-	replicated, err := s.hold(ctx, branch{conn, xid}, req.Part, fmt.Sprintf(`keelwright_fence WHERE part = X'%x' AND NOT vetoed`, sqlstore.Key(req.Part)))
+	replicated, err := s.hold(ctx, branch{conn, xid}, req.Part, fmt.Sprintf(`keelwright_fence WHERE part = X'%x' AND NOT vetoed`, sqlstore.Key(req.Part)),
+		fmt.Sprintf(Patiently+`INSERT INTO keelwright_work VALUES (X'%x', '', X'%x')`, sqlstore.Key(req.Part), req.Roster)) // see readHeldRows
 	if err == nil && replicated {
 		return sqlstore.ErrInspect
 	}
@@ -148,14 +149,14 @@ func isBelowFloor(part keelwright.Part) string {
 }
 
 // fence takes the part's fence row and attach lock, and returns the session's id unless a statement failed. The
-// roster is in that row, where others can see it by a dirty read. Statements that must come
+// roster and the name of any work are in that row, where others can see them by a dirty read. Statements that must come
 // first share the round trip.
-func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request, belowFloor string, first ...string) (session uint64, err error) {
+func (s *Store) fence(ctx context.Context, conn *sql.Conn, req keelwright.Request, work, belowFloor string, first ...string) (session uint64, err error) {
 	var tethered, forgotten bool
 	var version string
 	var on server
 	err = s.together(ctx, conn, append(first,
-		fmt.Sprintf(`INSERT INTO keelwright_fence (part, roster) VALUES (X'%x', X'%x')`, sqlstore.Key(req.Part), req.Roster),
+		fmt.Sprintf(`INSERT INTO keelwright_fence (part, roster, xid) VALUES (X'%x', X'%x', X'%x')`, sqlstore.Key(req.Part), req.Roster, work),
 		fmt.Sprintf(`SELECT CONNECTION_ID(), GET_LOCK(%s, 0) AND GET_LOCK(%s, 0), %s, %s, %s`,
 			s.attachLock(req.Part), s.busyLock("CONNECTION_ID()"), belowFloor, catalogVersion, serverColumns),
 	), on.columns(&session, &tethered, &forgotten, &version)...)

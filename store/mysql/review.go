@@ -84,8 +84,7 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 // yield fails if a statement such as OPTIMIZE TABLE has one of the store's tables. That may be waiting for a
 // part which only the next review can find, so this review must not wait for it.
 func yield(ctx context.Context, conn *sql.Conn) error {
-	err := exec(ctx, conn, `/*M! SET STATEMENT lock_wait_timeout = 0 FOR */
-		SELECT 1 FROM keelwright_claim, keelwright_fence, keelwright_floor, keelwright_register, keelwright_work LIMIT 0`)
+	err := exec(ctx, conn, impatiently+`SELECT 1 FROM keelwright_claim, keelwright_fence, keelwright_floor, keelwright_register, keelwright_work LIMIT 0`)
 	if number(err) == lockWaitTimeout {
 		return fmt.Errorf("mysql: maintenance has locked one of the store's tables: %w", err)
 	}

@@ -15,12 +15,13 @@ import (
 // Schema makes the store's tables. Run it as a migration if the service's user may not create
 // tables; that user then needs SELECT, INSERT, UPDATE and DELETE on them.
 const Schema = `
-CREATE TABLE IF NOT EXISTS keelwright_fence (part VARBINARY(100) PRIMARY KEY, vetoed BOOL NOT NULL DEFAULT FALSE, roster BLOB) ENGINE = InnoDB;
+CREATE TABLE IF NOT EXISTS keelwright_fence (part VARBINARY(100) PRIMARY KEY, vetoed BOOL NOT NULL DEFAULT FALSE, roster BLOB,
+	xid VARBINARY(64)) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_register (part VARBINARY(100) PRIMARY KEY,
 	promised VARBINARY(32) NOT NULL, accepted VARBINARY(32) NOT NULL) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_floor (series BINARY(8) PRIMARY KEY, below BINARY(12) NOT NULL) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_flush (id TINYINT PRIMARY KEY, count BIGINT NOT NULL) ENGINE = InnoDB;
-CREATE TABLE IF NOT EXISTS keelwright_work (part VARBINARY(100) PRIMARY KEY, xid VARBINARY(64) NOT NULL, KEY (xid)) ENGINE = InnoDB;
+CREATE TABLE IF NOT EXISTS keelwright_work (part VARBINARY(100) PRIMARY KEY, xid VARBINARY(64) NOT NULL, roster BLOB, KEY (xid)) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_claim (k BINARY(32) PRIMARY KEY, value MEDIUMBLOB NOT NULL, stamp BIGINT, KEY (stamp)) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_clock (id TINYINT PRIMARY KEY, micros BIGINT NOT NULL) ENGINE = InnoDB SELECT 0 AS id, 0 AS micros;
 CREATE TABLE IF NOT EXISTS keelwright_format (version INT PRIMARY KEY) ENGINE = InnoDB SELECT 4 AS version`

@@ -1,10 +1,6 @@
 package mysql_test
 
-import (
-	"testing"
-
-	"github.com/keelwright/keelwright/internal/knownbug"
-)
+import "testing"
 
 func TestTheLocksOfADeadReplicaAreFreedThoughItsStatementRunsOn(t *testing.T) {
 	dialect.TheLocksOfADeadReplicaAreFreedThoughItsStatementRunsOn(t)
@@ -15,6 +11,5 @@ func TestAPartIsFinishedWhileMaintenanceWaitsForIt(t *testing.T) {
 }
 
 func TestAPartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
-	knownbug.Fails(t, "sql-16")
 	dialect.APartIsRecoveredWhileMaintenanceWaitsForIt(t)
 }

@@ -62,3 +62,11 @@ func read(ctx context.Context, conn *sql.Conn, level isolation, query string, co
 	}
 	return errors.Join(err, rows.Err(), rows.Close())
 }
+
+// hasWarning reports whether the last statement gave a certain warning.
+func hasWarning(ctx context.Context, conn *sql.Conn, number int) (found bool, _ error) {
+	var level, message string
+	var code int
+	err := read(ctx, conn, clean, `SHOW WARNINGS`, []any{&level, &code, &message}, func() { found = found || code == number })
+	return found, err
+}

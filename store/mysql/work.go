@@ -82,7 +82,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		}
 		// Until Prepare the row names no part. It is written now to show that nothing since has been undone; see hold.
 		err = s.together(ctx, conn, append(first, "XA START "+w.xid,
-			fmt.Sprintf(`INSERT INTO keelwright_work VALUES (X'%x', X'%[1]x')`, w.global)))
+			fmt.Sprintf(`INSERT INTO keelwright_work (part, xid) VALUES (X'%x', X'%[1]x')`, w.global)))
 	}
 	if err != nil {
 		s.discard(conn)
@@ -180,14 +180,14 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 	if w.serial {
 		err = w.fenceWithoutLocking(ctx, req, first)
 	} else {
-		_, err = s.fence(ctx, conn, req, isBelowFloor(req.Part), first...)
+		_, err = s.fence(ctx, conn, req, w.global, isBelowFloor(req.Part), first...)
 	}
 	if err != nil {
 		return errors.Join(err, w.rollback(ctx))
 	}
 	key := sqlstore.Key(req.Part)
 	// If reads lock, a scan of this small table would lock other work's rows, and a held part may have a gap that these need.
-	last := []string{fmt.Sprintf(Patiently+`UPDATE keelwright_work FORCE INDEX (PRIMARY) SET part = X'%x' WHERE part = X'%x'`, key, w.global)}
+	last := []string{fmt.Sprintf(Patiently+`UPDATE keelwright_work FORCE INDEX (PRIMARY) SET part = X'%x', roster = X'%x' WHERE part = X'%x'`, key, req.Roster, w.global)}
 	if w.joined {
 		last = append(last, Patiently+w.noteLocks(req.Part))
 	}

@@ -93,7 +93,7 @@ func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright
 	}
 	// Work whose row has gone has been finished since it was listed. A row that names no part again is being rolled back.
 	var key []byte
-	err = read(ctx, conn, dirty, `SELECT part, xid FROM keelwright_work WHERE part <> xid AND xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
+	err = readHeldRows(ctx, conn, `SELECT part, xid FROM %s WHERE part <> xid AND xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
 		xids[sqlstore.Part(key)] = workXID(data)
 	})
 	return xids, err

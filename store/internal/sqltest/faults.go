@@ -81,39 +81,60 @@ func (d *Dialect) TheLocksOfADeadReplicaAreFreedThoughItsStatementRunsOn(t *test
 // APartIsFinishedWhileMaintenanceWaitsForIt has VACUUM FULL or OPTIMIZE TABLE wait for a held part whose replica has died. Whatever
 // reads that table then waits too. A successor must find the part in a review, and finish it.
 func (d *Dialect) APartIsFinishedWhileMaintenanceWaitsForIt(t *testing.T) {
-	for _, table := range strings.Fields(d.Either("keelwright_fence keelwright_floor", "keelwright_fence")) {
-		t.Run(table, func(t *testing.T) {
-			db, ctx := d.Database(t), t.Context()
-			successor, cancel := db.maintain(table)
-			defer cancel()
-			took := Took(8*time.Second, func() bool {
-				_ = successor.Forget(ctx, []keelwright.Epoch{{Series: 1, Number: 1}})
-				held, _ := successor.Held(ctx)
-				return slices.Contains(held, req.Part) && successor.Commit(ctx, req.Part) == nil
-			})
-			if took > p4 {
-				t.Fatalf("the part and the maintenance had waited for each other for %v", took)
+	d.underMaintenance(t, func(t *testing.T, db *Database, successor Store) {
+		ctx := t.Context()
+		took := Took(8*time.Second, func() bool {
+			if _, err := successor.Identity(ctx, 2); err != nil {
+				return false
 			}
-			db.WantTotal(1)
+			_ = successor.Forget(ctx, []keelwright.Epoch{{Series: 1, Number: 1}})
+			held, _ := successor.Held(ctx)
+			return slices.Contains(held, req.Part) && successor.Commit(ctx, req.Part) == nil
 		})
-	}
+		if took > p4 {
+			t.Fatalf("the part and the maintenance had waited for each other for %v", took)
+		}
+		db.WantTotal(1)
+	})
 }
 
 // APartIsRecoveredWhileMaintenanceWaitsForIt is the same, but the acceptors need the service's help to decide.
 func (d *Dialect) APartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
-	db := d.Database(t)
-	successor, cancel := db.maintain("keelwright_fence")
-	defer cancel()
-	ctx, stop := context.WithTimeout(t.Context(), p4)
-	defer stop()
-	Check(t, raises(ctx, successor))
+	d.underMaintenance(t, func(t *testing.T, _ *Database, successor Store) {
+		ctx, stop := context.WithTimeout(t.Context(), p4)
+		defer stop()
+		Check(t, raises(ctx, successor))
+	})
+}
+
+// underMaintenance runs a test for each table that a held part keeps locked. MariaDB names work otherwise than a whole part.
+func (d *Dialect) underMaintenance(t *testing.T, test func(_ *testing.T, _ *Database, successor Store)) {
+	for name := range strings.SplitSeq(d.Either("keelwright_fence keelwright_floor", "keelwright_fence keelwright_fence,work keelwright_work,work"), " ") {
+		t.Run(name, func(t *testing.T) {
+			db := d.Database(t)
+			defer db.maintain(strings.CutSuffix(name, ",work"))()
+			ctx, cancel := context.WithTimeout(t.Context(), p4)
+			defer cancel()
+			successor, err := d.Open(ctx, db.DSN)
+			Check(t, err)
+			defer successor.Close()
+			test(t, db, successor)
+		})
+	}
 }
 
 // maintain has a replica hold a part and die, and returns once maintenance of a table waits for that.
-func (db *Database) maintain(table string) (successor Store, cancel func()) {
+func (db *Database) maintain(table string, isWork bool) (cancel func()) {
 	t, d := db.t, db.dialect
-	first, successor := db.replica(), db.replica()
-	Check(t, errors.Join(prepares(t.Context(), first), first.Close()))
+	first := db.replica()
+	_, err := first.Identity(t.Context(), 1)
+	if isWork {
+		work := beginWork(t, first.(keelwright.WorkStore), 1, "desk")
+		Check(t, errors.Join(work.Call(t.Context(), listed), work.Prepare(t.Context(), listed)))
+	} else {
+		Check(t, prepares(t.Context(), first))
+	}
+	Check(t, errors.Join(err, first.Close()))
 	time.Sleep(300 * time.Millisecond) // for the server to see that the connection has ended
 	done := Go(func() error {
 		_, err := db.Exec(d.Either(`VACUUM FULL `, `OPTIMIZE TABLE `) + table)
@@ -122,7 +143,7 @@ func (db *Database) maintain(table string) (successor Store, cancel func()) {
 	waiter := d.Either(`SELECT COALESCE(MAX(pid), 0) FROM pg_stat_activity WHERE query LIKE 'VACUUM FULL%' AND wait_event_type = 'Lock'`,
 		`SELECT COALESCE(MAX(id), 0) FROM information_schema.processlist WHERE info LIKE 'OPTIMIZE%' AND time_ms > 300`)
 	Eventually(t, "the maintenance waits", func() bool { return db.Number(waiter) > 0 })
-	return successor, func() {
+	return func() {
 		_, _ = db.Exec(fmt.Sprintf(d.Either(`SELECT pg_cancel_backend(%d)`, `KILL %d`), db.Number(waiter))) // fails if it has ended
 		<-done
 	}
