@@ -8,7 +8,7 @@
 
 **Fix.** Such locks are refused, and the try aborts.
 
-- Each store's `admit.go` refuses the statement, and any use of a routine, view or trigger whose text has one, however deep. It reads that text from the server's catalog; see [sql-19](sql-19-tables-without-transactions.md) for MariaDB's. At READ COMMITTED, MariaDB's store also refuses SQL that it cannot read.
+- Each store's `admit.go` refuses the statement, and any use of a routine, view or trigger whose text has one, however deep. It reads that text from the server's catalog; see [sql-19](sql-19-tables-without-transactions.md) for MariaDB's. At READ COMMITTED, MariaDB's store also refuses SQL that it cannot read, and judges the statements again before the vote if the catalog has changed.
 - Before the vote the server is asked whether the session has such a lock all the same.
 - At MariaDB's default isolation level the work is SERIALIZABLE, and `XA PREPARE` then releases nothing; see [record-2](record-2-settings-in-go.md).
 - All joined work in MariaDB notes which life of the server it ran in. After a restart or a failover, the store prepares nothing, and the application's pool waits, until that work has its outcome (`store/mysql/lost_locks.go`).
@@ -21,3 +21,5 @@
 **Tried.** Turning a session's advisory lock into one for the transaction would hold it until the outcome. But all the calls of one transaction share a session, so it would not keep two of them apart.
 
 **Still open.** After MariaDB restarts or fails over, another program can take a row that was locked and not written. That lock is in no log, the server lists no locks that nobody waits for, and the other program may connect before the store does. The subtest "another program" shows it.
+
+At READ COMMITTED a shared lock is still missed in a view or trigger of a database that only a routine's definer can see.

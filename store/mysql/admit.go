@@ -78,17 +78,36 @@ func (w *work) checkResults(query string, from, previous sqlwork.Sender) error {
 
 // admit refuses what work cannot do as a session would. It also adds [Patiently], of which code that joins knows nothing.
 func (w *work) admit(query, chosenIsolation string) (string, error) {
-	judgeAll := func(t sqlwork.Tokens) error {
-		if err := judge(t); err != nil || w.serial || !isUnreadable(t) {
-			return err
-		}
-		return errUnreadable
-	}
-	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), w.store.checkReach(query, judgeAll, gate.Words...)); err != nil {
+	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), w.checkReach(query)); err != nil {
 		return "", err
+	}
+	if !w.serial {
+		w.admitted[query] = true
 	}
 	if sqlwork.Mentions(query, "skip") && !strings.Contains(query, Patiently) && gate.Scan(query).Has("skip", "locked") {
 		query = Patiently + query
 	}
 	return query, nil
+}
+
+func (w *work) checkReach(query string) error {
+	return w.store.checkReach(query, func(t sqlwork.Tokens) error {
+		if err := judge(t); err != nil || w.serial || !isUnreadable(t) {
+			return err
+		}
+		return errUnreadable
+	}, gate.Words...)
+}
+
+// checkAgain comes before the vote, since code may have been made after the work began.
+func (w *work) checkAgain() error {
+	if w.store.catalog.Load() == w.catalog {
+		return nil
+	}
+	for query := range w.admitted {
+		if err := w.checkReach(query); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -103,6 +103,7 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 		"MyISAM in a trigger":   "DELETE FROM visits -- %s",
 		"MyISAM in a view":      "UPDATE theirs SET n = 1 -- %s",
 		"MyISAM in a join":      "UPDATE (SELECT 1 FROM visits WHERE n = 1) v, %s.counts c SET c.n = 1",
+		"MyISAM, ANSI quotes":   `UPDATE "%s"."counts" SET n = 1`,
 		"MyISAM of its own":     "INSERT INTO notes VALUES (1) -- %s",
 		"MyISAM, built":         "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
 	} {
@@ -111,7 +112,7 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 				knownbug.Fails(t, "sql-19")
 			}
 			db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
-			store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+			store := open(t, db.DSN+"&sql_mode=%27ANSI_QUOTES%27", func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 				_, err := tx.ExecContext(ctx, fmt.Sprintf(write, other.Name()))
 				return err
 			})

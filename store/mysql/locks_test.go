@@ -59,19 +59,20 @@ func TestAJoinedCallKeepsANamedLockUntilTheOutcome(t *testing.T) {
 func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 	const isClosed = `SELECT closed FROM voyages WHERE id = 1 `
 	for name, check := range map[string]string{
-		"control":                       isClosed + "FOR UPDATE",
-		"LOCK IN SHARE MODE":            isClosed + "LOCK IN SHARE MODE",
-		"in a procedure":                "CALL is_closed",
-		"in a trigger":                  "INSERT INTO inquiries VALUES (1) RETURNING 0",
-		"in a new procedure":            "CALL made_later()",
-		"built":                         "EXECUTE IMMEDIATE '" + isClosed + "LOCK IN SHARE MODE'",
-		"in a view":                     "SELECT closed FROM closing",
-		"in a trigger, with a modifier": "INSERT LOW_PRIORITY inquiries VALUES (1) RETURNING 0",
-		"in another database":           "CALL elsewhere.is_closed()",
-		"in a hidden procedure":         "CALL is_closed",
-		"in a hidden trigger":           "INSERT INTO inquiries VALUES (1) RETURNING 0",
-		"in a hidden view":              "SELECT closed FROM closing",
-		"built as it runs":              "EXECUTE IMMEDIATE CONCAT('" + isClosed + "LOCK IN ', REVERSE('ERAHS'), ' MODE')",
+		"control":                             isClosed + "FOR UPDATE",
+		"LOCK IN SHARE MODE":                  isClosed + "LOCK IN SHARE MODE",
+		"in a procedure":                      "CALL is_closed",
+		"in a trigger":                        "INSERT INTO inquiries VALUES (1) RETURNING 0",
+		"in a new procedure":                  "CALL made_later()",
+		"built":                               "EXECUTE IMMEDIATE '" + isClosed + "LOCK IN SHARE MODE'",
+		"in a view":                           "SELECT closed FROM closing",
+		"in a trigger, with a modifier":       "INSERT LOW_PRIORITY inquiries VALUES (1) RETURNING 0",
+		"in another database":                 "CALL elsewhere.is_closed()",
+		"in a procedure made during the work": "CALL made_last()",
+		"in a hidden procedure":               "CALL is_closed",
+		"in a hidden trigger":                 "INSERT INTO inquiries VALUES (1) RETURNING 0",
+		"in a hidden view":                    "SELECT closed FROM closing",
+		"built as it runs":                    "EXECUTE IMMEDIATE CONCAT('" + isClosed + "LOCK IN ', REVERSE('ERAHS'), ' MODE')",
 
 		"in a new procedure, at the default level": "CALL made_later()",
 	} {
@@ -98,6 +99,11 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 			client := cluster.Client()
 			booked := sqltest.Go(func() error {
 				_, err := client.Run(t.Context(), func(ctx context.Context) error {
+					if strings.HasSuffix(name, "during the work") {
+						_, err := db.ExecContext(ctx, `DO 0`)
+						_, madeErr := outside.Exec(`CREATE OR REPLACE PROCEDURE made_last() CALL is_closed()`)
+						sqltest.Check(t, errors.Join(err, madeErr))
+					}
 					var closed bool
 					if err := db.QueryRowContext(ctx, check).Scan(&closed); err != nil || closed {
 						return errors.Join(err, errors.New("no booking"))

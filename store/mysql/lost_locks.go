@@ -60,8 +60,9 @@ func (s *Store) awaitLocks(ctx context.Context) error {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
 	for {
-		err := s.checkLocks(ctx)
-		if err != nil && s.isClosed() {
+		watched, cancel := s.watch.Bound(ctx)
+		err := s.checkLocks(watched)
+		if cancel(); err != nil && s.isClosed() {
 			return nil
 		}
 		if !errors.Is(err, errLostLocks) && number(err) != lockWaitTimeout || sqlstore.Sleep(ctx, 50*time.Millisecond) != nil {

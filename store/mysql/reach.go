@@ -58,14 +58,22 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 		return err
 	}
 	written := targets(t)
-	for i, name := range t {
-		at := place{database, name, allWritten || written[i]}
-		if t.At(i-1) == "." && w.catalog.databases[t.At(i-2)] != nil {
-			at.database = t.At(i - 2)
-		} else if t.At(i-1) == "." && t.At(i-2) != "update" && t.At(i-2) != "from" && !slices.Contains(writeWords, t.At(i-2)) {
+	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // with ANSI_QUOTES it looks like a string
+	for i := range t {
+		at := place{database, name(i), allWritten || written[i]}
+		isCall := t.At(i+1) == "(" || t.At(i+1) == "." || t.At(i-1) == "call" || t.At(i-3) == "call"
+		switch qualifier := name(i - 2); {
+		case t.At(i-1) != ".":
+		case w.catalog.databases[qualifier] != nil:
+			at.database = qualifier
+		case qualifier == "update", qualifier == "from", slices.Contains(writeWords, qualifier): // a table can be written .name
+		case t.At(i+1) == "(" || t.At(i-3) == "call": // of a package, or of a database that only a routine's definer can see
+			if err := w.judge(gate.Scan(hiddenCode)); err != nil {
+				return err
+			}
+		default:
 			continue // a column
 		}
-		isCall := t.At(i+1) == "(" || t.At(i+1) == "." || t.At(i-1) == "call" || t.At(i-3) == "call"
 		if err := w.visit(at, isCall); err != nil {
 			return err
 		}

@@ -31,16 +31,18 @@ type work struct {
 	branch
 	store   *Store
 	service string
-	global  string // see workXID
-	lock    string // a user lock on the work's name, by which other replicas see at once that it is here
-	id      uint64 // of the connection
-	life    uint64 // see serverLife
-	serial  bool   // see lockingReads
+	global  string   // see workXID
+	lock    string   // a user lock on the work's name, by which other replicas see at once that it is here
+	id      uint64   // of the connection
+	life    uint64   // see serverLife
+	serial  bool     // see lockingReads
+	catalog *catalog // as it began
 
 	// The session guards these.
-	joined   bool           // it has run the application's SQL
-	kind     uint64         // see turns
-	inserter sqlwork.Sender // see checkResults
+	joined   bool            // it has run the application's SQL
+	kind     uint64          // see turns
+	inserter sqlwork.Sender  // see checkResults
+	admitted map[string]bool // see checkAgain
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -88,6 +90,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		s.discard(conn)
 		return nil, err
 	}
+	w.catalog, w.admitted = s.catalog.Load(), map[string]bool{}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
 		Syntax: gate.Syntax,
@@ -181,6 +184,9 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 		err = w.fenceWithoutLocking(ctx, req, first)
 	} else {
 		_, err = s.fence(ctx, conn, req, w.global, isBelowFloor(req.Part), first...)
+	}
+	if err == nil {
+		err = w.checkAgain()
 	}
 	if err != nil {
 		return errors.Join(err, w.rollback(ctx))

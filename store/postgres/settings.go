@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"database/sql/driver"
 	"errors"
@@ -175,7 +176,7 @@ func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, _ *sqlwork.S
 	if len(s.seen) == maxNames && s.checked != nil { // all were found unchanged, so they can make room
 		s.seen = nil
 	}
-	known, code := len(s.seen), s.store.routines.Load()
+	known, code := len(s.seen), cmp.Or(s.store.routines.Load(), &routines{})
 	if s.note(statement, args); s.checked == code && len(s.seen) == known {
 		return "", nil
 	}

@@ -104,6 +104,7 @@ func (d *Dialect) APartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), p4)
 		defer stop()
 		Check(t, raises(ctx, successor))
+		Check(t, aborts(t.Context(), successor))
 	})
 }
 
