@@ -75,7 +75,7 @@ func (e *Endpoint) Renew(p Peer) {
 func (d *dial) answered() bool { return d.attempt != nil && d.attempt.expects != kindCookie }
 
 func (d *dial) tick(now, leastGap time.Duration) (next time.Duration) {
-	if d.answered() && now-d.attempt.began >= handshakeTimeout {
+	if d.answered() && now-d.attempt.steppedAt >= handshakeTimeout {
 		d.fail(now, errHandshakeTimeout)
 	}
 	if d.session != nil && !d.renewing {

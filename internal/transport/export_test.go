@@ -10,6 +10,9 @@ func (e *Endpoint) Backlog(p Peer) int {
 	return 0
 }
 
+// Handshakes returns how many the listener has under way.
+func (e *Endpoint) Handshakes() int { return len(e.listener.byID) }
+
 // Coalesce sets the interval for coalescing. It holds for as long as the given time.
 func (e *Endpoint) Coalesce(interval, until time.Duration) {
 	e.coalescer = coalescer{interval: interval, announced: true, windowEnd: until}

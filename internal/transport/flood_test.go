@@ -21,6 +21,19 @@ func halfOpen(n *network, from netip.AddrPort, id uint64) {
 	n.listener.Receive(n.now, from, slices.Concat(header(3), cookie, []byte{0, 64}, make([]byte, 1000)))
 }
 
+func TestAStrangerWhoKeepsSendingAndNeverAdvancesLosesItsPlace(t *testing.T) {
+	n := newNetwork(1, netfault.Conditions{})
+	for n.now < 5*time.Second {
+		if halfOpen(n, netip.MustParseAddrPort("10.6.6.6:6"), 1); n.listener.Handshakes() != 1 {
+			t.Fatalf("after %v it has no place", n.now)
+		}
+		n.run(100 * ms)
+	}
+	if n.run(ms); n.listener.Handshakes() != 0 {
+		t.Error("it has kept its place for over five seconds")
+	}
+}
+
 func TestAFewHostsCannotShutOthersOut(t *testing.T) {
 	n := newNetwork(1, netfault.Conditions{})
 	const attempts, places = 10 * 100, 512

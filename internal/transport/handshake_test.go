@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
@@ -234,13 +233,10 @@ func FuzzPacket(f *testing.F) {
 }
 
 // Each end gets the processor only now and then, as on a starved machine, and no packet is lost. That must slow
-// a handshake down. But both ends give one up after five seconds even if it is advancing, and then begin again.
+// a handshake down, but one that is advancing is not given up.
 func TestAStarvedHandshakeIsNotBegunAgain(t *testing.T) {
 	for _, wait := range []time.Duration{500 * ms, 2 * time.Second} {
 		t.Run(fmt.Sprint("meanWait=", wait), func(t *testing.T) {
-			if wait > time.Second {
-				knownbug.Fails(t, "record-9")
-			}
 			var slowest time.Duration
 			again := 0
 			for seed := range uint64(100) {

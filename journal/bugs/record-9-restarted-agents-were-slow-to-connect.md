@@ -1,16 +1,11 @@
 # record-9. Restarted agents took 13 s to connect
 
-**Open.** It was seen once, and its cause is not known.
+**How it showed.** Agents and acceptors had been restarted 16 times in 20 s, at idle priority on a machine with a load average of over 110. Handshakes with one acceptor timed out for 7 s, and a lookup took 6.0 s ([finding 20](../audit-findings.md#findings)). It was seen once, and ten later runs did not show it.
 
-**How it showed.** Agents and acceptors had been restarted 16 times in 20 s, at idle priority on a machine with a load average of over 110. Handshakes with one acceptor timed out for 7 s, and a lookup took 6.0 s ([finding 20](../audit-findings.md#findings)).
+**Cause.** Both ends gave a handshake up 5 s after it began, even if it was advancing, and the next was no quicker. That gives the same log line, as do dead processes' handshakes (time-10) and the audit's own proxy. Which of the three it was in that run is not known. The two that are Keelwright's are fixed.
 
-**What has changed.** Three causes of slow connections are fixed: dead processes' handshakes (time-10), which give the same log line; slow dials (time-11); and probes that fill a starved acceptor's socket (time-1). None has been shown to be this one's.
+**Fix.** The 5 s count from the handshake's last step (`steppedAt`, in `transport/exchange.go`), and a handshake under way may outlast its cookie.
 
-**A lead.** The audit's proxy can cause the same log line. In [one run](../audit-findings.md#the-whole-audit-at-80f1a25) of `joined-restarts` on a starved machine, its search for senders kept services from connecting for over a minute.
+**Tests.** `TestAStarvedHandshakeIsNotBegunAgain` and `TestAStrangerWhoKeepsSendingAndNeverAdvancesLosesItsPlace` (`internal/transport`).
 
-**What failed.** Ten later runs of the audit did not show it, eight of them beside busy loops. All were before those fixes.
-
-**Test.** `TestAStarvedHandshakeIsNotBegunAgain` (`internal/transport`), marked as expected to fail. In virtual time, each end runs only once in about two seconds. Both give a handshake up after 5 s even if it is advancing, so two in a hundred begin again, with the same log line, and the slowest takes 20 s.
-That shows one way to these symptoms, and not that it was this one. With a turn every half second, all connect in 3.2 s.
-
-**Left to try.** Count the 5 s from a handshake's last step. That would end the loop, though a machine so starved would still miss P4. Repeat `libraries-agents` with seed 2491370932 at idle priority on a saturated machine, and record `HandshakesShed` and the time that each step of a handshake waits for its goroutine.
+**Cost.** A stranger who sends a whole hello at the last moment holds a place for 10 s and the time of its steps, and not 5 s. A handshake still takes six turns of a processor, so ends that run once in two seconds take up to 13 s. They cannot talk in P4's sense.
