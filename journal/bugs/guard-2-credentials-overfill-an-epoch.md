@@ -14,3 +14,5 @@
 **Tests.** `TestCredentialsWithinTheirSharesCannotStopAGroupForGood` (`cmd/keelwright`, without the race detector), `TestAnotherMemberCannotOverfillAnEpoch` (`internal/protocol/hostile`) and `TestAMessageThatIsTooLongCostsOnlyItself` (`internal/transport`).
 
 **Cost.** In a full epoch, a transaction of which no acceptor has a record waits until the epoch closes, which takes every acceptor. By arithmetic that needs some fifty hostile credentials, and an acceptor that is away. An acceptor cannot tell an invented id from a real one, so any bound on its memory has such a point. `TestAFullEpochKeepsNoHonestLockWaiting` shows it, and is expected to fail. An epoch that was too large before this fix no longer stops the group, but never closes.
+
+**Left to try.** The bound is that of one message and one record, and not of the disk. If an epoch's state and list could come in pieces, each credential could keep its last small share however many others had used theirs. Not tried.

@@ -1,17 +1,19 @@
 # time-4. After a restart, acceptors that were short of CPU duelled over every transaction
 
-**Partly open.** About one such restart in fifty still misses P4, where nine in sixty did.
-
 **How it showed.** Five simulated acceptors, each with a 30th to a 100th of a core, were overloaded, and a majority restarted. Locks lasted over 6 s.
 
-**Cause.** Every acceptor that was asked began all its recoveries at once, and went on admitting new work. Closings then outbid ballots that were about to finish.
+**Cause.** Every acceptor was asked about every transaction, and each recovered it. A recovery went through up to four phases, and each waited for the slowest acceptor.
+That one was slow because it drove the most ballots, and the others, and the closings, outbid it by timers that suited themselves.
 
-**Fix.** In `acceptor/takeover.go`, recoveries are paced by the queue between the acceptors, and a rival is probed no faster than it answers. Only 32 new transactions are let in while recoveries are in trouble, and closings wait longer. time-1's fix helps too.
+**Fix.** In `acceptor/takeover.go` and `lag.go`:
 
-**Tests.** All sixty cases of `TestP4HoldsAfterARestartOfAcceptorsThatAreShortOfCPU` (`verify/sim`) pass. Of 36 runs of the hardest cases with other seeds, one missed, with a call that waited for 6 s. `TestP4HoldsAfterEveryRestartOfAcceptorsThatAreShortOfCPU` keeps it, marked.
+- Recoveries are paced by the queue between the acceptors, and only 32 new transactions are let in while they are in trouble.
+- When there are many, the later ranks leave them to the first for a while, and whoever decides one tells the others.
+- One of many that a restart has stranded goes straight to phase 1, and asks the participants at once.
+- While the group is short of CPU, timers follow its slowest member, and a closing waits for any member's recoveries. An outage no longer counts as lag.
 
-**Cost.** A starved group refuses more while it recovers.
+**Tests.** `TestP4HoldsAfterARestartOfAcceptorsThatAreShortOfCPU` and `TestP4HoldsAfterEveryRestartOfAcceptorsThatAreShortOfCPU` (`verify/sim`). On 32 new seeds of the hardest cases, the slowest took 4.1 s and the mean 2.6 s, where 32 others had taken 5.7 s and 3.4 s before.
 
-**What failed.** A fixed pace let one credential starve the others. Dropping the slower pace of the later ranks after two seconds made another case miss.
+**Cost.** A starved group refuses more while it recovers. With 32 or more stranded by a restart, one that its client would have submitted again in a moment may be aborted. A recovery sends each other acceptor one more message. No code keeps P4 with no CPU at all.
 
-**Left to try.** In the run that misses, one acceptor begins 700 recoveries before its new links have shown any queue, and the others then defer to it. A bound on the recoveries that have yet to hear from a majority would need no measurement, but must not slow a group on slow disks. No code keeps P4 with no CPU at all.
+**What failed.** A fixed pace let one credential starve the others. A bound on the recoveries that have yet to hear from a majority changed nothing, and nor did admitting less new work.

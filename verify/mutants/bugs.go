@@ -165,7 +165,7 @@ var basicBugs = []bug{
 		{protocol, "if !e.refusable() {\n\t\t// It does not", "if false {\n\t\t// It does not"},
 	}},
 	{"trap7-unsynced-promise", "A phase 1 answer reports what is not on disk yet.", []edit{
-		{protocol, "vt.log.reply(from, vt.phase1b(e, m.ID))\n}", "vt.peers.send(from, vt.phase1b(e, m.ID))\n}"},
+		{protocol, "vt.log.reply(from, answer)\n}", "vt.peers.send(from, answer)\n}"},
 	}},
 	{"trap7-unsynced-repeat", "A repeated Phase2a is answered before the first is on disk.", []edit{
 		{protocol, "fallthrough\n\tcase paxos.Repeat:\n\t\tvt.log.reply(", "vt.log.reply(from, protocol.Phase2b{ID: m.ID, Ballot: m.Ballot})\ncase paxos.Repeat:\nvt.peers.send("},

@@ -141,26 +141,28 @@ func TestASlowServiceCommitsAgainAsSoonAsAnOutageEnds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			playAsDeployed(t, unadjusted, func(w *world) {
-				c := w.clients[0]
-				submit := func() *transaction { return w.submitNow(w.mint(pick(w.dice, c.epochs...), w.services[:2])) }
 				for range 100 {
-					submit()
+					w.submitNow(w.mint(pick(w.dice, w.clients[0].epochs...), w.services[:2]))
 					w.runFor(ms)
 				}
 				outage(w)
 				w.runFor(2 * time.Second)
-				var slow []*transaction
-				for range 100 {
-					slow = append(slow, submit())
-					slow[len(slow)-1].takes = 2 * time.Second
-					w.runFor(100 * ms)
-				}
-				w.runFor(settleTime)
-				if left := slices.DeleteFunc(slow, func(tx *transaction) bool { return tx.saved == protocol.Committed }); len(left) > 0 {
-					t.Errorf("with nothing down, %d of 100 did not commit", len(left))
-				}
+				demandSlowCommits(t, w)
 			})
 		})
+	}
+}
+
+func demandSlowCommits(t *testing.T, w *world) {
+	var slow []*transaction
+	for range 100 {
+		slow = append(slow, w.submitNow(w.mint(pick(w.dice, w.clients[0].epochs...), w.services[:2])))
+		slow[len(slow)-1].takes = 2 * time.Second
+		w.runFor(100 * ms)
+	}
+	w.runFor(settleTime)
+	if left := slices.DeleteFunc(slow, func(tx *transaction) bool { return tx.saved == protocol.Committed }); len(left) > 0 {
+		t.Errorf("with nothing down, %d of 100 did not commit", len(left))
 	}
 }
 
@@ -259,13 +261,12 @@ func TestP4HoldsAfterARestartOfAcceptorsThatAreShortOfCPU(t *testing.T) {
 	}
 }
 
-// The same, with the worst seed that we know of. Any change to what is sent gives it another course.
+// The same, with seeds that have missed. Any change to what is sent gives each another course.
 func TestP4HoldsAfterEveryRestartOfAcceptorsThatAreShortOfCPU(t *testing.T) {
 	t.Parallel()
-	t.Run("the worst seed", func(t *testing.T) {
-		knownbug.MayFail(t, "time-4")
-		restartStarved(t, 9, 50, 5, 0.1)
-	})
+	for _, c := range []struct{ seed, slowdown, restarted int }{{9, 50, 5}, {203, 100, 3}, {206, 100, 5}, {210, 60, 5}} {
+		t.Run(fmt.Sprint("seed=", c.seed), func(t *testing.T) { restartStarved(t, uint64(c.seed), c.slowdown, c.restarted, 0.1) })
+	}
 }
 
 func restartStarved(t *testing.T, seed uint64, slowdown, restarted int, loss float64) {
@@ -290,19 +291,42 @@ func TestP4HoldsOnLongLinksWhenACoordinatorDies(t *testing.T) {
 	for _, roundTrip := range []time.Duration{2 * ms, 80 * ms, 150 * ms, 300 * ms} {
 		for _, voteDeadline := range []time.Duration{3 * time.Second, 4 * time.Second} {
 			t.Run(fmt.Sprintf("roundTrip=%v,voteDeadline=%v", roundTrip, voteDeadline), func(t *testing.T) {
-				playAsDeployed(t, func(p *plan) { p.link.Delay, p.link.Loss, p.voteDeadline = roundTrip/2, 0.05, voteDeadline }, func(w *world) {
-					epoch, diesAt := w.clients[0].epochs[0], w.now+5*time.Second
-					w.after(diesAt-w.now, func() { w.killFor(time.Hour, w.acceptors[epoch.Series.Opener()]) })
-					demandP4(t, w, w.now, diesAt+7*time.Second, func() {
-						if w.now < diesAt {
-							if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
-								tx.stuck = w.services[1]
-							}
-						}
-					})
-				})
+				loseCoordinatorAmongHungHandlers(t, roundTrip, voteDeadline)
 			})
 		}
+	}
+}
+
+// The test above is the control.
+func TestP4HoldsOnVeryLongLinksWhenACoordinatorDies(t *testing.T) {
+	knownbug.Fails(t, "time-18")
+	loseCoordinatorAmongHungHandlers(t, 600*ms, 3*time.Second)
+}
+
+func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline time.Duration) {
+	playAsDeployed(t, func(p *plan) { p.link.Delay, p.link.Loss, p.voteDeadline = roundTrip/2, 0.05, voteDeadline }, func(w *world) {
+		epoch, diesAt := w.clients[0].epochs[0], w.now+5*time.Second
+		w.after(diesAt-w.now, func() { w.killFor(time.Hour, w.acceptors[epoch.Series.Opener()]) })
+		demandP4(t, w, w.now, diesAt+7*time.Second, func() {
+			if w.now < diesAt {
+				if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
+					tx.stuck = w.services[1]
+				}
+			}
+		})
+	})
+}
+
+// The brief's slow service takes two seconds, and nothing is down.
+func TestASlowServiceCommitsOnLongLinksAndOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ roundTrip, syncTime time.Duration }{{2 * ms, ms}, {300 * ms, ms}, {2 * ms, 50 * ms}} {
+		t.Run(fmt.Sprintf("roundTrip=%v,syncTime=%v", c.roundTrip, c.syncTime), func(t *testing.T) {
+			playAsDeployed(t, func(p *plan) { p.link.Delay = c.roundTrip / 2 }, func(w *world) {
+				w.inflict(fault{name: "slow disk", processes: w.processes, syncTime: c.syncTime}, time.Hour)
+				demandSlowCommits(t, w)
+			})
+		})
 	}
 }
 

@@ -18,7 +18,11 @@ func (rt *Router) behind(id protocol.AcceptorID) time.Duration {
 	return rt.Net.Behind(rt.Now, rt.ContactOf(id).peer)
 }
 
-func (rt *Router) congested(id protocol.AcceptorID) bool { return rt.behind(id) >= flow.CongestedAfter }
+// congested allows for a link's length. A dead acceptor is behind too, for the round trips that it takes to suspect it.
+func (rt *Router) congested(id protocol.AcceptorID) bool {
+	behind := rt.behind(id)
+	return behind >= flow.CongestedAfter && behind >= suspicionRoundTrips*rt.Net.Distance(rt.ContactOf(id).peer)
+}
 
 // PassOver starts a route afresh, and returns how far behind the link to its first choice is. A congested
 // minority is passed over. If a majority is behind at all, to spread the work would only add to an overload.

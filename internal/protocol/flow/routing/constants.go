@@ -11,6 +11,9 @@ const (
 	MaxAskInterval = 2 * time.Second
 )
 
+// suspicionRoundTrips is about how long the transport takes to suspect a peer on a long link.
+const suspicionRoundTrips = 5
+
 // Pinging an acceptor that is silent (pings.go).
 const (
 	// pingInterval, plus a round trip, is how long we wait on a silent acceptor before having the

@@ -1,0 +1,11 @@
+# time-17. On slow disks, a live coordinator's transactions were aborted as abandoned
+
+**How it showed.** With syncs of up to 50 ms and nothing down, one in twenty of the transactions of a service that takes two seconds was aborted.
+
+**Cause.** After a second the services ask another acceptor, which probes. The coordinator's answer waited for a sync of other transactions' records, and the others' did not, so the prober concluded that nobody was driving.
+
+**Fix.** A coordinator that has no record of the transaction to report answers at once (`onPhase1a`, in `acceptor/accept.go`). Such an answer counts in no ballot.
+
+**Test.** `TestASlowServiceCommitsOnLongLinksAndOnSlowDisks` (`verify/sim`).
+
+**Cost.** None. With syncs of up to 200 ms, 7 in 200 still miss the deadline that time-5 brings forward.
