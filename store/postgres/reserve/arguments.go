@@ -11,6 +11,7 @@ import (
 // arguments are what keelwright_batch takes. A session keeps their memory from one batch to the next.
 type arguments struct {
 	locking          bool  // the batch does more than list the held parts
+	rehearsing       bool  // it only runs one outcome, and rolls that back
 	seen, seenToken  int64 // the last row of the log that the batch was worked out from
 	token, horizon   int64 // for the batch's own row; the token is zero if it needs none
 	lockTimeout      string
@@ -55,12 +56,14 @@ func (a *arguments) parameters() []parameter {
 	}
 	byteas := func(name string, a *array) parameter { return parameter{name, "bytea[]", a.of(pgtype.ByteaOID)} }
 	jsons := func(name string, a *array) parameter { return parameter{name, "jsonb[]", a.of(pgtype.JSONBOID)} }
-	locking := []byte{0}
-	if a.locking {
-		locking[0] = 1
+	flag := func(name string, set bool) parameter {
+		if set {
+			return parameter{name, "boolean", []byte{1}}
+		}
+		return parameter{name, "boolean", []byte{0}}
 	}
 	return []parameter{
-		{"locking", "boolean", locking}, {"lock_timeout", "text", []byte(a.lockTimeout)},
+		flag("locking", a.locking), flag("rehearsing", a.rehearsing), {"lock_timeout", "text", []byte(a.lockTimeout)},
 		number("seen", a.seen), number("seen_token", a.seenToken), number("token", a.token), number("horizon", a.horizon),
 		{"names", "text[]", a.names.of(pgtype.TextOID)}, byteas("epochs", &a.epochs),
 		byteas("commits", &a.commits.keys), jsons("commit_effects", &a.commits.effects),

@@ -60,6 +60,7 @@ DECLARE
 	settings jsonb := jsonb_build_object('{{.SettingsKey}}', jsonb_build_array({{template "settings" .}}));
 	changed bigint;
 	added text[];
+	blocked boolean;
 	may_resist boolean := false; -- something could make an abort fail
 	doubtful boolean := false; -- the parts' locks may not cover every row that theirs could collide with
 BEGIN
@@ -127,7 +128,18 @@ BEGIN
 			WHEN SQLSTATE IN ('55P03', '40001', '40P01') THEN 'conflict'
 			WHEN SQLSTATE = 'P0001' AND step = 'reserve' THEN 'declined'
 			ELSE 'failed' END));
+		blocked := SQLSTATE = '55P03';
 	END;
+
+	-- A rehearsal (laggards.go) may have a row that this part needs. It gives way to any other outcome, and after a while to new parts too.
+	IF blocked AND cardinality(parts) = 1 AND NOT pg_try_advisory_xact_lock('keelwright_format'::regclass::oid::int, 0) THEN
+		BEGIN
+			PERFORM pg_cancel_backend(l.pid) FROM pg_locks l WHERE l.locktype = 'advisory' AND l.objsubid = 2 AND l.classid = 'keelwright_format'::regclass
+				AND l.objid NOT IN (0, hashtext(encode(parts[1], 'hex'))::oid) AND l.pid <> pg_backend_pid() AND (SELECT a.datid FROM pg_stat_get_activity(l.pid) a
+					WHERE step <> 'reserve' OR a.xact_start < clock_timestamp() - interval '{{.Rehearsal}} s') = (SELECT d.oid FROM pg_database d WHERE d.datname = current_database());
+		EXCEPTION WHEN insufficient_privilege THEN -- it is another role's
+		END;
+	END IF;
 
 	IF step = 'reserve' THEN
 		BEGIN
@@ -243,6 +255,21 @@ BEGIN
 	END IF;
 	IF current_setting('fsync') = 'off' THEN -- as it may be after a reload or a failover
 		RAISE object_not_in_prerequisite_state USING MESSAGE = {{literal .Unsynced}};
+	END IF;
+	-- A rehearsal is rolled back, so it needs neither the store's lock nor the log. Its own locks only tell a batch that there is one, and of which part.
+	IF rehearsing THEN
+		verdict := 'failed';
+		lock_timeout := set_config('lock_timeout', lock_timeout, true);
+		SET CONSTRAINTS ALL IMMEDIATE;
+		BEGIN
+			PERFORM pg_advisory_xact_lock_shared('keelwright_format'::regclass::oid::int, unnest(ARRAY[0, hashtext(encode((commits || aborts)[1], 'hex'))]));
+			IF keelwright_finish_{{.Hash}}(CASE WHEN commits = '{}' THEN 'cancel' ELSE 'confirm' END, names, commits || aborts, commit_effects || abort_effects) = '[]' THEN
+				verdict := 'done';
+			END IF;
+			RAISE SQLSTATE 'KW002';
+		EXCEPTION WHEN SQLSTATE 'KW002' THEN
+		END;
+		RETURN;
 	END IF;
 	IF locking THEN
 		PERFORM pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, 0);

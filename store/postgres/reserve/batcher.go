@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -220,10 +219,7 @@ func (b *batcher) sendLaggard(ctx context.Context) {
 
 	err := o.ctx.Err()
 	if err == nil {
-		err = b.laggards.try(o.part, func(limit time.Duration) error {
-			_, err := b.session.run(ctx, []*op{o}, limit)
-			return err
-		})
+		err = b.laggards.try(ctx, b.session, o)
 	}
 	o.conclude(err)
 }
@@ -239,4 +235,5 @@ func (b *batcher) close() {
 	}
 	b.stop()
 	b.sender.Wait()
+	b.laggards.rehearsing.Wait()
 }

@@ -45,7 +45,7 @@ type Rows struct {
 // a function: SELECT reserve_cargo($1, $2).
 //
 // The statements run in the batch's transaction, at READ COMMITTED, and those of one service run one at a
-// time. One that fails is rolled back without harm to the other parts.
+// time. One that fails is rolled back without harm to the other parts. Confirm and Cancel may also be run in trial, beside others, and rolled back.
 type Custom struct {
 	// Name is saved with each held part, so that any replica can finish it, and must not change.
 	Name string

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -147,21 +146,14 @@ func TestAnOutcomeThatHangsLetsTheRestFinish(t *testing.T) {
 	}
 }
 
-// The batches of a store run one at a time, so the others wait while an outcome has its longest try.
+// The batches of a store run one at a time, so the others must not wait for an outcome's longest tries.
 func TestAnOutcomeThatHangsKeepsNoOtherPartPastFiveSeconds(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, "sql-4")
 	h, ctx := newHarbor(t), t.Context()
 	h.ok(h.prepare(0, order{Vessel: "aurora", Port: "oslo", Day: "2030-01-02"}))
 	h.Do(`CREATE FUNCTION hang() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(60); RETURN OLD; END $$`,
 		`CREATE TRIGGER hang AFTER DELETE ON berths FOR EACH ROW EXECUTE FUNCTION hang()`)
-	var aborting sync.WaitGroup
-	t.Cleanup(aborting.Wait)
-	aborting.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			_ = h.abort(0)
-		}
-	})
+	h.keepTrying(func() error { return h.abort(0) })
 	for n, began := 1, time.Now(); time.Since(began) < 2*time.Minute; n++ {
 		inTime, cancel := context.WithTimeout(ctx, 5*time.Second)
 		for h.store.Prepare(inTime, request(n, aurora(0))) != nil || h.store.Commit(inTime, part(n)) != nil {
@@ -173,6 +165,49 @@ func TestAnOutcomeThatHangsKeepsNoOtherPartPastFiveSeconds(t *testing.T) {
 		cancel()
 		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+// keepTrying repeats an outcome as a participant does, until it succeeds or the test ends.
+func (h *harbor) keepTrying(outcome func() error) {
+	var trying sync.WaitGroup
+	h.t.Cleanup(trying.Wait)
+	trying.Go(func() {
+		for outcome() != nil && h.t.Context().Err() == nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestAnOutcomeIsAppliedOnceThoughItTakesLongerThanAnyTry(t *testing.T) {
+	t.Parallel()
+	h := newHarbor(t)
+	h.ok(h.prepare(1, order{Vessel: "aurora", Slots: 1, Account: "acme"}))
+	h.Do(`CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(10.5); RETURN NEW; END $$`,
+		`CREATE TRIGGER slow AFTER UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION dawdle()`)
+	h.keepTrying(func() error { return h.commit(1) })
+	if !within(3*time.Minute, func() bool { return h.Number(booked) == 1 }) {
+		t.Fatal("after three minutes the part is still held")
+	}
+	h.wantNumber(`SELECT balance FROM accounts`, 400)
+}
+
+// The abort hangs after it has locked the vessel's row.
+func TestARehearsalGivesWayToAnOutcomeThatNeedsItsRow(t *testing.T) {
+	t.Parallel()
+	h := newHarbor(t)
+	h.ok(h.prepare(1, aurora(1)), h.prepare(2, aurora(2)))
+	h.Do(`CREATE FUNCTION hang() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(60); RETURN NEW; END $$`,
+		`CREATE TRIGGER hang AFTER UPDATE ON vessels FOR EACH ROW WHEN (NEW.free = OLD.free + 1) EXECUTE FUNCTION hang()`)
+	h.keepTrying(func() error { return h.abort(1) })
+	if !within(time.Minute, func() bool {
+		return h.Number(`SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE classid = 'keelwright_format'::regclass AND wait_event = 'PgSleep' AND mode = 'ShareLock'`) > 0
+	}) {
+		t.Fatal("the abort was never rehearsed")
+	}
+	if !within(5*time.Second, func() bool { return h.abort(2) == nil }) {
+		t.Fatal("after 5 s the other part is still held")
+	}
+	h.wantNumber(freeOnAurora, 9)
 }
 
 // Each batch has new parts too, and those always run out of time.

@@ -88,6 +88,9 @@ func (templateData) Lease() float64 { return claimLease.Seconds() }
 // Slow is [slowBatch] in seconds.
 func (templateData) Slow() float64 { return slowBatch.Seconds() }
 
+// Rehearsal is [firstRehearsal] in seconds.
+func (templateData) Rehearsal() float64 { return firstRehearsal.Seconds() }
+
 // Page is [pageRows].
 func (templateData) Page() int { return pageRows }
 

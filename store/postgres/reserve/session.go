@@ -123,6 +123,31 @@ func (s *session) run(ctx context.Context, batch []*op, limit time.Duration) (wo
 	return 0, fmt.Errorf("%w: other replicas keep changing the parts of this batch", keelwright.ErrConflict)
 }
 
+// rehearsal returns a function that runs an outcome on a connection of its own, and rolls it back. Another goroutine may call it.
+func (s *session) rehearsal(o *op, held *reservation) func(context.Context, time.Duration) error {
+	other := newSession(s.config, s.program)
+	other.rehearsing, other.lockTimeout = true, strconv.FormatInt(batchLimit.Milliseconds(), 10)
+	if err := held.check(s.program); err != nil {
+		return func(context.Context, time.Duration) error { return err }
+	}
+	for _, name := range held.names {
+		other.names.add([]byte(name))
+	}
+	if o.kind == commitOp {
+		other.commits.add(o.part, held)
+	} else {
+		other.aborts.add(o.part, held)
+	}
+	return func(ctx context.Context, limit time.Duration) error {
+		defer other.close()
+		verdict, _, _, err := other.exchange(ctx, other.encode(), limit)
+		if err == nil && verdict != verdictDone {
+			return errSlowOutcomes
+		}
+		return err
+	}
+}
+
 // exchange sends the arguments. Whatever it returns without an error is on the server's disk, and on its standby's.
 func (s *session) exchange(ctx context.Context, arguments [][]byte, limit time.Duration) (verdict string, news, answers []byte, err error) {
 	if err := s.connect(ctx); err != nil {
