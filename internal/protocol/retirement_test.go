@@ -116,3 +116,23 @@ func TestAnOrderIsNotReversedOnceItsGroupHasRetired(t *testing.T) {
 	r.require("vessel applies t1")
 	r.requireOneOutcome()
 }
+
+// `keelwright replace` refuses to replace one member while another is Recovering.
+func TestASuccessorThatIsCopyingIsNotTakenToHaveLostWrites(t *testing.T) {
+	withControl(t, "it has lost its disk", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{groups: 2})
+		r.run(30 * time.Second)
+		r.delay("A B C", "Fetch")
+		r.retireInto(1)
+		r.run(10 * time.Second)
+		if isControl {
+			r.down("D")
+			r.wipe("D")
+			r.up("D")
+		}
+		r.run(20*time.Second + 500*time.Millisecond)
+		if st := r.process("D").acceptor().Status(); st.MissingLists == 0 || st.Recovering != isControl {
+			t.Errorf("D misses %d lists, and Recovering is %v", st.MissingLists, st.Recovering)
+		}
+	})
+}
