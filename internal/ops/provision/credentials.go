@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/config"
@@ -15,16 +18,37 @@ import (
 
 // Edit is [Folder.Update] for an authority at any path, when the acceptors stay as they are.
 func Edit(ctx context.Context, authority string, change func(*config.Authority) error) error {
-	return Folder(filepath.Dir(authority)).update(ctx, authority, protocol.Layout{}, change)
+	return Folder(filepath.Dir(authority)).update(ctx, authority, protocol.Layout{}, change, nil)
 }
 
-// editLasting is [Edit], with credentials that last for validFor, unless that is 0.
-func editLasting(ctx context.Context, authority string, validFor time.Duration, change func(*config.Authority) error) error {
-	return Edit(ctx, authority, func(a *config.Authority) error {
+// deliver writes the profiles that issue returns, by their paths, with credentials that last for validFor, unless that is 0.
+//
+// Each is first a draft, then in the ledger, and only then in its place. So no key is ever in use that the ledger lacks. And a draft that is
+// still there shows that its key never reached anybody, so running the command again takes that key out of the ledger.
+func deliver(ctx context.Context, authority string, validFor time.Duration, issue func(*config.Authority) (map[string]*config.Profile, error)) error {
+	const draft = ".unissued"
+	var profiles map[string]*config.Profile
+	return Folder(filepath.Dir(authority)).update(ctx, authority, protocol.Layout{}, func(a *config.Authority) (err error) {
 		usual := a.ValidFor
 		a.ValidFor = cmp.Or(validFor, usual)
-		err := change(a)
+		profiles, err = issue(a)
 		a.ValidFor = usual
+		if err != nil {
+			return err
+		}
+		for path, p := range profiles {
+			if abandoned, err := config.Load(path + draft); err == nil {
+				a.Issued = slices.DeleteFunc(a.Issued, func(i config.Issue) bool { return i.Key == abandoned.Credential().Key })
+			}
+			if err := errors.Join(os.RemoveAll(path+draft), p.Save(path+draft)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func() (err error) {
+		for path := range profiles {
+			err = errors.Join(err, install(path+draft, path))
+		}
 		return err
 	})
 }
@@ -40,12 +64,15 @@ type Order struct {
 // Issue writes a new profile, enters it in the authority's ledger, and returns it with its path.
 // If the file exists, the error is [fs.ErrExist] and nothing has changed.
 func Issue(ctx context.Context, authority string, o Order) (p *config.Profile, path string, err error) {
-	err = editLasting(ctx, authority, o.ValidFor, func(a *config.Authority) (err error) {
+	err = deliver(ctx, authority, o.ValidFor, func(a *config.Authority) (_ map[string]*config.Profile, err error) {
 		if p, err = o.issue(a); err != nil {
-			return err
+			return nil, err
 		}
 		path = cmp.Or(o.Path, Folder(filepath.Dir(authority)).issued(p.Identity.Role, p.Identity.Name))
-		return p.Save(path)
+		if _, err := os.Lstat(path); err == nil {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: fs.ErrExist}
+		}
+		return map[string]*config.Profile{path: p}, nil
 	})
 	return p, path, err
 }
@@ -76,20 +103,19 @@ type Rotation struct {
 // Rotate gives each profile a new credential, in place. validFor, unless it is 0, overrides the
 // authority's.
 func Rotate(ctx context.Context, authority string, paths []string, validFor time.Duration) (rotations []Rotation, err error) {
-	var renewed []*config.Profile
-	err = editLasting(ctx, authority, validFor, func(a *config.Authority) error {
+	err = deliver(ctx, authority, validFor, func(a *config.Authority) (map[string]*config.Profile, error) {
+		renewed := map[string]*config.Profile{}
 		for _, path := range paths {
+			if renewed[filepath.Clean(path)] != nil {
+				continue
+			}
 			p, old, err := a.Renew(path)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			renewed, rotations = append(renewed, p), append(rotations, Rotation{path, old, p.Credential()})
+			renewed[filepath.Clean(path)], rotations = p, append(rotations, Rotation{path, old, p.Credential()})
 		}
-		return nil
+		return renewed, nil
 	})
-	// After the ledger, so that no key is ever in use that cannot be revoked by name.
-	for i := 0; err == nil && i < len(paths); i++ {
-		err = rewrite(paths[i], renewed[i].Save)
-	}
 	return rotations, err
 }

@@ -1,0 +1,68 @@
+package provision
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright/internal/config"
+)
+
+func founded(t *testing.T) Folder {
+	f := Folder(t.TempDir())
+	if _, err := Create(f, []string{"10.0.0.1:7400"}, config.ServerSettings{Services: []string{"yard"}}); err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+// The authority's name is so long that its next version cannot be written. The command stops where a kill could stop it.
+func TestNoProfileIsHandedOutThatTheLedgerLacks(t *testing.T) {
+	f := founded(t)
+	authority := f.Join(strings.Repeat("a", 255))
+	if err := os.Rename(f.Authority(), authority); err != nil {
+		t.Fatal(err)
+	}
+	order := Order{Role: "client", Names: []string{"quotes"}, Path: f.Join("quotes.toml")}
+	if _, _, err := Issue(t.Context(), authority, order); err == nil {
+		t.Skip("this file system takes longer names")
+	}
+	if _, err := os.Stat(order.Path); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the ledger was not written, and looking for the profile gives %v", err)
+	}
+	if err := os.Rename(authority, f.Authority()); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := Issue(t.Context(), f.Authority(), order); err != nil {
+		t.Errorf("run again, the command says: %v", err)
+	}
+}
+
+// The folder is put back as a kill just after the ledger would have left it.
+func TestARotationThatIsRunAgainLeavesOneGoodKey(t *testing.T) {
+	f := founded(t)
+	path := f.Service("yard")
+	before, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = Rotate(t.Context(), f.Authority(), []string{path}, 0)
+	if err := errors.Join(err, os.Rename(path, path+".unissued"), os.WriteFile(path, before, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	rotations, err := Rotate(t.Context(), f.Authority(), []string{path}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, err := config.LoadAuthority(f.Authority())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, i := range a.Issued {
+		if held := rotations[0].New; i.Holder == held.Holder && i.Replaced == (i.Key == held.Key) {
+			t.Errorf("the profile has the key %s, and the ledger lists %s with Replaced = %v", held.Key, i.Key, i.Replaced)
+		}
+	}
+}
