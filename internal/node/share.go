@@ -36,6 +36,10 @@ const (
 	maxSessions     = 1024
 	sessionInterval = 10 * time.Millisecond
 
+	// A listener's last places are kept for acceptors, and for credentials that have only a few sessions.
+	crowded, fewSessions = transport.MaxSessions - 1<<13, 16
+	full                 = transport.MaxSessions - 1<<10
+
 	pruneInterval = 10 * time.Second
 )
 
@@ -63,7 +67,8 @@ type sharing struct {
 }
 
 // open returns the account for a credential's new session, or nil if it may not have another now.
-func (sh *sharing) open(now time.Duration, credential string) *account {
+// The node has so many sessions in all, with the new one.
+func (sh *sharing) open(now time.Duration, credential string, all int) *account {
 	if now >= sh.pruneDue {
 		sh.pruneDue = now + pruneInterval
 		for name, a := range sh.accounts {
@@ -78,6 +83,9 @@ func (sh *sharing) open(now time.Duration, credential string) *account {
 		sh.accounts[credential] = a
 	}
 	if a.link.Sessions() >= maxSessions || a.openedTo-now >= maxSessions*sessionInterval {
+		return nil
+	}
+	if all > full || all > crowded && a.link.Sessions() >= fewSessions {
 		return nil
 	}
 	a.openedTo = max(a.openedTo, now) + sessionInterval

@@ -299,3 +299,17 @@ func TestACredentialCannotMakeEveryTurnResendToIt(t *testing.T) {
 		})
 	}
 }
+
+func TestCredentialsWithinTheirSharesLeaveRoomForAnothersSession(t *testing.T) {
+	t.Parallel()
+	h := newHall()
+	for name := range 20 {
+		h.call(string(rune('A'+name)), maxSessions)
+		h.run(500 * time.Millisecond)
+	}
+	other := h.call("o", 1)
+	h.run(time.Second)
+	if len(h.present) < 16*maxSessions || len(other.peers) != 1 {
+		t.Errorf("%d sessions, of which %d the other credential's", len(h.present), len(other.peers))
+	}
+}
