@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -21,7 +22,10 @@ const (
 	maxBytes  = 1 << 20
 )
 
-var errClosed = errors.New("reserve: the store is closed")
+var (
+	errClosed = errors.New("reserve: the store is closed")
+	errBehind = errors.New("reserve: the server is too slow to take this part in time, so look for a long transaction or a shortage of CPU")
+)
 
 // A batcher sends each batch with all the ops that came while the last was under way. So a quiet store adds no
 // wait, and a busy one does less work for each op. Its queues are bounded by the participant's limit on parts in progress.
@@ -34,6 +38,10 @@ type batcher struct {
 	session *session
 	bound   int                          // on the ops in a batch
 	parts   map[keelwright.Part]struct{} // in the latest batch
+
+	// beginBound is a bound on the ops that begin work, which can fall to one. A part is tried before its vote, so its outcome
+	// costs no more than its prepare did. The store thus holds only what it can soon finish, however slow a row has become.
+	beginBound int
 
 	// finishBound is another bound, on the ops that finish. It falls to one when outcomes run out of time, and doubles after each quick batch.
 	finishBound int
@@ -50,7 +58,7 @@ type batcher struct {
 
 func startBatcher(config *pgx.ConnConfig, p *program, j *janitor) *batcher {
 	ctx, stop := context.WithCancel(context.Background())
-	b := &batcher{janitor: j, stop: stop, session: newSession(config, p), bound: maxOps, finishBound: maxOps, parts: map[keelwright.Part]struct{}{}}
+	b := &batcher{janitor: j, stop: stop, session: newSession(config, p), bound: maxOps, beginBound: maxOps / 2, finishBound: maxOps, parts: map[keelwright.Part]struct{}{}}
 	b.changed.L = &b.mu
 	b.sender.Go(func() { b.run(ctx) })
 	return b
@@ -58,6 +66,7 @@ func startBatcher(config *pgx.ConnConfig, p *program, j *janitor) *batcher {
 
 // start queues an op. If its context ends before it is sent, it is dropped.
 func (b *batcher) start(o *op) {
+	o.queued = time.Now()
 	b.mu.Lock()
 	if b.closed {
 		b.mu.Unlock()
@@ -78,7 +87,7 @@ func (b *batcher) run(ctx context.Context) {
 	for b.wait() {
 		batch, dropped := b.take()
 		for _, o := range dropped {
-			o.done(o.ctx.Err())
+			o.done(cmp.Or(o.ctx.Err(), errBehind))
 		}
 		if len(batch) > 0 {
 			b.janitor.noteWrites(len(batch))
@@ -100,14 +109,19 @@ func (b *batcher) wait() bool {
 
 // take makes a batch of the oldest ops, with only one for a part. A prepare costs the server more than an
 // outcome, so ops that begin work may fill only half of the bound. It also removes the ops whose contexts have ended.
+// And while the server is very slow it removes prepares that have waited long, which would leave their outcomes too little time.
 func (b *batcher) take() (batch, dropped []*op) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	batch, size := make([]*op, 0, min(len(b.finishing)+len(b.beginning), b.bound)), 0
 	clear(b.parts)
+	var tooOld time.Time
+	if b.beginBound < leastOps/2 {
+		tooOld = time.Now().Add(-batchLimit)
+	}
 	upTo := func(bound int) func(*op) bool {
 		return func(o *op) bool {
-			if o.ctx.Err() != nil {
+			if o.ctx.Err() != nil || (o.kind == prepareOp || o.kind == prepareWorkOp) && o.queued.Before(tooOld) {
 				dropped = append(dropped, o)
 				return true
 			}
@@ -133,7 +147,7 @@ func (b *batcher) take() (batch, dropped []*op) {
 	if len(batch) >= b.finishBound && len(b.finishing) > 0 || slices.ContainsFunc(batch, func(o *op) bool { return o.late }) {
 		return batch, dropped
 	}
-	b.beginning = slices.DeleteFunc(b.beginning, upTo(min(b.bound, len(batch)+b.bound/2)))
+	b.beginning = slices.DeleteFunc(b.beginning, upTo(min(b.bound, len(batch)+min(b.beginBound, b.bound/2))))
 	return batch, dropped
 }
 
@@ -145,6 +159,8 @@ func (b *batcher) send(ctx context.Context, batch []*op) {
 	} else if size >= b.bound/2 {
 		b.bound = min(b.bound+b.bound/4, maxOps)
 	}
+
+	b.sizeBeginnings(batch, worked, err)
 
 	again := func(*op) bool { return false }
 	switch culprit := blame(batch, err); {
@@ -169,6 +185,22 @@ func (b *batcher) send(ctx context.Context, batch []*op) {
 		}
 	}
 	b.putBack(unanswered)
+}
+
+// sizeBeginnings takes the bound on new parts below half of leastOps, if even so few are too slow.
+func (b *batcher) sizeBeginnings(batch []*op, worked time.Duration, err error) {
+	begun := 0
+	for _, o := range batch {
+		if !o.finishes() {
+			begun++
+		}
+	}
+	switch {
+	case begun > 0 && worked > slowBatch:
+		b.beginBound = max(int(float64(begun)*float64(slowBatch)/float64(worked)), 1)
+	case begun > 0 && err == nil:
+		b.beginBound = min(b.beginBound+b.beginBound/4+1, maxOps/2)
+	}
 }
 
 // blame returns the op that made a batch run out of time, if that is known.

@@ -43,6 +43,7 @@ type op struct {
 	key         *keelwright.ClaimKey
 	floors      []keelwright.Epoch
 
+	queued time.Time
 	late   bool // a batch with it has run out of time
 	answer *answer
 	held   []keelwright.Part // the list

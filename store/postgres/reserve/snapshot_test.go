@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -71,7 +70,6 @@ func TestLocksAreReleasedInTimeBesideALongSnapshot(t *testing.T) {
 
 // Nothing bounds the versions that a snapshot keeps. To save hours, the hottest row is given them at the start.
 func TestLocksAreReleasedInTimeThoughARowHasManyVersions(t *testing.T) {
-	knownbug.MayFail(t, "record-6")
 	bookBesideASnapshot(t, 10*time.Second, 2_000_000)
 }
 
