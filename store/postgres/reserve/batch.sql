@@ -31,9 +31,10 @@ it with fixed settings, alone in a JSON array. That is parsed with the same sett
 */}}
 {{define "fixed settings" -}}
 SET DateStyle = 'ISO, YMD' SET TimeZone = 'UTC' SET IntervalStyle = postgres SET lc_monetary = 'C' SET extra_float_digits = 3
-SET array_nulls = on SET xmloption = content SET search_path = pg_catalog
+SET array_nulls = on SET xmloption = content
 {{- end}}
 CREATE FUNCTION {{.Schema}}.keelwright_print_{{.Hash}}(value anyelement) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT {{template "fixed settings"}}
+SET search_path = pg_catalog -- so that a regclass is printed with its schema
 AS {{.Quote}} BEGIN RETURN jsonb_build_array(format('%s', value)); END {{.Quote}};
 
 CREATE FUNCTION {{.Schema}}.keelwright_parse_{{.Hash}}(printed text, INOUT value anyelement) LANGUAGE plpgsql STABLE {{template "fixed settings"}}

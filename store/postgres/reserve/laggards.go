@@ -64,6 +64,7 @@ func (l *laggards) try(ctx context.Context, s *session, o *op) error {
 	g, limit := l.parts[o.part], laggardLimit
 	switch now, held := time.Now(), s.mirror.held[o.part]; {
 	case g == nil || held == nil: // it has been finished since it was queued
+		delete(l.parts, o.part)
 		_, err := s.run(ctx, []*op{o}, batchLimit)
 		return err
 	case now.Before(l.nextTry) || g == l.rehearsed:
