@@ -33,6 +33,7 @@ The review of `df0bf7a` noted some things that it had read in the code, and had 
 | MariaDB's session variables pass on | sql-18 |
 | a handler in `SLEEP()` stalls | record-7 |
 | restarted agents were slow to connect | record-9 |
+| a service has more stranded parts than its credential may recover | check-5 |
 | a slow but healthy service is refused | record-4 |
 
 Three are true, and were judged by reading to break no promise:
@@ -40,5 +41,3 @@ Three are true, and were judged by reading to break no promise:
 - **An acceptor whose disk is full cannot free its own garbage.** It loses nothing, and starts once it has room. It counts as a machine that is down, and record-5 keeps the disks that a majority needs from filling.
 - **`/readyz` passes while lists are missing.** The acceptor does serve then. A restart is not a bad disk, and after a lost one the guides say to go by `status`.
 - **A key's two rows expire separately.** That is after the retention, when nothing more is promised of the key. In between a try is declined or waits, and nothing commits twice.
-
-One is not settled. **A service credential with over 32,768 stranded parts** has the rest recovered at a rationed rate, as [security](../docs/concepts/security.md) says, which would miss P4. No run has had more than about 18,000 in flight.

@@ -96,6 +96,37 @@ func TestAServiceRecoversAllThatItHoldsWhileAnotherFloods(t *testing.T) {
 	g.wantOffender(0, "rogue")
 }
 
+// Each of three coordinators may have 16,384 transactions in flight for a service. Here their clients are gone too.
+func TestAServiceRecoversAsManyAsThreeCoordinatorsCanLeaveIt(t *testing.T) {
+	t.Parallel()
+	recoverAll := func(t *testing.T, held int) {
+		g := newGroup(t, production)
+		e := g.blackout()
+		yard, sessions := g.store("yard", 0, 1)
+		asks := make([]protocol.Ask, held)
+		for i := range asks {
+			asks[i] = g.askAbout(protocol.Epoch{Series: e.Series, Number: e.Number + uint32(i%8)}, "yard")
+			yard.held[asks[i].ID] = protocol.Register{}
+		}
+		for round := 0; round < 10 && len(asks) > 0; round++ { // it asks the two acceptors in turn
+			at := sessions[round%2]
+			for _, ask := range asks {
+				at.say(ask)
+			}
+			g.run(500 * ms)
+			asks = slices.DeleteFunc(asks, func(ask protocol.Ask) bool { return at.told[ask.ID] != protocol.Undecided })
+		}
+		if len(asks) > 0 {
+			t.Errorf("after 5 s, %d of %d are still held", len(asks), held)
+		}
+	}
+	t.Run("control, as many as one can", func(t *testing.T) { recoverAll(t, 1<<14) })
+	t.Run("three", func(t *testing.T) {
+		knownbug.Fails(t, "check-5")
+		recoverAll(t, 3<<14)
+	})
+}
+
 func TestAClientsLookupsLeaveRoomForItsOwnTransactions(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, production)
