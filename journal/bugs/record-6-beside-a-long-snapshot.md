@@ -1,21 +1,15 @@
-# record-6. The reservation store is late beside a very long snapshot
+# record-6. The reservation store was late beside a very long snapshot
 
-**Open.** P4 held for twelve minutes, but nothing bounds the slowing.
+**How it showed.** While a snapshot is kept, each use of a hot row passes all its versions since then. With 5,000 bookings a second offered on skewed rows, the longest part took 4.2 s after twelve minutes, from the start of its prepare until its outcome was applied.
+With two million versions made beforehand it took 5.0 to 6.0 s, in four runs.
 
-**How it showed.** With hot rows and a snapshot of two minutes, calls of the store alone took [5.9 s at the p99](../reservation-log.md#a-long-snapshot). Those had no deadline, and a service's do.
-So a cluster was offered 5,000 bookings a second on skewed rows, on three cores of a busy machine. The time is from the start of a part's prepare until its outcome was applied.
+**Cause.** The store cannot end the snapshot, but it took on more than it could finish. A batch always had room for 16 new parts, even when those ran past its limit. And a prepare could wait in the queue for the three seconds that a vote may take.
 
-| age of the snapshot, minutes | commits a second | longest so far, s |
-| --- | --: | --: |
-| 0.5 | 2,690 | 1.5 |
-| 2 | 660 | 2.4 |
-| 8 | 170 | 3.8 |
-| 12 | 90 | 4.2 |
+**Fix.** The bound on new parts falls as far as one, and while the server is slow a prepare that has waited too long votes no (`sizeBeginnings` and `take`, in `batcher.go`).
+A part is tried before its vote, within the batch's second. So a row that has become slower than that gets no vote, and leaves no outcome to apply.
 
-An earlier run had 3.7 s at five minutes. No longer one has been made. With 1.5 million versions of the hottest row made beforehand, in place of waiting, a part took 6.5 s. With 400,000 it took 3.7 s.
+With two million versions the longest part now took 2.7 to 3.0 s, in four runs, and with six million 3.1 s, in one.
 
-**Cause.** While a snapshot is kept, each use of a hot row passes all its versions since then.
+**Tests.** `TestLocksAreReleasedInTimeThoughARowHasManyVersions` (`store/postgres/reserve`). The real run is `go test ./store/postgres/reserve -timeout 20m -run LongSnapshot -snapshot 12m`.
 
-**What is left to try.** Batches of fewer than 32 calls on such a server, and refusing new parts while outcomes are late. That would only put it off: in the end one outcome takes five seconds by itself, and the store cannot end another session's snapshot.
-
-**Tests.** `TestLocksAreReleasedInTimeThoughARowHasManyVersions` (`store/postgres/reserve`) is expected to fail. The real run is `go test ./store/postgres/reserve -timeout 20m -run LongSnapshot -snapshot 12m`.
+**Cost.** The store still gets slower for as long as the snapshot lasts, and refuses more. A `Custom` whose outcome uses a hot row that its `Reserve` does not is not measured before the vote, and is handled as in [sql-4](sql-4-slow-outcomes-stopped-the-store.md).

@@ -11,6 +11,6 @@ Only a few types, such as numbers and text, are known to need none of that. A `C
 **Tests.** `TestAValueIsReadOnlyOnce`, `TestNowIsTheTimeOfTheReservation`, `TestACustomIsFinishedWithTheSettingsThatItWasReservedWith` and `TestAnOutcomeReadsATimeAsItsReservationDid` (`store/postgres/reserve`).
 The cases of money run only where there is a German locale.
 
-**Cost.** A part with such a value or a `Custom` saves about 130 bytes more, and is sent back to its replica. An earlier build leaves it held, and says that it lacks the declaration `settings`. Parts that an earlier build reserved are read as before.
+**Cost.** A part with such a value or a `Custom` saves about 130 bytes more, and is sent back to its replica. In one run on a busy machine, it cost the server about a third more in large batches. An earlier build leaves it held, and says that it lacks the declaration `settings`. Parts that an earlier build reserved are read as before.
 
 **What failed.** Refusing ambiguous text by patterns, twice. PostgreSQL takes too many spellings.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestARowOfAPlainTableIsTriedToo` and `TestOpenRefusesACustomThatItsRoleCouldNotFinish` (`store/postgres/reserve`).
 
-**Cost.** A table with no index loses its shortcut, which gave 13,000 parts a second against 10,000. That was not measured again.
+**Cost.** A table with no index loses its shortcut, and went from 12,600 parts a second to 9,900, in one run of `BenchmarkParts` on a busy machine.

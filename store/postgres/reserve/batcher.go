@@ -109,7 +109,7 @@ func (b *batcher) wait() bool {
 
 // take makes a batch of the oldest ops, with only one for a part. A prepare costs the server more than an
 // outcome, so ops that begin work may fill only half of the bound. It also removes the ops whose contexts have ended.
-// And while the server is very slow it removes prepares that have waited long, which would leave their outcomes too little time.
+// And while the server is slow it removes prepares that have waited long, which would leave their outcomes too little time.
 func (b *batcher) take() (batch, dropped []*op) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -118,6 +118,8 @@ func (b *batcher) take() (batch, dropped []*op) {
 	var tooOld time.Time
 	if b.beginBound < leastOps/2 {
 		tooOld = time.Now().Add(-batchLimit)
+	} else if b.beginBound < maxOps/2 {
+		tooOld = time.Now().Add(-2 * batchLimit)
 	}
 	upTo := func(bound int) func(*op) bool {
 		return func(o *op) bool {
