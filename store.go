@@ -126,6 +126,7 @@ type Store interface {
 	// cannot tell yet. Otherwise it returns [ErrForgotten] below a floor, and [ErrLost] above it. It is called
 	// for a client that waits to read its writes, once Held has left the part out and a Sync has followed.
 	// After a majority of the acceptors restarts, it may also be called for a transaction that the service had no part in.
+	// It is also how a replica reads the floors that another has raised, to tell that the two share their data.
 	Confirm(ctx context.Context, part Part) error
 
 	// Forget raises a floor for each given epoch's series, never lowering one, and may then

@@ -14,9 +14,11 @@ import (
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
-func openVessel(t *testing.T) *embedded.DB {
+func openVessel(t *testing.T) *embedded.DB { return openVesselIn(t, t.TempDir()) }
+
+func openVesselIn(t *testing.T, dir string) *embedded.DB {
 	t.Helper()
-	db, err := embedded.Open(t.TempDir(), func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error {
+	db, err := embedded.Open(dir, func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error {
 		return tx.Add("sold", 1)
 	})
 	if err != nil {

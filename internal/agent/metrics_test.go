@@ -22,7 +22,8 @@ func TestAPartThatCannotBeFinishedOrIsLostShowsInTheMetrics(t *testing.T) {
 	var commit atomic.Value // the reply to /commit
 	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		io.WriteString(w, map[string]string{
-			"/identity": `{"identity": "1"}`, "/held": `{"held": []}`, "/prepare": `{"vote": "prepared"}`, "/commit": commit.Load().(string),
+			"/identity": `{"identity": "1"}`, "/held": `{"held": []}`, "/state": `{"state": "forgotten"}`,
+			"/prepare": `{"vote": "prepared"}`, "/commit": commit.Load().(string),
 		}[r.URL.Path])
 	}))
 	t.Cleanup(service.Close)

@@ -8,13 +8,15 @@ package protocol
 // that. It then confirms the claim, again on every connection. What is confirmed replaces any offer, and is
 // passed on to every acceptor, so one that offered the name wrongly, or has lost its disk, is soon put right.
 //
-// Only an operator raises the generation, to give a name to another store.
+// An operator raises the generation, to give a name to another store. So can a thief. A binding therefore notes the
+// key that made it, and once that is revoked, the first store that has had the name before gets the next generation.
+// An empty store does not, since the revoked key may just as well have been the right store's own.
 
 // A StoreID is a random number that is kept with a store's data.
 type StoreID uint64
 
-// Disputed takes the place of a store if two have been confirmed in one generation. That takes a bad disk, and an
-// acceptor that never heard of the first. Nobody can tell which is right, so neither is served.
+// Disputed takes the place of a store if two have been served in one generation. That takes a bad disk and an
+// acceptor that never heard of the first, or a fork; see [StoreMark]. Nobody can tell which is right, so neither is served.
 const Disputed StoreID = 0
 
 // A Binding gives a service's name to a store.
@@ -23,6 +25,9 @@ type Binding struct {
 	Generation uint64
 	Store      StoreID
 	Confirmed  bool // otherwise it is only one acceptor's offer
+
+	// The key of the credential that made it, and in a dispute the other side's.
+	Key, RivalKey string
 }
 
 // Merge returns what holds once news of the same service has been taken in.
@@ -31,8 +36,11 @@ func (b Binding) Merge(news Binding) Binding {
 	case news.Generation < b.Generation:
 	case news.Generation > b.Generation, news.Confirmed && !b.Confirmed:
 		return news
-	case news.Confirmed && news.Store != b.Store:
-		b.Store = Disputed
+	case !news.Confirmed || news.Store == b.Store || b.Store == Disputed:
+	case news.Store == Disputed:
+		return news
+	default:
+		b.Store, b.RivalKey = Disputed, news.Key
 	}
 	return b
 }
@@ -43,6 +51,7 @@ type (
 		Store      StoreID
 		Generation uint64
 		Confirmed  bool // a majority has named the store
+		Served     bool // the store has had the name before; see [ServedMark]
 	}
 
 	// Bound answers a Claim, and is sent again whenever the answer changes. It has the binding of a service that

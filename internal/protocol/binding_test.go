@@ -18,6 +18,8 @@ type contest struct {
 	acceptors, stores []*contestant
 	links             []*contestLink
 	peers             protocol.Peer
+	now               protocol.Time
+	revoked           string // a key
 	layout            protocol.Layout
 	served            map[protocol.StoreID]bool // those that have ever spoken for the service
 }
@@ -35,6 +37,11 @@ type contestant struct {
 	generation uint64
 	refused    bool
 	told       bool // of a rival
+	served     bool // see [protocol.Claim]
+
+	volume volume // nil unless it keeps marks
+	marker *marker
+	spoke  bool // in any life
 }
 
 type contestLink struct {
@@ -61,7 +68,7 @@ func (*contestant) Distance(protocol.Peer) time.Duration              { return 0
 func (*contestant) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 
 func newContest(seed uint64, groups int) *contest {
-	c := &contest{Rand: rand.New(rand.NewPCG(seed, 0)), served: map[protocol.StoreID]bool{}}
+	c := &contest{Rand: rand.New(rand.NewPCG(seed, 0)), served: map[protocol.StoreID]bool{}, revoked: "none"}
 	for g := range protocol.GroupID(groups) {
 		c.layout.Groups = append(c.layout.Groups, protocol.Group{ID: g, Stage: protocol.Active, Hosts: make([]protocol.Host, 3)})
 	}
@@ -79,21 +86,28 @@ func (c *contest) serve(store protocol.StoreID, generation uint64) *contestant {
 	return n
 }
 
-// restart loses what was not synced.
-func (c *contest) restart(n *contestant) {
+func (c *contest) isolate(n *contestant) {
 	for _, l := range slices.Clone(c.links) {
 		if slices.Contains(l.ends[:], n) {
 			c.cut(l)
 		}
 	}
-	if n.store != 0 {
-		p := participant.New(3, n, nil, nil)
+}
+
+// restart loses what was not synced.
+func (c *contest) restart(n *contestant) {
+	if c.isolate(n); n.store != 0 {
+		n.marker = &marker{n: n}
+		p := participant.New(3, n, n.marker, nil)
 		p.RequireClaim(func(_ protocol.Binding, final bool) { n.refused, n.told = n.refused || final, true })
-		p.Claim(n.store, n.generation)
+		if p.Services = n.who.Services; n.volume != nil {
+			p.RequireMarks(n.marker)
+		}
+		p.Claim(n.store, n.generation, n.served)
 		n.Machine, n.refused = p, false
 		return
 	}
-	a := acceptor.New(acceptor.Config{Self: n.who.Member, Group: n.who.Group, Size: 3, Layout: c.layout, Epochs: acceptor.DefaultEpochs, Rand: c.Rand}, n, n)
+	a := acceptor.New(acceptor.Config{Self: n.who.Member, Group: n.who.Group, Size: 3, Layout: c.layout, Epochs: acceptor.DefaultEpochs, Rand: c.Rand, Revoked: func(key string) bool { return key == c.revoked }}, n, n)
 	n.Machine, n.log = a, n.log[:n.synced]
 	for i, record := range n.log {
 		a.Replay(uint64(i+1), record)
@@ -108,7 +122,7 @@ func (c *contest) restart(n *contestant) {
 
 func (n *contestant) sync() {
 	n.synced = len(n.log)
-	n.Machine.(*acceptor.Acceptor).Synced(0, uint64(n.synced))
+	n.Machine.(*acceptor.Acceptor).Synced(n.c.now, uint64(n.synced))
 }
 
 func (n *contestant) speaks() bool {
@@ -121,14 +135,14 @@ func (c *contest) connect(a, b *contestant) {
 	}
 	c.peers++
 	c.links = append(c.links, &contestLink{peer: c.peers, ends: [2]*contestant{a, b}})
-	a.Connected(0, c.peers, b.who)
-	b.Connected(0, c.peers, a.who)
+	a.Connected(c.now, c.peers, b.who)
+	b.Connected(c.now, c.peers, a.who)
 }
 
 func (c *contest) cut(l *contestLink) {
 	c.links = slices.DeleteFunc(c.links, func(x *contestLink) bool { return x == l })
-	l.ends[0].Disconnected(0, l.peer)
-	l.ends[1].Disconnected(0, l.peer)
+	l.ends[0].Disconnected(c.now, l.peer)
+	l.ends[1].Disconnected(c.now, l.peer)
 }
 
 func (c *contest) deliver(l *contestLink, end int) bool {
@@ -138,9 +152,10 @@ func (c *contest) deliver(l *contestLink, end int) bool {
 	i := c.IntN(len(l.inbox[end]))
 	m, to := l.inbox[end][i], l.ends[end]
 	l.inbox[end] = slices.Delete(l.inbox[end], i, i+1)
-	if to.Receive(0, l.peer, m); to.store != 0 && to.speaks() {
+	if to.Receive(c.now, l.peer, m); to.store != 0 && to.speaks() {
 		c.served[to.store] = true
 	}
+	to.step()
 	return true
 }
 
@@ -176,6 +191,9 @@ func (c *contest) settle(nodes, acceptors []*contestant) {
 		busy = false
 		for _, a := range c.acceptors {
 			a.sync()
+		}
+		for _, n := range c.stores {
+			busy = n.step() || busy
 		}
 		for _, l := range c.links {
 			busy = c.deliver(l, 0) || c.deliver(l, 1) || busy
@@ -277,6 +295,24 @@ func TestOneNameHasOneStore(t *testing.T) {
 			again := c.serve(1, 2)
 			c.heal()
 			return old.told && again.speaks()
+		},
+		"a name that was stolen with the store's own key goes back to it after the revocation, and not to an empty store": func(c *contest) bool {
+			right := c.serve(1, 0)
+			right.who.Key = "stolen"
+			c.heal()
+			thief := c.serve(2, 1)
+			thief.who.Key = "stolen"
+			c.heal()
+			robbed := right.refused
+			c.remove(thief)
+			c.remove(right)
+			c.revoked = "stolen"
+			empty := c.serve(3, 0)
+			c.shake()
+			right.who.Key, right.served, c.stores = "new", true, append(c.stores, right)
+			c.restart(right)
+			c.heal()
+			return robbed && !c.served[3] && empty.refused && right.speaks()
 		},
 		"a credential cannot use up the generations": func(c *contest) bool {
 			c.serve(2, 1<<64-1)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -48,8 +49,12 @@ func (p *Participant) identify() error {
 	case id == 0:
 		return errors.New("its Identity returned 0")
 	case p.storeID == 0:
+		served, err := p.hasReached(protocol.ServedMark(slices.Min(p.host.Services)))
+		if err != nil {
+			return fmt.Errorf("reading whether it has served before: %w", err)
+		}
 		p.storeID = id
-		p.runner.Turn(func(time.Duration) { p.machine.Claim(protocol.StoreID(id), p.cfg.Generation) })
+		p.runner.Turn(func(time.Duration) { p.machine.Claim(protocol.StoreID(id), p.cfg.Generation, served) })
 	case id != p.storeID:
 		err = fmt.Errorf("%w: its identity has changed from %016x to %016x while it was being served, so it has been emptied or exchanged", ErrWrongStore, p.storeID, id)
 		p.stopForWrongStore(err)
@@ -62,7 +67,7 @@ func (p *Participant) identify() error {
 func (p *Participant) onRival(b protocol.Binding, final bool) {
 	what := fmt.Sprintf("%q is served from the store %016x. Every replica must open that same data. If this store is meant to replace it", b.Service, uint64(b.Store))
 	if b.Store == protocol.Disputed {
-		what = fmt.Sprintf("two stores have served %q, and neither may go on. If this is the right one", b.Service)
+		what = fmt.Sprintf("two stores have served %q, and neither may go on. Each may have commits that the other lacks. If this is the right one", b.Service)
 	}
 	what += fmt.Sprintf(", stop the other and start this one with %s=%d", generationVariable, b.Generation+1)
 	if final {

@@ -234,6 +234,8 @@ func (p *Participant) review(floors []protocol.Epoch) ([]protocol.Part, error) {
 		}
 	}
 	if len(floors) > 0 {
+		p.forgetting.Lock()
+		defer p.forgetting.Unlock()
 		if err := p.cfg.Store.Forget(p.ctx, floors); err != nil {
 			return nil, err
 		}

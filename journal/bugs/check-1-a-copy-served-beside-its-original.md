@@ -1,11 +1,18 @@
-# check-1. A copy of a store that is served beside its original takes half of the service's work
+# check-1. A copy of a store that was served beside its original took half of the service's work
 
-**Open.**
+**How it showed.** In the audit's `copied-store`, a second process served a copy of an embedded store for half a minute. The real store lacked 2,650 commits, 1,303 keys committed twice, and nothing was logged.
 
-**How it showed.** In the audit's `copied-store`, a second process served a copy of an embedded store for half a minute. The real store lacked 2,650 commits, 1,303 keys committed twice, and `ReadYourWrites` confirmed parts that it had not applied. No outcome changed, and nothing was logged. A restored backup or a staging clone that is started with the real profile would do this.
+**Cause.** [A store's identity](part-1-two-stores-under-one-name.md) is kept with its data, so a copy has the same one, and the acceptors took it for a replica.
 
-**Cause.** [A store's identity](part-1-two-stores-under-one-name.md) is kept with its data, so a copy has the same one, and the acceptors take it for a replica.
+**Fix.** Each process writes a mark in its store, and raises it as it works. The acceptors save the marks (`internal/protocol/marks.go`). A newcomer gets work beside another process only once each has read the other's mark. A copy stops with `ErrWrongStore`, and is remembered, so it cannot get in later while the original is down. A process whose place was taken while it was away gets no work until it has shown this again. If it cannot, both stores stop until an operator chooses. A mark is a floor in a series that no transaction can have, so the fix is the same for every store, and asks nothing new of one.
 
-**Left to try.** An embedded store has only one process, so it could take a new identity, which succeeds the old one, each time that it is opened. That alone would let a fresh copy stop its original, so the acceptors must also prefer the store that is connected. Replicas on a database could each write a random number there, and have to read each other's before both are served. One way needs nothing new of a store: a true replica's floors are never below those that its service has settled, and `Confirm` can probe them. A newcomer whose floors are lower, while another replica is alive, is a copy. That would miss a copy that is only seconds old. None of these has been tried.
+**Tests.** `TestACopyOfAStoreIsNotServedBesideItsOriginal` (`verify/audit`), `TestACopyIsNotServedBesideItsOriginal` (`internal/protocol`), `TestACopyOfAStoreIsServedOnlyOnAnOperatorsWord` (`keelwrighttest`), a case of `TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase` in both SQL stores, the simulator's seeds with rivals, `verify/model/marks`, and three planted bugs.
 
-**Test.** `TestACopyOfAStoreIsNotServedBesideItsOriginal` (`verify/audit`), which is marked as expected to fail.
+**Cost.**
+- Three new messages, one of them a record of the log.
+- A start takes a write and a sync in the store, and two more round trips with a sync at the acceptors. After a kill it also waits until the old process is suspected. A restored store waits two seconds.
+- A store at work makes one more write and sync each second, and the acceptors log that. It keeps one floor for each start, for good.
+
+**Limits.** A copy that is first started while its original is out of reach, and stays so for two seconds, is served. It has the same bytes as a restored backup, and the acceptors see the same silence, so no rule can refuse the one and serve the other. Until the original returns that costs what a restore does. To close it, every restore would have to need an operator's word. A copy that lacks only the last second's work does not wait, and if the original is then restarted, it is the original that is turned away.
+
+**Tried first.** To let one side's reading of the other's mark suffice. The model found that a copy which is made while its original is starting has that one's mark.

@@ -1,13 +1,13 @@
-# core-18. A name that a thief has taken stays taken after the revocation
+# core-18. A name that a thief had taken stayed taken after the revocation
 
-**Open.**
+**How it showed.** The simulator's seed 15000426 missed P4, at `2eb5e1b`. A stolen credential had claimed its service's name for another store, and was then revoked. The real store was given no work again.
 
-**How it showed.** The simulator's seed 15000426 missed P4, at `2eb5e1b`. A stolen credential had claimed its service's name for another store, and was then revoked. The real store was given no work again, even for the other service that it served.
+**Cause.** Since [part-1](part-1-two-stores-under-one-name.md), a service's own credential can give its name to another store, and the acceptors did not save which key did so.
 
-**Cause.** Since [part-1](part-1-two-stores-under-one-name.md), a service's own credential can give its name to another store, and the acceptors do not save which key did so. A credential may do harm only until it is revoked.
+**Fix.** A binding has the key that made it, and a dispute has both sides'. Once one is revoked, the next generation goes to the first store that asks with a good credential and has had the name before, which a floor in its data shows. An empty store is still turned away, since the revoked key may be the real store's own. [Marks](check-1-a-copy-served-beside-its-original.md) end with their key too.
 
-**What ends it.** An operator starts the real store with the generation that its error names.
+**Tests.** `TestATakenNameComesBackWithTheRevocation` (`internal/protocol/hostile`), a case of `TestOneNameHasOneStore`, and the planted bug `revocation-frees-a-name`. In the seeds with rivals, the simulator's thief now sends claims and marks on purpose.
 
-**Test.** `TestATakenNameComesBackWithTheRevocation` (`internal/protocol/hostile`) is expected to fail. The simulator excuses nothing, so a rare seed fails: its thief sends a `Claim` only when a malformed message happens to decode as one.
+**Cost.** The record of bindings has two more fields. A revocation uses up a generation.
 
-**Not tried.** To undo a revoked key's claims is not enough, since a thief has the very key with which the real store made its own. A later generation could need an administrator's credential, and a claim to be confirmed could need a majority's offers as proof.
+**Limits.** If the name was stolen before its store had ever served, that store needs an operator: it looks just like an empty one. And a store that was once replaced on purpose can have the name back, if it gets a good credential and asks before its successor does.

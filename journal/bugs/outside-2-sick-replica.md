@@ -10,4 +10,4 @@
 
 **Cost.** A query that waits long may run at several replicas.
 
-New transactions still go to the sick replica, and abort, as P3 allows. To stop that, a replica would have to judge its own store and tell the acceptors, which is a new message. `stores.md` says so.
+New transactions went on going to the sick replica until [part-13](part-13-new-work-went-to-a-replica-with-no-database.md).

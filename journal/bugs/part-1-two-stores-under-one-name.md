@@ -12,9 +12,9 @@
 - Three new messages, one of them a record of the log. A store of your own needs the method, and a service behind the agent needs `/identity`. The SQL stores keep it in `keelwright_floor`, with no change of schema.
 - A service takes one more round trip to start. Its first start also takes a sync, and needs a majority of the oldest active group.
 - A store that has really been lost needs an operator before an empty one can serve.
-- A stolen service credential can take the name, and so stop the real store until it is started with a higher generation.
+- A stolen service credential can take the name, and so stop the real store until [it is revoked](core-18-a-taken-name-outlasts-the-revocation.md).
 
-**Limits.** A copy of a store has its identity. And suppose that one acceptor has been away ever since a service first started, a second loses its disk, and both the third and the real store are down. Then the two in reach look exactly as they would for a new service, and give the name to whoever asks. When the others are back both stores stop, until an operator chooses.
+**Limits.** A copy of a store has its identity; see [check-1](check-1-a-copy-served-beside-its-original.md). And suppose that one acceptor has been away ever since a service first started, a second loses its disk, and both the third and the real store are down. Then the two in reach look exactly as they would for a new service, and give the name to whoever asks. When the others are back both stores stop, until an operator chooses.
 
 **A follow-up.** At first, `status` showed a new service as connected before its store had been accepted, so a script that waited for that could go on too soon. It now waits for the confirmed claim.
 

@@ -27,6 +27,18 @@ var sharedCases = []sharedCase{
 			a.Fatalf("the replicas were given the identities 1 and 2, and returned %d and %d", ours, theirs)
 		}
 	}},
+	{"a replica sees the floors that another has synced", func(a, b *trial) {
+		const series = 0xffff<<48 | 1 // as that of a mark, by which a replica is told from a copy
+		for floor := range uint32(3) {
+			mark := part(series, floor, 0, "yard")
+			b.confirm(mark, keelwright.ErrLost)
+			a.forget(series, floor+1)
+			a.sync()
+			if err := b.store.Confirm(b.Context(), mark); !errors.Is(err, keelwright.ErrForgotten) {
+				b.must(err)
+			}
+		}
+	}},
 	{"a replica sees what another holds and has committed", func(a, b *trial) {
 		a.prepare(first, "k")
 		a.sync()

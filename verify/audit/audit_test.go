@@ -6,8 +6,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-
-	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 func TestMain(m *testing.M) {
@@ -53,7 +51,6 @@ func TestSlice(t *testing.T) {
 
 // TestACopyOfAStoreIsNotServedBesideItsOriginal is the first seconds of copied-store. Its control is doubled-store.
 func TestACopyOfAStoreIsNotServedBesideItsOriginal(t *testing.T) {
-	knownbug.MayFail(t, "check-1")
 	binary, err := build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)

@@ -63,6 +63,18 @@ var basicBugs = []bug{
 	{"claims-not-reconsidered", "A claim that came before it was a group's turn to offer is never answered.", []edit{
 		{protocol, "gs.binder.reconsider()", ""},
 	}},
+	{"revocation-frees-a-name", "Once a binding's key is revoked, an empty store can have the name.", []edit{
+		{protocol, "bd.lapsed(name) && (m.Served || m.Confirmed) &&", "bd.lapsed(name) &&"},
+	}},
+	{"copy-vouched-for", "A replica vouches for a newcomer whose mark it has not found.", []edit{
+		{protocol, "w.verdict = protocol.Foreign", "w.verdict = protocol.Vouched"},
+	}},
+	{"superseded-store-called", "An acceptor gives work to a process whose place another has taken.", []edit{
+		{protocol, "own.State != protocol.Serving\n", "own.State < protocol.Serving\n"},
+	}},
+	{"marks-trimmed", "A checkpoint leaves out the stores' marks.", []edit{
+		{protocol, "a.binder.saveMarks(a.binder.allMarks())", ""},
+	}},
 
 	// Closing and expiry.
 	{"seal-ignored", "A promise to a closer does not bind an epoch's transactions.", []edit{

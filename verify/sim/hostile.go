@@ -52,6 +52,7 @@ func (w *world) addHostile(role protocol.Role, credential pki.Role, service stri
 	h := &hostile{role: role, services: []string{service}, gap: w.between(10*ms, 100*ms)}
 	h.process = w.addProcess(h, credential, "hostile-"+credential.String(), h.services)
 	h.key = string(pki.KeyOf(h.certificate))
+	h.switchedOff = w.claims && w.hostileService // until the stores have their names
 	w.hostiles = append(w.hostiles, h)
 }
 
@@ -94,6 +95,9 @@ func (h *hostile) attack() {
 	peers := slices.Sorted(maps.Keys(h.peers))
 	for range pick(w.dice, 1, 1, 1, 1, 2, 4, 32) {
 		m := h.forge(nil)
+		if w.claims && h.role == protocol.RoleParticipant && w.chance(0.1) {
+			m = h.steal()
+		}
 		for _, to := range pick(w.dice, peers, []protocol.Peer{pick(w.dice, peers...)}) {
 			h.send(to, m)
 		}

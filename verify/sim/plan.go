@@ -51,6 +51,7 @@ type plan struct {
 	restores     bool // no acceptor's disk is harmed, and one store is; see restores.go
 	claims       bool // stores must be given their names; see rivals.go
 	rivals       bool // and another store wants them
+	copies       bool // and is a copy; see marks.go
 	emptyVolumes bool // see empty_volumes.go
 	losesWrites  bool // see lost_writes.go
 	drains       bool // all state must drain at the end

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/node"
@@ -12,18 +15,29 @@ import (
 // From [FirstRivalSeed] on, every store must be given its services' names before it does any work, again in each life.
 // In some runs the first store gets them in peace, and rival stores then keep asking for them. In the others it
 // first asks amid the faults. No rival may ever be given work, no right store may be turned away or kept waiting,
-// and P4 is excused nothing.
+// and P4 is excused nothing. Or a thief takes a name, and the right store must have it again after the revocation.
 
 // FirstRivalSeed is the first seed whose stores claim their names. It has no steps.
 const FirstRivalSeed = 3_000_000_000
 
-const rivalsTurnedAway = "rival.TurnedAway"
+const (
+	rivalsTurnedAway = "rival.TurnedAway"
+	namesStolen      = "rival.NamesStolen"
+)
 
-// withClaims leaves out the stolen service credential, which can take a name as an operator would.
+// withClaims keeps rivals, thieves and restores apart, since each excuses what another must not do.
 func (p *plan) withClaims(d dice) {
 	p.claims, p.rivals, p.manyWipes, p.hostileService = true, d.chance(0.6), false, false
 	if d.chance(0.3) {
 		p.groupCount, p.retirements = 2, 1
+	}
+	switch {
+	case p.rivals:
+		p.copies = d.chance(0.5)
+	case d.chance(0.35):
+		p.hostileService, p.secondServices = true, 0 // as a real thief does, it has all of its victim's names
+	case d.chance(0.5):
+		p.withRestores()
 	}
 }
 
@@ -31,16 +45,55 @@ func (p *plan) withClaims(d dice) {
 func (p *participant) claim() {
 	p.machine.RequireClaim(func(b protocol.Binding, final bool) {
 		if final {
-			p.w.violate("one name has one store", "%s is turned away by %+v", p.name, b)
+			p.turnAway(fmt.Sprintf("by %+v", b))
 		}
 	})
-	p.later(p.w.between(10*us, 20*ms), func() { p.machine.Claim(protocol.StoreID(p.store.processes[0].index+1), 0) })
+	p.machine.RequireMarks(p)
+	p.later(p.w.between(10*us, 20*ms), func() {
+		p.machine.Claim(p.store.identity(), 0, p.store.floors[protocol.ServedMark(slices.Min(p.store.services)).Series] > 0)
+	})
 }
 
-// A rival has the first store's credential, and a new, empty store in each life.
+func (s *store) identity() protocol.StoreID { return protocol.StoreID(s.processes[0].index + 1) }
+
+// robbed reports whether a thief can act as one of the store's replicas, or could until a moment ago.
+func (p *participant) robbed() bool {
+	return slices.Contains(p.store.services, p.w.stolen) && (p.w.revokedAt == protocol.Never || p.born < p.w.revokedAt+settleTime)
+}
+
+// turnAway is for a thief alone to bring about. A supervisor then starts the process again.
+func (p *participant) turnAway(why string) {
+	if !p.robbed() {
+		p.w.violate("one name has one store", "%s is turned away %s", p.name, why)
+	}
+	p.w.count(namesStolen)
+	p.later(p.w.between(100*ms, time.Second), func() {
+		p.end()
+		p.start()
+	})
+}
+
+// steal has the thief claim its service's name, or post a mark as if it were one of the replicas.
+func (h *hostile) steal() protocol.Message {
+	w := h.w
+	if w.chance(0.5) {
+		store := pick(w.dice, w.storeOf(w.stolen).identity(), protocol.StoreID(w.rand.Uint64()))
+		return protocol.Claim{Store: store, Generation: w.rand.Uint64N(4), Confirmed: w.chance(0.7), Served: w.chance(0.5)}
+	}
+	own := protocol.StoreMark{Writer: protocol.MarkSeries(w.rand.Uint64N(4)), Count: 1 + w.rand.Uint32N(4), State: protocol.Serving}
+	post := protocol.Post{Version: uint32(w.now / ms), Own: own}
+	if others := slices.Sorted(maps.Keys(w.storeOf(w.stolen).floors)); len(others) > 0 {
+		post.Others = []protocol.StoreMark{{Writer: pick(w.dice, others...), State: pick(w.dice, protocol.Foreign, protocol.Vouched, protocol.Lost)}}
+		post.Fork = pick(w.dice, 0, 0, 0, pick(w.dice, others...))
+	}
+	return post
+}
+
+// A rival has the first store's credential, and a new, empty store in each life. Or it has a copy; see marks.go.
 type rival struct {
 	*process
 	machine *coreparticipant.Participant
+	floors  map[protocol.SeriesID]uint32 // of the copy
 }
 
 func (w *world) addRival() {
@@ -51,19 +104,30 @@ func (w *world) addRival() {
 
 // beginClaims lets the first store have its names before any rival comes, or else makes it late.
 func (w *world) beginClaims() {
-	if !w.rivals {
+	if !w.rivals && !w.hostileService {
 		w.inflict(fault{name: "kill", processes: w.stores[0].processes, kill: true}, w.between(ms, w.chaosTime))
 		return
 	}
 	w.demandNames()
 	w.runFor(2 * time.Second)
-	w.rival.switchedOff = false
+	if w.copies {
+		w.startCopies()
+	}
+	if w.rivals {
+		w.rival.switchedOff = false
+	}
+	for _, h := range w.hostiles {
+		h.switchedOff = false
+	}
 	w.enforce()
 }
 
 // demandNames runs until every store that no fault touches has its names.
 func (w *world) demandNames() {
 	for _, s := range w.stores {
+		if slices.Contains(s.services, w.stolen) && w.round > 0 && w.revokedAt == protocol.Never {
+			continue
+		}
 		for _, p := range s.replicas {
 			for since := w.now; (p.spared || !w.chaos && len(w.faults) == 0) && !p.machine.SpeaksForItsServices(); w.runFor(pollInterval) {
 				if w.now > since+2*settleTime {
@@ -81,13 +145,22 @@ func (r *rival) start() {
 	r.machine.RequireClaim(func(_ protocol.Binding, final bool) {
 		if final {
 			w.count(rivalsTurnedAway)
-			r.later(0, func() {
-				w.inflict(fault{name: "kill", processes: []*process{r.process}, kill: true}, w.between(ms, time.Second))
-			})
+			r.restartSoon()
 		}
 	})
-	r.machine.Claim(protocol.StoreID(r.life+1)<<32, 0)
+	if r.machine.Services = w.stores[0].services; w.copies {
+		r.machine.RequireMarks(r)
+		r.machine.Claim(w.stores[0].identity(), 0, true)
+	} else {
+		r.machine.Claim(protocol.StoreID(r.life+1)<<32, 0, false)
+	}
 	r.begin(n, r.machine, pick(w.dice, w.youngestInProfile(), protocol.GroupID(len(w.groups)-1)))
+}
+
+func (r *rival) restartSoon() {
+	r.later(0, func() {
+		r.w.inflict(fault{name: "kill", processes: []*process{r.process}, kill: true}, r.w.between(ms, time.Second))
+	})
 }
 
 func (r *rival) stepped() {

@@ -50,7 +50,7 @@ func New(cfg Config, net protocol.Network, storage Storage) *Acceptor {
 	a.peers.clients = map[protocol.ClientName]*session{}
 	a.peers.services = map[string]*service{}
 	a.peers.tagged = map[protocol.ServiceTag]string{}
-	a.binder.bindings = map[string]protocol.Binding{}
+	a.binder.bindings, a.binder.boards = map[string]protocol.Binding{}, map[string][]protocol.StoreMark{}
 	a.admission.accounts = map[credential]*account{}
 	a.doubter.doubts = map[protocol.ID]*doubt{}
 	a.ledger.series = map[protocol.SeriesID]*series{}

@@ -24,7 +24,8 @@ type binder struct {
 	groups *groups
 
 	bindings map[string]protocol.Binding
-	written  uint64 // the index of the last record that changed them
+	boards   map[string][]protocol.StoreMark // see marks.go
+	written  uint64                          // the index of the last record that an answer rests on
 }
 
 // onClaim takes at most two claims from a session, and so makes at most two writes for it.
@@ -45,12 +46,38 @@ func (bd *binder) reconsider() {
 	}
 }
 
+// sweep ends what revoked keys have done, and takes in the posts that had to wait.
+func (bd *binder) sweep() {
+	for name, board := range bd.boards {
+		bd.boards[name] = slices.DeleteFunc(board, func(m protocol.StoreMark) bool { return bd.revoked(m.Key) })
+	}
+	for _, s := range bd.peers.subscribers {
+		if s.Role != protocol.RoleParticipant {
+			continue
+		}
+		if s.claim != (protocol.Claim{}) && slices.ContainsFunc(s.Services, bd.lapsed) {
+			bd.consider(s)
+		} else {
+			bd.review(s)
+		}
+	}
+}
+
+// lapsed reports whether a name's binding rests on a key that has been revoked.
+func (bd *binder) lapsed(name string) bool {
+	b := bd.bindings[name]
+	return b.Key != "" && bd.revoked(b.Key) || b.RivalKey != "" && bd.revoked(b.RivalKey)
+}
+
 func (bd *binder) consider(s *session) {
 	m := s.claim
 	news, free := make([]protocol.Binding, len(s.Services)), m.Confirmed || bd.makesOffers()
 	for i, name := range s.Services {
-		news[i] = protocol.Binding{Service: name, Generation: m.Generation, Store: m.Store, Confirmed: m.Confirmed}
+		news[i] = protocol.Binding{Service: name, Generation: m.Generation, Store: m.Store, Confirmed: m.Confirmed, Key: s.Key}
 		b, bound := bd.bindings[name]
+		if bd.lapsed(name) && (m.Served || m.Confirmed) && !bd.revoked(s.Key) {
+			news[i].Generation = max(m.Generation, b.Generation+1)
+		}
 		// All the names are offered or none, so that a store which is turned away keeps none from the right one.
 		taken := bound && !m.Confirmed && b.Merge(news[i]).Store != m.Store
 		free = free && !taken && m.Generation <= b.Generation+maxGenerationStep
@@ -90,18 +117,22 @@ func (bd *binder) onBindings(news []protocol.Binding) {
 	}
 	bd.save(changed)
 	bd.written = bd.log.written
-	for _, m := range bd.peers.members {
-		if m.session != nil {
-			bd.tell(m.session, changed)
-		}
-	}
-	for _, s := range bd.groups.outsiders {
-		bd.tell(s, changed)
-	}
+	bd.eachAcceptor(func(to *session) { bd.tell(to, changed) })
 	for _, s := range bd.peers.subscribers {
 		if s.Role == protocol.RoleParticipant {
 			bd.review(s)
 		}
+	}
+}
+
+func (bd *binder) eachAcceptor(f func(*session)) {
+	for _, m := range bd.peers.members {
+		if m.session != nil {
+			f(m.session)
+		}
+	}
+	for _, s := range bd.groups.outsiders {
+		f(s)
 	}
 }
 
@@ -128,14 +159,17 @@ func (bd *binder) tell(to *session, bindings []protocol.Binding) {
 }
 
 // review sends work to a participant unless one of its names belongs to another store, and answers its claim.
-// One that has yet to claim a name that is bound counts as another store.
+// One that has yet to claim a name that is bound counts as another store, unless that binding has lapsed.
 func (bd *binder) review(s *session) {
 	answer, complete, foreign := protocol.Binding{}, true, false
 	for _, name := range s.Services {
 		b, bound := bd.bindings[name]
+		bound = bound && (s.claim != protocol.Claim{} || !bd.lapsed(name))
 		complete = complete && bound
 		if foreign = bound && (b.Store != s.claim.Store || b.Store == protocol.Disputed); foreign {
+			// A group that makes no offers must not stop a store which another is about to give the name back to.
 			answer = b
+			answer.Confirmed = b.Confirmed && !(s.claim.Served && bd.lapsed(name))
 			break
 		}
 		if b.Generation >= answer.Generation {
@@ -143,11 +177,17 @@ func (bd *binder) review(s *session) {
 		}
 	}
 	bd.peers.setAttached(s, !foreign)
-	if s.claim == (protocol.Claim{}) || !complete && !foreign || answer == s.bound.Binding {
-		return
+	if answer.Key, answer.RivalKey = "", ""; s.claim != (protocol.Claim{}) && (complete || foreign) && answer != s.bound.Binding {
+		s.bound = protocol.Bound{Version: s.bound.Version + 1, Binding: answer}
+		bd.answer(s, s.bound)
 	}
-	s.bound = protocol.Bound{Version: s.bound.Version + 1, Binding: answer}
-	if m := s.bound; bd.written <= bd.log.synced {
+	if bd.takePost(s); s.attached {
+		bd.showBoard(s)
+	}
+}
+
+func (bd *binder) answer(s *session, m protocol.Message) {
+	if bd.written <= bd.log.synced {
 		bd.net.Send(s.peer, m)
 	} else { // an offer that a crash could take back might be made twice
 		bd.log.onceSynced(func() { bd.net.Send(s.peer, m) })

@@ -13,6 +13,7 @@
 //	acceptor.go, config.go, env.go    the components, and what they share
 //	sessions.go, services.go          who is connected, and what each may say
 //	bindings.go                       which store has each service's name
+//	marks.go                          which processes have shown that they share that store
 //	validate.go                       that an id certifies its transaction, and who may submit it
 //	gather.go                         how votes are accepted without the coordinator, on long links
 //	durable.go, replay.go             what waits for the log, and what is rebuilt from it

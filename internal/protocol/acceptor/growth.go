@@ -133,6 +133,8 @@ func (a *Acceptor) fromOutsider(from protocol.Peer, m protocol.Message) {
 		}
 	case protocol.FindingsSaved:
 		a.groups.outsiders[i].findings.saved = m.UpTo
+	case protocol.Marks:
+		a.binder.onPassedMarks(m)
 	case protocol.HandoverOffer:
 		a.handover.onHandoverOffer(from, m)
 	case protocol.Fetch:

@@ -42,6 +42,7 @@ func (a *Acceptor) maintain() {
 		a.admission.pruneAccounts()
 		a.findings.prune()
 		a.pruner.countKeptLists()
+		a.binder.sweep()
 	}
 }
 

@@ -60,7 +60,7 @@ func (svc *service) replica(now protocol.Time, r protocol.Replica) (found *sessi
 }
 
 func (s *session) worthTrying(now protocol.Time) bool {
-	return !s.suspect || now-s.suspectSince < serviceWait
+	return !s.aside && (!s.suspect || now-s.suspectSince < serviceWait)
 }
 
 // anyReplica chooses by rendezvous hashing (Thaler and Ravishankar, 1996). Acceptors that see the same
@@ -71,9 +71,12 @@ func (svc *service) anyReplica(now protocol.Time, affinity uint16) (best *sessio
 		if s.leaving || !s.worthTrying(now) {
 			continue
 		}
-		score := (uint64(s.replica) ^ uint64(affinity)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9 >> 1
+		score := (uint64(s.replica) ^ uint64(affinity)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9 >> 2
 		if !s.suspect {
 			score |= 1 << 63
+		}
+		if !s.failing {
+			score |= 1 << 62
 		}
 		if best == nil || score > highest {
 			best, highest = s, score

@@ -60,6 +60,16 @@ func (ps *peers) setAttached(s *session, attached bool) {
 	}
 }
 
+// setAside takes a session's work away or gives it back. It is still heard, since it may owe votes.
+func (ps *peers) setAside(s *session, aside bool) {
+	if aside && !s.aside && !s.suspect && s.taken > 0 {
+		for _, name := range s.Services {
+			ps.services[name].detachedAt = ps.now
+		}
+	}
+	s.aside = aside
+}
+
 func (svc *service) detach(now protocol.Time, s *session) {
 	svc.sessions = slices.DeleteFunc(svc.sessions, func(x *session) bool { return x == s })
 	svc.detachedAt = now
@@ -80,13 +90,14 @@ func (ps *peers) onLeaving(s *session) {
 
 // route picks the replica that prepares a transaction, or nil if the service is away. A session
 // that has only just fallen silent is still worth a try: most likely it is a moment's stall.
+// So is one whose store is failing, if no other answers.
 func (svc *service) route(now protocol.Time, id protocol.ID) (fallback *session) {
 	for i := range svc.sessions {
 		switch s := svc.sessions[(i+int(id.Digest[0]))%len(svc.sessions)]; {
-		case s.leaving:
-		case !s.suspect:
+		case s.leaving || s.aside:
+		case !s.suspect && !s.failing:
 			return s
-		case now-s.suspectSince < serviceWait:
+		case !s.suspect, now-s.suspectSince < serviceWait && (fallback == nil || fallback.suspect):
 			fallback = s
 		}
 	}
@@ -100,7 +111,7 @@ func (svc *service) routeUnderWay(now protocol.Time, id protocol.ID) *session {
 		return s
 	}
 	for _, s := range svc.sessions {
-		if s.leaving && (!s.suspect || now-s.suspectSince < serviceWait) {
+		if s.leaving && s.worthTrying(now) {
 			return s
 		}
 	}
@@ -108,8 +119,10 @@ func (svc *service) routeUnderWay(now protocol.Time, id protocol.ID) *session {
 }
 
 // serving reports whether the service is within reach, and is not still waiting for its store to be accepted.
-// A replica introduces itself at once, and confirms its claim only then.
+// A replica introduces itself at once, and posts that it is serving only then.
 func (svc *service) serving(now protocol.Time) bool {
-	accepted := func(s *session) bool { return s.claim.Confirmed || s.replica == 0 && s.claim == protocol.Claim{} }
+	accepted := func(s *session) bool {
+		return !s.aside && s.post.Own.State == protocol.Serving || s.replica == 0 && (s.claim.Confirmed || s.claim == protocol.Claim{})
+	}
 	return svc.route(now, protocol.ID{}) != nil && slices.ContainsFunc(svc.sessions, accepted)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -96,8 +95,6 @@ func TestATakenNameComesBackWithTheRevocation(t *testing.T) {
 		g.client(0, "web").mustCommit(1, "yard")
 	}
 	t.Run("control, it claims an old generation", func(t *testing.T) { run(t, 0) })
-	t.Run("fault", func(t *testing.T) {
-		knownbug.Fails(t, "core-18")
-		run(t, 2)
-	})
+	t.Run("fault", func(t *testing.T) { run(t, 2) })
+	t.Run("it disputes the present one", func(t *testing.T) { run(t, 1) })
 }

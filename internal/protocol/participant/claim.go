@@ -30,15 +30,16 @@ func (p *Participant) RequireClaim(onRival func(b protocol.Binding, final bool))
 	p.claim = &claim{answers: map[protocol.AcceptorID]protocol.Bound{}, onRival: onRival}
 }
 
-// Claim gives the store's identity, once.
-func (p *Participant) Claim(store protocol.StoreID, generation uint64) {
-	p.claim.Claim = protocol.Claim{Store: store, Generation: generation}
+// Claim gives the store's identity, once, and whether it has its [protocol.ServedMark].
+func (p *Participant) Claim(store protocol.StoreID, generation uint64, served bool) {
+	p.claim.Claim = protocol.Claim{Store: store, Generation: generation, Served: served}
 	p.sendClaims()
 }
 
 // SpeaksForItsServices reports whether what the store says may be passed on in their names.
 func (p *Participant) SpeaksForItsServices() bool {
-	return p.claim == nil || p.claim.Confirmed && !p.claim.refused
+	shares := p.sharing == nil || p.sharing.admitted && p.sharing.fork == 0
+	return p.claim == nil || p.claim.Confirmed && !p.claim.refused && shares
 }
 
 func (p *Participant) sendClaims() {
@@ -94,10 +95,17 @@ func (p *Participant) onBound(from protocol.AcceptorID, m protocol.Bound) {
 	}
 	c.Generation, c.Confirmed = generation, true
 	p.sendClaims()
-	for _, e := range c.early {
-		p.Receive(p.Now, e.from, e.Message)
+	p.resume()
+}
+
+// resume takes up the work that was put off, if it now may.
+func (p *Participant) resume() {
+	if early := p.claim.early; p.SpeaksForItsServices() {
+		p.claim.early = nil
+		for _, e := range early {
+			p.Receive(p.Now, e.from, e.Message)
+		}
 	}
-	c.early = nil
 }
 
 // majoritySays reports whether most of a group's answers are of some kind, and the highest generation in those.

@@ -15,12 +15,21 @@ const (
 
 	// finishInterval is how soon a store that failed to apply an outcome is asked again.
 	finishInterval = 100 * time.Millisecond
+
+	// aloneWait is how long a newcomer waits for a verdict on its mark, or for a store that is further on than its own.
+	aloneWait = 2 * time.Second
 )
 
 // The implementation's own.
 const (
 	// settleInterval is how often the store's fence is pruned, which costs it a write and a sync.
 	settleInterval = 2 * time.Second
+
+	// markInterval is how often a store that is at work has its mark raised, which also costs a write and a sync.
+	markInterval = time.Second
+
+	// reviewPatience is how long a review may take before new work goes to other replicas, if there are any.
+	reviewPatience = time.Second
 
 	// maxPending bounds the transactions in memory. Beyond it the participant votes no, because it is busy.
 	maxPending = 1 << 16

@@ -9,12 +9,15 @@ import (
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
-// AKeyCommitsOnceThoughAReplicaHasAnotherDatabase starts a replica with the wrong connection string.
+// AKeyCommitsOnceThoughAReplicaHasAnotherDatabase starts a replica with the wrong connection string. That leads to an
+// empty database, or to one that has the first's floors and identity, as a copy would.
 func (d *Dialect) AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
-	for name, shared := range map[string]bool{"control, one database": true, "two databases": false} {
+	for _, name := range []string{"control, one database", "two databases", "a copy"} {
 		t.Run(name, func(t *testing.T) {
+			shared := name == "control, one database"
 			cluster, db := keelwrighttest.New(t), d.Database(t)
 			profile := cluster.ServiceProfile("vessel")
+			original := db
 			for replica := range 2 {
 				if replica == 1 && !shared {
 					db = d.Database(t)
@@ -22,6 +25,9 @@ func (d *Dialect) AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) 
 				store, err := d.Open(t.Context(), db.DSN)
 				Check(t, err)
 				defer store.Close()
+				if replica == 1 && name == "a copy" {
+					original.copyFloors(db)
+				}
 				service, err := keelwright.Start(context.Background(), profile, store)
 				if err == nil {
 					defer service.Close()
@@ -48,4 +54,16 @@ func (d *Dialect) AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) 
 			}
 		})
 	}
+}
+
+func (db *Database) copyFloors(to *Database) {
+	rows, err := db.Query(`SELECT series, below FROM keelwright_floor`)
+	Check(db.t, err)
+	defer rows.Close()
+	for rows.Next() {
+		var series, below []byte
+		Check(db.t, rows.Scan(&series, &below))
+		to.Do(`INSERT INTO keelwright_floor VALUES (` + to.bytes(series) + `, ` + to.bytes(below) + `)`)
+	}
+	Check(db.t, rows.Err())
 }

@@ -1,0 +1,205 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package acceptor
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// This file is the binder's boards of marks; see [protocol.StoreMark].
+
+const (
+	// A board keeps the marks of the writers that are connected, and the latest few others in each state.
+	marksPerState = 4
+	maxMarks      = 256
+)
+
+// postRate bounds the writes that one session can cause. A post beyond it waits for the next sweep.
+var postRate = flow.Rate{Burst: 32, Interval: 100 * time.Millisecond}
+
+// A poster is what a session has said and been told of marks.
+type poster struct {
+	post    protocol.Post  // the latest
+	taken   uint32         // the version that the boards have taken in
+	posts   flow.Budget    // see postRate
+	board   protocol.Board // our latest answer
+	aside   bool           // it has not shown that it shares its service's data, so it is asked nothing
+	failing bool           // its store does not answer
+}
+
+func (bd *binder) onPost(s *session, m protocol.Post) {
+	if m.Version <= s.post.Version || !m.Own.Writer.IsMark() || m.Own.Count == 0 || len(m.Others) > maxMarks {
+		return
+	}
+	s.post, s.failing = m, m.Failing
+	if s.posts.Left(bd.now, postRate) > 0 {
+		s.posts.Spend(bd.now, postRate, 1)
+		bd.takePost(s)
+	}
+}
+
+// takePost puts a session's latest post on its services' boards. To do so again changes nothing, unless a
+// board has dropped something or the generation has risen.
+func (bd *binder) takePost(s *session) {
+	if !s.attached || !s.claim.Confirmed || s.post.Version == 0 {
+		return
+	}
+	var news []protocol.StoreMark
+	var disputes []protocol.Binding
+	for _, name := range s.Services {
+		own, generation := s.post.Own, bd.bindings[name].Generation
+		news = append(news, protocol.StoreMark{Service: name, Writer: own.Writer, Count: own.Count, State: own.State, Generation: generation, Key: s.Key})
+		if other, found := bd.mark(name, s.post.Fork); found && s.taken != s.post.Version {
+			disputes = append(disputes, protocol.Binding{Service: name, Generation: generation, Store: protocol.Disputed, Confirmed: true, Key: s.Key, RivalKey: other.Key})
+		}
+		// One that has been superseded may not know it yet, and is no judge of the others.
+		if saved, _ := bd.mark(name, own.Writer); saved.Merge(own).State != protocol.Serving {
+			continue
+		}
+		for _, said := range s.post.Others {
+			if other, found := bd.mark(name, said.Writer); found {
+				other.State, other.Judge, other.Key = said.State, own.Writer, s.Key
+				news = append(news, other)
+			}
+		}
+	}
+	s.taken = s.post.Version
+	if moved := bd.onMarks(news); len(moved) > 0 {
+		bd.eachAcceptor(func(to *session) { bd.tellMarks(to, moved) })
+	}
+	bd.onBindings(disputes)
+	bd.showBoards(s.Services)
+}
+
+func (bd *binder) mark(service string, writer protocol.SeriesID) (protocol.StoreMark, bool) {
+	board := bd.boards[service]
+	if i := slices.IndexFunc(board, func(m protocol.StoreMark) bool { return m.Writer == writer }); i >= 0 {
+		return board[i], true
+	}
+	return protocol.StoreMark{}, false
+}
+
+// learnMarks merges marks into the boards. It returns those that have changed, and those whose state has.
+func (bd *binder) learnMarks(news []protocol.StoreMark) (changed, moved []protocol.StoreMark) {
+	for _, n := range news {
+		old, found := bd.mark(n.Service, n.Writer)
+		m := n
+		if found {
+			m = old.Merge(n)
+		}
+		if found && m == old || bd.revoked(n.Key) {
+			continue
+		}
+		if m.Count != old.Count || m.State != old.State {
+			m.Key = n.Key
+		}
+		board := slices.DeleteFunc(bd.boards[m.Service], func(x protocol.StoreMark) bool { return x.Writer == m.Writer })
+		bd.boards[m.Service], changed = bd.trim(append(board, m)), append(changed, m)
+		if !found || m.State != old.State {
+			moved = append(moved, m)
+		}
+	}
+	return changed, moved
+}
+
+// trim drops the oldest marks of a board, which is in the order of their last changes.
+func (bd *binder) trim(board []protocol.StoreMark) []protocol.StoreMark {
+	kept := map[protocol.MarkState]int{}
+	for i := len(board) - 1; i >= 0; i-- {
+		if m := board[i]; !bd.anyWriter(m, func(*session) bool { return true }) {
+			if kept[m.State]++; kept[m.State] > marksPerState {
+				board = slices.Delete(board, i, i+1)
+			}
+		}
+	}
+	return slices.Delete(board, 0, max(0, len(board)-maxMarks))
+}
+
+// anyWriter reports whether a mark's writer has a session of some kind.
+func (bd *binder) anyWriter(m protocol.StoreMark, is func(*session) bool) bool {
+	svc := bd.peers.services[m.Service]
+	return svc != nil && slices.ContainsFunc(svc.sessions, func(s *session) bool { return s.post.Own.Writer == m.Writer && is(s) })
+}
+
+// onMarks saves whatever is news, and returns the marks whose state has changed. No answer waits for a count
+// to be synced: to lose one only makes a store that is behind seem a little less so.
+func (bd *binder) onMarks(news []protocol.StoreMark) []protocol.StoreMark {
+	changed, moved := bd.learnMarks(news)
+	if bd.saveMarks(changed); len(moved) > 0 {
+		bd.written = bd.log.written
+	}
+	return moved
+}
+
+// onPassedMarks takes another acceptor's marks.
+func (bd *binder) onPassedMarks(m protocol.Marks) {
+	for _, moved := range bd.onMarks(m.All) {
+		bd.showBoards([]string{moved.Service})
+	}
+}
+
+// allMarks returns the marks in a reproducible order.
+func (bd *binder) allMarks() (all []protocol.StoreMark) {
+	for _, name := range slices.Sorted(maps.Keys(bd.boards)) {
+		all = append(all, bd.boards[name]...)
+	}
+	return all
+}
+
+func (bd *binder) saveMarks(marks []protocol.StoreMark) {
+	for some := range slices.Chunk(marks, bindingsPerMessage) {
+		bd.log.append(protocol.Marks{All: some})
+	}
+}
+
+func (bd *binder) tellMarks(to *session, marks []protocol.StoreMark) {
+	for some := range slices.Chunk(marks, bindingsPerMessage) {
+		bd.net.Send(to.peer, protocol.Marks{All: some})
+	}
+}
+
+// showBoards follows a change to some services' marks, or to which of their writers are live.
+func (bd *binder) showBoards(services []string) {
+	var shown []*session
+	for _, name := range services {
+		if svc := bd.peers.services[name]; svc != nil {
+			for _, s := range svc.sessions {
+				if !slices.Contains(shown, s) {
+					shown = append(shown, s)
+					bd.showBoard(s)
+				}
+			}
+		}
+	}
+}
+
+// showBoard sets a session aside unless its mark is serving, and tells it of any change. One that has yet to
+// post is set aside too, if anybody ever has.
+func (bd *binder) showBoard(s *session) {
+	var marks []protocol.StoreMark
+	aside := false
+	for _, name := range s.Services {
+		own, _ := bd.mark(name, s.post.Own.Writer)
+		aside = aside || len(bd.boards[name]) > 0 && own.State != protocol.Serving
+		for _, m := range bd.boards[name] {
+			m.Live = m.Writer != own.Writer && bd.anyWriter(m, func(w *session) bool { return !w.suspect })
+			m.Service, m.Key = "", ""
+			if i := slices.IndexFunc(marks, func(x protocol.StoreMark) bool { return x.Writer == m.Writer }); i >= 0 {
+				marks[i] = marks[i].Merge(m)
+			} else {
+				marks = append(marks, m)
+			}
+		}
+	}
+	bd.peers.setAside(s, aside)
+	if s.taken == 0 || s.taken == s.board.Post && slices.Equal(marks, s.board.Marks) {
+		return
+	}
+	s.board = protocol.Board{Version: s.board.Version + 1, Post: s.taken, Marks: marks}
+	bd.answer(s, s.board)
+}

@@ -1,0 +1,251 @@
+package protocol_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
+)
+
+// A volume is a store's data, of which only the floors matter here.
+type volume map[protocol.SeriesID]uint32
+
+// A marker is one life of a contestant that keeps marks on a volume.
+type marker struct {
+	participant.Store // its jobs are never finished
+	n                 *contestant
+	job               func()
+	found             participant.Finding
+	prepares          int
+}
+
+func (m *marker) Prepare(protocol.Part, []byte, protocol.Roster, uint64, *protocol.Span, string) {
+	m.prepares++
+}
+func (*marker) Review([]protocol.Epoch)                  {}
+func (*marker) Recover(protocol.Part, protocol.Register) {}
+func (*marker) Sync()                                    {}
+func (m *marker) Random() uint64                         { return m.n.c.Uint64() }
+func (m *marker) Found(f participant.Finding, _ uint64)  { m.found = f }
+
+func (m *marker) Mark(raise, seek []protocol.Epoch) {
+	m.job = func() {
+		var reached []bool
+		for _, floor := range raise {
+			m.n.volume[floor.Series] = max(m.n.volume[floor.Series], floor.Number)
+		}
+		for _, floor := range seek {
+			reached = append(reached, m.n.volume[floor.Series] >= floor.Number)
+		}
+		m.n.Machine.(*participant.Participant).Marked(m.n.c.now, reached, true)
+	}
+}
+
+// step gives a participant a turn, and reports whether its store did a job.
+func (n *contestant) step() (worked bool) {
+	if n.volume == nil {
+		return false
+	}
+	if job := n.marker.job; job != nil {
+		n.marker.job, worked = nil, true
+		job()
+	}
+	n.Tick(n.c.now)
+	n.spoke = n.spoke || n.speaks()
+	return worked || n.marker.job != nil
+}
+
+func (c *contest) serveVolume(v volume, generation uint64) *contestant {
+	n := c.serve(1, generation)
+	n.volume = v
+	c.restart(n)
+	return n
+}
+
+// remove cuts a participant off, and leaves it as it is.
+func (c *contest) remove(n *contestant) {
+	c.isolate(n)
+	c.stores = slices.DeleteFunc(c.stores, func(x *contestant) bool { return x == n })
+}
+
+// pass lets some time go by with everything healed.
+func (c *contest) pass(d time.Duration) {
+	for end := c.now + d; c.now < end; c.now += 500 * time.Millisecond {
+		c.heal()
+	}
+	c.heal()
+}
+
+// work has a participant prepare something, and raise its mark for that.
+func (c *contest) work(n *contestant) {
+	p, part := n.Machine.(*participant.Participant), protocol.Part{Service: "vessel"}
+	part.ID.Digest[0] = byte(n.marker.prepares)
+	l := c.links[slices.IndexFunc(c.links, func(l *contestLink) bool { return l.ends[0] == n && l.ends[1] == c.acceptors[0] })]
+	p.Receive(c.now, l.peer, protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}})
+	p.Prepared(c.now, part, nil)
+	c.pass(time.Second)
+}
+
+// isCalled reports whether an acceptor would pass a client's call on to a participant.
+func (c *contest) isCalled(n *contestant) bool {
+	a := c.anyAcceptor()
+	c.connect(n, a)
+	l := c.links[len(c.links)-1]
+	for c.deliver(l, 1) {
+	}
+	c.peers++
+	a.Connected(c.now, c.peers, protocol.Identity{Role: protocol.RoleClient})
+	a.Machine.(*acceptor.Acceptor).Receive(c.now, c.peers, protocol.Request{Service: "vessel"})
+	return slices.ContainsFunc(l.inbox[0], func(m protocol.Message) bool {
+		_, is := m.(protocol.Request)
+		return is
+	})
+}
+
+func TestACopyIsNotServedBesideItsOriginal(t *testing.T) {
+	// Each story begins with an original that has worked since a backup was made.
+	for name, holds := range map[string]func(c *contest, original *contestant, backup volume) bool{
+		"control: replicas join with no wait, and all serve": func(c *contest, original *contestant, _ volume) bool {
+			one, other := c.serveVolume(original.volume, 0), c.serveVolume(original.volume, 0)
+			c.heal()
+			joined := one.speaks() && other.speaks()
+			c.shake()
+			c.pass(time.Second)
+			return joined && original.speaks() && one.speaks() && other.speaks()
+		},
+		"control: a restart does not wait, and a replica that was away returns": func(c *contest, original *contestant, _ volume) bool {
+			c.remove(original)
+			next := c.serveVolume(original.volume, 0)
+			c.heal()
+			restarted := next.speaks()
+			c.stores = append(c.stores, original)
+			c.heal()
+			c.remove(next)
+			c.isolate(original)
+			return restarted && next.speaks() && original.speaks() && c.isCalled(original)
+		},
+		"a copy that is brand new is turned away": func(c *contest, original *contestant, _ volume) bool {
+			twin := c.serveVolume(maps.Clone(original.volume), 0)
+			c.pass(time.Second)
+			return !twin.spoke && twin.marker.found == participant.Copy && original.speaks()
+		},
+		"a known copy is not served however long the original is away": func(c *contest, original *contestant, _ volume) bool {
+			twin := c.serveVolume(maps.Clone(original.volume), 0)
+			c.heal()
+			c.remove(original)
+			for _, n := range append(slices.Clone(c.acceptors), twin) {
+				c.restart(n)
+			}
+			c.shake()
+			c.pass(time.Minute / 4)
+			return !twin.spoke && twin.marker.found == participant.Copy
+		},
+		"an old copy does not get in ahead of an original that restarts": func(c *contest, original *contestant, backup volume) bool {
+			c.remove(original)
+			twin := c.serveVolume(backup, 0)
+			c.shake()
+			c.pass(time.Second)
+			next := c.serveVolume(original.volume, 0)
+			c.shake()
+			c.pass(5 * time.Second)
+			return !twin.spoke && next.speaks()
+		},
+		"a backup is restored, and later a newer one": func(c *contest, original *contestant, backup volume) bool {
+			c.remove(original)
+			restored := c.serveVolume(backup, 0)
+			c.pass(2 * time.Second)
+			served := restored.speaks() && restored.marker.found == participant.Restored
+			c.remove(restored)
+			again := c.serveVolume(original.volume, 0)
+			c.pass(2 * time.Second)
+			return served && again.speaks()
+		},
+		"an original that returns to find a copy in its place gets no work, and both stop until an operator chooses": func(c *contest, original *contestant, backup volume) bool {
+			c.remove(original)
+			twin := c.serveVolume(pickOne(c, backup, maps.Clone(original.volume)), 0)
+			c.pass(2 * time.Second)
+			c.remove(twin)
+			called := c.isCalled(original)
+			c.stores = append(c.stores, original, twin)
+			c.heal()
+			stopped := original.refused && twin.refused
+			c.remove(original)
+			c.remove(twin)
+			chosen := c.serveVolume(original.volume, 1)
+			c.heal()
+			return !called && stopped && chosen.speaks()
+		},
+		"so they do if the original has been restarted": func(c *contest, original *contestant, backup volume) bool {
+			c.remove(original)
+			twin := c.serveVolume(backup, 0)
+			c.pass(2 * time.Second)
+			next := c.serveVolume(original.volume, 0)
+			c.heal()
+			return !next.spoke && next.refused && twin.refused
+		},
+		"of two equal copies that start at once, at most one ever works": func(c *contest, original *contestant, _ volume) bool {
+			c.remove(original)
+			one, other := c.serveVolume(maps.Clone(original.volume), 0), c.serveVolume(original.volume, 0)
+			c.heal()
+			return !one.spoke || !other.spoke
+		},
+		"nor does a copy that was made while its original was starting": func(c *contest, original *contestant, _ volume) bool {
+			c.remove(original)
+			next := c.serveVolume(original.volume, 0)
+			for marks := len(next.volume); len(next.volume) == marks; {
+				for _, a := range c.acceptors {
+					if c.connect(next, a); c.deliver(c.links[c.IntN(len(c.links))], c.IntN(2)) {
+						next.step()
+					}
+				}
+			}
+			twin := c.serveVolume(maps.Clone(original.volume), 0)
+			c.pass(3 * time.Second)
+			return !next.spoke || !twin.spoke
+		},
+		"control: many replicas that start at once all serve, with no wait": func(c *contest, original *contestant, _ volume) bool {
+			c.remove(original)
+			for range 6 {
+				c.serveVolume(original.volume, 0)
+			}
+			c.heal()
+			return !slices.ContainsFunc(c.stores, func(n *contestant) bool { return !n.speaks() })
+		},
+		"a running replica whose address comes to lead to a copy stops them both": func(c *contest, original *contestant, _ volume) bool {
+			replica := c.serveVolume(original.volume, 0)
+			c.heal()
+			replica.volume = maps.Clone(original.volume)
+			c.work(original)
+			c.work(original)
+			return original.refused && replica.refused
+		},
+		"control: a database that goes back under its replicas stops none of them": func(c *contest, original *contestant, backup volume) bool {
+			replica := c.serveVolume(original.volume, 0)
+			c.heal()
+			original.volume, replica.volume = backup, backup
+			third := c.serveVolume(backup, 0)
+			c.work(original)
+			c.work(replica)
+			return original.speaks() && replica.speaks() && third.speaks()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(100) {
+				c := newContest(seed, 1+int(seed%2))
+				original := c.serveVolume(volume{}, 0)
+				c.heal()
+				backup := maps.Clone(original.volume)
+				if c.work(original); !holds(c, original, backup) {
+					t.Fatalf("not with seed %d", seed)
+				}
+			}
+		})
+	}
+}
+
+func pickOne[T any](c *contest, choices ...T) T { return choices[c.IntN(len(choices))] }
