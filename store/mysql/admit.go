@@ -2,7 +2,9 @@ package mysql
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -63,17 +65,33 @@ var mayInsert = regexp.MustCompile(`(?is)^(\s|--[^\n]*\n|/\*.*?\*/)*(insert|repl
 
 // checkResults refuses a statement that asks for the result of an earlier one, if the session has that of another connection.
 func (w *work) checkResults(query string, from, previous sqlwork.Sender) error {
+	inserts := mayInsert.MatchString(query)
 	if sqlwork.Mentions(query, "row_count", "found_rows", "last_insert_id") {
 		t := gate.Scan(query)
+		follows := from == previous && (!inserts || w.inserter == nil || w.inserter == from) // or setInserter comes between
 		// A compound statement may ask about one of its own.
-		if t.At(0) != "begin" && (from != previous && (t.Has("row_count", "(") || t.Has("found_rows", "(")) || from != w.inserter && t.Has("last_insert_id", "(", ")")) {
+		if t.At(0) != "begin" && (!follows && (t.Has("row_count", "(") || t.Has("found_rows", "(")) || from != w.inserter && t.Has("last_insert_id", "(", ")")) {
 			return errOthersResult
 		}
 	}
-	if mayInsert.MatchString(query) {
-		w.inserter = from
+	if !inserts {
+		return nil
 	}
-	return nil
+	return w.setInserter(from)
+}
+
+// setInserter gives the session a connection's own LAST_INSERT_ID(), which an insert into a table with no counter leaves as it is.
+func (w *work) setInserter(next sqlwork.Sender) error {
+	last := w.inserter
+	if w.inserter = next; last == nil || last == next {
+		return nil
+	}
+	ctx, cancel := w.store.watch.Bound(context.Background())
+	defer cancel()
+	var id uint64
+	err := w.conn.QueryRowContext(ctx, fmt.Sprintf(`SELECT LAST_INSERT_ID(), LAST_INSERT_ID(%d) LIMIT 1`, w.insertIDs[next])).Scan(&id, new(any))
+	w.insertIDs[last] = id
+	return err
 }
 
 // admit refuses what work cannot do as a session would. It also adds [Patiently], of which code that joins knows nothing.

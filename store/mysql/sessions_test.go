@@ -162,7 +162,7 @@ func TestAJoinedCallIsNotGivenAnotherConnectionsResult(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE TABLE orders (id INT PRIMARY KEY AUTO_INCREMENT)`)
 	db := serve(t, cluster, outside.DSN)
-	for _, between := range []string{"nothing", "another connection", "the start of the transaction"} {
+	for _, between := range []string{"nothing", "another connection", "another connection, and then its own", "the start of the transaction"} {
 		for _, question := range []string{`ROW_COUNT()`, `LAST_INSERT_ID()`} {
 			conn, err := db.Conn(t.Context())
 			sqltest.Check(t, err)
@@ -179,8 +179,11 @@ func TestAJoinedCallIsNotGivenAnotherConnectionsResult(t *testing.T) {
 				if want, _ = result.LastInsertId(); question == `ROW_COUNT()` {
 					want = 2
 				}
-				if between == "another connection" {
+				if strings.HasPrefix(between, "another connection") {
 					_, err = db.ExecContext(ctx, `INSERT INTO orders VALUES ()`)
+				}
+				if strings.HasSuffix(between, "its own") && err == nil {
+					_, err = conn.ExecContext(ctx, `INSERT INTO counts VALUES (UUID(), 1), (UUID(), 1)`)
 				}
 				return errors.Join(err, conn.QueryRowContext(ctx, `SELECT `+question).Scan(&got))
 			})

@@ -39,10 +39,11 @@ type work struct {
 	catalog *catalog // as it began
 
 	// The session guards these.
-	joined   bool            // it has run the application's SQL
-	kind     uint64          // see turns
-	inserter sqlwork.Sender  // see checkResults
-	admitted map[string]bool // see checkAgain
+	joined    bool                      // it has run the application's SQL
+	kind      uint64                    // see turns
+	inserter  sqlwork.Sender            // see checkResults
+	insertIDs map[sqlwork.Sender]uint64 // of the inserters before it
+	admitted  map[string]bool           // see checkAgain
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -90,7 +91,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		s.discard(conn)
 		return nil, err
 	}
-	w.catalog, w.admitted = s.catalog.Load(), map[string]bool{}
+	w.catalog, w.admitted, w.insertIDs = s.catalog.Load(), map[string]bool{}, map[sqlwork.Sender]uint64{}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
 		Syntax: gate.Syntax,
@@ -139,11 +140,13 @@ func (w *work) rollback(ctx context.Context) error {
 	return w.store.rollBackAttached(ctx, w.branch, keelwright.Part{Service: w.service})
 }
 
+// steps is the sender of a handler's statements.
+var steps sqlwork.Sender = new(byte)
+
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
-		w.inserter = nil
-		if err := w.awaitTurn("step"); err != nil {
+		if err := errors.Join(w.setInserter(steps), w.awaitTurn("step")); err != nil {
 			return err
 		}
 		err := w.store.guarded(conn, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
