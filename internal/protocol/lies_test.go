@@ -159,3 +159,23 @@ func TestAServiceCannotDisputeAPresumedAbortThatWasTold(t *testing.T) {
 		}
 	})
 }
+
+// vessel never prepared. Until the retention ends it can still show that, since its floor is held back.
+func TestAServiceCannotDisputeWhatAnotherHasVetoed(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.delay("vessel", "Prepare")
+	id := r.submit("A")
+	port := r.process("port")
+	port.machine.Receive(r.now, port.links[0].peer, protocol.Decision{ID: id, Outcome: protocol.Committed})
+	r.run(0)
+	r.require("port applies t1")
+
+	r.down("A", "B", "C", "client")
+	r.lose()
+	r.up("A", "B", "C", "client")
+	r.run(rigRetention / 2)
+	r.submitAgain()
+	r.run(5 * time.Second)
+	r.require("client is told t1 aborted")
+}
