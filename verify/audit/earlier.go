@@ -47,9 +47,31 @@ func buildEarlier(commit, dir string) (string, error) {
 	if _, err := os.Stat(filepath.Join(source, audit)); err != nil {
 		audit = "./audit" // where it was before the repository had several modules
 	}
+	if commit == lastIncompatible {
+		if err := os.WriteFile(filepath.Join(source, audit, "reader.go"), []byte(readerSource), 0o666); err != nil {
+			return "", err
+		}
+	}
 	return programs, runIn(source, "go", "build", "-buildvcs=false", "-o", programs,
 		"-ldflags=-X github.com/keelwright/keelwright/internal/buildinfo.version=earlier", "./cmd/keelwright", audit)
 }
+
+// readerSource gives an earlier audit one more role, which is to read the stores that this build refuses.
+const (
+	reader       = "reader"
+	readerSource = `package main
+
+import "os"
+
+func init() {
+	if os.Getenv(roleVariable) == "` + reader + `" {
+		s, err := readSettings(".")
+		must(err)
+		(&rig{settings: s, dir: ".", record: newRecorder(".", "rig")}).readStores()
+		os.Exit(0)
+	}
+}`
+)
 
 func runIn(dir, program string, args ...string) error {
 	cmd := exec.Command(program, args...)

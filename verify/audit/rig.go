@@ -46,6 +46,7 @@ type settings struct {
 
 	StartsEarlier bool   // every process begins on an earlier build
 	Earlier       string // the folder of that build's programs
+	StaysEarlier  bool   // that build has other formats, so only it can read the stores
 }
 
 func (s settings) services() []string { return slices.Sorted(maps.Keys(s.Stores)) }

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"errors"
+	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -55,6 +56,13 @@ func (s embeddedStore) entries(each func(keelwright.ID, string)) error {
 
 // readStores adds to the record what the services' own data says, once they have stopped.
 func (r *rig) readStores() {
+	if r.StaysEarlier {
+		r.attempt(func() {
+			r.spawn(reader, true, exec.Command(filepath.Join(r.Earlier, "audit")), roleVariable+"="+reader)
+			r.reap(reader, patience)
+		})
+		return
+	}
 	for _, service := range r.services() {
 		if err := r.readStore(service); err != nil {
 			r.record.add(event{Kind: broke, Node: service, Text: err.Error()})

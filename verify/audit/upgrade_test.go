@@ -23,11 +23,11 @@ func TestUpgrade(t *testing.T) {
 	playFrom(t, earlier, binary, sc)
 }
 
-// TestAnIncompatibleBuildIsRefused tries this build on a loaded cluster whose formats it does not read. Its acceptor must
-// leave that cluster's data as it is, the two builds must say why they do not talk, and every promise must hold.
+// TestAnIncompatibleBuildIsRefused tries this build on a loaded cluster whose formats it does not read. Its acceptor and its
+// embedded store must leave that cluster's data as it is, the two builds must say why they do not talk, and every promise must hold.
 func TestAnIncompatibleBuildIsRefused(t *testing.T) {
 	earlier, binary := buildBoth(t, lastIncompatible)
-	playFrom(t, earlier, filepath.Join(earlier, "keelwright"), scenario{"refused-upgrade", upgraded(settings{Rate: 200}), func(r *rig) {
+	playFrom(t, earlier, filepath.Join(earlier, "keelwright"), scenario{"refused-upgrade", upgraded(settings{Rate: 200, StaysEarlier: true}), func(r *rig) {
 		r.current[inspector] = false
 		name := r.anyOf(r.acceptors)
 		r.kill(name)
@@ -62,6 +62,25 @@ func TestAnIncompatibleBuildIsRefused(t *testing.T) {
 		must(os.Rename(r.disk(name)+".kept", r.disk(name)))
 		r.start(name)
 		r.awaitSlack()
+
+		// One store has crashed, and the other has been closed.
+		r.kill("customs")
+		r.stop("yard")
+		for _, service := range []string{"customs", "yard"} {
+			dir := filepath.Join(r.dir, service)
+			before := readTree(t, dir)
+			st, err := openEmbedded(r.dir, service)
+			if err == nil {
+				st.Close()
+			}
+			if err == nil || !strings.Contains(err.Error(), "run the release that wrote it") {
+				t.Errorf("opening the earlier build's %s: %v", service, err)
+			}
+			if len(before) == 0 || !maps.Equal(before, readTree(t, dir)) {
+				t.Errorf("the store of %s was refused, and has changed", service)
+			}
+		}
+		r.start("customs", "yard")
 	}})
 }
 
