@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -25,11 +28,7 @@ func TestAnUnknownFormatStopsTheServer(t *testing.T) {
 		write func(dir string) error
 		want  string
 	}{
-		"label": {func(dir string) error {
-			line, _, _ := strings.Cut(string(must(os.ReadFile(filepath.Join(dir, "label")))), "\n")
-			line = strings.Replace(line, "format 2", "format 3", 1)
-			return os.WriteFile(filepath.Join(dir, "label"), fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE([]byte(line))), 0o600)
-		}, "format 3"},
+		"label": {func(dir string) error { return relabel(dir, 99) }, "format 99"},
 		"log record": {func(dir string) error {
 			log := must(wal.Open(vfs.Default, filepath.Join(dir, "log"), wal.Options{}, func(uint64, []byte) error { return nil }))
 			log.Append([]byte{wire.Version + 1})
@@ -48,5 +47,35 @@ func TestAnUnknownFormatStopsTheServer(t *testing.T) {
 		p := g.members[0].profile
 		check(c.write(p.Server.Dir))
 		wantError(t, name, server.Run(g.within(patience), p, server.Options{}), c.want)
+	}
+}
+
+func relabel(dir string, format int) error {
+	line, _, _ := strings.Cut(string(must(os.ReadFile(filepath.Join(dir, "label")))), "\n")
+	line = regexp.MustCompile(`format \d+`).ReplaceAllString(line, fmt.Sprint("format ", format))
+	return os.WriteFile(filepath.Join(dir, "label"), fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE([]byte(line))), 0o600)
+}
+
+// To open the archive or the log is to write to it, so only the label can keep an earlier build's data as it is.
+func TestADirectoryWithShorterIDsIsRefusedAndLeftAsItIs(t *testing.T) {
+	t.Parallel()
+	g := found(t)
+	p := g.members[0].profile
+	lists := must(archive.Open(vfs.Default, filepath.Join(p.Server.Dir, "archive")))
+	check(errors.Join(lists.Put(0, 0, []byte{4}), lists.Flush(), lists.Close(), relabel(p.Server.Dir, 2)))
+	read := func() map[string]string {
+		files := map[string]string{}
+		check(filepath.WalkDir(p.Server.Dir, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				files[path] = string(must(os.ReadFile(path)))
+			}
+			return err
+		}))
+		return files
+	}
+	before := read()
+	wantError(t, "serving", server.Run(g.within(patience), p, server.Options{}), "run the release that wrote it")
+	if !maps.Equal(before, read()) {
+		t.Error("the data that was refused has changed")
 	}
 }
