@@ -7,7 +7,7 @@
 **Cause.** Each credential's share of an epoch was bounded, but not the sum. No epoch closes while an acceptor is away, and the transport panicked on a message that was too long.
 
 **Fix.** In three layers.
-- A coordinator adds nothing to an epoch of 114,688 ids, keeps the last quarter for credentials that have added little, and closes a full epoch as soon as it can.
+- A coordinator adds nothing to an epoch of 107,520 ids, keeps the last quarter for credentials that have added little, and closes a full epoch as soon as it can.
 - An acceptor ignores any request that would take an epoch past `paxos.MaxWeight`. That is needed because a member that has been away has a small epoch of its own, and would fill the others' a second time.
 - The transport logs a message that is too long, and drops it.
 

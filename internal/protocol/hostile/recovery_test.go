@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/paxos"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -545,4 +547,30 @@ func TestAFullEpochKeepsNoHonestLockWaiting(t *testing.T) {
 			t.Error("a service has no outcome after five seconds with a majority")
 		}
 	})
+}
+
+// A promise that is too long would never arrive, and a record that is too long would stop its acceptor.
+func TestTheLargestEpochFitsInAMessageAndInARecord(t *testing.T) {
+	t.Parallel()
+	in := paxos.NewInstances(nil)
+	record := protocol.EpochRecord{Accepted: protocol.Ballot{Round: 1, Owner: 1}}
+	for i := range pki.MaxServices {
+		record.Services = append(record.Services, fmt.Sprintf("%064d", i))
+	}
+	record.List.Services = record.Services
+	highest := protocol.Ballot{Round: math.MaxUint32, Owner: 1}
+	roster := slices.Repeat([]uint32{pki.MaxServices - 1}, 16) // the most that adds no weight
+	for i := range paxos.MaxWeight {
+		digest := protocol.Digest{byte(i >> 16), byte(i >> 8), byte(i)}
+		record.List.Committed = append(record.List.Committed, digest)
+		record.Transactions = append(record.Transactions, protocol.TransactionRecord{Digest: digest, Roster: roster,
+			Contest: &protocol.Contest{Promised: highest, Accepted: &protocol.Proposal{Ballot: highest, Votes: protocol.Votes{Aborted: math.MaxUint64}}}})
+	}
+	in.Restore(record)
+	if size := len(encode(in.Close1b(record.Epoch))); size > transport.MaxMessage {
+		t.Errorf("its promise has %d bytes, and a message at most %d", size, transport.MaxMessage)
+	}
+	if size := len(encode(in.Record(record.Epoch))); size > wal.MaxRecordBytes {
+		t.Errorf("its record has %d bytes, and the log takes %d", size, wal.MaxRecordBytes)
+	}
 }
