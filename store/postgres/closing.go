@@ -23,13 +23,18 @@ const (
 
 	// This is readFloor, but it divides by zero if the part is below the floor.
 	requireFloor = `SELECT 1 / (NOT ` + isBelowFloor + `)::int, set_config('lock_timeout', $3, true)`
+
+	// Queued statements can together take any time, so the floor is read again after slow ones; see [keelwright.Store.Prepare].
+	// They may have hidden its table.
+	resetPath         = `SET LOCAL search_path TO DEFAULT`
+	requireFloorAgain = `SELECT 1 / (NOT (clock_timestamp() > now() + $3::text::int * interval '1 ms' AND ` + isBelowFloor + `))::int`
 )
 
 // holdQueued runs a handler's last statements and prepares its transaction, in one round trip.
 func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, name string) error {
 	var statements []*pgx.QueuedQuery
+	series, epoch := sqlstore.Range(o.req.Tx.Epoch())
 	if !o.sent && !o.longRoster {
-		series, epoch := sqlstore.Range(o.req.Tx.Epoch())
 		statements = []*pgx.QueuedQuery{
 			{SQL: beginPart},
 			{SQL: takeFenceUnguarded, Arguments: []any{sqlstore.Key(o.req.Part)}},
@@ -43,6 +48,8 @@ func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, nam
 	for _, sql := range beforePrepare {
 		statements = append(statements, &pgx.QueuedQuery{SQL: sql})
 	}
+	statements = append(statements, &pgx.QueuedQuery{SQL: resetPath},
+		&pgx.QueuedQuery{SQL: requireFloorAgain, Arguments: []any{series, epoch, milliseconds(sqlstore.IdleLimit)}})
 
 	batch, err := encode(ctx, o.conn, statements)
 	if err != nil {
@@ -54,7 +61,8 @@ func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, nam
 	}
 	results, err := successes(o.conn.PgConn().ExecBatch(ctx, batch))
 	switch state, succeeded := sqlState(err), len(results); {
-	case succeeded < firstQueued && slices.Contains([]string{uniqueViolation, lockNotAvailable, divisionByZero}, state):
+	case succeeded < firstQueued && slices.Contains([]string{uniqueViolation, lockNotAvailable, divisionByZero}, state),
+		succeeded == len(statements)-1 && state == divisionByZero:
 		return sqlstore.ErrInspect
 	case state == "" || isConflict(err) || succeeded >= firstQueued+len(queued):
 	case declineViolation(err) != err:

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
 	"github.com/keelwright/keelwright/store/storetest"
@@ -169,4 +171,31 @@ func TestQueuedStatementsMayBeManyAndTheirTablesMayChange(t *testing.T) {
 		sqltest.Check(t, book(2))
 	}
 	db.WantTotal(2 * texts)
+}
+
+// Queued statements run after the handler has returned. The acceptors may forget the outcome of a part that the floor passes meanwhile.
+func TestSlowQueuedStatementsHoldNothingThatTheFloorHasPassed(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	store := open(t, db.DSN, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+		return errors.Join(queueCount(ctx, tx, req),
+			postgres.Queue(ctx, tx, `SELECT set_config('search_path', $1, true), set_config('lock_timeout', '0', true)`, "elsewhere"),
+			postgres.Queue(ctx, tx, `SELECT pg_advisory_xact_lock_shared($1::int8)`, 1))
+	})
+	gate, err := db.BeginTx(ctx, nil)
+	sqltest.Check(t, err)
+	_, err = gate.Exec(`SET LOCAL idle_in_transaction_session_timeout = 0; SELECT pg_advisory_xact_lock(1)`)
+	sqltest.Check(t, err)
+	passed, control := sqltest.Request(1, "a"), sqltest.Request(2, "b")
+	control.Tx[7]++ // another series
+	passedVote := sqltest.Go(func() error { return store.Prepare(ctx, passed) })
+	controlVote := sqltest.Go(func() error { return store.Prepare(ctx, control) })
+	awaitWaiters(t, db, 2)
+	sqltest.Check(t, store.Forget(ctx, sqltest.Above))
+	time.Sleep(sqlstore.IdleLimit)
+	sqltest.Check(t, gate.Rollback())
+	if err := <-passedVote; !errors.Is(err, keelwright.ErrForgotten) {
+		t.Errorf("below the floor, Prepare = %v", err)
+	}
+	sqltest.Check(t, errors.Join(<-controlVote, store.Commit(ctx, control.Part), store.Abort(ctx, passed.Part)))
+	db.WantTotal(1)
 }
