@@ -52,7 +52,7 @@ func TestRandomSchedules(t *testing.T) {
 		t.Run(string(harm), func(t *testing.T) {
 			t.Parallel()
 			if harm == manyOldDisks {
-				knownbug.Fails(t, "core-8") // about one seed in twenty
+				knownbug.MayFail(t, "core-8") // about one seed in fifty
 			}
 			var next, failed atomic.Uint64
 			var wg sync.WaitGroup
