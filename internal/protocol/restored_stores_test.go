@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
 // Every acceptor has the commit on a whole disk, and nobody lies. Only vessel's store has gone back in time,
@@ -241,6 +242,23 @@ func TestARestoredStoreDoesNotDiscardThePartOfAnotherCredential(t *testing.T) {
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
 	})
+}
+
+func TestAPartThatWaitsForAnOperatorCountsAsStuck(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.restoreAfterTheRetention()
+	r.up("vessel")
+	vessel := r.process("vessel")
+	machine := vessel.machine.(*participant.Participant)
+	machine.OnInDoubt = func(protocol.Part) {}
+	if r.run(5 * time.Second); machine.Stuck() != 1 {
+		t.Errorf("%d parts are stuck, want 1", machine.Stuck())
+	}
+	vessel.store.memory.held = nil // as a replica would, once it is forced
+	if r.run(time.Second); machine.Stuck() != 0 {
+		t.Errorf("%d parts are stuck, and none is held", machine.Stuck())
+	}
 }
 
 // The acceptors refuse a service for which they keep too many lists, and an operator may take days to come.
