@@ -95,7 +95,8 @@ func (bd *binder) learnMarks(news []protocol.StoreMark) (changed, moved []protoc
 		if found && m == old || bd.revoked(n.Key) {
 			continue
 		}
-		if m.Count != old.Count || m.State != old.State {
+		// A verdict stays under its judge's key, although the writer goes on to raise the count.
+		if m.State != old.State || m.Count != old.Count && (m.State == protocol.Asking || m.State == protocol.Serving) {
 			m.Key = n.Key
 		}
 		board := slices.DeleteFunc(bd.boards[m.Service], func(x protocol.StoreMark) bool { return x.Writer == m.Writer })
