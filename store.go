@@ -114,7 +114,9 @@ type Store interface {
 	//
 	// Recover may be called while a Prepare of the same part is running, even in the same process.
 	// It then either vetoes the part, so that the Prepare fails, or returns [ErrConflict] and is
-	// called again. It must not wait long for a Prepare, nor at all for a part's outcome.
+	// called again. It must not wait long for a Prepare, nor at all for a part's outcome. A Prepare
+	// that hangs must not keep the veto out, unless the store is an [Evictor]: while an acceptor is
+	// away, only a veto can release the other services' locks.
 	Recover(ctx context.Context, part Part, raise Register) (Record, error)
 
 	// Held lists the parts that are prepared, by any replica, and neither committed nor aborted.

@@ -11,7 +11,7 @@ type Incarnation uint64
 
 // A Ballot numbers one attempt to choose. The zero value is ballot 0, which carries the
 // participants' final votes and needs no phase 1. Every other ballot belongs to one incarnation of one
-// acceptor, so not even a lost disk can make its owner propose two values in it.
+// acceptor. Its round says what it may propose; see package paxos.
 type Ballot struct {
 	Round uint32
 	Owner Incarnation

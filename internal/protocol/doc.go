@@ -68,7 +68,7 @@
 //	successor     the group that answers for one that has retired
 //	turn          one batch of a machine's messages and timers, after which it sends what it has to say
 //
-// Package quorum defines the three kinds of quorum: wide, unrestarted and bare.
+// Package quorum defines the two kinds of quorum: wide and bare.
 //
 // Safety needs nothing of time, and of the link only that it does not forge or duplicate a
 // message. The network may do both to packets, and package transport discards those. For speed the

@@ -57,17 +57,27 @@ func TestAServiceThatInventsABallotCannotChangeAToldOutcome(t *testing.T) {
 	})
 }
 
-// abortAfterAStrayCommit has C alone accept t1's commit. A then proposes an abort, with the help of B and port.
+// abortAfterAStrayCommit has A alone accept an abort of t1, and then C alone its commit, in a higher ballot. A then
+// proposes the abort again, with the help of B and the services. vessel is not told the outcome.
 func (r *rig) abortAfterAStrayCommit(meanwhile func()) {
 	r.process("B").backup = r.process("B").log.clone()
-	r.delay("A B", "Phase2a")
-	r.submit("C")
-	r.down("C", "vessel")
+	r.delay("A B C", "Vote Ask Phase2a")
+	r.process("A").acceptor().GiveUp(r.now, r.submit("A"))
+	r.run(0)
+	r.down("A", "client")
+	r.lose()
+	r.delay("B", "Ask Phase2a")
+	r.run(2 * time.Second)
+	if p := r.process("C").acceptor().Inspect(r.submits["t1"].ID).Accepted; p == nil || p.Votes.Outcome() != protocol.Committed {
+		r.t.Fatalf("the set-up led C to accept %v", p)
+	}
+	r.down("C")
 	r.lose()
 	r.delay("B", "Ask")
-	r.delay("port", "Decision")
+	r.delay("vessel", "Decision")
 	meanwhile()
-	r.run(3 * time.Second)
+	r.up("A", "client")
+	r.lookUp()
 	r.down("A", "B")
 	r.lose()
 }
@@ -75,10 +85,10 @@ func (r *rig) abortAfterAStrayCommit(meanwhile func()) {
 // port's register could be a lie, so it cannot overrule B and C. But here it is true, so they cannot overrule it either.
 func TestARegisterThatContradictsTheAcceptorsStopsTheBallot(t *testing.T) {
 	r := startRig(t, rigSetup{})
-	r.abortAfterAStrayCommit(func() {})
-	r.require("client is told t1 aborted (vessel unreachable)")
+	r.abortAfterAStrayCommit(func() { r.delay("port", "Decision") })
+	r.require("client is told t1 aborted (port timeout)")
 	r.process("B").log = r.process("B").backup
-	r.up("B", "C", "vessel")
+	r.up("B", "C")
 	r.run(5 * time.Second)
 	r.up("A")
 	r.run(5 * time.Second)
@@ -90,7 +100,7 @@ func TestARegisterThatContradictsTheAcceptorsStopsTheBallot(t *testing.T) {
 func TestARegisterTakesNoProposalThatAMajorityLacks(t *testing.T) {
 	r := startRig(t, rigSetup{})
 	r.abortAfterAStrayCommit(func() { r.delay("B", "Phase2a") })
-	r.up("B", "C", "vessel")
+	r.up("B", "C")
 	r.run(5 * time.Second)
 	r.require("port applies t1", "vessel applies t1")
 }

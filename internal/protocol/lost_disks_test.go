@@ -349,6 +349,26 @@ func TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement(t *testing.
 	})
 }
 
+// The old C alone had accepted t1's commit. It and the emptied A are a majority, but port knows better.
+func TestAReplacedMachineThatHasAStrayCommitCannotChooseIt(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true})
+	r.delay("A B", "Phase2a")
+	r.submit("C")
+	r.down("C", "vessel")
+	r.lose()
+	r.delay("port", "Floors")
+	r.up("C2")
+	r.run(10 * time.Second)
+	r.require("port discards t1")
+
+	r.down("A", "B", "C2")
+	r.wipe("A")
+	r.up("A", "C", "vessel")
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
+}
+
 // A group that has lost every disk looks like a new one from the Helm chart, and comes to trust its disks
 // as that does. It must not trust them about a transaction from before.
 func TestAGroupThatLostEveryDiskDoesNotGuessAboutItsEarlierLife(t *testing.T) {
@@ -393,33 +413,6 @@ func TestMembersAgreeOnTheirFoundingThoughOneRestartsDuringIt(t *testing.T) {
 	}
 }
 
-// "An acceptor can forget only by restarting" is not so of a virtual machine whose snapshot includes its memory. One
-// acceptor is put back by half a minute, and no other disk is bad. C has seen it get further.
-func TestOneAcceptorResumedFromASnapshotCannotChangeAnOutcome(t *testing.T) {
-	withControl(t, "the snapshot is of its disk alone", func(t *testing.T, isControl bool) {
-		r, same := startRig(t, rigSetup{}), startRig(t, rigSetup{})
-		r.run(30 * time.Second)
-		r.isolate("C")
-		same.isolate("C")
-		same.isolate("B")
-		snapshot := same.process("B")
-
-		r.delay("port vessel", "Decision")
-		r.submit("A")
-		r.require("client is told t1 committed")
-		r.down("A", "B")
-		r.lose()
-		snapshot.world, r.processes[1], r.layouts[snapshot] = r.world, snapshot, same.layouts[snapshot]
-		if isControl {
-			r.down("B")
-			r.up("B")
-		}
-		r.heal()
-		r.run(5 * time.Second)
-		r.requireOneOutcome()
-	})
-}
-
 // "Locks are released even if the majority does include up to F bad disks." This is testdata/series_nobody_knows.txt,
 // in a group that began on empty volumes, as every group that the Helm chart makes does.
 func TestAGroupThatBeganOnEmptyVolumesSurvivesOneLostDisk(t *testing.T) {
@@ -447,31 +440,5 @@ func TestAGroupThatBeganOnEmptyVolumesSurvivesOneLostDisk(t *testing.T) {
 		if !r.saw("port applies t1") || !r.saw("vessel applies t1") {
 			t.Error("a majority with one bad disk and both services have talked for a minute, and the locks are still held")
 		}
-	})
-}
-
-// B is resumed from a snapshot of its memory. C was cut off before the snapshot, so nobody in reach has seen B get further. To B and C this is
-// exactly a pause of B.
-func TestASnapshotThatNoPeerCanNoticeDoesNotChangeAnOutcome(t *testing.T) {
-	withOpenBug(t, "core-5", "the snapshot is of its disk alone", func(t *testing.T, isControl bool) {
-		r, same := startRig(t, rigSetup{}), startRig(t, rigSetup{})
-		r.isolate("C")
-		same.isolate("C")
-		same.isolate("B")
-		snapshot := same.process("B")
-
-		r.delay("port vessel", "Decision")
-		r.submit("A")
-		r.require("client is told t1 committed")
-		r.down("A", "B")
-		r.lose()
-		snapshot.world, r.processes[1], r.layouts[snapshot] = r.world, snapshot, same.layouts[snapshot]
-		if isControl {
-			r.down("B")
-			r.up("B")
-		}
-		r.heal()
-		r.run(5 * time.Second)
-		r.requireOneOutcome()
 	})
 }

@@ -280,10 +280,10 @@ func TestAPartThatWaitsForAnOperatorKeepsNoLaterLists(t *testing.T) {
 	}
 }
 
-// vessel was restored to before it prepared, so it vetoes a commit that B and C both have. B has restarted, and
-// its disk could be an old one that has forgotten an abort. So port waits for A, although P4 says that it need not.
+// vessel was restored to before it prepared, so it vetoes a commit that B and C both have. B has restarted, but
+// no old disk could hide an abort from a majority that has the commit in ballot 0.
 func TestABareMajorityDecidesThoughAServiceContradictsIt(t *testing.T) {
-	withOpenBug(t, "core-14", "A returns too", func(t *testing.T, isControl bool) {
+	withControl(t, "A returns too", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
 		vessel := r.process("vessel").store
 		before := vessel.disk.clone()
@@ -295,6 +295,34 @@ func TestABareMajorityDecidesThoughAServiceContradictsIt(t *testing.T) {
 		r.lose()
 		vessel.memory, vessel.disk = before.clone(), before
 		if r.up("B", "vessel"); isControl {
+			r.up("A")
+		}
+		if r.run(5 * time.Second); !r.saw("port applies t1") {
+			t.Error("a majority and both services have talked for five seconds, and port still holds its locks")
+		}
+	})
+}
+
+// The same, but C has missed the commit, and takes vessel's veto for an abort in ballot 0. Only A knows which of the two
+// has a majority, so port waits for it, although P4 says that it need not.
+func TestABareMajorityDecidesThoughARestoredStoreHasSplitBallot0(t *testing.T) {
+	withOpenBug(t, "core-14", "A returns too", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		vessel := r.process("vessel").store
+		before := vessel.disk.clone()
+		r.delay("port vessel", "Decision")
+		r.delay("C", "Phase2a")
+		id := r.submit("A")
+		r.require("client is told t1 committed")
+
+		r.down("A", "B", "vessel")
+		r.lose()
+		vessel.memory, vessel.disk = before.clone(), before
+		r.up("B", "vessel")
+		veto := protocol.Proposal{Votes: protocol.Votes{Services: r.services, Aborted: 2}} // as vessel's direct vote would make C accept
+		b := r.process("B")
+		b.Send(b.links[slices.IndexFunc(b.links, func(l *link) bool { return l.other(b).name == "C" })].peer, protocol.Phase2a{ID: id, Proposal: veto})
+		if isControl {
 			r.up("A")
 		}
 		if r.run(5 * time.Second); !r.saw("port applies t1") {

@@ -10,14 +10,10 @@ func TestRetiringAGroupThatLostTwoDisksDoesNotChangeAnOutcome(t *testing.T) {
 	withControl(t, "the group is not retired", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{groups: 2})
 		r.run(30 * time.Second) // the series has some lists to hand over
-		r.delay("A B", "Phase2a")
-		r.submit("C") // only C accepts the commit
-		r.down("C", "vessel")
-		r.lose()
-		r.run(2 * time.Second)
-		r.require("client is told t1 aborted (vessel unreachable)", "port discards t1")
+		r.abortAfterAStrayCommit(func() {})
+		r.require("client is told t1 aborted (port timeout)", "port discards t1")
 
-		r.down("A", "B")
+		r.down("vessel")
 		r.wipe("A", "B")
 		r.up("A", "B", "C")
 		r.run(30 * time.Second)

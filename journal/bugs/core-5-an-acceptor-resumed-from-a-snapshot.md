@@ -1,24 +1,24 @@
-# core-5. One acceptor resumed from a snapshot of its memory changes an outcome
-
-**Partly open.**
+# core-5. One acceptor resumed from a snapshot of its memory changed an outcome
 
 **How it showed.** One holder of a commit was put back half a minute, memory and all, and the other was down. Both services discarded their parts.
 
-**Cause.** An unrestarted quorum relies on a process forgetting nothing unless it restarts.
+**Cause.** A majority that had not restarted needed only one participant, since a process was taken to forget nothing. But if no peer in reach has heard from it
+since the snapshot, a resumed process is exactly like one that was paused.
 
-**Fix.** An acceptor that a peer has seen get further, in this very incarnation, hears nothing more and restarts (`Acceptor.Rewound`). That costs nothing.
+**Fix.** That kind of quorum is gone. A higher ballot needs all the acceptors, or a majority and all the participants. Ballot 0 then needs only a majority of disks that seem whole, restarted or not,
+since no abort of held parts can begin without every acceptor's promise. A resumed acceptor is one more old disk. It still restarts if a peer notices, so that the group catches up.
 
-**Tests.** `TestOneAcceptorResumedFromASnapshotCannotChangeAnOutcome` (`internal/protocol`) passes. `TestASnapshotThatNoPeerCanNoticeDoesNotChangeAnOutcome` is expected to fail.
+A resumed *leader* can also end one phase 1 twice, with different answers. So a ballot is now either for one value, or *open*, and then only all the acceptors
+can choose (`paxos/reuse.go`). An acceptance says which value or list it is of.
 
-**What is left.** If no peer in reach heard from it after the snapshot, every process in reach is exactly as after a pause. The same holds once its log has grown past what the peer saw. So no check can notice it, and only a rule that distrusts every running process is safe.
+While an acceptor is away, a transaction with a hung handler is aborted by that service's veto. The contract of a store now demands one, and the conformance suite checks it.
 
-**It can be closed, and P4 still holds.** Only the higher ballots need give up the unrestarted quorum: `InHigherBallot` becomes `a.Wide() || a.bare()`. Ballot 0 keeps it, since its commit is on record in every part. So a healthy commit and the direct path cost no more, even while an acceptor is away. With that one line:
+**Tests.** `snapshots_test.go` (`internal/protocol`), `reuse_test.go` (`paxos`), the *resumed* disks of the model, and eight planted bugs.
 
-- the marked test passes, and so do 400 seeds of the simulator;
-- the model is safe and live with F resumed acceptors, for three with up to two ballots and for five with one (`TestAResumedAcceptorIsHarmlessIfOnlyBallot0TrustsTheUnrestarted`). With today's rule it is not.
+**Cost.** While an acceptor is away, a transaction whose service goes down before its vote has come keeps its other locks until either is back. P4 allows that, and it cannot be avoided:
+those in reach hold the same whether a commit was told or the service vetoed (`TestAnUnrestartedMajorityMustWaitForEveryParticipantToo`).
+A phase can wait for the slowest acceptor, so on slow disks the vote deadline comes sooner: from a lag of 250 ms, where it was 375 ms.
+After a blackout on disks with syncs of 200 ms, the slowest of 40 runs held a lock for 4.9 s, against 4.1 s. `Phase2b` grew by one byte and `Close2b` by eight.
 
-**What that would cost.** While an acceptor is away, a transaction whose service is down or stuck could not be aborted, and its other services would keep their locks until either is back. P4 allows that for a service that is down, and it happens today after a restart. It cannot be avoided while a commit is told once F+1 acceptors have it: the resumed acceptor, its peer and the other services look the same whether that commit was told or the missing service never voted.
-
-**Why it is not in yet.** A right answer comes first, so it should be. Nine transcripts and the set-ups of two tests rely on such an abort, and the planted bugs and mutations of the unrestarted quorum must be gone through. The simulator cannot resume an acceptor. Two things need a look first: a hung handler that cannot be evicted would hold up the other services while an acceptor is away, and a resumed coordinator can use a ballot twice, which the model does not cover.
-
-**Rejected.** To drop the unrestarted quorum from ballot 0 as well costs each commit a higher ballot and 100 ms while an acceptor is away. A new incarnation for each broken session leaves a snapshot that is resumed before any session breaks.
+**What failed.** Giving every ballot one value. The leader must then guess before phase 1, and on slow disks its wrong guesses held locks for up to 7.6 s.
+A random number in each ballot does not help, since the snapshot may be taken after it was drawn.

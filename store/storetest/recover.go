@@ -200,6 +200,7 @@ var recoverCases = []testCase{
 		t.wantHeld()
 	}},
 	{"a veto during a prepare stops it", func(t *trial) { vetoDuringPrepare(t, t) }},
+	{"a prepare that hangs cannot keep out a veto", vetoHungPrepare},
 	{"a prepare and a veto that race agree on the winner", func(t *trial) { raceVeto(t, t) }},
 	{"recovery that races with a commit never vetoes", func(t *trial) { raceCommit(t, t) }},
 	{"registers that are raised at once keep the highest", func(t *trial) { raceRegister(t, t) }},
@@ -323,6 +324,33 @@ func raceCommit(a, b *trial) {
 		a.must(errors.Join(commitErr, recoverErr))
 		a.wantStateOrForgotten(p, keelwright.PartCommitted)
 		a.wantCount("yard", "k", int64(round+1))
+	}
+}
+
+// vetoHungPrepare does as a participant does with a handler that ignores its context. While an acceptor is away,
+// only the veto can release the other services' locks.
+func vetoHungPrepare(t *trial) {
+	entered, leave, prepared := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	hang := func() error { close(entered); <-leave; return nil }
+	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), verdictKey{}, hang))
+	go func() { prepared <- t.store.Prepare(ctx, request(first, "k")) }()
+	<-entered
+	cancel()
+	defer func() {
+		if close(leave); <-prepared == nil {
+			t.Errorf("the Prepare succeeded after its veto")
+		}
+	}()
+	evictor, mayEvict := t.store.(keelwright.Evictor)
+	for giveUp := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		mayEvict = mayEvict && !evictor.Evict(first)
+		got, err := t.store.Recover(t.Context(), first, none)
+		if err == nil && got.State == keelwright.PartVetoed {
+			return
+		}
+		if !errors.Is(err, keelwright.ErrConflict) || time.Now().After(giveUp) {
+			t.Fatalf("Recover beside a Prepare that hangs = %+v, %v; it must veto the part, at once or after Evict", got, err)
+		}
 	}
 }
 

@@ -57,7 +57,7 @@ func (m Model) lose(s *state, i int, next boot) {
 		return
 	}
 	for p := commitIn0; p <= m.lastSlot(); p++ {
-		if t := m.tally(s, p); t.Unrestarted+t.Restarted+t.Lost > 0 {
+		if t := m.tally(s, p); t.Intact+t.Lost > 0 {
 			a.record(p, barred)
 		}
 	}

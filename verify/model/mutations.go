@@ -15,9 +15,8 @@ const (
 	TrustInPhase1
 	TrustInPhase2
 	UnrestartedAlone
-	UnrestartedAloneAndNoStandIn
+	TrustUnrestarted
 	OneStandsIn
-	StandInForBallot0
 	EvidenceAlone
 	CountEveryBadDisk
 	BareCountsEveryBadDisk
@@ -29,7 +28,6 @@ const (
 	CloseWithoutBadDisk
 	NoStandIn
 	BadDiskNeverCounts
-	UnrestartedOnlyInBallot0 // this one is safe; see resumed_test.go
 
 	// Clients and participants that count for themselves.
 	RestartedTellsLearners

@@ -9,6 +9,7 @@ import "github.com/keelwright/keelwright/internal/protocol/quorum"
 type tally struct {
 	quorum.Answers
 	phase2, ballot0 bool
+	unrestarted     int // of the intact; only the mutations care
 	held            int // participants that answered, and hold their parts
 }
 
@@ -17,11 +18,11 @@ func (m Model) tally(s *state, p slot) tally {
 	for i := range m.Acceptors {
 		switch s.acceptors[i].answers[p] {
 		case unrestarted:
-			t.Unrestarted++
+			t.Intact, t.unrestarted = t.Intact+1, t.unrestarted+1
 		case countedTwice:
-			t.Unrestarted, t.Restarted = t.Unrestarted+1, t.Restarted+1
+			t.Intact += 2
 		case restarted:
-			t.Restarted++
+			t.Intact++
 		case knownBad:
 			t.Lost++
 		}
@@ -37,14 +38,14 @@ func (m Model) tally(s *state, p slot) tally {
 	}
 	switch m.Mutation {
 	case QuorumOfF:
-		t.Unrestarted += min(t.Unrestarted, 1)
+		t.Intact += min(t.Intact, 1)
 	case CountEveryBadDisk:
-		t.Restarted, t.Lost = t.Restarted+t.Lost, 0
+		t.Intact, t.Lost = t.Intact+t.Lost, 0
 	case OneBadDiskCounts:
 		t.Lost = min(t.Lost, 1)
 	case WideLacksOne:
-		if t.Unrestarted+t.Restarted+t.Lost == m.Acceptors-1 {
-			t.Restarted++
+		if t.Intact+t.Lost == m.Acceptors-1 {
+			t.Intact++
 		}
 	case BadDiskNeverCounts:
 		t.Lost = 0
@@ -57,12 +58,12 @@ func (m Model) tally(s *state, p slot) tally {
 func (m Model) learns(s *state, p slot) bool {
 	heard := quorum.Answers{Size: m.Acceptors}
 	for _, a := range s.acceptors[:m.Acceptors] {
-		if worth := a.answers[p]; worth == unrestarted || worth == restarted && m.Mutation == RestartedTellsLearners {
-			heard.Unrestarted++
+		if worth := a.answers[p]; worth == unrestarted || worth >= knownBad && m.Mutation == RestartedTellsLearners {
+			heard.Intact++
 		}
 	}
 	if m.Mutation == LearnerBelievesOne {
-		return heard.Unrestarted > 0
+		return heard.Intact > 0
 	}
 	return heard.InBallotZero()
 }
@@ -73,9 +74,9 @@ func (m Model) closes(t tally) bool {
 		t.Lost = 0
 	}
 	if m.Mutation == ListBeforeQuorum && t.phase2 {
-		return t.Unrestarted > 0
+		return t.unrestarted > 0
 	}
-	return t.Wide() || m.Mutation == CloseWithUnrestarted && t.Unrestarted >= m.majority()
+	return t.Wide() || m.Mutation == CloseWithUnrestarted && t.unrestarted >= m.majority()
 }
 
 // isQuorum is the rule for both phases of a transaction's own ballots. Conclusive evidence speaks for
@@ -88,23 +89,19 @@ func (m Model) isQuorum(t tally, conclusive bool) bool {
 		if t.phase2 == (m.Mutation == TrustInPhase2) {
 			return t.Majority()
 		}
+	case TrustUnrestarted:
+		if t.unrestarted >= m.majority() && t.Participants == quorum.Some {
+			return true
+		}
 	case UnrestartedAlone:
-		t.Participants = max(t.Participants, quorum.Some)
-	case UnrestartedAloneAndNoStandIn:
-		t.Participants = quorum.Some
+		if t.unrestarted >= m.majority() {
+			return true
+		}
 	case NoStandIn:
 		t.Participants = min(t.Participants, quorum.Some)
 	case OneStandsIn:
 		if t.Participants == quorum.Some {
 			t.Participants = quorum.All
-		}
-	case StandInForBallot0:
-		if t.ballot0 {
-			t.Participants = quorum.All
-		}
-	case UnrestartedOnlyInBallot0:
-		if !t.ballot0 {
-			t.Unrestarted, t.Restarted = 0, t.Restarted+t.Unrestarted
 		}
 	case EvidenceAlone:
 		if conclusive {
@@ -112,7 +109,7 @@ func (m Model) isQuorum(t tally, conclusive bool) bool {
 		}
 	case BareCountsEveryBadDisk:
 		if !t.Wide() {
-			t.UnknownSeries, t.Restarted, t.Lost = true, t.Restarted+t.Lost, 0
+			t.UnknownSeries, t.Intact, t.Lost = true, t.Intact+t.Lost, 0
 		}
 	}
 	if conclusive {

@@ -71,54 +71,45 @@ func TestABareRestartedMajorityCannotAnswerALookupThatReachesNoParticipant(t *te
 	forEachSize(t, func(t *testing.T, m Model) { wantAllThreeHistories(t, m, 0) })
 }
 
-// An unrestarted majority that has no record could safely answer a lookup with "aborted", and ask no
-// participant. But one of its disks might then go back in time, and leave a state that the guarantee
-// P4 requires to be decided.
+// With one acceptor resumed from a snapshot, a majority that has never restarted knows no more than one that has.
+func TestAnUnrestartedMajorityMustWaitForEveryParticipantToo(t *testing.T) {
+	forEachSize(t, func(t *testing.T, m Model) {
+		m.Disks = Resumed
+		wantAllThreeHistories(t, m, participants-1)
+	})
+}
+
+// A majority that has no record could answer a lookup with "aborted", and ask no participant. But one of its disks might
+// then go back in time, and leave every part held, which the guarantee P4 requires to be decided.
 func TestAnsweringALookupWithAnUnrestartedMajorityWouldCostP4(t *testing.T) {
 	forEachSize(t, func(t *testing.T, m Model) {
 		if r := m.history(aborted, participants); r.Violation != "" {
 			t.Fatalf("under the real rules, parts that are all held must rule out an abort: %s", story(r))
 		}
-
-		m.Mutation = UnrestartedAloneAndNoStandIn
-		if r := m.search(m.violation); r.Violation != "" {
-			t.Fatalf("answering such lookups should be safe, if P4 is given up: %s", story(r))
-		}
-		if r := m.Explore(); r.Violation != frozen {
-			t.Fatalf("P4 should be lost: %s", story(r))
-		}
-		wantAllThreeHistories(t, m, participants)
-
 		m.Mutation = UnrestartedAlone
-		if r := m.Explore(); r.Violation != wouldDiffer {
-			t.Fatalf("keeping P4 as well should give two outcomes: %s", story(r))
-		}
+		wantAllThreeHistories(t, m, participants)
 	})
 }
 
-// A majority reports ballot 0's commit, one of them after a restart. One participant has vetoed, and the other holds
-// its part and knows nothing more. Either the first was restored, or a disk is old.
-func TestABareRestartedMajorityMustWaitIfAStoreContradictsIt(t *testing.T) {
+// A majority reports ballot 0's commit, one of them after a restart, and a participant has vetoed. Its store was
+// restored, since no bad disk could leave the same after an abort. So the commit stands, and need not wait.
+func TestAMajorityForTheCommitInBallot0OutweighsAVeto(t *testing.T) {
 	t.Parallel()
-	for told, m := range map[outcome]Model{
-		committed: {Acceptors: 3, Ballots: "T", Restores: true, Restarts: true},
-		aborted:   {Acceptors: 3, Ballots: "T", Disks: Old},
-	} {
+	for _, disks := range []Disks{Old, Resumed} {
+		m := Model{Acceptors: 3, Ballots: "T", Disks: disks, Restarts: true}
 		r := m.search(func(s *state) string {
-			reportsCommit := func(b boot) bool {
-				return slices.ContainsFunc(s.acceptors[:m.Acceptors], func(a acceptor) bool {
-					return a.boot == b && (a.isBad() || a.accepted == commitIn0 && a.promised == 0)
-				})
+			reports := 0
+			for _, a := range s.acceptors[:m.Acceptors] {
+				reports += int(bit(a.isBad() && s.allVoted() || a.accepted == commitIn0))
 			}
-			if s.told == told && reportsCommit(originalBoot) && (reportsCommit(restartedBoot) || reportsCommit(oldBoot)) && s.hasUnasked(vetoed) && s.hasUnasked(held) {
-				return told.String() + " was told"
+			if s.told == aborted && reports >= m.majority() {
+				return "aborted was told"
 			}
 			return ""
 		})
-		if r.Violation == "" {
-			t.Errorf("no history in which %v was told, in %d states", told, r.States)
+		if r.Violation != "" {
+			t.Error(story(r))
 		}
-		t.Log(story(r))
 	}
 }
 

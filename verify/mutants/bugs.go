@@ -28,7 +28,7 @@ var basicBugs = []bug{
 		{protocol, "dl.unsynced = append(dl.unsynced, pendingSync{index: dl.written, to: to, reply: m})", "dl.peers.send(to, m)"},
 	}},
 	{"quorum-of-f", "F acceptors make a quorum.", []edit{
-		{protocol, "a.Unrestarted > a.Size/2", "a.Unrestarted >= a.Size/2"},
+		{protocol, "a.Intact > a.Size/2", "a.Intact >= a.Size/2"},
 	}},
 	{"first-vote-commits", "One prepared vote is enough to commit.", []edit{
 		{protocol, "p.prepared == p.everyService()", "p.prepared != 0"},
@@ -180,6 +180,6 @@ var basicBugs = []bug{
 		{protocol, "vt.log.reply(from, answer)\n}", "vt.peers.send(from, answer)\n}"},
 	}},
 	{"trap7-unsynced-repeat", "A repeated Phase2a is answered before the first is on disk.", []edit{
-		{protocol, "fallthrough\n\tcase paxos.Repeat:\n\t\tvt.log.reply(", "vt.log.reply(from, protocol.Phase2b{ID: m.ID, Ballot: m.Ballot})\ncase paxos.Repeat:\nvt.peers.send("},
+		{protocol, "fallthrough\n\tcase paxos.Repeat:\n\t\tvt.log.reply(", "vt.log.reply(from, protocol.Phase2b{ID: m.ID, Ballot: m.Ballot, Aborted: m.Votes.Aborted != 0})\ncase paxos.Repeat:\nvt.peers.send("},
 	}},
 }

@@ -3,9 +3,6 @@ package main
 // recoveryBugs each break one of the rules by which a group outvotes a bad disk.
 var recoveryBugs = []bug{
 	// Quorums.
-	{"restarted-counts-as-seated", "A restarted acceptor counts as if it had been running all along.", []edit{
-		{protocol, "case s.Incarnations != nil && m.Incarnation == s.Incarnations[from]:", "case s.Incarnations != nil && m.Holds(s.Incarnations[from]):"},
-	}},
 	{"blank-acceptor-votes", "An acceptor that lost its disk counts like any other.", []edit{
 		{protocol, "case s.Incarnations != nil && m.Incarnation == s.Incarnations[from]:", "case s.Incarnations != nil && (m.Incarnation == s.Incarnations[from] || m.LostIn(s, from)):"},
 	}},
@@ -13,7 +10,7 @@ var recoveryBugs = []bug{
 		{protocol, "e != nil && ga.runningSince(e.series) &&", "e != nil &&"},
 	}},
 	{"learner-believes-one", "A client or a participant takes one acceptance for the outcome.", []edit{
-		{protocol, "Unrestarted: heard.Count()}", "Unrestarted: size}"},
+		{protocol, "Intact: heard.Count()}", "Intact: size}"},
 	}},
 	{"learners-told-before-sync", "An acceptor tells clients and participants of an acceptance that is not yet on disk.", []edit{
 		{protocol, "ga.log.onceSynced(func() { ga.report(g) })", "ga.report(g)"},
@@ -49,7 +46,7 @@ var recoveryBugs = []bug{
 		{protocol, "case co.repeatOrder(to, id), co.findings.disputed(id), !co.findings.caughtUp():", "case co.repeatOrder(to, id), !co.findings.caughtUp():"},
 	}},
 	{"saved-abort-is-presumed", "A list does not name the aborts that were saved, so a service can dispute them.", []edit{
-		{protocol, "} else if list.Doubtful && !value.Presumed {", "} else if false {"},
+		{protocol, "} else if list.Doubtful && !v.presumed {", "} else if false {"},
 	}},
 	{"told-abort-is-forgotten", "An acceptor does not save that it has told a presumed abort.", []edit{
 		{protocol, "db.findings.saveTold(id)", ""},
@@ -72,13 +69,37 @@ var recoveryBugs = []bug{
 	{"lost-disks-count-apart", "Two disks that are known to be lost count as two.", []edit{
 		{protocol, "min(a.Lost, a.Size/2)", "a.Lost"},
 	}},
+	{"lost-disk-counts-in-ballot-0", "A disk that is known to be lost helps to choose in ballot 0, with no participant.", []edit{
+		{protocol, "return a.Intact > a.Size/2 && !a.UnknownSeries", "return a.Majority() && !a.UnknownSeries"},
+	}},
 	{"lost-disk-never-counts", "A lost disk does not count even with every participant.", []edit{
-		{protocol, "return a.Majority() && a.Participants == All", "return a.Unrestarted+a.Restarted > a.Size/2 && a.Participants == All"},
+		{protocol, "return a.Majority() && a.Participants == All", "return a.Intact > a.Size/2 && a.Participants == All"},
 	}},
-	{"seated-without-participant", "F+1 running acceptors finish a higher ballot with no participant.", []edit{
-		{protocol, "a.unrestarted() && a.Participants >= Some", "a.unrestarted()"},
+	{"unrestarted-are-trusted", "F+1 acceptors that have never restarted make do with one participant.", []edit{
+		{protocol, "	Lost   int //", "Unrestarted int\nLost int //"},
+		{protocol, "Intact: counted.Count() - lost,", "Unrestarted: t.unrestarted.Count(), Intact: counted.Count() - lost,"},
+		{protocol, "return a.Wide() || a.bare() }", "return a.Wide() || a.bare() || a.Unrestarted > a.Size/2 && a.Participants >= Some }"},
 	}},
-	{"bare-with-one-participant", "A majority with a restarted member makes do with one participant.", []edit{
+	{"ballot-has-two-values", "A transaction's ballot may propose whatever its phase 1 finds.", []edit{
+		{protocol, "valueOf(p.proposal.Ballot) == value ||", "true ||"},
+	}},
+	{"participants-in-open-ballots", "The participants stand in for an acceptor in a ballot that may have two values.", []edit{
+		{protocol, "p.phase == Accepting && !IsOpen(p.proposal.Ballot) {", "p.phase == Accepting {"},
+		{protocol, "p.phase == Accepting && IsOpen(ballot) {", "false {"},
+	}},
+	{"any-value-is-counted", "A ballot counts the acceptance of its other value.", []edit{
+		{protocol, " || m.Aborted != (c.Proposal().Votes.Outcome() == protocol.Aborted)", ""},
+	}},
+	{"second-list-is-a-repeat", "An acceptor takes any list in a ballot for the one that it has.", []edit{
+		{protocol, "case !slices.Equal(list.Committed, in.list.Committed):", "case !slices.Equal(list.Committed, list.Committed):"},
+	}},
+	{"any-list-is-counted", "A closing counts the acceptance of another list in its ballot.", []edit{
+		{protocol, " && m.Fingerprint == paxos.Fingerprint(c.list)", ""},
+	}},
+	{"two-lists-are-merged", "Of two lists in one ballot, a closing keeps every commit.", []edit{
+		{protocol, "v.abortBy = haveLatest &^ v.commitBy", ""},
+	}},
+	{"bare-with-one-participant", "A majority makes do with one participant.", []edit{
 		{protocol, "a.Participants == All", "a.Participants >= Some"},
 	}},
 	{"participants-skip-phase-2", "Participants promise, and are then taken to have accepted.", []edit{
@@ -147,7 +168,7 @@ var recoveryBugs = []bug{
 		{protocol, "if c.Phase() == paxos.Accepting && !co.peers.isMajority(c.tally.Heard()) {", "if false {"},
 	}},
 	{"split-ballot-0-commits", "With both values in ballot 0, a bare majority takes the commit.", []edit{
-		{protocol, "case p.splitInZero():", "case false:"},
+		{protocol, "case p.split():", "case false:"},
 	}},
 	{"veto-counts-for-commit", "A veto counts as an answer whatever is proposed.", []edit{
 		{protocol, "return o == protocol.Aborted && e.vetoed\n", "return e.vetoed\n"},
@@ -214,7 +235,7 @@ var recoveryBugs = []bug{
 		{protocol, "return protocol.Higher(in.closingPromised, in.highest)", "return in.closingPromised"},
 	}},
 	{"list-hides-later-values", "An accepted list outranks a transaction's higher ballot.", []edit{
-		{protocol, "if protocol.Higher(latest, values[c.Digest].Ballot).Less(c.Ballot) {", "if latest.IsZero() && values[c.Digest].Ballot.Less(c.Ballot) {"},
+		{protocol, "if protocol.Higher(latest, v.ballot).Less(c.Ballot) {", "if latest.IsZero() && v.ballot.Less(c.Ballot) {"},
 	}},
 	{"list-not-reported", "Phase 1 of a transaction does not report an accepted list.", []edit{
 		{protocol, "if in.closingAccepted.IsZero() || p != nil && !p.Ballot.Less(in.closingAccepted) {", "if true {"},

@@ -91,7 +91,7 @@ func (cl *closer) underWay(name protocol.Epoch) *closing {
 func (cl *closer) onClose1b(from protocol.Member, m protocol.Close1b) {
 	switch c := cl.underWay(m.Epoch); {
 	case c == nil:
-	case c.ballot.Less(m.Promised):
+	case c.ballot.Less(m.Promised), c.phase == paxos.Accepting && m.Accepted == c.ballot && !slices.Equal(m.List.Committed, c.list.Committed):
 		cl.stats.ClosingsPreempted++
 		c.phase, c.highest = paxos.Yielding, m.Promised
 		cl.closings.Set(c, cl.now+cl.jitter(flow.MaxBackOff))
@@ -103,7 +103,7 @@ func (cl *closer) onClose1b(from protocol.Member, m protocol.Close1b) {
 }
 
 func (cl *closer) onClose2b(from protocol.Member, m protocol.Close2b) {
-	if c := cl.underWay(m.Epoch); c != nil && c.phase == paxos.Accepting && m.Ballot == c.ballot {
+	if c := cl.underWay(m.Epoch); c != nil && c.phase == paxos.Accepting && m.Ballot == c.ballot && m.Fingerprint == paxos.Fingerprint(c.list) {
 		cl.peers.count(&c.tally, c.epoch.series, from)
 		cl.advanceClosing(c)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
 )
 
 // twoLostDisks has both other members come back empty. It returns a transaction from before.
@@ -34,7 +35,7 @@ func TestNothingIsForcedThatALostDisksAnswerMayYetDecide(t *testing.T) {
 			b.closer.startClosing(b.ledger.epoch(id.Epoch))
 			b.run()
 			ballot := b.closer.underWay(id.Epoch).ballot
-			for _, answer := range []protocol.Message{protocol.Close1b{Epoch: id.Epoch, Promised: ballot}, protocol.Close2b{Epoch: id.Epoch, Ballot: ballot}} {
+			for _, answer := range []protocol.Message{protocol.Close1b{Epoch: id.Epoch, Promised: ballot}, protocol.Close2b{Epoch: id.Epoch, Ballot: ballot, Fingerprint: paxos.Fingerprint(b.ledger.epoch(id.Epoch).Close1b(id.Epoch).List)}} {
 				b.hear(1, 1, answer)
 				b.hear(1, 2, answer)
 			}
@@ -89,7 +90,7 @@ func TestAMemberCountsOnceAndAsWhatItWasWhenItAnswered(t *testing.T) {
 	b.peers.count(&answers, s, 1)
 	b.hear(1, 1, protocol.Hello{Version: 1, Incarnation: 11})
 	b.peers.count(&answers, s, 1)
-	if got := b.peers.answers(answers, s); got.Unrestarted != 1 || got.Restarted+got.Lost != 0 {
+	if got := b.peers.answers(answers, s); got.Intact != 1 || got.Lost != 0 {
 		t.Errorf("an unrestarted incarnation and the next one, on an empty disk, count as %+v", got)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
 )
 
 // othersEpoch returns an epoch of another member's series, which we know of.
@@ -40,6 +41,41 @@ func TestAnOutbidClosingLeavesTheTransactionTimeToFinish(t *testing.T) {
 	}
 	if !sendsWithin[protocol.Close1a](b, time.Second) {
 		t.Error("the closing did not go on")
+	}
+}
+
+// Before it was resumed from a snapshot, the closer had proposed another list in the same ballot.
+func TestAClosingCountsOnlyAcceptancesOfItsOwnList(t *testing.T) {
+	b := newBench()
+	e := b.othersEpoch()
+	b.closer.startClosing(b.ledger.openEpoch(e))
+	b.run()
+	c, other := b.closer.underWay(e), protocol.List{Committed: []protocol.Digest{{1}}}
+	for _, m := range []protocol.Message{protocol.Close1b{Epoch: e, Promised: c.ballot}, protocol.Close2b{Epoch: e, Ballot: c.ballot, Fingerprint: paxos.Fingerprint(other)}} {
+		b.hear(1, 1, m)
+		b.hear(1, 2, m)
+		b.run()
+	}
+	if b.stats.EpochsClosed > 0 {
+		t.Fatal("the epoch closed with a list that only the closer has")
+	}
+	if b.hear(1, 1, protocol.Close1b{Epoch: e, Promised: c.ballot, Accepted: c.ballot, List: other}); c.phase != paxos.Yielding {
+		t.Error("the closer keeps to a ballot that can never finish")
+	}
+}
+
+func TestABallotCountsOnlyAcceptancesOfItsOwnValue(t *testing.T) {
+	b := newBench()
+	id := protocol.ID{Epoch: b.othersEpoch()}
+	c, open := b.coordinator.newCoordination(b.ledger.openEpoch(id.Epoch), id), protocol.Ballot{Round: 1, Owner: 1}
+	b.coordinator.propose(c, protocol.Proposal{Ballot: open, Votes: protocol.Votes{Services: []string{"yard"}}})
+	b.run()
+	for _, aborted := range []bool{true, false} {
+		b.hear(1, 1, protocol.Phase2b{ID: id, Ballot: open, Aborted: aborted})
+		b.hear(1, 2, protocol.Phase2b{ID: id, Ballot: open, Aborted: aborted})
+		if committed := b.stats.Committed > 0; committed == aborted {
+			t.Errorf("the others have accepted the abort: %v, and it commits: %v", aborted, committed)
+		}
 	}
 }
 

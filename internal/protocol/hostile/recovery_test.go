@@ -138,7 +138,7 @@ func TestAClientsLookupsLeaveRoomForItsOwnTransactions(t *testing.T) {
 	for range 70_000 {
 		client.say(protocol.Ask{ID: g.invent(e)})
 	}
-	m := g.mint(e, nil, "yard")
+	m := g.mint(e, nil, "yard", "vessel") // the vessel is down, so the submission becomes a recovery
 	m.Again = true
 	client.say(m)
 	if g.run(time.Second); client.told[m.ID] != protocol.Aborted || len(client.told) > 1 {

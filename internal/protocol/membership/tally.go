@@ -56,10 +56,13 @@ func (t Tally) Uncounted(s *protocol.Series) protocol.Members {
 // Answers sorts the answers that count, in a group of the given size.
 func (t Tally) Answers(s *protocol.Series, size int) quorum.Answers {
 	counted := t.heard&^t.Uncounted(s) | t.unrestarted
-	unrestarted, lost := t.unrestarted.Count(), (t.lost & counted &^ t.unrestarted).Count()
+	lost := (t.lost & counted &^ t.unrestarted).Count()
 	protocol.Assert(counted>>size == 0, "only members of the group are counted")
-	return quorum.Answers{
-		Size: size, UnknownSeries: s.Incarnations == nil,
-		Unrestarted: unrestarted, Restarted: counted.Count() - unrestarted - lost, Lost: lost,
-	}
+	return quorum.Answers{Size: size, UnknownSeries: s.Incarnations == nil, Intact: counted.Count() - lost, Lost: lost}
+}
+
+// Among is the tally of only some members' answers.
+func (t Tally) Among(set protocol.Members) Tally {
+	t.heard, t.unrestarted = t.heard&set, t.unrestarted&set
+	return t
 }

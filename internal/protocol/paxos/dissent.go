@@ -38,20 +38,24 @@ func (p *Proposer) dissenters() (set uint64) {
 	return set
 }
 
-// splitInZero reports whether ballot 0 is the highest, and a veto has put an abort there beside the commit.
+// split reports whether the highest ballot has an abort beside its commit; see [outranks].
 // Only a majority for one of them, or all the acceptors, can show which may have been told.
-func (p *Proposer) splitInZero() bool {
-	return p.accepted() == protocol.Committed && p.best.Ballot.IsZero() && p.abortInZero.proposal != nil
-}
+func (p *Proposer) split() bool { return p.accepted() == protocol.Committed && p.abortBy != 0 }
 
 // disputed reports whether a veto or an applied commit contradicts the acceptors' answers.
 func (p *Proposer) disputed() bool {
-	return p.splitInZero() || p.accepted() == protocol.Committed && p.evidence.vetoed || p.accepted() == protocol.Aborted && p.evidence.appliedBy != ""
+	return p.split() || p.accepted() == protocol.Committed && p.evidence.vetoed || p.accepted() == protocol.Aborted && p.evidence.appliedBy != ""
 }
 
-// ChosenInZero reports whether phase 1 is in dispute, though its answers show that ballot 0 chose the commit.
-// unrestarted is the members that answered from the incarnation that the series names, in a group of the given size.
-func (p *Proposer) ChosenInZero(unrestarted protocol.Members, size int) bool {
-	return p.phase == Promising && (p.disputed() || p.dissenters() != 0) &&
-		quorum.Answers{Size: size, Unrestarted: (p.commitInZero & unrestarted).Count()}.InBallotZero()
+// ChosenInZero returns the proposal that the answers in phase 1 show to have been chosen in ballot 0, or nil. That needs
+// no participant, and holds whatever one says. among sorts the answers of some members.
+func (p *Proposer) ChosenInZero(among func(protocol.Members) quorum.Answers) *protocol.Proposal {
+	switch {
+	case p.phase != Promising || p.best == nil || !p.best.Ballot.IsZero():
+	case p.accepted() == protocol.Committed && among(p.commitBy).InBallotZero():
+		return p.best
+	case among(p.abortBy).InBallotZero():
+		return p.abort
+	}
+	return nil
 }

@@ -7,5 +7,5 @@
 // and what it may therefore propose. [SafeList] is the leader's side for an epoch.
 //
 // Nothing here sends, writes or waits. The caller must put each promise and acceptance on disk
-// before it answers, and must promise each of its own ballots before it uses it.
+// before it answers.
 package paxos

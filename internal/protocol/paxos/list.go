@@ -39,7 +39,7 @@ type ClosingPromise struct {
 // SafeList picks what a closing ballot may propose, given a quorum's promises: for each transaction
 // the value from the highest ballot, or an abort if there is none. An accepted list gives a value to
 // every transaction, so lists are never merged, and only a higher ballot can change the highest.
-// Between the two values of ballot 0 it chooses as [outranks] says, for a group of the given size.
+// Between two values in one ballot it chooses as [outranks] says, for a group of the given size.
 //
 // doubtful says that a majority has restarted since the series opened. An accepted list has settled that already.
 func SafeList(promises []ClosingPromise, size int, doubtful bool) protocol.List {
@@ -49,39 +49,51 @@ func SafeList(promises []ClosingPromise, size int, doubtful bool) protocol.List 
 	for _, p := range promises {
 		latest, list.Services = protocol.Higher(latest, p.Accepted), union(list.Services, p.List.Services)
 	}
-	values := make(map[protocol.Digest]protocol.Contested, len(promises[0].List.Committed))
+	type value struct {
+		ballot            protocol.Ballot
+		commitBy, abortBy protocol.Members // who reports each in that ballot
+		presumed          bool
+	}
+	values := make(map[protocol.Digest]value, len(promises[0].List.Committed))
 	list.Doubtful = doubtful && latest.IsZero()
+	var haveLatest protocol.Members
 	for _, p := range promises {
 		if p.Accepted == latest {
+			haveLatest.Add(p.From)
 			list.Doubtful = list.Doubtful || p.List.Doubtful
 			for _, d := range p.List.Aborted {
-				values[d] = protocol.Contested{Ballot: latest, Outcome: protocol.Aborted}
+				values[d] = value{ballot: latest, commitBy: values[d].commitBy}
 			}
 			for _, d := range p.List.Committed {
-				values[d] = protocol.Contested{Ballot: latest, Outcome: protocol.Committed}
+				values[d] = value{ballot: latest, commitBy: values[d].commitBy | 1<<p.From}
 			}
 		}
 	}
-	abortedInZero := map[protocol.Digest]protocol.Members{}
 	for _, p := range promises {
 		for _, c := range p.Contested {
-			if c.Ballot.IsZero() && c.Outcome == protocol.Aborted {
-				abortedInZero[c.Digest] |= 1 << p.From
-				if _, other := values[c.Digest]; !other && latest.IsZero() {
-					values[c.Digest] = c
-				}
+			v := values[c.Digest]
+			if protocol.Higher(latest, v.ballot).Less(c.Ballot) {
+				v = value{ballot: c.Ballot, presumed: c.Presumed}
 			}
-			if protocol.Higher(latest, values[c.Digest].Ballot).Less(c.Ballot) {
-				values[c.Digest] = c
+			switch {
+			case v.ballot != c.Ballot || c.Ballot.Less(latest):
+				continue
+			case c.Outcome == protocol.Committed:
+				v.commitBy.Add(p.From)
+			default:
+				v.abortBy.Add(p.From)
 			}
+			values[c.Digest] = v
 		}
 	}
 	list.Committed = make([]protocol.Digest, 0, len(values))
-	for d, value := range values {
-		outvoted := value.Ballot.IsZero() && abortedInZero[d].Count() > size/2
-		if value.Outcome == protocol.Committed && !outvoted {
+	for d, v := range values {
+		if !latest.IsZero() && v.ballot == latest {
+			v.abortBy = haveLatest &^ v.commitBy
+		}
+		if v.commitBy != 0 && v.abortBy.Count() <= size/2 {
 			list.Committed = append(list.Committed, d)
-		} else if list.Doubtful && !value.Presumed {
+		} else if list.Doubtful && !v.presumed {
 			list.Aborted = append(list.Aborted, d)
 		}
 	}

@@ -1,6 +1,10 @@
 package paxos
 
-import "github.com/keelwright/keelwright/internal/protocol"
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
 
 // These are the acceptor's two rules, first for one transaction and then for a whole epoch. The
 // caller records what they allow, and answers only once that record is on disk.
@@ -29,7 +33,7 @@ func (in *Instances) Judge(d protocol.Digest, p protocol.Proposal) Verdict {
 		return Accept
 	case accepted != p.Votes.Outcome():
 		// Ballot 0 can have a second value, but only once the transaction has aborted in a higher one:
-		// a participant that has discarded its part may then veto it.
+		// a participant that has discarded its part may then veto it. For other ballots see reuse.go.
 		return Refuse
 	}
 	return Repeat
@@ -39,14 +43,16 @@ func (in *Instances) Judge(d protocol.Digest, p protocol.Proposal) Verdict {
 func (in *Instances) MayPromiseClosing(b protocol.Ballot) bool { return in.promisedForAny().Less(b) }
 
 // JudgeList says whether the list that is proposed in a closing ballot may be accepted.
-func (in *Instances) JudgeList(b protocol.Ballot) Verdict {
+func (in *Instances) JudgeList(b protocol.Ballot, list protocol.List) Verdict {
 	switch {
 	case b.Less(in.promisedForAny()):
 		return Refuse
-	case b == in.closingAccepted:
-		return Repeat
+	case b != in.closingAccepted:
+		return Accept
+	case !slices.Equal(list.Committed, in.list.Committed):
+		return Refuse // see reuse.go
 	}
-	return Accept
+	return Repeat
 }
 
 // PromiseClosing records a promise for every transaction of the epoch.
@@ -71,13 +77,13 @@ func (in *Instances) HasRoundsLeft(seen protocol.Ballot) bool {
 	return protocol.Higher(seen, in.promisedForAny()).Round < 1<<32-ClosingStride
 }
 
-// NextBallot returns a ballot for a transaction that is above seen, and that its owner has never
-// used, provided that the owner promises each of its ballots before it sends it. It is none that a
-// closing could use.
-func (in *Instances) NextBallot(d protocol.Digest, seen protocol.Ballot, owner protocol.Incarnation) protocol.Ballot {
+// NextBallot returns a ballot for a transaction that is for the given value, or open if that is Undecided; see reuse.go.
+// It is above seen and all that we have promised, and is none that a closing could use.
+func (in *Instances) NextBallot(d protocol.Digest, seen protocol.Ballot, owner protocol.Incarnation, value protocol.Outcome) protocol.Ballot {
+	protocol.Assert(value != protocol.Expired, "only a commit or an abort is proposed")
 	above := protocol.Higher(seen, in.Promised(d))
 	b := protocol.Ballot{Round: above.Round + 1, Owner: owner}
-	if b.Round%ClosingStride == 0 {
+	for isClosing(b) || valueOf(b) != value {
 		b.Round++
 	}
 	protocol.Assert(above.Round < b.Round, "rounds do not wrap around")

@@ -48,8 +48,8 @@ func TestWhatAnAcceptorAccepts(t *testing.T) {
 // One incarnation leads both kinds of ballot, so a round that both used could carry two values.
 func TestATransactionAndAClosingNeverShareARound(t *testing.T) {
 	in, tx := paxos.NewInstances(nil), protocol.Digest{1}
-	for range 3 * paxos.ClosingStride {
-		b := in.NextBallot(tx, protocol.Ballot{}, 1)
+	for i := range 3 * paxos.ClosingStride {
+		b := in.NextBallot(tx, protocol.Ballot{}, 1, []protocol.Outcome{protocol.Committed, protocol.Undecided, protocol.Aborted}[i%3])
 		if !in.MayPromise(tx, b) || b.Round%paxos.ClosingStride == 0 {
 			t.Fatalf("after %v, a transaction takes ballot %v", in.Promised(tx), b)
 		}

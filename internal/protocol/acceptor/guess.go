@@ -1,0 +1,47 @@
+// Progress: a mistake in this file can only cost time.
+
+package acceptor
+
+import (
+	"cmp"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
+)
+
+// The participants stand in for an acceptor only in a ballot that was begun for one value; see paxos/reuse.go. So a
+// leader that may need them must guess what phase 1 will find, and a wrong guess costs another ballot.
+
+// guesses is what a coordination has learned from its own earlier ballots.
+type guesses struct {
+	found      protocol.Outcome // by the last phase 1 whose ballot could not have it chosen
+	wrong      int
+	openFailed bool // some acceptor did not answer in time
+}
+
+// guess is the value for our next ballot, or Undecided for an open one. A disk that has stalled is often only slow.
+func (co *coordinator) guess(c *coordination) protocol.Outcome {
+	if !c.openFailed && co.peers.answersFrom(co.peers.reachableMembers(), c.epoch.series).Wide() {
+		return protocol.Undecided
+	}
+	// With nothing accepted, either every part is held, or one is vetoed and any ballot will do.
+	return cmp.Or(c.found, c.Expected(), protocol.Committed)
+}
+
+// guessAgain follows a phase 1 that has found the other value. A service that keeps changing its word must not keep us writing.
+func (co *coordinator) guessAgain(c *coordination, value protocol.Outcome) {
+	if c.found, c.wrong = value, c.wrong+1; c.wrong <= 2 {
+		co.beginBallot(c)
+	} else {
+		co.takeover.yield(c, co.now+co.takeover.backOff(c))
+	}
+}
+
+// lacksAnAcceptor reports whether an open ballot's phase 2 has waited for all the acceptors for long enough, and
+// the participants could stand in for them in another.
+func (tk *takeover) lacksAnAcceptor(c *coordination) bool {
+	return c.Phase() == paxos.Accepting && paxos.IsOpen(c.Ballot()) && tk.peers.isMajority(c.tally.Heard()) &&
+		len(c.Services()) > 0 && !tk.coordinator.lacksParticipant(c) &&
+		tk.now >= c.askedAt+max(flow.RetryInterval, 4*tk.worstLag())
+}

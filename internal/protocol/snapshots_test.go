@@ -1,0 +1,105 @@
+package protocol_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// resumeB replaces B by a snapshot of it, which is the B of a rig that had the same past and then stood still.
+func (r *rig) resumeB(same *rig) {
+	snapshot := same.process("B")
+	snapshot.world, r.processes[1], r.layouts[snapshot] = r.world, snapshot, same.layouts[snapshot]
+}
+
+// "An acceptor can forget only by restarting" is not so of a virtual machine whose snapshot includes its memory. One
+// acceptor is put back by half a minute, and no other disk is bad. C has seen it get further.
+func TestOneAcceptorResumedFromASnapshotCannotChangeAnOutcome(t *testing.T) {
+	withControl(t, "the snapshot is of its disk alone", func(t *testing.T, isControl bool) {
+		r, same := startRig(t, rigSetup{}), startRig(t, rigSetup{})
+		r.run(30 * time.Second)
+		r.isolate("C")
+		same.isolate("C")
+		same.isolate("B")
+
+		r.delay("port vessel", "Decision")
+		r.submit("A")
+		r.require("client is told t1 committed")
+		r.down("A", "B")
+		r.lose()
+		r.resumeB(same)
+		if isControl {
+			r.down("B")
+			r.up("B")
+		}
+		r.heal()
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+		if !isControl && !r.process("B").acceptor().Rewound() {
+			t.Error("B does not ask for a restart, so the group will not catch up")
+		}
+	})
+}
+
+// B is resumed from a snapshot of its memory. C was cut off before the snapshot, so nobody in reach has seen B get further. To B and C this is
+// exactly a pause of B.
+func TestASnapshotThatNoPeerCanNoticeDoesNotChangeAnOutcome(t *testing.T) {
+	withControl(t, "the snapshot is of its disk alone", func(t *testing.T, isControl bool) {
+		r, same := startRig(t, rigSetup{}), startRig(t, rigSetup{})
+		r.isolate("C")
+		same.isolate("C")
+		same.isolate("B")
+
+		r.delay("port vessel", "Decision")
+		r.submit("A")
+		r.require("client is told t1 committed")
+		r.down("A", "B")
+		r.lose()
+		r.resumeB(same)
+		if isControl {
+			r.down("B")
+			r.up("B")
+		}
+		r.heal()
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+		r.require("port applies t1", "vessel applies t1")
+	})
+}
+
+// B's snapshot is taken in the middle of its ballot, with vessel's answer still unread. The first time round A's answer
+// comes first, and B aborts. Once resumed it reads vessel's, and finds that every part is held.
+func TestAResumedCoordinatorDoesNotProposeTwoValuesInOneBallot(t *testing.T) {
+	t.Parallel()
+	r, same := startRig(t, rigSetup{}), startRig(t, rigSetup{})
+	for _, x := range []*rig{r, same} {
+		x.delay("A B C", "Vote Ask")
+		x.holds = append(x.holds, filter{from: []string{"A"}, kinds: []string{"Phase1b"}}, filter{from: []string{"vessel"}, kinds: []string{"Report"}})
+		x.process("B").acceptor().GiveUp(x.now, x.submit("B"))
+		x.run(500 * time.Millisecond)
+	}
+	same.queue = slices.DeleteFunc(same.held, func(d delivery) bool { _, ok := d.message.(protocol.Report); return !ok })
+	same.held, same.holds = nil, []filter{{from: []string{"B"}}}
+	same.run(0)
+	same.isolate("B")
+
+	r.lose()
+	r.isolate("C")
+	r.delay("A", "Ask")
+	r.delay("port vessel", "Decision")
+	r.run(2 * time.Second)
+	r.require("client is told t1 aborted (port timeout)")
+
+	r.down("A", "B")
+	r.lose()
+	r.delay("C", "Ask")
+	r.resumeB(same)
+	r.heal()
+	r.run(5 * time.Second)
+	r.up("A")
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
+	r.require("port discards t1", "vessel discards t1")
+}
