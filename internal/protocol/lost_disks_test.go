@@ -395,6 +395,40 @@ func TestAGroupThatLostEveryDiskDoesNotGuessAboutItsEarlierLife(t *testing.T) {
 	}
 }
 
+// A and B lose their disks twice while C is away. Between the two, they must begin nothing that C's whole disk would
+// not count in, for then no quorum would be left.
+func TestLocksAreReleasedInASeriesFromASecondFounding(t *testing.T) {
+	for name, setup := range map[string]rigSetup{"formatted by init": {}, "begun on empty volumes": {emptyVolumes: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRig(t, setup)
+			r.isolate("C")
+			loseTwoDisks := func() {
+				r.down("A", "B")
+				r.lose()
+				r.wipe("A", "B")
+				r.up("A", "B")
+			}
+			loseTwoDisks()
+			r.run(5 * time.Second)
+			r.delay("A B", "Vote")
+			r.submit("A")
+			loseTwoDisks()
+			r.heal()
+			r.run(5 * time.Second)
+			for _, name := range r.services {
+				if len(r.process(name).store.memory.held) > 0 {
+					t.Errorf("everybody has talked for five seconds, and %s still holds its locks", name)
+				}
+			}
+			r.submit("A")
+			if r.run(time.Second); !r.saw("client is told t1 committed") {
+				t.Error("the group does not serve again")
+			}
+		})
+	}
+}
+
 // Pods start in any order, and may restart before all are there.
 func TestMembersAgreeOnTheirFoundingThoughOneRestartsDuringIt(t *testing.T) {
 	t.Parallel()

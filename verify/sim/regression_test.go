@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/storage/wal"
@@ -184,15 +183,5 @@ func TestASuccessorOwesWhateverItsPredecessorDidNotLose(t *testing.T) {
 				t.Errorf("with %d disks wiped, an answer is owed: %v, and was given: %v", wiped, owed, answered)
 			}
 		})
-	}
-}
-
-func TestLocksAreReleasedInASeriesFromASecondFounding(t *testing.T) {
-	t.Parallel()
-	knownbug.MayFail(t, "core-20")
-	for _, seed := range []uint64{15203206, 15204288, 1015200142} {
-		if r := Run(seed, nil); r.Violation != nil {
-			t.Errorf("seed %d: %v", seed, r.Violation)
-		}
 	}
 }
