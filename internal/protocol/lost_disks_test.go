@@ -351,22 +351,24 @@ func TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement(t *testing.
 
 // The old C alone had accepted t1's commit. It and the emptied A are a majority, but port knows better.
 func TestAReplacedMachineThatHasAStrayCommitCannotChooseIt(t *testing.T) {
-	t.Parallel()
-	r := startRig(t, rigSetup{spare: true})
-	r.delay("A B", "Phase2a")
-	r.submit("C")
-	r.down("C", "vessel")
-	r.lose()
-	r.delay("port", "Floors")
-	r.up("C2")
-	r.run(10 * time.Second)
-	r.require("port discards t1")
+	withControl(t, "port keeps its records", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.delay("A B", "Phase2a")
+		r.submit("C")
+		r.down("C", "vessel")
+		if r.lose(); isControl {
+			r.delay("port", "Floors")
+		}
+		r.up("C2")
+		r.run(30 * time.Second)
+		r.require("port discards t1")
 
-	r.down("A", "B", "C2")
-	r.wipe("A")
-	r.up("A", "C", "vessel")
-	r.run(5 * time.Second)
-	r.requireOneOutcome()
+		r.down("A", "B", "C2")
+		r.wipe("A")
+		r.up("A", "C", "vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
 }
 
 // A group that has lost every disk looks like a new one from the Helm chart, and comes to trust its disks

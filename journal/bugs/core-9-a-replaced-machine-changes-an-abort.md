@@ -8,10 +8,14 @@
 
 **Fix.** A series' id has a stamp that counts the group's replacements (`protocol/era.go`), and the services keep that id with their parts. A member that knows neither the series nor that many replacements counts as lost, so the transaction waits for a member that knows better.
 
-**Tests.** `TestAReplacedMachineThatReturnsCannotChangeAnOutcome` (`internal/protocol`), and the planted bug `replacement-leaves-no-stamp`. In the model this is a disk that is known to be bad, of which F+1 never give a wrong answer.
+**Tests.** `TestAReplacedMachineThatReturnsCannotChangeAnOutcome` (`internal/protocol`), and the planted bug `replacement-leaves-no-stamp`. The model calls the real rule for the stamp (its *replaced* disks), and fails without it.
+
+**A second way.** The old machine alone had accepted a commit. The new group aborted, and one service discarded its part and raised its floor. Its *forgotten* then completed a quorum for that commit.
+Now that word counts only beside a value from a closing's ballot or a later one (`lacksList`, in `paxos/participants.go`; `TestAReplacedMachineThatHasAStrayCommitCannotChooseIt`).
 
 **Cost.** A series' id has 32 random bits where it had 47. Its opener draws again if it knows the id. `Hello`, `Catalog` and the disk's record each grew by a few bytes. No abort waits any longer.
 
 **What is open.** A transaction that began before the replacement, and of whose abort no service hears until the old machine and the emptied one have met: `TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement`, which is expected to fail.
-Those two and the stores then hold exactly what they would if the emptied member had helped to commit it, and were the only bad disk. There they must commit, to release the locks.
-The one way out is to tell a client *aborted* only once a store has recorded it. But then it is told nothing while the services are down, though every acceptor is up, and the guarantees and the simulator both demand an answer there.
+Those two and the stores then hold exactly what they would if the emptied member had helped to commit it, and were the only bad disk. There they must commit, to release the locks. The model finds both histories (`verify/model/replaced_test.go`), so no rule of recovery can help.
+What is left to try is to tell a client *aborted*, in a series older than a replacement, only once a store has vetoed the part. P4 allows that, but the client is then told nothing while the services are down,
+where the guarantees and the simulator now demand an answer. Those series' floors would have to stay down too, since the old machine may hold a list that was never chosen.

@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
@@ -153,13 +154,13 @@ func (m Model) safeValue(s *state, p slot, t tally, k knowledge) outcome {
 		value = reported.value()
 	case m.splitInZero(s, p) && m.Mutation != SplitBallot0Commits:
 		return 0
+	case k.forgotten && k.evidence == 0 && !strings.Contains(m.Ballots[:s.rounds[p].best.ballot()], "C"):
+		return 0
 	case accepted != 0:
 	case k.evidence&aborted != 0:
 		value = aborted
 	case k.evidence != 0:
 		value = committed
-	case k.forgotten:
-		return 0
 	default:
 		value = reported.value()
 	}

@@ -1,5 +1,10 @@
 package model
 
+import (
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/membership"
+)
+
 // A bad disk has no state in the model. It could go blank at any moment, and then be sent any old
 // request again. So it is allowed to answer every request, and to report any proposal or none.
 // That covers a disk that is emptied once and then behaves, and one that goes back at every step.
@@ -15,6 +20,9 @@ func (m Model) diskSteps(s *state, i int, step stepFunc) {
 			}
 		})
 	}
+	if m.Disks >= Replaced && !a.isBad() && s.badDisks() == m.tolerated() {
+		step(label{"is the replaced machine again", i, noSlot}, func(n *state) { m.lose(n, i, m.replacedBoot()) })
+	}
 	if a.isBad() || !m.mayLoseADisk(s) {
 		return
 	}
@@ -27,7 +35,7 @@ func (m Model) diskSteps(s *state, i int, step stepFunc) {
 		step(label{"restarts with an old disk", i, noSlot}, func(n *state) { m.lose(n, i, oldBoot) })
 	case Resumed:
 		step(label{"is resumed from a snapshot", i, noSlot}, func(n *state) { m.lose(n, i, oldBoot) })
-	case Empty, TooManyEmpty:
+	case Empty, TooManyEmpty, Replaced, ReplacedSince:
 		step(label{"restarts with an empty disk", i, noSlot}, func(n *state) { m.lose(n, i, emptyBoot) })
 	}
 	if a.hasList && a.boot == originalBoot {
@@ -35,13 +43,28 @@ func (m Model) diskSteps(s *state, i int, step stepFunc) {
 	}
 }
 
-func (m Model) mayLoseADisk(s *state) bool {
-	bad := 0
-	for i := range m.Acceptors {
-		if s.acceptors[i].isBad() {
-			bad++
-		}
+// replacedBoot is what the real rule makes of a machine that has heard neither of its replacement nor of the series.
+func (m Model) replacedBoot() boot {
+	var began protocol.Era
+	if m.Disks == Replaced && m.Mutation != NoStamp {
+		began.Replacements = 1
 	}
+	machine := membership.Member{Hello: protocol.Hello{Incarnation: 1, Informed: true}}
+	if machine.LostIn(&protocol.Series{ID: began.NewSeries(0, 1)}, 0) {
+		return emptyBoot
+	}
+	return oldBoot
+}
+
+func (s *state) badDisks() (n int) {
+	for i := range s.acceptors {
+		n += int(bit(s.acceptors[i].isBad()))
+	}
+	return n
+}
+
+func (m Model) mayLoseADisk(s *state) bool {
+	bad := s.badDisks()
 	if m.OnlyOne && bad > 0 {
 		return false
 	}

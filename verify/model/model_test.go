@@ -28,6 +28,8 @@ var models = []Model{
 	{Acceptors: 3, Ballots: "C", Disks: Moving},
 	{Acceptors: 3, Ballots: "T", Disks: TooManyEmpty},
 	{Acceptors: 3, Ballots: "C", Disks: TooManyEmpty},
+	{Acceptors: 3, Ballots: "T", Disks: Replaced},
+	{Acceptors: 3, Ballots: "C", Disks: Replaced},
 	{Acceptors: 5, Ballots: "T", Disks: Old},
 	{Acceptors: 5, Ballots: "C", Disks: Old},
 	{Acceptors: 5, Ballots: "T", Disks: Empty},
@@ -107,7 +109,7 @@ func TestRulesAreSafeAndLive(t *testing.T) {
 }
 
 func name(m Model) string {
-	disks := [...]string{"whole", "old", "empty", "resumed", "twin", "all-old", "moving", "too-many-empty"}[m.Disks]
+	disks := [...]string{"whole", "old", "empty", "resumed", "twin", "all-old", "moving", "too-many-empty", "replaced", "replaced-since"}[m.Disks]
 	if m.OnlyOne {
 		disks = "one-" + disks
 	}

@@ -57,6 +57,7 @@ const (
 	ListlessStaysUnrestarted
 	ListlessIsOnlyRestarted
 	ListlessWaits
+	NoStamp
 
 	// Participants.
 	ContraryAnswerCounts

@@ -85,6 +85,7 @@ var mutations = []struct {
 	{"no record is taken for an abort", NoRecordIsAbort, three("T", Whole), bothTold},
 	{"a boot that lost the list is still unrestarted", ListlessStaysUnrestarted, three("C", TooManyEmpty, abortIsListed), bothTold},
 	{"a boot that lost the list is not counted as known bad", ListlessIsOnlyRestarted, three("CT", TooManyEmpty, abortIsListed), bothTold},
+	{"a series' id does not count the replacements", NoStamp, three("T", Replaced), bothTold},
 	{"a boot that lost the list only waits for a copy", ListlessWaits, three("C", Old), frozen},
 
 	{"a veto counts towards a commit, and a commit towards an abort", ContraryAnswerCounts, three("TT", Old, bothPrepare, abortProposedIn1, commitOvertakes), bothTold},

@@ -23,14 +23,16 @@ type Disks uint8
 
 // Where a disk may be lost, a closed epoch's list may be lost instead, without a restart.
 const (
-	Whole        Disks = iota
-	Old                // F go back in time, as far and as often as they like, and nobody can tell
-	Empty              // the same, but they are known to be bad
-	Resumed            // like Old, but memory goes back too, so that they answer as unrestarted
-	Twin               // F members' unrestarted boots each carry on beside a replacement with an old disk
-	AllOld             // like Old, but all of them, which no rule survives; see lost_writes_test.go
-	Moving             // like Old, but once such a member has the epoch's list another may go bad
-	TooManyEmpty       // F+1 are known to be bad
+	Whole         Disks = iota
+	Old                 // F go back in time, as far and as often as they like, and nobody can tell
+	Empty               // the same, but they are known to be bad
+	Resumed             // like Old, but memory goes back too, so that they answer as unrestarted
+	Twin                // F members' unrestarted boots each carry on beside a replacement with an old disk
+	AllOld              // like Old, but all of them, which no rule survives; see lost_writes_test.go
+	Moving              // like Old, but once such a member has the epoch's list another may go bad
+	TooManyEmpty        // F+1 are known to be bad
+	Replaced            // F are known to be bad, and then meet a machine that was replaced before the transaction began
+	ReplacedSince       // the same, but it was replaced afterwards, which gives a wrong answer; see replaced_test.go
 )
 
 // Lies says whether a participant's credential may say what its store has not.

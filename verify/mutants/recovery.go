@@ -171,7 +171,7 @@ var recoveryBugs = []bug{
 		{protocol, "if c.Phase() == paxos.Accepting && !co.peers.isMajority(c.tally.Heard()) {", "if false {"},
 	}},
 	{"split-ballot-0-commits", "With both values in ballot 0, a bare majority takes the commit.", []edit{
-		{protocol, "case p.split():", "case false:"},
+		{protocol, "case p.split(), p.lacksList():", "case p.lacksList():"},
 	}},
 	{"veto-counts-for-commit", "A veto counts as an answer whatever is proposed.", []edit{
 		{protocol, "return o == protocol.Aborted && e.vetoed\n", "return e.vetoed\n"},
@@ -181,6 +181,9 @@ var recoveryBugs = []bug{
 	}},
 	{"forgotten-aborts", "A part below the floor is taken for one that was never prepared.", []edit{
 		{protocol, "p.evidence.forgotten = true", "p.evidence.vetoed = true"},
+	}},
+	{"forgotten-vouches-for-any-value", "A part below the floor lets a majority propose a value that is older than the list.", []edit{
+		{protocol, "(p.best == nil || p.best.Ballot.Round < ClosingStride)", "p.best == nil"},
 	}},
 	{"forgotten-counts-in-phase-2", "A part below the floor counts as accepting any proposal.", []edit{
 		{protocol, "p.evidence.forgotten && (p.phase == Promising || p.evidence.forgottenFirst):", "p.evidence.forgotten:"},
