@@ -13,7 +13,7 @@ can choose (`paxos/reuse.go`). An acceptance says which value or list it is of.
 
 While an acceptor is away, a transaction with a hung handler is aborted by that service's veto. The contract of a store now demands one, and the conformance suite checks it.
 
-**Tests.** `snapshots_test.go` (`internal/protocol`), `reuse_test.go` (`paxos`), the *resumed* disks of the model, and eight planted bugs.
+**Tests.** `snapshots_test.go` (`internal/protocol`), `reuse_test.go` (`paxos`), the *resumed* disks of the model, the simulator's seeds from 7,000,000,000, and eight planted bugs.
 
 **Cost.** While an acceptor is away, a transaction whose service goes down before its vote has come keeps its other locks until either is back. P4 allows that, and it cannot be avoided:
 those in reach hold the same whether a commit was told or the service vetoed (`TestAnUnrestartedMajorityMustWaitForEveryParticipantToo`).

@@ -34,6 +34,9 @@ type acceptor struct {
 	bad       bool      // its disk has been harmed, and it has not caught up
 	soundFrom int       // the first of boots since it was last harmed
 
+	memory            memory // as its latest boot began
+	toResume, resumed bool   // its next boot, or this one, is that one again
+
 	onHeard func(protocol.Message) // a fault that lies in wait, if any
 }
 
@@ -89,12 +92,13 @@ func (a *acceptor) start() {
 	if a.fs.callsLeft = unlimited; a.diskFails || !a.spared && w.chance(0.05) {
 		a.fs.callsLeft = w.rand.IntN(14)
 	}
+	profile, seed := a.profile(), a.seedBoot()
 	boot, err := server.OpenIncarnation(0, server.IncarnationConfig{
 		Acceptor: coreacceptor.Config{
 			Self: a.member, Size: len(a.group.members), Services: w.services,
-			Group: a.group.id, Layout: a.profile(),
+			Group: a.group.id, Layout: profile,
 			VoteDeadline: w.voteDeadline, Retention: w.retention, Epochs: w.epochs,
-			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Revoked: w.isRevoked,
+			Rand: rand.New(rand.NewPCG(seed, 0)), Revoked: w.isRevoked,
 		},
 		Transport: a.transport(), FS: a.fs, LogDir: logDir, Log: a.logOptions(), Archive: a.archive,
 	})
@@ -116,7 +120,9 @@ func (a *acceptor) start() {
 		a.fs.callsLeft = unlimited
 		a.manifestSynced()
 		a.boot, a.dirty, a.syncing = boot, false, false
-		a.boots = append(a.boots, boot.Acceptor.Status().Incarnation)
+		if !a.resumed {
+			a.boots = append(a.boots, boot.Acceptor.Status().Incarnation)
+		}
 		a.begin(boot.Node, boot.Acceptor, a.group.id)
 		a.every(maintainInterval, func() { a.useDisk(boot.Log.Maintain) })
 		a.every(w.checkpointInterval, a.checkpoint)

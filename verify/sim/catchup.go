@@ -42,7 +42,7 @@ func (g *group) survey() (away, behind string) {
 }
 
 func (w *world) watchCatchingUp() {
-	if w.manyWipes {
+	if w.manyWipes || w.resumes {
 		return
 	}
 	w.after(statusInterval, w.watchCatchingUp)
@@ -72,7 +72,7 @@ func (w *world) moveBadDisk(g *group) {
 func (w *world) demandCatchingUp() {
 	deadline := w.now + catchUpTime
 	for _, g := range w.groups {
-		for g.hasBadDisk() && g.successor == nil {
+		for g.hasBadDisk() && g.successor == nil && !w.resumes {
 			if w.runFor(statusInterval); w.now > deadline {
 				away, behind := g.survey()
 				w.violate("a bad disk catches up", "%s has not: %s", g.victim.name, away+behind)

@@ -59,6 +59,9 @@ func (w *world) badDisk() fault {
 // suffer kills an acceptor and harms its disk, unless its turn has passed since the fault was drawn.
 // The other victims often lose their disks at the same moment.
 func (a *acceptor) suffer(harm func(*acceptor)) fault {
+	if a.w.resumes {
+		harm = (*acceptor).resumeFromSnapshot
+	}
 	return fault{name: "bad disk", processes: []*process{a.process}, kill: true, then: func() {
 		if a.spared || !a.isVictim() || a.w.restores {
 			return

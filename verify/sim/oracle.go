@@ -191,30 +191,32 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 			}
 			return
 		}
-		if t.ballots[r.Ballot] == nil {
-			t.ballots[r.Ballot] = &acceptance[protocol.Outcome]{value: outcome}
+		key := keyOf(t.ballots, r.Ballot, w.mayHaveTwoValues(r.Ballot, t), func(o protocol.Outcome) bool { return o == outcome })
+		if t.ballots[key] == nil {
+			t.ballots[key] = &acceptance[protocol.Outcome]{value: outcome}
 		}
-		if t.ballots[r.Ballot].value != outcome && !t.exposed {
+		if t.ballots[key].value != outcome && !t.exposed {
 			w.violate("one value in a ballot", "%v has two in ballot %v", t.ID, r.Ballot)
 		}
-		if t.ballots[r.Ballot].add(a, r.ID.Epoch.Series, r.Ballot) {
+		if t.ballots[key].add(a, r.ID.Epoch.Series, r.Ballot) {
 			w.save(t, outcome)
 		}
-		w.noteHolders(t, outcome, t.ballots[r.Ballot].sound)
+		w.noteHolders(t, outcome, t.ballots[key].sound)
 	case protocol.Close2a:
 		c := w.closing(r.Epoch)
 		c.exists, a.records = true, append(a.records, record{protocol.ID{Epoch: r.Epoch}, w.now})
-		if c.ballots[r.Ballot] == nil {
-			c.ballots[r.Ballot] = &acceptance[[]protocol.Digest]{value: r.List.Committed}
+		key := keyOf(c.ballots, r.Ballot, w.resumes, func(l []protocol.Digest) bool { return slices.Equal(l, r.List.Committed) })
+		if c.ballots[key] == nil {
+			c.ballots[key] = &acceptance[[]protocol.Digest]{value: r.List.Committed}
 		}
-		if !slices.Equal(c.ballots[r.Ballot].value, r.List.Committed) {
+		if !slices.Equal(c.ballots[key].value, r.List.Committed) {
 			w.violate("one value in a ballot", "epoch %v has two lists in ballot %v", r.Epoch, r.Ballot)
 		}
-		if c.ballots[r.Ballot].add(a, r.Epoch.Series, r.Ballot) {
+		if c.ballots[key].add(a, r.Epoch.Series, r.Ballot) {
 			w.saveList(c, r.List.Committed)
 		}
 		for _, t := range c.transactions {
-			w.noteHolders(t, listed(r.List.Committed, t), c.ballots[r.Ballot].sound)
+			w.noteHolders(t, listed(r.List.Committed, t), c.ballots[key].sound)
 		}
 		if a.group.onListAccepted != nil {
 			a.group.onListAccepted(a, r)

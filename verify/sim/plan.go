@@ -53,6 +53,7 @@ type plan struct {
 	rivals       bool // and another store wants them
 	copies       bool // and is a copy; see marks.go
 	emptyVolumes bool // see empty_volumes.go
+	resumes      bool // see [FirstResumeSeed]
 	losesWrites  bool // see lost_writes.go
 	drains       bool // all state must drain at the end
 }

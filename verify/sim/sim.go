@@ -16,7 +16,7 @@
 // harm a store in place of the acceptors' disks (restores.go), and those from [FirstRivalSeed] on
 // have a second store ask for a name (rivals.go). Those from [FirstEmptyVolumesSeed] on begin
 // as a cluster from the Helm chart does, and in those from [FirstLostWritesSeed] on every disk loses its last
-// writes (lost_writes.go).
+// writes (lost_writes.go). Before those, from [FirstResumeSeed] on, acceptors are resumed from snapshots (resumes.go).
 package sim
 
 import (

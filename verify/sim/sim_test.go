@@ -25,6 +25,12 @@ func TestSeedsOnEmptyVolumes(t *testing.T) {
 	}
 }
 
+func TestSeedsThatResumeAnAcceptor(t *testing.T) {
+	for _, r := range Sweep(t.Context(), FirstResumeSeed, FirstResumeSeed+19, runtime.GOMAXPROCS(0), nil).Failed {
+		t.Errorf("%v\nreplay it with: go run ./cmd/keelwright-lab sim --seed %d -v", r.Violation, r.Seed)
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	seen := map[uint32]bool{}
 	for seed := range uint64(8) {

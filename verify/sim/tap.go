@@ -101,7 +101,7 @@ func (t tap) deliver(now protocol.Time, from protocol.Peer, m protocol.Message) 
 			a.onHeard(m)
 		}
 	}
-	t.machine.Receive(now, from, m)
+	t.machine.Receive(now, from, t.p.unnoticed(m))
 }
 
 // address is what a pointer prints as, which would differ from one run to the next.

@@ -72,6 +72,8 @@ func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, oracle: newOracle()}
 	if w.plan = drawPlan(w.dice); seed >= FirstLostWritesSeed {
 		w.withLostWrites()
+	} else if seed >= FirstResumeSeed {
+		w.resumes, w.manyWipes = true, false
 	} else if seed >= FirstEmptyVolumesSeed {
 		w.emptyVolumes = true
 	} else if seed >= FirstRivalSeed {
