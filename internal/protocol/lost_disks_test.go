@@ -237,6 +237,18 @@ func TestAnEarlyLookupDoesNotSayAbortedOfWhatAServiceHasApplied(t *testing.T) {
 	}
 }
 
+// A client that submits t1 again names its services, so an abort would be final. vessel stays away, and so does the closing.
+func TestAnEarlyLookupWithTheRosterIsNotAbortedByATimer(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	commitAndLoseEveryRecord(r, "vessel")
+	r.delay("A B C", "Close1b")
+	r.run(100 * time.Millisecond)
+	r.submitAgain()
+	r.run(10 * time.Second)
+	r.requireOneOutcome()
+}
+
 // The disks lose half a minute, with t1's list. The services have pruned their records of duplicates on its word.
 func TestALookupHearsOfACommitThatIsBelowTheServicesFloors(t *testing.T) {
 	t.Parallel()
