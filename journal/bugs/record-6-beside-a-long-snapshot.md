@@ -8,7 +8,7 @@ With two million versions made beforehand it took 5.0 to 6.0 s, in four runs.
 **Fix.** The bound on new parts falls as far as one, and while the server is slow a prepare that has waited too long votes no (`sizeBeginnings` and `take`, in `batcher.go`).
 A part is tried before its vote, within the batch's second. So a row that has become slower than that gets no vote, and leaves no outcome to apply.
 
-With two million versions the longest part now took 2.7 to 3.0 s, in four runs, and with six million 3.1 s, in one.
+With two million versions the longest part now took 2.7 to 3.0 s, in four runs, and with six million 3.1 s, in one. Beside a real snapshot of twelve minutes it took 3.6 s, and had not risen by a tenth of a second in the last six.
 
 **Tests.** `TestLocksAreReleasedInTimeThoughARowHasManyVersions` (`store/postgres/reserve`). The real run is `go test ./store/postgres/reserve -timeout 20m -run LongSnapshot -snapshot 12m`.
 
