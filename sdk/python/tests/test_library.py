@@ -667,6 +667,7 @@ class Library(unittest.TestCase):
             base = httpx.ASGITransport(app=keelwright.asgi.Middleware(app, self.billing))  # type: ignore[arg-type]
             async with httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport("billing", base)) as client:
                 self.assertEqual((await client.get("http://billing/")).headers.get("content-length"), "10")
+                self.assertEqual((await client.get("http://billing/")).headers.get("keelwright-length"), "10")
                 for method, length in ("POST", "0"), ("HEAD", None), ("DELETE", None):
                     self.assertEqual((await client.request(method, "http://billing/")).headers.get("content-length"), length, method)
 

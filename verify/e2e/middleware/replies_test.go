@@ -127,8 +127,8 @@ func TestAJoinedReplyThatClosesItsConnectionSaysHowLongItIs(t *testing.T) {
 		request.Header.Set(ticketHeader, must(keelwright.From(ctx).Ticket("billing", "GET /")))
 		response := must(server.Client().Do(request))
 		defer response.Body.Close()
-		if response.ContentLength != int64(len(invoice)) {
-			t.Errorf("a reply of %d bytes has the status %s and the length %d", len(invoice), response.Status, response.ContentLength)
+		if stated := response.Header.Get("Keelwright-Length"); response.ContentLength != int64(len(invoice)) || stated != fmt.Sprint(len(invoice)) {
+			t.Errorf("a reply of %d bytes has the status %s and the lengths %d and %q", len(invoice), response.Status, response.ContentLength, stated)
 		}
 		return errChangedMind
 	})
