@@ -142,7 +142,11 @@ public sealed class Scope permits Transaction, Request {
   /** Makes a request within the scope. With no reply the application cannot know what was done, so the scope fails. */
   JsonNode ask(ObjectNode request, String service) {
     try {
-      return link.ask(request.put("scope", token));
+      JsonNode reply = link.ask(request.put("scope", token));
+      if (Thread.interrupted()) { // a wait misses an interrupt if the reply too has come before the thread wakes
+        throw new InterruptedException();
+      }
+      return reply;
     } catch (IOException e) {
       throw fail(new CallException(service, Cause.UNREACHABLE, e.getMessage()));
     } catch (InterruptedException e) {
