@@ -49,7 +49,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	default:
 		out.Disk = admin.DiskOK
 	}
-	out.Incarnation, out.Serving = fmt.Sprintf("%016x", uint64(st.Incarnation)), st.Notice.Serving
+	out.Incarnation, out.Serving = fmt.Sprintf("%016x", uint64(st.Incarnation)), st.Serving
 	if out.Serving && st.Notice.Epoch != (protocol.Epoch{}) {
 		out.Epoch = st.Notice.Epoch.String()
 	}

@@ -1,22 +1,22 @@
 # time-9. A restart on very slow disks holds locks for over five seconds
 
-**Partly open.** The limit has moved from syncs of about 350 ms to about 400 ms. This is also outside-3.
+**Partly open.** The limit has moved from syncs of about 350 ms to about 650 ms. This is also outside-3.
 
 **How it shows.** A bare majority restarts on disks that are all slow (`verify/lab/testdata/restart-on-slow-disks.toml`). One run each:
 
 | sync, ms | slowest transaction before, s | now, s |
 | --: | --: | --: |
-| 350 | 5.0 | 4.8 |
-| 400 | | 4.8 |
-| 450 | | 5.3 |
-| 500 | 7.1 | 5.9 |
+| 500 | 7.1 | 4.2 |
+| 600 | | 4.5 |
+| 650 | | 4.9 |
+| 700 | | 5.5 |
 
-**Cause.** A start waited for five syncs in a row, and the recovery for about nine.
+**Cause.** A start waited for five syncs in a row. The acceptor then served nobody until it had opened a series, and a recovery took a probe and two phases. Each of those four waits for the sync that is under way, and then for its own.
 
-**Fix.** Three of the start's now run at once: the new segment's, the directory's and the manifest's (`resume`, in `wal/open.go`).
+**Fix.** Three of the start's syncs run at once (`resume`, in `wal/open.go`). A restarted acceptor takes questions as soon as it has a majority (`announce`, in `acceptor/mint.go`). A stranded transaction does not wait for a probe behind a slow sync (`concludeProbe`).
 
-**Tests.** `TestOpenWaitsForOnlyTwoSyncsInARow` (`internal/storage/wal`) shows the fix. `TestP4HoldsAfterARestartOnVerySlowDisks` (`verify/lab`) runs the scenario at 500 ms, and is marked.
+**Tests.** `TestOpenWaitsForOnlyTwoSyncsInARow` (`internal/storage/wal`). `TestP4HoldsAfterARestartOnVerySlowDisks` (`verify/lab`) passes at 500 ms, and is marked at 800 ms.
 
-**Cost.** None.
+**Cost.** On slow disks, a stranded transaction that its client would have submitted again in a moment may be aborted.
 
-**Left to try.** Tracing the recovery's nine: a phase can wait for the sync that is under way and then for its own. No fix covers every disk, since P2 needs at least one sync within P4's five seconds.
+**What is left.** Three syncs for the start, and two for each phase. Two syncs of the log at once would save one in each phase. No fix covers every disk, since P2 needs at least one sync within P4's five seconds.

@@ -92,7 +92,7 @@ func (a *Acceptor) connectParts() {
 	}
 	a.doubter = doubter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers, admission: &a.admission, findings: &a.findings}
 	a.findings = findings{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
-	a.takeover = takeover{env: &a.env, coordinator: &a.coordinator, closer: &a.closer, peers: &a.peers, admission: &a.admission}
+	a.takeover = takeover{env: &a.env, log: &a.log, coordinator: &a.coordinator, closer: &a.closer, peers: &a.peers, admission: &a.admission}
 	a.closer = closer{
 		env: &a.env, coordinator: &a.coordinator, ledger: &a.ledger, log: &a.log,
 		peers: &a.peers, catchUp: &a.catchUp, minter: &a.minter,

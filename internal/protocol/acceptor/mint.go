@@ -19,6 +19,9 @@ type minter struct {
 
 	notice  protocol.Notice
 	minting minting
+
+	replayedSeries bool // so transactions from before this start may be waiting
+	ready          bool // it serves, and has had an epoch to offer
 }
 
 // minting is the series that this incarnation has opened.
@@ -164,7 +167,10 @@ func (mt *minter) announce() {
 	if hasMajority {
 		mt.peers.majorityAt = mt.now
 	}
-	serving := (open || mt.stage != protocol.Active) && !mt.log.hung(hungWait) && (hasMajority || mt.notice.Serving && mt.peers.hadMajorityJustNow())
+	// Transactions that are waiting need no series of our own, and to open one takes two syncs.
+	open = open || mt.stage != protocol.Active
+	serving := (open || mt.replayedSeries) && !mt.log.hung(hungWait) && (hasMajority || mt.notice.Serving && mt.peers.hadMajorityJustNow())
+	mt.ready = serving && open
 	if s := mt.ledger.series[epoch.Series]; s != nil && !mt.peers.canDecideIn(s) {
 		epoch = protocol.Epoch{} // a new series is on its way
 	}
