@@ -108,5 +108,5 @@ A change to the simulator's rule for witnesses, after seed 1504 had failed at 96
 ## The lab's tests run alone
 
 At 86c9e67, beside seven other packages, `TestSeparateMachines` failed once. Every promise held, but its services made no sync in its window of three seconds, and the disk took up to 202 ms to sync.
-The run's files were not kept, so a slow start of the services is the likely cause, and not a proven one. With eight copies on three cores, the test failed 4 runs of 24 at df0bf7a, and 4 of 24 after the fixes.
+A slow write of the diary gives just that failure, and is [fixed](bugs/time-20-the-lab-lost-a-lifes-syncs.md). With eight copies on three cores, the test failed 4 runs of 24 at df0bf7a, and 4 of 24 after the fixes.
 `scripts/test` now runs `verify/lab` after the other packages. The test itself is unchanged.

@@ -57,8 +57,7 @@ func (h *host) keepDiary(ctx context.Context, until time.Duration) error {
 
 func (h *host) writeDiary() error {
 	d, now, end := &h.diary, h.now(), h.scenario.Duration.Duration
-	first := d.Alive == 0
-	open := d.Alive < h.at(end) // as it was at the last entry
+	h.countSyncs()
 	d.Alive, d.Machine.Cores = h.at(now), runtime.NumCPU()
 
 	var total, acceptors child.Cost
@@ -71,11 +70,6 @@ func (h *host) writeDiary() error {
 	c := &d.Counters
 	c.Packets, c.Bytes, c.TotalCPU, c.AcceptorCPU = total.Packets, total.Bytes, total.CPU, acceptors.CPU
 	c.ContextSwitches = total.ContextSwitches
-	if acceptors, services := h.syncs(scenario.Acceptor), h.syncs(scenario.Service); first || now < child.StatusInterval {
-		d.syncsBefore.acceptors, d.syncsBefore.services = acceptors, services
-	} else if open {
-		c.AcceptorSyncs, c.ServiceSyncs = acceptors-d.syncsBefore.acceptors, services-d.syncsBefore.services
-	}
 	d.Machine.DiskStalls = h.diskStalls()
 
 	if n := len(d.Samples); now >= 0 && now < end && (n == 0 || d.Alive.Sub(d.Samples[n-1].At) >= time.Second) {
@@ -88,6 +82,16 @@ func (h *host) writeDiary() error {
 		}
 	}
 	return d.save(h.Out)
+}
+
+// countSyncs brings the count of the window's syncs up to date, if the window was open at the last entry.
+func (h *host) countSyncs() {
+	d, c := &h.diary, &h.diary.Counters
+	if acceptors, services := h.syncs(scenario.Acceptor), h.syncs(scenario.Service); d.Alive == 0 || h.now() < child.StatusInterval {
+		d.syncsBefore.acceptors, d.syncsBefore.services = acceptors, services
+	} else if d.Alive < h.at(h.scenario.Duration.Duration) {
+		c.AcceptorSyncs, c.ServiceSyncs = acceptors-d.syncsBefore.acceptors, services-d.syncsBefore.services
+	}
 }
 
 // readDiary returns nil for a life that was killed before its first entry, and so started nothing.

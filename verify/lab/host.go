@@ -104,6 +104,7 @@ func Host(ctx context.Context, dir string, opts HostOptions) (result string, err
 // carryOn leaves the disks and the recordings in place however it ends, for the next host to find.
 func (h *host) carryOn(ctx context.Context) (err error) {
 	defer func() {
+		h.countSyncs() // one slow write of the diary can outlast a short life's part of the window
 		for _, p := range h.processes {
 			err = errors.Join(err, p.close())
 			if len(p.lives) > 0 && !p.lives[0].Running() && p.lives[0].State().ExitCode() > 0 {
