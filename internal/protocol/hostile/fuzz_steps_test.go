@@ -257,6 +257,10 @@ func (r *stepsRiot) check(v *visitor, m protocol.Message) {
 		}
 	case protocol.Decision:
 		r.checkOutcome(v, m)
+	case protocol.Question:
+		if v.Role != protocol.RoleParticipant || !slices.Contains(v.Services, m.Service) {
+			r.Fatalf("%s was sent %+v", v.Holder, m)
+		}
 	case protocol.Refusal, protocol.Floors, protocol.Welcome:
 	default:
 		r.Fatalf("%s was sent a %T", v.Holder, m)
