@@ -3,6 +3,8 @@ package protocol_test
 import (
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // Two of three disks are lost, and the group is being retired when a service comes back. That is the same promise.
@@ -21,6 +23,9 @@ func TestRetiringAGroupThatLostTwoDisksDoesNotChangeAnOutcome(t *testing.T) {
 			r.retireInto(1)
 		}
 		r.run(10 * time.Second)
+		if r.process("port").store.memory.isBelowFloor(protocol.Part{ID: r.submits["t1"].ID, Service: "port"}) {
+			t.Error("port has been told to forget t1, whose epoch never closed")
+		}
 		r.up("vessel")
 		r.run(5 * time.Second)
 		r.lookUp()

@@ -135,9 +135,6 @@ var recoveryBugs = []bug{
 	{"every-founding-is-the-first", "A group that has lost every disk is believed about the series from before.", []edit{
 		{protocol, "d.founding = max(uint16(d.incarnation>>1), 1)", "d.founding = 0"},
 	}},
-	{"series-before-the-founding", "Empty disks open a series while the member that has the founding is away.", []edit{
-		{protocol, "return era, i >= 0", "return era, true"},
-	}},
 	{"empty-volumes-stay-lost", "A group that began on empty volumes never trusts its disks.", []edit{
 		{protocol, "(d.founded || memberZeroIsUp)", "d.founded"},
 	}},

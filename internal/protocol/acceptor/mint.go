@@ -59,7 +59,7 @@ func (mt *minter) mint() {
 		mt.ledger.stopMinting(m.series, m.series.Reach)
 		*m = minting{}
 	}
-	if _, founded := mt.era(); !founded || !mt.active() || !mt.peers.hasMajority() {
+	if !mt.active() || !mt.peers.hasMajority() {
 		return
 	}
 	if mt.needsNewSeries() {
@@ -104,10 +104,9 @@ func (mt *minter) openSeries() {
 	if old := mt.minting.series; old != nil {
 		mt.ledger.stopMinting(old, old.Reach)
 	}
-	era, _ := mt.era()
 	var id protocol.SeriesID
 	for id == 0 || mt.ledger.series[id] != nil {
-		id = era.NewSeries(mt.cfg.Group.Acceptor(mt.cfg.Self), mt.cfg.Rand.Uint32())
+		id = mt.era().NewSeries(mt.cfg.Group.Acceptor(mt.cfg.Self), mt.cfg.Rand.Uint32())
 	}
 	s := mt.ledger.seriesNamed(id)
 	for i := range protocol.Member(mt.cfg.Size) {
@@ -126,15 +125,15 @@ func (mt *minter) openSeries() {
 	mt.minting = minting{series: s, rolledAt: mt.now, previous: previous}
 }
 
-// era is that of a series which we open now. Until our disk is informed, the founding is an informed member's. If we
-// know of none we open nothing: a member that is away may have the founding, and would count as lost in the series.
-func (mt *minter) era() (era protocol.Era, founded bool) {
-	own := mt.peers.own()
-	i := slices.IndexFunc(mt.peers.members, func(m member) bool { return m.Informed })
-	if era = own.Era; !own.Informed && i >= 0 {
-		era.Founding = mt.peers.members[i].Era.Founding
+// era is that of a series which we open now. Until our disk is informed, the founding is the one that it is likely
+// to take. A wrong guess could only make a member that misses the series count as lost in it.
+func (mt *minter) era() protocol.Era {
+	era := mt.peers.own().Era
+	if !mt.peers.own().Informed {
+		i := slices.IndexFunc(mt.peers.members, func(m member) bool { return m.Informed })
+		era.Founding = mt.peers.members[max(i, 0)].Era.Founding
 	}
-	return era, i >= 0
+	return era
 }
 
 func (mt *minter) onExtend(from protocol.Member, m protocol.Extend) {

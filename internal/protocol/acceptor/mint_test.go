@@ -9,7 +9,6 @@ import (
 // If only the opener had saved an epoch, one bad disk would leave nobody who knows that it exists.
 func TestNoEpochIsAnnouncedUntilAMajorityHasSavedIt(t *testing.T) {
 	b := newBench()
-	b.hear(1, 1, protocol.Hello{Version: 1, Incarnation: 1, Informed: true}) // or the founding would not be known
 	b.run()
 	extend, ok := took[protocol.Extend](b)
 	if !ok {
