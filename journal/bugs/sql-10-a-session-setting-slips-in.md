@@ -17,4 +17,6 @@
 **Still open.** Both need a `SET` that no text shows, such as one that a routine reads from a table.
 
 - Its name is made up, like `app.tenant`, and is in neither the database's code nor any statement so far. PostgreSQL lists no such settings, and the only reset that needs no name, `RESET ALL`, leaves no trace. Without that reset a `SET LOCAL` would reach the next transaction. The subtest "named nowhere" shows it.
-- The service or the server dies in the round trip between the check and the rollback.
+- The service or the server dies in the round trip between the check and the rollback, or a trigger frees the lock ([sql-42](sql-42-a-voted-part-was-rolled-back.md)).
+
+Neither is beyond a fix. To refuse all SQL that is built as it runs would close both, but for functions in C. A row that is committed after the check, and without which nobody votes, would close the second for one more flush.

@@ -23,3 +23,5 @@
 **Still open.** After MariaDB restarts or fails over, another program can take a row that was locked and not written. That lock is in no log, the server lists no locks that nobody waits for, and the other program may connect before the store does. The subtest "another program" shows it.
 
 At READ COMMITTED a shared lock is still missed in a view or trigger of a database that only a routine's definer can see.
+
+In PostgreSQL an advisory lock for the session is missed if no text shows it, as when a routine reads the statement from a table, and it is released before the vote or no routine mentions such a lock. The subtest "lock_by_rule" shows it. To refuse all SQL that is built as it runs would close that.

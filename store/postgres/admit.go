@@ -93,6 +93,11 @@ type routines struct {
 }
 
 const (
+	// These surround work's reads of the catalog, to release their locks. VACUUM FULL would wait for a held part that had kept one,
+	// and while it waits for pg_proc nobody can connect to finish the part.
+	beforeCatalog = `SAVEPOINT keelwright_catalog`
+	afterCatalog  = `ROLLBACK TO keelwright_catalog; RELEASE keelwright_catalog`
+
 	ownRoutines = `FROM pg_proc WHERE oid >= 16384`
 	ownTriggers = `FROM pg_trigger WHERE NOT tgisinternal`
 	ownRules    = `FROM pg_rewrite WHERE oid >= 16384`
@@ -119,6 +124,9 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	if known := s.routines.Load(); known != nil && known.version == version {
 		return known, nil
 	}
+	if _, err := conn.Exec(ctx, beforeCatalog); err != nil {
+		return nil, err
+	}
 	var name, body string
 	found, bodies := &routines{version: version}, map[string]sqlwork.Tokens{}
 	rows, _ := conn.Query(ctx, `SELECT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc) `+ownRoutines+`
@@ -140,7 +148,8 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	}
 	found.refused = sqlwork.JudgeRoutines(bodies, judge)
 	s.routines.Store(found)
-	return found, nil
+	_, err = conn.Exec(ctx, afterCatalog)
+	return found, err
 }
 
 const deferredTriggers = `FROM pg_catalog.pg_constraint WHERE contype = 't' AND condeferred AND conname <> 'keelwright_guard'`
@@ -151,11 +160,17 @@ func (r *routines) runDeferred() string {
 	if !r.deferring {
 		return ""
 	}
-	return `DO $$ DECLARE names text := (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ',') ` + deferredTriggers + `
-			AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace));
-	BEGIN IF names IS NOT NULL THEN
-		EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
-	END IF; END $$`
+	// The exception does what afterCatalog does.
+	return `DO $$ DECLARE names text; BEGIN
+		BEGIN
+			names := (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ',') ` + deferredTriggers + `
+				AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace));
+			RAISE raise_exception;
+		EXCEPTION WHEN raise_exception THEN END;
+		IF names IS NOT NULL THEN
+			EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
+		END IF;
+	END $$`
 }
 
 // checkLocks asks the server for a lock that no statement showed, such as one taken by SQL that a routine has built. It lists both kinds of

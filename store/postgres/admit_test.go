@@ -18,10 +18,15 @@ import (
 // A handler guards "count, then insert" with an advisory lock, which is right in a database of its own. In a
 // joined call the lock for the session ends before the insert can be seen.
 func TestAJoinedCallKeepsAnAdvisoryLockUntilTheOutcome(t *testing.T) {
-	for _, lock := range []string{"pg_advisory_xact_lock", "pg_advisory_lock", "lock_vessel"} { // the first is a control
+	for _, lock := range []string{"pg_advisory_xact_lock", "pg_advisory_lock", "lock_vessel", "lock_by_rule"} { // the first is a control
 		t.Run(lock, func(t *testing.T) {
+			if lock == "lock_by_rule" {
+				knownbug.Fails(t, "sql-5")
+			}
 			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-			outside.Do(`CREATE TABLE bookings (vessel int)`, `CREATE FUNCTION lock_vessel(n int) RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(n)'`)
+			outside.Do(`CREATE TABLE bookings (vessel int)`, `CREATE FUNCTION lock_vessel(n int) RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(n)'`,
+				`CREATE TABLE rules AS SELECT 'SELECT pg_advisory_lock($1)' AS text`,
+				`CREATE FUNCTION lock_by_rule(n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM rules) USING n; END'`)
 			db := serve(t, cluster, outside.DSN)
 
 			bookTheOnlySlot := func(ctx context.Context) error {
@@ -193,31 +198,79 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 	}
 }
 
-// The session has prepared its part and found a setting, and its rollback is on the way.
+// The session has prepared its part and found a setting, and its rollback is on the way. A deferred trigger may have freed
+// the session's advisory locks, and one that defers itself again does that as late as PREPARE TRANSACTION.
 func TestNobodyVotesForAPartThatIsAboutToBeRolledBack(t *testing.T) {
-	db, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
-	const hidden = `DO $$ BEGIN EXECUTE reverse('7 ENOZ EMIT TES'); END $$`
-	store, proxy := db.Proxied()
-	other := db.Store()
-	work, err := store.(keelwright.WorkStore).Begin(ctx, req.Service, keelwright.WorkInfo{})
+	for name, trigger := range map[string]string{
+		"control":        ``,
+		"unlocked":       `PERFORM pg_advisory_unlock_all();`,
+		"unlocked later": `PERFORM pg_advisory_unlock_all(); SET CONSTRAINTS tidy DEFERRED; INSERT INTO counts SELECT 'again', 0 WHERE NEW.n = 1;`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			db, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
+			db.Do(`CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN `+trigger+` RETURN NULL; END $$`,
+				`CREATE CONSTRAINT TRIGGER tidy AFTER INSERT ON counts DEFERRABLE FOR EACH ROW EXECUTE FUNCTION tidy()`)
+			store, proxy := db.Proxied()
+			other := db.Store()
+			work := joinedWork(t, store, `DO $$ BEGIN EXECUTE reverse('7 ENOZ EMIT TES'); END $$; SET CONSTRAINTS tidy DEFERRED; INSERT INTO counts VALUES ('k', 1)`)
+			caught := proxy.Catch("ROLLBACK PREPARED")
+			vote := sqltest.Go(func() error { return work.Prepare(ctx, req) })
+			select {
+			case rollback := <-caught:
+				if record, err := other.Recover(ctx, req.Part, keelwright.Register{}); !errors.Is(err, keelwright.ErrConflict) || other.Prepare(ctx, req) == nil {
+					t.Errorf("another replica voted for it: Recover = %v, %v", record, err)
+				}
+				if rollback.Deliver(); <-vote == nil {
+					t.Error("it voted prepared")
+				}
+				if record, err := other.Recover(ctx, req.Part, keelwright.Register{}); err != nil || record.State != keelwright.PartVetoed {
+					t.Errorf("afterwards Recover = %v, %v", record, err)
+				}
+			case err := <-vote:
+				if err == nil || name != "unlocked later" || !sqltest.Holds(t, other, req.Part) {
+					t.Errorf("there was no rollback, and Prepare = %v", err)
+				}
+				sqltest.Check(t, other.Abort(ctx, req.Part))
+			}
+		})
+	}
+}
+
+// joinedWork returns work that has run some of the application's SQL.
+func joinedWork(t *testing.T, store keelwright.Store, statement string) keelwright.Work {
+	work, err := store.(keelwright.WorkStore).Begin(t.Context(), "yard", keelwright.WorkInfo{})
 	sqltest.Check(t, err)
-	guest, err := sqlwork.NewGuest(ctx, nil, work)
+	guest, err := sqlwork.NewGuest(t.Context(), nil, work)
 	sqltest.Check(t, err)
-	sqltest.Check(t, guest.Run(hidden, func(ctx context.Context, conn *sql.Conn) error {
-		_, err := conn.ExecContext(ctx, hidden)
+	sqltest.Check(t, guest.Run(statement, func(ctx context.Context, conn *sql.Conn) error {
+		_, err := conn.ExecContext(ctx, statement)
 		return err
 	}))
-	caught := proxy.Catch("ROLLBACK PREPARED")
-	vote := sqltest.Go(func() error { return work.Prepare(ctx, req) })
-	rollback := <-caught
-	if record, err := other.Recover(ctx, req.Part, keelwright.Register{}); !errors.Is(err, keelwright.ErrConflict) || other.Prepare(ctx, req) == nil {
-		t.Errorf("another replica voted for it: Recover = %v, %v", record, err)
-	}
-	if rollback.Deliver(); <-vote == nil {
-		t.Error("it voted prepared")
-	}
-	if record, err := other.Recover(ctx, req.Part, keelwright.Register{}); err != nil || record.State != keelwright.PartVetoed {
-		t.Errorf("afterwards Recover = %v, %v", record, err)
+	return work
+}
+
+// pg_trgm's set_limit is written in C, and its setting is not listed until its library is loaded. The user is not a superuser.
+func TestAnExtensionsSettingIsObeyedOrRefused(t *testing.T) {
+	for _, when := range []string{"control", "inside", "before"} {
+		t.Run(when, func(t *testing.T) {
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			user := "user_" + outside.Name()
+			outside.Do(`CREATE EXTENSION pg_trgm`, `CREATE ROLE `+user+` LOGIN`, `GRANT ALL ON SCHEMA `+outside.Name()+` TO `+user)
+			defer outside.Do(`DROP EXTENSION pg_trgm`) // the other tests share its catalog
+			conn, err := serve(t, cluster, outside.DSN+"&user="+user).Conn(t.Context())
+			sqltest.Check(t, err)
+			defer conn.Close()
+			var matches bool
+			_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) (err error) {
+				if ctx, ok := map[string]context.Context{"inside": ctx, "before": t.Context()}[when]; ok {
+					_, err = conn.ExecContext(ctx, `SELECT set_limit(0.9)`)
+				}
+				return errors.Join(err, conn.QueryRowContext(ctx, `SELECT 'Rotterdam' % 'Rotterdom'`).Scan(&matches))
+			})
+			if when == "control" && (err != nil || !matches) || when != "control" && matches && !strings.Contains(fmt.Sprint(err), "session") {
+				t.Errorf("Run = %v, and whether two names that differ were taken for one is %v", err, matches)
+			}
+		})
 	}
 }
 

@@ -33,12 +33,21 @@ var errSessionSetting = errors.New("postgres: a statement in a Keelwright transa
 
 const (
 	// changesMeaning picks the rows of pg_settings that change what a statement does.
-	changesMeaning = `name !~ 'timeout$|^client_min_messages$|^transaction_' AND category ~ '^(Client Connection Defaults|Version and Platform)'`
+	changesMeaning = `name !~ 'timeout$|^client_min_messages$|^transaction_|^plpgsql[.]'
+		AND (category ~ '^(Client Connection Defaults|Version and Platform)' OR name LIKE '%.%' AND context = 'user')`
 
-	// watchedSettings lists those that the store's user may set, and the names in the database's code.
+	// loadExtensions makes the server list their settings, which it does only once a session has used their code.
+	loadExtensions = `DO $$ DECLARE one oid; BEGIN
+		FOR one IN SELECT DISTINCT ON (probin) oid ` + ownRoutines + ` AND probin IS NOT NULL AND has_function_privilege(oid, 'EXECUTE') LOOP
+			BEGIN PERFORM fmgr_c_validator(one); EXCEPTION WHEN OTHERS THEN END;
+		END LOOP;
+	END $$`
+
+	// watchedSettings lists those that the store's user may set.
 	watchedSettings = `SELECT name FROM pg_settings WHERE ` + changesMeaning + `
-		AND (context = 'user' OR name = 'session_replication_role' AND current_setting('is_superuser')::bool)
-		UNION SELECT lower(custom) FROM (WITH code (text) AS (` + sqlwork.PostgresCode + `) ` + sqlwork.NamesInCode + `) AS named (custom)
+		AND (context = 'user' OR name = 'session_replication_role' AND current_setting('is_superuser')::bool)`
+
+	settingsInCode = `SELECT DISTINCT lower(custom) FROM (WITH code (text) AS (` + sqlwork.PostgresCode + `) ` + sqlwork.NamesInCode + `) AS named (custom)
 		WHERE custom ~ '^[[:alpha:]_]\w*(\.\w+)+$'`
 
 	resetRest = `RESET ALL; SET LOCAL ` + readOnlyDefault + ` = off`
@@ -56,15 +65,12 @@ type settingNames struct {
 }
 
 func readSettingNames(ctx context.Context, conn *pgx.Conn) (n settingNames, _ error) {
-	var all []string
-	err := conn.QueryRow(ctx, `SELECT array(`+watchedSettings+`), array(SELECT lower(name) FROM pg_settings WHERE name LIKE '%.%')`).Scan(&all, &n.extensions)
-	for _, name := range all {
-		if !strings.Contains(name, ".") {
-			n.builtIn = append(n.builtIn, name)
-		} else if n.isCustom(name) {
-			n.inCode = append(n.inCode, name)
-		}
+	if _, err := conn.Exec(ctx, loadExtensions); err != nil {
+		return n, err
 	}
+	err := conn.QueryRow(ctx, `SELECT array(`+watchedSettings+`), array(`+settingsInCode+`),
+		array(SELECT lower(name) FROM pg_settings WHERE name LIKE '%.%')`).Scan(&n.builtIn, &n.inCode, &n.extensions)
+	n.inCode = slices.DeleteFunc(n.inCode, func(name string) bool { return !n.isCustom(name) })
 	return n, err
 }
 
@@ -116,13 +122,14 @@ const checkLock = `hashtextextended(encode(part, 'hex'), 0)`
 
 // holdUnlessChanged is [Store.hold] for work that has run the application's SQL. To say that a part is held is to vote for it,
 // so no inspection says that while checkLock is taken. Nobody has voted, then, and rule 2 of package sqlstore does not forbid
-// the rollback. If all is well, the server releases the lock in the same round trip.
+// the rollback. If all is well, the server releases the lock in the same round trip. The application's deferred triggers could
+// release it too, so it is taken after them, and the rollback needs the server's word that the session still has it.
 func (w *work) holdUnlessChanged(ctx context.Context, conn *pgx.Conn, part keelwright.Part, name string) error {
 	run := func(statements ...[]string) ([]*pgconn.Result, error) {
 		return successes(conn.PgConn().Exec(ctx, strings.Join(slices.Concat(statements...), "; ")))
 	}
-	prepare := slices.Concat([]string{fmt.Sprintf(`SELECT pg_advisory_lock(`+checkLock+`) FROM decode('%x', 'hex') AS part`, sqlstore.Key(part))},
-		beforePrepare, []string{"PREPARE TRANSACTION " + quote(name)})
+	key := fmt.Sprintf(`(SELECT `+checkLock+` FROM decode('%x', 'hex') AS part)`, sqlstore.Key(part))
+	prepare := slices.Concat(beforePrepare, []string{`SELECT pg_advisory_lock(` + key + `)`, "PREPARE TRANSACTION " + quote(name)})
 	// No name is a number, so this fails if there is one, and the server skips the rest.
 	results, err := run(prepare, []string{`SELECT name::int FROM (` + changed(w.watched()) + `) AS lost`}, afterPrepare)
 	if err == nil {
@@ -139,7 +146,9 @@ func (w *work) holdUnlessChanged(ctx context.Context, conn *pgx.Conn, part keelw
 	if len(results) != len(prepare) || sqlState(err) == "" {
 		return w.store.held(conn, part, name, err)
 	}
-	if _, failed := run([]string{`RESET SESSION AUTHORIZATION`, `RESET ROLE`}); failed == nil {
+	stillLocked := `SELECT 1 / count(*) FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
+		AND (classid::bigint << 32 | objid::bigint) = ` + key
+	if _, failed := run([]string{`RESET ALL`, `RESET SESSION AUTHORIZATION`, `RESET ROLE`, stillLocked}); failed == nil {
 		_, _ = run([]string{rollback + quote(name)}) // failing that, the part is left to its outcome
 	}
 	if sqlState(err) == invalidText {

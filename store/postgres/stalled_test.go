@@ -67,3 +67,24 @@ func TestAPartIsFinishedWhileMaintenanceWaitsForIt(t *testing.T) {
 func TestAPartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
 	dialect.APartIsRecoveredWhileMaintenanceWaitsForIt(t)
 }
+
+// VACUUM FULL of a whole database would wait for such a lock. No new connection can be made while it waits for pg_proc or
+// pg_class, so no successor could finish the part. The first work reads all of the catalog, and the second only a summary.
+func TestAHeldPartKeepsNoLockOnTheCatalog(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	db.Do(`CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'`,
+		`CREATE CONSTRAINT TRIGGER pass AFTER INSERT ON counts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pass()`)
+	defer db.Do(`DROP TABLE counts`) // the other tests share its catalog
+	store := db.Store()
+	for n := range uint32(2) {
+		req := sqltest.Request(n, "k")
+		sqltest.Check(t, joinedWork(t, store, `INSERT INTO counts VALUES ('k', 1)`).Prepare(ctx, req))
+		var locked string
+		sqltest.Check(t, db.QueryRow(`SELECT coalesce(string_agg(relname, ' '), '') FROM pg_locks JOIN pg_class ON relation = oid
+			WHERE relkind = 'r' AND relnamespace = 'pg_catalog'::regnamespace
+			AND virtualtransaction IN (SELECT virtualtransaction FROM pg_locks WHERE relation = 'counts'::regclass)`).Scan(&locked))
+		if sqltest.Check(t, store.Abort(ctx, req.Part)); locked != "" {
+			t.Errorf("part %d has locked %s", n, locked)
+		}
+	}
+}

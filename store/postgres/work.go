@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"database/sql"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -92,10 +93,11 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 
 // begin takes an advisory lock on the work's name, by which other replicas see at once that it is here.
 func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error {
-	row, err := lastRow(ctx, conn, `BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;
+	row, err := values(ctx, conn, `BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;
 		INSERT INTO keelwright_fence VALUES (`+w.placeholder+`);
 		SELECT pg_try_advisory_xact_lock(hashtextextended('`+lockName+`', 0)), pg_backend_pid(), txid_current() % 4294967296,
-			current_setting('default_transaction_isolation'), `+routinesVersion+`, `+markTransaction)
+			current_setting('default_transaction_isolation'), `+markTransaction+`;
+		`+beforeCatalog+`; SELECT `+routinesVersion+`; `+afterCatalog)
 	if err != nil {
 		return err
 	}
@@ -106,7 +108,7 @@ func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error
 		return err
 	}
 	w.isolation = row[3]
-	w.routines, err = w.store.readRoutines(ctx, conn, row[4])
+	w.routines, err = w.store.readRoutines(ctx, conn, row[5])
 	return err
 }
 
@@ -205,15 +207,16 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 		return err
 	}
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
-	row, err := lastRow(ctx, conn, w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;
+	row, err := values(ctx, conn, w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;
 		UPDATE keelwright_fence f SET part = ours.part FROM (SELECT part FROM (VALUES (decode('%x', 'hex'))) AS key (part),
 			pg_advisory_xact_lock(`+attemptLock+`)) AS ours WHERE f.part = %s;
 		SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = decode('%x', 'hex') AND below > decode('%x', 'hex')),
 			txid_current() %% 4294967296, (SELECT count(*) FROM keelwright_fence WHERE part = decode('%[1]x', 'hex') AND NOT vetoed)`,
 		sqlstore.Key(part), w.placeholder, series, epoch))
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	switch row = row[len(row)-3:]; {
 	case row[0] == "t":
 		return keelwright.ErrForgotten
 	case row[1] != strconv.FormatInt(w.backend.xid, 10) || row[2] != "1":
@@ -222,15 +225,17 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 	return nil
 }
 
-// lastRow runs statements in one round trip, and returns the only row of the last. They are planned
+// values runs statements in one round trip, and returns the values in all their rows. They are planned
 // afresh, since a plan that was made while the fence was empty would scan all of it.
-func lastRow(ctx context.Context, conn *pgx.Conn, statements string) (row []string, _ error) {
+func values(ctx context.Context, conn *pgx.Conn, statements string) (row []string, _ error) {
 	results, err := conn.PgConn().Exec(ctx, statements).ReadAll()
 	if err != nil {
 		return nil, err
 	}
-	for _, value := range results[len(results)-1].Rows[0] {
-		row = append(row, string(value))
+	for _, result := range results {
+		for _, value := range slices.Concat(result.Rows...) {
+			row = append(row, string(value))
+		}
 	}
 	return row, nil
 }
