@@ -8,6 +8,6 @@
 
 **Test.** `TestWorkThatReadsBeforeItWritesCommitsAtTheDefaultLevel` (`store/mysql`). Without turns 57 and 78 of its 320 transactions failed, and with them none in three runs.
 
-**Cost.** While it takes turns, such work runs one at a time in its database. READ COMMITTED avoids that.
+**Cost.** While it takes turns, such work runs one at a time in its database. If transactions call two such services in opposite orders, each waits out the half second: eight clients committed 5 a second and 4 of 36 failed, where without turns they committed 8 a second and 397 of 443 failed. READ COMMITTED avoids all that.
 
 **Tried.** To lower the level for a plain read. `SET STATEMENT` does not take the level, and nothing else changes it within a transaction.

@@ -4,8 +4,8 @@
 
 **Cause.** All the connections in a transaction share one session, and it is not the one that ran their earlier statements.
 
-**Fix.** The session knows which connection sent each statement. `ROW_COUNT()` and `FOUND_ROWS()` are refused unless the same one sent the last, and `LAST_INSERT_ID()` unless it sent the last that may insert (`checkResults`, in `store/mysql/admit.go`). An insert may leave that id as it is, so each inserting connection first gets its own back.
+**Fix.** The session knows which connection sent each statement. `ROW_COUNT()` and `FOUND_ROWS()` are refused unless the same one sent the last, and `LAST_INSERT_ID()` unless it has sent one that may insert (`checkResults`, in `store/mysql/admit.go`). Each connection has its own id; see [sql-45](sql-45-another-connections-id-by-another-name.md).
 
 **Test.** `TestAJoinedCallIsNotGivenAnotherConnectionsResult` (`store/mysql`).
 
-**Cost.** A round trip when another connection inserts. Code that relied on a pool's giving it the same connection twice may fail.
+**Cost.** Code that relied on a pool's giving it the same connection twice may fail.

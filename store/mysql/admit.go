@@ -61,29 +61,30 @@ func isUnreadable(t sqlwork.Tokens) bool {
 	return false
 }
 
-var mayInsert = regexp.MustCompile(`(?is)^(\s|--[^\n]*\n|/\*.*?\*/)*(insert|replace|load|call|begin|execute|update.*last_insert_id|(select|do)\s+last_insert_id)\b`)
+var mayInsert = regexp.MustCompile(`(?is)^(\s|(--|#)[^\n]*\n|/\*.*?\*/|set\s+statement\b.*?\bfor\b)*` +
+	`(insert|replace|load|call|begin|execute|(update|select|do|set)\b.*last_insert_id\s*\(\s*[^\s)])`)
 
-// checkResults refuses a statement that asks for the result of an earlier one, if the session has that of another connection.
+// checkResults refuses a statement that asks for the result of an earlier one, if the session does not have that.
 func (w *work) checkResults(query string, from, previous sqlwork.Sender) error {
-	inserts := mayInsert.MatchString(query)
-	if sqlwork.Mentions(query, "row_count", "found_rows", "last_insert_id") {
+	if sqlwork.Mentions(query, "row_count", "found_rows", "last_insert_id", "identity") {
 		t := gate.Scan(query)
-		follows := from == previous && (!inserts || w.inserter == nil || w.inserter == from) // or setInserter comes between
+		asksCount := t.Has("row_count", "(") || t.Has("found_rows", "(")
+		asksID := t.Has("last_insert_id", "(", ")") || t.Has("@", "@", "last_insert_id") || t.Has("@", "@", "identity")
 		// A compound statement may ask about one of its own.
-		if t.At(0) != "begin" && (!follows && (t.Has("row_count", "(") || t.Has("found_rows", "(")) || from != w.inserter && t.Has("last_insert_id", "(", ")")) {
+		if t.At(0) != "begin" && (asksCount && (from != previous || from != w.sender) || asksID && !w.inserted[from]) {
 			return errOthersResult
 		}
 	}
-	if !inserts {
-		return nil
+	if mayInsert.MatchString(query) {
+		w.inserted[from] = true
 	}
-	return w.setInserter(from)
+	return w.setSender(from)
 }
 
-// setInserter gives the session a connection's own LAST_INSERT_ID(), which an insert into a table with no counter leaves as it is.
-func (w *work) setInserter(next sqlwork.Sender) error {
-	last := w.inserter
-	if w.inserter = next; last == nil || last == next {
+// setSender gives the session a connection's own LAST_INSERT_ID(), which any statement may change or read.
+func (w *work) setSender(next sqlwork.Sender) error {
+	last := w.sender
+	if w.sender = next; last == nil || last == next {
 		return nil
 	}
 	ctx, cancel := w.store.watch.Bound(context.Background())

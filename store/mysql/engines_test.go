@@ -105,6 +105,10 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 		"MyISAM in a join":      "UPDATE (SELECT 1 FROM visits WHERE n = 1) v, %s.counts c SET c.n = 1",
 		"MyISAM, ANSI quotes":   `UPDATE "%s"."counts" SET n = 1`,
 		"MyISAM of its own":     "INSERT INTO notes VALUES (1) -- %s",
+		"MyISAM, escaped":       `EXECUTE IMMEDIATE 'UPDATE\n%s.counts\tSET n = 1'`,
+		"MyISAM, quoted word":   "UPDATE (SELECT 1) AS `set`, %s.counts c SET c.n = 1",
+		"MyISAM, quoted quote":  "INSERT INTO %s.`a``b` VALUES ('k', 1)",
+		"MyISAM, newer servers": "INSERT INTO /*!999999 NEW_OPTION */ %s.counts VALUES ('k', 1)",
 		"MyISAM, built":         "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,7 +120,8 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 				_, err := tx.ExecContext(ctx, fmt.Sprintf(write, other.Name()))
 				return err
 			})
-			other.Do(`ALTER TABLE counts ENGINE = `+name[:6], `INSERT INTO counts VALUES ('old', 0)`, `CREATE PROCEDURE note() INSERT INTO counts VALUES ('k', 1)`)
+			other.Do(`ALTER TABLE counts ENGINE = `+name[:6], `INSERT INTO counts VALUES ('old', 0)`, `CREATE PROCEDURE note() INSERT INTO counts VALUES ('k', 1)`,
+				"CREATE VIEW `a``b` AS SELECT * FROM counts")
 			db.Do(`CREATE FUNCTION noted() RETURNS INT BEGIN CALL `+other.Name()+`.note(); RETURN 1; END`, `CREATE VIEW theirs AS SELECT * FROM `+other.Name()+`.counts`,
 				`CREATE TABLE visits SELECT 1 AS n`, `CREATE TRIGGER depart AFTER DELETE ON visits FOR EACH ROW DO noted()`, `CREATE TABLE notes (n INT)`)
 			if name == "MyISAM of its own" {

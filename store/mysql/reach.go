@@ -110,7 +110,7 @@ func targets(t sqlwork.Tokens) []bool {
 	for i, token := range t {
 		switch {
 		case token == "update" && t.At(i-1) != "for" && t.At(i-1) != "key", token == "delete":
-			for j, depth := i+1, 0; j < len(t) && t[j] != ";" && (depth > 0 || t[j] != "set" && t[j] != "where"); j++ {
+			for j, depth := i+1, 0; j < len(t) && t[j] != ";" && (depth > 0 || !endsTables(t, j)); j++ {
 				if written[j] = true; t[j] == "(" {
 					depth++
 				} else if t[j] == ")" {
@@ -127,4 +127,9 @@ func targets(t sqlwork.Tokens) []bool {
 		}
 	}
 	return written
+}
+
+// endsTables reports whether a token is the SET or WHERE that follows a list of tables, and not a quoted name in that list.
+func endsTables(t sqlwork.Tokens, i int) bool {
+	return (t[i] == "set" || t[i] == "where") && t.At(i-1) != "." && t.At(i-1) != "as" && t.At(i+1) != ","
 }

@@ -193,3 +193,38 @@ func TestAJoinedCallIsNotGivenAnotherConnectionsResult(t *testing.T) {
 		}
 	}
 }
+
+// Two connections insert an order each, and the first asks for the id of its own. Neither need do that in the usual words.
+func TestEachJoinedConnectionHasItsOwnLastInsertID(t *testing.T) {
+	const insert = `INSERT INTO orders VALUES ()`
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE orders (id INT PRIMARY KEY AUTO_INCREMENT)`, `CREATE FUNCTION latest() RETURNS INT RETURN LAST_INSERT_ID()`)
+	db := serve(t, cluster, outside.DSN)
+	conn, err := db.Conn(t.Context())
+	sqltest.Check(t, err)
+	defer conn.Close()
+	for _, way := range []string{"", "# a comment\n", "SET STATEMENT max_statement_time = 9 FOR "} {
+		for _, question := range []string{`LAST_INSERT_ID()`, `@@identity`, `latest()`} {
+			var got, want int64
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				result, err := conn.ExecContext(ctx, way+insert)
+				if err != nil {
+					return err
+				}
+				want, _ = result.LastInsertId()
+				_, err = db.ExecContext(ctx, way+insert)
+				return errors.Join(err, conn.QueryRowContext(ctx, `SELECT `+question).Scan(&got))
+			})
+			if err != nil || got != want {
+				t.Errorf("after %q, %s = %d, want %d; Run = %v", way+insert, question, got, want, err)
+			}
+		}
+	}
+
+	// The store's connection has the id of an earlier transaction's order.
+	var got int64
+	_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error { return db.QueryRowContext(ctx, `SELECT latest()`).Scan(&got) })
+	if err != nil || got != 0 {
+		t.Errorf("a connection that has inserted nothing was given the id %d; Run = %v", got, err)
+	}
+}

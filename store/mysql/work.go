@@ -41,8 +41,9 @@ type work struct {
 	// The session guards these.
 	joined    bool                      // it has run the application's SQL
 	kind      uint64                    // see turns
-	inserter  sqlwork.Sender            // see checkResults
-	insertIDs map[sqlwork.Sender]uint64 // of the inserters before it
+	sender    sqlwork.Sender            // see setSender
+	insertIDs map[sqlwork.Sender]uint64 // of the senders before it
+	inserted  map[sqlwork.Sender]bool   // or may have
 	admitted  map[string]bool           // see checkAgain
 }
 
@@ -79,7 +80,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		err = s.freshenCatalog(ctx, version)
 	}
 	if err == nil {
-		first := []string{`DO GET_LOCK(` + s.busyLock("CONNECTION_ID()") + `, 0)`}
+		first := []string{`DO GET_LOCK(` + s.busyLock("CONNECTION_ID()") + `, 0), LAST_INSERT_ID(0)`}
 		if w.serial {
 			first = append(first, lockingReads)
 		}
@@ -91,7 +92,8 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		s.discard(conn)
 		return nil, err
 	}
-	w.catalog, w.admitted, w.insertIDs = s.catalog.Load(), map[string]bool{}, map[sqlwork.Sender]uint64{}
+	w.catalog, w.admitted = s.catalog.Load(), map[string]bool{}
+	w.insertIDs, w.inserted = map[sqlwork.Sender]uint64{}, map[sqlwork.Sender]bool{}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
 		Syntax: gate.Syntax,
@@ -146,7 +148,7 @@ var steps sqlwork.Sender = new(byte)
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
-		if err := errors.Join(w.setInserter(steps), w.awaitTurn("step")); err != nil {
+		if err := errors.Join(w.setSender(steps), w.awaitTurn("step")); err != nil {
 			return err
 		}
 		err := w.store.guarded(conn, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })

@@ -17,8 +17,16 @@ const word = `[\w\x{80}-\x{10ffff}][\w$\x{80}-\x{10ffff}]*`
 
 // The syntaxes. MariaDB runs what is in a comment that begins with ! or M!.
 var (
-	Postgres = Syntax{regexp.MustCompile(`(?s)^(?:(\s+|--[^\n\r]*)|/\*|e'(?:[^'\\]|\\.|'')*'|'(?:[^']|'')*'|"[^"]*"|\$(?:[a-z_]\w*)?\$|\$\d+|` + word + `|.)`), `"`, true}
-	MariaDB  = Syntax{regexp.MustCompile(`(?s)^(?:(\s+|(?:--\s|#)[^\n]*|/\*m?!\d*|\*/|/\*.*?\*/)|'(?:[^'\\]|\\.|'')*'|"(?:[^"\\]|\\.|"")*"|` + "`[^`]*`|" + word + `|.)`), "`", false}
+	Postgres = Syntax{regexp.MustCompile(`(?s)^(?:(\s+|--[^\n\r]*)|/\*|e'(?:[^'\\]|\\.|'')*'|'(?:[^']|'')*'|"(?:[^"]|"")*"|\$(?:[a-z_]\w*)?\$|\$\d+|` + word + `|.)`), `"`, true}
+	MariaDB  = Syntax{regexp.MustCompile(`(?s)^(?:(\s+|(?:--\s|#)[^\n]*|/\*m?!\d*|\*/|/\*.*?\*/)|'(?:[^'\\]|\\.|'')*'|"(?:[^"\\]|\\.|"")*"|` + "`(?:[^`]|``)*`|" + word + `|.)`), "`", false}
+)
+
+var (
+	// escapes reads those that could hide a word or a quote in SQL that is itself in a string.
+	escapes = strings.NewReplacer(`''`, `'`, `\'`, `'`, `\"`, `"`, `\\`, `\`, `\n`, "\n", `\r`, "\r", `\t`, "\t")
+
+	// forSomeVersions is a comment that MariaDB runs only if it has the version that is named.
+	forSomeVersions = regexp.MustCompile(`(?is)/\*m?!\d.*?\*/`)
 )
 
 // Tokens is SQL in lower case, with no comments. A name has lost its quotes, and a string is a single quote and then its text.
@@ -38,9 +46,14 @@ func (s Syntax) Scan(sql string) (tokens Tokens) {
 			continue
 		case len(token) == 1:
 		case token[:1] == s.nameQuote:
-			token = token[1 : len(token)-1]
+			token = strings.ReplaceAll(token[1:len(token)-1], s.nameQuote+s.nameQuote, s.nameQuote)
 		case last == '\'' || last == '"':
-			token = "'" + strings.ReplaceAll(token[strings.IndexByte(token, last)+1:len(token)-1], "''", "'")
+			text := token[strings.IndexByte(token, last)+1 : len(token)-1]
+			if s.isPostgres && token[0] != 'e' {
+				token = "'" + strings.ReplaceAll(text, "''", "'")
+			} else {
+				token = "'" + escapes.Replace(text)
+			}
 		case token[0] == '$' && last == '$':
 			token, rest, _ = strings.Cut(rest, token)
 			token = "'" + token
@@ -68,6 +81,9 @@ func afterComment(rest string) string {
 func (s Syntax) ScanCode(sql string) Tokens {
 	t := s.Scan(sql)
 	texts := t.built()
+	if !s.isPostgres && forSomeVersions.MatchString(sql) {
+		texts = append(texts, forSomeVersions.ReplaceAllString(sql, " "))
+	}
 	for i, token := range t {
 		if strings.HasPrefix(token, "'") && s.isPostgres && (t.At(i-1) == "do" || t.At(i-3) == "do" && t.At(i-2) == "language") {
 			texts = append(texts, token[1:])
