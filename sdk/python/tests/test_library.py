@@ -25,7 +25,10 @@ import httpx
 import psycopg
 import psycopg.rows
 import psycopg_pool
+import uvicorn
 from starlette.applications import Starlette
+from starlette.concurrency import run_in_threadpool
+from starlette.middleware.base import BaseHTTPMiddleware
 from starlette.responses import Response
 from starlette.routing import Mount, Route
 
@@ -49,6 +52,17 @@ def write(note: str) -> None:
 def notes() -> list[str]:
     with connect(URL) as db:
         return [note for (note,) in db.execute("SELECT note FROM notes ORDER BY note")]
+
+
+async def hand_writes_on() -> None:
+    """Writes in each way that takes a context along, as middleware might. The log is meant to stay."""
+
+    async def in_task() -> None:
+        write("task")
+
+    await asyncio.gather(in_task(), asyncio.to_thread(write, "thread"), run_in_threadpool(write, "pool"), return_exceptions=True)
+    with keelwright.outside():
+        await asyncio.to_thread(write, "log")
 
 
 @contextmanager
@@ -638,6 +652,69 @@ class Library(unittest.TestCase):
     @unittest.expectedFailure  # known bug join-29
     def test_what_middleware_in_front_writes_in_another_thread_does_not_survive_an_abort(self) -> None:
         self.abort_behind_asgi_middleware(lambda: asyncio.to_thread(write, "quota"))
+
+    def serve_asgi(self, app: Any) -> httpx.Client:
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        server = uvicorn.Server(uvicorn.Config(app, interface="asgi3", lifespan="off", log_config=None))
+        thread = threading.Thread(target=server.run, args=[[listener]])
+        thread.start()
+        self.addCleanup(thread.join)
+        self.addCleanup(setattr, server, "should_exit", True)
+        while not server.started and thread.is_alive():
+            time.sleep(0.01)
+        return self.enterContext(httpx.Client(base_url=f"http://127.0.0.1:{listener.getsockname()[1]}", transport=keelwright.httpx.Transport("billing")))
+
+    def check_handed_on(self, get: Callable[[], object]) -> None:
+        def decline(_: object) -> None:
+            get()
+            raise Decline("no")
+
+        self.assertRaisesRegex(AbortedError, "applied: no$", self.kw.run, decline)
+        self.assertEqual(notes(), ["log"])
+        get()  # with no transaction
+        self.assertEqual(notes(), ["log", "log", "pool", "task", "thread"])
+
+    def test_under_uvicorn_what_middleware_in_front_hands_on_does_not_survive_an_abort(self) -> None:
+        async def front(http: Any, receive: Any, send: Any) -> None:
+            await hand_writes_on()
+            await keelwright.asgi.Middleware(Response(), self.billing)(http, receive, send)
+
+        client = self.serve_asgi(front)
+        self.check_handed_on(lambda: client.get("/"))
+
+    def test_under_any_server_what_starlettes_middleware_in_front_hands_on_does_not_survive_an_abort(self) -> None:
+        async def front(request: Any, call_next: Any) -> Any:
+            await hand_writes_on()
+            return await call_next(request)
+
+        app = Starlette()
+        app.add_middleware(keelwright.asgi.Middleware, kw=self.billing)
+        app.add_middleware(BaseHTTPMiddleware, dispatch=front)  # the last is outermost
+
+        async def server(*request: Any) -> None:
+            await asyncio.create_task(app(*request), context=contextvars.Context())
+
+        async def get() -> None:
+            async with httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport("billing", httpx.ASGITransport(app=server))) as client:
+                await client.get("http://billing/")
+
+        self.check_handed_on(lambda: asyncio.run(get()))
+
+    def test_middleware_in_front_is_not_in_the_last_transaction_on_its_connection(self) -> None:
+        async def routes(http: Any, receive: Any, send: Any) -> None:
+            while (await receive()).get("more_body"):  # the server pauses for a long body, and resumes in this context
+                pass
+            await Response()(http, receive, send)
+
+        async def front(http: Any, receive: Any, send: Any) -> None:
+            if http["method"] == "GET":
+                await asyncio.to_thread(write, "quota")
+            await keelwright.asgi.Middleware(routes, self.billing)(http, receive, send)
+
+        client = self.serve_asgi(front)
+        for size in range(1, 9):  # only some leave it reading as the request ends
+            self.kw.run(lambda _: client.post("/", content=bytes(size * 70_000)))
+            self.assertEqual((client.get("/").status_code, notes()), (200, ["quota"] * size))
 
     def test_no_thread_waits_for_another_to_get_its_turn(self) -> None:
         """Under load a turn is long in coming, so whatever waits for one serves a few dozen requests a second."""

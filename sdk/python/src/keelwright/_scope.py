@@ -86,6 +86,7 @@ class Scope:
 
 current: ContextVar[Scope | None] = ContextVar("keelwright_scope", default=None)
 _outside: ContextVar[bool] = ContextVar("keelwright_outside", default=False)
+_ticketed: ContextVar[bool] = ContextVar("keelwright_ticketed", default=False)
 
 TICKET_KEY = "HTTP_KEELWRIGHT_TICKET"  # of a WSGI request
 TICKETED_KEY = "keelwright.ticketed"  # of one whose ticket the middleware has taken
@@ -95,16 +96,22 @@ def acting_scope() -> Scope | None:
     """Returns the scope for a statement or a call. It raises if that belongs to a transaction, but would not be part of it."""
     if (scope := current.get()) or _outside.get():
         return scope
-    # Neither WSGI nor ASGI has a hook in front of the application. But all middleware is given the request as an argument.
+    if _ticketed.get() or _called_with_ticket():
+        raise UsageError(
+            "this request belongs to a Keelwright transaction, but this code is in front of the middleware, where no abort would undo it: "
+            "put Keelwright's middleware outermost, or run this under outside()"
+        )
+    return None
+
+
+def _called_with_ticket() -> bool:
+    """Serves where nothing has marked the request. All middleware is given that as an argument."""
     frame: FrameType | None = sys._getframe()
     while frame:
         if (count := frame.f_code.co_argcount) >= 2 and any(map(_has_ticket, map(frame.f_locals.get, frame.f_code.co_varnames[:count]))):
-            raise UsageError(
-                "this request belongs to a Keelwright transaction, but this code is in front of the middleware, where no abort would undo it: "
-                "put Keelwright's middleware outermost, or run this under outside()"
-            )
+            return True
         frame = frame.f_back
-    return None
+    return False
 
 
 def _has_ticket(request: object) -> bool:
@@ -113,6 +120,23 @@ def _has_ticket(request: object) -> bool:
     if "asgi" in request and request.get("type") == "http":
         return any(name.lower() == TICKET_HEADER.encode() for name, _ in request["headers"])
     return TICKET_KEY in request or TICKETED_KEY in request
+
+
+def arrive(request: object) -> None:
+    """Begins a request's own task. A server may have started that in the context of the last request on the same connection."""
+    current.set(None)
+    _outside.set(False)
+    _ticketed.set(_has_ticket(request))
+
+
+@contextmanager
+def marking(request: object) -> Iterator[None]:
+    """Tells the tasks and threads to which a block hands work whether its request has a ticket."""
+    outer = _ticketed.set(_has_ticket(request))
+    try:
+        yield
+    finally:
+        _ticketed.reset(outer)
 
 
 @contextmanager
