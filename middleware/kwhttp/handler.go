@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -36,8 +37,10 @@ func Install(server *http.Server, service *keelwright.Service, more ...*keelwrig
 	server.Handler = first
 	// The server calls both hooks before it first reads its Handler. Either will do, if the other is replaced.
 	comeFirst := sync.OnceFunc(func() {
-		if server.Handler != first {
+		if front, ours := server.Handler.(*handler); !ours {
 			server.Handler = &handler{services, server.Handler}
+		} else if front != first { // Install was called again, for other services
+			server.Handler = &handler{slices.Concat(front.services, services), front.next}
 		}
 	})
 	base, conn := server.BaseContext, server.ConnContext

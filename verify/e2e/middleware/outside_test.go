@@ -245,6 +245,23 @@ func TestOneHTTPServerJoinsEachOfItsServices(t *testing.T) {
 	w.want(&service{db: db}, "desk:tea")
 }
 
+func TestAnHTTPServerJoinsAServiceThatIsInstalledAfterAnother(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	_, yard := w.open("yard")
+	db, billing := w.open("billing")
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { check(record(r.Context(), db, "tea")) }))
+	kwhttp.Install(server.Config, yard)
+	server.Config.Handler = http.MaxBytesHandler(server.Config.Handler, 1<<20)
+	kwhttp.Install(server.Config, billing)
+	server.Start()
+	defer server.Close()
+	call := w.dial(t, "billing", server.Listener.Addr().String())
+	if err := w.run(func(ctx context.Context) error { return call(ctx, "") }); err != nil {
+		t.Fatal(err)
+	}
+	w.want(&service{db: db}, "desk:tea")
+}
+
 // A store's own handler may read through OpenDB with its context. Here what it selects is a function that writes.
 func TestWhatAStoresHandlerSelectsWithItsContextWritesNothing(t *testing.T) {
 	mariaDB := must(localdb.New(localdb.MariaDB))
