@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/postgres/proxy"
 )
 
@@ -263,6 +264,7 @@ func TestAReadOnlyTransactionCannotWrite(t *testing.T) {
 	h.alike("", false,
 		[]string{"BEGIN READ ONLY", insert("a"), "COMMIT", "START TRANSACTION READ ONLY", "SELECT 1", "COMMIT", insert("b"), "BEGIN", insert("c"), "COMMIT"},
 		[]string{"BEGIN", "SELECT 1", "BEGIN READ ONLY", insert("a"), "COMMIT", "BEGIN READ ONLY", "BEGIN", insert("b"), "COMMIT"},
+		[]string{"BEGIN ISOLATION LEVEL READ COMMITTED,READ ONLY", insert("a"), "COMMIT"},
 		[]string{"BEGIN", "SET TRANSACTION READ ONLY", insert("a"), "COMMIT", "SET TRANSACTION READ ONLY", insert("b"), "SET TRANSACTION READ ONLY"})
 }
 
@@ -303,4 +305,63 @@ func TestConnectionsWithNoPasswordDoNotShutTheApplicationOut(t *testing.T) {
 	conn, err := pgx.ConnectConfig(t.Context(), config)
 	h.check(err)
 	conn.Close(t.Context())
+}
+
+func TestAConnectionThatInsertedNothingIsGivenNoId(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE TABLE invoices (id serial)`))
+	h.check(h.exec(func(ctx context.Context, conn *pgx.Conn) error {
+		other := must(pgx.ConnectConfig(ctx, conn.Config()))
+		defer other.Close(ctx)
+		must(other.Exec(ctx, "SET keelwright.scope = '"+h.handling.Load().Token+"'"))
+		must(other.Exec(ctx, "INSERT INTO invoices DEFAULT VALUES"))
+		var last int
+		if conn.QueryRow(ctx, "SELECT lastval()").Scan(&last) == nil {
+			t.Errorf("lastval gave %d", last)
+		}
+		return nil
+	}))
+	// Nor is it given one of an earlier transaction.
+	h.alike("", false, []string{"INSERT INTO invoices DEFAULT VALUES", "SELECT lastval()"}, []string{"SELECT lastval()"})
+}
+
+func TestASessionThatAsksToBeReadOnlyCannotWrite(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	var got string
+	h.check(h.exec(statements(&got, "SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE", "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY")))
+	if want := "SET/I 0A000/I"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestAFailedTransactionStillReportsASyntaxError(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	h.alike("", false, []string{"BEGIN", insert("a"), "SAVEPOINT a", "SELECT 1/0", "SELEC 1", insert("b"), "SELECT 1; SELECT 2", "SELECT 1; COMMIT WHEN",
+		"SELECT nothing", "ROLLBACK TO a", insert("c"), "COMMIT"})
+}
+
+func TestARoutineThatResetsASettingDoesNotGetTheAgents(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE FUNCTION forget() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET LOCAL app.zone TO DEFAULT; END $$;
+		CREATE FUNCTION on_visit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM forget(); RETURN NEW; END $$;
+		CREATE TABLE visits (n int); CREATE TRIGGER visited BEFORE INSERT ON visits FOR EACH ROW EXECUTE FUNCTION on_visit()`))
+	after := func(reset string) []string {
+		return []string{"BEGIN", reset, `INSERT INTO keys VALUES ('in ' || current_setting('app.zone'))`, "COMMIT"}
+	}
+	h.alike("-c app.zone=east", true, after("SELECT forget()"), after("INSERT INTO visits VALUES (1)"))
+	h.alike("-c timezone=Asia/Tokyo", false, after("SELECT forget()")) // the control, whose own setting is another
+	t.Run("by a null that is computed", func(t *testing.T) {
+		knownbug.Fails(t, "lang-34")
+		h := newHosted(t)
+		h.start()
+		h.alike("-c app.zone=east", true, after("SELECT set_config('app.zone', nullif('a', 'a'), true)"))
+	})
 }

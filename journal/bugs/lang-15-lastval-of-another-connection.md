@@ -4,7 +4,7 @@
 
 **Cause.** They share the store's session.
 
-**Fix.** When a connection finds that another has used the session since its own last statement, the proxy sends `DISCARD SEQUENCES`. `lastval` and `currval` then fail (`takeOver`, in `store/postgres/proxy/session.go`).
+**Fix.** Unless a connection was the last to use the session, the proxy sends `DISCARD SEQUENCES`. `lastval` and `currval` then fail (`takeOver`, in `store/postgres/proxy/session.go`).
 
 **Tests.** `TestAConnectionIsNotGivenTheIdThatAnotherInserted` (`internal/agent`).
 

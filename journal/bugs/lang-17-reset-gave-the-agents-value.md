@@ -8,4 +8,4 @@
 
 **Tests.** `TestResettingASettingDoesNotGiveTheAgents` (`internal/agent`), and each library's test of random SQL, which draws from `sdk/testdata/random.sql`. `KEELWRIGHT_SCRIPTS` says how many scripts to run.
 
-**Cost.** Such code must name the value. The proxy reads the statement's text, so it does not see a reset inside a stored routine, or a null that an expression gives to `set_config`.
+**Cost.** Such code must name the value. For a reset that the statement's text does not show, see [lang-34](lang-34-reset-in-a-routine.md).

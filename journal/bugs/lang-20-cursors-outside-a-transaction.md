@@ -8,4 +8,4 @@
 
 **Tests.** `TestCursorsAndSavepointsNeedTheApplicationsOwnTransaction` and `TestAReadOnlyTransactionCannotWrite` (`internal/agent`), and the tests of random SQL.
 
-**Cost.** One more round trip for a read-only transaction. Two differences remain. `SET SESSION CHARACTERISTICS … READ ONLY` is ignored. And in a transaction that has failed, a statement with a syntax error gets `25P02`, and not `42601`.
+**Cost.** One more round trip for a read-only transaction. Two differences that it left are [lang-32](lang-32-read-only-was-ignored.md) and [lang-33](lang-33-syntax-error-after-a-failure.md).

@@ -87,6 +87,7 @@ func lastArgument(t sqlwork.Tokens) sqlwork.Tokens {
 type routines struct {
 	version   string
 	refused   sqlwork.Refusals
+	resetting map[string]sqlwork.Refusals // those that reset a setting, by its name
 	settings  settingNames
 	deferring bool // some trigger of the application's waits for the commit
 	locking   bool // some routine mentions an advisory lock for the session
@@ -147,9 +148,44 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		return nil, err
 	}
 	found.refused = sqlwork.JudgeRoutines(bodies, judge)
+	found.resetting = findResetting(bodies)
 	s.routines.Store(found)
 	_, err = conn.Exec(ctx, afterCatalog)
 	return found, err
+}
+
+var errResets = errors.New("it resets a setting")
+
+func findResetting(bodies map[string]sqlwork.Tokens) map[string]sqlwork.Refusals {
+	resetting := map[string]sqlwork.Refusals{}
+	for _, body := range bodies {
+		for _, setting := range sqlwork.Resets(body) {
+			if resetting[setting] != nil {
+				continue
+			}
+			resetting[setting] = sqlwork.JudgeRoutines(bodies, func(t sqlwork.Tokens) error {
+				if slices.Contains(sqlwork.Resets(t), setting) {
+					return errResets
+				}
+				return nil
+			})
+		}
+	}
+	return resetting
+}
+
+// resetBy returns the settings that are reset by the routines which a statement reaches.
+func (r *routines) resetBy(query string) (settings []string) {
+	if len(r.resetting) == 0 {
+		return nil
+	}
+	tokens := gate.ScanCode(query)
+	for setting, routines := range r.resetting {
+		if _, err := routines.Of(tokens); err != nil {
+			settings = append(settings, setting)
+		}
+	}
+	return settings
 }
 
 const deferredTriggers = `FROM pg_catalog.pg_constraint WHERE contype = 't' AND condeferred AND conname <> 'keelwright_guard'`

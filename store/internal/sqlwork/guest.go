@@ -29,6 +29,11 @@ func NewGuest(ctx context.Context, call *keelwright.Call, work keelwright.Work) 
 // that is by itself. It is for a store whose AfterTx undoes it. If it fails, the work ends.
 func (g *Guest) Configure(statement string) { g.joined.settings = statement }
 
+// ResetByRoutines returns the settings that the routines which a statement reaches put back to their defaults.
+func (g *Guest) ResetByRoutines(query string) []string {
+	return g.joined.dialect.ResetByRoutines(query)
+}
+
 // InTransaction reports whether Begin has succeeded, and End has yet to be called.
 func (g *Guest) InTransaction() bool { return g.tx != nil }
 

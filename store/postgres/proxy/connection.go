@@ -16,7 +16,6 @@ import (
 
 // A connection is the server's end of one connection of the application.
 type connection struct {
-	id     uint64
 	server *Server
 	socket net.Conn
 	in     *pgproto3.Backend
@@ -35,7 +34,7 @@ type connection struct {
 	token    string
 	scope    *Scope
 	guest    *sqlwork.Guest // nil until the scope's first statement
-	hasRun   bool           // a statement, in this scope
+	id       uint64         // of its stay in this scope
 	status   byte           // of the application's transaction
 	readOnly bool           // that transaction is, and its savepoint may be yet to come
 }
@@ -49,7 +48,7 @@ type portal struct {
 var connectionNumbers, portalNumbers atomic.Uint64
 
 func newConnection(s *Server, socket net.Conn) *connection {
-	return &connection{id: connectionNumbers.Add(1), server: s, socket: socket, in: pgproto3.NewBackend(socket, socket), status: idle,
+	return &connection{server: s, socket: socket, in: pgproto3.NewBackend(socket, socket), status: idle,
 		statements: map[string]*statement{}, portals: map[string]portal{}, told: map[string]string{}}
 }
 
@@ -262,6 +261,7 @@ const (
 	invalidCursorName       = "34000"
 	serializationFailure    = "40001"
 	deadlockDetected        = "40P01"
+	syntaxError             = "42601"
 	programLimitExceeded    = "54000"
 	lockNotAvailable        = "55P03"
 )

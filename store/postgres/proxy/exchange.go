@@ -96,27 +96,36 @@ func (c *connection) send(last bool) error {
 			return err
 		}
 	}
-	err := c.guest.Run(x.statement.sql, func(ctx context.Context, conn *sql.Conn) error {
-		return conn.Raw(func(raw any) error {
-			server := raw.(*stdlib.Conn).Conn().PgConn()
-			if err := c.takeOver(ctx, server); err != nil {
-				return err
-			}
-			failure, err := c.relay(ctx, server, x)
-			if err == nil && failure == nil {
-				err = c.follow(server)
-			}
-			if err != nil { // the connection is in no state to be used again, and closing it ends the work
-				_ = server.Close(ctx)
-				return err
-			}
-			return failure
-		})
+	if (x.simple || x.executes) && len(c.own) > 0 {
+		if err := c.refuseResets(c.guest.ResetByRoutines(x.statement.sql)); err != nil {
+			return err
+		}
+	}
+	err := c.onServer(x.statement.sql, func(ctx context.Context, server *pgconn.PgConn) error {
+		if err := c.takeOver(ctx, server); err != nil {
+			return err
+		}
+		failure, err := c.relay(ctx, server, x)
+		if err == nil && failure == nil {
+			err = c.follow(server)
+		}
+		if err != nil { // the connection is in no state to be used again, and closing it ends the work
+			_ = server.Close(ctx)
+			return err
+		}
+		return failure
 	})
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (e.Code == lockNotAvailable || e.Code == deadlockDetected || e.Code == serializationFailure) {
 		c.scope.Conflict.Store(true)
 	}
 	return err
+}
+
+// onServer lends the store's connection for one statement, if the store admits that.
+func (c *connection) onServer(query string, use func(context.Context, *pgconn.PgConn) error) error {
+	return c.guest.Run(query, func(ctx context.Context, conn *sql.Conn) error {
+		return conn.Raw(func(raw any) error { return use(ctx, raw.(*stdlib.Conn).Conn().PgConn()) })
+	})
 }
 
 // relay sends an exchange, and keeps the server's replies for the application. So one that is slow to read

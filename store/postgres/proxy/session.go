@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -44,7 +45,11 @@ func (c *connection) checkResets(s *statement, parameters [][]byte) error {
 			}
 		}
 	}
-	for _, name := range resets(tokens) {
+	return c.refuseResets(sqlwork.Resets(tokens))
+}
+
+func (c *connection) refuseResets(names []string) error {
+	for _, name := range names {
 		if name == "all" && slices.ContainsFunc(c.own, func(name string) bool { return name != "role" }) || slices.Contains(c.own, name) {
 			return refusal(featureNotSupported, fmt.Sprintf("resetting %s would give the Keelwright agent's value, and not this connection's: name the value with SET LOCAL", name))
 		}
@@ -52,43 +57,21 @@ func (c *connection) checkResets(s *statement, parameters [][]byte) error {
 	return nil
 }
 
-// resets returns the settings that some statements put back to their defaults.
-func resets(t sqlwork.Tokens) (names []string) {
-	for i, token := range t {
-		switch first := slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1)); {
-		case first && token == "reset":
-			name, _ := settingName(t[i+1:])
-			names = append(names, name)
-		case first && token == "set" && t.At(i+1) == "local":
-			name, value := settingName(t[i+2:])
-			if value == "default" || name == "timezone" && value == "local" || name == "role" && strings.TrimPrefix(value, "'") == "none" {
-				names = append(names, name)
-			}
-		case token == "set_config" && (t.At(i+4) == "null" || t.At(i+2) == "'role" && t.At(i+4) == "'none"):
-			names = append(names, strings.TrimPrefix(t.At(i+2), "'"))
-		case t.At(i-1) == "do" && strings.HasPrefix(token, "'"):
-			names = append(names, resets(sqlwork.Postgres.Scan(token[1:]))...)
+// refuseAfterFailure returns the error for a statement in a transaction that has failed. The server checks its syntax first.
+func (c *connection) refuseAfterFailure(s *statement) error {
+	if !c.hasSavepoint() {
+		return errFailed
+	}
+	err := c.onServer("", func(ctx context.Context, server *pgconn.PgConn) (err error) {
+		if server.TxStatus() == failed { // so it does nothing but parse
+			_, err = server.Prepare(ctx, "", s.sql, nil)
 		}
+		return err
+	})
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == syntaxError && e.Position > 0 { // one with none says that there are several statements
+		return e
 	}
-	return names
-}
-
-// settingName takes what follows SET LOCAL or RESET, and also returns the first token of any value.
-func settingName(t sqlwork.Tokens) (name, value string) {
-	name, next := t.At(0), 1
-	switch name + " " + t.At(1) {
-	case "time zone":
-		name, next = "timezone", 2
-	case "session authorization":
-		name, next = "role", 2
-	}
-	for ; t.At(next) == "."; next += 2 {
-		name += "." + t.At(next+1)
-	}
-	if t.At(next) == "to" || t.At(next) == "=" {
-		next++
-	}
-	return name, t.At(next)
+	return errFailed
 }
 
 // follow tells the driver of settings that its transaction has changed, since it reads and writes values by them.
@@ -120,18 +103,18 @@ func (c *connection) initial(name string) string {
 	return c.server.reports[name]
 }
 
-// takeOver has the session forget what sequences have given, if another connection has used it since this one.
+// takeOver has the session forget what sequences have given, unless this connection was the last to use it, in this scope.
 // Then lastval and currval fail, and do not give that one's id.
 func (c *connection) takeOver(ctx context.Context, server *pgconn.PgConn) error {
 	if server.TxStatus() == failed { // it can only roll back
 		return nil
 	}
-	if c.hasRun && server.CustomData()[lastUser] != c.id {
+	if server.CustomData()[lastUser] != c.id {
 		if err := server.Exec(ctx, "DISCARD SEQUENCES").Close(); err != nil {
 			return err
 		}
 	}
-	server.CustomData()[lastUser], c.hasRun = c.id, true
+	server.CustomData()[lastUser] = c.id
 	return nil
 }
 

@@ -58,6 +58,7 @@ var patterns = []struct {
 	{whole(``), empty, "", ""},
 	{whole(`(?:deallocate(?:\s+prepare)?|discard)\s+all`), deallocate, "DEALLOCATE ALL", ""},
 	{whole(`deallocate(?:\s+prepare)?\s+"?(\w+)"?`), deallocate, "DEALLOCATE", ""},
+	{whole(`set\s+session\s+characteristics\s[\w\s,]*[\s,]read\s+only[\w\s,]*`), refuse, "", "a connection through the Keelwright agent cannot be made read-only: use BEGIN READ ONLY"},
 	// Drivers and pools send these by themselves, and none changes what a statement does.
 	{whole(`set\s+(?:application_name|extra_float_digits)\s*(?:=|to)\s*(?:'[^']*'|[123])`), ignore, "SET", ""},
 	{whole(`set\s+(?:session\s+characteristics\s+as\s+)?transaction` + mode + `+`), ignore, "SET", ""},
@@ -70,8 +71,7 @@ const onlyReadCommitted = "the work of a Keelwright transaction runs at READ COM
 
 var (
 	rollbackToSavepoint = regexp.MustCompile(`(?i)^` + gap + `*rollback` + optional + `\s+to\s`)
-	readOnly            = whole(`[\w\s,]+\sread\s+only[\w\s,]*`)
-	setTransaction      = regexp.MustCompile(`(?i)^` + gap + `*set\s+transaction\s`)
+	readOnly            = whole(`[\w\s,]+[\s,]read\s+only[\w\s,]*`)
 )
 
 // classify decides what to do with some SQL.
@@ -88,7 +88,7 @@ func classify(sql string, types []uint32) *statement {
 			break
 		}
 	}
-	if s.readOnly = readOnly.MatchString(sql); s.readOnly && s.verb == ignore && setTransaction.MatchString(sql) {
+	if s.readOnly = readOnly.MatchString(sql); s.readOnly && s.verb == ignore {
 		s.verb, s.sql = forward, setReadOnly
 	}
 	return s

@@ -75,7 +75,7 @@ func (c *connection) setScope(token string) error {
 	}
 	c.status = idle // even a BEGIN with no statement yet was the last borrower's, and this one would never commit it
 	c.abandon()
-	if c.token, c.scope, c.guest, c.hasRun = token, scope, nil, false; scope == nil {
+	if c.token, c.scope, c.guest, c.id = token, scope, nil, connectionNumbers.Add(1); scope == nil {
 		return errScopeEnded
 	}
 	return nil
@@ -92,7 +92,7 @@ func (c *connection) enter(s *statement, alone bool) error {
 	}
 	// The server may not know of the failure, if the proxy or the store refused a statement.
 	if c.status == failed && !rollbackToSavepoint.MatchString(s.sql) {
-		return errFailed
+		return c.refuseAfterFailure(s)
 	}
 	if c.guest == nil {
 		ctx, call, work, err := c.scope.Enter()
