@@ -1,8 +1,6 @@
 """The test application for threads, on Flask. Usage: conformance_wsgi.py SOCKET PORT"""
 
-import _thread
 import json
-import logging
 import sys
 import threading
 import time
@@ -13,7 +11,6 @@ from typing import Any
 import flask
 import httpx
 import psycopg
-import werkzeug.serving
 from scripts import ADD, answer, failure, options, payloads, perform_plain
 
 import keelwright
@@ -108,22 +105,7 @@ def handle(part: keelwright.Part) -> str:
     return Script(traceparent=part.trace.get("traceparent", "")).run(part.payload)
 
 
-class Server(werkzeug.serving.ThreadedWSGIServer):
-    """Flask's server for development, with a thread for each request as there. That one accepts a connection only when
-    the last one's thread has had its turn, so under load requests wait for seconds before the application sees them."""
-
-    request_queue_size = 2048  # as uvicorn's
-
-    def accept_forever(self) -> None:
-        while True:
-            _thread.start_new_thread(self.process_request_thread, self.get_request())
-
-
 if services := kw.services():
     kw.serve(dict.fromkeys(services, handle))
 serving.set()
-logging.getLogger("werkzeug").setLevel(logging.WARNING)  # the other applications have no access log either
-server = Server("127.0.0.1", int(sys.argv[2]), app)
-for _ in range(3):
-    threading.Thread(target=server.accept_forever, daemon=True).start()
-server.accept_forever()
+app.run("127.0.0.1", int(sys.argv[2]))
