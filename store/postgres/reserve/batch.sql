@@ -60,7 +60,10 @@ DECLARE
 	ok boolean;
 	settings jsonb := jsonb_build_object('{{.SettingsKey}}', jsonb_build_array({{template "settings" .}}));
 	changed bigint;
+	expected numeric;
 	added text[];
+	first_write xid; -- of this step
+	writes_unseen boolean := false; -- a custom statement or a trigger may write rows that no argument shows
 	blocked boolean;
 	may_resist boolean := false; -- something could make an abort fail
 	doubtful boolean := false; -- the parts' locks may not cover every row that theirs could collide with
@@ -71,7 +74,7 @@ BEGIN
 	BEGIN
 		IF step = 'reserve' THEN
 			{{- range .Effects}}{{statements "normalize" .}}{{end}}
-			INSERT INTO keelwright_reserved VALUES (batch, parts, details, effects);
+			INSERT INTO keelwright_reserved AS r VALUES (batch, parts, details, effects) RETURNING r.xmin INTO first_write;
 			SELECT coalesce(jsonb_agg(jsonb_build_object('part', x.part, 'is', 'saved', 'effects', x.effect)), '[]') INTO answers
 			FROM unnest(parts, effects) AS x (part, effect) WHERE x.effect ? '{{.SettingsKey}}';
 			{{- range .Effects}}{{statements "locks" .}}{{end}}
@@ -84,6 +87,7 @@ BEGIN
 				EXCEPTION WHEN SQLSTATE 'KW002' THEN
 				END;
 			END IF;
+			{{- template "unseen rows" .}}
 			{{- with .Rehearsed}}
 			IF names && ARRAY[{{template "names" .}}] THEN
 				{{- range .}}{{statements "doubt" .}}{{end}}
@@ -169,7 +173,7 @@ END {{.Quote}};
 
 {{/*
 Confirms or cancels some parts, each with the settings that it was reserved with. A custom statement may turn a date into a time,
-or text into a date, and must get what Reserve got.
+or text into a date, and must get what Reserve got. Our own schemas are searched after the part's, in case a table has moved.
 */}}
 CREATE FUNCTION {{.Schema}}.keelwright_finish_{{.Hash}}(step text, names text[], parts bytea[], effects jsonb[]) RETURNS jsonb LANGUAGE plpgsql AS {{.Quote}}
 #variable_conflict use_variable
@@ -186,7 +190,8 @@ BEGIN
 			CONTINUE;
 		END IF;
 		BEGIN
-			PERFORM {{range $i, $name := .Settings}}{{if $i}}, {{end}}set_config('{{.}}', alike.settings ->> {{$i}}, true){{end}};
+			PERFORM {{range $i, $name := .Settings}}{{if $i}}, {{end}}set_config('{{.}}',
+				{{- if eq . "search_path"}} concat_ws(', ', alike.settings ->> {{$i}}, ours ->> {{$i}}){{else}} alike.settings ->> {{$i}}{{end}}, true){{end}};
 			answers := answers || keelwright_step_{{.Hash}}(step, NULL, names, alike.parts, NULL, alike.effects);
 			PERFORM {{range $i, $name := .Settings}}{{if $i}}, {{end}}set_config('{{.}}', ours ->> {{$i}}, true){{end}};
 		EXCEPTION WHEN invalid_parameter_value THEN -- this server lacks a locale or a time zone

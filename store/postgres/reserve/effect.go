@@ -86,6 +86,18 @@ func (e *effect) MayResist() string {
 		e.regclass(), privilege, treeOf(e.regclass()), events)
 }
 
+// Triggered is a condition that holds if the table has a rule, or a trigger of the application's.
+func (e *effect) Triggered() string {
+	return "EXISTS (SELECT FROM " + treeOf(e.regclass()) + ` AS tree JOIN pg_class c ON c.oid = tree.relid
+		WHERE relhasrules OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal))`
+}
+
+// Referrers returns a FROM and a WHERE for the foreign keys that lead to the table, each as con. Only their triggers are indexed by that table.
+func (e *effect) Referrers() string {
+	return "FROM " + treeOf(e.Root()) + ` AS own JOIN pg_trigger ON tgrelid = own.relid JOIN pg_constraint con ON con.oid = tgconstraint
+		WHERE con.confrelid = own.relid AND con.conparentid = 0`
+}
+
 // foreignKeys returns a FROM and a WHERE for the table's foreign keys as they are now, each as con.
 func (e *effect) foreignKeys() string {
 	return "FROM " + treeOf(e.Root()) + " AS own JOIN pg_constraint con ON con.conrelid = own.relid WHERE con.contype = 'f' AND con.conparentid = 0"
@@ -113,6 +125,10 @@ func (e *effect) Undeclared() string {
 	if e.Kind != "take" {
 		roots = "SELECT " + rootOf("con.confrelid") + " " + e.foreignKeys()
 	}
+	return undeclaredIn(roots)
+}
+
+func undeclaredIn(roots string) string {
 	return fmt.Sprintf("SELECT 'undeclared claim ' || split_part(%s, '(', 1) FROM (%s) AS roots (root), LATERAL %s AS tree", nameOf("tree.relid"), roots, treeOf("roots.root"))
 }
 

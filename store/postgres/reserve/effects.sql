@@ -6,6 +6,7 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 	reserve, confirm, cancel   make the change for all the parts, or raise an error
 	references                 after a row is taken from, inserted or tried, raises an error if that rests on a row which another part holds
 	resist                     notes if something could make its cancel fail, so that the abort is tried
+	unseen                     notes if it may write rows that its arguments do not show
 	doubt                      notes if the locks may not keep apart all rows that collide
 	trial                      makes the change that a commit would, to be undone
 	beside                     commits the rows of every held part, to be undone
@@ -51,15 +52,24 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 
 {{define "positions"}}{{range $i, $v := .Key}}{{if $i}}, {{end}}{{position $i}}{{end}}{{end}}
 
+{{/* The sum of the counters that the uses take from. */}}
+{{define "stock"}}(SELECT sum(t.{{.Column}}) FROM (SELECT DISTINCT {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}}){{end}}
+
 {{define "take cancel"}}
+	IF step = 'reserve' THEN -- in a trial the rows are locked, so nobody else changes them
+		expected := {{template "stock" .}} + (SELECT {{template "amount" .}} FROM {{template "uses" .}});
+	END IF;
 	UPDATE {{.Rows}} t SET {{.Column}} = t.{{.Column}} + w.amount
 	FROM (SELECT {{template "key" .}}, {{template "amount" .}} FROM {{template "uses" .}} GROUP BY {{template "positions" .}}) AS w WHERE {{template "matches" .}};
-	-- Nothing need be given back to a row that the application has deleted since the vote.
 	GET DIAGNOSTICS changed = ROW_COUNT;
-	IF changed < (SELECT count(*) FROM (SELECT DISTINCT {{template "key" .}} FROM {{template "uses" .}}) AS w) THEN
-		IF step = 'reserve' OR changed < (SELECT count(*) FROM (SELECT DISTINCT {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}}) THEN
-			RAISE data_exception USING MESSAGE = 'a trigger or a policy of ' || {{literal .Label}} || ' keeps an abort from giving back what was taken';
-		END IF;
+	ok := changed >= (SELECT count(*) FROM (SELECT DISTINCT {{template "key" .}} FROM {{template "uses" .}}) AS w);
+	IF step = 'reserve' THEN
+		ok := ok AND {{template "stock" .}} >= expected;
+	ELSIF NOT ok THEN -- nothing need be given back to a row that the application has deleted since the vote
+		ok := changed >= (SELECT count(*) FROM (SELECT DISTINCT {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}});
+	END IF;
+	IF ok IS NOT TRUE THEN
+		RAISE data_exception USING MESSAGE = 'a trigger or a policy of ' || {{literal .Label}} || ' keeps an abort from giving back what was taken';
 	END IF;
 {{end}}
 
@@ -194,8 +204,7 @@ foreign key is newer than Open. Then each part goes alone, and its rows are comp
 			added := added || one.line;
 		END LOOP;
 		{{- range .Adders}}{{if eq .Kind "claim"}}
-		FOR one IN SELECT (SELECT string_agg(format('ours.%I = theirs.%I', f.attname, t.attname), ' AND ') FROM unnest(con.conkey, con.confkey) AS k (f, t)
-				JOIN pg_attribute f ON f.attrelid = con.conrelid AND f.attnum = k.f JOIN pg_attribute t ON t.attrelid = con.confrelid AND t.attnum = k.t) AS equal
+		FOR one IN SELECT {{template "refers"}} AS equal
 			{{$.LooseKeys}} AND coalesce(pg_partition_root(con.confrelid), con.confrelid) = {{.Root}}
 		LOOP
 			EXECUTE format('SELECT EXISTS (SELECT FROM unnest($1::%s[]) AS ours JOIN unnest($2::%s[]) AS theirs ON %s)', {{literal $.Table}}, {{literal .Table}}, one.equal)
@@ -207,6 +216,58 @@ foreign key is newer than Open. Then each part goes alone, and its rows are comp
 		END LOOP;
 		{{- end}}{{end}}
 	END IF;
+	{{- end}}
+{{- end}}
+
+{{/* The text of a condition, which holds if the row ours refers to the row theirs by the foreign key con. */}}
+{{define "refers"}}(SELECT string_agg(format('ours.%I = theirs.%I', f.attname, t.attname), ' AND ') FROM unnest(con.conkey, con.confkey) AS k (f, t)
+	JOIN pg_attribute f ON f.attrelid = con.conrelid AND f.attnum = k.f JOIN pg_attribute t ON t.attrelid = con.confrelid AND t.attnum = k.t){{end}}
+
+{{define "unseen"}}{{if or .Custom (eq .Kind "take" "claim" "insert")}}
+	writes_unseen := writes_unseen OR {{if .Custom}}true{{else}}{{.Triggered}}{{end}};
+{{end}}{{end}}
+
+{{/*
+A custom statement or a trigger can write to any table, in any step. Were such a row to refer to one that another part has claimed,
+that part's abort would fail, or delete it. So both outcomes are tried, and what each step wrote is looked at. The data is the program's.
+*/}}
+{{define "unseen rows"}}
+	IF EXISTS (SELECT FROM unnest(names) AS n WHERE n LIKE 'undeclared %'){{range .Claims}} OR EXISTS (SELECT {{.Referrers}}){{end}} THEN
+		{{- range .Effects}}{{statements "unseen" .}}{{end}}
+	END IF;
+	IF writes_unseen THEN
+		{{- template "rest on claims" .}}
+		BEGIN
+			{{- range .Effects}}{{statements "confirm" .}}{{end}}
+			{{- template "rest on claims" .}}
+			RAISE SQLSTATE 'KW002';
+		EXCEPTION WHEN SQLSTATE 'KW002' THEN
+		END;
+		BEGIN
+			{{- range .Backward}}{{statements "cancel" .}}{{end}}
+			{{- template "rest on claims" .}}
+			RAISE SQLSTATE 'KW002';
+		EXCEPTION WHEN SQLSTATE 'KW002' THEN
+		END;
+	END IF;
+{{- end}}
+
+{{/* A row does not say which part wrote it. So parts that go together may refer to no claim at all, and are otherwise tried one by one. */}}
+{{define "rest on claims"}}
+	IF EXISTS (SELECT FROM unnest(names) AS n WHERE n LIKE 'undeclared %') THEN
+		IF names && ARRAY({{.Undeclared}}) THEN
+			RAISE lock_not_available USING MESSAGE = 'a statement or a trigger may need a row that a replica with other declarations has claimed just now';
+		END IF;
+	END IF;
+	{{- range .Claims}}
+	FOR one IN SELECT DISTINCT con.conrelid::regclass AS referrer, {{template "refers"}} AS equal {{.Referrers}} AND {{$.Written}} LOOP
+		EXECUTE format('SELECT EXISTS (SELECT FROM unnest($1::%s[]) AS theirs JOIN %s AS ours ON %s WHERE age(ours.xmin) <= age($2))', {{literal .Table}}, one.referrer, one.equal)
+		INTO ok USING ARRAY(WITH w AS MATERIALIZED (SELECT {{template "key" .}} FROM {{template "held uses" .}} WHERE ARRAY[uses.part] <> parts)
+			SELECT (t.*)::text FROM w JOIN {{.Rows}} t ON {{template "matches" .}}), first_write;
+		IF ok THEN
+			RAISE lock_not_available USING MESSAGE = one.referrer || ' needs a row of ' || {{literal .Label}} || ' that is held by another just now';
+		END IF;
+	END LOOP;
 	{{- end}}
 {{- end}}
 

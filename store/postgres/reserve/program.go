@@ -112,10 +112,10 @@ const settingsKey = "settings"
 // SettingsKey is [settingsKey].
 func (templateData) SettingsKey() string { return settingsKey }
 
-// Settings are those that decide how a statement turns text into values, and one type into another.
+// Settings are those that decide how a statement turns text into values and one type into another, and which tables it means.
 func (templateData) Settings() []string {
 	return []string{"TimeZone", "timezone_abbreviations", "DateStyle", "IntervalStyle", "lc_monetary", "lc_numeric", "lc_time",
-		"extra_float_digits", "array_nulls", "xmloption", "default_text_search_config"}
+		"extra_float_digits", "array_nulls", "xmloption", "default_text_search_config", "search_path"}
 }
 
 // Backward returns the effects in the order in which they are undone.
@@ -128,6 +128,22 @@ func (d templateData) Backward() []*effect {
 // Rehearsed returns the effects whose commits may be tried before voting. They are tried together, since one row may refer to another.
 func (d templateData) Rehearsed() []*effect {
 	return slices.DeleteFunc(slices.Clone(d.Effects), func(e *effect) bool { return !e.Contested && (e.Kind != "claim" || e.Column == "") })
+}
+
+// Claims returns the effects whose rows an abort deletes.
+func (d templateData) Claims() []*effect {
+	return slices.DeleteFunc(slices.Clone(d.Effects), func(e *effect) bool { return e.Kind != "claim" })
+}
+
+// Written is a condition that holds if the session may have written to the table that has the foreign key con. It spares the others a search.
+func (templateData) Written() string {
+	return "(NOT current_setting('track_counts')::bool OR EXISTS (SELECT FROM " + treeOf("con.conrelid") + ` AS tree
+		WHERE pg_stat_get_xact_tuples_inserted(tree.relid) + pg_stat_get_xact_tuples_updated(tree.relid) > 0))`
+}
+
+// Undeclared is like [effect.Undeclared], for every table that has been written to.
+func (d templateData) Undeclared() string {
+	return undeclaredIn("SELECT " + rootOf("con.confrelid") + " FROM pg_constraint con WHERE con.contype = 'f' AND " + d.Written())
 }
 
 // HasCustom reports whether any effect has statements of the application's own.

@@ -353,6 +353,30 @@ func TestACustomIsFinishedWithTheSettingsThatItWasReservedWith(t *testing.T) {
 	h.wantNumber(`SELECT count(*) FROM visits WHERE at = '2030-01-31 23:00Z'`, 1)
 }
 
+// The two replicas share the store's schema, and each has another after it.
+func TestACustomIsFinishedInTheTablesThatItWasReservedIn(t *testing.T) {
+	h := emptyHarbor(t)
+	east, west := h.Name()+"_east", h.Name()+"_west"
+	for _, schema := range []string{east, west} {
+		h.Do(fmt.Sprintf(`CREATE SCHEMA %[1]s; CREATE TABLE %[1]s.accounts AS SELECT 'acme' AS name, 500 AS balance, 0 AS pending`, schema))
+	}
+	serve := func(schema string) {
+		h.configure("search_path = " + schema)
+		h.serve(func(hold *reserve.Hold, _ string) { hold.Run(charge, "acme", 100) }, charge)
+	}
+	serve(east)
+	h.ok(h.send(1, ""), h.send(2, ""))
+	serve(west)
+	h.ok(h.commit(1))
+	h.wantNumber(`SELECT balance FROM `+west+`.accounts`, 500)
+	h.wantNumber(`SELECT balance FROM `+east+`.accounts`, 400)
+
+	// A table that has moved is still found.
+	h.Do(fmt.Sprintf(`DROP TABLE %[2]s.accounts; ALTER TABLE %[1]s.accounts SET SCHEMA %[2]s`, east, west))
+	h.ok(h.commit(2))
+	h.wantNumber(`SELECT balance FROM `+west+`.accounts`, 300)
+}
+
 func TestTimesThatMeanTheSameEverywhereGetAVote(t *testing.T) {
 	h := newHarbor(t)
 	at := time.Date(2030, 1, 2, 10, 0, 0, 500_000, time.FixedZone("", 5*3600+1800))
@@ -488,6 +512,7 @@ func TestAPartThatCouldNotAbortGetsNoVote(t *testing.T) {
 		"the role may not delete":                      {lacking: "DELETE ON berths", why: "permission denied"},
 		"a trigger forbids deletes":                    {change: trigger("AFTER DELETE ON berths", `RAISE 'rows are for ever'`), why: "for ever"},
 		"a trigger forbids giving back":                {change: trigger(growing, `RAISE 'stock only falls'`), why: "only falls"},
+		"a trigger keeps the old value":                {change: trigger(growing, `RETURN OLD`), why: "giving back"},
 		"a trigger swallows what is given back":        {change: trigger(growing, `RETURN NULL`), why: "giving back"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -555,6 +580,63 @@ func TestNoRowRestsOnAnotherPartsHoweverItRefersToIt(t *testing.T) {
 				}
 				h.ok(h.commit(1), h.send(2, second+" box"), h.commit(2))
 				h.wantNumber(`SELECT count(*) FROM boxes`, 1)
+			})
+		}
+	}
+}
+
+// No declaration names boxes. The abort of a voyage would delete its box, although the box's part had committed.
+func TestNoRowThatAStatementOrATriggerWritesRestsOnAnotherPartsClaim(t *testing.T) {
+	const addBox = `INSERT INTO boxes VALUES ($1)`
+	voyages, orders := &reserve.Unique{Table: "voyages", Key: []string{"code"}}, &reserve.Rows{Table: "orders", Columns: []string{"code"}}
+	for name, box := range map[string]*reserve.Custom{
+		"Reserve":   {Name: "box", Reserve: addBox, Cancel: `DELETE FROM boxes WHERE code = $1`},
+		"Confirm":   {Name: "box", Confirm: addBox},
+		"a trigger": nil,
+	} {
+		for _, how := range []string{"later", "in one batch", "at another release"} {
+			t.Run(name+", "+how, func(t *testing.T) {
+				h := emptyHarbor(t)
+				h.Do(`CREATE TABLE voyages (code text PRIMARY KEY); CREATE TABLE boxes (code text REFERENCES voyages ON DELETE CASCADE); CREATE TABLE orders (code text)`,
+					`CREATE FUNCTION add_box() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO boxes VALUES (NEW.code); RETURN NEW; END $$`,
+					`CREATE TRIGGER add_box AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION add_box()`)
+				declared := []reserve.Option{voyages, orders}
+				if box != nil {
+					declared[1] = box
+				}
+				use := func(hold *reserve.Hold, payload string) {
+					what, code, _ := strings.Cut(payload, " ")
+					if what != "box" {
+						hold.Claim(voyages, code)
+					}
+					if what != "voyage" && box != nil {
+						hold.Run(box, code)
+					} else if what != "voyage" {
+						hold.Insert(orders, code)
+					}
+				}
+				sending := func(n int, payload string) func() error { return func() error { return h.send(n, payload) } }
+				h.serve(use, declared...)
+				claimer := h.store
+				h.ok(h.together(sending(3, "both V3"), sending(4, "both V4"))...) // a part may refer to its own row
+				h.ok(h.commit(3), h.commit(4))
+
+				var vote error
+				if how == "in one batch" {
+					votes := h.together(sending(1, "voyage V1"), sending(2, "box V1"))
+					h.ok(votes[0])
+					vote = votes[1]
+				} else {
+					h.ok(h.send(1, "voyage V1"))
+					if how == "at another release" {
+						h.serve(use, declared[1])
+					}
+					vote = h.send(2, "box V1")
+				}
+				h.want(vote, conflict, "just now")
+				h.store = claimer
+				h.ok(h.commit(1), h.send(2, "box V1"), h.commit(2))
+				h.wantNumber(`SELECT count(*) FROM boxes`, 3)
 			})
 		}
 	}
