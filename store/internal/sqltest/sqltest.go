@@ -58,6 +58,19 @@ func (d *Dialect) Main(m *testing.M) {
 	os.Exit(code)
 }
 
+// Apart makes a test parallel, and gives it a dialect whose server no other test shares.
+func (d *Dialect) Apart(t *testing.T) *Dialect {
+	t.Parallel()
+	return &Dialect{Kind: d.Kind, Open: d.Open, Prepare: d.Prepare, Commit: d.Commit, Stall: d.Stall,
+		server: sync.OnceValues(func() (*localdb.Server, error) {
+			server, err := localdb.New(d.Kind)
+			if err == nil {
+				t.Cleanup(func() { Check(t, server.Close()) })
+			}
+			return server, err
+		})}
+}
+
 type hangKey struct{}
 
 // Hang returns a statement for the handler to hang in, if the test wants that.

@@ -15,14 +15,10 @@ import (
 	"github.com/keelwright/keelwright/store/storetest"
 )
 
-// dialect opens stores with [openCounting], which a test may replace for as long as it runs.
-var (
-	dialect = sqltest.Dialect{Kind: localdb.Postgres, Open: func(ctx context.Context, dsn string) (sqltest.Store, error) {
-		store, err := openCounting(ctx, dsn)
-		return neverHangs{store}, err
-	}}
-	openCounting = openDeclared
-)
+var dialect = sqltest.Dialect{Kind: localdb.Postgres, Open: func(ctx context.Context, dsn string) (sqltest.Store, error) {
+	store, err := openDeclared(ctx, dsn)
+	return neverHangs{store}, err
+}}
 
 func TestMain(m *testing.M) { dialect.Main(m) }
 
@@ -65,7 +61,7 @@ func openCustom(ctx context.Context, dsn string) (*reserve.Store, error) {
 const unaccounted = `SELECT (SELECT coalesce(sum(n), 0) FROM counts WHERE k LIKE 'held %')::bigint
 	- (SELECT coalesce(sum(jsonb_array_length(effects -> 'custom count')), 0) FROM keelwright_held)`
 
-func conform(t *testing.T) {
+func conform(t *testing.T, dialect *sqltest.Dialect) {
 	storetest.RunShared(t, func(t *testing.T) storetest.Shared {
 		db := dialect.Database(t)
 		// After each crash the server syncs every file that it has, so it is quicker to leave none.
@@ -79,18 +75,17 @@ func conform(t *testing.T) {
 	})
 }
 
-func TestConformance(t *testing.T) { conform(t) }
+func TestConformance(t *testing.T) { conform(t, dialect.Apart(t)) }
 
 // This is also the suite's run for custom statements.
 func TestConformanceThroughPgBouncer(t *testing.T) {
-	poolers := map[string]*localdb.Pooler{}
+	pooled, poolers := dialect.Apart(t), map[string]*localdb.Pooler{}
 	defer func() {
-		openCounting = openDeclared
 		for _, pooler := range poolers {
 			sqltest.Check(t, pooler.Close())
 		}
 	}()
-	openCounting = func(ctx context.Context, dsn string) (*reserve.Store, error) {
+	pooled.Open = func(ctx context.Context, dsn string) (sqltest.Store, error) {
 		if poolers[dsn] == nil {
 			poolers[dsn] = newPooler(t, dsn)
 		}
@@ -103,9 +98,10 @@ func TestConformanceThroughPgBouncer(t *testing.T) {
 			defer conn.Close(ctx)
 			return conn.Ping(ctx) == nil
 		})
-		return openCustom(ctx, poolers[dsn].DSN())
+		store, err := openCustom(ctx, poolers[dsn].DSN())
+		return neverHangs{store}, err
 	}
-	conform(t)
+	conform(t, pooled)
 }
 
 func newPooler(t *testing.T, dsn string) *localdb.Pooler {
@@ -118,13 +114,13 @@ func newPooler(t *testing.T, dsn string) *localdb.Pooler {
 }
 
 func TestNothingIsReportedBeforeTheStandbyHasIt(t *testing.T) {
-	dialect.NothingIsReportedBeforeTheStandbyHasIt(t)
+	dialect.Apart(t).NothingIsReportedBeforeTheStandbyHasIt(t)
 }
 
-func TestAFailoverKeepsEveryVote(t *testing.T) { dialect.AFailoverKeepsEveryVote(t) }
+func TestAFailoverKeepsEveryVote(t *testing.T) { dialect.Apart(t).AFailoverKeepsEveryVote(t) }
 
 func TestAFailoverUnderLoadKeepsEveryClaim(t *testing.T) {
-	dialect.AFailoverUnderLoadKeepsEveryClaim(t)
+	dialect.Apart(t).AFailoverUnderLoadKeepsEveryClaim(t)
 }
 
-func TestBookingsStayWholeAcrossAFailover(t *testing.T) { dialect.BookingsStayWholeAcrossAFailover(t) }
+func TestBookingsStayWholeAcrossAFailover(t *testing.T) { dialect.Apart(t).BookingsStayWholeAcrossAFailover(t) }
