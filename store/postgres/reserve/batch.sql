@@ -112,6 +112,7 @@ BEGIN
 				END IF;
 			END IF;
 			{{- end}}
+			{{- range .Effects}}{{statements "needs" .}}{{end}}
 		ELSE
 			DELETE FROM keelwright_locks l WHERE l.part = ANY (parts);
 			IF step = 'confirm' THEN
@@ -262,6 +263,7 @@ BEGIN
 	IF current_setting('fsync') = 'off' THEN -- as it may be after a reload or a failover
 		RAISE object_not_in_prerequisite_state USING MESSAGE = {{literal .Unsynced}};
 	END IF;
+	PERFORM set_config('keelwright.batch_of', {{literal .Schema}}, true); -- see guards.sql
 	-- A rehearsal is rolled back, so it needs neither the store's lock nor the log. Its own locks only tell a batch that there is one, and of which part.
 	IF rehearsing THEN
 		verdict := 'failed';

@@ -30,6 +30,7 @@ type table struct {
 type foreignKey struct {
 	Name     string
 	Table    string
+	SQL      string // the table itself, quoted and with its schema
 	From, To []string
 }
 
@@ -50,6 +51,9 @@ type column struct {
 
 // These are bits of pg_trigger.tgtype. The first is for triggers that run for each row.
 const beforeInsert, onInsertOrDelete, onUpdate = 1 | 2 | 4, 4 | 8, 16
+
+// applicationTrigger is a condition on pg_trigger, which leaves out those of foreign keys and of guards.
+const applicationTrigger = `NOT tgisinternal AND NOT starts_with(tgname, 'keelwright_guard_')`
 
 // nameOf returns an expression for [table.name].
 func nameOf(oid string) string {
@@ -116,6 +120,7 @@ func describeTable(ctx context.Context, conn *pgx.Conn, name string) (*table, er
 	}
 
 	rows, _ = conn.Query(ctx, `SELECT conname::text, `+nameOf(rootOf("confrelid"))+`,
+			(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class WHERE oid = confrelid),
 			ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = conrelid AND attnum = k) FROM unnest(conkey) AS k),
 			ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = confrelid AND attnum = k) FROM unnest(confkey) AS k)
 		FROM pg_constraint con WHERE conrelid = $1 AND contype = 'f'

@@ -123,4 +123,6 @@ func TestAFailoverUnderLoadKeepsEveryClaim(t *testing.T) {
 	dialect.Apart(t).AFailoverUnderLoadKeepsEveryClaim(t)
 }
 
-func TestBookingsStayWholeAcrossAFailover(t *testing.T) { dialect.Apart(t).BookingsStayWholeAcrossAFailover(t) }
+func TestBookingsStayWholeAcrossAFailover(t *testing.T) {
+	dialect.Apart(t).BookingsStayWholeAcrossAFailover(t)
+}

@@ -33,8 +33,8 @@ type Unique struct {
 // A commit must not fail, so before it votes the store inserts the row and rolls that back.
 // It also keeps other parts from holding a
 // row with the same values in a unique index of plain columns. It cannot do so for a partial index, an index of
-// expressions or an exclusion constraint, so [Open] refuses a table that has one. Nor can it stop the application from
-// inserting that key itself in the meantime, so use a [Unique] if that can happen.
+// expressions or an exclusion constraint, so [Open] refuses a table that has one. While a row is held, a trigger
+// and a foreign key of the store's keep the application from taking its key or deleting its parent.
 type Rows struct {
 	Table   string
 	Columns []string

@@ -42,6 +42,9 @@ type effect struct {
 	Adders     []*effect   // all that a foreign key could lead to
 	loose      []string    // the foreign keys for which the arguments do not show what a row refers to
 
+	wholeKeys [][]value // the locks that are on every column of a key
+	Needs     []*guard  // the guards of its parents
+
 	Custom    *Custom
 	signature uint32 // of a custom effect; it is saved after the arguments of each use
 }
@@ -82,14 +85,14 @@ func (e *effect) MayResist() string {
 		events, privilege = onUpdate, "UPDATE"
 	}
 	return fmt.Sprintf(`NOT has_table_privilege(%[1]s, '%[2]s') OR EXISTS (SELECT FROM %[3]s AS tree JOIN pg_class c ON c.oid = tree.relid
-		WHERE relhasrules OR relrowsecurity OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal AND tgtype & %[4]d <> 0))`,
-		e.regclass(), privilege, treeOf(e.regclass()), events)
+		WHERE relhasrules OR relrowsecurity OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND %[5]s AND tgtype & %[4]d <> 0))`,
+		e.regclass(), privilege, treeOf(e.regclass()), events, applicationTrigger)
 }
 
 // Triggered is a condition that holds if the table has a rule, or a trigger of the application's.
 func (e *effect) Triggered() string {
 	return "EXISTS (SELECT FROM " + treeOf(e.regclass()) + ` AS tree JOIN pg_class c ON c.oid = tree.relid
-		WHERE relhasrules OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal))`
+		WHERE relhasrules OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND ` + applicationTrigger + `))`
 }
 
 // Referrers returns a FROM and a WHERE for the foreign keys that lead to the table, each as con. Only their triggers are indexed by that table.
@@ -157,6 +160,8 @@ type value struct {
 	// Normal is the argument's normal form, which batch.sql explains. It is empty if the type is plain, and needs none.
 	Normal string
 	Type   string
+
+	Collate string
 }
 
 func (e *effect) setParams(params []column, keyLength int) {
@@ -168,7 +173,7 @@ func (e *effect) setParams(params []column, keyLength int) {
 			sql = fmt.Sprintf("(CASE jsonb_typeof(u -> %[1]d) WHEN 'array' THEN keelwright_parse_%[2]s(u -> %[1]d ->> 0, NULL::%[3]s) ELSE %[4]s END)", i, hashMark, c.baseType, sql)
 			normal = fmt.Sprintf("coalesce(keelwright_print_%s(%s), 'null')", hashMark, sql)
 		}
-		e.Values = append(e.Values, value{Column: identifier(c.name), SQL: sql + c.collate, Stored: sql + "::" + c.fullType + c.collate, Normal: normal, Type: c.fullType})
+		e.Values = append(e.Values, value{Column: identifier(c.name), SQL: sql + c.collate, Stored: sql + "::" + c.fullType + c.collate, Normal: normal, Type: c.fullType, Collate: c.collate})
 		e.params[i].notNull = c.notNull || i < keyLength
 	}
 	e.Key = e.Values[:keyLength]
@@ -261,6 +266,9 @@ func (e *effect) lockKeys(t *table, given []string) (unlocked string) {
 			if i := slices.Index(given, name); i >= 0 {
 				values = append(values, e.Values[i])
 			}
+		}
+		if len(values) == len(key) {
+			e.wholeKeys = append(e.wholeKeys, values)
 		}
 		if len(values) > 0 {
 			e.Locks = append(e.Locks, values)

@@ -10,6 +10,7 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 	doubt                      notes if the locks may not keep apart all rows that collide
 	trial                      makes the change that a commit would, to be undone
 	beside                     commits the rows of every held part, to be undone
+	needs                      keeps the rows that it will refer to from being deleted
 	explain                    after a failed reserve, adds to reasons the parts that could not succeed even alone
 */}}
 
@@ -173,6 +174,16 @@ If a trigger changes a value that is locked, the lock is not on what the commit 
 	{{- end}}
 	{{- template "references" .}}
 {{end}}
+
+{{/* Each part has one lock for its rows in the guards' tables to go with (guards.sql). Its key is negative, and so is not a mark. */}}
+{{define "own lock"}}hashtextextended(encode(uses.part, 'hex'), 1) | (1::bigint << 63){{end}}
+{{define "insert needs"}}{{if .Needs}}
+	INSERT INTO keelwright_locks (key, part) SELECT {{template "own lock"}}, uses.part FROM {{template "uses" .}} ON CONFLICT DO NOTHING;
+	{{- range .Needs}}
+	INSERT INTO {{.Name}} SELECT * FROM (SELECT {{template "own lock"}}{{range $i, $v := .From}}, {{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" $}}) AS w
+		{{- if .MayBeOurs}} WHERE EXISTS (SELECT FROM {{.Parent}} t WHERE {{range $i, $to := .To}}{{if $i}} AND {{end}}t.{{.}} = w.k{{$i}}{{end}}){{end}};
+	{{- end}}
+{{end}}{{end}}
 
 {{define "insert beside"}}
 	INSERT INTO {{.Table}} ({{template "columns" .}}) SELECT {{template "values" .}} FROM {{template "held uses" .}};

@@ -37,6 +37,7 @@ const (
 type janitor struct {
 	config  *pgx.ConnConfig
 	schema  string
+	guards  string // their tables, each after a comma
 	stop    context.CancelFunc
 	stopped chan struct{}
 	wake    chan struct{}
@@ -46,9 +47,14 @@ type janitor struct {
 	pruned int64 // rows since the last vacuum
 }
 
-func startJanitor(config *pgx.ConnConfig, schema string) *janitor {
+func startJanitor(config *pgx.ConnConfig, p *program) *janitor {
 	ctx, stop := context.WithCancel(context.Background())
-	j := &janitor{config: config, schema: schema, stop: stop, stopped: make(chan struct{}), wake: make(chan struct{}, 1)}
+	j := &janitor{config: config, schema: p.schema, stop: stop, stopped: make(chan struct{}), wake: make(chan struct{}, 1)}
+	for _, g := range p.guards {
+		if g.Parent != "" {
+			j.guards += ", " + g.Schema + "." + g.Name
+		}
+	}
 	go j.run(ctx)
 	return j
 }
@@ -107,7 +113,7 @@ func (j *janitor) tidy(ctx context.Context) (err error) {
 	j.writes.Store(0)
 	j.pruned = 0
 	// This does nothing but draw a warning if the service's role does not own the tables.
-	_, err = j.conn.Exec(ctx, fmt.Sprintf("VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, PARALLEL 0) %[1]s.keelwright_reserved, %[1]s.keelwright_log, %[1]s.keelwright_locks", j.schema))
+	_, err = j.conn.Exec(ctx, fmt.Sprintf("VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, PARALLEL 0) %[1]s.keelwright_reserved, %[1]s.keelwright_log, %[1]s.keelwright_locks%[2]s", j.schema, j.guards))
 	return err
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-//go:embed batch.sql effects.sql
+//go:embed batch.sql effects.sql guards.sql
 var sqlFiles embed.FS
 
 // A program is the routines that are generated from one set of declarations. Their names end in a hash of their
@@ -27,6 +27,7 @@ type program struct {
 	source      string
 	declared    map[declaration]*effect
 	named       map[string]*effect
+	guards      []*guard
 	lockTimeout string
 }
 
@@ -62,8 +63,12 @@ func compile(ctx context.Context, conn *pgx.Conn, set settings) (*program, error
 		p.declared[d], p.named[e.Name] = e, e
 	}
 	relate(effects)
+	var err error
+	if p.guards, err = guardRows(p.schema, effects); err != nil {
+		return nil, err
+	}
 
-	text, err := render(templateData{Schema: p.schema, SearchPath: strings.Join(schemas, ", "), Hash: hashMark, Effects: effects})
+	text, err := render("batch.sql", templateData{Schema: p.schema, SearchPath: strings.Join(schemas, ", "), Hash: hashMark, Effects: effects})
 	sum := sha256.Sum256([]byte(text))
 	p.hash = hex.EncodeToString(sum[:8])
 	p.source = strings.ReplaceAll(text, hashMark, p.hash)
@@ -151,8 +156,8 @@ func (d templateData) HasCustom() bool {
 	return slices.ContainsFunc(d.Effects, func(e *effect) bool { return e.Custom != nil })
 }
 
-func render(data templateData) (string, error) {
-	t := template.New("batch.sql")
+func render(file string, data any) (string, error) {
+	t := template.New(file)
 	// statements returns an effect's statements for a step, to be run only if some part uses the effect.
 	statements := func(step string, e *effect) (string, error) {
 		var body strings.Builder

@@ -87,7 +87,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	if err != nil {
 		return nil, fmt.Errorf("reserve: %w", err)
 	}
-	janitor := startJanitor(config, program.schema)
+	janitor := startJanitor(config, program)
 	s := &Store{handler: handler, program: program, config: config, janitor: janitor, batcher: startBatcher(config, program, janitor)}
 	s.history = stdlib.OpenDB(*config)
 	s.history.SetMaxOpenConns(1)
@@ -96,7 +96,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	return s, nil
 }
 
-// Migrate creates the store's tables, and the routines that it generates from the declarations. Their
+// Migrate creates the store's tables, and the routines and triggers that it generates from the declarations. Their
 // names begin with keelwright_. Call it as the schema's owner if the service's role may not create
 // them, and again whenever the declarations or the types of their columns change.
 func Migrate(ctx context.Context, connString string, opts ...Option) error {

@@ -133,6 +133,11 @@ func install(ctx context.Context, conn *pgx.Conn, p *program) error {
 	if _, err := conn.Exec(ctx, missing); err != nil {
 		return fmt.Errorf("creating the store's tables and routines (grant CREATE on the schema, or call Migrate as its owner): %w", err)
 	}
+	for _, g := range p.guards {
+		if err := g.install(ctx, conn); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

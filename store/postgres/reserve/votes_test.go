@@ -3,6 +3,7 @@ package reserve_test
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
 
@@ -673,20 +675,63 @@ func TestTwoHeldClaimsCanBothBeConfirmedUnderANewerIndex(t *testing.T) {
 	h.ok(h.prepare(3, berth("borealis", "bergen")), h.commit(1), h.commit(3))
 }
 
-// Nothing of an Insert is in its table while the part is held, so the server cannot keep the application from doing these.
+// Nothing of an Insert is in its table while the part is held, so only the guards keep the application from doing these.
 func TestACommitIsAppliedWhateverTheApplicationHasDoneSinceTheVote(t *testing.T) {
 	for name, statement := range map[string]string{
-		"inserted the key":   `INSERT INTO bookings VALUES ('ref1', 'borealis', 1)`,
-		"deleted the parent": `DELETE FROM vessels WHERE name = 'aurora'`,
-		"added a constraint": `ALTER TABLE bookings ADD CHECK (slots > 1)`,
+		"inserted the key":       `INSERT INTO bookings VALUES ('ref1', 'borealis', 1)`,
+		"moved a row to the key": `UPDATE bookings SET ref = 'ref1'`,
+		"deleted the parent":     `DELETE FROM vessels WHERE name = 'aurora'`,
+		"renamed the parent":     `UPDATE vessels SET name = 'australis' WHERE name = 'aurora'`,
+		"added a constraint":     `ALTER TABLE bookings ADD CHECK (slots > 1)`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			knownbug.Fails(t, "sql-52")
+			if name == "added a constraint" {
+				knownbug.Fails(t, "sql-52")
+			}
 			h := newHarbor(t)
-			h.ok(h.prepare(1, aurora(1)))
-			_, _ = h.Exec(statement) // it would be right to refuse it
+			h.Do(`INSERT INTO bookings VALUES ('other', 'borealis', 2)`)
+			app, err := h.BeginTx(t.Context(), &sql.TxOptions{Isolation: sql.LevelRepeatableRead}) // its snapshot lacks the vote
+			h.ok(err)
+			defer app.Rollback()
+			_, err = app.Exec(`SELECT`)
+			h.ok(err, h.prepare(1, aurora(1)))
+			_, _ = app.Exec(statement) // it is right to refuse it
+			_ = app.Commit()
 			h.ok(h.commit(1))
+
+			h.Do(`DELETE FROM bookings WHERE ref = 'ref1'`)
+			h.ok(h.prepare(2, order{Ref: "ref1", Vessel: "aurora", Slots: 1}), h.abort(2))
+			h.Do(statement) // once nothing is held
 		})
 	}
+}
+
+func TestAPartAndTheApplicationNeverBothGetAKey(t *testing.T) {
+	h := newHarbor(t)
+	for n := range 100 {
+		vote := sqltest.Go(func() error { return h.prepare(n, order{Vessel: "borealis", Slots: 1}) })
+		_, err := h.Exec(fmt.Sprintf(`INSERT INTO bookings SELECT 'ref%d', 'aurora', 1 FROM pg_sleep(%d / 1e4)`, n, n))
+		if <-vote == nil {
+			h.want(err, errFailed, "held by a Keelwright transaction")
+			h.ok(h.commit(n))
+		}
+	}
+}
+
+func TestTheGuardsLeaveTheApplicationItsOtherWrites(t *testing.T) {
+	h := newHarbor(t)
+	h.actAsClerk("ALL ON keelwright_locks", slots, berths, bookings, charge)
+	h.ok(h.prepare(1, aurora(1)))
+	h.Do(`SET LOCAL ROLE clerk_` + h.Name() + `; INSERT INTO bookings VALUES ('other', 'aurora', 1); UPDATE bookings SET slots = 2;
+		UPDATE vessels SET free = free + 1; DELETE FROM vessels WHERE name = 'borealis'`)
+	h.ok(h.commit(1))
+	h.Do(`ALTER TABLE bookings RENAME ref TO code`, `ALTER TABLE bookings ALTER code TYPE text`, `ALTER TABLE vessels ALTER name TYPE varchar(30)`,
+		`INSERT INTO bookings VALUES ('later', 'aurora', 1)`)
+}
+
+// This is what the batch of a release from before the guards does to try a row.
+func TestTheGuardsLetAnEarlierReleaseTryItsRows(t *testing.T) {
+	h := newHarbor(t)
+	h.ok(h.prepare(1, aurora(1)))
+	h.Do(`BEGIN; SELECT pg_advisory_xact_lock('keelwright_held'::regclass::oid::int, 0); INSERT INTO bookings VALUES ('ref1', 'aurora', 1); ROLLBACK`)
 }
