@@ -24,7 +24,8 @@ func Edit(ctx context.Context, authority string, change func(*config.Authority) 
 // deliver writes the profiles that issue returns, by their paths, with credentials that last for validFor, unless that is 0.
 //
 // Each is first a draft, then in the ledger, and only then in its place. So no key is ever in use that the ledger lacks. And a draft that is
-// still there shows that its key never reached anybody, so running the command again takes that key out of the ledger.
+// still there shows that its key never reached anybody, so running the command again takes that key out of the ledger,
+// unless it is the one that is being replaced.
 func deliver(ctx context.Context, authority string, validFor time.Duration, issue func(*config.Authority) (map[string]*config.Profile, error)) error {
 	const draft = ".unissued"
 	var profiles map[string]*config.Profile
@@ -38,7 +39,7 @@ func deliver(ctx context.Context, authority string, validFor time.Duration, issu
 		}
 		for path, p := range profiles {
 			if abandoned, err := config.Load(path + draft); err == nil {
-				a.Issued = slices.DeleteFunc(a.Issued, func(i config.Issue) bool { return i.Key == abandoned.Credential().Key })
+				a.Issued = slices.DeleteFunc(a.Issued, func(i config.Issue) bool { return i.Key == abandoned.Credential().Key && !i.Replaced })
 			}
 			if err := errors.Join(os.RemoveAll(path+draft), p.Save(path+draft)); err != nil {
 				return err

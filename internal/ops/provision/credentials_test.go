@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,5 +65,26 @@ func TestARotationThatIsRunAgainLeavesOneGoodKey(t *testing.T) {
 		if held := rotations[0].New; i.Holder == held.Holder && i.Replaced == (i.Key == held.Key) {
 			t.Errorf("the profile has the key %s, and the ledger lists %s with Replaced = %v", held.Key, i.Key, i.Replaced)
 		}
+	}
+}
+
+// After a kill, somebody copied the draft into its place. So its key has been in use, and is for the next rotation to replace.
+func TestAKeyThatWasCopiedFromADraftStaysInTheLedger(t *testing.T) {
+	f := founded(t)
+	path := f.Service("yard")
+	inUse, err := os.ReadFile(path)
+	if err := errors.Join(err, os.WriteFile(path+".unissued", inUse, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	rotations, err := Rotate(t.Context(), f.Authority(), []string{path}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, err := config.LoadAuthority(f.Authority())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(a.Issued, func(i config.Issue) bool { return i.Key == rotations[0].Old.Key && i.Replaced }) {
+		t.Error("the ledger does not list the key that was replaced")
 	}
 }
