@@ -1,12 +1,18 @@
 # sql-52. What the application does after a vote can keep an outcome from being applied
 
-**Open.** The part stays held and logged, and is finished once the cause is removed. Nothing is lost.
+**Partly open.** A change of schema or of privileges still can. The part stays held and logged, and is finished once the cause is removed. Nothing is lost.
 
-**How it showed.** While an `Insert` was held, the application inserted its key, deleted its parent row, or added a constraint that it breaks. Every commit then failed. A trigger that counts rows, a privilege that is revoked, or a `Confirm` that raises an error does the same.
+**How it showed.** While an `Insert` was held, the application inserted its key, deleted its parent row, or added a constraint that it breaks. Every commit then failed.
 
 **Cause.** Between the vote and the outcome this store has no open transaction, and so no lock. A trial shows only that the outcome could be applied at the vote.
 
-**What is left to try.** Triggers of the store's own on the application's tables could refuse the first two. They would need the tables' owner, and would make each of the application's writes take the store's lock. They were not built.
-No store without locks can refuse a change of schema, which takes an event trigger and so a superuser. `Claim` avoids the first two, and `store/postgres` all three.
+**Fix.** Guards refuse the first two (`guards.sql`). A trigger on the table tries the key's lock, and a row in a table of the store's refers to the parent in place of the held one.
+Both rest on the server's own checks of keys, so they hold at any isolation level, and the application never takes the store's lock.
 
-**Test.** `TestACommitIsAppliedWhateverTheApplicationHasDoneSinceTheVote` (`store/postgres/reserve`) is expected to fail.
+**What is left.** A key has no guard if it is newer than `Open`, or a default or a trigger sets one of its columns. A `Custom` or a trigger inside a batch can still take a held key. A trigger that counts rows, or a `Confirm` that raises an error, is the application's own code refusing.
+A new constraint is checked only against rows in the table, and a held row that was there would be seen by readers, which is what `Claim` does. To refuse the change otherwise takes a lock that outlasts the batch, which is `store/postgres`, or an event trigger, which needs a superuser. The event trigger was not tried.
+
+**Tests.** `TestACommitIsAppliedWhateverTheApplicationHasDoneSinceTheVote`, whose case of a constraint is expected to fail, `TestAPartAndTheApplicationNeverBothGetAKey`, `TestTheGuardsLeaveTheApplicationItsOtherWrites` and `TestTheGuardsLetAnEarlierReleaseTryItsRows` (`store/postgres/reserve`).
+
+**Cost.** `Migrate` needs the `TRIGGER` privilege on the table and `REFERENCES` on its parents, and makes their writers wait for a second or so. The service's role needs privileges on the new tables. `TRUNCATE` and `DROP` of a parent need `CASCADE`.
+Each row that the application itself inserts uses up a transaction id. Each part writes a lock, and a row for each foreign key.
