@@ -15,4 +15,4 @@ A new constraint is checked only against rows in the table, and a held row that 
 **Tests.** `TestACommitIsAppliedWhateverTheApplicationHasDoneSinceTheVote`, whose case of a constraint is expected to fail, `TestAPartAndTheApplicationNeverBothGetAKey`, `TestTheGuardsLeaveTheApplicationItsOtherWrites` and `TestTheGuardsLetAnEarlierReleaseTryItsRows` (`store/postgres/reserve`).
 
 **Cost.** `Migrate` needs the `TRIGGER` privilege on the table and `REFERENCES` on its parents, and makes their writers wait for a second or so. The service's role needs privileges on the new tables. `TRUNCATE` and `DROP` of a parent need `CASCADE`.
-Each row that the application itself inserts uses up a transaction id. Each part writes a lock, and a row for each foreign key.
+Each row that the application itself inserts uses up a transaction id. Each part writes a lock, and a row for each foreign key. In one run on a busy machine, the guide's booking cost the server 153 µs where it had cost 104, and a bulk insert by the application took five times as long.
