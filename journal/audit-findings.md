@@ -86,7 +86,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 23. **At 200 bookings a second the threaded Python application answers late** (f5a504f; `libraries-applications`, seed 2520455471, `libraries-agents`, seed 1662702641, and `libraries-databases`, seed 3941086519). The five scenarios shared an otherwise quiet machine.
     `answered` was broken 17 times, always by that application, and two lookups took 5.6 and 8.6 s. No other rule was broken in 25,177 commits, and no lock took over 3.1 s. Its short calls overran their limits by 0.6 to 1.4 s at the median,
     where those of Java, TypeScript and Python's asyncio, through agents of the same kind, overran by 10 ms at most. So it is that one process which cannot keep up, with a thread for each request. We have not separated Flask's share from the library's.
-    *Not fixed.* The scenarios were lowered to 60 a second for a time. That changed a test to fit the code, so they are back at 200, and **three of them fail.** Most of the cause has since been found: see [lang-12](bugs/lang-12-threaded-python-collapses.md).
+    *Not fixed.* The scenarios were lowered to 60 a second for a time. That changed a test to fit the code, so they are back at 200, and **three of them fail.** Some of the cause has since been removed: see [lang-12](bugs/lang-12-threaded-python-collapses.md).
 
 ## Results
 

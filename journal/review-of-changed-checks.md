@@ -400,6 +400,9 @@ The middle column says how somebody other than the author checked the change. Te
 | 17c3312: `TestEveryPageIsInItsIndex` allows an index of bugs | read | As strict. |
 | 65dfd32, 80f1a25: `scripts/test` runs the slow tests apart, some in the background | read; its job control run with stand-ins | Every test still runs at its full size, and each failure fails the script. On 16 cores or more, tests with real deadlines now overlap the libraries'. |
 | 80f1a25: `TestRandomSchedules` always runs core-8's mode, which must fail | read; one failing seed run | Stricter. It used to be skipped. |
+| e086461: a faster server for Python's threaded test application | read; `libraries-applications` run with the old server | **Weaker, and undone.** It changed the workload. With the old server there are 138 late answers, and not 2 to 12. |
+| 41d72d8: the tests of join-27, the harness and the audit use `kwhttp.Install` | read; join-27's tests run | Stricter: each arrangement must now commit too. |
+| 041ac91: a stand-in for a reply states its length, and Java's server uses `install` | read | As strict. The assertions are about the real reply. |
 
 ### Checked by nobody but their authors
 

@@ -28,7 +28,7 @@ const (
 
 // Each such service is named for its folder under sdk.
 var inLibraries = settings{
-	Rate:   200, // on four cores libraries-applications still fails at this rate; see lang-12 in journal/bugs
+	Rate:   200, // scenarios still fail at this rate; see lang-12 in journal/bugs
 	Stores: map[string]string{"java": library, "python": library, "python-asgi": library, "typescript": library},
 	Agents: []string{"java", "python", "python-asgi", "typescript"},
 	MustSee: []string{
