@@ -689,18 +689,19 @@ func TestACommitIsAppliedWhateverTheApplicationHasDoneSinceTheVote(t *testing.T)
 				knownbug.Fails(t, "sql-52")
 			}
 			h := newHarbor(t)
+			h.serve(func(hold *reserve.Hold, _ string) { hold.Insert(bookings, "ref1", "aurora", 1) }, bookings) // a Take would itself keep the parent from an older snapshot
 			h.Do(`INSERT INTO bookings VALUES ('other', 'borealis', 2)`)
 			app, err := h.BeginTx(t.Context(), &sql.TxOptions{Isolation: sql.LevelRepeatableRead}) // its snapshot lacks the vote
 			h.ok(err)
 			defer app.Rollback()
 			_, err = app.Exec(`SELECT`)
-			h.ok(err, h.prepare(1, aurora(1)))
+			h.ok(err, h.send(1, ""))
 			_, _ = app.Exec(statement) // it is right to refuse it
 			_ = app.Commit()
 			h.ok(h.commit(1))
 
 			h.Do(`DELETE FROM bookings WHERE ref = 'ref1'`)
-			h.ok(h.prepare(2, order{Ref: "ref1", Vessel: "aurora", Slots: 1}), h.abort(2))
+			h.ok(h.send(2, ""), h.abort(2))
 			h.Do(statement) // once nothing is held
 		})
 	}
