@@ -291,7 +291,7 @@ func TestP4HoldsOnLongLinksWhenACoordinatorDies(t *testing.T) {
 	for _, roundTrip := range []time.Duration{2 * ms, 80 * ms, 150 * ms, 300 * ms} {
 		for _, voteDeadline := range []time.Duration{3 * time.Second, 4 * time.Second} {
 			t.Run(fmt.Sprintf("roundTrip=%v,voteDeadline=%v", roundTrip, voteDeadline), func(t *testing.T) {
-				loseCoordinatorAmongHungHandlers(t, roundTrip, voteDeadline)
+				loseCoordinatorAmongHungHandlers(t, roundTrip, voteDeadline, settleTime)
 			})
 		}
 	}
@@ -300,14 +300,19 @@ func TestP4HoldsOnLongLinksWhenACoordinatorDies(t *testing.T) {
 // The test above is the control.
 func TestP4HoldsOnVeryLongLinksWhenACoordinatorDies(t *testing.T) {
 	knownbug.Fails(t, "time-18")
-	loseCoordinatorAmongHungHandlers(t, 600*ms, 3*time.Second)
+	loseCoordinatorAmongHungHandlers(t, 600*ms, 3*time.Second, settleTime)
 }
 
-func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline time.Duration) {
+// It takes over three seconds to suspect the dead coordinator here. A ballot that needs its answer adds three more.
+func TestNoBallotWaitsForAnAcceptorThatMissedItsProbe(t *testing.T) {
+	loseCoordinatorAmongHungHandlers(t, 600*ms, 3*time.Second, 7*time.Second)
+}
+
+func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, limit time.Duration) {
 	playAsDeployed(t, func(p *plan) { p.link.Delay, p.link.Loss, p.voteDeadline = roundTrip/2, 0.05, voteDeadline }, func(w *world) {
 		epoch, diesAt := w.clients[0].epochs[0], w.now+5*time.Second
 		w.after(diesAt-w.now, func() { w.killFor(time.Hour, w.acceptors[epoch.Series.Opener()]) })
-		demandP4(t, w, w.now, diesAt+7*time.Second, func() {
+		demandWaitsWithin(t, w, limit, w.now, diesAt+limit+2*time.Second, func() {
 			if w.now < diesAt {
 				if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
 					tx.stuck = w.services[1]

@@ -62,6 +62,11 @@ func (w *world) submitNow(tx *transaction) *transaction {
 // for the oracle's clock, which leaves out slow disks, and would stop the run before the worst wait was known.
 func demandP4(t *testing.T, w *world, from, until time.Duration, each func()) {
 	t.Helper()
+	demandWaitsWithin(t, w, settleTime, from, until, each)
+}
+
+func demandWaitsWithin(t *testing.T, w *world, limit, from, until time.Duration, each func()) {
+	t.Helper()
 	var lock, call time.Duration
 	for w.now < until {
 		each()
@@ -83,7 +88,7 @@ func demandP4(t *testing.T, w *world, from, until time.Duration, each func()) {
 		}
 	}
 	say := t.Logf
-	if max(lock, call) > settleTime {
+	if max(lock, call) > limit {
 		say = t.Errorf
 	}
 	say("a lock was held for %v, and a call waited for %v", lock.Round(10*ms), call.Round(10*ms))

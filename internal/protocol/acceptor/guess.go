@@ -38,6 +38,12 @@ func (co *coordinator) guessAgain(c *coordination, value protocol.Outcome) {
 	}
 }
 
+// missedAnAcceptor reports whether a probe has ended without a member, for whom the participants could stand in.
+// An open ballot would wait for that member, and on long links it takes seconds to suspect one that has died.
+func (tk *takeover) missedAnAcceptor(c *coordination) bool {
+	return c.tally.Heard().Count() < tk.cfg.Size && len(c.Services()) > 0 && !tk.coordinator.lacksParticipant(c)
+}
+
 // lacksAnAcceptor reports whether an open ballot's phase 2 has waited for all the acceptors for long enough, and
 // the participants could stand in for them in another.
 func (tk *takeover) lacksAnAcceptor(c *coordination) bool {
