@@ -114,6 +114,8 @@ func describe(ctx context.Context, conn *pgx.Conn, sql string) (*pgconn.Statemen
 	data := conn.PgConn().CustomData()
 	described, _ := data[describedKey].(map[string]bool)
 	switch {
+	case slices.Contains(keptStatements, sql):
+		return conn.Prepare(ctx, sql, sql)
 	case described == nil:
 		described = map[string]bool{}
 		data[describedKey] = described
@@ -121,7 +123,7 @@ func describe(ctx context.Context, conn *pgx.Conn, sql string) (*pgconn.Statemen
 		return conn.Prepare(ctx, "", sql)
 	}
 	description, err := conn.Prepare(ctx, sql, sql)
-	if err == nil && sql != beginPart { // which prepareOpening keeps
+	if err == nil {
 		described[sql] = true
 	}
 	return description, err

@@ -103,10 +103,12 @@ func (o *opening) batch() *pgx.Batch {
 	return b
 }
 
-// prepareOpening keeps the statements prepared for the life of a connection. The driver would drop them
-// from its cache whenever a statement behind them failed, as one does in every conflict.
-func prepareOpening(ctx context.Context, conn *pgx.Conn) error {
-	for _, statement := range []string{beginPart, takeFence, readFloor} {
+// keptStatements are prepared for the life of a connection. The driver would drop them from its cache whenever
+// a statement behind them failed, as one does in every conflict. And a handler's search_path may hide their tables.
+var keptStatements = []string{beginPart, takeFence, readFloor, requireFloorAgain}
+
+func prepareKept(ctx context.Context, conn *pgx.Conn) error {
+	for _, statement := range keptStatements {
 		if _, err := conn.Prepare(ctx, statement, statement); err != nil {
 			return err
 		}

@@ -127,7 +127,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
-		return errors.Join(noteSession(ctx, conn), prepareOpening(ctx, conn))
+		return errors.Join(noteSession(ctx, conn), prepareKept(ctx, conn))
 	}
 	if err = s.setUp(ctx); err == nil {
 		s.prepares, err = pool(ctx, config, map[string]string{

@@ -199,3 +199,24 @@ func TestSlowQueuedStatementsHoldNothingThatTheFloorHasPassed(t *testing.T) {
 	sqltest.Check(t, errors.Join(<-controlVote, store.Commit(ctx, control.Part), store.Abort(ctx, passed.Part)))
 	db.WantTotal(1)
 }
+
+// The store's own statements go with the queued ones, and must not be parsed with the handler's search_path.
+func TestAHandlerThatHasChosenATenantsSchemaCanQueue(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	tenant := "tenant_" + db.Name()
+	db.Do(`CREATE SCHEMA `+tenant, `CREATE TABLE `+tenant+`.notes (n int)`)
+	for i, texts := range []int{1, 300} { // the second is more than a connection keeps prepared
+		store := open(t, db.DSN, func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
+			_, err := tx.Exec(ctx, `SET LOCAL search_path = `+tenant)
+			for n := range texts {
+				err = errors.Join(err, postgres.Queue(ctx, tx, fmt.Sprintf(`INSERT INTO notes VALUES ($1::int + %d)`, n), 1))
+			}
+			return err
+		})
+		req := sqltest.Request(uint32(1+i), "k")
+		sqltest.Check(t, errors.Join(store.Prepare(ctx, req), store.Commit(ctx, req.Part)))
+	}
+	if n := db.Number(`SELECT count(*) FROM ` + tenant + `.notes`); n != 301 {
+		t.Errorf("the tenant has %d rows, want 301", n)
+	}
+}
