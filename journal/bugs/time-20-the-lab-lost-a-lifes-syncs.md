@@ -7,4 +7,4 @@ With that write held up for 1.5 s, two runs of two gave the same failure. The or
 
 **Fix.** A host counts once more as it ends (`countSyncs`, in `verify/lab/diary.go`). Two runs of two then passed with the same delay.
 
-**Test.** None holds the diary up; that was done by hand. `TestSeparateMachines` is unchanged, and can still fail if its services get almost no CPU for that first second.
+**Test.** `TestAHostCountsTheSyncsSinceItsLastEntry` (`verify/lab`). `TestSeparateMachines` is unchanged, and can still fail if its services get almost no CPU for that first second.
