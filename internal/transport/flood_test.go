@@ -14,11 +14,16 @@ import (
 
 // halfOpen begins a handshake from a real address, and sends one piece of a flight of many.
 func halfOpen(n *network, from netip.AddrPort, id uint64) {
+	n.listener.Receive(n.now, from, firstPiece(n, from, id, 64))
+}
+
+// firstPiece fetches a cookie, and returns the first packet of a hello that has so many.
+func firstPiece(n *network, from netip.AddrPort, id uint64, pieces byte) []byte {
 	header := func(kind byte) []byte { return binary.BigEndian.AppendUint64([]byte{2, kind}, id<<1) }
 	var cookie []byte
 	n.listener.Receive(n.now, from, append(header(1), make([]byte, 16)...))
 	n.listener.Flush(n.now, func(_ netip.AddrPort, p []byte) { cookie = slices.Clone(p[10:]) })
-	n.listener.Receive(n.now, from, slices.Concat(header(3), cookie, []byte{0, 64}, make([]byte, 1000)))
+	return slices.Concat(header(3), cookie, []byte{0, pieces}, make([]byte, 1000))
 }
 
 func TestAStrangerWhoKeepsSendingAndNeverAdvancesLosesItsPlace(t *testing.T) {
@@ -31,6 +36,23 @@ func TestAStrangerWhoKeepsSendingAndNeverAdvancesLosesItsPlace(t *testing.T) {
 	}
 	if n.run(ms); n.listener.Handshakes() != 0 {
 		t.Error("it has kept its place for over five seconds")
+	}
+}
+
+// It says hello at the last moment, and then repeats that and pieces of a last flight, which it never completes.
+func TestAStrangerCanProlongItsHandshakeOnlyOnce(t *testing.T) {
+	n, from := newNetwork(1, netfault.Conditions{}), netip.MustParseAddrPort("10.6.6.6:6")
+	hello := firstPiece(n, from, 1, 2)
+	rest, finish := slices.Clone(hello), slices.Clone(hello)
+	rest[len(rest)-1002], finish[1] = 1, 5
+	for n.listener.Receive(n.now, from, hello); n.listener.Handshakes() == 1 && n.now < time.Minute; n.run(100 * ms) {
+		if n.listener.Receive(n.now, from, hello); n.now >= 4900*ms {
+			n.listener.Receive(n.now, from, rest)
+			n.listener.Receive(n.now, from, finish)
+		}
+	}
+	if n.now < 9*time.Second || n.now > 10*time.Second {
+		t.Errorf("it kept its place for %v, want nearly ten seconds", n.now)
 	}
 }
 

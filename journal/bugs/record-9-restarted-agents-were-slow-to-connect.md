@@ -6,6 +6,6 @@
 
 **Fix.** The 5 s count from the handshake's last step (`steppedAt`, in `transport/exchange.go`), and a handshake under way may outlast its cookie.
 
-**Tests.** `TestAStarvedHandshakeIsNotBegunAgain` and `TestAStrangerWhoKeepsSendingAndNeverAdvancesLosesItsPlace` (`internal/transport`).
+**Tests.** `TestAStarvedHandshakeIsNotBegunAgain`, `TestAStrangerWhoKeepsSendingAndNeverAdvancesLosesItsPlace` and `TestAStrangerCanProlongItsHandshakeOnlyOnce` (`internal/transport`).
 
 **Cost.** A stranger who sends a whole hello at the last moment holds a place for 10 s and the time of its steps, and not 5 s. A handshake still takes six turns of a processor, so ends that run once in two seconds take up to 13 s. They cannot talk in P4's sense.
