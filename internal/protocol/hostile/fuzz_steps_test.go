@@ -153,7 +153,9 @@ func (r *stepsRiot) speak(v *visitor, m protocol.Message) {
 		}
 		switch x := m.(type) {
 		case protocol.Claim:
-			return // the tail of a malformed message, by chance; it would give the service to another store
+			if speaksFor("yard") {
+				return // the tail of a malformed message, by chance; it would keep out the honest store at the end
+			}
 		case protocol.Submit:
 			if x.Roster().ID(x.ID.Epoch) == x.ID && !slices.ContainsFunc(x.Ops, func(op protocol.Op) bool { return !mayAddressService(v, op.Service) }) {
 				r.allowed[x.ID], r.submitters[x.ID] = x.Ops, append(r.submitters[x.ID], v.Holder)

@@ -126,7 +126,9 @@ func (r *riot) speak(v *visitor, m protocol.Message) {
 		}
 		switch m := m.(type) {
 		case protocol.Claim:
-			return // the tail of a malformed message, by chance; it would give the service to another store
+			if speaksFor("yard") {
+				return // the tail of a malformed message, by chance; it would keep out the honest store at the end
+			}
 		case protocol.Submit:
 			forbidden := func(op protocol.Op) bool { return len(v.Services) > 0 && !slices.Contains(v.Services, op.Service) }
 			if v.Role == protocol.RoleClient && !v.LookupsOnly && protocol.Mint(m.ID.Epoch, m.Nonce, m.Ops) == m.ID && !slices.ContainsFunc(m.Ops, forbidden) {
