@@ -6,6 +6,6 @@
 
 **Fix.** A coordinator that has no record of the transaction to report answers at once (`onPhase1a`, in `acceptor/accept.go`). Such an answer counts in no ballot.
 
-**Test.** `TestASlowServiceCommitsOnLongLinksAndOnSlowDisks` (`verify/sim`).
+**Tests.** `TestASlowServiceCommitsOnLongLinksAndOnSlowDisks` (`verify/sim`), and `TestOnlyAnAnswerThatCountsInNoBallotLeavesBeforeTheSync` (`internal/protocol/acceptor`).
 
 **Cost.** None. With syncs of up to 200 ms, 7 in 200 still miss the deadline that time-5 brings forward.
