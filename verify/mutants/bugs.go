@@ -179,6 +179,9 @@ var basicBugs = []bug{
 	{"trap7-unsynced-promise", "A phase 1 answer reports what is not on disk yet.", []edit{
 		{protocol, "vt.log.reply(from, answer)\n}", "vt.peers.send(from, answer)\n}"},
 	}},
+	{"trap7-driver-promises-unsynced", "A coordinator promises as promptly as it answers an empty probe.", []edit{
+		{protocol, "answer.Driving && answer.Promised.IsZero() && ", "answer.Driving && "},
+	}},
 	{"trap7-unsynced-repeat", "A repeated Phase2a is answered before the first is on disk.", []edit{
 		{protocol, "fallthrough\n\tcase paxos.Repeat:\n\t\tvt.log.reply(", "vt.log.reply(from, protocol.Phase2b{ID: m.ID, Ballot: m.Ballot, Aborted: m.Votes.Aborted != 0})\ncase paxos.Repeat:\nvt.peers.send("},
 	}},
