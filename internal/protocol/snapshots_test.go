@@ -103,3 +103,21 @@ func TestAResumedCoordinatorDoesNotProposeTwoValuesInOneBallot(t *testing.T) {
 	r.requireOneOutcome()
 	r.require("port discards t1", "vessel discards t1")
 }
+
+// The price of those: B might have been resumed, so A and B alone cannot abort for a service that has not voted.
+func TestAMajorityThatHasNotRestartedAbortsForAServiceThatIsDown(t *testing.T) {
+	withOpenBug(t, "check-10", "C is up", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		if !isControl {
+			r.down("C")
+		}
+		r.run(2 * time.Second)
+		r.delay("vessel", "Prepare")
+		r.submit("A")
+		r.down("vessel")
+		r.lose()
+		if r.run(5 * time.Second); !r.saw("port discards t1") {
+			t.Error("port keeps its locks for a service that is down")
+		}
+	})
+}

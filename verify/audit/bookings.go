@@ -29,6 +29,8 @@ type booking struct {
 const (
 	keyPrefix = "key "    // of a line in the outbox that names a booking
 	stepped   = "stepped" // stands for the payloads of a booking's transaction
+
+	lastMoments = 2 * time.Second // of the retention
 )
 
 func (s settings) booking(name string) booking {
@@ -73,6 +75,12 @@ func (c *client) pursue(ctx context.Context, b booking, wait time.Duration) {
 		c.submitAndAwait(ctx, b, wait)
 		return
 	}
+	if c.Habits.LateKeys {
+		if end := now() + c.Retention; c.attempt(b, wait) == committed && b.keyAt != "" && untilJustBefore(ctx, end) {
+			c.attempt(b, longWait)
+		}
+		return
+	}
 	if b.keyAt != "" && rand.N(3) == 0 {
 		_, err := fmt.Fprintf(c.outbox, "\n%s%s.\n", keyPrefix, b.name)
 		must(err)
@@ -81,6 +89,12 @@ func (c *client) pursue(ctx context.Context, b booking, wait time.Duration) {
 		wait = longWait
 		sleep(ctx, 100*time.Millisecond)
 	}
+}
+
+// untilJustBefore sleeps until some time in the last two seconds before end, and reports whether the client is to go on.
+func untilJustBefore(ctx context.Context, end time.Duration) bool {
+	sleep(ctx, end-now()-rand.N(lastMoments))
+	return ctx.Err() == nil
 }
 
 func (c *client) attempt(b booking, wait time.Duration) string {
@@ -149,6 +163,9 @@ func (c *client) submitAndAwait(ctx context.Context, b booking, wait time.Durati
 	}
 	if result == committed {
 		c.await(a, tx.ID(), b)
+		if c.Habits.LateKeys && untilJustBefore(ctx, a.since+c.Retention) {
+			c.await(&attempt{booking: b.name, call: a.call, since: now()}, tx.ID(), b)
+		}
 	}
 }
 
@@ -187,6 +204,9 @@ func (c *client) report(a *attempt, result keelwright.Result, err error, readabl
 			e.Result = strings.TrimPrefix(strings.TrimPrefix(e.Result, unknown), expired)
 		}
 		e.Result += unapplied
+		if errors.Is(err, keelwright.ErrExpired) {
+			e.Cause = expired
+		}
 	}
 	e.Repeated, e.Readable = result.Repeated, readable && err == nil
 	for _, value := range result.Values {

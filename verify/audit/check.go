@@ -41,6 +41,7 @@ const (
 	catchesUp      = "catches-up"
 	stallsCostTime = "stalls-cost-time"
 	waitsASecond   = "waits-a-second"
+	slowAlone      = "slow-alone"
 	ticketOnce     = "ticket-once"
 	keepsRunning   = "keeps-running"
 	exercised      = "exercised"
@@ -204,6 +205,9 @@ func check(events []event, s settings) verdict {
 	c.checkEvents(events, all)
 	c.checkLeases(events)
 	c.checkProgress(all, s.services())
+	if s.Habits.Slow {
+		c.checkSlow(all, s.services()[0])
+	}
 	for _, what := range append([]string{committed}, s.MustSee...) {
 		if c.counts[what] == 0 {
 			c.fail(exercised, "", "the run never saw %q", what)
@@ -234,12 +238,16 @@ func (tx *transaction) key(service string) string {
 	return service + " " + key
 }
 
+func (e event) isOutcome() bool {
+	return e.Kind != voted && (e.Result == committed || e.Result == aborted)
+}
+
 // checkOutcome holds everyone to the first outcome that anyone saw.
 func (c *checker) checkOutcome(tx *transaction) {
 	c.counts["transactions"]++
 	var first event
 	for _, e := range tx.events {
-		if e.Kind == voted || e.Result != committed && e.Result != aborted {
+		if !e.isOutcome() {
 			continue
 		}
 		if tx.outcome == "" {
@@ -324,6 +332,7 @@ func (c *checker) checkPart(tx *transaction, service string) {
 		}
 	}
 	unlock(c.end)
+	c.checkAwaited(tx, service, entries > 0)
 	if entries == 0 && tx.outcome == committed && (forgot || kept) {
 		if forgot {
 			c.counts[forgottenParts]++

@@ -21,6 +21,8 @@ const (
 	neverOversold  = "never-oversold"
 )
 
+const lateResults = "results fetched at the retention's end"
+
 // leaseSlack is the time that a service has to notice that a lease has ended, and to roll the work back.
 // The function of Run may use the whole lease, so that cannot begin sooner.
 const leaseSlack = 250 * time.Millisecond
@@ -34,8 +36,9 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 			applied[e.Booking] = append(applied[e.Booking], e.Text)
 		}
 	}
+	lapsed := c.lapsedKeys(all)
 	for _, tx := range all {
-		if tx.Booking == "" || tx.outcome != committed {
+		if tx.Booking == "" || tx.outcome != committed || lapsed[tx.Booking] {
 			continue
 		}
 		if first := winners[tx.Booking]; first != nil {
@@ -46,20 +49,42 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 		c.checkRuns(tx, applied[tx.Booking])
 	}
 	for name, runs := range applied {
-		if winners[name] == nil {
+		if winners[name] == nil && !lapsed[name] {
 			c.fail(sawWhatCommits, "", "booking %s never committed, but %q were applied", name, runs)
 		}
 	}
 	for _, e := range events {
 		switch e.Kind {
 		case returned:
-			c.checkReturn(e, winners[e.Booking], applied[e.Booking])
+			if !lapsed[e.Booking] {
+				c.checkReturn(e, winners[e.Booking], applied[e.Booking])
+			}
 		case read:
 			if c.counts["writes read"]++; e.Count == 0 {
 				c.fail(readYourWrites, "", "%s did not find booking %s in %s's database", e.Node, e.Booking, e.Service)
 			}
 		}
 	}
+}
+
+// lapsedKeys finds the bookings that committed again, with a try whose last vote came after the first one's retention.
+func (c *checker) lapsedKeys(all []*transaction) map[string]bool {
+	lapsed, since := map[string]bool{}, map[string]time.Duration{}
+	for _, tx := range all {
+		if tx.Booking == "" || tx.outcome != committed {
+			continue
+		}
+		if first, ok := since[tx.Booking]; !ok {
+			since[tx.Booking] = tx.Since
+		} else if slices.ContainsFunc(tx.services(), func(service string) bool {
+			vote, _ := tx.first(voted, service, prepared)
+			return vote.At-first > c.retention
+		}) {
+			lapsed[tx.Booking] = true
+			c.counts["keys that committed again after the retention"]++
+		}
+	}
+	return lapsed
 }
 
 func sameSet(a, b []string) bool {
@@ -86,6 +111,16 @@ func (c *checker) checkRuns(tx *transaction, applied []string) {
 
 func (c *checker) checkReturn(e event, winner *transaction, applied []string) {
 	c.counts["returned "+e.Result]++
+	if winner != nil && e.At-winner.Since < c.retention {
+		if e.Cause == expired || e.Result == expired {
+			c.fail(resultKept, winner.Tx, "%s was told that it had expired when it was %v old", e.Node, e.At-winner.Since)
+		} else if e.Result == committed && e.Since-winner.Since > c.retention-lastMoments {
+			c.counts[lateResults]++
+		}
+	}
+	if winner != nil && e.Result == expired && e.At-winner.Since >= c.retention {
+		return
+	}
 	switch e.Result {
 	case committed, unapplied:
 		if e.Repeated {

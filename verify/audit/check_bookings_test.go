@@ -51,6 +51,13 @@ func TestBookingRules(t *testing.T) {
 		{"a key commits twice", func(r *record) {
 			r.text += "11 d begun tx=t2; 11.1 s voted prepared tx=t2; 11.2 s learned committed tx=t2"
 		}, oneCommit},
+		{"at the retention's end", func(r *record) {
+			r.text += "69 d begun tx=t2; 69.9 s voted prepared tx=t2; 71 s learned committed tx=t2"
+		}, oneCommit},
+		{"after it", func(r *record) {
+			r.text += "69 d begun tx=t2; 70.1 s voted prepared tx=t2; 71 s learned committed tx=t2"
+		}, ""},
+		{"a result expires too soon", func(r *record) { r.answer.Result, r.answer.Cause = unapplied, expired }, resultKept},
 		{"another id is returned", func(r *record) { r.answer.Tx = "t2" }, oneCommit},
 		{"a first try is called a repeat", func(r *record) { r.answer.Repeated = true }, oneCommit},
 		{"a call that committed returns aborted", func(r *record) { r.answer.Result = aborted }, errorIsFinal},
@@ -98,7 +105,7 @@ func TestBookingRules(t *testing.T) {
 			}
 			events = append(append(events, r.entry, r.answer), r.more...)
 			slices.SortStableFunc(events, func(a, b event) int { return int(a.At - b.At) })
-			expectViolations(t, events, settings{}, c.want)
+			expectViolations(t, events, settings{Retention: time.Minute}, c.want)
 		})
 	}
 }

@@ -20,6 +20,11 @@ func TestAStoreThatGoesBackExcusesOnlyItsOwnPart(t *testing.T) {
 	for _, c := range []struct{ name, record, want string }{
 		{"it lacks a part from after the copy", forgot, ""},
 		{"and says so", forgot + "13 s lost-part", ""},
+		{"Await does not confirm it", forgot + "20 s awaited unapplied", ""},
+		{"or does", forgot + "20 s awaited confirmed", readYourWrites},
+		{"Await confirms what it kept", kept + "20 s awaited confirmed; 90 s applied", ""},
+		{"or does not", kept + "69.9 s awaited unapplied; 90 s applied", resultKept},
+		{"after the retention", kept + "70.1 s awaited unapplied; 90 s applied", ""},
 		{"or applies it anew", forgot + "90 s applied", ""},
 		{"but not twice", forgot + "90 s applied; 91 s applied", exactlyOnce},
 		{"it lacks a part from before the copy", kept, exactlyOnce},

@@ -30,7 +30,7 @@ func parse(t *testing.T, text string) []event {
 			continue
 		}
 		e := event{At: seconds(f[0]), Since: seconds(f[0]), Node: f[1], Kind: kind(f[2])}
-		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, found, vetoed, restored, voted, learned, released, lostPart, applied, stillHeld, forced}, e.Kind) {
+		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, found, vetoed, restored, voted, learned, released, lostPart, applied, stillHeld, forced, awaited}, e.Kind) {
 			e.Tx, e.Work, e.Text = "t1", "w", "k agree w"
 			e.Ops = map[string]string{"s": e.Text}
 		}
@@ -102,6 +102,8 @@ func TestChecker(t *testing.T) {
 		lost     = vote + "11 a0 disk-lost; 11 a1 disk-lost; 20 rig forced aborted; 20 s released aborted;"
 		rival    = "10.2 s hung; 9 c begun tx=t0; 9.1 c told aborted tx=t0; 20 s released aborted tx=t0;" + begin
 		earlier  = "9 c begun tx=t0; 9.1 c told aborted tx=t0;" // in t1's epoch
+
+		witnessed = commit + "11 s synced; 20 rig all-old; 21 a0 booted; 21 a1 booted; 21 a2 booted; 30 d looked-up aborted; 99 a0 warned text=t1;"
 	)
 	for _, c := range []struct {
 		name, record, want string
@@ -133,6 +135,11 @@ func TestChecker(t *testing.T) {
 		{name: "or one that has lasted", record: "10 c told refused noquorum wait=8 tx= ; 9 d flooded; 9.2 a0 down; 9.2 a1 down"},
 		{name: "an outcome changes after every disk loses writes", record: commit + "20 rig all-old; 30 d looked-up aborted", want: splitIsLogged},
 		{name: "and is logged", record: commit + "20 rig all-old; 30 d looked-up aborted; 99 a0 warned text=t1"},
+		{name: "or was first told afterwards", record: begin + "20 rig all-old; 29 s voted prepared; 30 d looked-up aborted; 31 d looked-up committed", want: oneOutcome},
+		{name: "or had a witness", record: witnessed, want: oneOutcome},
+		{name: "which was a second late", record: witnessed + "19 s down; 21.9 s up", want: oneOutcome},
+		{name: "or later", record: witnessed + "19 s down; 22.1 s up"},
+		{name: "or cut off", record: witnessed + "29 s cut to=a1"},
 		{name: "but was begun afterwards", record: commit + "9 rig all-old; 30 d looked-up aborted; 99 a0 warned text=t1", want: oneOutcome},
 		{name: "a vote on a server that does not sync", record: commit + "12 s unsafe since=10", want: safeVote},
 		{name: "for a part from before that", record: commit + "12 s unsafe since=10.15"},
@@ -262,6 +269,13 @@ func TestEveryLookupThatIsExcusedForATypoIsCounted(t *testing.T) {
 		if got := v.counts[excusedTypos]; got != want {
 			t.Errorf("%s: counted %d, want %d", record, got, want)
 		}
+	}
+}
+
+func TestLocksMayNotWaitForASlowService(t *testing.T) {
+	s := settings{Stores: map[string]string{"z": "plain"}, Habits: habits{Slow: true}}
+	for end, want := range map[string]string{"10.6": "", "10.8": slowAlone} {
+		expectViolations(t, parse(t, "0 a0 joined; 10 c begun z=1; 10.2 s locked;"+end+" s released aborted"), s, want)
 	}
 }
 

@@ -52,6 +52,11 @@ func far(s settings) settings {
 	return s
 }
 
+func withLateKeys(s settings) settings {
+	s.Retention, s.Habits.LateKeys, s.MustSee = 15*time.Second, true, []string{"keys repeated", lateResults}
+	return s
+}
+
 var featureScenarios = []scenario{
 	{"steps-clients", withBookings, clientsDie},
 	{"steps-chaos", withBookings, chaos},
@@ -61,6 +66,10 @@ var featureScenarios = []scenario{
 	{"sql-steps-clients", withSQLBookings, clientsDie},
 	{"sql-steps-chaos", withSQLBookings, chaos},
 	{"sql-steps-restarts", withSQLBookings, restarts},
+	{"steps-retention", withLateKeys(withBookings), restartsInRetention},
+	{"sql-steps-retention", withLateKeys(withSQLBookings), restartsInRetention},
+	{"slow-service", settings{Habits: habits{Slow: true}, MustSee: []string{besideSlow}}, func(r *rig) { r.sleep(25, 25) }},
+	{"minority-and-service", settings{}, minorityAndService},
 	{"queued-clients", withQueuedStatements, clientsDie},
 	{"queued-restarts", withQueuedStatements, restarts},
 	{"queued-bad-disk-and-blackout", withQueuedStatements, badDiskAndBlackout},
@@ -105,6 +114,30 @@ func clientsDie(r *rig) {
 			r.start(victims...)
 			r.sleep(1.5, 2.5)
 		}
+	}
+}
+
+// restartsInRetention lets some keys and results age in peace, and others through a restart of each service and of all the acceptors.
+func restartsInRetention(r *rig) {
+	r.sleep(20, 21)
+	for _, name := range r.shuffled(r.services()) {
+		r.kill(name)
+		r.start(name)
+		r.sleep(1, 2)
+	}
+	r.kill(r.acceptors...)
+	r.start(r.acceptors...)
+	r.sleep(25, 26)
+}
+
+// minorityAndService kills a service while F acceptors are away, and the others have not restarted.
+func minorityAndService(r *rig) {
+	r.kill(r.shuffled(r.acceptors)[:r.Acceptors/2]...)
+	for _, service := range r.shuffled(r.services())[:2] {
+		r.sleep(3, 4)
+		r.kill(service)
+		r.sleep(7, 8)
+		r.start(service)
 	}
 }
 

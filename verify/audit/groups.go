@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -37,6 +39,16 @@ func (r *rig) awaitProfile(command, folder string) string {
 	return filepath.Join(r.dir, "cluster", folder, "acceptor.toml")
 }
 
+// announcedNumber returns the number in the first folder that a command has told the operator to take. A run
+// that was killed before that may have used up a number, but no later one may go back on its word.
+func (r *rig) announcedNumber(command, prefix string) int {
+	folder := regexp.MustCompile(prefix + `(\d+)/`)
+	r.await(command+" to make a folder", func() bool { return folder.MatchString(r.log(command)) })
+	n, err := strconv.Atoi(folder.FindStringSubmatch(r.log(command))[1])
+	must(err)
+	return n
+}
+
 func acceptorName(group, i int) string { return fmt.Sprint("acceptor-", group*groupStride+i) }
 
 // addGroup starts the new machines, and between the first and the rest calls meanwhile with the
@@ -45,6 +57,9 @@ func (r *rig) addGroup(group int, meanwhile func(add []string)) (names []string)
 	addresses := r.newAddresses(r.Acceptors)
 	add := addArguments(addresses)
 	wait := r.background(add...)
+	if r.Interrupted {
+		group = r.announcedNumber("add", "acceptor-") / groupStride
+	}
 	for i, address := range addresses {
 		names = append(names, acceptorName(group, i))
 		r.awaitProfile("add", names[i])
@@ -65,7 +80,11 @@ func addArguments(addresses []string) []string {
 func (r *rig) replace(name string) {
 	address := r.newAddresses(1)[0]
 	wait := r.background("replace", "cluster", "--acceptor", strings.TrimPrefix(name, "acceptor-"), "--with", address, "--timeout", "1s")
-	r.place(name, r.awaitProfile("replace", name+"-replacement-1"), address)
+	prefix, n := name+"-replacement-", 1
+	if r.Interrupted {
+		n = r.announcedNumber("replace", prefix)
+	}
+	r.place(name, r.awaitProfile("replace", fmt.Sprint(prefix, n)), address)
 	r.record.add(event{Kind: diskLost, Node: name, Text: "replaced"})
 	r.start(name)
 	wait()

@@ -26,6 +26,10 @@ type habits struct {
 	Unsaved bool
 	// Bookings makes half of the work with Run, Exec and Await.
 	Bookings bool
+	// LateKeys has each booking ask for its results again just before the retention ends, and not otherwise.
+	LateKeys bool
+	// Slow has the first service take slowness over every Prepare.
+	Slow bool
 	// Joined makes the steps at services on PostgreSQL and MariaDB through HTTP calls.
 	Joined bool
 	// Scarce has a quarter of the other orders ask for a slot.

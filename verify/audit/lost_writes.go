@@ -54,8 +54,8 @@ func (r *rig) noteWarnings() {
 	}
 }
 
-// allowForLostWrites asks less of a transaction that is older than a loss of every disk's last writes. If a service had learned
-// its outcome and that changed, an acceptor must have named it in a warning. Those, and the other changes, are counted.
+// allowForLostWrites asks less of an outcome that was told before every disk lost its last writes, if no witness of it was in reach.
+// If a service had learned it and it changed, an acceptor must have named it in a warning. Those, and the other changes, are counted.
 func (c *checker) allowForLostWrites(events []event, byID map[string]*transaction) {
 	var lostAt time.Duration
 	named := map[string]bool{}
@@ -68,7 +68,7 @@ func (c *checker) allowForLostWrites(events []event, byID map[string]*transactio
 	}
 	changed := map[string]bool{}
 	for _, x := range c.violations {
-		if tx := byID[x.tx]; x.promise == oneOutcome && tx.At < lostAt {
+		if tx := byID[x.tx]; x.promise == oneOutcome && c.leftNoWitness(tx, lostAt) {
 			changed[x.tx] = true
 		}
 	}
@@ -89,6 +89,25 @@ func (c *checker) allowForLostWrites(events []event, byID map[string]*transactio
 			c.fail(splitIsLogged, id, "its outcome changed after a service had learned it, and no acceptor's log names it")
 		}
 	}
+}
+
+// leftNoWitness reports whether a transaction's outcome was told before the loss, and none of the services that had it
+// on disk could talk to the acceptors from a second after those were back until somebody was told the opposite.
+func (c *checker) leftNoWitness(tx *transaction, lostAt time.Duration) bool {
+	told := slices.DeleteFunc(slices.Clone(tx.events), func(e event) bool { return !e.isOutcome() })
+	if told[0].At > lostAt {
+		return false
+	}
+	var back time.Duration
+	var acceptors []string
+	for _, m := range c.groups[0] {
+		back, acceptors = max(back, c.nextBoot(m.name, lostAt)), append(acceptors, m.name)
+	}
+	change := told[slices.IndexFunc(told, func(e event) bool { return e.Result != tx.outcome })]
+	fs := c.during(min(back, change.At-restartTime)+restartTime, change.At)
+	return !slices.ContainsFunc(told, func(e event) bool {
+		return e.Kind == released && e.Result == tx.outcome && c.syncedBetween(e.Node, e.At, lostAt) && fs.talkToAll(e.Node, acceptors)
+	})
 }
 
 // unsafeServers has each database stop syncing its commits, under a service that has already opened its store.

@@ -46,5 +46,5 @@ var rules = []string{
 	locksFreed, answered, answeredTypo, noNeedlessWait, inTime, shutOut, retained, rightPayload, honestAnswer, workOnce,
 	lastResort, drains, catchesUp, stallsCostTime, keepsRunning, exercised,
 	oneCommit, sawWhatCommits, errorIsFinal, resultKept, readYourWrites, leaseEnds, neverOversold, resultInTime,
-	waitsASecond, ticketOnce, publishedIfCommitted, inKeyOrder, keptSecret, splitIsLogged, safeVote,
+	waitsASecond, ticketOnce, publishedIfCommitted, inKeyOrder, keptSecret, splitIsLogged, safeVote, slowAlone,
 }

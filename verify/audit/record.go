@@ -57,6 +57,7 @@ const (
 	served   kind = "served"    // one of the vandal's lookups was answered
 	returned kind = "returned"  // Run, Exec or Await returned Result, with the id Tx
 	read     kind = "read"      // and the client then found Count entries for one run in Service's ledger
+	awaited  kind = "awaited"   // after the run, Await returned Result for Node's part alone
 
 	// About the libraries.
 	called   kind = "called"    // Peer's application made the call Work for Booking, which returned Result
@@ -132,6 +133,7 @@ const (
 	expired    = "expired"
 	prepared   = "prepared"
 	unapplied  = "unapplied"
+	confirmed  = "confirmed"
 	unanswered = "unanswered" // by an application
 	behind     = "behind"     // status showed missing lists
 )

@@ -3,6 +3,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +13,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelwright/keelwright"
 )
 
 // restoreScenarios take a service's store back in time, or give the service a second one. Every acceptor's disk stays whole.
@@ -22,6 +28,8 @@ var restoreScenarios = []scenario{
 	{"emptied-store", settings{MustSee: []string{forgottenParts}}, storesGoBack(noCopy)},
 	{"emptied-store-5", settings{Acceptors: 5, MustSee: []string{forgottenParts}}, storesGoBack(noCopy)},
 	{"restored-past-retention", settings{Retention: 5 * time.Second, MustSee: []string{"looked-up expired", "parts restored"}}, restoredPastRetention},
+	{"restored-store-in-calm", settings{MustSee: []string{"awaited " + unapplied}}, restoredInCalm},
+	{"sql-restored-store-in-calm", settings{Rate: 200, Stores: map[string]string{"billing": "postgres", "yard": "embedded"}, MustSee: []string{"awaited " + unapplied}}, restoredInCalm},
 	{"doubled-store", withBookings, twoStores(noCopy)},
 	{"restored-store-and-groups", settings{MustSee: []string{forgottenParts, "parts restored"}}, restoredAfterRetirement},
 	{"doubled-store-and-groups", settings{}, twinOutlastsDisks},
@@ -119,6 +127,37 @@ func storesGoBack(how string) func(*rig) {
 	}
 }
 
+// awaitParts asks each service, long afterwards, whether it has applied its part of a sample of the commits.
+func (c *client) awaitParts(events []event) {
+	const sample = 4000
+	commits := map[string]bool{}
+	for _, e := range events {
+		commits[e.Tx] = commits[e.Tx] || e.isOutcome() && e.Result == committed
+	}
+	begins := slices.DeleteFunc(events, func(e event) bool { return e.Kind != begun || !commits[e.Tx] })
+	var calls errgroup.Group
+	calls.SetLimit(64)
+	for _, i := range c.random.Perm(len(begins))[:min(sample, len(begins))] {
+		id, err := keelwright.ParseID(begins[i].Tx)
+		must(err)
+		for service := range begins[i].Ops {
+			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(context.Background(), longWait)
+				defer cancel()
+				e := event{Kind: awaited, Node: service, Tx: begins[i].Tx, Since: now(), Result: confirmed}
+				if _, err := c.Await(ctx, id, service); errors.Is(err, keelwright.ErrAborted) {
+					e.Result = aborted
+				} else if err != nil {
+					e.Result, e.Text = unapplied, err.Error()
+				}
+				c.record.add(e)
+				return nil
+			})
+		}
+	}
+	must(calls.Wait())
+}
+
 // admitNewStore starts a service on a store that the acceptors do not know. If that is turned away,
 // it does as the error says, so that the next start will be let in.
 func (r *rig) admitNewStore(service string) {
@@ -136,6 +175,19 @@ func (r *rig) admitNewStore(service string) {
 		r.environment[service] = advice[len(advice)-1]
 		r.record.add(event{Kind: reached, Text: "new stores turned away", Count: 1})
 	}
+}
+
+// restoredInCalm restores two stores and hurts nothing else, so that they have dropped their fences by the time that their parts are awaited.
+func restoredInCalm(r *rig) {
+	for _, service := range r.services()[:2] {
+		restore := r.backUp(service, oldCopy)
+		r.sleep(2, 3)
+		r.kill(service)
+		restore()
+		r.start(service)
+		r.sleep(4, 5)
+	}
+	r.sleep(35, 36)
 }
 
 // restoredPastRetention brings back copies that hold parts, of each kind of store, once those commits have expired.

@@ -47,7 +47,10 @@ func firstAsk(o order) bool {
 	return err == nil && f.Close() == nil
 }
 
-const hangTime = 2 * goodSpell
+const (
+	hangTime = 2 * goodSpell
+	slowness = 500 * time.Millisecond
+)
 
 func (o order) String() string { return o.key + " " + o.then + " " + o.work }
 
@@ -91,6 +94,7 @@ type watched struct {
 
 	noBroker atomic.Bool
 	dawdles  bool // over some of its commits
+	slow     bool // over every Prepare
 
 	process string // which is not the service's name if it has replicas
 	outside bool   // the rig watches its locks
@@ -107,6 +111,9 @@ func (w *watched) Prepare(ctx context.Context, req keelwright.Request) error {
 	w.record.add(event{Kind: asked, Node: req.Service, Tx: req.Tx.String(), Text: string(req.Payload)})
 	for w.jammed.Load() {
 		time.Sleep(50 * time.Millisecond)
+	}
+	if w.slow {
+		time.Sleep(slowness)
 	}
 	o := parseOrder(string(req.Payload))
 	switch {
@@ -203,6 +210,7 @@ func serve(ctx context.Context, s settings, process string, record *recorder) er
 		return err
 	}
 	w := &watched{Store: st, record: record, process: process, outside: s.watchedFromOutside(service) || isTwin(process), dawdles: s.Habits.Events}
+	w.slow = s.Habits.Slow && service == s.services()[0]
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2, loseBroker)
 	go func() {

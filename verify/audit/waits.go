@@ -197,6 +197,28 @@ func (c *checker) checkDiverted(spell event, all []*transaction) {
 	}
 }
 
+const besideSlow = "locks taken beside a slow service"
+
+// checkSlow wants nine in ten of the other services' locks to last for less than a slow one takes to vote.
+func (c *checker) checkSlow(all []*transaction, slow string) {
+	stranded := 0
+	for _, tx := range all {
+		for service := range tx.Ops {
+			lock, held := tx.first(locked, service, "")
+			if _, beside := tx.Ops[slow]; !held || !beside || service == slow {
+				continue
+			}
+			c.counts[besideSlow]++
+			if end, ok := tx.first(released, service, ""); !ok || end.At-lock.At >= slowness {
+				stranded++
+			}
+		}
+	}
+	if c.counts["locks that waited for a slow service"] += stranded; 10*stranded > c.counts[besideSlow] {
+		c.fail(slowAlone, "", "%d of %d locks waited for %s", stranded, c.counts[besideSlow], slow)
+	}
+}
+
 // checkProgress catches a cluster that keeps every other promise by refusing or aborting all work.
 // After five good seconds, something that a client begins in the next five must commit.
 func (c *checker) checkProgress(all []*transaction, services []string) {
