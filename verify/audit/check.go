@@ -436,10 +436,13 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		if e.Result == invalid && !malformed {
 			c.fail(honestAnswer, tx.Tx, "%s was told that a sound request is invalid: %s", e.Node, e.Text)
 		}
-		if !malformed && c.refusedForAStall(tx, e) {
+		// A refusal is final, so one that is only repeated was judged by the call that first got it.
+		first, _ := tx.first(told, e.Node, refused)
+		repeated := first.At != 0 && first.At <= e.Since && first.At < e.At && first.Cause == e.Cause
+		if !malformed && !repeated && c.refusedForAStall(tx, e) {
 			c.fail(stallsCostTime, tx.Tx, "%s was refused (%s %s) after %v%s", e.Node, e.Cause, e.Service, e.At-e.Since, c.machineDuring(e.Since-time.Second, e.At))
 		}
-		if !malformed && c.refusedHastily(tx, e) {
+		if !malformed && !repeated && c.refusedHastily(tx, e) {
 			c.fail(waitsASecond, tx.Tx, "%s was refused (%s %s) after %v, for an outage that had just begun%s", e.Node, e.Cause, e.Service, e.At-e.Since, c.machineDuring(e.Since-time.Second, e.At))
 		}
 		if !malformed && c.refusedUnfairly(tx, e) {
