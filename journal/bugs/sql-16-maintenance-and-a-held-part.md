@@ -1,5 +1,7 @@
 # sql-16. Maintenance and a held part waited for each other
 
+**Partly open.**
+
 **How it showed.** `VACUUM FULL` or `OPTIMIZE TABLE` waited for a dead replica's part, and the successor waited behind it to read the fence.
 
 **Cause.** `Commit` and `Abort` began with an inspection. The review that would find the part waited in `Forget`.
@@ -8,4 +10,8 @@
 
 **Tests.** `TestAPartIsFinishedWhileMaintenanceWaitsForIt` and `TestAPartIsRecoveredWhileMaintenanceWaitsForIt` (both stores).
 
-**Cost.** One more round trip in each `Forget`. In MariaDB, a new column in each of two tables, and one more row for each part that is submitted whole. One `OPTIMIZE TABLE` takes its tables in turn, but two sessions that take both tables at once would still wait until one timed out.
+**Cost.** One more round trip in each `Forget`. In MariaDB, a new column in each of two tables, and one more row for each part that is submitted whole.
+
+**Still open.** One `OPTIMIZE TABLE` takes its tables in turn. But if two sessions take `keelwright_fence` and `keelwright_work` at once, nobody can read which part some work has become, and a dead replica's work stays held until one of them is killed or times out. `TestWorkIsFinishedWhileTwoSessionsOptimize` (`store/mysql`) shows it.
+
+**Next step.** Commit the work's name and roster from another connection before it is prepared, in a table that no held part has written. Maintenance of that table then waits for nobody. It costs one more flush for each work.
