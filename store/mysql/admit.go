@@ -16,16 +16,14 @@ import (
 const briefLock = "a shared or named lock would not be held until the outcome of a Keelwright transaction: write a row, or read it FOR UPDATE"
 
 var (
-	errBriefLock  = errors.New("mysql: " + briefLock)
-	errUnreadable = errors.New("mysql: at READ COMMITTED a shared lock would not be held until the outcome, and the store cannot read this SQL to see that it takes none: " +
-		"grant the service's user TRIGGER, SHOW VIEW and SELECT on mysql.proc, and give EXECUTE IMMEDIATE or PREPARE only a literal, or use the server's default isolation level")
+	errBriefLock    = errors.New("mysql: " + briefLock)
 	errOthersResult = errors.New("mysql: the connections in a Keelwright transaction share a session, whose ROW_COUNT(), FOUND_ROWS() or LAST_INSERT_ID() is not this one's: " +
 		"use the statement's own result, or run both statements in one database transaction, inside the Keelwright transaction")
 	errReadOnlySession = errors.New("mysql: a statement in a Keelwright transaction cannot make its session read-only: use BeginTx with ReadOnly")
 	errUse             = errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
 )
 
-var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"use", "share", "get_lock", "isolation", "only", "autocommit", "execute", "prepare"}}
+var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"use", "share", "get_lock", "isolation", "only", "autocommit"}}
 
 func judge(t sqlwork.Tokens) error {
 	switch {
@@ -48,17 +46,6 @@ func judge(t sqlwork.Tokens) error {
 		}
 	}
 	return nil
-}
-
-// isUnreadable reports whether some code runs a text that it does not hold whole.
-func isUnreadable(t sqlwork.Tokens) bool {
-	for i := range t {
-		isText := t.At(i-2) == "execute" && t.At(i-1) == "immediate" || t.At(i-3) == "prepare" && t.At(i-1) == "from"
-		if isText && (!strings.HasPrefix(t[i], "'") || !slices.Contains([]string{"", ";", "using"}, t.At(i+1))) {
-			return true
-		}
-	}
-	return false
 }
 
 var mayInsert = regexp.MustCompile(`(?is)^(\s|(--|#)[^\n]*\n|/\*.*?\*/|set\s+statement\b.*?\bfor\b)*` +
@@ -110,12 +97,7 @@ func (w *work) admit(query, chosenIsolation string) (string, error) {
 }
 
 func (w *work) checkReach(query string) error {
-	return w.store.checkReach(query, func(t sqlwork.Tokens) error {
-		if err := judge(t); err != nil || w.serial || !isUnreadable(t) {
-			return err
-		}
-		return errUnreadable
-	}, gate.Words...)
+	return w.store.checkReach(query, judge, gate.Words...)
 }
 
 // checkAgain comes before the vote, since code may have been made after the work began.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,7 +16,8 @@ import (
 // catalogVersion changes when a statement begins that could add to the tables or the code of any database. It is read as
 // each part or work begins.
 const catalogVersion = `CONCAT(''/*M! , (SELECT SUM(variable_value) FROM information_schema.global_status WHERE variable_name IN ('COM_CREATE_TABLE',
-	'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_CREATE_VIEW', 'COM_CREATE_TRIGGER', 'COM_CREATE_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_CREATE_PACKAGE_BODY', 'COM_GRANT')) */)`
+	'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_CREATE_VIEW', 'COM_CREATE_TRIGGER', 'COM_CREATE_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_CREATE_PACKAGE_BODY',
+	'COM_ALTER_PROCEDURE', 'COM_ALTER_FUNCTION', 'COM_GRANT')) */)`
 
 // settleTime is how long such a statement is taken to run, during which no reading of the catalog is used twice. The
 // patrol finds what a slower one has done.
@@ -33,9 +36,12 @@ type catalog struct {
 
 // A schema is one database, with its names in lower case.
 type schema struct {
-	engines map[string]string         // of the tables that are not InnoDB
-	code    map[string]sqlwork.Tokens // named as in [sqlwork.Refusals]
-	names   []string                  // of all these, with no prefix
+	engines       map[string]string         // of the tables that are not InnoDB
+	code          map[string]sqlwork.Tokens // named as in [sqlwork.Refusals]
+	unreadable    map[string]error          // why some of that code is not all that would run
+	anothers      map[string]bool           // which of it runs with another user's rights
+	showsTriggers bool                      // even of tables that the store's user may not write
+	names         []string                  // of all these, with no prefix
 }
 
 // freshenCatalog reads the catalog again, unless it is known to be that of the given version.
@@ -113,33 +119,73 @@ func (s *Store) schema(c *catalog, database string) (*schema, error) {
 	return found, err
 }
 
-// hiddenCode stands for a text that the server does not show to the store's user. It is like one that a routine builds.
-const hiddenCode = "EXECUTE IMMEDIATE hidden"
+// seesEverything is whether the server lists all its tables and routines for the store's user. REFERENCES
+// shows a table, and allows nothing else. Columns show privileges that come from a role too.
+const seesEverything = `EXISTS (SELECT 1 FROM information_schema.columns WHERE table_schema = 'mysql' AND table_name = 'db' AND privileges LIKE '%references%')
+	/*M! AND EXISTS (SELECT 1 FROM information_schema.columns WHERE table_schema = 'mysql' AND table_name = 'proc' AND privileges LIKE '%select%') */`
 
+var (
+	triggerGrant = regexp.MustCompile("^GRANT [A-Z_, ]*(?:TRIGGER|ALL PRIVILEGES)[A-Z_, ]* ON (?:\\*|[`\"](.*?)[`\"])\\.\\* TO ")
+	likeToRegexp = strings.NewReplacer(`\\_`, `_`, `\\%`, `%`, `_`, `.`, `%`, `.*`)
+)
+
+// grantsTrigger takes the rows of SHOW GRANTS, which unlike information_schema has those of the user's role.
+func grantsTrigger(grants []string, database string) bool {
+	return slices.ContainsFunc(grants, func(grant string) bool {
+		on := triggerGrant.FindStringSubmatch(grant)
+		if on == nil || on[1] == "" {
+			return on != nil
+		}
+		matches, _ := regexp.MatchString("^"+likeToRegexp.Replace(regexp.QuoteMeta(on[1]))+"$", database) // false after an error
+		return matches
+	})
+}
+
+// readSchema takes code for unreadable if it has another user's rights, with which it may reach what this one does not see.
 func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schema, error) {
-	found := &schema{engines: map[string]string{}, code: map[string]sqlwork.Tokens{}}
+	found := &schema{engines: map[string]string{}, code: map[string]sqlwork.Tokens{}, unreadable: map[string]error{}, anothers: map[string]bool{}}
+	var seesAll bool
+	if err := conn.QueryRowContext(ctx, impatiently+`SELECT `+seesEverything).Scan(&seesAll); err != nil {
+		return nil, err
+	}
+	var grant string
+	var grants []string
+	if err := read(ctx, conn, clean, `SHOW GRANTS`, []any{&grant}, func() { grants = append(grants, grant) }); err != nil {
+		return nil, err
+	}
+	found.showsTriggers = !slices.ContainsFunc(databases, func(database string) bool { return !grantsTrigger(grants, database) })
+	const asAnother = `definer <> CURRENT_USER()`
 	for _, database := range databases {
-		rows, err := conn.QueryContext(ctx, impatiently+`SELECT 'table', LOWER(table_name), engine FROM information_schema.tables
+		rows, err := conn.QueryContext(ctx, impatiently+`SELECT 'table', LOWER(table_name), engine, '', FALSE FROM information_schema.tables
 				WHERE table_schema = ? AND `+lacksTransactions+`
-			UNION ALL SELECT '', LOWER(routine_name), routine_definition FROM information_schema.routines WHERE routine_schema = ?
-			UNION ALL SELECT '`+sqlwork.TriggersOf+`', LOWER(event_object_table), action_statement FROM information_schema.triggers WHERE event_object_schema = ?
-			UNION ALL SELECT '`+sqlwork.View+`', LOWER(table_name), view_definition FROM information_schema.views WHERE table_schema = ?`,
+			UNION ALL SELECT '', LOWER(routine_name), routine_definition, routine_comment, security_type = 'DEFINER' AND `+asAnother+`
+				FROM information_schema.routines WHERE routine_schema = ?
+			UNION ALL SELECT '`+sqlwork.TriggersOf+`', LOWER(event_object_table), action_statement, '', `+asAnother+`
+				FROM information_schema.triggers WHERE event_object_schema = ?
+			UNION ALL SELECT '`+sqlwork.View+`', LOWER(table_name), view_definition, '', security_type = 'DEFINER' AND `+asAnother+`
+				FROM information_schema.views WHERE table_schema = ?`,
 			database, database, database, database)
 		if err != nil {
 			return nil, err
 		}
 		for err == nil && rows.Next() {
 			var kind, name string
-			var text sql.NullString
-			err = rows.Scan(&kind, &name, &text)
+			var text, comment sql.NullString
+			var isAnothers sql.NullBool
+			err = rows.Scan(&kind, &name, &text, &comment, &isAnothers)
 			if found.names = append(found.names, name); kind == "table" {
 				found.engines[name] = text.String
 				continue
 			}
-			if text.String == "" {
-				text.String = hiddenCode
+			name = kind + name
+			found.anothers[name] = found.anothers[name] || isAnothers.Bool
+			code := gate.ScanCode(text.String)
+			found.code[name] = append(append(found.code[name], ";"), code...)
+			if text.String == "" || isAnothers.Bool && !seesAll {
+				found.unreadable[name] = errHidden
+			} else if err := checkBuilt(text.String+comment.String, code); err != nil {
+				found.unreadable[name] = err
 			}
-			found.code[kind+name] = append(append(found.code[kind+name], ";"), gate.ScanCode(text.String)...)
 		}
 		if err := errors.Join(err, rows.Err(), rows.Close()); err != nil {
 			return nil, err

@@ -56,7 +56,7 @@ func checkEngines(ctx context.Context, conn *sql.Conn) (unfit, err error) {
 		"move them to a database that handlers do not write to, or run %s", strings.Join(fixes, ", ")), nil
 }
 
-// checkUndone follows a rollback. It catches a write that checkReach could not see, because its SQL is hidden or built as it runs.
+// checkUndone follows a rollback. It catches a write that checkReach could not see, such as one in trusted SQL.
 func checkUndone(ctx context.Context, conn *sql.Conn, part keelwright.Part) error {
 	kept, err := hasWarning(ctx, conn, incompleteRollback)
 	if !kept {

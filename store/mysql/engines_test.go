@@ -36,7 +36,7 @@ func TestATableThatCannotRollBackIsRefusedWithTheFix(t *testing.T) {
 	}
 }
 
-// The store cannot see the write, whose SQL is built as it runs. InnoDB is there to show that an ordinary rollback is quiet.
+// The store cannot see the write, whose SQL is built as it runs, and trusted. InnoDB is there to show that an ordinary rollback is quiet.
 func TestAWriteThatSurvivesARollbackIsReported(t *testing.T) {
 	for _, engine := range append([]string{"InnoDB"}, withoutTransactions...) {
 		for ending, verdict := range map[string]error{"aborted": nil, "conflict": keelwright.ErrConflict} {
@@ -47,7 +47,7 @@ func TestAWriteThatSurvivesARollbackIsReported(t *testing.T) {
 					sqltest.Check(t, errors.Join(err, count(ctx, tx, req)))
 					return verdict
 				})
-				notes.Do(`CREATE TABLE notes (n INT) ENGINE = `+engine, `CREATE PROCEDURE note() EXECUTE IMMEDIATE CONCAT('INSERT INTO ', REVERSE('seton'), ' VALUES (1)')`)
+				notes.Do(`CREATE TABLE notes (n INT) ENGINE = `+engine, `CREATE PROCEDURE note() COMMENT 'keelwright:trusted' EXECUTE IMMEDIATE CONCAT('INSERT INTO ', REVERSE('seton'), ' VALUES (1)')`)
 				var logged bytes.Buffer
 				defer log.SetOutput(log.Writer())
 				log.SetOutput(&logged)
@@ -112,9 +112,6 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 		"MyISAM, built":         "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "MyISAM, built" {
-				knownbug.Fails(t, "sql-19")
-			}
 			db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
 			store := open(t, db.DSN+"&sql_mode=%27ANSI_QUOTES%27", func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 				_, err := tx.ExecContext(ctx, fmt.Sprintf(write, other.Name()))
@@ -134,6 +131,59 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 			if other.WantTotal(0); db.Number(`SELECT COUNT(*) FROM notes`) > 0 {
 				t.Error("a note was kept")
 			}
+		})
+	}
+}
+
+// A migration's user has made a trigger, which writes to a database that the service's user knows nothing of.
+func TestAnAbortUndoesAWriteByAnotherUsersCode(t *testing.T) {
+	grants := []string{"TRIGGER, SHOW VIEW ON own.*", "SELECT ON mysql.proc", "REFERENCES ON *.*", "TRIGGER, SHOW VIEW ON other.*"} // as in docs/guides/stores.md
+	for _, engine := range []string{"InnoDB", "MyISAM", "MyISAM, behind a trigger there"} {
+		for granted := range len(grants) + 1 {
+			t.Run(fmt.Sprint(engine, "/", granted), func(t *testing.T) {
+				db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
+				user := db.Name() + "@localhost"
+				db.Do(`CREATE USER `+user, `GRANT SELECT, INSERT, UPDATE, DELETE, CREATE ON `+db.Name()+`.* TO `+user)
+				for _, grant := range grants[:granted] {
+					db.Do(`GRANT ` + strings.NewReplacer("own", db.Name(), "other", other.Name()).Replace(grant) + ` TO ` + user)
+				}
+				store := open(t, strings.Replace(db.DSN, "root", db.Name(), 1), count)
+				sqltest.Check(t, errors.Join(store.Prepare(t.Context(), req), store.Abort(t.Context(), req.Part))) // with no code it needs no grant
+
+				table := "counts"
+				if other.Do(`ALTER TABLE counts ENGINE = ` + engine[:6]); strings.HasSuffix(engine, "there") {
+					table = "inbox"
+					other.Do(`CREATE TABLE inbox (k TEXT, n INT)`, `CREATE TRIGGER pass AFTER INSERT ON inbox FOR EACH ROW INSERT INTO counts VALUES ('k', 1)`)
+				}
+				db.Do(`CREATE TRIGGER audit AFTER INSERT ON counts FOR EACH ROW INSERT INTO ` + other.Name() + `.` + table + ` VALUES ('k', 1)`)
+				req = sqltest.Request(2, "k")
+				err := store.Prepare(t.Context(), req)
+				saysWhy := strings.Contains(fmt.Sprint(err), "REFERENCES") || strings.Contains(fmt.Sprint(err), "ENGINE = InnoDB")
+				if works := granted == len(grants) && engine == "InnoDB"; works && err != nil || !works && !saysWhy {
+					t.Errorf("Prepare = %v", err)
+				}
+				sqltest.Check(t, store.Abort(t.Context(), req.Part))
+				other.WantTotal(0)
+			})
+		}
+	}
+}
+
+// The migration comes after the handler has begun, and before its write.
+func TestAnAbortUndoesAWriteToATableThatHasJustChanged(t *testing.T) {
+	for _, engine := range []string{"InnoDB", "MyISAM"} { // the first is a control
+		t.Run(engine, func(t *testing.T) {
+			if engine == "MyISAM" {
+				knownbug.MayFail(t, "sql-19") // the patrol may come in between
+			}
+			db, req := dialect.Database(t), sqltest.Request(1, "k")
+			store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+				_, err := db.Exec(`ALTER TABLE counts ENGINE = ` + engine)
+				return errors.Join(err, count(ctx, tx, req))
+			})
+			_ = store.Prepare(t.Context(), req) // it may refuse
+			sqltest.Check(t, store.Abort(t.Context(), req.Part))
+			db.WantTotal(0)
 		})
 	}
 }

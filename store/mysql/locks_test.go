@@ -72,6 +72,7 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 		"in a hidden procedure":               "CALL is_closed",
 		"in a hidden trigger":                 "INSERT INTO inquiries VALUES (1) RETURNING 0",
 		"in a hidden view":                    "SELECT closed FROM closing",
+		"in a view that only a definer sees":  "CALL ask()",
 		"built as it runs":                    "EXECUTE IMMEDIATE CONCAT('" + isClosed + "LOCK IN ', REVERSE('ERAHS'), ' MODE')",
 
 		"in a new procedure, at the default level": "CALL made_later()",
@@ -87,6 +88,13 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 			if strings.Contains(name, "hidden") {
 				outside.Do(`CREATE USER `+outside.Name()+`@localhost`,
 					`GRANT SELECT, INSERT, UPDATE, DELETE, CREATE, EXECUTE ON `+outside.Name()+`.* TO `+outside.Name()+`@localhost`)
+				dsn = strings.Replace(dsn, "root", outside.Name(), 1)
+			}
+			if strings.Contains(name, "definer") {
+				user := outside.Name() + `@localhost`
+				other.Do(`CREATE VIEW secret AS SELECT closed FROM ` + outside.Name() + `.closing`)
+				outside.Do(`CREATE PROCEDURE ask() SELECT closed FROM `+other.Name()+`.secret`, `CREATE USER `+user,
+					`GRANT ALL ON `+outside.Name()+`.* TO `+user, `GRANT SELECT ON mysql.proc TO `+user)
 				dsn = strings.Replace(dsn, "root", outside.Name(), 1)
 			}
 			if !strings.HasSuffix(name, "default level") {

@@ -1,6 +1,8 @@
 package mysql
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,29 +10,52 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
+// What the store cannot read could write to a table that no abort undoes, or take a lock that ends before the outcome.
+var (
+	errBuilt = errors.New("mysql: the store cannot read SQL that is built as it runs, to see that an abort would undo it: build it in the application, " +
+		"or if it writes only to InnoDB tables and takes no shared or named lock, put " + sqlwork.Trusted + " in the routine's COMMENT")
+	errHidden = errors.New("mysql: the store may not read this code or all that it can reach, to see that an abort would undo it: grant the service's user " +
+		"TRIGGER and SHOW VIEW on each database that it is in or writes to, SELECT on mysql.proc and REFERENCES on *.*, and restart the service")
+)
+
+// checkBuilt refuses code that runs a text which it does not hold whole.
+func checkBuilt(text string, t sqlwork.Tokens) error {
+	for i := range t {
+		isText := t.At(i-2) == "execute" && t.At(i-1) == "immediate" || t.At(i-3) == "prepare" && t.At(i-1) == "from"
+		isWhole := strings.HasPrefix(t[i], "'") && slices.Contains([]string{"", ";", "using"}, t.At(i+1))
+		if isText && !isWhole && !strings.Contains(text, sqlwork.Trusted) {
+			return errBuilt
+		}
+	}
+	return nil
+}
+
 // A walk goes through all the code that a statement can reach, in any database. The server cannot be asked instead: it
 // has no way to forbid a write that it cannot undo, and does not show which locks XA PREPARE would release.
 type walk struct {
-	store   *Store
-	catalog *catalog
-	judge   func(sqlwork.Tokens) error
-	visited map[place]bool
+	store     *Store
+	catalog   *catalog
+	judge     func(sqlwork.Tokens) error
+	visited   map[place]bool
+	asAnother bool // the code has another user's rights
 }
 
 type place struct {
-	database, name string
-	written        bool
+	database, name     string
+	written, asAnother bool
 }
 
-// checkReach refuses a statement that could write to a table without transactions, or reach code that judge refuses.
+// checkReach refuses a statement that could write to a table without transactions, or reach code that is unreadable or that judge refuses.
 // All that judge refuses has one of the given words.
 func (s *Store) checkReach(query string, judge func(sqlwork.Tokens) error, words ...string) error {
-	w := walk{s, s.catalog.Load(), judge, map[place]bool{}}
+	w := walk{s, s.catalog.Load(), judge, map[place]bool{}, false}
 	own, err := s.schema(w.catalog, w.catalog.own)
-	if err != nil || !w.mayNameADatabase(query) && !sqlwork.Mentions(query, words...) && !sqlwork.Mentions(query, own.names...) {
+	if err != nil || !w.mayNameADatabase(query) && !sqlwork.Mentions(query, "execute", "prepare") &&
+		!sqlwork.Mentions(query, words...) && !sqlwork.Mentions(query, own.names...) {
 		return err
 	}
-	return w.through(w.catalog.own, gate.ScanCode(query), false)
+	t := gate.ScanCode(query)
+	return cmp.Or(w.through(w.catalog.own, t, false), checkBuilt(query, t))
 }
 
 // checkWrites is checkReach for a handler of payloads.
@@ -60,19 +85,15 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	written := targets(t)
 	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // with ANSI_QUOTES it looks like a string
 	for i := range t {
-		at := place{database, name(i), allWritten || written[i]}
+		at := place{database, name(i), allWritten || written[i], w.asAnother}
 		isCall := t.At(i+1) == "(" || t.At(i+1) == "." || t.At(i-1) == "call" || t.At(i-3) == "call"
 		switch qualifier := name(i - 2); {
 		case t.At(i-1) != ".":
 		case w.catalog.databases[qualifier] != nil:
 			at.database = qualifier
 		case qualifier == "update", qualifier == "from", slices.Contains(writeWords, qualifier): // a table can be written .name
-		case t.At(i+1) == "(" || t.At(i-3) == "call": // of a package, or of a database that only a routine's definer can see
-			if err := w.judge(gate.Scan(hiddenCode)); err != nil {
-				return err
-			}
 		default:
-			continue // a column
+			continue // a column, or a routine of a package, which is read whole
 		}
 		if err := w.visit(at, isCall); err != nil {
 			return err
@@ -89,11 +110,14 @@ func (w walk) visit(at place, isCall bool) error {
 	if engine := in.engines[at.name]; engine != "" && at.written {
 		return fmt.Errorf("mysql: no abort could undo a write to a table that is %s: run ALTER TABLE %s.%s ENGINE = InnoDB", engine, at.database, at.name)
 	}
+	if at.written && at.asAnother && !in.showsTriggers {
+		return fmt.Errorf("in %s: %w", at.database, errHidden)
+	}
 	for name, runs := range map[string]bool{at.name: isCall, sqlwork.TriggersOf + at.name: at.written, sqlwork.View + at.name: true} {
-		next := place{at.database, name, at.written && strings.HasPrefix(name, sqlwork.View)}
+		next := place{at.database, name, at.written && strings.HasPrefix(name, sqlwork.View), at.asAnother || in.anothers[name]}
 		if code := in.code[name]; runs && code != nil && !w.visited[next] {
-			w.visited[next] = true
-			if err := w.through(at.database, code, next.written); err != nil {
+			w.visited[next], w.asAnother = true, next.asAnother
+			if err := cmp.Or(w.through(at.database, code, next.written), in.unreadable[name]); err != nil {
 				return fmt.Errorf("in %s: %w", name, err)
 			}
 		}

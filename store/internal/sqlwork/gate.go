@@ -12,6 +12,9 @@ func Mentions(sql string, words ...string) bool {
 	return slices.ContainsFunc(words, func(word string) bool { return strings.Contains(sql, word) })
 }
 
+// Trusted, in a comment, is the author's word that some SQL which the store cannot read does nothing that it would refuse.
+const Trusted = "keelwright:trusted"
+
 // Refusals has the reason why a joined call may not use a routine, by the routine's name. A table's triggers count as one
 // routine, whose name is [TriggersOf] and then the table's. So does a view, after [View].
 type Refusals map[string]error
