@@ -10,6 +10,7 @@
 
 - What the connection string, the role or the server sets is obeyed, since the store connects in the same way. It drops a `role` only to look for its own sessions.
 - If a plain connection has run anything since it last joined, the server is asked for its settings, and it refuses to join until they have been put back (`Sentry`, in `store/internal/sqlwork/settings.go`). MariaDB's user variables are copied to the work, since most are scratch space.
+- PostgreSQL cannot list made-up settings. If that connection's statements or any routine may make one without naming it, a joined statement that reads a setting by a computed name is refused (`store/postgres/built.go`). So is SQL that the store cannot read; see [sql-10](sql-10-a-session-setting-slips-in.md).
 - MariaDB's own default, REPEATABLE READ, is obeyed by running the work at SERIALIZABLE (`store/mysql/isolation.go`). The store then reads its floor on another connection, and inserts a claim before it reads it, so that its own reads lock nothing.
 - A stricter isolation level is refused; see [join-7](join-7-serializable-is-lowered.md).
 
@@ -19,4 +20,6 @@
 
 **Considered.** To run the work at REPEATABLE READ itself. All of the application's transactions would share one snapshot, so a count after a lock could be stale, and `XA PREPARE` would release the gaps.
 
-**Still open.** In PostgreSQL, a setting with a made-up name that is in neither the database's code nor any of the connection's statements, so that it is computed both where it is set and where it is read. The server lists no such settings. The subtest "named nowhere" shows it.
+**Still open.** In PostgreSQL, a made-up setting whose name is computed both where it is set and where it is read, if the read is in C, or is reached with no mention of a routine's name, as through an operator, a policy, a default or a view's own expression. The subtest "named nowhere, and reached by an operator" shows it.
+
+**Next step.** If any code in the database reads a computed name, and any may set one, let no connection that has run a plain statement join, and take a new one from the pool. That would refuse a `sql.Conn` that is used both ways.

@@ -8,20 +8,18 @@
 
 **Fix.** Such locks are refused, and the try aborts.
 
-- Each store's `admit.go` refuses the statement, and any use of a routine, view or trigger whose text has one, however deep. It reads that text from the server's catalog; see [sql-19](sql-19-tables-without-transactions.md) for MariaDB's. At READ COMMITTED, MariaDB's store also refuses SQL that it cannot read, and judges the statements again before the vote if the catalog has changed.
-- Before the vote the server is asked whether the session has such a lock all the same.
+- Each store's `admit.go` refuses the statement, and any use of a routine, view or trigger whose text has one, however deep. It reads that text from the server's catalog; see [sql-19](sql-19-tables-without-transactions.md) for MariaDB's. Both refuse SQL that they cannot read. At READ COMMITTED, MariaDB's store judges the statements again before the vote if the catalog has changed.
+- The server is asked whether the session has such a lock all the same: MariaDB before the vote, and PostgreSQL after each of the application's transactions. A lock that is taken and freed within one of those would not have covered its commit in a database of its own either.
 - At MariaDB's default isolation level the work is SERIALIZABLE, and `XA PREPARE` then releases nothing; see [record-2](record-2-settings-in-go.md).
 - All joined work in MariaDB notes which life of the server it ran in. After a restart or a failover, the store prepares nothing, and the application's pool waits, until that work has its outcome (`store/mysql/lost_locks.go`).
 - For the isolation level, see [join-7](join-7-serializable-is-lowered.md).
 
 **Tests.** `TestAJoinedCallKeepsAnAdvisoryLockUntilTheOutcome` (`store/postgres`), `TestAJoinedCallKeepsANamedLockUntilTheOutcome`, `TestAJoinedCallKeepsASharedLockUntilTheOutcome` and `TestAJoinedCallKeepsItsRowLocksAcrossARestart` (`store/mysql`), and the case "a lock for the session is refused, and ends with the work" in both.
 
-**Cost.** Code that used those locks has to change. A MariaDB user at READ COMMITTED must be allowed to read the routines, triggers and views that it uses. After such a restart the whole service waits for those outcomes, and not only their rows. In PostgreSQL a routine is known by its name alone, so one of the same name in another schema is refused too. PostgreSQL reads a summary of `pg_proc` as each work begins.
+**Cost.** Code that used those locks has to change. A MariaDB user must be allowed to read the routines, triggers and views that it uses. After such a restart the whole service waits for those outcomes, and not only their rows. In PostgreSQL a routine is known by its name alone, so one of the same name in another schema is refused too. PostgreSQL reads a summary of `pg_proc` as each work begins, and its list of locks after each of the application's transactions, if any code in the database builds SQL or mentions such a lock.
 
 **Tried.** Turning a session's advisory lock into one for the transaction would hold it until the outcome. But all the calls of one transaction share a session, so it would not keep two of them apart.
 
 **Still open.** After MariaDB restarts or fails over, another program can take a row that was locked and not written. That lock is in no log, the server lists no locks that nobody waits for, and the other program may connect before the store does. The subtest "another program" shows it.
 
-At READ COMMITTED a shared lock is still missed in a view or trigger of a database that only a routine's definer can see.
-
-In PostgreSQL an advisory lock for the session is missed if no text shows it, as when a routine reads the statement from a table, and it is released before the vote or no routine mentions such a lock. The subtest "lock_by_rule" shows it. To refuse all SQL that is built as it runs would close that.
+So nothing that the store does can close it: between the restart and the store's first connection, no code of ours is running. It cannot write such rows beforehand either, since it cannot learn which they are, and a write that changes nothing leaves no undo record. **Next step:** require a server setting, such as an `init_connect` that turns other users away while such work is held. That would not stop a user with `SUPER`.

@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,11 +13,14 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
-var (
-	// A prepared transaction cannot keep such a lock, and the application releases it even sooner.
-	errSessionLock = errors.New("postgres: an advisory lock for the session would end before others can see the changes of a Keelwright transaction: " +
-		"use pg_advisory_xact_lock, which is held until the outcome")
-)
+// A prepared transaction cannot keep such a lock, and the application releases it even sooner.
+const sessionLock = "an advisory lock for the session would end before others can see the changes of a Keelwright transaction: " +
+	"use pg_advisory_xact_lock, which is held until the outcome"
+
+var errSessionLock = errors.New("postgres: " + sessionLock)
+
+// runsText has a word of each way to run SQL from a string.
+var runsText = []string{"execute", "query_to_xml"}
 
 var gate = sqlwork.Gate{Syntax: sqlwork.Postgres, Words: []string{"set", "advisory_lock"}, Judge: judge}
 
@@ -37,7 +39,11 @@ func (w *work) admit(query string, _, _ sqlwork.Sender) (string, error) {
 		return "", errBegin
 	}
 	w.joined, w.names = true, addNames(w.names, query)
-	return query, cmp.Or(sqlwork.CheckIsolation(w.isolation), gate.Check(query, w.routines.refused))
+	err := cmp.Or(sqlwork.CheckIsolation(w.isolation), gate.Check(query, w.routines.refused))
+	if sqlwork.Mentions(query, runsText...) {
+		w.locking, err = true, cmp.Or(err, judge(scanCode(query)))
+	}
+	return query, err
 }
 
 // judge takes statements, or the body of a routine. It refuses early what the server would show only at the vote.
@@ -45,7 +51,9 @@ func judge(t sqlwork.Tokens) error {
 	for i, token := range t {
 		var err error
 		switch before, after := t.At(i-1), t.At(i+1); {
-		case token == "set" && slices.Contains([]string{"", ";", "begin", "atomic", "then", "else", "loop"}, before):
+		case token == unreadable:
+			err = errBuilt
+		case token == "set" && beginsStatement(t, i):
 			if !slices.Contains([]string{"local", "constraints", "transaction"}, after) {
 				err = errSessionSetting
 			}
@@ -90,7 +98,10 @@ type routines struct {
 	resetting map[string]sqlwork.Refusals // those that reset a setting, by its name
 	settings  settingNames
 	deferring bool // some trigger of the application's waits for the commit
-	locking   bool // some routine mentions an advisory lock for the session
+	locking   bool // some code may take an advisory lock for the session
+
+	setsUnnamed  bool             // some routine may make a setting that no text names
+	readsUnnamed sqlwork.Refusals // those that may read one
 }
 
 const (
@@ -107,7 +118,7 @@ const (
 	// reads and writes. A table passes writes on to its partitions, and through foreign keys that cascade.
 	reachedTables = `(WITH uses AS (SELECT ev_class, refclassid, refobjid FROM pg_depend
 			JOIN (SELECT oid, ev_class ` + ownRules + `) AS rule ON classid = 'pg_rewrite'::regclass AND objid = rule.oid)
-		SELECT DISTINCT kind || (SELECT lower(relname) FROM pg_class WHERE oid = rel), body FROM (
+		SELECT DISTINCT kind || (SELECT lower(relname) FROM pg_class WHERE oid = rel), body, false FROM (
 			SELECT '` + sqlwork.View + `', ev_class, refobjid::regproc || '()' FROM uses WHERE refclassid = 'pg_proc'::regclass
 			UNION ALL SELECT '` + sqlwork.View + `', ev_class, 'from ' || refobjid::regclass FROM uses WHERE refclassid = 'pg_class'::regclass
 			UNION ALL SELECT '` + sqlwork.TriggersOf + `', ev_class, 'update ' || refobjid::regclass FROM uses WHERE refclassid = 'pg_class'::regclass
@@ -118,7 +129,8 @@ const (
 
 	// routinesVersion changes whenever one is made, replaced or dropped. It is read as each work begins.
 	routinesVersion = `(SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin ` + ownRoutines + ` UNION ALL SELECT xmin FROM pg_trigger
-		UNION ALL SELECT xmin ` + ownRules + ` UNION ALL SELECT xmin FROM pg_policy UNION ALL SELECT xmin FROM pg_attrdef) AS own)`
+		UNION ALL SELECT xmin ` + ownRules + ` UNION ALL SELECT xmin FROM pg_policy UNION ALL SELECT xmin FROM pg_attrdef
+		UNION ALL SELECT xmin FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_proc'::regclass) AS own)`
 )
 
 func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string) (*routines, error) {
@@ -129,26 +141,34 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		return nil, err
 	}
 	var name, body string
+	var isForeign bool // to the store, which reads only SQL and PL/pgSQL
 	found, bodies := &routines{version: version}, map[string]sqlwork.Tokens{}
-	rows, _ := conn.Query(ctx, `SELECT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc) `+ownRoutines+`
-		UNION ALL SELECT '`+sqlwork.TriggersOf+`' || (SELECT lower(relname) FROM pg_class WHERE oid = tgrelid), tgfoid::regprocedure::text
+	rows, _ := conn.Query(ctx, `SELECT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc)
+			|| CASE WHEN strpos(obj_description(oid, 'pg_proc'), '`+sqlwork.Trusted+`') > 0 THEN ' --`+sqlwork.Trusted+`' ELSE '' END,
+			prolang IN (SELECT oid FROM pg_language WHERE lanispl AND lanname <> 'plpgsql') `+ownRoutines+`
+		UNION ALL SELECT '`+sqlwork.TriggersOf+`' || (SELECT lower(relname) FROM pg_class WHERE oid = tgrelid), tgfoid::regprocedure::text, false
 		`+ownTriggers+` AND pg_table_is_visible(tgrelid) UNION ALL `+reachedTables) // the rows have the error
-	_, err := pgx.ForEachRow(rows, []any{&name, &body}, func() error {
-		bodies[name] = append(append(bodies[name], ";"), gate.ScanCode(body)...)
-		found.locking = found.locking || sqlwork.Mentions(body, "advisory_lock")
+	_, err := pgx.ForEachRow(rows, []any{&name, &body, &isForeign}, func() error {
+		code := scanCode(body)
+		if isForeign && !strings.Contains(body, sqlwork.Trusted) {
+			code = append(code, ";", unreadable)
+		}
+		bodies[name] = append(append(bodies[name], ";"), code...)
+		found.locking = found.locking || isForeign || sqlwork.Mentions(body, "advisory_lock") || sqlwork.Mentions(body, runsText...)
+		found.setsUnnamed = found.setsUnnamed || maySetUnnamed(code, false)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT `+deferredTriggers+`)`).Scan(&found.deferring); err != nil {
+	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT `+deferredTriggers+`), $1 OR `+locksInExpressions, found.locking).Scan(&found.deferring, &found.locking); err != nil {
 		return nil, err
 	}
 	if found.settings, err = readSettingNames(ctx, conn); err != nil {
 		return nil, err
 	}
-	found.refused = sqlwork.JudgeRoutines(bodies, judge)
 	found.resetting = findResetting(bodies)
+	found.refused, found.readsUnnamed = sqlwork.JudgeRoutines(bodies, judge), sqlwork.JudgeRoutines(bodies, refuseUnnamed(false))
 	s.routines.Store(found)
 	_, err = conn.Exec(ctx, afterCatalog)
 	return found, err
@@ -209,16 +229,17 @@ func (r *routines) runDeferred() string {
 	END $$`
 }
 
-// checkLocks asks the server for a lock that no statement showed, such as one taken by SQL that a routine has built. It lists both kinds of
-// advisory lock alike, but only those for the session can be released. The list is costly, so it is not always read.
-func (w *work) checkLocks(ctx context.Context, conn *pgx.Conn) error {
-	if !w.routines.locking {
-		return nil
-	}
-	const count = `SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()`
-	results, err := conn.PgConn().Exec(ctx, count+"; "+unlockSession+"; "+count).ReadAll()
-	if err == nil && !bytes.Equal(results[0].Rows[0][0], results[2].Rows[0][0]) {
-		return errSessionLock
-	}
-	return err
-}
+const (
+	// locksInExpressions is whether a view, a rule or a default calls pg_advisory_lock or one of its kind, which have these oids.
+	locksInExpressions = `EXISTS (SELECT FROM (SELECT ev_action::text ` + ownRules + ` UNION ALL SELECT adbin::text FROM pg_attrdef) AS code (tree)
+		WHERE tree ~ ':funcid 288[0-36-9] ')`
+
+	// checkLocks asks the server for a lock that no text showed. It follows each of the application's transactions, since only a lock
+	// that outlasts a commit can be meant to cover one. The server lists both kinds of advisory lock alike, but only those for the
+	// session can be released. The list is costly, so it is read only if some code may take such a lock.
+	checkLocks = `DO $$ DECLARE had bigint := ` + countLocks + `; BEGIN
+		PERFORM pg_catalog.pg_advisory_unlock_all();
+		IF had > 0 AND had <> ` + countLocks + ` THEN RAISE '` + sessionLock + `'; END IF;
+	END $$`
+	countLocks = `(SELECT pg_catalog.count(*) FROM pg_catalog.pg_lock_status() WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())`
+)

@@ -18,15 +18,14 @@ import (
 // A handler guards "count, then insert" with an advisory lock, which is right in a database of its own. In a
 // joined call the lock for the session ends before the insert can be seen.
 func TestAJoinedCallKeepsAnAdvisoryLockUntilTheOutcome(t *testing.T) {
-	for _, lock := range []string{"pg_advisory_xact_lock", "pg_advisory_lock", "lock_vessel", "lock_by_rule"} { // the first is a control
+	for _, lock := range []string{"pg_advisory_xact_lock", "pg_advisory_lock", "lock_vessel", "lock_by_rule", "lock_on_trust", "count(*) FROM locking WHERE 1 = "} { // the first is a control
 		t.Run(lock, func(t *testing.T) {
-			if lock == "lock_by_rule" {
-				knownbug.MayFail(t, "sql-5") // on a slow machine either booking may time out
-			}
 			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 			outside.Do(`CREATE TABLE bookings (vessel int)`, `CREATE FUNCTION lock_vessel(n int) RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(n)'`,
 				`CREATE TABLE rules AS SELECT 'SELECT pg_advisory_lock($1)' AS text`,
-				`CREATE FUNCTION lock_by_rule(n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM rules) USING n; END'`)
+				`CREATE FUNCTION lock_by_rule(n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM rules) USING n; END'`,
+				`CREATE FUNCTION lock_on_trust(n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM rules) USING n; END -- keelwright:trusted'`,
+				`CREATE VIEW locking AS SELECT pg_advisory_lock(1)::text`)
 			db := serve(t, cluster, outside.DSN)
 
 			bookTheOnlySlot := func(ctx context.Context) error {
@@ -109,7 +108,8 @@ func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
 		"foreign key":       "DELETE FROM tenants WHERE name = '%s'",
 		"given":             "SELECT run('SET search_path = %s')",
 		"from a table":      "SELECT run(text) FROM chores WHERE text LIKE '%%%s'",
-		"under a local one": "SELECT run(text), set_config('search_path', NULL, true) FROM chores WHERE text LIKE '%%%s'",
+		"trusted":           "SELECT run_on_trust(text) FROM chores WHERE text LIKE '%%%s'",
+		"under a local one": "SELECT run_on_trust(text), set_config('search_path', NULL, true) FROM chores WHERE text LIKE '%%%s'",
 	} {
 		t.Run(name, func(t *testing.T) {
 			shared, tenant, cluster := dialect.Database(t), dialect.Database(t), keelwrighttest.New(t)
@@ -124,6 +124,7 @@ func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
 				`ALTER TABLE visits ADD FOREIGN KEY (tenant) REFERENCES tenants ON DELETE CASCADE`,
 				`CREATE VIEW latest AS SELECT * FROM visits`, `CREATE VIEW entered AS SELECT name, use_schema(name) FROM tenants`,
 				`CREATE TABLE chores AS SELECT 'SET search_path = ' || name AS text FROM tenants`,
+				`CREATE FUNCTION run_on_trust(statement text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE statement; END -- keelwright:trusted'`,
 				`CREATE FUNCTION run(statement text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE statement; END'`)
 			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 				conn, err := db.Conn(ctx)
@@ -162,20 +163,30 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 		{"read by a routine", `SET app.in_code = 7`, `amount()`},
 		{"read by a statement", `SET app.in_text = 7`, `('0' || current_setting('app.in_text'))::int`},
 		{"named nowhere", `SET app.nowhere = 7`, `('0' || current_setting('app' || '.nowhere'))::int`},
+		{"named nowhere, and reached by an operator", `SET app.nowhere = 7`, `('0' || (#@# 'app'))::int`},
 	} {
 		for _, when := range []string{"inside", "before"} {
 			t.Run(c.name+"/"+when, func(t *testing.T) {
-				if c.name == "named nowhere" {
+				call := `SELECT trusted_chore()` // which leaves it to the server to show the setting
+				if strings.HasPrefix(c.name, "named nowhere") {
+					call = `SELECT chore()`
+				}
+				if strings.HasSuffix(c.name, "by an operator") {
 					knownbug.Fails(t, map[string]string{"inside": "sql-10", "before": "record-2"}[when])
+					call = `SELECT ### 1`
 				}
 				outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 				outside.Do(`CREATE TABLE chores AS SELECT $$`+c.set+`$$ AS text`,
 					`CREATE FUNCTION chore() RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM chores); END'`,
+					`CREATE FUNCTION trusted_chore() RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM chores); END'`,
+					`COMMENT ON FUNCTION trusted_chore IS 'keelwright:trusted'`,
+					`CREATE FUNCTION chores(int) RETURNS void LANGUAGE sql AS 'SELECT chore()'`, `CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = chores)`,
+					`CREATE FUNCTION nowhere(text) RETURNS text RETURN concat(current_setting($1 || '.nowhere', true))`, `CREATE OPERATOR #@# (RIGHTARG = text, FUNCTION = nowhere)`,
 					`CREATE FUNCTION amount() RETURNS int RETURN ('0' || current_setting('app.in_code'))::int`)
 				conn, err := serve(t, cluster, outside.DSN).Conn(t.Context())
 				sqltest.Check(t, err)
 				defer conn.Close()
-				statements := []string{`SELECT chore()`, `INSERT INTO counts VALUES ('k', ` + c.value + `)`}
+				statements := []string{call, `INSERT INTO counts VALUES ('k', ` + c.value + `)`}
 				if when == "before" {
 					_, err = conn.ExecContext(t.Context(), statements[0])
 					sqltest.Check(t, err)
@@ -212,7 +223,7 @@ func TestNobodyVotesForAPartThatIsAboutToBeRolledBack(t *testing.T) {
 				`CREATE CONSTRAINT TRIGGER tidy AFTER INSERT ON counts DEFERRABLE FOR EACH ROW EXECUTE FUNCTION tidy()`)
 			store, proxy := db.Proxied()
 			other := db.Store()
-			work := joinedWork(t, store, `DO $$ BEGIN EXECUTE reverse('7 ENOZ EMIT TES'); END $$; SET CONSTRAINTS tidy DEFERRED; INSERT INTO counts VALUES ('k', 1)`)
+			work := joinedWork(t, store, `DO $$ BEGIN EXECUTE reverse('7 ENOZ EMIT TES'); END $$ /* keelwright:trusted */; SET CONSTRAINTS tidy DEFERRED; INSERT INTO counts VALUES ('k', 1)`)
 			caught := proxy.Catch("ROLLBACK PREPARED")
 			vote := sqltest.Go(func() error { return work.Prepare(ctx, req) })
 			select {
@@ -296,6 +307,45 @@ func TestAJoinedCallIsNotRefusedForWhatOnlyLooksLikeASetting(t *testing.T) {
 		return all
 	})
 	sqltest.Check(t, err)
+}
+
+// Audit triggers and the like build their SQL from quoted names and values. Any other text could hold a SET.
+func TestAJoinedCallRunsBuiltSQLOnlyIfTheStoreCanReadIt(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE counts_log (LIKE counts)`, `CREATE FUNCTION log_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			EXECUTE format('INSERT INTO %I.%I SELECT ($1).*', TG_TABLE_SCHEMA, TG_TABLE_NAME || '_log') USING NEW; RETURN NULL; END $$`,
+		`CREATE TRIGGER log AFTER INSERT ON counts FOR EACH ROW EXECUTE FUNCTION log_count()`)
+	db := serve(t, cluster, outside.DSN)
+	for code, isReadable := range map[string]bool{
+		`INSERT INTO counts VALUES ('k', 1)`:                                                 true,
+		`EXECUTE 'SELECT 1 FROM ' || quote_ident('counts') || ' -- ' || quote_literal(data)`: true,
+		`EXECUTE format('SELECT %L FROM %s', data, 'counts'::regclass) INTO data`:            true,
+		`q := format('SELECT %1$L, %1$L', data); RAISE NOTICE '%', q; EXECUTE q`:             true,
+		`FOR data IN EXECUTE 'SELECT $1' USING data LOOP END LOOP`:                           true,
+		`EXECUTE data /* keelwright:trusted */`:                                              true,
+
+		`EXECUTE data`:                                 false,
+		`EXECUTE 'SELECT 1; ' || data`:                 false,
+		`EXECUTE format('SELECT %L; %s', q, data)`:     false,
+		`EXECUTE format('SELECT %2$L; %1$s', data, 1)`: false,
+		`EXECUTE format(data)`:                         false,
+		`EXECUTE format('SELECT 1; ' || data)`:         false,
+		`q := concat(' ', data); EXECUTE q`:            false,
+		`SELECT data INTO q; EXECUTE q`:                false,
+		`FOR q IN EXECUTE data LOOP END LOOP`:          false,
+		`PERFORM query_to_xml(data, true, true, '')`:   false,
+	} {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			_, err := db.ExecContext(ctx, `DO $$ DECLARE q text; data text := reverse('1 TCELES'); BEGIN `+code+`; END $$`)
+			return err
+		}, keelwright.ReadYourWrites())
+		if isReadable && err != nil || !isReadable && !strings.Contains(fmt.Sprint(err), "keelwright:trusted") {
+			t.Errorf("%s: Run = %v", code, err)
+		}
+	}
+	if n := outside.Number(`SELECT count(*) FROM counts_log`); n != 1 {
+		t.Errorf("the trigger logged %d rows, want 1", n)
+	}
 }
 
 // A deferred trigger checks that a tenant's entries balance, and knows the tenant from a setting for the transaction.

@@ -52,11 +52,11 @@ const (
 
 	resetRest = `RESET ALL; SET LOCAL ` + readOnlyDefault + ` = off`
 
-	// maxNames bounds the names that are taken from statements, whose data may look the same.
+	// maxNames bounds the names that are taken from statements, whose data may look the same. Those that are used as settings get more room.
 	maxNames = 500
 )
 
-var customName = regexp.MustCompile(`(?i)(?:^|['"]|(?:set|session|local|show)\s+)([a-z_]\w*(?:\.\w+)+)`)
+var customName = regexp.MustCompile(`(?i)(?:^|['"]|((?:set|session|local|show)\s+"?|(?:current_setting|set_config)\s*\(\s*'+))([a-z_]\w*(?:\.\w+)+)`)
 
 // settingNames are the names that are watched.
 type settingNames struct {
@@ -88,8 +88,9 @@ func addNames(seen []string, text string) []string {
 	if !strings.Contains(text, ".") {
 		return seen
 	}
+	isSure := func(before string) bool { return before != "" && len(seen) < 4*maxNames }
 	for _, match := range customName.FindAllStringSubmatch(text, -1) {
-		if name := strings.ToLower(match[1]); len(seen) < maxNames && !slices.Contains(seen, name) {
+		if name := strings.ToLower(match[2]); (len(seen) < maxNames || isSure(match[1])) && !slices.Contains(seen, name) {
 			seen = append(seen, name)
 		}
 	}
@@ -113,8 +114,12 @@ func (w *work) watched() []string {
 
 // resetSettings ends one of the application's transactions.
 func (w *work) resetSettings() string {
-	return `SET LOCAL SESSION AUTHORIZATION DEFAULT; SET LOCAL role TO DEFAULT;
+	reset := `SET LOCAL SESSION AUTHORIZATION DEFAULT; SET LOCAL role TO DEFAULT;
 		SELECT pg_catalog.count(pg_catalog.set_config(name, NULL, true))` + each(w.watched()) + `; ` + resetRest
+	if w.locking || w.routines.locking {
+		reset += "; " + checkLocks
+	}
+	return reset
 }
 
 // checkLock is the key of an advisory lock, which a session has from before it prepares part until it has checked its settings.
@@ -162,6 +167,7 @@ type sentry struct {
 	store   *Store
 	seen    []string
 	checked *routines // nil if it has to ask
+	unnamed bool      // a plain statement may have made a setting that it did not name
 }
 
 func (s *Store) newSentry() sqlwork.Sentry { return &sentry{store: s} }
@@ -178,14 +184,21 @@ func (s *sentry) note(statement string, args []driver.NamedValue) {
 func (s *sentry) BeforePlain(_ context.Context, _ sqlwork.Ask, statement string, args []driver.NamedValue) error {
 	s.note(statement, args)
 	s.checked = nil
+	s.unnamed = s.unnamed || sqlwork.Mentions(statement, "execute", "set_config") && maySetUnnamed(scanCode(statement), true)
 	return nil
 }
 
 func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, _ *sqlwork.Session, statement string, args []driver.NamedValue) (string, error) {
-	if len(s.seen) == maxNames && s.checked != nil { // all were found unchanged, so they can make room
+	if len(s.seen) >= maxNames && s.checked != nil { // all were found unchanged, so they can make room
 		s.seen = nil
 	}
 	known, code := len(s.seen), cmp.Or(s.store.routines.Load(), &routines{})
+	if s.unnamed || code.setsUnnamed {
+		reads := sqlwork.Gate{Syntax: gate.Syntax, Words: []string{"current_setting"}, Judge: refuseUnnamed(true)}
+		if err := reads.Check(statement, code.readsUnnamed); err != nil {
+			return "", err
+		}
+	}
 	if s.note(statement, args); s.checked == code && len(s.seen) == known {
 		return "", nil
 	}

@@ -56,8 +56,9 @@ type work struct {
 	routines  *routines
 
 	// The session guards these.
-	joined bool     // it has run the application's SQL
-	names  []string // that may be those of settings, in that SQL
+	joined  bool     // it has run the application's SQL
+	locking bool     // that SQL builds more, which may take an advisory lock
+	names   []string // that may be those of settings, in that SQL
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -203,9 +204,6 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 		if _, err := conn.Exec(ctx, w.routines.runDeferred()); err != nil {
 			return err
 		}
-	}
-	if err := w.checkLocks(ctx, conn); err != nil {
-		return err
 	}
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
 	row, err := values(ctx, conn, w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;

@@ -328,7 +328,7 @@ var joinedCases = []struct {
 	// The trigger hides the lock from all but the server. An application often frees it with a context of its own, and
 	// so on another connection.
 	{"a lock for the session is refused, and ends with the work", func(a *app) {
-		a.outside.Do(a.either(`CREATE FUNCTION seven() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE replace('SELECT _advisory_lock(7)', ' _', ' pg_'); RETURN NEW; END $$`, `DO 0`),
+		a.outside.Do(a.either(`CREATE FUNCTION seven() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE replace('SELECT _advisory_lock(7)', ' _', ' pg_'); /* keelwright:trusted */ RETURN NEW; END $$`, `DO 0`),
 			`CREATE TABLE locking (n INT)`,
 			`CREATE TRIGGER seven BEFORE INSERT ON locking FOR EACH ROW `+a.either(`EXECUTE FUNCTION seven()`, `DO GET_LOCK('seven', 0)`))
 		for _, statement := range []string{a.either(`SELECT pg_advisory_lock(7)`, `DO GET_LOCK('seven', 0)`), `INSERT INTO locking VALUES (1)`} {
