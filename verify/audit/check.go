@@ -284,10 +284,12 @@ func (c *checker) checkPart(tx *transaction, service string) {
 	entries, saidNo := 0, time.Duration(0)
 	forgot, kept := c.forgot(tx, service), false
 	foundAt := forever // a Recover can find the part held, and return, before its Prepare does
+	held := false      // by the store's last word. It cannot have vetoed the part then, so a no says only that a repeated Prepare failed
 	for _, e := range tx.events {
 		if e.Node != service {
 			continue
 		}
+		held = e.Kind == found || e.Kind == restored || held && e.Kind != vetoed && e.Kind != released
 		switch e.Kind {
 		case locked, restored:
 			unlock(e.At)
@@ -314,7 +316,7 @@ func (c *checker) checkPart(tx *transaction, service string) {
 			}
 			if e.Result == prepared {
 				saidNo = 0
-			} else if saidNo == 0 || c.lostBetween(service, saidNo, e.At) {
+			} else if !held && (saidNo == 0 || c.lostBetween(service, saidNo, e.At)) {
 				saidNo = e.At
 			}
 			if e.Result == prepared && lock.Kind == locked && e.At < c.nextBoot(service, lock.At) && !c.syncedBetween(service, min(lock.At, foundAt), e.At) {
