@@ -19,7 +19,8 @@ type contest struct {
 	links             []*contestLink
 	peers             protocol.Peer
 	now               protocol.Time
-	revoked           string // a key
+	storeTime         time.Duration // what a job with marks takes
+	revoked           string        // a key
 	layout            protocol.Layout
 	served            map[protocol.StoreID]bool // those that have ever spoken for the service
 }
@@ -63,6 +64,7 @@ func (n *contestant) Send(to protocol.Peer, m protocol.Message) {
 	}
 }
 
+func (*contestant) PutList(protocol.Epoch, protocol.List)             {}
 func (*contestant) RoundTrip(protocol.Peer) time.Duration             { return 0 }
 func (*contestant) Distance(protocol.Peer) time.Duration              { return 0 }
 func (*contestant) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/participant"
@@ -21,6 +22,8 @@ type marker struct {
 	job               func()
 	found             participant.Finding
 	prepares          int
+	doneAt            protocol.Time // when job may finish
+	reads             int
 }
 
 func (m *marker) Prepare(protocol.Part, []byte, protocol.Roster, uint64, *protocol.Span, string) {
@@ -33,6 +36,7 @@ func (m *marker) Random() uint64                         { return m.n.c.Uint64()
 func (m *marker) Found(f participant.Finding, _ uint64)  { m.found = f }
 
 func (m *marker) Mark(raise, seek []protocol.Epoch) {
+	m.doneAt, m.reads = m.n.c.now+m.n.c.storeTime, m.reads+len(seek)
 	m.job = func() {
 		var reached []bool
 		for _, floor := range raise {
@@ -50,13 +54,13 @@ func (n *contestant) step() (worked bool) {
 	if n.volume == nil {
 		return false
 	}
-	if job := n.marker.job; job != nil {
+	if job := n.marker.job; job != nil && n.c.now >= n.marker.doneAt {
 		n.marker.job, worked = nil, true
 		job()
 	}
 	n.Tick(n.c.now)
 	n.spoke = n.spoke || n.speaks()
-	return worked || n.marker.job != nil
+	return worked || n.marker.job != nil && n.c.now >= n.marker.doneAt
 }
 
 func (c *contest) serveVolume(v volume, generation uint64) *contestant {
@@ -82,12 +86,31 @@ func (c *contest) pass(d time.Duration) {
 
 // work has a participant prepare something, and raise its mark for that.
 func (c *contest) work(n *contestant) {
+	c.prepare(n)
+	c.pass(time.Second)
+}
+
+func (c *contest) prepare(n *contestant) {
 	p, part := n.Machine.(*participant.Participant), protocol.Part{Service: "vessel"}
 	part.ID.Digest[0] = byte(n.marker.prepares)
 	l := c.links[slices.IndexFunc(c.links, func(l *contestLink) bool { return l.ends[0] == n && l.ends[1] == c.acceptors[0] })]
 	p.Receive(c.now, l.peer, protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}})
 	p.Prepared(c.now, part, nil)
-	c.pass(time.Second)
+}
+
+// toil lets a tenth of a second go by, in which all who can work do so.
+func (c *contest) toil() {
+	for _, n := range c.stores {
+		if n.speaks() {
+			c.prepare(n)
+		}
+	}
+	c.now += 100 * time.Millisecond
+	c.heal()
+}
+
+func (c *contest) allSpeak() bool {
+	return !slices.ContainsFunc(c.stores, func(n *contestant) bool { return !n.speaks() })
 }
 
 // isCalled reports whether an acceptor would pass a client's call on to a participant.
@@ -213,7 +236,7 @@ func TestACopyIsNotServedBesideItsOriginal(t *testing.T) {
 				c.serveVolume(original.volume, 0)
 			}
 			c.heal()
-			return !slices.ContainsFunc(c.stores, func(n *contestant) bool { return !n.speaks() })
+			return c.allSpeak()
 		},
 		"a running replica whose address comes to lead to a copy stops them both": func(c *contest, original *contestant, _ volume) bool {
 			replica := c.serveVolume(original.volume, 0)
@@ -246,6 +269,99 @@ func TestACopyIsNotServedBesideItsOriginal(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Marks are raised every second, so in a slow store there is always another to write or to read.
+func TestReplicasOfASlowAndBusyStoreAreToldFromACopy(t *testing.T) {
+	for _, storeTime := range []time.Duration{0, 500 * time.Millisecond, time.Second, 1900 * time.Millisecond} {
+		t.Run(storeTime.String(), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(10) {
+				c, data := newContest(seed, 1), volume{}
+				c.serveVolume(data, 0)
+				c.heal()
+				c.storeTime = storeTime
+				for range 3 {
+					earlier, newcomer := slices.Clone(c.stores), c.serveVolume(data, 0)
+					for end := c.now + time.Second + 6*storeTime; c.now < end; c.toil() {
+						if slices.ContainsFunc(earlier, func(n *contestant) bool { return !n.speaks() }) {
+							t.Fatalf("seed %d: a newcomer has put a working replica out of work", seed)
+						}
+					}
+					if !newcomer.speaks() {
+						t.Fatalf("seed %d: replica %d has not been let in", seed, len(c.stores))
+					}
+				}
+				twin := c.serveVolume(maps.Clone(data), 0)
+				for end := c.now + time.Second + 8*storeTime; c.now < end; {
+					c.toil()
+				}
+				if c.remove(twin); twin.spoke || twin.marker.found != participant.Copy || !c.allSpeak() {
+					t.Fatalf("seed %d: the copy has not been turned away, or not alone", seed)
+				}
+				c.stores[0].volume = maps.Clone(data)
+				for end := c.now + 4*time.Second + 6*storeTime; c.now < end; {
+					c.toil()
+				}
+				if !c.stores[0].refused {
+					t.Fatalf("seed %d: a replica whose address has come to lead to a copy goes on", seed)
+				}
+			}
+		})
+	}
+}
+
+func TestAServiceMayHaveHundredsOfReplicas(t *testing.T) {
+	t.Parallel()
+	c, data := newContest(1, 1), volume{}
+	for range 260 {
+		c.serveVolume(data, 0)
+	}
+	tick := func() {
+		for _, a := range c.acceptors {
+			a.Tick(c.now)
+		}
+		c.toil()
+	}
+	for !c.allSpeak() {
+		if tick(); c.now > time.Second {
+			t.Fatal("they have not all been let in")
+		}
+	}
+	for _, n := range c.stores {
+		n.marker.reads = 0
+	}
+	for range 12 {
+		tick()
+	}
+	for _, n := range c.stores {
+		if !n.speaks() || n.marker.reads > 20 {
+			t.Fatalf("a replica has read %d marks in a second or so; it may still work: %v", n.marker.reads, n.speaks())
+		}
+	}
+}
+
+// A copy whose original is away has the same bytes as a restored backup, and is served as one.
+func TestACopyIsNotServedWhileItsOriginalIsAway(t *testing.T) {
+	run := func(t *testing.T, away time.Duration) {
+		c := newContest(1, 1)
+		original := c.serveVolume(volume{}, 0)
+		c.heal()
+		backup := maps.Clone(original.volume)
+		c.work(original)
+		c.remove(original)
+		twin := c.serveVolume(backup, 0)
+		c.pass(away)
+		c.stores = append(c.stores, original)
+		if c.pass(time.Second); twin.spoke || !original.speaks() {
+			t.Error("a copy that lacks the original's work was served in its place")
+		}
+	}
+	t.Run("control, for a second", func(t *testing.T) { run(t, time.Second) })
+	t.Run("for three", func(t *testing.T) {
+		knownbug.Fails(t, "check-1")
+		run(t, 3*time.Second)
+	})
 }
 
 func pickOne[T any](c *contest, choices ...T) T { return choices[c.IntN(len(choices))] }

@@ -69,6 +69,9 @@ var basicBugs = []bug{
 	{"copy-vouched-for", "A replica vouches for a newcomer whose mark it has not found.", []edit{
 		{protocol, "w.verdict = protocol.Foreign", "w.verdict = protocol.Vouched"},
 	}},
+	{"marks-never-judged", "A replica judges the marks only when none has risen since it read them.", []edit{
+		{protocol, "s.changed && !s.read &&", "s.changed &&"},
+	}},
 	{"superseded-store-called", "An acceptor gives work to a process whose place another has taken.", []edit{
 		{protocol, "own.State != protocol.Serving\n", "own.State < protocol.Serving\n"},
 	}},

@@ -26,6 +26,9 @@ type binder struct {
 	bindings map[string]protocol.Binding
 	boards   map[string][]protocol.StoreMark // see marks.go
 	written  uint64                          // the index of the last record that an answer rests on
+
+	unshown bool          // some session's board is
+	showAt  protocol.Time // and may be shown then
 }
 
 // onClaim takes at most two claims from a session, and so makes at most two writes for it.
@@ -181,7 +184,7 @@ func (bd *binder) review(s *session) {
 		s.bound = protocol.Bound{Version: s.bound.Version + 1, Binding: answer}
 		bd.answer(s, s.bound)
 	}
-	if bd.takePost(s); s.attached {
+	if bd.takePost(s); s.attached && s.taken == 0 {
 		bd.showBoard(s)
 	}
 }

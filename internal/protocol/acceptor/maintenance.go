@@ -33,6 +33,7 @@ func (a *Acceptor) maintain() {
 	a.catchUp.fetchLists()
 	a.handover.fetchOffered()
 	a.handover.handOver()
+	a.binder.showWaitingBoards()
 	if gossip {
 		a.gossipDue = a.now + gossipInterval
 		a.peers.broadcast(protocol.Position{Incarnation: a.disk.Incarnation(), Index: a.log.synced}, 1<<a.cfg.Self|^a.peers.reachableMembers())

@@ -16,7 +16,12 @@ import (
 const (
 	// A board keeps the marks of the writers that are connected, and the latest few others in each state.
 	marksPerState = 4
-	maxMarks      = 256
+	maxVerdicts   = 1 << 12 // in one post
+
+	// Every replica is sent every other's mark. So beyond a few, changes of state are shown together, once in a
+	// boardInterval, and counts at the sweep.
+	fewReplicas   = 8
+	boardInterval = 100 * time.Millisecond
 )
 
 // postRate bounds the writes that one session can cause. A post beyond it waits for the next sweep.
@@ -28,12 +33,13 @@ type poster struct {
 	taken   uint32         // the version that the boards have taken in
 	posts   flow.Budget    // see postRate
 	board   protocol.Board // our latest answer
+	unshown bool           // its board has changed since
 	aside   bool           // it has not shown that it shares its service's data, so it is asked nothing
 	failing bool           // its store does not answer
 }
 
 func (bd *binder) onPost(s *session, m protocol.Post) {
-	if m.Version <= s.post.Version || !m.Own.Writer.IsMark() || m.Own.Count == 0 || len(m.Others) > maxMarks {
+	if m.Version <= s.post.Version || !m.Own.Writer.IsMark() || m.Own.Count == 0 || len(m.Others) > maxVerdicts {
 		return
 	}
 	s.post, s.failing = m, m.Failing
@@ -61,19 +67,30 @@ func (bd *binder) takePost(s *session) {
 		if saved, _ := bd.mark(name, own.Writer); saved.Merge(own).State != protocol.Serving {
 			continue
 		}
+		board := bd.marksByWriter(name)
 		for _, said := range s.post.Others {
-			if other, found := bd.mark(name, said.Writer); found {
+			if other, found := board[said.Writer]; found && said.State > other.State {
 				other.State, other.Judge, other.Key = said.State, own.Writer, s.Key
 				news = append(news, other)
 			}
 		}
 	}
 	s.taken = s.post.Version
-	if moved := bd.onMarks(news); len(moved) > 0 {
+	moved := bd.onMarks(news)
+	if len(moved) > 0 {
 		bd.eachAcceptor(func(to *session) { bd.tellMarks(to, moved) })
 	}
 	bd.onBindings(disputes)
-	bd.showBoards(s.Services)
+	bd.showBoards(s.Services, len(moved) > 0)
+	bd.showBoard(s)
+}
+
+func (bd *binder) marksByWriter(service string) map[protocol.SeriesID]protocol.StoreMark {
+	marks := make(map[protocol.SeriesID]protocol.StoreMark, len(bd.boards[service]))
+	for _, m := range bd.boards[service] {
+		marks[m.Writer] = m
+	}
+	return marks
 }
 
 func (bd *binder) mark(service string, writer protocol.SeriesID) (protocol.StoreMark, bool) {
@@ -100,7 +117,7 @@ func (bd *binder) learnMarks(news []protocol.StoreMark) (changed, moved []protoc
 			m.Key = n.Key
 		}
 		board := slices.DeleteFunc(bd.boards[m.Service], func(x protocol.StoreMark) bool { return x.Writer == m.Writer })
-		bd.boards[m.Service], changed = bd.trim(append(board, m)), append(changed, m)
+		bd.boards[m.Service], changed = bd.trim(m.Service, append(board, m)), append(changed, m)
 		if !found || m.State != old.State {
 			moved = append(moved, m)
 		}
@@ -109,22 +126,30 @@ func (bd *binder) learnMarks(news []protocol.StoreMark) (changed, moved []protoc
 }
 
 // trim drops the oldest marks of a board, which is in the order of their last changes.
-func (bd *binder) trim(board []protocol.StoreMark) []protocol.StoreMark {
-	kept := map[protocol.MarkState]int{}
+func (bd *binder) trim(service string, board []protocol.StoreMark) []protocol.StoreMark {
+	kept, writers := map[protocol.MarkState]int{}, bd.writers(service)
 	for i := len(board) - 1; i >= 0; i-- {
-		if m := board[i]; !bd.anyWriter(m, func(*session) bool { return true }) {
+		m := board[i]
+		if _, connected := writers[m.Writer]; !connected {
 			if kept[m.State]++; kept[m.State] > marksPerState {
 				board = slices.Delete(board, i, i+1)
 			}
 		}
 	}
-	return slices.Delete(board, 0, max(0, len(board)-maxMarks))
+	return board
 }
 
-// anyWriter reports whether a mark's writer has a session of some kind.
-func (bd *binder) anyWriter(m protocol.StoreMark, is func(*session) bool) bool {
-	svc := bd.peers.services[m.Service]
-	return svc != nil && slices.ContainsFunc(svc.sessions, func(s *session) bool { return s.post.Own.Writer == m.Writer && is(s) })
+// writers returns a service's writers that are connected, and whether each is live.
+func (bd *binder) writers(service string) map[protocol.SeriesID]bool {
+	svc := bd.peers.services[service]
+	if svc == nil {
+		return nil
+	}
+	live := make(map[protocol.SeriesID]bool, len(svc.sessions))
+	for _, s := range svc.sessions {
+		live[s.post.Own.Writer] = live[s.post.Own.Writer] || !s.suspect
+	}
+	return live
 }
 
 // onMarks saves whatever is news, and returns the marks whose state has changed. No answer waits for a count
@@ -140,7 +165,7 @@ func (bd *binder) onMarks(news []protocol.StoreMark) []protocol.StoreMark {
 // onPassedMarks takes another acceptor's marks.
 func (bd *binder) onPassedMarks(m protocol.Marks) {
 	for _, moved := range bd.onMarks(m.All) {
-		bd.showBoards([]string{moved.Service})
+		bd.showBoards([]string{moved.Service}, true)
 	}
 }
 
@@ -164,17 +189,39 @@ func (bd *binder) tellMarks(to *session, marks []protocol.StoreMark) {
 	}
 }
 
-// showBoards follows a change to some services' marks, or to which of their writers are live.
-func (bd *binder) showBoards(services []string) {
+// showBoards follows a change to some services' marks. They have moved if a state has changed, or which writers are live.
+func (bd *binder) showBoards(services []string, moved bool) {
 	var shown []*session
 	for _, name := range services {
-		if svc := bd.peers.services[name]; svc != nil {
+		switch svc := bd.peers.services[name]; {
+		case svc == nil:
+		case len(svc.sessions) <= fewReplicas:
 			for _, s := range svc.sessions {
 				if !slices.Contains(shown, s) {
 					shown = append(shown, s)
 					bd.showBoard(s)
 				}
 			}
+		case moved:
+			board := bd.marksByWriter(name)
+			for _, s := range svc.sessions {
+				bd.peers.setAside(s, s.aside || len(board) > 0 && board[s.post.Own.Writer].State != protocol.Serving)
+				s.unshown = true
+			}
+			bd.unshown = true
+		}
+	}
+}
+
+// showWaitingBoards does what showBoards has put off.
+func (bd *binder) showWaitingBoards() {
+	if !bd.unshown || bd.now < bd.showAt {
+		return
+	}
+	bd.unshown, bd.showAt = false, bd.now+boardInterval
+	for _, s := range bd.peers.subscribers {
+		if s.unshown && s.attached {
+			bd.showBoard(s)
 		}
 	}
 }
@@ -183,20 +230,22 @@ func (bd *binder) showBoards(services []string) {
 // post is set aside too, if anybody ever has.
 func (bd *binder) showBoard(s *session) {
 	var marks []protocol.StoreMark
-	aside := false
+	aside, index := false, map[protocol.SeriesID]int{}
 	for _, name := range s.Services {
 		own, _ := bd.mark(name, s.post.Own.Writer)
 		aside = aside || len(bd.boards[name]) > 0 && own.State != protocol.Serving
+		live := bd.writers(name)
 		for _, m := range bd.boards[name] {
-			m.Live = m.Writer != own.Writer && bd.anyWriter(m, func(w *session) bool { return !w.suspect })
+			m.Live = m.Writer != own.Writer && live[m.Writer]
 			m.Service, m.Key = "", ""
-			if i := slices.IndexFunc(marks, func(x protocol.StoreMark) bool { return x.Writer == m.Writer }); i >= 0 {
+			if i, found := index[m.Writer]; found {
 				marks[i] = marks[i].Merge(m)
 			} else {
-				marks = append(marks, m)
+				index[m.Writer], marks = len(marks), append(marks, m)
 			}
 		}
 	}
+	s.unshown = false
 	bd.peers.setAside(s, aside)
 	if s.taken == 0 || s.taken == s.board.Post && slices.Equal(marks, s.board.Marks) {
 		return

@@ -5,6 +5,7 @@ package participant
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
@@ -55,6 +56,10 @@ type sharing struct {
 	raising bool
 	seeking []protocol.Epoch
 	retryAt protocol.Time
+
+	read    bool          // a job has ended since we last judged
+	wroteAt protocol.Time // when the last write of our mark began
+	writing time.Duration // and how long it took
 }
 
 // A writer is what we know of another process's mark.
@@ -141,8 +146,9 @@ func (p *Participant) Marked(now protocol.Time, reached []bool, ok bool) {
 		s.retryAt, s.worked, p.jobFailed = now+finishInterval, s.worked || s.raising, true
 		return
 	}
-	if s.raising {
+	if s.read = true; s.raising {
 		s.own.Count++
+		s.writing = now - s.wroteAt
 	}
 	for i, floor := range s.seeking {
 		w := s.others[floor.Series]
@@ -201,22 +207,35 @@ func (p *Participant) readMarks() {
 		return
 	}
 	serving := s.own.State == protocol.Serving
-	s.raising, s.seeking = s.own.Count == 0 || serving && s.worked && p.Now >= s.raiseAt, nil
-	s.raising = s.raising || own.State == protocol.Foreign && !serving && s.own.Count < turnedAway
-	for _, w := range others {
+	urgent := s.own.Count == 0 || own.State == protocol.Foreign && !serving && s.own.Count < turnedAway
+	s.raising, s.seeking = urgent || serving && s.worked && p.Now >= s.raiseAt, nil
+	// Each follows the marks of the next few, in a ring. If they are not all on one store, some neighbours are not.
+	next, _ := slices.BinarySearchFunc(others, s.own.Writer, func(w *writer, own protocol.SeriesID) int { return cmp.Compare(w.Writer, own) })
+	followed := 0
+	for _, w := range slices.Concat(others[next:], others[:next]) {
+		rising := w.State == protocol.Serving && w.Live && w.sought > 0
+		if rising && !w.lacked() && serving {
+			if followed++; followed > maxFollowed {
+				continue
+			}
+		}
 		// A verdict comes after a write, so a primary that has been replaced, and can only be read, gives none.
 		asks := w.State == protocol.Asking && w.Live && (s.admitted || !serving && w.Writer < s.own.Writer)
 		matters := w.State == protocol.Serving || !serving && (w.State == protocol.Foreign || w.State == protocol.Lost)
 		if w.sought != w.telling().Number && s.own.Count > 0 && (asks || matters) {
 			s.raising, s.seeking = s.raising || asks && serving, append(s.seeking, w.telling())
+			urgent = urgent || !rising && !s.admitted
 		}
 	}
-	if s.raising || len(s.seeking) > 0 {
+	// Marks may rise faster than the store can be read, so we judge between two jobs, as if the news had been a little late.
+	// Nor do they hold up one that has posted that it serves, and is being sent work.
+	s.changed = s.raising || len(s.seeking) > 0
+	if urgent || s.changed && !s.read && (s.admitted || !serving) {
 		p.postMarks(others)
 		p.mark()
 		return
 	}
-	if s.fork = 0; serving && !s.admitted {
+	if s.fork, s.read = 0, false; serving && !s.admitted {
 		p.judgeRivals(others)
 	} else if serving {
 		p.judgeOthers(others)
@@ -234,7 +253,7 @@ func (p *Participant) mark() {
 	var raise []protocol.Epoch
 	if s.raising {
 		raise = append(raise, protocol.Epoch{Series: s.own.Writer, Number: s.own.Count + 1})
-		s.worked, s.raiseAt = false, p.Now+markInterval
+		s.worked, s.wroteAt, s.raiseAt = false, p.Now, p.Now+markInterval
 	}
 	if s.own.Count == 0 {
 		raise = append(raise, protocol.ServedMark(slices.Min(p.Services)))
@@ -300,7 +319,9 @@ func (p *Participant) judgeOwn(others []*writer, own protocol.StoreMark) {
 		}
 	}
 	if s.aloneAt == protocol.Never || lackedLive != 0 {
-		s.aloneAt = p.Now + aloneWait
+		if s.aloneAt = p.Now + aloneWait; live != 0 { // its verdict may take two writes, as slow as ours
+			s.aloneAt += min(2*s.writing, aloneWait)
+		}
 	}
 	waited := p.Now >= s.aloneAt
 	switch {
