@@ -80,6 +80,8 @@ func (l *log) replay(a *acceptor.Acceptor) {
 
 // A store is one service's [protocol.Store]. It declines the payload "no".
 type store struct {
+	failures int // how many of the next calls of Recover and Confirm fail
+
 	owner        *process
 	memory, disk contents
 	jobs, syncs  []func(*participant.Participant)
@@ -134,7 +136,9 @@ func (c *contents) setRecord(part protocol.Part, roster protocol.Roster, raise p
 
 func (s *store) Recover(part protocol.Part, raise protocol.Register) {
 	var r protocol.Record
+	ok := s.works()
 	switch c := &s.memory; {
+	case !ok:
 	case slices.Contains(c.held, part):
 		r = c.setRecord(part, c.records[part].Roster, raise)
 	case slices.Contains(c.fence, part):
@@ -144,12 +148,20 @@ func (s *store) Recover(part protocol.Part, raise protocol.Register) {
 	default:
 		r.State, c.vetoed = protocol.PartVetoed, append(c.vetoed, part)
 	}
-	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Recovered(s.owner.world.now, part, r, true) })
+	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Recovered(s.owner.world.now, part, r, ok) })
 }
 
 func (s *store) Confirm(part protocol.Part) {
-	applied := slices.Contains(s.memory.applied, part)
-	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Confirmed(s.owner.world.now, part, applied) })
+	applied, ok := slices.Contains(s.memory.applied, part), s.works()
+	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Confirmed(s.owner.world.now, part, applied, ok) })
+}
+
+func (s *store) works() bool {
+	if s.failures == 0 {
+		return true
+	}
+	s.failures--
+	return false
 }
 
 func (s *store) Interrupt(protocol.Part) {}

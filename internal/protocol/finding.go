@@ -8,6 +8,8 @@ type Finding struct {
 
 	// Who disputes the abort, and with the key of which credential.
 	Service, Key string
+
+	By AcceptorID // who has agreed
 }
 
 // A FindingKind says what was found.
@@ -20,6 +22,7 @@ const (
 	AnyAbortTold                         // the same may be so of any in the epoch; the id has no digest
 	ForcedCommit                         // an operator has had the participants told so
 	ForcedAbort
+	CommitAgreed // an operator wants a disputed abort committed, and one acceptor will no longer tell that abort
 )
 
 type (

@@ -142,12 +142,8 @@ func TestAServiceThatDisputesASavedAbortCannotHaveItForced(t *testing.T) {
 func TestAServiceCannotDisputeAPresumedAbortThatWasTold(t *testing.T) {
 	withControl(t, "nobody was told", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
-		r.delay("A B C", "Vote DirectVote")
-		id := r.submit("A")
-		r.down("A", "B", "C", "port", "vessel", "client")
-		r.lose()
-		r.up("A", "B", "C", "client")
-		if r.run(10 * time.Second); !isControl {
+		id := r.presumeAbort()
+		if !isControl {
 			r.lookUp()
 			r.require("client is told t1 aborted")
 		}
@@ -166,6 +162,73 @@ func TestAServiceCannotDisputeAPresumedAbortThatWasTold(t *testing.T) {
 		r.run(5 * time.Second)
 		if err := r.force(id, true, "A", "B", "C"); (err == nil) != isControl || r.saw("vessel applies t1") != isControl {
 			t.Errorf("the operator was told %v, after %q", err, r.lines)
+		}
+	})
+}
+
+// port disputes an abort, and vetoes it as soon as the first acceptor has the operator's order. Every disk is whole.
+func TestAServiceCannotDisputeAndThenVetoWhileAnOrderIsGiven(t *testing.T) {
+	withControl(t, "port keeps to its word", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		id, port := r.presumeAbort(), r.process("port")
+		r.delay("A B C", "Ask")
+		r.up("port")
+		r.run(time.Second)
+		port.machine.Receive(r.now, port.links[0].peer, protocol.Decision{ID: id, Outcome: protocol.Committed})
+		r.run(0)
+		r.lose()
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.require("port applies t1")
+		r.lines = nil // only the others are owed one outcome
+
+		r.delay("port", "Inquiry")
+		r.delay("A B C", "Findings")
+		r.call(protocol.Submit{ID: id})
+		r.run(2 * time.Second)
+		for _, name := range []string{"B", "C", "A"} {
+			if !r.process(name).acceptor().Inspect(id).Undecidable {
+				t.Fatalf("%s would not let an operator force it", name)
+			}
+		}
+		for _, name := range []string{"B", "C", "A"} {
+			r.process(name).acceptor().Force(r.now, id, true, func(error) {})
+			for range 50 {
+				if r.run(10 * time.Millisecond); !isControl {
+					for _, l := range port.links {
+						port.Send(l.peer, protocol.Report{ID: id, Service: "port", State: protocol.PartVetoed})
+					}
+				}
+			}
+		}
+		r.queue, r.held, r.holds = append(r.queue, r.held...), nil, nil
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+		r.require(map[bool]string{true: "vessel applies t1", false: "vessel discards t1"}[isControl])
+	})
+}
+
+// presumeAbort has both services prepare t1 and go down. Every acceptor restarts, and t1's epoch closes without it.
+func (r *rig) presumeAbort() protocol.ID {
+	r.delay("A B C", "Vote DirectVote")
+	id := r.submit("A")
+	r.down("A", "B", "C", "port", "vessel", "client")
+	r.lose()
+	r.up("A", "B", "C", "client")
+	r.run(10 * time.Second)
+	return id
+}
+
+// A credential can harm only the transactions that it may take part in, and yard has no part in t1. Every disk is whole.
+func TestAServiceCannotHoldUpALookupOfAnothersTransaction(t *testing.T) {
+	withOpenBug(t, "core-44", "yard is honest", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{bystander: true})
+		id := r.presumeAbort()
+		if yard := r.process("yard"); !isControl {
+			yard.store.memory.applied = []protocol.Part{{ID: id, Service: "yard"}}
+		}
+		if r.lookUp(); !r.saw("client is told t1 aborted") {
+			t.Error("every acceptor has been in touch for five seconds, and the lookup has no answer")
 		}
 	})
 }

@@ -177,6 +177,34 @@ func TestALookupHearsOfACommitFromAServiceThatIsNotTheFirst(t *testing.T) {
 	})
 }
 
+// The witness is up throughout, but its store fails the first call, as one does whose connections a power cut has broken.
+func TestALookupHearsOfACommitFromAStoreThatFailsOnce(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.backUp()
+	r.submit("A")
+	r.require("port applies t1", "vessel applies t1")
+	r.run(time.Second)
+	r.down("port")
+	r.loseEveryLastWrite()
+	r.run(10 * time.Second)
+	r.process("vessel").store.failures = 1
+	r.lookUp()
+	r.requireOneOutcome()
+}
+
+// The same, but it is a service that asks, and it still holds its part.
+func TestADisputeIsHeardFromAStoreThatFailsOnce(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	commitAndLoseEveryRecord(r, "vessel")
+	r.run(10 * time.Second)
+	r.process("port").store.failures = 1
+	r.up("vessel")
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
+}
+
 // B's disk is lost too, long after the dispute began. It must hear of that before it answers vessel.
 func TestADisputeOutlastsADiskAndItsWitness(t *testing.T) {
 	t.Parallel()

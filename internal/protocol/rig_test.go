@@ -26,6 +26,7 @@ type rigSetup struct {
 	groups       int  // 1 unless set
 	emptyVolumes bool // the acceptors begin as `serve --rejoin-if-empty` makes them
 	spare        bool // there is a machine C2, not started, to replace C
+	bystander    bool // there is a service yard, which has no part in t1
 }
 
 const rigRetention = time.Minute
@@ -48,6 +49,9 @@ func startRig(t *testing.T, setup rigSetup) *rig {
 	if setup.spare {
 		p := w.add("C2", protocol.Identity{Role: protocol.RoleAcceptor, Member: 2, Generation: 1})
 		p.log, r.layouts[p] = newLog(), protocol.Layout{Groups: []protocol.Group{{Stage: protocol.Active, Hosts: []protocol.Host{2: {Generation: 1}}}}}
+	}
+	if setup.bystander {
+		w.services = append(w.services, "yard")
 	}
 	w.size = len(w.processes) // which of them the world connects to everybody
 	for _, name := range w.services {

@@ -337,7 +337,7 @@ func (p *actor) Recover(part protocol.Part, raise protocol.Register) {
 	})
 }
 func (p *actor) Confirm(part protocol.Part) {
-	p.later(func() { p.part().Confirmed(p.now(), part, p.db.mem.count[part.ID] > 0) })
+	p.later(func() { p.part().Confirmed(p.now(), part, p.db.mem.count[part.ID] > 0, true) })
 }
 func (p *actor) Sync() {
 	p.later(func() {

@@ -119,7 +119,8 @@ func (p *Participant) Confirm(part protocol.Part) {
 		ctx, cancel := context.WithTimeout(p.ctx, steps.Lease) // one call that hangs must not hold up every later one
 		defer cancel()
 		err := p.guard(func() error { return p.cfg.Store.Confirm(ctx, part) })
-		p.runner.Turn(func(now time.Duration) { p.machine.Confirmed(now, part, err == nil) })
+		sure := err == nil || errors.Is(err, ErrLost) || errors.Is(err, ErrForgotten)
+		p.runner.Turn(func(now time.Duration) { p.machine.Confirmed(now, part, err == nil, sure) })
 	})
 }
 

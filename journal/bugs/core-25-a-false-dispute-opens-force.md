@@ -5,7 +5,7 @@
 **Cause.** The first fix of [core-8](core-8-more-than-f-old-disks.md) let one service's word dispute any abort in a list, once a majority had restarted. A list did not say whether an abort was saved or only presumed.
 
 **Fix.** Only a presumed abort can be disputed, and only until somebody is told of it. A list that is made after a majority has restarted says so, and names the aborts that had a record.
-An acceptor saves that it tells a presumed abort before it does, and `force` takes every member's word. To name the saved aborts would not have been enough.
+An acceptor saves that it tells a presumed abort before it does, and `force` takes every member's word ([core-42](core-42-a-veto-during-force.md)). To name the saved aborts would not have been enough.
 
 **Tests.** `TestAServiceThatDisputesASavedAbortCannotHaveItForced` and `TestAServiceCannotDisputeAPresumedAbortThatWasTold` (`internal/protocol`), the model in `verify/model/disputes`, `TestSeedsWithLostWrites` (`verify/sim`), and two planted bugs.
 

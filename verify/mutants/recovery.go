@@ -43,13 +43,19 @@ var recoveryBugs = []bug{
 		{protocol, "below = min(below, max(s.doubtful[0].From, s.Expired))", ""},
 	}},
 	{"dispute-expires", "A part that waits for an operator is discarded once its list is dropped, if its witness has forgotten.", []edit{
-		{protocol, "case co.repeatOrder(to, id), co.findings.disputed(id), !co.findings.caughtUp():", "case co.repeatOrder(to, id), !co.findings.caughtUp():"},
+		{protocol, "case co.repeatOrder(to, id), co.findings.disputed(id), ", "case co.repeatOrder(to, id), "},
 	}},
 	{"saved-abort-is-presumed", "A list does not name the aborts that were saved, so a service can dispute them.", []edit{
 		{protocol, "} else if list.Doubtful && !v.presumed {", "} else if false {"},
 	}},
 	{"told-abort-is-forgotten", "An acceptor does not save that it has told a presumed abort.", []edit{
 		{protocol, "db.findings.saveTold(id)", ""},
+	}},
+	{"one-member-commits-a-dispute", "A member carries out an operator's commit before the others have agreed to it.", []edit{
+		{protocol, "if commit && why.Presumed && a.findings.order(id) == protocol.Undecided {", "if false {"},
+	}},
+	{"witness-is-asked-once", "A service whose store fails one call is not asked again about a presumed abort.", []edit{
+		{protocol, "db.repeat(x)", "x.askedAt = db.now"},
 	}},
 	{"order-is-not-repeated", "A service that missed a forced commit is told to discard its part.", []edit{
 		{protocol, "if to.Role != protocol.RoleParticipant || order.Outcome == protocol.Undecided {", "if true {"},

@@ -133,7 +133,7 @@ func (p *participant) Recover(part protocol.Part, raise protocol.Register) {
 }
 
 func (p *participant) Confirm(part protocol.Part) {
-	p.job(0, func() {}, func() { p.machine.Confirmed(p.clock(), part, p.store.applied[part] > 0) })
+	p.job(0, func() {}, func() { p.machine.Confirmed(p.clock(), part, p.store.applied[part] > 0, true) })
 }
 
 func (p *participant) Sync() {

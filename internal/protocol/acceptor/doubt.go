@@ -20,8 +20,8 @@ import (
 // committed, since that service may be lying. The parts that are still held wait for an operator, and a lookup waits
 // until it expires.
 //
-// Otherwise we save that the abort was told, and only then tell it. An operator needs every member's word that there is
-// a dispute. So with whole disks no lie can have an abort overruled that anybody has heard of.
+// Otherwise we save that the abort was told, and only then tell it. An operator's commit is carried out only once every member
+// has saved that it has told nobody, and will not. So with whole disks no lie can have an abort overruled that anybody has heard of.
 
 const (
 	// doubtWait is how long the services get to answer. It is spent from the 5 s in which locks are released.
@@ -29,6 +29,9 @@ const (
 
 	// lookupDoubtWait is the same if only clients wait. Their lookups hold no locks, but can come by the thousand.
 	lookupDoubtWait = 1500 * time.Millisecond
+
+	// doubtTries is how often a silent service is asked in that time. Its store may fail a call, or a replica may die.
+	doubtTries = 4
 )
 
 // A doubt is one round of asking the services about a presumed abort.
@@ -37,6 +40,7 @@ type doubt struct {
 	id       protocol.ID
 	payer    *account
 	began    protocol.Time
+	askedAt  protocol.Time
 	wait     time.Duration
 	waiting  []protocol.Peer
 	services []string        // nil until somebody has shown us the roster
@@ -68,7 +72,7 @@ func (db *doubter) holdBack(to *session, id protocol.ID, services []string) {
 		db.tell([]protocol.Peer{to.peer}, id)
 		return
 	case db.admission.mayDoubt(to.account):
-		x = &doubt{id: id, payer: to.account, began: db.now, wait: lookupDoubtWait, asked: map[string]bool{}, polled: map[string]bool{}}
+		x = &doubt{id: id, payer: to.account, began: db.now, askedAt: db.now, wait: lookupDoubtWait, asked: map[string]bool{}, polled: map[string]bool{}}
 		db.doubts[id] = x
 	default:
 		// A client asks again. But a participant holds locks, and with whole disks those must not wait.
@@ -99,9 +103,12 @@ func (db *doubter) known(x *doubt) []string {
 
 // advance asks whoever has yet to be asked, and ends the round once nobody is worth waiting for.
 func (db *doubter) advance(x *doubt) {
+	if db.now >= x.askedAt+x.wait/doubtTries && db.now < x.began+x.wait {
+		db.repeat(x)
+	}
 	awaited, answered := false, false
 	for _, name := range db.known(x) {
-		db.ask(x, name, x.asked, protocol.Inquiry{ID: x.id, Service: name, Account: x.payer.tag})
+		db.ask(x, name, x.asked, x.inquiry(name))
 		waits, asked := x.asked[name]
 		awaited, answered = awaited || waits || x.polled[name], answered || asked && !waits
 		if !asked && db.now < db.startedAt+reconnectWait {
@@ -119,7 +126,7 @@ func (db *doubter) advance(x *doubt) {
 	}
 	// A dispute uses up the round, so that those who keep asking do not have the services asked as often.
 	if db.now < x.began+x.wait && (awaited || db.contradicted(x) || !db.findings.caughtUp()) {
-		db.timers.Set(x, min(x.began+x.wait, db.now+flow.RetryInterval))
+		db.timers.Set(x, min(x.began+x.wait, x.askedAt+x.wait/doubtTries, db.now+flow.RetryInterval))
 		return
 	}
 	db.conclude(x)
@@ -127,13 +134,35 @@ func (db *doubter) advance(x *doubt) {
 
 // ask sends a service a message, unless it is away or among those that have been sent one, and reports whether it did.
 func (db *doubter) ask(x *doubt, name string, sent map[string]bool, m protocol.Message) bool {
+	if _, again := sent[name]; again || !db.send(x, name, m) {
+		return false
+	}
+	sent[name] = true
+	return true
+}
+
+// repeat asks again whoever has been asked, and has not answered.
+func (db *doubter) repeat(x *doubt) {
+	x.askedAt = db.now
+	for _, name := range slices.Sorted(maps.Keys(x.asked)) {
+		if x.asked[name] {
+			db.send(x, name, x.inquiry(name))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(x.polled)) {
+		if x.polled[name] {
+			db.send(x, name, x.question(name))
+		}
+	}
+}
+
+func (db *doubter) send(x *doubt, name string, m protocol.Message) bool {
 	svc := db.peers.services[name]
-	if _, again := sent[name]; again || svc == nil {
+	if svc == nil {
 		return false
 	}
 	replica := svc.routeUnderWay(db.now, x.id)
 	if replica != nil {
-		sent[name] = true
 		db.net.Send(replica.peer, m)
 	}
 	return replica != nil
@@ -141,7 +170,15 @@ func (db *doubter) ask(x *doubt, name string, sent map[string]bool, m protocol.M
 
 // poll asks in a way that leaves no veto in the service's store, and that can see below its floor.
 func (db *doubter) poll(x *doubt, name string) bool {
-	return db.ask(x, name, x.polled, protocol.Question{Part: protocol.Part{ID: x.id, Service: name}})
+	return db.ask(x, name, x.polled, x.question(name))
+}
+
+func (x *doubt) inquiry(service string) protocol.Inquiry {
+	return protocol.Inquiry{ID: x.id, Service: service, Account: x.payer.tag}
+}
+
+func (x *doubt) question(service string) protocol.Question {
+	return protocol.Question{Part: protocol.Part{ID: x.id, Service: service}}
 }
 
 // onReport takes a report that has come from the service which it names, and the services in its roster, if any.
@@ -189,7 +226,7 @@ func (db *doubter) noteApplied(x *doubt, service, key string) {
 // contradicted reports whether a service says that it has applied its part. The word of one that may have no part
 // holds only for this round, and only until the roster is known: it keeps no lock, and gives an operator no say.
 func (db *doubter) contradicted(x *doubt) bool {
-	return db.findings.disputed(x.id) || db.findings.order(x.id) != protocol.Undecided ||
+	return db.findings.disputed(x.id) || db.findings.overruled(x.id) ||
 		slices.ContainsFunc(x.applied, func(name string) bool { return x.services == nil || slices.Contains(x.services, name) })
 }
 
@@ -211,7 +248,7 @@ func (db *doubter) end(x *doubt) {
 
 // tell says that a transaction has aborted, once it is on our disk that we did.
 func (db *doubter) tell(waiting []protocol.Peer, id protocol.ID) {
-	if db.findings.order(id) != protocol.Undecided || len(db.log.unsynced) >= maxUnsynced {
+	if db.findings.overruled(id) || len(db.log.unsynced) >= maxUnsynced {
 		return
 	}
 	db.findings.saveTold(id)

@@ -71,6 +71,30 @@ func (fd *findings) disputed(id protocol.ID) bool {
 	return slices.ContainsFunc(fd.byID[id], believed) && !fd.has(id, protocol.AbortTold)
 }
 
+// agreement is what a member of our group saves when an operator wants a disputed abort committed.
+func (fd *findings) agreement(id protocol.ID, by protocol.Member) protocol.Finding {
+	return protocol.Finding{ID: id, Kind: protocol.CommitAgreed, By: fd.cfg.Group.Acceptor(by)}
+}
+
+// agreed reports whether we have agreed to a commit that the rest may agree to. One that has told the abort never will.
+func (fd *findings) agreed(id protocol.ID) bool {
+	return slices.Contains(fd.byID[id], fd.agreement(id, fd.cfg.Self)) && !fd.has(id, protocol.AbortTold)
+}
+
+func (fd *findings) allAgreed(id protocol.ID) bool {
+	for i := range protocol.Member(fd.cfg.Size) {
+		if !slices.Contains(fd.byID[id], fd.agreement(id, i)) {
+			return false
+		}
+	}
+	return true
+}
+
+// overruled reports whether there is an order, or may be one that we have yet to hear of.
+func (fd *findings) overruled(id protocol.ID) bool {
+	return fd.order(id) != protocol.Undecided || fd.agreed(id)
+}
+
 // firstDisputed is a series' first epoch with a dispute that waits for an operator.
 func (fd *findings) firstDisputed(s protocol.SeriesID) (n uint32, ok bool) {
 	if fd.lowest == nil {
@@ -112,7 +136,8 @@ func (fd *findings) save(f protocol.Finding) {
 
 // add reports whether a finding is new. Of two opposite orders, the first stands.
 func (fd *findings) add(f protocol.Finding) bool {
-	if slices.Contains(fd.byID[f.ID], f) || f.Kind >= protocol.ForcedCommit && fd.order(f.ID) != protocol.Undecided {
+	isOrder := f.Kind == protocol.ForcedCommit || f.Kind == protocol.ForcedAbort
+	if slices.Contains(fd.byID[f.ID], f) || isOrder && fd.order(f.ID) != protocol.Undecided {
 		return false
 	}
 	fd.latest++
@@ -139,8 +164,8 @@ func (fd *findings) prune() {
 	before := len(fd.all)
 	fd.all = slices.DeleteFunc(fd.all, func(f numberedFinding) bool {
 		switch s := fd.ledger.series[f.ID.Epoch.Series]; f.Kind {
-		case protocol.AbortDisputed:
-			return fd.revoked(f.Key) || fd.has(f.ID, protocol.AbortTold) || fd.order(f.ID) != protocol.Undecided
+		case protocol.AbortDisputed, protocol.CommitAgreed:
+			return f.Kind == protocol.AbortDisputed && fd.revoked(f.Key) || fd.has(f.ID, protocol.AbortTold) || fd.order(f.ID) != protocol.Undecided
 		case protocol.AbortTold, protocol.AnyAbortTold:
 			return s != nil && s.Dropped.Has(f.ID.Epoch.Number)
 		}
@@ -170,7 +195,7 @@ func (fd *findings) feed(to *session) {
 		m.All = append(m.All, f.Finding)
 	}
 	x.begun, x.sent = true, m.UpTo
-	fd.net.Send(to.peer, m)
+	fd.log.onceSynced(func() { fd.net.Send(to.peer, m) }) // an agreement is a promise
 }
 
 // feedMembers runs periodically.

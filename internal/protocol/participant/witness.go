@@ -2,7 +2,11 @@
 
 package participant
 
-import "github.com/keelwright/keelwright/internal/protocol"
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
 
 // An acceptor that presumes an abort may ask whether we have applied a part, though we may have had none in that
 // transaction; see acceptor/doubt.go. Unlike an inquiry, that changes nothing in the store. It needs no sync
@@ -20,7 +24,7 @@ func (p *Participant) onQuestion(from protocol.Peer, m protocol.Question) {
 	if q.askers == nil {
 		q.askers = map[protocol.Part][]protocol.Peer{}
 	}
-	if len(q.queue) >= maxQueuedInquiries || len(q.askers[m.Part]) >= 2*protocol.MaxMembers {
+	if len(q.queue) >= maxQueuedInquiries || len(q.askers[m.Part]) >= 2*protocol.MaxMembers || slices.Contains(q.askers[m.Part], from) {
 		return
 	}
 	if q.askers[m.Part] == nil {
@@ -38,11 +42,12 @@ func (p *Participant) serveQuestions() {
 	}
 }
 
-// Confirmed takes the result of [Store.Confirm].
-func (p *Participant) Confirmed(now protocol.Time, part protocol.Part, applied bool) {
-	p.Now = now
-	for _, to := range p.questions.askers[part] {
-		p.Net.Send(to, protocol.Testimony{Part: part, Applied: applied})
+// Confirmed takes the result of [Store.Confirm]. If the store could not tell, we say nothing, and are asked again.
+func (p *Participant) Confirmed(now protocol.Time, part protocol.Part, applied, ok bool) {
+	if p.Now = now; ok {
+		for _, to := range p.questions.askers[part] {
+			p.Net.Send(to, protocol.Testimony{Part: part, Applied: applied})
+		}
 	}
 	delete(p.questions.askers, part)
 	p.questions.running--

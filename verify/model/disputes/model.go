@@ -23,6 +23,7 @@ const (
 	ListNamesNoAborts
 	TellingNotSaved
 	OneMembersWord
+	AgreementIgnored
 	NobodyIsAsked
 	OnlyTheFirstIsAsked
 	DisputeNotSaved
@@ -58,7 +59,7 @@ type state struct {
 	restarted bool
 	expired   bool
 	acceptors [3]findings
-	vouched   [3]bool // to the operator, that there is a dispute
+	agreed    [3]bool // to an operator's commit
 	heard     bool    // some acceptor has heard a service say that it applied its part
 
 	committed, aborted bool // somebody has been told so
@@ -171,13 +172,12 @@ func (m Model) doubtSteps(s state, i int, step stepFunc) {
 	}
 	witness := slices.Contains(witnesses, applied)
 	switch {
-	case f.ordered && m.Mutation != OrderIgnored:
+	case (f.ordered || s.agreed[i] && m.Mutation != AgreementIgnored) && m.Mutation != OrderIgnored:
 	case s.expired && !f.disputed:
 		step(name+" says that no list named the holder", (*state).tellAborted)
 	case !s.expired && (f.told || !f.disputed && (!witness || m.Away)):
 		step(name+" hears no dispute, and tells the abort", tell)
-	case !s.expired && !s.vouched[i] && (m.Lies || slices.Contains(s.parts[:], absent)):
-		// An order that is under way when a veto comes is the operator's to answer for: they must have asked every service.
+	case !s.expired && (m.Lies || slices.Contains(s.parts[:], absent)):
 		step(name+" hears a veto, and tells the abort", tell)
 	}
 	if !s.expired && (witness || m.Lies) {
@@ -202,8 +202,8 @@ func (m Model) operatorSteps(s state, i int, step stepFunc) {
 	if !f.ordered && (!f.disputed || f.told) {
 		return
 	}
-	step(name+" tells the operator of a dispute", func(n *state) { n.vouched[i] = true })
-	if !slices.Contains(s.vouched[:], false) || m.Mutation == OneMembersWord {
+	step(name+" agrees to commit", func(n *state) { n.agreed[i] = true })
+	if !slices.Contains(s.agreed[:], false) || m.Mutation == OneMembersWord {
 		step(name+" carries out an order to commit", func(n *state) { n.acceptors[i].ordered, n.committed = true, true })
 	}
 }

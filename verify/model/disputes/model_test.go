@@ -30,6 +30,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"a list names the aborts that were saved", ListNamesNoAborts, lying, BothTold},
 		{"an acceptor saves that it tells a presumed abort", TellingNotSaved, lying, BothTold},
 		{"an order takes every member's word", OneMembersWord, lying, BothTold},
+		{"a member that has given it tells no abort, even after a veto", AgreementIgnored, lying, BothTold},
 		{"the services are asked", NobodyIsAsked, lost, Split},
 		{"all of them are", OnlyTheFirstIsAsked, lost, Split},
 		{"a dispute is saved", DisputeNotSaved, lost, Split},

@@ -1,0 +1,14 @@
+# core-44. A service can hold up a lookup of a transaction that it has no part in
+
+**Open.**
+
+**How it showed.** Every disk was whole, and a majority had restarted. A client looked up a presumed abort whose first service was down. A service with no part in it said that it had applied one, and the lookup got no answer.
+That breaks the promise that a credential harms only its own transactions (C2). It ends when a service that holds a part asks, the first service returns, or the liar is revoked. The acceptors' logs name the liar, and no lock waits for it.
+
+**Cause.** The fix of [core-26](core-26-a-witness-in-reach-is-not-heard.md) asks every service, since an id names only the first. A store drops the roster when it applies a part, so a true witness cannot prove that it had one.
+
+**Test.** `TestAServiceCannotHoldUpALookupOfAnothersTransaction` (`internal/protocol`), which is expected to fail.
+
+**Why that fix stays.** To the acceptors this history looks the same as that of `TestALookupHearsOfACommitFromAServiceThatIsNotTheFirst`, in which *aborted* is a wrong answer. A wait is the lesser harm.
+
+**Left to try.** Have every store keep the roster with its record of a commit, and take a testimony only with a roster that names its sender. That changes the contract and format of each store. It has not been attempted.
