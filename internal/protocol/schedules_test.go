@@ -17,7 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/client"
@@ -51,15 +50,15 @@ func TestRandomSchedules(t *testing.T) {
 	for _, harm := range []harmKind{fBadDisks, emptyVolumes, restoredStore, lyingService, manyEmptyDisks, manyOldDisks} {
 		t.Run(string(harm), func(t *testing.T) {
 			t.Parallel()
-			if harm == manyOldDisks {
-				knownbug.MayFail(t, "core-8") // about one seed in fifty
-			}
 			var next, failed atomic.Uint64
 			var wg sync.WaitGroup
 			for range runtime.GOMAXPROCS(0) {
 				wg.Go(func() {
 					for n := next.Add(1); n <= *schedules; n = next.Add(1) {
-						if broken := playSchedule(*firstSchedule+n-1, harm); broken != "" && failed.Add(1) <= 20 {
+						switch broken := playSchedule(*firstSchedule+n-1, harm); {
+						case harm == manyOldDisks && strings.Contains(broken, "has two outcomes"): // about one seed in fifty
+							t.Logf("known bug core-8: seed %d: %s", *firstSchedule+n-1, broken)
+						case broken != "" && failed.Add(1) <= 20:
 							t.Errorf("seed %d: %s", *firstSchedule+n-1, broken)
 						}
 					}

@@ -25,12 +25,13 @@ The audit's two `every-disk-old` scenarios changed between 3 and 25 outcomes in 
 **What is open.** A commit still becomes an abort if no service that applied it answers when it is first asked about: `TestEveryDiskLosingItsLastWritesDoesNotSplitATransactionWhoseWitnessIsAway`, which is expected to fail.
 That includes one that only a client knew of, a holder that first asks after the retention, and a service's parts beyond its burst of 16,384. An abort that no service knew of can likewise become a commit.
 
-**Why it cannot be closed.** The guarantees and the simulator demand that all the acceptors together release a lock within five seconds, though the other services are away. That is more than P4 does. Take two services, P and Q.
+**Why it cannot be closed.** The guarantees (O14) and the simulator demand that all the acceptors together release a lock within five seconds, though the other services are away. That is more than P4 does. Take two services, P and Q.
 
-1. Q votes and is cut off. The commit is saved, and P applies it, as that demand requires. Every disk then loses its last writes, P goes down, and Q returns.
+1. Q votes and is cut off. The commit is saved, and P applies it. Every disk then loses its last writes, P goes down, and Q returns.
 2. Q votes and is cut off. P goes down before it prepares. Every acceptor restarts with a whole disk, and Q returns.
 
 In both, the acceptors have no record and Q knows only its own vote. In the second they must release Q's lock, and cannot commit without P's vote. So they abort in the first too.
+More rounds would not help. Some message of Q's is the last that a commit needs, and P must be released whether or not it arrives. Q cannot tell which, and the disks can lose all that followed.
 `TestAllTheAcceptorsCannotTellLostWritesFromAServiceThatNeverPrepared` (`verify/model`) finds both histories. Under P4 alone they could wait for P, and the split could be closed. An outcome that only a client knew could still change, since it is then written nowhere.
 
 **Tried.** A closing that first asks every service what it holds, with no timer in `awaitsReports`. The open test passes with it. But while any one service is down the group does not catch up,

@@ -4,20 +4,14 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // Anybody can look up invented ids. That must neither fill our memory, nor make us forget that a real abort was told.
 func TestAFloodOfLookupsDoesNotOpenAToldAbortToForce(t *testing.T) {
 	for name, told := range map[string]bool{"control, nobody was told": false, "it was told after the flood": true} {
-		b := newBench()
-		id := b.twoLostDisks(func(protocol.ID) {})
-		b.ledger.epoch(id.Epoch).Learn(id.Digest, protocol.Aborted, protocol.Why{Presumed: true})
-		invented := protocol.ID{Epoch: protocol.Epoch{Series: id.Epoch.Series, Number: id.Epoch.Number + 1}}
-		for i := range uint32(2 * maxToldAborts) {
-			binary.BigEndian.PutUint32(invented.Digest[:], i+1)
-			b.findings.saveTold(invented)
-		}
+		b, id := floodedBench(1)
 		if told {
 			b.findings.saveTold(id)
 		}
@@ -26,4 +20,26 @@ func TestAFloodOfLookupsDoesNotOpenAToldAbortToForce(t *testing.T) {
 			t.Errorf("%s: %d findings are kept, and force is allowed: %v", name, kept, b.Inspect(id).Undecidable)
 		}
 	}
+}
+
+// The control is the test above, in which the invented ids are in another epoch.
+func TestAFloodOfLookupsDoesNotKeepAnotherTransactionFromBeingForced(t *testing.T) {
+	knownbug.Fails(t, "core-45")
+	b, id := floodedBench(0)
+	if b.findings.saveDispute(id, "yard", "key"); !b.Inspect(id).Undecidable {
+		t.Error("nobody was told of the disputed abort, and force is refused")
+	}
+}
+
+// floodedBench presumes one abort, and tells those of many invented ids, some epochs later.
+func floodedBench(later uint32) (*bench, protocol.ID) {
+	b := newBench()
+	id := b.twoLostDisks(func(protocol.ID) {})
+	b.ledger.epoch(id.Epoch).Learn(id.Digest, protocol.Aborted, protocol.Why{Presumed: true})
+	invented := protocol.ID{Epoch: protocol.Epoch{Series: id.Epoch.Series, Number: id.Epoch.Number + later}}
+	for i := range uint32(2 * maxToldAborts) {
+		binary.BigEndian.PutUint32(invented.Digest[:], i+1)
+		b.findings.saveTold(invented)
+	}
+	return b, id
 }
