@@ -137,3 +137,27 @@ func TestASuccessorThatIsCopyingIsNotTakenToHaveLostWrites(t *testing.T) {
 		}
 	})
 }
+
+// vessel is away with its part while group 0 retires and is switched off. Then the successor loses its disks.
+func TestAPartCanBeForcedOnceItsGroupsSuccessorHasLostEveryDisk(t *testing.T) {
+	withOpenBug(t, "ops-16", "F keeps its disk", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{groups: 2})
+		r.delay("vessel", "Decision")
+		id := r.submit("A")
+		r.require("client is told t1 committed")
+		r.down("vessel")
+		r.lose()
+		r.retireInto(1)
+		r.run(30 * time.Second)
+
+		r.down("A", "B", "C", "D", "E", "F")
+		if r.wipe("D", "E"); !isControl {
+			r.wipe("F")
+		}
+		r.up("D", "E", "F", "vessel")
+		r.run(10 * time.Second)
+		if err := r.force(id, true, "D", "E", "F"); !r.saw("vessel applies t1") {
+			t.Errorf("vessel keeps its locks, and the operator is told: %v", err)
+		}
+	})
+}

@@ -195,7 +195,11 @@ func (fd *findings) feed(to *session) {
 		m.All = append(m.All, f.Finding)
 	}
 	x.begun, x.sent = true, m.UpTo
-	fd.log.onceSynced(func() { fd.net.Send(to.peer, m) }) // an agreement is a promise
+	if slices.ContainsFunc(m.All, func(f protocol.Finding) bool { return f.Kind == protocol.CommitAgreed }) {
+		fd.log.onceSynced(func() { fd.net.Send(to.peer, m) }) // it is a promise
+		return
+	}
+	fd.net.Send(to.peer, m)
 }
 
 // feedMembers runs periodically.
