@@ -3,6 +3,7 @@ package keelwrighttest_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -146,4 +147,46 @@ func TestAwaitDoesNotTakeAnExpiredResultForAnEmptyOne(t *testing.T) {
 			t.Fatalf("nothing has expired, and Await returned %v", err)
 		}
 	})
+}
+
+// A hesitant store fails the first Confirm of each part, and notes the parts that it is asked about again.
+type hesitant struct {
+	*embedded.DB
+	asked, again *sync.Map
+}
+
+func (s hesitant) Confirm(ctx context.Context, part keelwright.Part) error {
+	if _, before := s.asked.LoadOrStore(part.Tx, true); !before && part.Tx[len(part.Tx)-2] == 0xff {
+		return errors.New("connection reset")
+	}
+	s.again.Store(part.Tx, true)
+	return s.DB.Confirm(ctx, part)
+}
+
+// After every acceptor has restarted, a lookup of an id that they have no record of is put to the services.
+func TestAStoreThatFailsIsNotTakenToHaveDeniedACommit(t *testing.T) {
+	t.Parallel()
+	cluster, store := keelwrighttest.New(t), hesitant{openVessel(t), new(sync.Map), new(sync.Map)}
+	cluster.Serve(store, "vessel")
+	id, err := cluster.Client().Commit(patiently(t), keelwright.Op{Service: "vessel"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range 3 {
+		cluster.StopAcceptor(i)
+	}
+	for i := range 3 {
+		cluster.StartAcceptor(i)
+	}
+	cluster.Await("vessel")
+	for try := range byte(20) { // on a busy machine the acceptors may give up on the store first
+		id[len(id)-2], id[len(id)-1] = 0xff, try // so vessel is not its first service
+		if outcome, err := cluster.Client().Lookup(patiently(t), id); outcome != keelwright.Aborted {
+			t.Fatal(outcome, err)
+		}
+		if _, again := store.again.Load(id); again {
+			return
+		}
+	}
+	t.Error("the store was never asked again")
 }

@@ -208,6 +208,24 @@ func TestAServiceCannotDisputeAndThenVetoWhileAnOrderIsGiven(t *testing.T) {
 	})
 }
 
+// B could lose an agreement that it has not synced, and then tell the abort.
+func TestADisputeIsNotCommittedUntilEveryAgreementIsOnDisk(t *testing.T) {
+	withControl(t, "no disk stalls", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		id := commitAndLoseEveryRecord(r, "vessel")
+		r.run(10 * time.Second)
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.process("B").stalled = !isControl
+		for _, p := range r.processes[:3] {
+			p.acceptor().Force(r.now, id, true, func(error) {})
+		}
+		if r.run(time.Second); r.saw("vessel applies t1") != isControl {
+			t.Errorf("the order led to %q", r.lines)
+		}
+	})
+}
+
 // presumeAbort has both services prepare t1 and go down. Every acceptor restarts, and t1's epoch closes without it.
 func (r *rig) presumeAbort() protocol.ID {
 	r.delay("A B C", "Vote DirectVote")

@@ -7,6 +7,6 @@ The liar then sent a veto to another acceptor, which told a client *aborted*. It
 
 **Fix.** A member that is given such an order saves its agreement, and from then on tells no abort. The services are told only once every member has agreed (`acceptor/operator.go`).
 
-**Tests.** `TestAServiceCannotDisputeAndThenVetoWhileAnOrderIsGiven` (`internal/protocol`), the model in `verify/model/disputes` without that assumption, and a planted bug.
+**Tests.** `TestAServiceCannotDisputeAndThenVetoWhileAnOrderIsGiven` (`internal/protocol`), the model in `verify/model/disputes` without that assumption, and two planted bugs.
 
 **Cost.** A new kind of finding, and one more sync. If the command stops midway, no service is told until it is run again.

@@ -54,6 +54,9 @@ var recoveryBugs = []bug{
 	{"one-member-commits-a-dispute", "A member carries out an operator's commit before the others have agreed to it.", []edit{
 		{protocol, "if commit && why.Presumed && a.findings.order(id) == protocol.Undecided {", "if false {"},
 	}},
+	{"agreement-before-sync", "A member passes on its agreement to an operator's commit before that is on disk.", []edit{
+		{protocol, "return f.Kind == protocol.CommitAgreed }) {", "return false }) {"},
+	}},
 	{"witness-is-asked-once", "A service whose store fails one call is not asked again about a presumed abort.", []edit{
 		{protocol, "db.repeat(x)", "x.askedAt = db.now"},
 	}},
