@@ -95,21 +95,22 @@ func TestATableThatIsMadeLaterIsRefusedToo(t *testing.T) {
 // The other database's table, and all the code, are made a moment before the write.
 func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 	for name, write := range map[string]string{
-		"InnoDB":                "INSERT INTO `%s`.counts VALUES ('k', 1)",       // a control
-		"MyISAM, only read":     "INSERT INTO counts SELECT k, n FROM %s.counts", // another
-		"MyISAM":                "INSERT INTO `%s`.counts VALUES ('k', 1)",
-		"MyISAM in a procedure": "CALL %s.note()",
-		"MyISAM in a function":  "SELECT noted() -- %s",
-		"MyISAM in a trigger":   "DELETE FROM visits -- %s",
-		"MyISAM in a view":      "UPDATE theirs SET n = 1 -- %s",
-		"MyISAM in a join":      "UPDATE (SELECT 1 FROM visits WHERE n = 1) v, %s.counts c SET c.n = 1",
-		"MyISAM, ANSI quotes":   `UPDATE "%s"."counts" SET n = 1`,
-		"MyISAM of its own":     "INSERT INTO notes VALUES (1) -- %s",
-		"MyISAM, escaped":       `EXECUTE IMMEDIATE 'UPDATE\n%s.counts\tSET n = 1'`,
-		"MyISAM, quoted word":   "UPDATE (SELECT 1) AS `set`, %s.counts c SET c.n = 1",
-		"MyISAM, quoted quote":  "INSERT INTO %s.`a``b` VALUES ('k', 1)",
-		"MyISAM, newer servers": "INSERT INTO /*!999999 NEW_OPTION */ %s.counts VALUES ('k', 1)",
-		"MyISAM, built":         "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
+		"InnoDB":                  "INSERT INTO `%s`.counts VALUES ('k', 1)",       // a control
+		"MyISAM, only read":       "INSERT INTO counts SELECT k, n FROM %s.counts", // another
+		"MyISAM":                  "INSERT INTO `%s`.counts VALUES ('k', 1)",
+		"MyISAM in a procedure":   "CALL %s.note()",
+		"MyISAM in a function":    "SELECT noted() -- %s",
+		"MyISAM in a trigger":     "DELETE FROM visits -- %s",
+		"MyISAM in a view":        "UPDATE theirs SET n = 1 -- %s",
+		"MyISAM in a join":        "UPDATE (SELECT 1 FROM visits WHERE n = 1) v, %s.counts c SET c.n = 1",
+		"MyISAM, ANSI quotes":     `UPDATE "%s"."counts" SET n = 1`,
+		"MyISAM of its own":       "INSERT INTO notes VALUES (1) -- %s",
+		"MyISAM, escaped":         `EXECUTE IMMEDIATE 'UPDATE\n%s.counts\tSET n = 1'`,
+		"MyISAM, quoted word":     "UPDATE (SELECT 1) AS `set`, %s.counts c SET c.n = 1",
+		"MyISAM, quoted quote":    "INSERT INTO %s.`a``b` VALUES ('k', 1)",
+		"MyISAM, newer servers":   "INSERT INTO /*!999999 NEW_OPTION */ %s.counts VALUES ('k', 1)",
+		"MyISAM, quoted variable": `BEGIN NOT ATOMIC DECLARE v TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "v"; END`,
+		"MyISAM, built":           "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
 	} {
 		t.Run(name, func(t *testing.T) {
 			db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")

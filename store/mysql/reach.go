@@ -23,6 +23,9 @@ func checkBuilt(text string, t sqlwork.Tokens) error {
 	for i := range t {
 		isText := t.At(i-2) == "execute" && t.At(i-1) == "immediate" || t.At(i-3) == "prepare" && t.At(i-1) == "from"
 		isWhole := strings.HasPrefix(t[i], "'") && slices.Contains([]string{"", ";", "using"}, t.At(i+1))
+		if isText && isWhole && !strings.ContainsAny(t[i], " \t\n") { // with ANSI_QUOTES it may be a variable
+			isWhole = !sqlwork.Mentions(text, `"`+t[i][1:]+`"`)
+		}
 		if isText && !isWhole && !strings.Contains(text, sqlwork.Trusted) {
 			return errBuilt
 		}
