@@ -412,6 +412,28 @@ func TestAReplacedMachineThatHasAStrayCommitCannotChooseIt(t *testing.T) {
 	})
 }
 
+// The same, but A's disk goes back to before the replacement, so that it seems whole.
+func TestAReplacedMachineAndAnOldDiskCannotChooseAStrayCommit(t *testing.T) {
+	withControl(t, "A meets the new C", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.backUp()
+		r.delay("A B", "Phase2a")
+		r.submit("C")
+		r.down("C", "vessel")
+		r.lose()
+		r.delay("port", "Floors")
+		r.up("C2")
+		r.run(30 * time.Second)
+		r.require("port discards t1")
+
+		r.down("A", "B", "C2")
+		r.process("A").log = r.process("A").backup
+		r.up("A", map[bool]string{true: "C2", false: "C"}[isControl], "vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
 // A group that has lost every disk looks like a new one from the Helm chart, and comes to trust its disks
 // as that does. It must not trust them about a transaction from before.
 func TestAGroupThatLostEveryDiskDoesNotGuessAboutItsEarlierLife(t *testing.T) {

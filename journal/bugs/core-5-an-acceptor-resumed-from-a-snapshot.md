@@ -17,6 +17,8 @@ While an acceptor is away, a transaction with a hung handler is aborted by that 
 
 **Cost.** While an acceptor is away, a transaction whose service goes down before its vote has come keeps its other locks until either is back. P4 allows that, and it cannot be avoided:
 those in reach hold the same whether a commit was told or the service vetoed (`TestAnUnrestartedMajorityMustWaitForEveryParticipantToo`).
+That gives up part of promise O14, by which one service used to be enough if nobody had restarted. No protocol can keep both. A, B and one service would have to decide by themselves, and so would
+a resumed A, C and the other service. Those two sides share no memory, and to have them agree over links that lose messages is the coordinated attack problem.
 A phase can wait for the slowest acceptor, so on slow disks the vote deadline comes sooner: from a lag of 250 ms, where it was 375 ms.
 After a blackout on disks with syncs of 200 ms, the slowest of 40 runs held a lock for 4.9 s, against 4.1 s. `Phase2b` grew by one byte and `Close2b` by eight.
 

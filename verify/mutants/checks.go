@@ -23,7 +23,7 @@ type check struct {
 }
 
 // stories are the tests that need more than a transcript can say, such as a lie or a second group.
-const stories = "TestAServiceThat(Lost|Votes|Invents).*|TestARestoredStoreDoesNot.*|TestTwoLostDisks.*|TestADispute.*|TestALookup(DoesNot|Hears).*|TestAnEarlyLookup.*|TestAServiceThat(Disputes|Missed).*|TestAServiceCannotDispute.*|TestASuccessorAsks.*|TestAnOrderIsNot.*|TestATransactionIsNotBegun.*|TestAReplacedMachineThat.*|TestAGroupThat(Began|LostEvery).*|TestRetiringAGroupThatLost.*|TestOneAcceptor.*|TestOnlyAnAnswer.*|TestAnAppliedPartOutweighs.*|TestASnapshot.*|TestAResumed.*|TestASecondValue.*|TestTheParticipantsStandIn.*|TestA(Closing|Ballot)Counts.*|TestAServiceCannotAnswerFor.*|TestALearner.*|TestARegister(That|Takes).*"
+const stories = "TestAServiceThat(Lost|Votes|Invents).*|TestARestoredStoreDoesNot.*|TestTwoLostDisks.*|TestADispute.*|TestALookup(DoesNot|Hears).*|TestAnEarlyLookup.*|TestAServiceThat(Disputes|Missed).*|TestAServiceCannotDispute.*|TestASuccessorAsks.*|TestAnOrderIsNot.*|TestATransactionIsNotBegun.*|TestAReplacedMachine(That|And).*|TestAGroupThat(Began|LostEvery).*|TestRetiringAGroupThatLost.*|TestOneAcceptor.*|TestOnlyAnAnswer.*|TestAnAppliedPartOutweighs.*|TestASnapshot.*|TestAResumed.*|TestASecondValue.*|TestTheParticipantsStandIn.*|TestA(Closing|Ballot)Counts.*|TestAServiceCannotAnswerFor.*|TestALearner.*|TestARegister(That|Takes).*"
 
 var checks = []check{
 	{"transcripts", []string{protocol}, false, goTest(protocol+"/...", "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestReplicasOfASlow.*|TestOwnBallot.*|TestDirectVotes.*")},

@@ -7,7 +7,7 @@ var recoveryBugs = []bug{
 		{protocol, "case s.Incarnations != nil && m.Incarnation == s.Incarnations[from]:", "case s.Incarnations != nil && (m.Incarnation == s.Incarnations[from] || m.LostIn(s, from)):"},
 	}},
 	{"restarted-tells-learners", "A restarted acceptor tells clients and participants what it has accepted.", []edit{
-		{protocol, "e != nil && ga.runningSince(e.series) &&", "e != nil &&"},
+		{protocol, "e != nil && ga.peers.runningSince(e.series) &&", "e != nil &&"},
 	}},
 	{"learner-believes-one", "A client or a participant takes one acceptance for the outcome.", []edit{
 		{protocol, "Intact: heard.Count()}", "Intact: size}"},
@@ -80,6 +80,9 @@ var recoveryBugs = []bug{
 	}},
 	{"lost-disk-counts-in-ballot-0", "A disk that is known to be lost helps to choose in ballot 0, with no participant.", []edit{
 		{protocol, "return a.Intact > a.Size/2 && !a.UnknownSeries", "return a.Majority() && !a.UnknownSeries"},
+	}},
+	{"old-disk-takes-a-stray-commit", "A restarted member takes a commit in ballot 0 before it has heard from every other.", []edit{
+		{protocol, "return !ps.runningSince(s) && slices", "return false && slices"},
 	}},
 	{"lost-disk-never-counts", "A lost disk does not count even with every participant.", []edit{
 		{protocol, "return a.Majority() && a.Participants == All", "return a.Intact > a.Size/2 && a.Participants == All"},

@@ -22,15 +22,19 @@ func (ps *peers) answers(t membership.Tally, s *series) quorum.Answers {
 	return t.Answers(&s.Series, ps.cfg.Size)
 }
 
-// answersFrom is what we would have if some members answered now.
-func (ps *peers) answersFrom(set protocol.Members, s *series) quorum.Answers {
+// tallyOf is what we would have if some members answered now.
+func (ps *peers) tallyOf(set protocol.Members, s *series) membership.Tally {
 	t := ps.newTally()
 	for i := range protocol.Member(ps.cfg.Size) {
 		if set.Has(i) {
 			ps.count(&t, s, i)
 		}
 	}
-	return ps.answers(t, s)
+	return t
+}
+
+func (ps *peers) answersFrom(set protocol.Members, s *series) quorum.Answers {
+	return ps.answers(ps.tallyOf(set, s), s)
 }
 
 // canGoWide reports whether the acceptors are likely to make a quorum without any participant.
@@ -58,6 +62,19 @@ func (ps *peers) lostMajority(s *series) bool { return !ps.isMajority(ps.survivo
 // If it has restarted, it says so itself.
 func (ps *peers) mayHaveForgotten(s *series) bool {
 	return !slices.EqualFunc(ps.members, s.Incarnations, func(m member, named protocol.Incarnation) bool { return m.Incarnation == named || m.Incarnation == 0 })
+}
+
+// runningSince reports whether we have been running since a series opened.
+func (ps *peers) runningSince(s *series) bool {
+	return s.Incarnations != nil && s.Incarnations[ps.cfg.Self] == ps.own().Incarnation
+}
+
+// mayHaveMissedAReplacement reports whether our disk may have gone back to before a machine was replaced, since a
+// series opened. We would then take the old machine for a member, and the two of us would look whole.
+func (ps *peers) mayHaveMissedAReplacement(s *series) bool {
+	return !ps.runningSince(s) && slices.ContainsFunc(ps.members, func(m member) bool {
+		return m.Incarnation == 0 || m.Era.Replacements != ps.own().Era.Replacements
+	})
 }
 
 // majorityRestarted reports whether every member that saved some decision in a series may have lost it.
