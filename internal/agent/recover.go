@@ -39,15 +39,15 @@ func (s *Store) Recover(ctx context.Context, p keelwright.Part, raise keelwright
 		return s.recover(ctx, p, raise)
 	}
 	// A prepare that hangs may be all that a decision is waiting for, and a service can veto it unless
-	// it has locked the part's record. If it has, the call ties up a connection, so few may try.
+	// it has locked the part's record. If it has, the call ties up a connection, so few may try at once.
+	ctx, cancel := context.WithTimeout(ctx, vetoTimeout)
+	defer cancel()
 	select {
 	case s.vetoing <- struct{}{}:
 		defer func() { <-s.vetoing }()
-	default:
+	case <-ctx.Done():
 		return keelwright.Record{}, keelwright.ErrConflict
 	}
-	ctx, cancel := context.WithTimeout(ctx, vetoTimeout)
-	defer cancel()
 	r, err := s.recover(ctx, p, raise)
 	if err != nil && ctx.Err() != nil {
 		return r, keelwright.ErrConflict
@@ -55,8 +55,8 @@ func (s *Store) Recover(ctx context.Context, p keelwright.Part, raise keelwright
 	return r, err
 }
 
-// vetoTimeout bounds a /recover that overlaps a /prepare of the same part.
-const vetoTimeout = 250 * time.Millisecond
+// vetoTimeout bounds a /recover that overlaps a /prepare of the same part, and its wait for a turn.
+const vetoTimeout = time.Second
 
 func (s *Store) recover(ctx context.Context, p keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
 	var r record

@@ -158,6 +158,36 @@ func TestAPrepareThatHangsCanBeVetoed(t *testing.T) {
 	}
 }
 
+// With an acceptor away, the other services keep their locks until these vetoes, and a refusal costs a coordinator's back-off.
+func TestPreparesThatHangTogetherAreAllVetoedAtTheFirstAsking(t *testing.T) {
+	t.Parallel()
+	const parts = 9 // one more than may overlap their prepares
+	entered, hangs := make(chan struct{}), make(chan struct{})
+	s := storeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/base/prepare" {
+			entered <- struct{}{}
+			<-hangs
+		}
+		time.Sleep(50 * time.Millisecond)
+		io.WriteString(w, `{"vote": "vetoed", "state": "vetoed"}`)
+	})
+	defer close(hangs)
+	part := func(i int) keelwright.Part { return keelwright.Part{Tx: keelwright.ID{27: byte(i)}, Service: "yard"} }
+	for i := range parts {
+		go s.Prepare(t.Context(), keelwright.Request{Part: part(i)})
+		<-entered
+	}
+	var wg sync.WaitGroup
+	for i := range parts {
+		wg.Go(func() {
+			if got, err := s.Recover(t.Context(), part(i), keelwright.Register{}); got.State != keelwright.PartVetoed {
+				t.Errorf("Recover = %+v, %v, want a veto", got, err)
+			}
+		})
+	}
+	wg.Wait()
+}
+
 func TestRecoveryDoesNotQueueBehindItsOwnPrepare(t *testing.T) {
 	var s *Store
 	var record sync.Mutex
