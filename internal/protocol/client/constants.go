@@ -16,6 +16,9 @@ const (
 	// What cannot be refused is sent after longestInLine whatever the window says, to have its answer
 	// within five seconds.
 	longestInLine = 2 * time.Second
+
+	// A submission that is repeated within sameWait of being given up on goes on with the same five seconds.
+	sameWait = 500 * time.Millisecond
 )
 
 // The window (window.go).

@@ -122,11 +122,13 @@ func (c *Client) letIn(e *request) {
 // that and not answered. Those include any whose callers gave up, since the acceptors carry on with them.
 func (c *Client) mayBypass(e *request) bool {
 	w := &c.window
-	return !e.refusable() && c.Now >= e.began+longestInLine && w.bypassing < 8*maxBypassing && w.bytes < maxWindowBytes
+	return !e.refusable() && c.Now >= e.began+longestInLine && (e.bypassed || w.bypassing < 8*maxBypassing) && w.bytes < maxWindowBytes
 }
 
 func (c *Client) bypassWindow(e *request) {
-	c.window.bypassing += 8
+	if !e.bypassed {
+		c.window.bypassing += 8
+	}
 	e.unconditional, e.bypassed = true, true
 	c.letIn(e)
 }

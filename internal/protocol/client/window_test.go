@@ -282,3 +282,24 @@ func TestUnderOverloadOnlyALongSilenceOfTheAcceptorsIsCalledAnOutage(t *testing.
 		}
 	}
 }
+
+// The window stays full, and no call lasts for as long as a transaction may wait in line.
+func TestSubmittingAgainDoesNotRestartTheWait(t *testing.T) {
+	b := newBench()
+	for range firstWindow {
+		b.submit()
+	}
+	b.sent = nil
+	began := b.now
+	for len(b.sent) == 0 && b.now-began < 5*time.Second {
+		call := &Call{Submit: protocol.Submit{Again: true, Ops: []protocol.Op{{Service: "yard"}}}}
+		b.Start(b.now, call)
+		for range 300 {
+			b.step(0, nil)
+		}
+		b.Cancel(call)
+	}
+	if len(b.sent) == 0 || b.sent[0].Age < longestInLine {
+		t.Errorf("after %v it has sent %+v, want a copy that says how long the caller has waited", b.now-began, b.sent)
+	}
+}
