@@ -43,8 +43,8 @@ func TestEpochsAskedAboutInAdvanceStillTakeTransactions(t *testing.T) {
 	}
 }
 
-// An acceptor is away, and the vessel's veto is enough to abort. But a third service says that it has applied its
-// part, which leaves no value safe to propose. To say that it has forgotten its part holds nothing up.
+// An acceptor is away, and the vessel's veto is enough to abort. But a third service says something that leaves
+// no value safe to propose.
 func TestAFalseReportEndsWithItsRevocation(t *testing.T) {
 	t.Parallel()
 	for name, lie := range map[string]protocol.PartState{"forgotten": protocol.PartForgotten, "committed": protocol.PartCommitted} {
@@ -70,7 +70,7 @@ func TestAFalseReportEndsWithItsRevocation(t *testing.T) {
 			}
 			keepAsking(10)
 			g.store("vessel", 0, 1)
-			if keepAsking(10); lie == protocol.PartCommitted && g.decided[ask.ID] != protocol.Undecided {
+			if keepAsking(10); g.decided[ask.ID] != protocol.Undecided {
 				t.Fatal("the lie held nothing up, so this shows nothing")
 			}
 			g.revoke("rogue")
