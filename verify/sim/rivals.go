@@ -29,7 +29,7 @@ const (
 func (p *plan) withClaims(d dice) {
 	p.claims, p.rivals, p.manyWipes, p.hostileService = true, d.chance(0.6), false, false
 	if d.chance(0.3) {
-		p.groupCount, p.retirements = 2, 1
+		p.groupCount, p.retirements, p.drains = 2, 1, true // or few runs last until the group has retired
 	}
 	switch {
 	case p.rivals:
