@@ -412,26 +412,48 @@ func TestAReplacedMachineThatHasAStrayCommitCannotChooseIt(t *testing.T) {
 	})
 }
 
-// The same, but A's disk goes back to before the replacement, so that it seems whole.
+// The same, but A's disk goes back to before the replacement, so that it seems whole. If C was only cut off, it
+// is still asking for acceptances.
 func TestAReplacedMachineAndAnOldDiskCannotChooseAStrayCommit(t *testing.T) {
-	withControl(t, "A meets the new C", func(t *testing.T, isControl bool) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
 		r := startRig(t, rigSetup{spare: true})
 		r.backUp()
 		r.delay("A B", "Phase2a")
 		r.submit("C")
-		r.down("C", "vessel")
+		r.isolate("C")
+		r.down("vessel")
 		r.lose()
 		r.delay("port", "Floors")
 		r.up("C2")
 		r.run(30 * time.Second)
 		r.require("port discards t1")
 
-		r.down("A", "B", "C2")
+		r.down("A", "B", "C2", "port", "client")
+		if restarts {
+			r.down("C")
+			r.up("C")
+		}
 		r.process("A").log = r.process("A").backup
-		r.up("A", map[bool]string{true: "C2", false: "C"}[isControl], "vessel")
+		r.heal()
+		r.up("A", "vessel")
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
-	})
+	}
+}
+
+// B cannot tell that from a plain restart while C is away, so A must not wait for its acceptance.
+func TestACommitThatARestartedMemberRefusesGoesToAHigherBallot(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.down("C")
+	r.delay("B", "Phase2a")
+	r.submit("A")
+	r.down("B")
+	r.lose()
+	r.up("B")
+	r.run(time.Second)
+	r.require("client is told t1 committed", "port applies t1", "vessel applies t1")
 }
 
 // A group that has lost every disk looks like a new one from the Helm chart, and comes to trust its disks
