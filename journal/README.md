@@ -133,3 +133,4 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [test-runs](test-runs.md): Seeds that failed, runs on starved machines, and checks that changed.
 - [newcomer-trial](newcomer-trial.md): What confused a first reader with only a clone, and what was fixed.
 - [review-of-changed-checks](review-of-changed-checks.md): Each change to a check, reviewed by somebody who did not write it.
+- [suspicions](suspicions.md): What was suspected by reading at `df0bf7a`, and how each was settled.

@@ -9,7 +9,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-2](core-2-a-lying-service-changed-a-told-outcome.md) | A lying service changed a told outcome | fixed |
 | [core-3](core-3-a-store-discarded-a-commit-that-had-expired.md) | A store discarded a committed part once its list had expired | fixed |
 | [core-4](core-4-a-profile-believed-one-acceptor.md) | A profile without `group_size` believed a single acceptor | fixed |
-| [core-5](core-5-an-acceptor-resumed-from-a-snapshot.md) | One acceptor resumed from a snapshot of its memory changes an outcome | partly open |
+| [core-5](core-5-an-acceptor-resumed-from-a-snapshot.md) | One acceptor resumed from a snapshot of its memory changed an outcome | fixed |
 | [core-6](core-6-retiring-a-group-changed-an-outcome.md) | Retiring a group that had lost two disks changed an outcome | fixed |
 | [core-7](core-7-an-abort-in-a-series-that-a-member-did-not-know.md) | Two lost disks contradicted an abort in a series that the third member did not know | fixed |
 | [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | partly open |
@@ -17,28 +17,42 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-10](core-10-a-group-begun-on-empty-volumes.md) | A group begun on empty volumes never trusted its disks | fixed |
 | [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
 | [core-12](core-12-one-clock-shortened-the-retention.md) | One acceptor's clock shortened the retention for all | fixed |
-| [core-13](core-13-two-transactions-with-one-id.md) | A client can find two transactions with one id | open |
-| [core-14](core-14-a-contradicted-majority-waits.md) | A bare majority waits if a service contradicts it | open |
+| [core-13](core-13-two-transactions-with-one-id.md) | A client could find two transactions with one id | fixed |
+| [core-14](core-14-a-contradicted-majority-waits.md) | A bare majority waits if a service contradicts it | partly open |
 | [core-15](core-15-a-restored-store-discarded-anothers-part.md) | A restored store still discarded a commit, under another service's credential | fixed |
 | [core-16](core-16-a-part-in-doubt-kept-every-later-list.md) | A part that waited for an operator kept every later list | fixed |
-| [core-17](core-17-a-handler-that-outlasts-the-retention.md) | A handler that outlasts the retention can leave a part for an operator | open |
-| [core-18](core-18-a-taken-name-outlasts-the-revocation.md) | A name that a thief has taken stays taken after the revocation | open |
+| [core-17](core-17-a-handler-that-outlasts-the-retention.md) | A handler that outlasted the retention could leave a part for an operator | fixed |
+| [core-18](core-18-a-taken-name-outlasts-the-revocation.md) | A name that a thief had taken stayed taken after the revocation | fixed |
 | [core-19](core-19-a-successor-said-expired-of-a-lost-epoch.md) | A successor said *expired* of an epoch that was lost | fixed |
 | [core-20](core-20-a-second-founding-leaves-locks.md) | A series from a second founding can keep its locks after one more lost disk | open |
-| [core-25](core-25-a-false-dispute-opens-force.md) | A false dispute lets `force` overrule a saved abort | open |
-| [core-26](core-26-a-witness-in-reach-is-not-heard.md) | A service that applied a lost commit is in reach, and is not heard | open |
+| [core-25](core-25-a-false-dispute-opens-force.md) | A false dispute let `force` overrule a saved abort | fixed |
+| [core-26](core-26-a-witness-in-reach-is-not-heard.md) | A service that applied a lost commit was in reach, and was not heard | fixed |
+| [core-40](core-40-an-old-data-directory-was-changed.md) | An acceptor changed the data directory that it refused | fixed |
+| [core-41](core-41-the-largest-epoch-no-longer-fitted.md) | With longer ids, the largest epoch no longer fitted in a message or a record | fixed |
+| [core-42](core-42-a-veto-during-force.md) | A veto during `force` gave two outcomes | fixed |
+| [core-43](core-43-a-witness-is-asked-once.md) | One failed call to a store turned a lost commit into an abort | fixed |
+| [core-44](core-44-a-stranger-holds-up-a-lookup.md) | A service can hold up a lookup of a transaction that it has no part in | open |
+| [core-45](core-45-a-flood-of-lookups-bars-force.md) | A flood of lookups can keep a disputed transaction from being forced | open |
+| [core-47](core-47-an-old-disk-took-a-replaced-machines-commit.md) | An old disk took a replaced machine's stray commit | fixed |
+| [core-48](core-48-submitting-again-restarted-the-wait-in-line.md) | Submitting again restarted the wait in the client's line | fixed |
+| [core-49](core-49-hung-prepares-were-vetoed-eight-at-a-time.md) | The agent vetoed hung prepares too slowly | fixed |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
 | [part-3](part-3-the-typescript-example-loses-commits.md) | The TypeScript example participant lost commits in a restart that overlapped | fixed |
 | [part-4](part-4-the-booking-example-takes-a-negative-charge.md) | The booking example took a negative charge, and raised the credit | fixed |
 | [part-5](part-5-an-acceptor-can-crash-the-others.md) | One faulty acceptor could make the others crash at every start | fixed |
-| [part-6](part-6-a-restored-store-confirms-a-lost-part.md) | `ReadYourWrites` and `Await` confirmed a part that a restored store had lost | partly open |
+| [part-6](part-6-a-restored-store-confirms-a-lost-part.md) | `ReadYourWrites` and `Await` confirmed a part that a restored store had lost | fixed |
 | [part-7](part-7-two-parts-pass-each-others-floor.md) | In the embedded store, two parts could each pass the other's floor | fixed |
 | [part-8](part-8-a-first-claim-was-never-answered.md) | A service that first started while a group retired was never served | fixed |
 | [part-9](part-9-a-new-group-gave-a-name-away.md) | A new group could give a name to a second store, and so stop the right one | fixed |
-| [part-10](part-10-an-expired-result-looked-empty.md) | `Await` returned nil, and no value, for a result that had expired | partly open |
+| [part-10](part-10-an-expired-result-looked-empty.md) | `Await` returned nil, and no value, for a result that had expired | fixed |
 | [part-11](part-11-a-failed-identity-kept-locks.md) | A store whose identity could not be read again kept a dead replica's locks | fixed |
 | [part-12](part-12-an-abandoned-replacement-was-silent.md) | A replacement that was given up shut the running store out, with nothing in its log | fixed |
+| [part-13](part-13-new-work-went-to-a-replica-with-no-database.md) | New transactions went to a replica that had lost its database | fixed |
+| [part-18](part-18-stuck-parts-were-in-no-metric.md) | A part that a store could not finish, or had lost, was in no metric | fixed |
+| [part-23](part-23-slow-queued-statements-missed-the-floor.md) | Slow queued statements could hold a part long after the floor had passed it | fixed |
+| [part-28](part-28-a-slow-store-never-judged-the-marks.md) | Replicas of a slow and busy store let no other in, and found no copy | fixed |
+| [part-29](part-29-many-replicas-stalled-the-acceptors.md) | A service with many replicas stalled the acceptors | fixed |
 | [ops-1](ops-1-an-interrupted-replace.md) | An interrupted `replace` later stopped a healthy acceptor | fixed |
 | [ops-2](ops-2-a-third-disk-of-five.md) | In a group of five, `replace` gave away a third disk | fixed |
 | [ops-3](ops-3-a-later-archive-format.md) | An acceptor deleted an archive in a later Pebble format | fixed |
@@ -46,6 +60,12 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-5](ops-5-revoking-from-an-old-copy.md) | `revoke HOLDER` from a backup left the holder's key working | fixed |
 | [ops-6](ops-6-force-against-a-spilled-outcome.md) | The admin API forced against an outcome that the acceptor knew | fixed |
 | [ops-7](ops-7-an-ended-term-kept-its-word.md) | A key that was revoked by its term was still believed | fixed |
+| [ops-8](ops-8-an-order-stayed-behind.md) | After `retire`, `force` took the opposite order | fixed |
+| [ops-9](ops-9-an-order-was-refused-midway.md) | `force` stopped midway, and said to run it again | fixed |
+| [ops-11](ops-11-a-copying-successor-looked-damaged.md) | `replace` was refused in a group that was copying a retiring group's lists | fixed |
+| [ops-12](ops-12-a-killed-issue-or-rotate.md) | A killed `issue` or `rotate` left the ledger wrong for good | fixed |
+| [ops-14](ops-14-a-draft-that-was-copied.md) | `rotate` dropped from the ledger a key that had been in use | fixed |
+| [ops-16](ops-16-a-successor-forgets-a-retirement.md) | A successor that loses every disk forgets the retirement, and a part cannot be forced | open |
 | [disk-1](disk-1-a-cluster-from-the-chart-kept-locks.md) | A cluster from the Helm chart kept locks after one lost disk | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |
@@ -62,7 +82,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-1](sql-1-half-a-part-after-skip-locked.md) | MariaDB committed half of a part after `SKIP LOCKED` | fixed |
 | [sql-2](sql-2-a-take-from-a-claimed-row.md) | A committed `Take` vanished with a row that another part had claimed | fixed |
 | [sql-3](sql-3-a-handler-takes-another-role.md) | The service could not finish a part whose handler had taken another role | fixed |
-| [sql-4](sql-4-slow-outcomes-stopped-the-store.md) | A burst of slow outcomes stopped the reservation store for good | partly open |
+| [sql-4](sql-4-slow-outcomes-stopped-the-store.md) | A burst of slow outcomes stopped the reservation store for good | fixed |
 | [sql-5](sql-5-locks-end-before-the-outcome.md) | Joined calls lost their locks before the outcome | partly open |
 | [sql-6](sql-6-mariadb-votes-on-an-unfit-server.md) | MariaDB voted on a server that could lose the vote | fixed |
 | [sql-7](sql-7-a-late-answer-from-the-old-primary.md) | A late answer from a dead MariaDB primary counted as a vote | fixed |
@@ -93,7 +113,24 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-35](sql-35-a-time-with-no-zone.md) | An abort deleted another row, because a time meant something else by then | fixed |
 | [sql-36](sql-36-a-claim-of-another-release.md) | A committed `Take` vanished with a row that another release had claimed | fixed |
 | [sql-37](sql-37-a-later-foreign-key.md) | A foreign key that was added while the store ran could lead to a held row | fixed |
-| [sql-38](sql-38-other-spellings-of-a-date.md) | Other spellings of a date still let an abort delete another row | partly open |
+| [sql-38](sql-38-other-spellings-of-a-date.md) | An abort deleted another row, because a value meant something else by then | fixed |
+| [sql-40](sql-40-reads-before-writes-deadlocked.md) | At MariaDB's default level, work that read before it wrote kept deadlocking | fixed |
+| [sql-41](sql-41-another-connections-result.md) | `LAST_INSERT_ID()` and `ROW_COUNT()` gave another connection's result | fixed |
+| [sql-42](sql-42-a-voted-part-was-rolled-back.md) | A session rolled back a part that another replica had voted for | fixed |
+| [sql-43](sql-43-a-held-part-locked-the-catalog.md) | A held part and `VACUUM FULL` shut everybody out of PostgreSQL | fixed |
+| [sql-44](sql-44-an-extensions-setting-was-lost.md) | An extension's setting was lost in a joined call | fixed |
+| [sql-45](sql-45-another-connections-id-by-another-name.md) | A joined call could still get another connection's `LAST_INSERT_ID()` | fixed |
+| [sql-46](sql-46-sql-was-misread.md) | The store misread some SQL, and let a write to a MyISAM table through | fixed |
+| [sql-47](sql-47-a-commit-that-was-never-tried.md) | A part got its vote, and its role or its table refused every commit | fixed |
+| [sql-48](sql-48-an-abort-that-was-never-tried.md) | A part got its vote, and could never abort | fixed |
+| [sql-49](sql-49-a-reference-that-the-arguments-hid.md) | A row rested on another part's, by a reference that its arguments did not show | fixed |
+| [sql-50](sql-50-another-releases-claim-in-a-partition.md) | Another release's claim was missed in a partition, or behind a newer foreign key | fixed |
+| [sql-51](sql-51-a-newer-index-on-confirmed.md) | Two held claims could not both be confirmed, under an index that was newer than `Open` | fixed |
+| [sql-52](sql-52-the-application-blocks-an-outcome.md) | What the application does after a vote can keep an outcome from being applied | partly open |
+| [sql-55](sql-55-a-statements-row-on-a-claim.md) | An abort deleted a row that another part had committed | fixed |
+| [sql-56](sql-56-a-customs-search-path.md) | A `Custom` was reserved in one table and confirmed in another | fixed |
+| [sql-57](sql-57-a-trigger-kept-the-old-value.md) | An abort gave nothing back, and said that it had | fixed |
+| [sql-65](sql-65-a-quoted-variable-passed-for-a-literal.md) | A quoted variable passed for a literal | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
@@ -120,8 +157,11 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-24](join-24-a-timeout-hid-the-transaction.md) | A timeout hid a database transaction from `kwhttp.Handler` | fixed |
 | [join-25](join-25-a-select-that-writes.md) | A `SELECT` that called a writing function survived an abort | fixed |
 | [join-26](join-26-a-reply-that-ends-with-its-connection.md) | A reply that only its connection ended counted as whole | fixed |
-| [join-27](join-27-in-front-of-the-http-handler.md) | What middleware writes in front of `kwhttp.Handler` can survive an abort | open |
-| [join-28](join-28-cut-reply-in-http-1-0.md) | A cut reply in HTTP/1.0 counted as whole, in TypeScript and Java | partly open |
+| [join-27](join-27-in-front-of-the-http-handler.md) | What middleware wrote in front of `kwhttp.Handler` survived an abort | fixed |
+| [join-28](join-28-cut-reply-in-http-1-0.md) | A cut reply in HTTP/1.0 counted as whole, in TypeScript and Java | fixed |
+| [join-29](join-29-in-front-of-the-libraries-middleware.md) | What middleware wrote in front of a library's own survived an abort | partly open |
+| [join-35](join-35-in-the-last-requests-transaction.md) | In Python, middleware in front was in the last request's transaction | fixed |
+| [join-36](join-36-a-second-install.md) | A second `kwhttp.Install` on one server had no effect | fixed |
 | [lang-1](lang-1-begin-reached-the-next-scope.md) | A `BEGIN` left by one transaction made the next commit without a service's writes | fixed |
 | [lang-2](lang-2-prepared-statement-after-alter-type.md) | After a column changed its type, a prepared statement read and wrote wrong values | fixed |
 | [lang-3](lang-3-java-reply-cut-off.md) | A Java call whose reply was cut off counted as received, so a retry charged twice | fixed |
@@ -146,6 +186,10 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-22](lang-22-java-call-that-was-given-up.md) | A Java call that its caller had given up still counted, so a retry charged twice | fixed |
 | [lang-23](lang-23-idle-connections-for-each-caller.md) | Settings for each caller used up the proxy's connections | fixed |
 | [lang-24](lang-24-whole-replies-with-no-length.md) | Some whole replies had no length, which a TypeScript caller needs | fixed |
+| [lang-31](lang-31-lastval-before-any-insert.md) | `lastval()` gave an id to a connection that had inserted nothing | fixed |
+| [lang-32](lang-32-read-only-was-ignored.md) | Two ways of asking for read-only transactions were ignored | fixed |
+| [lang-33](lang-33-syntax-error-after-a-failure.md) | In a transaction that had failed, a syntax error got another error's code | fixed |
+| [lang-34](lang-34-reset-in-a-routine.md) | A reset in a routine gave the agent's setting, and not the pool's | partly open |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |
@@ -162,7 +206,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-1](time-1-waiting-services-buried-the-acceptors.md) | Hundreds of waiting services buried the acceptors in probes | fixed |
 | [time-2](time-2-one-hung-handler-shut-its-service-out.md) | One handler that never returned shut its service out | fixed |
 | [time-3](time-3-lookups-were-rationed-as-vetoes.md) | Lookups after an outage were rationed to 128 a second | fixed |
-| [time-4](time-4-a-restart-while-short-of-cpu.md) | After a restart, acceptors that were short of CPU duelled over every transaction | partly open |
+| [time-4](time-4-a-restart-while-short-of-cpu.md) | After a restart, acceptors that were short of CPU duelled over every transaction | fixed |
 | [time-5](time-5-no-time-left-for-the-abort.md) | The vote deadline left too little time for the abort | fixed |
 | [time-6](time-6-an-abort-waited-for-a-stalled-disk.md) | An aborted part kept its locks while its service's disk was stalled | fixed |
 | [time-7](time-7-old-transactions-waited-for-the-archive.md) | Old transactions that were submitted again waited ten seconds | fixed |
@@ -174,18 +218,30 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-13](time-13-a-moments-silence-was-called-an-outage.md) | A moment's silence under overload was called an outage | fixed |
 | [time-14](time-14-saved-transactions-wait-under-overload.md) | Saved transactions wait without bound under overload | open |
 | [time-15](time-15-a-slow-service-was-aborted-after-an-outage.md) | A slow service's transactions were aborted for seconds after an outage | fixed |
+| [time-16](time-16-a-slow-service-never-committed-on-long-links.md) | A slow service never committed on long links | fixed |
+| [time-17](time-17-a-live-coordinator-was-taken-for-dead.md) | On slow disks, a live coordinator's transactions were aborted as abandoned | fixed |
+| [time-18](time-18-a-failover-on-very-long-links.md) | On very long links, an abort with a failover takes over five seconds | open |
+| [time-19](time-19-a-call-whose-context-ends-at-once.md) | A call whose context ends within 200 ms can be refused with a majority up | fixed |
+| [time-20](time-20-the-lab-lost-a-lifes-syncs.md) | The lab lost the count of a dead machine's syncs | fixed |
+| [time-22](time-22-sent-back-for-ever.md) | A saved transaction could be sent back until after five seconds | fixed |
+| [time-23](time-23-a-tenants-schema-hid-the-floor.md) | A handler that had chosen a tenant's schema could not queue a statement | fixed |
+| [time-24](time-24-a-ballot-waited-for-a-dead-acceptor.md) | On long links, a recovery began a ballot that needed the dead acceptor | fixed |
 | [outside-1](outside-1-a-restored-store-seen-from-outside.md) | One restored store turned told commits into aborts | fixed |
 | [outside-2](outside-2-sick-replica.md) | Results waited for as long as one replica had lost its database | fixed |
 | [record-1](record-1-connection-from-before-the-transaction.md) | In Python and TypeScript, a connection from before the transaction committed at once | fixed |
-| [record-2](record-2-settings-dropped-in-silence.md) | A pool's or a server's settings were dropped in silence | partly open |
+| [record-2](record-2-settings-dropped-in-silence.md) | A pool's or a server's settings were dropped in silence | fixed |
 | [record-2](record-2-settings-in-go.md) | A pool's or a server's settings were dropped in silence (Go, and the servers) | partly open |
 | [record-3](record-3-postgres-votes-without-fsync.md) | PostgreSQL voted on a server that had stopped syncing | fixed |
 | [record-4](record-4-a-slow-service-was-refused.md) | A slow but healthy service had nearly everything refused | fixed |
 | [record-5](record-5-disks-fill-while-one-is-away.md) | While one acceptor was away, the others' disks filled | fixed |
-| [record-6](record-6-beside-a-long-snapshot.md) | The reservation store is late beside a very long snapshot | open |
+| [record-6](record-6-beside-a-long-snapshot.md) | The reservation store was late beside a very long snapshot | fixed |
 | [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | fixed |
 | [record-8](record-8-lookups-wait-with-a-majority-up.md) | Lookups by id waited although a majority was up | partly open |
-| [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | open |
-| [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that is served beside its original takes half of the service's work | open |
+| [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | fixed |
+| [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that was served beside its original took half of the service's work | partly open |
 | [check-2](check-2-mariadb-lists-a-part-that-nobody-began.md) | The MariaDB store listed a part that nobody began | fixed |
 | [check-3](check-3-a-lookup-behind-undecidable-ones.md) | A lookup waited behind thousands that could have no answer | fixed |
+| [check-4](check-4-sixteen-credentials-filled-a-listener.md) | Sixteen credentials could keep everybody else from connecting | fixed |
+| [check-5](check-5-more-stranded-parts-than-a-share.md) | A service can be left more transactions than its credential may recover in time | open |
+| [check-7](check-7-a-no-for-a-held-part.md) | The audit took a no for final although the store held the part | fixed |
+| [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
