@@ -284,12 +284,14 @@ func (c *checker) checkPart(tx *transaction, service string) {
 	entries, saidNo := 0, time.Duration(0)
 	forgot, kept := c.forgot(tx, service), false
 	foundAt := forever // a Recover can find the part held, and return, before its Prepare does
-	held := false      // by the store's last word. It cannot have vetoed the part then, so a no says only that a repeated Prepare failed
+	// While the store holds the part, a no says only that a repeated Prepare failed, unless a veto comes before or after it.
+	held, hasVetoed, doubtfulNo := false, false, false
 	for _, e := range tx.events {
 		if e.Node != service {
 			continue
 		}
-		held = e.Kind == found || e.Kind == restored || held && e.Kind != vetoed && e.Kind != released
+		hasVetoed = hasVetoed || e.Kind == vetoed
+		held = !hasVetoed && (e.Kind == found || e.Kind == restored || held && e.Kind != released)
 		switch e.Kind {
 		case locked, restored:
 			unlock(e.At)
@@ -301,6 +303,10 @@ func (c *checker) checkPart(tx *transaction, service string) {
 			}
 		case found:
 			foundAt = min(foundAt, e.At)
+		case vetoed:
+			if doubtfulNo && saidNo == 0 {
+				saidNo, doubtfulNo = e.At, false
+			}
 		case hung:
 			c.counts["parts hung"]++
 			c.checkLock(tx, service, e.At, min(c.nextGrant(tx, service, e.At), c.nextBoot(service, e.At)))
@@ -314,7 +320,7 @@ func (c *checker) checkPart(tx *transaction, service string) {
 			if e.Result == prepared && saidNo != 0 && !c.lostBetween(service, saidNo, e.At) {
 				c.fail(finalNo, tx.Tx, "%s voted prepared after it had voted no", service)
 			}
-			if e.Result == prepared {
+			if doubtfulNo = held && e.Result != prepared; e.Result == prepared {
 				saidNo = 0
 			} else if !held && (saidNo == 0 || c.lostBetween(service, saidNo, e.At)) {
 				saidNo = e.At

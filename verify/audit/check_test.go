@@ -169,6 +169,8 @@ func TestChecker(t *testing.T) {
 		{name: "a no that is taken back", record: commit + "10.15 s voted aborted", want: finalNo},
 		{name: "a no for a part that the store has found held", record: commit + "10.32 s found; 10.34 s voted aborted"},
 		{name: "and has then vetoed", record: commit + "10.32 s found; 10.33 s vetoed; 10.34 s voted aborted", want: finalNo},
+		{name: "or vetoes it after the no", record: commit + "10.32 s found; 10.33 s voted aborted; 10.34 s vetoed", want: finalNo},
+		{name: "or had vetoed it before", record: commit + "10.31 s vetoed; 10.32 s found; 10.34 s voted aborted", want: finalNo},
 		{name: "or found only afterwards", record: commit + "10.15 s voted aborted; 10.32 s found", want: finalNo},
 		{name: "a no for a commit that has been forgotten", record: commit + "50 s voted aborted"},
 		{name: "a lost part", record: commit + "11 s lost-part", want: nothingLost},
