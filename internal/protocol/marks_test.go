@@ -24,6 +24,7 @@ type marker struct {
 	prepares          int
 	doneAt            protocol.Time // when job may finish
 	reads             int
+	hangs             bool
 }
 
 func (m *marker) Prepare(protocol.Part, []byte, protocol.Roster, uint64, *protocol.Span, string) {
@@ -37,6 +38,9 @@ func (m *marker) Found(f participant.Finding, _ uint64)  { m.found = f }
 
 func (m *marker) Mark(raise, seek []protocol.Epoch) {
 	m.doneAt, m.reads = m.n.c.now+m.n.c.storeTime, m.reads+len(seek)
+	if m.hangs {
+		return
+	}
 	m.job = func() {
 		var reached []bool
 		for _, floor := range raise {
@@ -107,6 +111,14 @@ func (c *contest) toil() {
 	}
 	c.now += 100 * time.Millisecond
 	c.heal()
+}
+
+// tick is toil, with the acceptors' timers running.
+func (c *contest) tick() {
+	for _, a := range c.acceptors {
+		a.Tick(c.now)
+	}
+	c.toil()
 }
 
 func (c *contest) allSpeak() bool {
@@ -311,20 +323,62 @@ func TestReplicasOfASlowAndBusyStoreAreToldFromACopy(t *testing.T) {
 	}
 }
 
+// Only the count that comes with a verdict shows that the voucher writes to the newcomer's store.
+func TestANewcomerReadsTheMarkThatCameWithItsVerdict(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(50) {
+		c, data := newContest(seed, 1), volume{}
+		original := c.serveVolume(data, 0)
+		c.heal()
+		c.storeTime = 300 * time.Millisecond
+		newcomer := c.serveVolume(data, 0)
+		for marks := len(data); len(data) == marks; {
+			c.toil()
+		}
+		// The verdict arrives while it is still reading the count before.
+		newcomer.volume, newcomer.marker.doneAt = maps.Clone(data), newcomer.marker.doneAt+c.storeTime
+		for range 30 {
+			c.toil()
+		}
+		if newcomer.spoke || !original.speaks() {
+			t.Fatalf("seed %d: a copy that was made just after its mark was written has been served", seed)
+		}
+	}
+}
+
+func TestAForkIsFoundAmongReplicasThatCannotReadTheirStore(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		c, data := newContest(seed, 1), volume{}
+		for range 20 {
+			c.serveVolume(data, 0)
+		}
+		for !c.allSpeak() {
+			c.tick()
+		}
+		c.pass(time.Second)
+		one, other := c.stores[0], c.stores[1]
+		for _, n := range c.stores[2:] {
+			n.marker.hangs = true
+		}
+		other.volume = maps.Clone(data)
+		for range 50 {
+			c.tick()
+		}
+		if !one.refused || !other.refused {
+			t.Fatalf("seed %d: two replicas go on working, each on a store of its own", seed)
+		}
+	}
+}
+
 func TestAServiceMayHaveHundredsOfReplicas(t *testing.T) {
 	t.Parallel()
 	c, data := newContest(1, 1), volume{}
 	for range 260 {
 		c.serveVolume(data, 0)
 	}
-	tick := func() {
-		for _, a := range c.acceptors {
-			a.Tick(c.now)
-		}
-		c.toil()
-	}
 	for !c.allSpeak() {
-		if tick(); c.now > time.Second {
+		if c.tick(); c.now > time.Second {
 			t.Fatal("they have not all been let in")
 		}
 	}
@@ -332,7 +386,7 @@ func TestAServiceMayHaveHundredsOfReplicas(t *testing.T) {
 		n.marker.reads = 0
 	}
 	for range 12 {
-		tick()
+		c.tick()
 	}
 	for _, n := range c.stores {
 		if !n.speaks() || n.marker.reads > 20 {

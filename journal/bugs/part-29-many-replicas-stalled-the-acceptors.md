@@ -6,7 +6,7 @@
 Each replica also read every other's mark from the database once a second.
 
 **Fix.** A board is built in one pass, and is bounded only by the sessions. Beyond eight replicas, changes of state are shown together every 100 ms, and counts once a second. Work is still taken away at once.
-A replica follows only the next four marks, in a ring.
+A replica follows only the next few marks, in a ring (see [part-34](part-34-a-fork-hidden-by-stalled-replicas.md)).
 
 **Test.** `TestAServiceMayHaveHundredsOfReplicas` (`internal/protocol`), with 260.
 

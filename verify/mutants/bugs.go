@@ -72,6 +72,9 @@ var basicBugs = []bug{
 	{"marks-never-judged", "A replica judges the marks only when none has risen since it read them.", []edit{
 		{protocol, "s.changed && !s.read &&", "s.changed &&"},
 	}},
+	{"verdict-on-an-old-count", "A newcomer believes its voucher by a count that it read before the verdict.", []edit{
+		{protocol, "s.judged, s.read = own, false", "s.judged = own"},
+	}},
 	{"superseded-store-called", "An acceptor gives work to a process whose place another has taken.", []edit{
 		{protocol, "own.State != protocol.Serving\n", "own.State < protocol.Serving\n"},
 	}},

@@ -28,7 +28,7 @@ const (
 	// markInterval is how often a store that is at work has its mark raised, which also costs a write and a sync.
 	markInterval = time.Second
 
-	// maxFollowed is how many other replicas' marks a participant keeps reading as they rise.
+	// maxFollowed is how many other replicas' marks a participant keeps reading as they rise, and how many of those at work.
 	maxFollowed = 4
 
 	// reviewPatience is how long a review may take before new work goes to other replicas, if there are any.

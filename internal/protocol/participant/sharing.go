@@ -57,15 +57,18 @@ type sharing struct {
 	seeking []protocol.Epoch
 	retryAt protocol.Time
 
-	read    bool          // a job has ended since we last judged
-	wroteAt protocol.Time // when the last write of our mark began
-	writing time.Duration // and how long it took
+	read    bool               // a job has ended since we last judged, and since we last had a verdict
+	judged  protocol.StoreMark // that verdict's state and judge
+	wroteAt protocol.Time      // when the last write of our mark began
+	writing time.Duration      // and how long it took
 }
 
 // A writer is what we know of another process's mark.
 type writer struct {
 	protocol.StoreMark                    // as the boards have it
 	sought             uint32             // the count that we last looked for
+	latest             uint32             // the highest count that we have heard of
+	roseAt             protocol.Time      // and when
 	misses             int                // how many counts in a row we have not found
 	shared             bool               // it has been shown to write to our store
 	verdict            protocol.MarkState // what we have posted of it
@@ -199,6 +202,10 @@ func (p *Participant) readMarks() {
 	if own.State > protocol.Serving {
 		s.begin()
 	}
+	// A voucher's earlier counts may be from before our store was copied.
+	if own.State != s.judged.State || own.Judge != s.judged.Judge {
+		s.judged, s.read = own, false
+	}
 	if s.own.Count > 0 && !s.admitted && !heard {
 		p.postMarks(others)
 		if s.aloneAt = protocol.Never; s.worked {
@@ -210,12 +217,20 @@ func (p *Participant) readMarks() {
 	urgent := s.own.Count == 0 || own.State == protocol.Foreign && !serving && s.own.Count < turnedAway
 	s.raising, s.seeking = urgent || serving && s.worked && p.Now >= s.raiseAt, nil
 	// Each follows the marks of the next few, in a ring. If they are not all on one store, some neighbours are not.
+	// Those between may be idle or unable to read, so it also follows the next few that are at work.
 	next, _ := slices.BinarySearchFunc(others, s.own.Writer, func(w *writer, own protocol.SeriesID) int { return cmp.Compare(w.Writer, own) })
-	followed := 0
+	passed, passedAtWork := 0, 0
 	for _, w := range slices.Concat(others[next:], others[:next]) {
+		if w.Count > w.latest {
+			w.latest, w.roseAt = w.Count, p.Now
+		}
 		rising := w.State == protocol.Serving && w.Live && w.sought > 0
 		if rising && !w.lacked() && serving {
-			if followed++; followed > maxFollowed {
+			atWork := p.Now < w.roseAt+2*markInterval
+			if passed++; atWork {
+				passedAtWork++
+			}
+			if passed > maxFollowed && (!atWork || passedAtWork > maxFollowed) {
 				continue
 			}
 		}
