@@ -308,10 +308,25 @@ func TestNoBallotWaitsForAnAcceptorThatMissedItsProbe(t *testing.T) {
 	loseCoordinatorAmongHungHandlers(t, 600*ms, 3*time.Second, 7*time.Second)
 }
 
+// It comes back while the others are recovering its transactions, and begins to close their epoch.
+func TestP4HoldsOnLongLinksWhenACoordinatorRestarts(t *testing.T) {
+	t.Run("control, at 80 ms", func(t *testing.T) {
+		restartCoordinatorAmongHungHandlers(t, 80*ms, 3*time.Second, 3*time.Second, 700*ms, settleTime)
+	})
+	t.Run("at 300 ms", func(t *testing.T) {
+		knownbug.MayFail(t, "time-28")
+		restartCoordinatorAmongHungHandlers(t, 300*ms, 3*time.Second, 3*time.Second, 700*ms, settleTime)
+	})
+}
+
 func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, limit time.Duration) {
+	restartCoordinatorAmongHungHandlers(t, roundTrip, voteDeadline, 5*time.Second, time.Hour, limit)
+}
+
+func restartCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, after, away, limit time.Duration) {
 	playAsDeployed(t, func(p *plan) { p.link.Delay, p.link.Loss, p.voteDeadline = roundTrip/2, 0.05, voteDeadline }, func(w *world) {
-		epoch, diesAt := w.clients[0].epochs[0], w.now+5*time.Second
-		w.after(diesAt-w.now, func() { w.killFor(time.Hour, w.acceptors[epoch.Series.Opener()]) })
+		epoch, diesAt := w.clients[0].epochs[0], w.now+after
+		w.after(diesAt-w.now, func() { w.killFor(away, w.acceptors[epoch.Series.Opener()]) })
 		demandWaitsWithin(t, w, limit, w.now, diesAt+limit+2*time.Second, func() {
 			if w.now < diesAt {
 				if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
