@@ -65,6 +65,7 @@ DECLARE
 	first_write xid; -- of this step
 	writes_unseen boolean := false; -- a custom statement or a trigger may write rows that no argument shows
 	blocked boolean;
+	parent_missing boolean := false;
 	may_resist boolean := false; -- something could make an abort fail
 	doubtful boolean := false; -- the parts' locks may not cover every row that theirs could collide with
 BEGIN
@@ -110,9 +111,17 @@ BEGIN
 						RAISE lock_not_available USING MESSAGE = 'a row collides with one that is held by another just now: ' || SQLERRM;
 					END;
 				END IF;
+				{{- range .}}{{statements "needs" .}}{{end}}
+				-- A parent may be missing because the commit itself adds it, or because it has been deleted since the trial. Another trial tells which.
+				IF parent_missing THEN
+					BEGIN
+						{{- range .}}{{statements "trial" .}}{{end}}
+						RAISE SQLSTATE 'KW002';
+					EXCEPTION WHEN SQLSTATE 'KW002' THEN
+					END;
+				END IF;
 			END IF;
 			{{- end}}
-			{{- range .Effects}}{{statements "needs" .}}{{end}}
 		ELSE
 			DELETE FROM keelwright_locks l WHERE l.part = ANY (parts);
 			IF step = 'confirm' THEN

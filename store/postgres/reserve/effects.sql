@@ -180,8 +180,17 @@ If a trigger changes a value that is locked, the lock is not on what the commit 
 {{define "insert needs"}}{{if .Needs}}
 	INSERT INTO keelwright_locks (key, part) SELECT {{template "own lock"}}, uses.part FROM {{template "uses" .}} ON CONFLICT DO NOTHING;
 	{{- range .Needs}}
-	INSERT INTO {{.Name}} SELECT * FROM (SELECT {{template "own lock"}}{{range $i, $v := .From}}, {{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" $}}) AS w
-		{{- if .MayBeOurs}} WHERE EXISTS (SELECT FROM {{.Parent}} t WHERE {{range $i, $to := .To}}{{if $i}} AND {{end}}t.{{.}} = w.k{{$i}}{{end}}){{end}};
+	BEGIN
+		INSERT INTO {{.Name}} SELECT {{template "own lock"}}{{range .From}}, {{.Stored}}{{end}} FROM {{template "uses" $}};
+	EXCEPTION WHEN foreign_key_violation THEN
+		parent_missing := true;
+		FOR one IN SELECT DISTINCT {{template "own lock"}} AS lock{{range $i, $v := .From}}, {{.Stored}} AS k{{$i}}{{end}} FROM {{template "uses" $}} LOOP
+			BEGIN
+				INSERT INTO {{.Name}} SELECT one.lock{{range $i, $v := .From}}, one.k{{$i}}{{end}};
+			EXCEPTION WHEN foreign_key_violation THEN
+			END;
+		END LOOP;
+	END;
 	{{- end}}
 {{end}}{{end}}
 

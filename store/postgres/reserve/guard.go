@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -22,10 +21,9 @@ type guard struct {
 	Keys [][]value
 
 	// A guard of parents has a foreign key, and the values of a use that refer by it.
-	Parent    string
-	To        []string
-	From      []value
-	MayBeOurs bool // the commit itself may add the parent
+	Parent string
+	To     []string
+	From   []value
 
 	source string
 }
@@ -43,11 +41,10 @@ func guardRows(schema string, effects []*effect) (all []*guard, _ error) {
 			all = append(all, &guard{Effect: e, Keys: e.wholeKeys})
 		}
 		for _, key := range e.table.foreign {
-			g := &guard{Effect: e, Parent: key.SQL, MayBeOurs: e.table.rewrites ||
-				slices.ContainsFunc(e.Adders, func(adder *effect) bool { return adder.Kind == "insert" && adder.table.root == key.Table })}
-			for n, name := range key.From {
+			g := &guard{Effect: e, Parent: key.SQL, To: key.To}
+			for _, name := range key.From {
 				if from, given := e.valueOf(name); given {
-					g.From, g.To = append(g.From, from), append(g.To, identifier(key.To[n]))
+					g.From = append(g.From, from)
 				}
 			}
 			if len(g.From) == len(key.From) {
@@ -67,17 +64,27 @@ func guardRows(schema string, effects []*effect) (all []*guard, _ error) {
 	return all, nil
 }
 
-// install makes the guard, unless it is in place. That waits for all who are writing to the application's table, and
-// makes later ones wait, so it gives up soon.
-func (g *guard) install(ctx context.Context, conn *pgx.Conn) error {
-	var there bool
-	err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $2::text::regclass AND tgname = $1)
-		OR EXISTS (SELECT FROM pg_constraint WHERE connamespace = $3::text::regnamespace AND conname = $1)`, g.Name, g.Effect.Table(), g.Schema).Scan(&there)
-	if err != nil || there {
-		return err
+// NextStep separates the steps of the source.
+func (g *guard) NextStep() string { return "-- next step of " + g.Name }
+
+// ParentColumns lists the columns that the foreign key leads to.
+func (g *guard) ParentColumns() string {
+	var quoted []string
+	for _, name := range g.To {
+		quoted = append(quoted, identifier(name))
 	}
-	if _, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = %d; %s", batchLimit.Milliseconds(), g.source)); err != nil {
-		return fmt.Errorf("guarding the held rows of %s (call Migrate as its owner, while no long transaction writes to it or to its parents): %w", g.Effect.Label, err)
+	return strings.Join(quoted, ", ")
+}
+
+// install makes the guard, unless it is in place. That waits for all who are writing to the application's table, and
+// makes later ones wait, so it gives up soon. Each step is one message, and so one transaction.
+func (g *guard) install(ctx context.Context, conn *pgx.Conn) error {
+	for step := range strings.SplitSeq(g.source, g.NextStep()) {
+		_, err := conn.Exec(ctx, fmt.Sprintf("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; %s; SET LOCAL lock_timeout = %d; DO $do_%[3]s$ BEGIN %[4]s END $do_%[3]s$",
+			excludeReplicas, batchLimit.Milliseconds(), g.Name, step))
+		if err != nil {
+			return fmt.Errorf("guarding the held rows of %s (call Migrate as its owner, while no long transaction writes to it or to its parents): %w", g.Effect.Label, err)
+		}
 	}
 	return nil
 }

@@ -1,8 +1,12 @@
-{{/* The definition of one guard (guard.go), as a Go template. */}}
+{{/*
+The statements that make one guard (guard.go), as a Go template. Each step does nothing if it has been done. It locks only one of the
+tables that others write to, and has a transaction to itself, so that it cannot deadlock with them.
+*/}}
 
-{{/* What "lock keys" in effects.sql gives for a row of the table. A key with a null in it has no lock. */}}
-{{define "locks of row"}}array_remove(ARRAY[
-	{{- range $i, $key := .Keys}}{{if $i}}, {{end}}CASE WHEN num_nulls({{range $j, $v := .}}{{if $j}}, {{end}}line.{{.Column}}{{end}}) = 0
+{{/* What "lock keys" in effects.sql gives for a row of the table. A key with a null in it has no lock.
+A session keeps its plan, with the columns' types in it. The regclass has it plan again when the table is altered. */}}
+{{define "locks of row"}}array_remove(ARRAY[CASE WHEN {{literal .Effect.Table}}::regclass IS NULL THEN 0 END
+	{{- range .Keys}}, CASE WHEN num_nulls({{range $j, $v := .}}{{if $j}}, {{end}}line.{{.Column}}{{end}}) = 0
 		THEN hash_record_extended(ROW({{literal $.Effect.Scope}}::text{{range .}}, {{literal .Column}}::text, line.{{.Column}}{{end}}), 0) END
 	{{- end}}], NULL)
 {{- end}}
@@ -12,6 +16,7 @@
 The application writes its row and then tries the key's lock. A batch takes the lock and then tries its row. Each try is an insert
 into a unique index, which waits for a transaction in progress and ignores snapshots. So one of the two meets the other, at any isolation level.
 */}}
+IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Effect.Table}}::regclass AND tgname = '{{.Name}}') THEN
 CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${{.Name}}$
 DECLARE
 	line record := NEW;
@@ -28,7 +33,7 @@ BEGIN
 	INSERT INTO {{.Schema}}.keelwright_locks (key, part) SELECT DISTINCT unnest(keys), ''::bytea;
 	RAISE SQLSTATE 'KW002'; -- undoes the try
 EXCEPTION
-WHEN SQLSTATE 'KW002' OR undefined_column OR undefined_table OR undefined_function THEN -- a guard that is out of date must not stop the application
+WHEN SQLSTATE 'KW002' OR syntax_error_or_access_rule_violation THEN -- a guard that is out of date, or has lost its privilege, must not stop the application
 	RETURN NULL;
 WHEN unique_violation THEN
 	-- The batches of earlier releases do not say that they are batches, but they have the store's lock.
@@ -41,16 +46,40 @@ END ${{.Name}}$;
 
 CREATE TRIGGER {{.Name}} AFTER INSERT OR UPDATE ON {{.Effect.Table}} FOR EACH ROW
 WHEN (current_setting('keelwright.batch_of', true) IS DISTINCT FROM {{literal .Schema}}) EXECUTE FUNCTION {{.Schema}}.{{.Name}}();
+END IF;
+
+DECLARE
+	maker regrole := (SELECT proowner FROM pg_proc WHERE pronamespace = {{literal .Schema}}::regnamespace AND proname = '{{.Name}}');
+	locks regclass := {{literal .Schema}} || '.keelwright_locks';
+BEGIN
+	IF NOT has_table_privilege(maker, locks, 'INSERT') THEN
+		RAISE insufficient_privilege USING MESSAGE = format('the guard runs as the role that made it: run GRANT INSERT ON %s TO %s', locks, maker);
+	END IF;
+END;
 
 {{- else}}
 {{/*
 A row here refers to the parent in place of the held one. It goes with its part's lock, whichever release finishes the part.
-The table is still there if the application has dropped the parent's key with CASCADE, and may then have rows that refer to nothing.
+The foreign key is made again if it has been dropped, or if another table or column has taken its parent's name. It leaves the earlier rows unchecked.
 */}}
-CREATE TABLE IF NOT EXISTS {{.Schema}}.{{.Name}} (lock bigint NOT NULL REFERENCES {{.Schema}}.keelwright_locks ON DELETE CASCADE
-	{{- range $i, $v := .From}}, k{{$i}} {{.Type}}{{.Collate}}{{end}}) WITH (vacuum_truncate = false);
-CREATE INDEX IF NOT EXISTS {{.Name}}_lock ON {{.Schema}}.{{.Name}} (lock);
-ALTER TABLE {{.Schema}}.{{.Name}} REPLICA IDENTITY FULL, -- or a publication of all tables would forbid its deletes
-ADD CONSTRAINT {{.Name}} FOREIGN KEY ({{range $i, $v := .From}}{{if $i}}, {{end}}k{{$i}}{{end}})
-REFERENCES {{.Parent}} ({{range $i, $to := .To}}{{if $i}}, {{end}}{{.}}{{end}}) NOT VALID;
+IF NOT EXISTS (SELECT FROM pg_class WHERE relnamespace = {{literal .Schema}}::regnamespace AND relname = '{{.Name}}') THEN
+	CREATE TABLE {{.Schema}}.{{.Name}} (lock bigint NOT NULL REFERENCES {{.Schema}}.keelwright_locks ON DELETE CASCADE
+		{{- range $i, $v := .From}}, k{{$i}} {{.Type}}{{.Collate}}{{end}}) WITH (vacuum_truncate = false);
+	CREATE INDEX ON {{.Schema}}.{{.Name}} (lock);
+	CREATE INDEX ON {{.Schema}}.{{.Name}} ({{template "referring" .}}); -- or each parent that is deleted would cost a scan
+	ALTER TABLE {{.Schema}}.{{.Name}} REPLICA IDENTITY FULL; -- or a publication of all tables would forbid its deletes
+END IF;
+{{.NextStep}}
+IF EXISTS ({{template "foreign key" .}} AND (pg_identify_object('pg_class'::regclass, confrelid, 0)).identity || ARRAY(
+	SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = confrelid AND attnum = k) FROM unnest(confkey) AS k)
+	<> ARRAY[{{literal .Parent}}{{range .To}}, {{literal .}}{{end}}]) THEN
+	ALTER TABLE {{.Schema}}.{{.Name}} DROP CONSTRAINT {{.Name}};
+END IF;
+{{.NextStep}}
+IF NOT EXISTS ({{template "foreign key" .}}) THEN
+	ALTER TABLE {{.Schema}}.{{.Name}} ADD CONSTRAINT {{.Name}} FOREIGN KEY ({{template "referring" .}}) REFERENCES {{.Parent}} ({{.ParentColumns}}) NOT VALID;
+END IF;
 {{- end}}
+
+{{- define "referring"}}{{range $i, $v := .From}}{{if $i}}, {{end}}k{{$i}}{{end}}{{end}}
+{{- define "foreign key"}}SELECT FROM pg_constraint WHERE connamespace = {{literal .Schema}}::regnamespace AND conname = '{{.Name}}'{{end}}

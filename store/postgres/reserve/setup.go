@@ -55,6 +55,9 @@ func setUp(ctx context.Context, connString string, opts []Option) (*pgx.ConnConf
 		}
 		return install(ctx, conn, p)
 	})
+	for i := 0; err == nil && i < len(p.guards); i++ {
+		err = p.guards[i].install(ctx, conn)
+	}
 	return config, p, err
 }
 
@@ -104,11 +107,13 @@ func checkServer(ctx context.Context, conn *pgx.Conn) error {
 	return errors.Join(problems...)
 }
 
+// excludeReplicas keeps apart replicas that start together.
+const excludeReplicas = `SELECT pg_advisory_xact_lock(hashtext('keelwright'))`
+
 // install makes the tables and the program's routines, unless they exist.
 func install(ctx context.Context, conn *pgx.Conn, p *program) error {
-	// The lock keeps apart replicas that start together. The time-out frees it if this one freezes.
-	_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL idle_in_transaction_session_timeout = %d; SELECT pg_advisory_xact_lock(hashtext('keelwright'))`,
-		sqlstore.IdleLimit.Milliseconds()))
+	// The time-out frees the lock if this replica freezes.
+	_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL idle_in_transaction_session_timeout = %d; %s`, sqlstore.IdleLimit.Milliseconds(), excludeReplicas))
 	if err != nil {
 		return err
 	}
@@ -132,11 +137,6 @@ func install(ctx context.Context, conn *pgx.Conn, p *program) error {
 	}
 	if _, err := conn.Exec(ctx, missing); err != nil {
 		return fmt.Errorf("creating the store's tables and routines (grant CREATE on the schema, or call Migrate as its owner): %w", err)
-	}
-	for _, g := range p.guards {
-		if err := g.install(ctx, conn); err != nil {
-			return err
-		}
 	}
 	return nil
 }

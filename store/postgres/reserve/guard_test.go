@@ -1,0 +1,125 @@
+package reserve_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/postgres/reserve"
+)
+
+var tickets = &reserve.Rows{Table: "tickets", Columns: []string{"id"}}
+
+func ticket(hold *reserve.Hold, id string) { hold.Insert(tickets, id) }
+
+// The guide advises giving the store's tables to the service's role. The guard still runs as the role that made it.
+func TestAGuardThatHasLostItsPrivilegeStopsOpenAndNotTheApplication(t *testing.T) {
+	h := emptyHarbor(t)
+	owner, service := "owner_"+h.Name(), "service_"+h.Name()
+	h.Do(`CREATE ROLE `+owner+` LOGIN`, `CREATE ROLE `+service, `GRANT ALL ON SCHEMA `+h.Name()+` TO `+owner,
+		`CREATE TABLE tickets (id int PRIMARY KEY)`, `ALTER TABLE tickets OWNER TO `+owner)
+	h.ok(reserve.Migrate(t.Context(), h.DSN+"&user="+owner, tickets))
+	h.Do(`ALTER TABLE keelwright_locks OWNER TO `+service, `INSERT INTO tickets VALUES (1)`)
+	_, err := reserve.Open(t.Context(), h.DSN, book, tickets)
+	h.want(err, errFailed, "GRANT INSERT ON keelwright_locks TO "+owner)
+
+	h.Do(`GRANT INSERT ON keelwright_locks TO ` + owner)
+	h.serve(ticket, tickets)
+	h.ok(h.send(1, "2"))
+	_, err = h.Exec(`INSERT INTO tickets VALUES (2)`)
+	h.want(err, errFailed, "held by a Keelwright transaction")
+}
+
+func TestAGuardFollowsAParentThatWasReplacedUnderItsName(t *testing.T) {
+	for name, swap := range map[string]string{
+		"table":  `ALTER TABLE seats RENAME TO former; CREATE TABLE seats (id int PRIMARY KEY); INSERT INTO seats VALUES (2)`,
+		"column": `ALTER TABLE seats RENAME id TO former; ALTER TABLE seats ADD id int UNIQUE DEFAULT 2`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(`CREATE TABLE seats (id int PRIMARY KEY)`, `INSERT INTO seats VALUES (1)`, `CREATE TABLE tickets (id int CONSTRAINT seat REFERENCES seats)`)
+			h.ok(reserve.Migrate(t.Context(), h.DSN, tickets))
+			h.Do(swap, `ALTER TABLE tickets DROP CONSTRAINT seat, ADD FOREIGN KEY (id) REFERENCES seats (id)`)
+			h.serve(ticket, tickets)
+			h.ok(h.send(1, "2"))
+			_, err := h.Exec(`DELETE FROM seats`)
+			h.want(err, errFailed, "keelwright_guard_")
+			h.ok(h.commit(1))
+		})
+	}
+}
+
+func TestMakingTheGuardsDoesNotDeadlockWithTheApplication(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(harborTables, `INSERT INTO vessels VALUES ('aurora', 10)`)
+	app, err := h.BeginTx(t.Context(), nil)
+	h.ok(err)
+	defer app.Rollback()
+	_, err = app.Exec(`UPDATE vessels SET free = 9`)
+	h.ok(err)
+	migrated := sqltest.Go(func() error { return reserve.Migrate(t.Context(), h.DSN, bookings) })
+	sqltest.Eventually(t, "Migrate waits for the parent", func() bool {
+		return len(migrated) > 0 || h.Number(`SELECT count(*) FROM pg_locks WHERE relation = 'vessels'::regclass AND NOT granted`) > 0
+	})
+	_, err = app.Exec(`LOCK bookings IN ROW EXCLUSIVE MODE NOWAIT; INSERT INTO bookings VALUES ('own', 'aurora', 1)`)
+	h.ok(err, app.Commit())
+	if err := <-migrated; err != nil && !strings.Contains(err.Error(), "lock timeout") { // on a slow machine it may have given up
+		t.Fatal(err)
+	}
+}
+
+// A session keeps the plans of a trigger's statements, with the types that the columns had.
+func TestAGuardOutlivesAChangeOfItsKeysType(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`)
+	h.ok(reserve.Migrate(t.Context(), h.DSN, tickets))
+	app, err := h.Conn(t.Context())
+	h.ok(err)
+	defer app.Close()
+	do := func(statement string) error {
+		_, err := app.ExecContext(t.Context(), statement)
+		return err
+	}
+	h.ok(do(`INSERT INTO tickets VALUES (1)`), do(`UPDATE tickets SET id = 2`))
+	h.Do(`ALTER TABLE tickets ALTER id TYPE bigint`)
+	h.ok(do(`INSERT INTO tickets VALUES (3)`), do(`UPDATE tickets SET id = id + 10`))
+
+	h.serve(ticket, tickets)
+	h.ok(h.send(1, "5000000000"))
+	h.want(do(`INSERT INTO tickets VALUES (5000000000)`), errFailed, "held by a Keelwright transaction")
+	h.want(do(`UPDATE tickets SET id = 5000000000 WHERE id = 12`), errFailed, "held by a Keelwright transaction")
+	h.ok(h.commit(1))
+}
+
+func TestAGuardRefusesNoRowThatItsTableWouldTake(t *testing.T) {
+	orders := &reserve.Rows{Table: "orders", Columns: []string{"id"}}
+	for name, c := range map[string]struct{ before, after string }{
+		"another row's trigger adds the parent": {before: `CREATE FUNCTION add_seat() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN INSERT INTO seats VALUES (NEW.id); RETURN NEW; END';
+			CREATE TRIGGER add_seat AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION add_seat()`},
+		"the role may not read the parent": {before: `INSERT INTO seats VALUES (1); CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+			CREATE TRIGGER pass BEFORE INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION pass()`},
+		"the foreign key has been dropped": {after: `ALTER TABLE tickets DROP CONSTRAINT seat`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(`CREATE TABLE orders (id int); CREATE TABLE seats (id int PRIMARY KEY); CREATE TABLE tickets (id int CONSTRAINT seat REFERENCES seats);` + c.before)
+			h.actAsClerk("ALL ON seats", orders, tickets)
+			h.serve(func(hold *reserve.Hold, id string) { hold.Insert(orders, id); hold.Insert(tickets, id) }, orders, tickets)
+			h.Do(c.after + ";")
+			h.ok(h.send(1, "1"), h.commit(1))
+			h.wantNumber(`SELECT count(*) FROM tickets`, 1)
+		})
+	}
+}
+
+// The part's only lock is taken between its trial and its guard, so a trigger on that stands in for the application.
+func TestAParentThatIsDeletedJustAfterTheTrialGetsNoVote(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE seats (id int PRIMARY KEY); INSERT INTO seats VALUES (1); CREATE TABLE tickets (id int REFERENCES seats);
+		CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE TRIGGER pass BEFORE INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION pass()`)
+	h.serve(ticket, tickets)
+	h.Do(`CREATE FUNCTION intrude() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM seats; RETURN NULL; END';
+		CREATE TRIGGER intrude AFTER INSERT ON keelwright_locks FOR EACH ROW EXECUTE FUNCTION intrude()`)
+	h.want(h.send(1, "1"), errFailed, "foreign key")
+}
