@@ -272,6 +272,10 @@ that part's abort would fail, or delete it. So both outcomes are tried, and what
 	END IF;
 {{- end}}
 
+{{/* A condition that holds unless the role is sure to see all the rows of one.referrer. */}}
+{{define "hides rows"}}row_security_active(one.referrer) AND (SELECT bool_and(p.polpermissive) AND bool_or(pg_get_expr(p.polqual, p.polrelid) = 'true') FROM pg_policy p
+	WHERE p.polrelid = one.referrer AND p.polcmd IN ('r', '*') AND EXISTS (SELECT FROM unnest(p.polroles) AS r WHERE r = 0 OR pg_has_role(r, 'USAGE'))) IS NOT TRUE{{end}}
+
 {{/* A row does not say which part wrote it. So parts that go together may refer to no claim at all, and are otherwise tried one by one. */}}
 {{define "rest on claims"}}
 	IF EXISTS (SELECT FROM unnest(names) AS n WHERE n LIKE 'undeclared %') THEN
@@ -281,6 +285,12 @@ that part's abort would fail, or delete it. So both outcomes are tried, and what
 	END IF;
 	{{- range .Claims}}
 	FOR one IN SELECT DISTINCT con.conrelid::regclass AS referrer, {{template "refers"}} AS equal {{.Referrers}} AND {{$.Written}} LOOP
+		IF {{template "hides rows"}} THEN
+			IF EXISTS (SELECT FROM {{template "held uses" .}} WHERE ARRAY[uses.part] <> parts) THEN
+				RAISE lock_not_available USING MESSAGE = 'row security may hide that ' || one.referrer || ' refers to a row of ' || {{literal .Label}}
+					|| ' that is held by another just now: give the role a policy FOR SELECT USING (true)';
+			END IF;
+		END IF;
 		EXECUTE format('SELECT EXISTS (SELECT FROM unnest($1::%s[]) AS theirs JOIN %s AS ours ON %s WHERE age(ours.xmin) <= age($2))', {{literal .Table}}, one.referrer, one.equal)
 		INTO ok USING ARRAY(WITH w AS MATERIALIZED (SELECT {{template "key" .}} FROM {{template "held uses" .}} WHERE ARRAY[uses.part] <> parts)
 			SELECT (t.*)::text FROM w JOIN {{.Rows}} t ON {{template "matches" .}}), first_write;

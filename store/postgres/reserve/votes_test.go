@@ -675,6 +675,28 @@ func TestTwoHeldClaimsCanBothBeConfirmedUnderANewerIndex(t *testing.T) {
 	h.ok(h.prepare(3, berth("borealis", "bergen")), h.commit(1), h.commit(3))
 }
 
+// The role may add boxes, and at first may not see them.
+func TestNoRowThatAPolicyHidesRestsOnAnotherPartsClaim(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE voyages (code text PRIMARY KEY); CREATE TABLE boxes (code text REFERENCES voyages ON DELETE CASCADE);
+		ALTER TABLE boxes ENABLE ROW LEVEL SECURITY; CREATE POLICY adding ON boxes FOR INSERT WITH CHECK (true); INSERT INTO voyages VALUES ('V0')`)
+	voyages, box := &reserve.Unique{Table: "voyages", Key: []string{"code"}}, &reserve.Custom{Name: "box", Confirm: `INSERT INTO boxes VALUES ($1)`}
+	h.actAsClerk("DELETE ON boxes", voyages, box)
+	h.serve(func(hold *reserve.Hold, payload string) {
+		if code, isBox := strings.CutPrefix(payload, "box "); isBox {
+			hold.Run(box, code)
+		} else {
+			hold.Claim(voyages, code)
+		}
+	}, voyages, box)
+	h.ok(h.send(1, "box V0"), h.send(2, "V1"))
+	h.want(h.send(3, "box V1"), keelwright.ErrConflict, "row security")
+
+	h.Do(`CREATE POLICY seeing ON boxes FOR SELECT USING (true)`)
+	h.want(h.send(4, "box V1"), keelwright.ErrConflict, "needs a row of voyages")
+	h.ok(h.send(5, "box V0"))
+}
+
 // Nothing of an Insert is in its table while the part is held, so only the guards keep the application from doing these.
 func TestACommitIsAppliedWhateverTheApplicationHasDoneSinceTheVote(t *testing.T) {
 	for name, statement := range map[string]string{
