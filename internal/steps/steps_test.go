@@ -110,3 +110,23 @@ func TestCallsThatWaitCountAgainstTheirClientsShare(t *testing.T) {
 		})
 	}
 }
+
+// A call that comes late can open work of the same name at another replica, with as many calls as the client made.
+func TestWorkThatAnotherCallOpenedIsNotPrepared(t *testing.T) {
+	key := Key{Name{1}, "web", "yard"}
+	open := func(replica protocol.Replica, nonce uint64) (*Table[*int], Receipt) {
+		table := NewTable(replica, func() *int { return new(int) })
+		call, _, _ := table.Enter(0, key, nonce, 0, Route{})
+		var reply Reply
+		table.Exit(call, &reply)
+		return table, reply.Receipts[0]
+	}
+	own, receipt := open(1000, 1)
+	other, _ := open(2000, 2)
+	if _, found, exact := other.Bind(0, key, receipt.Opening, 1); !found || exact {
+		t.Errorf("work that the client has no receipt for: found %v, to be prepared %v", found, exact)
+	}
+	if _, _, exact := own.Bind(0, key, receipt.Opening, 1); !exact {
+		t.Error("the client's own work is not to be prepared")
+	}
+}

@@ -23,7 +23,7 @@ type check struct {
 }
 
 // stories are the tests that need more than a transcript can say, such as a lie or a second group.
-const stories = "TestAServiceThat(Lost|Votes|Invents).*|TestARestoredStoreDoesNot.*|TestTwoLostDisks.*|TestADispute.*|TestALookup(DoesNot|Hears).*|TestAnEarlyLookup.*|TestAServiceThat(Disputes|Missed).*|TestAServiceCannotDispute.*|TestASuccessorAsks.*|TestAnOrderIsNot.*|TestATransactionIsNotBegun.*|TestAReplacedMachine(That|And).*|TestAGroupThat(Began|LostEvery).*|TestRetiringAGroupThatLost.*|TestOneAcceptor.*|TestOnlyAnAnswer.*|TestAnAppliedPartOutweighs.*|TestASnapshot.*|TestAResumed.*|TestASecondValue.*|TestTheParticipantsStandIn.*|TestA(Closing|Ballot)Counts.*|TestAServiceCannotAnswerFor.*|TestALearner.*|TestARegister(That|Takes).*"
+const stories = "TestAServiceThat(Lost|Votes|Invents).*|TestARestoredStoreDoesNot.*|TestTwoLostDisks.*|TestADispute.*|TestALookup(DoesNot|Hears).*|TestAnEarlyLookup.*|TestAServiceThat(Disputes|Missed).*|TestAServiceCannotDispute.*|TestASuccessorAsks.*|TestAnOrderIsNot.*|TestATransactionIsNotBegun.*|TestAReplacedMachine(That|And).*|TestAGroupThat(Began|LostEvery).*|TestRetiringAGroupThatLost.*|TestOneAcceptor.*|TestOnlyAnAnswer.*|TestAnAppliedPartOutweighs.*|TestASnapshot.*|TestAResumed.*|TestASecondValue.*|TestTheParticipantsStandIn.*|TestA(Closing|Ballot)Counts.*|TestAServiceCannotAnswerFor.*|TestALearner.*|TestARegister(That|Takes).*|TestAnInventedEpoch.*"
 
 var checks = []check{
 	{"transcripts", []string{protocol}, false, goTest(protocol+"/...", "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestReplicasOfASlow.*|TestANewcomerReads.*|TestOwnBallot.*|TestDirectVotes.*")},
@@ -32,6 +32,7 @@ var checks = []check{
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},
 	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},
+	{"table of work", []string{steps}, false, goTest(steps, "TestWorkThat.*")},
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
 	{"SDK's steps", []string{steps, sdk, api}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
 	{"lab", []string{protocol, log, store}, true, runLab},

@@ -25,3 +25,19 @@ func TestAClientCannotDiscreditADisk(t *testing.T) {
 		t.Error("a member was not believed")
 	}
 }
+
+// An epoch that never closes must not keep the log from being trimmed, however few records follow it.
+func TestAnInventedEpochDoesNotPinTheLog(t *testing.T) {
+	b := newBench()
+	invented := protocol.Epoch{Series: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1}
+	b.hear(1, 1, protocol.Phase1a{ID: protocol.ID{Epoch: invented}, Ballot: protocol.Ballot{Round: 1}})
+	promise := b.log.written
+	b.Synced(b.now, promise)
+	if keepFrom := b.Checkpoint(b.now); keepFrom > promise || b.ledger.epochs[invented] == nil {
+		t.Fatalf("the promise is record %d, and the log is kept from %d while the epoch is in use", promise, keepFrom)
+	}
+	b.Synced(b.now, b.log.written)
+	if keepFrom := b.Checkpoint(b.now + spillAfter); keepFrom <= promise || b.ledger.epochs[invented] != nil {
+		t.Errorf("the idle epoch is in memory, or keeps the log from record %d", keepFrom)
+	}
+}
