@@ -208,6 +208,57 @@ func TestAServiceCannotDisputeAndThenVetoWhileAnOrderIsGiven(t *testing.T) {
 	})
 }
 
+// Group 0 retires, but a partition keeps that from A, B and the client. port disputes an abort before the successor, and
+// vetoes it before A and B once an operator has had it committed. Every disk is whole.
+func TestARetiredGroupDoesNotTellAnAbortThatItsSuccessorHasOverruled(t *testing.T) {
+	withOpenBug(t, "core-53", "A and B are switched off", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{groups: 2})
+		id, port := r.presumeAbort(), r.process("port")
+		r.delay("A B C", "HandoverDone")
+		r.retireInto(1)
+		r.run(30 * time.Second)
+		r.lose()
+		r.delay("A B client", "HandoverDone Layout")
+		r.run(5 * time.Second)
+		for _, p := range []string{"A", "B", "client"} {
+			for _, q := range []string{"C", "D", "E", "F", "vessel"} {
+				r.cuts[[2]*process{r.process(p), r.process(q)}] = true
+			}
+		}
+		r.rewire()
+		r.lose()
+		if !r.process("D").acceptor().Layout().Retired(0) {
+			t.Fatal("group 0 has not retired")
+		}
+
+		r.delay("A B C D E F", "Ask")
+		r.up("port")
+		r.run(time.Second)
+		port.machine.Receive(r.now, port.links[0].peer, protocol.Decision{ID: id, Outcome: protocol.Committed})
+		r.run(0)
+		r.lose()
+		r.up("vessel")
+		r.run(5 * time.Second)
+		if isControl {
+			r.down("A", "B")
+		}
+		if err := r.force(id, true, "D", "E", "F"); err != nil {
+			t.Fatal(err)
+		}
+		r.require("vessel applies t1")
+
+		r.delay("port", "Inquiry")
+		r.call(protocol.Submit{ID: id})
+		for range 200 {
+			r.run(10 * time.Millisecond)
+			for _, l := range port.links {
+				port.Send(l.peer, protocol.Report{ID: id, Service: "port", State: protocol.PartVetoed})
+			}
+		}
+		r.requireOneOutcome()
+	})
+}
+
 // B could lose an agreement that it has not synced, and then tell the abort.
 func TestADisputeIsNotCommittedUntilEveryAgreementIsOnDisk(t *testing.T) {
 	withControl(t, "no disk stalls", func(t *testing.T, isControl bool) {
