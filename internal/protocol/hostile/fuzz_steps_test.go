@@ -20,6 +20,7 @@ func FuzzVisitorsWithStepsAndDirectVotes(f *testing.F) {
 	for seed := range uint64(12) {
 		f.Add(seed)
 	}
+	f.Add(uint64(138)) // makes a claim
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		calm := seed%3 == 0
@@ -259,6 +260,10 @@ func (r *stepsRiot) check(v *visitor, m protocol.Message) {
 		}
 	case protocol.Decision:
 		r.checkOutcome(v, m)
+	case protocol.Bound: // the answer to an accidental claim
+		if b := m.Binding; v.Role != protocol.RoleParticipant || b.Key != "" || b.RivalKey != "" || !slices.Contains(v.Services, b.Service) {
+			r.Fatalf("%s was sent %+v", v.Holder, m)
+		}
 	case protocol.Question:
 		if v.Role != protocol.RoleParticipant || !slices.Contains(v.Services, m.Service) {
 			r.Fatalf("%s was sent %+v", v.Holder, m)
