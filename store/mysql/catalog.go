@@ -28,6 +28,7 @@ type catalog struct {
 	version         string
 	changed, readAt time.Time // when that version was first seen, and when this reading began
 	unfit           error     // why no part may be prepared
+	noEscapes       bool      // the connections take a backslash as it is
 
 	own       string              // the store's database, in lower case
 	databases map[string][]string // the names of all, by the same in lower case
@@ -74,7 +75,7 @@ func (s *Store) readCatalogSince(ctx context.Context, asked time.Time) error {
 	defer conn.Close()
 	c := &catalog{readAt: time.Now(), databases: map[string][]string{}}
 	var name string
-	if err := conn.QueryRowContext(ctx, `SELECT DATABASE(), `+catalogVersion).Scan(&name, &c.version); err != nil {
+	if err := conn.QueryRowContext(ctx, `SELECT DATABASE(), @@sql_mode LIKE '%NO_BACKSLASH_ESCAPES%', `+catalogVersion).Scan(&name, &c.noEscapes, &c.version); err != nil {
 		return err
 	}
 	if c.own = strings.ToLower(name); last != nil && last.version == c.version {
@@ -177,7 +178,9 @@ func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schem
 				found.engines[name] = text.String
 				continue
 			}
-			name = kind + name
+			if name = kind + name; kind != sqlwork.View { // the server shows 'a\\' as 'a\', and doubles every quote in a string
+				text.String = escapeBackslashes(text.String)
+			}
 			found.anothers[name] = found.anothers[name] || isAnothers.Bool
 			code := gate.ScanCode(text.String)
 			found.code[name] = append(append(found.code[name], ";"), code...)

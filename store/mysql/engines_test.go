@@ -95,33 +95,40 @@ func TestATableThatIsMadeLaterIsRefusedToo(t *testing.T) {
 // The other database's table, and all the code, are made a moment before the write.
 func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 	for name, write := range map[string]string{
-		"InnoDB":                  "INSERT INTO `%s`.counts VALUES ('k', 1)",       // a control
-		"MyISAM, only read":       "INSERT INTO counts SELECT k, n FROM %s.counts", // another
-		"MyISAM":                  "INSERT INTO `%s`.counts VALUES ('k', 1)",
-		"MyISAM in a procedure":   "CALL %s.note()",
-		"MyISAM in a function":    "SELECT noted() -- %s",
-		"MyISAM in a trigger":     "DELETE FROM visits -- %s",
-		"MyISAM in a view":        "UPDATE theirs SET n = 1 -- %s",
-		"MyISAM in a join":        "UPDATE (SELECT 1 FROM visits WHERE n = 1) v, %s.counts c SET c.n = 1",
-		"MyISAM, ANSI quotes":     `UPDATE "%s"."counts" SET n = 1`,
-		"MyISAM of its own":       "INSERT INTO notes VALUES (1) -- %s",
-		"MyISAM, escaped":         `EXECUTE IMMEDIATE 'UPDATE\n%s.counts\tSET n = 1'`,
-		"MyISAM, quoted word":     "UPDATE (SELECT 1) AS `set`, %s.counts c SET c.n = 1",
-		"MyISAM, quoted quote":    "INSERT INTO %s.`a``b` VALUES ('k', 1)",
-		"MyISAM, newer servers":   "INSERT INTO /*!999999 NEW_OPTION */ %s.counts VALUES ('k', 1)",
-		"MyISAM, quoted variable": `BEGIN NOT ATOMIC DECLARE v TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "v"; END`,
-		"MyISAM, built":           "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
+		"InnoDB":                   "INSERT INTO `%s`.counts VALUES ('k', 1)",       // a control
+		"MyISAM, only read":        "INSERT INTO counts SELECT k, n FROM %s.counts", // another
+		"MyISAM":                   "INSERT INTO `%s`.counts VALUES ('k', 1)",
+		"MyISAM in a procedure":    "CALL %s.note()",
+		"MyISAM in a function":     "SELECT noted() -- %s",
+		"MyISAM in a trigger":      "DELETE FROM visits -- %s",
+		"MyISAM in a view":         "UPDATE theirs SET n = 1 -- %s",
+		"MyISAM in a join":         "UPDATE (SELECT 1 FROM visits WHERE n = 1) v, %s.counts c SET c.n = 1",
+		"MyISAM, ANSI quotes":      `UPDATE "%s"."counts" SET n = 1`,
+		"MyISAM of its own":        "INSERT INTO notes VALUES (1) -- %s",
+		"MyISAM, escaped":          `EXECUTE IMMEDIATE 'UPDATE\n%s.counts\tSET n = 1'`,
+		"MyISAM, quoted word":      "UPDATE (SELECT 1) AS `set`, %s.counts c SET c.n = 1",
+		"MyISAM, quoted quote":     "INSERT INTO %s.`a``b` VALUES ('k', 1)",
+		"MyISAM, newer servers":    "INSERT INTO /*!999999 NEW_OPTION */ %s.counts VALUES ('k', 1)",
+		"MyISAM, quoted variable":  `BEGIN NOT ATOMIC DECLARE v TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "v"; END`,
+		"MyISAM after a backslash": "CALL tidy() -- %s",
+		"MyISAM, no escapes":       `DO 'a\', noted(), '%s'`,
+		"MyISAM, built":            "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
 	} {
 		t.Run(name, func(t *testing.T) {
 			db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
-			store := open(t, db.DSN+"&sql_mode=%27ANSI_QUOTES%27", func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+			mode := "ANSI_QUOTES"
+			if strings.HasSuffix(name, "no escapes") {
+				mode = "NO_BACKSLASH_ESCAPES"
+			}
+			store := open(t, db.DSN+"&sql_mode=%27"+mode+"%27", func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 				_, err := tx.ExecContext(ctx, fmt.Sprintf(write, other.Name()))
 				return err
 			})
 			other.Do(`ALTER TABLE counts ENGINE = `+name[:6], `INSERT INTO counts VALUES ('old', 0)`, `CREATE PROCEDURE note() INSERT INTO counts VALUES ('k', 1)`,
 				"CREATE VIEW `a``b` AS SELECT * FROM counts")
 			db.Do(`CREATE FUNCTION noted() RETURNS INT BEGIN CALL `+other.Name()+`.note(); RETURN 1; END`, `CREATE VIEW theirs AS SELECT * FROM `+other.Name()+`.counts`,
-				`CREATE TABLE visits SELECT 1 AS n`, `CREATE TRIGGER depart AFTER DELETE ON visits FOR EACH ROW DO noted()`, `CREATE TABLE notes (n INT)`)
+				`CREATE TABLE visits SELECT 1 AS n`, `CREATE TRIGGER depart AFTER DELETE ON visits FOR EACH ROW DO noted()`, `CREATE TABLE notes (n INT)`,
+				`CREATE PROCEDURE tidy() DO REPLACE('a', '\\', '/'), noted(), 'b'`)
 			if name == "MyISAM of its own" {
 				db.Do(`ALTER TABLE notes ENGINE = MyISAM`)
 			}
@@ -168,6 +175,28 @@ func TestAnAbortUndoesAWriteByAnotherUsersCode(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The procedure has its maker's rights, so the service's user would need none on the view.
+func TestTheGrantsThatARefusalAsksForAreEnoughForAView(t *testing.T) {
+	db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
+	user := db.Name() + "@localhost"
+	other.Do(`CREATE VIEW rates AS SELECT 1`)
+	db.Do(`CREATE PROCEDURE rate() DO (SELECT COUNT(*) FROM `+other.Name()+`.rates)`, `CREATE USER `+user, `GRANT ALL ON `+db.Name()+`.* TO `+user,
+		`GRANT TRIGGER, SHOW VIEW ON `+other.Name()+`.* TO `+user, `GRANT SELECT ON mysql.proc TO `+user, `GRANT REFERENCES ON *.* TO `+user)
+	prepare := func() error {
+		store := open(t, strings.Replace(db.DSN, "root", db.Name(), 1), func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+			_, err := tx.ExecContext(ctx, `CALL rate()`)
+			return err
+		})
+		return errors.Join(store.Prepare(t.Context(), req), store.Abort(t.Context(), req.Part))
+	}
+	if err := prepare(); !strings.Contains(fmt.Sprint(err), "SELECT on each view") {
+		t.Errorf("Prepare = %v", err)
+	}
+	db.Do(`GRANT SELECT ON ` + other.Name() + `.rates TO ` + user)
+	req = sqltest.Request(2, "k")
+	sqltest.Check(t, prepare())
 }
 
 // The migration comes after the handler has begun, and before its write.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,7 +16,7 @@ var (
 	errBuilt = errors.New("mysql: the store cannot read SQL that is built as it runs, to see that an abort would undo it: build it in the application, " +
 		"or if it writes only to InnoDB tables and takes no shared or named lock, put " + sqlwork.Trusted + " in the routine's COMMENT")
 	errHidden = errors.New("mysql: the store may not read this code or all that it can reach, to see that an abort would undo it: grant the service's user " +
-		"TRIGGER and SHOW VIEW on each database that it is in or writes to, SELECT on mysql.proc and REFERENCES on *.*, and restart the service")
+		"TRIGGER and SHOW VIEW on each database that it is in or writes to, SELECT on each view and on mysql.proc, and REFERENCES on *.*, and restart the service")
 )
 
 // checkBuilt refuses code that runs a text which it does not hold whole.
@@ -57,9 +58,17 @@ func (s *Store) checkReach(query string, judge func(sqlwork.Tokens) error, words
 		!sqlwork.Mentions(query, words...) && !sqlwork.Mentions(query, own.names...) {
 		return err
 	}
+	if w.catalog.noEscapes {
+		query = escapeBackslashes(query)
+	}
 	t := gate.ScanCode(query)
 	return cmp.Or(w.through(w.catalog.own, t, false), checkBuilt(query, t))
 }
+
+var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
+
+// escapeBackslashes takes SQL in which no backslash escapes a quote, and lets the scanner see where its strings end.
+func escapeBackslashes(sql string) string { return backslashesAndQuote.ReplaceAllString(sql, "$1$1$2") }
 
 // checkWrites is checkReach for a handler of payloads.
 func (s *Store) checkWrites(query string) error {
