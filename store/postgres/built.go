@@ -30,11 +30,20 @@ func scanCode(text string) sqlwork.Tokens {
 		isExecute := token == "execute" && slices.Contains(t[:i], "begin") &&
 			(beginsStatement(t, i) || slices.Contains([]string{"query", "in", "for"}, t.At(i-1)))
 		if isExecute && !slices.Contains([]string{"", ";", "into", "using", "loop"}, t.At(skipText(t, i+1, nil))) ||
-			strings.HasPrefix(token, "query_to_xml") && t.At(i+1) == "(" && t.At(skipText(t, i+2, nil)) != "," {
+			strings.HasPrefix(token, "query_to_xml") && t.At(i+1) == "(" && t.At(skipText(t, i+2, nil)) != "," || runsValue(t, i) {
 			return append(t, ";", unreadable)
 		}
 	}
 	return t
+}
+
+// runsValue reports whether built SQL has a DO whose code is filled in. Quoting does not make that readable.
+func runsValue(t sqlwork.Tokens, i int) bool {
+	code := t.At(i + 1)
+	if code == "language" {
+		code = t.At(i + 3)
+	}
+	return t[i] == "do" && beginsStatement(t, i) && (code == "%" || code == "_")
 }
 
 func beginsStatement(t sqlwork.Tokens, i int) bool {
@@ -130,30 +139,56 @@ func holdsReadableText(t sqlwork.Tokens, variables []string) (declared bool) {
 		}
 		next := i + 1
 		switch before := t.At(i - 1); {
-		case (before == "declare" || before == ";") && (t.At(next) == "text" || t.At(next) == "varchar"):
-			if next, declared = next+1, true; t.At(next) == ";" {
+		case (before == "declare" || before == ";") && skipTextType(t, next) > next:
+			if next, declared = skipTextType(t, next), true; t.At(next) == ";" {
 				continue
 			}
-		case before == "execute", before == "|", t.At(next) == "|", isInRaise(t, i):
+		case before == "execute", before == "|", t.At(next) == "|":
 			continue
-		case !beginsStatement(t, i): // it may be the target of INTO, FOR or CALL
-			return false
+		case !beginsStatement(t, i):
+			if mayBeTarget(t, i) {
+				return false
+			}
+			continue
 		}
 		if t.At(next) == ":" {
 			next++
 		}
-		if t.At(next) != "=" || t.At(skipText(t, next+1, variables)) != ";" {
+		if t.At(next) != "=" && t.At(next) != "default" || t.At(skipText(t, next+1, variables)) != ";" {
 			return false
 		}
 	}
 	return declared
 }
 
-func isInRaise(t sqlwork.Tokens, i int) bool {
-	for !beginsStatement(t, i) {
-		i--
+// skipTextType returns the end of a variable's type, or its start if that is not one for text.
+func skipTextType(t sqlwork.Tokens, start int) int {
+	i := start
+	if t.At(i) == "constant" {
+		i++
 	}
-	return t[i] == "raise"
+	if t.At(i) != "text" && t.At(i) != "varchar" {
+		return start
+	}
+	if i++; t.At(i) == "(" {
+		_, i = readArguments(t, i)
+	}
+	return i
+}
+
+// mayBeTarget reports whether a name within a statement may be given a value there, as by INTO, FOR or CALL.
+func mayBeTarget(t sqlwork.Tokens, i int) bool {
+	start := i
+	for !beginsStatement(t, start) {
+		start--
+	}
+	switch t[start] {
+	case "raise", "if", "elsif":
+		return false
+	case "call", "get":
+		return true
+	}
+	return t[start:i].Has("into") || t[start] != "execute" && !t[start:i].Has(":", "=")
 }
 
 // A connection that has run plain statements may have a made-up setting that no text names, and the server cannot list it. That

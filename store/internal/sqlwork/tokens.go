@@ -34,12 +34,14 @@ type Tokens []string
 
 // Scan splits SQL into tokens. It is for what a server cannot be asked about until it is too late.
 func (s Syntax) Scan(sql string) (tokens Tokens) {
+	var continues bool // in PostgreSQL, a string goes on in the next if a line ends between them
 	for rest := strings.ToLower(sql); rest != ""; {
 		match := s.token.FindStringSubmatch(rest)
 		token := match[0]
 		rest = rest[len(token):]
 		switch last := token[len(token)-1]; {
 		case match[1] != "":
+			continues = continues || s.isPostgres && strings.Contains(token, "\n") && strings.HasPrefix(tokens.At(len(tokens)-1), "'")
 			continue
 		case token == "/*" && s.isPostgres:
 			rest = afterComment(rest)
@@ -58,7 +60,12 @@ func (s Syntax) Scan(sql string) (tokens Tokens) {
 			token, rest, _ = strings.Cut(rest, token)
 			token = "'" + token
 		}
-		tokens = append(tokens, token)
+		if continues && match[0][0] == '\'' {
+			tokens[len(tokens)-1] += token[1:]
+		} else {
+			tokens = append(tokens, token)
+		}
+		continues = false
 	}
 	return tokens
 }
