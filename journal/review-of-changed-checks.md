@@ -403,6 +403,7 @@ The middle column says how somebody other than the author checked the change. Te
 | e086461: a faster server for Python's threaded test application | read; `libraries-applications` run with the old server | **Weaker, and undone.** It changed the workload. With the old server there are 138 late answers, and not 2 to 12. |
 | 41d72d8: the tests of join-27, the harness and the audit use `kwhttp.Install` | read; join-27's tests run | Stricter: each arrangement must now commit too. |
 | 041ac91: a stand-in for a reply states its length, and Java's server uses `install` | read | As strict. The assertions are about the real reply. |
+| 5425fd3, a969f07: five tests mark their hidden SQL as trusted | read; their packages run | As strict. Unmarked, the SQL would be refused before it reached the check that is tested. The refusal has cases of its own. |
 
 ### Checked by nobody but their authors
 

@@ -1,6 +1,6 @@
 # join-29. What middleware wrote in front of a library's own survived an abort
 
-**Partly open.** In Python, a write still survives if middleware in front of Keelwright's hands it to another thread or task, unless that middleware runs under uvicorn or within a Starlette application.
+**Partly open.** In Python, a write still survives if middleware in front of Keelwright's hands it to another thread or task, unless that middleware runs under uvicorn or within a Starlette application. Even there it survives in a thread that gets no context, as from `run_in_executor`.
 
 **How it showed.** Found by looking for [join-27](join-27-in-front-of-the-http-handler.md) in Java, Python and TypeScript. A filter counted each request in the database, and the count stayed after an abort.
 
