@@ -36,6 +36,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-47](core-47-an-old-disk-took-a-replaced-machines-commit.md) | An old disk took a replaced machine's stray commit | fixed |
 | [core-48](core-48-submitting-again-restarted-the-wait-in-line.md) | Submitting again restarted the wait in the client's line | fixed |
 | [core-49](core-49-hung-prepares-were-vetoed-eight-at-a-time.md) | The agent vetoed hung prepares too slowly | fixed |
+| [core-53](core-53-a-retired-group-tells-an-overruled-abort.md) | A retired group can tell an abort that its successor has overruled | open |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
 | [part-3](part-3-the-typescript-example-loses-commits.md) | The TypeScript example participant lost commits in a restart that overlapped | fixed |
@@ -53,6 +54,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [part-23](part-23-slow-queued-statements-missed-the-floor.md) | Slow queued statements could hold a part long after the floor had passed it | fixed |
 | [part-28](part-28-a-slow-store-never-judged-the-marks.md) | Replicas of a slow and busy store let no other in, and found no copy | fixed |
 | [part-29](part-29-many-replicas-stalled-the-acceptors.md) | A service with many replicas stalled the acceptors | fixed |
+| [part-33](part-33-a-verdict-believed-on-an-old-count.md) | A newcomer believed its voucher by an old count | fixed |
+| [part-34](part-34-a-fork-hidden-by-stalled-replicas.md) | Replicas that could not read their store hid a fork between two others | fixed |
 | [ops-1](ops-1-an-interrupted-replace.md) | An interrupted `replace` later stopped a healthy acceptor | fixed |
 | [ops-2](ops-2-a-third-disk-of-five.md) | In a group of five, `replace` gave away a third disk | fixed |
 | [ops-3](ops-3-a-later-archive-format.md) | An acceptor deleted an archive in a later Pebble format | fixed |
@@ -131,6 +134,15 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-56](sql-56-a-customs-search-path.md) | A `Custom` was reserved in one table and confirmed in another | fixed |
 | [sql-57](sql-57-a-trigger-kept-the-old-value.md) | An abort gave nothing back, and said that it had | fixed |
 | [sql-65](sql-65-a-quoted-variable-passed-for-a-literal.md) | A quoted variable passed for a literal | fixed |
+| [sql-70](sql-70-a-guard-without-its-privilege.md) | A guard refused every insert of the application's | fixed |
+| [sql-71](sql-71-a-guard-on-a-former-parent.md) | A guard went on referring to a former parent | fixed |
+| [sql-72](sql-72-making-the-guards-deadlocked.md) | Making the guards could deadlock with the application | fixed |
+| [sql-73](sql-73-a-guard-after-a-change-of-type.md) | After a key's type was changed, a guard refused the application's writes | fixed |
+| [sql-74](sql-74-a-guard-and-a-missing-parent.md) | A guard refused rows that their table would take, and missed a deleted parent | fixed |
+| [sql-75](sql-75-a-backslash-hid-code.md) | A string that ended in a backslash hid the code after it | fixed |
+| [sql-76](sql-76-grants-too-few-for-a-view.md) | The guide's grants were too few for a view | fixed |
+| [sql-77](sql-77-readable-sql-was-refused.md) | Built SQL that the guide allows was refused | fixed |
+| [sql-78](sql-78-a-quoted-value-ran-as-code.md) | A quoted value could be run as code | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
@@ -226,6 +238,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-22](time-22-sent-back-for-ever.md) | A saved transaction could be sent back until after five seconds | fixed |
 | [time-23](time-23-a-tenants-schema-hid-the-floor.md) | A handler that had chosen a tenant's schema could not queue a statement | fixed |
 | [time-24](time-24-a-ballot-waited-for-a-dead-acceptor.md) | On long links, a recovery began a ballot that needed the dead acceptor | fixed |
+| [time-28](time-28-a-quick-restart-on-long-links.md) | On long links, a coordinator that restarts at once holds up the aborts that it left | open |
 | [outside-1](outside-1-a-restored-store-seen-from-outside.md) | One restored store turned told commits into aborts | fixed |
 | [outside-2](outside-2-sick-replica.md) | Results waited for as long as one replica had lost its database | fixed |
 | [record-1](record-1-connection-from-before-the-transaction.md) | In Python and TypeScript, a connection from before the transaction committed at once | fixed |
