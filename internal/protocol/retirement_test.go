@@ -118,6 +118,32 @@ func TestAnOrderIsNotReversedOnceItsGroupHasRetired(t *testing.T) {
 	r.requireOneOutcome()
 }
 
+// The guarantees tell a client to look an id up until it has an answer, and after an order it never has one.
+func TestALookupOfAForcedTransactionDoesNotHoldUpARetirement(t *testing.T) {
+	withOpenBug(t, "check-20", "nobody looks it up", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{groups: 2})
+		r.delay("port vessel", "Decision")
+		id := r.submit("A")
+		r.down("A", "B", "C")
+		r.lose()
+		r.wipe("A", "B", "C")
+		r.up("A", "B", "C")
+		r.run(10 * time.Second)
+		if err := r.force(id, true, "A", "B", "C"); err != nil {
+			t.Fatal(err)
+		}
+		r.require("port applies t1", "vessel applies t1")
+		if !isControl {
+			r.lookUp()
+		}
+		r.retireInto(1)
+		r.run(2 * time.Minute)
+		if !r.process("D").acceptor().Layout().Retired(0) {
+			t.Error("no service holds a part, and the group has not retired after two minutes")
+		}
+	})
+}
+
 // `keelwright replace` refuses to replace one member while another is Recovering.
 func TestASuccessorThatIsCopyingIsNotTakenToHaveLostWrites(t *testing.T) {
 	withControl(t, "it has lost its disk", func(t *testing.T, isControl bool) {

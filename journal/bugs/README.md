@@ -258,3 +258,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-5](check-5-more-stranded-parts-than-a-share.md) | A service can be left more transactions than its credential may recover in time | open |
 | [check-7](check-7-a-no-for-a-held-part.md) | The audit took a no for final although the store held the part | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
+| [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks are lost, one lookup keeps the group from retiring | open |
