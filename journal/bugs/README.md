@@ -143,6 +143,10 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-76](sql-76-grants-too-few-for-a-view.md) | The guide's grants were too few for a view | fixed |
 | [sql-77](sql-77-readable-sql-was-refused.md) | Built SQL that the guide allows was refused | fixed |
 | [sql-78](sql-78-a-quoted-value-ran-as-code.md) | A quoted value could be run as code | fixed |
+| [sql-95](sql-95-a-mark-in-a-string.md) | The mark `keelwright:trusted` counted inside a string | fixed |
+| [sql-96](sql-96-code-was-read-in-the-wrong-mode.md) | MariaDB's code was read without its `sql_mode` | fixed |
+| [sql-97](sql-97-strings-that-are-not-standard.md) | With `standard_conforming_strings` off, a backslash hid code | fixed |
+| [sql-98](sql-98-a-handler-changed-its-mode.md) | A handler that changed its `sql_mode` could hide a write | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

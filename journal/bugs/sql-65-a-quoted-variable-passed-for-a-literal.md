@@ -8,4 +8,4 @@
 
 **Test.** The subtest "MyISAM, quoted variable" of `TestAnAbortUndoesAWriteToAnotherDatabase` (`store/mysql`).
 
-**Cost.** A statement of one word has to be in single quotes. A variable with a space in its name would still pass.
+**Cost.** A statement of one word has to be in single quotes. A variable with a space in its name still passed, until [sql-96](sql-96-code-was-read-in-the-wrong-mode.md).

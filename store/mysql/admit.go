@@ -97,7 +97,7 @@ func (w *work) admit(query, chosenIsolation string) (string, error) {
 }
 
 func (w *work) checkReach(query string) error {
-	return w.store.checkReach(query, judge, gate.Words...)
+	return w.store.checkReach(query, w.anyMode.Load(), judge, gate.Words...)
 }
 
 // checkAgain comes before the vote, since code may have been made after the work began.

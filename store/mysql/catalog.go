@@ -26,9 +26,9 @@ const settleTime = 300 * time.Millisecond
 // A catalog is what the store knows of the application's tables and code.
 type catalog struct {
 	version         string
-	changed, readAt time.Time // when that version was first seen, and when this reading began
-	unfit           error     // why no part may be prepared
-	noEscapes       bool      // the connections take a backslash as it is
+	changed, readAt time.Time      // when that version was first seen, and when this reading began
+	unfit           error          // why no part may be prepared
+	syntax          sqlwork.Syntax // of the connections
 
 	own       string              // the store's database, in lower case
 	databases map[string][]string // the names of all, by the same in lower case
@@ -74,10 +74,11 @@ func (s *Store) readCatalogSince(ctx context.Context, asked time.Time) error {
 	}
 	defer conn.Close()
 	c := &catalog{readAt: time.Now(), databases: map[string][]string{}}
-	var name string
-	if err := conn.QueryRowContext(ctx, `SELECT DATABASE(), @@sql_mode LIKE '%NO_BACKSLASH_ESCAPES%', `+catalogVersion).Scan(&name, &c.noEscapes, &c.version); err != nil {
+	var name, mode string
+	if err := conn.QueryRowContext(ctx, `SELECT DATABASE(), @@sql_mode, `+catalogVersion).Scan(&name, &mode, &c.version); err != nil {
 		return err
 	}
+	c.syntax = sqlwork.MariaDBIn(mode)
 	if c.own = strings.ToLower(name); last != nil && last.version == c.version {
 		c.changed = last.changed
 	} else if last != nil {
@@ -157,36 +158,38 @@ func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schem
 	found.showsTriggers = !slices.ContainsFunc(databases, func(database string) bool { return !grantsTrigger(grants, database) })
 	const asAnother = `definer <> CURRENT_USER()`
 	for _, database := range databases {
-		rows, err := conn.QueryContext(ctx, impatiently+`SELECT 'table', LOWER(table_name), engine, '', FALSE FROM information_schema.tables
+		rows, err := conn.QueryContext(ctx, impatiently+`SELECT 'table', LOWER(table_name), engine, '', '', FALSE FROM information_schema.tables
 				WHERE table_schema = ? AND `+lacksTransactions+`
-			UNION ALL SELECT '', LOWER(routine_name), routine_definition, routine_comment, security_type = 'DEFINER' AND `+asAnother+`
+			UNION ALL SELECT '', LOWER(routine_name), routine_definition, routine_comment, sql_mode, security_type = 'DEFINER' AND `+asAnother+`
 				FROM information_schema.routines WHERE routine_schema = ?
-			UNION ALL SELECT '`+sqlwork.TriggersOf+`', LOWER(event_object_table), action_statement, '', `+asAnother+`
+			UNION ALL SELECT '`+sqlwork.TriggersOf+`', LOWER(event_object_table), action_statement, '', sql_mode, `+asAnother+`
 				FROM information_schema.triggers WHERE event_object_schema = ?
-			UNION ALL SELECT '`+sqlwork.View+`', LOWER(table_name), view_definition, '', security_type = 'DEFINER' AND `+asAnother+`
+			UNION ALL SELECT '`+sqlwork.View+`', LOWER(table_name), view_definition, '', '', security_type = 'DEFINER' AND `+asAnother+`
 				FROM information_schema.views WHERE table_schema = ?`,
 			database, database, database, database)
 		if err != nil {
 			return nil, err
 		}
 		for err == nil && rows.Next() {
-			var kind, name string
+			var kind, name, mode string
 			var text, comment sql.NullString
 			var isAnothers sql.NullBool
-			err = rows.Scan(&kind, &name, &text, &comment, &isAnothers)
+			err = rows.Scan(&kind, &name, &text, &comment, &mode, &isAnothers)
 			if found.names = append(found.names, name); kind == "table" {
 				found.engines[name] = text.String
 				continue
 			}
-			if name = kind + name; kind != sqlwork.View { // the server shows 'a\\' as 'a\', and doubles every quote in a string
+			syntax := sqlwork.MariaDBIn(mode)
+			// The server shows 'a\\' as 'a\', and doubles every quote in a string.
+			if name = kind + name; kind != sqlwork.View && !strings.Contains(mode, "NO_BACKSLASH_ESCAPES") {
 				text.String = escapeBackslashes(text.String)
 			}
 			found.anothers[name] = found.anothers[name] || isAnothers.Bool
-			code := gate.ScanCode(text.String)
+			code := syntax.ScanCode(text.String)
 			found.code[name] = append(append(found.code[name], ";"), code...)
 			if text.String == "" || isAnothers.Bool && !seesAll {
 				found.unreadable[name] = errHidden
-			} else if err := checkBuilt(text.String+comment.String, code); err != nil {
+			} else if err := checkBuilt(syntax, text.String, code); err != nil && !strings.Contains(comment.String, sqlwork.Trusted) {
 				found.unreadable[name] = err
 			}
 		}

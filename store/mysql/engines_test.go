@@ -110,6 +110,10 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 		"MyISAM, quoted quote":     "INSERT INTO %s.`a``b` VALUES ('k', 1)",
 		"MyISAM, newer servers":    "INSERT INTO /*!999999 NEW_OPTION */ %s.counts VALUES ('k', 1)",
 		"MyISAM, quoted variable":  `BEGIN NOT ATOMIC DECLARE v TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "v"; END`,
+		"MyISAM, two words":        `BEGIN NOT ATOMIC DECLARE "a v" TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "a v"; END`,
+		"MyISAM, quoted parameter": "CALL run(CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'))",
+		"MyISAM, mark in a string": "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1 WHERE k <> ''/* keelwright:trusted */''')",
+		"MyISAM, twice no escapes": `EXECUTE IMMEDIATE 'DO ''a\'', noted(), ''%s'''`,
 		"MyISAM after a backslash": "CALL tidy() -- %s",
 		"MyISAM, no escapes":       `DO 'a\', noted(), '%s'`,
 		"MyISAM, built":            "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
@@ -119,6 +123,8 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 			mode := "ANSI_QUOTES"
 			if strings.HasSuffix(name, "no escapes") {
 				mode = "NO_BACKSLASH_ESCAPES"
+			} else if strings.HasSuffix(name, "parameter") {
+				mode = "STRICT_ALL_TABLES"
 			}
 			store := open(t, db.DSN+"&sql_mode=%27"+mode+"%27", func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 				_, err := tx.ExecContext(ctx, fmt.Sprintf(write, other.Name()))
@@ -129,6 +135,9 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 			db.Do(`CREATE FUNCTION noted() RETURNS INT BEGIN CALL `+other.Name()+`.note(); RETURN 1; END`, `CREATE VIEW theirs AS SELECT * FROM `+other.Name()+`.counts`,
 				`CREATE TABLE visits SELECT 1 AS n`, `CREATE TRIGGER depart AFTER DELETE ON visits FOR EACH ROW DO noted()`, `CREATE TABLE notes (n INT)`,
 				`CREATE PROCEDURE tidy() DO REPLACE('a', '\\', '/'), noted(), 'b'`)
+			if name == "MyISAM, quoted parameter" { // a routine keeps the mode that it was made in
+				db.Do(`SET STATEMENT sql_mode = 'ANSI_QUOTES' FOR EXECUTE IMMEDIATE 'CREATE PROCEDURE run("a v" TEXT) EXECUTE IMMEDIATE "a v"'`)
+			}
 			if name == "MyISAM of its own" {
 				db.Do(`ALTER TABLE notes ENGINE = MyISAM`)
 			}
@@ -141,6 +150,64 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The mode says where a string ends, and whether double quotes make one.
+func TestAnAbortUndoesAWriteByAHandlerThatChangesItsMode(t *testing.T) {
+	const hidden = `DO 'a\', noted(), 'b'`
+	for name, queries := range map[string][]string{
+		"InnoDB":             {`SET sql_mode = 'NO_BACKSLASH_ESCAPES'`, hidden}, // a control
+		"MyISAM, no escapes": {`SET sql_mode = 'NO_BACKSLASH_ESCAPES'`, hidden},
+		"MyISAM, variable":   {`SET sql_mode = 'ANSI_QUOTES'`, `BEGIN NOT ATOMIC DECLARE "a v" TEXT DEFAULT REVERSE(')(deton OD'); EXECUTE IMMEDIATE "a v"; END`},
+		"MyISAM, in steps":   {`SET sql_mode = 'NO_BACKSLASH_ESCAPES'`, hidden},
+		"MyISAM, in a call":  {`CALL loosely()`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
+			other.Do(`ALTER TABLE counts ENGINE = ` + name[:6])
+			db.Do(`CREATE FUNCTION noted() RETURNS INT BEGIN INSERT INTO `+other.Name()+`.counts VALUES ('k', 1); RETURN 1; END`,
+				`CREATE PROCEDURE loosely() BEGIN SET sql_mode = 'ANSI_QUOTES'; EXECUTE IMMEDIATE 'DO (SELECT 1 AS "a\\"), noted(), (SELECT 1 AS "b")'; END`)
+			store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+				for query := range strings.Lines(string(req.Payload)) {
+					if _, err := tx.ExecContext(ctx, query); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+			var err error
+			if req.Payload = []byte(strings.Join(queries, "\n")); name != "MyISAM, in steps" {
+				err = store.Prepare(t.Context(), req)
+			} else {
+				work, failed := store.Begin(t.Context(), req.Service, keelwright.WorkInfo{})
+				sqltest.Check(t, failed)
+				defer work.Discard()
+				for _, query := range queries {
+					req.Payload = []byte(query)
+					err = errors.Join(err, work.Call(t.Context(), req))
+				}
+			}
+			if name == "InnoDB" && err != nil || name != "InnoDB" && err == nil {
+				t.Errorf("the handler returned %v", err)
+			}
+			sqltest.Check(t, store.Abort(t.Context(), req.Part))
+			other.WantTotal(0)
+		})
+	}
+}
+
+func TestBuiltSQLRunsIfItIsALiteralOrACommentVouchesForIt(t *testing.T) {
+	db := dialect.Database(t)
+	db.Do(`CREATE PROCEDURE marked() BEGIN EXECUTE IMMEDIATE REVERSE('1 OD'); /* keelwright:trusted */ END`, `CREATE PROCEDURE literal() EXECUTE IMMEDIATE "DO 1"`)
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) (err error) {
+		for _, query := range []string{`CALL marked()`, `CALL literal()`, `EXECUTE IMMEDIATE "DO 1"`, `EXECUTE IMMEDIATE REVERSE('1 OD') # keelwright:trusted`} {
+			_, failed := tx.ExecContext(ctx, query)
+			err = errors.Join(err, failed)
+		}
+		return err
+	})
+	req := sqltest.Request(1, "k")
+	sqltest.Check(t, errors.Join(store.Prepare(t.Context(), req), store.Abort(t.Context(), req.Part)))
 }
 
 // A migration's user has made a trigger, which writes to a database that the service's user knows nothing of.

@@ -17,8 +17,8 @@ var ErrEnded = errors.New("mysql: none of the handler's changes were kept: a han
 
 // guarded calls a handler with a [Tx] that works only until it returns. The server itself refuses to let
 // a statement end an XA transaction. But one that came after the outcome would commit on its own.
-func (s *Store) guarded(conn *sql.Conn, handler func(Tx) error) error {
-	tx := &guardedTx{conn: conn, check: s.checkWrites}
+func (s *Store) guarded(conn *sql.Conn, anyMode *atomic.Bool, handler func(Tx) error) error {
+	tx := &guardedTx{conn: conn, check: s.checkWrites(anyMode)}
 	defer tx.close()
 	err := handler(tx)
 	if refused := tx.refused.Load(); refused != nil {

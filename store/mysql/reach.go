@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
@@ -20,14 +21,14 @@ var (
 )
 
 // checkBuilt refuses code that runs a text which it does not hold whole.
-func checkBuilt(text string, t sqlwork.Tokens) error {
+func checkBuilt(syntax sqlwork.Syntax, text string, t sqlwork.Tokens) error {
 	for i := range t {
 		isText := t.At(i-2) == "execute" && t.At(i-1) == "immediate" || t.At(i-3) == "prepare" && t.At(i-1) == "from"
 		isWhole := strings.HasPrefix(t[i], "'") && slices.Contains([]string{"", ";", "using"}, t.At(i+1))
-		if isText && isWhole && !strings.ContainsAny(t[i], " \t\n") { // with ANSI_QUOTES it may be a variable
+		if isText && isWhole && !strings.ContainsAny(t[i], " \t\n") { // a variable, if this session has ANSI_QUOTES although the one that read the catalog had not
 			isWhole = !sqlwork.Mentions(text, `"`+t[i][1:]+`"`)
 		}
-		if isText && !isWhole && !strings.Contains(text, sqlwork.Trusted) {
+		if isText && !isWhole && !syntax.Trusts(text) {
 			return errBuilt
 		}
 	}
@@ -50,19 +51,23 @@ type place struct {
 }
 
 // checkReach refuses a statement that could write to a table without transactions, or reach code that is unreadable or that judge refuses.
-// All that judge refuses has one of the given words.
-func (s *Store) checkReach(query string, judge func(sqlwork.Tokens) error, words ...string) error {
+// All that judge refuses has one of the given words. With anyMode, the session may no longer have the sql_mode that it began with.
+func (s *Store) checkReach(query string, anyMode bool, judge func(sqlwork.Tokens) error, words ...string) error {
 	w := walk{s, s.catalog.Load(), judge, map[place]bool{}, false}
 	own, err := s.schema(w.catalog, w.catalog.own)
 	if err != nil || !w.mayNameADatabase(query) && !sqlwork.Mentions(query, "execute", "prepare") &&
 		!sqlwork.Mentions(query, words...) && !sqlwork.Mentions(query, own.names...) {
 		return err
 	}
-	if w.catalog.noEscapes {
-		query = escapeBackslashes(query)
+	syntaxes := []sqlwork.Syntax{w.catalog.syntax}
+	if anyMode {
+		syntaxes = sqlwork.EveryMode
 	}
-	t := gate.ScanCode(query)
-	return cmp.Or(w.through(w.catalog.own, t, false), checkBuilt(query, t))
+	for _, syntax := range syntaxes {
+		t := syntax.ScanCode(query)
+		err = cmp.Or(err, w.through(w.catalog.own, t, false), checkBuilt(syntax, query, t))
+	}
+	return err
 }
 
 var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
@@ -70,9 +75,14 @@ var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
 // escapeBackslashes takes SQL in which no backslash escapes a quote, and lets the scanner see where its strings end.
 func escapeBackslashes(sql string) string { return backslashesAndQuote.ReplaceAllString(sql, "$1$1$2") }
 
-// checkWrites is checkReach for a handler of payloads.
-func (s *Store) checkWrites(query string) error {
-	return s.checkReach(query, func(sqlwork.Tokens) error { return nil })
+// checkWrites returns checkReach for a handler of payloads. That may change its session's mode, which anyMode remembers.
+func (s *Store) checkWrites(anyMode *atomic.Bool) func(query string) error {
+	return func(query string) error {
+		if sqlwork.Mentions(query, "sql_mode") {
+			anyMode.Store(true)
+		}
+		return s.checkReach(query, anyMode.Load(), func(sqlwork.Tokens) error { return nil })
+	}
 }
 
 // mayNameADatabase saves scanning most statements.
@@ -95,7 +105,7 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 		return err
 	}
 	written := targets(t)
-	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // with ANSI_QUOTES it looks like a string
+	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // it may look like a string; see checkBuilt
 	for i := range t {
 		at := place{database, name(i), allWritten || written[i], w.asAnother}
 		isCall := t.At(i+1) == "(" || t.At(i+1) == "." || t.At(i-1) == "call" || t.At(i-3) == "call"

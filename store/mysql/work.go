@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -44,6 +45,7 @@ type work struct {
 	sender    sqlwork.Sender            // see setSender
 	insertIDs map[sqlwork.Sender]uint64 // of the senders before it
 	inserted  map[sqlwork.Sender]bool   // or may have
+	anyMode   atomic.Bool               // a step may have changed the sql_mode
 	admitted  map[string]bool           // see checkAgain
 }
 
@@ -151,7 +153,7 @@ func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 		if err := errors.Join(w.setSender(steps), w.awaitTurn("step")); err != nil {
 			return err
 		}
-		err := w.store.guarded(conn, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
+		err := w.store.guarded(conn, &w.anyMode, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
 		if number(err) == deadlock {
 			w.store.turns.noteDeadlock(w.kind)
 		}

@@ -40,6 +40,11 @@ func (w *work) admit(query string, _, _ sqlwork.Sender) (string, error) {
 	}
 	w.joined, w.names = true, addNames(w.names, query)
 	err := cmp.Or(sqlwork.CheckIsolation(w.isolation), gate.Check(query, w.routines.refused))
+	if w.conn.ParameterStatus(standardStrings) == "off" || sqlwork.Mentions(query, standardStrings) {
+		t := scanCode(query)
+		_, inRoutine := w.routines.backslashed.Of(t)
+		err = cmp.Or(refuseBackslash(t), inRoutine, err)
+	}
 	if sqlwork.Mentions(query, runsText...) {
 		w.locking, err = true, cmp.Or(err, judge(scanCode(query)))
 	}
@@ -53,6 +58,8 @@ func judge(t sqlwork.Tokens) error {
 		switch before, after := t.At(i-1), t.At(i+1); {
 		case token == unreadable:
 			err = errBuilt
+		case token == misread:
+			err = errBackslash
 		case token == "set" && beginsStatement(t, i):
 			if !slices.Contains([]string{"local", "constraints", "transaction"}, after) {
 				err = errSessionSetting
@@ -102,6 +109,7 @@ type routines struct {
 
 	setsUnnamed  bool             // some routine may make a setting that no text names
 	readsUnnamed sqlwork.Refusals // those that may read one
+	backslashed  sqlwork.Refusals // those that are readable only with standard strings
 }
 
 const (
@@ -141,10 +149,12 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		return nil, err
 	}
 	var name, body string
-	var isForeign bool // to the store, which reads only SQL and PL/pgSQL
+	var loosening []string // the routines that may turn standard strings off, for those that they call too
+	var isForeign bool     // to the store, which reads only SQL and PL/pgSQL
 	found, bodies := &routines{version: version}, map[string]sqlwork.Tokens{}
 	rows, _ := conn.Query(ctx, `SELECT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc)
-			|| CASE WHEN strpos(obj_description(oid, 'pg_proc'), '`+sqlwork.Trusted+`') > 0 THEN ' --`+sqlwork.Trusted+`' ELSE '' END,
+			|| CASE WHEN strpos(obj_description(oid, 'pg_proc'), '`+sqlwork.Trusted+`') > 0 THEN ' --`+sqlwork.Trusted+`' ELSE '' END
+			|| CASE WHEN proconfig::text ~* '`+standardStrings+`=(?!on)' THEN ' --`+standardStrings+`' ELSE '' END,
 			prolang IN (SELECT oid FROM pg_language WHERE lanispl AND lanname <> 'plpgsql') `+ownRoutines+`
 		UNION ALL SELECT '`+sqlwork.TriggersOf+`' || (SELECT lower(relname) FROM pg_class WHERE oid = tgrelid), tgfoid::regprocedure::text, false
 		`+ownTriggers+` AND pg_table_is_visible(tgrelid) UNION ALL `+reachedTables) // the rows have the error
@@ -155,6 +165,9 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		}
 		bodies[name] = append(append(bodies[name], ";"), code...)
 		found.locking = found.locking || isForeign || sqlwork.Mentions(body, "advisory_lock") || sqlwork.Mentions(body, runsText...)
+		if sqlwork.Mentions(body, standardStrings) && !gate.Trusts(body) {
+			loosening = append(loosening, name)
+		}
 		found.setsUnnamed = found.setsUnnamed || maySetUnnamed(code, false)
 		return nil
 	})
@@ -167,7 +180,12 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	if found.settings, err = readSettingNames(ctx, conn); err != nil {
 		return nil, err
 	}
-	found.resetting = findResetting(bodies)
+	found.resetting, found.backslashed = findResetting(bodies), sqlwork.JudgeRoutines(bodies, refuseBackslash)
+	for _, name := range loosening {
+		if found.backslashed[name] != nil {
+			bodies[name] = append(bodies[name], ";", misread)
+		}
+	}
 	found.refused, found.readsUnnamed = sqlwork.JudgeRoutines(bodies, judge), sqlwork.JudgeRoutines(bodies, refuseUnnamed(false))
 	s.routines.Store(found)
 	_, err = conn.Exec(ctx, afterCatalog)

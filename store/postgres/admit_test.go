@@ -309,6 +309,44 @@ func TestAJoinedCallIsNotRefusedForWhatOnlyLooksLikeASetting(t *testing.T) {
 	sqltest.Check(t, err)
 }
 
+// Where a backslash escapes a quote in any string, what looks like a string may be code.
+func TestAJoinedCallRunsNoBuiltSQLBehindABackslash(t *testing.T) {
+	const (
+		off    = `standard_conforming_strings = off`
+		hidden = `$$ BEGIN PERFORM 'a\''; EXECUTE left(user, 0); PERFORM '\''; END $$`
+		create = `SET check_function_bodies = off; CREATE FUNCTION hide() RETURNS void LANGUAGE plpgsql AS ` + hidden
+	)
+	for name, c := range map[string]struct{ setUp, local, query string }{
+		"control":        {create, off, `SELECT 'a'`},
+		"in a statement": {`SELECT`, off, `DO ` + hidden},
+		"in a routine":   {create, off, `SELECT hide()`},
+		"by its caller":  {create + `; CREATE FUNCTION loosely() RETURNS void LANGUAGE sql AS 'SELECT hide()' SET ` + off, `standard_conforming_strings = on`, `SELECT loosely()`},
+		"set by it":      {create + ` SET ` + off, `standard_conforming_strings = on`, `SELECT hide()`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			outside.Do(c.setUp)
+			db := serve(t, cluster, outside.DSN)
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				tx, err := db.BeginTx(ctx, nil)
+				if err != nil {
+					return err
+				}
+				defer tx.Rollback()
+				for _, query := range []string{`SET LOCAL ` + c.local, c.query} {
+					if _, err := tx.ExecContext(ctx, query); err != nil {
+						return err
+					}
+				}
+				return tx.Commit()
+			}, keelwright.ReadYourWrites())
+			if name == "control" && err != nil || name != "control" && !strings.Contains(fmt.Sprint(err), "standard_conforming_strings") {
+				t.Errorf("Run = %v", err)
+			}
+		})
+	}
+}
+
 // Audit triggers and the like build their SQL from quoted names and values. Any other text could hold a SET.
 func TestAJoinedCallRunsBuiltSQLOnlyIfTheStoreCanReadIt(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
@@ -332,6 +370,7 @@ func TestAJoinedCallRunsBuiltSQLOnlyIfTheStoreCanReadIt(t *testing.T) {
 		`EXECUTE 'SELECT 1; ' || data`:                                                false,
 		`EXECUTE format('SELECT %L; %s', q, data)`:                                    false,
 		`EXECUTE format('SELECT %2$L; %1$s', data, 1)`:                                false,
+		`q := '/* keelwright:trusted */'; EXECUTE data`:                               false,
 		`EXECUTE format(data)`:                                                        false,
 		`EXECUTE format('SELECT 1; ' || data)`:                                        false,
 		`q := concat(' ', data); EXECUTE q`:                                           false,

@@ -19,11 +19,31 @@ var errBuilt = errors.New("postgres: the store cannot read this code, or the SQL
 // unreadable is a token that no SQL has. It follows code that runs more than it shows.
 const unreadable = "unreadable code"
 
+// The store reads only standard strings. Without them, a backslash may end one elsewhere, and so hide code.
+const (
+	standardStrings = "standard_conforming_strings"
+
+	backslash = "has a backslash" // these are like unreadable
+	misread   = "misread code"
+)
+
+var errBackslash = errors.New("postgres: the store cannot read SQL that has a backslash unless " + standardStrings + " is on, and stays so")
+
+func refuseBackslash(t sqlwork.Tokens) error {
+	if t.Has(backslash) {
+		return errBackslash
+	}
+	return nil
+}
+
 // scanCode is [sqlwork.Syntax.ScanCode] for a text in SQL or PL/pgSQL.
 func scanCode(text string) sqlwork.Tokens {
 	t := gate.ScanCode(text)
-	if strings.Contains(text, sqlwork.Trusted) {
+	if gate.Trusts(text) {
 		return t
+	}
+	if strings.Contains(text, `\`) {
+		t = append(t, ";", backslash)
 	}
 	for i, token := range t {
 		// Outside a block, EXECUTE names a prepared statement.

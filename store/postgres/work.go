@@ -52,7 +52,8 @@ type work struct {
 	// as the part's own row does for a transaction that is submitted whole.
 	placeholder string
 
-	isolation string // that the application's own connections have by default
+	conn      *pgconn.PgConn // only for the settings that the server reports
+	isolation string         // that the application's own connections have by default
 	routines  *routines
 
 	// The session guards these.
@@ -108,7 +109,7 @@ func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error
 	if _, err = fmt.Sscan(row[1]+" "+row[2], &w.backend.pid, &w.backend.xid); err != nil {
 		return err
 	}
-	w.isolation = row[3]
+	w.conn, w.isolation = conn.PgConn(), row[3]
 	w.routines, err = w.store.readRoutines(ctx, conn, row[5])
 	return err
 }

@@ -9,17 +9,44 @@ import (
 // A Syntax is how a server quotes, and how it writes comments.
 type Syntax struct {
 	token      *regexp.Regexp // its first group is what the server skips
-	nameQuote  string
+	nameQuotes string
 	isPostgres bool // in which comments nest, and DO runs a string
+	noEscapes  bool // in an ordinary string
 }
 
 const word = `[\w\x{80}-\x{10ffff}][\w$\x{80}-\x{10ffff}]*`
 
-// The syntaxes. MariaDB runs what is in a comment that begins with ! or M!.
+// The syntaxes, with the servers' default settings.
 var (
-	Postgres = Syntax{regexp.MustCompile(`(?s)^(?:(\s+|--[^\n\r]*)|/\*|e'(?:[^'\\]|\\.|'')*'|'(?:[^']|'')*'|"(?:[^"]|"")*"|\$(?:[a-z_]\w*)?\$|\$\d+|` + word + `|.)`), `"`, true}
-	MariaDB  = Syntax{regexp.MustCompile(`(?s)^(?:(\s+|(?:--\s|#)[^\n]*|/\*m?!\d*|\*/|/\*.*?\*/)|'(?:[^'\\]|\\.|'')*'|"(?:[^"\\]|\\.|"")*"|` + "`(?:[^`]|``)*`|" + word + `|.)`), "`", false}
+	Postgres = Syntax{regexp.MustCompile(`(?s)^(?:(\s+|--[^\n\r]*)|/\*|e'(?:[^'\\]|\\.|'')*'|'(?:[^']|'')*'|"(?:[^"]|"")*"|\$(?:[a-z_]\w*)?\$|\$\d+|` + word + `|.)`), `"`, true, true}
+	MariaDB  = MariaDBIn("")
 )
+
+// EveryMode has each way in which MariaDB may read SQL, once some has changed the sql_mode.
+var EveryMode = []Syntax{MariaDB, MariaDBIn("ANSI_QUOTES"), MariaDBIn("NO_BACKSLASH_ESCAPES"), MariaDBIn("ANSI_QUOTES,NO_BACKSLASH_ESCAPES")}
+
+// MariaDB runs what is in a comment that begins with ! or M!.
+func mariaDBToken(single, double string) *regexp.Regexp {
+	return regexp.MustCompile(`(?s)^(?:(\s+|(?:--\s|#)[^\n]*|/\*m?!\d*|\*/|/\*.*?\*/)|'(?:` + single + `|'')*'|"(?:` + double + `|"")*"|` + "`(?:[^`]|``)*`|" + word + `|.)`)
+}
+
+var (
+	withEscapes    = mariaDBToken(`[^'\\]|\\.`, `[^"\\]|\\.`)
+	withANSIQuotes = mariaDBToken(`[^'\\]|\\.`, `[^"]`)
+	withNoEscapes  = mariaDBToken(`[^']`, `[^"]`)
+)
+
+// MariaDBIn returns the syntax of an sql_mode.
+func MariaDBIn(mode string) Syntax {
+	s := Syntax{token: withEscapes, nameQuotes: "`"}
+	if strings.Contains(mode, "ANSI_QUOTES") {
+		s.token, s.nameQuotes = withANSIQuotes, "`\""
+	}
+	if strings.Contains(mode, "NO_BACKSLASH_ESCAPES") {
+		s.token, s.noEscapes = withNoEscapes, true
+	}
+	return s
+}
 
 var (
 	// escapes reads those that could hide a word or a quote in SQL that is itself in a string.
@@ -33,7 +60,21 @@ var (
 type Tokens []string
 
 // Scan splits SQL into tokens. It is for what a server cannot be asked about until it is too late.
-func (s Syntax) Scan(sql string) (tokens Tokens) {
+func (s Syntax) Scan(sql string) Tokens {
+	tokens, _ := s.scan(sql)
+	return tokens
+}
+
+// Trusts reports whether a comment in some SQL, or in a block that it gives to DO, has [Trusted]. A string may hold anybody's data.
+func (s Syntax) Trusts(sql string) bool {
+	if !Mentions(sql, Trusted) {
+		return false
+	}
+	t, trusted := s.scan(sql)
+	return trusted || slices.ContainsFunc(s.blocks(t), s.Trusts)
+}
+
+func (s Syntax) scan(sql string) (tokens Tokens, trusted bool) {
 	var continues bool // in PostgreSQL, a string goes on in the next if a line ends between them
 	for rest := strings.ToLower(sql); rest != ""; {
 		match := s.token.FindStringSubmatch(rest)
@@ -41,17 +82,19 @@ func (s Syntax) Scan(sql string) (tokens Tokens) {
 		rest = rest[len(token):]
 		switch last := token[len(token)-1]; {
 		case match[1] != "":
+			trusted = trusted || strings.Contains(token, Trusted)
 			continues = continues || s.isPostgres && strings.Contains(token, "\n") && strings.HasPrefix(tokens.At(len(tokens)-1), "'")
 			continue
 		case token == "/*" && s.isPostgres:
-			rest = afterComment(rest)
+			after := afterComment(rest)
+			rest, trusted = after, trusted || strings.Contains(rest[:len(rest)-len(after)], Trusted)
 			continue
 		case len(token) == 1:
-		case token[:1] == s.nameQuote:
-			token = strings.ReplaceAll(token[1:len(token)-1], s.nameQuote+s.nameQuote, s.nameQuote)
+		case strings.Contains(s.nameQuotes, token[:1]):
+			token = strings.ReplaceAll(token[1:len(token)-1], token[:1]+token[:1], token[:1])
 		case last == '\'' || last == '"':
 			text := token[strings.IndexByte(token, last)+1 : len(token)-1]
-			if s.isPostgres && token[0] != 'e' {
+			if s.noEscapes && token[0] != 'e' {
 				token = "'" + strings.ReplaceAll(text, "''", "'")
 			} else {
 				token = "'" + escapes.Replace(text)
@@ -67,7 +110,7 @@ func (s Syntax) Scan(sql string) (tokens Tokens) {
 		}
 		continues = false
 	}
-	return tokens
+	return tokens, trusted
 }
 
 func afterComment(rest string) string {
@@ -91,15 +134,26 @@ func (s Syntax) ScanCode(sql string) Tokens {
 	if !s.isPostgres && forSomeVersions.MatchString(sql) {
 		texts = append(texts, forSomeVersions.ReplaceAllString(sql, " "))
 	}
+	syntaxes := []Syntax{s}
+	if !s.isPostgres && Mentions(sql, "sql_mode") {
+		syntaxes = EveryMode
+	}
+	for _, text := range append(texts, s.blocks(t)...) {
+		for _, s := range syntaxes {
+			t = append(append(t, ";"), s.ScanCode(text)...)
+		}
+	}
+	return t
+}
+
+// blocks returns the code that is given to DO.
+func (s Syntax) blocks(t Tokens) (texts []string) {
 	for i, token := range t {
 		if strings.HasPrefix(token, "'") && s.isPostgres && (t.At(i-1) == "do" || t.At(i-3) == "do" && t.At(i-2) == "language") {
 			texts = append(texts, token[1:])
 		}
 	}
-	for _, text := range texts {
-		t = append(append(t, ";"), s.ScanCode(text)...)
-	}
-	return t
+	return texts
 }
 
 // built guesses at the SQL that some code builds and then gives to EXECUTE. It joins the strings of each of its
