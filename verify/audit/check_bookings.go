@@ -30,35 +30,41 @@ const leaseSlack = 250 * time.Millisecond
 // checkBookings holds what each call of Run, Exec or Await returned to the ledgers, and to the
 // outcomes that checkOutcome has found.
 func (c *checker) checkBookings(events []event, all []*transaction) {
-	winners, applied := map[string]*transaction{}, map[string][]string{}
+	commits, applied := map[string][]*transaction{}, map[string][]string{} // a key may commit again after the retention
 	for _, e := range events {
 		if e.Kind == booked {
 			applied[e.Booking] = append(applied[e.Booking], e.Text)
 		}
 	}
-	lapsed := c.lapsedKeys(all)
 	for _, tx := range all {
-		if tx.Booking == "" || tx.outcome != committed || lapsed[tx.Booking] {
+		if tx.Booking == "" || tx.outcome != committed {
 			continue
 		}
-		if first := winners[tx.Booking]; first != nil {
-			c.fail(oneCommit, tx.Tx, "booking %s had already committed as %s", tx.Booking, first.Tx)
-			continue
+		if earlier := commits[tx.Booking]; earlier != nil {
+			if last := earlier[len(earlier)-1]; !c.outlived(last, tx) {
+				c.fail(oneCommit, tx.Tx, "booking %s had already committed as %s", tx.Booking, last.Tx)
+				continue
+			}
+			c.counts["keys that committed again after the retention"]++
 		}
-		winners[tx.Booking] = tx
-		c.checkRuns(tx, applied[tx.Booking])
+		commits[tx.Booking] = append(commits[tx.Booking], tx)
+	}
+	for name, txs := range commits {
+		c.checkRuns(txs, applied[name])
 	}
 	for name, runs := range applied {
-		if winners[name] == nil && !lapsed[name] {
+		if commits[name] == nil {
 			c.fail(sawWhatCommits, "", "booking %s never committed, but %q were applied", name, runs)
 		}
 	}
 	for _, e := range events {
 		switch e.Kind {
 		case returned:
-			if !lapsed[e.Booking] {
-				c.checkReturn(e, winners[e.Booking], applied[e.Booking])
+			runs := applied[e.Booking]
+			if len(commits[e.Booking]) > 1 { // the rest are another commit's
+				runs = slices.DeleteFunc(slices.Clone(runs), func(run string) bool { return !slices.Contains(e.Runs, run) })
 			}
+			c.checkReturn(e, winnerFor(e, commits[e.Booking]), runs)
 		case read:
 			if c.counts["writes read"]++; e.Count == 0 {
 				c.fail(readYourWrites, "", "%s did not find booking %s in %s's database", e.Node, e.Booking, e.Service)
@@ -67,24 +73,24 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 	}
 }
 
-// lapsedKeys finds the bookings that committed again, with a try whose last vote came after the first one's retention.
-func (c *checker) lapsedKeys(all []*transaction) map[string]bool {
-	lapsed, since := map[string]bool{}, map[string]time.Duration{}
-	for _, tx := range all {
-		if tx.Booking == "" || tx.outcome != committed {
-			continue
-		}
-		if first, ok := since[tx.Booking]; !ok {
-			since[tx.Booking] = tx.Since
-		} else if slices.ContainsFunc(tx.services(), func(service string) bool {
-			vote, _ := tx.first(voted, service, prepared)
-			return vote.At-first > c.retention
-		}) {
-			lapsed[tx.Booking] = true
-			c.counts["keys that committed again after the retention"]++
+// outlived reports whether a try's last vote came after the retention of an earlier commit.
+func (c *checker) outlived(earlier, try *transaction) bool {
+	return slices.ContainsFunc(try.services(), func(service string) bool {
+		vote, _ := try.first(voted, service, prepared)
+		return vote.At-earlier.Since > c.retention
+	})
+}
+
+// winnerFor returns the commit that a call names, or else the latest that had begun when it returned.
+func winnerFor(e event, commits []*transaction) (winner *transaction) {
+	for _, tx := range commits {
+		if tx.Tx == e.Tx {
+			return tx
+		} else if winner == nil || tx.At <= e.At {
+			winner = tx
 		}
 	}
-	return lapsed
+	return winner
 }
 
 func sameSet(a, b []string) bool {
@@ -92,11 +98,16 @@ func sameSet(a, b []string) bool {
 }
 
 // checkRuns expects the ledgers to have the runs that the steps returned, or without steps one for each service.
-func (c *checker) checkRuns(tx *transaction, applied []string) {
+func (c *checker) checkRuns(commits []*transaction, applied []string) {
 	c.counts["bookings committed"]++
+	var runs, callees []string
+	for _, tx := range commits {
+		runs, callees = append(runs, tx.Runs...), append(callees, tx.Callees...)
+	}
+	tx := commits[0]
 	if tx.Runs != nil {
-		if !sameSet(applied, tx.Runs) {
-			c.fail(sawWhatCommits, tx.Tx, "its steps returned %q, but %q were applied", tx.Runs, applied)
+		if !sameSet(applied, runs) {
+			c.fail(sawWhatCommits, tx.Tx, "its steps returned %q, but %q were applied", runs, applied)
 		}
 		return
 	}
@@ -104,8 +115,8 @@ func (c *checker) checkRuns(tx *transaction, applied []string) {
 	for _, text := range applied {
 		services = append(services, parseRun(text).service)
 	}
-	if !sameSet(services, tx.Callees) {
-		c.fail(sawWhatCommits, tx.Tx, "it has work for %q, but %q were applied", tx.Callees, applied)
+	if !sameSet(services, callees) {
+		c.fail(sawWhatCommits, tx.Tx, "it has work for %q, but %q were applied", callees, applied)
 	}
 }
 

@@ -35,6 +35,11 @@ func TestBookingRules(t *testing.T) {
 		r.entry.At = 90000 * ms
 		r.more = slices.Concat(announce(run, 9500*ms, 12000*ms), announce(other, addedAt, 11000*ms))
 	}
+	// The key commits again, after the retention.
+	again := func(r *record) {
+		r.text += "69 d begun tx=t2; 70.1 s voted prepared tx=t2; 71 s learned committed tx=t2;"
+		r.begun.Runs, r.more = nil, []event{{Kind: booked, Node: "s", Booking: "b", Text: other}}
+	}
 	for _, c := range []struct {
 		name   string
 		change func(*record)
@@ -54,9 +59,13 @@ func TestBookingRules(t *testing.T) {
 		{"at the retention's end", func(r *record) {
 			r.text += "69 d begun tx=t2; 69.9 s voted prepared tx=t2; 71 s learned committed tx=t2"
 		}, oneCommit},
-		{"after it", func(r *record) {
-			r.text += "69 d begun tx=t2; 70.1 s voted prepared tx=t2; 71 s learned committed tx=t2"
-		}, ""},
+		{"after it", again, ""},
+		{"and is not applied", func(r *record) { again(r); r.more = nil }, sawWhatCommits},
+		{"and once more", func(r *record) {
+			again(r)
+			r.text += "72 d begun tx=t3; 72.1 s voted prepared tx=t3; 73 s learned committed tx=t3"
+		}, oneCommit},
+		{"which excuses no answer from before", func(r *record) { again(r); r.answer.Result = aborted }, errorIsFinal},
 		{"a result expires too soon", func(r *record) { r.answer.Result, r.answer.Cause = unapplied, expired }, resultKept},
 		{"another id is returned", func(r *record) { r.answer.Tx = "t2" }, oneCommit},
 		{"a first try is called a repeat", func(r *record) { r.answer.Repeated = true }, oneCommit},
