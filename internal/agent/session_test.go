@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/knownbug"
@@ -359,9 +360,87 @@ func TestARoutineThatResetsASettingDoesNotGetTheAgents(t *testing.T) {
 	h.alike("-c app.zone=east", true, after("SELECT forget()"), after("INSERT INTO visits VALUES (1)"))
 	h.alike("-c timezone=Asia/Tokyo", false, after("SELECT forget()")) // the control, whose own setting is another
 	t.Run("by a null that is computed", func(t *testing.T) {
+		h := newHosted(t)
+		h.start()
+		must(h.db.Exec(`CREATE FUNCTION zone_under(name text, value text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE zone text; BEGIN
+			PERFORM set_config(name, value, true);
+			zone := current_setting('app.zone');
+			SET LOCAL app.zone = 'east';
+			RETURN zone;
+		END $$`))
+		h.alike("-c app.zone=east", true, after("SELECT set_config('app.zone', nullif('a', 'a'), true)"),
+			after("SELECT set_config('app.' || 'zone', NULL, true)"), after("SELECT set_config('app.zone', coalesce('a', 'b') || NULL, true)"),
+			after("DO $$ BEGIN EXECUTE format('RESET %I.%I', 'app', 'zone'); END $$"),
+			after("INSERT INTO keys VALUES (zone_under('app.zone', NULL))")) // it leaves no trace
+	})
+}
+
+func TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	const configure = `CREATE FUNCTION configure(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'` // as code in C would
+	must(h.db.Exec(`CREATE ROLE clerk; GRANT ALL ON keys TO clerk; ` + configure))
+	const note = `INSERT INTO public.keys VALUES (concat(current_user, current_setting('timezone'), current_setting('app.zone')))`
+	const pool = "-c timezone=Asia/Tokyo -c app.zone=east -c role=clerk"
+	for _, name := range []string{"app.zone", "timezone", "role"} {
+		reset := "SELECT configure('" + name + "', NULL, true)"
+		h.alike(pool, true, []string{"BEGIN", reset, note, "COMMIT"}, []string{reset + "; " + note})
+	}
+	h.alike(pool, false, []string{"BEGIN", "SELECT configure('app.zone', 'west', true)", note, "COMMIT"}) // the control
+	t.Run("and that leaves no trace", func(t *testing.T) {
 		knownbug.Fails(t, "lang-34")
 		h := newHosted(t)
 		h.start()
-		h.alike("-c app.zone=east", true, after("SELECT set_config('app.zone', nullif('a', 'a'), true)"))
+		must(h.db.Exec(configure))
+		h.alike("-c app.zone=east", true, []string{`INSERT INTO keys
+			VALUES (concat(configure('app.zone', NULL, true), configure('app.zone', 'west', true)))`})
 	})
+}
+
+// node-postgres does this for a query with the option "rows".
+func TestAConnectionWithSettingsOfItsOwnReadsAResultInPieces(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	h.check(h.exec(func(ctx context.Context, other *pgx.Conn) error {
+		config := other.Config()
+		config.RuntimeParams["options"] = "-c app.zone=east"
+		conn := must(pgx.ConnectConfig(ctx, config))
+		defer conn.Close(ctx)
+		must(conn.Exec(ctx, "SET keelwright.scope = '"+h.handling.Load().Token+"'"))
+		server, got := conn.PgConn().Frontend(), ""
+		for _, m := range []pgproto3.FrontendMessage{&pgproto3.Parse{Query: "SELECT generate_series(1, 2)"}, &pgproto3.Bind{},
+			&pgproto3.Execute{MaxRows: 1}, &pgproto3.Flush{}, &pgproto3.Execute{}, &pgproto3.Sync{}} {
+			server.Send(m)
+		}
+		for err := server.Flush(); err == nil; {
+			switch m := must(server.Receive()).(type) {
+			case *pgproto3.DataRow:
+				got += string(m.Values[0])
+			case *pgproto3.ReadyForQuery:
+				if got == "12" {
+					return nil
+				}
+				return fmt.Errorf("it read %q", got)
+			}
+		}
+		return net.ErrClosed
+	}))
+}
+
+func TestOnlyAResetThatWouldChangeASettingIsRefused(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	must(h.db.Exec(`ALTER ROLE CURRENT_USER SET app.desk = 'front'; ALTER ROLE CURRENT_USER SET timezone = 'Europe/Oslo';
+		CREATE FUNCTION choose(zone text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.zone', coalesce(zone, ''), true) $$`))
+	h.start()
+	const note = `INSERT INTO keys VALUES (concat(current_setting('timezone'), current_setting('app.zone'), current_setting('app.desk')))`
+	// The agent's value may be chosen on purpose.
+	h.alike("-c app.zone=east -c timezone=Asia/Tokyo", false,
+		[]string{"BEGIN", "SET LOCAL app.zone = ''", "SET LOCAL TIME ZONE 'Europe/Oslo'", "SAVEPOINT s", "SELECT choose('west')", "ROLLBACK TO s", note, "COMMIT", note},
+		[]string{"BEGIN", "SELECT choose(NULL)", note, "COMMIT"})
+	// The connection may have the agent's value in another spelling, or under a name that the server does not list.
+	h.alike("-c app.zone=east -c app.desk=front -c timezone=europe/oslo", false,
+		[]string{"BEGIN", "RESET timezone", "SELECT set_config('app.desk', nullif('a', 'a'), true)", note, "COMMIT"})
 }

@@ -4,7 +4,7 @@
 
 **Cause.** The connection's settings lie on top of the store's session, whose defaults are the agent's.
 
-**Fix.** The proxy refuses to reset a setting whose value is not the agent's (`checkResets`, in `store/postgres/proxy/session.go`). It cannot obey, since it does not know what the pool's connection would go back to.
+**Fix.** The proxy refuses to reset a setting whose value is not the agent's (`store/postgres/proxy/resets.go`). It cannot obey, since it does not know what the pool's connection would go back to.
 
 **Tests.** `TestResettingASettingDoesNotGiveTheAgents` (`internal/agent`), and each library's test of random SQL, which draws from `sdk/testdata/random.sql`. `KEELWRIGHT_SCRIPTS` says how many scripts to run.
 

@@ -102,7 +102,7 @@ func lastArgument(t sqlwork.Tokens) sqlwork.Tokens {
 type routines struct {
 	version   string
 	refused   sqlwork.Refusals
-	resetting map[string]sqlwork.Refusals // those that reset a setting, by its name
+	changing  map[sqlwork.Change]sqlwork.Refusals // those that make each change to a setting
 	settings  settingNames
 	deferring bool // some trigger of the application's waits for the commit
 	locking   bool // some code may take an advisory lock for the session
@@ -180,7 +180,7 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	if found.settings, err = readSettingNames(ctx, conn); err != nil {
 		return nil, err
 	}
-	found.resetting, found.backslashed = findResetting(bodies), sqlwork.JudgeRoutines(bodies, refuseBackslash)
+	found.changing, found.backslashed = findChanging(bodies), sqlwork.JudgeRoutines(bodies, refuseBackslash)
 	for _, name := range loosening {
 		if found.backslashed[name] != nil {
 			bodies[name] = append(bodies[name], ";", misread)
@@ -192,38 +192,38 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	return found, err
 }
 
-var errResets = errors.New("it resets a setting")
+var errChanges = errors.New("it changes a setting")
 
-func findResetting(bodies map[string]sqlwork.Tokens) map[string]sqlwork.Refusals {
-	resetting := map[string]sqlwork.Refusals{}
+func findChanging(bodies map[string]sqlwork.Tokens) map[sqlwork.Change]sqlwork.Refusals {
+	changing := map[sqlwork.Change]sqlwork.Refusals{}
 	for _, body := range bodies {
-		for _, setting := range sqlwork.Resets(body) {
-			if resetting[setting] != nil {
+		for _, change := range sqlwork.Changes(body) {
+			if changing[change] != nil {
 				continue
 			}
-			resetting[setting] = sqlwork.JudgeRoutines(bodies, func(t sqlwork.Tokens) error {
-				if slices.Contains(sqlwork.Resets(t), setting) {
-					return errResets
+			changing[change] = sqlwork.JudgeRoutines(bodies, func(t sqlwork.Tokens) error {
+				if slices.Contains(sqlwork.Changes(t), change) {
+					return errChanges
 				}
 				return nil
 			})
 		}
 	}
-	return resetting
+	return changing
 }
 
-// resetBy returns the settings that are reset by the routines which a statement reaches.
-func (r *routines) resetBy(query string) (settings []string) {
-	if len(r.resetting) == 0 {
+// changesBy returns what the routines which a statement reaches do to settings.
+func (r *routines) changesBy(query string) (changes []sqlwork.Change) {
+	if len(r.changing) == 0 {
 		return nil
 	}
 	tokens := gate.ScanCode(query)
-	for setting, routines := range r.resetting {
+	for change, routines := range r.changing {
 		if _, err := routines.Of(tokens); err != nil {
-			settings = append(settings, setting)
+			changes = append(changes, change)
 		}
 	}
-	return settings
+	return changes
 }
 
 const deferredTriggers = `FROM pg_catalog.pg_constraint WHERE contype = 't' AND condeferred AND conname <> 'keelwright_guard'`

@@ -116,14 +116,14 @@ func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error
 
 func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 	return sqlwork.Dialect{
-		Syntax:          gate.Syntax,
-		FailureSpreads:  true,
-		ReadOnly:        "SET LOCAL transaction_read_only = on",
-		AfterTx:         w.resetSettings,
-		BeforeCommit:    w.routines.runDeferred(),
-		CloseCursors:    closeCursors,
-		Admit:           w.admit,
-		ResetByRoutines: w.routines.resetBy,
+		Syntax:            gate.Syntax,
+		FailureSpreads:    true,
+		ReadOnly:          "SET LOCAL transaction_read_only = on",
+		AfterTx:           w.resetSettings,
+		BeforeCommit:      w.routines.runDeferred(),
+		CloseCursors:      closeCursors,
+		Admit:             w.admit,
+		ChangesByRoutines: w.routines.changesBy,
 		Check: func(error) error {
 			return withPgx(conn, func(conn *pgx.Conn) error {
 				switch tx := (guardedTx{conn: conn}); {

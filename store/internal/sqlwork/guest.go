@@ -29,9 +29,9 @@ func NewGuest(ctx context.Context, call *keelwright.Call, work keelwright.Work) 
 // that is by itself. It is for a store whose AfterTx undoes it. If it fails, the work ends.
 func (g *Guest) Configure(statement string) { g.joined.settings = statement }
 
-// ResetByRoutines returns the settings that the routines which a statement reaches put back to their defaults.
-func (g *Guest) ResetByRoutines(query string) []string {
-	return g.joined.dialect.ResetByRoutines(query)
+// ChangesByRoutines returns what the routines which a statement reaches do to settings.
+func (g *Guest) ChangesByRoutines(query string) []Change {
+	return g.joined.dialect.ChangesByRoutines(query)
 }
 
 // InTransaction reports whether Begin has succeeded, and End has yet to be called.

@@ -35,8 +35,8 @@ type Dialect struct {
 	// Admit returns the text to send for one of the application's statements, or refuses it. It is told
 	// who sends that, and who sent the one before.
 	Admit func(query string, from, previous Sender) (string, error)
-	// ResetByRoutines is for [Guest.ResetByRoutines].
-	ResetByRoutines func(query string) []string
+	// ChangesByRoutines is for [Guest.ChangesByRoutines].
+	ChangesByRoutines func(query string) []Change
 	// Send, if there is one, comes between such a statement and the sending of it, and may repeat it.
 	Send func(query string, send func(query string) error) error
 	// Check is called after each of the application's statements, with its error. It returns an error

@@ -22,8 +22,11 @@ type connection struct {
 	out    []byte
 
 	asked settings          // as it connected
-	own   []string          // the names of those that differ from the agent's
 	told  map[string]string // the reported settings, as the driver believes them to be
+
+	own      []string        // the names of those that it asked for, and that differ from the agent's
+	compared bool            // the server has confirmed that they do
+	chosen   map[string]bool // those to which its transaction has given the agent's value on purpose, and whether they still have it
 
 	// Each use of a statement may be on another of the store's connections, so it is parsed again each time.
 	statements map[string]*statement
@@ -42,14 +45,15 @@ type connection struct {
 // A portal is a statement with its parameters.
 type portal struct {
 	*statement
-	name string // at the real server, where other connections' portals may be open too
+	name    string // at the real server, where other connections' portals may be open too
+	changes []sqlwork.Change
 }
 
 var connectionNumbers, portalNumbers atomic.Uint64
 
 func newConnection(s *Server, socket net.Conn) *connection {
 	return &connection{server: s, socket: socket, in: pgproto3.NewBackend(socket, socket), status: idle,
-		statements: map[string]*statement{}, portals: map[string]portal{}, told: map[string]string{}}
+		statements: map[string]*statement{}, portals: map[string]portal{}, told: map[string]string{}, chosen: map[string]bool{}}
 }
 
 func (c *connection) serve() {
@@ -119,10 +123,7 @@ func (c *connection) query(s *statement) error {
 	if s.verb != forward {
 		return c.carryOut(s)
 	}
-	if err := c.checkResets(s, nil); err != nil {
-		return err
-	}
-	c.pending = exchange{statement: s, simple: true}
+	c.pending = exchange{statement: s, simple: true, changes: c.changes(s, nil)}
 	return c.pending.add(&pgproto3.Query{String: s.sql})
 }
 
@@ -145,10 +146,7 @@ func (c *connection) extended(message pgproto3.FrontendMessage) error {
 		if err != nil {
 			return err
 		}
-		if err := c.checkResets(s, m.Parameters); err != nil {
-			return errors.Join(c.send(false), err)
-		}
-		p := portal{statement: s}
+		p := portal{statement: s, changes: c.changes(s, m.Parameters)}
 		if m.DestinationPortal != "" {
 			p.name = "keelwright " + strconv.FormatUint(portalNumbers.Add(1), 10)
 		}
@@ -169,7 +167,9 @@ func (c *connection) extended(message pgproto3.FrontendMessage) error {
 			return err
 		}
 		if p.verb == forward {
-			return c.queue(p.statement, &pgproto3.Execute{Portal: p.name, MaxRows: m.MaxRows})
+			err := c.queue(p.statement, &pgproto3.Execute{Portal: p.name, MaxRows: m.MaxRows})
+			c.pending.changes = p.changes
+			return err
 		}
 		if err := c.send(false); err != nil {
 			return err
@@ -215,7 +215,7 @@ func (c *connection) portal(name string) (portal, error) {
 	if p, ok := c.portals[name]; ok {
 		return p, nil
 	} else if name != "" { // it may be a cursor that was declared in SQL, which only the server knows of
-		return portal{new(statement), name}, nil
+		return portal{statement: new(statement), name: name}, nil
 	}
 	return portal{}, errors.Join(c.send(false), refusal(invalidCursorName, `portal "" does not exist`))
 }

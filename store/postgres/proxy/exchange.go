@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // An exchange is one round trip to the real server. It has the messages of one statement, and runs that
@@ -21,6 +23,7 @@ type exchange struct {
 	parsed    bool
 	hideParse bool // the application did not send the Parse, so it expects no reply to that
 	executes  bool
+	changes   []sqlwork.Change // that its text makes, with its parameters
 }
 
 func (x *exchange) add(m pgproto3.FrontendMessage) (err error) {
@@ -96,16 +99,11 @@ func (c *connection) send(last bool) error {
 			return err
 		}
 	}
-	if (x.simple || x.executes) && len(c.own) > 0 {
-		if err := c.refuseResets(c.guest.ResetByRoutines(x.statement.sql)); err != nil {
-			return err
-		}
-	}
 	err := c.onServer(x.statement.sql, func(ctx context.Context, server *pgconn.PgConn) error {
 		if err := c.takeOver(ctx, server); err != nil {
 			return err
 		}
-		failure, err := c.relay(ctx, server, x)
+		failure, err := c.relayUnlessReset(ctx, server, x)
 		if err == nil && failure == nil {
 			err = c.follow(server)
 		}

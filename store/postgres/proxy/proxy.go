@@ -159,7 +159,7 @@ func (c *connection) handshake() bool {
 		return false
 	}
 	for name, value := range asked {
-		if value != c.server.defaults[name] {
+		if agents, ok := c.server.defaults[name]; !ok || value != agents {
 			c.own = append(c.own, name)
 		}
 	}

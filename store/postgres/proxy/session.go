@@ -3,16 +3,11 @@ package proxy
 import (
 	"context"
 	"errors"
-	"fmt"
 	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
-
-	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // The store's session is in one long transaction, and has the agent's settings underneath the connection's.
@@ -28,31 +23,6 @@ var (
 func checkAlone(s *statement) error {
 	if !isData(s.sql) && needsTransaction.MatchString(s.sql) && !withHold.MatchString(s.sql) {
 		return refusal(noActiveTransaction, "this statement can only be used in transaction blocks")
-	}
-	return nil
-}
-
-// checkResets refuses a statement that would put one of the connection's own settings back to the agent's value.
-func (c *connection) checkResets(s *statement, parameters [][]byte) error {
-	if len(c.own) == 0 || !sqlwork.Mentions(s.sql, "reset", "local", "set_config") {
-		return nil
-	}
-	tokens := sqlwork.Postgres.Scan(s.sql)
-	for i, token := range tokens {
-		if n, _ := strconv.Atoi(strings.TrimPrefix(token, "$")); strings.HasPrefix(token, "$") && n >= 1 && n <= len(parameters) {
-			if tokens[i] = "null"; parameters[n-1] != nil {
-				tokens[i] = "'" + strings.ToLower(string(parameters[n-1]))
-			}
-		}
-	}
-	return c.refuseResets(sqlwork.Resets(tokens))
-}
-
-func (c *connection) refuseResets(names []string) error {
-	for _, name := range names {
-		if name == "all" && slices.ContainsFunc(c.own, func(name string) bool { return name != "role" }) || slices.Contains(c.own, name) {
-			return refusal(featureNotSupported, fmt.Sprintf("resetting %s would give the Keelwright agent's value, and not this connection's: name the value with SET LOCAL", name))
-		}
 	}
 	return nil
 }

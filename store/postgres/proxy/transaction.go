@@ -104,7 +104,10 @@ func (c *connection) enter(s *statement, alone bool) error {
 		}
 		c.guest.Configure(c.asked.statement())
 	}
-	if c.hasSavepoint() || alone && c.status == idle {
+	if c.hasSavepoint() {
+		return nil
+	}
+	if clear(c.chosen); alone && c.status == idle {
 		return nil
 	}
 	if err := c.guest.Begin(c.status != idle && c.readOnly); err != nil {

@@ -1,0 +1,113 @@
+package sqlwork
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A Change is what some SQL of PostgreSQL does to a setting.
+type Change struct {
+	Name     string // empty if it is computed, and "all" for RESET ALL
+	MayReset bool   // unless the SQL is seen to give it a value
+}
+
+// Reaches reports whether it may be a change of some setting.
+func (c Change) Reaches(name string) bool {
+	return c.Name == name || c.Name == "" || c.Name == "all" && name != "role"
+}
+
+// Changes returns those that some code makes.
+func Changes(t Tokens) (changes []Change) {
+	for i, token := range t {
+		switch first := slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1)); {
+		case first && token == "reset":
+			name, _ := settingName(t[i+1:])
+			changes = append(changes, Change{name, true})
+		case first && token == "set" && t.At(i+1) == "local":
+			name, value := settingName(t[i+2:])
+			changes = append(changes, Change{name, value == "default" || name == "timezone" && value == "local" || name == "role" && strings.TrimPrefix(value, "'") == "none"})
+		case token == "set_config" && t.At(i+1) == "(":
+			if arguments := splitArguments(t[i+2:]); len(arguments) == 3 {
+				name, _ := literal(arguments[0])
+				value, isLiteral := literal(arguments[1])
+				changes = append(changes, Change{name, !isLiteral && !neverNull(arguments[1]) || name == "role" && (!isLiteral || value == "none")})
+			}
+		}
+	}
+	return changes
+}
+
+// filledIn matches a name that built SQL has yet to complete.
+var filledIn = regexp.MustCompile(`%|(^|\.)_($|\.)`)
+
+// settingName takes what follows SET LOCAL or RESET, and also returns the first token of any value.
+func settingName(t Tokens) (name, value string) {
+	name, next := t.At(0), 1
+	switch name + " " + t.At(1) {
+	case "time zone":
+		name, next = "timezone", 2
+	case "session authorization":
+		name, next = "role", 2
+	}
+	for ; t.At(next) == "."; next += 2 {
+		name += "." + t.At(next+1)
+	}
+	if name == "schema" {
+		name = "search_path"
+	} else if filledIn.MatchString(name) {
+		name = ""
+	}
+	if t.At(next-1) == "%" { // its letter follows
+		next++
+	}
+	if t.At(next) == "to" || t.At(next) == "=" {
+		next++
+	}
+	return name, t.At(next)
+}
+
+// splitArguments takes what follows a function's opening bracket.
+func splitArguments(t Tokens) (arguments []Tokens) {
+	start, depth := 0, 0
+	for i, token := range t {
+		switch {
+		case token == "(" || token == "[":
+			depth++
+		case token == ")" && depth == 0:
+			return append(arguments, t[start:i])
+		case token == ")" || token == "]":
+			depth--
+		case token == "," && depth == 0:
+			arguments, start = append(arguments, t[start:i]), i+1
+		}
+	}
+	return nil
+}
+
+// literal returns the text of an expression that is one string, with any brackets and casts that a driver has put round it.
+func literal(t Tokens) (text string, ok bool) {
+	for i, token := range t {
+		switch {
+		case token == "(", token == ")", token == ":", t.At(i-1) == ":":
+		case strings.HasPrefix(token, "'") && !ok:
+			text, ok = token[1:], true
+		default:
+			return "", false
+		}
+	}
+	return text, ok
+}
+
+// neverNull reports whether an expression is a call of concat, or of coalesce with a string at its end.
+func neverNull(t Tokens) bool {
+	if t.At(1) != "(" || t.At(len(t)-1) != ")" || splitArguments(t[2:len(t)-1]) != nil { // the call must be all of it
+		return false
+	}
+	arguments := splitArguments(t[2:])
+	if t[0] != "coalesce" || arguments == nil {
+		return t[0] == "concat" && !t.Has("variadic")
+	}
+	_, ok := literal(arguments[len(arguments)-1])
+	return ok
+}
