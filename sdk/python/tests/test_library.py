@@ -649,9 +649,79 @@ class Library(unittest.TestCase):
 
         self.abort_behind_asgi_middleware(count)
 
-    @unittest.expectedFailure  # known bug join-29
     def test_what_middleware_in_front_writes_in_another_thread_does_not_survive_an_abort(self) -> None:
         self.abort_behind_asgi_middleware(lambda: asyncio.to_thread(write, "quota"))
+        self.abort_behind_asgi_middleware(lambda: run_in_threadpool(write, "quota"))
+        self.abort_behind_asgi_middleware(lambda: asyncio.get_running_loop().run_in_executor(None, write, "quota"))
+
+    def abort_behind_a_callback(self, schedule: Callable[[Callable[..., None]], object]) -> None:
+        async def act() -> None:
+            done = asyncio.Event()
+
+            def count(*_: object) -> None:
+                with suppress(keelwright.UsageError):
+                    write("quota")
+                done.set()
+
+            schedule(count)
+            await done.wait()
+
+        self.abort_behind_asgi_middleware(act)
+
+    def test_what_middleware_in_front_writes_in_a_task_or_a_timer_does_not_survive_an_abort(self) -> None:
+        async def count() -> None:
+            write("quota")
+
+        self.abort_behind_asgi_middleware(lambda: asyncio.gather(count()))
+        self.abort_behind_a_callback(lambda count: asyncio.get_running_loop().call_later(0, count))
+
+    @unittest.expectedFailure  # known bug join-29
+    def test_what_middleware_in_front_writes_in_a_futures_callback_does_not_survive_an_abort(self) -> None:
+        self.abort_behind_a_callback(lambda count: asyncio.create_task(asyncio.sleep(0)).add_done_callback(count))
+
+    def test_what_wsgi_middleware_in_front_hands_on_does_not_survive_an_abort(self) -> None:
+        threads = self.enterContext(ThreadPoolExecutor(1))  # so every request has the same
+
+        def attempt(note: str) -> None:
+            with suppress(keelwright.UsageError):
+                write(note)
+
+        def routes(_: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
+            threads.submit(write, "behind").result()  # which is outside the transaction, as any thread is that is not given it
+            start_response("200 OK", [])
+            return []
+
+        def front(environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+            threads.submit(attempt, "pool").result()
+            (thread := threading.Thread(target=contextvars.copy_context().run, args=[attempt, "thread"])).start()
+            thread.join()
+            with keelwright.outside():
+                threads.submit(write, "log").result()
+            return keelwright.wsgi.Middleware(routes, self.billing)(environ, start_response)
+
+        def decline(_: object) -> None:
+            client.get("/")
+            raise Decline("no")
+
+        client = self.serve_wsgi(front, bare=True)
+        self.assertRaisesRegex(AbortedError, "applied: no$", self.kw.run, decline)
+        self.assertEqual(notes(), ["behind", "log"])
+        client.get("/")  # with no transaction
+        self.assertEqual(notes(), ["behind", "behind", "log", "log", "pool", "thread"])
+
+    def test_a_plain_request_is_not_refused_for_the_ticket_of_the_last_on_its_connection(self) -> None:
+        async def front(http: Any, _receive: object, _send: object) -> contextvars.Context:
+            if not http["headers"]:
+                write("here")
+                await hand_writes_on()
+            return contextvars.copy_context()  # as a loop does when the request has it resume reading
+
+        async def server() -> None:
+            kept = await front({"type": "http", "asgi": {}, "headers": [(b"keelwright-ticket", b"")]}, None, None)
+            await asyncio.create_task(front({"type": "http", "asgi": {}, "headers": []}, None, None), context=kept)
+
+        asyncio.run(server())
+        self.assertEqual(notes(), ["here", "log", "pool", "task", "thread"])
 
     def serve_asgi(self, app: Any) -> httpx.Client:
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))

@@ -1,13 +1,17 @@
-"""Marks an ASGI request before any middleware has it, so that what is in front of ours can be refused in any task or thread.
+"""Marks what middleware in front of ours hands to a task or a thread, so that its statements and calls are refused there too.
 
-ASGI has no hook for that, so this wraps the methods by which uvicorn and Starlette call their middleware.
+WSGI and ASGI have no hook for that. So this wraps the methods by which uvicorn and Starlette call their middleware, to mark a
+request as it arrives. For other servers it wraps the ways in which work is handed on.
 """
 
+import contextvars
 import functools
 import importlib
+import sys
+from types import ModuleType
 from typing import Any
 
-from ._scope import arrive, marking
+from ._scope import arrive, has_ticket, in_front, marking
 
 
 def mark_requests() -> None:
@@ -15,6 +19,18 @@ def mark_requests() -> None:
     for protocol in "h11_impl", "httptools_impl":
         _wrap(f"uvicorn.protocols.http.{protocol}", "RequestResponseCycle", "run_asgi", _in_uvicorn)
     _wrap("starlette.applications", "Starlette", "__call__", _in_starlette)
+    _wrap("uvloop", "Loop", "create_task", _copying_the_context)
+
+
+@functools.cache  # so that it is done once
+def mark_what_is_handed_on() -> None:
+    _wrap("asyncio", "BaseEventLoop", "create_task", _copying_the_context)
+    _wrap("concurrent.futures", "ThreadPoolExecutor", "submit", _submitting)
+    plain = contextvars.copy_context
+    marked = functools.wraps(plain)(_copying_the_context(plain))
+    for module in sys.modules.copy().values():  # some have imported it by name
+        if type(module) is ModuleType and vars(module).get("copy_context") is plain:
+            vars(module)["copy_context"] = marked
 
 
 def _wrap(module: str, owner: str, name: str, wrapper: Any) -> None:
@@ -36,7 +52,26 @@ def _in_uvicorn(method: Any) -> Any:
 
 def _in_starlette(method: Any) -> Any:
     async def call(self: Any, scope: Any, receive: Any, send: Any) -> Any:
-        with marking(scope):
+        with marking(has_ticket(scope)):
             return await method(self, scope, receive, send)
 
     return call
+
+
+def _copying_the_context(function: Any) -> Any:
+    def call(*args: Any, **options: Any) -> Any:
+        with marking(in_front()):
+            return function(*args, **options)
+
+    return call
+
+
+def _submitting(method: Any) -> Any:
+    def submit(self: Any, function: Any, /, *args: Any, **options: Any) -> Any:
+        def marked(*args: Any, **options: Any) -> Any:
+            with marking(True):  # for this job alone, since the thread goes on to others
+                return function(*args, **options)
+
+        return method(self, marked if in_front() else function, *args, **options)
+
+    return submit

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from types import FrameType
+from typing import Any
 
 from ._errors import CallError, EndedError, UsageError, describe, report
 from ._link import Link
@@ -94,31 +95,41 @@ TICKETED_KEY = "keelwright.ticketed"  # of one whose ticket the middleware has t
 
 def acting_scope() -> Scope | None:
     """Returns the scope for a statement or a call. It raises if that belongs to a transaction, but would not be part of it."""
-    if (scope := current.get()) or _outside.get():
-        return scope
-    if _ticketed.get() or _called_with_ticket():
+    if in_front():
         raise UsageError(
             "this request belongs to a Keelwright transaction, but this code is in front of the middleware, where no abort would undo it: "
             "put Keelwright's middleware outermost, or run this under outside()"
         )
-    return None
+    return current.get()
 
 
-def _called_with_ticket() -> bool:
-    """Serves where nothing has marked the request. All middleware is given that as an argument."""
+def in_front() -> bool:
+    """Reports whether the calling code works for a request that has a ticket, but is in front of the middleware.
+
+    All middleware is given its request as an argument. That outranks the mark, which a server may have kept from the last request.
+    """
+    if current.get() or _outside.get():
+        return False
+    marked = _ticketed.get()
     frame: FrameType | None = sys._getframe()
     while frame:
-        if (count := frame.f_code.co_argcount) >= 2 and any(map(_has_ticket, map(frame.f_locals.get, frame.f_code.co_varnames[:count]))):
-            return True
+        if (count := frame.f_code.co_argcount) >= 2:
+            for request in filter(_is_request, map(frame.f_locals.get, frame.f_code.co_varnames[:count])):
+                if marked := has_ticket(request):
+                    return True
         frame = frame.f_back
-    return False
+    return marked
 
 
-def _has_ticket(request: object) -> bool:
-    if not isinstance(request, dict):
+def _is_request(value: Any) -> bool:
+    return isinstance(value, dict) and ("REQUEST_METHOD" in value or "asgi" in value and value.get("type") == "http")
+
+
+def has_ticket(request: Any) -> bool:
+    if not _is_request(request):
         return False
-    if "asgi" in request and request.get("type") == "http":
-        return any(name.lower() == TICKET_HEADER.encode() for name, _ in request["headers"])
+    if "asgi" in request:
+        return any(name.lower() == TICKET_HEADER.encode() for name, _ in request.get("headers", ()))
     return TICKET_KEY in request or TICKETED_KEY in request
 
 
@@ -126,13 +137,13 @@ def arrive(request: object) -> None:
     """Begins a request's own task. A server may have started that in the context of the last request on the same connection."""
     current.set(None)
     _outside.set(False)
-    _ticketed.set(_has_ticket(request))
+    _ticketed.set(has_ticket(request))
 
 
 @contextmanager
-def marking(request: object) -> Iterator[None]:
+def marking(ticketed: bool) -> Iterator[None]:
     """Tells the tasks and threads to which a block hands work whether its request has a ticket."""
-    outer = _ticketed.set(_has_ticket(request))
+    outer = _ticketed.set(ticketed)
     try:
         yield
     finally:

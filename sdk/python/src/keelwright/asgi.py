@@ -5,7 +5,7 @@ from typing import Any, TypeAlias
 from urllib.parse import quote
 
 from ._agent import Agent
-from ._arrival import mark_requests
+from ._arrival import mark_requests, mark_what_is_handed_on
 from ._errors import KeelwrightError
 from ._exchange import REQUEST_WAIT
 from ._held import Response, failed, refused, unavailable
@@ -22,6 +22,7 @@ _TICKET = TICKET_HEADER.encode()
 _SCOPE = "keelwright.scope"  # of a request that has joined. Its ticket is then gone, and it may pass the middleware again.
 
 mark_requests()
+mark_what_is_handed_on()
 
 
 class Middleware:

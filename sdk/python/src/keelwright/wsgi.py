@@ -7,12 +7,15 @@ from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 from wsgiref.util import is_hop_by_hop
 
 from ._agent import Agent
+from ._arrival import mark_what_is_handed_on
 from ._errors import KeelwrightError
 from ._exchange import REQUEST_WAIT
 from ._held import Response, failed, refused, unavailable
 from ._scope import TICKET_KEY, TICKETED_KEY, Scope, within
 
 __all__ = ["Middleware"]
+
+mark_what_is_handed_on()
 
 
 class Middleware:
