@@ -6,7 +6,7 @@ import (
 )
 
 func TestSeedsWithRivalStores(t *testing.T) {
-	sum := Sweep(t.Context(), FirstRivalSeed, FirstRivalSeed+29, runtime.GOMAXPROCS(0), nil)
+	sum := Sweep(t.Context(), FirstRivalSeed, FirstRivalSeed+89, runtime.GOMAXPROCS(0), nil)
 	for _, r := range sum.Failed {
 		t.Errorf("%v\nreplay it with: go run ./cmd/keelwright-lab sim --seed %d -v", r.Violation, r.Seed)
 	}
