@@ -418,3 +418,35 @@ The middle column says how somebody other than the author checked the change. Te
 | a71aa36, f45a29d, 5710915 | Python's event-loop test sends to another service, its tests wait for a paused agent, and lang-12's test is marked as one that may fail. |
 | 63d4178 | Of the lab's two scenarios for a restart on slow disks, one was dropped. |
 | 7db282f | record-2's open case gives the probe its setting's name, and is unmarked. |
+
+## Since 37e5cfb
+
+This covers the changes up to 8a404a7, and is taken from the diff. The reviewer wrote none of them. Each row was read, and says so if it was also run.
+The model's own code and tests in new files were not reviewed, except where they are named.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| d54fb55 | The audit lets a key commit again after the retention. | **Looser than needed, and mended.** It left such a booking out altogether, with its first commit and every answer. 99df38e allows only the second commit. `steps-retention` passes. |
+| 5b30703 | The simulator's 30 seeds with rivals are shared with copies, thieves and restores. | **Looser, and restored.** Only 13 kept an empty rival, and 2 a late claim among bad disks. There are now 90 seeds, with 28 and 12. |
+| c4c3507 | The random schedules with many bad disks excuse a held part whose retirement was forgotten. | **Looser.** It is the open bug ops-16, and no wider. |
+| cebd36c | A majority and one participant no longer abort, so transcripts and stories have other set-ups. | **Looser in time.** It is the open bug check-10, for which the audit's rule still fails. Three transcripts end in a commit, since every part is held. `deadline-restarts` is still caught: planted. |
+| cebd36c | The model and the planted bugs lose the cases of that quorum. | Gone with their mechanism, and new ones put it back. The test of resumed acceptors became six ordinary models. |
+| ab88532, f8ea440 | `final-no` passes over a no for a part that the store has found held, and has not vetoed. | Looser than it was, and as strict as T9. The promise has not changed. |
+| fe01451 | The audit judges a repeated refusal by its first call. | Right. It must be the same client, id and cause, and a failed `Begin` is never excused. |
+| d54fb55 | Witnesses, late `Await`s and a slow service are checked. `groups-interrupted` takes the folder that is announced. | Stricter, and as strict. |
+| fafb136, 41d72d8, 041ac91, 0bb31ee, 5b30703 | The audit's earlier build reads its own stores, its services follow new interfaces, and the test of a copy loses its mark. | As strict, or stricter. No rate or limit changed. |
+| a35b84f, 2f251b2, dfc0233 | The fuzzers drop an accidental claim of the honest store's name, and the one of steps expects the answer to any other. | Right. That answer must be about the visitor's own service, and name no key. |
+| 5442836, 7cf79da, 60b937a, 8379ff5, 412244f | New tests and cases. | Stricter. Every old case remains, and each new test fails at its commit's parent: run. |
+| e82fd72, 2f54d12 | The schedules with many old disks need not show core-8. | Stricter: only a changed outcome is excused. A story must still fail for core-8. |
+| e995c0b | core-20's three seeds became a script. | As strict. A seed takes another course with each change to the protocol. |
+| c0aa780 | The flood has smaller envelopes, and format 2 is refused. | As strict: the same number of lookups, and a slightly lower limit. |
+| 14cc745 | The store of core-17's test looks at its floor again. | Right. The contract and the conformance suite now demand that. |
+| 0bb31ee | The embedded store's tables may keep old epochs for the retention. | Looser on disk, for the receipts. The bound on memory is the same. |
+| 01b1a38 | A slow trigger is made after the vote, and not before. | As strict for the abort, which is the test's subject. |
+| ed06374, 46546b5 | The lab's restart on slow disks must pass at 500 ms, and a host counts its syncs once more. | Stricter. |
+| dace2d3, 42f1871 | Maintenance is tried on more tables, and some tests have servers of their own. | Stricter, and as strict. |
+
+**The promises.** One is weaker, O14, and that is check-10. The new misses of P4 are time-18 and time-28, which are listed as open.
+A store of one's own must now be able to veto a part whose handler hangs, as the changelog says. The new sentence about a slow service on long links is no loss:
+in the simulator, at a round trip of 300 ms, 3 such transactions of 100 committed at 37e5cfb and all do now. At 400 ms none did, and none does.
+The sentence that a liar changes no outcome had lost its exception although core-53 is open, and has one again.
