@@ -75,6 +75,9 @@ type Status struct {
 	EpochsToClose       int `json:"epochs_to_close,omitempty"`
 	ListsToHandOver     int `json:"lists_to_hand_over,omitempty"`
 
+	// Unconfirmed are the acceptors that its group answers for, and that may not know that they have retired.
+	Unconfirmed []protocol.AcceptorID `json:"unconfirmed_retirements,omitempty"`
+
 	Committed uint64 `json:"committed"`
 	Aborted   uint64 `json:"aborted"`
 	Refused   uint64 `json:"refused"`

@@ -9,7 +9,7 @@ type Finding struct {
 	// Who disputes the abort, and with the key of which credential.
 	Service, Key string
 
-	By AcceptorID // who has agreed
+	By AcceptorID // who has agreed, or retired
 }
 
 // A FindingKind says what was found.
@@ -22,7 +22,8 @@ const (
 	AnyAbortTold                         // the same may be so of any in the epoch; the id has no digest
 	ForcedCommit                         // an operator has had the participants told so
 	ForcedAbort
-	CommitAgreed // an operator wants a disputed abort committed, and one acceptor will no longer tell that abort
+	CommitAgreed  // an operator wants a disputed abort committed, and one acceptor will no longer tell that abort
+	MemberRetired // one acceptor knows that its group has retired, and tells no more presumed aborts; there is no id
 )
 
 type (

@@ -209,11 +209,11 @@ func TestAServiceCannotDisputeAndThenVetoWhileAnOrderIsGiven(t *testing.T) {
 }
 
 // Group 0 retires, but a partition keeps that from A, B and the client. port disputes an abort before the successor, and
-// vetoes it before A and B once an operator has had it committed. Every disk is whole.
+// vetoes it before A and B once an operator has tried to have it committed. Every disk is whole.
 func TestARetiredGroupDoesNotTellAnAbortThatItsSuccessorHasOverruled(t *testing.T) {
-	withOpenBug(t, "core-53", "A and B are switched off", func(t *testing.T, isControl bool) {
+	withControl(t, "A and B hear of the retirement", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{groups: 2})
-		id, port := r.presumeAbort(), r.process("port")
+		id := r.presumeAbort()
 		r.delay("A B C", "HandoverDone")
 		r.retireInto(1)
 		r.run(30 * time.Second)
@@ -231,32 +231,114 @@ func TestARetiredGroupDoesNotTellAnAbortThatItsSuccessorHasOverruled(t *testing.
 			t.Fatal("group 0 has not retired")
 		}
 
-		r.delay("A B C D E F", "Ask")
-		r.up("port")
-		r.run(time.Second)
-		port.machine.Receive(r.now, port.links[0].peer, protocol.Decision{ID: id, Outcome: protocol.Committed})
-		r.run(0)
-		r.lose()
-		r.up("vessel")
-		r.run(5 * time.Second)
-		if isControl {
+		if r.disputeFalsely(id); isControl {
+			r.heal()
+			r.run(time.Second)
 			r.down("A", "B")
 		}
-		if err := r.force(id, true, "D", "E", "F"); err != nil {
-			t.Fatal(err)
+		if err := r.force(id, true, "D", "E", "F"); (err == nil) != isControl || r.saw("vessel applies t1") != isControl {
+			t.Errorf("the operator was told %v, after %q", err, r.lines)
 		}
-		r.require("vessel applies t1")
 
-		r.delay("port", "Inquiry")
-		r.call(protocol.Submit{ID: id})
-		for range 200 {
-			r.run(10 * time.Millisecond)
-			for _, l := range port.links {
-				port.Send(l.peer, protocol.Report{ID: id, Service: "port", State: protocol.PartVetoed})
-			}
+		r.vetoLookup(id, "A")
+		r.heal()
+		r.run(5 * time.Second)
+		if err := r.force(id, true, "D", "E", "F"); (err == nil) != isControl {
+			t.Errorf("once the partition had healed, the operator was told %v", err)
 		}
 		r.requireOneOutcome()
+		r.require(map[bool]string{true: "vessel applies t1", false: "vessel discards t1"}[isControl])
 	})
+}
+
+// The client's lookup was on its way to A before the group retired, and is the last thing to arrive.
+func TestARetiredGroupLeavesAPresumedAbortToItsSuccessor(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{groups: 2})
+	id := r.presumeAbort()
+	r.retireInto(1)
+	r.run(30 * time.Second)
+	r.disputeFalsely(id)
+	if err := r.force(id, true, "D", "E", "F"); err != nil {
+		t.Fatal(err)
+	}
+	r.vetoLookup(id, "A")
+	r.require("vessel applies t1")
+	r.requireOneOutcome()
+}
+
+// Group 0 cannot finish retiring, and its successor already has the list.
+func TestARetiringGroupDoesNotCommitWhatItsSuccessorCouldAbort(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{groups: 2})
+	id := r.presumeAbort()
+	r.disputeFalsely(id)
+	r.delay("A B C", "HandoverDone")
+	r.retireInto(1)
+	r.run(30 * time.Second)
+	if r.force(id, true, "A", "B", "C") == nil {
+		t.Error("a group that is retiring took the order")
+	}
+	r.vetoLookup(id, "D")
+	r.lose()
+	r.run(5 * time.Second)
+	if err := r.force(id, true, "D", "E", "F"); err != nil {
+		t.Errorf("once the group had retired, the operator was told %v", err)
+	}
+	r.require("vessel applies t1")
+	r.requireOneOutcome()
+}
+
+// All of group 0 agree to commit, but hear that of each other only once the successor has been asked.
+func TestASuccessorKeepsToWhatARetiredGroupAgreed(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{groups: 2})
+	id := r.presumeAbort()
+	r.disputeFalsely(id)
+	r.delay("A B C", "Findings")
+	if err := r.force(id, true, "A", "B", "C"); err != nil {
+		t.Fatal(err)
+	}
+	r.retireInto(1)
+	r.run(30 * time.Second)
+	r.vetoLookup(id, "D")
+	r.queue, r.held, r.holds = append(r.queue, r.held...), nil, nil
+	r.run(5 * time.Second)
+	r.require("vessel applies t1")
+	r.requireOneOutcome()
+}
+
+// disputeFalsely follows presumeAbort. port applies its part unasked, and vessel comes back holding its own.
+func (r *rig) disputeFalsely(id protocol.ID) {
+	port := r.process("port")
+	r.delay("A B C D E F", "Ask")
+	r.up("port")
+	r.run(time.Second)
+	port.machine.Receive(r.now, port.links[0].peer, protocol.Decision{ID: id, Outcome: protocol.Committed})
+	r.run(0)
+	r.lose()
+	r.up("vessel")
+	r.run(5 * time.Second)
+	r.require("port applies t1")
+	r.lines = nil // only the others are owed one outcome
+}
+
+// vetoLookup has the client's lookup reach one acceptor, while port tells that one that it has vetoed its part.
+func (r *rig) vetoLookup(id protocol.ID, at string) {
+	send := func(from *process, m protocol.Message) {
+		for _, l := range from.links {
+			if l.other(from).name == at {
+				from.Send(l.peer, m)
+			}
+		}
+	}
+	r.delay("port", "Inquiry")
+	r.call(protocol.Submit{ID: id})
+	send(r.process("client"), protocol.Ask{ID: id})
+	for range 200 {
+		r.run(10 * time.Millisecond)
+		send(r.process("port"), protocol.Report{ID: id, Service: "port", State: protocol.PartVetoed})
+	}
 }
 
 // B could lose an agreement that it has not synced, and then tell the abort.

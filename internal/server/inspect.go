@@ -63,7 +63,7 @@ func (s *server) Status(ctx context.Context) (admin.Status, error) {
 	out.CatchingUp, out.Recovering = st.CatchingUp, st.Recovering || st.LostDisk && !st.Joined
 	out.Committed, out.Aborted, out.Refused, out.Ballots = st.Committed, st.Aborted, st.Refused, st.Ballots
 	out.AcceptedDirectly = st.AcceptedDirectly
-	out.EpochsToClose, out.ListsToHandOver = st.Handover.EpochsToClose, st.Handover.ListsToCopy
+	out.EpochsToClose, out.ListsToHandOver, out.Unconfirmed = st.Handover.EpochsToClose, st.Handover.ListsToCopy, st.Unconfirmed
 	out.Aborts, out.Refusals = byCause(st.Aborts[:]), byCause(st.Refusals[:])
 	out.Oldest, out.Wait, out.Sync = st.Oldest, admin.Histogram(st.Wait), admin.Histogram(st.Sync)
 	out.Busy = st.busy

@@ -57,6 +57,12 @@ var recoveryBugs = []bug{
 	{"agreement-before-sync", "A member passes on its agreement to an operator's commit before that is on disk.", []edit{
 		{protocol, "return f.Kind == protocol.CommitAgreed }) {", "return false }) {"},
 	}},
+	{"successor-commits-alone", "A successor commits a dispute though a member of the retired group may not know that it has retired.", []edit{
+		{protocol, "if late := fd.unconfirmed(g.ID); len(late) > 0 {", "if late := fd.unconfirmed(g.ID); false {"},
+	}},
+	{"any-group-tells-an-abort", "A presumed abort is told by a group that has retired, or by a successor before then.", []edit{
+		{protocol, "(fd.answersFor(id) || fd.has(id, protocol.AbortTold))", "true"},
+	}},
 	{"witness-is-asked-once", "A service whose store fails one call is not asked again about a presumed abort.", []edit{
 		{protocol, "db.repeat(x)", "x.askedAt = db.now"},
 	}},

@@ -4,18 +4,23 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
+// confirmationRounds is how long a retired group's members get to confirm.
+const confirmationRounds = int(10 * time.Second / roundInterval)
+
 // Retire takes a group out of service, and returns once its machines are safe to switch off.
 func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 	var change protocol.Group
+	patience := confirmationRounds
 	return o.repeat(ctx, func(s survey) (_ bool, err error) {
 		g, _ := s.Group(id)
 		if g.Stage == protocol.Retired {
-			return o.successorKnows(ctx, s, id), nil
+			return o.successorKnows(ctx, s, id, &patience), nil
 		}
 		if change.Stage != protocol.Retiring {
 			if change, err = o.planRetirement(s, id); err != nil {
@@ -93,13 +98,33 @@ func noSuccessor(l protocol.Layout, id protocol.GroupID) error {
 }
 
 // successorKnows reports whether a majority of the successor have saved that the group has retired. Until
-// then, switching it off could leave nobody to tell clients whom to ask.
-func (o *Operator) successorKnows(ctx context.Context, s survey, id protocol.GroupID) bool {
+// then, switching it off could leave nobody to tell clients whom to ask. It also waits a while for the
+// group's members to confirm. That cannot be for ever, since one that dies now can no longer be replaced.
+func (o *Operator) successorKnows(ctx context.Context, s survey, id protocol.GroupID, patience *int) bool {
 	successor := s.Successor(id, protocol.Retired)
 	if admin.Count(o.Client.Amend(ctx), successor, func(theirs *admin.Groups) bool { return theirs.Layout().Retired(id) }) < o.Client.Majority() {
 		o.say("confirming", "waiting for group %d to hear that it now answers for group %d", successor, id)
 		return false
 	}
+	// A member that did not know of the retirement missed nobody, so look again.
+	if late := o.survey(ctx).unconfirmed(id, successor); len(late) > 0 {
+		if *patience--; *patience > 0 {
+			o.say("confirming", "waiting for acceptors %v to confirm that they have retired", late)
+			return false
+		}
+		o.say("warning", "acceptors %v have not confirmed that they have retired, which takes them and all of group %d running; until they have, `keelwright force --commit` is refused for a disputed abort of group %d", late, successor, id)
+	}
 	o.say("retired", "group %d answers for group %d, whose machines are safe to switch off", successor, id)
 	return true
+}
+
+// unconfirmed lists the members of a retired group whose confirmation some member of its successor lacks.
+func (s survey) unconfirmed(id, successor protocol.GroupID) (late []protocol.AcceptorID) {
+	for _, a := range s.Acceptors {
+		if a.Group() == successor && a.View != nil {
+			late = append(late, a.View.Unconfirmed...)
+		}
+	}
+	slices.Sort(late)
+	return slices.DeleteFunc(slices.Compact(late), func(a protocol.AcceptorID) bool { return a.Group() != id })
 }

@@ -22,6 +22,7 @@ import (
 //
 // Otherwise we save that the abort was told, and only then tell it. An operator's commit is carried out only once every member
 // has saved that it has told nobody, and will not. So with whole disks no lie can have an abort overruled that anybody has heard of.
+// [findings.mayAgree] carries that across a retirement.
 
 const (
 	// doubtWait is how long the services get to answer. It is spent from the 5 s in which locks are released.
@@ -232,7 +233,7 @@ func (db *doubter) contradicted(x *doubt) bool {
 
 // conclude ends a round in which no service has vetoed. Whoever is not told will ask again.
 func (db *doubter) conclude(x *doubt) {
-	if db.end(x); db.contradicted(x) || !db.findings.caughtUp() {
+	if db.end(x); db.contradicted(x) || !db.findings.caughtUp() || !db.findings.mayTell(x.id) {
 		return
 	}
 	if !db.findings.has(x.id, protocol.AbortTold) {
@@ -248,7 +249,7 @@ func (db *doubter) end(x *doubt) {
 
 // tell says that a transaction has aborted, once it is on our disk that we did.
 func (db *doubter) tell(waiting []protocol.Peer, id protocol.ID) {
-	if db.findings.overruled(id) || len(db.log.unsynced) >= maxUnsynced {
+	if !db.findings.mayTell(id) || len(db.log.unsynced) >= maxUnsynced {
 		return
 	}
 	db.findings.saveTold(id)

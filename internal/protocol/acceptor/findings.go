@@ -4,6 +4,7 @@ package acceptor
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -76,18 +77,66 @@ func (fd *findings) agreement(id protocol.ID, by protocol.Member) protocol.Findi
 	return protocol.Finding{ID: id, Kind: protocol.CommitAgreed, By: fd.cfg.Group.Acceptor(by)}
 }
 
-// agreed reports whether we have agreed to a commit that the rest may agree to. One that has told the abort never will.
+// agreed reports whether we have agreed to a commit that the rest may agree to, or all of a group before us did. One that has told the abort never will.
 func (fd *findings) agreed(id protocol.ID) bool {
-	return slices.Contains(fd.byID[id], fd.agreement(id, fd.cfg.Self)) && !fd.has(id, protocol.AbortTold)
+	binds := func(f protocol.Finding) bool {
+		return f == fd.agreement(id, fd.cfg.Self) || f.Kind == protocol.CommitAgreed && fd.fromAll(f.By.Group(), f)
+	}
+	return slices.ContainsFunc(fd.byID[id], binds) && !fd.has(id, protocol.AbortTold)
 }
 
 func (fd *findings) allAgreed(id protocol.ID) bool {
+	return fd.fromAll(fd.cfg.Group, protocol.Finding{ID: id, Kind: protocol.CommitAgreed})
+}
+
+// fromAll reports whether every member of a group has made a finding.
+func (fd *findings) fromAll(g protocol.GroupID, f protocol.Finding) bool {
 	for i := range protocol.Member(fd.cfg.Size) {
-		if !slices.Contains(fd.byID[id], fd.agreement(id, i)) {
+		if f.By = g.Acceptor(i); !slices.Contains(fd.byID[f.ID], f) {
 			return false
 		}
 	}
 	return true
+}
+
+// answersFor reports whether a transaction is our group's, or has come to it by retirements that we know to be over.
+func (fd *findings) answersFor(id protocol.ID) bool {
+	return fd.layout.Successor(id.Epoch.Series.Group(), protocol.Retired) == fd.cfg.Group
+}
+
+// mayTell reports whether it is for us to tell a presumed abort. Once somebody has, anybody may.
+func (fd *findings) mayTell(id protocol.ID) bool {
+	return !fd.overruled(id) && (fd.answersFor(id) || fd.has(id, protocol.AbortTold))
+}
+
+// mayAgree says why another group could tell the abort that an operator wants committed, or returns nil.
+//
+// A successor tells none until we have retired, and by then it has every agreement that was made before we were
+// retiring. A member of a group before us tells none once it has confirmed its retirement, and we have all that it did tell.
+func (fd *findings) mayAgree(id protocol.ID) error {
+	if fd.stage >= protocol.Retiring || !fd.answersFor(id) {
+		return errRetiring
+	}
+	for g, _ := fd.layout.Group(id.Epoch.Series.Group()); g.Stage == protocol.Retired; g, _ = fd.layout.Group(g.Successor) {
+		if late := fd.unconfirmed(g.ID); len(late) > 0 {
+			return fmt.Errorf("acceptor %d may not know that its group has retired, and could tell a client that this aborted: start it where this group can reach it, after `keelwright rejoin` if its disk is gone, and try again", late[0])
+		}
+	}
+	return nil
+}
+
+// unconfirmed lists the members of a group that have not confirmed its retirement.
+func (fd *findings) unconfirmed(g protocol.GroupID) (late []protocol.AcceptorID) {
+	for i := range protocol.Member(fd.cfg.Size) {
+		if !fd.confirmed(g.Acceptor(i)) {
+			late = append(late, g.Acceptor(i))
+		}
+	}
+	return late
+}
+
+func (fd *findings) confirmed(who protocol.AcceptorID) bool {
+	return slices.Contains(fd.byID[protocol.ID{}], protocol.Finding{Kind: protocol.MemberRetired, By: who})
 }
 
 // overruled reports whether there is an order, or may be one that we have yet to hear of.
@@ -167,7 +216,8 @@ func (fd *findings) prune() {
 		case protocol.AbortDisputed, protocol.CommitAgreed:
 			return f.Kind == protocol.AbortDisputed && fd.revoked(f.Key) || fd.has(f.ID, protocol.AbortTold) || fd.order(f.ID) != protocol.Undecided
 		case protocol.AbortTold, protocol.AnyAbortTold:
-			return s != nil && s.Dropped.Has(f.ID.Epoch.Number)
+			// A successor may lack it yet, and keeps the list for longer.
+			return s != nil && s.Dropped.Has(f.ID.Epoch.Number) && fd.stage < protocol.Retiring
 		}
 		return false
 	})

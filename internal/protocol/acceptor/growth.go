@@ -42,12 +42,12 @@ func (a *Acceptor) ID() protocol.AcceptorID { return a.cfg.Group.Acceptor(a.cfg.
 
 // Dials reports whether we call another acceptor. Within a group everybody does, since after a
 // replacement only one of two machines may know the other's address. Between groups the younger
-// does, since it knows of the older from the start.
+// does, since it knows of the older from the start, and a successor goes on until the retirement is confirmed.
 func (a *Acceptor) Dials(other protocol.AcceptorID) bool {
 	if other.Group() == a.cfg.Group {
 		return other.Member() != a.cfg.Self
 	}
-	return other.Group() < a.cfg.Group && !a.layout.Retired(other.Group()) && a.stage != protocol.Retired
+	return other.Group() < a.cfg.Group && a.stage != protocol.Retired && (!a.layout.Retired(other.Group()) || a.handover.awaitsConfirmation(other))
 }
 
 // onLayout passes on whatever is news. Everybody is also sent the layout on connecting, so

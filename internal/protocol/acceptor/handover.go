@@ -3,6 +3,8 @@
 package acceptor
 
 import (
+	"slices"
+
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -17,6 +19,9 @@ import (
 // HandoverDone from every member retires the group, and nothing is lost. An id exists only in an epoch that
 // a majority saved before they were retiring, and at least one of those members still knows of it.
 // By the same argument, a successor that later retires hands on whatever it acknowledged.
+//
+// A member that has not heard of the retirement goes on telling presumed aborts, since locks must not wait for it. So
+// each confirms that it has heard, with a last finding, and until all have the successor commits no dispute.
 
 // handover is both sides of a group's retirement.
 type handover struct {
@@ -43,6 +48,10 @@ type offer struct {
 // handOver is a retiring member's periodic task.
 func (ho *handover) handOver() {
 	hasFindings := ho.handOverFindings()
+	if self := ho.cfg.Group.Acceptor(ho.cfg.Self); ho.stage == protocol.Retired && hasFindings && !ho.findings.confirmed(self) {
+		// Only once the retirement is on disk, so that no restart can make us tell a presumed abort again.
+		ho.log.onceSynced(func() { ho.findings.save(protocol.Finding{Kind: protocol.MemberRetired, By: self}) })
+	}
 	if ho.stage != protocol.Retiring || ho.now < ho.offerDue {
 		return
 	}
@@ -202,6 +211,25 @@ func (ho *handover) fetchOffered() {
 		}
 	}
 	ho.offers = kept
+}
+
+// awaitsConfirmation reports whether a member of a retired group has a last finding to give us.
+func (ho *handover) awaitsConfirmation(from protocol.AcceptorID) bool {
+	return ho.layout.Successor(from.Group(), protocol.Retiring) == ho.cfg.Group && !ho.findings.confirmed(from)
+}
+
+// unconfirmedRetirements lists the members that have yet to confirm, of the retired groups whose series we keep.
+func (ho *handover) unconfirmedRetirements() (late []protocol.AcceptorID) {
+	for _, g := range ho.layout.Groups {
+		if g.Stage != protocol.Retired {
+			continue
+		}
+		theirs := ho.findings.unconfirmed(g.ID)
+		if len(theirs) > 0 && ho.awaitsConfirmation(theirs[0]) && slices.ContainsFunc(ho.ledger.history, func(s *series) bool { return s.ID.Group() == g.ID }) {
+			late = append(late, theirs...)
+		}
+	}
+	return late
 }
 
 // Handover is how much a retiring member has left to do.

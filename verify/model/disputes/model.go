@@ -29,6 +29,11 @@ const (
 	DisputeNotSaved
 	DisputeNotShared
 	OrderIgnored
+	SuccessorAgreesAlone
+	RetiredGroupTells
+	SuccessorTellsEarly
+	RetiringGroupAgrees
+	AgreementNotInherited
 )
 
 type part uint8

@@ -46,3 +46,24 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		t.Logf("without the rule that %s: %s", x.without, strings.Join(r.Trace, "; "))
 	}
 }
+
+func TestARetirementGivesOneOutcome(t *testing.T) {
+	r := Retirement{}.Explore()
+	if r.Violation != "" || !r.Forces {
+		t.Errorf("%+v", r)
+	}
+	t.Logf("%d states", r.States)
+	for without, mutation := range map[string]Mutation{
+		"a successor agrees only once each old member has said that it has retired": SuccessorAgreesAlone,
+		"such a member tells no abort":                                              RetiredGroupTells,
+		"nor does the successor until the group has retired":                        SuccessorTellsEarly,
+		"a member that is retiring agrees to nothing":                               RetiringGroupAgrees,
+		"what all of the old group agreed binds its successor":                      AgreementNotInherited,
+	} {
+		r := Retirement{mutation}.Explore()
+		if r.Violation != BothTold {
+			t.Errorf("without the rule that %s: %+v", without, r)
+		}
+		t.Logf("without the rule that %s: %s", without, strings.Join(r.Trace, "; "))
+	}
+}
