@@ -19,6 +19,7 @@ type Authority struct {
 	Cluster   string
 	GroupSize int
 	Acceptors []Acceptor
+	Retired   []Retirement
 	ValidFor  time.Duration // how long the credentials that it issues last; 0 is as long as the CA
 	Issued    []Issue
 

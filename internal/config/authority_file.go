@@ -16,6 +16,7 @@ type authorityFile struct {
 	GroupSize int             `toml:"group_size"`
 	ValidFor  string          `toml:"valid_for" comment:"How long new credentials last. 0s is as long as the CA."`
 	Acceptors []Acceptor      `toml:"acceptors"`
+	Retired   []Retirement    `toml:"retired,omitempty"`
 	Authority credentialFile  `toml:"authority"`
 	Outgoing  *credentialFile `toml:"outgoing,omitempty"`
 	Issuer    *issuerFile     `toml:"issuer,omitempty"`
@@ -29,7 +30,7 @@ func (a *Authority) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	f := authorityFile{Version: pki.FormatVersion, Cluster: a.Cluster, GroupSize: a.GroupSize, ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Issued: a.Issued, Services: a.services}
+	f := authorityFile{Version: pki.FormatVersion, Cluster: a.Cluster, GroupSize: a.GroupSize, ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Retired: a.Retired, Issued: a.Issued, Services: a.services}
 	f.Authority = credentialFile{CA: certificatePEM(a.ca.Cert), Key: key, Trust: trustPEM(a.trust)}
 	f.Issuer = issuerFileOf(a.issuer, "")
 	if a.Rotating() {
@@ -65,7 +66,7 @@ func parseAuthority(text []byte) (*Authority, error) {
 	if err := checkAcceptors(f.Acceptors, f.GroupSize); err != nil {
 		return nil, err
 	}
-	a := &Authority{Cluster: f.Cluster, GroupSize: f.GroupSize, Acceptors: f.Acceptors, Issued: f.Issued, services: f.Services}
+	a := &Authority{Cluster: f.Cluster, GroupSize: f.GroupSize, Acceptors: f.Acceptors, Retired: f.Retired, Issued: f.Issued, services: f.Services}
 	var err error
 	if a.ValidFor, err = parseDuration("valid_for", f.ValidFor, 0); err != nil {
 		return nil, err

@@ -71,6 +71,32 @@ func Acceptors(seeds []Acceptor, layout protocol.Layout) []Acceptor {
 	return all
 }
 
+// A Retirement is the authority's copy of a group's word that it has retired, in case the acceptors lose theirs.
+type Retirement struct {
+	Group     protocol.GroupID `toml:"group"`
+	Token     uint64           `toml:"token"`
+	Successor protocol.GroupID `toml:"successor"`
+	Acceptors []Acceptor       `toml:"acceptors"`
+}
+
+// NoteRetirements adds those that a layout shows.
+func (a *Authority) NoteRetirements(layout protocol.Layout) {
+	for _, g := range layout.Groups {
+		if g.Stage == protocol.Retired && !slices.ContainsFunc(a.Retired, func(r Retirement) bool { return r.Group == g.ID }) {
+			a.Retired = append(a.Retired, Retirement{g.ID, g.Token, g.Successor, InGroup(Acceptors(nil, layout), g.ID)})
+		}
+	}
+}
+
+// Entry is the group as a layout lists it.
+func (r Retirement) Entry() protocol.Group {
+	g := protocol.Group{ID: r.Group, Token: r.Token, Stage: protocol.Retired, Successor: r.Successor}
+	for _, a := range r.Acceptors {
+		g.Hosts = append(g.Hosts, a.Host())
+	}
+	return g
+}
+
 // Self is the entry of the acceptor whose profile this is.
 func (p *Profile) Self() Acceptor {
 	self, _ := find(p.Acceptors, p.Identity.Acceptor)

@@ -166,7 +166,7 @@ func TestASuccessorThatIsCopyingIsNotTakenToHaveLostWrites(t *testing.T) {
 
 // vessel is away with its part while group 0 retires and is switched off. Then the successor loses its disks.
 func TestAPartCanBeForcedOnceItsGroupsSuccessorHasLostEveryDisk(t *testing.T) {
-	withOpenBug(t, "ops-16", "F keeps its disk", func(t *testing.T, isControl bool) {
+	withControl(t, "F keeps its disk", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{groups: 2})
 		r.delay("vessel", "Decision")
 		id := r.submit("A")
@@ -175,15 +175,32 @@ func TestAPartCanBeForcedOnceItsGroupsSuccessorHasLostEveryDisk(t *testing.T) {
 		r.lose()
 		r.retireInto(1)
 		r.run(30 * time.Second)
+		said := r.process("D").acceptor().Layout()
 
 		r.down("A", "B", "C", "D", "E", "F")
 		if r.wipe("D", "E"); !isControl {
 			r.wipe("F")
 		}
 		r.up("D", "E", "F", "vessel")
+		if !isControl { // `keelwright retire` is run again
+			if err := r.process("D").acceptor().Amend(r.now, said, func(protocol.Layout) {}); err != nil {
+				t.Error(err)
+			}
+		}
 		r.run(10 * time.Second)
 		if err := r.force(id, true, "D", "E", "F"); !r.saw("vessel applies t1") {
 			t.Errorf("vessel keeps its locks, and the operator is told: %v", err)
 		}
 	})
+}
+
+func TestAnOperatorCannotSpeakForAGroupThatRuns(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{groups: 2})
+	claim := protocol.Layout{Groups: []protocol.Group{{Stage: protocol.Retired, Successor: 1, Hosts: make([]protocol.Host, 3)}}}
+	for _, name := range []string{"A", "D"} {
+		if a := r.process(name).acceptor(); a.Amend(r.now, claim, func(protocol.Layout) {}) == nil || a.Layout().Retired(0) {
+			t.Errorf("%s took the operator's word that group 0 has retired", name)
+		}
+	}
 }

@@ -147,6 +147,8 @@ type trackedTx struct {
 
 // A schedule is one run. A broken promise is a panic.
 type schedule struct {
+	retired protocol.Layout // the groups that were switched off, as the cluster's folder has them
+
 	r        *rand.Rand
 	now      time.Duration
 	size     int
@@ -778,13 +780,29 @@ next:
 	}
 }
 
+// repeatRetirements does what `keelwright retire` does when it is run again.
+func (w *schedule) repeatRetirements() {
+	for _, g := range w.retired.Groups {
+		if slices.ContainsFunc(w.accs, func(a *actor) bool { return a.m != nil && a.acc().Layout().Retired(g.ID) }) {
+			continue
+		}
+		for _, a := range w.accs {
+			if a.m != nil {
+				_ = a.acc().Amend(a.now(), protocol.Layout{Groups: []protocol.Group{g}}, func(protocol.Layout) {})
+			}
+		}
+	}
+}
+
 func (w *schedule) switchOff() {
 	for g := range w.groups - 1 {
 		knows := 0
 		var succ protocol.GroupID
+		var said protocol.Group
 		for _, a := range w.accs {
 			if a.m != nil && a.acc().Layout().Retired(protocol.GroupID(g)) {
 				succ = max(succ, a.acc().Layout().Successor(protocol.GroupID(g), protocol.Retired))
+				said, _ = a.acc().Layout().Group(protocol.GroupID(g))
 			}
 		}
 		for _, a := range w.accs {
@@ -793,6 +811,7 @@ func (w *schedule) switchOff() {
 			}
 		}
 		if knows > w.size/2 {
+			w.retired, _ = w.retired.Merge(protocol.Layout{Groups: []protocol.Group{said}}, w.size)
 			for _, a := range w.accs[g*w.size:][:w.size] {
 				w.crash(a)
 				a.gone = true
@@ -962,11 +981,7 @@ func playSchedule(seed uint64, harm harmKind) (err string) {
 	stuck := func() string {
 		for _, db := range w.dbs {
 			for _, tx := range w.order {
-				if db.mem.state[tx.m.ID] != protocol.PartHeld {
-					continue
-				}
-				// The open bug ops-16: every disk that knew of a retirement has been lost.
-				if forgotten := w.many && w.accs[w.answeringGroup(tx)*w.size].gone; !forgotten {
+				if db.mem.state[tx.m.ID] == protocol.PartHeld {
 					return "a lock is still held for " + tx.name
 				}
 			}
@@ -981,6 +996,9 @@ func playSchedule(seed uint64, harm harmKind) (err string) {
 		return ""
 	}
 	for n := 0; stuck() != ""; n++ {
+		if w.many && n%5 == 0 {
+			w.repeatRetirements()
+		}
 		if (w.many || w.harm == restoredStore) && n%5 == 0 {
 			w.force()
 		}

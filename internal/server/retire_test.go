@@ -1,19 +1,23 @@
 package server_test
 
 import (
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/ops/reconfig"
+	"github.com/keelwright/keelwright/internal/server"
 )
 
-// addGroup returns group 1 once it is in service, and its addresses.
-func (g *group) addGroup() (*group, []string) {
+// addGroup returns group 1 once it is in service.
+func (g *group) addGroup() *group {
 	prepared, done := make(chan struct{}), make(chan error, 1)
 	announce := sync.OnceFunc(func() { close(prepared) })
 	p := must(reconfig.NewProvisioner(g.Folder, time.Second, func(p reconfig.Progress) {
@@ -35,7 +39,7 @@ func (g *group) addGroup() (*group, []string) {
 	}
 	check(<-done)
 	g.await("all of group 1 to serve", func() bool { return g.servingIn1() == 3 })
-	return added, places
+	return added
 }
 
 func (g *group) servingIn1() int {
@@ -63,4 +67,28 @@ func TestARetirementIsConfirmedBeforeItsMachinesAreSwitchedOff(t *testing.T) {
 	g.await("all of group 1 to have the confirmations", func() bool {
 		return admin.Count(g.inspector.Status(t.Context()), 1, func(st *admin.Status) bool { return len(st.Unconfirmed) == 0 }) == 3
 	})
+}
+
+// The id stands for a part that a service was away with.
+func TestRetiringAgainRemindsASuccessorThatHasLostEveryDisk(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t)
+	id := must(g.client.Commit(g.within(patience), keelwright.Op{Service: "yard"}))
+	successor := g.addGroup()
+	g.retire()
+	for _, m := range successor.members {
+		m.stop()
+	}
+	for i, m := range successor.members {
+		check(os.RemoveAll(successor.path(i)))
+		check(server.Rejoin(nil, m.profile))
+		successor.start(i)
+	}
+	g.inspector = must(admin.NewClient(must(config.Load(g.Admin()))))
+	g.await("all of group 1 to serve", func() bool { return g.servingIn1() == 3 })
+	if err := g.inspector.Force(t.Context(), id, keelwright.Committed); err == nil || !strings.Contains(err.Error(), "keelwright retire") {
+		t.Errorf("before the reminder, the operator was told %v", err)
+	}
+	g.retire()
+	g.await("force to be taken", func() bool { return g.inspector.Force(t.Context(), id, keelwright.Committed) == nil })
 }

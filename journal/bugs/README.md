@@ -68,7 +68,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-11](ops-11-a-copying-successor-looked-damaged.md) | `replace` was refused in a group that was copying a retiring group's lists | fixed |
 | [ops-12](ops-12-a-killed-issue-or-rotate.md) | A killed `issue` or `rotate` left the ledger wrong for good | fixed |
 | [ops-14](ops-14-a-draft-that-was-copied.md) | `rotate` dropped from the ledger a key that had been in use | fixed |
-| [ops-16](ops-16-a-successor-forgets-a-retirement.md) | A successor that loses every disk forgets the retirement, and a part cannot be forced | open |
+| [ops-16](ops-16-a-successor-forgets-a-retirement.md) | A successor that lost every disk forgot the retirement, and a part could not be forced | fixed |
 | [disk-1](disk-1-a-cluster-from-the-chart-kept-locks.md) | A cluster from the Helm chart kept locks after one lost disk | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |

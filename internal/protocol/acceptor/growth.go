@@ -23,11 +23,13 @@ type groups struct {
 // Layout is what the acceptor knows of the groups.
 func (a *Acceptor) Layout() protocol.Layout { return a.layout }
 
-// Amend takes in an operator's change, and calls done once the result is on disk.
+// Amend takes in an operator's change, and calls done once the result is on disk. Only a group's members can
+// retire it. But once they are gone, the operator may repeat what they said to a younger group that has lost it.
 func (a *Acceptor) Amend(now protocol.Time, change protocol.Layout, done func(protocol.Layout)) error {
 	a.now = now
 	for _, g := range change.Groups {
-		if g.Stage == protocol.Retired {
+		present := g.ID >= a.cfg.Group || slices.ContainsFunc(a.groups.outsiders, func(s *session) bool { return s.Group == g.ID })
+		if g.Stage == protocol.Retired && present {
 			return fmt.Errorf("only the members of group %d can say that it has retired", g.ID)
 		}
 	}
