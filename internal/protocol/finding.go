@@ -9,7 +9,7 @@ type Finding struct {
 	// Who disputes the abort, and with the key of which credential.
 	Service, Key string
 
-	By AcceptorID // who has agreed, or retired
+	By AcceptorID // who has agreed, retired, or told any abort of an epoch
 }
 
 // A FindingKind says what was found.
@@ -19,7 +19,7 @@ type FindingKind uint8
 const (
 	AbortDisputed FindingKind = iota + 1 // a service says that it has applied what is presumed to have aborted
 	AbortTold                            // somebody may have been told of that abort, so it stands
-	AnyAbortTold                         // the same may be so of any in the epoch; the id has no digest
+	AnyAbortTold                         // the same may be so of any in the epoch; the id has no digest, and the key is the teller's incarnation
 	ForcedCommit                         // an operator has had the participants told so
 	ForcedAbort
 	CommitAgreed  // an operator wants a disputed abort committed, and one acceptor will no longer tell that abort

@@ -32,7 +32,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-42](core-42-a-veto-during-force.md) | A veto during `force` gave two outcomes | fixed |
 | [core-43](core-43-a-witness-is-asked-once.md) | One failed call to a store turned a lost commit into an abort | fixed |
 | [core-44](core-44-a-stranger-holds-up-a-lookup.md) | A service can hold up a lookup of a transaction that it has no part in | open |
-| [core-45](core-45-a-flood-of-lookups-bars-force.md) | A flood of lookups can keep a disputed transaction from being forced | open |
+| [core-45](core-45-a-flood-of-lookups-bars-force.md) | A flood of lookups can keep a disputed transaction from being forced | partly open |
 | [core-47](core-47-an-old-disk-took-a-replaced-machines-commit.md) | An old disk took a replaced machine's stray commit | fixed |
 | [core-48](core-48-submitting-again-restarted-the-wait-in-line.md) | Submitting again restarted the wait in the client's line | fixed |
 | [core-49](core-49-hung-prepares-were-vetoed-eight-at-a-time.md) | The agent vetoed hung prepares too slowly | fixed |

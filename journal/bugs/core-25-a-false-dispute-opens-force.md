@@ -9,5 +9,5 @@ An acceptor saves that it tells a presumed abort before it does, and `force` tak
 
 **Tests.** `TestAServiceThatDisputesASavedAbortCannotHaveItForced` and `TestAServiceCannotDisputeAPresumedAbortThatWasTold` (`internal/protocol`), the model in `verify/model/disputes`, `TestSeedsWithLostWrites` (`verify/sim`), and two planted bugs.
 
-**Cost.** New formats for lists and the log. A presumed abort is told one sync later. A group remembers 16,384 of those one by one. Beyond that it notes only the epoch, and refuses `force` for its disputes ([core-45](core-45-a-flood-of-lookups-bars-force.md)).
+**Cost.** New formats for lists and the log. A presumed abort is told one sync later. A group remembers 16,384 of those one by one. Beyond that it saves only the epoch, and may refuse `force` for its disputes ([core-45](core-45-a-flood-of-lookups-bars-force.md)).
 If the disks did lose a commit and its abort was told while the witness was away, that abort now stands.

@@ -63,6 +63,9 @@ var recoveryBugs = []bug{
 	{"any-group-tells-an-abort", "A presumed abort is told by a group that has retired, or by a successor before then.", []edit{
 		{protocol, "(fd.answersFor(id) || fd.has(id, protocol.AbortTold))", "true"},
 	}},
+	{"flood-hides-a-told-abort", "An abort that is told beyond the bound on those is forgotten.", []edit{
+		{protocol, "fd.overflow.add(id)", ""},
+	}},
 	{"witness-is-asked-once", "A service whose store fails one call is not asked again about a presumed abort.", []edit{
 		{protocol, "db.repeat(x)", "x.askedAt = db.now"},
 	}},

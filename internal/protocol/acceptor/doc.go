@@ -21,7 +21,7 @@
 //	disk.go, catalog.go               what members tell each other of their disks and series
 //	inquire.go, unrecorded.go         when and how participants stand in for acceptors
 //	doubt.go                          which aborts are put to the services first, after a majority has restarted
-//	findings.go                       how disputes and operators' orders are kept
+//	findings.go, overflow.go          how disputes, told aborts and operators' orders are kept
 //	mint.go, series.go, epoch.go      which epochs exist, and in which we may act
 //	closing.go, lists.go              how an epoch's list is chosen, and copied
 //	spill.go                          how an epoch moves to the archive while it cannot be closed

@@ -35,6 +35,7 @@ type findings struct {
 	latest   uint64
 	byID     map[protocol.ID][]protocol.Finding
 	told     int
+	overflow *toldFilter                  // the aborts that this incarnation has told beyond maxToldAborts
 	disputes map[string]int               // by key
 	lowest   map[protocol.SeriesID]uint32 // the first epoch with a dispute that is open; nil when out of date
 	heard    protocol.Members             // those that have sent us all that they had
@@ -173,7 +174,7 @@ func (fd *findings) saveTold(id protocol.ID) {
 	if fd.told < maxToldAborts || fd.disputed(id) {
 		fd.save(protocol.Finding{ID: id, Kind: protocol.AbortTold})
 	} else {
-		fd.save(protocol.Finding{ID: protocol.ID{Epoch: id.Epoch}, Kind: protocol.AnyAbortTold})
+		fd.saveOverflow(id)
 	}
 }
 
@@ -225,6 +226,9 @@ func (fd *findings) prune() {
 		fd.byID, fd.disputes, fd.told, fd.lowest = nil, nil, 0, nil
 		for _, f := range fd.all {
 			fd.index(f.Finding)
+		}
+		if !slices.ContainsFunc(fd.all, func(f numberedFinding) bool { return f.Kind == protocol.AnyAbortTold }) {
+			fd.overflow = nil
 		}
 	}
 }

@@ -22,10 +22,40 @@ func TestAFloodOfLookupsDoesNotOpenAToldAbortToForce(t *testing.T) {
 	}
 }
 
-// The control is the test above, in which the invented ids are in another epoch.
 func TestAFloodOfLookupsDoesNotKeepAnotherTransactionFromBeingForced(t *testing.T) {
+	b, id := floodedBench(0)
+	if b.findings.saveDispute(id, "yard", "key"); !b.Inspect(id).Undecidable {
+		t.Error("nobody was told of the disputed abort, and force is refused")
+	}
+}
+
+// Only the incarnation that told an abort beyond the bound knows which it was.
+func TestAnAbortBeyondTheBoundStandsOnceItsTellerIsGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*protocol.Finding)
+		forced bool
+	}{
+		"control, the teller runs, and will refuse by itself": {func(*protocol.Finding) {}, true},
+		"it has restarted":      {func(f *protocol.Finding) { f.Key = "earlier" }, false},
+		"we told it, and have":  {func(f *protocol.Finding) { f.Key, f.By = "earlier", 16 }, false},
+		"its group has retired": {func(f *protocol.Finding) { f.By = 1 }, false},
+	} {
+		b, id := floodedBench(1)
+		f := b.findings.overflowOf(id.Epoch, 1)
+		c.change(&f)
+		b.findings.save(f)
+		if b.findings.saveDispute(id, "yard", "key"); b.Inspect(id).Undecidable != c.forced {
+			t.Errorf("%s: force is allowed: %v", name, !c.forced)
+		}
+	}
+}
+
+// The control is TestAFloodOfLookupsDoesNotKeepAnotherTransactionFromBeingForced.
+func TestAFloodOfLookupsAndARestartDoNotKeepAnotherTransactionFromBeingForced(t *testing.T) {
 	knownbug.Fails(t, "core-45")
 	b, id := floodedBench(0)
+	b.findings.overflow = nil
+	b.peers.own().Incarnation++
 	if b.findings.saveDispute(id, "yard", "key"); !b.Inspect(id).Undecidable {
 		t.Error("nobody was told of the disputed abort, and force is refused")
 	}
