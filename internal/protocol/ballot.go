@@ -91,7 +91,7 @@ type Why struct {
 	Reason  string
 
 	// Presumed marks an abort that was chosen for want of a record, which a majority of the disks may have lost,
-	// and without asking the services. It never leaves the acceptors; see acceptor/doubt.go.
+	// and with no veto to show for it. It never leaves the acceptors; see acceptor/doubt.go.
 	Presumed bool
 }
 

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -381,6 +382,67 @@ func TestAServiceCannotHoldUpALookupOfAnothersTransaction(t *testing.T) {
 		if r.lookUp(); !r.saw("client is told t1 aborted") {
 			t.Error("every acceptor has been in touch for five seconds, and the lookup has no answer")
 		}
+	})
+}
+
+// Every disk has lost t1's commit. yard, which has no part in it, uses up its share of questions and then asks about it.
+func TestAServiceCannotHaveAnothersAbortToldWithoutItsWitnessBeingAsked(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{bystander: true})
+	id := commitAndLoseEveryRecord(r, "vessel")
+	r.run(10 * time.Second)
+	yard, invented := r.process("yard"), protocol.ID{Epoch: id.Epoch}
+	for i := range 1 << 14 {
+		binary.BigEndian.PutUint32(invented.Digest[:], uint32(i))
+		yard.Send(yard.links[0].peer, protocol.Ask{ID: invented})
+	}
+	yard.Send(yard.links[0].peer, protocol.Ask{ID: id})
+	r.run(100 * time.Millisecond)
+	r.up("vessel")
+	r.run(3 * time.Second)
+	r.requireOneOutcome()
+}
+
+// port disputes an abort before B alone, and lets the others tell it. B comes back after the retention, and so does
+// vessel. Every disk is whole.
+func TestADisputeThatAnAcceptorBringsBackDoesNotReopenAnAbortThatWasTold(t *testing.T) {
+	withControl(t, "B is back within the retention", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		id, port := r.presumeAbort(), r.process("port")
+		r.delay("A B C", "Ask")
+		r.up("port")
+		r.run(time.Second)
+		port.machine.Receive(r.now, port.links[0].peer, protocol.Decision{ID: id, Outcome: protocol.Committed})
+		r.run(0)
+		r.lose()
+		r.lines = nil // only the others are owed one outcome
+
+		r.delay("A C", "Findings")
+		for _, l := range port.links {
+			if l.other(port).name == "B" {
+				port.Send(l.peer, protocol.Ask{ID: id, Roster: new(r.submits["t1"]).Roster()})
+			}
+		}
+		r.run(time.Second)
+		if !r.process("B").acceptor().Inspect(id).Undecidable {
+			t.Fatal("B has no dispute")
+		}
+		r.down("B", "port")
+		r.lose()
+		r.lookUp()
+		r.require("client is told t1 aborted")
+
+		if !isControl {
+			r.run(2 * rigRetention)
+		}
+		r.up("B")
+		r.run(5 * time.Second)
+		r.up("vessel")
+		if r.run(5 * time.Second); !r.saw("vessel discards t1") {
+			t.Error("vessel keeps its locks, as if it waited for an operator")
+			_ = r.force(id, true, "A", "B", "C")
+		}
+		r.requireOneOutcome()
 	})
 }
 

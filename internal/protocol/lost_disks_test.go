@@ -266,7 +266,7 @@ func TestAnEarlyLookupDoesNotSayAbortedOfWhatAServiceHasApplied(t *testing.T) {
 	}
 }
 
-// A client that submits t1 again names its services, so an abort would be final. vessel stays away, and so does the closing.
+// A client that submits t1 again names its services. vessel stays away, and so does the closing.
 func TestAnEarlyLookupWithTheRosterIsNotAbortedByATimer(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, rigSetup{})
@@ -276,6 +276,28 @@ func TestAnEarlyLookupWithTheRosterIsNotAbortedByATimer(t *testing.T) {
 	r.submitAgain()
 	r.run(10 * time.Second)
 	r.requireOneOutcome()
+}
+
+// A lookup's ballot waits for port, which is down and is all that the id names. Just before it gives up, the client
+// submits t1 again, and so names vessel too.
+func TestAServiceThatIsNamedLateInABallotIsStillHeard(t *testing.T) {
+	t.Parallel()
+	for wait := 1800 * time.Millisecond; wait < 2400*time.Millisecond; wait += 50 * time.Millisecond {
+		r := startRig(t, rigSetup{})
+		r.backUp()
+		id := r.submit("A")
+		r.require("port applies t1", "vessel applies t1")
+		r.run(time.Second)
+
+		r.down("port")
+		r.loseEveryLastWrite()
+		r.delay("A B C", "Close1b")
+		r.call(protocol.Submit{ID: id})
+		r.run(wait)
+		r.submitAgain()
+		r.run(3 * time.Second)
+		r.requireOneOutcome()
+	}
 }
 
 // The disks lose half a minute, with t1's list. The services have pruned their records of duplicates on its word.

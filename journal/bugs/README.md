@@ -37,6 +37,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-48](core-48-submitting-again-restarted-the-wait-in-line.md) | Submitting again restarted the wait in the client's line | fixed |
 | [core-49](core-49-hung-prepares-were-vetoed-eight-at-a-time.md) | The agent vetoed hung prepares too slowly | fixed |
 | [core-53](core-53-a-retired-group-tells-an-overruled-abort.md) | A retired group could tell an abort that its successor had overruled | fixed |
+| [core-62](core-62-a-service-named-late-was-not-asked.md) | A service that was named late in a ballot was never asked | fixed |
+| [core-63](core-63-an-ended-dispute-came-back.md) | A dispute that had ended came back after the retention | fixed |
+| [core-64](core-64-a-stranger-had-an-abort-told.md) | A service could have another's lost commit aborted without its witness being asked | fixed |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
 | [part-3](part-3-the-typescript-example-loses-commits.md) | The TypeScript example participant lost commits in a restart that overlapped | fixed |

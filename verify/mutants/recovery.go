@@ -66,6 +66,15 @@ var recoveryBugs = []bug{
 	{"flood-hides-a-told-abort", "An abort that is told beyond the bound on those is forgotten.", []edit{
 		{protocol, "fd.overflow.add(id)", ""},
 	}},
+	{"roster-makes-an-abort-final", "An abort for want of a record is not presumed if the services are known, though they may not have been asked.", []edit{
+		{protocol, "presumed := mayBeLost && ", "presumed := mayBeLost && len(c.Services()) == 0 && "},
+	}},
+	{"stranger-skips-the-witnesses", "Any service that is beyond its share has a presumed abort told without a question.", []edit{
+		{protocol, "&db.rationed.Lookups); hasPart {", "&db.rationed.Lookups); to.Role == protocol.RoleParticipant {"},
+	}},
+	{"told-abort-is-pruned-early", "A member forgets that an abort was told while another, which is away, still has its dispute.", []edit{
+		{protocol, "if f.number > everywhere {", "if f.number > everywhere && false {"},
+	}},
 	{"witness-is-asked-once", "A service whose store fails one call is not asked again about a presumed abort.", []edit{
 		{protocol, "db.repeat(x)", "x.askedAt = db.now"},
 	}},

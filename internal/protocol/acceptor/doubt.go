@@ -12,8 +12,8 @@ import (
 )
 
 // After a majority has restarted, the acceptors may all have lost the record of a commit; see unrecorded.go. An abort
-// that they then choose for want of a record, and without asking the transaction's services, is only presumed. Nobody is
-// told of it until those have been asked, as far as they are in reach. They keep their records of duplicates for
+// that they then choose for want of a record, with no veto to show for it, is only presumed. Nobody is
+// told of it until the services have been asked, as far as they are in reach. They keep their records of duplicates for
 // this; see [pruner.floors].
 //
 // If one says that it has applied its part, the abort is disputed, and nobody is told anything. We cannot say that it
@@ -66,7 +66,7 @@ type doubter struct {
 
 // holdBack asks the services, which are nil if they are not known, and tells the abort unless one disputes it.
 func (db *doubter) holdBack(to *session, id protocol.ID, services []string) {
-	x := db.doubts[id]
+	x, hasPart := db.doubts[id], to.Role == protocol.RoleParticipant && slices.ContainsFunc(services, to.has)
 	switch {
 	case x != nil:
 	case db.findings.has(id, protocol.AbortTold):
@@ -76,8 +76,8 @@ func (db *doubter) holdBack(to *session, id protocol.ID, services []string) {
 		x = &doubt{id: id, payer: to.account, began: db.now, askedAt: db.now, wait: lookupDoubtWait, asked: map[string]bool{}, polled: map[string]bool{}}
 		db.doubts[id] = x
 	default:
-		// A client asks again. But a participant holds locks, and with whole disks those must not wait.
-		if db.admission.reject(to.account, &db.rationed.Lookups); to.Role == protocol.RoleParticipant {
+		// Others ask again. But a service that has a part holds locks, and with whole disks those must not wait.
+		if db.admission.reject(to.account, &db.rationed.Lookups); hasPart {
 			db.conclude(&doubt{id: id, waiting: []protocol.Peer{to.peer}})
 		}
 		return
@@ -88,7 +88,7 @@ func (db *doubter) holdBack(to *session, id protocol.ID, services []string) {
 	if x.services == nil {
 		x.services = services
 	}
-	if to.Role == protocol.RoleParticipant && slices.ContainsFunc(services, to.has) {
+	if hasPart {
 		x.wait = min(x.wait, db.now-x.began+doubtWait)
 	}
 	db.advance(x)

@@ -190,6 +190,10 @@ func (fd *findings) add(f protocol.Finding) bool {
 	if slices.Contains(fd.byID[f.ID], f) || isOrder && fd.order(f.ID) != protocol.Undecided {
 		return false
 	}
+	// Whoever has one of these from us is then sure to be sent the end of it too; see prune.
+	if (f.Kind == protocol.AbortDisputed || f.Kind == protocol.CommitAgreed) && fd.has(f.ID, protocol.AbortTold) {
+		return false
+	}
 	fd.latest++
 	fd.all = append(fd.all, numberedFinding{f, fd.latest})
 	fd.index(f)
@@ -210,13 +214,17 @@ func (fd *findings) index(f protocol.Finding) {
 }
 
 // prune forgets the disputes that have ended, and what was told of epochs that have been dropped. Orders are kept for good.
+// What was told waits until every member has saved it, or one that was away could bring back a dispute that has ended.
 func (fd *findings) prune() {
-	before := len(fd.all)
+	before, everywhere := len(fd.all), fd.savedByAll()
 	fd.all = slices.DeleteFunc(fd.all, func(f numberedFinding) bool {
 		switch s := fd.ledger.series[f.ID.Epoch.Series]; f.Kind {
 		case protocol.AbortDisputed, protocol.CommitAgreed:
 			return f.Kind == protocol.AbortDisputed && fd.revoked(f.Key) || fd.has(f.ID, protocol.AbortTold) || fd.order(f.ID) != protocol.Undecided
 		case protocol.AbortTold, protocol.AnyAbortTold:
+			if f.number > everywhere {
+				return false
+			}
 			// A successor may lack it yet, and keeps the list for longer.
 			return s != nil && s.Dropped.Has(f.ID.Epoch.Number) && fd.stage < protocol.Retiring
 		}
@@ -231,6 +239,19 @@ func (fd *findings) prune() {
 			fd.overflow = nil
 		}
 	}
+}
+
+// savedByAll is how far every member is known to have got with our findings.
+func (fd *findings) savedByAll() uint64 {
+	upTo := fd.latest
+	for i, m := range fd.peers.members {
+		if m.session != nil {
+			upTo = min(upTo, m.session.findings.saved)
+		} else if protocol.Member(i) != fd.cfg.Self {
+			return 0
+		}
+	}
+	return upTo
 }
 
 // feed sends another acceptor the next piece of what it lacks, once it has saved the last.
