@@ -75,6 +75,9 @@ var recoveryBugs = []bug{
 	{"told-abort-is-pruned-early", "A member forgets that an abort was told while another, which is away, still has its dispute.", []edit{
 		{protocol, "if f.number > everywhere {", "if f.number > everywhere && false {"},
 	}},
+	{"boards-are-free", "One credential may have an acceptor build as many boards of marks as its sessions ask for.", []edit{
+		{protocol, "!s.queued && (acct.posters > 0 ||", "false && (acct.posters > 0 ||"},
+	}},
 	{"witness-is-asked-once", "A service whose store fails one call is not asked again about a presumed abort.", []edit{
 		{protocol, "db.repeat(x)", "x.askedAt = db.now"},
 	}},

@@ -29,6 +29,7 @@ type binder struct {
 
 	unshown bool          // some session's board is
 	showAt  protocol.Time // and may be shown then
+	queue   []*session    // those that wait for their credentials' shares
 }
 
 // onClaim takes at most two claims from a session, and so makes at most two writes for it.
@@ -121,8 +122,12 @@ func (bd *binder) onBindings(news []protocol.Binding) {
 	bd.save(changed)
 	bd.written = bd.log.written
 	bd.eachAcceptor(func(to *session) { bd.tell(to, changed) })
+	names := make(map[string]bool, len(changed))
+	for _, b := range changed {
+		names[b.Service] = true
+	}
 	for _, s := range bd.peers.subscribers {
-		if s.Role == protocol.RoleParticipant {
+		if s.Role == protocol.RoleParticipant && slices.ContainsFunc(s.Services, func(name string) bool { return names[name] }) {
 			bd.review(s)
 		}
 	}

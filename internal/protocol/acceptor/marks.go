@@ -27,6 +27,12 @@ const (
 // postRate bounds the writes that one session can cause. A post beyond it waits for the next sweep.
 var postRate = flow.Rate{Burst: 32, Interval: 100 * time.Millisecond}
 
+// markRate bounds the work that one credential can cause, since that grows with the square of its sessions. A unit is
+// one mark of a board that is gone through. A change of state costs moveCost more, since every acceptor is told of it.
+var markRate = flow.Rate{Burst: 1 << 19, Interval: time.Microsecond}
+
+const moveCost = 512
+
 // A poster is what a session has said and been told of marks.
 type poster struct {
 	post    protocol.Post  // the latest
@@ -34,6 +40,7 @@ type poster struct {
 	posts   flow.Budget    // see postRate
 	board   protocol.Board // our latest answer
 	unshown bool           // its board has changed since
+	queued  bool           // it waits for its credential's share; see markRate
 	aside   bool           // it has not shown that it shares its service's data, so it is asked nothing
 	failing bool           // its store does not answer
 }
@@ -49,12 +56,41 @@ func (bd *binder) onPost(s *session, m protocol.Post) {
 	}
 }
 
+// mustQueue reports whether a session's boards have to wait for its credential's share, and if so sees to it.
+func (bd *binder) mustQueue(s *session) bool {
+	if acct := s.account; !s.queued && (acct.posters > 0 || acct.marks.Left(bd.now, markRate) <= 0) {
+		s.queued, bd.queue = true, append(bd.queue, s)
+		acct.posters++
+	}
+	return s.queued
+}
+
+// serveQueue takes the sessions in turn, as far as their credentials can pay.
+func (bd *binder) serveQueue() {
+	var due []*session
+	due, bd.queue = bd.queue, nil
+	for _, s := range due {
+		if s.attached && s.account.marks.Left(bd.now, markRate) <= 0 {
+			bd.queue = append(bd.queue, s)
+			continue
+		}
+		s.queued = false
+		s.account.posters--
+		if s.attached {
+			bd.putPost(s)
+		}
+	}
+}
+
 // takePost puts a session's latest post on its services' boards. To do so again changes nothing, unless a
 // board has dropped something or the generation has risen.
 func (bd *binder) takePost(s *session) {
-	if !s.attached || !s.claim.Confirmed || s.post.Version == 0 {
-		return
+	if s.attached && s.claim.Confirmed && s.post.Version > 0 && !bd.mustQueue(s) {
+		bd.putPost(s)
 	}
+}
+
+func (bd *binder) putPost(s *session) {
 	var news []protocol.StoreMark
 	var disputes []protocol.Binding
 	for _, name := range s.Services {
@@ -71,12 +107,13 @@ func (bd *binder) takePost(s *session) {
 		for _, said := range s.post.Others {
 			if other, found := board[said.Writer]; found && said.State > other.State {
 				other.State, other.Judge, other.Key = said.State, own.Writer, s.Key
-				news = append(news, other)
+				news, board[said.Writer] = append(news, other), other
 			}
 		}
 	}
 	s.taken = s.post.Version
 	moved := bd.onMarks(news)
+	s.account.marks.Spend(bd.now, markRate, moveCost*len(moved)+len(s.Services)*len(s.post.Others)/8)
 	if len(moved) > 0 {
 		bd.eachAcceptor(func(to *session) { bd.tellMarks(to, moved) })
 	}
@@ -220,7 +257,7 @@ func (bd *binder) showWaitingBoards() {
 	}
 	bd.unshown, bd.showAt = false, bd.now+boardInterval
 	for _, s := range bd.peers.subscribers {
-		if s.unshown && s.attached {
+		if s.unshown && s.attached && (s.taken == 0 || !bd.mustQueue(s)) {
 			bd.showBoard(s)
 		}
 	}
@@ -229,14 +266,22 @@ func (bd *binder) showWaitingBoards() {
 // showBoard sets a session aside unless its mark is serving, and tells it of any change. One that has yet to
 // post is set aside too, if anybody ever has.
 func (bd *binder) showBoard(s *session) {
-	var marks []protocol.StoreMark
-	aside, index := false, map[protocol.SeriesID]int{}
+	aside, largest := false, 0
 	for _, name := range s.Services {
 		own, _ := bd.mark(name, s.post.Own.Writer)
 		aside = aside || len(bd.boards[name]) > 0 && own.State != protocol.Serving
+		largest = max(largest, len(bd.boards[name]))
+	}
+	s.unshown = false
+	if bd.peers.setAside(s, aside); s.taken == 0 {
+		return
+	}
+	marks, index := make([]protocol.StoreMark, 0, largest), make(map[protocol.SeriesID]int, largest)
+	for _, name := range s.Services {
+		s.account.marks.Spend(bd.now, markRate, max(len(bd.boards[name]), len(bd.peers.services[name].sessions)))
 		live := bd.writers(name)
 		for _, m := range bd.boards[name] {
-			m.Live = m.Writer != own.Writer && live[m.Writer]
+			m.Live = m.Writer != s.post.Own.Writer && live[m.Writer]
 			m.Service, m.Key = "", ""
 			if i, found := index[m.Writer]; found {
 				marks[i] = marks[i].Merge(m)
@@ -245,9 +290,7 @@ func (bd *binder) showBoard(s *session) {
 			}
 		}
 	}
-	s.unshown = false
-	bd.peers.setAside(s, aside)
-	if s.taken == 0 || s.taken == s.board.Post && slices.Equal(marks, s.board.Marks) {
+	if s.taken == s.board.Post && slices.Equal(marks, s.board.Marks) {
 		return
 	}
 	s.board = protocol.Board{Version: s.board.Version + 1, Post: s.taken, Marks: marks}
