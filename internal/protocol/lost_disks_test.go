@@ -275,7 +275,10 @@ func TestAnEarlyLookupWithTheRosterIsNotAbortedByATimer(t *testing.T) {
 	r.run(100 * time.Millisecond)
 	r.submitAgain()
 	r.run(10 * time.Second)
+	r.up("vessel")
+	r.run(5 * time.Second)
 	r.requireOneOutcome()
+	r.require("vessel applies t1") // with no operator
 }
 
 // A lookup's ballot waits for port, which is down and is all that the id names. Just before it gives up, the client
