@@ -437,7 +437,30 @@ func TestAReplacedMachineThatHasAStrayCommitCannotChooseIt(t *testing.T) {
 	})
 }
 
-// The same, but A's disk goes back to before the replacement, so that it seems whole. If C was only cut off, it
+// The old C alone had accepted a list with t1's commit. port's floor shows that a list was chosen, but not which.
+func TestAReplacedMachineThatHasAStrayListCannotChooseIt(t *testing.T) {
+	withOpenBug(t, "core-9", "A meets the new C", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.delay("A B", "Phase1a Phase2a Close2a")
+		r.delay("C", "Phase1a Close1a")
+		r.submit("C")
+		r.down("port", "vessel", "client")
+		r.run(40 * time.Second)
+		r.down("C")
+		r.lose()
+		r.up("C2", "port")
+		r.run(30 * time.Second)
+		r.require("port discards t1")
+
+		r.down("A", "B", "C2")
+		r.wipe("A")
+		r.up("A", map[bool]string{true: "C2", false: "C"}[isControl], "vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// C has a stray commit, and A's disk goes back to before the replacement, so that it seems whole. If C was only cut off, it
 // is still asking for acceptances.
 func TestAReplacedMachineAndAnOldDiskCannotChooseAStrayCommit(t *testing.T) {
 	t.Parallel()

@@ -19,5 +19,16 @@ A third way, through an old disk, is [core-47](core-47-an-old-disk-took-a-replac
 
 **What is open.** A transaction that began before the replacement, and of whose abort no service hears until the old machine and the emptied one have met: `TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement`, which is expected to fail.
 Those two and the stores then hold exactly what they would if the emptied member had helped to commit it, and were the only bad disk. There they must commit, to release the locks. The model finds both histories (`verify/model/replaced_test.go`), so no rule of recovery can help.
-What is left to try is to tell a client *aborted*, in a series older than a replacement, only once a store has vetoed the part. P4 allows that, but the client is then told nothing while the services are down,
-where the guarantees and the simulator now demand an answer. Those series' floors would have to stay down too, since the old machine may hold a list that was never chosen.
+
+The second way is open too, if what the old machine alone had accepted is a list. A floor does not say which list was chosen, so one service discards its part and the other applies its own:
+`TestAReplacedMachineThatHasAStrayListCannotChooseIt`, which is expected to fail.
+
+**Tried.** Each of these was built as a prototype, passed its test and `TestSeeds`, and was left out.
+
+- In a series older than a replacement, tell a client *aborted* only once a store has vetoed the part or forgotten it. A lookup then got no answer while the services were down, with every acceptor up, even for an abort that they had carried out before the replacement.
+  The guarantees promise that answer. Where no store has heard of the abort, that promise, P2 and P4 cannot all hold, by the two histories above. P2 and P4 alone can, so giving up that answer would close it.
+- Never count *forgotten* towards a quorum, and raise a floor only once every member has the closed list, so that any majority can simply tell the outcome. But a member's gossip says that it has a list before that is on disk.
+  By reading, after a power cut a lock could then wait for a missing acceptor with every disk whole.
+
+**Left to try.** The second, with a member's word that its list is on disk. The model's rule for floors, two transcripts (`helping_after_the_floor_rose` and `lookup_by_id_alone`) and the planted bugs about *forgotten* would change with it.
+And the first, for only the aborts that the acceptors chose alone after the replacement, which a list would have to name.
