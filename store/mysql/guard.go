@@ -9,11 +9,21 @@ import (
 	"sync/atomic"
 )
 
-// ErrEnded is the vote of a part whose handler failed on a statement that would have ended its
+// ErrEnded is the vote of a part whose handler tried a statement that would have ended its
 // transaction, and the error of a statement tried after the handler returned. No change is kept.
 var ErrEnded = errors.New("mysql: none of the handler's changes were kept: a handler must not BEGIN, COMMIT or ROLLBACK, " +
 	"run a statement that commits implicitly such as CREATE or TRUNCATE, or use its transaction after a deadlock or after it returns " +
 	"(in an ORM, turn off automatic transactions)")
+
+// The server refuses those statements, but a routine's handler can swallow the error. Code that has caught a failure then
+// believes that its ROLLBACK has undone the rest, and half of its change would commit. The server counts a statement even if it
+// refuses it, so the vote asks for that count.
+const (
+	endingCounters = `'COM_BEGIN', 'COM_COMMIT', 'COM_ROLLBACK', 'COM_TRUNCATE', 'COM_LOCK_TABLES', 'COM_CREATE_TABLE', 'COM_ALTER_TABLE',
+		'COM_RENAME_TABLE', 'COM_DROP_TABLE', 'COM_CREATE_INDEX', 'COM_DROP_INDEX', 'COM_CREATE_VIEW', 'COM_DROP_VIEW', 'COM_ALTER_SEQUENCE'`
+	endingsTried = `(SELECT SUM(variable_value) FROM information_schema.session_status WHERE variable_name IN (` + endingCounters + `))`
+	triedToEnd   = "a statement that ends a transaction was refused, and its error was ignored, perhaps by a DECLARE HANDLER in a routine"
+)
 
 // guarded calls a handler with a [Tx] that works only until it returns. The server itself refuses to let
 // a statement end an XA transaction. But one that came after the outcome would commit on its own.

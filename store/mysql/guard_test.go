@@ -3,6 +3,7 @@ package mysql_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"
 )
@@ -68,5 +70,45 @@ func TestAHandlerCannotWriteAfterItReturns(t *testing.T) {
 			t.Fatal(err)
 		}
 		db.WantTotal(0)
+	}
+}
+
+// The procedure is a common one. It notes any failure, goes on, and rolls back at the end.
+func TestARoutineCannotKeepHalfOfAChangeBySwallowingItsRefusedRollback(t *testing.T) {
+	const steps = `BEGIN
+		DECLARE failed BOOL DEFAULT FALSE;
+		DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET failed = TRUE;
+		%s; INSERT INTO counts VALUES ('debit', 1); INSERT INTO counts VALUES ('credit', NULL);
+		IF failed THEN %s; END IF;
+	END`
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE PROCEDURE transfer() `+fmt.Sprintf(steps, "START TRANSACTION", "ROLLBACK"),
+		`CREATE PROCEDURE clear() `+fmt.Sprintf(steps, "DO 0", "TRUNCATE counts"),
+		`CREATE PROCEDURE control() `+fmt.Sprintf(steps, "CREATE TEMPORARY TABLE scratch (n INT); DROP TEMPORARY TABLE scratch; SAVEPOINT s", "ROLLBACK TO s"))
+	db := serve(t, cluster, outside.DSN)
+	store := open(t, outside.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		if _, err := tx.ExecContext(ctx, string(req.Payload)); req.Tx[27] == 0 {
+			return errors.Join(err, keelwright.ErrDeclined)
+		}
+		return nil
+	}, mysql.WithConnections(1))
+	// A part that never came to its vote leaves nothing that counts against the connection's next.
+	if err := store.Prepare(t.Context(), sqltest.Request(0, "CALL transfer()")); !errors.Is(err, keelwright.ErrDeclined) {
+		t.Fatal(err)
+	}
+	for i, statement := range []string{"CALL control()", "CALL transfer()", "CALL clear()", "ROLLBACK"} {
+		_, joined := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			_, err := db.ExecContext(ctx, statement)
+			return err
+		}, keelwright.ReadYourWrites())
+		req := sqltest.Request(uint32(i+1), statement)
+		vote := store.Prepare(t.Context(), req)
+		if vote == nil {
+			sqltest.Check(t, store.Commit(t.Context(), req.Part))
+		}
+		if isControl := i == 0; isControl != (joined == nil) || isControl != (vote == nil) || !isControl && !errors.Is(vote, mysql.ErrEnded) {
+			t.Errorf("%s: Run = %v, and Prepare = %v", statement, joined, vote)
+		}
+		outside.WantTotal(0)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -107,11 +108,14 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 func (s *Store) hold(ctx context.Context, b branch, part keelwright.Part, firstRow string, first ...string) (replicated bool, _ error) {
 	if s.mariaDB {
 		first = append(first, refuseIf(`NOT EXISTS (SELECT 1 FROM `+firstRow+`)`,
-			"the server has rolled back some of the changes, so none are kept: begin any SKIP LOCKED with mysql.Patiently"))
+			"the server has rolled back some of the changes, so none are kept: begin any SKIP LOCKED with mysql.Patiently"),
+			refuseIf(`NOT @keelwright_endings <=> `+endingsTried, triedToEnd))
 	}
 	var on server
 	if err := s.together(ctx, b.conn, append(first, "XA END "+b.xid, "XA PREPARE "+b.xid, `SELECT `+serverColumns), on.columns()...); err != nil {
-		s.discard(b.conn)
+		if s.discard(b.conn); strings.Contains(err.Error(), triedToEnd) {
+			err = fmt.Errorf("%w: %w", ErrEnded, err)
+		}
 		return false, err
 	}
 	s.attach(part, b)
