@@ -152,6 +152,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-97](sql-97-strings-that-are-not-standard.md) | With `standard_conforming_strings` off, a backslash hid code | fixed |
 | [sql-98](sql-98-a-handler-changed-its-mode.md) | A handler that changed its `sql_mode` could hide a write | fixed |
 | [sql-100](sql-100-a-refused-rollback-was-swallowed.md) | A MariaDB procedure swallowed its refused `ROLLBACK`, and half of it committed | fixed |
+| [sql-101](sql-101-a-lock-time-out-was-swallowed.md) | A routine swallowed the store's lock time-out, and its write was lost | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

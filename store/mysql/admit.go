@@ -84,19 +84,20 @@ func (w *work) setSender(next sqlwork.Sender) error {
 
 // admit refuses what work cannot do as a session would. It also adds [Patiently], of which code that joins knows nothing.
 func (w *work) admit(query, chosenIsolation string) (string, error) {
-	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), w.checkReach(query)); err != nil {
+	text, err := w.checkReach(query)
+	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), err); err != nil {
 		return "", err
 	}
 	if !w.serial {
 		w.admitted[query] = true
 	}
-	if sqlwork.Mentions(query, "skip") && !strings.Contains(query, Patiently) && gate.Scan(query).Has("skip", "locked") {
-		query = Patiently + query
+	if text == query && sqlwork.Mentions(query, "skip") && !strings.Contains(query, Patiently) && gate.Scan(query).Has("skip", "locked") {
+		text = Patiently + query
 	}
-	return query, nil
+	return text, nil
 }
 
-func (w *work) checkReach(query string) error {
+func (w *work) checkReach(query string) (string, error) {
 	return w.store.checkReach(query, w.anyMode.Load(), judge, gate.Words...)
 }
 
@@ -106,7 +107,7 @@ func (w *work) checkAgain() error {
 		return nil
 	}
 	for query := range w.admitted {
-		if err := w.checkReach(query); err != nil {
+		if _, err := w.checkReach(query); err != nil {
 			return err
 		}
 	}

@@ -42,7 +42,7 @@ func (s *Store) guarded(conn *sql.Conn, anyMode *atomic.Bool, handler func(Tx) e
 
 type guardedTx struct {
 	conn    *sql.Conn
-	check   func(query string) error
+	check   func(query string) (send string, _ error)
 	refused atomic.Pointer[error] // by check, which outranks whatever the handler returns
 
 	mu         sync.Mutex // held for the length of each call
@@ -59,29 +59,30 @@ func (tx *guardedTx) close() {
 	}
 }
 
-func whileOpen[T any](tx *guardedTx, query string, call func() (T, error)) (none T, _ error) {
+func whileOpen[T any](tx *guardedTx, query string, call func(query string) (T, error)) (none T, _ error) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	if tx.over {
 		return none, ErrEnded
 	}
-	if err := tx.check(query); err != nil {
+	query, err := tx.check(query)
+	if err != nil {
 		tx.refused.Store(&err)
 		return none, err
 	}
-	return call()
+	return call(query)
 }
 
 func (tx *guardedTx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
-	return whileOpen(tx, query, func() (sql.Result, error) { return tx.conn.ExecContext(ctx, query, args...) })
+	return whileOpen(tx, query, func(query string) (sql.Result, error) { return tx.conn.ExecContext(ctx, query, args...) })
 }
 
 func (tx *guardedTx) QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
-	return whileOpen(tx, query, func() (*sql.Rows, error) { return tx.conn.QueryContext(ctx, query, args...) })
+	return whileOpen(tx, query, func(query string) (*sql.Rows, error) { return tx.conn.QueryContext(ctx, query, args...) })
 }
 
 func (tx *guardedTx) PrepareContext(ctx context.Context, query string) (*sql.Stmt, error) {
-	return whileOpen(tx, query, func() (*sql.Stmt, error) {
+	return whileOpen(tx, query, func(query string) (*sql.Stmt, error) {
 		statement, err := tx.conn.PrepareContext(ctx, query)
 		if err == nil {
 			tx.statements = append(tx.statements, statement)
@@ -91,7 +92,7 @@ func (tx *guardedTx) PrepareContext(ctx context.Context, query string) (*sql.Stm
 }
 
 func (tx *guardedTx) QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row {
-	row, err := whileOpen(tx, query, func() (*sql.Row, error) { return tx.conn.QueryRowContext(ctx, query, args...), nil })
+	row, err := whileOpen(tx, query, func(query string) (*sql.Row, error) { return tx.conn.QueryRowContext(ctx, query, args...), nil })
 	if err != nil {
 		// Only package sql can make a row that holds an error, and it does so for a context that has ended.
 		ctx, cancel := context.WithCancel(ctx)

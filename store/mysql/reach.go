@@ -42,7 +42,8 @@ type walk struct {
 	catalog   *catalog
 	judge     func(sqlwork.Tokens) error
 	visited   map[place]bool
-	asAnother bool // the code has another user's rights
+	swallows  *bool // some of the code may swallow a lock time-out
+	asAnother bool  // the code has another user's rights
 }
 
 type place struct {
@@ -52,12 +53,13 @@ type place struct {
 
 // checkReach refuses a statement that could write to a table without transactions, or reach code that is unreadable or that judge refuses.
 // All that judge refuses has one of the given words. With anyMode, the session may no longer have the sql_mode that it began with.
-func (s *Store) checkReach(query string, anyMode bool, judge func(sqlwork.Tokens) error, words ...string) error {
-	w := walk{s, s.catalog.Load(), judge, map[place]bool{}, false}
+// It returns the text to send.
+func (s *Store) checkReach(query string, anyMode bool, judge func(sqlwork.Tokens) error, words ...string) (string, error) {
+	w := walk{store: s, catalog: s.catalog.Load(), judge: judge, visited: map[place]bool{}, swallows: new(bool)}
 	own, err := s.schema(w.catalog, w.catalog.own)
-	if err != nil || !w.mayNameADatabase(query) && !sqlwork.Mentions(query, "execute", "prepare") &&
+	if err != nil || !w.mayNameADatabase(query) && !sqlwork.Mentions(query, "execute", "prepare", "handler") && !mayHaveDo.MatchString(query) &&
 		!sqlwork.Mentions(query, words...) && !sqlwork.Mentions(query, own.names...) {
-		return err
+		return query, err
 	}
 	syntaxes := []sqlwork.Syntax{w.catalog.syntax}
 	if anyMode {
@@ -67,7 +69,10 @@ func (s *Store) checkReach(query string, anyMode bool, judge func(sqlwork.Tokens
 		t := syntax.ScanCode(query)
 		err = cmp.Or(err, w.through(w.catalog.own, t, false), checkBuilt(syntax, query, t))
 	}
-	return err
+	if err == nil && *w.swallows {
+		return waitWithoutTimeout(query, syntaxes)
+	}
+	return query, err
 }
 
 var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
@@ -76,8 +81,8 @@ var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
 func escapeBackslashes(sql string) string { return backslashesAndQuote.ReplaceAllString(sql, "$1$1$2") }
 
 // checkWrites returns checkReach for a handler of payloads. That may change its session's mode, which anyMode remembers.
-func (s *Store) checkWrites(anyMode *atomic.Bool) func(query string) error {
-	return func(query string) error {
+func (s *Store) checkWrites(anyMode *atomic.Bool) func(query string) (string, error) {
+	return func(query string) (string, error) {
 		if sqlwork.Mentions(query, "sql_mode") {
 			anyMode.Store(true)
 		}
@@ -104,6 +109,7 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	if err := w.judge(t); err != nil {
 		return err
 	}
+	*w.swallows = *w.swallows || swallows(t) || hasDo(t)
 	written := targets(t)
 	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // it may look like a string; see checkBuilt
 	for i := range t {

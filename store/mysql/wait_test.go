@@ -114,3 +114,12 @@ func TestAWaitForATablesCounterIsAConflict(t *testing.T) {
 	}
 	sqltest.Check(t, errors.Join(holder.Rollback(), <-imported, store.Prepare(ctx, req), store.Abort(ctx, req.Part)))
 }
+
+func TestNoLockTimeoutIsSwallowed(t *testing.T) {
+	dialect.NoLockTimeoutIsSwallowed(t, mysql.OpenDB, func(dsn string) keelwright.WorkStore {
+		return open(t, dsn, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+			_, err := tx.ExecContext(ctx, string(req.Payload))
+			return err
+		})
+	})
+}

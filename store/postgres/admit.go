@@ -100,12 +100,13 @@ func lastArgument(t sqlwork.Tokens) sqlwork.Tokens {
 
 // routines is what the store knows of the functions and procedures that did not come with the server.
 type routines struct {
-	version   string
-	refused   sqlwork.Refusals
-	changing  map[sqlwork.Change]sqlwork.Refusals // those that make each change to a setting
-	settings  settingNames
-	deferring bool // some trigger of the application's waits for the commit
-	locking   bool // some code may take an advisory lock for the session
+	version    string
+	refused    sqlwork.Refusals
+	changing   map[sqlwork.Change]sqlwork.Refusals // those that make each change to a setting
+	settings   settingNames
+	deferring  bool             // some trigger of the application's waits for the commit
+	locking    bool             // some code may take an advisory lock for the session
+	swallowing sqlwork.Refusals // those that may swallow a lock time-out
 
 	setsUnnamed  bool             // some routine may make a setting that no text names
 	readsUnnamed sqlwork.Refusals // those that may read one
@@ -187,6 +188,7 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		}
 	}
 	found.refused, found.readsUnnamed = sqlwork.JudgeRoutines(bodies, judge), sqlwork.JudgeRoutines(bodies, refuseUnnamed(false))
+	found.swallowing = sqlwork.JudgeRoutines(bodies, findSwallowing)
 	s.routines.Store(found)
 	_, err = conn.Exec(ctx, afterCatalog)
 	return found, err

@@ -64,8 +64,8 @@ func restarts(sql string) bool {
 
 // guarded calls a handler with a [Tx] that works until the handler returns or the transaction ends.
 // The opening is nil if the transaction has begun. Otherwise some statements may still be queued.
-func guarded(conn *pgx.Conn, open *opening, handler func(Tx) error) (queued []*pgx.QueuedQuery, _ error) {
-	tx := &guardedTx{conn: conn, opening: open}
+func guarded(conn *pgx.Conn, open *opening, code *routines, handler func(Tx) error) (queued []*pgx.QueuedQuery, _ error) {
+	tx := &guardedTx{conn: conn, opening: open, code: code}
 	defer tx.over.Store(true)
 	err := handler(tx)
 	switch err := cmp.Or(tx.queueErr, err); {
@@ -81,6 +81,7 @@ func guarded(conn *pgx.Conn, open *opening, handler func(Tx) error) (queued []*p
 type guardedTx struct {
 	conn    *pgx.Conn
 	opening *opening
+	code    *routines
 	over    atomic.Bool // the handler has returned, or a call was refused
 
 	queued   []*pgx.QueuedQuery // see [Queue]
@@ -120,6 +121,11 @@ func (tx *guardedTx) intercept(ctx context.Context, sql string, queries []*pgx.Q
 	}
 	if tx.ended() { // by one of those
 		return refuse(ErrEnded)
+	}
+	if tx.code.swallows(sql) {
+		if _, err := tx.Exec(ctx, withoutTimeout); err != nil {
+			return refuse(err)
+		}
 	}
 	if tx.opening == nil {
 		return nil
@@ -181,7 +187,7 @@ func (tx *guardedTx) SendBatch(ctx context.Context, b *pgx.Batch) pgx.BatchResul
 }
 
 func (tx *guardedTx) CopyFrom(ctx context.Context, table pgx.Identifier, columns []string, rows pgx.CopyFromSource) (int64, error) {
-	if refusal := tx.intercept(ctx, "", nil); refusal != nil {
+	if refusal := tx.intercept(ctx, "COPY "+table.Sanitize(), nil); refusal != nil {
 		return 0, refusal.Close()
 	}
 	return tx.conn.CopyFrom(ctx, table, columns, rows)

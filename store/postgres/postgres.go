@@ -66,6 +66,7 @@ type Store struct {
 	plain    *pgx.ConnConfig // as the application gave it
 	clock    sqlwork.Clock
 	routines atomic.Pointer[routines]
+	recent   atomic.Pointer[reading]
 
 	// names has the name of each transaction that this replica has prepared and not finished. It saves
 	// asking the server, and is pruned by Forget.

@@ -68,6 +68,10 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 		}
 	}()
 
+	code, err := s.recentRoutines(ctx, conn.Conn())
+	if err != nil {
+		return err
+	}
 	name := s.name(req)
 	ours := sessionOf(conn.Conn())
 	open := &opening{conn: conn.Conn(), req: req, longRoster: strings.HasSuffix(name, rosterInTable)}
@@ -78,7 +82,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	began := time.Now()
 	err = s.handlers.Run(req.Part,
 		func() (err error) {
-			queued, err = guarded(conn.Conn(), open, func(tx Tx) error { return s.handler(ctx, tx, req) })
+			queued, err = guarded(conn.Conn(), open, code, func(tx Tx) error { return s.handler(ctx, tx, req) })
 			return err
 		},
 		func(ctx context.Context) (bool, error) { return s.end(ctx, ours) },

@@ -124,6 +124,16 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		CloseCursors:      closeCursors,
 		Admit:             w.admit,
 		ChangesByRoutines: w.routines.changesBy,
+		Send: func(query string, send func(string) error) error {
+			if w.routines.swallows(query) {
+				ctx, cancel := sqlstore.Bound(context.Background())
+				defer cancel()
+				if _, err := conn.ExecContext(ctx, withoutTimeout); err != nil {
+					return err
+				}
+			}
+			return send(query)
+		},
 		Check: func(error) error {
 			return withPgx(conn, func(conn *pgx.Conn) error {
 				switch tx := (guardedTx{conn: conn}); {
@@ -149,7 +159,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
 		return withPgx(conn, func(conn *pgx.Conn) error {
-			_, err := guarded(conn, nil, func(tx Tx) error { return w.store.handler(ctx, tx, req) })
+			_, err := guarded(conn, nil, w.routines, func(tx Tx) error { return w.store.handler(ctx, tx, req) })
 			return err
 		})
 	})

@@ -113,6 +113,18 @@ func (s Syntax) scan(sql string) (tokens Tokens, trusted bool) {
 	return tokens, trusted
 }
 
+// Split cuts MariaDB's SQL after each semicolon that is not in a string or a comment.
+func (s Syntax) Split(sql string) (pieces []string) {
+	start := 0
+	for at := 0; at < len(sql); {
+		token := s.token.FindString(sql[at:])
+		if at += len(token); token == ";" {
+			pieces, start = append(pieces, sql[start:at]), at
+		}
+	}
+	return append(pieces, sql[start:])
+}
+
 func afterComment(rest string) string {
 	for depth := 1; depth > 0 && rest != ""; {
 		switch {

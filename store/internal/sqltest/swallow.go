@@ -1,0 +1,77 @@
+package sqltest
+
+import (
+	"context"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+)
+
+// NoLockTimeoutIsSwallowed has code that ignores errors add to a row that is locked for longer than the store waits. In a database of its
+// own it would wait, and see no error. The function openStore returns a store whose handler runs its payload as a statement.
+func (d *Dialect) NoLockTimeoutIsSwallowed(t *testing.T, open OpenDB, openStore func(dsn string) keelwright.WorkStore) {
+	const add = `UPDATE counts SET n = n + 1 WHERE k = 'busy';`
+	outside, cluster := d.Database(t), keelwrighttest.New(t)
+	outside.Do(`INSERT INTO counts VALUES ('busy', 0)`, `CREATE TABLE sales (n INT)`)
+	quietly := d.Either(`BEGIN `+add+` EXCEPTION WHEN OTHERS THEN RAISE WARNING 'not counted'; END`, `BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; `+add+` END`)
+	statements, dsn := []string{`CALL add_quietly()`, `INSERT INTO sales VALUES (1)`, `DELETE FROM sales WHERE n = 0; CALL add_quietly();`}, outside.DSN
+	if d.Either("", "MariaDB") == "" {
+		outside.Do(`CREATE PROCEDURE add_quietly() LANGUAGE plpgsql AS $$ `+quietly+` $$`,
+			`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN CALL add_quietly(); RETURN NULL; END'`,
+			`CREATE TRIGGER counted AFTER INSERT ON sales FOR EACH ROW EXECUTE FUNCTION count_sale()`)
+		statements = append(statements, `DO $$ `+quietly+` $$`)
+	} else {
+		outside.Do(`CREATE PROCEDURE add_quietly() `+quietly, `CREATE TRIGGER counted AFTER INSERT ON sales FOR EACH ROW CALL add_quietly()`,
+			`CREATE FUNCTION add_one() RETURNS INT BEGIN `+add+` RETURN 1; END`)
+		statements, dsn = append(statements, `DO add_one()`, `BEGIN NOT ATOMIC DO 0; CALL add_quietly(); END`), dsn+"&multiStatements=true"
+	}
+	db, store, ctx := open.Serve(t, cluster, dsn), openStore(dsn), t.Context()
+	var parts uint32
+	held := func(req keelwright.Request, vote error) error {
+		if vote != nil {
+			return vote
+		}
+		return store.Commit(ctx, req.Part)
+	}
+	for way, run := range map[string]func(keelwright.Request) error{
+		"a handler": func(req keelwright.Request) error { return held(req, store.Prepare(ctx, req)) },
+		"a step": func(req keelwright.Request) error {
+			work, err := store.Begin(ctx, req.Service, keelwright.WorkInfo{Name: [16]byte{byte(parts)}})
+			if err != nil {
+				return err
+			}
+			if err := work.Call(ctx, req); err != nil {
+				work.Discard()
+				return err
+			}
+			return held(req, work.Prepare(ctx, req))
+		},
+		"a joined call": func(req keelwright.Request) error {
+			_, err := cluster.Client().Run(ctx, func(ctx context.Context) error {
+				_, err := db.ExecContext(ctx, string(req.Payload))
+				return err
+			}, keelwright.ReadYourWrites())
+			return err
+		},
+	} {
+		for _, statement := range statements {
+			parts++
+			holder, err := outside.BeginTx(ctx, nil)
+			Check(t, err)
+			_, err = holder.Exec(`UPDATE counts SET n = n + 100`)
+			Check(t, err)
+			done := Go(func() error { return run(Request(parts, statement)) })
+			Eventually(t, "the statement has waited for 80 ms, or has ended", func() bool {
+				return len(done) > 0 || outside.Number(d.Either(
+					`SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '80 ms'`,
+					`SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Innodb_row_lock_current_waits'`)) > 0
+			})
+			Check(t, holder.Rollback())
+			if err, n := <-done, outside.Number(`SELECT n FROM counts`); err != nil || n != 1 {
+				t.Errorf("in %s, %s gave %v, and added %d", way, statement, err, n)
+			}
+			outside.Do(`UPDATE counts SET n = 0`)
+		}
+	}
+}
