@@ -63,7 +63,7 @@ export class Pool extends pg.Pool {
   async #open(link: Link): Promise<pg.Pool> {
     if (!link.hello.database) throw new UsageError({ message: "the Keelwright agent has no database: start it with --service and --postgres" });
     const { name: database, probe, ...address } = link.hello.database;
-    const options = await this.#settings(probe);
+    const { options, types } = await this.#settings(probe);
     const clients = new Set<pg.Client>();
     class Client extends pg.Client {
       constructor(config?: pg.ClientConfig) {
@@ -73,7 +73,7 @@ export class Pool extends pg.Pool {
       }
     }
     // These connections cost the database nothing, and it is the agent that waits for room.
-    const pool = new pg.Pool({ ...address, database, options, ssl: false, max: 4096, types: this.options.types, Client });
+    const pool = new pg.Pool({ ...address, database, options, ssl: false, max: 4096, types, Client });
     pool.on("error", () => {}); // an idle connection has closed, as they all do when the agent stops
     void link.closed.then(() => {
       for (const client of clients) client.connection.stream.destroy(); // an agent that is paused does not
@@ -82,11 +82,11 @@ export class Pool extends pg.Pool {
     return pool;
   }
 
-  /** Returns the settings that a new connection of this pool has, once its listeners have set it up. */
-  async #settings(probe: string): Promise<string | undefined> {
+  /** Returns the settings and the type parsers that a new connection of this pool has, once its listeners have set it up. */
+  async #settings(probe: string): Promise<Pick<pg.PoolConfig, "options" | "types">> {
     const listeners = this.listeners("connect") as ((client: pg.PoolClient) => unknown)[];
     const config: Record<string, unknown> = { ...this.options, password: this.options.password }; // that one is hidden
-    if (listeners.length === 0 && !configuring.some((name) => config[name] || process.env[name])) return undefined;
+    if (listeners.length === 0 && !configuring.some((name) => config[name] || process.env[name])) return { types: this.options.types };
     const names = new Set<string>(); // PostgreSQL cannot list made-up settings, so any that a statement names may be one
     const statements: string[] = [];
     config.Client = class extends ((config.Client as typeof pg.Client | undefined) ?? pg.Client) {
@@ -119,7 +119,10 @@ export class Pool extends pg.Pool {
               "make each with SET or set_config, with its name spelt out or as a parameter",
           });
         }
-        return `${(client as { connectionParameters?: { options?: string } }).connectionParameters?.options ?? ""} ${rows[0][0]}`;
+        return {
+          options: `${(client as { connectionParameters?: { options?: string } }).connectionParameters?.options ?? ""} ${rows[0][0]}`,
+          types: { getTypeParser: client.getTypeParser.bind(client) },
+        };
       } finally {
         client.release();
       }

@@ -447,6 +447,16 @@ test("a pool's settings are obeyed or refused", async (t) => {
   assert.deepEqual(await notes(), []);
 });
 
+test("a value has the type that a pool's listener gives it", async (t) => {
+  const pool = new Pool({ connectionString: process.env.DATABASE_URL });
+  t.after(() => pool.end());
+  pool.on("connect", (client) => client.setTypeParser(pg.types.builtins.INT8, Number));
+  const deposit = async () => pool.query(insert, [(await pool.query("SELECT 100::bigint AS balance")).rows[0].balance + 10]);
+  await deposit(); // a control
+  await kw.run(deposit, applied);
+  assert.deepEqual(await notes(), ["110", "110"]);
+});
+
 test("a made-up setting that a pool's listener makes is obeyed or refused", async (t) => {
   const [atConnect, atAcquire] = [0, 1].map(() => new Pool({ connectionString: process.env.DATABASE_URL }));
   t.after(() => Promise.all([atConnect.end(), atAcquire.end()]));
