@@ -185,6 +185,29 @@ var joinedCases = []struct {
 		}))
 		a.want("abcdef")
 	}},
+	{"a handler that meets a duplicate reads the row before its deferred rollback", func(a *app) {
+		a.outside.Do(`INSERT INTO counts VALUES ('a', 7)`)
+		Check(a, a.run(func(ctx context.Context) error {
+			Check(a, a.insert(ctx, a.db, "b"))
+			tx := a.begin(ctx, "c")
+			defer tx.Rollback()
+			if a.insert(ctx, tx, "a") == nil {
+				a.Error("a duplicate was inserted")
+			}
+			const read = `SELECT n FROM counts WHERE k = 'a'`
+			for _, query := range []string{read, "/* load Count */ " + read, "(" + read + ")", "WITH found AS (" + read + ") SELECT n FROM found"} {
+				var n int
+				if err := a.db.QueryRowContext(ctx, query).Scan(&n); n != 7 {
+					a.Errorf("%s gave %d, %v", query, n, err)
+				}
+			}
+			if a.either("PostgreSQL", "") != "" && (a.insert(ctx, tx, "d") == nil || tx.Commit() == nil) {
+				a.Error("a transaction that had failed went on")
+			}
+			return nil
+		}))
+		a.want("ab")
+	}},
 	{"concurrent transactions do not undo or overwrite each other", func(a *app) {
 		a.outside.Do(`INSERT INTO counts VALUES ('a', 0)`)
 		Check(a, a.run(func(ctx context.Context) error {

@@ -6,6 +6,7 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -34,6 +35,7 @@ type tx struct {
 	joined
 	done     chan struct{}
 	readOnly bool
+	nested   bool // it has used savepoints of its own
 }
 
 // joined is a call's access to its session.
@@ -129,7 +131,7 @@ func (j joined) begin(ctx context.Context, opts driver.TxOptions) (*tx, error) {
 			return nil, err
 		}
 	}
-	j.open = &tx{j, make(chan struct{}), opts.ReadOnly}
+	j.open = &tx{joined: j, done: make(chan struct{}), readOnly: opts.ReadOnly}
 	return j.open, nil
 }
 
@@ -234,14 +236,38 @@ func (j joined) readBeside(ctx context.Context, send func(context.Context, *sql.
 	if j.settings != j.open.settings {
 		begin += "; " + j.dialect.AfterTx() + "; " + j.settings
 	}
-	if _, err := j.conn.ExecContext(bound, begin); err != nil {
-		return fmt.Errorf("%w (%v)", errOverlap, err) // the open transaction has failed
+	_, err := j.conn.ExecContext(bound, begin)
+	if sqlState(err) == inFailedTransaction && !j.open.nested {
+		// The open transaction can only be rolled back, as after a duplicate key. That is done now, and it is failed again after the read.
+		defer j.failAgain(ctx)
+		_, err = j.conn.ExecContext(bound, undoSavepoint+"; "+begin+"; "+j.settings)
 	}
-	err := j.send(ctx, send)
+	if err != nil {
+		return fmt.Errorf("%w (%v)", errOverlap, err)
+	}
+	err = j.send(ctx, send)
 	if undoErr := j.control(ctx, undoSavepoint+"_read; "+releaseSavepoint+"_read"); err == nil {
 		return undoErr
 	}
 	return err
+}
+
+const inFailedTransaction = "25P02"
+
+func sqlState(err error) string {
+	var e interface{ SQLState() string }
+	if errors.As(err, &e) {
+		return e.SQLState()
+	}
+	return ""
+}
+
+func (j joined) failAgain(ctx context.Context) {
+	ctx, cancel := sqlstore.Bound(context.WithoutCancel(ctx))
+	defer cancel()
+	if _, err := j.conn.ExecContext(ctx, `SELECT 'a transaction that had failed is still open'::int`); sqlState(err) == "" {
+		j.fail(errOverlap)
+	}
 }
 
 func (j joined) send(ctx context.Context, send func(context.Context, *sql.Conn) error) error {
@@ -260,11 +286,13 @@ func (j joined) send(ctx context.Context, send func(context.Context, *sql.Conn) 
 	return err
 }
 
+// A query may follow comments, such as sqlc's or Hibernate's, but not one that MariaDB runs.
+var (
+	beginsQuery = regexp.MustCompile(`(?is)^(?:[\s(]|--[^\n]*\n|/\*(?:[^!m*]|m[^!*])[^*]*\*/)*(select|with)\b`)
+	writes      = regexp.MustCompile(`(?i)\b(insert|update|delete|merge)\b`)
+)
+
 func isSelect(query string) bool {
-	query = strings.TrimSpace(query)
-	for strings.HasPrefix(query, "--") { // sqlc begins each query with its name
-		_, query, _ = strings.Cut(query, "\n")
-		query = strings.TrimSpace(query)
-	}
-	return len(query) > 6 && strings.EqualFold(query[:6], "SELECT")
+	match := beginsQuery.FindStringSubmatch(query)
+	return match != nil && (strings.EqualFold(match[1], "select") || !writes.MatchString(query))
 }

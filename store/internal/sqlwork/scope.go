@@ -25,7 +25,9 @@ func (s *Session) checkScope(in *tx, query string) error {
 		return errNeedsTx
 	case isSavepoint && t.Has("keelwright"):
 		return s.fail(errOurSavepoint)
-	case isSavepoint, !mustOnlyRead:
+	case isSavepoint:
+		in.nested = true
+	case !mustOnlyRead:
 	case t.Has("for", "update"), !slices.Contains([]string{"select", "with", "(", "show", "explain", "set"}, t.At(0)):
 		return errReadOnly
 	}
