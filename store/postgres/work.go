@@ -124,6 +124,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		CloseCursors:      closeCursors,
 		Admit:             w.admit,
 		ChangesByRoutines: w.routines.changesBy,
+		NewSender:         "DISCARD SEQUENCES", // or lastval and currval would give another connection's id
 		Send: func(query string, send func(string) error) error {
 			if w.routines.swallows(query) {
 				ctx, cancel := sqlstore.Bound(context.Background())

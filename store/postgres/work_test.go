@@ -34,3 +34,27 @@ func TestNoLockTimeoutIsSwallowed(t *testing.T) {
 		return store
 	})
 }
+
+func TestLastvalNeverGivesAnotherConnectionsID(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE orders (id serial)`)
+	db := serve(t, cluster, outside.DSN)
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		ours, err := db.Conn(ctx)
+		sqltest.Check(t, err)
+		defer ours.Close()
+		for _, between := range []string{"", `INSERT INTO orders DEFAULT VALUES`} { // the first is a control
+			var id, last int
+			sqltest.Check(t, ours.QueryRowContext(ctx, `INSERT INTO orders DEFAULT VALUES RETURNING id`).Scan(&id))
+			if between != "" {
+				_, err := db.ExecContext(ctx, between)
+				sqltest.Check(t, err)
+			}
+			if err := ours.QueryRowContext(ctx, `SELECT lastval()`).Scan(&last); last != id && (err == nil || between == "") {
+				t.Errorf("the connection inserted %d, and lastval gave %d, %v", id, last, err)
+			}
+		}
+		return nil
+	})
+	sqltest.Check(t, err)
+}

@@ -91,7 +91,10 @@ func (j joined) mark(ctx context.Context) error {
 	if j.settings != "" {
 		statement += "; " + j.settings
 	}
-	j.stale, j.latest = true, j.from
+	if j.from != j.owner && j.dialect.NewSender != "" {
+		statement += "; " + j.dialect.NewSender
+	}
+	j.stale, j.owner, j.latest = true, j.from, j.from
 	return j.control(ctx, statement)
 }
 

@@ -32,6 +32,8 @@ type Dialect struct {
 	AfterTx      func() string
 	// CloseCursors follows too, unless that was a statement by itself.
 	CloseCursors string
+	// NewSender, if there is one, begins a transaction whose sender is not the last one's. It drops what that has left in the session.
+	NewSender string
 	// Admit returns the text to send for one of the application's statements, or refuses it. It is told
 	// who sends that, and who sent the one before.
 	Admit func(query string, from, previous Sender) (string, error)
@@ -70,6 +72,7 @@ type Session struct {
 	given  bool          // the connection has been given up, or handed to Prepare
 	stale  bool          // the savepoint exists, and is no longer needed
 	open   *tx           // the application's transaction
+	owner  Sender        // of the last transaction
 	latest Sender        // of the last statement
 }
 
@@ -142,7 +145,7 @@ func (s *Session) Use(ctx context.Context, use func(context.Context, *sql.Conn) 
 		return err
 	}
 	defer s.unlock()
-	s.latest = nil
+	s.owner, s.latest = nil, nil
 	if s.stale && s.dialect.FailureSpreads {
 		s.stale = false
 		if err := s.control(ctx, s.endStale()); err != nil {
