@@ -339,6 +339,19 @@ func TestASessionThatAsksToBeReadOnlyCannotWrite(t *testing.T) {
 	}
 }
 
+// Audit triggers record the name.
+func TestAStatementSeesItsConnectionsApplicationName(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	note := func(n string) string {
+		return `INSERT INTO keys VALUES ('` + n + `' || current_setting('application_name'))`
+	}
+	h.alike("-c application_name=desk", false, []string{note("1"), "SET application_name = 'o''neil'", note("2"),
+		"BEGIN", note("3"), "SET application_name = 'undone'", "ROLLBACK", note("4"),
+		"BEGIN", note("5"), "SET application_name TO 'kept'", note("6"), "COMMIT", note("7")}, []string{note("8")})
+}
+
 func TestAFailedTransactionStillReportsASyntaxError(t *testing.T) {
 	t.Parallel()
 	h := newHosted(t)

@@ -34,6 +34,8 @@ type connection struct {
 	pending    exchange
 	skipping   bool // a message has failed, so the rest are ignored until Sync
 
+	name, committedName settings // see setName
+
 	token    string
 	scope    *Scope
 	guest    *sqlwork.Guest // nil until the scope's first statement

@@ -159,7 +159,7 @@ func (c *connection) handshake() bool {
 		return false
 	}
 	for name, value := range asked {
-		if agents, ok := c.server.defaults[name]; !ok || value != agents {
+		if agents, ok := c.server.defaults[name]; (!ok || value != agents) && name != "application_name" { // nearly every driver has its own
 			c.own = append(c.own, name)
 		}
 	}

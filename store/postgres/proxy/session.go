@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"maps"
 	"regexp"
 	"strings"
 
@@ -25,6 +26,38 @@ func checkAlone(s *statement) error {
 		return refusal(noActiveTransaction, "this statement can only be used in transaction blocks")
 	}
 	return nil
+}
+
+// setName is SET application_name, which lasts for the scope. Drivers send it by themselves, so it cannot be refused as other
+// settings for the session are. Nor can it be ignored, since audit triggers record it.
+func (c *connection) setName(name string) error {
+	if c.name = (settings{"application_name": name}); c.status == idle {
+		c.committedName = c.name
+	}
+	if c.configure(); !c.hasSavepoint() {
+		return nil
+	}
+	return c.onServer("", func(ctx context.Context, server *pgconn.PgConn) error {
+		return server.Exec(ctx, c.name.statement()).Close()
+	})
+}
+
+// endName keeps a name that was set in the application's transaction, or drops it.
+func (c *connection) endName(committed bool) {
+	if committed {
+		c.committedName = c.name
+	} else if !maps.Equal(c.name, c.committedName) {
+		c.name = c.committedName
+		c.configure()
+	}
+}
+
+func (c *connection) configure() {
+	if c.guest != nil {
+		all := maps.Clone(c.asked)
+		maps.Copy(all, c.name)
+		c.guest.Configure(all.statement())
+	}
 }
 
 // refuseAfterFailure returns the error for a statement in a transaction that has failed. The server checks its syntax first.

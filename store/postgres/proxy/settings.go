@@ -45,7 +45,7 @@ const databaseSetting = "keelwright.database"
 type settings map[string]string
 
 // ignored settings are about the connection and not its statements, or are limits that the store sets for all work.
-var ignored = []string{"user", "database", "application_name", "client_encoding", "extra_float_digits", "synchronous_commit",
+var ignored = []string{"user", "database", "client_encoding", "extra_float_digits", "synchronous_commit",
 	"lock_timeout", "idle_in_transaction_session_timeout", "idle_session_timeout", "transaction_timeout",
 	"tcp_keepalives_count", "tcp_keepalives_idle", "tcp_keepalives_interval", "tcp_user_timeout", "client_connection_check_interval",
 	"default_transaction_deferrable", "transaction_deferrable", "transaction_isolation", "transaction_read_only"}

@@ -13,6 +13,7 @@ const (
 	forward verb = iota
 	empty
 	setScope
+	setName
 	begin
 	commit
 	rollback
@@ -26,7 +27,7 @@ type statement struct {
 	sql      string
 	types    []uint32
 	verb     verb
-	argument string // a token, a prepared statement's name, or the reason for a refusal
+	argument string // a token, a name, or the reason for a refusal
 	tag      string // with which it completes, unless it is forwarded
 	columns  string // of its result, when it was first parsed
 	readOnly bool   // it begins such a transaction
@@ -59,8 +60,9 @@ var patterns = []struct {
 	{whole(`(?:deallocate(?:\s+prepare)?|discard)\s+all`), deallocate, "DEALLOCATE ALL", ""},
 	{whole(`deallocate(?:\s+prepare)?\s+"?(\w+)"?`), deallocate, "DEALLOCATE", ""},
 	{whole(`set\s+session\s+characteristics\s[\w\s,]*[\s,]read\s+only[\w\s,]*`), refuse, "", "a connection through the Keelwright agent cannot be made read-only: use BEGIN READ ONLY"},
+	{whole(`set\s+application_name\s*(?:=|to)\s*'((?:[^'\\]|'')*)'`), setName, "SET", ""},
 	// Drivers and pools send these by themselves, and none changes what a statement does.
-	{whole(`set\s+(?:application_name|extra_float_digits)\s*(?:=|to)\s*(?:'[^']*'|[123])`), ignore, "SET", ""},
+	{whole(`set\s+extra_float_digits\s*(?:=|to)\s*(?:'[^']*'|[123])`), ignore, "SET", ""},
 	{whole(`set\s+(?:session\s+characteristics\s+as\s+)?transaction` + mode + `+`), ignore, "SET", ""},
 	{whole(`(?:begin|start|set)\s[\w\s,]*isolation\s+level[\w\s,]*`), refuse, "", onlyReadCommitted},
 }

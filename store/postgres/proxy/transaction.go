@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -40,7 +41,8 @@ func (c *connection) carryOut(s *statement) error {
 			tag = "ROLLBACK"
 		}
 		c.status = idle
-		if err := c.endTransaction(tag == "COMMIT"); err != nil {
+		err := c.endTransaction(tag == "COMMIT")
+		if c.endName(err == nil && tag == "COMMIT"); err != nil {
 			return err
 		}
 	case c.status == failed:
@@ -60,6 +62,10 @@ func (c *connection) carryOut(s *statement) error {
 		clear(c.statements)
 	case s.verb == deallocate:
 		delete(c.statements, s.argument)
+	case s.verb == setName:
+		if err := c.setName(strings.ReplaceAll(s.argument, "''", "'")); err != nil {
+			return err
+		}
 	case s.verb == refuse:
 		return refusal(featureNotSupported, s.argument)
 	}
@@ -75,6 +81,7 @@ func (c *connection) setScope(token string) error {
 	}
 	c.status = idle // even a BEGIN with no statement yet was the last borrower's, and this one would never commit it
 	c.abandon()
+	c.name, c.committedName = nil, nil
 	if c.token, c.scope, c.guest, c.id = token, scope, nil, connectionNumbers.Add(1); scope == nil {
 		return errScopeEnded
 	}
@@ -102,7 +109,7 @@ func (c *connection) enter(s *statement, alone bool) error {
 		if c.guest, err = sqlwork.NewGuest(ctx, call, work); err != nil {
 			return err
 		}
-		c.guest.Configure(c.asked.statement())
+		c.configure()
 	}
 	if c.hasSavepoint() {
 		return nil
