@@ -11,6 +11,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // ErrEnded is the vote of a part whose handler tried to end its transaction or let it fail, and the error
@@ -59,7 +61,12 @@ const gap = `(\s|--[^\n]*|/\*.*\*/)`
 
 func restarts(sql string) bool {
 	lower := strings.ToLower(sql) // the expression is slow, and most statements have neither word
-	return (strings.Contains(lower, "chain") || strings.Contains(lower, "read")) && restart.MatchString(sql)
+	if !strings.Contains(lower, "chain") && !strings.Contains(lower, "read") || !restart.MatchString(sql) {
+		return false
+	}
+	// The words may be in a value. Where a string with a backslash ends depends on a setting.
+	t := append(sqlwork.Tokens{";"}, sqlwork.Postgres.Scan(sql)...)
+	return strings.Contains(sql, `\`) || t.Has(";", "rollback") || t.Has(";", "abort") || t.Has(";", "commit") || t.Has(";", "end")
 }
 
 // guarded calls a handler with a [Tx] that works until the handler returns or the transaction ends.

@@ -58,3 +58,15 @@ func TestLastvalNeverGivesAnotherConnectionsID(t *testing.T) {
 	})
 	sqltest.Check(t, err)
 }
+
+// Some ORMs write their values into the statement.
+func TestProseInAValueIsNotTakenForTheEndOfATransaction(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	db := serve(t, cluster, outside.DSN)
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		_, err := db.ExecContext(ctx, `INSERT INTO counts VALUES ('One anchor; end fittings and chain included', 1)`)
+		return err
+	}, keelwright.ReadYourWrites())
+	sqltest.Check(t, err)
+	outside.WantTotal(1)
+}
