@@ -526,6 +526,17 @@ class Library(unittest.TestCase):
             with self.subTest(message), self.assertRaisesRegex(AbortedError, message):
                 self.kw.run(function)
 
+    def test_a_read_only_pool_cannot_write(self) -> None:
+        pool = self.enterContext(psycopg_pool.ConnectionPool(URL, configure=lambda db: setattr(db, "read_only", True)))
+
+        def run(statement: bytes) -> None:
+            with connection(pool) as db:
+                db.execute(statement)
+
+        self.kw.run(lambda _: run(b"SELECT 1"))
+        with self.assertRaisesRegex(AbortedError, "read-only"):
+            self.kw.run(lambda _: run(b"CREATE TABLE written ()"))
+
     def test_reading_rows_does_not_hand_the_interpreter_to_another_thread(self) -> None:
         """Under load each handover goes to another core, and a threaded application then collapses."""
         turns: list[None] = []

@@ -71,7 +71,7 @@ class Source:
         session = f"{conn.info.options} {rows[0][0]}"
         if conn.isolation_level:
             session += " -c default_transaction_isolation=" + conn.isolation_level.name.replace("_", "\\ ")
-        client = {name: getattr(conn, name) for name in ("autocommit", "row_factory", "cursor_factory")}
+        client = {name: getattr(conn, name) for name in ("autocommit", "read_only", "row_factory", "cursor_factory")}
         if len(self._link.settings) >= MAX_KNOWN:
             self._link.settings.clear()
         self._link.settings[self._key] = settings = Settings(session, client | {"context": conn.adapters})

@@ -76,6 +76,7 @@ def _borrow(scope: Scope, settings: Settings) -> psycopg.Connection[Any]:
         loan.give_back(failed=True)
         raise
     conn.autocommit = settings.client.get("autocommit", False)
+    conn.read_only = settings.client.get("read_only")
     return conn
 
 
@@ -90,6 +91,7 @@ async def _borrow_async(scope: Scope, settings: Settings) -> psycopg.AsyncConnec
         loan.give_back(failed=True)
         raise
     await conn.set_autocommit(settings.client.get("autocommit", False))
+    await conn.set_read_only(settings.client.get("read_only"))
     return conn
 
 

@@ -57,10 +57,11 @@ final class JoiningDataSource implements DataSource {
       }
     }));
     connection.setAutoCommit(settings.autoCommit());
+    connection.setReadOnly(settings.readOnly());
     return connection;
   }
 
-  private record Settings(String options, boolean autoCommit) {}
+  private record Settings(String options, boolean autoCommit, boolean readOnly) {}
 
   private Settings probe(Scope scope, Set<String> madeUp) throws SQLException {
     String probe = scope.link.pool.probe().replace("{names}", String.join(" ", madeUp));
@@ -68,7 +69,7 @@ final class JoiningDataSource implements DataSource {
     try (Connection own = plain.getConnection(); PreparedStatement statement = own.prepareStatement(probe); ResultSet found = statement.executeQuery()) {
       found.next();
       Properties url = Driver.parseURL(own.getMetaData().getURL(), null);
-      return new Settings((url == null ? "" : url.getProperty("options", "")) + " " + found.getString(1), own.getAutoCommit());
+      return new Settings((url == null ? "" : url.getProperty("options", "")) + " " + found.getString(1), own.getAutoCommit(), own.isReadOnly());
     } finally {
       Scope.enter(before);
     }

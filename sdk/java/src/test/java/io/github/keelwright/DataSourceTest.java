@@ -125,6 +125,23 @@ class DataSourceTest {
   }
 
   @Test
+  void aReadOnlyPoolCannotWrite() {
+    var database = keelwright.dataSource(new DelegatingDataSource(Cluster.database("desk")) {
+      @Override
+      public Connection getConnection() throws SQLException {
+        Connection connection = super.getConnection();
+        connection.setReadOnly(true);
+        return connection;
+      }
+    });
+    var jdbc = new JdbcTemplate(database);
+    var transaction = new TransactionTemplate(new DataSourceTransactionManager(database));
+    assertTrue(Cluster.commits(keelwright, () -> transaction.execute(unused -> jdbc.queryForList("SELECT * FROM accounts"))));
+    assertEquals(false, Cluster.commits(keelwright, () -> transaction.execute(unused -> jdbc.update("UPDATE accounts SET balance = 0"))));
+    assertEquals(1000, balance());
+  }
+
+  @Test
   void eachCallerGetsTheSettingsThatTheDataSourceGivesIt() {
     plain.execute("CREATE ROLE clerk; CREATE SCHEMA north AUTHORIZATION clerk; CREATE SCHEMA south AUTHORIZATION clerk");
     var tenant = new AtomicReference<String>();
