@@ -23,7 +23,7 @@ var (
 	errUse             = errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
 )
 
-var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"use", "share", "get_lock", "isolation", "only", "autocommit"}}
+var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"use", "share", "get_lock", "isolation", "only", "autocommit", "against"}}
 
 func judge(t sqlwork.Tokens) error {
 	switch {
@@ -84,11 +84,11 @@ func (w *work) setSender(next sqlwork.Sender) error {
 
 // admit refuses what work cannot do as a session would. It also adds [Patiently], of which code that joins knows nothing.
 func (w *work) admit(query, chosenIsolation string) (string, error) {
-	text, err := w.checkReach(query)
+	text, err := w.store.checkReach(query, w.anyMode.Load(), func(t sqlwork.Tokens) error { return cmp.Or(judge(t), w.checkSearch(t)) }, gate.Words...)
 	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), err); err != nil {
 		return "", err
 	}
-	if !w.serial {
+	if w.sent[query] = true; !w.serial {
 		w.admitted[query] = true
 	}
 	if text == query && sqlwork.Mentions(query, "skip") && !strings.Contains(query, Patiently) && gate.Scan(query).Has("skip", "locked") {
@@ -97,17 +97,13 @@ func (w *work) admit(query, chosenIsolation string) (string, error) {
 	return text, nil
 }
 
-func (w *work) checkReach(query string) (string, error) {
-	return w.store.checkReach(query, w.anyMode.Load(), judge, gate.Words...)
-}
-
 // checkAgain comes before the vote, since code may have been made after the work began.
 func (w *work) checkAgain() error {
 	if w.store.catalog.Load() == w.catalog {
 		return nil
 	}
 	for query := range w.admitted {
-		if _, err := w.checkReach(query); err != nil {
+		if _, err := w.store.checkReach(query, w.anyMode.Load(), judge, gate.Words...); err != nil {
 			return err
 		}
 	}

@@ -47,6 +47,7 @@ type work struct {
 	inserted  map[sqlwork.Sender]bool   // or may have
 	anyMode   atomic.Bool               // a step may have changed the sql_mode
 	admitted  map[string]bool           // see checkAgain
+	sent      map[string]bool           // see checkSearch
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -94,7 +95,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		s.discard(conn)
 		return nil, err
 	}
-	w.catalog, w.admitted = s.catalog.Load(), map[string]bool{}
+	w.catalog, w.admitted, w.sent = s.catalog.Load(), map[string]bool{}, map[string]bool{}
 	w.insertIDs, w.inserted = map[sqlwork.Sender]uint64{}, map[sqlwork.Sender]bool{}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{

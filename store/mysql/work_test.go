@@ -74,3 +74,27 @@ func TestWorkThatIsBeingUndoneIsNotListedAsAnotherPart(t *testing.T) {
 	}
 	sqltest.Check(t, <-aborted)
 }
+
+func TestAFullTextSearchDoesNotMissWhatItsTransactionWrote(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE goods (stock INT, name TEXT, FULLTEXT (name))`, `INSERT INTO goods VALUES (1, 'anchor'), (2, 'chain')`,
+		`CREATE PROCEDURE add_anchor() INSERT INTO goods VALUES (3, 'anchor')`)
+	db := serve(t, cluster, outside.DSN)
+	for write, want := range map[string]int{
+		`UPDATE goods SET stock = stock + 0`:       1, // these two are controls
+		`INSERT INTO counts VALUES ('anchor', 1)`:  1,
+		`INSERT INTO goods VALUES (3, 'anchor')`:   2,
+		`CALL add_anchor()`:                        2,
+		`UPDATE goods SET name = 'another anchor'`: 2,
+	} {
+		var found int
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			_, err := db.ExecContext(ctx, write)
+			sqltest.Check(t, err)
+			return db.QueryRowContext(ctx, `SELECT COUNT(*) FROM goods WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)`).Scan(&found)
+		}, keelwright.ReadYourWrites())
+		if found != want && (err == nil || want == 1) {
+			t.Errorf("after %s, the search found %d rows, %v", write, found, err)
+		}
+	}
+}

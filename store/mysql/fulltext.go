@@ -1,0 +1,47 @@
+package mysql
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// InnoDB adds a row to a full-text index only at the commit, so a search would miss what the application believes it has committed.
+var errSearchesOwnWrite = errors.New("mysql: a full-text search cannot see text that its own Keelwright transaction has written: " +
+	"search before the write, or after the outcome")
+
+// checkSearch takes a statement, or code that it reaches. It refuses MATCH ... AGAINST if an earlier statement may have added rows to
+// one of its tables, or assigned one of its columns.
+func (w *work) checkSearch(search sqlwork.Tokens) error {
+	var columns []string
+	for i := range search {
+		if search[i] != "match" {
+			continue
+		}
+		for j := range max(slices.Index(search[i:], "against"), 0) {
+			if next := search[i+j+1]; next == "," || next == ")" || next == "against" && search[i+j] != ")" {
+				columns = append(columns, search[i+j])
+			}
+		}
+	}
+	if columns == nil {
+		return nil
+	}
+	checkWrite := func(t sqlwork.Tokens) error {
+		changesText := t.Has("insert") || t.Has("replace", "into") || t.At(0) == "replace" ||
+			t.Has("update") && slices.ContainsFunc(columns, func(column string) bool { return t.Has(column, "=") })
+		for i, written := range targets(t) {
+			if written && changesText && slices.ContainsFunc([]string{"from", "join", "update", "."}, func(before string) bool { return search.Has(before, t[i]) }) {
+				return errSearchesOwnWrite
+			}
+		}
+		return nil
+	}
+	for earlier := range w.sent {
+		if _, err := w.store.checkReach(earlier, w.anyMode.Load(), checkWrite, "insert", "replace", "update"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
