@@ -13,10 +13,12 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/propagation"
@@ -90,7 +92,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	joined.Header.Del(propagation.TicketHeader) // a handler may log its headers, or pass them on
 	held := &heldResponse{header: w.Header()}
 	receipts := propagation.Handle(r.Context(), call, func() error {
-		next.ServeHTTP(held, joined)
+		if next.ServeHTTP(held, joined); held.panicked.Load() {
+			return propagation.ErrPanicked
+		}
 		return nil
 	})
 	length := strconv.Itoa(held.body.Len())
@@ -137,19 +141,38 @@ type heldResponse struct {
 	header http.Header
 	status int
 	body   bytes.Buffer
+
+	panicked atomic.Bool // it was given by middleware that was recovering from the handler's panic
 }
 
-func (h *heldResponse) Header() http.Header { return h.header }
+func (h *heldResponse) Header() http.Header {
+	h.notePanic() // a writer that wraps this one may hold back all the rest
+	return h.header
+}
 
 func (h *heldResponse) WriteHeader(status int) {
+	h.notePanic()
 	if h.status == 0 && status >= http.StatusOK {
 		h.status = status
 	}
 }
 
 func (h *heldResponse) Write(p []byte) (int, error) {
-	h.WriteHeader(http.StatusOK)
+	if h.status == 0 {
+		h.WriteHeader(http.StatusOK)
+	}
 	return h.body.Write(p)
+}
+
+// notePanic looks among its callers for a deferred function that a panic has run. The server's own middleware
+// stands between us and the handler, so a panic that it recovers from shows in no other way.
+func (h *heldResponse) notePanic() {
+	var callers [32]uintptr // the deferred function's own calls come first
+	for _, pc := range callers[:runtime.Callers(2, callers[:])] {
+		if runtime.FuncForPC(pc-1).Name() == "runtime.gopanic" {
+			h.panicked.Store(true)
+		}
+	}
 }
 
 // Flush does nothing. It is here for handlers that assume an [http.Flusher].

@@ -277,3 +277,35 @@ func TestAGRPCHandlerThatPanicsAbortsTheTryThoughItHasPassedOnATrailer(t *testin
 		})
 	}
 }
+
+// Most routers recover from a panic and answer 500, and all of a server's middleware runs in the transaction.
+// The handler gets halfway, and its caller goes on without it. The control gives the same answer with no panic.
+func TestAnHTTPHandlerThatPanicsAbortsTheTryThoughMiddlewareRecovers(t *testing.T) {
+	for name, answer := range map[string]func(http.ResponseWriter){
+		"with an error":  func(w http.ResponseWriter) { http.Error(w, "sorry", http.StatusInternalServerError) },
+		"with a status":  func(w http.ResponseWriter) { w.WriteHeader(http.StatusInternalServerError) },
+		"with a header":  func(w http.ResponseWriter) { w.Header().Set("Retry-After", "1") },
+		"with some text": func(w http.ResponseWriter) { _, _ = io.WriteString(w, `{"errors": ["sorry"]}`) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, httpProtocol)
+			db, participant := w.open("billing")
+			server := serveHTTP(participant, func(w http.ResponseWriter, r *http.Request) {
+				order := string(must(io.ReadAll(r.Body)))
+				defer func() {
+					if recover() != nil || order == "control" {
+						answer(w)
+					}
+				}()
+				if check(record(r.Context(), db, order)); order != "control" {
+					panic("a bug")
+				}
+			})
+			defer server.Close()
+			billing := w.dial(t, "billing", server.Listener.Addr().String())
+			check(w.run(func(ctx context.Context) error { _ = billing(ctx, "control"); return nil }))
+			w.wantError(w.run(func(ctx context.Context) error { _ = billing(ctx, "tea"); return nil }), keelwright.ErrAborted, "panicked")
+			w.want(&service{db: db}, "desk:control")
+		})
+	}
+}
