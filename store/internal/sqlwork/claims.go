@@ -93,7 +93,8 @@ func (c *Clock) tick(ctx context.Context, db *sql.DB, claims ClaimStatements, re
 		}
 	}
 	c.readAt = time.Time{}
-	if err := db.QueryRowContext(ctx, `SELECT micros FROM keelwright_clock`).Scan(&c.reading); err != nil {
+	// A row that an operator has copied in lies beside the table's first. To read each in turn would make the clock jump.
+	if err := db.QueryRowContext(ctx, `SELECT max(micros) FROM keelwright_clock`).Scan(&c.reading); err != nil {
 		return false, err
 	}
 	c.readAt = time.Now()

@@ -210,3 +210,70 @@ func TestTheStoreFindsThePrimaryWhenTheFirstHostIsSilent(t *testing.T) {
 		})
 	}
 }
+
+// The steps are those of "Changing stores" in reservations.md. The old store has served for three days.
+func TestAKeyCommitsOnceAfterAChangeOfStores(t *testing.T) {
+	type store interface {
+		keelwright.WorkStore
+		Close() error
+	}
+	general := func(h *harbor) store {
+		s, err := postgres.Open(h.t.Context(), h.DSN, postgres.NoHandler)
+		h.ok(err)
+		return s
+	}
+	reserving := func(h *harbor) store {
+		s, err := reserve.Open(h.t.Context(), h.DSN, book)
+		h.ok(err)
+		return s
+	}
+	for name, open := range map[string][2]func(*harbor) store{"to this store": {general, reserving}, "from it": {reserving, general}} {
+		t.Run(name, func(t *testing.T) {
+			before, after, ctx := emptyHarbor(t), emptyHarbor(t), t.Context()
+			commit := func(s store, n int, key byte) (taken bool) {
+				work, err := s.Begin(ctx, "yard", keelwright.WorkInfo{Name: [16]byte{byte(n)}})
+				after.ok(err)
+				if _, taken, err = work.Claim(ctx, keelwright.ClaimKey{key}, nil); taken {
+					work.Discard()
+					return true
+				}
+				req := sqltest.Request(uint32(n), "")
+				req.Tx[11] += byte(n) // an epoch of its own
+				after.ok(err, work.Prepare(ctx, req), s.Commit(ctx, req.Part))
+				return false
+			}
+			old := open[0](before)
+			identity, err := old.Identity(ctx, 1)
+			before.ok(err)
+			before.Do(`UPDATE keelwright_clock SET micros = 3 * 24 * 3600e6`)
+			commit(old, 0, 'a')
+			before.ok(old.Forget(ctx, sqltest.Above))
+			sqltest.Eventually(t, "the fence is empty", func() bool {
+				_, err := old.Held(ctx)
+				return err == nil && before.Number(`SELECT count(*) FROM keelwright_fence`) == 0
+			})
+			before.ok(old.Close(), open[1](after).Close())
+			var schema string
+			before.ok(before.QueryRow(`SELECT current_schema()`).Scan(&schema))
+			for _, table := range []string{"keelwright_floor", "keelwright_claim", "keelwright_clock"} {
+				after.Do(fmt.Sprintf(`INSERT INTO %[1]s SELECT * FROM %[2]s.%[1]s`, table, schema))
+			}
+
+			s := open[1](after)
+			defer s.Close()
+			if got, err := s.Identity(ctx, 2); got != identity || err != nil {
+				t.Errorf("the identity is %d, and was %d: %v", got, identity, err)
+			}
+			after.ok(s.Confirm(ctx, part(0)))
+			for n := 1; n <= 4; n++ {
+				commit(s, n, byte(n))
+				after.ok(s.ExpireClaims(ctx, time.Hour))
+			}
+			for n, key := range []byte{'a', 1, 2, 3, 4} {
+				if !commit(s, 10+n, key) {
+					t.Errorf("the key %q has committed twice within the retention", key)
+				}
+			}
+		})
+	}
+}
