@@ -60,6 +60,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [part-29](part-29-many-replicas-stalled-the-acceptors.md) | A service with many replicas stalled the acceptors | fixed |
 | [part-33](part-33-a-verdict-believed-on-an-old-count.md) | A newcomer believed its voucher by an old count | fixed |
 | [part-34](part-34-a-fork-hidden-by-stalled-replicas.md) | Replicas that could not read their store hid a fork between two others | fixed |
+| [part-42](part-42-a-change-of-stores-expired-keys.md) | After a change of stores, idempotency keys expired within minutes | fixed |
+| [part-43](part-43-a-slow-outcome-is-late.md) | In the reservation store, an outcome that takes seconds keeps its locks for far longer | open |
+| [part-44](part-44-a-starved-server-is-late.md) | The reservation store keeps locks for over five seconds if its server is suddenly starved | open |
 | [ops-1](ops-1-an-interrupted-replace.md) | An interrupted `replace` later stopped a healthy acceptor | fixed |
 | [ops-2](ops-2-a-third-disk-of-five.md) | In a group of five, `replace` gave away a third disk | fixed |
 | [ops-3](ops-3-a-later-archive-format.md) | An acceptor deleted an archive in a later Pebble format | fixed |
@@ -189,6 +192,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-29](join-29-in-front-of-the-libraries-middleware.md) | What middleware wrote in front of a library's own survived an abort | partly open |
 | [join-35](join-35-in-the-last-requests-transaction.md) | In Python, middleware in front was in the last request's transaction | fixed |
 | [join-36](join-36-a-second-install.md) | A second `kwhttp.Install` on one server had no effect | fixed |
+| [join-44](join-44-a-recovered-panic.md) | An HTTP handler that panicked could commit its first half | fixed |
 | [lang-1](lang-1-begin-reached-the-next-scope.md) | A `BEGIN` left by one transaction made the next commit without a service's writes | fixed |
 | [lang-2](lang-2-prepared-statement-after-alter-type.md) | After a column changed its type, a prepared statement read and wrote wrong values | fixed |
 | [lang-3](lang-3-java-reply-cut-off.md) | A Java call whose reply was cut off counted as received, so a retry charged twice | fixed |

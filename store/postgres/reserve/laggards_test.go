@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -219,4 +220,24 @@ func TestNewPartsThatHangDoNotStopOutcomes(t *testing.T) {
 	errs := h.together(h.preparing(2, order{Vessel: "aurora", Port: "oslo", Day: "2030-01-02"}), func() error { return h.commit(1) })
 	h.want(errs[0], errFailed, "ran out of time")
 	h.ok(errs[1])
+}
+
+// The slow commit needs 3.5 s, so P4 has time for it. But it is cut short twice, and then rehearsed.
+func TestASlowOutcomeKeepsNoLockPastFiveSeconds(t *testing.T) {
+	t.Parallel()
+	commit := func(t *testing.T, cost time.Duration) {
+		h := newHarbor(t)
+		h.ok(h.prepare(1, order{Vessel: "aurora", Slots: 1, Account: "acme"}))
+		h.Do(fmt.Sprintf(`CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(%f); RETURN NEW; END $$`, cost.Seconds()),
+			`CREATE TRIGGER slow AFTER UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION dawdle()`)
+		h.keepTrying(func() error { return h.commit(1) })
+		if !within(5*time.Second, func() bool { return h.Number(booked) == 1 }) {
+			t.Errorf("a commit that takes %v is still held after 5 s", cost)
+		}
+	}
+	t.Run("control", func(t *testing.T) { commit(t, 200*time.Millisecond) })
+	t.Run("slow", func(t *testing.T) {
+		knownbug.Fails(t, "part-43")
+		commit(t, 3500*time.Millisecond)
+	})
 }

@@ -1,0 +1,9 @@
+# part-43. In the reservation store, an outcome that takes seconds keeps its locks for far longer
+
+**Open.** `TestASlowOutcomeKeepsNoLockPastFiveSeconds` (`store/postgres/reserve`) shows it. No outcome changes.
+
+**How it showed.** A trigger made one commit take 3.5 s, and it was applied after 25 s. One of 5.5 s was applied after 29 s, and the store's other parts wait while such a one is.
+
+**Cause.** Batches run one at a time, so an outcome that may hang is cut short after 1 s and again after 3 s, and is then timed on another connection before the rest wait for it. That is the fix of [sql-4](sql-4-slow-outcomes-stopped-the-store.md).
+
+**Tried,** for sql-4. Longer limits let one outcome that hangs keep every other part past five seconds. To commit on the other connection would break the promise that a `Custom`'s statements run one at a time.
