@@ -530,13 +530,15 @@ func TestAGroupThatLostEveryDiskDoesNotGuessAboutItsEarlierLife(t *testing.T) {
 	}
 }
 
-// A and B lose their disks twice while C is away. Between the two they open a series that C's whole disk does
-// not count in, so no quorum is left.
+// A and B lose their disks twice while C is away. Between the two they open a series, and unless C's whole disk
+// counts in that, no quorum is left.
 func TestLocksAreReleasedInASeriesFromASecondFounding(t *testing.T) {
 	for name, setup := range map[string]rigSetup{"formatted by init": {}, "begun on empty volumes": {emptyVolumes: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Fails(t, "core-20")
+			if setup.emptyVolumes {
+				knownbug.Fails(t, "core-20")
+			}
 			r := startRig(t, setup)
 			r.isolate("C")
 			loseTwoDisks := func() {
@@ -563,6 +565,33 @@ func TestLocksAreReleasedInASeriesFromASecondFounding(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A and B open a series on their empty disks before they meet C, whose disk is empty too. The group aborts
+// a transaction in that series, and then loses every disk again.
+func TestAGroupThatLostEveryDiskTwiceDoesNotGuessAboutItsSecondLife(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.down("A", "B", "C")
+	r.wipe("A", "B", "C")
+	r.up("A", "B")
+	r.run(5 * time.Second)
+	r.delay("A B C", "Vote")
+	r.submit("A")
+	r.down("port", "vessel")
+	r.lose()
+	r.up("C")
+	r.run(10 * time.Second)
+	r.require("client is told t1 aborted (port unreachable)")
+
+	r.down("A", "B", "C")
+	r.wipe("A", "B", "C")
+	r.up("A", "B", "C")
+	r.run(5 * time.Second)
+	r.down("C")
+	r.up("port", "vessel")
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
 }
 
 // Pods start in any order, and may restart before all are there.
