@@ -254,13 +254,13 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-15](time-15-a-slow-service-was-aborted-after-an-outage.md) | A slow service's transactions were aborted for seconds after an outage | fixed |
 | [time-16](time-16-a-slow-service-never-committed-on-long-links.md) | A slow service never committed on long links | fixed |
 | [time-17](time-17-a-live-coordinator-was-taken-for-dead.md) | On slow disks, a live coordinator's transactions were aborted as abandoned | fixed |
-| [time-18](time-18-a-failover-on-very-long-links.md) | On very long links, an abort with a failover takes over five seconds | open |
+| [time-18](time-18-a-failover-on-very-long-links.md) | On very long links, an abort with a failover takes over five seconds | partly open |
 | [time-19](time-19-a-call-whose-context-ends-at-once.md) | A call whose context ends within 200 ms can be refused with a majority up | fixed |
 | [time-20](time-20-the-lab-lost-a-lifes-syncs.md) | The lab lost the count of a dead machine's syncs | fixed |
 | [time-22](time-22-sent-back-for-ever.md) | A saved transaction could be sent back until after five seconds | fixed |
 | [time-23](time-23-a-tenants-schema-hid-the-floor.md) | A handler that had chosen a tenant's schema could not queue a statement | fixed |
 | [time-24](time-24-a-ballot-waited-for-a-dead-acceptor.md) | On long links, a recovery began a ballot that needed the dead acceptor | fixed |
-| [time-28](time-28-a-quick-restart-on-long-links.md) | On long links, a coordinator that restarts at once holds up the aborts that it left | open |
+| [time-28](time-28-a-quick-restart-on-long-links.md) | On long links, a coordinator that restarts at once holds up the aborts that it left | fixed |
 | [outside-1](outside-1-a-restored-store-seen-from-outside.md) | One restored store turned told commits into aborts | fixed |
 | [outside-2](outside-2-sick-replica.md) | Results waited for as long as one replica had lost its database | fixed |
 | [record-1](record-1-connection-from-before-the-transaction.md) | In Python and TypeScript, a connection from before the transaction committed at once | fixed |

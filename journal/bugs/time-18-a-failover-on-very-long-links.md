@@ -1,18 +1,27 @@
 # time-18. On very long links, an abort with a failover takes over five seconds
 
-**Open.** It takes a hung handler, the death of its coordinator, and a round trip of over 400 ms.
+**Partly open.** It takes a hung handler and the death of its coordinator. The limit has moved from a round trip of 400 ms to about 500 ms.
 
-**How it shows.** In the simulator, with 5% loss, the slowest of twelve seeds:
+**How it shows.** In the simulator, with 5% loss, the slowest call of 20 or 30 seeds:
 
-| round trip, ms | slowest call, s |
-| --: | --: |
-| 300 | 4.6 |
-| 400 | 4.99 |
-| 500 | 6.0 |
-| 600 | 6.8 |
+| round trip, ms | before, s | now, s |
+| --: | --: | --: |
+| 400 | 4.99 | 4.3 |
+| 500 | 6.0 | 4.3 |
+| 600 | 6.8 | 5.5 |
 
-**Cause.** The vote deadline is at its floor of a second. After it come about nine round trips: the dead coordinator's ballot is left alone, and then there are a probe, two phases and the messages to and from the client.
+At 600 ms a quarter of the seeds miss, where all did. With a coordinator that restarts at once, one seed in 40 missed at 500 ms, and one in 70 at 400 ms.
 
-**Test.** `TestP4HoldsOnVeryLongLinksWhenACoordinatorDies` (`verify/sim`), marked as expected to fail.
+**Cause.** The link takes over five round trips to suspect a dead acceptor. Until then it was asked first, its ballot was left alone, probes waited for it, and ballots were begun that needed it. Then the two survivors' ballots crossed.
 
-**Left to try.** Do not wait for a silent rival whose proposal a majority has accepted. That wait and the probe after it take 2.1 s at 600 ms, but a starved rival needs them (time-4). Some length of link will always miss.
+**Fix.** A recovery does not count on a member that has missed six rounds of gossip (`talking`, in `acceptor/lag.go`). A later member in a series' order gives an earlier one time to be heard (`headStart`).
+A client or a service that asks an acceptor whose acknowledgements are overdue asks the next one too (`AskInTurn`). No quorum changes.
+
+**Test.** `TestP4HoldsOnVeryLongLinksWhenACoordinatorDies` (`verify/sim`) passes at 500 ms, and is marked at 600 and 700 ms.
+
+**Cost.** A rival that is silent for 300 ms longer than its usual lag may be outbid. On links of over 30 ms, a slow transaction may be probed a second sooner.
+
+**Tried, and dropped.** No probe at all after a silent opener. It gained nothing.
+
+**What is left.** After a vote deadline that is at its floor, or a second's wait before anybody asks, come a probe and up to three round trips, and each lost packet adds one. A shorter deadline would abort healthy transactions.
+No fix covers every link, since the votes and two phases must all fit in five seconds.

@@ -1,15 +1,14 @@
 # time-28. On long links, a coordinator that restarts at once holds up the aborts that it left
 
-**Open.** It takes a hung handler, a coordinator that is back within a second or so, and a round trip of 150 ms or more.
+**How it showed.** In the simulator, with hung handlers and 5% loss, the coordinator was away for 700 ms. At a round trip of 300 ms half the seeds missed P4, and the slowest took 7.4 s.
 
-**How it shows.** In the simulator, with 5% loss, the coordinator is away for 700 ms. At 300 ms the slowest call of five seeds takes 7.4 s, with a lock held for 7 s. At 150 ms one run in ten took 5.1 s. If it stays away they take at most 4.7 s.
+**Cause.** The others were slow to give up on it ([time-18](time-18-a-failover-on-very-long-links.md)). Then it came back and at once began to close its old epochs, which outbid their recoveries just before they ended.
 
-**Cause.** The restarted acceptor at once begins to close its old epochs. That outbids the others' recoveries, of which it knows nothing, just before they end. They wait for the closing, whose long messages are slow, and then outbid it and each other.
+**Fix.** With that of time-18, they end sooner. And an epoch's first closing waits for any member's recoveries in it, and not only for the closer's own (`wakeClosing`).
+A restarted member learns of those by closing nothing until it has every catalog, which takes a round trip.
 
-**Test.** `TestP4HoldsOnLongLinksWhenACoordinatorRestarts` (`verify/sim`), marked as expected to fail.
+**Test.** `TestP4HoldsOnLongLinksWhenACoordinatorRestarts` (`verify/sim`). The slowest of 30 seeds takes 4.3 s at 300 ms. Of 70 at 400 ms one took 5.1 s, which is what is left of time-18.
 
-**Tried.** In `wakeClosing`, an acceptor begins no first closing ballot for four seconds after its start, unless a majority has restarted. All ten runs at 300 ms then take at most 4.6 s.
-But those epochs are closed early on purpose: until then one more bad disk could turn a commit into an abort (`submitWindow`).
-To wait only on long links failed, since a new session is taken to have a round trip of 10 ms until it has measured one.
+**Cost.** A closing may wait for 16 round trips, up to 2 s, while transactions are being recovered in its epoch. Catching up took 1.3 s at 2 ms as before, 1.8 s for 1.6 s at 80 ms, and 3.5 s as before at 300 ms.
 
-**Left to try.** Take the first round trip from the handshake, or let a member put off a closing while it has recoveries in that epoch.
+**Tried.** No closing for four seconds after any start. That leaves a group open to its next bad disk for longer, however short its links are.

@@ -299,8 +299,15 @@ func TestP4HoldsOnLongLinksWhenACoordinatorDies(t *testing.T) {
 
 // The test above is the control.
 func TestP4HoldsOnVeryLongLinksWhenACoordinatorDies(t *testing.T) {
-	knownbug.Fails(t, "time-18")
-	loseCoordinatorAmongHungHandlers(t, 600*ms, 3*time.Second, settleTime)
+	t.Run("at 500 ms", func(t *testing.T) { loseCoordinatorAmongHungHandlers(t, 500*ms, 3*time.Second, settleTime) })
+	t.Run("at 600 ms", func(t *testing.T) {
+		knownbug.MayFail(t, "time-18") // it does if a packet is lost at the wrong moment
+		loseCoordinatorAmongHungHandlers(t, 600*ms, 3*time.Second, settleTime)
+	})
+	t.Run("at 700 ms", func(t *testing.T) {
+		knownbug.Fails(t, "time-18")
+		loseCoordinatorAmongHungHandlers(t, 700*ms, 3*time.Second, settleTime)
+	})
 }
 
 // It takes over three seconds to suspect the dead coordinator here. A ballot that needs its answer adds three more.
@@ -311,20 +318,22 @@ func TestNoBallotWaitsForAnAcceptorThatMissedItsProbe(t *testing.T) {
 // It comes back while the others are recovering its transactions, and begins to close their epoch.
 func TestP4HoldsOnLongLinksWhenACoordinatorRestarts(t *testing.T) {
 	t.Run("control, at 80 ms", func(t *testing.T) {
-		restartCoordinatorAmongHungHandlers(t, 80*ms, 3*time.Second, 3*time.Second, 700*ms, settleTime)
+		restartCoordinatorAmongHungHandlers(t, 1, 80*ms, 3*time.Second, 3*time.Second, 700*ms, settleTime)
 	})
 	t.Run("at 300 ms", func(t *testing.T) {
-		knownbug.MayFail(t, "time-28")
-		restartCoordinatorAmongHungHandlers(t, 300*ms, 3*time.Second, 3*time.Second, 700*ms, settleTime)
+		restartCoordinatorAmongHungHandlers(t, 1, 300*ms, 3*time.Second, 3*time.Second, 700*ms, settleTime)
+	})
+	t.Run("at 400 ms, with a seed that has missed", func(t *testing.T) {
+		restartCoordinatorAmongHungHandlers(t, 7, 400*ms, 3*time.Second, 3*time.Second, 700*ms, settleTime)
 	})
 }
 
 func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, limit time.Duration) {
-	restartCoordinatorAmongHungHandlers(t, roundTrip, voteDeadline, 5*time.Second, time.Hour, limit)
+	restartCoordinatorAmongHungHandlers(t, 1, roundTrip, voteDeadline, 5*time.Second, time.Hour, limit)
 }
 
-func restartCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, after, away, limit time.Duration) {
-	playAsDeployed(t, func(p *plan) { p.link.Delay, p.link.Loss, p.voteDeadline = roundTrip/2, 0.05, voteDeadline }, func(w *world) {
+func restartCoordinatorAmongHungHandlers(t *testing.T, seed uint64, roundTrip, voteDeadline, after, away, limit time.Duration) {
+	playSeedAsDeployed(t, seed, func(p *plan) { p.link.Delay, p.link.Loss, p.voteDeadline = roundTrip/2, 0.05, voteDeadline }, func(w *world) {
 		epoch, diesAt := w.clients[0].epochs[0], w.now+after
 		w.after(diesAt-w.now, func() { w.killFor(away, w.acceptors[epoch.Series.Opener()]) })
 		demandWaitsWithin(t, w, limit, w.now, diesAt+limit+2*time.Second, func() {

@@ -22,7 +22,7 @@ type guesses struct {
 
 // guess is the value for our next ballot, or Undecided for an open one. A disk that has stalled is often only slow.
 func (co *coordinator) guess(c *coordination) protocol.Outcome {
-	if !c.openFailed && co.peers.answersFrom(co.peers.reachableMembers(), c.epoch.series).Wide() {
+	if !c.openFailed && co.peers.answersFrom(co.takeover.talking(), c.epoch.series).Wide() {
 		return protocol.Undecided
 	}
 	// With nothing accepted, either every part is held, or one is vetoed and any ballot will do.
@@ -49,5 +49,5 @@ func (tk *takeover) missedAnAcceptor(c *coordination) bool {
 func (tk *takeover) lacksAnAcceptor(c *coordination) bool {
 	return c.Phase() == paxos.Accepting && paxos.IsOpen(c.Ballot()) && tk.peers.isMajority(c.tally.Heard()) &&
 		len(c.Services()) > 0 && !tk.coordinator.lacksParticipant(c) &&
-		tk.now >= c.askedAt+max(flow.RetryInterval, 4*tk.worstLag())
+		(tk.now >= c.askedAt+max(flow.RetryInterval, 4*tk.worstLag()) || tk.peers.reachableMembers()&^tk.talking()&^c.tally.Heard() != 0)
 }

@@ -33,6 +33,7 @@ type member struct {
 	untold  []*series // those whose tombstones it may lack
 	catalog catalog
 
+	heardAt      protocol.Time // when it last sent us anything
 	answeredAt   protocol.Time // when it last answered one of our phases
 	lag          protocol.Time // how long that answer took
 	answeredUpTo protocol.Time // when the latest phase that it has answered began

@@ -62,3 +62,9 @@ func (rt *Router) avoidCongestion(s protocol.SeriesID, choice protocol.AcceptorI
 func (rt *Router) postponesAsking(r *Route, next protocol.AcceptorID) bool {
 	return rt.Now < r.AskedAt+MaxAskInterval && (rt.congested(r.At) || rt.congested(next))
 }
+
+// overdue reports whether an acceptor on a long link has missed an acknowledgement. It may be dead, and to wait until
+// the link suspects it would use up much of the time for which locks may be held.
+func (rt *Router) overdue(id protocol.AcceptorID) bool {
+	return rt.behind(id) >= flow.CongestedAfter && !rt.congested(id)
+}
