@@ -1,13 +1,16 @@
 # check-5. A service can be left more transactions than its credential may recover in time
 
-**Open.** It has been seen only in a test that makes up the stranded parts. No real run has had more than about 18,000 in flight.
+**Partly open.** It remains for aborts that another service must veto. It has been seen only in a test that makes up the stranded parts. No real run has had more than about 18,000 in flight.
 
-**How it showed.** After a blackout, with two acceptors back and no client, one service asked about 49,152 parts. After 5 s, 17,000 were still held. With 32,768, some 1,200 were.
+**How it showed.** After a blackout, with two acceptors back and no client, one service asked about 49,152 parts. After 5 s, 17,000 were still held.
 
-**Cause.** Each of three coordinators may have 16,384 transactions in flight for a service. Its credential may start 16,384 recoveries at each acceptor, and then 1,024 a second.
-In the test the second acceptor answered only about 3,200 a second from the start, which was not traced.
+**Cause.** Each of three coordinators may have 16,384 transactions in flight. A credential's share of ballots at each acceptor was only what one of them can leave.
 
-**What is left to try.** A lower cap on a service's limit at each coordinator (`maxLimit`, in `flow/constants.go`), so that a group's together stay within one share. That would cost a slow service throughput.
-A larger share would let one hostile credential load the acceptors as much. Giving each replica a credential of its own spreads the parts over more shares.
+**Fix.** In a series whose majority has restarted, the share is that of all the group's coordinators (`chargeRecovery`, in `acceptor/orphans.go`). No more than 16,384 are under way at once, as before.
 
-**Test.** `TestAServiceRecoversAsManyAsThreeCoordinatorsCanLeaveIt` (`internal/protocol/hostile`) is expected to fail.
+**Test.** `TestAServiceRecoversAsManyAsThreeCoordinatorsCanLeaveIt` (`internal/protocol/hostile`). Its case with vetoes is expected to fail.
+
+**Cost.** After a blackout, and until the old epochs close, a hostile credential can start three times as many ballots in a group of three.
+
+**What is left.** One service may leave 16,384 vetoes in other services' stores through each acceptor, and then 128 a second. An acceptor cannot tell a real roster from an invented one, so a larger share would let a hostile service write as many.
+A lower limit on what a coordinator has in flight would cost slow services throughput, and would not bound those that have waited for long and become recoveries. Giving each replica a credential of its own spreads the parts over more shares.

@@ -101,13 +101,14 @@ func TestAServiceRecoversAllThatItHoldsWhileAnotherFloods(t *testing.T) {
 // Each of three coordinators may have 16,384 transactions in flight for a service. Here their clients are gone too.
 func TestAServiceRecoversAsManyAsThreeCoordinatorsCanLeaveIt(t *testing.T) {
 	t.Parallel()
-	recoverAll := func(t *testing.T, held int) {
+	recoverAll := func(t *testing.T, held int, services ...string) {
 		g := newGroup(t, production)
 		e := g.blackout()
 		yard, sessions := g.store("yard", 0, 1)
+		g.store("vessel", 0, 1) // which holds nothing
 		asks := make([]protocol.Ask, held)
 		for i := range asks {
-			asks[i] = g.askAbout(protocol.Epoch{Series: e.Series, Number: e.Number + uint32(i%8)}, "yard")
+			asks[i] = g.askAbout(protocol.Epoch{Series: e.Series, Number: e.Number + uint32(i%8)}, services...)
 			yard.held[asks[i].ID] = protocol.Register{}
 		}
 		for round := 0; round < 10 && len(asks) > 0; round++ { // it asks the two acceptors in turn
@@ -122,10 +123,11 @@ func TestAServiceRecoversAsManyAsThreeCoordinatorsCanLeaveIt(t *testing.T) {
 			t.Errorf("after 5 s, %d of %d are still held", len(asks), held)
 		}
 	}
-	t.Run("control, as many as one can", func(t *testing.T) { recoverAll(t, 1<<14) })
-	t.Run("three", func(t *testing.T) {
+	t.Run("control, as many as one can", func(t *testing.T) { recoverAll(t, 1<<14, "yard") })
+	t.Run("three", func(t *testing.T) { recoverAll(t, 3<<14, "yard") })
+	t.Run("three, which another service must veto", func(t *testing.T) {
 		knownbug.Fails(t, "check-5")
-		recoverAll(t, 3<<14)
+		recoverAll(t, 3<<14, "yard", "vessel")
 	})
 }
 
