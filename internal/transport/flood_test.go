@@ -180,7 +180,7 @@ func TestADialAmongManySilentOnesOutlastsRunsOfLosses(t *testing.T) {
 	}{
 		{"after a cut", true, false, 500, 2500 * ms},
 		{"after a start", false, false, 500, 5 * time.Second},
-		// About one start in a thousand misses the five seconds, as docs/concepts/guarantees.md says. Seed 866 is the worst known.
+		// About one in a thousand takes over five seconds, so a dial that a lock waits for is hurried. Seed 866 is the worst known.
 		{"after a start, counting the misses of P4", false, false, 10_000, 7 * time.Second},
 		{"after a start, once a neighbour has answered", false, true, 2500, 4 * time.Second},
 	} {
@@ -206,7 +206,7 @@ func TestADialAmongManySilentOnesOutlastsRunsOfLosses(t *testing.T) {
 				}
 			}
 			if t.Logf("the slowest took %v, and %d took over 5 s", worst, misses); misses > c.seeds*8/10_000 {
-				t.Error("that is more than the 8 in 10,000 that docs/concepts/guarantees.md lists")
+				t.Error("that is more than 8 in 10,000")
 			}
 		})
 	}
