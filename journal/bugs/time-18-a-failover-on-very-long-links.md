@@ -6,15 +6,14 @@
 
 | round trip, ms | before, s | now, s |
 | --: | --: | --: |
-| 400 | 4.99 | 4.3 |
 | 500 | 6.0 | 4.3 |
-| 600 | 6.8 | 5.5 |
+| 600 | 6.8 | 5.1 |
 
-At 600 ms a quarter of the seeds miss, where all did. With a coordinator that restarts at once, one seed in 40 missed at 500 ms, and one in 70 at 400 ms.
+At 600 ms two seeds in 30 miss, where all did. With a coordinator that restarts at once, one in 30 missed at 500 ms, and none at 400 ms.
 
 **Cause.** The link takes over five round trips to suspect a dead acceptor. Until then it was asked first, its ballot was left alone, probes waited for it, and ballots were begun that needed it. Then the two survivors' ballots crossed.
 
-**Fix.** A recovery does not count on a member that has missed six rounds of gossip (`talking`, in `acceptor/lag.go`). A later member in a series' order gives an earlier one time to be heard (`headStart`).
+**Fix.** A recovery does not count on a member that has missed six rounds of gossip (`talking`, in `acceptor/lag.go`). A later member in a series' order gives an earlier one time to be heard (`headStart`), and a short wait no longer costs another probe.
 A client or a service that asks an acceptor whose acknowledgements are overdue asks the next one too (`AskInTurn`). No quorum changes.
 
 **Test.** `TestP4HoldsOnVeryLongLinksWhenACoordinatorDies` (`verify/sim`) passes at 500 ms, and is marked at 600 and 700 ms.

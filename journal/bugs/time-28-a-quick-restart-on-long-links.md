@@ -7,7 +7,7 @@
 **Fix.** With that of time-18, they end sooner. And an epoch's first closing waits for any member's recoveries in it, and not only for the closer's own (`wakeClosing`).
 A restarted member learns of those by closing nothing until it has every catalog, which takes a round trip.
 
-**Test.** `TestP4HoldsOnLongLinksWhenACoordinatorRestarts` (`verify/sim`). The slowest of 30 seeds takes 4.3 s at 300 ms. Of 70 at 400 ms one took 5.1 s, which is what is left of time-18.
+**Test.** `TestP4HoldsOnLongLinksWhenACoordinatorRestarts` (`verify/sim`). The slowest of 30 other seeds takes 4.3 s at 300 ms, and 4.6 s at 400 ms. Longer links are what is left of time-18.
 
 **Cost.** A closing may wait for 16 round trips, up to 2 s, while transactions are being recovered in its epoch. Catching up took 1.3 s at 2 ms as before, 1.8 s for 1.6 s at 80 ms, and 3.5 s as before at 300 ms.
 
