@@ -323,9 +323,11 @@ func TestP4HoldsOnLongLinksWhenACoordinatorRestarts(t *testing.T) {
 	t.Run("at 300 ms", func(t *testing.T) {
 		restartCoordinatorAmongHungHandlers(t, 1, 300*ms, 3*time.Second, 3*time.Second, 700*ms, settleTime)
 	})
-	t.Run("at 400 ms, with a seed that has missed", func(t *testing.T) {
-		restartCoordinatorAmongHungHandlers(t, 7, 400*ms, 3*time.Second, 3*time.Second, 700*ms, settleTime)
-	})
+	for seed, roundTrip := range map[uint64]time.Duration{3: 300 * ms, 7: 400 * ms} { // these have missed too
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			restartCoordinatorAmongHungHandlers(t, seed, roundTrip, 3*time.Second, 3*time.Second, 700*ms, settleTime)
+		})
+	}
 }
 
 func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, limit time.Duration) {
