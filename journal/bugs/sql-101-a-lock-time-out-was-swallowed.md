@@ -1,7 +1,7 @@
 # sql-101. A routine swallowed the store's lock time-out, and its write was lost
 
 **How it showed.** A trigger or a procedure that ignores errors met a locked row. In a database of its own it waits. In a Keelwright transaction it skipped its write, and the rest committed with no error.
-That went for PostgreSQL's `EXCEPTION WHEN OTHERS`, and for MariaDB's `HANDLER FOR SQLEXCEPTION` and `DO`, in handlers, steps and joined calls.
+That went for PostgreSQL's `EXCEPTION WHEN OTHERS`, and for MariaDB's `HANDLER FOR SQLEXCEPTION` and `DO`, in handlers, steps and joined calls. MariaDB's triggers did not lose the write, but are treated alike.
 
 **Cause.** The stores shorten the wait for a lock, and rely on seeing the error. Neither server tells a session that such an error was caught.
 
@@ -10,4 +10,4 @@ In PostgreSQL, a part that is submitted whole may take a second to learn of a ne
 
 **Test.** `TestNoLockTimeoutIsSwallowed` (both stores).
 
-**Cost.** Such statements queue for a hot row, and a deadlock between two services that has one in it lasts for up to three seconds. In PostgreSQL each takes one more round trip, the rest of its database transaction has no time-out either, and a store that gets payloads reads the catalog once a second.
+**Cost.** Such statements queue for a hot row, and a deadlock between two services that has one in it lasts for up to three seconds. Behind a lock that stays, `Run` failed after two tries and 5.5 s. In PostgreSQL each takes one more round trip, the rest of its database transaction has no time-out either, and a store that gets payloads reads the catalog once a second.

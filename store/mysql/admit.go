@@ -17,7 +17,7 @@ const briefLock = "a shared or named lock would not be held until the outcome of
 
 var (
 	errBriefLock    = errors.New("mysql: " + briefLock)
-	errOthersResult = errors.New("mysql: the connections in a Keelwright transaction share a session, whose ROW_COUNT(), FOUND_ROWS() or LAST_INSERT_ID() is not this one's: " +
+	errOthersResult = errors.New("mysql: the connections in a Keelwright transaction share a session, whose ROW_COUNT(), FOUND_ROWS(), LASTVAL() or LAST_INSERT_ID() is not this one's: " +
 		"use the statement's own result, or run both statements in one database transaction, inside the Keelwright transaction")
 	errReadOnlySession = errors.New("mysql: a statement in a Keelwright transaction cannot make its session read-only: use BeginTx with ReadOnly")
 	errUse             = errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
@@ -62,8 +62,16 @@ func (w *work) checkResults(query string, from, previous sqlwork.Sender) error {
 			return errOthersResult
 		}
 	}
+	if sqlwork.Mentions(query, "next", "lastval", "previous") {
+		switch t := gate.Scan(query); {
+		case t.Has("nextval", "("), t.Has("next", "value", "for"):
+			w.drawer = from
+		case w.drawer != from && (t.Has("lastval", "(") || t.Has("previous", "value", "for")):
+			return errOthersResult
+		}
+	}
 	if mayInsert.MatchString(query) {
-		w.inserted[from] = true
+		w.inserted[from], w.drawer = true, from
 	}
 	return w.setSender(from)
 }

@@ -45,6 +45,7 @@ type work struct {
 	sender    sqlwork.Sender            // see setSender
 	insertIDs map[sqlwork.Sender]uint64 // of the senders before it
 	inserted  map[sqlwork.Sender]bool   // or may have
+	drawer    sqlwork.Sender            // the last that may have drawn from a sequence
 	anyMode   atomic.Bool               // a step may have changed the sql_mode
 	admitted  map[string]bool           // see checkAgain
 	sent      map[string]bool           // see checkSearch
@@ -151,6 +152,7 @@ var steps sqlwork.Sender = new(byte)
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
+		w.drawer = steps
 		if err := errors.Join(w.setSender(steps), w.awaitTurn("step")); err != nil {
 			return err
 		}

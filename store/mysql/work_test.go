@@ -98,3 +98,25 @@ func TestAFullTextSearchDoesNotMissWhatItsTransactionWrote(t *testing.T) {
 		}
 	}
 }
+
+func TestLastvalNeverGivesAnotherConnectionsID(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE SEQUENCE numbers`, `CREATE TABLE orders (id INT DEFAULT NEXTVAL(numbers))`)
+	db := serve(t, cluster, outside.DSN)
+	for _, ask := range []string{`SELECT LASTVAL(numbers)`, `SELECT PREVIOUS VALUE FOR numbers`} {
+		for _, between := range []string{`SELECT 1`, `INSERT INTO orders VALUES ()`, `SELECT NEXT VALUE FOR numbers`} { // the first is a control
+			var id, last int
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				ours, err := db.Conn(ctx)
+				sqltest.Check(t, err)
+				defer ours.Close()
+				sqltest.Check(t, ours.QueryRowContext(ctx, `INSERT INTO orders VALUES () RETURNING id`).Scan(&id))
+				_, err = db.ExecContext(ctx, between)
+				return errors.Join(err, ours.QueryRowContext(ctx, ask).Scan(&last))
+			}, keelwright.ReadYourWrites())
+			if last != id && (err == nil || between == `SELECT 1`) {
+				t.Errorf("the connection inserted %d, and after another's %s, %s gave %d, %v", id, between, ask, last, err)
+			}
+		}
+	}
+}
