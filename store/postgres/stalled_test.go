@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 )
@@ -62,6 +63,14 @@ func TestTheLocksOfADeadReplicaAreFreedThoughItsStatementRunsOn(t *testing.T) {
 
 func TestAPartIsFinishedWhileMaintenanceWaitsForIt(t *testing.T) {
 	dialect.APartIsFinishedWhileMaintenanceWaitsForIt(t)
+}
+
+func TestAPartIsFinishedWhileOthersWaitForMaintenanceToo(t *testing.T) {
+	t.Run("control, two others", func(t *testing.T) { dialect.APartIsFinishedWhileOthersWaitForMaintenanceToo(t, 2) })
+	t.Run("more than there are connections", func(t *testing.T) {
+		knownbug.Fails(t, "check-22")
+		dialect.APartIsFinishedWhileOthersWaitForMaintenanceToo(t, 70)
+	})
 }
 
 func TestAPartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {

@@ -108,6 +108,29 @@ func (d *Dialect) APartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
 	})
 }
 
+// APartIsFinishedWhileOthersWaitForMaintenanceToo has a second session of maintenance queue behind an inspection. The
+// acceptors ask about other parts meanwhile, and those calls wait for it.
+func (d *Dialect) APartIsFinishedWhileOthersWaitForMaintenanceToo(t *testing.T, others int) {
+	db := d.Database(t)
+	defer db.maintain("keelwright_fence", false)()
+	successor := db.replica()
+	ctx, cancel := context.WithCancel(t.Context())
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	defer cancel()
+	waiting.Go(func() { _ = successor.Abort(ctx, Request(99, "k").Part) })
+	time.Sleep(300 * time.Millisecond)
+	waiting.Go(func() { _, _ = db.ExecContext(ctx, d.Either(`VACUUM FULL `, `OPTIMIZE TABLE `)+"keelwright_register") })
+	time.Sleep(300 * time.Millisecond)
+	for n := range uint32(others) {
+		waiting.Go(func() { _, _ = successor.Recover(ctx, Request(100+n, "k").Part, ballot) })
+	}
+	time.Sleep(1500 * time.Millisecond)
+	soon, stop := context.WithTimeout(ctx, p4)
+	defer stop()
+	Check(t, successor.Commit(soon, req.Part))
+}
+
 // underMaintenance runs a test for each table that a held part keeps locked. MariaDB names work otherwise than a whole part.
 func (d *Dialect) underMaintenance(t *testing.T, test func(_ *testing.T, _ *Database, successor Store)) {
 	for name := range strings.SplitSeq(d.Either("keelwright_fence keelwright_floor", "keelwright_fence keelwright_fence,work keelwright_work,work"), " ") {
