@@ -43,6 +43,26 @@ func TestOneAcceptorResumedFromASnapshotCannotChangeAnOutcome(t *testing.T) {
 	})
 }
 
+// The snapshot is from long before t1's epoch, which B itself opened. Only A, which is down, has seen B get that far.
+func TestAResumedOpenerDoesNotKeepItsLaterEpochsFromBeingRecovered(t *testing.T) {
+	t.Parallel()
+	r, same := startRig(t, rigSetup{}), startRig(t, rigSetup{})
+	r.isolate("C")
+	same.isolate("C")
+	same.isolate("B")
+	r.run(30 * time.Second)
+
+	r.delay("port vessel", "Decision")
+	r.submit("B")
+	r.require("client is told t1 committed")
+	r.down("A", "B")
+	r.lose()
+	r.resumeB(same)
+	r.heal()
+	r.run(5 * time.Second)
+	r.require("port applies t1", "vessel applies t1")
+}
+
 // B is resumed from a snapshot of its memory. C was cut off before the snapshot, so nobody in reach has seen B get further. To B and C this is
 // exactly a pause of B.
 func TestASnapshotThatNoPeerCanNoticeDoesNotChangeAnOutcome(t *testing.T) {

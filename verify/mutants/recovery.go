@@ -78,6 +78,9 @@ var recoveryBugs = []bug{
 	{"boards-are-free", "One credential may have an acceptor build as many boards of marks as its sessions ask for.", []edit{
 		{protocol, "!s.queued && (acct.posters > 0 ||", "false && (acct.posters > 0 ||"},
 	}},
+	{"resumed-opener-is-believed", "An epoch is taken for an invented one on its opener's word, while another member is away.", []edit{
+		{protocol, "ad.peers.reachableMembers().Count() == ad.cfg.Size && ad.peers.members[opener]", "ad.peers.reachable(opener) && ad.peers.members[opener]"},
+	}},
 	{"witness-is-asked-once", "A service whose store fails one call is not asked again about a presumed abort.", []edit{
 		{protocol, "db.repeat(x)", "x.askedAt = db.now"},
 	}},
