@@ -1,6 +1,6 @@
 # join-29. What middleware wrote in front of a library's own survived an abort
 
-**Partly open.** In Python, under a server other than uvicorn and outside a Starlette application, a write still survives if middleware in front of Keelwright's leaves it to a callback whose context is copied by code in C: a future's `add_done_callback`, uvloop's timers, or an `asyncio.Task` that is made directly.
+**Partly open.** In Python, under an ASGI server whose requests get no mark as they arrive, and outside a Starlette application, a write still survives if middleware in front of Keelwright's leaves it to a callback whose context is copied by code in C: a future's `add_done_callback`, uvloop's timers, or an `asyncio.Task` that is made directly.
 
 **How it showed.** Found by looking for [join-27](join-27-in-front-of-the-http-handler.md) in Java, Python and TypeScript. A filter counted each request in the database, and the count stayed after an abort.
 
@@ -14,4 +14,4 @@
 
 **Not part of this bug.** A thread that is started with no context, a task that is given an empty one, and a worker that reads a queue are outside the transaction behind the middleware too, as the library's page says. Nothing says whose work they do. A mark at `Thread.start` would stay on a worker that one request happened to start, and refuse its work for all the others.
 
-**Tried.** Marking wherever a context is copied, which is the fix above. It cannot be complete: `asyncio.Future`, `asyncio.Task` and uvloop copy it through Python's C interface, which has no hook, and a copy has no link to its source. Only a mark as the request arrives covers those, and that takes a hook for each server. None but uvicorn's has been written.
+**Tried.** Marking wherever a context is copied, which is the fix above. It cannot be complete: `asyncio.Future`, `asyncio.Task` and uvloop copy it through Python's C interface, which has no hook, and a copy has no link to its source. Only a mark as the request arrives covers those. Uvicorn has its hook. Hypercorn 0.13, with either loop, and Daphne 4.0 need none, since they make the request's task in a call that has the request; that was checked by hand, and has no test. Other servers are untried.
