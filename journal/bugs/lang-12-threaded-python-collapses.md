@@ -20,4 +20,6 @@ These runs had seed 569138525 and four cores, which the scenario fills, on a bus
 
 **Cost.** It changes private names of psycopg, in the whole process. Handlers' threads are not `threading`'s, so its hooks for tracing miss them.
 
-**Tried.** Fewer calls into libpq, by sending the scope's `SET` in one, did little and blocks gevent's loop. A server for the test application that accepts without waiting for each thread, with a longer queue and no access log, left 2 to 12 late answers, some of them TypeScript's. The other four `libraries-…` scenarios passed once with it. So most of what remains is the wait in Flask's server. But that changed the test's workload, and it was undone. Left to try: the scenario with processors to spare, and psycopg's C extension.
+**Tried.** Fewer calls into libpq, by sending the scope's `SET` in one, did little and blocks gevent's loop. A server for the test application that accepts without waiting for each thread, with a longer queue and no access log, left 2 to 12 late answers, some of them TypeScript's. The other four `libraries-…` scenarios passed once with it. So most of what remains is the wait in Flask's server. But that changed the test's workload, and it was undone.
+
+Two more runs of that seed had only three cores, and left 677 and 419 late answers. The other languages' processes queued for a processor there too, so the runs could not judge a change to the library, and none was made. Left to try: the scenario with processors to spare, psycopg's C extension, and a limit on the handlers that run at once.
