@@ -74,6 +74,59 @@ func TestForcingWhatTwoLostDisksLeftLocked(t *testing.T) {
 	}
 }
 
+// No acceptor knows of the transaction, and an embedded store has no tool that lists what it holds.
+func TestAnOperatorLearnsTheIDOfAPartWhoseEpochIsLost(t *testing.T) {
+	s := newShell(t)
+	s.ok("init c --services yard --acceptors " + strings.Join(must(localcluster.FreeAddresses(3)), ","))
+	const admin = " -p c/admin.toml"
+	serveAll := func() (acceptors []*exec.Cmd) {
+		for id := range 3 {
+			acceptors = append(acceptors, s.start(fmt.Sprintf("serve -p c/acceptor-%d/acceptor.toml", id), nil))
+		}
+		s.eventually("status"+admin, "3 of 3")
+		return acceptors
+	}
+	acceptors := serveAll()
+	live, backup, profile := filepath.Join(s.dir, "yard"), filepath.Join(s.dir, "backup"), filepath.Join(s.dir, "c/services/yard.toml")
+	book := func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error { return tx.Add("booked", 1) }
+	db := must(embedded.Open(live, book))
+	service := must(keelwright.Start(s.ctx, profile, backsUp{db, func() error { return os.CopyFS(backup, os.DirFS(live)) }}))
+	client := s.dial("c/client.toml")
+	id := must(client.Commit(s.ctx, op("yard", "")))
+	must(client.Await(s.ctx, id, "yard"))
+	if err := errors.Join(client.Close(), service.Close(), db.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for lost, acceptor := range acceptors {
+		s.terminate(acceptor)
+		if err := os.RemoveAll(filepath.Join(s.dir, fmt.Sprintf("c/acceptor-%d/data", lost))); err != nil {
+			t.Fatal(err)
+		}
+		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml", lost))
+	}
+	serveAll()
+
+	db = must(embedded.Open(backup, book))
+	defer db.Close()
+	log := must(os.Create(filepath.Join(s.dir, "yard.log")))
+	defer log.Close()
+	defer must(keelwright.Start(s.ctx, profile, db, keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
+	s.await("the service to name the part in its log", func() bool { return strings.Contains(string(must(os.ReadFile(log.Name()))), id.String()) })
+	s.await("the part to be forced and applied", func() bool {
+		s.eventually("force "+id.String()+" --commit"+admin, "were told")
+		return must(db.Count("yard", "booked")) == 1
+	})
+}
+
+func (s shell) await(what string, done func() bool) {
+	s.Helper()
+	for ; !done(); time.Sleep(50 * time.Millisecond) {
+		if s.ctx.Err() != nil {
+			s.Fatalf("waited in vain for %s", what)
+		}
+	}
+}
+
 // A backup holds a part that committed, and is restored once the acceptors have dropped its outcome.
 func TestForcingWhatARestoredStoreHolds(t *testing.T) {
 	s := newShell(t)
@@ -114,21 +167,14 @@ func TestForcingWhatARestoredStoreHolds(t *testing.T) {
 	log := must(os.Create(filepath.Join(s.dir, "yard.log")))
 	defer log.Close()
 	defer must(keelwright.Start(s.ctx, profile, db, keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
-	await := func(what string, done func() bool) {
-		for ; !done(); time.Sleep(50 * time.Millisecond) {
-			if s.ctx.Err() != nil {
-				t.Fatalf("waited in vain for %s", what)
-			}
-		}
-	}
-	await("the service to name the part in its log", func() bool {
+	s.await("the service to name the part in its log", func() bool {
 		text := string(must(os.ReadFile(log.Name())))
 		return strings.Contains(text, "keelwright force") && strings.Contains(text, id.String())
 	})
 	if held := must(db.Held(s.ctx)); len(held) != 1 {
 		t.Fatalf("the restored store holds %v", held)
 	}
-	await("the part to be forced and applied", func() bool {
+	s.await("the part to be forced and applied", func() bool {
 		s.eventually(force+" --commit", "were told")
 		return must(db.Count("yard", "booked")) == 1
 	})

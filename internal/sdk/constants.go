@@ -72,3 +72,9 @@ const (
 	warningsPerInterval = 10
 	warningInterval     = 10 * time.Second
 )
+
+// A part that has been held for overdueAfter is named in the log once. One review names at most overduePerReview (warnings.go).
+const (
+	overdueAfter     = 2 * drainTimeout
+	overduePerReview = 10
+)

@@ -210,6 +210,10 @@ func (p *Participant) Review(floors []protocol.Epoch) {
 		})
 		if err != nil && p.ctx.Err() == nil {
 			p.logger.Warn("could not review the store; trying again", "err", err)
+		} else if err == nil {
+			for _, part := range p.overdue.review(time.Now(), held) {
+				p.logger.Warn("the store has held a part for a long time, and keeps its locks. Ask `keelwright tx` why", "tx", part.ID, "service", part.Service)
+			}
 		}
 		p.runner.Turn(func(now time.Duration) {
 			p.machine.Reviewed(now, held, err == nil)

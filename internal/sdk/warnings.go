@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // A warningLimit bounds the lines that are logged about single parts. While a store is down, every part
@@ -38,4 +40,26 @@ func (w *warningLimit) admit(now time.Time) (omitted int, ok bool) {
 	omitted, w.omitted = w.omitted, 0
 	w.logged++
 	return omitted, true
+}
+
+// overdueParts finds the parts that a store has held for too long. If the acceptors have lost a part's epoch, only
+// its store has the id that an operator needs to force it.
+type overdueParts struct {
+	since map[protocol.Part]time.Time // zero once the part has been named
+}
+
+// review takes all that the store holds, and returns the parts to name now.
+func (o *overdueParts) review(now time.Time, held []protocol.Part) (overdue []protocol.Part) {
+	next := make(map[protocol.Part]time.Time, len(held))
+	for _, part := range held {
+		since, seen := o.since[part]
+		if !seen {
+			since = now
+		} else if !since.IsZero() && now.Sub(since) >= overdueAfter && len(overdue) < overduePerReview {
+			since, overdue = time.Time{}, append(overdue, part)
+		}
+		next[part] = since
+	}
+	o.since = next
+	return overdue
 }

@@ -77,6 +77,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-12](ops-12-a-killed-issue-or-rotate.md) | A killed `issue` or `rotate` left the ledger wrong for good | fixed |
 | [ops-14](ops-14-a-draft-that-was-copied.md) | `rotate` dropped from the ledger a key that had been in use | fixed |
 | [ops-16](ops-16-a-successor-forgets-a-retirement.md) | A successor that lost every disk forgot the retirement, and a part could not be forced | fixed |
+| [ops-20](ops-20-a-held-part-that-nobody-named.md) | Nothing gave an operator the id of a part whose epoch was lost | fixed |
 | [disk-1](disk-1-a-cluster-from-the-chart-kept-locks.md) | A cluster from the Helm chart kept locks after one lost disk | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |
