@@ -11,6 +11,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
@@ -228,7 +229,9 @@ func TestNobodyVotesForAPartThatIsAboutToBeRolledBack(t *testing.T) {
 			vote := sqltest.Go(func() error { return work.Prepare(ctx, req) })
 			select {
 			case rollback := <-caught:
-				if record, err := other.Recover(ctx, req.Part, keelwright.Register{}); !errors.Is(err, keelwright.ErrConflict) || other.Prepare(ctx, req) == nil {
+				record, err := other.Recover(ctx, req.Part, keelwright.Register{})
+				isVetoed := name == "unlocked later" && err == nil && record.State == keelwright.PartVetoed // with no lock, it looks abandoned
+				if !errors.Is(err, keelwright.ErrConflict) && !isVetoed || other.Prepare(ctx, req) == nil {
 					t.Errorf("another replica voted for it: Recover = %v, %v", record, err)
 				}
 				if rollback.Deliver(); <-vote == nil {
@@ -238,9 +241,7 @@ func TestNobodyVotesForAPartThatIsAboutToBeRolledBack(t *testing.T) {
 					t.Errorf("afterwards Recover = %v, %v", record, err)
 				}
 			case err := <-vote:
-				if err == nil || name != "unlocked later" || !sqltest.Holds(t, other, req.Part) {
-					t.Errorf("there was no rollback, and Prepare = %v", err)
-				}
+				t.Errorf("there was no rollback, and Prepare = %v", err)
 				sqltest.Check(t, other.Abort(ctx, req.Part))
 			}
 		})
@@ -248,6 +249,55 @@ func TestNobodyVotesForAPartThatIsAboutToBeRolledBack(t *testing.T) {
 }
 
 // joinedWork returns work that has run some of the application's SQL.
+// The server has shown that the work made a setting, and the service or the server dies before the rollback.
+func TestNobodyVotesForAPartWhoseSessionDiedBeforeItsRollback(t *testing.T) {
+	const rollback, rejection = "ROLLBACK PREPARED", "RETURNING roster ="
+	for dies, before := range map[string]string{"control": "", "service": rollback, "service, sooner": rejection, "server": rejection} {
+		t.Run(dies, func(t *testing.T) {
+			db, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
+			store, proxy := db.Proxied()
+			req.Roster = []byte("yard and bank")
+			want, statement := keelwright.PartHeld, `INSERT INTO counts VALUES ('k', 1)`
+			if dies == "control" { // it dies after a check that has passed
+				sqltest.Check(t, joinedWork(t, store, statement).Prepare(ctx, req))
+			} else {
+				want = keelwright.PartVetoed
+				work := joinedWork(t, store, `DO $$ BEGIN EXECUTE reverse('7 ENOZ EMIT TES'); END $$ /* keelwright:trusted */; `+statement)
+				caught := proxy.Catch(before)
+				sqltest.Go(func() error { return work.Prepare(ctx, req) })
+				<-caught
+			}
+			if proxy.HangUp(); !strings.HasPrefix(dies, "service") {
+				db.Restart()
+			}
+			other := db.Store()
+			var record keelwright.Record
+			sqltest.Eventually(t, "another replica has an answer", func() bool {
+				var err error
+				record, err = other.Recover(ctx, req.Part, keelwright.Register{})
+				return err == nil
+			})
+			if record.State != want || sqltest.Holds(t, other, req.Part) != (dies == "control") || dies == "control" && string(record.Roster) != string(req.Roster) {
+				t.Errorf("Recover = %v", record)
+			}
+			sqltest.Check(t, other.Abort(ctx, req.Part))
+		})
+	}
+}
+
+// A session that has lost its lock looks dead. If it is rejected just before it saves its roster, it must not vote either.
+func TestAPartThatWasRejectedGetsNoVote(t *testing.T) {
+	db, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
+	store := db.Store()
+	db.Do(fmt.Sprintf(`INSERT INTO keelwright_register (part, roster) VALUES (decode('%x', 'hex'), 'rejected')`, sqlstore.Key(req.Part)))
+	if err := joinedWork(t, store, `INSERT INTO counts VALUES ('k', 1)`).Prepare(ctx, req); !errors.Is(err, keelwright.ErrVetoed) {
+		t.Errorf("Prepare = %v", err)
+	}
+	if record, err := store.Recover(ctx, req.Part, keelwright.Register{}); err != nil || record.State != keelwright.PartVetoed {
+		t.Errorf("Recover = %v, %v", record, err)
+	}
+}
+
 func joinedWork(t *testing.T, store keelwright.Store, statement string) keelwright.Work {
 	work, err := store.(keelwright.WorkStore).Begin(t.Context(), "yard", keelwright.WorkInfo{})
 	sqltest.Check(t, err)

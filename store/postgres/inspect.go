@@ -32,29 +32,29 @@ func (s *Store) findHeld(ctx context.Context, q sqlstore.Question) (found sqlsto
 	var b pgx.Batch
 	keys, stems := [][]byte{sqlstore.Key(q.Part)}, []string{s.stem(q.Part)}
 	b.Queue(raiseHeldRegisters, keys, stems, []string{q.Raise.Promised}, []string{q.Raise.Accepted})
-	s.queueReadHeld(&b, keys, stems, func(_ keelwright.Part, row sqlstore.Finding) {
-		if row.Roster != nil || !strings.HasSuffix(row.Name, rosterInTable) {
-			found = row
-		}
-	})
+	s.queueReadHeld(&b, keys, stems, func(_ keelwright.Part, row sqlstore.Finding, _ bool) { found = row })
 	err := s.durably(ctx, &b)
 	return found, err
 }
 
-func (s *Store) queueReadHeld(b *pgx.Batch, keys [][]byte, stems []string, each func(keelwright.Part, sqlstore.Finding)) {
+// queueReadHeld says of each held part whether it is abandoned: unchecked, with no session to finish the check.
+func (s *Store) queueReadHeld(b *pgx.Batch, keys [][]byte, stems []string, each func(_ keelwright.Part, _ sqlstore.Finding, abandoned bool)) {
 	var key []byte
 	row := sqlstore.Finding{State: sqlstore.Held}
-	unchecked := map[keelwright.Part]bool{}
+	checking := map[keelwright.Part]bool{}
 	eachRow(b.Queue(readUnchecked, keys), []any{&key}, func() error {
-		unchecked[sqlstore.Part(key)] = true
+		checking[sqlstore.Part(key)] = true
 		return nil
 	})
 	eachRow(b.Queue(readHeld, keys, stems), []any{&key, &row.Name, &row.Roster, &row.Register.Promised, &row.Register.Accepted}, func() (err error) {
-		if !strings.HasSuffix(row.Name, rosterInTable) {
+		part, unsaved := sqlstore.Part(key), false
+		if strings.HasSuffix(row.Name, rosterInTable) {
+			unsaved = row.Roster == nil || string(row.Roster) == rejected
+		} else {
 			_, row.Roster, err = s.parse(row.Name)
 		}
-		row.Unchecked = unchecked[sqlstore.Part(key)]
-		each(sqlstore.Part(key), row)
+		row.Unchecked = unsaved || checking[part]
+		each(part, row, unsaved && !checking[part])
 		return err
 	})
 }
@@ -72,7 +72,7 @@ const (
 		WHERE stem IN (SELECT ` + stemOfGID + ` FROM pg_prepared_xacts) ORDER BY part
 		ON CONFLICT (part) DO UPDATE SET promised = greatest(r.promised, excluded.promised), accepted = greatest(r.accepted, excluded.accepted)`
 
-	// See holdUnlessChanged. No check of the other parts can begin until the inspection ends.
+	// See checkLock. No check of the other parts can begin until the inspection ends.
 	readUnchecked = `SELECT part FROM unnest($1::bytea[]) AS part WHERE NOT pg_try_advisory_xact_lock_shared(` + checkLock + `)`
 
 	readHeld = `SELECT q.part, gid, roster, coalesce(promised, ''), coalesce(accepted, '')
@@ -114,8 +114,8 @@ func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) ([]s
 	if len(raiseKeys) > 0 {
 		b.Queue(raiseHeldRegisters, raiseKeys, raiseStems, promised, accepted)
 	}
-	held := map[keelwright.Part]sqlstore.Finding{}
-	s.queueReadHeld(&b, keys, stems, func(part keelwright.Part, row sqlstore.Finding) { held[part] = row })
+	held, abandoned := map[keelwright.Part]sqlstore.Finding{}, map[keelwright.Part]bool{}
+	s.queueReadHeld(&b, keys, stems, func(part keelwright.Part, row sqlstore.Finding, is bool) { held[part], abandoned[part] = row, is })
 	var vetoed *bool // nil if there is no committed row
 	var forgotten bool
 	states, fenced := map[keelwright.Part]sqlstore.State{}, map[keelwright.Part]bool{}
@@ -133,8 +133,9 @@ func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) ([]s
 		switch found, isHeld := held[q.Part]; {
 		case fenced[q.Part]:
 			findings[i].State = states[q.Part]
-		case isHeld && q.Veto && strings.HasSuffix(found.Name, rosterInTable) && found.Roster == nil:
-			findings[i].State = sqlstore.Busy // the roster was saved after the snapshot
+		case abandoned[q.Part] && q.Veto: // the next inspection vetoes it, unless its roster was saved after the snapshot
+			s.reject(ctx, q.Part)
+			findings[i].State = sqlstore.Busy
 		case isHeld:
 			findings[i] = found
 		case q.Veto && !free[q.Part]:

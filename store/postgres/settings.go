@@ -5,16 +5,12 @@ import (
 	"context"
 	"database/sql/driver"
 	"errors"
-	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
@@ -120,46 +116,6 @@ func (w *work) resetSettings() string {
 		reset += "; " + checkLocks
 	}
 	return reset
-}
-
-// checkLock is the key of an advisory lock, which a session has from before it prepares part until it has checked its settings.
-const checkLock = `hashtextextended(encode(part, 'hex'), 0)`
-
-// holdUnlessChanged is [Store.hold] for work that has run the application's SQL. To say that a part is held is to vote for it,
-// so no inspection says that while checkLock is taken. Nobody has voted, then, and rule 2 of package sqlstore does not forbid
-// the rollback. If all is well, the server releases the lock in the same round trip. The application's deferred triggers could
-// release it too, so it is taken after them, and the rollback needs the server's word that the session still has it.
-func (w *work) holdUnlessChanged(ctx context.Context, conn *pgx.Conn, part keelwright.Part, name string) error {
-	run := func(statements ...[]string) ([]*pgconn.Result, error) {
-		return successes(conn.PgConn().Exec(ctx, strings.Join(slices.Concat(statements...), "; ")))
-	}
-	key := fmt.Sprintf(`(SELECT `+checkLock+` FROM decode('%x', 'hex') AS part)`, sqlstore.Key(part))
-	prepare := slices.Concat(beforePrepare, []string{`SELECT pg_advisory_lock(` + key + `)`, "PREPARE TRANSACTION " + quote(name)})
-	// No name is a number, so this fails if there is one, and the server skips the rest.
-	results, err := run(prepare, []string{`SELECT name::int FROM (` + changed(w.watched()) + `) AS lost`}, afterPrepare)
-	if err == nil {
-		return w.store.held(conn, part, name, synced(results, nil))
-	}
-	defer func() { // until then the lock stays
-		if conn.PgConn().TxStatus() != 'I' { // giveUp releases it
-			return
-		}
-		if _, err := run(afterPrepare); err != nil {
-			_ = conn.Close(ctx)
-		}
-	}()
-	if len(results) != len(prepare) || sqlState(err) == "" {
-		return w.store.held(conn, part, name, err)
-	}
-	stillLocked := `SELECT 1 / count(*) FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
-		AND (classid::bigint << 32 | objid::bigint) = ` + key
-	if _, failed := run([]string{`RESET ALL`, `RESET SESSION AUTHORIZATION`, `RESET ROLE`, stillLocked}); failed == nil {
-		_, _ = run([]string{rollback + quote(name)}) // failing that, the part is left to its outcome
-	}
-	if sqlState(err) == invalidText {
-		return errSessionSetting
-	}
-	return err
 }
 
 // A sentry implements [sqlwork.Sentry]. It asks again after any plain statement, and for each new name.

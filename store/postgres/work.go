@@ -191,7 +191,7 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 	defer cancel()
 	defer giveUp(ctx, conn) // cannot touch a transaction that was prepared
 	name := w.store.name(req)
-	if strings.HasSuffix(name, rosterInTable) {
+	if !w.joined && strings.HasSuffix(name, rosterInTable) {
 		if _, err := w.store.outcomes.Exec(ctx, saveRoster, sqlstore.Key(req.Part), req.Roster); err != nil {
 			return err
 		}
@@ -203,7 +203,7 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 		if !w.joined { // a handler of payloads has its session to itself
 			return w.store.hold(ctx, conn, req.Part, name)
 		}
-		return w.holdUnlessChanged(ctx, conn, req.Part, name)
+		return w.holdUnlessChanged(ctx, conn, req)
 	})
 }
 

@@ -53,7 +53,7 @@ type Finding struct {
 	Name     string // of the prepared transaction
 	Roster   []byte
 	Register keelwright.Register
-	// Unchecked means that the session which prepared it may yet roll it back, so nobody may vote for it.
+	// Unchecked means that it may yet be rolled back before its outcome, so nobody may vote for it.
 	Unchecked bool
 }
 
