@@ -20,7 +20,7 @@ const sessionLock = "an advisory lock for the session would end before others ca
 var errSessionLock = errors.New("postgres: " + sessionLock)
 
 // runsText has a word of each way to run SQL from a string.
-var runsText = []string{"execute", "query_to_xml"}
+var runsText = []string{"execute", "query_to_xml", "ts_stat", "crosstab"}
 
 var gate = sqlwork.Gate{Syntax: sqlwork.Postgres, Words: []string{"set", "advisory_lock"}, Judge: judge}
 
@@ -48,7 +48,17 @@ func (w *work) admit(query string, _, _ sqlwork.Sender) (string, error) {
 	if sqlwork.Mentions(query, runsText...) {
 		w.locking, err = true, cmp.Or(err, judge(scanCode(query)))
 	}
+	if l := w.routines.links; err == nil && l.sets {
+		err = l.check(query, w.path, func(p *piece) error { return p.sets })
+	}
 	return query, err
+}
+
+// configured takes the statement with which a guest begins its transactions, which may give it another search path.
+func (w *work) configured(settings string) {
+	if l := w.routines.links; l.sets {
+		w.path.open(l, l.read(gate.Scan(settings), true))
+	}
 }
 
 // judge takes statements, or the body of a routine. It refuses early what the server would show only at the vote.
@@ -104,13 +114,12 @@ type routines struct {
 	refused    sqlwork.Refusals
 	changing   map[sqlwork.Change]sqlwork.Refusals // those that make each change to a setting
 	settings   settingNames
+	links      *links
 	deferring  bool             // some trigger of the application's waits for the commit
 	locking    bool             // some code may take an advisory lock for the session
 	swallowing sqlwork.Refusals // those that may swallow a lock time-out
 
-	setsUnnamed  bool             // some routine may make a setting that no text names
-	readsUnnamed sqlwork.Refusals // those that may read one
-	backslashed  sqlwork.Refusals // those that are readable only with standard strings
+	backslashed sqlwork.Refusals // those that are readable only with standard strings
 }
 
 const (
@@ -138,7 +147,7 @@ const (
 
 	// routinesVersion changes whenever one is made, replaced or dropped. It is read as each work begins.
 	routinesVersion = `(SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin ` + ownRoutines + ` UNION ALL SELECT xmin FROM pg_trigger
-		UNION ALL SELECT xmin ` + ownRules + ` UNION ALL SELECT xmin FROM pg_policy UNION ALL SELECT xmin FROM pg_attrdef
+		UNION ALL SELECT xmin ` + ownRules + ` UNION ALL SELECT xmin FROM pg_policy UNION ALL SELECT xmin FROM pg_attrdef UNION ALL ` + linksVersion + `
 		UNION ALL SELECT xmin FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_proc'::regclass) AS own)`
 )
 
@@ -169,7 +178,6 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		if sqlwork.Mentions(body, standardStrings) && !gate.Trusts(body) {
 			loosening = append(loosening, name)
 		}
-		found.setsUnnamed = found.setsUnnamed || maySetUnnamed(code, false)
 		return nil
 	})
 	if err != nil {
@@ -187,8 +195,11 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 			bodies[name] = append(bodies[name], ";", misread)
 		}
 	}
-	found.refused, found.readsUnnamed = sqlwork.JudgeRoutines(bodies, judge), sqlwork.JudgeRoutines(bodies, refuseUnnamed(false))
+	found.refused = sqlwork.JudgeRoutines(bodies, judge)
 	found.swallowing = sqlwork.JudgeRoutines(bodies, findSwallowing)
+	if found.links, err = findLinks(ctx, conn, bodies); err != nil {
+		return nil, err
+	}
 	s.routines.Store(found)
 	_, err = conn.Exec(ctx, afterCatalog)
 	return found, err

@@ -165,6 +165,9 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 		{"read by a statement", `SET app.in_text = 7`, `('0' || current_setting('app.in_text'))::int`},
 		{"named nowhere", `SET app.nowhere = 7`, `('0' || current_setting('app' || '.nowhere'))::int`},
 		{"named nowhere, and reached by an operator", `SET app.nowhere = 7`, `('0' || (#@# 'app'))::int`},
+		{"named nowhere, and read by a view's own expression", `SET app.nowhere = 7`, `(SELECT n FROM amounts)`},
+		{"named nowhere, and used in C", `SELECT set_config('app.nowhere', '7', false)::tsvector`,
+			`(SELECT word::int FROM in_c('SELECT concat(''0'', current_setting(''app'' || ''.nowhere'', true))::tsvector'))`},
 	} {
 		for _, when := range []string{"inside", "before"} {
 			t.Run(c.name+"/"+when, func(t *testing.T) {
@@ -173,8 +176,11 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 					call = `SELECT chore()`
 				}
 				if strings.HasSuffix(c.name, "by an operator") {
-					knownbug.Fails(t, map[string]string{"inside": "sql-10", "before": "record-2"}[when])
 					call = `SELECT ### 1`
+				}
+				if strings.HasSuffix(c.name, "in C") {
+					knownbug.Fails(t, map[string]string{"inside": "sql-10", "before": "record-2"}[when])
+					call = `SELECT in_c(text) FROM chores`
 				}
 				outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 				outside.Do(`CREATE TABLE chores AS SELECT $$`+c.set+`$$ AS text`,
@@ -183,6 +189,9 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 					`COMMENT ON FUNCTION trusted_chore IS 'keelwright:trusted'`,
 					`CREATE FUNCTION chores(int) RETURNS void LANGUAGE sql AS 'SELECT chore()'`, `CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = chores)`,
 					`CREATE FUNCTION nowhere(text) RETURNS text RETURN concat(current_setting($1 || '.nowhere', true))`, `CREATE OPERATOR #@# (RIGHTARG = text, FUNCTION = nowhere)`,
+					`CREATE VIEW amounts AS SELECT ('0' || concat(current_setting('app' || '.nowhere', true)))::int AS n`,
+					// This stands for an extension, of which the store knows only the name.
+					`CREATE FUNCTION in_c(text, OUT word text, OUT int, OUT int) RETURNS SETOF record LANGUAGE internal AS 'ts_stat1'`,
 					`CREATE FUNCTION amount() RETURNS int RETURN ('0' || current_setting('app.in_code'))::int`)
 				conn, err := serve(t, cluster, outside.DSN).Conn(t.Context())
 				sqltest.Check(t, err)
@@ -398,6 +407,98 @@ func TestAJoinedCallRunsNoBuiltSQLBehindABackslash(t *testing.T) {
 }
 
 // Audit triggers and the like build their SQL from quoted names and values. Any other text could hold a SET.
+// Each way has %s where it calls code that makes the setting, or reads it, by a name that is in no text. With harmless code there, it must work.
+func TestASettingIsNotLostInCodeThatIsReachedIndirectly(t *testing.T) {
+	const write, table = `INSERT INTO t (a) VALUES (1)`, `CREATE TABLE t (a int); `
+	const trigger = `CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM %s; RETURN NULL; END'; `
+	const away = `CREATE SCHEMA away; CREATE TABLE away.t (a int); ` + trigger + `CREATE TRIGGER pass AFTER INSERT ON away.t EXECUTE FUNCTION pass()`
+	const wrapper = `CREATE FUNCTION f(a int) RETURNS int LANGUAGE sql AS 'SELECT %s'; `
+	own := dialect.Apart(t) // a cast counts in every schema
+	for _, way := range []struct{ name, schema, statement string }{
+		{"operator", wrapper + `CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = f)`, `SELECT ### 1`},
+		{"comparison", `CREATE FUNCTION f(int, text) RETURNS bool RETURN %s > 0; CREATE OPERATOR = (LEFTARG = int, RIGHTARG = text, FUNCTION = f)`, `SELECT 1 IN ('a'::text)`},
+		{"cast", `CREATE TYPE t AS (a int); CREATE FUNCTION f(t) RETURNS int RETURN %s; CREATE CAST (t AS int) WITH FUNCTION f`, `SELECT ROW(1)::t::int`},
+		{"domain", `CREATE DOMAIN d AS int CHECK (%s > -1); CREATE TABLE t (a d)`, write},
+		{"default", `CREATE TABLE t (a int, b int DEFAULT %s)`, write},
+		{"constraint", `CREATE TABLE t (a int CHECK (%s > -1))`, write},
+		{"policy", table + `GRANT ALL ON t TO PUBLIC; ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (%s > -1)`, write},
+		{"view", `CREATE VIEW v AS SELECT %s`, `SELECT * FROM v`},
+		{"trigger's condition", table + `CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+			CREATE TRIGGER pass AFTER INSERT ON t WHEN (%s > 0) EXECUTE FUNCTION pass()`, write},
+		{"aggregate", `CREATE FUNCTION f(int, int) RETURNS int RETURN %s; CREATE AGGREGATE g(int) (SFUNC = f, STYPE = int)`, `SELECT g(1)`},
+		{"argument's default", `CREATE FUNCTION f(a int DEFAULT %s) RETURNS int RETURN a`, `SELECT f()`},
+		{"attribute", table + write + `; CREATE FUNCTION f(t) RETURNS int RETURN %s`, `SELECT t.f FROM t`},
+		{"event trigger", strings.Replace(strings.Replace(trigger, "trigger", "event_trigger", 1), "RETURN NULL; ", "", 1) +
+			`CREATE EVENT TRIGGER pass ON ddl_command_end WHEN TAG IN ('COMMENT') EXECUTE FUNCTION pass()`, `COMMENT ON TABLE counts IS ''`},
+		{"filled-in routine", wrapper, `DO $$ BEGIN EXECUTE format('SELECT %I(1)', 'f'); END $$`},
+		{"quoted routine", wrapper, `DO $$ BEGIN EXECUTE 'SELECT ' || quote_ident('f') || '(1)'; END $$`},
+		{"filled-in table", away, `DO $$ BEGIN EXECUTE format('INSERT INTO %I.%I (a) VALUES (1)', reverse('yawa'), 't'); END $$`},
+		{"query_to_xml", wrapper, `SELECT query_to_xml('SELECT f(1)', true, true, '')`},
+		{"another schema", away, `INSERT INTO away.t VALUES (1)`},
+		{"another path", away, `SET LOCAL search_path = away; ` + write},
+		{"a computed path", away, `SELECT set_config('search_path', reverse('yawa'), true); ` + write},
+		{"a routine's path", away + `; CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql SET search_path = away, HERE AS 'BEGIN ` + write + `; END'`, `SELECT f()`},
+	} {
+		t.Run(way.name, func(t *testing.T) {
+			outside, cluster := own.Database(t), keelwrighttest.New(t)
+			here := outside.Name()
+			defer outside.Do(`DROP SCHEMA IF EXISTS away, ` + here + ` CASCADE`)
+			outside.Do(`CREATE TABLE chores AS SELECT 'SET app.nowhere = 7' AS text`)
+			db := serve(t, cluster, outside.DSN)
+			for _, c := range []struct{ plain, body, refusal string }{
+				{`SELECT chore()`, `RETURN 1`, ""},
+				{`SELECT 1`, `RETURN ` + here + `.chore()`, "keelwright:trusted"},
+				{`SELECT chore()`, `RETURN length(current_setting('app' || '.nowhere', true))`, "computes the name of a setting"},
+			} {
+				outside.Do(`CREATE OR REPLACE FUNCTION chore() RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM `+here+`.chores); RETURN 1; END'`,
+					`CREATE OR REPLACE FUNCTION inner_code() RETURNS int LANGUAGE plpgsql AS $$ BEGIN `+c.body+`; END $$`)
+				if c.refusal == "" {
+					outside.Do(strings.Replace(fmt.Sprintf(way.schema, here+".inner_code()"), "HERE", here, 1))
+					if strings.Contains(way.name, " routine") { // these could call any routine, so there must be no such code at all
+						outside.Do(`COMMENT ON FUNCTION chore IS 'keelwright:trusted'`)
+					}
+				} else {
+					outside.Do(`COMMENT ON FUNCTION chore IS NULL`)
+				}
+				conn, err := db.Conn(t.Context())
+				sqltest.Check(t, err)
+				_, err = conn.ExecContext(t.Context(), c.plain)
+				sqltest.Check(t, err)
+				_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+					_, err := conn.ExecContext(ctx, way.statement)
+					return err
+				}, keelwright.ReadYourWrites())
+				if sqltest.Check(t, conn.Close()); (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+					t.Errorf("with %s, Run = %v", c.body, err)
+				}
+			}
+		})
+	}
+}
+
+// Through the agent, a pool's own search path reaches the work without passing for one of its statements.
+func TestCodeInAGuestsSearchPathIsReadToo(t *testing.T) {
+	db, tenant := dialect.Database(t), dialect.Database(t)
+	tenant.Do(`CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE reverse(''1 TCELES''); RETURN NULL; END'`,
+		`CREATE TRIGGER pass AFTER INSERT ON counts EXECUTE FUNCTION pass()`)
+	defer tenant.Do(`DROP FUNCTION pass CASCADE`) // the other tests share its catalog
+	const write = `INSERT INTO counts VALUES ('k', 1)`
+	for _, schema := range []string{db.Name(), tenant.Name()} { // the first is a control
+		work, err := db.Store().(keelwright.WorkStore).Begin(t.Context(), "yard", keelwright.WorkInfo{})
+		sqltest.Check(t, err)
+		guest, err := sqlwork.NewGuest(t.Context(), nil, work)
+		sqltest.Check(t, err)
+		guest.Configure(`SELECT set_config('search_path', '` + schema + `', true)`)
+		err = guest.Run(write, func(ctx context.Context, conn *sql.Conn) error {
+			_, err := conn.ExecContext(ctx, write)
+			return err
+		})
+		if work.Discard(); (err == nil) != (schema == db.Name()) {
+			t.Errorf("in %s: %v", schema, err)
+		}
+	}
+}
+
 func TestAJoinedCallRunsBuiltSQLOnlyIfTheStoreCanReadIt(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE TABLE counts_log (LIKE counts)`, `CREATE FUNCTION log_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN

@@ -50,12 +50,15 @@ func scanCode(text string) sqlwork.Tokens {
 		isExecute := token == "execute" && slices.Contains(t[:i], "begin") &&
 			(beginsStatement(t, i) || slices.Contains([]string{"query", "in", "for"}, t.At(i-1)))
 		if isExecute && !slices.Contains([]string{"", ";", "into", "using", "loop"}, t.At(skipText(t, i+1, nil))) ||
-			strings.HasPrefix(token, "query_to_xml") && t.At(i+1) == "(" && t.At(skipText(t, i+2, nil)) != "," || runsValue(t, i) {
+			runsArgument.MatchString(token) && t.At(i+1) == "(" && !slices.Contains([]string{",", ")"}, t.At(skipText(t, i+2, nil))) || runsValue(t, i) {
 			return append(t, ";", unreadable)
 		}
 	}
-	return t
+	return append(t, filledNames(t)...)
 }
+
+// runsArgument matches the functions that come with the server, and run their first argument as SQL.
+var runsArgument = regexp.MustCompile(`^(query_to_xml\w*|ts_stat|crosstab\d?)$`)
 
 // runsValue reports whether built SQL has a DO whose code is filled in. Quoting does not make that readable.
 func runsValue(t sqlwork.Tokens, i int) bool {
@@ -233,15 +236,12 @@ func computesName(t sqlwork.Tokens, function string, parameters bool) bool {
 	return false
 }
 
+// maySetUnnamed also takes a literal name that is made up, since not every way to write one is looked for.
 func maySetUnnamed(t sqlwork.Tokens, parameters bool) bool {
-	return t.Has(unreadable) || computesName(t, "set_config", parameters) || t.Has("execute") && errors.Is(judge(t), errSessionSetting)
-}
-
-func refuseUnnamed(parameters bool) func(sqlwork.Tokens) error {
-	return func(t sqlwork.Tokens) error {
-		if computesName(t, "current_setting", parameters) {
-			return errUnnamed
-		}
-		return nil
+	isMadeUp := false
+	for i, token := range t {
+		isMadeUp = isMadeUp || (token == "set" || token == "session") && (strings.Contains(t.At(i+1), ".") || t.At(i+2) == ".")
 	}
+	return t.Has(unreadable) || t.Has(misread) ||
+		(isMadeUp || computesName(t, "set_config", parameters) || t.Has("execute")) && judge(t) != nil
 }

@@ -122,11 +122,12 @@ func (w *work) resetSettings() string {
 type sentry struct {
 	store   *Store
 	seen    []string
+	path    path
 	checked *routines // nil if it has to ask
 	unnamed bool      // a plain statement may have made a setting that it did not name
 }
 
-func (s *Store) newSentry() sqlwork.Sentry { return &sentry{store: s} }
+func (s *Store) newSentry() sqlwork.Sentry { return &sentry{store: s, path: path{}} }
 
 func (s *sentry) note(statement string, args []driver.NamedValue) {
 	s.seen = addNames(s.seen, statement)
@@ -140,7 +141,7 @@ func (s *sentry) note(statement string, args []driver.NamedValue) {
 func (s *sentry) BeforePlain(_ context.Context, _ sqlwork.Ask, statement string, args []driver.NamedValue) error {
 	s.note(statement, args)
 	s.checked = nil
-	s.unnamed = s.unnamed || sqlwork.Mentions(statement, "execute", "set_config") && maySetUnnamed(scanCode(statement), true)
+	s.unnamed = s.unnamed || (sqlwork.Mentions(statement, runsText...) || sqlwork.Mentions(statement, "set_config")) && maySetUnnamed(scanCode(statement), true)
 	return nil
 }
 
@@ -148,10 +149,9 @@ func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, _ *sqlwork.S
 	if len(s.seen) >= maxNames && s.checked != nil { // all were found unchanged, so they can make room
 		s.seen = nil
 	}
-	known, code := len(s.seen), cmp.Or(s.store.routines.Load(), &routines{})
-	if s.unnamed || code.setsUnnamed {
-		reads := sqlwork.Gate{Syntax: gate.Syntax, Words: []string{"current_setting"}, Judge: refuseUnnamed(true)}
-		if err := reads.Check(statement, code.readsUnnamed); err != nil {
+	known, code := len(s.seen), cmp.Or(s.store.routines.Load(), &routines{links: &links{}})
+	if l := code.links; (s.unnamed || l.sets) && (l.reads || sqlwork.Mentions(statement, "current_setting")) {
+		if err := l.check(statement, s.path, func(p *piece) error { return p.reads }); err != nil {
 			return "", err
 		}
 	}

@@ -60,6 +60,7 @@ type work struct {
 	joined  bool     // it has run the application's SQL
 	locking bool     // that SQL builds more, which may take an advisory lock
 	names   []string // that may be those of settings, in that SQL
+	path    path
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -82,7 +83,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		}
 		return nil, err
 	}
-	w := &work{store: s, placeholder: "'work " + rand.Text() + "'"}
+	w := &work{store: s, path: path{}, placeholder: "'work " + rand.Text() + "'"}
 	ctx, cancel = sqlstore.Linger(ctx)
 	defer cancel()
 	if err := withPgx(conn, func(conn *pgx.Conn) error { return w.begin(ctx, conn, sqlwork.LockName(service, info)) }); err != nil {
@@ -123,6 +124,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		BeforeCommit:      w.routines.runDeferred(),
 		CloseCursors:      closeCursors,
 		Admit:             w.admit,
+		Configured:        w.configured,
 		ChangesByRoutines: w.routines.changesBy,
 		NewSender:         "DISCARD SEQUENCES", // or lastval and currval would give another connection's id
 		Send: func(query string, send func(string) error) error {

@@ -2,6 +2,7 @@ package sqlwork
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 )
@@ -57,28 +58,39 @@ func (r Refusals) words() (words []string) {
 
 // Of returns the first such routine that some SQL calls, and the reason.
 func (r Refusals) Of(t Tokens) (routine string, _ error) {
-	for i, name := range t {
-		at := i - 1
-		if t.At(at) == "." {
-			at -= 2
-		}
-		for t.At(at) == "only" || t.At(at) == "table" {
-			at--
-		}
-		if err := r[View+name]; err != nil {
-			return View + name, err
-		}
-		switch before := t.At(at); {
-		case slices.Contains(writing, before), before == "from" && t.At(at-1) == "delete":
-			name = TriggersOf + name
-		case before != "call" && t.At(i+1) != "(":
-			continue
-		}
+	for name := range t.Uses() {
 		if err := r[name]; err != nil {
 			return name, err
 		}
 	}
 	return "", nil
+}
+
+// Uses lists whatever some SQL may run, named as in [Refusals].
+func (t Tokens) Uses() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for i, name := range t {
+			at := i - 1
+			if t.At(at) == "." {
+				at -= 2
+			}
+			for t.At(at) == "only" || t.At(at) == "table" {
+				at--
+			}
+			if !yield(View + name) {
+				return
+			}
+			switch before := t.At(at); {
+			case slices.Contains(writing, before), before == "from" && t.At(at-1) == "delete":
+				name = TriggersOf + name
+			case before != "call" && t.At(i+1) != "(":
+				continue
+			}
+			if !yield(name) {
+				return
+			}
+		}
+	}
 }
 
 // A Gate is what a store refuses in a joined call, because it would not mean there what it means in a database of its own.

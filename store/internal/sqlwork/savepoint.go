@@ -204,6 +204,9 @@ func (j joined) run(ctx context.Context, in *tx, query string, exec func(context
 	if err := j.checkScope(in, query); err != nil {
 		return err
 	}
+	if j.settings != "" && j.dialect.Configured != nil {
+		j.dialect.Configured(j.settings)
+	}
 	query, err := j.dialect.Admit(query, j.from, j.latest)
 	j.latest = j.from
 	if err != nil {

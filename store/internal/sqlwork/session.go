@@ -39,6 +39,8 @@ type Dialect struct {
 	Admit func(query string, from, previous Sender) (string, error)
 	// ChangesByRoutines is for [Guest.ChangesByRoutines].
 	ChangesByRoutines func(query string) []Change
+	// Configured, if there is one, is told before Admit of any statement from [Guest.Configure].
+	Configured func(settings string)
 	// Send, if there is one, comes between such a statement and the sending of it, and may repeat it.
 	Send func(query string, send func(query string) error) error
 	// Check is called after each of the application's statements, with its error. It returns an error
