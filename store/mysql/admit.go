@@ -92,7 +92,9 @@ func (w *work) setSender(next sqlwork.Sender) error {
 
 // admit refuses what work cannot do as a session would. It also adds [Patiently], of which code that joins knows nothing.
 func (w *work) admit(query, chosenIsolation string) (string, error) {
-	text, err := w.store.checkReach(query, w.anyMode.Load(), func(t sqlwork.Tokens) error { return cmp.Or(judge(t), w.checkSearch(t)) }, gate.Words...)
+	ctx, cancel := w.store.watch.Bound(context.Background())
+	defer cancel()
+	text, err := w.pins.check(ctx, query, func(t sqlwork.Tokens) error { return cmp.Or(judge(t), w.checkSearch(t)) }, gate.Words...)
 	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), err); err != nil {
 		return "", err
 	}
@@ -107,11 +109,12 @@ func (w *work) admit(query, chosenIsolation string) (string, error) {
 
 // checkAgain comes before the vote, since code may have been made after the work began.
 func (w *work) checkAgain() error {
-	if w.store.catalog.Load() == w.catalog {
+	c := w.store.catalog.Load()
+	if c == w.catalog {
 		return nil
 	}
 	for query := range w.admitted {
-		if _, err := w.store.checkReach(query, w.anyMode.Load(), judge, gate.Words...); err != nil {
+		if _, err := w.store.checkReach(c, query, w.pins.anyMode, judge, gate.Words...); err != nil {
 			return err
 		}
 	}

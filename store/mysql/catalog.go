@@ -14,13 +14,13 @@ import (
 )
 
 // catalogVersion changes when a statement begins that could add to the tables or the code of any database. It is read as
-// each part or work begins.
+// each part or work begins, and before each statement.
 const catalogVersion = `CONCAT(''/*M! , (SELECT SUM(variable_value) FROM information_schema.global_status WHERE variable_name IN ('COM_CREATE_TABLE',
 	'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_CREATE_VIEW', 'COM_CREATE_TRIGGER', 'COM_CREATE_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_CREATE_PACKAGE_BODY',
 	'COM_ALTER_PROCEDURE', 'COM_ALTER_FUNCTION', 'COM_GRANT')) */)`
 
 // settleTime is how long such a statement is taken to run, during which no reading of the catalog is used twice. The
-// patrol finds what a slower one has done.
+// patrol finds what a slower one has done, unless [pins] do first.
 const settleTime = 300 * time.Millisecond
 
 // A catalog is what the store knows of the application's tables and code.
@@ -42,6 +42,7 @@ type schema struct {
 	unreadable    map[string]error          // why some of that code is not all that would run
 	anothers      map[string]bool           // which of it runs with another user's rights
 	showsTriggers bool                      // even of tables that the store's user may not write
+	objects       map[string][]object       // see [pins]
 	names         []string                  // of all these, with no prefix
 }
 
@@ -145,7 +146,8 @@ func grantsTrigger(grants []string, database string) bool {
 
 // readSchema takes code for unreadable if it has another user's rights, with which it may reach what this one does not see.
 func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schema, error) {
-	found := &schema{engines: map[string]string{}, code: map[string]sqlwork.Tokens{}, unreadable: map[string]error{}, anothers: map[string]bool{}}
+	found := &schema{engines: map[string]string{}, code: map[string]sqlwork.Tokens{}, unreadable: map[string]error{}, anothers: map[string]bool{},
+		objects: map[string][]object{}}
 	var seesAll bool
 	if err := conn.QueryRowContext(ctx, impatiently+`SELECT `+seesEverything).Scan(&seesAll); err != nil {
 		return nil, err
@@ -158,6 +160,9 @@ func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schem
 	found.showsTriggers = !slices.ContainsFunc(databases, func(database string) bool { return !grantsTrigger(grants, database) })
 	const asAnother = `definer <> CURRENT_USER()`
 	for _, database := range databases {
+		if err := found.readObjects(ctx, conn, database); err != nil {
+			return nil, err
+		}
 		rows, err := conn.QueryContext(ctx, impatiently+`SELECT 'table', LOWER(table_name), engine, '', '', FALSE FROM information_schema.tables
 				WHERE table_schema = ? AND `+lacksTransactions+`
 			UNION ALL SELECT '', LOWER(routine_name), routine_definition, routine_comment, sql_mode, security_type = 'DEFINER' AND `+asAnother+`

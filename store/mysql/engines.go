@@ -47,7 +47,7 @@ func checkEngines(ctx context.Context, conn *sql.Conn) (unfit, err error) {
 	var fixes []string
 	err = read(ctx, conn, clean, impatiently+`SELECT table_name, engine FROM information_schema.tables
 		WHERE table_schema = DATABASE() AND `+lacksTransactions+` ORDER BY table_name LIMIT 20`, []any{&name, &engine}, func() {
-		fixes = append(fixes, fmt.Sprintf("ALTER TABLE `%s` ENGINE = InnoDB (it is %s)", strings.ReplaceAll(name, "`", "``"), engine))
+		fixes = append(fixes, fmt.Sprintf("ALTER TABLE %s ENGINE = InnoDB (it is %s)", quoteName(name), engine))
 	})
 	if err != nil || len(fixes) == 0 {
 		return nil, err

@@ -2,10 +2,13 @@ package mysql_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -270,9 +273,6 @@ func TestTheGrantsThatARefusalAsksForAreEnoughForAView(t *testing.T) {
 func TestAnAbortUndoesAWriteToATableThatHasJustChanged(t *testing.T) {
 	for _, engine := range []string{"InnoDB", "MyISAM"} { // the first is a control
 		t.Run(engine, func(t *testing.T) {
-			if engine == "MyISAM" {
-				knownbug.MayFail(t, "sql-19") // the patrol may come in between
-			}
 			db, req := dialect.Database(t), sqltest.Request(1, "k")
 			store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
 				_, err := db.Exec(`ALTER TABLE counts ENGINE = ` + engine)
@@ -283,4 +283,102 @@ func TestAnAbortUndoesAWriteToATableThatHasJustChanged(t *testing.T) {
 			db.WantTotal(0)
 		})
 	}
+}
+
+// migrations make the statement CALL note() write to a table that is MyISAM, by changing one thing on its way.
+var migrations = map[string]string{
+	"engine":    `ALTER TABLE counts ENGINE = MyISAM`,
+	"name":      `RENAME TABLE counts TO old_counts, other.counts TO counts`,
+	"trigger":   `CREATE TRIGGER pass AFTER INSERT ON counts FOR EACH ROW INSERT INTO other.counts VALUES ('k', 1)`,
+	"view":      `CREATE OR REPLACE VIEW amounts AS SELECT other.amount() AS n`,
+	"function":  `CREATE OR REPLACE FUNCTION amount(n INT) RETURNS INT RETURN other.amount()`,
+	"procedure": `CREATE OR REPLACE PROCEDURE note() INSERT INTO other.counts VALUES ('k', 1)`,
+}
+
+// toMigrate returns a database for one of those, and a check that nothing has been kept.
+func toMigrate(t *testing.T, migration string) (db *sqltest.Database, statement string, wantNothing func()) {
+	db, other := dialect.Database(t), dialect.Database(t)
+	other.Do(`ALTER TABLE counts ENGINE = MyISAM`, `CREATE FUNCTION amount() RETURNS INT BEGIN INSERT INTO counts VALUES ('k', 1); RETURN 1; END`)
+	db.Do(`CREATE FUNCTION amount(n INT) RETURNS INT RETURN n`, `CREATE VIEW amounts AS SELECT 1 AS n`,
+		`CREATE PROCEDURE note() INSERT INTO counts SELECT 'k', amount(n) FROM amounts`, `CREATE FUNCTION noted() RETURNS INT BEGIN CALL note(); RETURN 1; END`)
+	return db, strings.Replace(migration, "other", other.Name(), 1), func() {
+		if db.WantTotal(0); !strings.HasPrefix(migration, "RENAME") {
+			other.WantTotal(0)
+		}
+	}
+}
+
+func callNote(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+	_, err := tx.ExecContext(ctx, `CALL note()`)
+	return err
+}
+
+// The migration comes when the store has passed the statement, which is on its way to the server.
+func TestAnAbortUndoesAWriteThatAMigrationOvertakes(t *testing.T) {
+	for _, name := range append(slices.Sorted(maps.Keys(migrations)), "control") {
+		t.Run(name, func(t *testing.T) {
+			if name == "procedure" {
+				knownbug.Fails(t, "sql-19")
+			}
+			db, migration, wantNothing := toMigrate(t, cmp.Or(migrations[name], `DO 0`))
+			proxy, dsn := db.Proxy()
+			store, req := open(t, dsn, callNote), sqltest.Request(1, "k")
+			caught := proxy.Catch("CALL note()")
+			vote := sqltest.Go(func() error { return store.Prepare(t.Context(), req) })
+			call := <-caught
+			_, _ = db.Exec(`SET STATEMENT lock_wait_timeout = 0 FOR ` + migration) // it may be kept out
+			if call.Deliver(); <-vote != nil && name == "control" {
+				t.Error("it voted no")
+			}
+			sqltest.Check(t, store.Abort(t.Context(), req.Part))
+			wantNothing()
+		})
+	}
+}
+
+// The migration began long before the part, and waited for a reader. So the server's counters do not move when it ends.
+func TestAnAbortUndoesAWriteAfterASlowMigration(t *testing.T) {
+	for name, migration := range migrations {
+		t.Run(name, func(t *testing.T) {
+			db, migration, wantNothing := toMigrate(t, migration)
+			reader, err := db.Begin()
+			sqltest.Check(t, err)
+			defer reader.Rollback()
+			_, err = reader.Exec(`SELECT noted() FROM DUAL WHERE FALSE`) // which locks all that the function would use
+			sqltest.Check(t, err)
+			migrated := sqltest.Go(func() error {
+				_, err := db.Exec(migration)
+				return err
+			})
+			sqltest.Eventually(t, "the migration waits", func() bool {
+				return db.Number(`SELECT COUNT(*) FROM information_schema.processlist WHERE db = DATABASE() AND state LIKE '%metadata lock'`) > 0
+			})
+			store, req := open(t, db.DSN, callNote), sqltest.Request(1, "k")
+			sqltest.Check(t, errors.Join(reader.Rollback(), <-migrated))
+			if err := store.Prepare(t.Context(), req); !strings.Contains(fmt.Sprint(err), "ENGINE = InnoDB") {
+				t.Errorf("Prepare = %v", err)
+			}
+			sqltest.Check(t, store.Abort(t.Context(), req.Part))
+			wantNothing()
+		})
+	}
+}
+
+// The store's own questions come between a handler's statements, and must not take their place.
+func TestAHandlerStillGetsTheResultOfItsLastStatement(t *testing.T) {
+	db, req := dialect.Database(t), sqltest.Request(1, "k")
+	db.Do(`CREATE PROCEDURE note() INSERT INTO counts VALUES ('noted', ROW_COUNT())`)
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) (all error) {
+		for _, statement := range []string{
+			`INSERT INTO counts VALUES ('a', 0), ('b', 0)`, `INSERT INTO counts VALUES ('count', 100 * ROW_COUNT())`,
+			`CALL note()`,
+			`SELECT SQL_CALC_FOUND_ROWS k FROM counts LIMIT 1`, `INSERT INTO counts VALUES ('found', 10 * FOUND_ROWS())`,
+		} {
+			_, err := tx.ExecContext(ctx, statement)
+			all = errors.Join(all, err)
+		}
+		return all
+	})
+	sqltest.Check(t, errors.Join(store.Prepare(t.Context(), req), store.Commit(t.Context(), req.Part)))
+	db.WantTotal(241)
 }

@@ -39,7 +39,7 @@ func (w *work) checkSearch(search sqlwork.Tokens) error {
 		return nil
 	}
 	for earlier := range w.sent {
-		if _, err := w.store.checkReach(earlier, w.anyMode.Load(), checkWrite, "insert", "replace", "update"); err != nil {
+		if _, err := w.store.checkReach(w.store.catalog.Load(), earlier, w.pins.anyMode, checkWrite, "insert", "replace", "update"); err != nil {
 			return err
 		}
 	}

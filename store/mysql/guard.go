@@ -27,12 +27,12 @@ const (
 
 // guarded calls a handler with a [Tx] that works only until it returns. The server itself refuses to let
 // a statement end an XA transaction. But one that came after the outcome would commit on its own.
-func (s *Store) guarded(conn *sql.Conn, anyMode *atomic.Bool, handler func(Tx) error) error {
-	tx := &guardedTx{conn: conn, check: s.checkWrites(anyMode)}
+func guarded(ctx context.Context, p *pins, handler func(Tx) error) error {
+	tx := &guardedTx{conn: p.conn, check: func(query string) (string, error) { return p.checkWrites(ctx, query) }}
 	defer tx.close()
 	err := handler(tx)
 	if refused := tx.refused.Load(); refused != nil {
-		return *refused
+		err = *refused
 	}
 	if number(err) == wrongXAState {
 		return fmt.Errorf("%w: %w", ErrEnded, err)

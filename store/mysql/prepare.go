@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -82,7 +81,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 		func() error {
 			defer s.evictIfAsleep(session, func() { s.handlers.Evict(req.Part) })()
 			return waiting(ctx, conn, wait, func() error {
-				return s.guarded(conn, new(atomic.Bool), func(tx Tx) error { return s.handler(ctx, tx, req) })
+				return guarded(ctx, s.newPins(conn), func(tx Tx) error { return s.handler(ctx, tx, req) })
 			})
 		},
 		func(ctx context.Context) (bool, error) { return s.end(ctx, s.attachLock(req.Part), session) },

@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
@@ -42,8 +41,16 @@ type walk struct {
 	catalog   *catalog
 	judge     func(sqlwork.Tokens) error
 	visited   map[place]bool
-	swallows  *bool // some of the code may swallow a lock time-out
-	asAnother bool  // the code has another user's rights
+	asAnother bool // the code has another user's rights
+	*reach
+}
+
+// A reach is what a walk has found, for [pins].
+type reach struct {
+	objects       map[object]bool
+	asksForResult bool
+	swallows      bool   // some of the code may swallow a lock time-out
+	send          string // the text to send
 }
 
 type place struct {
@@ -53,13 +60,12 @@ type place struct {
 
 // checkReach refuses a statement that could write to a table without transactions, or reach code that is unreadable or that judge refuses.
 // All that judge refuses has one of the given words. With anyMode, the session may no longer have the sql_mode that it began with.
-// It returns the text to send.
-func (s *Store) checkReach(query string, anyMode bool, judge func(sqlwork.Tokens) error, words ...string) (string, error) {
-	w := walk{store: s, catalog: s.catalog.Load(), judge: judge, visited: map[place]bool{}, swallows: new(bool)}
+func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sqlwork.Tokens) error, words ...string) (*reach, error) {
+	w := walk{s, c, judge, map[place]bool{}, false, &reach{objects: map[object]bool{}, send: query}}
 	own, err := s.schema(w.catalog, w.catalog.own)
-	if err != nil || !w.mayNameADatabase(query) && !sqlwork.Mentions(query, "execute", "prepare", "handler") && !mayHaveDo.MatchString(query) &&
+	if err != nil || !w.mayNameADatabase(query) && !sqlwork.Mentions(query, worthReading...) && !mayHaveDo.MatchString(query) &&
 		!sqlwork.Mentions(query, words...) && !sqlwork.Mentions(query, own.names...) {
-		return query, err
+		return w.reach, err
 	}
 	syntaxes := []sqlwork.Syntax{w.catalog.syntax}
 	if anyMode {
@@ -69,26 +75,19 @@ func (s *Store) checkReach(query string, anyMode bool, judge func(sqlwork.Tokens
 		t := syntax.ScanCode(query)
 		err = cmp.Or(err, w.through(w.catalog.own, t, false), checkBuilt(syntax, query, t))
 	}
-	if err == nil && *w.swallows {
-		return waitWithoutTimeout(query, syntaxes)
+	if err == nil && w.swallows {
+		w.send, err = waitWithoutTimeout(query, syntaxes)
 	}
-	return query, err
+	return w.reach, err
 }
+
+// worthReading has a word of each statement that builds SQL, catches errors, writes, or asks for a result.
+var worthReading = []string{"execute", "prepare", "handler", "insert", "replace", "update", "delete", "load", "row_count", "found_rows", "warning", "error", "diagnostics"}
 
 var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
 
 // escapeBackslashes takes SQL in which no backslash escapes a quote, and lets the scanner see where its strings end.
 func escapeBackslashes(sql string) string { return backslashesAndQuote.ReplaceAllString(sql, "$1$1$2") }
-
-// checkWrites returns checkReach for a handler of payloads. That may change its session's mode, which anyMode remembers.
-func (s *Store) checkWrites(anyMode *atomic.Bool) func(query string) (string, error) {
-	return func(query string) (string, error) {
-		if sqlwork.Mentions(query, "sql_mode") {
-			anyMode.Store(true)
-		}
-		return s.checkReach(query, anyMode.Load(), func(sqlwork.Tokens) error { return nil })
-	}
-}
 
 // mayNameADatabase saves scanning most statements.
 func (w walk) mayNameADatabase(query string) bool {
@@ -109,8 +108,9 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	if err := w.judge(t); err != nil {
 		return err
 	}
-	*w.swallows = *w.swallows || swallows(t) || hasDo(t)
+	w.swallows = w.swallows || swallows(t) || hasDo(t)
 	written := targets(t)
+	w.asksForResult = w.asksForResult || asksForResult(t)
 	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // it may look like a string; see checkBuilt
 	for i := range t {
 		at := place{database, name(i), allWritten || written[i], w.asAnother}
@@ -138,6 +138,16 @@ func (w walk) visit(at place, isCall bool) error {
 	if engine := in.engines[at.name]; engine != "" && at.written {
 		return fmt.Errorf("mysql: no abort could undo a write to a table that is %s: run ALTER TABLE %s.%s ENGINE = InnoDB", engine, at.database, at.name)
 	}
+	for _, o := range in.objects[at.name] {
+		if o.kind == aTable && at.written || o.kind == aView || (o.kind == aFunction || o.kind == aProcedure) && isCall {
+			w.objects[o] = true
+		}
+	}
+	if at.written && in.objects[at.name] == nil && isName.MatchString(at.name) && at.name != "from" && !slices.Contains(writeWords, at.name) {
+		for _, o := range in.objects[""] { // a table may have been given that name
+			w.objects[o] = true
+		}
+	}
 	if at.written && at.asAnother && !in.showsTriggers {
 		return fmt.Errorf("in %s: %w", at.database, errHidden)
 	}
@@ -152,6 +162,8 @@ func (w walk) visit(at place, isCall bool) error {
 	}
 	return nil
 }
+
+var isName = regexp.MustCompile(`[\pL\pN]`)
 
 // writeWords can come between the start of an INSERT, a REPLACE or a LOAD and the name of its table.
 var writeWords = []string{"insert", "replace", "into", "table", "ignore", "low_priority", "high_priority", "delayed"}

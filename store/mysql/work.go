@@ -6,7 +6,6 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -46,9 +45,9 @@ type work struct {
 	insertIDs map[sqlwork.Sender]uint64 // of the senders before it
 	inserted  map[sqlwork.Sender]bool   // or may have
 	drawer    sqlwork.Sender            // the last that may have drawn from a sequence
-	anyMode   atomic.Bool               // a step may have changed the sql_mode
-	admitted  map[string]bool           // see checkAgain
-	sent      map[string]bool           // see checkSearch
+	pins      *pins
+	admitted  map[string]bool // see checkAgain
+	sent      map[string]bool // see checkSearch
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -96,7 +95,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		s.discard(conn)
 		return nil, err
 	}
-	w.catalog, w.admitted, w.sent = s.catalog.Load(), map[string]bool{}, map[string]bool{}
+	w.catalog, w.pins, w.admitted, w.sent = s.catalog.Load(), s.newPins(conn), map[string]bool{}, map[string]bool{}
 	w.insertIDs, w.inserted = map[sqlwork.Sender]uint64{}, map[sqlwork.Sender]bool{}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
@@ -151,12 +150,12 @@ var steps sqlwork.Sender = new(byte)
 
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
-	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
+	return w.Use(ctx, func(ctx context.Context, _ *sql.Conn) error {
 		w.drawer = steps
 		if err := errors.Join(w.setSender(steps), w.awaitTurn("step")); err != nil {
 			return err
 		}
-		err := w.store.guarded(conn, &w.anyMode, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
+		err := guarded(ctx, w.pins, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
 		if number(err) == deadlock {
 			w.store.turns.noteDeadlock(w.kind)
 		}

@@ -1,0 +1,214 @@
+package mysql
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// A migration can come between a reading of the catalog and a statement. So before each statement the transaction opens the
+// tables that this may write, and the views and functions that it may use. Their metadata locks keep them as they are, triggers
+// and all, until the transaction ends. Then it asks whether the catalog still describes them. The server takes no such lock
+// on a procedure that is called directly, or on a name that nothing has yet, so for those it can only ask.
+
+// An object has its names as the server spells them.
+type object struct {
+	kind           objectKind
+	database, name string
+	mark           uint64 // see descriptions
+}
+
+// The kinds are in the order in which they are opened. A view or a function would take weaker locks on the same tables,
+// with which the write could deadlock with a migration.
+type objectKind int
+
+const (
+	aTable objectKind = iota
+	aView
+	aFunction
+	aProcedure // or a package
+	allTables  // the names of those in a database
+)
+
+// descriptions has the views of information_schema that describe each kind. An object's mark is the sum of a checksum of its rows.
+var descriptions = []struct {
+	kind                        objectKind
+	view, database, name, about string
+	where                       string
+}{
+	{aTable, "tables", "table_schema", "table_name", "engine, table_type", "TRUE"},
+	{aTable, "triggers", "event_object_schema", "event_object_table", "trigger_name, UNIX_TIMESTAMP(created)", "TRUE"},
+	{aView, "views", "table_schema", "table_name", "view_definition, definer, security_type", "TRUE"},
+	{aFunction, "routines", "routine_schema", "routine_name", aboutRoutine, "routine_type = 'FUNCTION'"},
+	{aProcedure, "routines", "routine_schema", "routine_name", aboutRoutine, "routine_type <> 'FUNCTION'"},
+	{allTables, "tables", "table_schema", "table_name", "table_name", "TRUE"}, // this opens none, so it has those that are locked too
+}
+
+const aboutRoutine = "routine_definition, definer, security_type, routine_comment"
+
+// describe returns the end of a query for one of the descriptions.
+func describe(i int, database string) (checksum, from string) {
+	d := descriptions[i]
+	return `CRC32(CONCAT_WS(' ', ` + d.about + `))`, fmt.Sprintf(` FROM information_schema.%s WHERE %s = _utf8mb4 X'%x' AND %s`, d.view, d.database, database, d.where)
+}
+
+// readObjects comes before the reading of what the marks stand for, so that they are never the newer.
+func (found *schema) readObjects(ctx context.Context, conn *sql.Conn, database string) error {
+	var queries []string
+	for i, d := range descriptions {
+		checksum, from := describe(i, database)
+		queries = append(queries, fmt.Sprintf(`SELECT %d, %s, %s%s`, d.kind, d.name, checksum, from))
+	}
+	row, checksum := object{database: database}, uint64(0)
+	marks := map[object]uint64{{kind: allTables, database: database}: 0}
+	err := read(ctx, conn, clean, impatiently+strings.Join(queries, " UNION ALL "), []any{&row.kind, &row.name, &checksum}, func() {
+		if row.kind == allTables {
+			marks[object{kind: aTable, database: database, name: row.name}] += 0
+			row.name = ""
+		}
+		marks[row] += checksum
+	})
+	for o, mark := range marks {
+		o.mark = mark
+		found.objects[strings.ToLower(o.name)] = append(found.objects[strings.ToLower(o.name)], o)
+	}
+	return err
+}
+
+// isUnchanged is a condition.
+func (o object) isUnchanged() string {
+	var sums []string
+	for i, d := range descriptions {
+		if d.kind != o.kind {
+			continue
+		}
+		checksum, from := describe(i, o.database)
+		if o.kind != allTables {
+			from += fmt.Sprintf(` AND %s = _utf8mb4 X'%x'`, d.name, o.name)
+		}
+		sums = append(sums, `(SELECT COALESCE(SUM(`+checksum+`), 0)`+from+`)`)
+	}
+	return fmt.Sprintf(`%s = %d`, strings.Join(sums, " + "), o.mark)
+}
+
+// pins is what one transaction has opened.
+type pins struct {
+	store   *Store
+	conn    *sql.Conn
+	held    map[object]bool
+	anyMode bool // a handler may have changed the sql_mode
+}
+
+func (s *Store) newPins(conn *sql.Conn) *pins {
+	return &pins{store: s, conn: conn, held: map[object]bool{}}
+}
+
+// checkWrites is check for a handler of payloads.
+func (p *pins) checkWrites(ctx context.Context, query string) (string, error) {
+	p.anyMode = p.anyMode || sqlwork.Mentions(query, "sql_mode")
+	return p.check(ctx, query, func(sqlwork.Tokens) error { return nil })
+}
+
+// check is [Store.checkReach] with a catalog that is up to date. It returns the text to send.
+func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Tokens) error, words ...string) (string, error) {
+	tried := map[object]bool{} // and whether it is now locked, with no mark
+	for isFresh := false; ; isFresh = true {
+		c := p.store.catalog.Load()
+		reach, err := p.store.checkReach(c, query, p.anyMode, judge, words...)
+		if err != nil {
+			return "", err
+		}
+		// A statement on this connection would replace the result that the application asks for.
+		var on Tx = p.conn
+		if reach.asksForResult {
+			on = p.store.outcomes
+		}
+		maps.DeleteFunc(reach.objects, func(o object, _ bool) bool { return p.held[o] })
+		conditions := []string{catalogVersion + ` = '` + c.version + `'`}
+		var locked []object
+		for _, o := range slices.SortedFunc(maps.Keys(reach.objects), func(a, b object) int { return cmp.Compare(a.kind, b.kind) }) {
+			name := object{o.kind, o.database, o.name, 0}
+			if _, ok := tried[name]; !ok {
+				if isFresh, tried[name] = false, false; !reach.asksForResult {
+					if tried[name], err = p.open(ctx, o); err != nil {
+						return "", err
+					}
+				}
+			}
+			if conditions = append(conditions, o.isUnchanged()); tried[name] {
+				locked = append(locked, o)
+			}
+		}
+		if !isFresh { // otherwise the catalog was read after they were all opened
+			ask := `/*M! SET STATEMENT max_statement_time = 0 FOR */ SELECT ` + strings.Join(conditions, " AND ") + ` LIMIT 1`
+			if err := on.QueryRowContext(ctx, ask).Scan(&isFresh); err != nil {
+				return "", err
+			}
+		}
+		if isFresh {
+			for _, o := range locked {
+				p.held[o] = true
+			}
+			return reach.send, nil
+		}
+		if err := p.store.readCatalogSince(ctx, time.Now()); err != nil {
+			return "", err
+		}
+	}
+}
+
+// unknownColumn is an error that comes after the server has taken its metadata locks, which it keeps.
+const unknownColumn = 1054
+
+// open sends a statement that must fail, since the server runs some views even for a query whose condition is FALSE.
+// It is no error if the object has gone, or only another user's code may read it.
+func (p *pins) open(ctx context.Context, o object) (locked bool, err error) {
+	switch name := quoteName(o.database) + "." + quoteName(o.name); o.kind {
+	case aTable:
+		err = exec(ctx, p.conn, `SELECT keelwright_only_locks FROM `+name+` FOR UPDATE`)
+	case aView:
+		err = exec(ctx, p.conn, `SELECT keelwright_only_locks FROM `+name)
+	case aFunction:
+		err = exec(ctx, p.conn, `SELECT keelwright_only_locks, `+name+`()`)
+	default:
+		return false, nil
+	}
+	if n := number(err); n != 0 && n != statementTimeout && !isConflict(err) {
+		return n == unknownColumn, nil
+	}
+	return false, err
+}
+
+func quoteName(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
+
+// asksForResult reports whether some code may ask about the statement that came before it.
+func asksForResult(t sqlwork.Tokens) bool {
+	if t.At(0) == "show" || t.At(0) == "get" {
+		return true
+	}
+	hasItsOwn := false
+	for i, token := range t {
+		switch token {
+		case "row_count", "found_rows":
+			if t.At(i+1) == "(" {
+				return true
+			}
+		case "warning_count", "error_count":
+			return true
+		case "insert", "replace", "update", "delete":
+			hasItsOwn = true
+		case ";":
+			if hasItsOwn {
+				return false
+			}
+		}
+	}
+	return false
+}
