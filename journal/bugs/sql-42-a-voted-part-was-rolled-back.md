@@ -4,8 +4,8 @@
 
 **Cause.** The lock that keeps inspections from voting ([sql-10](sql-10-a-session-setting-slips-in.md)) was taken before the application's deferred triggers ran.
 
-**Fix.** It is taken after them, and the session rolls back only if the server says that it still has the lock (`holdUnlessChanged`, in `store/postgres/settings.go`). None of the application's code runs after that. A lock that is held then has been held since before the part was prepared, and an inspection keeps its shared lock until it has read the list. So nobody has voted.
+**Fix.** The lock no longer decides anything. A part is rolled back only after the word `rejected` has been committed in place of its roster, without which nobody votes (`store/postgres/unchecked.go`).
 
 **Test.** `TestNobodyVotesForAPartThatIsAboutToBeRolledBack` (`store/postgres`).
 
-**Cost.** If a trigger defers itself again and then frees the lock, the part is left to its outcome, and may commit without its setting.
+**Cost.** One more flush for each vote of joined work.

@@ -22,4 +22,16 @@
 
 **Still open.** After MariaDB restarts or fails over, another program can take a row that was locked and not written. That lock is in no log, the server lists no locks that nobody waits for, and the other program may connect before the store does. The subtest "another program" shows it.
 
-So nothing that the store does can close it: between the restart and the store's first connection, no code of ours is running. It cannot write such rows beforehand either, since it cannot learn which they are, and a write that changes nothing leaves no undo record. **Next step:** require a server setting, such as an `init_connect` that turns other users away while such work is held. That would not stop a user with `SUPER`.
+So nothing that the store does can close it: between the restart and the store's first connection, no code of ours is running. It cannot write such rows beforehand either, since it cannot learn which they are, and a write that changes nothing leaves no undo record.
+
+**Tried, by hand on MariaDB 10.11.** Three settings of the server, each after a `kill -9` with such a part held:
+
+| setting | an ordinary user | `root` | after a failover |
+| --- | --- | --- | --- |
+| an `init_connect` that reads the part's row with `NOWAIT` | cannot connect, so nor can the store | takes the row | not tried |
+| `read_only` from the start | is refused, and so is the store's `XA COMMIT` | takes the row | promotion turns it off |
+| an `init_file` that locks every row in a prepared transaction of its own | waits | waits | is not run |
+
+Only the last holds, and only for a restart. The store cannot set it or read the file, and to require it would refuse joined calls on every server that is set up as the guide says, and on those whose disks the operator cannot reach. So none is required. Nor would a trigger on each table do: it cannot stop a program from locking and reading the row now, and writing after the outcome.
+
+An application avoids the bug by changing the row that it locks.
