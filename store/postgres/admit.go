@@ -155,6 +155,16 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	if known := s.routines.Load(); known != nil && known.version == version {
 		return known, nil
 	}
+	// After a migration, all the work that begins at once shares one reading.
+	select {
+	case s.readingRoutines <- struct{}{}:
+		defer func() { <-s.readingRoutines }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if known := s.routines.Load(); known != nil && known.version == version {
+		return known, nil
+	}
 	if _, err := conn.Exec(ctx, beforeCatalog); err != nil {
 		return nil, err
 	}
@@ -162,7 +172,7 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	var loosening []string // the routines that may turn standard strings off, for those that they call too
 	var isForeign bool     // to the store, which reads only SQL and PL/pgSQL
 	found, bodies := &routines{version: version}, map[string]sqlwork.Tokens{}
-	rows, _ := conn.Query(ctx, `SELECT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc)
+	rows, _ := conn.Query(ctx, `SELECT DISTINCT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc)
 			|| CASE WHEN strpos(obj_description(oid, 'pg_proc'), '`+sqlwork.Trusted+`') > 0 THEN ' --`+sqlwork.Trusted+`' ELSE '' END
 			|| CASE WHEN proconfig::text ~* '`+standardStrings+`=(?!on)' THEN ' --`+standardStrings+`' ELSE '' END,
 			prolang IN (SELECT oid FROM pg_language WHERE lanispl AND lanname <> 'plpgsql') `+ownRoutines+`

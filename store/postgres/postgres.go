@@ -68,6 +68,8 @@ type Store struct {
 	routines atomic.Pointer[routines]
 	recent   atomic.Pointer[reading]
 
+	readingRoutines chan struct{} // a lock
+
 	// names has the name of each transaction that this replica has prepared and not finished. It saves
 	// asking the server, and is pruned by Forget.
 	names sync.Map
@@ -120,7 +122,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
 
-	s := &Store{handler: handler, plain: plain, waits: sqlstore.Waits{Longest: set.longestWait}}
+	s := &Store{handler: handler, readingRoutines: make(chan struct{}, 1), plain: plain, waits: sqlstore.Waits{Longest: set.longestWait}}
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	// The store's own statements are planned once, perhaps while its tables are empty.
 	if s.outcomes, err = pool(ctx, config, map[string]string{
