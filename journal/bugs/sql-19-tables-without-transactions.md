@@ -18,7 +18,7 @@ A migration can overtake that reading. So before each statement the transaction 
 
 **Tried.** To take the locks with a query whose condition is `FALSE`. The server ran the functions of a view that had no table all the same. The query now names a column that does not exist.
 
-**Still open.** A migration that lands between the store's question and the write, which is a round trip or the length of a procedure, and changes something that the transaction could not lock:
+**Still open.** A migration that lands between the store's question and the write, which is a round trip, or the life of a procedure or a handler's prepared statement, and changes something that the transaction could not lock:
 
 - A procedure that is called directly. The server locks one only for a function or a trigger that calls it, and the store may not make those. The subtest "procedure" of `TestAnAbortUndoesAWriteThatAMigrationOvertakes` shows it.
 - A name that nothing had when the store asked, or a table that the store's user may not read.

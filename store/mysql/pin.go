@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"database/sql/driver"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -125,11 +127,6 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 		if err != nil {
 			return "", err
 		}
-		// A statement on this connection would replace the result that the application asks for.
-		var on Tx = p.conn
-		if reach.asksForResult {
-			on = p.store.outcomes
-		}
 		maps.DeleteFunc(reach.objects, func(o object, _ bool) bool { return p.held[o] })
 		conditions := []string{catalogVersion + ` = '` + c.version + `'`}
 		var locked []object
@@ -147,8 +144,7 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 			}
 		}
 		if !isFresh { // otherwise the catalog was read after they were all opened
-			ask := `/*M! SET STATEMENT max_statement_time = 0 FOR */ SELECT ` + strings.Join(conditions, " AND ") + ` LIMIT 1`
-			if err := on.QueryRowContext(ctx, ask).Scan(&isFresh); err != nil {
+			if isFresh, err = p.ask(ctx, strings.Join(conditions, " AND "), reach.asksForResult); err != nil {
 				return "", err
 			}
 		}
@@ -162,6 +158,29 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 			return "", err
 		}
 	}
+}
+
+// ask reports whether a condition holds. With aside it uses another connection, to keep the result that the application asks for.
+func (p *pins) ask(ctx context.Context, condition string, aside bool) (holds bool, err error) {
+	conn := p.conn
+	if aside {
+		if conn, err = p.store.outcomes.Conn(ctx); err != nil {
+			return false, err
+		}
+		defer conn.Close()
+	}
+	// Raw keeps the connection until the rows are closed. A handler's prepared statement may be running in another goroutine.
+	err = conn.Raw(func(raw any) error {
+		rows, err := raw.(driver.QueryerContext).QueryContext(ctx, `/*M! SET STATEMENT max_statement_time = 0 FOR */ SELECT COALESCE(`+condition+`, 0) LIMIT 1`, nil)
+		if err != nil {
+			return err
+		}
+		row := make([]driver.Value, 1)
+		err = rows.Next(row)
+		holds = row[0] == int64(1)
+		return errors.Join(err, rows.Close())
+	})
+	return holds, err
 }
 
 // unknownColumn is an error that comes after the server has taken its metadata locks, which it keeps.
