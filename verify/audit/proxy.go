@@ -88,23 +88,30 @@ func (p *proxy) front(name string, public, private netip.AddrPort) {
 	type flow struct {
 		conn  *net.UDPConn
 		owner *process
+		gone  time.Time // when nobody was last found on the port, since its owner died
 	}
 	go func() {
 		flows := map[netip.AddrPort]flow{}
 		receive(conn, func(packet []byte, from netip.AddrPort) {
 			f, ok := flows[from]
 			if !ok || f.owner.exited() {
+				if time.Since(f.gone) < time.Second {
+					return // a search for each packet that it left in the queue would hold up everybody else's
+				}
 				since := time.Now()
 				owner := p.owner(from.Port())
 				p.finding.Add(int64(time.Since(since)))
 				if owner == nil {
+					if f.gone = time.Now(); ok {
+						flows[from] = f
+					}
 					return
 				}
 				if !ok || owner.name != f.owner.name {
 					f.conn = p.listen(netip.AddrPortFrom(public.Addr(), 0))
 					go receive(f.conn, func(reply []byte, _ netip.AddrPort) { p.carry(name, owner.name, reply, conn, from) })
 				}
-				f.owner = owner
+				f.owner, f.gone = owner, time.Time{}
 				flows[from] = f
 			}
 			p.carry(f.owner.name, name, packet, f.conn, private)
