@@ -22,8 +22,12 @@ func (r *rig) migrations(service string) [][]string {
 	}
 	db := d.connect(home(r.dir, service))
 	defer db.Close()
-	tables, err := column(context.Background(), db, list)
-	must(err)
+	var tables []string
+	r.await("a connection to list "+service+"'s tables", func() bool { // on a slow machine the replicas may have them all
+		var err error
+		tables, err = column(context.Background(), db, list)
+		return err == nil
+	})
 	for i := range tables { // the store's own too
 		tables[i] = rebuild + tables[i]
 	}
