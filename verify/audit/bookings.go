@@ -30,6 +30,8 @@ const (
 	keyPrefix = "key "    // of a line in the outbox that names a booking
 	stepped   = "stepped" // stands for the payloads of a booking's transaction
 
+	ignoredSteps = "failed steps ignored"
+
 	lastMoments = 2 * time.Second // of the retention
 )
 
@@ -120,8 +122,18 @@ func (c *client) attempt(b booking, wait time.Duration) string {
 func (c *client) takeSteps(ctx context.Context, a *attempt, ops []keelwright.Op) error {
 	a.runs = nil
 	for i, op := range ops {
+		if c.Habits.Heedless && i > 0 && rand.N(20) == 0 {
+			op.Payload = []byte(order{parseOrder(string(op.Payload)).key, []string{fail, decline}[rand.N(2)], a.booking}.String())
+		}
 		value, err := c.step(ctx, op)
-		if err != nil {
+		if err != nil && c.Habits.Heedless {
+			c.record.add(event{Kind: reached, Text: ignoredSteps, Count: 1})
+			again := slices.ContainsFunc(ops[:i], func(before keelwright.Op) bool { return before.Service == op.Service })
+			if again || !errors.Is(err, keelwright.ErrDeclined) { // only a service's first step may be declined and left out
+				a.runs = append(a.runs, "a step that failed") // which no ledger has, so that a commit shows
+			}
+			continue
+		} else if err != nil {
 			return err
 		}
 		run := unpad(value)

@@ -96,6 +96,9 @@ func (r *rig) startDatabase(service string, d database) {
 	if r.Stores[service] == "reserve" {
 		statements = append(statements, forSales...)
 	}
+	if r.Habits.Claims {
+		statements = append(statements, forClaims...)
+	}
 	if r.usesLibraries() {
 		statements = append(statements, forLibraries...)
 	}

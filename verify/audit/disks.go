@@ -20,9 +20,13 @@ func (r *rig) disk(name string) string { return filepath.Join(filepath.Dir(r.pro
 // snapshot copies a running acceptor's disk, as a storage system would, for startOld.
 func (r *rig) snapshot(name string) {
 	r.pause(name)
+	r.copyDisk(name)
+	r.resume(name)
+}
+
+func (r *rig) copyDisk(name string) {
 	must(os.RemoveAll(r.disk(name) + ".old"))
 	must(os.CopyFS(r.disk(name)+".old", os.DirFS(r.disk(name))))
-	r.resume(name)
 }
 
 // startOld starts a dead acceptor on its snapshot, and tells it nothing.

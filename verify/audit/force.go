@@ -37,13 +37,14 @@ func (r *rig) held(atLeast time.Duration) map[string]string {
 	return held
 }
 
-func (r *rig) force(tx, outcome string) {
+func (r *rig) force(tx, outcome string) (done bool) {
 	e := event{Kind: forced, Tx: tx, Since: now(), Result: outcome}
 	flag := map[string]string{committed: "--commit", aborted: "--abort"}[outcome]
 	if _, err := r.run("force", tx, flag, "--profile", "cluster/admin.toml", "--timeout", "1s"); err != nil {
 		e.Result, e.Text = refused, err.Error()
 	}
 	r.record.add(e)
+	return e.Result != refused
 }
 
 // forceWhatIsHeld follows the runbook, until no part has been held for longer than P4 allows.
@@ -109,4 +110,36 @@ func lostMajority(r *rig) {
 		r.sleep(7, 8)
 		r.start(a...)
 	}
+}
+
+// forceAndRetire loses every disk, and forces outcomes while one service that holds parts is away. The group then
+// retires, and a second operator gives its successor the opposite orders, which must be refused.
+func forceAndRetire(r *rig) {
+	old, s := slices.Clone(r.acceptors), r.shuffled(r.services())
+	r.jam(s[1])
+	r.sleep(0.2, 0.3)
+	r.cut(everyone, s[0]) // it has voted, and does not hear the outcomes
+	r.unjam(s[1])
+	r.sleep(0.2, 0.3)
+	r.kill(append(old, s[0])...)
+	r.mend()
+	for _, name := range old {
+		r.startEmpty(name)
+	}
+	r.sleep(7, 8)
+	orders := r.held(goodSpell)
+	ids := slices.Sorted(maps.Keys(orders))
+	for _, tx := range ids {
+		r.await("force to take its order", func() bool { return r.force(tx, orders[tx]) })
+	}
+	r.addGroup(1, func([]string) {})
+	askers := append([]string{stranger}, r.clients...)
+	r.kill(askers...) // or their lookups would hold up the retirement, which is check-20
+	r.retire(0, old, func() {})
+	r.start(append(askers, s[0])...)
+	r.sleep(1, 2)
+	for _, tx := range ids {
+		r.force(tx, map[string]string{committed: aborted, aborted: committed}[orders[tx]])
+	}
+	r.forceWhatIsHeld()
 }

@@ -30,10 +30,16 @@ type habits struct {
 	LateKeys bool
 	// Slow has the first service take slowness over every Prepare.
 	Slow bool
+	// SlowToRecover has the first service take slowRecovery over every Recover.
+	SlowToRecover bool
 	// Joined makes the steps at services on PostgreSQL and MariaDB through HTTP calls.
 	Joined bool
 	// Scarce has a quarter of the other orders ask for a slot.
 	Scarce bool
+	// Claims has the reservation store sell with Claim and Run too, and its application contend for held rows.
+	Claims bool
+	// Heedless has some handlers of steps fail after they have written, and functions go on as if no step had failed.
+	Heedless bool
 	// GRPC makes the joined calls through gRPC.
 	GRPC bool
 	// Careless callers of joined calls hang up, get replies that are cut short, call again, and let their tickets be seen.

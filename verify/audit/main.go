@@ -62,6 +62,12 @@ func playRole() error {
 		spin(ctx)
 		return nil
 	}
+	if name == guest {
+		return execWithoutAIO(os.Args[1:])
+	}
+	if name == hypervisor {
+		return keepImage()
+	}
 	if service, ok := s.serviceOf(name); ok {
 		return serve(ctx, s, name, newRecorder(".", service))
 	}

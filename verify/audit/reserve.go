@@ -6,6 +6,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -66,18 +67,26 @@ type reserveStore struct {
 
 func openReserve(dir, service string) (store, error) {
 	source := databases["reserve"].source(home(dir, service))
+	run, _ := readSettings(dir) // a linked replica's folder has none
+	changes, own := []reserve.Option{slots, ledger, sales}, (*sql.DB)(nil)
+	if run.Habits.Claims {
+		changes, own = append(changes, berths, cabins, sale), postgreSQL.connect(home(dir, service))
+	}
 	s, err := reserve.Open(context.Background(), source, func(ctx context.Context, hold *reserve.Hold, req keelwright.Request) error {
 		o := parseOrder(string(req.Payload))
 		if o.then != book { // two steps may name one key
 			hold.Lock(o.key)
 		}
-		if sailing := time.Now().Unix() % sailings; o.then == take {
-			hold.Take(slots, 1, sailing)
-			hold.Insert(sales, sailing)
+		if o.then == take {
+			sellSlot(hold, time.Now().Unix()%sailings, run.Habits.Claims)
+		} else if o.then == agree && run.Habits.Claims && rand.N(10) == 0 {
+			if err := contend(ctx, hold, own); err != nil {
+				return err
+			}
 		}
 		hold.Insert(ledger, req.Tx.String(), entry(req))
 		return obey(ctx, o, time.Sleep)
-	}, slots, ledger, sales)
+	}, changes...)
 	return reserveStore{s, source}, err
 }
 
@@ -92,7 +101,14 @@ func (r *rig) takeStock(service, source string) error {
 		return err
 	}
 	defer db.Close()
-	rows, err := db.Query("SELECT sailing, free, count(sales.*) FROM slots LEFT JOIN sales USING (sailing) GROUP BY sailing")
+	left := "free"
+	if r.Habits.Claims {
+		if err := r.countCabins(db); err != nil {
+			return err
+		}
+		left = "free - (SELECT count(*) FROM berths WHERE berths.sailing = slots.sailing)"
+	}
+	rows, err := db.Query("SELECT sailing, " + left + ", count(sales.*) FROM slots LEFT JOIN sales USING (sailing) GROUP BY slots.sailing")
 	if err != nil {
 		return err
 	}
@@ -110,7 +126,11 @@ func (r *rig) takeStock(service, source string) error {
 // crashServer ends a service's database without a checkpoint, and starts it again after meanwhile.
 func (r *rig) crashServer(service string, meanwhile func()) {
 	since := now()
-	r.crash(service + "-server")
+	if r.Stores[service] == "mariadb" { // which would take SIGQUIT for a polite request
+		r.kill(service + "-server")
+	} else {
+		r.crash(service + "-server")
+	}
 	r.record.add(event{Kind: down, Node: service, Since: since})
 	meanwhile()
 	since = now()

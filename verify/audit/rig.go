@@ -39,6 +39,7 @@ type settings struct {
 	Linked   bool // each replica reaches its database through a link of its own
 	Standbys bool // each database has a synchronous standby
 
+	Resumable     bool   // the acceptors' memory can be put back
 	FromChart     bool   // the acceptors begin on empty volumes, and format their own
 	Interrupted   bool   // each command that changes the cluster is killed a few times first
 	JumpingClocks bool   // every process runs a build whose clocks the rig can move
@@ -264,6 +265,9 @@ func (r *rig) launch(name string, mayExit bool) *process {
 		}
 		if r.Threads > 0 {
 			args, env = append(args, "--metrics", r.metricsAddress(name)), []string{fmt.Sprint("GOMAXPROCS=", r.Threads)}
+		}
+		if r.Resumable {
+			binary, args, env = audit, append([]string{binary}, args...), append(env, roleVariable+"="+guest)
 		}
 	} else if service, ok := strings.CutSuffix(name, appSuffix); ok {
 		return r.launchApp(service)

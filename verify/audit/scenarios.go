@@ -28,7 +28,7 @@ var (
 var throughAgents = settings{Rate: 200, Agents: []string{"billing", "vessel", "client-1"}, MustSee: []string{"cause given by the agent"}}
 
 // scenarios has the longest first, roughly.
-var scenarios = slices.Concat(libraryScenarios, loadScenarios, hardScenarios, upgradeScenarios, featureScenarios, restoreScenarios, sqlScenarios, operatorScenarios, []scenario{
+var scenarios = slices.Concat(libraryScenarios, loadScenarios, hardScenarios, upgradeScenarios, featureScenarios, restoreScenarios, sqlScenarios, operatorScenarios, mixedScenarios, []scenario{
 	{"groups", settings{}, growAndShrink},
 	{"groups-cancel", settings{}, mistypedGroup},
 	{"force", settings{MustSee: []string{"forced committed", "forced aborted", "forced refused"}}, lostMajority},
@@ -188,7 +188,7 @@ func blackout(r *rig) { lightsOut(r, r.shuffled(r.acceptors)) }
 func lightsOut(r *rig, a []string) {
 	r.kill(r.everybody()...)
 	r.sleep(0.5, 1)
-	r.start(slices.Concat(a[:2], r.services(), r.clients, []string{stranger})...)
+	r.start(slices.Concat(a[:2], r.serviceProcesses(), r.clients, []string{stranger})...)
 	r.sleep(7, 8)
 }
 
@@ -202,7 +202,7 @@ func restarts(r *rig) {
 		r.sleep(0.1, 1)
 	}
 	r.sleep(6, 6)
-	for _, name := range r.shuffled(slices.Concat(r.acceptors, r.services())) {
+	for _, name := range r.shuffled(slices.Concat(r.acceptors, r.serviceProcesses())) {
 		r.stop(name)
 		r.start(name)
 		r.sleep(0.5, 1)

@@ -50,6 +50,8 @@ func firstAsk(o order) bool {
 const (
 	hangTime = 2 * goodSpell
 	slowness = 500 * time.Millisecond
+
+	slowRecovery = 600 * time.Millisecond
 )
 
 func (o order) String() string { return o.key + " " + o.then + " " + o.work }
@@ -95,6 +97,8 @@ type watched struct {
 	noBroker atomic.Bool
 	dawdles  bool // over some of its commits
 	slow     bool // over every Prepare
+
+	slowToRecover bool
 
 	process string // which is not the service's name if it has replicas
 	outside bool   // the rig watches its locks
@@ -147,6 +151,9 @@ func evict(s keelwright.Store, part keelwright.Part) bool {
 func (w *watched) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
 	if rand.N(500) == 0 {
 		return keelwright.Record{}, keelwright.ErrConflict // as if a Prepare were running
+	}
+	if w.slowToRecover {
+		time.Sleep(slowRecovery)
 	}
 	record, err := w.Store.Recover(ctx, part, raise)
 	if err == nil && record.State == keelwright.PartHeld {
@@ -211,6 +218,7 @@ func serve(ctx context.Context, s settings, process string, record *recorder) er
 	}
 	w := &watched{Store: st, record: record, process: process, outside: s.watchedFromOutside(service) || isTwin(process), dawdles: s.Habits.Events}
 	w.slow = s.Habits.Slow && service == s.services()[0]
+	w.slowToRecover = s.Habits.SlowToRecover && service == s.services()[0]
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2, loseBroker)
 	go func() {
