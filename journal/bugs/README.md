@@ -283,5 +283,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-7](check-7-a-no-for-a-held-part.md) | The audit took a no for final although the store held the part | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks are lost, one lookup keeps the group from retiring | open |
-| [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | open |
+| [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-22](check-22-maintenance-of-two-tables-takes-every-connection.md) | In PostgreSQL, maintenance of two of the store's tables can keep a dead replica's parts held | open |
