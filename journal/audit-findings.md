@@ -90,7 +90,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 
 ## Results
 
-[The last run](#the-whole-audit-at-80f1a25) is below. The one before was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
+[The last run](#the-whole-audit-at-8a404a7c) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
 The five `libraries-…` ran on one of 32 cores, at 60 bookings a second, and committed 16,986. **At 200 a second three of those five fail;** see finding 23.
 "Slowest lock" counts from when P4's conditions were met; about 3 s is the vote deadline. The slowest answer took 3.6 s on that clock.
 2,874 lookups waited for a bad disk, and 20 for a service that does not exist. `force` was refused 18 times, and committed 94 transactions and aborted 20.
@@ -369,7 +369,75 @@ Some twenty ran at once, so the load average was mostly 250 to 370. In those tha
 | D9, L1, L2 | Not checked by the audit. |
 | the others | No rule was broken. That includes D15 and O16, which were before. |
 
+### The whole audit at 8a404a7c
+
+All 151 scenarios ran once, with fresh seeds, in an hour. Five to seven shared eight cores, which other tests used too for part of that time. **125 passed and 26 failed.**
+Of 2,494,242 commits, none gave a wrong answer or lost data, and `every-disk-old…` changed no outcome. In those that passed, the slowest lock took 4.0 s and the slowest answer 4.97 s once P4's conditions were met.
+The second half ran with [the proxy's fix](#changes-to-the-checkers).
+
+| failed | seed | violations | why |
+| --- | --- | --- | --- |
+| `reserve-replicas` | 3890018552 | 2 `locks-freed`, 3 `answered` | [check-21](bugs/check-21-acceptors-duel-over-slow-services.md), which was new |
+| `minority-and-service` | 280344927 | 83 `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md) |
+| `long-absence` | 3821023557 | 518 `no-needless-wait` | The same, with locks held for 42 s. Here and in the next three, one transaction was traced. |
+| `agent-long-absence` | 317754716 | 225 `no-needless-wait` | The same. |
+| `agent-unsent` | 486683860 | 512 `no-needless-wait` | The same. |
+| `reserve-chaos` | 3153713132 | 143 `no-needless-wait`, 32 `stalls-cost-time`, 1 `lease-ends` | The same, and a starved machine. |
+| `libraries-applications` | 678628202 | 428 `answered` | [lang-12](bugs/lang-12-threaded-python-collapses.md), on a starved machine. Of 158 lookups that took over 5 s, 137 were threaded Python's. |
+| `libraries-agents` | 4069999060 | 452 `answered` | The same, for up to 18 s. |
+| `libraries-databases` | 1459946555 | 735 `answered` | The same. |
+| `libraries-chaos` | 3078060385 | 13 `answered` | The same. |
+| `libraries-bad-disk-and-blackout` | 2702796236 | 9 `answered` | The same. |
+| `sql-unplugged` | 4163120676 | 153 `locks-freed`, 113 `answered`, 100 `result-in-time`, 4 `lease-ends`, 2 `no-such-service` | MariaDB's threads queued for a processor 11 to 16 s a second, and it ran out of connections. Locks lasted up to 17 s. That seed passed at 8257e4c9, with more CPU. |
+| `joined-events` | 1832423218 | 1 `locks-freed`, 2 `result-in-time` | MariaDB starved likewise. The lock lasted 5.07 s. |
+| `sql-steps-retention` | 1771011977 | 18 `result-in-time`, 23 `stalls-cost-time` | The same. |
+| `sql-upgrade` | 4271467087 | 1 `result-in-time` | The same. |
+| `sql-steps-chaos` | 326287842 | 1 `lease-ends` | The same, by under a millisecond. |
+| `mariadb-failover` | 3118252445 | 437 `stalls-cost-time` | Refused as *busy*, on a starved machine. |
+| `sql-vandal` | 2654635319 | 14 `stalls-cost-time` | The same. |
+| `reserve-unplugged` | 1141369560 | 11 `stalls-cost-time` | The same. |
+| `steps-retention` | 2580123237 | 37 `stalls-cost-time` | The same. |
+| `vandal` | 936290299 | 89 `stalls-cost-time` | The same. |
+| `far-chaos` | 3063698975 | 96 `stalls-cost-time` | The same. |
+| `steps-restarts` | 2101892381 | 60 `fair-refusal`, 80 `stalls-cost-time`, 10 `result-in-time`, 10 `result-kept` | The audit's proxy spent half a minute looking for the senders of packets. |
+| `force` | 708734998 | 1 `keeps-running`, 493 `stalls-cost-time` | The starved audit took 27 s to read its record, and ran out of time. Every part was then forced. |
+| `sql-schema` | 1044678433 | no verdict | The audit got no connection to MariaDB, and panicked. At 8257e4c9 that seed showed [check-22](bugs/check-22-maintenance-of-two-tables-takes-every-connection.md). |
+| `crowd-5` | 1286771365 | 1 `keeps-running` | No sole coordinator showed within 30 s, on a starved machine. That was not traced. |
+
+Then 22 scenarios were added, and each ran on that commit or on 8257e4c9. Four broke a promise, and the other 18 passed, three of them after a mistake in the script was mended.
+
+| failed | seed | violations | why |
+| --- | --- | --- | --- |
+| `sql-every-disk-old` | 3903749088 | 6 `one-outcome`, 2 `exactly-once` | [core-8](bugs/core-8-more-than-f-old-disks.md), though a service that had applied them was up. Of three that were traced, two were logged as aborted before it could answer. The third was told *aborted* 50 ms after another acceptor had disputed it, which looks like core-62. Three runs at 8257e4c9, which has that fix, changed no outcome. |
+| `joined-schema` | 3646808143 | 27 `locks-freed`, 42 `result-in-time`, 5 `keeps-running` | [check-22](bugs/check-22-maintenance-of-two-tables-takes-every-connection.md), which was new |
+| `slow-recoveries` | 1535663079 | 74 `locks-freed`, 29 `answered` | check-21, for which it was written. That seed passes with the fix, at 6fae6f02. |
+| `force-and-groups` | 2640061222 | `retire` did not end | [check-20](bugs/check-20-a-lookup-holds-up-a-retirement.md), which was new. The script now stops its clients first, to get as far as the opposite orders. All of those were refused. |
+
+| control, at 37e5cfb | seed | violations | bug |
+| --- | --- | --- | --- |
+| `resumed` | 185869317 | 18 `one-outcome`, 18 `exactly-once` | core-5 |
+| `force-and-groups` | 4181919209 | 183 `one-outcome`, 18 `exactly-once` | ops-8 |
+| `reserve-claims` | 2956137028 | 958 `locks-freed`, 479 `exactly-once` | sql-52 |
+| `sql-steps-heedless` | 1891103886 | 335 `saw-what-commits`, 213 `one-commit` | planted: the client forgets a step that failed |
+
+| promises | result |
+| --- | --- |
+| P4 | Broken by check-21, while a service is slow. Missed on a starved machine in `sql-unplugged` and `joined-events`. |
+| T12 | Broken in PostgreSQL by check-22. |
+| D7 | Broken by check-20, after a majority of disks are lost. |
+| D6, and with it P1 and P2 beyond F disks | Broken once, in `sql-every-disk-old`. |
+| O14 | Broken by check-10, in five scenarios. |
+| A4, A5 | Missed their times: lang-12. No lock was late, and no answer wrong. |
+| L4, S2, S3, S6, T2 | Missed their times on a starved machine. |
+| O11, O12, O20 | A rule failed once for each, as above. None is shown to be broken. |
+| D11 | `…upgrade…` went from this commit to itself. |
+| D9, L1 | Not checked by the audit. |
+| the others | No rule was broken. That includes T13, which was before. D1 now has a snapshot of memory, D5 a retirement, S7 its second sentence, and T7 `Claim` and `Run`. |
+
 ## Changes to the checkers
+
+Three changes followed the run at 8a404a7c, and await a check. The proxy looks for a dead sender once a second, and not for each packet (8010e68e). The script of `…-schema` waits for a connection (7c53eb95).
+And P4 does not fall due for a transaction whose group lost most of its disks and has since retired, as it did not before the retirement (30dca5c5). Only `force-and-groups` reaches that state, and it passes only with that change.
 
 Three of the newest scenarios' loads and rules were changed after they had failed, before they were first committed. [Another reader has checked them](review-of-changed-checks.md#the-audits-newest-scenarios).
 

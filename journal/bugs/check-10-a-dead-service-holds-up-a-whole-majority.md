@@ -8,6 +8,6 @@ eight seconds later, which broke `no-needless-wait` 68 times. The scenario passe
 **Cause.** It is the cost of [core-5's fix](core-5-an-acceptor-resumed-from-a-snapshot.md). An acceptor that has not restarted may have been resumed from a snapshot, so a bare majority no longer aborts without every participant.
 
 **Why it stays.** Those in reach hold the same whether a commit was told or the service vetoed (`TestAnUnrestartedMajorityMustWaitForEveryParticipantToo`, `verify/model`). So either this transaction waits, or one resumed acceptor can change an outcome,
-and that is worse. No fix was tried. The audit's rule has not been relaxed, so that scenario fails.
+and that is worse. No fix was tried. The audit's rule has not been relaxed, so that scenario fails. So do `…long-absence…`, `…unsent…` and `…chaos…` at times.
 
 **Test.** `TestAMajorityThatHasNotRestartedAbortsForAServiceThatIsDown` (`internal/protocol`), which is expected to fail.
