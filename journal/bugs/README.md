@@ -195,6 +195,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-35](join-35-in-the-last-requests-transaction.md) | In Python, middleware in front was in the last request's transaction | fixed |
 | [join-36](join-36-a-second-install.md) | A second `kwhttp.Install` on one server had no effect | fixed |
 | [join-44](join-44-a-recovered-panic.md) | An HTTP handler that panicked could commit its first half | fixed |
+| [join-55](join-55-a-server-error-kept-half.md) | A handler that was answered for with a server error could commit its first half | fixed |
+| [join-56](join-56-express-threw-after-responding.md) | A route of Express that threw after it had responded could commit its first half | fixed |
+| [join-57](join-57-a-panic-that-leaves-no-sign.md) | A panic whose recovery leaves no sign can commit the handler's first half | open |
 | [lang-1](lang-1-begin-reached-the-next-scope.md) | A `BEGIN` left by one transaction made the next commit without a service's writes | fixed |
 | [lang-2](lang-2-prepared-statement-after-alter-type.md) | After a column changed its type, a prepared statement read and wrote wrong values | fixed |
 | [lang-3](lang-3-java-reply-cut-off.md) | A Java call whose reply was cut off counted as received, so a retry charged twice | fixed |

@@ -9,4 +9,4 @@
 **Test.** `TestAnHTTPHandlerThatPanicsAbortsTheTryThoughMiddlewareRecovers` (`verify/e2e/middleware`).
 
 **Cost.** A walk of the stack for each such call in a joined handler. A handler that panics on purpose to give an error status now aborts the try.
-Code that recovers, and does not touch the response until its deferred function has returned, cannot be told from a handler that returns an error. Its status counts like any other, as a caught exception's does in the other languages.
+Code that recovers, and does not touch the response until its deferred function has returned, is not seen: see [join-55](join-55-a-server-error-kept-half.md) and [join-57](join-57-a-panic-that-leaves-no-sign.md).

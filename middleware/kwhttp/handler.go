@@ -31,6 +31,8 @@ import (
 // That holds even if the server's Handler is wrapped or replaced afterwards. Install does not replace the service's
 // own authentication. A request whose ticket is no good is refused with 403, since its sender expects that it can be undone.
 //
+// A status of 408, or of 500 or more, aborts the try, since the handler may have stopped halfway.
+//
 // A joined response is sent only when the handler returns, so it cannot be streamed or hijacked. For HTTP/2
 // without TLS, use the server's Protocols, and not package h2c.
 func Install(server *http.Server, service *keelwright.Service, more ...*keelwright.Service) *http.Server {
@@ -95,7 +97,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if next.ServeHTTP(held, joined); held.panicked.Load() {
 			return propagation.ErrPanicked
 		}
-		return nil
+		return held.failure
 	})
 	length := strconv.Itoa(held.body.Len())
 	w.Header().Set(propagation.ReceiptsHeader, receipts)
@@ -142,6 +144,7 @@ type heldResponse struct {
 	status int
 	body   bytes.Buffer
 
+	failure  error       // of any status that it was given, though only the first is sent
 	panicked atomic.Bool // it was given by middleware that was recovering from the handler's panic
 }
 
@@ -152,6 +155,7 @@ func (h *heldResponse) Header() http.Header {
 
 func (h *heldResponse) WriteHeader(status int) {
 	h.notePanic()
+	h.failure = cmp.Or(h.failure, propagation.ServerError(status))
 	if h.status == 0 && status >= http.StatusOK {
 		h.status = status
 	}
@@ -165,7 +169,7 @@ func (h *heldResponse) Write(p []byte) (int, error) {
 }
 
 // notePanic looks among its callers for a deferred function that a panic has run. The server's own middleware
-// stands between us and the handler, so a panic that it recovers from shows in no other way.
+// stands between us and the handler, and may answer a panic with any status.
 func (h *heldResponse) notePanic() {
 	var callers [32]uintptr // the deferred function's own calls come first
 	for _, pc := range callers[:runtime.Callers(2, callers[:])] {

@@ -61,7 +61,7 @@ func (lib *Library) join(w http.ResponseWriter, r *http.Request, next http.Handl
 	r.Header.Del(ticketHeader)
 	held := httptest.NewRecorder() // the receipts go in a header, and are known only when the handler has returned
 	next.ServeHTTP(held, r)
-	ended, err := l.ask(stream.Request{Op: "end", Scope: s.Token})
+	ended, err := l.ask(stream.Request{Op: "end", Scope: s.Token, Status: held.Code})
 	if err != nil {
 		return err
 	}

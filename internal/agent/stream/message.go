@@ -36,6 +36,7 @@ type Request struct {
 	Result  []byte            `json:"result,omitempty"`
 	Values  map[string][]byte `json:"values,omitempty"`
 	Error   *Error            `json:"error,omitempty"`
+	Status  int               `json:"status,omitempty"`
 
 	Request  string `json:"request,omitempty"`
 	Ticket   string `json:"ticket,omitempty"`

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/propagation"
 	"github.com/keelwright/keelwright/store/postgres/proxy"
 )
 
@@ -150,6 +151,8 @@ func (c *connection) end(r *Request) *Error {
 	end := ending{s.failure(r.Error), r, c}
 	switch {
 	case end.err != nil:
+	case propagation.ServerError(r.Status) != nil:
+		end.err = s.failure(&Error{Reason: propagation.ServerError(r.Status).Error()})
 	case s.waiting.Load() > 0:
 		end.err = errUnanswered
 	case s.kind != joinedRequest && s.sql.Transactions.Load() > 0: // an HTTP handler is older code, and may rely on the rollback

@@ -79,7 +79,7 @@ async def script(request: Request) -> Response:
     try:
         return Response(await Script().run(await request.body()))
     except Exception as error:
-        return Response(str(error), 500)
+        return Response(str(error), int(request.query_params.get("failure", 500)))
 
 
 async def client(request: Request) -> Response:

@@ -80,7 +80,7 @@ def script() -> tuple[str, int]:
     try:
         return Script().run(flask.request.get_data()), 200
     except Exception as error:
-        return str(error), 500
+        return str(error), int(flask.request.args.get("failure", 500))
 
 
 @app.post("/client")

@@ -5,14 +5,16 @@ import type { IncomingMessage } from "node:http";
 type Method = (this: { handle: Function }, ...args: unknown[]) => unknown;
 type Stack = { stack?: object[] };
 
-const watchers = new WeakMap<object, (returned: unknown) => void>();
+type Watcher = { returned(promise: unknown): void; failed(thrown: unknown): void };
+
+const watchers = new WeakMap<object, Watcher>();
 const watched = new WeakSet<object>();
 
 /**
- * Passes on what each of Express's handlers returns for one request. Express calls them all through two methods
+ * Passes on what each of Express's handlers returns or throws for one request. Express calls them all through two methods
  * of its class Layer, which this wraps. For any other request those do what they did.
  */
-export function watchHandlers(request: IncomingMessage, watcher: (returned: unknown) => void): void {
+export function watchHandlers(request: IncomingMessage, watcher: Watcher): void {
   watchers.set(request, watcher);
   const { app } = request as { app?: Function & { _router?: Stack; router?: Stack } };
   if (typeof app !== "function") return; // it is not Express
@@ -30,9 +32,15 @@ function watching(method: Method): Method {
     if (!watcher) return method.apply(this, args);
     const handle = new Proxy(this.handle, {
       apply(handler, self, given) {
-        const returned = Reflect.apply(handler, self, given);
-        watcher(returned);
-        return returned;
+        try {
+          const returned = Reflect.apply(handler, self, given);
+          if (returned instanceof Promise) returned.catch(watcher.failed); // before Express hears of it
+          watcher.returned(returned);
+          return returned;
+        } catch (thrown) {
+          watcher.failed(thrown);
+          throw thrown;
+        }
       },
     });
     return method.apply(Object.create(this, { handle: { value: handle } }), args);

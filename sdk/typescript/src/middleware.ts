@@ -85,7 +85,11 @@ async function handle(scope: Scope, request: IncomingMessage, response: ServerRe
   const held = new HeldResponse(response, (listener) => current.run(scope, listener));
   let failure: { thrown: unknown } | undefined;
   try {
-    watchHandlers(request, (returned) => follow(scope, returned).catch(() => {})); // Express has handlers for errors
+    watchHandlers(request, {
+      returned: (promise) => follow(scope, promise).catch(() => {}),
+      // Express's handlers for errors answer with a status. Once the response has begun, they cannot.
+      failed: (thrown) => response.headersSent && (failure ??= { thrown }),
+    });
     const handler = follow(scope, current.run(scope, next));
     handler.catch((thrown) => scope.fail(thrown));
     await Promise.race([held.finished, handler.then(() => held.finished)]);
@@ -98,7 +102,7 @@ async function handle(scope: Scope, request: IncomingMessage, response: ServerRe
   } catch (thrown) {
     failure = { thrown };
   }
-  const ending = scope.link.ask({ op: "end", scope: scope.token, error: failure && report(failure.thrown) });
+  const ending = scope.link.ask({ op: "end", scope: scope.token, status: held.worstStatus, error: failure && report(failure.thrown) });
   scope.end();
   const { headers = {} } = await ending.finally(() => held.restore());
   if (response.destroyed) return; // the handler may still be running, and would throw if it found the headers sent

@@ -66,6 +66,11 @@ export class HeldResponse {
     });
   }
 
+  /** The status that will be sent, or a higher one that a handler of errors has set too late. */
+  get worstStatus(): number {
+    return Math.max(this.#status?.[0] ?? 0, this.response.statusCode);
+  }
+
   /** Tells the handler that its response has gone, since it may wait for that, or write when it hears of it. */
   announce(): void {
     for (const name of ["writableEnded", "writableFinished"]) {

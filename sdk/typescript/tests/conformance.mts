@@ -119,7 +119,7 @@ app.post("/script", kw.middleware(), body, async (request, response) => {
   try {
     response.type("text").send(await run(request.body, { db: pool }));
   } catch (error) {
-    response.status(500).type("text").send((error as Error).message);
+    response.status(Number(request.query.failure ?? 500)).type("text").send((error as Error).message);
   }
 });
 app.post("/client", body, async (request, response) => {

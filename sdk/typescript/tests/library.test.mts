@@ -411,6 +411,22 @@ test("a route of Express that goes on for long after it has responded aborts the
   assert.deepEqual(await notes(), []);
 });
 
+test("a route of Express that throws halfway commits nothing, unless it is answered with a status such as 404", async () => {
+  const bug = () => { throw new Error("a bug"); };
+  routes.use((_, __, next) => void db.query(insert, ["half"]).then(() => next(), next));
+  routes.post("/before", async () => bug());
+  routes.post("/after", (_, response) => (response.end(), bug()));
+  routes.post("/later", async (_, response) => (response.end(), await sleep(1), bug()));
+  routes.post("/missing", async () => bug());
+  routes.use(((_, request, response, __) => {
+    if (!response.headersSent) response.sendStatus(request.path === "/missing" ? 404 : 500);
+  }) satisfies express.ErrorRequestHandler);
+  const outcomes = [];
+  for (const path of ["before", "after", "later", "missing"]) outcomes.push(await outcomeOf(() => call(`${api}/${path}`, { method: "POST" })));
+  assert.deepEqual(outcomes, ["aborted", "aborted", "aborted", "committed"]);
+  assert.deepEqual(await notes(), ["half"]);
+});
+
 test("a call that cannot be sent ends the try, even if the function ignores the error", async () => {
   assert.equal(await outcomeOf(() => Promise.allSettled([db.query(insert, ["booking"]), call("no URL")])), "aborted");
   assert.deepEqual(await notes(), []);

@@ -14,11 +14,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/middleware/kwgrpc"
 	"github.com/keelwright/keelwright/middleware/kwhttp"
 )
@@ -278,12 +281,13 @@ func TestAGRPCHandlerThatPanicsAbortsTheTryThoughItHasPassedOnATrailer(t *testin
 	}
 }
 
-// Most routers recover from a panic and answer 500, and all of a server's middleware runs in the transaction.
+// Most routers recover from a panic and answer for it, and all of a server's middleware runs in the transaction.
 // The handler gets halfway, and its caller goes on without it. The control gives the same answer with no panic.
+// The statuses are not 500, since that would abort the try by itself.
 func TestAnHTTPHandlerThatPanicsAbortsTheTryThoughMiddlewareRecovers(t *testing.T) {
 	for name, answer := range map[string]func(http.ResponseWriter){
-		"with an error":  func(w http.ResponseWriter) { http.Error(w, "sorry", http.StatusInternalServerError) },
-		"with a status":  func(w http.ResponseWriter) { w.WriteHeader(http.StatusInternalServerError) },
+		"with an error":  func(w http.ResponseWriter) { http.Error(w, "sorry", http.StatusBadRequest) },
+		"with a status":  func(w http.ResponseWriter) { w.WriteHeader(http.StatusBadRequest) },
 		"with a header":  func(w http.ResponseWriter) { w.Header().Set("Retry-After", "1") },
 		"with some text": func(w http.ResponseWriter) { _, _ = io.WriteString(w, `{"errors": ["sorry"]}`) },
 	} {
@@ -305,6 +309,90 @@ func TestAnHTTPHandlerThatPanicsAbortsTheTryThoughMiddlewareRecovers(t *testing.
 			billing := w.dial(t, "billing", server.Listener.Addr().String())
 			check(w.run(func(ctx context.Context) error { _ = billing(ctx, "control"); return nil }))
 			w.wantError(w.run(func(ctx context.Context) error { _ = billing(ctx, "tea"); return nil }), keelwright.ErrAborted, "panicked")
+			w.want(&service{db: db}, "desk:control")
+		})
+	}
+}
+
+// recovers reports whether f panicked.
+func recovers(f func()) (panicked bool) {
+	defer func() { panicked = recover() != nil }()
+	f()
+	return false
+}
+
+// stopsHalfway has a handler write its first row and then do as a case says. The caller ignores the answer.
+func stopsHalfway(t *testing.T, middleware func(http.Handler) http.Handler, rest http.HandlerFunc) {
+	w := newWorld(t, httpProtocol)
+	db, participant := w.open("billing")
+	server := serveHTTP(participant, func(w http.ResponseWriter, r *http.Request) {
+		order := string(must(io.ReadAll(r.Body)))
+		if check(record(r.Context(), db, order)); order == "control" {
+			http.NotFound(w, r)
+		} else {
+			middleware(rest).ServeHTTP(w, r)
+		}
+	})
+	defer server.Close()
+	billing := w.dial(t, "billing", server.Listener.Addr().String())
+	check(w.run(func(ctx context.Context) error { _ = billing(ctx, "control"); return nil }))
+	w.wantError(w.run(func(ctx context.Context) error { _ = billing(ctx, "tea"); return nil }), keelwright.ErrAborted, "halfway")
+	w.want(&service{db: db}, "desk:control")
+}
+
+// None of these touches the real response while the handler's panic is on the stack.
+func TestAnHTTPHandlerThatStopsHalfwayCommitsNothing(t *testing.T) {
+	bug := func(http.ResponseWriter, *http.Request) { panic("a bug") }
+	bugAfterAnswering := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK); panic("a bug") }
+	answersLater := func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if recovers(func() { next.ServeHTTP(w, r) }) {
+				w.WriteHeader(http.StatusInternalServerError)
+			}
+		})
+	}
+	t.Run("recovery answers later", func(t *testing.T) { stopsHalfway(t, answersLater, bug) })
+	t.Run("recovery answers too late", func(t *testing.T) { stopsHalfway(t, answersLater, bugAfterAnswering) })
+	t.Run("recovery answers into a buffer", func(t *testing.T) {
+		stopsHalfway(t, func(next http.Handler) http.Handler { return http.TimeoutHandler(answersLater(next), time.Minute, "") }, bug)
+	})
+	t.Run("it runs out of time", func(t *testing.T) {
+		stopsHalfway(t, func(next http.Handler) http.Handler { return http.TimeoutHandler(next, time.Millisecond, "") },
+			func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+	})
+	t.Run("it is said to have run out of time", func(t *testing.T) {
+		stopsHalfway(t, answersLater, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusRequestTimeout) })
+	})
+	t.Run("recovery says nothing", func(t *testing.T) { // as Gin's and Echo's do, once the response has begun
+		knownbug.Fails(t, "join-57")
+		stopsHalfway(t, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { recovers(func() { next.ServeHTTP(w, r) }) })
+		}, bugAfterAnswering)
+	})
+}
+
+// The handler returns as usual. The interceptor that should then do the other half panics, and one outside it recovers.
+func TestAGRPCInterceptorThatStopsHalfwayCommitsNothing(t *testing.T) {
+	for _, code := range []codes.Code{codes.Unknown, codes.Internal, codes.DeadlineExceeded} {
+		t.Run(code.String(), func(t *testing.T) {
+			w := newWorld(t, grpcProtocol("unary", false))
+			recovery := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (reply any, err error) {
+				if recovers(func() { reply, err = next(ctx, request) }) {
+					return nil, status.Error(code, "sorry")
+				}
+				return reply, err
+			}
+			ledger := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+				if _, err := next(ctx, request); err != nil || request.(*grpc_health_v1.HealthCheckRequest).Service == "control" {
+					return nil, status.Error(codes.NotFound, "no such ledger")
+				}
+				panic("a bug")
+			}
+			db, participant := w.open("billing")
+			billing := w.dial(t, "billing", serveGRPC(t, participant,
+				func(ctx context.Context, order string) error { return record(ctx, db, order) }, grpc.ChainUnaryInterceptor(recovery, ledger)))
+			check(w.run(func(ctx context.Context) error { _ = billing(ctx, "control"); return nil }))
+			w.wantError(w.run(func(ctx context.Context) error { _ = billing(ctx, "tea"); return nil }), keelwright.ErrAborted, "halfway")
 			w.want(&service{db: db}, "desk:control")
 		})
 	}

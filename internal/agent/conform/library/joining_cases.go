@@ -40,8 +40,12 @@ var joiningCases = []testCase{
 		t.wantCount("x", 3, second)
 	}},
 	{"joining: an error status aborts nothing by itself", func(t *trial) {
-		t.succeed(t.a, run(try(call(second, t.b.url(), t.add("x"), fail("not found")))), output, "caught")
+		t.succeed(t.a, run(try(call(second, t.b.url()+"?failure=404", t.add("x"), fail("not found")))), output, "caught")
 		t.wantCount("x", 1, second)
+	}},
+	{"joining: a status of 500 aborts, even if it is ignored", func(t *trial) {
+		t.refuse(t.a, run(t.add("x"), try(call(second, t.b.url(), t.add("x"), fail("a bug")))), stream.Aborted)
+		t.wantCount("x", 0, first, second)
 	}},
 	{"joining: a conflict that a handler turns into a status is tried again", func(t *trial) {
 		t.succeed(t.a, run(call(second, t.b.url(), t.add("x"), t.conflictOnce())))

@@ -151,11 +151,14 @@ func Handler(environment func(*http.Request) Environment) http.Handler {
 		if err == nil {
 			body, err = Run(r.Context(), environment(r), body)
 		}
-		if err != nil {
+		switch {
+		case err == nil:
+			_, _ = w.Write(body) // it fails only if the caller has gone
+		case r.URL.RawQuery == "failure=404":
+			http.Error(w, err.Error(), http.StatusNotFound)
+		default:
 			http.Error(w, err.Error(), http.StatusInternalServerError)
-			return
 		}
-		_, _ = w.Write(body) // it fails only if the caller has gone
 	})
 }
 

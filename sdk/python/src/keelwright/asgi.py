@@ -63,7 +63,7 @@ class Middleware:
         except BaseException as cancelled:
             link.send(scope.finish(cancelled))
             raise
-        return response.add_headers(await link.ask_async(scope.finish(None)), http["method"])
+        return response.add_headers(await link.ask_async(scope.finish(None) | {"status": response.status}), http["method"])
 
     async def _hold(self, http: _Event, receive: _Receive) -> Response:
         response = Response()

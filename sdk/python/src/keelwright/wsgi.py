@@ -54,7 +54,7 @@ class Middleware:
             if not isinstance(raised, Exception):
                 raise
             return failed(request, raised).add_headers(ended)
-        return response.add_headers(link.ask(scope.finish(None)), environ["REQUEST_METHOD"])
+        return response.add_headers(link.ask(scope.finish(None) | {"status": response.status}), environ["REQUEST_METHOD"])
 
     def _hold(self, environ: WSGIEnvironment) -> Response:
         response = Response()

@@ -29,7 +29,7 @@ import java.util.Enumeration;
  * <p>A joined request runs in a {@link Scope}, and cannot be asynchronous. Its response is held in
  * memory until the handler returns. An exception that gets this far discards the service's work. A
  * {@link DeclineException} is answered with status 409 and its reason, and the caller decides what to do.
- * Any other is answered with status 500, and aborts the try.
+ * Any other is answered with status 500, and aborts the try. So does a status of 408, or of 500 or more.
  */
 public final class KeelwrightFilter extends HttpFilter {
   private final transient Agent agent;
@@ -100,7 +100,7 @@ public final class KeelwrightFilter extends HttpFilter {
     var held = new HeldResponse(response);
     ObjectNode end = Link.message("end");
     Throwable thrown = scope.attempt(unused -> chain.doFilter(new JoinedRequest(request), held), end);
-    JsonNode ended = link.ask(scope.complete(end, thrown));
+    JsonNode ended = link.ask(scope.complete(end.put("status", held.getStatus()), thrown));
     if (thrown == null) {
       setHeaders(response, ended);
       return held::release;

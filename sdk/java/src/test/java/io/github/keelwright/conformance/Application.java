@@ -57,7 +57,7 @@ public final class Application {
         try {
           response.getOutputStream().write(script.run(body));
         } catch (IOException | InterruptedException | RuntimeException e) {
-          response.setStatus(500);
+          response.setStatus("failure=404".equals(request.getQueryString()) ? 404 : 500);
           response.getOutputStream().write(e.toString().getBytes(UTF_8));
         }
       }
