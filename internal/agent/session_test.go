@@ -392,23 +392,44 @@ func TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting(t *testing.T) {
 	t.Parallel()
 	h := newHosted(t)
 	h.start()
-	const configure = `CREATE FUNCTION configure(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'` // as code in C would
-	must(h.db.Exec(`CREATE ROLE clerk; GRANT ALL ON keys TO clerk; ` + configure))
+	const create = `CREATE FUNCTION in_c(text, OUT word text, OUT int, OUT int) RETURNS SETOF record LANGUAGE internal AS 'ts_stat1'`
+	inC := func(expression string) string {
+		return `SELECT word FROM in_c($$SELECT array_to_tsvector(ARRAY[concat('it is ', ` + expression + `)])$$)`
+	}
+	must(h.db.Exec(`CREATE ROLE clerk; GRANT ALL ON keys TO clerk; ` + create))
 	const note = `INSERT INTO public.keys VALUES (concat(current_user, current_setting('timezone'), current_setting('app.zone')))`
 	const pool = "-c timezone=Asia/Tokyo -c app.zone=east -c role=clerk"
 	for _, name := range []string{"app.zone", "timezone", "role"} {
-		reset := "SELECT configure('" + name + "', NULL, true)"
+		reset := inC("set_config('" + name + "', NULL, true)")
 		h.alike(pool, true, []string{"BEGIN", reset, note, "COMMIT"}, []string{reset + "; " + note})
 	}
-	h.alike(pool, false, []string{"BEGIN", "SELECT configure('app.zone', 'west', true)", note, "COMMIT"}) // the control
+	h.alike(pool, false, []string{"BEGIN", inC("set_config('app.zone', 'west', true)"), note, "COMMIT"}) // the control
 	t.Run("and that leaves no trace", func(t *testing.T) {
 		knownbug.Fails(t, "lang-34")
 		h := newHosted(t)
 		h.start()
-		must(h.db.Exec(configure))
-		h.alike("-c app.zone=east", true, []string{`INSERT INTO keys
-			VALUES (concat(configure('app.zone', NULL, true), configure('app.zone', 'west', true)))`})
+		must(h.db.Exec(create))
+		h.alike("-c app.zone=east", true, []string{"INSERT INTO keys " + inC("set_config('app.zone', NULL, true), set_config('app.zone', 'west', true)")})
 	})
+}
+
+// Each sets it again, so the server has nothing to show.
+func TestAResetThatIsReachedIndirectlyDoesNotGetTheAgentsSetting(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE FUNCTION zone_under(value text) RETURNS text LANGUAGE sql
+			AS $$ SELECT concat(set_config('app.zone', value, true), set_config('app.zone', 'east', true)) $$;
+		CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = zone_under);
+		CREATE VIEW zones AS SELECT concat(set_config('app.zone', NULL, true), set_config('app.zone', 'east', true));
+		CREATE FUNCTION on_visit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO keys VALUES (zone_under(NULL)); RETURN NULL; END $$;
+		CREATE SCHEMA north; CREATE TABLE north.visits (n int); CREATE TABLE north.notes (zone text DEFAULT zone_under(NULL));
+		CREATE CONSTRAINT TRIGGER visited AFTER INSERT ON north.visits INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION on_visit()`))
+	const pool = "-c app.zone=east -c search_path=north,public"
+	h.alike(pool, true, []string{"INSERT INTO keys VALUES (### NULL)"}, []string{"INSERT INTO keys SELECT * FROM zones"},
+		[]string{"WITH note AS (INSERT INTO notes DEFAULT VALUES RETURNING zone) INSERT INTO keys SELECT zone FROM note"},
+		[]string{"BEGIN", "INSERT INTO visits VALUES (1)", "COMMIT"})
+	h.alike(pool, false, []string{"SELECT count(*) FROM visits", insert("a")}) // the control, which reaches none
 }
 
 // node-postgres does this for a query with the option "rows".

@@ -56,7 +56,7 @@ func (w *work) admit(query string, _, _ sqlwork.Sender) (string, error) {
 
 // configured takes the statement with which a guest begins its transactions, which may give it another search path.
 func (w *work) configured(settings string) {
-	if l := w.routines.links; l.sets {
+	if l := w.routines.links; l.sets || l.changes {
 		w.path.open(l, l.read(gate.Scan(settings), true))
 	}
 }
@@ -112,7 +112,6 @@ func lastArgument(t sqlwork.Tokens) sqlwork.Tokens {
 type routines struct {
 	version    string
 	refused    sqlwork.Refusals
-	changing   map[sqlwork.Change]sqlwork.Refusals // those that make each change to a setting
 	settings   settingNames
 	links      *links
 	deferring  bool             // some trigger of the application's waits for the commit
@@ -199,7 +198,7 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	if found.settings, err = readSettingNames(ctx, conn); err != nil {
 		return nil, err
 	}
-	found.changing, found.backslashed = findChanging(bodies), sqlwork.JudgeRoutines(bodies, refuseBackslash)
+	found.backslashed = sqlwork.JudgeRoutines(bodies, refuseBackslash)
 	for _, name := range loosening {
 		if found.backslashed[name] != nil {
 			bodies[name] = append(bodies[name], ";", misread)
@@ -215,36 +214,13 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	return found, err
 }
 
-var errChanges = errors.New("it changes a setting")
-
-func findChanging(bodies map[string]sqlwork.Tokens) map[sqlwork.Change]sqlwork.Refusals {
-	changing := map[sqlwork.Change]sqlwork.Refusals{}
-	for _, body := range bodies {
-		for _, change := range sqlwork.Changes(body) {
-			if changing[change] != nil {
-				continue
-			}
-			changing[change] = sqlwork.JudgeRoutines(bodies, func(t sqlwork.Tokens) error {
-				if slices.Contains(sqlwork.Changes(t), change) {
-					return errChanges
-				}
-				return nil
-			})
-		}
-	}
-	return changing
-}
-
-// changesBy returns what the routines which a statement reaches do to settings.
-func (r *routines) changesBy(query string) (changes []sqlwork.Change) {
-	if len(r.changing) == 0 {
-		return nil
-	}
-	tokens := gate.ScanCode(query)
-	for change, routines := range r.changing {
-		if _, err := routines.Of(tokens); err != nil {
-			changes = append(changes, change)
-		}
+// changesBy returns what the code which a statement reaches does to settings.
+func (w *work) changesBy(query string) (changes []sqlwork.Change) {
+	if l := w.routines.links; l.changes {
+		_ = l.check(query, w.path, func(p *piece) error { // it finds no fault
+			changes = append(changes, p.changes...)
+			return nil
+		})
 	}
 	return changes
 }

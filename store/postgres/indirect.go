@@ -90,13 +90,15 @@ type links struct {
 	operators   []string
 	schemas     map[string]bool // of those pieces
 	sets, reads bool            // some piece does
+	changes     bool            // some piece has any
 }
 
 // A piece is a statement, a routine, or something that hangs on a table.
 type piece struct {
-	uses        []string // names of other pieces, which may not exist
-	opens       []string // schemas that it may name, or put in the path
-	sets, reads error    // why it may make, or read, a setting that the store does not know of
+	uses        []string         // names of other pieces, which may not exist
+	opens       []string         // schemas that it may name, or put in the path
+	sets, reads error            // why it may make, or read, a setting that the store does not know of
+	changes     []sqlwork.Change // none for a statement, whose parameters count too
 }
 
 type placed struct {
@@ -126,6 +128,7 @@ func findLinks(ctx context.Context, conn *pgx.Conn, bodies map[string]sqlwork.To
 	add := func(to link, p *piece) {
 		l.pieces[to.Name], l.schemas[to.Schema] = append(l.pieces[to.Name], placed{to.Schema, p}), true
 		l.sets, l.reads = l.sets || p.sets != nil, l.reads || p.reads != nil
+		l.changes = l.changes || p.changes != nil
 	}
 	byText, byName := map[string]*piece{}, map[string]*piece{} // there may be many schemas that are alike
 	for _, one := range all {
@@ -151,6 +154,9 @@ func findLinks(ctx context.Context, conn *pgx.Conn, bodies map[string]sqlwork.To
 // read makes a piece. The store sees the parameters of a statement, and not those of a routine.
 func (l *links) read(t sqlwork.Tokens, isStatement bool) *piece {
 	p := &piece{uses: slices.Collect(t.Uses())}
+	if !isStatement {
+		p.changes = sqlwork.Changes(t)
+	}
 	if computesName(t, "current_setting", isStatement) {
 		p.reads = errUnnamed
 	}

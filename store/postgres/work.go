@@ -125,7 +125,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		CloseCursors:      closeCursors,
 		Admit:             w.admit,
 		Configured:        w.configured,
-		ChangesByRoutines: w.routines.changesBy,
+		ChangesByRoutines: w.changesBy,
 		NewSender:         "DISCARD SEQUENCES", // or lastval and currval would give another connection's id
 		Send: func(query string, send func(string) error) error {
 			if w.routines.swallows(query) {
