@@ -490,7 +490,35 @@ func TestAReplacedMachineAndAnOldDiskCannotChooseAStrayCommit(t *testing.T) {
 	}
 }
 
-// B cannot tell that from a plain restart while C is away, so A must not wait for its acceptance.
+// The same, but it is B's disk that goes back, and A's is emptied. B stays up only long enough to tell A that no machine was
+// replaced, so A takes the stray commit. It must not count without the services.
+func TestAReplacedMachineAndAnEmptyDiskCannotChooseAStrayCommit(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true})
+	r.backUp()
+	r.delay("A B", "Phase2a")
+	r.submit("C")
+	r.isolate("C")
+	r.down("vessel")
+	r.lose()
+	r.delay("port", "Floors")
+	r.up("C2")
+	r.run(30 * time.Second)
+	r.require("port discards t1")
+
+	r.down("A", "B", "C2", "port", "client")
+	r.wipe("A")
+	r.process("B").log = r.process("B").backup
+	r.up("A", "B")
+	r.run(100 * time.Millisecond)
+	r.down("B")
+	r.heal()
+	r.up("vessel")
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
+}
+
+// B cannot tell an old disk from a plain restart while C is away, so A must not wait for its acceptance.
 func TestACommitThatARestartedMemberRefusesGoesToAHigherBallot(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, rigSetup{})

@@ -35,8 +35,6 @@ var checks = []check{
 	{"table of work", []string{steps}, false, goTest(steps, "TestWorkThat.*")},
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
 	{"SDK's steps", []string{steps, sdk, api}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
-	// This comes late, so that it is credited only with a bug whose harm a second rule would prevent.
-	{"table of quorums", []string{protocol}, false, goTest(protocol+"/quorum", "TestHowManyParticipantsAQuorumNeeds")},
 	{"lab", []string{protocol, log, store}, true, runLab},
 }
 
