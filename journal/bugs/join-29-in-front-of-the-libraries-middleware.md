@@ -10,8 +10,12 @@
 
 **Tests.** `whatAFilterInFrontWritesDoesNotSurviveAnAbort` (Java), "what middleware in front of ours writes…" (TypeScript), and `test_what_wsgi_middleware_in_front…` with its twin for ASGI, `test_under_uvicorn…`, `test_under_any_server…`, `test_what_wsgi_middleware_in_front_hands_on…` and three named `test_what_middleware_in_front_writes_in…` (Python). The one for a future's callback is expected to fail.
 
-**Cost.** Reading is refused there too. Java's filter has no public constructor. Python walks the stack for each exchange on a plain connection, and for each task, job or copy of a context outside a transaction. It changes those three functions, and methods of uvicorn and Starlette, in the whole process. Node has that channel only for HTTP/1, and a Java filter's other threads are outside the transaction as any are.
+**Cost.** Reading is refused there too. Java's filter has no public constructor. Python walks the stack for each exchange on a plain connection, and for each task, job or copy of a context outside a transaction. It changes those three functions, and methods of uvicorn and Starlette, in the whole process. Before Python 3.13, looking at a call's arguments keeps its variables alive until it returns or is looked at again. A task that middleware in front starts for good is refused for good, unless it is started under `outside()`, as one behind the middleware is. Node has that channel only for HTTP/1, and a Java filter's other threads are outside the transaction as any are.
 
 **Not part of this bug.** A thread that is started with no context, a task that is given an empty one, and a worker that reads a queue are outside the transaction behind the middleware too, as the library's page says. Nothing says whose work they do. A mark at `Thread.start` would stay on a worker that one request happened to start, and refuse its work for all the others.
+
+Somebody else checked that, and agrees. The library's page said it of threads before this bug was found, and the write would survive just as well with the middleware outermost, so its place is not the cause.
+They found no simple way to close the rest. To leave the mark on the request's own task would pass the test, but not cover a callback that is added before any task is made. To refuse every joined request that arrives with no mark would refuse servers under which nothing is in front.
+The fix caused [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md), [join-51](join-51-fields-of-a-request-took-away-its-mark.md) and [join-52](join-52-a-mark-stayed-on-a-servers-thread.md).
 
 **Tried.** Marking wherever a context is copied, which is the fix above. It cannot be complete: `asyncio.Future`, `asyncio.Task` and uvloop copy it through Python's C interface, which has no hook, and a copy has no link to its source. Only a mark as the request arrives covers those. Uvicorn has its hook. Hypercorn 0.13, with either loop, and Daphne 4.0 need none, since they make the request's task in a call that has the request; that was checked by hand, and has no test. Other servers are untried.

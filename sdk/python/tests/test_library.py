@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 import unittest
+import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
@@ -733,6 +734,53 @@ class Library(unittest.TestCase):
 
         asyncio.run(server())
         self.assertEqual(notes(), ["here", "log", "pool", "task", "thread"])
+
+    def test_the_search_for_a_request_runs_none_of_the_applications_code(self) -> None:
+        class LazyUser:  # as Django's is
+            @property  # type: ignore[misc]
+            def __class__(self) -> type:
+                write("loaded")
+                return object
+
+        class Session(dict[str, str]):
+            def __contains__(self, _: object) -> bool:
+                write("touched")
+                return False
+
+        async def handle(_argument: object, note: str) -> None:
+            await asyncio.create_task(asyncio.to_thread(write, note))
+
+        arguments = {"dead": weakref.proxy(Session()), "json": {"asgi": {}, "type": "http", "headers": [1]}, "lazy": LazyUser(), "session": Session()}
+        for note, argument in arguments.items():
+            with self.subTest(note):
+                asyncio.run(handle(argument, note))
+        self.assertEqual(notes(), list(arguments))
+
+    def test_what_middleware_in_front_writes_about_its_request_does_not_survive_an_abort(self) -> None:
+        def record(fields: dict[str, object], note: str) -> None:
+            write(note)
+
+        self.abort_behind_asgi_middleware(lambda: asyncio.to_thread(record, {"REQUEST_METHOD": "GET"}, "audit"))
+        self.abort_behind_asgi_middleware(lambda: asyncio.to_thread(record, {"type": "http", "asgi": {}}, "audit"))
+
+    def test_a_plain_request_is_not_refused_for_the_ticket_of_the_last_on_its_thread(self) -> None:
+        def body() -> Iterator[bytes]:  # which the server runs, in no call that has the request
+            write("streamed")
+            yield b""
+
+        def routes(_: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
+            start_response("200 OK", [])
+            return body()
+
+        def front(environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+            if environ["REQUEST_METHOD"] == "POST":
+                for variable, value in contextvars.copy_context().items():  # as asgiref's async_to_sync does when it returns
+                    variable.set(value)
+            return keelwright.wsgi.Middleware(routes, self.billing)(environ, start_response)
+
+        client = self.serve_wsgi(front, bare=True)
+        self.kw.run(lambda _: client.post("/"), read_your_writes=True)
+        self.assertEqual((client.get("/").status_code, notes()), (200, ["streamed"] * 2))
 
     def serve_asgi(self, app: Any) -> httpx.Client:
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))

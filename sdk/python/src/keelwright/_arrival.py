@@ -11,7 +11,7 @@ import sys
 from types import ModuleType
 from typing import Any
 
-from ._scope import arrive, has_ticket, in_front, marking
+from ._scope import arrive, handing_on, has_ticket, in_front, marking
 
 
 def mark_requests() -> None:
@@ -19,15 +19,15 @@ def mark_requests() -> None:
     for protocol in "h11_impl", "httptools_impl":
         _wrap(f"uvicorn.protocols.http.{protocol}", "RequestResponseCycle", "run_asgi", _in_uvicorn)
     _wrap("starlette.applications", "Starlette", "__call__", _in_starlette)
-    _wrap("uvloop", "Loop", "create_task", _copying_the_context)
+    _wrap("uvloop", "Loop", "create_task", handing_on)
 
 
 @functools.cache  # so that it is done once
 def mark_what_is_handed_on() -> None:
-    _wrap("asyncio", "BaseEventLoop", "create_task", _copying_the_context)
+    _wrap("asyncio", "BaseEventLoop", "create_task", handing_on)
     _wrap("concurrent.futures", "ThreadPoolExecutor", "submit", _submitting)
     plain = contextvars.copy_context
-    marked = functools.wraps(plain)(_copying_the_context(plain))
+    marked = functools.wraps(plain)(handing_on(plain))
     for module in sys.modules.copy().values():  # some have imported it by name
         if type(module) is ModuleType and vars(module).get("copy_context") is plain:
             vars(module)["copy_context"] = marked
@@ -52,16 +52,8 @@ def _in_uvicorn(method: Any) -> Any:
 
 def _in_starlette(method: Any) -> Any:
     async def call(self: Any, scope: Any, receive: Any, send: Any) -> Any:
-        with marking(has_ticket(scope)):
+        with marking(bool(has_ticket(scope))):
             return await method(self, scope, receive, send)
-
-    return call
-
-
-def _copying_the_context(function: Any) -> Any:
-    def call(*args: Any, **options: Any) -> Any:
-        with marking(in_front()):
-            return function(*args, **options)
 
     return call
 

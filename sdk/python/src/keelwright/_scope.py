@@ -1,8 +1,9 @@
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
+from contextvars import copy_context as _copy_context  # under its own name it would be wrapped
 from types import FrameType
 from typing import Any
 
@@ -88,6 +89,7 @@ class Scope:
 current: ContextVar[Scope | None] = ContextVar("keelwright_scope", default=None)
 _outside: ContextVar[bool] = ContextVar("keelwright_outside", default=False)
 _ticketed: ContextVar[bool] = ContextVar("keelwright_ticketed", default=False)
+_marked_by: ContextVar[threading.Thread | None] = ContextVar("keelwright_marked_by", default=None)
 
 TICKET_KEY = "HTTP_KEELWRIGHT_TICKET"  # of a WSGI request
 TICKETED_KEY = "keelwright.ticketed"  # of one whose ticket the middleware has taken
@@ -114,30 +116,57 @@ def in_front() -> bool:
     frame: FrameType | None = sys._getframe()
     while frame:
         if (count := frame.f_code.co_argcount) >= 2:
-            for request in filter(_is_request, map(frame.f_locals.get, frame.f_code.co_varnames[:count])):
-                if marked := has_ticket(request):
+            for argument in map(frame.f_locals.get, frame.f_code.co_varnames[:count]):
+                if ticketed := has_ticket(argument):
                     return True
+                marked = marked and ticketed is None
         frame = frame.f_back
     return marked
 
 
-def _is_request(value: Any) -> bool:
-    return isinstance(value, dict) and ("REQUEST_METHOD" in value or "asgi" in value and value.get("type") == "http")
-
-
-def has_ticket(request: Any) -> bool:
-    if not _is_request(request):
-        return False
-    if "asgi" in request:
-        return any(name.lower() == TICKET_HEADER.encode() for name, _ in request.get("headers", ()))
-    return TICKET_KEY in request or TICKETED_KEY in request
+def has_ticket(value: Any) -> bool | None:
+    """Returns None for what is not a request. That may be any object, so none of its own code is run: even isinstance would load a lazy one."""
+    if not issubclass(type(value), dict):
+        return None
+    if dict.__contains__(value, "REQUEST_METHOD"):
+        if dict.__contains__(value, TICKET_KEY) or dict.__contains__(value, TICKETED_KEY):
+            return True
+        return False if dict.__contains__(value, "wsgi.input") else None  # some fields that were picked out of one show nothing
+    if dict.__contains__(value, "asgi"):
+        with suppress(AttributeError, KeyError, TypeError, ValueError):  # it only looks like one
+            if value["type"] in ("http", "websocket"):
+                return any(name.lower() == TICKET_HEADER.encode() for name, _ in value["headers"]) and value["type"] == "http"
+    return None
 
 
 def arrive(request: object) -> None:
     """Begins a request's own task. A server may have started that in the context of the last request on the same connection."""
     current.set(None)
     _outside.set(False)
-    _ticketed.set(has_ticket(request))
+    _ticketed.set(bool(has_ticket(request)))
+
+
+def arrive_on_thread() -> None:
+    """Begins a WSGI request. The last on this thread may have marked a copy of its context, and asgiref writes a copy's values back."""
+    if _marked_by.get() is threading.current_thread():
+        _ticketed.set(False)
+
+
+def handing_on(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Wraps a function that copies the caller's context, so that the copy says whether it is in front of the middleware."""
+
+    def marked(ticketed: bool, /, *args: Any, **options: Any) -> Any:
+        _ticketed.set(ticketed)
+        _marked_by.set(threading.current_thread())
+        return function(*args, **options)
+
+    def call(*args: Any, **options: Any) -> Any:
+        if (ticketed := in_front()) == _ticketed.get():
+            return function(*args, **options)
+        # The caller's own context is left alone, since a finalizer can call this in the middle of a change to it.
+        return _copy_context().run(marked, ticketed, *args, **options)
+
+    return call
 
 
 @contextmanager

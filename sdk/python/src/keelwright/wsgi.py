@@ -11,7 +11,7 @@ from ._arrival import mark_what_is_handed_on
 from ._errors import KeelwrightError
 from ._exchange import REQUEST_WAIT
 from ._held import Response, failed, refused, unavailable
-from ._scope import TICKET_KEY, TICKETED_KEY, Scope, within
+from ._scope import TICKET_KEY, TICKETED_KEY, Scope, arrive_on_thread, within
 
 __all__ = ["Middleware"]
 
@@ -28,6 +28,7 @@ class Middleware:
         self._kw = kw
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        arrive_on_thread()
         if (ticket := environ.pop(TICKET_KEY, None)) is None:
             return self._app(environ, start_response)
         environ[TICKETED_KEY] = True  # for middleware in front, which may write once this has returned
