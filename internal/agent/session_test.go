@@ -413,6 +413,45 @@ func TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting(t *testing.T) {
 	})
 }
 
+// The text of each statement gives the setting a value, but not the agent's.
+func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	const run = `CREATE FUNCTION run(statement text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE statement; END $$;`
+	must(h.db.Exec(run + `
+		CREATE FUNCTION append(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE 'SET LOCAL app.zone TO ' || zone; END $$;
+		CREATE FUNCTION fill(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE format('SET LOCAL app.zone TO %s', zone); END $$;
+		CREATE FUNCTION append_quoted(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SET LOCAL app.zone TO ' || quote_literal(zone); END $$;
+		CREATE FUNCTION fill_quoted(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET LOCAL app.zone TO %L', zone); END $$`))
+	after := func(statement string) []string {
+		return []string{"BEGIN", statement, `INSERT INTO keys VALUES ('in ' || current_setting('app.zone'))`, "COMMIT"}
+	}
+	h.alike("-c app.zone=east", true, after("SELECT append('DEFAULT')"), after("SELECT fill('DEFAULT')"),
+		after("SET LOCAL app.zone = 'west'; SELECT run('RESET app.zone')"), after("SELECT set_config('app.zone', 'west', true), run('RESET app.zone')"))
+	h.alike("-c app.zone=east", false, after("SELECT append_quoted('')"), after("SELECT fill_quoted('')")) // the control
+	t.Run("unless the agent's was chosen before", func(t *testing.T) {
+		knownbug.Fails(t, "lang-34")
+		h := newHosted(t)
+		h.start()
+		must(h.db.Exec(run))
+		h.alike("-c app.zone=east", true, after("SET LOCAL app.zone = ''; SELECT run('RESET app.zone')"))
+	})
+}
+
+// ORMs put casts round their parameters.
+func TestAValueInACastIsNotTakenForAReset(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	setting := func(arguments string) []string {
+		return []string{"BEGIN", "SELECT set_config(" + arguments + ", true)", `INSERT INTO keys VALUES ('in ' || current_setting('app.zone'))`, "COMMIT"}
+	}
+	h.alike("-c app.zone=east", false, setting("'app.zone', CAST('west' AS text)"), setting("CAST('app.desk' AS varchar), CAST('front' AS varchar(30))"),
+		setting("'app.zone'::character varying, ''::pg_catalog.text"), setting("'app.zone', 5::text"))
+	h.alike("-c app.zone=east", true, setting("'app.zone', CAST(NULL AS text)"), setting("'app.zone', CAST('a' AS text) || NULL")) // the control
+}
+
 // Each sets it again, so the server has nothing to show.
 func TestAResetThatIsReachedIndirectlyDoesNotGetTheAgentsSetting(t *testing.T) {
 	t.Parallel()

@@ -10,6 +10,7 @@ import (
 type Change struct {
 	Name     string // empty if it is computed, and "all" for RESET ALL
 	MayReset bool   // unless the SQL is seen to give it a value
+	NotEmpty bool   // that value is seen, and is not the empty string
 }
 
 // Reaches reports whether it may be a change of some setting.
@@ -23,23 +24,32 @@ func Changes(t Tokens) (changes []Change) {
 		switch first := slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1)); {
 		case first && token == "reset":
 			name, _ := settingName(t[i+1:])
-			changes = append(changes, Change{name, true})
+			changes = append(changes, Change{Name: name, MayReset: true})
 		case first && token == "set" && t.At(i+1) == "local":
 			name, value := settingName(t[i+2:])
-			changes = append(changes, Change{name, value == "default" || name == "timezone" && value == "local" || name == "role" && strings.TrimPrefix(value, "'") == "none"})
+			mayBeDefault := value == "default" || unquoted.MatchString(value) && !t.Has("quote_literal") && !t.Has("quote_ident")
+			changes = append(changes, Change{name, mayBeDefault || name == "timezone" && value == "local" || name == "role" && strings.TrimPrefix(value, "'") == "none",
+				notEmpty(strings.TrimPrefix(value, "'"))})
 		case token == "set_config" && t.At(i+1) == "(":
 			if arguments := splitArguments(t[i+2:]); len(arguments) == 3 {
 				name, _ := literal(arguments[0])
 				value, isLiteral := literal(arguments[1])
-				changes = append(changes, Change{name, !isLiteral && !neverNull(arguments[1]) || name == "role" && (!isLiteral || value == "none")})
+				changes = append(changes, Change{name, !isLiteral && !neverNull(arguments[1]) || name == "role" && (!isLiteral || value == "none"), notEmpty(value)})
 			}
 		}
 	}
 	return changes
 }
 
-// filledIn matches a name that built SQL has yet to complete.
-var filledIn = regexp.MustCompile(`%|(^|\.)_($|\.)`)
+var (
+	filledIn = regexp.MustCompile(`%|(^|\.)_($|\.)`) // a name or a value that built SQL has yet to complete
+	unquoted = regexp.MustCompile(`^(_|%.*s)$`)      // a value that it may complete with a keyword
+)
+
+func notEmpty(value string) bool {
+	value = strings.TrimSpace(value)
+	return value != "" && !filledIn.MatchString(value)
+}
 
 // settingName takes what follows SET LOCAL or RESET, and also returns the first token of any value.
 func settingName(t Tokens) (name, value string) {
@@ -64,6 +74,9 @@ func settingName(t Tokens) (name, value string) {
 	if t.At(next) == "to" || t.At(next) == "=" {
 		next++
 	}
+	if t.At(next) == "%" {
+		return name, "%" + t.At(next+1)
+	}
 	return name, t.At(next)
 }
 
@@ -85,13 +98,15 @@ func splitArguments(t Tokens) (arguments []Tokens) {
 	return nil
 }
 
-// literal returns the text of an expression that is one string, with any brackets and casts that a driver has put round it.
+// literal returns the text of an expression that is one string or whole number, with any brackets and casts that a driver has put round it.
 func literal(t Tokens) (text string, ok bool) {
 	for i, token := range t {
-		switch {
-		case token == "(", token == ")", token == ":", t.At(i-1) == ":":
-		case strings.HasPrefix(token, "'") && !ok:
-			text, ok = token[1:], true
+		switch before, isNumber := t.At(i-1), strings.Trim(token, "0123456789") == ""; {
+		case token == "(", token == ")", token == ":", token == "cast" && t.At(i+1) == "(":
+		case ok && (token == "as" || before == ":" || before == "as" || token == "varying" || before == "(" && isNumber): // a type
+		case ok && (token == "." && before == "pg_catalog" || before == "."): // any other dot may call a function
+		case !ok && (strings.HasPrefix(token, "'") || isNumber):
+			text, ok = strings.TrimPrefix(token, "'"), true
 		default:
 			return "", false
 		}

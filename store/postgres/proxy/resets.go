@@ -45,7 +45,7 @@ func (c *connection) relayUnlessReset(ctx context.Context, server *pgconn.PgConn
 		if err != nil {
 			return nil, err
 		}
-		c.own, c.compared = slices.DeleteFunc(c.own, func(name string) bool { return slices.Contains(same, name) }), true
+		c.own, c.compared = slices.DeleteFunc(c.own, func(name string) bool { _, ok := same[name]; return ok }), true
 	}
 	changes := slices.Concat(x.changes, c.guest.ChangesByRoutines(x.statement.sql))
 	for _, change := range changes {
@@ -58,17 +58,17 @@ func (c *connection) relayUnlessReset(ctx context.Context, server *pgconn.PgConn
 		return failure, err
 	}
 	same, err := c.haveAgentsValue(ctx, server)
-	for _, name := range same {
+	for name, value := range same {
 		// Code may choose the very value that the agent has. But the role "none" is the agent's user, whoever chose it.
 		stillChosen, onceChosen := c.chosen[name]
 		isChosen := stillChosen || onceChosen && rollbackToSavepoint.MatchString(x.statement.sql) ||
-			slices.ContainsFunc(changes, func(change sqlwork.Change) bool { return change.Reaches(name) })
+			slices.ContainsFunc(changes, func(change sqlwork.Change) bool { return change.Reaches(name) && !(change.NotEmpty && value == "") })
 		if c.chosen[name] = true; !isChosen || name == "role" {
 			err = errReset(name)
 		}
 	}
 	for name := range c.chosen {
-		c.chosen[name] = slices.Contains(same, name)
+		_, c.chosen[name] = same[name]
 	}
 	if err != nil { // the statement has run, so this ends the work
 		c.out = c.out[:start]
@@ -81,13 +81,13 @@ func errReset(name string) error {
 		"name the value with SET LOCAL, give set_config a literal, a parameter or coalesce(…, '…'), or give the agent the same setting", name))
 }
 
-// haveAgentsValue asks the server which of the connection's own settings a reset would leave as they are.
-func (c *connection) haveAgentsValue(ctx context.Context, server *pgconn.PgConn) (names []string, err error) {
+// haveAgentsValue asks the server which of the connection's own settings a reset would leave as they are, and for their values.
+func (c *connection) haveAgentsValue(ctx context.Context, server *pgconn.PgConn) (map[string]string, error) {
 	if len(c.own) == 0 {
 		return nil, nil
 	}
 	compare := func(name string) string {
-		return fmt.Sprintf(`SELECT E'%s' WHERE pg_catalog.current_setting(E'%[1]s') OPERATOR(pg_catalog.=) pg_catalog.set_config(E'%[1]s', NULL, true)`, literal.Replace(name))
+		return fmt.Sprintf(`SELECT E'%s', pg_catalog.current_setting(E'%[1]s') WHERE pg_catalog.current_setting(E'%[1]s') OPERATOR(pg_catalog.=) pg_catalog.set_config(E'%[1]s', NULL, true)`, literal.Replace(name))
 	}
 	statements := []string{"SAVEPOINT keelwright_own", compare("role")} // first, since the role may not be allowed to reset the others
 	for _, name := range c.own {
@@ -109,7 +109,7 @@ func (c *connection) haveAgentsValue(ctx context.Context, server *pgconn.PgConn)
 	if err := out.Flush(); err != nil {
 		return nil, err
 	}
-	for {
+	for same := map[string]string{}; ; {
 		message, err := server.ReceiveMessage(ctx)
 		if err != nil {
 			return nil, err
@@ -119,10 +119,10 @@ func (c *connection) haveAgentsValue(ctx context.Context, server *pgconn.PgConn)
 			return nil, pgconn.ErrorResponseToPgError(m)
 		case *pgproto3.DataRow:
 			if name := string(m.Values[0]); slices.Contains(c.own, name) {
-				names = append(names, name)
+				same[name] = string(m.Values[1])
 			}
 		case *pgproto3.ReadyForQuery:
-			return names, nil
+			return same, nil
 		}
 	}
 }
