@@ -198,6 +198,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-55](join-55-a-server-error-kept-half.md) | A handler that was answered for with a server error could commit its first half | fixed |
 | [join-56](join-56-express-threw-after-responding.md) | A route of Express that threw after it had responded could commit its first half | fixed |
 | [join-57](join-57-a-panic-that-leaves-no-sign.md) | A panic whose recovery leaves no sign can commit the handler's first half | open |
+| [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md) | In Python, the search for a request ran the application's code | fixed |
+| [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |
+| [join-52](join-52-a-mark-stayed-on-a-servers-thread.md) | In Python, a mark stayed on a WSGI server's thread | fixed |
 | [lang-1](lang-1-begin-reached-the-next-scope.md) | A `BEGIN` left by one transaction made the next commit without a service's writes | fixed |
 | [lang-2](lang-2-prepared-statement-after-alter-type.md) | After a column changed its type, a prepared statement read and wrote wrong values | fixed |
 | [lang-3](lang-3-java-reply-cut-off.md) | A Java call whose reply was cut off counted as received, so a retry charged twice | fixed |
@@ -229,6 +232,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-43](lang-43-a-pools-type-parsers-were-lost.md) | A TypeScript pool's type parsers were lost inside a transaction | fixed |
 | [lang-44](lang-44-the-application-name-was-ignored.md) | The proxy ignored `application_name` | fixed |
 | [lang-45](lang-45-a-read-only-pool-could-write.md) | A read-only pool could write, in Java and Python | fixed |
+| [lang-53](lang-53-a-reset-was-taken-for-a-choice.md) | A reset was taken for a value that the statement had chosen | fixed |
+| [lang-54](lang-54-a-cast-was-taken-for-a-reset.md) | A value in a cast was refused as a reset | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |
