@@ -450,3 +450,12 @@ The model's own code and tests in new files were not reviewed, except where they
 A store of one's own must now be able to veto a part whose handler hangs, as the changelog says. The new sentence about a slow service on long links is no loss:
 in the simulator, at a round trip of 300 ms, 3 such transactions of 100 committed at 37e5cfb and all do now. At 400 ms none did, and none does.
 The sentence that a liar changes no outcome had lost its exception although core-53 is open, and has one again.
+
+### Two later changes
+
+The reviewer wrote neither.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| "store/postgres: find a reset however a statement reaches it" | In `TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting`, an alias of `ts_stat` stands for code in C, where one of `set_config` did. | As strict. The settings, the scripts and the control are the same. With the check after each statement taken out, all six scripts commit the agent's value and the test fails: run. But trusted SQL that is built as it runs hides a reset as C does, so the known issue had become too narrow, and is mended. |
+| 4713017c | The table of quorums counted as catching `lost-disk-counts-in-ballot-0`, since no history was known to reach that rule. | **Looser, and undone.** A history does: a member with an old disk tells an emptied one that no machine was replaced. `TestAReplacedMachineAndAnEmptyDiskCannotChooseAStrayCommit` passes, and with the planted bug it has two outcomes: run. |

@@ -13,7 +13,7 @@
 **A second way.** The old machine alone had accepted a commit. The new group aborted, and one service discarded its part and raised its floor. Its *forgotten* then completed a quorum for that commit.
 Now that word counts only beside a value from a closing's ballot or a later one (`lacksList`, in `paxos/participants.go`; `TestAReplacedMachineThatHasAStrayCommitCannotChooseIt`).
 
-A third way, through an old disk, is [core-47](core-47-an-old-disk-took-a-replaced-machines-commit.md). It remains for a member that is resumed from a snapshot of its memory, which does not know that it went back.
+A third way, through an old disk, is [core-47](core-47-an-old-disk-took-a-replaced-machines-commit.md). It remains for a member that is resumed from a snapshot of its memory, which does not know that it went back. It remains too if the old machine meets both other members, and neither's disk knows of the replacement.
 
 **Cost.** A series' id has 32 random bits where it had 47. Its opener draws again if it knows the id. `Hello`, `Catalog` and the disk's record each grew by a few bytes. No abort waits any longer.
 
