@@ -445,6 +445,7 @@ The model's own code and tests in new files were not reviewed, except where they
 | 01b1a38 | A slow trigger is made after the vote, and not before. | As strict for the abort, which is the test's subject. |
 | ed06374, 46546b5 | The lab's restart on slow disks must pass at 500 ms, and a host counts its syncs once more. | Stricter. |
 | dace2d3, 42f1871 | Maintenance is tried on more tables, and some tests have servers of their own. | Stricter, and as strict. |
+| 64544dc | `TestAnEarlyLookupWithTheRosterIsNotAbortedByATimer` brings its second service back, and demands that it commits. | Stricter. This came after 8a404a7, and somebody else who did not write it checked it. The first ten seconds are as they were, and the check for one outcome still reads all of them. With a timer that aborts in spite of a witness, the old test passes and the new one fails: run. |
 
 **The promises.** One is weaker, O14, and that is check-10. The new misses of P4 are time-18 and time-28, which are listed as open.
 A store of one's own must now be able to veto a part whose handler hangs, as the changelog says. The new sentence about a slow service on long links is no loss:
