@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -443,6 +444,51 @@ func TestADisputeThatAnAcceptorBringsBackDoesNotReopenAnAbortThatWasTold(t *test
 			_ = r.force(id, true, "A", "B", "C")
 		}
 		r.requireOneOutcome()
+	})
+}
+
+// yard has the acceptors tell as many aborts as they remember one by one. Then the client is told of t1's, and only then
+// does port dispute it. Every disk is whole.
+func TestAnAbortThatWasToldAfterAFloodCannotBeForcedAfterTheRetention(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{bystander: true})
+	id, yard := r.presumeAbort(), r.process("yard")
+	for i := range 1 << 14 {
+		invented := protocol.Submit{Ops: []protocol.Op{{Service: "yard"}}}
+		binary.BigEndian.PutUint32(invented.Nonce[:], uint32(i))
+		roster := invented.Roster()
+		yard.Send(yard.links[0].peer, protocol.Ask{ID: roster.ID(id.Epoch), Roster: roster})
+	}
+	r.run(5 * time.Second)
+	r.lookUp()
+	r.require("client is told t1 aborted")
+	told := r.lines
+
+	r.disputeFalsely(id)
+	r.down("vessel")
+	r.lines = slices.DeleteFunc(told, func(line string) bool { return line != "client is told t1 aborted" })
+	if r.force(id, true, "A", "B", "C") == nil {
+		t.Fatal("the abort was overruled within the retention")
+	}
+	r.run(2 * rigRetention)
+	_ = r.force(id, true, "A", "B", "C")
+	r.up("vessel")
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
+}
+
+// port says that it has applied a part whose abort was presumed. Every disk is whole, and every acceptor can talk.
+func TestAServiceThatLiesCannotKeepLocksWhileAllTheAcceptorsCanTalk(t *testing.T) {
+	withOpenBug(t, "core-83", "port is honest", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		if id := r.presumeAbort(); isControl {
+			r.up("port", "vessel")
+		} else {
+			r.disputeFalsely(id)
+		}
+		if r.run(5 * time.Second); !r.saw("vessel discards t1") {
+			t.Error("vessel keeps its locks")
+		}
 	})
 }
 

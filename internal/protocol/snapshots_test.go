@@ -63,6 +63,27 @@ func TestAResumedOpenerDoesNotKeepItsLaterEpochsFromBeingRecovered(t *testing.T)
 	r.require("port applies t1", "vessel applies t1")
 }
 
+// The same, but A comes back at once. Its disk has the epochs that B may use, and not how far B had got among them.
+func TestARestartedMemberDoesNotVouchForAResumedOpener(t *testing.T) {
+	t.Parallel()
+	r, same := startRig(t, rigSetup{}), startRig(t, rigSetup{})
+	r.isolate("C")
+	same.isolate("C")
+	same.isolate("B")
+	r.run(2 * time.Minute)
+
+	r.delay("port vessel", "Decision")
+	r.submit("B")
+	r.require("client is told t1 committed")
+	r.down("A", "B")
+	r.lose()
+	r.resumeB(same)
+	r.heal()
+	r.up("A")
+	r.run(5 * time.Second)
+	r.require("port applies t1", "vessel applies t1")
+}
+
 // B is resumed from a snapshot of its memory. C was cut off before the snapshot, so nobody in reach has seen B get further. To B and C this is
 // exactly a pause of B.
 func TestASnapshotThatNoPeerCanNoticeDoesNotChangeAnOutcome(t *testing.T) {

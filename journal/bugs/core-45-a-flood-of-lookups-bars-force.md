@@ -11,11 +11,11 @@ It takes more than F bad disks, but one credential harms others' transactions, a
 
 **Tests.** `TestAFloodOfLookupsDoesNotKeepAnotherTransactionFromBeingForced`, `TestAFloodOfLookupsDoesNotOpenAToldAbortToForce` and `TestAnAbortBeyondTheBoundStandsOnceItsTellerIsGone` (`internal/protocol/acceptor`), and the planted bug `flood-hides-a-told-abort`.
 
-**Cost.** 16 MiB at an acceptor that has passed the bound, until those epochs are dropped.
+**Cost.** 16 MiB at an acceptor that has passed the bound, until it restarts.
 
 **What is open.** The filter is in memory. If that acceptor restarts or its group retires, the whole epoch counts as told again: `TestAFloodOfLookupsAndARestartDoNotKeepAnotherTransactionFromBeingForced`, which is expected to fail.
 And tens of millions of ids fill the filter. That takes many clients' shares, or a service, whose asking is not rationed here because it may hold locks.
-`force` is then refused until the epoch's list has been dropped, after the retention. Revoking the witness releases the locks sooner, as an abort.
+`force` is then refused, also after the retention ([core-80](core-80-a-flood-opened-force-after-the-retention.md)). Revoking the witness releases the locks, as an abort.
 
 **Rejected.** Both were thought through, and neither was built.
 

@@ -5,7 +5,7 @@ A transaction that the second had begun after the snapshot got no answer from th
 
 **Cause.** An epoch that its opener has yet to reach is taken for an invented one, and is not recovered. That trusted an opener which had not restarted, as [core-5](core-5-an-acceptor-resumed-from-a-snapshot.md) showed that nobody may.
 
-**Fix.** That holds only while every member is in reach. One of them then knows how far the opener had got.
+**Fix.** That holds only while every member is in reach. One of them then knows how far the opener had got, unless it has restarted ([core-81](core-81-a-restarted-member-vouched.md)).
 
 **Test.** `TestAResumedOpenerDoesNotKeepItsLaterEpochsFromBeingRecovered` (`internal/protocol`), and a planted bug.
 

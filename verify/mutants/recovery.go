@@ -79,7 +79,16 @@ var recoveryBugs = []bug{
 		{protocol, "!s.queued && (acct.posters > 0 ||", "false && (acct.posters > 0 ||"},
 	}},
 	{"resumed-opener-is-believed", "An epoch is taken for an invented one on its opener's word, while another member is away.", []edit{
-		{protocol, "ad.peers.reachableMembers().Count() == ad.cfg.Size && ad.peers.members[opener]", "ad.peers.reachable(opener) && ad.peers.members[opener]"},
+		{protocol, "ad.peers.reachableMembers().Count() == ad.cfg.Size && slices.EqualFunc", "ad.peers.reachable(name.Series.Opener()) && slices.EqualFunc"},
+	}},
+	{"restarted-member-vouches", "An epoch is taken for an invented one, though a member that may have known better has restarted.", []edit{
+		{protocol, "{ return m.Incarnation == named }", "{ return true }"},
+	}},
+	{"flood-is-forgotten-with-the-list", "After the retention, a disputed abort can be forced although it was told beyond the bound on those.", []edit{
+		{protocol, "outcome == protocol.Expired && !mayBeTold", "outcome == protocol.Expired || mayBeTold && false"},
+	}},
+	{"ended-disputes-are-unbounded", "Every abort that ends a dispute is remembered, however many a service invents.", []edit{
+		{protocol, " && fd.told < 2*maxToldAborts", ""},
 	}},
 	{"witness-is-asked-once", "A service whose store fails one call is not asked again about a presumed abort.", []edit{
 		{protocol, "db.repeat(x)", "x.askedAt = db.now"},

@@ -171,7 +171,8 @@ func (fd *findings) saveDispute(id protocol.ID, service, key string) {
 }
 
 func (fd *findings) saveTold(id protocol.ID) {
-	if fd.told < maxToldAborts || fd.disputed(id) {
+	// One that ends a dispute has room of its own, but not without end: a service can dispute and then veto what it has invented.
+	if fd.told < maxToldAborts || fd.disputed(id) && fd.told < 2*maxToldAborts || fd.has(id, protocol.AbortTold) {
 		fd.save(protocol.Finding{ID: id, Kind: protocol.AbortTold})
 	} else {
 		fd.saveOverflow(id)
@@ -215,13 +216,14 @@ func (fd *findings) index(f protocol.Finding) {
 
 // prune forgets the disputes that have ended, and what was told of epochs that have been dropped. Orders are kept for good.
 // What was told waits until every member has saved it, or one that was away could bring back a dispute that has ended.
+// What was told beyond the bound ends no dispute, so it is kept for good too.
 func (fd *findings) prune() {
 	before, everywhere := len(fd.all), fd.savedByAll()
 	fd.all = slices.DeleteFunc(fd.all, func(f numberedFinding) bool {
 		switch s := fd.ledger.series[f.ID.Epoch.Series]; f.Kind {
 		case protocol.AbortDisputed, protocol.CommitAgreed:
 			return f.Kind == protocol.AbortDisputed && fd.revoked(f.Key) || fd.has(f.ID, protocol.AbortTold) || fd.order(f.ID) != protocol.Undecided
-		case protocol.AbortTold, protocol.AnyAbortTold:
+		case protocol.AbortTold:
 			if f.number > everywhere {
 				return false
 			}
@@ -234,9 +236,6 @@ func (fd *findings) prune() {
 		fd.byID, fd.disputes, fd.told, fd.lowest = nil, nil, 0, nil
 		for _, f := range fd.all {
 			fd.index(f.Finding)
-		}
-		if !slices.ContainsFunc(fd.all, func(f numberedFinding) bool { return f.Kind == protocol.AnyAbortTold }) {
-			fd.overflow = nil
 		}
 	}
 }

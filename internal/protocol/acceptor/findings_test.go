@@ -29,6 +29,21 @@ func TestAFloodOfLookupsDoesNotKeepAnotherTransactionFromBeingForced(t *testing.
 	}
 }
 
+// A service can dispute an invented id and then veto it, over and over. The end of each dispute gives it its share back.
+func TestDisputesThatEndDoNotFillOurMemory(t *testing.T) {
+	b, id := floodedBench(0)
+	for i := range uint32(3 * maxToldAborts) {
+		binary.BigEndian.PutUint32(id.Digest[4:], i+1)
+		b.findings.saveDispute(id, "yard", "key")
+		if b.findings.saveTold(id); i%(maxDisputes/2) == 0 {
+			b.findings.prune()
+		}
+	}
+	if b.findings.told > 2*maxToldAborts {
+		t.Errorf("%d told aborts are kept", b.findings.told)
+	}
+}
+
 // Only the incarnation that told an abort beyond the bound knows which it was.
 func TestAnAbortBeyondTheBoundStandsOnceItsTellerIsGone(t *testing.T) {
 	for name, c := range map[string]struct {
