@@ -167,6 +167,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-104](sql-104-prose-was-taken-for-a-rollback.md) | Prose in a value was taken for the end of a transaction | fixed |
 | [sql-105](sql-105-a-search-missed-its-own-rows.md) | A full-text search missed what its transaction had written | fixed |
 | [sql-106](sql-106-now-does-not-advance.md) | PostgreSQL's `now()` is the same in all of a service's joined transactions | no bug |
+| [sql-110](sql-110-a-functions-write-was-dropped.md) | A function's write was dropped in a read-only transaction, or beside another | fixed |
+| [sql-111](sql-111-describe-was-refused.md) | `DESCRIBE` was refused in a read-only transaction | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

@@ -112,6 +112,10 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 			return query, err
 		},
 		Send: s.sendThenWait,
+		WritesUnchecked: func(query string) bool { // Admit reports any other refusal
+			_, err := s.checkReach(s.catalog.Load(), query, w.pins.anyMode, sqlwork.FindWrite, sqlwork.WriteWords...)
+			return errors.Is(err, sqlwork.ErrWrites)
+		},
 		Check: func(err error) error {
 			switch number(err) {
 			case wrongXAState:

@@ -117,6 +117,7 @@ type routines struct {
 	deferring  bool             // some trigger of the application's waits for the commit
 	locking    bool             // some code may take an advisory lock for the session
 	swallowing sqlwork.Refusals // those that may swallow a lock time-out
+	writing    sqlwork.Refusals // those that may write
 
 	backslashed sqlwork.Refusals // those that are readable only with standard strings
 }
@@ -205,7 +206,7 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		}
 	}
 	found.refused = sqlwork.JudgeRoutines(bodies, judge)
-	found.swallowing = sqlwork.JudgeRoutines(bodies, findSwallowing)
+	found.swallowing, found.writing = sqlwork.JudgeRoutines(bodies, findSwallowing), sqlwork.JudgeRoutines(bodies, sqlwork.FindWrite)
 	if found.links, err = findLinks(ctx, conn, bodies); err != nil {
 		return nil, err
 	}

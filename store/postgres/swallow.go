@@ -47,6 +47,15 @@ func raises(t sqlwork.Tokens) bool {
 // swallows reports whether a statement reaches such code.
 func (r *routines) swallows(query string) bool { return swallowGate.Check(query, r.swallowing) != nil }
 
+// swallowsWrite reports whether a query reaches both such code and a write.
+func (r *routines) swallowsWrite(query string) bool {
+	if !r.swallows(query) {
+		return false
+	}
+	_, err := r.writing.Of(gate.ScanCode(query))
+	return err != nil
+}
+
 // routinesLife is how long a part that is submitted whole relies on one reading of the routines. Work looks each time.
 const routinesLife = time.Second
 

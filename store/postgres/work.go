@@ -120,6 +120,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		Syntax:            gate.Syntax,
 		FailureSpreads:    true,
 		ReadOnly:          "SET LOCAL transaction_read_only = on",
+		WritesUnchecked:   w.routines.swallowsWrite,
 		AfterTx:           w.resetSettings,
 		BeforeCommit:      w.routines.runDeferred(),
 		CloseCursors:      closeCursors,

@@ -208,6 +208,45 @@ var joinedCases = []struct {
 		}))
 		a.want("ab")
 	}},
+	{"a function's write is refused where it would not be kept", func(a *app) {
+		const insert = `INSERT INTO counts VALUES ('x', 1);`
+		a.outside.Do(a.either(`CREATE FUNCTION noted() RETURNS int LANGUAGE plpgsql AS $$ BEGIN `+insert+` RETURN 1; END $$`,
+			`CREATE FUNCTION noted() RETURNS INT BEGIN `+insert+` RETURN 1; END`),
+			a.either(`CREATE FUNCTION quietly() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN noted(); EXCEPTION WHEN OTHERS THEN RETURN 0; END'`,
+				`CREATE FUNCTION quietly() RETURNS INT BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION RETURN 0; RETURN noted(); END`))
+		for _, readOnly := range []bool{true, false} {
+			Check(a, a.run(func(ctx context.Context) error {
+				tx, err := a.db.BeginTx(ctx, &sql.TxOptions{ReadOnly: readOnly})
+				Check(a, err)
+				defer tx.Rollback()
+				via, write := execer(tx), a.either(`SELECT noted()`, `SET STATEMENT sql_mode = '' FOR `+insert)
+				if !readOnly {
+					via, write = a.db, `SELECT quietly()` // beside the transaction, whose rollback would undo it
+				}
+				_, err = via.ExecContext(ctx, a.either(`SELECT 1`, "SELECT REPLACE(k, 'a', 'b') AS `update`, c.`delete` FROM (SELECT k, n AS `delete` FROM counts) c"))
+				Check(a, err)
+				if _, err := via.ExecContext(ctx, write); err == nil {
+					a.Errorf("%s succeeded", write)
+				}
+				if _, err := tx.ExecContext(ctx, `SELECT noted()`); readOnly && err == nil {
+					a.Error("a function wrote in a read-only transaction")
+				}
+				return nil
+			}))
+		}
+		a.want("")
+	}},
+	{"a read-only transaction can describe a table", func(a *app) {
+		Check(a, a.run(func(ctx context.Context) error {
+			tx, err := a.db.BeginTx(ctx, &sql.TxOptions{ReadOnly: true})
+			Check(a, err)
+			for _, query := range []string{a.either(`TABLE counts`, `DESCRIBE counts`), a.either(`TABLE counts`, `DESC counts`), `VALUES (1)`} {
+				_, err := tx.Exec(query)
+				Check(a, err)
+			}
+			return tx.Commit()
+		}))
+	}},
 	{"concurrent transactions do not undo or overwrite each other", func(a *app) {
 		a.outside.Do(`INSERT INTO counts VALUES ('a', 0)`)
 		Check(a, a.run(func(ctx context.Context) error {

@@ -155,8 +155,6 @@ func (t *tx) Commit() error {
 			return errors.Join(fmt.Errorf("the transaction was rolled back: %w", err), t.undo(ctx))
 		}
 		t.stale = false
-	} else if t.readOnly { // only a function can have written
-		return t.undo(t.ctx)
 	} else if err := t.control(t.ctx, releaseSavepoint); err != nil { // or a later transaction could roll back to one of this one's
 		return err
 	}
@@ -190,7 +188,7 @@ func (j joined) run(ctx context.Context, in *tx, query string, exec func(context
 		return err
 	}
 	// Code often reads beside its own transaction, and would wait for itself.
-	beside := in == nil && j.open != nil && j.open.call == j.call && isSelect(query)
+	beside := in == nil && j.open != nil && j.open.call == j.call && isSelect(query) && !j.dialect.WritesUnchecked(query)
 	if in == nil && j.open != nil && !beside {
 		j.unlock()
 		if err := j.lockOutside(ctx); err != nil {

@@ -8,7 +8,7 @@ import (
 var (
 	errNeedsTx      = errors.New("a savepoint or a cursor needs a database transaction: begin one first")
 	errOurSavepoint = errors.New("the savepoint named keelwright is Keelwright's own: choose another name")
-	errReadOnly     = errors.New("a read-only database transaction in a Keelwright transaction can run only queries: begin it without ReadOnly")
+	errReadOnly     = errors.New("a read-only database transaction in a Keelwright transaction can run only queries that do not write: begin it without ReadOnly")
 )
 
 // checkScope refuses a statement that the application's transaction, or the lack of one, would stop in a database of its
@@ -28,8 +28,35 @@ func (s *Session) checkScope(in *tx, query string) error {
 	case isSavepoint:
 		in.nested = true
 	case !mustOnlyRead:
-	case t.Has("for", "update"), !slices.Contains([]string{"select", "with", "(", "show", "explain", "set"}, t.At(0)):
+	case t.Has("for", "update"), !slices.Contains([]string{"select", "with", "values", "(", "show", "explain", "describe", "desc", "set"}, t.At(0)),
+		s.dialect.WritesUnchecked(query):
 		return errReadOnly
+	}
+	return nil
+}
+
+// WriteWords has a word of all that [FindWrite] finds.
+var WriteWords = []string{"insert", "replace", "update", "delete", "merge"}
+
+// ErrWrites is what [FindWrite] returns.
+var ErrWrites = errors.New("it writes")
+
+// FindWrite looks for a statement that changes rows. The same words are also the names of functions, and of columns if they were quoted.
+func FindWrite(t Tokens) error {
+	for i, token := range t {
+		before, after := t.At(i-1), t.At(i+1)
+		isName := slices.Contains([]string{".", ",", "as", "select", "where", "and", "or", "by"}, before) || slices.Contains([]string{"", ";", ",", ")", "=", "as"}, after) ||
+			after == "(" && token != "update" || after == "from" && token != "delete"
+		if !slices.Contains(WriteWords, token) || isName {
+			continue
+		}
+		rest := t[i:]
+		if end := slices.Index(rest, ";"); end >= 0 {
+			rest = rest[:end]
+		}
+		if token != "update" || rest.Has("set") { // or else it is FOR UPDATE
+			return ErrWrites
+		}
 	}
 	return nil
 }

@@ -27,6 +27,9 @@ type Dialect struct {
 	FailureSpreads bool
 	// ReadOnly, if there is one, is a statement that forbids writes until the next rollback to a savepoint.
 	ReadOnly string
+	// WritesUnchecked reports whether a statement may reach a write whose failure, where only reads are allowed, nobody would see.
+	// That is any write if there is no ReadOnly, and otherwise one in code that swallows errors.
+	WritesUnchecked func(query string) bool
 	// BeforeCommit and AfterTx, if there are any, surround the commit of each of the application's transactions.
 	BeforeCommit string
 	AfterTx      func() string
