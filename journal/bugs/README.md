@@ -169,6 +169,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-106](sql-106-now-does-not-advance.md) | PostgreSQL's `now()` is the same in all of a service's joined transactions | no bug |
 | [sql-110](sql-110-a-functions-write-was-dropped.md) | A function's write was dropped in a read-only transaction, or beside another | fixed |
 | [sql-111](sql-111-describe-was-refused.md) | `DESCRIBE` was refused in a read-only transaction | fixed |
+| [sql-112](sql-112-more-ways-to-swallow-a-time-out.md) | Other code could still swallow the store's lock time-out | fixed |
+| [sql-113](sql-113-other-refusals-were-swallowed.md) | MariaDB's other refusals could still be swallowed, and MySQL's all could | fixed |
+| [sql-114](sql-114-the-servers-mode-was-changed.md) | A change of the server's `sql_mode` could hide a write | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

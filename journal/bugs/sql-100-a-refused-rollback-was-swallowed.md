@@ -4,7 +4,7 @@
 
 **Cause.** The store relied on the server to refuse `START TRANSACTION`, `ROLLBACK` and `TRUNCATE` inside an XA transaction, and on seeing that error. The procedure's handler swallowed it. So could a handler in Go.
 
-**Fix.** The server counts such a statement even when it refuses it. The vote is no if the session's count has risen (`endingsTried`, in `store/mysql/guard.go`). MySQL is not checked.
+**Fix.** The server counts such a statement even when it refuses it. The vote is no if the session's count has risen (`endingsTried`, in `store/mysql/guard.go`). [sql-113](sql-113-other-refusals-were-swallowed.md) has MySQL.
 
 **Test.** `TestARoutineCannotKeepHalfOfAChangeBySwallowingItsRefusedRollback` (`store/mysql`).
 

@@ -26,9 +26,8 @@ const settleTime = 300 * time.Millisecond
 // A catalog is what the store knows of the application's tables and code.
 type catalog struct {
 	version         string
-	changed, readAt time.Time      // when that version was first seen, and when this reading began
-	unfit           error          // why no part may be prepared
-	syntax          sqlwork.Syntax // of the connections
+	changed, readAt time.Time // when that version was first seen, and when this reading began
+	unfit           error     // why no part may be prepared
 
 	own       string              // the store's database, in lower case
 	databases map[string][]string // the names of all, by the same in lower case
@@ -75,11 +74,10 @@ func (s *Store) readCatalogSince(ctx context.Context, asked time.Time) error {
 	}
 	defer conn.Close()
 	c := &catalog{readAt: time.Now(), databases: map[string][]string{}}
-	var name, mode string
-	if err := conn.QueryRowContext(ctx, `SELECT DATABASE(), @@sql_mode, `+catalogVersion).Scan(&name, &mode, &c.version); err != nil {
+	var name string
+	if err := conn.QueryRowContext(ctx, `SELECT DATABASE(), `+catalogVersion).Scan(&name, &c.version); err != nil {
 		return err
 	}
-	c.syntax = sqlwork.MariaDBIn(mode)
 	if c.own = strings.ToLower(name); last != nil && last.version == c.version {
 		c.changed = last.changed
 	} else if last != nil {

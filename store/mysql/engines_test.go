@@ -199,6 +199,24 @@ func TestAnAbortUndoesAWriteByAHandlerThatChangesItsMode(t *testing.T) {
 	}
 }
 
+// A connection has the mode that the server had when it was made.
+func TestAnAbortUndoesAWriteAfterTheServersModeHasChanged(t *testing.T) {
+	db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
+	other.Do(`ALTER TABLE counts ENGINE = MyISAM`)
+	db.Do(`CREATE FUNCTION noted() RETURNS INT BEGIN INSERT INTO ` + other.Name() + `.counts VALUES ('k', 1); RETURN 1; END`)
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+		_, err := tx.ExecContext(ctx, `DO 'a\', noted(), 'b'`)
+		return err
+	})
+	db.Do(`SET GLOBAL sql_mode = 'NO_BACKSLASH_ESCAPES'`)
+	defer db.Do(`SET GLOBAL sql_mode = DEFAULT`)
+	if store.Prepare(t.Context(), req) == nil {
+		t.Error("the part was prepared")
+	}
+	sqltest.Check(t, store.Abort(t.Context(), req.Part))
+	other.WantTotal(0)
+}
+
 func TestBuiltSQLRunsIfItIsALiteralOrACommentVouchesForIt(t *testing.T) {
 	db := dialect.Database(t)
 	db.Do(`CREATE PROCEDURE marked() BEGIN EXECUTE IMMEDIATE REVERSE('1 OD'); /* keelwright:trusted */ END`, `CREATE PROCEDURE literal() EXECUTE IMMEDIATE "DO 1"`)

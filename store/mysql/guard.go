@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // ErrEnded is the vote of a part whose handler tried a statement that would have ended its
@@ -20,10 +22,22 @@ var ErrEnded = errors.New("mysql: none of the handler's changes were kept: a han
 // refuses it, so the vote asks for that count.
 const (
 	endingCounters = `'COM_BEGIN', 'COM_COMMIT', 'COM_ROLLBACK', 'COM_TRUNCATE', 'COM_LOCK_TABLES', 'COM_CREATE_TABLE', 'COM_ALTER_TABLE',
-		'COM_RENAME_TABLE', 'COM_DROP_TABLE', 'COM_CREATE_INDEX', 'COM_DROP_INDEX', 'COM_CREATE_VIEW', 'COM_DROP_VIEW', 'COM_ALTER_SEQUENCE'`
+		'COM_RENAME_TABLE', 'COM_DROP_TABLE', 'COM_CREATE_INDEX', 'COM_DROP_INDEX', 'COM_CREATE_VIEW', 'COM_DROP_VIEW', 'COM_ALTER_SEQUENCE',
+		'COM_CREATE_SEQUENCE', 'COM_DROP_SEQUENCE', 'COM_CREATE_DB', 'COM_ALTER_DB', 'COM_DROP_DB', 'COM_CREATE_USER', 'COM_ALTER_USER',
+		'COM_RENAME_USER', 'COM_DROP_USER', 'COM_CREATE_ROLE', 'COM_DROP_ROLE', 'COM_GRANT', 'COM_GRANT_ROLE', 'COM_REVOKE', 'COM_REVOKE_ROLE',
+		'COM_REVOKE_ALL', 'COM_CREATE_EVENT', 'COM_ALTER_EVENT', 'COM_DROP_EVENT', 'COM_CREATE_TRIGGER', 'COM_DROP_TRIGGER', 'COM_CREATE_PROCEDURE',
+		'COM_ALTER_PROCEDURE', 'COM_DROP_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_ALTER_FUNCTION', 'COM_DROP_FUNCTION', 'COM_FLUSH'`
 	endingsTried = `(SELECT SUM(variable_value) FROM information_schema.session_status WHERE variable_name IN (` + endingCounters + `))`
 	triedToEnd   = "a statement that ends a transaction was refused, and its error was ignored, perhaps by a DECLARE HANDLER in a routine"
 )
+
+// checkXA refuses code that has an XA transaction of its own. No count would tell its statements from the store's.
+func checkXA(t sqlwork.Tokens) error {
+	if t.Has("xa", "start") || t.Has("xa", "begin") {
+		return ErrEnded
+	}
+	return nil
+}
 
 // guarded calls a handler with a [Tx] that works only until it returns. The server itself refuses to let
 // a statement end an XA transaction. But one that came after the outcome would commit on its own.
@@ -43,7 +57,7 @@ func guarded(ctx context.Context, p *pins, handler func(Tx) error) error {
 type guardedTx struct {
 	conn    *sql.Conn
 	check   func(query string) (send string, _ error)
-	refused atomic.Pointer[error] // by check, which outranks whatever the handler returns
+	refused atomic.Pointer[error] // by check or the server, which outranks whatever the handler returns
 
 	mu         sync.Mutex // held for the length of each call
 	over       bool
@@ -70,7 +84,12 @@ func whileOpen[T any](tx *guardedTx, query string, call func(query string) (T, e
 		tx.refused.Store(&err)
 		return none, err
 	}
-	return call(query)
+	result, err := call(query)
+	if number(err) == wrongXAState { // MySQL has no endingsTried
+		ended := fmt.Errorf("%w: %w", ErrEnded, err)
+		tx.refused.Store(&ended)
+	}
+	return result, err
 }
 
 func (tx *guardedTx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {

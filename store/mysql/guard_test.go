@@ -84,6 +84,10 @@ func TestARoutineCannotKeepHalfOfAChangeBySwallowingItsRefusedRollback(t *testin
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE PROCEDURE transfer() `+fmt.Sprintf(steps, "START TRANSACTION", "ROLLBACK"),
 		`CREATE PROCEDURE clear() `+fmt.Sprintf(steps, "DO 0", "TRUNCATE counts"),
+		`CREATE PROCEDURE enrol() `+fmt.Sprintf(steps, "CREATE USER IF NOT EXISTS clerk", "DO 0"),
+		`CREATE PROCEDURE provide() `+fmt.Sprintf(steps, "CREATE DATABASE IF NOT EXISTS tenant", "DO 0"),
+		`CREATE PROCEDURE number() `+fmt.Sprintf(steps, "CREATE SEQUENCE IF NOT EXISTS invoices", "DO 0"),
+		`CREATE PROCEDURE distribute() `+fmt.Sprintf(steps, "XA START 'own'", "XA END 'own'; XA ROLLBACK 'own'"),
 		`CREATE PROCEDURE control() `+fmt.Sprintf(steps, "CREATE TEMPORARY TABLE scratch (n INT); DROP TEMPORARY TABLE scratch; SAVEPOINT s", "ROLLBACK TO s"))
 	db := serve(t, cluster, outside.DSN)
 	store := open(t, outside.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
@@ -96,7 +100,7 @@ func TestARoutineCannotKeepHalfOfAChangeBySwallowingItsRefusedRollback(t *testin
 	if err := store.Prepare(t.Context(), sqltest.Request(0, "CALL transfer()")); !errors.Is(err, keelwright.ErrDeclined) {
 		t.Fatal(err)
 	}
-	for i, statement := range []string{"CALL control()", "CALL transfer()", "CALL clear()", "ROLLBACK"} {
+	for i, statement := range []string{"CALL control()", "CALL transfer()", "CALL clear()", "CALL enrol()", "CALL provide()", "CALL number()", "CALL distribute()", "ROLLBACK"} {
 		_, joined := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 			_, err := db.ExecContext(ctx, statement)
 			return err
@@ -110,5 +114,24 @@ func TestARoutineCannotKeepHalfOfAChangeBySwallowingItsRefusedRollback(t *testin
 			t.Errorf("%s: Run = %v, and Prepare = %v", statement, joined, vote)
 		}
 		outside.WantTotal(0)
+	}
+}
+
+// There is no MySQL to test on, so a MariaDB gives its version.
+func TestOnMySQLNothingMaySwallowAnError(t *testing.T) {
+	db := dialect.Private(t)
+	db.Restart("version=8.0.36")
+	db.Do(`CREATE PROCEDURE quietly() BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; `+change+`; ROLLBACK; END`,
+		`CREATE PROCEDURE control() BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION RESIGNAL; DO 0; END`)
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		_, _ = tx.ExecContext(ctx, string(req.Payload))
+		return nil
+	})
+	for i, statement := range []string{"CALL control()", "CALL quietly()", "ROLLBACK"} {
+		req := sqltest.Request(uint32(i), statement)
+		if vote := store.Prepare(t.Context(), req); (i == 0) != (vote == nil) {
+			t.Errorf("%s: Prepare = %v", statement, vote)
+		}
+		sqltest.Check(t, store.Abort(t.Context(), req.Part))
 	}
 }

@@ -68,6 +68,7 @@ type Store struct {
 	watch     sqlstore.Watch
 
 	catalog        atomic.Pointer[catalog]
+	modes          modes
 	readingCatalog chan struct{} // a lock
 	stopPatrol     func()
 	turns          turns
@@ -145,13 +146,13 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 		workWait:       set.workWait % time.Second,
 		plain:          connector,
 		namesIsolation: namesIsolation(config),
-		outcomes:       pool(sessions{connector, time.Second, namesIsolation(config)}, outcomeConnections),
 		stopPatrol:     func() {},
 		readingCatalog: make(chan struct{}, 1),
 		inUse:          make(chan struct{}, set.connections),
 		attached:       map[keelwright.Part]branch{},
 	}
-	s.prepares = pool(checkedConnector{sessions{connector, set.lockTimeout.Truncate(time.Second), namesIsolation(config)}, s.checkLocks}, set.connections)
+	s.outcomes = pool(sessions{connector, time.Second, s.namesIsolation, &s.modes}, outcomeConnections)
+	s.prepares = pool(checkedConnector{sessions{connector, set.lockTimeout.Truncate(time.Second), s.namesIsolation, &s.modes}, s.checkLocks}, set.connections)
 	s.headroom = sqlwork.NewHeadroom(set.connections, connectionWait, func() int { return len(s.inUse) })
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	if err := s.setUp(ctx); err != nil {

@@ -67,7 +67,7 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 		!sqlwork.Mentions(query, words...) && !sqlwork.Mentions(query, own.names...) {
 		return w.reach, err
 	}
-	syntaxes := []sqlwork.Syntax{w.catalog.syntax}
+	syntaxes := s.modes.syntaxes()
 	if anyMode {
 		syntaxes = sqlwork.EveryMode
 	}
@@ -76,13 +76,13 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 		err = cmp.Or(err, w.through(w.catalog.own, t, false), checkBuilt(syntax, query, t))
 	}
 	if err == nil && w.swallows {
-		w.send, err = waitWithoutTimeout(query, syntaxes)
+		w.send, err = s.waitWithoutTimeout(query, syntaxes)
 	}
 	return w.reach, err
 }
 
 // worthReading has a word of each statement that builds SQL, catches errors, writes, or asks for a result.
-var worthReading = []string{"execute", "prepare", "handler", "insert", "replace", "update", "delete", "load", "row_count", "found_rows", "warning", "error", "diagnostics"}
+var worthReading = []string{"execute", "prepare", "handler", "others", "insert", "replace", "update", "delete", "load", "row_count", "found_rows", "warning", "error", "diagnostics"}
 
 var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
 
@@ -105,10 +105,10 @@ func (w walk) mayNameADatabase(query string) bool {
 
 // through takes code that runs in a database. If it is a view that is being written, so is each of its tables.
 func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error {
-	if err := w.judge(t); err != nil {
+	if err := cmp.Or(w.judge(t), checkXA(t)); err != nil {
 		return err
 	}
-	w.swallows = w.swallows || swallows(t) || hasDo(t)
+	w.swallows = w.swallows || swallows(t) || w.store.mariaDB && (hasDo(t) || runsUnread(t))
 	written := targets(t)
 	w.asksForResult = w.asksForResult || asksForResult(t)
 	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // it may look like a string; see checkBuilt

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
@@ -20,6 +21,38 @@ type sessions struct {
 	driver.Connector
 	lockTimeout    time.Duration
 	namesIsolation bool // the data source name does
+	modes          *modes
+}
+
+// modes has the syntax of each sql_mode that a connection began with. One keeps its own when the server's is changed, so from
+// then on a statement is read in both.
+type modes struct {
+	mu   sync.Mutex
+	seen []sqlwork.Syntax
+}
+
+func (m *modes) note(ctx context.Context, conn driver.QueryerContext) error {
+	rows, err := conn.QueryContext(ctx, `SELECT @@sql_mode LIMIT 1`, nil)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	row := make([]driver.Value, 1)
+	if err := rows.Next(row); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if syntax := sqlwork.MariaDBIn(fmt.Sprintf("%s", row[0])); !slices.Contains(m.seen, syntax) {
+		m.seen = append(m.seen, syntax)
+	}
+	return nil
+}
+
+func (m *modes) syntaxes() []sqlwork.Syntax {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clip(m.seen)
 }
 
 func namesIsolation(config *mysql.Config) bool {
@@ -72,6 +105,9 @@ func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 		if _, err := conn.(driver.ExecerContext).ExecContext(ctx, statement, nil); err != nil {
 			return nil, errors.Join(err, conn.Close())
 		}
+	}
+	if err := s.modes.note(ctx, conn.(driver.QueryerContext)); err != nil {
+		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, nil
 }

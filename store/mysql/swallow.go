@@ -11,10 +11,13 @@ import (
 
 // The store makes a wait for a lock fail at once, and relies on seeing that error. Code that swallows errors would go on without
 // the write, where in a database of its own it would have waited. So it does wait, until the lease or the vote's deadline ends it.
-const withoutTimeout = "/*M! SET STATEMENT innodb_lock_wait_timeout = 60, max_statement_time = 0 FOR */ "
+const withoutTimeout = "innodb_lock_wait_timeout = 60, max_statement_time = 0"
 
 // swallows reports whether some code has a handler that may keep a lock time-out from its caller.
 func swallows(t sqlwork.Tokens) bool {
+	if t.Has("when", "others") { // with sql_mode = ORACLE
+		return true
+	}
 	if !t.Has("sqlexception") && !t.Has("1205") && !t.Has("'hy000") {
 		return false
 	}
@@ -27,13 +30,13 @@ func swallows(t sqlwork.Tokens) bool {
 	return false
 }
 
-// signals reports whether a handler comes to an error before it can branch or end.
+// signals reports whether a handler passes on the same error before it can branch or end. Its caller may swallow any other.
 func signals(t sqlwork.Tokens) bool {
 	inBlock := false
-	for _, token := range t {
+	for i, token := range t {
 		switch {
 		case token == "resignal":
-			return true
+			return t.At(i+1) == ";" || t.At(i+1) == ""
 		case token == "begin" && !inBlock:
 			inBlock = true
 		case token == ";" && !inBlock, slices.Contains([]string{"begin", "end", "if", "case", "while", "leave", "return"}, token):
@@ -48,27 +51,79 @@ var mayHaveDo = regexp.MustCompile(`(?i)\bdo\b`)
 // hasDo reports whether some code has a DO statement, which turns any error of a routine or a subquery into a warning.
 func hasDo(t sqlwork.Tokens) bool {
 	for i := range t {
-		if t[i] == "do" && slices.Contains([]string{"", ";", "begin", "atomic", "then", "else", "loop", "repeat", "do"}, t.At(i-1)) {
+		if t[i] == "do" && beginsStatement(t, i) {
 			return true
 		}
 	}
 	return false
 }
 
-// waitWithoutTimeout puts withoutTimeout before each statement of a text, which is in one of some syntaxes.
-func waitWithoutTimeout(query string, syntaxes []sqlwork.Syntax) (string, error) {
-	statements := syntaxes[0].Split(query)
-	if slices.ContainsFunc(syntaxes[1:], func(s sqlwork.Syntax) bool { return !slices.Equal(s.Split(query), statements) }) {
+// runsUnread reports whether some code runs a text that it does not hold, and which may therefore call anything.
+func runsUnread(t sqlwork.Tokens) bool {
+	for i := range t {
+		isLiteral := t.At(i+1) == "immediate" && strings.HasPrefix(t.At(i+2), "'") && slices.Contains([]string{"", ";", "using"}, t.At(i+3))
+		if t[i] == "execute" && beginsStatement(t, i) && !isLiteral {
+			return true
+		}
+	}
+	return false
+}
+
+// MySQL can neither lift the time-out for one statement, nor count the statements that it has refused.
+var errSwallows = errors.New("mysql: on MySQL, the store cannot tell whether a routine's DECLARE HANDLER has swallowed a lock time-out or a refused ROLLBACK: " +
+	"have it catch only the errors that it expects, or end with a plain RESIGNAL")
+
+// ownSettings matches a statement up to the FOR of its own SET STATEMENT, which would cancel one that came before it.
+var ownSettings = regexp.MustCompile(`(?is)^(?:\s|(?:--\s|#)[^\n]*\n|/\*m?!\d*|/\*.*?\*/)*?set\s+statement\s[^'"]*?\sfor\b`)
+
+// waitWithoutTimeout gives withoutTimeout to each statement of a text, which is in one of some syntaxes.
+func (s *Store) waitWithoutTimeout(query string, syntaxes []sqlwork.Syntax) (string, error) {
+	if !s.mariaDB {
+		return "", errSwallows
+	}
+	pieces := syntaxes[0].Split(query)
+	if slices.ContainsFunc(syntaxes[1:], func(s sqlwork.Syntax) bool { return !slices.Equal(s.Split(query), pieces) }) {
 		return "", errors.New("mysql: after a change of sql_mode, the store cannot tell where this statement ends: give its strings as parameters")
 	}
-	for i, statement := range statements {
-		first := syntaxes[0].Scan(statement).At(0)
-		if first != "" {
-			statements[i] = withoutTimeout + strings.TrimPrefix(strings.TrimLeft(statement, " \t\r\n"), Patiently)
+	depth := 0 // of compound statements, whose settings last to their end
+	for i, piece := range pieces {
+		t := syntaxes[0].Scan(piece)
+		switch own := ownSettings.FindString(piece); {
+		case depth > 0 || len(t) == 0:
+		case t.At(0) != "set" || t.At(1) != "statement":
+			pieces[i] = "SET STATEMENT " + withoutTimeout + " FOR " + piece
+		case own == "" || t[1:].Has("set", "statement"):
+			return "", errors.New("mysql: the store cannot add to this SET STATEMENT, which reaches code that may swallow a lock time-out: give it no strings, and use only one")
+		default: // of two values for one setting, the later counts
+			at := len(own) - len("for")
+			pieces[i] = piece[:at] + ", " + withoutTimeout + " " + piece[at:]
 		}
-		if slices.Contains([]string{"begin", "if", "case", "for", "while", "repeat", "loop"}, first) { // the rest are inside it
-			break
+		depth += opened(t)
+	}
+	return strings.Join(pieces, ""), nil
+}
+
+// opened counts the compound statements that some SQL begins, less those that it ends. It has no semicolon but at its end.
+func opened(t sqlwork.Tokens) (n int) {
+	if t.At(0) == "set" && t.At(1) == "statement" {
+		t = t[slices.Index(t, "for")+1:]
+	}
+	if !slices.Contains([]string{"begin", "end", "declare", "else", "elseif", "when", "until"}, t.At(0)) && !slices.Contains(compounds, t.At(0)) && t.At(1) != ":" {
+		return 0
+	}
+	for i, token := range t {
+		switch before := t.At(i - 1); {
+		case token == "end" && (before == "" || before == "begin" || before == "atomic" || t.At(i+1) == "repeat"):
+			n--
+		case token == "begin", slices.Contains(compounds, token) && beginsStatement(t, i):
+			n++
 		}
 	}
-	return strings.Join(statements, ""), nil
+	return n
+}
+
+var compounds = []string{"if", "case", "for", "while", "repeat", "loop"}
+
+func beginsStatement(t sqlwork.Tokens, i int) bool {
+	return slices.Contains([]string{"", ";", ":", "begin", "atomic", "then", "else", "loop", "repeat", "do", "for"}, t.At(i-1))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -13,29 +14,38 @@ import (
 
 // The store makes a wait for a lock fail early, and relies on seeing that error. Code that catches OTHERS would go on without
 // the write, where in a database of its own it would have waited. So it does wait, until the lease or the vote's deadline ends it.
-const withoutTimeout = `SET LOCAL lock_timeout = 0`
+// A longer time-out than the store's is the application's own, and stays.
+const withoutTimeout = `SELECT pg_catalog.set_config('lock_timeout',
+	CASE WHEN had::interval > pg_catalog.set_config('lock_timeout', NULL, true)::interval THEN had ELSE '0' END, true)
+	FROM (SELECT pg_catalog.current_setting('lock_timeout') OFFSET 0) AS setting (had)`
+
+// catching has each condition that takes in a lock time-out.
+var catching = []string{"others", "lock_not_available", "object_not_in_prerequisite_state", "55p03", "55000"}
 
 var errSwallows = errors.New("it may swallow a lock time-out")
 
-var swallowGate = sqlwork.Gate{Syntax: sqlwork.Postgres, Words: []string{"others"}, Judge: findSwallowing}
+var swallowGate = sqlwork.Gate{Syntax: sqlwork.Postgres, Words: catching, Judge: findSwallowing}
 
-// findSwallowing looks for a handler of OTHERS that is not sure to raise an error in its turn.
+// findSwallowing looks for a handler of one of those that is not sure to raise the same error again.
 func findSwallowing(t sqlwork.Tokens) error {
-	for i := range t {
-		if t[i] == "others" && (t.At(i-1) == "when" || t.At(i-1) == "or") && !raises(t[i:]) {
+	for i, condition := range t {
+		if condition == "sqlstate" {
+			condition = strings.TrimPrefix(t.At(i+1), "'")
+		}
+		if (t.At(i-1) == "when" || t.At(i-1) == "or") && slices.Contains(catching, condition) && !raises(t[i:]) {
 			return errSwallows
 		}
 	}
 	return nil
 }
 
-// raises reports whether some code comes to an error before it can branch or end.
+// raises reports whether some code comes to a plain RAISE before it can branch or end. Its caller may swallow any other error.
 func raises(t sqlwork.Tokens) bool {
 	for i, token := range t {
 		switch token {
 		case "raise":
 			if !slices.Contains([]string{"debug", "log", "info", "notice", "warning"}, t.At(i+1)) {
-				return true
+				return t.At(i+1) == ";"
 			}
 		case "end", "if", "case", "loop", "begin", "return", "exit", "continue":
 			return false
@@ -65,7 +75,7 @@ func (s *Store) recentRoutines(ctx context.Context, conn *pgx.Conn) (*routines, 
 		return last.routines, nil
 	}
 	now := &reading{routines: &routines{}, at: time.Now()}
-	row, err := values(ctx, conn, `SELECT CASE WHEN EXISTS (SELECT `+ownRoutines+` AND prosrc ~* '(when|or)[[:space:]]+others') THEN `+routinesVersion+` END`)
+	row, err := values(ctx, conn, `SELECT CASE WHEN EXISTS (SELECT `+ownRoutines+` AND NOT starts_with(proname, 'keelwright_') AND prosrc ~* '`+strings.Join(catching, "|")+`') THEN `+routinesVersion+` END`)
 	if err == nil && row[0] != "" {
 		if _, err = conn.Exec(ctx, `BEGIN`); err == nil {
 			now.routines, err = s.readRoutines(ctx, conn, row[0])

@@ -70,3 +70,27 @@ func TestProseInAValueIsNotTakenForTheEndOfATransaction(t *testing.T) {
 	sqltest.Check(t, err)
 	outside.WantTotal(1)
 }
+
+// Code that sets a time-out of its own means to catch it.
+func TestAnApplicationsOwnLockTimeoutStays(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`INSERT INTO counts VALUES ('busy', 0)`)
+	holder, err := outside.BeginTx(t.Context(), nil)
+	sqltest.Check(t, err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`UPDATE counts SET n = 1`)
+	sqltest.Check(t, err)
+	db := serve(t, cluster, outside.DSN)
+	_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		tx, err := db.BeginTx(ctx, nil)
+		sqltest.Check(t, err)
+		defer tx.Rollback()
+		for _, statement := range []string{`SET LOCAL lock_timeout = '100ms'`, `DO $$ BEGIN UPDATE counts SET n = 2; EXCEPTION WHEN OTHERS THEN END $$`} {
+			if _, err := tx.Exec(statement); err != nil {
+				return err
+			}
+		}
+		return tx.Commit()
+	})
+	sqltest.Check(t, err)
+}

@@ -20,11 +20,23 @@ func (d *Dialect) NoLockTimeoutIsSwallowed(t *testing.T, open OpenDB, openStore 
 		outside.Do(`CREATE PROCEDURE add_quietly() LANGUAGE plpgsql AS $$ `+quietly+` $$`,
 			`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN CALL add_quietly(); RETURN NULL; END'`,
 			`CREATE TRIGGER counted AFTER INSERT ON sales FOR EACH ROW EXECUTE FUNCTION count_sale()`)
-		statements = append(statements, `DO $$ `+quietly+` $$`)
+		outside.Do(`CREATE PROCEDURE add_loudly() LANGUAGE plpgsql AS $$ BEGIN ` + add + ` EXCEPTION WHEN OTHERS THEN RAISE 'not counted'; END $$`)
+		statements = append(statements, `DO $$ `+quietly+` $$`, `DO $$ BEGIN CALL add_loudly(); EXCEPTION WHEN raise_exception THEN END $$`)
+		for _, condition := range []string{"lock_not_available", "SQLSTATE '55P03'", "object_not_in_prerequisite_state"} {
+			statements = append(statements, `DO $$ BEGIN `+add+` EXCEPTION WHEN `+condition+` THEN END $$`)
+		}
 	} else {
 		outside.Do(`CREATE PROCEDURE add_quietly() `+quietly, `CREATE TRIGGER counted AFTER INSERT ON sales FOR EACH ROW CALL add_quietly()`,
 			`CREATE FUNCTION add_one() RETURNS INT BEGIN `+add+` RETURN 1; END`)
-		statements, dsn = append(statements, `DO add_one()`, `BEGIN NOT ATOMIC DO 0; CALL add_quietly(); END`), dsn+"&multiStatements=true"
+		outside.Do(`CREATE PROCEDURE add_loudly() BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION RESIGNAL SQLSTATE '45000' SET MYSQL_ERRNO = 1644; `+add+` END`,
+			`CREATE PROCEDURE add_by_name() BEGIN DECLARE busy CONDITION FOR 1205; DECLARE CONTINUE HANDLER FOR busy BEGIN END; `+add+` END`,
+			`CREATE PROCEDURE add_built() COMMENT 'keelwright:trusted' EXECUTE IMMEDIATE REVERSE(')(ylteiuq_dda LLAC')`,
+			`SET STATEMENT sql_mode = ORACLE FOR EXECUTE IMMEDIATE "CREATE PROCEDURE add_as_oracle AS BEGIN `+add+` EXCEPTION WHEN OTHERS THEN NULL; END"`)
+		dsn += "&multiStatements=true"
+		statements = append(statements, `DO add_one()`, `BEGIN NOT ATOMIC DO 0; CALL add_quietly(); END`, `BEGIN NOT ATOMIC DO 0; END; CALL add_quietly()`,
+			`SET STATEMENT max_statement_time = 30 FOR CALL add_quietly()`, `SET STATEMENT max_statement_time = 30 FOR DO add_one()`,
+			`BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1644 BEGIN END; CALL add_loudly(); END`, `CALL add_by_name()`, `CALL add_built()`, `CALL add_as_oracle()`,
+			`/*M! SET STATEMENT innodb_lock_wait_timeout = 0 FOR */ CALL add_quietly()`, `IF TRUE THEN DO CASE WHEN TRUE THEN 0 END; BEGIN END; CALL add_quietly(); END IF; DO 0`)
 	}
 	db, store, ctx := open.Serve(t, cluster, dsn), openStore(dsn), t.Context()
 	var parts uint32
