@@ -68,6 +68,8 @@ DECLARE
 	parent_missing boolean := false;
 	may_resist boolean := false; -- something could make an abort fail
 	doubtful boolean := false; -- the parts' locks may not cover every row that theirs could collide with
+	began timestamptz := clock_timestamp();
+	patience text := current_setting('lock_timeout');
 BEGIN
 	{{- if .HasCustom}}
 	DISCARD SEQUENCES; -- so that currval knows nothing of earlier parts
@@ -130,8 +132,19 @@ BEGIN
 				{{- range .Backward}}{{statements "cancel" .}}{{end}}
 			END IF;
 		END IF;
+		-- The application's code may have caught the lock time-out, and gone on without a write. Nothing shows that but the time that it took.
+		IF patience <> '0' AND clock_timestamp() - began >= patience::interval THEN
+			IF {{.MaySwallow}} THEN
+				RAISE SQLSTATE 'KW005';
+			END IF;
+		END IF;
 		RETURN answers;
 	EXCEPTION
+	WHEN SQLSTATE 'KW005' THEN -- now only the batch's limit ends a wait, and OTHERS does not catch that
+		PERFORM set_config('lock_timeout', '0', true);
+		answers := keelwright_step_{{.Hash}}(step, batch, names, parts, details, effects);
+		PERFORM set_config('lock_timeout', patience, true);
+		RETURN answers;
 	WHEN query_canceled THEN
 		-- The time limit fires only once, so the batch cannot go on. If one part is to blame, the sender tries again without it.
 		IF running IS NULL OR clock_timestamp() - running_since < interval '{{.Slow}} s' THEN

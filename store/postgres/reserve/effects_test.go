@@ -474,3 +474,29 @@ func TestCurrvalGivesAPartItsOwnValue(t *testing.T) {
 	h.ok(h.together(func() error { return h.commit(1) }, func() error { return h.commit(2) })...)
 	h.wantNumber(`SELECT count(*) FROM orders o JOIN lines l ON l.order_id = o.id AND l.ref = o.ref`, 2)
 }
+
+// In a database of its own the trigger would wait for the row, and see no error.
+func TestNoLockTimeoutIsSwallowed(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`,
+		`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE counts SET n = n + 1; RETURN NULL; EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$`,
+		`CREATE TRIGGER counted AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION count_sale()`)
+	defer h.Do(`DROP FUNCTION count_sale CASCADE`)
+	h.serve(ticket, tickets)
+	h.ok(h.send(1, "1"))
+	holder, err := h.BeginTx(t.Context(), nil)
+	h.ok(err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`UPDATE counts SET n = 100`)
+	h.ok(err)
+	done := sqltest.Go(func() error { return h.commit(1) })
+	sqltest.Eventually(t, "the commit has waited for 80 ms, or has ended", func() bool {
+		return len(done) > 0 || h.Number(`SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '80 ms'`) > 0
+	})
+	h.ok(holder.Rollback())
+	if <-done != nil { // on a slow machine it may have run out of time
+		sqltest.Eventually(t, "the part commits", func() bool { return h.commit(1) == nil })
+	}
+	h.WantTotal(1)
+}

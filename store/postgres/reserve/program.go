@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -154,6 +155,22 @@ func (d templateData) Undeclared() string {
 // HasCustom reports whether any effect has statements of the application's own.
 func (d templateData) HasCustom() bool {
 	return slices.ContainsFunc(d.Effects, func(e *effect) bool { return e.Custom != nil })
+}
+
+// catchesTimeout matches code that has a handler which takes in a lock time-out. Go and the server read it alike.
+const catchesTimeout = `(?i)(when|or)\s+(others|lock_not_available|object_not_in_prerequisite_state|sqlstate\s+'55)`
+
+// MaySwallow is a condition that holds if the session may have run such code.
+func (d templateData) MaySwallow() string {
+	catches := regexp.MustCompile(catchesTimeout)
+	if slices.ContainsFunc(d.Effects, func(e *effect) bool {
+		return e.Custom != nil && catches.MatchString(e.Custom.Reserve+e.Custom.Confirm+e.Custom.Cancel)
+	}) {
+		return "true"
+	}
+	return fmt.Sprintf(`(%t OR EXISTS (SELECT FROM pg_trigger WHERE `+applicationTrigger+` AND (NOT current_setting('track_counts')::bool
+			OR pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid) + pg_stat_get_xact_tuples_deleted(tgrelid) > 0)))
+		AND EXISTS (SELECT FROM pg_proc p WHERE p.oid >= 16384 AND NOT starts_with(p.proname, 'keelwright_') AND p.prosrc ~ %s)`, d.HasCustom(), literal(catchesTimeout))
 }
 
 func render(file string, data any) (string, error) {
