@@ -517,3 +517,20 @@ func TestOnlyAResetThatWouldChangeASettingIsRefused(t *testing.T) {
 	h.alike("-c app.zone=east -c app.desk=front -c timezone=europe/oslo", false,
 		[]string{"BEGIN", "RESET timezone", "SELECT set_config('app.desk', nullif('a', 'a'), true)", note, "COMMIT"})
 }
+
+func TestSetConfigMayBeMadeLocalByAParameter(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	for _, isLocal := range []bool{true, false} {
+		err := h.exec(func(ctx context.Context, conn *pgx.Conn) error {
+			return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+				_, err := tx.Exec(ctx, "SELECT set_config($1, $2, $3)", "app.zone", "east", isLocal)
+				return err
+			})
+		})
+		if isLocal != (err == nil) {
+			t.Errorf("with %t, the transaction gave %v", isLocal, err)
+		}
+	}
+}

@@ -172,6 +172,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-112](sql-112-more-ways-to-swallow-a-time-out.md) | Other code could still swallow the store's lock time-out | fixed |
 | [sql-113](sql-113-other-refusals-were-swallowed.md) | MariaDB's other refusals could still be swallowed, and MySQL's all could | fixed |
 | [sql-114](sql-114-the-servers-mode-was-changed.md) | A change of the server's `sql_mode` could hide a write | fixed |
+| [sql-115](sql-115-a-reservations-trigger-swallowed-a-time-out.md) | In the reservation store, a trigger swallowed the lock time-out, and its write was lost | fixed |
+| [sql-116](sql-116-set-constraints-outlasted-its-transaction.md) | `SET CONSTRAINTS` outlasted its transaction | fixed |
+| [sql-117](sql-117-a-bound-true-was-refused.md) | `set_config` was refused if its `true` was a parameter | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

@@ -39,6 +39,7 @@ func (w *work) admit(query string, _, _ sqlwork.Sender) (string, error) {
 		return "", errBegin
 	}
 	w.joined, w.names = true, addNames(w.names, query)
+	w.constraining = w.constraining || sqlwork.Mentions(query, "constraints")
 	err := cmp.Or(sqlwork.CheckIsolation(w.isolation), gate.Check(query, w.routines.refused))
 	if w.conn.ParameterStatus(standardStrings) == "off" || sqlwork.Mentions(query, standardStrings) {
 		t := scanCode(query)
@@ -110,14 +111,15 @@ func lastArgument(t sqlwork.Tokens) sqlwork.Tokens {
 
 // routines is what the store knows of the functions and procedures that did not come with the server.
 type routines struct {
-	version    string
-	refused    sqlwork.Refusals
-	settings   settingNames
-	links      *links
-	deferring  bool             // some trigger of the application's waits for the commit
-	locking    bool             // some code may take an advisory lock for the session
-	swallowing sqlwork.Refusals // those that may swallow a lock time-out
-	writing    sqlwork.Refusals // those that may write
+	version      string
+	refused      sqlwork.Refusals
+	settings     settingNames
+	links        *links
+	deferring    bool             // some trigger of the application's waits for the commit
+	constraining bool             // some code may have SET CONSTRAINTS
+	locking      bool             // some code may take an advisory lock for the session
+	swallowing   sqlwork.Refusals // those that may swallow a lock time-out
+	writing      sqlwork.Refusals // those that may write
 
 	backslashed sqlwork.Refusals // those that are readable only with standard strings
 }
@@ -185,6 +187,7 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		}
 		bodies[name] = append(append(bodies[name], ";"), code...)
 		found.locking = found.locking || isForeign || sqlwork.Mentions(body, "advisory_lock") || sqlwork.Mentions(body, runsText...)
+		found.constraining = found.constraining || code.Has("set", "constraints")
 		if sqlwork.Mentions(body, standardStrings) && !gate.Trusts(body) {
 			loosening = append(loosening, name)
 		}
@@ -245,6 +248,26 @@ func (r *routines) runDeferred() string {
 			EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
 		END IF;
 	END $$`
+}
+
+// resetConstraints undoes SET CONSTRAINTS, and so checks those that it had put off. A name stands for all of a schema's constraints that
+// have it, so one is deferred only if they all began so.
+const resetConstraints = `DO $$ DECLARE early text; late text; BEGIN
+	BEGIN
+		SELECT string_agg(name, ',') FILTER (WHERE NOT deferred), string_agg(name, ',') FILTER (WHERE deferred) INTO early, late FROM (
+			SELECT format('%s.%I', connamespace::regnamespace, conname), bool_and(condeferred) FROM pg_catalog.pg_constraint
+			WHERE conname <> 'keelwright_guard' AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)
+			GROUP BY 1 HAVING bool_or(condeferrable)) AS named (name, deferred);
+		RAISE raise_exception;
+	EXCEPTION WHEN raise_exception THEN END;
+	EXECUTE concat('SET CONSTRAINTS ' || early || ' IMMEDIATE;', 'SET CONSTRAINTS ' || late || ' DEFERRED;');
+END $$`
+
+func (w *work) beforeCommit() string {
+	if w.constraining || w.routines.constraining {
+		return resetConstraints + "; " + w.routines.runDeferred()
+	}
+	return w.routines.runDeferred()
 }
 
 const (

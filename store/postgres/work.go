@@ -57,10 +57,11 @@ type work struct {
 	routines  *routines
 
 	// The session guards these.
-	joined  bool     // it has run the application's SQL
-	locking bool     // that SQL builds more, which may take an advisory lock
-	names   []string // that may be those of settings, in that SQL
-	path    path
+	joined       bool     // it has run the application's SQL
+	locking      bool     // that SQL builds more, which may take an advisory lock
+	constraining bool     // that SQL may have SET CONSTRAINTS
+	names        []string // that may be those of settings, in that SQL
+	path         path
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -122,7 +123,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		ReadOnly:          "SET LOCAL transaction_read_only = on",
 		WritesUnchecked:   w.routines.swallowsWrite,
 		AfterTx:           w.resetSettings,
-		BeforeCommit:      w.routines.runDeferred(),
+		BeforeCommit:      w.beforeCommit,
 		CloseCursors:      closeCursors,
 		Admit:             w.admit,
 		Configured:        w.configured,

@@ -3,6 +3,7 @@ package postgres_test
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -93,4 +94,53 @@ func TestAnApplicationsOwnLockTimeoutStays(t *testing.T) {
 		return tx.Commit()
 	})
 	sqltest.Check(t, err)
+}
+
+func TestSetConstraintsEndsWithItsTransaction(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE seats (early int CONSTRAINT early UNIQUE DEFERRABLE, late int CONSTRAINT late UNIQUE INITIALLY DEFERRED)`,
+		`INSERT INTO seats VALUES (1, 1)`, `CREATE PROCEDURE relax() LANGUAGE plpgsql AS 'BEGIN SET CONSTRAINTS ALL DEFERRED; END'`)
+	db := serve(t, cluster, outside.DSN)
+	for _, statement := range []string{`SET CONSTRAINTS early DEFERRED`, `CALL relax()`, `SET CONSTRAINTS late IMMEDIATE`} {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			inTransaction := func(statement string) error {
+				tx, err := db.BeginTx(ctx, nil)
+				sqltest.Check(t, err)
+				defer tx.Rollback()
+				if _, err := tx.Exec(statement); err != nil {
+					return err
+				}
+				return tx.Commit()
+			}
+			sqltest.Check(t, inTransaction(statement))
+			if inTransaction(`INSERT INTO seats VALUES (1, 2)`) == nil {
+				t.Errorf("after %s, a duplicate was inserted", statement)
+			}
+			return inTransaction(`INSERT INTO seats VALUES (2, 1); DELETE FROM seats WHERE early = 2`)
+		}, keelwright.ReadYourWrites())
+		if err != nil {
+			t.Errorf("after %s, Run = %v", statement, err)
+		}
+	}
+}
+
+func TestSetConfigMayBeMadeLocalByAParameter(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	db := serve(t, cluster, outside.DSN)
+	for _, isLocal := range []bool{true, false} {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			tx, err := db.BeginTx(ctx, nil)
+			sqltest.Check(t, err)
+			defer tx.Rollback()
+			if _, err := tx.Exec(`SELECT set_config($1, $2, $3), $4::bool`, "app.tenant", "acme", isLocal, true); err != nil {
+				return err
+			}
+			_, err = tx.Exec(`INSERT INTO counts VALUES (current_setting($1), 1)`, "app.tenant")
+			return errors.Join(err, tx.Commit())
+		}, keelwright.ReadYourWrites())
+		if isLocal != (err == nil) {
+			t.Errorf("with %t, Run = %v", isLocal, err)
+		}
+	}
+	outside.WantTotal(1)
 }

@@ -3,6 +3,7 @@ package sqlwork
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -125,4 +126,19 @@ func neverNull(t Tokens) bool {
 	}
 	_, ok := literal(arguments[len(arguments)-1])
 	return ok
+}
+
+var laterParameter = regexp.MustCompile(`,\s*\$(\d+)`)
+
+// WithTrue returns the text by which to judge a statement that has set_config, whose last argument may be a parameter. Parameters are counted from 0.
+func WithTrue(query string, isTrue func(parameter int) bool) string {
+	if !Mentions(query, "set_config") {
+		return query
+	}
+	return laterParameter.ReplaceAllStringFunc(query, func(match string) string {
+		if n, _ := strconv.Atoi(match[strings.IndexByte(match, '$')+1:]); n > 0 && isTrue(n-1) {
+			return ", true"
+		}
+		return match
+	})
 }

@@ -101,7 +101,7 @@ func (j joined) mark(ctx context.Context) error {
 // endStale releases the savepoint of a statement that ran by itself. That was a transaction too, so what it
 // has set for the transaction ends with it.
 func (s *Session) endStale() string {
-	return s.dialect.BeforeCommit + "; " + releaseSavepoint + "; " + s.dialect.AfterTx()
+	return s.dialect.BeforeCommit() + "; " + releaseSavepoint + "; " + s.dialect.AfterTx()
 }
 
 // undo rolls the application's transaction back.

@@ -31,8 +31,7 @@ type Dialect struct {
 	// That is any write if there is no ReadOnly, and otherwise one in code that swallows errors.
 	WritesUnchecked func(query string) bool
 	// BeforeCommit and AfterTx, if there are any, surround the commit of each of the application's transactions.
-	BeforeCommit string
-	AfterTx      func() string
+	BeforeCommit, AfterTx func() string
 	// CloseCursors follows too, unless that was a statement by itself.
 	CloseCursors string
 	// NewSender, if there is one, begins a transaction whose sender is not the last one's. It drops what that has left in the session.

@@ -49,6 +49,7 @@ type portal struct {
 	*statement
 	name    string // at the real server, where other connections' portals may be open too
 	changes []sqlwork.Change
+	judged  string // see [sqlwork.WithTrue]
 }
 
 var connectionNumbers, portalNumbers atomic.Uint64
@@ -125,7 +126,7 @@ func (c *connection) query(s *statement) error {
 	if s.verb != forward {
 		return c.carryOut(s)
 	}
-	c.pending = exchange{statement: s, simple: true, changes: c.changes(s, nil)}
+	c.pending = exchange{statement: s, simple: true, judged: s.sql, changes: c.changes(s, nil)}
 	return c.pending.add(&pgproto3.Query{String: s.sql})
 }
 
@@ -149,6 +150,9 @@ func (c *connection) extended(message pgproto3.FrontendMessage) error {
 			return err
 		}
 		p := portal{statement: s, changes: c.changes(s, m.Parameters)}
+		p.judged = sqlwork.WithTrue(s.sql, func(n int) bool {
+			return n < len(m.Parameters) && slices.Contains([]string{"\x01", "t", "true", "TRUE"}, string(m.Parameters[n]))
+		})
 		if m.DestinationPortal != "" {
 			p.name = "keelwright " + strconv.FormatUint(portalNumbers.Add(1), 10)
 		}
@@ -170,7 +174,7 @@ func (c *connection) extended(message pgproto3.FrontendMessage) error {
 		}
 		if p.verb == forward {
 			err := c.queue(p.statement, &pgproto3.Execute{Portal: p.name, MaxRows: m.MaxRows})
-			c.pending.changes = p.changes
+			c.pending.changes, c.pending.judged = p.changes, p.judged
 			return err
 		}
 		if err := c.send(false); err != nil {

@@ -24,6 +24,7 @@ type exchange struct {
 	hideParse bool // the application did not send the Parse, so it expects no reply to that
 	executes  bool
 	changes   []sqlwork.Change // that its text makes, with its parameters
+	judged    string           // its text for the store to judge, if it runs
 }
 
 func (x *exchange) add(m pgproto3.FrontendMessage) (err error) {
@@ -99,7 +100,10 @@ func (c *connection) send(last bool) error {
 			return err
 		}
 	}
-	err := c.onServer(x.statement.sql, func(ctx context.Context, server *pgconn.PgConn) error {
+	if x.judged == "" { // its parameters are judged when it runs
+		x.judged = sqlwork.WithTrue(x.statement.sql, func(int) bool { return true })
+	}
+	err := c.onServer(x.judged, func(ctx context.Context, server *pgconn.PgConn) error {
 		if err := c.takeOver(ctx, server); err != nil {
 			return err
 		}
