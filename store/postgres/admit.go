@@ -115,11 +115,9 @@ type routines struct {
 	refused      sqlwork.Refusals
 	settings     settingNames
 	links        *links
-	deferring    bool             // some trigger of the application's waits for the commit
-	constraining bool             // some code may have SET CONSTRAINTS
-	locking      bool             // some code may take an advisory lock for the session
-	swallowing   sqlwork.Refusals // those that may swallow a lock time-out
-	writing      sqlwork.Refusals // those that may write
+	deferring    bool // some trigger of the application's waits for the commit
+	constraining bool // some code may have SET CONSTRAINTS
+	locking      bool // some code may take an advisory lock for the session
 
 	backslashed sqlwork.Refusals // those that are readable only with standard strings
 }
@@ -209,7 +207,6 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		}
 	}
 	found.refused = sqlwork.JudgeRoutines(bodies, judge)
-	found.swallowing, found.writing = sqlwork.JudgeRoutines(bodies, findSwallowing), sqlwork.JudgeRoutines(bodies, sqlwork.FindWrite)
 	if found.links, err = findLinks(ctx, conn, bodies); err != nil {
 		return nil, err
 	}

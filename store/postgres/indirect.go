@@ -91,6 +91,7 @@ type links struct {
 	schemas     map[string]bool // of those pieces
 	sets, reads bool            // some piece does
 	changes     bool            // some piece has any
+	swallows    bool            // some piece may
 }
 
 // A piece is a statement, a routine, or something that hangs on a table.
@@ -99,6 +100,8 @@ type piece struct {
 	opens       []string         // schemas that it may name, or put in the path
 	sets, reads error            // why it may make, or read, a setting that the store does not know of
 	changes     []sqlwork.Change // none for a statement, whose parameters count too
+
+	swallows, writes error // see [findSwallowing] and [sqlwork.FindWrite]
 }
 
 type placed struct {
@@ -129,6 +132,7 @@ func findLinks(ctx context.Context, conn *pgx.Conn, bodies map[string]sqlwork.To
 		l.pieces[to.Name], l.schemas[to.Schema] = append(l.pieces[to.Name], placed{to.Schema, p}), true
 		l.sets, l.reads = l.sets || p.sets != nil, l.reads || p.reads != nil
 		l.changes = l.changes || p.changes != nil
+		l.swallows = l.swallows || p.swallows != nil
 	}
 	byText, byName := map[string]*piece{}, map[string]*piece{} // there may be many schemas that are alike
 	for _, one := range all {
@@ -153,7 +157,7 @@ func findLinks(ctx context.Context, conn *pgx.Conn, bodies map[string]sqlwork.To
 
 // read makes a piece. The store sees the parameters of a statement, and not those of a routine.
 func (l *links) read(t sqlwork.Tokens, isStatement bool) *piece {
-	p := &piece{uses: slices.Collect(t.Uses())}
+	p := &piece{uses: slices.Collect(t.Uses()), swallows: findSwallowing(t), writes: sqlwork.FindWrite(t)}
 	if !isStatement {
 		p.changes = sqlwork.Changes(t)
 	}
@@ -258,6 +262,10 @@ func (in path) open(l *links, p *piece) {
 func (l *links) check(query string, in path, fault func(*piece) error) error {
 	start := l.read(scanCode(query), true)
 	start.uses = append(start.uses, anyStatement)
+	return l.checkFrom(start, in, fault)
+}
+
+func (l *links) checkFrom(start *piece, in path, fault func(*piece) error) error {
 	for {
 		known, seen := len(in), map[*piece]bool{}
 		var visit func(*piece) error

@@ -24,8 +24,6 @@ var catching = []string{"others", "lock_not_available", "object_not_in_prerequis
 
 var errSwallows = errors.New("it may swallow a lock time-out")
 
-var swallowGate = sqlwork.Gate{Syntax: sqlwork.Postgres, Words: catching, Judge: findSwallowing}
-
 // findSwallowing looks for a handler of one of those that is not sure to raise the same error again.
 func findSwallowing(t sqlwork.Tokens) error {
 	for i, condition := range t {
@@ -55,15 +53,22 @@ func raises(t sqlwork.Tokens) bool {
 }
 
 // swallows reports whether a statement reaches such code.
-func (r *routines) swallows(query string) bool { return swallowGate.Check(query, r.swallowing) != nil }
+func (r *routines) swallows(query string) bool {
+	if r.links == nil || !r.links.swallows {
+		return sqlwork.Mentions(query, catching...) && findSwallowing(scanCode(query)) != nil
+	}
+	return r.reaches(query, func(p *piece) error { return p.swallows })
+}
 
 // swallowsWrite reports whether a query reaches both such code and a write.
 func (r *routines) swallowsWrite(query string) bool {
-	if !r.swallows(query) {
-		return false
-	}
-	_, err := r.writing.Of(gate.ScanCode(query))
-	return err != nil
+	return r.swallows(query) && r.reaches(query, func(p *piece) error { return p.writes })
+}
+
+// reaches looks in every schema, since a handler may have any search path. It leaves out casts and domains, whose code often
+// catches errors to test a value, and would count for every statement.
+func (r *routines) reaches(query string, fault func(*piece) error) bool {
+	return r.links.checkFrom(r.links.read(scanCode(query), true), path{anySchema: true}, fault) != nil
 }
 
 // routinesLife is how long a part that is submitted whole relies on one reading of the routines. Work looks each time.

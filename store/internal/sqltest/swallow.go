@@ -22,6 +22,12 @@ func (d *Dialect) NoLockTimeoutIsSwallowed(t *testing.T, open OpenDB, openStore 
 			`CREATE TRIGGER counted AFTER INSERT ON sales FOR EACH ROW EXECUTE FUNCTION count_sale()`)
 		outside.Do(`CREATE PROCEDURE add_loudly() LANGUAGE plpgsql AS $$ BEGIN ` + add + ` EXCEPTION WHEN OTHERS THEN RAISE 'not counted'; END $$`)
 		statements = append(statements, `DO $$ `+quietly+` $$`, `DO $$ BEGIN CALL add_loudly(); EXCEPTION WHEN raise_exception THEN END $$`)
+		tenant := "tenant_" + outside.name
+		outside.Do(`CREATE SCHEMA `+tenant, `CREATE TABLE `+tenant+`.orders (n int)`,
+			`CREATE TRIGGER counted AFTER INSERT ON `+tenant+`.orders FOR EACH ROW EXECUTE FUNCTION count_sale()`,
+			`CREATE FUNCTION next_number() RETURNS int LANGUAGE plpgsql AS 'BEGIN CALL add_quietly(); RETURN 1; END'`,
+			`CREATE TABLE invoices (n int DEFAULT next_number())`)
+		statements = append(statements, `INSERT INTO `+tenant+`.orders VALUES (1)`, `INSERT INTO invoices DEFAULT VALUES`)
 		for _, condition := range []string{"lock_not_available", "SQLSTATE '55P03'", "object_not_in_prerequisite_state"} {
 			statements = append(statements, `DO $$ BEGIN `+add+` EXCEPTION WHEN `+condition+` THEN END $$`)
 		}
