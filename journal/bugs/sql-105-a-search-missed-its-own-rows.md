@@ -4,7 +4,7 @@
 
 **Cause.** InnoDB updates a full-text index only when the server's transaction commits.
 
-**Fix.** Such a search is refused if an earlier joined statement, or code that it reaches, may have added rows to its table, or assigned one of its columns (`store/mysql/fulltext.go`). A write in a step, or earlier in the same `CALL`, is not looked for.
+**Fix.** Such a search is refused if an earlier joined statement, or code that it reaches, may have added rows to its table, or assigned one of its columns (`store/mysql/fulltext.go`). [sql-118](sql-118-a-search-missed-a-steps-rows.md) adds steps.
 
 **Test.** `TestAFullTextSearchDoesNotMissWhatItsTransactionWrote` (`store/mysql`).
 

@@ -98,7 +98,7 @@ func (w *work) admit(query, chosenIsolation string) (string, error) {
 	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), err); err != nil {
 		return "", err
 	}
-	if w.sent[query] = true; !w.serial {
+	if !w.serial {
 		w.admitted[query] = true
 	}
 	if text == query && sqlwork.Mentions(query, "skip") && !strings.Contains(query, Patiently) && gate.Scan(query).Has("skip", "locked") {

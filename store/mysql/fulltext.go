@@ -15,10 +15,15 @@ var errSearchesOwnWrite = errors.New("mysql: a full-text search cannot see text 
 // one of its tables, or assigned one of its columns.
 func (w *work) checkSearch(search sqlwork.Tokens) error {
 	var columns []string
+	var before, ended sqlwork.Tokens // the statements of the same code that come before its last search, and before this token
 	for i := range search {
+		if search[i] == ";" {
+			ended = search[:i]
+		}
 		if search[i] != "match" {
 			continue
 		}
+		before = ended
 		for j := range max(slices.Index(search[i:], "against"), 0) {
 			if next := search[i+j+1]; next == "," || next == ")" || next == "against" && search[i+j] != ")" {
 				columns = append(columns, search[i+j])
@@ -32,16 +37,16 @@ func (w *work) checkSearch(search sqlwork.Tokens) error {
 		changesText := t.Has("insert") || t.Has("replace", "into") || t.At(0) == "replace" ||
 			t.Has("update") && slices.ContainsFunc(columns, func(column string) bool { return t.Has(column, "=") })
 		for i, written := range targets(t) {
-			if written && changesText && slices.ContainsFunc([]string{"from", "join", "update", "."}, func(before string) bool { return search.Has(before, t[i]) }) {
+			if written && changesText && slices.ContainsFunc([]string{"from", "join", "update", ".", ","}, func(word string) bool { return search.Has(word, t[i]) }) {
 				return errSearchesOwnWrite
 			}
 		}
 		return nil
 	}
-	for earlier := range w.sent {
+	for earlier := range w.pins.sent {
 		if _, err := w.store.checkReach(w.store.catalog.Load(), earlier, w.pins.anyMode, checkWrite, "insert", "replace", "update"); err != nil {
 			return err
 		}
 	}
-	return nil
+	return checkWrite(before)
 }

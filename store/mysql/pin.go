@@ -105,11 +105,12 @@ type pins struct {
 	store   *Store
 	conn    *sql.Conn
 	held    map[object]bool
-	anyMode bool // a handler may have changed the sql_mode
+	sent    map[string]bool // see checkSearch
+	anyMode bool            // a handler may have changed the sql_mode
 }
 
 func (s *Store) newPins(conn *sql.Conn) *pins {
-	return &pins{store: s, conn: conn, held: map[object]bool{}}
+	return &pins{store: s, conn: conn, held: map[object]bool{}, sent: map[string]bool{}}
 }
 
 // checkWrites is check for a handler of payloads.
@@ -152,6 +153,7 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 			for _, o := range locked {
 				p.held[o] = true
 			}
+			p.sent[query] = true
 			return reach.send, nil
 		}
 		if err := p.store.readCatalogSince(ctx, time.Now()); err != nil {

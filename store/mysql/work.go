@@ -47,7 +47,6 @@ type work struct {
 	drawer    sqlwork.Sender            // the last that may have drawn from a sequence
 	pins      *pins
 	admitted  map[string]bool // see checkAgain
-	sent      map[string]bool // see checkSearch
 }
 
 // Begin implements [keelwright.WorkStore].
@@ -95,7 +94,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		s.discard(conn)
 		return nil, err
 	}
-	w.catalog, w.pins, w.admitted, w.sent = s.catalog.Load(), s.newPins(conn), map[string]bool{}, map[string]bool{}
+	w.catalog, w.pins, w.admitted = s.catalog.Load(), s.newPins(conn), map[string]bool{}
 	w.insertIDs, w.inserted = map[sqlwork.Sender]uint64{}, map[sqlwork.Sender]bool{}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{

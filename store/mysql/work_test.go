@@ -120,3 +120,40 @@ func TestLastvalNeverGivesAnotherConnectionsID(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullTextSearchDoesNotMissWhatAStepOrItsOwnRoutineWrote(t *testing.T) {
+	const write, match = `INSERT INTO goods VALUES ('anchor')`, ` WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)`
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE goods (name TEXT, FULLTEXT (name))`, `CREATE TABLE one AS SELECT 1 AS n`,
+		`CREATE PROCEDURE add_and_count() BEGIN `+write+`; SELECT COUNT(*) FROM goods`+match+`; END`,
+		`CREATE PROCEDURE count_and_add() BEGIN SELECT COUNT(*) + 1 FROM goods`+match+`; `+write+`; END`)
+	store := open(t, outside.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		_, err := tx.ExecContext(ctx, string(req.Payload))
+		return err
+	})
+	service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("yard"), store)
+	sqltest.Check(t, err)
+	defer service.Close()
+	cluster.Await("yard")
+	db := store.DB(service)
+	defer db.Close()
+	for i, c := range []struct{ step, joined, search string }{
+		{"DO 0", "DO 0", `CALL count_and_add()`}, // a control
+		{"DO 0", "DO 0", `CALL add_and_count()`},
+		{write, "DO 0", `SELECT COUNT(*) FROM goods` + match},
+		{"DO 0", write, `SELECT COUNT(*) FROM one, goods` + match},
+	} {
+		var found int
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			_, err := keelwright.Step(ctx, "yard", []byte(c.step))
+			sqltest.Check(t, err)
+			_, err = db.ExecContext(ctx, c.joined)
+			sqltest.Check(t, err)
+			return db.QueryRowContext(ctx, c.search).Scan(&found)
+		}, keelwright.ReadYourWrites())
+		if found != 1 && (err == nil || i == 0) {
+			t.Errorf("%v found %d rows, %v", c, found, err)
+		}
+		outside.Do(`DELETE FROM goods`)
+	}
+}

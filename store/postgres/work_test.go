@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -143,4 +144,33 @@ func TestSetConfigMayBeMadeLocalByAParameter(t *testing.T) {
 		}
 	}
 	outside.WantTotal(1)
+}
+
+func TestNoLockTimeoutIsSwallowedByCodeThatIsNewerThanTheWork(t *testing.T) {
+	knownbug.Fails(t, "sql-119")
+	outside, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
+	outside.Do(`INSERT INTO counts VALUES ('busy', 0)`)
+	store, err := postgres.Open(ctx, outside.DSN, func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
+		_, err := tx.Exec(ctx, `CALL add_lately()`)
+		return err
+	})
+	sqltest.Check(t, err)
+	defer store.Close()
+	work, err := store.Begin(ctx, req.Service, keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	defer work.Discard()
+	outside.Do(`CREATE PROCEDURE add_lately() LANGUAGE plpgsql AS 'BEGIN UPDATE counts SET n = n + 1; EXCEPTION WHEN OTHERS THEN END'`)
+	holder, err := outside.BeginTx(ctx, nil)
+	sqltest.Check(t, err)
+	_, err = holder.Exec(`UPDATE counts SET n = 100`)
+	sqltest.Check(t, err)
+	done := sqltest.Go(func() error { return work.Call(ctx, req) })
+	sqltest.Eventually(t, "the step has waited for a second, or has ended", func() bool {
+		return len(done) > 0 || outside.Number(`SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '1 s'`) > 0
+	})
+	sqltest.Check(t, holder.Rollback())
+	if <-done == nil && work.Prepare(ctx, req) == nil {
+		sqltest.Check(t, store.Commit(ctx, req.Part))
+		outside.WantTotal(1)
+	}
 }
