@@ -132,6 +132,9 @@ const (
 	ownTriggers = `FROM pg_trigger WHERE NOT tgisinternal`
 	ownRules    = `FROM pg_rewrite WHERE oid >= 16384`
 
+	// notABatch leaves out the routines with which package reserve runs its batches. They are long, and only it calls them.
+	notABatch = `proname !~ '^keelwright_(batch|work|read|step|finish)_[0-9a-f]{16}$'`
+
 	// reachedTables says, as SQL, what else the use of a view or a table runs. A view calls its routines, and passes on
 	// reads and writes. A table passes writes on to its partitions, and through foreign keys that cascade.
 	reachedTables = `(WITH uses AS (SELECT ev_class, refclassid, refobjid FROM pg_depend
@@ -175,7 +178,7 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	rows, _ := conn.Query(ctx, `SELECT DISTINCT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc)
 			|| CASE WHEN strpos(obj_description(oid, 'pg_proc'), '`+sqlwork.Trusted+`') > 0 THEN ' --`+sqlwork.Trusted+`' ELSE '' END
 			|| CASE WHEN proconfig::text ~* '`+standardStrings+`=(?!on)' THEN ' --`+standardStrings+`' ELSE '' END,
-			prolang IN (SELECT oid FROM pg_language WHERE lanispl AND lanname <> 'plpgsql') `+ownRoutines+`
+			prolang IN (SELECT oid FROM pg_language WHERE lanispl AND lanname <> 'plpgsql') `+ownRoutines+` AND `+notABatch+`
 		UNION ALL SELECT '`+sqlwork.TriggersOf+`' || (SELECT lower(relname) FROM pg_class WHERE oid = tgrelid), tgfoid::regprocedure::text, false
 		`+ownTriggers+` AND pg_table_is_visible(tgrelid) UNION ALL `+reachedTables) // the rows have the error
 	_, err := pgx.ForEachRow(rows, []any{&name, &body, &isForeign}, func() error {
