@@ -429,6 +429,7 @@ The model's own code and tests in new files were not reviewed, except where they
 | d54fb55 | The audit lets a key commit again after the retention. | **Looser than needed, and mended.** It left such a booking out altogether, with its first commit and every answer. 99df38e allows only the second commit. `steps-retention` passes. Somebody else checked 99df38e: it is right, and stricter. A key that commits once is judged as before, and its tests pass. Of a key that commits again, a call's results need only be among those applied. |
 | 5b30703 | The simulator's 30 seeds with rivals are shared with copies, thieves and restores. | **Looser, and restored.** Only 13 kept an empty rival, and 2 a late claim among bad disks. There are now 90 seeds, with 28 and 12. Somebody else checked f7e4c2f: it is right, and stricter. It keeps the first 30 seeds and every rule, and its demand that each fault happens once now has more seeds to meet it. |
 | c4c3507 | The random schedules with many bad disks excuse a held part whose retirement was forgotten. | **Looser.** It is the open bug ops-16, and no wider. |
+| be7bf5a | `TestNobodyVotesForAPartThatIsAboutToBeRolledBack` lets another replica veto the part whose trigger frees the lock, and no longer lets that part stay held. Reviewed later, by somebody else. | **Stricter.** A veto is no vote, and only that case may have one. The other replica's `Prepare` must still fail. The excuse for a missing rollback has gone. |
 | cebd36c | A majority and one participant no longer abort, so transcripts and stories have other set-ups. | **Looser in time.** It is the open bug check-10, for which the audit's rule still fails. Three transcripts end in a commit, since every part is held. `deadline-restarts` is still caught: planted. |
 | cebd36c | The model and the planted bugs lose the cases of that quorum. | Gone with their mechanism, and new ones put it back. The test of resumed acceptors became six ordinary models. |
 | ab88532, f8ea440 | `final-no` passes over a no for a part that the store has found held, and has not vetoed. | Looser than it was, and as strict as T9. The promise has not changed. |

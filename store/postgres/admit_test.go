@@ -5,15 +5,19 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
+	"github.com/keelwright/keelwright/store/postgres"
 )
 
 // A handler guards "count, then insert" with an advisory lock, which is right in a database of its own. In a
@@ -257,7 +261,6 @@ func TestNobodyVotesForAPartThatIsAboutToBeRolledBack(t *testing.T) {
 	}
 }
 
-// joinedWork returns work that has run some of the application's SQL.
 // The server has shown that the work made a setting, and the service or the server dies before the rollback.
 func TestNobodyVotesForAPartWhoseSessionDiedBeforeItsRollback(t *testing.T) {
 	const rollback, rejection = "ROLLBACK PREPARED", "RETURNING roster ="
@@ -307,6 +310,76 @@ func TestAPartThatWasRejectedGetsNoVote(t *testing.T) {
 	}
 }
 
+// abandon has a part fail its check. Its replica gets as far as to send the rejection, which never arrives.
+func abandon(t *testing.T, db *sqltest.Database, req keelwright.Request) *localdb.Proxy {
+	store, proxy := db.Proxied()
+	work := joinedWork(t, store, `DO $$ BEGIN EXECUTE reverse('7 ENOZ EMIT TES'); END $$ /* keelwright:trusted */`)
+	caught := proxy.Catch("RETURNING roster =")
+	sqltest.Go(func() error { return work.Prepare(t.Context(), req) })
+	<-caught
+	return proxy
+}
+
+func wantVetoSoon(t *testing.T, store keelwright.Store, part keelwright.Part) {
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	if took := sqltest.Took(8*time.Second, func() bool {
+		record, err := store.Recover(ctx, part, keelwright.Register{})
+		return err == nil && record.State == keelwright.PartVetoed
+	}); took > 5*time.Second {
+		t.Errorf("the part had kept its locks for %v", took)
+	}
+}
+
+// Its session lives on, and looks as if it were still at work.
+func TestAPartThatFailedItsCheckIsFreedThoughItsReplicaFreezes(t *testing.T) {
+	db, req := dialect.Apart(t).Database(t), sqltest.Request(1, "k")
+	other := db.Store()
+	proxy := abandon(t, db, req)
+	defer proxy.HangUp()
+	proxy.Silence()
+	wantVetoSoon(t, other, req.Part)
+}
+
+// The maintenance waits for the part, and every inspection waits for the maintenance.
+func TestAnAbandonedPartIsFreedWhileMaintenanceWaitsForIt(t *testing.T) {
+	db, req := dialect.Apart(t).Database(t), sqltest.Request(1, "k")
+	other := db.Store()
+	abandon(t, db, req).HangUp()
+	sqltest.Go(func() error {
+		_, err := db.ExecContext(t.Context(), `VACUUM FULL keelwright_fence`)
+		return err
+	})
+	awaitWaiters(t, db, 1)
+	wantVetoSoon(t, other, req.Part)
+}
+
+// After a failover, an idle connection may still lead to the old primary. What is written there never reaches the new one.
+func TestAPartThatWasVotedForIsNotRejectedForARosterThatWentElsewhere(t *testing.T) {
+	db, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
+	proxy, dsn := db.Proxy()
+	store := open(t, dsn, func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
+		_, err := tx.Exec(ctx, `INSERT INTO counts VALUES ('k', 1); SET ROLE pg_monitor`) // which may not save a roster
+		return err
+	})
+	req.Roster = []byte(strings.Repeat("too long for a name ", 10))
+	work, err := store.Begin(ctx, req.Service, keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	sqltest.Check(t, work.Call(ctx, req))
+	caught := proxy.Catch("PREPARE TRANSACTION")
+	vote := sqltest.Go(func() error { return work.Prepare(ctx, req) })
+	prepare := <-caught
+	db.Do(`DELETE FROM keelwright_register`)
+	prepare.Deliver()
+	sqltest.Check(t, <-vote)
+	if record, err := db.Store().Recover(ctx, req.Part, keelwright.Register{}); err != nil || string(record.Roster) != string(req.Roster) {
+		t.Errorf("Recover = %v, %v", record, err)
+	}
+	sqltest.Check(t, store.Commit(ctx, req.Part))
+	db.WantTotal(1)
+}
+
+// joinedWork returns work that has run some of the application's SQL.
 func joinedWork(t *testing.T, store keelwright.Store, statement string) keelwright.Work {
 	work, err := store.(keelwright.WorkStore).Begin(t.Context(), "yard", keelwright.WorkInfo{})
 	sqltest.Check(t, err)
@@ -406,7 +479,6 @@ func TestAJoinedCallRunsNoBuiltSQLBehindABackslash(t *testing.T) {
 	}
 }
 
-// Audit triggers and the like build their SQL from quoted names and values. Any other text could hold a SET.
 // Each way has %s where it calls code that makes the setting, or reads it, by a name that is in no text. With harmless code there, it must work.
 func TestASettingIsNotLostInCodeThatIsReachedIndirectly(t *testing.T) {
 	const write, table = `INSERT INTO t (a) VALUES (1)`, `CREATE TABLE t (a int); `
@@ -499,6 +571,7 @@ func TestCodeInAGuestsSearchPathIsReadToo(t *testing.T) {
 	}
 }
 
+// Audit triggers and the like build their SQL from quoted names and values. Any other text could hold a SET.
 func TestAJoinedCallRunsBuiltSQLOnlyIfTheStoreCanReadIt(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE TABLE counts_log (LIKE counts)`, `CREATE FUNCTION log_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -576,5 +649,42 @@ func TestAJoinedTransactionsDeferredTriggerHasItsSettings(t *testing.T) {
 	_, err := cluster.Client().Run(t.Context(), post, keelwright.ReadYourWrites())
 	if n := outside.Number(`SELECT count(*) FROM entries`); err != nil || n != 8 {
 		t.Errorf("Run = %v, and there are %d entries, want 8", err, n)
+	}
+}
+
+// The store reads the catalog, which differs between versions. The variables name the directories of their programs.
+func TestOrdinaryJoinedCallsWorkOnTheOldestAndNewestPostgreSQL(t *testing.T) {
+	for _, version := range []string{"14", "18"} {
+		t.Run(version, func(t *testing.T) {
+			programs := os.Getenv("KEELWRIGHT_TEST_POSTGRES_" + version)
+			if programs == "" {
+				t.Skipf("run scripts/test, or set KEELWRIGHT_TEST_POSTGRES_%s to a directory with initdb and postgres", version)
+			}
+			t.Setenv(localdb.PostgresPrograms, programs)
+			outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+			outside.Do(`CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm`,
+				`CREATE TABLE users (email citext, tags hstore, tenant text DEFAULT current_setting('app.tenant')) PARTITION BY LIST (email)`,
+				`CREATE TABLE some_users PARTITION OF users DEFAULT; CREATE TABLE some_users_log (email text)`,
+				`ALTER TABLE users ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON users USING (tenant = current_setting('app.tenant'))`,
+				`CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+					EXECUTE format('INSERT INTO %I (email) VALUES ($1)', TG_TABLE_NAME || '_log') USING NEW.email; RETURN NULL; END $$`,
+				`CREATE TRIGGER audit AFTER INSERT ON users FOR EACH ROW EXECUTE FUNCTION audit()`,
+				`CREATE FUNCTION chore(text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN 1; END'`,
+				`CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = chore)`)
+			db := serve(t, cluster, outside.DSN)
+			run := func(statement string) error {
+				_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+					_, err := db.ExecContext(ctx, statement)
+					return err
+				}, keelwright.ReadYourWrites())
+				return err
+			}
+			sqltest.Check(t, run(`SET LOCAL app.tenant = 'acme'; INSERT INTO users VALUES ('A@example.com', 'a=>1')`))
+			sqltest.Check(t, run(`INSERT INTO counts SELECT 'k', count(*) FROM some_users_log WHERE email % 'a@example.com'`))
+			outside.WantTotal(1)
+			if err := run(`SELECT ### 'SELECT 1'`); !strings.Contains(fmt.Sprint(err), sqlwork.Trusted) {
+				t.Errorf("with code that cannot be read, Run = %v", err)
+			}
+		})
 	}
 }

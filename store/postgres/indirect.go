@@ -48,10 +48,12 @@ const (
 	unwritten = `oprname ~ '^(=|<|>|<=|>=|<>|!?~~?[*]?)$' OR oprnegate <> 0 OR oprcom NOT IN (0, oid)`
 
 	// readLinks gives the name of some code, its schema, and SQL that stands for what it runs. Where it is C that is
-	// reached, nothing is to be learnt. A routine's own text has been read already.
+	// reached, nothing is to be learnt. A routine's own text has been read already. PostgreSQL 14 has a row for each
+	// of its own routines, which only keeps that from being dropped.
 	readLinks = `WITH of_table (classid, objid, kind, rel, own) AS (` + ofTables + `),
-		calls (classid, objid, routine) AS (SELECT classid, objid, refobjid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass
-			UNION ALL SELECT classid, objid, oprcode FROM pg_depend JOIN pg_operator o ON refclassid = 'pg_operator'::regclass AND refobjid = o.oid
+		depend AS NOT MATERIALIZED (SELECT * FROM pg_depend WHERE deptype <> 'p'),
+		calls (classid, objid, routine) AS (SELECT classid, objid, refobjid FROM depend WHERE refclassid = 'pg_proc'::regclass
+			UNION ALL SELECT classid, objid, oprcode FROM depend JOIN pg_operator o ON refclassid = 'pg_operator'::regclass AND refobjid = o.oid
 			UNION ALL SELECT 'pg_operator'::regclass, oid, oprcode FROM pg_operator WHERE oid >= 16384 AND oprcode < 16384),
 		uses AS (SELECT classid, objid, routine::regproc || '(_)' AS text FROM calls
 				WHERE routine NOT IN (SELECT oid ` + ownRoutines + ` AND probin IS NOT NULL)

@@ -28,12 +28,17 @@ func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwri
 }
 
 // findHeld is an inspection that reads no table which a held part has locked, and so finds only that it is held.
+// It rejects one that is abandoned, which lets the others go on.
 func (s *Store) findHeld(ctx context.Context, q sqlstore.Question) (found sqlstore.Finding, _ error) {
 	var b pgx.Batch
 	keys, stems := [][]byte{sqlstore.Key(q.Part)}, []string{s.stem(q.Part)}
 	b.Queue(raiseHeldRegisters, keys, stems, []string{q.Raise.Promised}, []string{q.Raise.Accepted})
-	s.queueReadHeld(&b, keys, stems, func(_ keelwright.Part, row sqlstore.Finding, _ bool) { found = row })
+	var abandoned bool
+	s.queueReadHeld(&b, keys, stems, func(_ keelwright.Part, row sqlstore.Finding, is bool) { found, abandoned = row, is })
 	err := s.durably(ctx, &b)
+	if err == nil && abandoned {
+		s.reject(ctx, q.Part)
+	}
 	return found, err
 }
 

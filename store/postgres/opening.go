@@ -17,7 +17,7 @@ import (
 const attemptLock = `hashtextextended(encode(part, 'hex'), 'keelwright_fence'::regclass::oid::bigint)`
 
 // saveRoster is for one that does not fit in the part's name. Others must be able to read it, so it is
-// committed first. It needs no flush, since the part's covers it.
+// committed first. It needs no flush, since the part's covers it if both use one connection.
 const saveRoster = `INSERT INTO keelwright_register (part, roster) SELECT $1, $2 FROM set_config('synchronous_commit', 'off', true)` + keepFirstRoster
 
 // The statements of an opening, in order. They share a round trip, but each has a snapshot of its own.

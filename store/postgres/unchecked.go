@@ -28,24 +28,24 @@ const (
 	checkLock = `hashtextextended(encode(part, 'hex'), 0)`
 )
 
-// holdUnlessChanged is [Store.hold] for such work. If all is well, it takes one round trip.
+// holdUnlessChanged is [Store.hold] for such work, and for any other whose roster is too long for its name. If all is well, it takes one round trip.
 func (w *work) holdUnlessChanged(ctx context.Context, conn *pgx.Conn, req keelwright.Request) error {
 	name, key := w.store.stem(req.Part)+rosterInTable, fmt.Sprintf(`decode('%x', 'hex')`, sqlstore.Key(req.Part))
-	// The lock comes after the application's deferred triggers, which could release it.
-	prepare := slices.Concat(beforePrepare, []string{`SELECT pg_advisory_lock(` + checkLock + `) FROM ` + key + ` AS part`, "PREPARE TRANSACTION " + quote(name)})
-	// No name is a number, so this fails if there is one, and the server skips the rest.
-	check := []string{`SELECT name::int FROM (` + changed(w.watched()) + `) AS lost`}
-	save := []string{`BEGIN`, `RESET ALL`, `COMMIT`, beginPart, `SET LOCAL lock_timeout = 0`, // an inspection may be raising the register
+	// The lock comes after the application's deferred triggers, which could release it. A check that fails leaves
+	// the session in a transaction, so that the idle limit frees the lock if the replica freezes.
+	prepare := slices.Concat(beforePrepare, []string{`SELECT pg_advisory_lock(` + checkLock + `) FROM ` + key + ` AS part`, "PREPARE TRANSACTION " + quote(name), `BEGIN`})
+	var check []string
+	if w.joined { // no name is a number, so this fails if there is one, and the server skips the rest
+		check = []string{`SELECT name::int FROM (` + changed(w.watched()) + `) AS lost`}
+	}
+	save := []string{`RESET ALL`, `RESET SESSION AUTHORIZATION`, `RESET ROLE`, `COMMIT`, beginPart, `SET LOCAL lock_timeout = 0`, // an inspection may be raising the register
 		fmt.Sprintf(`INSERT INTO keelwright_register (part, roster) VALUES (%s, decode('%x', 'hex'))`, key, req.Roster) + keepFirstRoster, `COMMIT`}
 	results, err := successes(conn.PgConn().Exec(ctx, strings.Join(slices.Concat(prepare, check, save, afterPrepare), "; ")))
 	if err == nil {
 		return w.store.held(conn, req.Part, name, synced(results, nil))
 	}
 	defer func() { // until then the lock stays
-		if conn.PgConn().TxStatus() != 'I' { // giveUp releases it
-			return
-		}
-		if _, err := conn.Exec(ctx, strings.Join(afterPrepare, "; ")); err != nil {
+		if _, err := conn.Exec(ctx, "ROLLBACK; "+strings.Join(afterPrepare, "; ")); err != nil {
 			_ = conn.Close(ctx)
 		}
 	}()

@@ -194,17 +194,11 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 	ctx, cancel := sqlstore.Linger(wanted)
 	defer cancel()
 	defer giveUp(ctx, conn) // cannot touch a transaction that was prepared
-	name := w.store.name(req)
-	if !w.joined && strings.HasSuffix(name, rosterInTable) {
-		if _, err := w.store.outcomes.Exec(ctx, saveRoster, sqlstore.Key(req.Part), req.Roster); err != nil {
-			return err
-		}
-	}
 	return withPgx(conn, func(conn *pgx.Conn) error {
 		if err := w.fence(ctx, conn, req.Part); err != nil {
 			return err
 		}
-		if !w.joined { // a handler of payloads has its session to itself
+		if name := w.store.name(req); !w.joined && !strings.HasSuffix(name, rosterInTable) { // a handler of payloads has its session to itself
 			return w.store.hold(ctx, conn, req.Part, name)
 		}
 		return w.holdUnlessChanged(ctx, conn, req)
