@@ -22,6 +22,6 @@ A migration can overtake that reading. So before each statement the transaction 
 
 - A procedure that is called directly. The server locks one only for a function or a trigger that calls it, and the store may not make those. The subtest "procedure" of `TestAnAbortUndoesAWriteThatAMigrationOvertakes` shows it.
 - A name that nothing had when the store asked, or a table that the store's user may not read.
-- Anything in a statement that asks for the last one's `ROW_COUNT()`, `FOUND_ROWS()` or warnings. To take a lock would replace those, so the store only asks, on another connection.
+- Anything in a statement that asks for the last one's `ROW_COUNT()` or warnings. To take a lock would replace those, so the store only asks, on another connection.
 
 The store logs `ErrNotUndone` when an abort leaves a write behind. What is left to try is to refuse `CALL`, which the guides allow, or to lock `mysql.proc` for the whole server during each one.

@@ -382,6 +382,55 @@ func TestAnAbortUndoesAWriteAfterASlowMigration(t *testing.T) {
 	}
 }
 
+// The store's questions come before the statements in between too, which on a connection of its own would leave the result alone.
+func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
+	db := dialect.Database(t)
+	db.Do(`INSERT INTO counts VALUES ('a', 1), ('b', 2), ('c', 3)`,
+		`CREATE PROCEDURE found() BEGIN INSERT INTO counts VALUES ('d', 1); SELECT FOUND_ROWS(); END`,
+		`CREATE PROCEDURE perhaps() BEGIN IF FALSE THEN DELETE FROM counts; END IF; SELECT ROW_COUNT(); END`,
+		`CREATE PROCEDURE replaced() BEGIN DECLARE s TEXT DEFAULT REPLACE('a', 'a', 'b'); SELECT ROW_COUNT(); END`,
+		`CREATE PROCEDURE diagnosed() BEGIN DECLARE n INT; GET DIAGNOSTICS n = ROW_COUNT; SELECT n; END`,
+		`CREATE PROCEDURE warned() SHOW COUNT(*) WARNINGS`)
+	const page, update = `SELECT SQL_CALC_FOUND_ROWS k FROM counts LIMIT 1`, `UPDATE counts SET n = n + 1`
+	const warn = `INSERT IGNORE INTO counts VALUES ('a', 1), ('b', 1), ('c', 1)`
+	var script []string
+	var got int
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+		for _, statement := range script[:len(script)-1] {
+			if _, err := tx.ExecContext(ctx, statement); err != nil {
+				return err
+			}
+		}
+		return tx.QueryRowContext(ctx, script[len(script)-1]).Scan(&got)
+	})
+	var n uint32
+	play := func(statements ...string) error {
+		n, script, got = n+1, statements, 0
+		req := sqltest.Request(n, "k")
+		return errors.Join(store.Prepare(t.Context(), req), store.Abort(t.Context(), req.Part))
+	}
+	for _, statements := range [][]string{
+		{`SELECT k FROM counts`, `SELECT FOUND_ROWS()`}, // a control
+		{page, update, `SELECT FOUND_ROWS()`},
+		{page, `SET @a = 1`, `SELECT FOUND_ROWS()`},
+		{page, `CALL found()`},
+		{update, `BEGIN NOT ATOMIC DECLARE s TEXT; SELECT SQL_CALC_FOUND_ROWS k INTO s FROM counts LIMIT 1; SELECT FOUND_ROWS(); END`},
+		{update, `CALL perhaps()`},
+		{update, `CALL replaced()`},
+		{update, `CALL diagnosed()`},
+		{`PREPARE counted FROM 'SELECT ROW_COUNT()'`, update, `EXECUTE counted`},
+		{warn, `SELECT LAST_INSERT_ID()`, `SELECT @@warning_count`},
+		{warn, `CALL warned()`},
+	} {
+		if err := play(statements...); err != nil || got != 3 {
+			t.Errorf("%q gave %d, %v", statements, got, err)
+		}
+	}
+	if err := play(`SELECT k FROM counts`, update, `SELECT FOUND_ROWS()`); got != 3 && !strings.Contains(fmt.Sprint(err), "SQL_CALC_FOUND_ROWS") {
+		t.Errorf("a count that the store had replaced gave %d, %v", got, err)
+	}
+}
+
 // The store's own questions come between a handler's statements, and must not take their place.
 func TestAHandlerStillGetsTheResultOfItsLastStatement(t *testing.T) {
 	db, req := dialect.Database(t), sqltest.Request(1, "k")

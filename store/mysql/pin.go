@@ -107,6 +107,8 @@ type pins struct {
 	held    map[object]bool
 	sent    map[string]bool // see checkSearch
 	anyMode bool            // a handler may have changed the sql_mode
+
+	counting, lostCount bool // see asksAside
 }
 
 func (s *Store) newPins(conn *sql.Conn) *pins {
@@ -121,6 +123,9 @@ func (p *pins) checkWrites(ctx context.Context, query string) (string, error) {
 
 // check is [Store.checkReach] with a catalog that is up to date. It returns the text to send.
 func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Tokens) error, words ...string) (string, error) {
+	if p.lostCount && asksOnlyForCount(query) {
+		return "", errLostCount
+	}
 	tried := map[object]bool{} // and whether it is now locked, with no mark
 	for isFresh := false; ; isFresh = true {
 		c := p.store.catalog.Load()
@@ -145,7 +150,7 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 			}
 		}
 		if !isFresh { // otherwise the catalog was read after they were all opened
-			if isFresh, err = p.ask(ctx, strings.Join(conditions, " AND "), reach.asksForResult); err != nil {
+			if isFresh, err = p.ask(ctx, strings.Join(conditions, " AND "), p.asksAside(query, reach)); err != nil {
 				return "", err
 			}
 		}
@@ -208,28 +213,3 @@ func (p *pins) open(ctx context.Context, o object) (locked bool, err error) {
 }
 
 func quoteName(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
-
-// asksForResult reports whether some code may ask about the statement that came before it.
-func asksForResult(t sqlwork.Tokens) bool {
-	if t.At(0) == "show" || t.At(0) == "get" {
-		return true
-	}
-	hasItsOwn := false
-	for i, token := range t {
-		switch token {
-		case "row_count", "found_rows":
-			if t.At(i+1) == "(" {
-				return true
-			}
-		case "warning_count", "error_count":
-			return true
-		case "insert", "replace", "update", "delete":
-			hasItsOwn = true
-		case ";":
-			if hasItsOwn {
-				return false
-			}
-		}
-	}
-	return false
-}

@@ -49,6 +49,7 @@ type walk struct {
 type reach struct {
 	objects       map[object]bool
 	asksForResult bool
+	counts        bool   // some of the code has FOUND_ROWS() or SQL_CALC_FOUND_ROWS
 	swallows      bool   // some of the code may swallow a lock time-out
 	send          string // the text to send
 }
@@ -111,6 +112,7 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	w.swallows = w.swallows || swallows(t) || w.store.mariaDB && (hasDo(t) || runsUnread(t))
 	written := targets(t)
 	w.asksForResult = w.asksForResult || asksForResult(t)
+	w.counts = w.counts || t.Has("found_rows", "(") || t.Has("sql_calc_found_rows")
 	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // it may look like a string; see checkBuilt
 	for i := range t {
 		at := place{database, name(i), allWritten || written[i], w.asAnother}
