@@ -14,7 +14,7 @@ const (
 	// The store's other parts wait while a laggard is tried, so this leaves them time within P4's five seconds.
 	laggardLimit = 3 * batchLimit
 
-	// Every second long try is a rehearsal, for which nobody waits. Its limit doubles each time that it runs out.
+	// A long try that runs out of time is followed by a rehearsal, for which nobody waits. Its limit doubles each time that it runs out.
 	firstRehearsal, longestRehearsal = 10 * batchLimit, 640 * batchLimit
 
 	// After a long try has run out of time, there are only brief ones for restAfterLong times as long. Those find out
@@ -71,9 +71,7 @@ func (l *laggards) try(ctx context.Context, s *session, o *op) error {
 		return errSlowOutcomes
 	case g.needs > 0:
 		limit, g.needs = g.needs*3/2+batchLimit, 0
-	case now.Before(l.nextLong):
-		limit = briefLimit
-	case g.rehearseNext && l.rehearsed == nil:
+	case g.rehearseNext && l.rehearsed == nil: // nobody waits for it, so it can use the rest after the long try
 		l.rehearsed, g.rehearseNext = g, false
 		rehearse, patience := s.rehearsal(o, held), g.patience
 		l.rehearsing.Go(func() {
@@ -81,6 +79,8 @@ func (l *laggards) try(ctx context.Context, s *session, o *op) error {
 			l.results <- rehearsal{time.Since(now), err}
 		})
 		return errSlowOutcomes
+	case now.Before(l.nextLong):
+		limit = briefLimit
 	}
 	_, err := s.run(ctx, []*op{o}, limit)
 	if err == nil {
@@ -106,7 +106,10 @@ func (l *laggards) collect() {
 		if r.took >= g.patience {
 			g.patience = min(2*g.patience, longestRehearsal)
 		}
-		l.nextLong = time.Now().Add(restAfterLong * min(r.took, firstRehearsal)) // it may have kept rows from the others
+		// It may have kept rows from the others. One that ended early must not shorten the rest after the long try.
+		if rested := time.Now().Add(restAfterLong * min(r.took, firstRehearsal)); rested.After(l.nextLong) {
+			l.nextLong = rested
+		}
 	default:
 	}
 }

@@ -222,6 +222,19 @@ func TestNewPartsThatHangDoNotStopOutcomes(t *testing.T) {
 	h.ok(errs[1])
 }
 
+// The commit is cut short after 1 s and after 3 s. Its rehearsal must not then wait out the rest of 12 s, which is for the other parts' sake.
+func TestASlowOutcomeIsRehearsedWithoutDelay(t *testing.T) {
+	t.Parallel()
+	h := newHarbor(t)
+	h.ok(h.prepare(1, order{Vessel: "aurora", Slots: 1, Account: "acme"}))
+	h.Do(`CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(3.5); RETURN NEW; END $$`,
+		`CREATE TRIGGER slow AFTER UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION dawdle()`)
+	h.keepTrying(func() error { return h.commit(1) })
+	if !within(23*time.Second, func() bool { return h.Number(booked) == 1 }) {
+		t.Error("after 23 s the part is still held")
+	}
+}
+
 // The slow commit needs 3.5 s, so P4 has time for it. But it is cut short twice, and then rehearsed.
 func TestASlowOutcomeKeepsNoLockPastFiveSeconds(t *testing.T) {
 	t.Parallel()
