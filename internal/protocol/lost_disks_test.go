@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -564,9 +565,7 @@ func TestLocksAreReleasedInASeriesFromASecondFounding(t *testing.T) {
 	for name, setup := range map[string]rigSetup{"formatted by init": {}, "begun on empty volumes": {emptyVolumes: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if setup.emptyVolumes {
-				knownbug.Fails(t, "core-20")
-			}
+			knownbug.Fails(t, "core-20")
 			r := startRig(t, setup)
 			r.isolate("C")
 			loseTwoDisks := func() {
@@ -592,6 +591,42 @@ func TestLocksAreReleasedInASeriesFromASecondFounding(t *testing.T) {
 				t.Error("the group does not serve again")
 			}
 		})
+	}
+}
+
+// A and B open a series on their empty disks while C is away, and abort t1 with the new C. To the old C and the emptied
+// members, that looks just like the test above. So its formatted disk must not count in such a series.
+func TestAReplacedMachineDoesNotCountInASeriesThatEmptyDisksOpened(t *testing.T) {
+	t.Parallel()
+	for _, replacedFirst := range []bool{false, true} { // if so, A and B are given profiles from before that
+		for _, emptied := range [][]string{{"A"}, {"A", "B"}} {
+			t.Run(fmt.Sprintf("replacedFirst=%v,emptied=%v", replacedFirst, emptied), func(t *testing.T) {
+				r := startRig(t, rigSetup{spare: true})
+				if r.down("C"); replacedFirst {
+					r.up("C2")
+					r.run(30 * time.Second)
+					r.down("C2")
+				}
+				r.down("A", "B")
+				r.wipe("A", "B")
+				r.up("A", "B")
+				r.run(5 * time.Second)
+				r.delay("A B", "Vote")
+				r.submit("A")
+				r.down("port", "vessel")
+				r.lose()
+				r.up("C2")
+				r.run(30 * time.Second)
+				r.require("client is told t1 aborted (port unreachable)")
+
+				r.down("A", "B", "C2")
+				r.wipe(emptied...)
+				r.up(emptied...)
+				r.up("C", "port", "vessel")
+				r.run(5 * time.Second)
+				r.requireOneOutcome()
+			})
+		}
 	}
 }
 

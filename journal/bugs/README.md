@@ -24,7 +24,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-17](core-17-a-handler-that-outlasts-the-retention.md) | A handler that outlasted the retention could leave a part for an operator | fixed |
 | [core-18](core-18-a-taken-name-outlasts-the-revocation.md) | A name that a thief had taken stayed taken after the revocation | fixed |
 | [core-19](core-19-a-successor-said-expired-of-a-lost-epoch.md) | A successor said *expired* of an epoch that was lost | fixed |
-| [core-20](core-20-a-second-founding-leaves-locks.md) | A series from a second founding can keep its locks after one more lost disk | partly open |
+| [core-20](core-20-a-second-founding-leaves-locks.md) | A series from a second founding can keep its locks after one more lost disk | open |
 | [core-25](core-25-a-false-dispute-opens-force.md) | A false dispute let `force` overrule a saved abort | fixed |
 | [core-26](core-26-a-witness-in-reach-is-not-heard.md) | A service that applied a lost commit was in reach, and was not heard | fixed |
 | [core-40](core-40-an-old-data-directory-was-changed.md) | An acceptor changed the data directory that it refused | fixed |

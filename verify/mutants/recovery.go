@@ -180,8 +180,8 @@ var recoveryBugs = []bug{
 	{"every-founding-is-the-first", "A group that has lost every disk is believed about the series from before.", []edit{
 		{protocol, "d.founding = max(uint16(d.incarnation>>1), 1)", "d.founding = 0"},
 	}},
-	{"empty-majority-takes-all-for-lost", "Empty disks open a series in which a whole disk that is away counts as lost.", []edit{
-		{protocol, "era.Founding = 0", "era.Founding = members[0].Era.Founding"},
+	{"empty-majority-guesses-the-first-founding", "Empty disks open a series about which a replaced machine is believed.", []edit{
+		{protocol, "era.Founding = mt.peers.members[max(i, 0)].Era.Founding", "if era.Founding = 0; i >= 0 {\nera.Founding = mt.peers.members[i].Era.Founding\n}"},
 	}},
 	{"empty-volumes-stay-lost", "A group that began on empty volumes never trusts its disks.", []edit{
 		{protocol, "(d.founded || memberZeroIsUp)", "d.founded"},

@@ -127,18 +127,14 @@ func (mt *minter) openSeries() {
 
 // era is that of a series which we open now. Until our disk is informed, the founding is the one that it is likely
 // to take. A wrong guess could only make a member that misses the series count as lost in it.
+//
+// It must not be the founding of a formatted group, although the member that is away may have such a disk. That member
+// may be replaced and come back, and nothing would then show that it has missed an abort.
 func (mt *minter) era() protocol.Era {
-	era, members := mt.peers.own().Era, mt.peers.members
-	switch informed := slices.IndexFunc(members, func(m member) bool { return m.Informed }); {
-	case mt.peers.own().Informed:
-	case informed >= 0:
-		era.Founding = members[informed].Era.Founding
-	case slices.ContainsFunc(members, func(m member) bool { return m.Incarnation == 0 }):
-		// The member that is away may have the disk that the group was formatted with. Only such a disk is believed
-		// about this stamp, and its Hello would have given us the same one.
-		era.Founding = 0
-	default:
-		era.Founding = members[0].Era.Founding
+	era := mt.peers.own().Era
+	if !mt.peers.own().Informed {
+		i := slices.IndexFunc(mt.peers.members, func(m member) bool { return m.Informed })
+		era.Founding = mt.peers.members[max(i, 0)].Era.Founding
 	}
 	return era
 }
