@@ -461,3 +461,15 @@ The reviewer wrote neither.
 | --- | --- | --- |
 | "store/postgres: find a reset however a statement reaches it" | In `TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting`, an alias of `ts_stat` stands for code in C, where one of `set_config` did. | As strict. The settings, the scripts and the control are the same. With the check after each statement taken out, all six scripts commit the agent's value and the test fails: run. But trusted SQL that is built as it runs hides a reset as C does, so the known issue had become too narrow, and is mended. |
 | 4713017c | The table of quorums counted as catching `lost-disk-counts-in-ballot-0`, since no history was known to reach that rule. | **Looser, and undone.** A history does: a member with an old disk tells an emptied one that no machine was replaced. `TestAReplacedMachineAndAnEmptyDiskCannotChooseAStrayCommit` passes, and with the planted bug it has two outcomes: run. |
+
+### The fixes of core-20, time-18, time-28, check-5 and check-21
+
+The reviewer wrote none of these.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 76f746c4 | core-20's test lost its mark for a formatted group. | **The fix gave a wrong answer, and is undone.** The mark is back, as it was. [core-20](bugs/core-20-a-second-founding-leaves-locks.md) has the history. |
+| 8ed5cee4 | time-18's case at 600 ms went from `Fails` to `MayFail`. | **Looser, and mended.** Virtual time repeats exactly, and `MayFail` checks nothing. It is `Fails` again, over 30 seeds that include the old one. Nine of 40 miss: run. The mend awaits a check. |
+| d11b95f9 | check-5's test has a second service, and its marked case needs that one's vetoes. | Stricter. The old case must now pass. |
+| 6fae6f02 | check-21's test lost its mark, and has slower answers. | Stricter. But the longer wait made [time-35](bugs/time-35-an-acceptor-cut-off-from-the-services.md) worse: run. |
+| d29ae6aa | The guarantees no longer list their misses. | No promise is weaker than at df0bf7a, and each miss of P4 that was listed is in the known issues or fixed. The one miss of P3, [time-19](bugs/time-19-a-call-whose-context-ends-at-once.md), is not there: it moved to what nobody can promise, in the same words. That is right, since the caller ended the wait. |

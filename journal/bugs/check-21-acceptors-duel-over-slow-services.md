@@ -11,4 +11,4 @@ The participants' time was in neither, and the wait did not grow when a ballot w
 
 **Test.** `TestAcceptorsDoNotOutbidEachOtherWhileSlowServicesAnswer` (`internal/protocol`). A recovery now takes two of the services' answers and 0.7 s, so it is in time with answers of up to 2 s. With 5 s it ends too.
 
-**Cost.** A rival that has outbid another and then cannot reach the participants holds the locks for up to 3 s, where it was half a second.
+**Cost.** A rival that has outbid another and then cannot reach the participants holds the locks until it notices that, for up to 3 s, where it was half a second ([time-35](time-35-an-acceptor-cut-off-from-the-services.md)).

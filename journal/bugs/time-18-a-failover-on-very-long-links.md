@@ -7,9 +7,9 @@
 | round trip, ms | before, s | now, s |
 | --: | --: | --: |
 | 500 | 6.0 | 4.3 |
-| 600 | 6.8 | 5.1 |
+| 600 | 6.8 | 5.6 |
 
-At 600 ms two seeds in 30 miss, where all did. With a coordinator that restarts at once, one in 30 missed at 500 ms, and none at 400 ms.
+At 600 ms nine seeds in 40 miss, where all did. With a coordinator that restarts at once, one in 30 missed at 500 ms, and none at 400 ms.
 
 **Cause.** The link takes over five round trips to suspect a dead acceptor. Until then it was asked first, its ballot was left alone, probes waited for it, and ballots were begun that needed it. Then the two survivors' ballots crossed.
 

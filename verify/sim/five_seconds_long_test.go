@@ -301,8 +301,13 @@ func TestP4HoldsOnLongLinksWhenACoordinatorDies(t *testing.T) {
 func TestP4HoldsOnVeryLongLinksWhenACoordinatorDies(t *testing.T) {
 	t.Run("at 500 ms", func(t *testing.T) { loseCoordinatorAmongHungHandlers(t, 500*ms, 3*time.Second, settleTime) })
 	t.Run("at 600 ms", func(t *testing.T) {
-		knownbug.MayFail(t, "time-18") // it does if a packet is lost at the wrong moment
-		loseCoordinatorAmongHungHandlers(t, 600*ms, 3*time.Second, settleTime)
+		knownbug.Fails(t, "time-18")
+		// About one seed in four loses a packet at the wrong moment. Any change to what is sent gives each another course.
+		for seed := uint64(1); seed <= 30; seed++ {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+				restartCoordinatorAmongHungHandlers(t, seed, 600*ms, 3*time.Second, 5*time.Second, time.Hour, settleTime)
+			})
+		}
 	})
 	t.Run("at 700 ms", func(t *testing.T) {
 		knownbug.Fails(t, "time-18")
@@ -328,6 +333,45 @@ func TestP4HoldsOnLongLinksWhenACoordinatorRestarts(t *testing.T) {
 			restartCoordinatorAmongHungHandlers(t, seed, roundTrip, 3*time.Second, 3*time.Second, 700*ms, settleTime)
 		})
 	}
+}
+
+// Of five acceptors, the coordinator dies, and the next in order loses its links to the services. A few prepares hang.
+func TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, roundTrip, syncTime time.Duration) {
+		for seed := uint64(1); seed <= 6; seed++ {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+				playSeedAsDeployed(t, seed, func(p *plan) { p.size, p.link.Delay, p.link.Loss = 5, roundTrip/2, 0.05 }, func(w *world) {
+					epoch, diesAt := w.clients[0].epochs[0], w.now+5*time.Second
+					var services []*process
+					for _, s := range w.stores {
+						services = append(services, s.processes...)
+					}
+					w.inflict(fault{name: "slow disk", processes: services, syncTime: syncTime}, time.Hour)
+					w.after(diesAt-w.now, func() {
+						w.killFor(time.Hour, w.acceptors[epoch.Series.Opener()])
+						w.inflict(w.cut("cut", []*process{w.acceptors[epoch.Series.Nth(1, 5)].process}, services), time.Hour)
+					})
+					demandP4(t, w, w.now, diesAt+settleTime+2*time.Second, func() {
+						if w.now < diesAt {
+							if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
+								tx.stuck = w.services[1]
+							}
+						}
+					})
+				})
+			})
+		}
+	}
+	t.Run("control, at 80 ms", func(t *testing.T) { play(t, 80*ms, ms) })
+	t.Run("at 300 ms", func(t *testing.T) {
+		knownbug.Fails(t, "time-35")
+		play(t, 300*ms, ms)
+	})
+	t.Run("at 80 ms, with slow stores", func(t *testing.T) {
+		knownbug.Fails(t, "time-35")
+		play(t, 80*ms, 600*ms)
+	})
 }
 
 func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, limit time.Duration) {
