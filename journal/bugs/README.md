@@ -181,6 +181,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-121](sql-121-a-roster-on-the-old-primary.md) | A part that was voted for could be rejected after a failover | fixed |
 | [sql-122](sql-122-an-unchecked-part-stayed-held.md) | A part that had not passed its check could stay held for ever | fixed |
 | [sql-123](sql-123-the-stores-question-replaced-a-result.md) | The store's own question replaced `FOUND_ROWS()`, `ROW_COUNT()` or the warnings | fixed |
+| [sql-124](sql-124-too-much-code-stopped-all-work.md) | In a database with a great deal of code, no work could begin | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

@@ -171,37 +171,49 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	if _, err := conn.Exec(ctx, beforeCatalog); err != nil {
 		return nil, err
 	}
-	var name, body string
-	var loosening []string // the routines that may turn standard strings off, for those that they call too
-	var isForeign bool     // to the store, which reads only SQL and PL/pgSQL
-	found, bodies := &routines{version: version}, map[string]sqlwork.Tokens{}
+	type text struct {
+		Name, Body string
+		IsForeign  bool // to the store, which reads only SQL and PL/pgSQL
+	}
 	rows, _ := conn.Query(ctx, `SELECT DISTINCT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc)
 			|| CASE WHEN strpos(obj_description(oid, 'pg_proc'), '`+sqlwork.Trusted+`') > 0 THEN ' --`+sqlwork.Trusted+`' ELSE '' END
 			|| CASE WHEN proconfig::text ~* '`+standardStrings+`=(?!on)' THEN ' --`+standardStrings+`' ELSE '' END,
 			prolang IN (SELECT oid FROM pg_language WHERE lanispl AND lanname <> 'plpgsql') `+ownRoutines+` AND `+notABatch+`
 		UNION ALL SELECT '`+sqlwork.TriggersOf+`' || (SELECT lower(relname) FROM pg_class WHERE oid = tgrelid), tgfoid::regprocedure::text, false
 		`+ownTriggers+` AND pg_table_is_visible(tgrelid) UNION ALL `+reachedTables) // the rows have the error
-	_, err := pgx.ForEachRow(rows, []any{&name, &body, &isForeign}, func() error {
-		code := scanCode(body)
-		if isForeign && !strings.Contains(body, sqlwork.Trusted) {
-			code = append(code, ";", unreadable)
-		}
-		bodies[name] = append(append(bodies[name], ";"), code...)
-		found.locking = found.locking || isForeign || sqlwork.Mentions(body, "advisory_lock") || sqlwork.Mentions(body, runsText...)
-		found.constraining = found.constraining || code.Has("set", "constraints")
-		if sqlwork.Mentions(body, standardStrings) && !gate.Trusts(body) {
-			loosening = append(loosening, name)
-		}
-		return nil
-	})
+	texts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[text])
 	if err != nil {
 		return nil, err
 	}
-	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT `+deferredTriggers+`), $1 OR `+locksInExpressions, found.locking).Scan(&found.deferring, &found.locking); err != nil {
+	found := &routines{version: version}
+	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT `+deferredTriggers+`), `+locksInExpressions).Scan(&found.deferring, &found.locking); err != nil {
 		return nil, err
 	}
 	if found.settings, err = readSettingNames(ctx, conn); err != nil {
 		return nil, err
+	}
+	all, err := queryLinks(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := conn.Exec(ctx, afterCatalog); err != nil {
+		return nil, err
+	}
+
+	// The rest may outlast the idle limit. It needs no session, so the next work has the result all the same.
+	var loosening []string // the routines that may turn standard strings off, for those that they call too
+	bodies := map[string]sqlwork.Tokens{}
+	for _, one := range texts {
+		code := scanCode(one.Body)
+		if one.IsForeign && !strings.Contains(one.Body, sqlwork.Trusted) {
+			code = append(code, ";", unreadable)
+		}
+		bodies[one.Name] = append(append(bodies[one.Name], ";"), code...)
+		found.locking = found.locking || one.IsForeign || sqlwork.Mentions(one.Body, "advisory_lock") || sqlwork.Mentions(one.Body, runsText...)
+		found.constraining = found.constraining || code.Has("set", "constraints")
+		if sqlwork.Mentions(one.Body, standardStrings) && !gate.Trusts(one.Body) {
+			loosening = append(loosening, one.Name)
+		}
 	}
 	found.backslashed = sqlwork.JudgeRoutines(bodies, refuseBackslash)
 	for _, name := range loosening {
@@ -210,12 +222,9 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		}
 	}
 	found.refused = sqlwork.JudgeRoutines(bodies, judge)
-	if found.links, err = findLinks(ctx, conn, bodies); err != nil {
-		return nil, err
-	}
+	found.links = findLinks(all, bodies)
 	s.routines.Store(found)
-	_, err = conn.Exec(ctx, afterCatalog)
-	return found, err
+	return found, nil
 }
 
 // changesBy returns what the code which a statement reaches does to settings.

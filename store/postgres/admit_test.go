@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/knownbug"
@@ -687,4 +689,21 @@ func TestOrdinaryJoinedCallsWorkOnTheOldestAndNewestPostgreSQL(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The idle limit may end the session while the store reads many megabytes of code. Here both are smaller.
+func TestAReadingOfLongRoutinesIsKeptThoughItOutlastsItsSession(t *testing.T) {
+	db := dialect.Private(t)
+	db.Do(`CREATE FUNCTION long() RETURNS void LANGUAGE plpgsql AS $$ BEGIN ` + strings.Repeat(`UPDATE counts SET n = n + 1; `, 8000) + `END $$`)
+	for range 20 { // on a busy machine, the limit may come between two queries
+		conn, err := pgx.Connect(t.Context(), db.DSN)
+		sqltest.Check(t, err)
+		_, err = conn.Exec(t.Context(), `BEGIN; SET idle_in_transaction_session_timeout = 100`)
+		sqltest.Check(t, err)
+		isKept := postgres.KeepsRoutines(t.Context(), conn)
+		if _ = conn.Close(t.Context()); isKept {
+			return
+		}
+	}
+	t.Error("every work would read it again, and fail")
 }

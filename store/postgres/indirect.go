@@ -111,18 +111,20 @@ type placed struct {
 	*piece
 }
 
-// findLinks takes the routines' bodies.
-func findLinks(ctx context.Context, conn *pgx.Conn, bodies map[string]sqlwork.Tokens) (*links, error) {
+// A link is a row of readLinks.
+type link struct{ Name, Schema, Text string }
+
+func queryLinks(ctx context.Context, conn *pgx.Conn) ([]link, error) {
 	// The planner has no statistics for a fresh catalog, and would take time in the square of its size. These end with afterCatalog.
 	if _, err := conn.Exec(ctx, `SET LOCAL enable_nestloop = off; SET LOCAL jit = off`); err != nil {
 		return nil, err
 	}
-	type link struct{ Name, Schema, Text string }
 	rows, _ := conn.Query(ctx, readLinks, pgx.QueryExecModeExec) // the rows have the error
-	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[link])
-	if err != nil {
-		return nil, err
-	}
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[link])
+}
+
+// findLinks takes the routines' bodies.
+func findLinks(all []link, bodies map[string]sqlwork.Tokens) *links {
 	var tables, routines piece
 	l := &links{pieces: map[string][]placed{anyTable: {{"", &tables}}, anyRoutine: {{"", &routines}}}, schemas: map[string]bool{anySchema: true}}
 	for _, one := range all {
@@ -154,7 +156,7 @@ func findLinks(ctx context.Context, conn *pgx.Conn, bodies map[string]sqlwork.To
 			add(one, byName[one.Name])
 		}
 	}
-	return l, nil
+	return l
 }
 
 // read makes a piece. The store sees the parameters of a statement, and not those of a routine.
