@@ -440,7 +440,7 @@ func TestAReplacedMachineThatHasAStrayCommitCannotChooseIt(t *testing.T) {
 
 // The old C alone had accepted a list with t1's commit. port's floor shows that a list was chosen, but not which.
 func TestAReplacedMachineThatHasAStrayListCannotChooseIt(t *testing.T) {
-	withOpenBug(t, "core-9", "A meets the new C", func(t *testing.T, isControl bool) {
+	withControl(t, "A meets the new C", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{spare: true})
 		r.delay("A B", "Phase1a Phase2a Close2a")
 		r.delay("C", "Phase1a Close1a")
@@ -459,6 +459,37 @@ func TestAReplacedMachineThatHasAStrayListCannotChooseIt(t *testing.T) {
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
 	})
+}
+
+// A closes t1's epoch, and a power cut then takes it away. vessel needs port's word unless B or C has the list.
+func TestAServiceForgetsAPartOnlyOnceEveryMemberHasItsList(t *testing.T) {
+	t.Parallel()
+	for _, arrives := range []bool{false, true} {
+		r := startRig(t, rigSetup{})
+		r.delay("vessel", "Decision")
+		id := r.submit("A")
+		r.down("vessel")
+		r.delay("B C", "Closed")
+		for r.process("A").acceptor().Inspect(id).Epoch != "closed" {
+			r.run(100 * time.Millisecond)
+		}
+		r.run(200 * time.Millisecond)
+		if arrives { // but is not synced
+			r.process("B").stalled, r.process("C").stalled = true, true
+			r.queue, r.held, r.holds = append(r.queue, r.held...), nil, nil
+		}
+		r.delay("A B C", "Close1a Close2a")
+		r.run(5 * time.Second)
+
+		r.down("A", "B", "C")
+		r.lose()
+		r.process("B").stalled, r.process("C").stalled = false, false
+		r.up("B", "C", "vessel")
+		r.run(5 * time.Second)
+		if !r.saw("vessel applies t1") {
+			t.Errorf("vessel keeps its locks, though a majority and both services can talk (the list had arrived: %v)", arrives)
+		}
+	}
 }
 
 // C has a stray commit, and A's disk goes back to before the replacement, so that it seems whole. If C was only cut off, it

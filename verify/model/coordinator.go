@@ -3,7 +3,6 @@ package model
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
@@ -17,7 +16,7 @@ func (m Model) coordinatorSteps(s *state, step stepFunc) {
 		if value == 0 && p >= ballot1 {
 			m.proposalSteps(s, p, t, step)
 		}
-		if value != 0 && m.isQuorum(t, m.conclusive(value, s.evidence, s.rounds[p].forgottenFirst)) {
+		if value != 0 && m.isQuorum(t, conclusive(value, s.evidence)) {
 			step(label{value.String() + " is told", nobody, p}, func(n *state) { n.told |= value })
 		}
 		if value != 0 && p < ballot1 && m.learns(s, p) {
@@ -73,20 +72,17 @@ func (m Model) proposalSteps(s *state, p slot, t tally, step stepFunc) {
 		}
 		closing := m.isClosing(p.ballot())
 		named := v == committed && m.names(s, commitIn0) && (!closing || s.rounds[p].named)
-		step(label{v.String() + " is proposed", nobody, p}, func(n *state) { n.propose(p, v, k, named) })
+		step(label{v.String() + " is proposed", nobody, p}, func(n *state) { n.propose(p, v, named) })
 		// A lookup may have found a commit at an acceptor, and still not know who takes part in it.
 		if named && !closing && m.highestAccepted(s, p) == committed && (k.evidence != 0 || k.forgotten || m.Mutation == CommitNeedNotName) {
-			step(label{"committed is proposed without names", nobody, p}, func(n *state) { n.propose(p, v, k, false) })
+			step(label{"committed is proposed without names", nobody, p}, func(n *state) { n.propose(p, v, false) })
 		}
 	}
 }
 
 // conclusive reports whether the participants' final states speak for all of them. A veto or an
-// applied commit does, for the value that it proves. A participant that has forgotten proves that
-// all acceptors chose a list, so one of any majority that answers afterwards speaks for that list.
-func (m Model) conclusive(value, evidence outcome, forgotten bool) bool {
-	return evidence&value != 0 || forgotten && m.Mutation != ForgottenNeverCounts
-}
+// applied commit does, for the value that it proves. A participant that has forgotten proves no value.
+func conclusive(value, evidence outcome) bool { return evidence&value != 0 }
 
 // proposal is the value that ends phase 1, or none if that takes more answers.
 func (m Model) proposal(s *state, p slot, t tally, k knowledge) outcome {
@@ -106,7 +102,7 @@ func (m Model) proposal(s *state, p slot, t tally, k knowledge) outcome {
 	if m.Mutation == DissentStopsAll && !t.Wide() && k.evidence == committed|aborted {
 		return 0
 	}
-	if v := m.safeValue(s, p, t, k); m.isQuorum(t, m.conclusive(v, proof, k.forgotten)) {
+	if v := m.safeValue(s, p, t, k); m.isQuorum(t, conclusive(v, proof)) {
 		return v
 	}
 	return 0
@@ -154,7 +150,7 @@ func (m Model) safeValue(s *state, p slot, t tally, k knowledge) outcome {
 		value = reported.value()
 	case m.splitInZero(s, p) && m.Mutation != SplitBallot0Commits:
 		return 0
-	case k.forgotten && k.evidence == 0 && !strings.Contains(m.Ballots[:s.rounds[p].best.ballot()], "C"):
+	case k.forgotten && k.evidence == 0 && m.Mutation != ForgottenCounts:
 		return 0
 	case accepted != 0:
 	case k.evidence&aborted != 0:
@@ -190,8 +186,8 @@ func (m Model) hear(s *state, i int, p, report slot, named bool) {
 }
 
 // propose begins phase 2.
-func (s *state) propose(p slot, v outcome, k knowledge, named bool) {
-	s.rounds[p] = round{value: v, forgottenFirst: k.forgotten, named: named}
+func (s *state) propose(p slot, v outcome, named bool) {
+	s.rounds[p] = round{value: v, named: named}
 	s.clearAnswers(p)
 }
 

@@ -57,7 +57,6 @@ func (m Model) canonicalize(s *state) {
 	for p := commitIn0; p <= m.lastSlot(); p++ {
 		if s.value(p)&s.told != 0 && (s.list != 0 || !m.isClosing(p.ballot())) {
 			s.clearAnswers(p)
-			s.rounds[p].forgottenFirst = false
 		}
 	}
 	for i := 1; i < m.Acceptors; i++ {

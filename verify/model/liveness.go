@@ -87,10 +87,10 @@ func (m Model) try(s state, at attempt) string {
 		if value == 0 {
 			return at.failure
 		}
-		n.propose(p, value, k, false)
+		n.propose(p, value, false)
 		t, k = m.askAll(&n, p, at)
 		switch closing := at.failure == neverCloses; {
-		case closing && !m.closes(t), !closing && !m.isQuorum(t, m.conclusive(value, k.evidence, k.forgotten)):
+		case closing && !m.closes(t), !closing && !m.isQuorum(t, conclusive(value, k.evidence)):
 			return at.failure
 		case s.told|value == committed|aborted:
 			return wouldDiffer

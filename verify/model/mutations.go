@@ -61,8 +61,8 @@ const (
 
 	// Participants.
 	ContraryAnswerCounts
-	ForgottenAlwaysCounts
-	ForgottenNeverCounts
+	ForgottenCounts
+	FloorBeforeEveryList
 	LookupAsksNobody
 	OutbidAnswerCounts
 	AbortClearsRegister

@@ -89,8 +89,8 @@ var mutations = []struct {
 	{"a boot that lost the list only waits for a copy", ListlessWaits, three("C", Old), frozen},
 
 	{"a veto counts towards a commit, and a commit towards an abort", ContraryAnswerCounts, three("TT", Old, bothPrepare, abortProposedIn1, commitOvertakes), bothTold},
-	{"forgotten always counts in phase 2", ForgottenAlwaysCounts, three("TTC", Old, bothPrepare, abortProposedIn1, commitOvertakes, commitIsListed), bothTold},
-	{"forgotten never counts", ForgottenNeverCounts, three("C", Whole), frozen},
+	{"forgotten counts as an answer", ForgottenCounts, three("TTC", Old, bothPrepare, abortProposedIn1, commitOvertakes, commitIsListed), bothTold},
+	{"a floor rises before every member has the list", FloorBeforeEveryList, three("C", Whole), frozen},
 	{"a lookup by id asks no participant", LookupAsksNobody, three("T", Whole), unanswered},
 	{"a participant counts though it has promised higher", OutbidAnswerCounts, three("TT", Old, bothPrepare, abortProposedIn1, commitOvertakes), bothTold},
 	{"an abort clears the register", AbortClearsRegister, three("T", Old), wouldDiffer},

@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 // participantSteps offers each call that participant i's store could be given now.
 func (m Model) participantSteps(s *state, i int, step stepFunc) {
 	who := maxAcceptors + i
@@ -32,7 +34,7 @@ func (m Model) participantSteps(s *state, i int, step stepFunc) {
 			}
 		})
 	}
-	if part != held && (s.list != 0 || m.Mutation == FloorBeforeClosing) {
+	if part != held && m.mayRaiseFloor(s) {
 		do("raises its floor and forgets", func(_ *state, p *participant) { p.end(forgotten) })
 	}
 	if part == vetoed && m.Mutation == VetoNotSynced || part == held && m.Mutation == VoteNotSynced {
@@ -46,6 +48,13 @@ func (m Model) participantSteps(s *state, i int, step stepFunc) {
 			step(label{"answers", who, p}, func(n *state) { m.recover(n, i, p) })
 		}
 	}
+}
+
+// mayRaiseFloor reports whether every member has had the list. A bad disk may have had it, and lost it.
+func (m Model) mayRaiseFloor(s *state) bool {
+	lacks := func(a acceptor) bool { return !a.hasList && !a.isBad() }
+	everywhere := !slices.ContainsFunc(s.acceptors[:m.Acceptors], lacks) || m.Mutation == FloorBeforeEveryList
+	return s.list != 0 && everywhere || m.Mutation == FloorBeforeClosing
 }
 
 // asks reports whether the participants may be sent the current phase of a round. A closing asks no
@@ -131,7 +140,7 @@ func (m Model) recover(s *state, i int, at slot) {
 		}
 	case forgotten:
 		// This and the other final states are facts, which the state has already, and not answers.
-		counts = value != 0 && m.Mutation == ForgottenAlwaysCounts
+		counts = m.Mutation == ForgottenCounts
 	case vetoed, applied:
 		counts = value == 0 && m.Mutation == ContraryPromiseCounts || value != 0 && m.Mutation == ContraryAnswerCounts
 	}

@@ -31,3 +31,22 @@ func TestAMachineThatWasReplacedSinceLooksLikeOneThatMissedACommit(t *testing.T)
 		t.Log(story(r))
 	}
 }
+
+// A list with the commit is proposed, and one without it is chosen. P discards its part and raises its floor. The replaced
+// machine may then report the first list, or ballot 0's commit.
+func TestAFloorDoesNotVouchForAReplacedMachinesList(t *testing.T) {
+	t.Parallel()
+	m := three("CCT", ReplacedSince, bothPrepare,
+		"A accepts commit in ballot 0; A promises in closing ballot 1; B promises in closing ballot 1; C promises in closing ballot 1",
+		"committed is proposed in closing ballot 1; A restarts with an empty disk",
+		"A reports nothing from its bad disk, and promises in closing ballot 2; B promises in closing ballot 2; C promises in closing ballot 2",
+		"aborted is proposed in closing ballot 2; A uses its bad disk to accept in closing ballot 2; B accepts in closing ballot 2",
+		"C accepts in closing ballot 2; the epoch closes in closing ballot 2; B gets the list; C gets the list",
+		"P aborts; P raises its floor and forgets")
+	for mutation, want := range map[Mutation]string{None: "", ForgottenCounts: bothTold} {
+		m.Mutation = mutation
+		if r := m.search(m.violation); r.Violation != want {
+			t.Errorf("want %q; after %d states got %q", want, r.States, story(r))
+		}
+	}
+}

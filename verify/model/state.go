@@ -102,8 +102,6 @@ type round struct {
 	best slot
 	// onMajority is set once a majority has accepted the value. Only then are the participants sent it.
 	onMajority bool
-	// forgottenFirst is set if a participant was known to have forgotten before the value was proposed.
-	forgottenFirst bool
 	// named is set if the value is a commit that names its services. In a closing's phase 1, it is
 	// set if an acceptor has named them.
 	named bool

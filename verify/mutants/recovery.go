@@ -227,11 +227,15 @@ var recoveryBugs = []bug{
 	{"forgotten-aborts", "A part below the floor is taken for one that was never prepared.", []edit{
 		{protocol, "p.evidence.forgotten = true", "p.evidence.vetoed = true"},
 	}},
-	{"forgotten-vouches-for-any-value", "A part below the floor lets a majority propose a value that is older than the list.", []edit{
-		{protocol, "(p.best == nil || p.best.Ballot.Round < ClosingStride)", "p.best == nil"},
+	{"forgotten-vouches-for-a-list", "A part below the floor completes a quorum for any list that a majority reports.", []edit{
+		{protocol, "p.evidence.proves(value):", "p.evidence.proves(value), p.evidence.forgotten:"},
+		{protocol, `return p.evidence.forgotten && !p.evidence.vetoed && p.evidence.appliedBy == ""`, `return p.evidence.forgotten && !p.evidence.vetoed && p.evidence.appliedBy == "" && (p.best == nil || p.best.Ballot.Round < ClosingStride)`},
 	}},
-	{"forgotten-counts-in-phase-2", "A part below the floor counts as accepting any proposal.", []edit{
-		{protocol, "p.evidence.forgotten && (p.phase == Promising || p.evidence.forgottenFirst):", "p.evidence.forgotten:"},
+	{"floor-before-every-list", "A floor rises before every member has the list.", []edit{
+		{protocol, "below = min(below, theirs.NextGap(0))", "_ = theirs"},
+	}},
+	{"floor-before-the-sync", "A member says that it has a list before that is on disk.", []edit{
+		{protocol, "m.Missing = m.Missing.Plus(s.unsaved)", ""},
 	}},
 	{"report-before-sync", "A participant reports a veto or a register before it is on disk.", []edit{
 		{protocol, "p.unsynced.reports = append(p.unsynced.reports, pendingReport{r, part, askers, local})", "p.report(pendingReport{r, part, askers, local})"},

@@ -20,6 +20,7 @@ type oracle struct {
 	byID         map[protocol.ID]*transaction
 	closings     map[protocol.Epoch]*closing
 	incarnations map[protocol.SeriesID][]protocol.Incarnation
+	listed       map[protocol.SeriesID]*[protocol.MaxMembers]protocol.Ranges // the lists that each member has ever saved or dropped
 	decoder      wire.Decoder
 	lastCommit   time.Duration // when the latest transaction told as committed was minted
 }
@@ -114,7 +115,10 @@ func listed(list []protocol.Digest, t *transaction) protocol.Outcome {
 
 func newOracle() oracle {
 	withSteps := stepsOracle{map[run]protocol.Part{}, map[string][]*transaction{}, map[string]protocol.ID{}}
-	return oracle{stepsOracle: withSteps, byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{}, incarnations: map[protocol.SeriesID][]protocol.Incarnation{}}
+	return oracle{
+		stepsOracle: withSteps, byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{},
+		incarnations: map[protocol.SeriesID][]protocol.Incarnation{}, listed: map[protocol.SeriesID]*[protocol.MaxMembers]protocol.Ranges{},
+	}
 }
 
 func (o *oracle) closing(e protocol.Epoch) *closing {
@@ -167,6 +171,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 	}
 	switch r := m.(type) {
 	case protocol.SeriesRecord:
+		w.noteListed(a, r.Series.ID, r.Series.Dropped)
 		if marks := a.reaches[r.Series.ID]; len(marks) == 0 || marks[len(marks)-1].reach < r.Series.Reach {
 			a.reaches[r.Series.ID] = append(marks, mark{r.Series.Reach, w.now})
 		}
@@ -231,6 +236,28 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 			w.violate("P2", "%s closed epoch %v with a list that some disk never held", a.name, r.Epoch)
 		}
 		w.saveList(c, r.List.Committed)
+		w.noteListed(a, r.Epoch.Series, protocol.Only(r.Epoch.Number))
+	}
+}
+
+func (w *world) noteListed(a *acceptor, s protocol.SeriesID, epochs protocol.Ranges) {
+	if w.listed[s] == nil {
+		w.listed[s] = new([protocol.MaxMembers]protocol.Ranges)
+	}
+	if s.Group() == a.group.id {
+		w.listed[s][a.member] = w.listed[s][a.member].Plus(epochs)
+	}
+}
+
+// onFloors checks that no service is told to forget a part before any majority can tell its outcome. A group that
+// has retired may have had a member that never knew of the series, and its successor answers for it.
+func (w *world) onFloors(from protocol.GroupID, m protocol.Floors) {
+	for _, floor := range m.Below {
+		for i, epochs := range w.listed[floor.Series][:w.size] {
+			if floor.Series.Group() == from && epochs.NextGap(0) < floor.Number {
+				w.violate("a floor follows every member's list", "a floor is %v, and member %d has had only %v on disk", floor, i, epochs)
+			}
+		}
 	}
 }
 

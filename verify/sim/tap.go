@@ -97,6 +97,9 @@ func (t tap) deliver(now protocol.Time, from protocol.Peer, m protocol.Message) 
 		w.onHeardFromStore(m)
 	}
 	if sender.Role == protocol.RoleAcceptor {
+		if floors, ok := m.(protocol.Floors); ok {
+			w.onFloors(sender.Group, floors)
+		}
 		if a := w.groups[sender.Group].members[sender.Member]; a.onHeard != nil {
 			a.onHeard(m)
 		}

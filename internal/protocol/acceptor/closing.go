@@ -121,7 +121,7 @@ func (cl *closer) advanceClosing(c *closing) bool {
 	default:
 		cl.stats.EpochsClosed++
 		cl.ledger.writeClosed(protocol.Closed{Epoch: e.name, List: c.list})
-		cl.ledger.gossip(e.series) // the others fetch the list
+		cl.log.onceSynced(func() { cl.ledger.gossip(e.series) }) // the others fetch the list
 	}
 	return true
 }

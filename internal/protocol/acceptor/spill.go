@@ -46,7 +46,9 @@ func (lg *ledger) reload(name protocol.Epoch) *epoch {
 func (lg *ledger) writeClosed(m protocol.Closed) {
 	e := lg.epoch(m.Epoch)
 	wasSpilled := e != nil && e.wasSpilled || lg.series[m.Epoch.Series].spilled.Has(m.Epoch.Number)
-	if lg.write(m); wasSpilled {
+	lg.write(m)
+	lg.awaitSync(lg.series[m.Epoch.Series], protocol.Only(m.Epoch.Number))
+	if wasSpilled {
 		lg.log.onceSynced(func() { lg.storage.DropSpilled(m.Epoch) })
 	}
 }

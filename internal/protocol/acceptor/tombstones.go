@@ -45,7 +45,7 @@ func (cu *catchUp) sendTombstones() {
 		for room := tombstonesPerRound; room > 0 && len(m.untold) > 0; m.untold = m.untold[:len(m.untold)-1] {
 			s := m.untold[len(m.untold)-1]
 			if room -= s.weight(); s.finished() {
-				cu.peers.send(i, s.Series)
+				cu.peers.send(i, s.report())
 			}
 		}
 	}
