@@ -310,6 +310,47 @@ func TestASuccessorKeepsToWhatARetiredGroupAgreed(t *testing.T) {
 	r.requireOneOutcome()
 }
 
+// The same, but group 1 retires into group 2 before it has those agreements, and group 0 is late to hear of that.
+func TestASuccessorKeepsToWhatAGroupBeforeItsPredecessorAgreed(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{groups: 3})
+	id := r.presumeAbort()
+	r.disputeFalsely(id)
+	r.delay("A B C D E F", "Findings")
+	if err := r.force(id, true, "A", "B", "C"); err != nil {
+		t.Fatal(err)
+	}
+	r.retireInto(1)
+	r.run(30 * time.Second)
+	r.delay("A B C", "Layout")
+	change := protocol.Group{ID: 1, Stage: protocol.Retiring, Successor: 2, Hosts: make([]protocol.Host, 3)}
+	if err := r.process("D").acceptor().Amend(r.now, protocol.Layout{Groups: []protocol.Group{change}}, func(protocol.Layout) {}); err != nil {
+		t.Fatal(err)
+	}
+	r.run(30 * time.Second)
+	if !r.process("G").acceptor().Layout().Retired(1) {
+		t.Fatal("group 1 has not retired")
+	}
+
+	for _, name := range []string{"G", "H", "I"} {
+		r.cuts[[2]*process{r.process("vessel"), r.process(name)}] = true
+	}
+	r.rewire()
+	r.holds = nil
+	r.delay("A B C", "Layout")
+	r.delay("A B C G H I", "Findings")
+	r.queue, r.held = append(r.queue, r.held...), nil
+	r.run(5 * time.Second)
+	r.vetoLookup(id, "G")
+	r.queue, r.held, r.holds = append(r.queue, r.held...), nil, nil
+	r.run(10 * time.Second)
+	r.require("vessel applies t1")
+	r.requireOneOutcome()
+	if !r.process("G").acceptor().Layout().Retired(0) {
+		t.Error("group 0 has not retired")
+	}
+}
+
 // disputeFalsely follows presumeAbort. port applies its part unasked, and vessel comes back holding its own.
 func (r *rig) disputeFalsely(id protocol.ID) {
 	port := r.process("port")

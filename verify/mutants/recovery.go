@@ -63,6 +63,9 @@ var recoveryBugs = []bug{
 	{"any-group-tells-an-abort", "A presumed abort is told by a group that has retired, or by a successor before then.", []edit{
 		{protocol, "(fd.answersFor(id) || fd.has(id, protocol.AbortTold))", "true"},
 	}},
+	{"retired-successor-takes-findings", "A group that has handed over still acknowledges an older one's findings.", []edit{
+		{protocol, "s.Group < a.cfg.Group && a.stage < protocol.Retiring {", "s.Group < a.cfg.Group {"},
+	}},
 	{"flood-hides-a-told-abort", "An abort that is told beyond the bound on those is forgotten.", []edit{
 		{protocol, "fd.overflow.add(id)", ""},
 	}},

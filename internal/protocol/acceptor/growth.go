@@ -130,7 +130,8 @@ func (a *Acceptor) fromOutsider(from protocol.Peer, m protocol.Message) {
 	case protocol.Bindings:
 		a.binder.onBindings(m.All)
 	case protocol.Findings:
-		if s := a.groups.outsiders[i]; s.Group < a.cfg.Group {
+		// Our receipt lets the sender retire, so it promises that they will be part of our own handover.
+		if s := a.groups.outsiders[i]; s.Group < a.cfg.Group && a.stage < protocol.Retiring {
 			a.findings.onFindings(s, m)
 		}
 	case protocol.FindingsSaved:
