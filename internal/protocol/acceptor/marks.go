@@ -96,7 +96,7 @@ func (bd *binder) putPost(s *session) {
 	for _, name := range s.Services {
 		own, generation := s.post.Own, bd.bindings[name].Generation
 		news = append(news, protocol.StoreMark{Service: name, Writer: own.Writer, Count: own.Count, State: own.State, Generation: generation, Key: s.Key})
-		if other, found := bd.mark(name, s.post.Fork); found && s.taken != s.post.Version {
+		if other, found := bd.mark(name, s.post.Fork); found && showsFork(s.post, other) && s.taken != s.post.Version {
 			disputes = append(disputes, protocol.Binding{Service: name, Generation: generation, Store: protocol.Disputed, Confirmed: true, Key: s.Key, RivalKey: other.Key})
 		}
 		// One that has been superseded may not know it yet, and is no judge of the others.
@@ -120,6 +120,15 @@ func (bd *binder) putPost(s *session) {
 	bd.onBindings(disputes)
 	bd.showBoards(s.Services, len(moved) > 0)
 	bd.showBoard(s)
+}
+
+// showsFork reports whether a mark is in the state for which a post blames it. In any other it is under somebody else's
+// key, and a thief's dispute would outlast its revocation. The poster judges again when it sees what has changed.
+func showsFork(post protocol.Post, m protocol.StoreMark) bool {
+	if m.Writer == post.Own.Writer {
+		return m.State == protocol.Foreign
+	}
+	return m.State == protocol.Serving
 }
 
 func (bd *binder) marksByWriter(service string) map[protocol.SeriesID]protocol.StoreMark {

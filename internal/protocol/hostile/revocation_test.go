@@ -100,3 +100,25 @@ func TestATakenNameComesBackWithTheRevocation(t *testing.T) {
 	t.Run("fault", func(t *testing.T) { run(t, 2) })
 	t.Run("it disputes the present one", func(t *testing.T) { run(t, 1) })
 }
+
+// The thief posts a mark that no store has. One replica of the yard finds it dead, just as the other finds it alive.
+func TestAThiefsMarkDoesNotSetTheRealReplicasAgainstEachOther(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, production)
+	claim := protocol.Claim{Store: 1, Confirmed: true}
+	mark := func(n uint64, state protocol.MarkState) protocol.StoreMark {
+		return protocol.StoreMark{Writer: protocol.MarkSeries(n), Count: 1, State: state}
+	}
+	one, other, thief := g.service(0, "yard", "yard").willing(), g.service(0, "yard", "yard").willing(), g.service(0, "thief", "yard")
+	one.say(claim)
+	other.say(claim)
+	thief.say(claim)
+	thief.say(protocol.Post{Version: 1, Own: mark(3, protocol.Serving)})
+	g.run(time.Second)
+	one.say(protocol.Post{Version: 1, Own: mark(1, protocol.Serving), Others: []protocol.StoreMark{mark(3, protocol.Lost)}})
+	other.say(protocol.Post{Version: 1, Own: mark(2, protocol.Serving), Fork: protocol.MarkSeries(3)})
+	g.run(time.Second)
+	g.revoke("thief")
+	g.run(5 * time.Second)
+	g.client(0, "web").mustCommit(1, "yard")
+}
