@@ -447,6 +447,8 @@ The model's own code and tests in new files were not reviewed, except where they
 | ed06374, 46546b5 | The lab's restart on slow disks must pass at 500 ms, and a host counts its syncs once more. | Stricter. |
 | dace2d3, 42f1871 | Maintenance is tried on more tables, and some tests have servers of their own. | Stricter, and as strict. |
 | 64544dc | `TestAnEarlyLookupWithTheRosterIsNotAbortedByATimer` brings its second service back, and demands that it commits. | Stricter. This came after 8a404a7, and somebody else who did not write it checked it. The first ten seconds are as they were, and the check for one outcome still reads all of them. With a timer that aborts in spite of a witness, the old test passes and the new one fails: run. |
+| 0af136ff | core-53's test expects `force` to be refused across the partition, and its control heals that first. | **As strict.** The rule of one outcome is the same, and the honest service must now end with a given outcome in both cases. The refusal is the fix's recorded cost. `disputeFalsely` drops the liar's own commit from the record, which is owed nothing. Run. |
+| c97da837 | ops-16's test and the schedules with many bad disks have the operator repeat a retirement, and the schedules lose their excuse. | **Stricter.** No held part is excused. The step is the runbook's, and uses only what a retired group had said, after the faults have ended. It missed a successor that keeps the series and loses its lists, which is ops-26. Run. |
 
 **The promises.** One is weaker, O14, and that is check-10. The new misses of P4 are time-18 and time-28, which are listed as open.
 A store of one's own must now be able to veto a part whose handler hangs, as the changelog says. The new sentence about a slow service on long links is no loss:
