@@ -120,7 +120,7 @@ func TestAnOrderIsNotReversedOnceItsGroupHasRetired(t *testing.T) {
 
 // The guarantees tell a client to look an id up until it has an answer, and after an order it never has one.
 func TestALookupOfAForcedTransactionDoesNotHoldUpARetirement(t *testing.T) {
-	withOpenBug(t, "check-20", "nobody looks it up", func(t *testing.T, isControl bool) {
+	withControl(t, "nobody looks it up", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{groups: 2})
 		r.delay("port vessel", "Decision")
 		id := r.submit("A")
@@ -192,6 +192,67 @@ func TestAPartCanBeForcedOnceItsGroupsSuccessorHasLostEveryDisk(t *testing.T) {
 			t.Errorf("vessel keeps its locks, and the operator is told: %v", err)
 		}
 	})
+}
+
+// The same, but the disks go back to when the successor knew of the series, and had yet to copy its lists.
+func TestAPartCanBeForcedOnceItsGroupsSuccessorHasLostEveryList(t *testing.T) {
+	withControl(t, "F keeps its disk", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{groups: 2})
+		r.delay("vessel", "Decision")
+		id := r.submit("A")
+		r.down("vessel")
+		r.lose()
+		r.delay("D E F", "Closed")
+		r.retireInto(1)
+		r.run(30 * time.Second)
+		successor := r.processes[3:6]
+		for _, p := range successor {
+			p.backup = p.log.clone()
+		}
+		r.lose()
+		r.run(10 * time.Second)
+		said := r.process("D").acceptor().Layout()
+
+		r.down("A", "B", "C", "D", "E", "F")
+		for _, p := range successor {
+			if p.name != "F" || !isControl {
+				p.log = p.backup
+			}
+		}
+		r.up("D", "E", "F", "vessel")
+		retired, _ := said.Group(0)
+		if err := r.process("D").acceptor().Amend(r.now, protocol.Layout{Groups: []protocol.Group{retired}}, func(protocol.Layout) {}); err != nil || !said.Retired(0) {
+			t.Fatal(err, said)
+		}
+		r.run(10 * time.Second)
+		if err := r.force(id, true, "D", "E", "F"); !r.saw("vessel applies t1") || (err != nil) != isControl {
+			t.Errorf("the operator is told %v, after %q", err, r.lines)
+		}
+	})
+}
+
+// C dies as the group retires, and the operator starts it again on an empty disk.
+func TestAMemberThatLostItsDiskCanConfirmItsGroupsRetirement(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{groups: 2})
+	id := r.presumeAbort()
+	r.delay("C", "HandoverDone")
+	r.retireInto(1)
+	r.delay("C", "Layout")
+	r.run(30 * time.Second)
+	r.down("A", "B", "C")
+	r.lose()
+	r.disputeFalsely(id)
+	if r.force(id, true, "D", "E", "F") == nil {
+		t.Error("the successor took the order, though C had not confirmed")
+	}
+	r.wipe("C")
+	r.up("C")
+	r.run(5 * time.Second)
+	if err := r.force(id, true, "D", "E", "F"); err != nil {
+		t.Error(err)
+	}
+	r.require("vessel applies t1")
 }
 
 func TestAnOperatorCannotSpeakForAGroupThatRuns(t *testing.T) {

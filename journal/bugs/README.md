@@ -46,6 +46,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-81](core-81-a-restarted-member-vouched.md) | A restarted acceptor kept a resumed one's later epochs from being recovered | fixed |
 | [core-82](core-82-ended-disputes-filled-memory.md) | A service could fill an acceptor's memory with disputes that it ended itself | fixed |
 | [core-83](core-83-a-false-dispute-keeps-locks.md) | A lying service can keep locks although all the acceptors can talk | open |
+| [core-73](core-73-findings-left-with-a-retired-successor.md) | A group could retire by handing its findings to a successor that had itself retired | fixed |
+| [core-74](core-74-a-thiefs-mark-left-a-dispute.md) | A thief's mark could leave a name disputed after the revocation | fixed |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
 | [part-3](part-3-the-typescript-example-loses-commits.md) | The TypeScript example participant lost commits in a restart that overlapped | fixed |
@@ -82,6 +84,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-14](ops-14-a-draft-that-was-copied.md) | `rotate` dropped from the ledger a key that had been in use | fixed |
 | [ops-16](ops-16-a-successor-forgets-a-retirement.md) | A successor that lost every disk forgot the retirement, and a part could not be forced | fixed |
 | [ops-20](ops-20-a-held-part-that-nobody-named.md) | Nothing gave an operator the id of a part whose epoch was lost | fixed |
+| [ops-26](ops-26-a-successor-lost-its-lists.md) | A part could not be forced once a successor had lost every copy of its list | fixed |
 | [disk-1](disk-1-a-cluster-from-the-chart-kept-locks.md) | A cluster from the Helm chart kept locks after one lost disk | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |
@@ -310,6 +313,6 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-5](check-5-more-stranded-parts-than-a-share.md) | A service can be left more transactions than its credential may recover in time | partly open |
 | [check-7](check-7-a-no-for-a-held-part.md) | The audit took a no for final although the store held the part | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
-| [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks are lost, one lookup keeps the group from retiring | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
+| [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |
 | [check-22](check-22-maintenance-of-two-tables-takes-every-connection.md) | In PostgreSQL, maintenance of two of the store's tables can keep a dead replica's parts held | open |

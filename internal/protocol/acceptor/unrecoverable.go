@@ -56,22 +56,27 @@ func (s *series) lostEpochs() protocol.Ranges {
 // closable is the epochs that have yet to close here, and can.
 func (s *series) closable() protocol.Ranges { return s.unclosed().Minus(s.lostEpochs()) }
 
-// inDoubtInLostEpochs counts the transactions in an unrecoverable series that somebody is asking about. They hold
+// inDoubtInLostEpochs counts the transactions in an unrecoverable series that a service is asking about. They hold
 // up a retirement, since their own group may yet decide them with their participants, or at least
-// show them to the operator. A successor can do neither.
+// show them to the operator. A successor can do neither. A client's lookup does not count: it holds no lock, and may never be answered.
 //
 // A series that every disk has lost is never marked, since nobody knows its epochs, so it is judged by the disks.
 func (lg *ledger) inDoubtInLostEpochs(s *series) (n int) {
 	if s.Unrecoverable || s.Incarnations == nil && lg.peers.lostMajority(s) {
 		for _, e := range s.open {
-			n += len(e.coordinations)
+			for _, c := range e.coordinations {
+				if c.heldAt != 0 && lg.now-c.heldAt < unwantedAfter || c.forced != protocol.Undecided {
+					n++
+				}
+			}
 		}
 	}
 	return n
 }
 
-// inheritedUnrecoverable reports whether we answer for a retired group that could not tell a series' outcomes.
-func (lg *ledger) inheritedUnrecoverable(id protocol.SeriesID) bool {
-	s := lg.series[id]
-	return lg.layout.Successor(id.Group(), protocol.Retired) == lg.cfg.Group && (s == nil || s.Unrecoverable)
+// inheritedUnrecoverable reports whether we answer for a retired group, and no list of its epoch is left. Either
+// that group had none, or every member of ours had saved it by the retirement, and has lost it since.
+func (lg *ledger) inheritedUnrecoverable(e protocol.Epoch) bool {
+	s := lg.series[e.Series]
+	return lg.layout.Successor(e.Series.Group(), protocol.Retired) == lg.cfg.Group && (s == nil || s.Unrecoverable || s.withoutList().Has(e.Number))
 }
