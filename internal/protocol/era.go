@@ -21,6 +21,11 @@ func (e Era) NewSeries(opener AcceptorID, random uint32) SeriesID {
 // Includes reports whether a series was opened since the founding, and before any replacement that is not counted here.
 func (e Era) Includes(s SeriesID) bool { return uint16(s>>32)-e.Founding <= e.Replacements }
 
+// ReplacedSince reports whether a machine may have been replaced since a series was opened.
+func (e Era) ReplacedSince(s SeriesID) bool {
+	return e.Replacements > 0 && uint16(s>>32)-e.Founding != e.Replacements
+}
+
 // Replacements counts how often the group's machines have been replaced. A generation's high half has each one's count.
 func (g Group) Replacements() (n uint16) {
 	for _, h := range g.Hosts {

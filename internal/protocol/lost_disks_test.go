@@ -398,7 +398,7 @@ func TestAReplacedMachineThatReturnsCannotChangeAnOutcome(t *testing.T) {
 
 // The same, but t1 is older than the replacement, and neither service is there to hear of its abort.
 func TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement(t *testing.T) {
-	withOpenBug(t, "core-9", "A meets the new C", func(t *testing.T, isControl bool) {
+	withControl(t, "A meets the new C", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{spare: true})
 		r.delay("A B C", "Vote")
 		r.submit("A")
@@ -406,11 +406,71 @@ func TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement(t *testing.
 		r.lose()
 		r.up("C2")
 		r.run(30 * time.Second)
-		r.require("client is told t1 aborted (port unreachable)")
+		r.requireAbortAt("B")
 
 		r.down("A", "B", "C2")
 		r.wipe("A")
 		r.up("A", map[bool]string{true: "C2", false: "C"}[isControl], "port", "vessel")
+		r.run(5 * time.Second)
+		if r.requireOneOutcome(); isControl {
+			r.require("client is told t1 aborted")
+		}
+	})
+}
+
+func (r *rig) requireAbortAt(name string) {
+	r.t.Helper()
+	if v := r.process(name).acceptor().Inspect(r.submits["t1"].ID); v.Outcome != protocol.Aborted {
+		r.t.Fatalf("the set-up did not lead to an abort at %s, but to %+v", name, v)
+	}
+}
+
+// abortAfterAReplacement has the new group abort t1, which both services hold, while they and the client are down.
+func (r *rig) abortAfterAReplacement() {
+	r.delay("A B C", "Vote")
+	r.submit("A")
+	r.down("C", "port", "vessel", "client")
+	r.lose()
+	r.up("C2")
+	r.run(30 * time.Second)
+	r.requireAbortAt("B")
+}
+
+// The old C and the emptied A commit t1. The true group returns, and the services have forgotten it by the time of a lookup.
+func TestAReplacedMachineThatHasCommittedIsNotContradictedByALookup(t *testing.T) {
+	withControl(t, "A meets the new C", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.abortAfterAReplacement()
+		r.down("A", "B", "C2")
+		r.wipe("A")
+		r.up("A", map[bool]string{true: "C2", false: "C"}[isControl], "port", "vessel")
+		r.run(5 * time.Second)
+
+		r.down("A", map[bool]string{true: "C2", false: "C"}[isControl])
+		r.wipe("A")
+		r.up("A", "B", "C2", "client")
+		r.run(10 * time.Second)
+		r.lookUp()
+		if r.requireOneOutcome(); isControl {
+			r.require("client is told t1 aborted")
+		}
+	})
+}
+
+// The same, but only port hears of that commit. vessel then asks the true group.
+func TestAReplacedMachineCannotSplitATransactionFromBeforeItsReplacement(t *testing.T) {
+	withOpenBug(t, "core-9", "A meets the new C", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.abortAfterAReplacement()
+		r.down("A", "B", "C2")
+		r.wipe("A")
+		r.delay("vessel", "Decision")
+		r.up("A", map[bool]string{true: "C2", false: "C"}[isControl], "port", "vessel")
+		r.run(5 * time.Second)
+
+		r.down("A", map[bool]string{true: "C2", false: "C"}[isControl])
+		r.lose()
+		r.up("B", "C2")
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
 	})

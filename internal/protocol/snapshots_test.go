@@ -43,6 +43,33 @@ func TestOneAcceptorResumedFromASnapshotCannotChangeAnOutcome(t *testing.T) {
 	})
 }
 
+// C alone has accepted t1's commit, and is cut off and replaced. It and B's snapshot are then just as they would be if
+// no time had passed, where they must commit.
+func TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit(t *testing.T) {
+	withOpenBug(t, "core-9", "the snapshot is of its disk alone", func(t *testing.T, isControl bool) {
+		r, same := startRig(t, rigSetup{spare: true}), startRig(t, rigSetup{spare: true})
+		same.isolate("B")
+		r.delay("A B", "Phase2a")
+		r.submit("C")
+		r.isolate("C")
+		r.down("vessel")
+		r.lose()
+		r.up("C2")
+		r.run(30 * time.Second)
+		r.require("port discards t1")
+
+		r.down("A", "B", "C2", "port", "client")
+		if r.resumeB(same); isControl {
+			r.down("B")
+			r.up("B")
+		}
+		r.heal()
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
 // The snapshot is from long before t1's epoch, which B itself opened. Only A, which is down, has seen B get that far.
 func TestAResumedOpenerDoesNotKeepItsLaterEpochsFromBeingRecovered(t *testing.T) {
 	t.Parallel()

@@ -15,14 +15,27 @@ Now that word counts towards no quorum (`paxos/participants.go`). Instead a floo
 A first fix, which counted it beside any closing's ballot, missed the list. The tests are `TestAReplacedMachineThatHasAStrayCommitCannotChooseIt` and the two after it, the model's `TestAFloorDoesNotVouchForAReplacedMachinesList`, a rule of the simulator, and three planted bugs.
 
 A third way, through an old disk, is [core-47](core-47-an-old-disk-took-a-replaced-machines-commit.md). It remains for a member that is resumed from a snapshot of its memory, which does not know that it went back. It remains too if the old machine meets both other members, and neither's disk knows of the replacement.
+A third way, through an old disk, is [core-47](core-47-an-old-disk-took-a-replaced-machines-commit.md).
+
+**A fourth way.** A transaction began before the replacement, and the new group aborted it while its services were down. The old machine, the emptied one and the stores then hold exactly what they would
+if the emptied member had helped to commit it, where they must commit to release the locks. So no rule of recovery can help (`verify/model/replaced_test.go`).
+Now a client is told of an abort from before a replacement only once one service has vetoed its part, or has forgotten it and has no receipt (`acceptor/witnesses.go`).
+The tests are `TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement` and the one after it, one in the model, and two planted bugs.
 
 **Cost.** A series' id has 32 random bits where it had 47. Its opener draws again if it knows the id. `Hello`, `Catalog` and the disk's record each grew by a few bytes.
 Floors rise up to a second later, and not at all from an acceptor that has restarted, until it has heard from every member.
+For the retention after a replacement, a client that asks about an older abort waits while its services are down, or its first service if it has only the id. So it does, about a group that ever replaced a machine, at that group's successor.
+That wait is new, against O14, and happens with every acceptor up. No lock waits, and P4 asks for an answer only when the services can talk.
 
-**What is open.** A transaction that began before the replacement, and of whose abort no service hears until the old machine and the emptied one have met: `TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement`, which is expected to fail.
-Those two and the stores then hold exactly what they would if the emptied member had helped to commit it, and were the only bad disk. There they must commit, to release the locks. The model finds both histories (`verify/model/replaced_test.go`), so no rule of recovery can help.
+**What is open.** Each has a test that is expected to fail.
 
-**Tried.** This was built as a prototype, and was left out.
+- In the fourth way the two can still commit. If one service applies that, and another misses the word and asks the true group, it discards its part: `TestAReplacedMachineCannotSplitATransactionFromBeforeItsReplacement`.
+  `keelwright tx` shows the true group's abort without a witness, too.
+- A member that is resumed from a snapshot of its memory takes the old machine's stray commit in ballot 0: `TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit`.
+  Those two are exactly as in a healthy commit with a late message, so only asking the services a second time, in every commit, could prevent it.
 
-- In a series older than a replacement, tell a client *aborted* only once a store has vetoed the part or forgotten it. A lookup then got no answer while the services were down, with every acceptor up, even for an abort that they had carried out before the replacement.
-  The guarantees promise that answer. Where no store has heard of the abort, that promise, P2 and P4 cannot all hold, by the two histories above. P2 and P4 alone can, so giving up that answer would close it.
+**Rejected,** for the first of those. Both were thought through, and neither was built.
+
+- Make a service wait for a witness too. While all hold their parts, the witness can only be a promise in a register. An ordinary one can be outbid before the part is discarded.
+  One that cannot be outbid also stops a bare majority if the teller dies, against P4.
+- Count a new machine only once every service has saved the news. One service that is down would then keep the group from catching up.

@@ -4,8 +4,8 @@ import "testing"
 
 // An emptied member meets a machine that was replaced after the transaction began. Neither has a record, and both
 // participants hold their parts and know nothing more. That is also all that is left of a commit after one lost
-// disk, where P4 demands an answer. So no rule of recovery can close core-9, as long as a client can be told
-// "aborted" before any store has it.
+// disk, where P4 demands an answer. So no rule of recovery can help, and a client must not be told
+// "aborted" before a store has it.
 func TestAMachineThatWasReplacedSinceLooksLikeOneThatMissedACommit(t *testing.T) {
 	t.Parallel()
 	for _, x := range []struct {
@@ -29,6 +29,17 @@ func TestAMachineThatWasReplacedSinceLooksLikeOneThatMissedACommit(t *testing.T)
 			t.Errorf("no history in which %v was told, in %d states", x.told, r.States)
 		}
 		t.Log(story(r))
+	}
+}
+
+// That is the witness for which a client waits; see acceptor/witnesses.go.
+func TestAReplacedMachineCannotCommitWhatAServiceHasDiscarded(t *testing.T) {
+	t.Parallel()
+	for witness, want := range map[string]string{"P answers in ballot 2": bothTold, "P aborts; P vetoes": ""} {
+		m := three("TT", ReplacedSince, bothPrepare, abortProposedIn1, abortToldIn1, witness)
+		if r := m.search(m.violation); r.Violation != want {
+			t.Errorf("after %q, want %q, and got %q", witness, want, story(r))
+		}
 	}
 }
 

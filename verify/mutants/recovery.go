@@ -180,6 +180,12 @@ var recoveryBugs = []bug{
 	{"replacement-leaves-no-stamp", "A replaced machine is believed about a series from after its replacement.", []edit{
 		{protocol, "own.Stage, own.Replacements()", "own.Stage, 0"},
 	}},
+	{"abort-needs-no-witness", "A client is told of an abort from before a replacement, though every service holds its part.", []edit{
+		{protocol, "return ws.peers.own().Era.ReplacedSince(s)", "return false"},
+	}},
+	{"floor-is-a-witness", "Or though the service that has forgotten its part had applied it.", []edit{
+		{protocol, " && !m.Applied {", " {"},
+	}},
 	{"every-founding-is-the-first", "A group that has lost every disk is believed about the series from before.", []edit{
 		{protocol, "d.founding = max(uint16(d.incarnation>>1), 1)", "d.founding = 0"},
 	}},

@@ -22,6 +22,7 @@ type Acceptor struct {
 	coordinator coordinator
 	takeover    takeover
 	doubter     doubter
+	witnesses   witnesses
 	findings    findings
 	closer      closer
 	ledger      ledger
@@ -52,6 +53,7 @@ func New(cfg Config, net protocol.Network, storage Storage) *Acceptor {
 	a.peers.tagged = map[protocol.ServiceTag]string{}
 	a.binder.bindings, a.binder.boards = map[string]protocol.Binding{}, map[string][]protocol.StoreMark{}
 	a.admission.accounts = map[credential]*account{}
+	a.witnesses.sought = map[protocol.ID]*search{}
 	a.doubter.doubts = map[protocol.ID]*doubt{}
 	a.ledger.series = map[protocol.SeriesID]*series{}
 	a.ledger.epochs = map[protocol.Epoch]*epoch{}
@@ -88,9 +90,10 @@ func (a *Acceptor) connectParts() {
 	a.gatherer = gatherer{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
 	a.coordinator = coordinator{
 		env: &a.env, takeover: &a.takeover, closer: &a.closer, ledger: &a.ledger,
-		peers: &a.peers, admission: &a.admission, reader: &a.reader, calls: &a.calls, doubter: &a.doubter, findings: &a.findings,
+		peers: &a.peers, admission: &a.admission, reader: &a.reader, calls: &a.calls, doubter: &a.doubter, findings: &a.findings, witnesses: &a.witnesses,
 	}
-	a.doubter = doubter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers, admission: &a.admission, findings: &a.findings}
+	a.doubter = doubter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers, admission: &a.admission, findings: &a.findings, witnesses: &a.witnesses}
+	a.witnesses = witnesses{env: &a.env, peers: &a.peers, admission: &a.admission}
 	a.findings = findings{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
 	a.takeover = takeover{env: &a.env, log: &a.log, coordinator: &a.coordinator, closer: &a.closer, peers: &a.peers, admission: &a.admission}
 	a.closer = closer{

@@ -58,6 +58,7 @@ type doubter struct {
 	peers     *peers
 	admission *admission
 	findings  *findings
+	witnesses *witnesses
 
 	startedAt protocol.Time
 	doubts    map[protocol.ID]*doubt
@@ -256,7 +257,7 @@ func (db *doubter) tell(waiting []protocol.Peer, id protocol.ID) {
 	db.log.onceSynced(func() {
 		for _, p := range waiting {
 			if db.peers.sessions[p] != nil {
-				db.net.Send(p, protocol.Decision{ID: id, Outcome: protocol.Aborted})
+				db.witnesses.tell(p, protocol.Decision{ID: id, Outcome: protocol.Aborted}, nil)
 			}
 		}
 	})

@@ -29,6 +29,7 @@ func (a *Acceptor) maintain() {
 	a.pruner.sendFloors()
 	a.reader.serveLookups()
 	a.doubter.timers.Fire(a.now, a.doubter.advance)
+	a.witnesses.timers.Fire(a.now, a.witnesses.ask)
 	a.findings.feedMembers()
 	a.catchUp.fetchLists()
 	a.handover.fetchOffered()

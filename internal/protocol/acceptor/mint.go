@@ -84,7 +84,7 @@ func (mt *minter) mint() {
 
 func (mt *minter) needsNewSeries() bool {
 	s := mt.minting.series
-	if s == nil || s.Current > mt.minting.current /* the others gave us up */ || s.Reach >= maxReach {
+	if s == nil || s.Current > mt.minting.current /* the others gave us up */ || s.Reach >= maxReach || mt.era().ReplacedSince(s.ID) {
 		return true
 	}
 	for i := range protocol.Member(mt.cfg.Size) {

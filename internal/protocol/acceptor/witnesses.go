@@ -1,0 +1,128 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// All the acceptors together can abort a transaction that every service still holds. If it is older than a replacement,
+// the old machine may know nothing of that, and look whole. With a member that has lost its disk it would then commit.
+// So a client is told of such an abort only once one service has shown that it will never commit, and has not.
+//
+// The services themselves are told at once, since they hold locks. That is how a witness comes about.
+
+// witnesses is the last step of every abort on its way to a client.
+type witnesses struct {
+	*env
+	peers     *peers
+	admission *admission
+
+	sought map[protocol.ID]*search
+	timers flow.Timers[*search]
+}
+
+// A search is one round of asking for a witness. A client that it does not answer will ask again.
+type search struct {
+	flow.Timer
+	abort   protocol.Decision
+	waiting []protocol.Peer
+	asking  map[string]protocol.Message // for each service that has a part, what it has yet to answer
+	order   []string
+	tries   int
+}
+
+// olderThanAReplacement reports whether a machine may have been replaced since a series opened.
+func (ws *witnesses) olderThanAReplacement(s protocol.SeriesID) bool {
+	if ws.inherited(s) { // we do not know that group's founding, which its stamps count from
+		g, _ := ws.layout.Group(s.Group())
+		return g.Replacements() > 0
+	}
+	return ws.peers.own().Era.ReplacedSince(s)
+}
+
+// tell sends an outcome, or holds it back until there is a witness. services is nil if they are not known.
+func (ws *witnesses) tell(p protocol.Peer, d protocol.Decision, services []string) {
+	if d.Outcome != protocol.Aborted || !ws.olderThanAReplacement(d.ID.Epoch.Series) {
+		ws.net.Send(p, d)
+		return
+	}
+	if len(services) == 0 {
+		services = []string{ws.peers.tagged[d.ID.FirstService()]}
+	}
+	to := ws.peers.sessions[p]
+	switch x := ws.sought[d.ID]; {
+	case to == nil:
+	case to.Role != protocol.RoleClient, slices.ContainsFunc(services, func(name string) bool { return ws.peers.services[name] == nil }):
+		ws.net.Send(p, d) // a service that does not exist holds nothing
+	case x != nil:
+		if len(x.waiting) < maxWatchers && !slices.Contains(x.waiting, p) {
+			x.waiting = append(x.waiting, p)
+		}
+	case ws.admission.mayDoubt(to.account):
+		x = &search{abort: d, waiting: []protocol.Peer{p}, asking: map[string]protocol.Message{}, order: services}
+		for _, name := range services {
+			x.asking[name] = protocol.Inquiry{ID: d.ID, Service: name, Account: to.account.tag}
+		}
+		ws.sought[d.ID] = x
+		ws.ask(x)
+	default:
+		ws.admission.reject(to.account, &ws.rationed.Lookups)
+	}
+}
+
+// ask is repeated, since a service that holds its part is about to discard it.
+func (ws *witnesses) ask(x *search) {
+	if x.tries++; x.tries > doubtTries {
+		ws.end(x)
+		return
+	}
+	for _, name := range x.order {
+		ws.send(x, name)
+	}
+	ws.timers.Set(x, ws.now+flow.AskInterval/(doubtTries+1))
+}
+
+func (ws *witnesses) send(x *search, name string) {
+	if replica := ws.peers.services[name].routeUnderWay(ws.now, x.abort.ID); replica != nil {
+		ws.net.Send(replica.peer, x.asking[name])
+	}
+}
+
+// onReport takes a report that has come from the service which it names.
+func (ws *witnesses) onReport(m protocol.Report) {
+	switch x := ws.sought[m.ID]; {
+	case x == nil || x.asking[m.Service] == nil:
+	case m.State == protocol.PartVetoed:
+		ws.found(x)
+	case m.State == protocol.PartForgotten: // it will never commit, and only its receipts can say whether it has
+		question := protocol.Question{Part: protocol.Part{ID: m.ID, Service: m.Service}}
+		if x.asking[m.Service] != protocol.Message(question) {
+			x.asking[m.Service] = question
+			ws.send(x, m.Service)
+		}
+	}
+}
+
+func (ws *witnesses) onTestimony(from *session, m protocol.Testimony) {
+	if x := ws.sought[m.ID]; x != nil && from.has(m.Service) && x.asking[m.Service] == protocol.Message(protocol.Question{Part: m.Part}) && !m.Applied {
+		ws.found(x)
+	}
+}
+
+func (ws *witnesses) found(x *search) {
+	ws.end(x)
+	for _, p := range x.waiting {
+		if ws.peers.sessions[p] != nil {
+			ws.net.Send(p, x.abort)
+		}
+	}
+}
+
+func (ws *witnesses) end(x *search) {
+	delete(ws.sought, x.abort.ID)
+	ws.timers.Cancel(x)
+}
