@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"fmt"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -611,6 +612,34 @@ func TestAReplacedMachineAndAnEmptyDiskCannotChooseAStrayCommit(t *testing.T) {
 }
 
 // B cannot tell an old disk from a plain restart while C is away, so A must not wait for its acceptance.
+// The client has B's acceptance of the commit, and A's waits for a sync. B and C lose their disks, and an operator aborts.
+func TestAnAcceptanceThatIsLateDoesNotContradictAnOrder(t *testing.T) {
+	withControl(t, "nothing is forced", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		r.distance = 100 * time.Millisecond // so that each acceptor answers the client itself
+		r.run(time.Second)
+		r.process("A").stalled = true
+		r.delay("C", "Gather Phase2a")
+		id := r.submit("B")
+		r.down("B", "C", "port", "vessel")
+		r.lose()
+		r.wipe("B", "C")
+		r.up("B", "C")
+		r.run(time.Second)
+		refusal := errors.New("A has not answered")
+		if !isControl {
+			r.process("A").acceptor().Force(r.now, id, false, func(err error) { refusal = err })
+		}
+		r.run(100 * time.Millisecond)
+		r.process("A").stalled = false
+		r.run(time.Second)
+		if told := r.saw("client is told t1 committed"); told != isControl || (refusal == nil) == isControl {
+			t.Errorf("the operator was told %v, after %q", refusal, r.lines)
+		}
+	})
+}
+
+// B cannot tell that from a plain restart while C is away, so A must not wait for its acceptance.
 func TestACommitThatARestartedMemberRefusesGoesToAHigherBallot(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, rigSetup{})

@@ -48,6 +48,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-83](core-83-a-false-dispute-keeps-locks.md) | A lying service can keep locks although all the acceptors can talk | open |
 | [core-73](core-73-findings-left-with-a-retired-successor.md) | A group could retire by handing its findings to a successor that had itself retired | fixed |
 | [core-74](core-74-a-thiefs-mark-left-a-dispute.md) | A thief's mark could leave a name disputed after the revocation | fixed |
+| [core-75](core-75-a-late-acceptance-contradicted-an-order.md) | A late acceptance told a client *committed* after an operator had forced an abort | fixed |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
 | [part-3](part-3-the-typescript-example-loses-commits.md) | The TypeScript example participant lost commits in a restart that overlapped | fixed |
