@@ -32,10 +32,10 @@ var (
 	preparesBelowFloor          = expect("store.PreparesBelowFloor")
 	preparesVetoed              = expect("store.PreparesVetoed")
 	recoveriesOfCommitted       = expect("store.RecoveriesOfCommitted")
-	recoveriesBelowFloor        = expect("store.RecoveriesBelowFloor")
+	recoveriesBelowFloor        = "store.RecoveriesBelowFloor" // too rare to leave to chance; see floors_test.go
 	preparesInterrupted         = expect("store.PreparesInterrupted")
 	commitsLostAndRedone        = expect("store.CommitsLostAndRedone")
-	commitsLearnedPastRetention = expect("store.CommitsLearnedPastRetention")
+	commitsLearnedPastRetention = "store.CommitsLearnedPastRetention" // likewise
 
 	logWritesTorn      = expect("disk.WritesTorn")
 	bootsInterrupted   = expect("disk.BootsInterrupted")
