@@ -210,15 +210,15 @@ func TestAMemberNeverHeardFromIsNotTakenToHaveRestarted(t *testing.T) {
 	}
 }
 
-// Every disk is empty, so no member knows the series in which somebody is waiting. A successor could
+// Every disk is empty, so no member knows the series in which a service is waiting. A successor could
 // neither decide that transaction nor show it to the operator.
 func TestAGroupDoesNotRetireWhileATransactionWaitsInASeriesThatEveryDiskLost(t *testing.T) {
-	const client = 100
+	const port = 100
 	b := newBench()
-	b.Connected(0, client, protocol.Identity{Role: protocol.RoleClient})
+	b.Connected(0, port, protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"port"}})
 	m := protocol.Submit{Ops: []protocol.Op{{Service: "port"}}}
 	m.ID = protocol.Mint(protocol.Epoch{Series: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1}, m.Nonce, m.Ops)
-	b.Receive(0, client, protocol.Ask{ID: m.ID, Roster: m.Roster()})
+	b.Receive(0, port, protocol.Ask{ID: m.ID, Roster: m.Roster()})
 	b.hear(1, 1, layoutOf(1, protocol.Retiring, 2))
 	retires := func() bool {
 		b.run()
@@ -227,7 +227,7 @@ func TestAGroupDoesNotRetireWhileATransactionWaitsInASeriesThatEveryDiskLost(t *
 		return b.Layout().Retired(1)
 	}
 	if retires() {
-		t.Fatal("it retired while a client was waiting")
+		t.Fatal("it retired while a service was waiting")
 	}
 	if n := b.Status().Handover.InDoubt; n != 1 {
 		t.Errorf("the operator is told of %d transactions in doubt, want 1", n)

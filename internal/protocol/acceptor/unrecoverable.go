@@ -65,7 +65,7 @@ func (lg *ledger) inDoubtInLostEpochs(s *series) (n int) {
 	if s.Unrecoverable || s.Incarnations == nil && lg.peers.lostMajority(s) {
 		for _, e := range s.open {
 			for _, c := range e.coordinations {
-				if c.heldAt != 0 && lg.now-c.heldAt < unwantedAfter || c.forced != protocol.Undecided {
+				if lg.now < c.heldUntil || c.forced != protocol.Undecided {
 					n++
 				}
 			}
