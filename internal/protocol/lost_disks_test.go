@@ -611,7 +611,6 @@ func TestAReplacedMachineAndAnEmptyDiskCannotChooseAStrayCommit(t *testing.T) {
 	r.requireOneOutcome()
 }
 
-// B cannot tell an old disk from a plain restart while C is away, so A must not wait for its acceptance.
 // The client has B's acceptance of the commit, and A's waits for a sync. B and C lose their disks, and an operator aborts.
 func TestAnAcceptanceThatIsLateDoesNotContradictAnOrder(t *testing.T) {
 	withControl(t, "nothing is forced", func(t *testing.T, isControl bool) {
@@ -639,7 +638,7 @@ func TestAnAcceptanceThatIsLateDoesNotContradictAnOrder(t *testing.T) {
 	})
 }
 
-// B cannot tell that from a plain restart while C is away, so A must not wait for its acceptance.
+// B cannot tell an old disk from a plain restart while C is away, so A must not wait for its acceptance.
 func TestACommitThatARestartedMemberRefusesGoesToAHigherBallot(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, rigSetup{})

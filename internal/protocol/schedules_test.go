@@ -772,7 +772,7 @@ next:
 			if v := a.acc().Inspect(tx.m.ID); !v.Undecidable || v.Outcome == protocol.Committed || v.Outcome == protocol.Aborted {
 				continue next
 			} else if w.harm == lyingService && !(v.Why.Presumed && slices.ContainsFunc(tx.m.Ops, func(op protocol.Op) bool { return op.Service == "p" })) {
-				continue next // a liar can dispute a presumed abort in which it has a part, and nothing else may need an operator
+				continue next // only the open bug core-83 may need an operator: a liar disputes a presumed abort in which it has a part
 			}
 		}
 		w.logf("force %s %v", tx.name, tx.outcome)

@@ -42,13 +42,13 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-64](core-64-a-stranger-had-an-abort-told.md) | A service could have another's lost commit aborted without its witness being asked | fixed |
 | [core-65](core-65-one-service-occupied-an-acceptor.md) | One service's credential could occupy an acceptor with its marks | fixed |
 | [core-66](core-66-a-resumed-opener-kept-locks.md) | An acceptor that was resumed from a snapshot kept its later epochs from being recovered | fixed |
+| [core-73](core-73-findings-left-with-a-retired-successor.md) | A group could retire by handing its findings to a successor that had itself retired | fixed |
+| [core-74](core-74-a-thiefs-mark-left-a-dispute.md) | A thief's mark could leave a name disputed after the revocation | fixed |
+| [core-75](core-75-a-late-acceptance-contradicted-an-order.md) | A late acceptance told a client *committed* after an operator had forced an abort | fixed |
 | [core-80](core-80-a-flood-opened-force-after-the-retention.md) | An abort that was told after a flood could be forced to commit after the retention | fixed |
 | [core-81](core-81-a-restarted-member-vouched.md) | A restarted acceptor kept a resumed one's later epochs from being recovered | fixed |
 | [core-82](core-82-ended-disputes-filled-memory.md) | A service could fill an acceptor's memory with disputes that it ended itself | fixed |
 | [core-83](core-83-a-false-dispute-keeps-locks.md) | A lying service can keep locks although all the acceptors can talk | open |
-| [core-73](core-73-findings-left-with-a-retired-successor.md) | A group could retire by handing its findings to a successor that had itself retired | fixed |
-| [core-74](core-74-a-thiefs-mark-left-a-dispute.md) | A thief's mark could leave a name disputed after the revocation | fixed |
-| [core-75](core-75-a-late-acceptance-contradicted-an-order.md) | A late acceptance told a client *committed* after an operator had forced an abort | fixed |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
 | [part-3](part-3-the-typescript-example-loses-commits.md) | The TypeScript example participant lost commits in a restart that overlapped | fixed |

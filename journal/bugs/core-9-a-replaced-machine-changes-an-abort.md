@@ -14,7 +14,6 @@
 Now that word counts towards no quorum (`paxos/participants.go`). Instead a floor rises only once every member has said that the list is on its disk, so any majority can simply tell the outcome (`savedEverywhere`, in `acceptor/expiry.go`).
 A first fix, which counted it beside any closing's ballot, missed the list. The tests are `TestAReplacedMachineThatHasAStrayCommitCannotChooseIt` and the two after it, the model's `TestAFloorDoesNotVouchForAReplacedMachinesList`, a rule of the simulator, and three planted bugs.
 
-A third way, through an old disk, is [core-47](core-47-an-old-disk-took-a-replaced-machines-commit.md). It remains for a member that is resumed from a snapshot of its memory, which does not know that it went back. It remains too if the old machine meets both other members, and neither's disk knows of the replacement.
 A third way, through an old disk, is [core-47](core-47-an-old-disk-took-a-replaced-machines-commit.md).
 
 **A fourth way.** A transaction began before the replacement, and the new group aborted it while its services were down. The old machine, the emptied one and the stores then hold exactly what they would
@@ -33,6 +32,8 @@ That wait is new, against O14, and happens with every acceptor up. No lock waits
   `keelwright tx` shows the true group's abort without a witness, too.
 - A member that is resumed from a snapshot of its memory takes the old machine's stray commit in ballot 0: `TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit`.
   Those two are exactly as in a healthy commit with a late message, so only asking the services a second time, in every commit, could prevent it.
+
+It remains too if the old machine meets both other members, and neither's disk knows of the replacement.
 
 **Rejected,** for the first of those. Both were thought through, and neither was built.
 
