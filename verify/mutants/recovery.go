@@ -268,7 +268,7 @@ var recoveryBugs = []bug{
 		{protocol, "if !theirs.Brief {", "if theirs.Named = nil; true {"},
 	}},
 	{"lost-epochs-announced", "A successor tells the services that epochs which were lost are closed.", []edit{
-		{protocol, "closed = s.has()", ""},
+		{protocol, "below := s.has().Minus(s.unsaved).NextGap(0)", "below := s.Closed.Minus(s.unsaved).NextGap(0)"},
 	}},
 	{"stranger-goes-wide", "An acceptor that has not heard of a series counts towards a wide quorum in it.", []edit{
 		{protocol, "c.unknownSeries = c.unknownSeries || m.UnknownSeries", ""},
