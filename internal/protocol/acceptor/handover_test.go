@@ -238,3 +238,17 @@ func TestAGroupDoesNotRetireWhileATransactionWaitsInASeriesThatEveryDiskLost(t *
 		}
 	}
 }
+
+// A service that forgot its part in a lost epoch could no longer show the operator what it had done.
+func TestASuccessorKeepsTheFloorsBelowTheListsThatItLacks(t *testing.T) {
+	b := newBench()
+	s := b.ledger.seriesNamed(1)
+	s.Reach, s.Closed, s.Missing = 4, protocol.Ranges{{From: 0, To: 4}}, protocol.Only(2)
+	if floors := b.pruner.floors(); len(floors.Below) > 0 {
+		t.Errorf("before the retirement, the floors are %v", floors)
+	}
+	b.hear(1, 1, layoutOf(0, protocol.Retired, 1))
+	if floors := b.pruner.floors(); len(floors.Below) != 1 || floors.Below[0].Number != 2 {
+		t.Errorf("the floors are %v, and the list of epoch 2 is missing", floors)
+	}
+}
