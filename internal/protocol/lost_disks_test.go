@@ -736,14 +736,16 @@ func TestAReplacedMachineDoesNotCountInASeriesThatEmptyDisksOpened(t *testing.T)
 				r.lose()
 				r.up("C2")
 				r.run(30 * time.Second)
-				r.require("client is told t1 aborted (port unreachable)")
+				r.requireAbortAt("B")
 
 				r.down("A", "B", "C2")
 				r.wipe(emptied...)
 				r.up(emptied...)
 				r.up("C", "port", "vessel")
 				r.run(5 * time.Second)
-				r.requireOneOutcome()
+				if r.saw("port applies t1") || r.saw("vessel applies t1") || r.saw("client is told t1 committed") {
+					t.Errorf("t1 had aborted, and then: %q", r.lines)
+				}
 			})
 		}
 	}
