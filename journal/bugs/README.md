@@ -49,6 +49,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-81](core-81-a-restarted-member-vouched.md) | A restarted acceptor kept a resumed one's later epochs from being recovered | fixed |
 | [core-82](core-82-ended-disputes-filled-memory.md) | A service could fill an acceptor's memory with disputes that it ended itself | fixed |
 | [core-83](core-83-a-false-dispute-keeps-locks.md) | A lying service can keep locks although all the acceptors can talk | open |
+| [core-84](core-84-a-newcomer-ousted-a-crowded-service.md) | A newcomer put the replicas of a crowded credential out of work | fixed |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
 | [part-3](part-3-the-typescript-example-loses-commits.md) | The TypeScript example participant lost commits in a restart that overlapped | fixed |

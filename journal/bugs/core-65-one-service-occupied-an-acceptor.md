@@ -10,4 +10,4 @@ A change to a binding now has only that service's sessions looked at.
 
 **Test.** `TestAServiceThatPostsOnEverySessionCannotOccupyAnAcceptor` (`internal/protocol/hostile`), and a planted bug.
 
-**Cost.** By arithmetic, some 700 busy replicas use up one credential's share. Their boards are then late, and a newcomer waits longer: 800 that started together were all let in after 7.6 s, in simulated time. Each further credential has a share of its own.
+**Cost.** By arithmetic, some 700 busy replicas use up one credential's share. Their boards are then late, and a newcomer waits longer: 800 that started together were all let in after 3.7 s, in simulated time ([core-84](core-84-a-newcomer-ousted-a-crowded-service.md)). Each further credential has a share of its own.

@@ -81,6 +81,9 @@ var recoveryBugs = []bug{
 	{"boards-are-free", "One credential may have an acceptor build as many boards of marks as its sessions ask for.", []edit{
 		{protocol, "!s.queued && (acct.posters > 0 ||", "false && (acct.posters > 0 ||"},
 	}},
+	{"verdicts-wait-their-turn", "A verdict on a newcomer waits behind every other session of its credential.", []edit{
+		{protocol, "const queueLead = time.Second", "const queueLead = 0"},
+	}},
 	{"resumed-opener-is-believed", "An epoch is taken for an invented one on its opener's word, while another member is away.", []edit{
 		{protocol, "ad.peers.reachableMembers().Count() == ad.cfg.Size && slices.EqualFunc", "ad.peers.reachable(name.Series.Opener()) && slices.EqualFunc"},
 	}},

@@ -3,6 +3,7 @@
 package acceptor
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -33,6 +34,9 @@ var markRate = flow.Rate{Burst: 1 << 19, Interval: time.Microsecond}
 
 const moveCost = 512
 
+// queueLead is about how long a share takes to show a board to every session that a credential may have.
+const queueLead = time.Second
+
 // A poster is what a session has said and been told of marks.
 type poster struct {
 	post    protocol.Post  // the latest
@@ -41,6 +45,8 @@ type poster struct {
 	board   protocol.Board // our latest answer
 	unshown bool           // its board has changed since
 	queued  bool           // it waits for its credential's share; see markRate
+	since   protocol.Time  // and began to then
+	judged  bool           // it has posted a verdict that has yet to be taken in, or has been given one
 	aside   bool           // it has not shown that it shares its service's data, so it is asked nothing
 	failing bool           // its store does not answer
 }
@@ -49,6 +55,7 @@ func (bd *binder) onPost(s *session, m protocol.Post) {
 	if m.Version <= s.post.Version || !m.Own.Writer.IsMark() || m.Own.Count == 0 || len(m.Others) > maxVerdicts {
 		return
 	}
+	s.judged = s.judged || !slices.Equal(m.Others, s.post.Others)
 	s.post, s.failing = m, m.Failing
 	if s.posts.Left(bd.now, postRate) > 0 {
 		s.posts.Spend(bd.now, postRate, 1)
@@ -59,16 +66,26 @@ func (bd *binder) onPost(s *session, m protocol.Post) {
 // mustQueue reports whether a session's boards have to wait for its credential's share, and if so sees to it.
 func (bd *binder) mustQueue(s *session) bool {
 	if acct := s.account; !s.queued && (acct.posters > 0 || acct.marks.Left(bd.now, markRate) <= 0) {
-		s.queued, bd.queue = true, append(bd.queue, s)
+		s.queued, s.since, bd.queue = true, bd.now, append(bd.queue, s)
 		acct.posters++
 	}
 	return s.queued
+}
+
+// turn orders the queue. A newcomer that goes without its verdict takes the place of those who serve, so verdicts
+// go ahead. They pass nobody who has waited much longer, so that every count is still taken in.
+func (p *poster) turn() protocol.Time {
+	if p.judged {
+		return p.since - queueLead
+	}
+	return p.since
 }
 
 // serveQueue takes the sessions in turn, as far as their credentials can pay.
 func (bd *binder) serveQueue() {
 	var due []*session
 	due, bd.queue = bd.queue, nil
+	slices.SortStableFunc(due, func(a, b *session) int { return cmp.Compare(a.turn(), b.turn()) })
 	for _, s := range due {
 		if s.attached && s.account.marks.Left(bd.now, markRate) <= 0 {
 			bd.queue = append(bd.queue, s)
@@ -111,7 +128,7 @@ func (bd *binder) putPost(s *session) {
 			}
 		}
 	}
-	s.taken = s.post.Version
+	s.taken, s.judged = s.post.Version, false
 	moved := bd.onMarks(news)
 	s.account.marks.Spend(bd.now, markRate, moveCost*len(moved)+len(s.Services)*len(s.post.Others)/8)
 	if len(moved) > 0 {
@@ -251,8 +268,9 @@ func (bd *binder) showBoards(services []string, moved bool) {
 		case moved:
 			board := bd.marksByWriter(name)
 			for _, s := range svc.sessions {
-				bd.peers.setAside(s, s.aside || len(board) > 0 && board[s.post.Own.Writer].State != protocol.Serving)
-				s.unshown = true
+				state := board[s.post.Own.Writer].State
+				bd.peers.setAside(s, s.aside || len(board) > 0 && state != protocol.Serving)
+				s.unshown, s.judged = true, s.judged || state == protocol.Vouched || state == protocol.Foreign
 			}
 			bd.unshown = true
 		}
