@@ -611,6 +611,31 @@ func TestAReplacedMachineAndAnEmptyDiskCannotChooseAStrayCommit(t *testing.T) {
 	r.requireOneOutcome()
 }
 
+// The same, but B stays up, so that the three bad disks are a wide quorum.
+func TestAReplacedMachineAndTwoBadDisksCannotChooseAStrayCommit(t *testing.T) {
+	withOpenBug(t, "core-9", "B keeps its disk", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.backUp()
+		r.delay("A B", "Phase2a")
+		r.submit("C")
+		r.isolate("C")
+		r.down("vessel")
+		r.lose()
+		r.up("C2")
+		r.run(30 * time.Second)
+		r.require("port discards t1")
+
+		r.down("A", "B", "C2", "port", "client")
+		if r.wipe("A"); !isControl {
+			r.process("B").log = r.process("B").backup
+		}
+		r.heal()
+		r.up("A", "B", "vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
 // The client has B's acceptance of the commit, and A's waits for a sync. B and C lose their disks, and an operator aborts.
 func TestAnAcceptanceThatIsLateDoesNotContradictAnOrder(t *testing.T) {
 	withControl(t, "nothing is forced", func(t *testing.T, isControl bool) {

@@ -33,7 +33,7 @@ That wait is new, against O14, and happens with every acceptor up. No lock waits
 - A member that is resumed from a snapshot of its memory takes the old machine's stray commit in ballot 0: `TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit`.
   Those two are exactly as in a healthy commit with a late message, so only asking the services a second time, in every commit, could prevent it.
 
-It remains too if the old machine meets both other members, and neither's disk knows of the replacement.
+It remains too if the old machine meets both other members, and neither's disk knows of the replacement: `TestAReplacedMachineAndTwoBadDisksCannotChooseAStrayCommit`.
 
 **Rejected,** for the first of those. Both were thought through, and neither was built.
 
