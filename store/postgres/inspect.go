@@ -30,6 +30,12 @@ func (s *Store) Recover(ctx context.Context, part keelwright.Part, raise keelwri
 // findHeld is an inspection that reads no table which a held part has locked, and so finds only that it is held.
 // It rejects one that is abandoned, which lets the others go on.
 func (s *Store) findHeld(ctx context.Context, q sqlstore.Question) (found sqlstore.Finding, _ error) {
+	select {
+	case s.finding <- struct{}{}:
+		defer func() { <-s.finding }()
+	case <-ctx.Done():
+		return found, ctx.Err()
+	}
 	var b pgx.Batch
 	keys, stems := [][]byte{sqlstore.Key(q.Part)}, []string{s.stem(q.Part)}
 	b.Queue(raiseHeldRegisters, keys, stems, []string{q.Raise.Promised}, []string{q.Raise.Accepted})
@@ -108,6 +114,10 @@ func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) ([]s
 	}
 
 	var b pgx.Batch
+	// This takes the locks that may be behind maintenance which waits for a held part. If we waited for them with
+	// the register locked, its maintenance would wait too, and findHeld behind that. LOCK would not do: it
+	// leaves out the indexes, and locks nothing while the driver has the server parse the statements.
+	b.Queue(readFence, [][]byte{})
 	var key []byte
 	free := map[keelwright.Part]bool{}
 	if len(vetoKeys) > 0 {

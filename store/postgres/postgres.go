@@ -61,6 +61,10 @@ type Store struct {
 	inspector          *sqlstore.Inspector
 	watch              sqlstore.Watch
 
+	// finding has a token for each findHeld. Those may wait for a migration that has the register and is
+	// waiting for a part, so they get only half of the connections for outcomes.
+	finding chan struct{}
+
 	headroom *sqlwork.Headroom
 	works    *sql.DB         // draws on prepares
 	plain    *pgx.ConnConfig // as the application gave it
@@ -80,6 +84,9 @@ var (
 	_ keelwright.Evictor = (*Store)(nil)
 )
 
+// minOutcomeConnections leaves one with which to end a part, while an inspection and findHeld wait for maintenance.
+const minOutcomeConnections = 4
+
 // An Option adjusts [Open].
 type Option func(*settings)
 
@@ -90,7 +97,7 @@ type settings struct {
 }
 
 // WithConnections sets how many handlers may run at once; the default is 16. The store opens up to
-// as many connections again, to apply outcomes, and one to watch the server. A held part needs none.
+// as many connections again, or four if that is more, to apply outcomes, and one to watch the server. A held part needs none.
 func WithConnections(n int) Option { return func(s *settings) { s.connections = n } }
 
 // WithLockTimeout sets the longest that a statement waits for a lock. The default is 20 ms, and 50 ms
@@ -124,8 +131,11 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 
 	s := &Store{handler: handler, readingRoutines: make(chan struct{}, 1), plain: plain, waits: sqlstore.Waits{Longest: set.longestWait}}
 	s.inspector = sqlstore.NewInspector(s.inspect)
+	forOutcomes := config.Copy()
+	forOutcomes.MaxConns = max(config.MaxConns, minOutcomeConnections)
+	s.finding = make(chan struct{}, forOutcomes.MaxConns/2)
 	// The store's own statements are planned once, perhaps while its tables are empty.
-	if s.outcomes, err = pool(ctx, config, map[string]string{
+	if s.outcomes, err = pool(ctx, forOutcomes, map[string]string{
 		"enable_seqscan": "off", "jit": "off", "default_transaction_isolation": "read committed"}); err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/postgres"
 )
 
 // The server's idle limit does not run between the statements of one round trip.
@@ -68,8 +71,73 @@ func TestAPartIsFinishedWhileMaintenanceWaitsForIt(t *testing.T) {
 func TestAPartIsFinishedWhileOthersWaitForMaintenanceToo(t *testing.T) {
 	t.Run("control, two others", func(t *testing.T) { dialect.APartIsFinishedWhileOthersWaitForMaintenanceToo(t, 2) })
 	t.Run("more than there are connections", func(t *testing.T) {
-		knownbug.Fails(t, "check-22")
 		dialect.APartIsFinishedWhileOthersWaitForMaintenanceToo(t, 70)
+	})
+}
+
+// The inspection that waits is the first on its connection, or a later one, whose statements are prepared already.
+func TestAPartIsRecoveredWhileTheRegisterIsMaintainedToo(t *testing.T) {
+	for _, statement := range []string{"VACUUM FULL keelwright_fence", "VACUUM FULL keelwright_floor", "REINDEX TABLE keelwright_floor"} {
+		for _, used := range []bool{false, true} {
+			t.Run(fmt.Sprint(statement, ", used ", used), func(t *testing.T) {
+				db, ctx := dialect.Database(t), t.Context()
+				req, successor := leftHeld(t, db), db.Store()
+				if used {
+					sqltest.Check(t, successor.Abort(ctx, sqltest.Request(98, "k").Part))
+				}
+				startWaiting(t, db, 1, func(ctx context.Context) { _, _ = db.ExecContext(ctx, statement) })
+				startWaiting(t, db, 2, func(ctx context.Context) { _ = successor.Abort(ctx, sqltest.Request(99, "k").Part) })
+				soon, stop := context.WithTimeout(ctx, 5*time.Second)
+				defer stop()
+				_, err := db.ExecContext(soon, `VACUUM FULL keelwright_register`)
+				sqltest.Check(t, err)
+				if record, err := successor.Recover(soon, req.Part, keelwright.Register{Promised: "1"}); record.State != keelwright.PartHeld {
+					t.Errorf("Recover = %v, %v", record, err)
+				}
+				sqltest.Check(t, successor.Commit(soon, req.Part))
+			})
+		}
+	}
+}
+
+// No Recover can go on, but a part whose outcome is known must end, or the migration never will.
+func TestAPartIsFinishedWhileOneMigrationLocksSeveralTables(t *testing.T) {
+	for _, connections := range []int{1, 16} {
+		t.Run(fmt.Sprint(connections, " connections"), func(t *testing.T) {
+			db := dialect.Database(t)
+			req, successor := leftHeld(t, db), open(t, db.DSN, count, postgres.WithConnections(connections))
+			startWaiting(t, db, 1, func(ctx context.Context) {
+				_, _ = db.ExecContext(ctx, `SELECT; LOCK keelwright_register, keelwright_fence`)
+			})
+			startWaiting(t, db, 3, func(ctx context.Context) {
+				var calls sync.WaitGroup
+				for n := range uint32(40) {
+					calls.Go(func() { _, _ = successor.Recover(ctx, sqltest.Request(100+n, "k").Part, keelwright.Register{}) })
+				}
+				calls.Wait()
+			})
+			soon, stop := context.WithTimeout(t.Context(), 5*time.Second)
+			defer stop()
+			sqltest.Check(t, successor.Commit(soon, req.Part))
+		})
+	}
+}
+
+// leftHeld has another replica prepare a part.
+func leftHeld(t *testing.T, db *sqltest.Database) keelwright.Request {
+	req := sqltest.Request(1, "k")
+	sqltest.Check(t, db.Store().Prepare(t.Context(), req))
+	return req
+}
+
+// startWaiting starts a call, and returns once so many sessions wait for a table.
+func startWaiting(t *testing.T, db *sqltest.Database, sessions int64, call func(context.Context)) {
+	var running sync.WaitGroup
+	running.Go(func() { call(t.Context()) })
+	t.Cleanup(running.Wait)
+	sqltest.Eventually(t, "it waits", func() bool {
+		return db.Number(`SELECT count(*) FROM pg_locks JOIN pg_class ON oid = relation
+			WHERE NOT granted AND relnamespace = current_schema()::regnamespace`) >= sessions
 	})
 }
 
