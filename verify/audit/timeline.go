@@ -144,8 +144,10 @@ func (tl *timeline) good(start time.Duration, n need) bool {
 		if group[0].joined < end && group[0].retired > start && !tl.hasMajority(group, fs, start, n) {
 			return false
 		}
-		// What a group lost with most of its disks, its successor cannot know either.
-		lost := slices.DeleteFunc(slices.Clone(group), func(m *member) bool { return tl.hasDisk(m, n.minted, start) })
+		// What a group lost with most of its disks, its successor cannot know either. Once it has handed over, its disks do not matter.
+		lost := slices.DeleteFunc(slices.Clone(group), func(m *member) bool {
+			return tl.hasDisk(m, n.minted, start) || !slices.ContainsFunc(m.losses, func(t time.Duration) bool { return n.minted < t && t < m.retired })
+		})
 		if group[0].retired <= start && len(lost) > len(group)/2 {
 			return false
 		}
