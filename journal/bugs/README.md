@@ -318,3 +318,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |
 | [check-22](check-22-maintenance-of-two-tables-takes-every-connection.md) | In PostgreSQL, maintenance of two of the store's tables can keep a dead replica's parts held | fixed |
+| [check-30](check-30-maintenance-that-begins-during-a-review.md) | Maintenance that began during a review kept a dead replica's parts held for ten seconds | fixed |

@@ -40,24 +40,32 @@ func (s *Store) held(ctx context.Context, conn *sql.Conn) ([]keelwright.Part, er
 	s.mu.Lock()
 	floors := s.floors
 	s.mu.Unlock()
-	if len(floors) > 0 {
+	if len(floors) == 0 {
+		return held, nil
+	}
+	err = sqlstore.Yielding(ctx, s.probe, func(ctx context.Context) error {
 		if err := yield(ctx, conn); err != nil {
-			return nil, err
+			return err
 		}
-	}
-	for _, floor := range floors {
-		series, below := sqlstore.Range(floor)
-		open, err := uncommitted(ctx, conn, series, below)
-		if err != nil {
-			return nil, err
+		for _, floor := range floors {
+			series, below := sqlstore.Range(floor)
+			open, err := uncommitted(ctx, conn, series, below)
+			if err != nil {
+				return err
+			}
+			held = append(held, slices.DeleteFunc(open, func(p keelwright.Part) bool { return slices.Contains(held, p) })...)
 		}
-		held = append(held, slices.DeleteFunc(open, func(p keelwright.Part) bool { return slices.Contains(held, p) })...)
-	}
-	return held, nil
+		return nil
+	})
+	return held, err
 }
 
 // Forget implements [keelwright.Store].
 func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
+	return sqlstore.Yielding(ctx, s.probe, func(ctx context.Context) error { return s.forget(ctx, floors) })
+}
+
+func (s *Store) forget(ctx context.Context, floors []keelwright.Epoch) error {
 	err := s.raiseFloors(ctx, floors)
 	s.mu.Lock()
 	if s.floors = nil; err == nil {
@@ -86,9 +94,19 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 func yield(ctx context.Context, conn *sql.Conn) error {
 	err := exec(ctx, conn, impatiently+`SELECT 1 FROM keelwright_claim, keelwright_fence, keelwright_floor, keelwright_register, keelwright_work LIMIT 0`)
 	if number(err) == lockWaitTimeout {
-		return fmt.Errorf("mysql: maintenance has locked one of the store's tables: %w", err)
+		return fmt.Errorf("mysql: %w: %w", sqlstore.ErrMaintenance, err)
 	}
 	return err
+}
+
+// probe is yield on a connection of its own.
+func (s *Store) probe(ctx context.Context) error {
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return yield(ctx, conn)
 }
 
 // pruneFence exchanges a batch of the committed fence rows in [from, to) for receipts. It deletes only rows that

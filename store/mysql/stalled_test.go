@@ -20,6 +20,10 @@ func TestAPartIsFinishedWhileMaintenanceWaitsForIt(t *testing.T) {
 	dialect.APartIsFinishedWhileMaintenanceWaitsForIt(t)
 }
 
+func TestAReviewGivesWayToMaintenanceThatBeginsDuringIt(t *testing.T) {
+	dialect.AReviewGivesWayToMaintenanceThatBeginsDuringIt(t)
+}
+
 func TestAPartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
 	dialect.APartIsRecoveredWhileMaintenanceWaitsForIt(t)
 }

@@ -53,6 +53,20 @@ func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
 
 // Forget implements [keelwright.Store].
 func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
+	return sqlstore.Yielding(ctx, s.yield, func(ctx context.Context) error { return s.forget(ctx, floors) })
+}
+
+// yield fails if a statement such as VACUUM FULL has one of the store's tables.
+func (s *Store) yield(ctx context.Context) error {
+	_, err := s.outcomes.Exec(ctx, `SET LOCAL lock_timeout = '200ms';
+		LOCK keelwright_claim, keelwright_fence, keelwright_floor, keelwright_register IN ACCESS SHARE MODE`)
+	if sqlState(err) == lockNotAvailable {
+		return fmt.Errorf("postgres: %w: %w", sqlstore.ErrMaintenance, err)
+	}
+	return err
+}
+
+func (s *Store) forget(ctx context.Context, floors []keelwright.Epoch) error {
 	if err := s.raise(ctx, floors); err != nil {
 		return err
 	}
@@ -77,11 +91,7 @@ func (s *Store) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 func (s *Store) raise(ctx context.Context, floors []keelwright.Epoch) error {
 	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
-	// A statement such as VACUUM FULL may be waiting for a part which only the next review can find, so this one must not wait for it.
-	if _, err := s.outcomes.Exec(ctx, `SET LOCAL lock_timeout = '200ms';
-		LOCK keelwright_claim, keelwright_fence, keelwright_floor, keelwright_register IN ACCESS SHARE MODE`); sqlState(err) == lockNotAvailable {
-		return fmt.Errorf("postgres: maintenance has locked one of the store's tables: %w", err)
-	} else if err != nil {
+	if err := s.yield(ctx); err != nil {
 		return err
 	}
 	var b pgx.Batch

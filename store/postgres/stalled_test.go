@@ -141,6 +141,10 @@ func startWaiting(t *testing.T, db *sqltest.Database, sessions int64, call func(
 	})
 }
 
+func TestAReviewGivesWayToMaintenanceThatBeginsDuringIt(t *testing.T) {
+	dialect.AReviewGivesWayToMaintenanceThatBeginsDuringIt(t)
+}
+
 func TestAPartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
 	dialect.APartIsRecoveredWhileMaintenanceWaitsForIt(t)
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"sync"
 
 	"github.com/keelwright/keelwright"
 )
@@ -80,9 +80,6 @@ func (f Finding) heldAt(raise keelwright.Register) bool {
 	return f.State == Held && !f.Unchecked && f.Register.Max(raise) == f.Register
 }
 
-// inspectionPatience is how long Finish waits for an inspection before it does without.
-const inspectionPatience = time.Second
-
 // RecoverOrFindHeld is Recover, for a store that can also find a held part without reading the fence. An inspection may
 // be queued behind a statement such as VACUUM FULL, which waits for this very part, whose outcome waits for the answer.
 // A part that is just committing may then be called held, as it would have been a moment sooner.
@@ -91,13 +88,12 @@ func (in *Inspector) RecoverOrFindHeld(ctx context.Context, part keelwright.Part
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	held := make(chan Finding, 1)
-	timer := time.AfterFunc(inspectionPatience, func() {
-		if found, err := findHeld(ctx, Question{Part: part, Raise: raise}); err == nil && found.heldAt(raise) {
+	defer whileSlow(func() {
+		if found, err := findHeld(ctx, Question{Part: part, Raise: raise}); err == nil && found.heldAt(raise) && ctx.Err() == nil {
 			held <- found
 			cancel()
 		}
-	})
-	defer timer.Stop()
+	})()
 	record, err := in.Recover(ctx, part, raise)
 	if err != nil && len(held) > 0 {
 		found := <-held
@@ -110,17 +106,22 @@ func (in *Inspector) RecoverOrFindHeld(ctx context.Context, part keelwright.Part
 // queued behind a statement such as VACUUM FULL, which waits for this very part. So if it is slow, the
 // part is ended by the name in the server's own list. The finding may then be out of date, and say [Held].
 func (in *Inspector) askOrEnd(ctx context.Context, part keelwright.Part, find func() (string, error), end func(string) error) (Finding, error) {
-	ended := make(chan struct{})
-	timer := time.AfterFunc(inspectionPatience, func() {
-		defer close(ended)
+	var ending sync.Mutex
+	var answered bool
+	defer whileSlow(func() {
+		ending.Lock()
+		defer ending.Unlock()
+		if answered {
+			return
+		}
 		if name, err := find(); err == nil && name != "" {
 			_ = end(name) // only an inspection is believed
 		}
-	})
+	})()
 	found, err := in.Ask(ctx, Question{Part: part})
-	if !timer.Stop() {
-		<-ended
-	}
+	ending.Lock() // the caller may end the part next
+	defer ending.Unlock()
+	answered = true
 	return found, err
 }
 

@@ -131,6 +131,33 @@ func (d *Dialect) APartIsFinishedWhileOthersWaitForMaintenanceToo(t *testing.T, 
 	Check(t, successor.Commit(soon, req.Part))
 }
 
+// AReviewGivesWayToMaintenanceThatBeginsDuringIt holds a review up at its floors, until maintenance waits for a part.
+// Only the next review would list that part.
+func (d *Dialect) AReviewGivesWayToMaintenanceThatBeginsDuringIt(t *testing.T) {
+	db, ctx := d.Database(t), t.Context()
+	dead, store := db.replica(), db.replica()
+	Check(t, errors.Join(prepares(ctx, dead), dead.Close(), store.Forget(ctx, Above)))
+	time.Sleep(300 * time.Millisecond) // for the server to see that the connection has ended
+	gate, err := db.BeginTx(ctx, nil)
+	Check(t, err)
+	_, err = gate.Exec(`SELECT * FROM keelwright_floor FOR UPDATE`)
+	Check(t, err)
+	soon, stop := context.WithTimeout(ctx, p4+time.Second)
+	defer stop()
+	review := Go(func() error { return store.Forget(soon, Above) })
+	time.Sleep(200 * time.Millisecond)
+	maintenance := Go(func() error {
+		_, err := db.ExecContext(ctx, d.Either(`VACUUM FULL `, `OPTIMIZE TABLE `)+"keelwright_fence")
+		return err
+	})
+	time.Sleep(400 * time.Millisecond)
+	_ = gate.Rollback() // if that fails, so has the session with the lock
+	if err := <-review; soon.Err() != nil {
+		t.Errorf("the review waited for the maintenance: %v", err)
+	}
+	Check(t, errors.Join(aborts(ctx, store), <-maintenance))
+}
+
 // underMaintenance runs a test for each table that a held part keeps locked. MariaDB names work otherwise than a whole part.
 func (d *Dialect) underMaintenance(t *testing.T, test func(_ *testing.T, _ *Database, successor Store)) {
 	for name := range strings.SplitSeq(d.Either("keelwright_fence keelwright_floor", "keelwright_fence keelwright_fence,work keelwright_work,work"), " ") {
