@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -41,9 +43,7 @@ func (p *plan) checkKey() error {
 // firstTry looks for an earlier commit after our own tries have failed, perhaps because of it. If
 // there has been none, it returns their error. It waits while another try has the key reserved.
 func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, error) {
-	reply, err := c.conn.Request(ctx, steps.Outgoing{
-		Service: p.keyService, MaxWait: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)},
-	})
+	reply, err := c.askAboutKey(ctx, p)
 	switch why := reply.Failure; {
 	case err != nil:
 		return commit{}, &UnknownError{Err: err}
@@ -55,6 +55,23 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 		return readKept(reply.Value)
 	}
 	return commit{}, failure
+}
+
+// askAboutKey gives a store that fails a second in which to mend. The question changes nothing, so it may be repeated.
+func (c *Client) askAboutKey(ctx context.Context, p *plan) (steps.Reply, error) {
+	for began := time.Now(); ; {
+		reply, err := c.conn.Request(ctx, steps.Outgoing{
+			Service: p.keyService, MaxWait: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)},
+		})
+		if err != nil || reply.Failure == nil || reply.Failure.Cause != protocol.Failed || time.Since(began) >= flow.OutageAfter {
+			return reply, err
+		}
+		select {
+		case <-ctx.Done():
+			return reply, nil
+		case <-time.After(flow.OutageAfter / sdk.MaxTries):
+		}
+	}
 }
 
 func readKept(kept []byte) (commit, error) {
