@@ -22,4 +22,19 @@ These runs had seed 569138525 and four cores, which the scenario fills, on a bus
 
 **Tried.** Fewer calls into libpq, by sending the scope's `SET` in one, did little and blocks gevent's loop. A server for the test application that accepts without waiting for each thread, with a longer queue and no access log, left 2 to 12 late answers, some of them TypeScript's. The other four `libraries-…` scenarios passed once with it. So most of what remains is the wait in Flask's server. But that changed the test's workload, and it was undone.
 
-Two more runs of that seed had only three cores, and left 677 and 419 late answers. The other languages' processes queued for a processor there too, so the runs could not judge a change to the library, and none was made. Left to try: the scenario with processors to spare, psycopg's C extension, and a limit on the handlers that run at once.
+Two more runs of that seed had only three cores, and left 677 and 419 late answers. The other languages' processes queued for a processor there too, so the runs could not judge a change to the library, and none was made.
+
+**Where the time goes.** With that seed on eight cores of a busy machine, 343 answers were late. The application's listen queue was full, at 128, nearly all the time. The kernel then drops new connections, and their callers try again after 1, 3, 7 and 15 s. So a late request waits before the library has seen it.
+The process used 0.6 of a core. A thread that woke waited 12 to 16 ms for the interpreter, and Flask's server needs several such turns for each connection. Its thread ran for 2% of the time, and spent three quarters in `Thread.start`.
+These are ranges over spells of 3 s at the start of the scenario, one run each:
+
+| the application | connections accepted a second | wait for the interpreter, ms | sleeps a second |
+| --- | --- | --- | --- |
+| as it is | 34 to 51 | 12 to 16 | 4,600 to 5,200 |
+| with a switch interval of 50 ms | 36 to 46 | 10 to 16 | 3,300 to 4,500 |
+| with handlers started in turn, and refused after 250 ms | 53 to 63 | 7 to 13 | 4,000 to 5,200 |
+| held to one core | 58 to 86 | 4 to 20 | 1,700 to 2,600 |
+
+Only on one core was the server often waiting for a connection, at 70 to 86 a second. Starting handlers in turn refused up to half of them, and the server still fell behind. A whole run with it, beside other tests, left 1,304 late answers. It was not kept.
+
+**Left to try.** The scenario with processors to spare, psycopg's C extension, and fewer round trips for each borrowed connection, which now takes four for one statement.
