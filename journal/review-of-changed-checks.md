@@ -475,6 +475,7 @@ The reviewer wrote none of these.
 | d11b95f9 | check-5's test has a second service, and its marked case needs that one's vetoes. | Stricter. The old case must now pass. |
 | 6fae6f02 | check-21's test lost its mark, and has slower answers. | Stricter. But the longer wait made [time-35](bugs/time-35-an-acceptor-cut-off-from-the-services.md) worse: run. |
 | d29ae6aa | The guarantees no longer list their misses. | No promise is weaker than at df0bf7a, and each miss of P4 that was listed is in the known issues or fixed. The one miss of P3, [time-19](bugs/time-19-a-call-whose-context-ends-at-once.md), is not there: it moved to what nobody can promise, in the same words. That is right, since the caller ended the wait. |
+
 ### Three changes to the audit
 
 The reviewer wrote none of them.
