@@ -8,7 +8,7 @@ The other services kept their locks after the lies had stopped. The threat model
 **Cause.** A dispute lasts until a veto, an operator's order, or the revocation of the credential that made it. That was a cost of [core-8](core-8-more-than-f-old-disks.md)'s fix, and [core-62](core-62-a-service-named-late-was-not-asked.md) made more aborts open to it. An error in the log names the service.
 
 **Test.** `TestAServiceThatLiesCannotKeepLocksWhileAllTheAcceptorsCanTalk` (`internal/protocol`), which is expected to fail.
-The random schedules neither revoke a liar nor excuse this, so a change that re-rolls their seeds can meet it.
+In the random schedules an operator now ends such a dispute.
 
 **Why it stays.** To the acceptors this history is the same as that of `TestADisputedAbortWaitsForAnOperator`, in which to release the locks would split a commit.
 
