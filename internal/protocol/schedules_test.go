@@ -771,8 +771,6 @@ next:
 			}
 			if v := a.acc().Inspect(tx.m.ID); !v.Undecidable || v.Outcome == protocol.Committed || v.Outcome == protocol.Aborted {
 				continue next
-			} else if w.harm == lyingService && !(v.Why.Presumed && slices.ContainsFunc(tx.m.Ops, func(op protocol.Op) bool { return op.Service == "p" })) {
-				continue next // only the open bug core-83 may need an operator: a liar disputes a presumed abort in which it has a part
 			}
 		}
 		w.logf("force %s %v", tx.name, tx.outcome)
@@ -1001,7 +999,7 @@ func playSchedule(seed uint64, harm harmKind) (err string) {
 		if w.many && n%5 == 0 {
 			w.repeatRetirements()
 		}
-		if (w.many || w.harm == restoredStore || w.harm == lyingService) && n%5 == 0 {
+		if (w.many || w.harm == restoredStore) && n%5 == 0 {
 			w.force()
 		}
 		if w.run(100 * time.Millisecond); n > 400 {
