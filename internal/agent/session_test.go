@@ -397,12 +397,16 @@ func TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting(t *testing.T) {
 		return `SELECT word FROM in_c($$SELECT array_to_tsvector(ARRAY[concat('it is ', ` + expression + `)])$$)`
 	}
 	must(h.db.Exec(`CREATE ROLE clerk; GRANT ALL ON keys TO clerk; ` + create))
+	const configure = `CREATE FUNCTION configure(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'`
+	must(h.db.Exec(configure))
 	const note = `INSERT INTO public.keys VALUES (concat(current_user, current_setting('timezone'), current_setting('app.zone')))`
 	const pool = "-c timezone=Asia/Tokyo -c app.zone=east -c role=clerk"
 	for _, name := range []string{"app.zone", "timezone", "role"} {
-		reset := inC("set_config('" + name + "', NULL, true)")
-		h.alike(pool, true, []string{"BEGIN", reset, note, "COMMIT"}, []string{reset + "; " + note})
+		for _, reset := range []string{inC("set_config('" + name + "', NULL, true)"), "SELECT configure('" + name + "', NULL, true)"} {
+			h.alike(pool, true, []string{"BEGIN", reset, note, "COMMIT"}, []string{reset + "; " + note})
+		}
 	}
+	h.alike(pool, false, []string{"BEGIN", "SELECT configure('app.zone', 'west', true)", note, "COMMIT"})
 	h.alike(pool, false, []string{"BEGIN", inC("set_config('app.zone', 'west', true)"), note, "COMMIT"}) // the control
 	t.Run("and that leaves no trace", func(t *testing.T) {
 		knownbug.Fails(t, "lang-34")
@@ -410,6 +414,14 @@ func TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting(t *testing.T) {
 		h.start()
 		must(h.db.Exec(create))
 		h.alike("-c app.zone=east", true, []string{"INSERT INTO keys " + inC("set_config('app.zone', NULL, true), set_config('app.zone', 'west', true)")})
+	})
+	t.Run("nor does one through another name for set_config", func(t *testing.T) {
+		knownbug.Fails(t, "lang-34")
+		h := newHosted(t)
+		h.start()
+		must(h.db.Exec(configure))
+		h.alike("-c app.zone=east", true, []string{`INSERT INTO keys
+			VALUES (concat(configure('app.zone', NULL, true), configure('app.zone', 'west', true)))`})
 	})
 }
 

@@ -8,7 +8,7 @@
 
 **Fix.** After each statement the proxy asks the server whether one of the connection's own settings has the agent's value, and ends the work unless the text chose that value (`store/postgres/proxy/resets.go`). The server keeps no trace of a reset that is covered within the statement. So the proxy also refuses a statement that may reset such a setting, by its own text or that of any code which it reaches (`store/postgres/indirect.go`). A computed name may be any, and a computed value may be null.
 
-**Tests.** `TestARoutineThatResetsASettingDoesNotGetTheAgents`, `TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting`, `TestAResetThatIsReachedIndirectlyDoesNotGetTheAgentsSetting` and `TestOnlyAResetThatWouldChangeASettingIsRefused` (`internal/agent`). The second's subtest "and that leaves no trace" is expected to fail, and so is that of [lang-53](lang-53-a-reset-was-taken-for-a-choice.md)'s test.
+**Tests.** `TestARoutineThatResetsASettingDoesNotGetTheAgents`, `TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting`, `TestAResetThatIsReachedIndirectlyDoesNotGetTheAgentsSetting` and `TestOnlyAResetThatWouldChangeASettingIsRefused` (`internal/agent`). The second's two subtests are expected to fail, and so is that of [lang-53](lang-53-a-reset-was-taken-for-a-choice.md)'s test.
 
 **Cost.** Only for a connection with a setting that is not the agent's. Each statement takes a second round trip. One that may reset that setting is refused even if it would not have, until a computed value is put in `coalesce(…, '…')`, or the agent is given the same setting.
 
