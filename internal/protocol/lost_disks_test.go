@@ -437,6 +437,68 @@ func (r *rig) abortAfterAReplacement() {
 	r.requireAbortAt("B")
 }
 
+// Both services discarded t1 before they went down, and every acceptor can talk.
+func TestALookupOfAnAbortFromBeforeAReplacementIsAnsweredWhileItsServicesAreDown(t *testing.T) {
+	withOpenBug(t, "core-91", "C is only restarted", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.delay("A B C", "Vote")
+		r.submit("A")
+		r.run(5 * time.Second)
+		r.require("port discards t1", "vessel discards t1")
+		r.down("C", "port", "vessel")
+		r.lose()
+		r.up(map[bool]string{true: "C", false: "C2"}[isControl])
+		r.run(10 * time.Second)
+		r.lines = nil
+		r.lookUp()
+		r.requireAbortTold()
+	})
+}
+
+// P4 covers that lookup once the services are back, whoever answers for t1 by then, and whatever they still know of it.
+func TestALookupOfAnAbortFromBeforeAReplacementIsAnsweredOnceItsServicesAreBack(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*rig){
+		"they hold their parts": func(*rig) {},
+		"they have forgotten them": func(r *rig) {
+			r.up("port", "vessel")
+			r.run(10 * time.Second)
+			r.down("port", "vessel")
+		},
+		"an acceptor is away":           func(r *rig) { r.down("A") },
+		"and another has an empty disk": func(r *rig) { r.down("A", "B"); r.wipe("B"); r.up("B") },
+		"every acceptor has restarted":  func(r *rig) { r.down("A", "B", "C2"); r.up("A", "B", "C2") },
+		"the group has retired": func(r *rig) {
+			change := protocol.Group{Stage: protocol.Retiring, Successor: 1, Hosts: []protocol.Host{2: {Generation: 1}}}
+			if err := r.process("B").acceptor().Amend(r.now, protocol.Layout{Groups: []protocol.Group{change}}, func(protocol.Layout) {}); err != nil {
+				r.t.Fatal(err)
+			}
+			if r.run(30 * time.Second); !r.process("D").acceptor().Layout().Retired(0) {
+				r.t.Fatal("the set-up did not lead to a retirement")
+			}
+			r.down("A", "B", "C2")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRig(t, rigSetup{spare: true, groups: 2})
+			r.abortAfterAReplacement()
+			meanwhile(r)
+			r.up("client")
+			r.lookUp()
+			r.up("port", "vessel")
+			r.run(5 * time.Second)
+			r.requireAbortTold()
+		})
+	}
+}
+
+func (r *rig) requireAbortTold() {
+	r.t.Helper()
+	if !strings.Contains(strings.Join(r.lines, "\n"), "client is told t1 aborted") {
+		r.t.Errorf("the client has no answer after five seconds: %q", r.lines)
+	}
+}
+
 // The old C and the emptied A commit t1. The true group returns, and the services have forgotten it by the time of a lookup.
 func TestAReplacedMachineThatHasCommittedIsNotContradictedByALookup(t *testing.T) {
 	withControl(t, "A meets the new C", func(t *testing.T, isControl bool) {
@@ -520,6 +582,26 @@ func TestAReplacedMachineThatHasAStrayListCannotChooseIt(t *testing.T) {
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
 	})
+}
+
+// Both services have applied t1 and raised their floors. B and C go back to before it, and only A has its list.
+func TestALookupDoesNotTakeAForgottenPartForAVeto(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.backUp()
+	r.submit("A")
+	r.run(30 * time.Second)
+	r.require("client is told t1 committed")
+
+	r.down("A", "B", "C")
+	for _, name := range []string{"B", "C"} {
+		r.process(name).log = r.process(name).backup
+	}
+	r.up("B", "C")
+	r.lookUp()
+	r.submitAgain()
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
 }
 
 // A closes t1's epoch, and a power cut then takes it away. vessel needs port's word unless B or C has the list.

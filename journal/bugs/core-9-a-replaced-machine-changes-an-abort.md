@@ -24,7 +24,7 @@ The tests are `TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement` 
 **Cost.** A series' id has 32 random bits where it had 47. Its opener draws again if it knows the id. `Hello`, `Catalog` and the disk's record each grew by a few bytes.
 Floors rise up to a second later, and not at all from an acceptor that has restarted, until it has heard from every member.
 For the retention after a replacement, a client that asks about an older abort waits while its services are down, or its first service if it has only the id. So it does, about a group that ever replaced a machine, at that group's successor.
-That wait is new, against O14, and happens with every acceptor up. No lock waits, and P4 asks for an answer only when the services can talk.
+That wait breaks O14, and is [core-91](core-91-an-old-abort-waits-for-a-service.md).
 
 **What is open.** Each has a test that is expected to fail.
 
