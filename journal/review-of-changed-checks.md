@@ -487,3 +487,22 @@ The reviewer wrote none of them.
 | 30dca5c5 | P4 does not fall due for a transaction whose group lost most of its disks and has retired. | **Looser than the promise, and narrowed.** [The guarantees](../docs/concepts/guarantees.md#more-than-f-bad-disks) let such a transaction wait. But the rule also counted disks that were lost after the retirement, when the group is safe to switch off (D7). Now it counts only those lost before. `TestChecker` has three new cases, and one failed: run. The narrowing awaits a check. |
 | 30dca5c5 | `force-and-groups` stops its clients while the group retires. | **Lighter than the runbook,** which asks only that no service is waiting. It was for check-20. After that fix, one run with the clients left running (seed 1342690905) still failed: `retire` had not ended after two minutes. The cause has not been found, so the scenario still stops them. |
 | 30dca5c5 | Restarts and blackouts name a service's replicas, and a crash of MariaDB is a kill. | As strict, or stricter. |
+
+### The fixes of core-9, check-20 and join-55, and three mends from reviews
+
+The reviewer wrote none of these. Its own changes only restore or add.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 4f86c8c6 | Two transcripts no longer have a service say *forgotten*. Two mutations and two planted bugs are replaced. | **Right, but a check lost its point.** The old rule is gone, and the three new planted bugs are caught: run. But nothing caught `forgotten-aborts`, with the simulator's seeds 1 to 20. `TestALookupDoesNotTakeAForgottenPartForAVeto` now does: run. |
+| 506087ca | The random schedules force a liar's dispute. | **Looser after a failure, and undone.** That failure was [core-83](bugs/core-83-a-false-dispute-keeps-locks.md), so the test was right. The hundred seeds pass without it: run. A change that re-rolls them can meet the bug again. |
+| 9e38baea | core-9's test lost its mark, and looks for the abort at an acceptor. The guarantees gained a wait. | **The test is right, and the promise was weaker.** The services still commit in that story, and the split that can follow has a marked test. The wait breaks O14, so it has left the guarantees and is [core-91](bugs/core-91-an-old-abort-waits-for-a-service.md). P4 holds in six new cases, and both planted bugs are caught: run. |
+| 38de6c03 | Another test looks for the abort at an acceptor. | As strict. It forbids any commit, which comparing the answers would no longer do. The answer that it used to demand is core-91. |
+| f32b14ca | A service waits in the test of a retirement, and not a client. | Right. The old demand was check-20 itself, and the others are the same. |
+| a27e66ce | `TestSeeds` need not reach two rare events, and two scripts must. | **Acceptable, and narrower.** No rule changed, and each event is now certain: run. But the scripts meet them with one fault, where the seeds had many. |
+| a7a4ccdf | A planted bug follows its rule. | The same bug, and it is caught: run. |
+| 0c36f1ee | core-20's test is marked again. | Right: the bug is open again, and the test is the same. The planted bug for the undone fix is caught: run. |
+| fd58d2b4 | time-18's case at 600 ms is `Fails`, over 30 seeds. | Stricter than `MayFail`, with the same limit. It cannot show that the misses have become more frequent. |
+| a848063e | A conformance case answers 404, and join-44's test 400. | As strict, for the new rule. A 500 now has its own case, and would have hidden the panic. A caller can no longer go on after a 500, which the guide says. |
+| 0e307714 | A function that runs a string stands for code in C, where another name for `set_config` did. | **Cases were dropped, and are back.** One of them still gives a wrong value, and is marked as lang-34 again: run. |
+| 6a78abdd | The audit excuses a retired group only for disks lost before it retired. | Stricter. |
