@@ -2,6 +2,7 @@ package mysql
 
 import (
 	"errors"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -74,7 +75,10 @@ var errSwallows = errors.New("mysql: on MySQL, the store cannot tell whether a r
 	"have it catch only the errors that it expects, or end with a plain RESIGNAL")
 
 // ownSettings matches a statement up to the FOR of its own SET STATEMENT, which would cancel one that came before it.
-var ownSettings = regexp.MustCompile(`(?is)^(?:\s|(?:--\s|#)[^\n]*\n|/\*m?!\d*|/\*.*?\*/)*?set\s+statement\s[^'"]*?\sfor\b`)
+var ownSettings = regexp.MustCompile(`(?is)^(?:\s|(?:--\s|#)[^\n]*\n|/\*m?!\d*|/\*.*?\*/)*?set\s+statement\s(?:(?:--\s|#)[^\n]*\n|/\*.*?\*/|[^'"])*?\sfor\b`)
+
+var errOwnSettings = errors.New("mysql: the store cannot add to this SET STATEMENT, which reaches code that may swallow a lock time-out: " +
+	"give it no strings or comments, and use only one")
 
 // waitWithoutTimeout gives withoutTimeout to each statement of a text, which is in one of some syntaxes.
 func (s *Store) waitWithoutTimeout(query string, syntaxes []sqlwork.Syntax) (string, error) {
@@ -85,20 +89,31 @@ func (s *Store) waitWithoutTimeout(query string, syntaxes []sqlwork.Syntax) (str
 	if slices.ContainsFunc(syntaxes[1:], func(s sqlwork.Syntax) bool { return !slices.Equal(s.Split(query), pieces) }) {
 		return "", errors.New("mysql: after a change of sql_mode, the store cannot tell where this statement ends: give its strings as parameters")
 	}
-	depth := 0 // of compound statements, whose settings last to their end
+	depth := 0                              // of compound statements, whose settings last to their end
+	shallowest, ended := math.MaxInt, false // the least depth of a statement that was left alone and follows an END
 	for i, piece := range pieces {
 		t := syntaxes[0].Scan(piece)
+		if ended && depth > 0 && len(t) > 0 && t.At(0) != "end" {
+			shallowest = min(shallowest, depth)
+		}
+		ended = ended || t.Has("end")
 		switch own := ownSettings.FindString(piece); {
 		case depth > 0 || len(t) == 0:
 		case t.At(0) != "set" || t.At(1) != "statement":
 			pieces[i] = "SET STATEMENT " + withoutTimeout + " FOR " + piece
 		case own == "" || t[1:].Has("set", "statement"):
-			return "", errors.New("mysql: the store cannot add to this SET STATEMENT, which reaches code that may swallow a lock time-out: give it no strings, and use only one")
+			return "", errOwnSettings
 		default: // of two values for one setting, the later counts
 			at := len(own) - len("for")
 			pieces[i] = piece[:at] + ", " + withoutTimeout + " " + piece[at:]
+			if !syntaxes[0].Scan(pieces[i]).Has(syntaxes[0].Scan(withoutTimeout + " FOR")...) { // that word was in a comment
+				return "", errOwnSettings
+			}
 		}
 		depth += opened(t)
+	}
+	if shallowest <= depth { // a function or a name was taken for the start of a compound statement
+		return "", errors.New("mysql: the store cannot tell where this compound statement ends, and it may swallow a lock time-out: make it a procedure")
 	}
 	return strings.Join(pieces, ""), nil
 }
@@ -115,6 +130,7 @@ func opened(t sqlwork.Tokens) (n int) {
 		switch before := t.At(i - 1); {
 		case token == "end" && (before == "" || before == "begin" || before == "atomic" || t.At(i+1) == "repeat"):
 			n--
+		case before == "do" && !t[:i].Has("while") && !t[:i].Has("for"): // an expression follows
 		case token == "begin", slices.Contains(compounds, token) && beginsStatement(t, i):
 			n++
 		}
