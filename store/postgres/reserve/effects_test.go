@@ -477,11 +477,18 @@ func TestCurrvalGivesAPartItsOwnValue(t *testing.T) {
 
 // In a database of its own the trigger would wait for the row, and see no error.
 func TestNoLockTimeoutIsSwallowed(t *testing.T) {
+	noLockTimeoutIsSwallowed(t, "trigger", `CREATE TRIGGER counted AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION count_sale()`)
+}
+
+func TestNoLockTimeoutIsSwallowedInADefault(t *testing.T) {
+	noLockTimeoutIsSwallowed(t, "int", `ALTER TABLE tickets ADD serial int DEFAULT count_sale()`)
+}
+
+func noLockTimeoutIsSwallowed(t *testing.T, returns, use string) {
 	h := emptyHarbor(t)
 	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`,
-		`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-			UPDATE counts SET n = n + 1; RETURN NULL; EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$`,
-		`CREATE TRIGGER counted AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION count_sale()`)
+		`CREATE FUNCTION count_sale() RETURNS `+returns+` LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE counts SET n = n + 1; RETURN NULL; EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$`, use)
 	defer h.Do(`DROP FUNCTION count_sale CASCADE`)
 	h.serve(ticket, tickets)
 	h.ok(h.send(1, "1"))

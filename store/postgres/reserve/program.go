@@ -158,9 +158,9 @@ func (d templateData) HasCustom() bool {
 }
 
 // catchesTimeout matches code that has a handler which takes in a lock time-out. Go and the server read it alike.
-const catchesTimeout = `(?i)(when|or)\s+(others|lock_not_available|object_not_in_prerequisite_state|sqlstate\s+'55)`
+const catchesTimeout = `(?i)(when|or|\*/|\n)[\s"]*(others|lock_not_available|object_not_in_prerequisite_state|sqlstate\s*'55)`
 
-// MaySwallow is a condition that holds if the session may have run such code.
+// MaySwallow is a condition that holds if the session may have run such code: in a trigger, or from a default, a constraint or the like.
 func (d templateData) MaySwallow() string {
 	catches := regexp.MustCompile(catchesTimeout)
 	if slices.ContainsFunc(d.Effects, func(e *effect) bool {
@@ -169,8 +169,10 @@ func (d templateData) MaySwallow() string {
 		return "true"
 	}
 	return fmt.Sprintf(`(%t OR EXISTS (SELECT FROM pg_trigger WHERE `+applicationTrigger+` AND (NOT current_setting('track_counts')::bool
-			OR pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid) + pg_stat_get_xact_tuples_deleted(tgrelid) > 0)))
-		AND EXISTS (SELECT FROM pg_proc p WHERE p.oid >= 16384 AND NOT starts_with(p.proname, 'keelwright_') AND p.prosrc ~ %s)`, d.HasCustom(), literal(catchesTimeout))
+			OR pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid) + pg_stat_get_xact_tuples_deleted(tgrelid) > 0))
+			OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384 AND classid <> 'pg_trigger'::regclass))
+		AND EXISTS (SELECT FROM pg_proc p WHERE p.oid >= 16384 AND NOT starts_with(p.proname, 'keelwright_')
+			AND (p.prosrc ~ %s OR p.prolang IN (SELECT g.oid FROM pg_language g WHERE g.lanispl AND g.lanname <> 'plpgsql')))`, d.HasCustom(), literal(catchesTimeout))
 }
 
 func render(file string, data any) (string, error) {
