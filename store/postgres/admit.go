@@ -132,6 +132,8 @@ const (
 	ownTriggers = `FROM pg_trigger WHERE NOT tgisinternal`
 	ownRules    = `FROM pg_rewrite WHERE oid >= 16384`
 
+	inOtherLanguage = `prolang IN (SELECT oid FROM pg_language WHERE lanispl AND lanname <> 'plpgsql')`
+
 	// notABatch leaves out the routines with which package reserve runs its batches. They are long, and only it calls them.
 	notABatch = `proname !~ '^keelwright_(batch|work|read|step|finish)_[0-9a-f]{16}$'`
 
@@ -178,7 +180,7 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	rows, _ := conn.Query(ctx, `SELECT DISTINCT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc)
 			|| CASE WHEN strpos(obj_description(oid, 'pg_proc'), '`+sqlwork.Trusted+`') > 0 THEN ' --`+sqlwork.Trusted+`' ELSE '' END
 			|| CASE WHEN proconfig::text ~* '`+standardStrings+`=(?!on)' THEN ' --`+standardStrings+`' ELSE '' END,
-			prolang IN (SELECT oid FROM pg_language WHERE lanispl AND lanname <> 'plpgsql') `+ownRoutines+` AND `+notABatch+`
+			`+inOtherLanguage+` `+ownRoutines+` AND `+notABatch+`
 		UNION ALL SELECT '`+sqlwork.TriggersOf+`' || (SELECT lower(relname) FROM pg_class WHERE oid = tgrelid), tgfoid::regprocedure::text, false
 		`+ownTriggers+` AND pg_table_is_visible(tgrelid) UNION ALL `+reachedTables) // the rows have the error
 	texts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[text])
@@ -205,6 +207,9 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	bodies := map[string]sqlwork.Tokens{}
 	for _, one := range texts {
 		code := scanCode(one.Body)
+		if one.IsForeign {
+			code = append(code, ";", otherLanguage)
+		}
 		if one.IsForeign && !strings.Contains(one.Body, sqlwork.Trusted) {
 			code = append(code, ";", unreadable)
 		}

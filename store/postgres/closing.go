@@ -31,7 +31,7 @@ const (
 )
 
 // holdQueued runs a handler's last statements and prepares its transaction, in one round trip.
-func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, name string) error {
+func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, name, check string) error {
 	var statements []*pgx.QueuedQuery
 	series, epoch := sqlstore.Range(o.req.Tx.Epoch())
 	if !o.sent && !o.longRoster {
@@ -55,6 +55,7 @@ func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, nam
 	if err != nil {
 		return cmp.Or(o.sendAlone(ctx), err) // this may be a repeat
 	}
+	batch.ExecParams(check, nil, nil, nil, nil)
 	batch.ExecParams("PREPARE TRANSACTION "+quote(name), nil, nil, nil, nil)
 	for _, sql := range afterPrepare {
 		batch.ExecParams(sql, nil, nil, nil, nil)

@@ -129,7 +129,7 @@ func (tx *guardedTx) intercept(ctx context.Context, sql string, queries []*pgx.Q
 	if tx.ended() { // by one of those
 		return refuse(ErrEnded)
 	}
-	if tx.code.swallows(sql) {
+	if sql != withoutTimeout && tx.code.swallows(sql) {
 		if _, err := tx.Exec(ctx, withoutTimeout); err != nil {
 			return refuse(err)
 		}

@@ -24,6 +24,8 @@ const (
 	anyTable     = "a table whose name is filled in"
 	anyRoutine   = "a routine whose name is filled in"
 	anySchema    = "any schema"
+
+	otherLanguage = "code in another language"
 )
 
 const (
@@ -78,10 +80,11 @@ const (
 		SELECT DISTINCT name, CASE WHEN nspname <> ALL (current_schemas(true)) THEN lower(nspname) ELSE '' END, coalesce(text, '')
 		FROM links LEFT JOIN pg_namespace ON oid = schema`
 
-	// linksVersion has the rows that routinesVersion needs for those.
+	// linksVersion has the rows that routinesVersion needs for those. A table's type has its name and schema.
 	linksVersion = `SELECT xmin FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND objid >= 16384
 		UNION ALL SELECT xmin FROM pg_constraint WHERE oid >= 16384 AND (contype = 'c' OR confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
-		UNION ALL SELECT xmin FROM pg_inherits UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384`
+		UNION ALL SELECT xmin FROM pg_inherits UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+		UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typrelid <> 0 AND NOT pg_is_other_temp_schema(typnamespace)`
 
 	operator = "the operator "
 )
@@ -94,6 +97,8 @@ type links struct {
 	sets, reads bool            // some piece does
 	changes     bool            // some piece has any
 	swallows    bool            // some piece may
+
+	swallowing map[string]bool // the names of those that reach such a piece, in any schema
 }
 
 // A piece is a statement, a routine, or something that hangs on a table.
@@ -103,7 +108,7 @@ type piece struct {
 	sets, reads error            // why it may make, or read, a setting that the store does not know of
 	changes     []sqlwork.Change // none for a statement, whose parameters count too
 
-	swallows, writes error // see [findSwallowing] and [sqlwork.FindWrite]
+	swallows, writes, waits error // see [findSwallowing], [findWrite] and [findWait]
 }
 
 type placed struct {
@@ -156,12 +161,15 @@ func findLinks(all []link, bodies map[string]sqlwork.Tokens) *links {
 			add(one, byName[one.Name])
 		}
 	}
+	if l.swallows {
+		l.findSwallowing()
+	}
 	return l
 }
 
 // read makes a piece. The store sees the parameters of a statement, and not those of a routine.
 func (l *links) read(t sqlwork.Tokens, isStatement bool) *piece {
-	p := &piece{uses: slices.Collect(t.Uses()), swallows: findSwallowing(t), writes: sqlwork.FindWrite(t)}
+	p := &piece{uses: slices.Collect(t.Uses()), swallows: findSwallowing(t), writes: findWrite(t), waits: findWait(t)}
 	if !isStatement {
 		p.changes = sqlwork.Changes(t)
 	}

@@ -53,7 +53,8 @@ type Store struct {
 	handler  Handler
 	handlers sqlstore.Handlers
 	waits    sqlstore.Waits
-	prefix   string // of the names of this schema's prepared transactions
+	workWait time.Duration // the lock time-out in work
+	prefix   string        // of the names of this schema's prepared transactions
 
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the
 	// waiters could take every connection.
@@ -129,7 +130,8 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
 
-	s := &Store{handler: handler, readingRoutines: make(chan struct{}, 1), plain: plain, waits: sqlstore.Waits{Longest: set.longestWait}}
+	s := &Store{handler: handler, readingRoutines: make(chan struct{}, 1), plain: plain, workWait: set.lockTimeout,
+		waits: sqlstore.Waits{Longest: set.longestWait}}
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	forOutcomes := config.Copy()
 	forOutcomes.MaxConns = max(config.MaxConns, minOutcomeConnections)

@@ -42,7 +42,14 @@ func sqlState(err error) string {
 // Prepare implements [keelwright.Store] by running the handler. Package sqlstore says why it is safe.
 func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
 	s.waits.Arrive(req.Priority)
-	err := s.inspector.Prepare(ctx, req.Part, func() error { return s.attempt(ctx, req) })
+	err := s.inspector.Prepare(ctx, req.Part, func() error {
+		err := s.attempt(ctx, req, true)
+		if sqlState(err) == codeChanged { // the change may be the part's own, so another reading would not help
+			s.recent.Store(nil)
+			err = s.attempt(ctx, req, false)
+		}
+		return err
+	})
 	if conflict := s.waits.Note(isConflict(err)); conflict != nil {
 		return fmt.Errorf("%w: %w", conflict, err)
 	}
@@ -54,7 +61,7 @@ func isConflict(err error) bool {
 	return state == lockNotAvailable || state == deadlockDetected || state == serializationFailure
 }
 
-func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
+func (s *Store) attempt(wanted context.Context, req keelwright.Request, timesOut bool) error {
 	conn, err := s.prepares.Acquire(wanted)
 	if err != nil {
 		return err
@@ -78,6 +85,10 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	var endWait func()
 	open.lockWait, endWait = s.waits.Begin(req.Priority)
 	defer endWait()
+	if !timesOut {
+		open.lockWait = 0
+	}
+	check := code.requireCurrent(open.lockWait)
 	var queued []*pgx.QueuedQuery
 	began := time.Now()
 	err = s.handlers.Run(req.Part,
@@ -94,7 +105,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 		err = s.checkFloorAgain(wanted, req.Part)
 	}
 	if err == nil && len(queued) > 0 && wanted.Err() == nil {
-		return s.held(conn.Conn(), req.Part, name, open.holdQueued(ctx, queued, name))
+		return s.held(conn.Conn(), req.Part, name, open.holdQueued(ctx, queued, name, check))
 	}
 	endWait()
 	// Even a handler that declined without a statement needs the opening, since this may be a repeat.
@@ -104,7 +115,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	if err := wanted.Err(); err != nil {
 		return err
 	}
-	return s.hold(ctx, conn.Conn(), req.Part, name)
+	return s.hold(ctx, conn.Conn(), req.Part, name, check)
 }
 
 // slowHandler is how long a reading of the floor is good for; see [keelwright.Store.Prepare].
@@ -133,8 +144,8 @@ var (
 )
 
 // hold prepares a transaction that has the part's fence row.
-func (s *Store) hold(ctx context.Context, conn *pgx.Conn, part keelwright.Part, name string) error {
-	statements := slices.Concat(beforePrepare, []string{"PREPARE TRANSACTION " + quote(name)}, afterPrepare)
+func (s *Store) hold(ctx context.Context, conn *pgx.Conn, part keelwright.Part, name string, checks ...string) error {
+	statements := slices.Concat(beforePrepare, checks, []string{"PREPARE TRANSACTION " + quote(name)}, afterPrepare)
 	return s.held(conn, part, name, synced(conn.PgConn().Exec(ctx, strings.Join(statements, "; ")).ReadAll()))
 }
 

@@ -55,11 +55,13 @@ type work struct {
 	conn      *pgconn.PgConn // only for the settings that the server reports
 	isolation string         // that the application's own connections have by default
 	routines  *routines
+	began     time.Time
 
 	// The session guards these.
 	joined       bool     // it has run the application's SQL
 	locking      bool     // that SQL builds more, which may take an advisory lock
 	constraining bool     // that SQL may have SET CONSTRAINTS
+	migrated     bool     // that SQL may have made code that swallows errors, or a way to it
 	names        []string // that may be those of settings, in that SQL
 	path         path
 }
@@ -84,7 +86,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		}
 		return nil, err
 	}
-	w := &work{store: s, path: path{}, placeholder: "'work " + rand.Text() + "'"}
+	w := &work{store: s, began: time.Now(), path: path{}, placeholder: "'work " + rand.Text() + "'"}
 	ctx, cancel = sqlstore.Linger(ctx)
 	defer cancel()
 	if err := withPgx(conn, func(conn *pgx.Conn) error { return w.begin(ctx, conn, sqlwork.LockName(service, info)) }); err != nil {
@@ -130,7 +132,8 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		ChangesByRoutines: w.changesBy,
 		NewSender:         "DISCARD SEQUENCES", // or lastval and currval would give another connection's id
 		Send: func(query string, send func(string) error) error {
-			if w.routines.swallows(query) {
+			if w.migrated || w.routines.swallows(query) {
+				w.migrated = w.migrated || slices.ContainsFunc(scanCode(query), func(token string) bool { return token == "create" || token == "alter" })
 				ctx, cancel := sqlstore.Bound(context.Background())
 				defer cancel()
 				if _, err := conn.ExecContext(ctx, withoutTimeout); err != nil {
@@ -214,6 +217,9 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 		if _, err := conn.Exec(ctx, w.routines.runDeferred()); err != nil {
 			return err
 		}
+	}
+	if err := w.checkCurrent(ctx); err != nil {
+		return err
 	}
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
 	row, err := values(ctx, conn, w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;

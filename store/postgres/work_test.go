@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -97,6 +98,22 @@ func TestAnApplicationsOwnLockTimeoutStays(t *testing.T) {
 	sqltest.Check(t, err)
 }
 
+func TestATruncateIsNotDroppedBesideAnotherTransaction(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE FUNCTION wipe() RETURNS void LANGUAGE plpgsql AS 'BEGIN TRUNCATE counts; EXCEPTION WHEN OTHERS THEN END'`)
+	db := serve(t, cluster, outside.DSN)
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		tx, err := db.BeginTx(ctx, nil)
+		sqltest.Check(t, err)
+		defer tx.Rollback()
+		if _, err := db.ExecContext(ctx, `SELECT wipe()`); err == nil {
+			t.Error("it succeeded where only reads are allowed")
+		}
+		return nil
+	})
+	sqltest.Check(t, err)
+}
+
 func TestSetConstraintsEndsWithItsTransaction(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE TABLE seats (early int CONSTRAINT early UNIQUE DEFERRABLE, late int CONSTRAINT late UNIQUE INITIALLY DEFERRED)`,
@@ -146,8 +163,14 @@ func TestSetConfigMayBeMadeLocalByAParameter(t *testing.T) {
 	outside.WantTotal(1)
 }
 
-func TestNoLockTimeoutIsSwallowedByCodeThatIsNewerThanTheWork(t *testing.T) {
+func TestNoLockTimeoutIsSwallowedByCodeThatIsNewerThanTheWork(t *testing.T) { swallowLately(t) }
+
+func TestNoLockTimeoutIsSwallowedByCodeThatComesAndGoes(t *testing.T) {
 	knownbug.Fails(t, "sql-119")
+	swallowLately(t, `DROP PROCEDURE add_lately`)
+}
+
+func swallowLately(t *testing.T, beforeVote ...string) {
 	outside, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
 	outside.Do(`INSERT INTO counts VALUES ('busy', 0)`)
 	store, err := postgres.Open(ctx, outside.DSN, func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
@@ -169,8 +192,79 @@ func TestNoLockTimeoutIsSwallowedByCodeThatIsNewerThanTheWork(t *testing.T) {
 		return len(done) > 0 || outside.Number(`SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '1 s'`) > 0
 	})
 	sqltest.Check(t, holder.Rollback())
-	if <-done == nil && work.Prepare(ctx, req) == nil {
+	err = <-done
+	outside.Do(beforeVote...)
+	if err == nil && work.Prepare(ctx, req) == nil {
 		sqltest.Check(t, store.Commit(ctx, req.Part))
 		outside.WantTotal(1)
+	}
+}
+
+func TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows(t *testing.T) {
+	const quietly = `LANGUAGE plpgsql AS 'BEGIN UPDATE counts SET n = n + 1; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN true; END'`
+	const add, inTrigger = `CREATE FUNCTION add(int) RETURNS bool ` + quietly,
+		`CREATE FUNCTION counted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM add(1); RETURN NULL; END'`
+	for name, c := range map[string]struct {
+		before, after, statement string // before and after the store has read the code
+		inWork                   bool
+	}{
+		"a new routine": {after: add, statement: `SELECT add($1)`},
+		"a new deferred trigger": {statement: `INSERT INTO sales VALUES ($1)`, after: add + ";" + inTrigger +
+			`; CREATE CONSTRAINT TRIGGER counted AFTER INSERT ON sales INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION counted()`},
+		"a domain": {before: add + `; CREATE DOMAIN counted AS int CHECK (add(VALUE))`, statement: `SELECT $1::int::counted`, inWork: true},
+		"a cast": {before: `CREATE TYPE sale AS (n int); CREATE FUNCTION add(sale) RETURNS bool ` + quietly + `; CREATE CAST (sale AS bool) WITH FUNCTION add`,
+			statement: `SELECT ROW($1::int)::sale::bool`, inWork: true},
+		"another language": {before: `CREATE OR REPLACE LANGUAGE other HANDLER plpgsql_call_handler;` +
+			strings.NewReplacer("plpgsql", "other", "OTHERS", `SQLSTATE E''\x355P03''`).Replace(add), statement: `SELECT add($1)`, inWork: true},
+		"a table that was renamed": {before: add + ";" + inTrigger + `; CREATE TRIGGER counted AFTER INSERT ON sales FOR EACH ROW EXECUTE FUNCTION counted()`,
+			after: `ALTER TABLE sales RENAME TO takings`, statement: `INSERT INTO takings VALUES ($1)`, inWork: true},
+	} {
+		for _, way := range []string{"at once", "queued", "in work"} {
+			if way == "in work" && !c.inWork {
+				continue
+			}
+			t.Run(name+" "+way, func(t *testing.T) {
+				outside, ctx, first, req := dialect.Database(t), t.Context(), sqltest.Request(1, `SELECT $1::int`), sqltest.Request(2, c.statement)
+				outside.Do(`INSERT INTO counts VALUES ('busy', 0); CREATE TABLE sales (n int);` + c.before)
+				defer outside.Do(`DROP FUNCTION IF EXISTS add, counted CASCADE; DROP LANGUAGE IF EXISTS other`) // they would count in every schema
+				store, err := postgres.Open(ctx, outside.DSN, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+					if way == "queued" {
+						return postgres.Queue(ctx, tx, string(req.Payload), 1)
+					}
+					_, err := tx.Exec(ctx, string(req.Payload), 1)
+					return err
+				})
+				sqltest.Check(t, err)
+				defer store.Close()
+				sqltest.Check(t, store.Prepare(ctx, first))
+				sqltest.Check(t, store.Commit(ctx, first.Part))
+				outside.Do(`SELECT 1;` + c.after)
+				holder, err := outside.BeginTx(ctx, nil)
+				sqltest.Check(t, err)
+				_, err = holder.Exec(`UPDATE counts SET n = 100`)
+				sqltest.Check(t, err)
+				done := sqltest.Go(func() error {
+					if way != "in work" {
+						return store.Prepare(ctx, req)
+					}
+					work, err := store.Begin(ctx, req.Service, keelwright.WorkInfo{})
+					if err != nil {
+						return err
+					}
+					defer work.Discard()
+					if err := work.Call(ctx, req); err != nil {
+						return err
+					}
+					return work.Prepare(ctx, req)
+				})
+				sqltest.Eventually(t, "the statement has waited for 100 ms, or has ended", func() bool {
+					return len(done) > 0 || outside.Number(`SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '100 ms'`) > 0
+				})
+				sqltest.Check(t, holder.Rollback())
+				sqltest.Check(t, <-done)
+				sqltest.Check(t, store.Commit(ctx, req.Part))
+				outside.WantTotal(1)
+			})
+		}
 	}
 }
