@@ -187,6 +187,10 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-122](sql-122-an-unchecked-part-stayed-held.md) | A part that had not passed its check could stay held for ever | fixed |
 | [sql-123](sql-123-the-stores-question-replaced-a-result.md) | The store's own question replaced `FOUND_ROWS()`, `ROW_COUNT()` or the warnings | fixed |
 | [sql-124](sql-124-too-much-code-stopped-all-work.md) | In a database with a great deal of code, no work could begin | fixed |
+| [sql-130](sql-130-a-miscounted-statement-did-not-wait.md) | In MariaDB, an `IF()` or a comment let a routine swallow the lock time-out | fixed |
+| [sql-131](sql-131-a-reservations-default-swallowed-a-time-out.md) | In the reservation store, a column's default swallowed the lock time-out | fixed |
+| [sql-132](sql-132-a-renamed-table-hid-its-triggers.md) | In PostgreSQL, renaming a table hid its triggers from the store | fixed |
+| [sql-133](sql-133-a-truncate-was-dropped.md) | In PostgreSQL, a function's `TRUNCATE` was dropped beside another transaction | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

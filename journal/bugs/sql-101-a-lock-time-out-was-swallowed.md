@@ -6,7 +6,7 @@ That went for PostgreSQL's `EXCEPTION WHEN OTHERS`, and for MariaDB's `HANDLER F
 **Cause.** The stores shorten the wait for a lock, and rely on seeing the error. Neither server tells a session that such an error was caught.
 
 **Fix.** A statement that reaches such code has no lock time-out, unless that code is sure to raise an error in its turn (`swallow.go`, in each store). The lease or the vote's deadline ends the wait, and no routine can catch that.
-In PostgreSQL, a part that is submitted whole may take a second to learn of a new routine, and code in another language is not read. [sql-112](sql-112-more-ways-to-swallow-a-time-out.md) has more such code, and [sql-113](sql-113-other-refusals-were-swallowed.md) has MySQL.
+[sql-119](sql-119-new-code-swallows-a-time-out.md) has PostgreSQL's new routines and other languages. [sql-112](sql-112-more-ways-to-swallow-a-time-out.md) has more such code, and [sql-113](sql-113-other-refusals-were-swallowed.md) has MySQL.
 
 **Test.** `TestNoLockTimeoutIsSwallowed` (both stores).
 

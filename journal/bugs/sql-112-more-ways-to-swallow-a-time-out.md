@@ -6,7 +6,7 @@ and in both if a handler raised another error, which its caller swallowed.
 
 **Cause.** The stores knew too few kinds of handler. And in MariaDB a second `SET STATEMENT` cancels the first.
 
-**Fix.** All of these wait (`swallow.go`, in each store). Only a plain `RAISE` or `RESIGNAL` counts as passing the error on. sql-101's fix had also overridden a `SET LOCAL lock_timeout` of the application's, which now stays if it is longer than the store's. The code of PostgreSQL's casts and domains is not followed.
+**Fix.** All of these wait (`swallow.go`, in each store). Only a plain `RAISE` or `RESIGNAL` counts as passing the error on. sql-101's fix had also overridden a `SET LOCAL lock_timeout` of the application's, which now stays if it is longer than the store's.
 
 **Tests.** `TestNoLockTimeoutIsSwallowed` (both stores) and `TestAnApplicationsOwnLockTimeoutStays` (`store/postgres`).
 

@@ -4,7 +4,7 @@
 
 **Cause.** That of [sql-101](sql-101-a-lock-time-out-was-swallowed.md), whose fix left this store out.
 
-**Fix.** A step in which a time-out was swallowed has taken at least that long. If it has, and it ran a trigger or may have run a `Custom`, and the database has such a handler, the step is undone and run again with no lock time-out (`keelwright_step`, in `store/postgres/reserve/batch.sql`). Code in another language is not read.
+**Fix.** A step in which a time-out was swallowed has taken at least that long. If it has, and it ran a trigger or may have run a `Custom`, and the database has such a handler, the step is undone and run again with no lock time-out (`keelwright_step`, in `store/postgres/reserve/batch.sql`).
 
 **Test.** `TestNoLockTimeoutIsSwallowed` (`store/postgres/reserve`).
 
