@@ -8,4 +8,4 @@
 
 **Test.** "a route of Express that throws halfway commits nothing, unless it is answered with a status such as 404" (`sdk/typescript`).
 
-**Cost.** None.
+**Cost.** It missed [join-60](join-60-express-was-given-an-error-after-responding.md), and caused [join-62](join-62-an-answered-error-aborted-the-try.md).

@@ -11,8 +11,8 @@ const watchers = new WeakMap<object, Watcher>();
 const watched = new WeakSet<object>();
 
 /**
- * Passes on what each of Express's handlers returns or throws for one request. Express calls them all through two methods
- * of its class Layer, which this wraps. For any other request those do what they did.
+ * Passes on what each of Express's handlers returns, throws or gives to `next` for one request. Express calls them all through
+ * two methods of its class Layer, which this wraps. For any other request those do what they did.
  */
 export function watchHandlers(request: IncomingMessage, watcher: Watcher): void {
   watchers.set(request, watcher);
@@ -32,8 +32,12 @@ function watching(method: Method): Method {
     if (!watcher) return method.apply(this, args);
     const handle = new Proxy(this.handle, {
       apply(handler, self, given) {
+        const next = (signal?: unknown) => {
+          if (signal && signal !== "route" && signal !== "router") watcher.failed(signal);
+          return given.at(-1)(signal);
+        };
         try {
-          const returned = Reflect.apply(handler, self, given);
+          const returned = Reflect.apply(handler, self, [...given.slice(0, -1), next]);
           if (returned instanceof Promise) returned.catch(watcher.failed); // before Express hears of it
           watcher.returned(returned);
           return returned;

@@ -84,11 +84,15 @@ async function handle(scope: Scope, request: IncomingMessage, response: ServerRe
 
   const held = new HeldResponse(response, (listener) => current.run(scope, listener));
   let failure: { thrown: unknown } | undefined;
+  const inTime = new Set(); // errors that came before the response, and may be passed on after it
   try {
     watchHandlers(request, {
       returned: (promise) => follow(scope, promise).catch(() => {}),
       // Express's handlers for errors answer with a status. Once the response has begun, they cannot.
-      failed: (thrown) => response.headersSent && (failure ??= { thrown }),
+      failed(thrown) {
+        if (!response.headersSent) inTime.add(thrown);
+        else if (!inTime.has(thrown)) failure ??= { thrown };
+      },
     });
     const handler = follow(scope, current.run(scope, next));
     handler.catch((thrown) => scope.fail(thrown));

@@ -427,6 +427,28 @@ test("a route of Express that throws halfway commits nothing, unless it is answe
   assert.deepEqual(await notes(), ["half"]);
 });
 
+test("a route of Express that passes an error to next once it has responded commits nothing", async () => {
+  const bug = new Error("a bug");
+  routes.use((_, __, next) => void db.query(insert, ["half"]).then(() => next(), next));
+  routes.post("/after", (_, response, next) => (response.end(), next(bug)));
+  routes.post("/later", (_, response, next) => void (response.end(), db.query("SELECT 1 / 0").catch(next)));
+  routes.post("/onward", (_, response, next) => (response.end(), next("route")));
+  routes.post("/onward", () => {});
+  routes.use(((_, __, ___, ____) => {}) satisfies express.ErrorRequestHandler);
+  const outcomes = [];
+  for (const path of ["after", "later", "onward"]) outcomes.push(await outcomeOf(() => call(`${api}/${path}`, { method: "POST" })));
+  assert.deepEqual(outcomes, ["aborted", "aborted", "committed"]);
+  assert.deepEqual(await notes(), ["half"]);
+});
+
+test("an error that Express has answered with 404 aborts nothing, though it is then passed on to be logged", async () => {
+  routes.post("/", (_, __, next) => next(new Error("no such voyage")));
+  routes.use(((error, _, response, next) => (response.sendStatus(404), next(error))) satisfies express.ErrorRequestHandler);
+  routes.use(((error, _, __, ___) => { throw error; }) satisfies express.ErrorRequestHandler);
+  routes.use(((_, __, ___, ____) => {}) satisfies express.ErrorRequestHandler);
+  assert.equal(await outcomeOf(() => call(api, { method: "POST" })), "committed");
+});
+
 test("a call that cannot be sent ends the try, even if the function ignores the error", async () => {
   assert.equal(await outcomeOf(() => Promise.allSettled([db.query(insert, ["booking"]), call("no URL")])), "aborted");
   assert.deepEqual(await notes(), []);
