@@ -227,6 +227,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-56](join-56-express-threw-after-responding.md) | A route of Express that threw after it had responded could commit its first half | fixed |
 | [join-57](join-57-a-panic-that-leaves-no-sign.md) | A panic whose recovery leaves no sign can commit the handler's first half | open |
 | [join-60](join-60-express-was-given-an-error-after-responding.md) | A route of Express that gave `next` an error after it had responded could commit its first half | fixed |
+| [join-61](join-61-a-library-that-gave-no-status.md) | With a library that gave no status, a server error still committed a handler's first half | fixed |
 | [join-62](join-62-an-answered-error-aborted-the-try.md) | An error that Express had answered with 404 aborted the try if it was thrown again | fixed |
 | [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md) | In Python, the search for a request ran the application's code | fixed |
 | [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |

@@ -119,6 +119,7 @@ var (
 	errLibraryGone = fmt.Errorf("the application's connection to its agent has closed, so the work counts as %w", keelwright.ErrConflict)
 	errUnanswered  = errors.New("a step or a call was still in progress when its caller returned")
 	errLeftOpen    = errors.New("the application returned with a database transaction open, which would have lost its changes: commit it or roll it back")
+	errNoStatus    = errors.New(`the service's library ended a joined request with no "status", so its handler may have stopped halfway: upgrade the library`)
 	errAbandoned   = errors.New("the agent has stopped waiting for the application")
 )
 
@@ -151,6 +152,8 @@ func (c *connection) end(r *Request) *Error {
 	end := ending{s.failure(r.Error), r, c}
 	switch {
 	case end.err != nil:
+	case s.kind == joinedRequest && r.Status == 0:
+		end.err = errNoStatus
 	case propagation.ServerError(r.Status) != nil:
 		end.err = s.failure(&Error{Reason: propagation.ServerError(r.Status).Error()})
 	case s.waiting.Load() > 0:

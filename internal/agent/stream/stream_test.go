@@ -16,6 +16,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/agent/stream"
+	"github.com/keelwright/keelwright/internal/propagation"
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
@@ -152,6 +153,24 @@ func TestProtocol(t *testing.T) {
 		scope := r.ask(`{"id":2,"op":"run"}`).Scope
 		r.ask(`{"id":3,"op":"call","scope":%q,"service":"yard","request":"GET /"}`, scope)
 		r.wantError(r.ask(`{"op":"end","scope":%q}`, scope), stream.Aborted, "still in progress")
+	})
+
+	t.Run("a joined request cannot commit unless its library says how it was answered", func(t *testing.T) {
+		r := greet(t, yard)
+		answered := func(status string) error {
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				return propagation.Call(keelwright.From(ctx), "yard", "GET /", func(ticket string) propagation.Reply {
+					scope := r.ask(`{"id":2,"op":"join","ticket":%q,"request":"GET /"}`, ticket).Scope
+					ended := r.ask(`{"id":3,"op":"end","scope":%q%s}`, scope, status)
+					return propagation.Reply{Receipts: ended.Headers[propagation.ReceiptsHeader]}
+				})
+			})
+			return err
+		}
+		check(t, answered(`,"status":404`))
+		if err := answered(""); !errors.Is(err, keelwright.ErrAborted) || !strings.Contains(err.Error(), "upgrade the library") {
+			t.Errorf("with no status, Run = %v", err)
+		}
 	})
 
 	t.Run("a function that outlasts the time-out is given up", func(t *testing.T) {
