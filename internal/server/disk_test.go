@@ -2,8 +2,10 @@ package server_test
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,8 +18,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/server"
+	"github.com/keelwright/keelwright/internal/storage/archive"
 	"github.com/keelwright/keelwright/internal/storage/wal"
+	"github.com/keelwright/keelwright/internal/transport"
 )
 
 func (g *group) path(i int, elem ...string) string {
@@ -207,6 +212,43 @@ func TestAFailingDiskLeavesAndReturns(t *testing.T) {
 			g.book(2)
 		})
 	}
+}
+
+// brokenArchive has never been flushed, and fails once that has been found out.
+type brokenArchive struct{ server.Archive }
+
+func (brokenArchive) Put(uint64, uint32, []byte) error  { return syscall.EIO }
+func (brokenArchive) Drop(uint64, uint32, uint32) error { return syscall.EIO }
+
+func (brokenArchive) Get(series uint64, _ uint32) ([]byte, error) {
+	if series == 0 {
+		return nil, archive.ErrNotFound
+	}
+	return nil, syscall.EIO
+}
+
+func TestAStartThatTheArchiveInterruptsDoesNotGiveUpTheDisk(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t)
+	h := g.book(2)
+	g.awaitLists(2, h)
+	g.members[2].stop()
+
+	_, err := server.OpenIncarnation(0, server.IncarnationConfig{
+		Acceptor:  acceptor.Config{Self: 2, Size: 3, Layout: g.members[2].profile.Layout(), Epochs: acceptor.DefaultEpochs, Rand: rand.New(rand.NewPCG(1, 2))},
+		Transport: transport.Config{TLS: &tls.Config{}},
+		FS:        vfs.Default, LogDir: g.path(2, "log"), Archive: brokenArchive{},
+	})
+	if !errors.Is(err, syscall.EIO) {
+		t.Fatalf("the start ended with %v", err)
+	}
+
+	g.start(2)
+	g.awaitServing(2)
+	if log := g.members[2].log.String(); strings.Contains(log, "this disk is older") {
+		t.Errorf("its disk has lost nothing, and its log says:\n%s", log)
+	}
+	g.recall(h)
 }
 
 // staleMajority commits through acceptors 0 and 2 alone, and leaves only 1 running. It returns
