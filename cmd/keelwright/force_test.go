@@ -91,6 +91,7 @@ func TestAnOperatorLearnsTheIDOfAPartWhoseEpochIsLost(t *testing.T) {
 	book := func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error { return tx.Add("booked", 1) }
 	db := must(embedded.Open(live, book))
 	service := must(keelwright.Start(s.ctx, profile, backsUp{db, func() error { return os.CopyFS(backup, os.DirFS(live)) }}))
+	s.eventually("status -p c/admin.toml", "0, 1, 2") // Start does not wait for the acceptors
 	client := s.dial("c/client.toml")
 	id := must(client.Commit(s.ctx, op("yard", "")))
 	must(client.Await(s.ctx, id, "yard"))
@@ -153,6 +154,7 @@ func TestForcingWhatARestoredStoreHolds(t *testing.T) {
 
 	db := open(live)
 	service := must(keelwright.Start(s.ctx, profile, backsUp{db, func() error { return os.CopyFS(backup, os.DirFS(live)) }}))
+	s.eventually("status -p c/admin.toml", "0, 1, 2") // Start does not wait for the acceptors
 	id := must(s.dial("c/client.toml").Commit(s.ctx, op("yard", "")))
 	force := "force " + id.String() + " -p c/admin.toml"
 	s.fails(force+" --abort", "the acceptors know its outcome")
