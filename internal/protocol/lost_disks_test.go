@@ -437,6 +437,29 @@ func (r *rig) abortAfterAReplacement() {
 	r.requireAbortAt("B")
 }
 
+// A rejoins with an empty disk and a profile that is older than both services, so it does not know that they exist.
+func TestAnAcceptorThatHasMetNoServiceWaitsForAWitnessToo(t *testing.T) {
+	withOpenBug(t, "core-92", "its profile names them", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.abortAfterAReplacement()
+		r.down("A")
+		if r.wipe("A"); !isControl {
+			r.services = nil
+		}
+		r.up("A")
+		r.run(10 * time.Second)
+		r.down("B", "C2")
+		r.up("client")
+		r.lookUp()
+
+		r.down("A")
+		r.wipe("A")
+		r.up("A", "C", "port", "vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
 // Both services discarded t1 before they went down, and every acceptor can talk.
 func TestALookupOfAnAbortFromBeforeAReplacementIsAnsweredWhileItsServicesAreDown(t *testing.T) {
 	withOpenBug(t, "core-91", "C is only restarted", func(t *testing.T, isControl bool) {
