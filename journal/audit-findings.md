@@ -411,7 +411,7 @@ Then 22 scenarios were added, and each ran on that commit or on 8257e4c9. Four b
 | `sql-every-disk-old` | 3903749088 | 6 `one-outcome`, 2 `exactly-once` | [core-8](bugs/core-8-more-than-f-old-disks.md), though a service that had applied them was up. Of three that were traced, two were logged as aborted before it could answer. The third was told *aborted* 50 ms after another acceptor had disputed it, which looks like core-62. Three runs at 8257e4c9, which has that fix, changed no outcome. |
 | `joined-schema` | 3646808143 | 27 `locks-freed`, 42 `result-in-time`, 5 `keeps-running` | [check-22](bugs/check-22-maintenance-of-two-tables-takes-every-connection.md), which was new |
 | `slow-recoveries` | 1535663079 | 74 `locks-freed`, 29 `answered` | check-21, for which it was written. That seed passes with the fix, at 6fae6f02. |
-| `force-and-groups` | 2640061222 | `retire` did not end | [check-20](bugs/check-20-a-lookup-holds-up-a-retirement.md), which was new. The script now stops its clients first, to get as far as the opposite orders. All of those were refused. |
+| `force-and-groups` | 2640061222 | `retire` did not end | [check-20](bugs/check-20-a-lookup-holds-up-a-retirement.md), which was new. For a while the script stopped its clients first, to get as far as the opposite orders. All of those were refused. |
 
 | control, at 37e5cfb | seed | violations | bug |
 | --- | --- | --- | --- |

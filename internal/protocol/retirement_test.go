@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
 // Two of three disks are lost, and the group is being retired when a service comes back. That is the same promise.
@@ -140,6 +141,35 @@ func TestALookupOfAForcedTransactionDoesNotHoldUpARetirement(t *testing.T) {
 		r.run(2 * time.Minute)
 		if !r.process("D").acceptor().Layout().Retired(0) {
 			t.Error("no service holds a part, and the group has not retired after two minutes")
+		}
+	})
+}
+
+// The same, but vessel says no. It holds nothing, so nothing tells an operator to force the transaction.
+func TestAServiceThatSaidNoDoesNotHoldUpARetirement(t *testing.T) {
+	withControl(t, "it hears of the abort", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{groups: 2})
+		if !isControl {
+			r.delay("vessel", "Decision Accepted")
+		}
+		m := protocol.Submit{Ops: []protocol.Op{{Service: "port"}, {Service: "vessel", Payload: []byte("no")}}}
+		m.ID = protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
+		r.submits["t1"], r.names[m.ID] = m, "t1"
+		r.call(m)
+		r.run(0)
+		r.require("port discards t1")
+		r.down("A", "B", "C")
+		r.lose()
+		r.wipe("A", "B", "C")
+		r.up("A", "B", "C")
+		r.run(10 * time.Second)
+		r.retireInto(1)
+		r.run(2 * time.Minute)
+		if !r.process("D").acceptor().Layout().Retired(0) {
+			t.Error("no service holds a part, and the group has not retired after two minutes")
+		}
+		if !r.process("vessel").machine.(*participant.Participant).Idle() {
+			t.Error("vessel holds nothing, and still waits")
 		}
 	})
 }

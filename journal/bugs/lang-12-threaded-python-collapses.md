@@ -38,6 +38,8 @@ These are ranges over spells of 3 s at the start of the scenario, one run each:
 Only on one core was the server often waiting for a connection, at 70 to 86 a second. Starting handlers in turn refused up to half of them, and the server still fell behind. A whole run with it, beside other tests, left 1,304 late answers. It was not kept.
 
 A whole run with the application on a core of its own had no late answer from Python, and the slowest lookup took 3.1 s. That shows the cause and is no fix, so the scenario was not changed.
-Two answers of TypeScript's were late in that run, by 3.3 and 3.5 s. The one that we followed was asked for just after that application came back from a fault.
+Two answers of TypeScript's were late in that run, by 3.3 and 3.5 s. Both were asked for within 0.4 s of that application's return from a pause of 4 s, in which 266 calls had queued.
+Its calls with short limits were answered roughly in the order of their arrival, 3 to 5 s late, until that queue was gone four seconds later, and promptly after that. Other processes were queueing for a processor by 2 to 5 s a second.
+So the wait was probably in front of the library, whose limit begins when it is called. The record does not have that moment, so this is not proved.
 
 **Left to try.** The scenario with processors to spare, psycopg's C extension, and fewer round trips for each borrowed connection, which now takes four for one statement.

@@ -133,10 +133,8 @@ func forceAndRetire(r *rig) {
 		r.await("force to take its order", func() bool { return r.force(tx, orders[tx]) })
 	}
 	r.addGroup(1, func([]string) {})
-	askers := append([]string{stranger}, r.clients...)
-	r.kill(askers...) // or their lookups would hold up the retirement, which is check-20
 	r.retire(0, old, func() {})
-	r.start(append(askers, s[0])...)
+	r.start(s[0])
 	r.sleep(1, 2)
 	for _, tx := range ids {
 		r.force(tx, map[string]string{committed: aborted, aborted: committed}[orders[tx]])

@@ -340,6 +340,9 @@ var recoveryBugs = []bug{
 		{protocol, "return protocol.Ask{ID: tx.id, Roster: tx.roster, Age: tx.age(p.Now)}", "return protocol.Ask{ID: tx.id, Roster: tx.roster}"},
 		{protocol, "s.vote.Age = s.age", ""},
 	}},
+	{"vetoed-part-waits-for-ever", "A service that said no goes on asking for an outcome that was lost.", []edit{
+		{protocol, "\tp.forgetVetoed(held)\n", ""},
+	}},
 	{"repeated-call-starts-afresh", "A client that keeps giving up never asks a second acceptor.", []edit{
 		{protocol, "c.abandoned.find(m.ID); ok {", "c.abandoned.find(m.ID); ok && false {"},
 	}},

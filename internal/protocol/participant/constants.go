@@ -34,6 +34,9 @@ const (
 	// reviewPatience is how long a review may take before new work goes to other replicas, if there are any.
 	reviewPatience = time.Second
 
+	// vetoedWait is how long a part that has been vetoed goes on asking for its outcome.
+	vetoedWait = 30 * time.Second
+
 	// maxPending bounds the transactions in memory. Beyond it the participant votes no, because it is busy.
 	maxPending = 1 << 16
 
