@@ -506,3 +506,14 @@ The reviewer wrote none of these. Its own changes only restore or add.
 | a848063e | A conformance case answers 404, and join-44's test 400. | As strict, for the new rule. A 500 now has its own case, and would have hidden the panic. A caller can no longer go on after a 500, which the guide says. |
 | 0e307714 | A function that runs a string stands for code in C, where another name for `set_config` did. | **Cases were dropped, and are back.** One of them still gives a wrong value, and is marked as lang-34 again: run. |
 | 6a78abdd | The audit excuses a retired group only for disks lost before it retired. | Stricter. |
+
+### The narrowed exception for a retired group, and the fixes of check-22, check-30 and check-31
+
+The reviewer wrote none of these. The three fixes were only read.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 6a78abdd | A retired group is excused only for disks that it lost before it retired. | Stricter: it counts a subset of the disks that it did. With the old rule, `TestChecker`'s "two, after that" fails: run. It still excuses a loss between the handover and the return of `retire`, which is all that the record shows. |
+| ea942088 | check-22's test lost its mark. | Stricter, and no fault was found. The new read is for no part, and changes no finding. A `findHeld` that gets no turn returns an error. |
+| 00805c34 | A slow review gives way to maintenance, and the ways round it are repeated. | No fault was found. A review that is cut short returns an error, even between two rows, so no short list reaches a claim. A repeated `findHeld` can say only *held*. `askOrEnd` does not return while a try is ending the part, and none begins afterwards. |
+| ac57d60f | The client asks about a key again for a second. | No wrong answer was found. Each question has a new tag and begins after the client's own tries have ended, as the first did. Only a read that succeeds can say that no try committed. A failure, or the end of the context, still gives *unknown*. The second counts from the first question, so one that waits longer and then fails is not repeated. |
