@@ -110,3 +110,8 @@ A change to the simulator's rule for witnesses, after seed 1504 had failed at 96
 At 86c9e67, beside seven other packages, `TestSeparateMachines` failed once. Every promise held, but its services made no sync in its window of three seconds, and the disk took up to 202 ms to sync.
 A slow write of the diary gives just that failure, and is [fixed](bugs/time-20-the-lab-lost-a-lifes-syncs.md). With eight copies on three cores, the test failed 4 runs of 24 at df0bf7a, and 4 of 24 after the fixes.
 `scripts/test` now runs `verify/lab` after the other packages. The test itself is unchanged.
+
+## A cut-off etcd coordinator
+
+`TestEtcdCoordinatorsTakeOver/cut` failed now and then, with locks still held at the end. The history showed why. TCP delivered the clients' old submissions three seconds after the network had healed, and after the drain.
+The baseline's coordinator had not yet heard that its lease was gone, and began them. It now ends its boot after six seconds without a renewal. The test is unchanged, and Keelwright has no part in it.

@@ -15,6 +15,9 @@ const (
 	// leaseSeconds is the least that etcd grants with its default election timeout.
 	leaseSeconds  = 2
 	renewInterval = 250 * time.Millisecond
+	// unrenewedLimit outlasts an election, after which etcd renews every lease. A boot that has been cut off for
+	// longer must end, or it would begin the transactions that TCP delivers long after the network heals.
+	unrenewedLimit = 3 * leaseSeconds * time.Second
 	// requestLimit cuts short the wait for a request that went to a leader which has died. Left to
 	// itself, etcd gives up on one after 7 s.
 	requestLimit = time.Second
@@ -103,6 +106,8 @@ func (l *lease) attempt(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnRespons
 // maintain renews the lease. Renewals overlap, so that one held up by loss does not cost it.
 func (l *lease) maintain(ctx context.Context) error {
 	lost := newSignal()
+	unrenewed := time.AfterFunc(unrenewedLimit, lost.raise)
+	defer unrenewed.Stop()
 	for ticks := time.Tick(renewInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -110,12 +115,12 @@ func (l *lease) maintain(ctx context.Context) error {
 		case <-lost:
 			return errLeaseLost
 		case <-ticks:
-			go l.renew(ctx, lost)
+			go l.renew(ctx, lost, unrenewed)
 		}
 	}
 }
 
-func (l *lease) renew(ctx context.Context, lost signal) {
+func (l *lease) renew(ctx context.Context, lost signal, unrenewed *time.Timer) {
 	ctx, cancel := context.WithTimeout(ctx, leaseSeconds*time.Second)
 	defer cancel()
 	s, err := l.leases.LeaseKeepAlive(ctx)
@@ -124,5 +129,7 @@ func (l *lease) renew(ctx context.Context, lost signal) {
 	}
 	if reply, err := s.Recv(); err == nil && reply.TTL <= 0 {
 		lost.raise()
+	} else if err == nil {
+		unrenewed.Reset(unrenewedLimit)
 	}
 }
