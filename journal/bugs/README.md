@@ -193,6 +193,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-131](sql-131-a-reservations-default-swallowed-a-time-out.md) | In the reservation store, a column's default swallowed the lock time-out | fixed |
 | [sql-132](sql-132-a-renamed-table-hid-its-triggers.md) | In PostgreSQL, renaming a table hid its triggers from the store | fixed |
 | [sql-133](sql-133-a-truncate-was-dropped.md) | In PostgreSQL, a function's `TRUNCATE` was dropped beside another transaction | fixed |
+| [sql-135](sql-135-a-check-waited-for-its-own-work.md) | The check for new code waited for its own work | fixed |
+| [sql-136](sql-136-a-decline-for-a-swallowed-time-out.md) | In PostgreSQL, new code that swallows a lock time-out can make a handler decline | open |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

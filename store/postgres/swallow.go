@@ -150,7 +150,8 @@ func (s *Store) swallowingRoutines(ctx context.Context, conn *pgx.Conn) (*routin
 	if known := s.routines.Load(); known != nil && known.version == row[0] {
 		return known, nil
 	}
-	if _, err := conn.Exec(ctx, `BEGIN; SET LOCAL enable_seqscan = on`); err != nil {
+	// A table that this has to read may be locked by the very work that waits for it.
+	if _, err := conn.Exec(ctx, `BEGIN; SET LOCAL enable_seqscan = on; SET LOCAL lock_timeout = `+milliseconds(s.workWait)); err != nil {
 		return nil, err
 	}
 	found, err := s.readRoutines(ctx, conn, row[0])
@@ -188,6 +189,9 @@ func (w *work) checkCurrent(ctx context.Context) error {
 	}
 	defer conn.Release()
 	now, err := w.store.swallowingRoutines(ctx, conn.Conn())
+	if isConflict(err) {
+		return fmt.Errorf("postgres: %w: %w", keelwright.ErrConflict, err)
+	}
 	if err != nil || now.links == nil {
 		return err
 	}

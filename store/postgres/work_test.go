@@ -170,6 +170,60 @@ func TestNoLockTimeoutIsSwallowedByCodeThatComesAndGoes(t *testing.T) {
 	swallowLately(t, `DROP PROCEDURE add_lately`)
 }
 
+// The store has to print this table's default, and cannot while the work has the table locked.
+func TestTheCheckOfNewCodeDoesNotWaitForItsOwnWork(t *testing.T) {
+	outside, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
+	outside.Do(`CREATE TABLE sales (tenant text DEFAULT current_setting('application_name'));
+		CREATE PROCEDURE quiet() LANGUAGE plpgsql AS 'BEGIN EXCEPTION WHEN OTHERS THEN END'`)
+	store, err := postgres.Open(ctx, outside.DSN, func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
+		_, err := tx.Exec(ctx, `LOCK TABLE sales; SELECT pg_sleep(0.06)`)
+		return err
+	})
+	sqltest.Check(t, err)
+	defer store.Close()
+	work, err := store.Begin(ctx, req.Service, keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	defer work.Discard()
+	sqltest.Check(t, work.Call(ctx, req))
+	outside.Do(`CREATE TABLE unrelated (n int)`)
+	if err := work.Prepare(ctx, req); !errors.Is(err, keelwright.ErrConflict) {
+		sqltest.Check(t, err)
+		sqltest.Check(t, store.Commit(ctx, req.Part))
+	}
+}
+
+func TestAStepDoesNotDeclineForALockTimeoutThatNewCodeSwallowed(t *testing.T) {
+	knownbug.Fails(t, "sql-136")
+	outside, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
+	outside.Do(`INSERT INTO counts VALUES ('busy', 0)`)
+	store, err := postgres.Open(ctx, outside.DSN, func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
+		var taken bool
+		if err := tx.QueryRow(ctx, `SELECT take()`).Scan(&taken); err != nil || taken {
+			return err
+		}
+		return keelwright.Decline("sold out")
+	})
+	sqltest.Check(t, err)
+	defer store.Close()
+	work, err := store.Begin(ctx, req.Service, keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	defer work.Discard()
+	outside.Do(`CREATE FUNCTION take() RETURNS bool LANGUAGE plpgsql
+		AS 'BEGIN UPDATE counts SET n = n + 1; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END'`)
+	holder, err := outside.BeginTx(ctx, nil)
+	sqltest.Check(t, err)
+	_, err = holder.Exec(`UPDATE counts SET n = 100`)
+	sqltest.Check(t, err)
+	done := sqltest.Go(func() error { return work.Call(ctx, req) })
+	sqltest.Eventually(t, "the step has waited for a second, or has ended", func() bool {
+		return len(done) > 0 || outside.Number(`SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '1 s'`) > 0
+	})
+	sqltest.Check(t, holder.Rollback())
+	if err := <-done; !errors.Is(err, keelwright.ErrConflict) {
+		sqltest.Check(t, err)
+	}
+}
+
 func swallowLately(t *testing.T, beforeVote ...string) {
 	outside, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
 	outside.Do(`INSERT INTO counts VALUES ('busy', 0)`)
