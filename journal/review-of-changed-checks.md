@@ -517,3 +517,11 @@ The reviewer wrote none of these. The three fixes were only read.
 | ea942088 | check-22's test lost its mark. | Stricter, and no fault was found. The new read is for no part, and changes no finding. A `findHeld` that gets no turn returns an error. |
 | 00805c34 | A slow review gives way to maintenance, and the ways round it are repeated. | No fault was found. A review that is cut short returns an error, even between two rows, so no short list reaches a claim. A repeated `findHeld` can say only *held*. `askOrEnd` does not return while a try is ending the part, and none begins afterwards. |
 | ac57d60f | The client asks about a key again for a second. | No wrong answer was found. Each question has a new tag and begins after the client's own tries have ended, as the first did. Only a read that succeeds can say that no try committed. A failure, or the end of the context, still gives *unknown*. The second counts from the first question, so one that waits longer and then fails is not repeated. |
+
+### The set-up of two tests of `force`
+
+The reviewer did not write it.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 149bf02c | Two tests wait until the acceptors have the service, before their first commit. | As strict. `Start` returns at once, and a transaction waits only a second for a service (O8), so the tests relied on more than is promised. What they check comes after that commit, and is the same. Both pass: run. |
