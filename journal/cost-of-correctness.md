@@ -4,34 +4,32 @@
 
 ## Speed
 
-`df0bf7a` and `1c4214d` ran in turn on one 32-core virtual machine, three times each, for 15 s at 30,000 bookings a second. Every run is shown, in order. None broke a promise.
+`df0bf7a` and `35abaa4` ran in turn on one 32-core virtual machine, three times each, for 15 s at 30,000 bookings a second. Every run is shown, in order. None broke a promise.
+The host was busy. The last column is how long the machine waited for it, over a pair of runs that used about 840 s of CPU.
 
-| scenario | commit | p50, ms | p99, ms | failed, % | CPU a booking, µs |
-| --- | --- | --: | --: | --: | --: |
-| `peak` | `df0bf7a` | 9.1 | 21 | 0 | 576 |
-| `peak` | `1c4214d` | 9.0 | 22 | 0 | 580 |
-| `peak` | `df0bf7a` | 7.2 | 178 | 0 | 584 |
-| `peak` | `1c4214d` | 7.2 | 14 | 0 | 589 |
-| `peak` | `df0bf7a` | 6.4 | 12 | 0 | 560 |
-| `peak` | `1c4214d` | 7.2 | 14 | 0 | 582 |
-| `harborline` | `df0bf7a` | 40 | ∞ | 5.97 | 670 |
-| `harborline` | `1c4214d` | 28 | 111 | 0 | 746 |
-| `harborline` | `df0bf7a` | 20 | 41 | 0 | 723 |
-| `harborline` | `1c4214d` | 22 | 48 | 0 | 747 |
-| `harborline` | `df0bf7a` | 18 | 32 | 0 | 743 |
-| `harborline` | `1c4214d` | 20 | 43 | 0 | 754 |
+| commit | `peak` p99, ms | `peak` CPU a booking, µs | `harborline` p99, ms | `harborline` failed, % | wait for the host, s |
+| --- | --: | --: | --: | --: | --: |
+| `df0bf7a` | 24 | 586 | ∞ | 2.3 | 136 |
+| `35abaa4` | 20 | 600 | 147 | 0 | 31 |
+| `df0bf7a` | 15 | 594 | 39 | 0 | 7 |
+| `35abaa4` | 24 | 577 | ∞ | 13.3 | 197 |
+| `df0bf7a` | 39 | 520 | ∞ | 3.5 | 296 |
+| `35abaa4` | 24 | 576 | 91 | 0 | 112 |
 
-The host was busiest in the first pair. In the last, when it was quietest, `peak`'s p99 was a seventh higher and `harborline`'s a third. Each takes 1 to 4% more CPU.
+No booking of `peak` failed. These runs differ more by the host than by the commit. On a quieter host, at `1c4214d`, the p99 went from 12 to 14 ms in `peak` and from 32 to 43 ms in `harborline`, with 1 to 4% more CPU.
 
-An earlier set, a few commits before, ran while the host took a third of the CPU or more. There `peak` failed 3.1%, 2.6% and none of its bookings, against none for `df0bf7a`; we did not find out why.
+A set shortly before `1c4214d` ran while the host took a third of the CPU or more. There `peak` failed 3.1%, 2.6% and none of its bookings, against none for `df0bf7a`; we did not find out why.
 `harborline` failed 35 to 51%, against 38 to 54%. None of those runs broke a promise either.
 
-The PostgreSQL and MariaDB stores make more statements for each part, and were not measured. In one run the reservation store's guards took a booking with a key and a foreign key from 104 to 153 µs of the server's CPU.
+The PostgreSQL and MariaDB stores make more statements for each part, and have been measured only in single noisy runs. A joined vote in PostgreSQL takes a second flush. Each statement in MariaDB takes another round trip, which took a part of one statement from 3.0 to between 3.9 and 7.4 ms of CPU.
+The reservation store's guards took a booking with a key and a foreign key from 104 to 153 µs of the server's CPU.
 
 ## Availability
 
 - While an acceptor is away, a service that dies before its vote holds up its transactions ([check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md)). That is the price of surviving an acceptor that is resumed from a snapshot.
 - A transaction whose service contradicts a bare majority can wait for the missing acceptor ([core-14](bugs/core-14-a-contradicted-majority-waits.md)).
+- After a machine is replaced, the answer about an earlier abort waits for one of its services ([core-91](bugs/core-91-an-old-abort-waits-for-a-service.md)).
+- A joined call that is answered with 408 or a server error aborts its try, where the caller used to choose.
 - At MariaDB's default isolation level, joined reads lock, and work that deadlocks takes turns. Calls to two services in opposite orders then commit about five times a second.
 - SQL that a store cannot read is refused, until it is given grants or marked as trusted.
 - The vote deadline comes sooner on long links. From a round trip of about 310 ms, a service that takes 2 s never commits.
