@@ -525,3 +525,12 @@ The reviewer did not write it.
 | commit | what changed | verdict |
 | --- | --- | --- |
 | 149bf02c | Two tests wait until the acceptors have the service, before their first commit. | As strict. `Start` returns at once, and a transaction waits only a second for a service (O8), so the tests relied on more than is promised. What they check comes after that commit, and is the same. Both pass: run. |
+
+### The fix of ops-31, and its scenario
+
+The reviewer wrote neither. The fix was only read.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 91074404 | A participant forgets a vetoed part after 30 s. | **It cannot change an outcome.** A vote says *vetoed* only after a sync has covered the store's veto, which is final. Forgetting sends nothing and releases nothing, and spares a part that the review lists as held, and the transaction's other parts. A later `Prepare` or inquiry goes to the store, which answers *vetoed*, or *forgotten* below a floor. The part no longer holds back the claim of its epoch, which is right, since it needs no list. All of that is as after a restart. `OnLearn` is not called for it. |
+| 91074404 | `force-and-groups` leaves its clients running. | Stricter: it only takes away a kill and a start. In the audit at 35abaa46 `retire` ended under that load. |

@@ -374,6 +374,42 @@ func TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices(t *testing
 	})
 }
 
+// One of three acceptors is away, so the services stand in for it. A few prepares hang, and nobody is cut off.
+func TestP4HoldsWhenAHandlerHangsAndSlowStoresStandIn(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, syncTime time.Duration) {
+		for seed := uint64(1); seed <= 4; seed++ {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+				playSeedAsDeployed(t, seed, func(p *plan) { p.size, p.link.Delay, p.link.Loss = 3, ms, 0.05 }, func(w *world) {
+					epoch, until := w.clients[0].epochs[0], w.now+5*time.Second
+					var services []*process
+					for _, s := range w.stores {
+						services = append(services, s.processes...)
+					}
+					w.inflict(fault{name: "slow disk", processes: services, syncTime: syncTime}, time.Hour)
+					w.killFor(time.Hour, w.acceptors[epoch.Series.Nth(2, 3)])
+					demandP4(t, w, w.now, until+settleTime+2*time.Second, func() {
+						if w.now < until {
+							if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
+								tx.stuck = w.services[1]
+							}
+						}
+					})
+				})
+			})
+		}
+	}
+	t.Run("control, with quick stores", func(t *testing.T) { play(t, ms) })
+	t.Run("with a sync time of 600 ms", func(t *testing.T) {
+		knownbug.MayFail(t, "check-40")
+		play(t, 600*ms)
+	})
+	t.Run("with a sync time of 1200 ms", func(t *testing.T) {
+		knownbug.Fails(t, "check-40")
+		play(t, 1200*ms)
+	})
+}
+
 func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, limit time.Duration) {
 	restartCoordinatorAmongHungHandlers(t, 1, roundTrip, voteDeadline, 5*time.Second, time.Hour, limit)
 }
