@@ -955,3 +955,32 @@ func TestAGroupThatBeganOnEmptyVolumesSurvivesOneLostDisk(t *testing.T) {
 		}
 	})
 }
+
+// A opens a series that only B hears of, and loses its disk as B goes down. A and C are a majority.
+func TestARefusalDoesNotBlameAMajorityThatIsUp(t *testing.T) {
+	withControl(t, "A keeps its disk", func(t *testing.T, isControl bool) {
+		if !isControl {
+			knownbug.Fails(t, "check-41")
+		}
+		r := startRig(t, rigSetup{})
+		r.isolate("C")
+		r.down("A")
+		r.up("A")
+		r.run(4 * time.Second)
+		m := protocol.Submit{Ops: []protocol.Op{{Service: "port"}, {Service: "vessel"}}}
+		m.ID = protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
+		r.submits["t1"], r.names[m.ID] = m, "t1"
+		r.down("A", "B")
+		r.heal()
+		if !isControl {
+			r.wipe("A")
+		}
+		r.up("A")
+		r.run(6 * time.Second)
+		r.call(m)
+		r.run(3 * time.Second)
+		if !r.saw("client is told t1 refused (stale)") && !r.saw("port applies t1") {
+			t.Errorf("it was neither begun nor refused as stale: %q", r.lines)
+		}
+	})
+}
