@@ -90,7 +90,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 
 ## Results
 
-[The last run](#the-whole-audit-at-8a404a7c) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
+[The last run](#the-whole-audit-at-35abaa46) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
 The five `libraries-…` ran on one of 32 cores, at 60 bookings a second, and committed 16,986. **At 200 a second three of those five fail;** see finding 23.
 "Slowest lock" counts from when P4's conditions were met; about 3 s is the vote deadline. The slowest answer took 3.6 s on that clock.
 2,874 lookups waited for a bad disk, and 20 for a service that does not exist. `force` was refused 18 times, and committed 94 transactions and aborted 20.
@@ -433,6 +433,55 @@ Then 22 scenarios were added, and each ran on that commit or on 8257e4c9. Four b
 | D11 | `…upgrade…` went from this commit to itself. |
 | D9, L1 | Not checked by the audit. |
 | the others | No rule was broken. That includes T13, which was before. D1 now has a snapshot of memory, D5 a retirement, S7 its second sentence, and T7 `Claim` and `Run`. |
+
+### The whole audit at 35abaa46
+
+All 173 scenarios ran, 12 to 20 at a time on 32 cores, which was too many: the load was mostly between 300 and 460. **127 passed and 46 failed,** with 2,811,148 commits in all.
+**One transaction was split,** with every disk old (core-8). No other answer was wrong. In those that passed, no lock took over 4.6 s and no answer over 5 s.
+`joined-careless`, `joined-grpc`, `joined-schema`, `replaced`, `replace-interrupted` and the three `every-disk-old…` without SQL were among them.
+
+| failed | seed | violations | why |
+| --- | --- | --- | --- |
+| `sql-every-disk-old` | 3847224162 | 1 `exactly-once`, 1 `one-outcome` | [core-8](bugs/core-8-more-than-f-old-disks.md). The only service that had applied it was up, on a starved MariaDB, and seems not to have answered within the 0.8 s that it gets. The abort was told 1.1 s after the restart, and a warning named it. |
+| `slow-recoveries` | 3222609040 | 2 `answered`, 3 `locks-freed` | [check-40](bugs/check-40-slow-stores-stand-in-too-late.md), which was new |
+| `chart-lost-volume` | 2670065612 | 1 `fair-refusal` | [check-41](bugs/check-41-a-refusal-blames-a-majority-that-is-up.md), which was new |
+| `minority-and-service` | 2566723759 | 142 `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md) |
+| `sql-long-absence` | 736254297 | 30 `no-needless-wait` | Probably the same, with locks held for 45 s. |
+| `agent-unsent` | 3506171897 | 470 `no-needless-wait` | check-10. Here and in the next two, one transaction was traced. |
+| `chaos-and-restores` | 432270637 | 2 `no-needless-wait` | The same. |
+| `chaos-5` | 1535280491 | 2 `no-needless-wait` | Much the same, though the service died just after its vote. |
+| `long-absence-5` | 1050646832 | 1 `answered` | Probably [record-8](bugs/record-8-lookups-wait-with-a-majority-up.md). Of the three acceptors in reach, two had been away and one had an old disk. |
+| `libraries-applications` | 414520479 | 719 `answered`, 1 `commits-again` | [lang-12](bugs/lang-12-threaded-python-collapses.md), on a starved machine. Threaded Python left its calls unanswered, and lookups took up to 18 s. |
+| `libraries-agents` | 2713568212 | 492 `answered`, 1 `commits-again` | The same. |
+| `libraries-databases` | 3252333290 | 956 `answered` | Probably the same. |
+| `libraries-chaos` | 2268689685 | 289 `answered` | Probably the same. |
+| `libraries-bad-disk-and-blackout` | 1389883195 | 37 `answered` | Probably the same, but the first late answer was TypeScript's. |
+| `steps-chaos-and-bad-disks` | 2592945525 | 1 `result-in-time` | **Not explained.** A call with `ReadYourWrites` returned 7.5 s after every service had applied its part, and 0.5 s after a missing acceptor came back. The calls around it took under 2 s. That seed did not show it a second time. |
+| `force` | 462492303 | 11 `answered`, 1 `keeps-running`, 3 `locks-freed`, 4762 `stalls-cost-time` | The starved audit took 78 s over one round of 146 orders. Two were refused, for a reason that was not traced, and it had no time to repeat them. Their three parts were still held at the end. |
+| `force-and-groups` | 99081149 | 1 `keeps-running` | The audit took over 30 s to read its record. `retire` ended under load, no opposite order was taken, and every lock was released. |
+| `resumed` | 409199223 | 1 `exercised` | The acceptor had closed a file since each of four snapshots, so none could be put back. A second run with that seed put two back, and passed. |
+| `sql-steps-restarts` | 3736160555 | 105 `fair-refusal`, 70 `stalls-cost-time` | The audit's proxy spent two seconds in each second looking for the senders of packets. |
+
+We put the other 27 down to the machine, from the delays that their reports give. That is a judgement, and does not show that they keep their times.
+
+- In 18 a database server's threads queued for a processor by 7 to 36 s a second, and locks lasted up to 20 s: `sql-steps-retention` (3938384951), `sql-bad-disk-and-blackout` (3972055887), `sql-moving-disk` (1721515054), `sql-forgotten-aborts` (509809444), `sql-upgrade` (1946163058), `sql-vandal` (1417995561), `sql-steps-chaos` (4114638070), `sql-steps-clients` (4175488031), `joined-restarts` (107992984), `sql-replicas-clocks` (3987988314), `joined-events` (2774105623), `sql-schema` (275554270), `mariadb-failover` (1092223859), `sql-replicas-and-bad-disks` (3542707378), `sql-steps-heedless` (1831983294), `sql-unplugged` (2825949514), `sql-replicas` (2485690586), `sql-replicas-restarts` (3580301202).
+  To test that judgement, `sql-bad-disk-and-blackout`, `sql-schema` and `sql-replicas-restarts` ran once more with their seeds, at a load of about 80. All three passed, and they still count as failures.
+- Nine only refused work: `restored-past-retention` (1670538465), `upgrade-and-back` (669078131), `clocks` (432130013), `steps-clocks` (3807006807), `restored-store-5` (4099344325), `emptied-store-5` (931715389), `agent-vandal` (1290911121), `vandal` (2695414420), `vandal-5` (595858865).
+  In `upgrade-and-back`, `emptied-store-5` and `sql-vandal`, one call that allowed under 7 ms was told that there was no majority. That was not traced.
+
+| promises | result |
+| --- | --- |
+| D6, and with it P1, P2 and O1 beyond F disks | Broken once, by core-8. |
+| P4 | Broken by check-40, and for one lookup probably by record-8, which breaks D2 too. Missed with starved databases, and in `force`. |
+| O12 | Broken by check-41. Its rule also failed in four starved runs. |
+| O14 | Broken by check-10, in five scenarios. |
+| A4, A5 | Missed their times, and twice threaded Python committed nothing for five seconds (P3): lang-12. |
+| S6 | Missed its time once with no cause found, and with starved databases. |
+| L4, S2, S3, T2, T12 | Missed their times on a starved machine. |
+| O11 | Not shown in full, since `force` did not reach its end. `last-resort` held. |
+| D11 | `…upgrade…` went from this commit to itself. |
+| D9, L1 | Not checked by the audit. |
+| the others | No rule was broken. That includes D7, which was before. |
 
 ## Changes to the checkers
 
