@@ -268,12 +268,20 @@ func (g *group) staleMajority() (id keelwright.ID, backup string) {
 	return tx.ID(), backup
 }
 
-// beginAt makes a transaction in a member's current series.
+// beginAt makes a transaction in a member's current series. A client that prefers another member
+// chooses this one only when it explores, which is rare, so it takes many tries.
 func (g *group) beginAt(i int) (tx *keelwright.Transaction) {
 	g.await("an id in the right series", func() bool {
-		var err error
-		tx, err = g.client.Begin(g.Context(), keelwright.Op{Service: "yard"})
-		return err == nil && strings.HasPrefix(g.status(i).Epoch, tx.ID().String()[:16])
+		epoch := g.status(i).Epoch
+		for range 1000 {
+			var err error
+			if tx, err = g.client.Begin(g.Context(), keelwright.Op{Service: "yard"}); err != nil {
+				return false
+			} else if strings.HasPrefix(epoch, tx.ID().String()[:16]) {
+				return true
+			}
+		}
+		return false
 	})
 	return tx
 }
