@@ -115,3 +115,8 @@ A slow write of the diary gives just that failure, and is [fixed](bugs/time-20-t
 
 `TestEtcdCoordinatorsTakeOver/cut` failed now and then, with locks still held at the end. The history showed why. TCP delivered the clients' old submissions three seconds after the network had healed, and after the drain.
 The baseline's coordinator had not yet heard that its lease was gone, and began them. It now ends its boot after six seconds without a renewal. The test is unchanged, and Keelwright has no part in it.
+
+## An id from one member, by chance
+
+`TestNewWorkIsRefusedBeforeADiskThatTheMajorityNeedsFills` once waited 30 s for an id from a member that its client did not prefer. A client explores that member once in 1,024 tries, and the set-up made only 1,200.
+It now makes a thousand at each poll. A second reader found the four tests that share this set-up as strict as before.
