@@ -120,3 +120,6 @@ The baseline's coordinator had not yet heard that its lease was gone, and began 
 
 `TestNewWorkIsRefusedBeforeADiskThatTheMajorityNeedsFills` once waited 30 s for an id from a member that its client did not prefer. A client explores that member once in 1,024 tries, and the set-up made only 1,200.
 It now makes a thousand at each poll. A second reader found the four tests that share this set-up as strict as before.
+
+That test's control was also refused once as busy, on a busy machine. That refusal means that the two members with room could not reach each other. The set-up had waited only for each to have a majority, and now waits for that link too.
+We inferred this cause from the code. A link that had fallen silent would look the same.
