@@ -87,6 +87,8 @@ type store struct {
 	jobs, syncs  []func(*participant.Participant)
 	slowFinish   bool // Finish takes effect, but does not return
 	finishing    []func(*participant.Participant)
+	slow         bool // no job returns
+	cannotFinish bool // Finish takes no effect, and does not return
 }
 
 type contents struct {
@@ -152,7 +154,7 @@ func (s *store) Recover(part protocol.Part, raise protocol.Register) {
 }
 
 func (s *store) Confirm(part protocol.Part) {
-	applied, ok := slices.Contains(s.memory.applied, part), s.works()
+	applied, ok := slices.Contains(s.memory.applied, part), s.works() && !slices.Contains(s.memory.held, part)
 	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Confirmed(s.owner.world.now, part, applied, ok) })
 }
 
@@ -167,6 +169,9 @@ func (s *store) works() bool {
 func (s *store) Interrupt(protocol.Part) {}
 
 func (s *store) Finish(part protocol.Part, outcome protocol.Outcome) {
+	if s.cannotFinish {
+		return
+	}
 	w := s.owner.world
 	if i := slices.Index(s.memory.held, part); i >= 0 {
 		s.memory.held = slices.Delete(s.memory.held, i, i+1)
@@ -201,6 +206,9 @@ func (s *store) Review(floors []protocol.Epoch) {
 
 // work reports the jobs that are done, and whether there were any.
 func (s *store) work() bool {
+	if s.slow {
+		return false
+	}
 	done := s.jobs
 	if s.jobs = nil; !s.slowFinish {
 		done, s.finishing = append(done, s.finishing...), nil

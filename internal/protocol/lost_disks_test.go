@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -205,6 +206,141 @@ func TestADisputeIsHeardFromAStoreThatFailsOnce(t *testing.T) {
 	r.up("vessel")
 	r.run(5 * time.Second)
 	r.requireOneOutcome()
+}
+
+// port has applied t1, and is up throughout. Its store takes long over every call.
+func TestADisputeIsHeardFromAStoreThatIsSlow(t *testing.T) {
+	t.Parallel()
+	for name, ask := range map[string]func(*rig){
+		"vessel asks at once": func(r *rig) { r.up("vessel") },
+		"vessel asks later":   func(r *rig) { r.run(10 * time.Second); r.up("vessel") },
+		"a client asks":       func(r *rig) { r.run(10 * time.Second); r.lookUp() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRig(t, rigSetup{})
+			id, port := commitAndLoseEveryRecord(r, "vessel"), r.process("port").store
+			port.slow = true
+			ask(r)
+			r.run(15 * time.Second)
+			port.slow = false
+			r.run(5 * time.Second)
+			if r.requireOneOutcome(); r.force(id, true, "A", "B", "C") != nil {
+				t.Error("port's word has not been saved")
+			}
+		})
+	}
+}
+
+// The same, but port answers within the two seconds that an absent service would get.
+func TestADisputeIsNotNeededIfASlowStoreAnswersBeforeTheClosing(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	commitAndLoseEveryRecord(r, "vessel")
+	r.process("port").store.slow = true
+	r.up("vessel")
+	r.run(1800 * time.Millisecond)
+	r.process("port").store.slow = false
+	r.run(3 * time.Second)
+	if !r.saw("vessel applies t1") {
+		t.Errorf("t1 has not committed: %q", r.lines)
+	}
+}
+
+// An id names only port, which is down.
+func TestALookupHearsOfACommitFromASlowServiceThatIsNotTheFirst(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.backUp()
+	r.submit("A")
+	r.run(time.Second)
+	r.down("port")
+	r.loseEveryLastWrite()
+	r.run(10 * time.Second)
+	r.process("vessel").store.slow = true
+	r.lookUp()
+	r.requireOneOutcome()
+}
+
+// port has been told that t1 committed, and its store has yet to apply that.
+func TestADisputeIsHeardFromAServiceThatIsStillApplyingItsPart(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.backUp()
+	r.delay("vessel", "Decision")
+	r.process("port").store.cannotFinish = true
+	r.submit("A")
+	r.require("client is told t1 committed")
+	r.down("vessel")
+	r.loseEveryLastWrite()
+	r.run(10 * time.Second)
+	r.up("vessel")
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
+}
+
+// vessel has used up its share of questions by the time that it asks about t1. With whole disks its lock must not wait.
+func TestADisputeIsHeardOfAPartBeyondItsServicesShare(t *testing.T) {
+	withControl(t, "t1 never committed", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		var id protocol.ID
+		if isControl {
+			id = r.presumeAbort()
+			r.delay("A B C", "Ask")
+			r.up("port")
+		} else {
+			id = commitAndLoseEveryRecord(r, "vessel")
+			r.run(10 * time.Second)
+			r.delay("A B C", "Ask")
+		}
+		r.up("vessel")
+		r.run(time.Second)
+		r.lose()
+		vessel, invented := r.process("vessel"), protocol.ID{Epoch: id.Epoch}
+		for i := range 1 << 14 {
+			binary.BigEndian.PutUint32(invented.Digest[:], uint32(i))
+			vessel.Send(vessel.links[0].peer, protocol.Ask{ID: invented})
+		}
+		vessel.Send(vessel.links[0].peer, protocol.Ask{ID: id, Roster: new(r.submits["t1"]).Roster()})
+		r.run(0)
+		if r.requireOneOutcome(); isControl {
+			r.require("vessel discards t1")
+		}
+	})
+}
+
+// port holds its part and syncs nothing, or has stopped acknowledging. Every disk is whole.
+func TestAServiceThatCannotReportKeepsNoLocksButItsOwn(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(r *rig, port *process){
+		"its disk hangs": func(_ *rig, port *process) { port.stalled = true },
+		"it is suspected": func(r *rig, port *process) {
+			r.delay("port", "")
+			for _, l := range port.links {
+				l.other(port).machine.Suspected(r.now, l.peer, true)
+			}
+		},
+		"its store is out of reach": func(_ *rig, port *process) {
+			port.store.slow = true
+			for _, l := range port.links {
+				port.Send(l.peer, protocol.Post{Version: 1, Own: protocol.StoreMark{Writer: protocol.MarkSeries(1), Count: 1, State: protocol.Serving}, Failing: true})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRig(t, rigSetup{})
+			r.presumeAbort()
+			r.delay("A B C", "Ask")
+			r.up("port")
+			r.run(time.Second)
+			r.lose()
+			r.holds = append(r.holds, filter{from: []string{"port"}, kinds: []string{"Ask"}})
+			fault(r, r.process("port"))
+			r.up("vessel")
+			if r.run(3 * time.Second); !r.saw("vessel discards t1") {
+				t.Error("vessel keeps its locks")
+			}
+		})
+	}
 }
 
 // B's disk is lost too, long after the dispute began. It must hear of that before it answers vessel.

@@ -4,7 +4,7 @@
 
 **Cause.** Each service was asked about a presumed abort only once. And any error from `Store.Confirm` was sent as "not applied".
 
-**Fix.** A service whose store cannot tell says nothing, and a silent service is asked four times within the same wait (`acceptor/doubt.go`). A store that fails throughout is as good as away, which is [core-8](core-8-more-than-f-old-disks.md).
+**Fix.** A service whose store cannot tell says nothing, and a silent service is asked four times within the same wait (`acceptor/doubt.go`). [core-8](core-8-more-than-f-old-disks.md) has since made that wait last while the service is there.
 
 **Tests.** `TestALookupHearsOfACommitFromAStoreThatFailsOnce` and `TestADisputeIsHeardFromAStoreThatFailsOnce` (`internal/protocol`), `TestAStoreThatFailsIsNotTakenToHaveDeniedACommit` (`keelwrighttest`), and a planted bug.
 

@@ -10,20 +10,24 @@
 If one has, nobody is told anything, an error names the transaction, and `keelwright force` releases the parts that are still held. It cannot commit by itself, since that service may be lying.
 A transaction from before the restart is no longer begun, since its abort may have been told and lost. [core-25](core-25-a-false-dispute-opens-force.md) and [core-26](core-26-a-witness-in-reach-is-not-heard.md) mended the first version of this.
 
-The audit's two `every-disk-old` scenarios changed between 3 and 25 outcomes in each run, from core-26's causes and from a transaction that was begun after its abort was lost. They have changed none since.
+**A slow witness.** The audit's `sql-every-disk-old` (seed 3847224162) then split a transaction whose only witness was connected, and took more than the 0.8 s that it was given.
+Now silence is no answer. The abort is told only when each service has answered or is away: disconnected, suspected for a second, without its store for two by its own word, or not accepted ten seconds after it connected (`mayYetAnswer`).
+One that does not report is also asked a question that needs no sync, so a hung disk keeps nobody else's locks. One that is still applying a commit says so, where it used to say *held*.
+A service's parts beyond its burst of 16,384 were aborted unasked. They are now asked about too, 4,096 at a time, with questions that leave no veto.
 
 **Tests.** `TestEveryDiskLosingItsLastWritesDoesNotSplitATransaction`, `TestALookupDoesNotSayAbortedOfWhatEveryServiceHasApplied`, `TestADisputedAbortWaitsForAnOperator` and
-`TestATransactionIsNotBegunAfterItsAbortMayHaveBeenLost` (`internal/protocol`), `TestSeedsWithLostWrites` (`verify/sim`), and planted bugs.
+`TestATransactionIsNotBegunAfterItsAbortMayHaveBeenLost` (`internal/protocol`), the `TestADisputeIsHeard…`, `TestSeedsWithLostWrites` and `TestASlowWitnessOfLostWritesIsHeard` (`verify/sim`), and planted bugs.
 
 **Cost.** For the epochs that were open at such a restart:
 
 - The services keep their records of duplicates for the retention.
 - A transaction that was saved and not yet submitted is refused as stale at once, and not a second later.
 - Each acceptor answers a client's lookups of presumed aborts at 1,024 a second after a burst of 16,384, or 128 if it may only look up.
-- A service that lies can keep the locks of its own presumed aborts until it is revoked.
+- A presumed abort waits for the slowest service that is connected, and a lookup by id whose first service is away waits for every other. A service that lies or never answers can thus keep the locks of its own presumed aborts until it is revoked.
+- Beyond its share, a service can keep 16 reads at a time running in another's store.
 
-**What is open.** A commit still becomes an abort if no service that applied it answers when it is first asked about: `TestEveryDiskLosingItsLastWritesDoesNotSplitATransactionWhoseWitnessIsAway`, which is expected to fail.
-That includes one that only a client knew of, a holder that first asks after the retention, and a service's parts beyond its burst of 16,384. An abort that no service knew of can likewise become a commit.
+**What is open.** A commit still becomes an abort if no service that applied it is in reach of the acceptor that tells it, when it is first asked about: `TestEveryDiskLosingItsLastWritesDoesNotSplitATransactionWhoseWitnessIsAway`, which is expected to fail.
+That includes one that only a client knew of, and a holder that first asks after the retention. An abort that no service knew of can likewise become a commit.
 
 **Why it cannot be closed.** The guarantees (O14) and the simulator demand that all the acceptors together release a lock within five seconds, though the other services are away. That is more than P4 does. Take two services, P and Q.
 

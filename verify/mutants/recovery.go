@@ -73,7 +73,10 @@ var recoveryBugs = []bug{
 		{protocol, "presumed := mayBeLost && ", "presumed := mayBeLost && len(c.Services()) == 0 && "},
 	}},
 	{"stranger-skips-the-witnesses", "Any service that is beyond its share has a presumed abort told without a question.", []edit{
-		{protocol, "&db.rationed.Lookups); hasPart {", "&db.rationed.Lookups); to.Role == protocol.RoleParticipant {"},
+		{protocol, "db.admission.reject(to.account, &db.rationed.Lookups)", "db.conclude(&doubt{id: id, waiting: []protocol.Peer{to.peer}})"},
+	}},
+	{"silence-is-a-word", "A presumed abort is told though a service that is connected has yet to answer.", []edit{
+		{protocol, "return (waits || !polled) && db.peers.mayYetAnswer(name)", "return (waits || !polled) && false"},
 	}},
 	{"told-abort-is-pruned-early", "A member forgets that an abort was told while another, which is away, still has its dispute.", []edit{
 		{protocol, "if f.number > everywhere {", "if f.number > everywhere && false {"},

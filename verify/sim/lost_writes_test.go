@@ -3,6 +3,7 @@ package sim
 import (
 	"runtime"
 	"testing"
+	"time"
 )
 
 func TestSeedsWithLostWrites(t *testing.T) {
@@ -13,6 +14,16 @@ func TestSeedsWithLostWrites(t *testing.T) {
 	for _, name := range []string{commitsLostEverywhere, commitsForced, forcedPastRetention, abortsPresumed} {
 		if sum.Counters[name] == 0 {
 			t.Errorf("%s never happened, so nothing is known of it", name)
+		}
+	}
+}
+
+func TestASlowWitnessOfLostWritesIsHeard(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := newWorld(FirstLostWritesSeed+seed, nil, func(p *plan) { p.answerTime = 2 * time.Second })
+		if broken := w.attempt(w.run); broken != nil {
+			t.Errorf("seed %d: %v", seed, broken)
 		}
 	}
 }

@@ -123,7 +123,7 @@ func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 func (p *participant) Recover(part protocol.Part, raise protocol.Register) {
 	ok := !p.w.chance(p.w.storeErrors) && !p.w.recoveriesFail
 	var r protocol.Record
-	p.job(0, func() {
+	p.job(p.w.answerTime, func() {
 		if ok {
 			r = p.store.recover(part, raise)
 		} else if p.w.chance(0.5) {
@@ -133,7 +133,7 @@ func (p *participant) Recover(part protocol.Part, raise protocol.Register) {
 }
 
 func (p *participant) Confirm(part protocol.Part) {
-	p.job(0, func() {}, func() { p.machine.Confirmed(p.clock(), part, p.store.applied[part] > 0, true) })
+	p.job(p.w.answerTime, func() {}, func() { p.machine.Confirmed(p.clock(), part, p.store.applied[part] > 0, true) })
 }
 
 func (p *participant) Sync() {

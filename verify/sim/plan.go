@@ -28,11 +28,12 @@ type plan struct {
 	sharedLocks                   float64       // share of parts that take the one shared lock instead
 	declines                      float64       // share of prepares that say no, each time afresh
 	slowPrepares                  float64
-	storeErrors                   float64 // share of commits, aborts and reviews that fail
-	recoveriesFail                bool    // so no "no" is final, and every abort takes a higher ballot
-	meddling                      float64 // share of transactions that are hedged, looked up or given up on
-	impatience                    float64 // share of submissions that are given up on and made again, until there is an answer
-	savedFirst                    bool    // transactions are saved before they are submitted, so none can be refused
+	storeErrors                   float64       // share of commits, aborts and reviews that fail
+	answerTime                    time.Duration // that every store takes over a Recover or a Confirm
+	recoveriesFail                bool          // so no "no" is final, and every abort takes a higher ballot
+	meddling                      float64       // share of transactions that are hedged, looked up or given up on
+	impatience                    float64       // share of submissions that are given up on and made again, until there is an answer
+	savedFirst                    bool          // transactions are saved before they are submitted, so none can be refused
 	hostileClient, hostileService bool
 
 	link       netfault.Conditions // where there is no fault

@@ -13,8 +13,8 @@ import (
 
 // After a majority has restarted, the acceptors may all have lost the record of a commit; see unrecorded.go. An abort
 // that they then choose for want of a record, with no veto to show for it, is only presumed. Nobody is
-// told of it until the services have been asked, as far as they are in reach. They keep their records of duplicates for
-// this; see [pruner.floors].
+// told of it until the services have answered, as far as they are in reach. They keep their records of duplicates for
+// this; see [pruner.floors]. Silence is no answer: only a service that is away is passed over, so that it keeps no locks.
 //
 // If one says that it has applied its part, the abort is disputed, and nobody is told anything. We cannot say that it
 // committed, since that service may be lying. The parts that are still held wait for an operator, and a lookup waits
@@ -25,7 +25,7 @@ import (
 // [findings.mayAgree] carries that across a retirement.
 
 const (
-	// doubtWait is how long the services get to answer. It is spent from the 5 s in which locks are released.
+	// doubtWait is how long an answer may still come from a service that has gone away. It is spent from the 5 s in which locks are released.
 	doubtWait = 500 * time.Millisecond
 
 	// lookupDoubtWait is the same if only clients wait. Their lookups hold no locks, but can come by the thousand.
@@ -33,6 +33,12 @@ const (
 
 	// doubtTries is how often a silent service is asked in that time. Its store may fail a call, or a replica may die.
 	doubtTries = 4
+
+	// A round that still lacks an answer after maxRound tells nobody anything. Whoever waits asks again.
+	maxRound = 6 * time.Second
+
+	// maxUnpaidDoubts bounds the rounds that a service has under way beyond its share.
+	maxUnpaidDoubts = 1 << 12
 )
 
 // A doubt is one round of asking the services about a presumed abort.
@@ -40,13 +46,15 @@ type doubt struct {
 	flow.Timer
 	id       protocol.ID
 	payer    *account
+	unpaid   bool // it is beyond the payer's share, so it may leave no veto in any store
+	endsBy   protocol.Time
 	began    protocol.Time
 	askedAt  protocol.Time
 	wait     time.Duration
 	waiting  []protocol.Peer
 	services []string        // nil until somebody has shown us the roster
 	asked    map[string]bool // with an inquiry; true until the service has answered
-	polled   map[string]bool // likewise with a question
+	polled   map[string]bool // likewise with a question, which a report can answer too
 	applied  []string        // the services that say so
 }
 
@@ -74,13 +82,13 @@ func (db *doubter) holdBack(to *session, id protocol.ID, services []string) {
 		db.tell([]protocol.Peer{to.peer}, id)
 		return
 	case db.admission.mayDoubt(to.account):
-		x = &doubt{id: id, payer: to.account, began: db.now, askedAt: db.now, wait: lookupDoubtWait, asked: map[string]bool{}, polled: map[string]bool{}}
-		db.doubts[id] = x
+		x = db.begin(id, to.account)
+	case hasPart && to.account.unpaidDoubts < maxUnpaidDoubts: // it holds locks, which must not wait for its share
+		x = db.begin(id, to.account)
+		x.unpaid = true
+		to.account.unpaidDoubts++
 	default:
-		// Others ask again. But a service that has a part holds locks, and with whole disks those must not wait.
-		if db.admission.reject(to.account, &db.rationed.Lookups); hasPart {
-			db.conclude(&doubt{id: id, waiting: []protocol.Peer{to.peer}})
-		}
+		db.admission.reject(to.account, &db.rationed.Lookups)
 		return
 	}
 	if len(x.waiting) < maxWatchers && !slices.Contains(x.waiting, to.peer) {
@@ -95,6 +103,15 @@ func (db *doubter) holdBack(to *session, id protocol.ID, services []string) {
 	db.advance(x)
 }
 
+func (db *doubter) begin(id protocol.ID, payer *account) *doubt {
+	x := &doubt{
+		id: id, payer: payer, began: db.now, askedAt: db.now, endsBy: db.now + maxRound, wait: lookupDoubtWait,
+		asked: map[string]bool{}, polled: map[string]bool{},
+	}
+	db.doubts[id] = x
+	return x
+}
+
 // known is the services that are sure to have a part: all of them, or else perhaps the first.
 func (db *doubter) known(x *doubt) []string {
 	if first := db.peers.tagged[x.id.FirstService()]; x.services == nil && first != "" {
@@ -105,15 +122,21 @@ func (db *doubter) known(x *doubt) []string {
 
 // advance asks whoever has yet to be asked, and ends the round once nobody is worth waiting for.
 func (db *doubter) advance(x *doubt) {
-	if db.now >= x.askedAt+x.wait/doubtTries && db.now < x.began+x.wait {
+	if db.now >= x.repeatAt(db.now) {
 		db.repeat(x)
 	}
-	awaited, answered := false, false
+	awaited, answered, owed := false, false, false
 	for _, name := range db.known(x) {
-		db.ask(x, name, x.asked, x.inquiry(name))
+		if !x.unpaid {
+			db.ask(x, name, x.asked, x.inquiry(name))
+		}
+		if x.unpaid || db.now-x.began >= x.wait/2 { // a report waits for a sync, and a testimony does not
+			db.poll(x, name)
+		}
 		waits, asked := x.asked[name]
-		awaited, answered = awaited || waits || x.polled[name], answered || asked && !waits
-		if !asked && db.now < db.startedAt+reconnectWait {
+		_, polled := x.polled[name]
+		awaited, answered, owed = awaited || waits || x.polled[name], answered || asked && !waits, owed || db.owes(x, name)
+		if !asked && !polled && db.now < db.startedAt+reconnectWait {
 			awaited, x.began = true, db.now // it may not have found us yet
 		}
 	}
@@ -123,15 +146,34 @@ func (db *doubter) advance(x *doubt) {
 			if db.poll(x, name) {
 				db.admission.chargeDoubt(x.payer)
 			}
-			awaited = awaited || x.polled[name]
+			awaited, owed = awaited || x.polled[name], owed || db.owes(x, name)
 		}
 	}
+	switch next := min(x.repeatAt(db.now), db.now+flow.RetryInterval); {
 	// A dispute uses up the round, so that those who keep asking do not have the services asked as often.
-	if db.now < x.began+x.wait && (awaited || db.contradicted(x) || !db.findings.caughtUp()) {
-		db.timers.Set(x, min(x.began+x.wait, x.askedAt+x.wait/doubtTries, db.now+flow.RetryInterval))
-		return
+	case db.now < x.began+x.wait && (awaited || db.contradicted(x) || !db.findings.caughtUp()):
+		db.timers.Set(x, min(x.began+x.wait, next))
+	case !owed || db.findings.has(x.id, protocol.AbortTold):
+		db.conclude(x)
+	case db.now < x.endsBy:
+		db.timers.Set(x, next)
+	default:
+		db.end(x)
 	}
-	db.conclude(x)
+}
+
+// owes reports whether a service is there, and has yet to say whether it has applied its part.
+func (db *doubter) owes(x *doubt, name string) bool {
+	waits, polled := x.polled[name]
+	return (waits || !polled) && db.peers.mayYetAnswer(name)
+}
+
+// repeatAt is later for a service that has let the whole wait go by, since it has enough to do.
+func (x *doubt) repeatAt(now protocol.Time) protocol.Time {
+	if now >= x.began+x.wait {
+		return x.askedAt + x.wait
+	}
+	return x.askedAt + x.wait/doubtTries
 }
 
 // ask sends a service a message, unless it is away or among those that have been sent one, and reports whether it did.
@@ -192,6 +234,9 @@ func (db *doubter) onReport(from *session, m protocol.Report, services []string)
 	if x.asked[m.Service] = false; x.services == nil {
 		x.services = services
 	}
+	if m.State != protocol.PartForgotten {
+		x.polled[m.Service] = false
+	}
 	switch m.State {
 	case protocol.PartVetoed:
 		if slices.Contains(db.known(x), m.Service) { // it can never have committed
@@ -208,7 +253,7 @@ func (db *doubter) onReport(from *session, m protocol.Report, services []string)
 }
 
 func (db *doubter) onTestimony(from *session, m protocol.Testimony) {
-	if x := db.doubts[m.ID]; x != nil && from.has(m.Service) && x.polled[m.Service] {
+	if x := db.doubts[m.ID]; x != nil && from.has(m.Service) && (x.polled[m.Service] || x.asked[m.Service] && m.Applied) {
 		if x.polled[m.Service] = false; m.Applied {
 			db.noteApplied(x, m.Service, from.Key)
 		}
@@ -217,6 +262,9 @@ func (db *doubter) onTestimony(from *session, m protocol.Testimony) {
 }
 
 func (db *doubter) noteApplied(x *doubt, service, key string) {
+	if slices.Contains(x.applied, service) {
+		return
+	}
 	if x.applied = append(x.applied, service); !db.findings.disputed(x.id) {
 		db.noteUnrecorded(Unrecorded{ID: x.id, Outcome: protocol.Aborted, AppliedBy: service})
 	}
@@ -244,7 +292,9 @@ func (db *doubter) conclude(x *doubt) {
 }
 
 func (db *doubter) end(x *doubt) {
-	delete(db.doubts, x.id)
+	if delete(db.doubts, x.id); x.unpaid {
+		x.payer.unpaidDoubts--
+	}
 	db.timers.Cancel(x)
 }
 

@@ -49,6 +49,8 @@ type poster struct {
 	judged  bool           // it has posted a verdict that has yet to be taken in, or has been given one
 	aside   bool           // it has not shown that it shares its service's data, so it is asked nothing
 	failing bool           // its store does not answer
+
+	failingSince protocol.Time
 }
 
 func (bd *binder) onPost(s *session, m protocol.Post) {
@@ -56,6 +58,9 @@ func (bd *binder) onPost(s *session, m protocol.Post) {
 		return
 	}
 	s.judged = s.judged || !slices.Equal(m.Others, s.post.Others)
+	if !s.failing {
+		s.failingSince = bd.now
+	}
 	s.post, s.failing = m, m.Failing
 	if s.posts.Left(bd.now, postRate) > 0 {
 		s.posts.Spend(bd.now, postRate, 1)

@@ -16,6 +16,7 @@ import (
 // A service is what a coordinator knows of one participant.
 type service struct {
 	sessions   []*session    // one for each replica
+	newest     *session      // the last to connect, which may have yet to claim the name, or have ended
 	detachedAt protocol.Time // when it last lost one, or one began to leave
 	limit      flow.Limit    // on its unanswered Prepares
 	latency    time.Duration // of its votes, smoothed
@@ -116,6 +117,29 @@ func (svc *service) routeUnderWay(now protocol.Time, id protocol.ID) *session {
 		}
 	}
 	return nil
+}
+
+// A service that may be the only witness of a commit is waited for as long as it is there; see doubt.go.
+const (
+	// It counts as away once it has said for so long that its store is out of reach.
+	failingWait = 2 * time.Second
+
+	// Or once a new session has taken so long to show that its store is the right one.
+	acceptanceWait = 10 * time.Second
+)
+
+// mayYetAnswer reports whether a service is there, though it may be slow.
+func (ps *peers) mayYetAnswer(name string) bool {
+	there := func(s *session) bool {
+		if s.suspect && ps.now-s.suspectSince >= flow.OutageAfter || s.failing && ps.now-s.failingSince >= failingWait {
+			return false
+		}
+		state := s.post.Own.State
+		turnedAway := !s.attached && s.claim != protocol.Claim{} || state == protocol.Foreign || state > protocol.Serving
+		return s.attached && !s.aside || !turnedAway && ps.now-s.connectedAt < acceptanceWait
+	}
+	svc := ps.services[name]
+	return svc != nil && (slices.ContainsFunc(svc.sessions, there) || svc.newest != nil && ps.sessions[svc.newest.peer] != nil && there(svc.newest))
 }
 
 // serving reports whether the service is within reach, and is not still waiting for its store to be accepted.

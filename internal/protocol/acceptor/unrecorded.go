@@ -53,11 +53,12 @@ func (co *coordinator) reconnectedBy(s *series) protocol.Time {
 
 // awaitsReports reports whether a phase 1 that has found no record should still wait for the
 // participants, and sees to it that they have been asked. Only a participant that has yet to connect
-// prolongs the wait. A new ballot does not, or rivals could go on for ever. But no timer aborts what a
+// or to answer prolongs the wait. A new ballot does not, or rivals could go on for ever. But no timer aborts what a
 // service has applied, unless another has vetoed it.
 func (co *coordinator) awaitsReports(c *coordination) bool {
 	early, applied := co.now < co.reconnectedBy(c.epoch.series), c.AppliedBy() != "" && !c.Vetoed()
-	if c.reportsDue == 0 || applied || early && co.lacksParticipant(c) {
+	silent := func(name string) bool { return !slices.Contains(c.heardFrom, name) }
+	if c.reportsDue == 0 || applied || early && (co.lacksParticipant(c) || slices.ContainsFunc(c.askableServices(), silent)) {
 		c.reportsDue = co.now + reportWait
 	}
 	if co.now >= c.reportsDue {

@@ -47,6 +47,10 @@ func (p *Participant) onInquiry(from protocol.AcceptorID, m protocol.Inquiry) {
 		p.enqueue(part, m, 1<<from.Member())
 		return
 	}
+	if s.tx.outcome == protocol.Committed && m.Raise == (protocol.Register{}) { // of a presumed abort, which "held" would not dispute
+		p.Send(from, protocol.Testimony{Part: part, Applied: true})
+		return
+	}
 	if s.state == preparing {
 		p.interrupt(s) // the store cannot answer for a part that is half prepared
 	}
@@ -97,6 +101,7 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 		p.startRecovery(part, job)
 	}
 	p.serveInquiries()
+	p.testify(part, r, ok)
 	s := p.find(part)
 	if s != nil && s.tx.roster == nil && len(r.Roster) > 0 {
 		if s.tx.roster = r.Roster; s.tx.At != routing.Nobody {

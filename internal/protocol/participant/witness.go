@@ -17,12 +17,18 @@ type questions struct {
 	askers  map[protocol.Part][]protocol.Peer
 	queue   []protocol.Part
 	running int
+
+	ofPending map[protocol.Part][]protocol.Peer // those that wait for [Store.Recover]
 }
 
 func (p *Participant) onQuestion(from protocol.Peer, m protocol.Question) {
 	q := &p.questions
 	if q.askers == nil {
-		q.askers = map[protocol.Part][]protocol.Peer{}
+		q.askers, q.ofPending = map[protocol.Part][]protocol.Peer{}, map[protocol.Part][]protocol.Peer{}
+	}
+	if s := p.find(m.Part); s != nil {
+		p.questionPending(from, s)
+		return
 	}
 	if len(q.queue) >= maxQueuedInquiries || len(q.askers[m.Part]) >= 2*protocol.MaxMembers || slices.Contains(q.askers[m.Part], from) {
 		return
@@ -32,6 +38,32 @@ func (p *Participant) onQuestion(from protocol.Peer, m protocol.Question) {
 	}
 	q.askers[m.Part] = append(q.askers[m.Part], from)
 	p.serveQuestions()
+}
+
+// questionPending is for a part that we know of. [Store.Confirm] says nothing of one that is held.
+func (p *Participant) questionPending(from protocol.Peer, s *localPart) {
+	q, part := &p.questions, s.part()
+	if s.tx.outcome == protocol.Committed { // though the store may take long to apply it
+		p.Net.Send(from, protocol.Testimony{Part: part, Applied: true})
+		return
+	}
+	if len(q.ofPending[part]) < 2*protocol.MaxMembers && !slices.Contains(q.ofPending[part], from) {
+		q.ofPending[part] = append(q.ofPending[part], from)
+	}
+	if s.state == preparing {
+		p.interrupt(s)
+	}
+	p.recover(part, protocol.Register{}, 0)
+}
+
+// testify answers those questions from the store's record.
+func (p *Participant) testify(part protocol.Part, r protocol.Record, ok bool) {
+	if ok && r.State != protocol.PartForgotten {
+		for _, to := range p.questions.ofPending[part] {
+			p.Net.Send(to, protocol.Testimony{Part: part, Applied: r.State == protocol.PartCommitted})
+		}
+	}
+	delete(p.questions.ofPending, part)
 }
 
 func (p *Participant) serveQuestions() {

@@ -10,7 +10,7 @@ import "slices"
 type Model struct {
 	LosesWrites bool // the restart may lose every record of the transaction
 	Lies        bool // the first service may say that it has applied its part, or vetoed it, whatever its store has
-	Away        bool // a service may fail to answer
+	Away        bool // a service may be out of reach, and is then passed over
 	Mutation    Mutation
 }
 
