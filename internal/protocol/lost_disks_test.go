@@ -575,8 +575,8 @@ func (r *rig) abortAfterAReplacement() {
 
 // A rejoins with an empty disk and a profile that is older than both services, so it does not know that they exist.
 func TestAnAcceptorThatHasMetNoServiceWaitsForAWitnessToo(t *testing.T) {
-	withOpenBug(t, "core-92", "its profile names them", func(t *testing.T, isControl bool) {
-		r := startRig(t, rigSetup{spare: true})
+	withControl(t, "its profile names them", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true, claims: true})
 		r.abortAfterAReplacement()
 		r.down("A")
 		if r.wipe("A"); !isControl {
@@ -594,6 +594,48 @@ func TestAnAcceptorThatHasMetNoServiceWaitsForAWitnessToo(t *testing.T) {
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
 	})
+}
+
+// The same, but A learns of the abort before its peers' word of the services has arrived.
+func TestAnAcceptorThatHasYetToHearOfAServiceLeavesItsAbortToTheOthers(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true, claims: true})
+	r.abortAfterAReplacement()
+	r.down("A", "C2")
+	r.wipe("A")
+	r.services = nil
+	r.delay("A", "Bindings")
+	r.up("A")
+	r.run(5 * time.Second)
+	r.up("client")
+	r.lookUp()
+	r.requireAbortAt("A")
+
+	r.down("A", "B")
+	r.lose()
+	r.wipe("A")
+	r.up("A", "C", "port", "vessel")
+	r.run(5 * time.Second)
+	r.require("port applies t1")
+	r.requireOneOutcome()
+}
+
+// Two members have disks that are newer than the id.
+func TestALookupForAServiceThatDoesNotExistIsAnsweredAfterAReplacement(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true})
+	m := protocol.Submit{Ops: []protocol.Op{{Service: "prot"}}}
+	m.ID = protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
+	r.submits["t1"], r.names[m.ID] = m, "t1"
+	r.down("C")
+	r.up("C2")
+	r.run(10 * time.Second)
+	r.down("A")
+	r.wipe("A")
+	r.up("A")
+	r.run(5 * time.Second)
+	r.lookUp()
+	r.requireAbortTold()
 }
 
 // Both services discarded t1 before they went down, and every acceptor can talk.

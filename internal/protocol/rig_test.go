@@ -20,6 +20,7 @@ type rig struct {
 	*world
 	t       *testing.T
 	layouts map[*process]protocol.Layout // as each machine was given it
+	claims  bool
 }
 
 type rigSetup struct {
@@ -27,6 +28,7 @@ type rigSetup struct {
 	emptyVolumes bool // the acceptors begin as `serve --rejoin-if-empty` makes them
 	spare        bool // there is a machine C2, not started, to replace C
 	bystander    bool // there is a service yard, which has no part in t1
+	claims       bool // the services claim their names, as real ones must
 }
 
 const rigRetention = time.Minute
@@ -35,7 +37,7 @@ func startRig(t *testing.T, setup rigSetup) *rig {
 	w := &world{epochs: acceptor.DefaultEpochs, services: []string{"port", "vessel"}, rand: rand.New(rand.NewPCG(1, 1))}
 	w.cuts, w.incarnations = map[[2]*process]bool{}, map[protocol.Incarnation]string{}
 	w.submits, w.names = map[string]protocol.Submit{}, map[protocol.ID]string{}
-	r := &rig{world: w, t: t, layouts: map[*process]protocol.Layout{}}
+	r := &rig{world: w, t: t, layouts: map[*process]protocol.Layout{}, claims: setup.claims}
 	var layout protocol.Layout
 	for g := range protocol.GroupID(max(setup.groups, 1)) {
 		layout.Groups = append(layout.Groups, protocol.Group{ID: g, Stage: protocol.Active, Hosts: make([]protocol.Host, 3)})
@@ -81,7 +83,11 @@ func (r *rig) up(names ...string) {
 			a.Synced(r.now, p.log.sync())
 			p.machine = a
 		case protocol.RoleParticipant:
-			p.machine = p.newParticipant(3, p.store)
+			m := p.newParticipant(3, p.store)
+			if p.machine = m; r.claims {
+				m.RequireClaim(func(protocol.Binding, bool) {})
+				m.Claim(1, 0, false)
+			}
 		case protocol.RoleClient:
 			c := client.New(3, p, func([]protocol.Epoch) {})
 			c.Replica, p.machine = 1, c

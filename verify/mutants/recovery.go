@@ -75,6 +75,12 @@ var recoveryBugs = []bug{
 	{"stranger-skips-the-witnesses", "Any service that is beyond its share has a presumed abort told without a question.", []edit{
 		{protocol, "db.admission.reject(to.account, &db.rationed.Lookups)", "db.conclude(&doubt{id: id, waiting: []protocol.Peer{to.peer}})"},
 	}},
+	{"unmet-service-does-not-exist", "A new disk takes a service that it has not met to hold nothing.", []edit{
+		{protocol, "(!ws.peers.lost(ws.cfg.Self, s) || ws.peers.survivors(s) == 0)", "true"},
+	}},
+	{"bound-service-does-not-exist", "An acceptor overlooks a service that only its peers have met.", []edit{
+		{protocol, "bd.tagged[protocol.TagOf(n.Service)] = n.Service", ""},
+	}},
 	{"silence-is-a-word", "A presumed abort is told though a service that is connected has yet to answer.", []edit{
 		{protocol, "return (waits || !polled) && db.peers.mayYetAnswer(name)", "return (waits || !polled) && false"},
 	}},

@@ -52,6 +52,7 @@ func New(cfg Config, net protocol.Network, storage Storage) *Acceptor {
 	a.peers.services = map[string]*service{}
 	a.peers.tagged = map[protocol.ServiceTag]string{}
 	a.binder.bindings, a.binder.boards = map[string]protocol.Binding{}, map[string][]protocol.StoreMark{}
+	a.binder.tagged = map[protocol.ServiceTag]string{}
 	a.admission.accounts = map[credential]*account{}
 	a.witnesses.sought = map[protocol.ID]*search{}
 	a.doubter.doubts = map[protocol.ID]*doubt{}
@@ -93,7 +94,7 @@ func (a *Acceptor) connectParts() {
 		peers: &a.peers, admission: &a.admission, reader: &a.reader, calls: &a.calls, doubter: &a.doubter, findings: &a.findings, witnesses: &a.witnesses,
 	}
 	a.doubter = doubter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers, admission: &a.admission, findings: &a.findings, witnesses: &a.witnesses}
-	a.witnesses = witnesses{env: &a.env, peers: &a.peers, admission: &a.admission}
+	a.witnesses = witnesses{env: &a.env, peers: &a.peers, admission: &a.admission, ledger: &a.ledger, binder: &a.binder}
 	a.findings = findings{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
 	a.takeover = takeover{env: &a.env, log: &a.log, coordinator: &a.coordinator, closer: &a.closer, peers: &a.peers, admission: &a.admission}
 	a.closer = closer{

@@ -24,6 +24,7 @@ type binder struct {
 	groups *groups
 
 	bindings map[string]protocol.Binding
+	tagged   map[protocol.ServiceTag]string  // the names of those
 	boards   map[string][]protocol.StoreMark // see marks.go
 	written  uint64                          // the index of the last record that an answer rests on
 
@@ -105,6 +106,8 @@ func (bd *binder) learn(news []protocol.Binding) (changed []protocol.Binding) {
 		b, bound := bd.bindings[n.Service]
 		if bound {
 			n = b.Merge(n)
+		} else {
+			bd.tagged[protocol.TagOf(n.Service)] = n.Service
 		}
 		if !bound || n != b {
 			bd.bindings[n.Service], changed = n, append(changed, n)

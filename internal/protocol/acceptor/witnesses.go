@@ -3,6 +3,7 @@
 package acceptor
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -20,6 +21,8 @@ type witnesses struct {
 	*env
 	peers     *peers
 	admission *admission
+	ledger    *ledger
+	binder    *binder
 
 	sought map[protocol.ID]*search
 	timers flow.Timers[*search]
@@ -51,12 +54,14 @@ func (ws *witnesses) tell(p protocol.Peer, d protocol.Decision, services []strin
 		return
 	}
 	if len(services) == 0 {
-		services = []string{ws.peers.tagged[d.ID.FirstService()]}
+		services = []string{cmp.Or(ws.peers.tagged[d.ID.FirstService()], ws.binder.tagged[d.ID.FirstService()])}
 	}
 	to := ws.peers.sessions[p]
 	switch x := ws.sought[d.ID]; {
 	case to == nil:
-	case to.Role != protocol.RoleClient, slices.ContainsFunc(services, func(name string) bool { return ws.peers.services[name] == nil }):
+	case to.Role != protocol.RoleClient:
+		ws.net.Send(p, d)
+	case slices.ContainsFunc(services, ws.unheardOf) && ws.knowsEveryService(d.ID.Epoch.Series):
 		ws.net.Send(p, d) // a service that does not exist holds nothing
 	case x != nil:
 		if len(x.waiting) < maxWatchers && !slices.Contains(x.waiting, p) {
@@ -74,6 +79,19 @@ func (ws *witnesses) tell(p protocol.Peer, d protocol.Decision, services []strin
 	}
 }
 
+// unheardOf reports whether we have neither met a service, nor been told which store has its name.
+func (ws *witnesses) unheardOf(service string) bool {
+	_, bound := ws.binder.bindings[service]
+	return ws.peers.services[service] == nil && !bound
+}
+
+// knowsEveryService reports whether it is for us to say that a service does not exist. A new disk may have yet
+// to hear of one, so until it has caught up it leaves that to any other.
+func (ws *witnesses) knowsEveryService(id protocol.SeriesID) bool {
+	s := ws.ledger.series[id]
+	return ws.inherited(id) || s != nil && (!ws.peers.lost(ws.cfg.Self, s) || ws.peers.survivors(s) == 0)
+}
+
 // ask is repeated, since a service that holds its part is about to discard it.
 func (ws *witnesses) ask(x *search) {
 	if x.tries++; x.tries > doubtTries {
@@ -87,8 +105,10 @@ func (ws *witnesses) ask(x *search) {
 }
 
 func (ws *witnesses) send(x *search, name string) {
-	if replica := ws.peers.services[name].routeUnderWay(ws.now, x.abort.ID); replica != nil {
-		ws.net.Send(replica.peer, x.asking[name])
+	if svc := ws.peers.services[name]; svc != nil {
+		if replica := svc.routeUnderWay(ws.now, x.abort.ID); replica != nil {
+			ws.net.Send(replica.peer, x.asking[name])
+		}
 	}
 }
 
