@@ -196,7 +196,17 @@ func TestALookupHearsOfACommitFromAStoreThatFailsOnce(t *testing.T) {
 	r.requireOneOutcome()
 }
 
-// The same, but it is a service that asks, and it still holds its part.
+// t1 did abort, and only yard is there to ask. Its store fails once for each acceptor.
+func TestALookupDoesNotWaitLongForAStoreThatHasFailed(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{bystander: true})
+	r.presumeAbort()
+	r.process("yard").store.failures = 3
+	r.lookUp()
+	r.requireAbortTold()
+}
+
+// t1 did commit, and it is a service that asks, which still holds its part.
 func TestADisputeIsHeardFromAStoreThatFailsOnce(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, rigSetup{})

@@ -6,6 +6,6 @@
 
 **Fix.** A service whose store cannot tell says nothing, and a silent service is asked four times within the same wait (`acceptor/doubt.go`). [core-8](core-8-more-than-f-old-disks.md) has since made that wait last while the service is there.
 
-**Tests.** `TestALookupHearsOfACommitFromAStoreThatFailsOnce` and `TestADisputeIsHeardFromAStoreThatFailsOnce` (`internal/protocol`), `TestAStoreThatFailsIsNotTakenToHaveDeniedACommit` (`keelwrighttest`), and a planted bug.
+**Tests.** `TestALookupHearsOfACommitFromAStoreThatFailsOnce`, `TestALookupDoesNotWaitLongForAStoreThatHasFailed` and `TestADisputeIsHeardFromAStoreThatFailsOnce` (`internal/protocol`), `TestAStoreThatFailsIsNotTakenToHaveDeniedACommit` (`keelwrighttest`), and a planted bug.
 
 **Cost.** Up to three more messages for each silent service. A lookup waits its full 1.5 s for a store that cannot tell.
