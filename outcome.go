@@ -37,7 +37,7 @@ const (
 	CauseUnreachable              // a service is down or cut off
 	CauseBusy                     // a service, the cluster or this client has too much in flight
 	CauseNoQuorum                 // no majority of acceptors is reachable
-	CauseStale                    // it was submitted too long after Begin
+	CauseStale                    // it was submitted too long after Begin, or the acceptors have changed since
 	CauseContended                // more transactions want a lock than can have it
 )
 

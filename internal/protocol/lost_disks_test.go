@@ -1147,9 +1147,6 @@ func TestAGroupThatBeganOnEmptyVolumesSurvivesOneLostDisk(t *testing.T) {
 // A opens a series that only B hears of, and loses its disk as B goes down. A and C are a majority.
 func TestARefusalDoesNotBlameAMajorityThatIsUp(t *testing.T) {
 	withControl(t, "A keeps its disk", func(t *testing.T, isControl bool) {
-		if !isControl {
-			knownbug.Fails(t, "check-41")
-		}
 		r := startRig(t, rigSetup{})
 		r.isolate("C")
 		r.down("A")
