@@ -1,21 +1,30 @@
 # check-40. While an acceptor is away, a late vote and a slow store together miss the five seconds
 
-**Open.** It is a miss against P4. No outcome changes.
+**Partly open.** It is a miss against P4. It remains if a single answer of a store takes over two seconds. No outcome changes.
 
-**How it showed.** In the audit's `slow-recoveries` at 35abaa46 (seed 3222609040), one transaction of 4,711 kept three locks for 5.41 s. No timer was over 2 ms late then.
-One of three acceptors was away, one service voted at the deadline of 3 s, and another took 600 ms over each `Recover`. That store answered four times before the commit.
+**How it showed.** In the audit's `slow-recoveries` at 35abaa46 (seed 3222609040), one transaction of 4,711 kept three locks for 5.41 s. One of three acceptors was away, one service voted at the deadline of 3 s,
+and another took 600 ms over each `Recover`. That store answered four times before the commit. The simulator shows it with a hung handler. These seeds were not used in making the fix:
 
-The simulator shows it with a hung handler, and nobody cut off. These are the longest locks of four seeds, so the miss is not new, though it may have grown:
+| the services' syncs | seeds | missed before | missed now | slowest before, s | slowest now, s |
+| --- | --: | --: | --: | --: | --: |
+| all take 1,200 ms | 4 | 4 | 0 | 5.9 | 4.7 |
+| vary widely about 300 ms | 40 | 6 | 3 | 5.8 | 5.6 |
+| vary widely about 600 ms | 20 | 19 | 9 | 9.3 | 8.1 |
 
-| the services' sync time, ms | at 37e5cfb, s | at 35abaa46, s |
-| --: | --: | --: |
-| 1 | 3.0 | 3.0 |
-| 600 | 5.3 | 5.9 |
-| 1,200 | 7.5 | 9.8 |
+**Cause.** There were four. At the deadline the coordinator began a higher ballot, which needs every store twice, though the late vote alone would have done. A rival outbid it after half a second.
+A repeated inquiry ran `Recover` again, ahead of the next phase's. And the deadline made no allowance for the late service's store.
 
-**Cause.** The vote deadline leaves two seconds. It comes sooner for long links and for the acceptors' lag, but not for the services' (`voteDeadline`, in `acceptor/lag.go`).
-A ballot in which they stand in waits for their stores twice, and a rival can outbid it once before it grows patient ([check-21](check-21-acceptors-duel-over-slow-services.md)). That was read from the record and the code, and the ballots were not traced.
+**Fix.** No quorum or message changes, and the model already lets a participant veto at any time.
 
-**Test.** `TestP4HoldsWhenAHandlerHangsAndSlowStoresStandIn` (`verify/sim`), which is expected to fail.
+- While an acceptor is away, the coordinator stays in ballot 0, and has the late service vote either way (`acceptor/press.go`). That is one answer of one store.
+- A rival that waits for the stores is left 3 s, and says that it is driving only while it reaches them ([time-35](time-35-an-acceptor-cut-off-from-the-services.md)).
+- A participant drops an inquiry that its store is already working on, and answers every ballot with a veto that is already durable.
+- A participant whose store has been slow stops a late handler by itself, but leaves it 2.2 s (`participant/deadline.go`).
 
-**Left to try.** No fix has been tried. While an acceptor is away, bring the deadline forward by the time that the services take to answer. That would abort some slow transactions which now commit. It may also be what is left of [time-35](time-35-an-acceptor-cut-off-from-the-services.md).
+**Tests.** `TestALateVoteNeedsNoHigherBallotWhileAnAcceptorIsAway` (`internal/protocol`), and `TestARepeatedInquiryIsNotPutToTheStoreAgain` and `TestAHandlerIsStoppedInTimeForItsVeto` (`participant`).
+`TestP4HoldsWhenAHandlerHangsAndSlowStoresStandIn` (`verify/sim`) passes with steady syncs, and is marked where they vary.
+
+**Cost.** After a sync of over 750 ms, a handler that takes between 2.2 and 3 s may be aborted, for up to 14 s. While an acceptor is away, a vote that is being synced at the deadline may still commit.
+
+**Why the rest has no fix.** While an acceptor is away, no abort is safe until the late service's store has synced a veto ([check-10](check-10-a-dead-service-holds-up-a-whole-majority.md)), and a veto cannot be taken back.
+The brief's slow service needs two seconds, so at most three are left for that sync and the one before it. A store that gives no warning has two. In the misses that we traced, that one answer took 2.7 and 2.9 s.

@@ -1,26 +1,31 @@
 # time-18. On very long links, an abort with a failover takes over five seconds
 
-**Partly open.** It takes a hung handler and the death of its coordinator. The limit has moved from a round trip of 400 ms to about 500 ms.
+**Partly open.** It takes a hung handler and the death of its coordinator. The limit has moved from a round trip of 400 ms to about 700 ms.
 
-**How it shows.** In the simulator, with 5% loss, the slowest call of 20 or 30 seeds:
+**How it shows.** In the simulator, with 5% loss, and seeds that were not used in making the second fix:
 
-| round trip, ms | before, s | now, s |
-| --: | --: | --: |
-| 500 | 6.0 | 4.3 |
-| 600 | 6.8 | 5.6 |
-
-At 600 ms nine seeds in 40 miss, where all did. With a coordinator that restarts at once, one in 30 missed at 500 ms, and none at 400 ms.
+| round trip, ms | the coordinator | seeds | missed before it | missed now | slowest now, s |
+| --: | --- | --: | --: | --: | --: |
+| 600 | dies | 20 | 6 | 0 | 4.2 |
+| 600 | restarts | 10 | 8 | 0 | 5.0 |
+| 700 | dies | 20 | 20 | 1 | 6.6 |
+| 700 | restarts | 10 | 9 | 5 | 6.6 |
+| 800 | dies | 10 | 10 | 3 | 5.9 |
 
 **Cause.** The link takes over five round trips to suspect a dead acceptor. Until then it was asked first, its ballot was left alone, probes waited for it, and ballots were begun that needed it. Then the two survivors' ballots crossed.
+The link also took all of a round trip beyond 500 ms for a queue. That turned the direct path off, and had most work refused as busy.
 
-**Fix.** A recovery does not count on a member that has missed six rounds of gossip (`talking`, in `acceptor/lag.go`). A later member in a series' order gives an earlier one time to be heard (`headStart`), and a short wait no longer costs another probe.
+**Fix.** A recovery does not count on a member that has missed six rounds of gossip (`talking`, in `acceptor/lag.go`). A later member in a series' order gives an earlier one time to be heard (`headStart`).
 A client or a service that asks an acceptor whose acknowledgements are overdue asks the next one too (`AskInTurn`). No quorum changes.
 
-**Test.** `TestP4HoldsOnVeryLongLinksWhenACoordinatorDies` (`verify/sim`) passes at 500 ms, and is marked at 600 and 700 ms.
+In the second fix, a route may be up to a second long (`Behind`, in `transport/endpoint.go`). And a participant stops a late handler just ahead of the coordinator's deadline (`participant/deadline.go`). Its veto goes straight to every acceptor, so the abort needs no coordinator.
 
-**Cost.** A rival that is silent for 300 ms longer than its usual lag may be outbid. On links of over 30 ms, a slow transaction may be probed a second sooner.
+**Test.** `TestP4HoldsOnVeryLongLinksWhenACoordinatorDies` (`verify/sim`) passes up to 700 ms, and is marked at 900 ms.
+
+**Cost.** A rival that is silent for 300 ms longer than its usual lag may be outbid. On links of over 190 ms, a handler has one round trip less than it had while an acceptor was away, and as much as it had otherwise.
+A queue of under a second that never drains for ten seconds is taken for distance.
 
 **Tried, and dropped.** No probe at all after a silent opener. It gained nothing.
 
-**What is left.** After a vote deadline that is at its floor, or a second's wait before anybody asks, come a probe and up to three round trips, and each lost packet adds one. A shorter deadline would abort healthy transactions.
+**Why the rest stays.** A transaction that misses the direct path waits a second before anybody asks. Then come a probe and three round trips, and with the client's own that is six. At 700 ms those are the five seconds, and each lost packet adds one.
 No fix covers every link, since the votes and two phases must all fit in five seconds.

@@ -1,22 +1,18 @@
 # time-35. An acceptor that is cut off from the services holds up another's recovery
 
-**Partly open.** It is a miss against P4. It takes five acceptors, of which one is away and another cannot reach the services, and a hung handler. No outcome changes.
+**How it showed.** It took five acceptors, of which one was away and another could not reach the services, and a hung handler. No outcome changed. In the simulator, with 5% loss, and seeds that were not used in making the fix:
 
-**How it showed.** In the simulator, with 5% loss, the longest lock of six seeds:
+| round trip, ms | the services' mean sync, ms | seeds | missed before | missed now | slowest before, s | slowest now, s |
+| --: | --: | --: | --: | --: | --: | --: |
+| 80 | 300 | 20 | 17 | 0 | 6.7 | 4.8 |
+| 300 | 0.5 | 12 | 12 | 0 | 6.0 | 4.3 |
+| 400 | 0.5 | 8 | 8 | 0 | 6.0 | 3.9 |
 
-| round trip, ms | the services' slowest sync, ms | the acceptor that is cut off | before, s | now, s |
-| --: | --: | --- | --: | --: |
-| 2 | 600 | the coordinator | 7.4 | 5.4 |
-| 80 | 300 | the next, as the coordinator dies | 6.7 | 5.1 |
-| 80 | 600 | the same | 7.0 | 6.0 |
-| 300 | 1 | the same | 5.6 | 5.6 |
+**Cause.** That acceptor said that it was driving, and outbid those that could finish. A first fix had it stop once its links suspected every service, but on long links that takes seconds. The others also left its ballot three lags, whatever it said.
 
-**Cause.** That acceptor said that it was driving, and outbid those that could finish. The fix of [check-21](check-21-acceptors-duel-over-slow-services.md) then had them wait for 2 s. The miss is older, but that made it longer.
+**Fix.** An acceptor does not say that it is driving if any service that it awaits has missed an acknowledgement (`awaitsInVain`, in `acceptor/liveness.go`). The others take its word for that at once.
+One that lacks a service leaves a live member's ballot alone for 3 s, or five if it lacks them all. No quorum changes. Slow stores were [check-40](check-40-slow-stores-stand-in-too-late.md), whose limit applies here too.
 
-**Fix.** An acceptor that needs the participants and can reach none does not say that it is driving, and leaves a live member's ballot alone for five seconds (`cutOff`, in `acceptor/liveness.go`). No quorum changes.
+**Tests.** `TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices` (`verify/sim`). `TestAnAcceptorThatIsCutOffFromTheServicesDoesNotHoldUpAnother` and `TestAnAcceptorThatLacksOneServiceDoesNotHoldUpAnother` (`internal/protocol`).
 
-**Tests.** `TestAnAcceptorThatIsCutOffFromTheServicesDoesNotHoldUpAnother` (`internal/protocol`). `TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices` (`verify/sim`) is expected to fail at 300 ms, and with slow stores.
-
-**Cost.** While an acceptor is away, a coordinator that can reach none of a transaction's services may have it aborted by another a little sooner.
-
-**What is left.** The misses that remain have not been traced. A link takes seconds to suspect a silent peer, an acceptor may reach only some of the services, and the vote deadline makes no allowance for slow stores.
+**Cost.** While an acceptor is away, a coordinator whose link to a service stalls may have its transaction recovered by another a little sooner.

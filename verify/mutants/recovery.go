@@ -21,6 +21,12 @@ var recoveryBugs = []bug{
 	{"gatherer-takes-any-no", "An acceptor accepts an abort in ballot 0 for a no that is not final.", []edit{
 		{protocol, "return m.Prepared || m.Vetoed }", "return true }"},
 	}},
+	{"any-report-is-a-veto", "A coordinator that presses for a vote takes any answer for a veto.", []edit{
+		{protocol, "Vetoed: m.State == protocol.PartVetoed, Cause", "Vetoed: true, Cause"},
+	}},
+	{"any-vote-answers-a-ballot", "A participant that has voted tells every ballot that it has vetoed.", []edit{
+		{protocol, "if s.vote != nil && s.vote.Vetoed {", "if s.vote != nil {"},
+	}},
 	{"gatherer-counts-twice", "A service that votes twice stands in for one that has not voted.", []edit{
 		{protocol, "i < 0 || g.voters[i] != 0 || ", "i < 0 || "},
 	}},

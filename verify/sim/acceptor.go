@@ -188,7 +188,11 @@ func (p *process) awaitDisk(f func()) {
 			}
 		})
 	}
-	wait(p.w.around(slowness / 2))
+	if p.w.steadySyncs {
+		wait(slowness / 2)
+	} else {
+		wait(p.w.around(slowness / 2))
+	}
 }
 
 // useDisk ends the boot if the disk fails.

@@ -301,17 +301,20 @@ func TestP4HoldsOnLongLinksWhenACoordinatorDies(t *testing.T) {
 func TestP4HoldsOnVeryLongLinksWhenACoordinatorDies(t *testing.T) {
 	t.Run("at 500 ms", func(t *testing.T) { loseCoordinatorAmongHungHandlers(t, 500*ms, 3*time.Second, settleTime) })
 	t.Run("at 600 ms", func(t *testing.T) {
-		knownbug.Fails(t, "time-18")
-		// About one seed in four loses a packet at the wrong moment. Any change to what is sent gives each another course.
 		for seed := uint64(1); seed <= 30; seed++ {
 			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 				restartCoordinatorAmongHungHandlers(t, seed, 600*ms, 3*time.Second, 5*time.Second, time.Hour, settleTime)
 			})
 		}
 	})
-	t.Run("at 700 ms", func(t *testing.T) {
+	t.Run("at 700 ms", func(t *testing.T) { loseCoordinatorAmongHungHandlers(t, 700*ms, 3*time.Second, settleTime) })
+	t.Run("at 900 ms", func(t *testing.T) {
 		knownbug.Fails(t, "time-18")
-		loseCoordinatorAmongHungHandlers(t, 700*ms, 3*time.Second, settleTime)
+		for seed := uint64(1); seed <= 8; seed++ {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+				restartCoordinatorAmongHungHandlers(t, seed, 900*ms, 3*time.Second, 5*time.Second, time.Hour, settleTime)
+			})
+		}
 	})
 }
 
@@ -338,10 +341,10 @@ func TestP4HoldsOnLongLinksWhenACoordinatorRestarts(t *testing.T) {
 // Of five acceptors, the coordinator dies, and the next in order loses its links to the services. A few prepares hang.
 func TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices(t *testing.T) {
 	t.Parallel()
-	play := func(t *testing.T, roundTrip, syncTime time.Duration) {
+	play := func(t *testing.T, roundTrip, syncTime time.Duration, steady bool) {
 		for seed := uint64(1); seed <= 6; seed++ {
 			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-				playSeedAsDeployed(t, seed, func(p *plan) { p.size, p.link.Delay, p.link.Loss = 5, roundTrip/2, 0.05 }, func(w *world) {
+				playSeedAsDeployed(t, seed, func(p *plan) { p.size, p.link.Delay, p.link.Loss, p.steadySyncs = 5, roundTrip/2, 0.05, steady }, func(w *world) {
 					epoch, diesAt := w.clients[0].epochs[0], w.now+5*time.Second
 					var services []*process
 					for _, s := range w.stores {
@@ -363,24 +366,22 @@ func TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices(t *testing
 			})
 		}
 	}
-	t.Run("control, at 80 ms", func(t *testing.T) { play(t, 80*ms, ms) })
-	t.Run("at 300 ms", func(t *testing.T) {
-		knownbug.Fails(t, "time-35")
-		play(t, 300*ms, ms)
-	})
+	t.Run("control, at 80 ms", func(t *testing.T) { play(t, 80*ms, ms, false) })
+	t.Run("at 300 ms", func(t *testing.T) { play(t, 300*ms, ms, false) })
+	t.Run("at 80 ms, with syncs that all take 600 ms", func(t *testing.T) { play(t, 80*ms, 1200*ms, true) })
 	t.Run("at 80 ms, with slow stores", func(t *testing.T) {
-		knownbug.Fails(t, "time-35")
-		play(t, 80*ms, 600*ms)
+		knownbug.MayFail(t, "check-40") // in a few seeds of a hundred, one answer of a store takes over two seconds
+		play(t, 80*ms, 600*ms, false)
 	})
 }
 
 // One of three acceptors is away, so the services stand in for it. A few prepares hang, and nobody is cut off.
 func TestP4HoldsWhenAHandlerHangsAndSlowStoresStandIn(t *testing.T) {
 	t.Parallel()
-	play := func(t *testing.T, syncTime time.Duration) {
-		for seed := uint64(1); seed <= 4; seed++ {
+	play := func(t *testing.T, syncTime time.Duration, steady bool, seeds uint64) {
+		for seed := uint64(1); seed <= seeds; seed++ {
 			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-				playSeedAsDeployed(t, seed, func(p *plan) { p.size, p.link.Delay, p.link.Loss = 3, ms, 0.05 }, func(w *world) {
+				playSeedAsDeployed(t, seed, func(p *plan) { p.size, p.link.Delay, p.link.Loss, p.steadySyncs = 3, ms, 0.05, steady }, func(w *world) {
 					epoch, until := w.clients[0].epochs[0], w.now+5*time.Second
 					var services []*process
 					for _, s := range w.stores {
@@ -399,14 +400,15 @@ func TestP4HoldsWhenAHandlerHangsAndSlowStoresStandIn(t *testing.T) {
 			})
 		}
 	}
-	t.Run("control, with quick stores", func(t *testing.T) { play(t, ms) })
+	t.Run("control, with quick stores", func(t *testing.T) { play(t, ms, false, 4) })
+	t.Run("with syncs that all take 1200 ms", func(t *testing.T) { play(t, 2400*ms, true, 4) })
 	t.Run("with a sync time of 600 ms", func(t *testing.T) {
 		knownbug.MayFail(t, "check-40")
-		play(t, 600*ms)
+		play(t, 600*ms, false, 4)
 	})
 	t.Run("with a sync time of 1200 ms", func(t *testing.T) {
 		knownbug.Fails(t, "check-40")
-		play(t, 1200*ms)
+		play(t, 1200*ms, false, 16)
 	})
 }
 

@@ -36,14 +36,15 @@ type plan struct {
 	savedFirst                    bool          // transactions are saved before they are submitted, so none can be refused
 	hostileClient, hostileService bool
 
-	link       netfault.Conditions // where there is no fault
-	stragglers float64             // share of packets that take up to seconds, until a majority is healed
-	syncTime   time.Duration       // the mean
-	rounds     int
-	chaosTime  time.Duration // in each round
-	faultGap   time.Duration // the mean
-	longest    time.Duration // of one fault
-	kinds      []int         // indexes into faultKinds, repeated by weight
+	link        netfault.Conditions // where there is no fault
+	stragglers  float64             // share of packets that take up to seconds, until a majority is healed
+	syncTime    time.Duration       // the mean
+	steadySyncs bool                // each takes the mean time
+	rounds      int
+	chaosTime   time.Duration // in each round
+	faultGap    time.Duration // the mean
+	longest     time.Duration // of one fault
+	kinds       []int         // indexes into faultKinds, repeated by weight
 
 	stepsPlan
 

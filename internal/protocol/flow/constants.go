@@ -8,6 +8,17 @@ import "time"
 // Set by the guarantees. Each of these is spent from a time that docs/concepts/guarantees.md promises, so to raise
 // one can break that promise.
 const (
+	// LockTime is P4's five seconds.
+	LockTime = 5 * time.Second
+
+	// MinVoteTime is left to a transaction that arrives with its vote deadline spent.
+	MinVoteTime = 500 * time.Millisecond
+
+	// An abort at the vote deadline, with a failover in the middle, takes about so many round trips: three for which
+	// the dead coordinator's ballot is left alone, one for a probe, two for the phases, and one to have the services
+	// accept. The deadline is brought forward to leave them room in LockTime, but to no less than leastVoteTime.
+	abortRoundTrips, leastVoteTime = 7, 2 * MinVoteTime
+
 	// AskInterval is how long an acceptor that looks healthy may keep us waiting before we ask
 	// the next one too.
 	AskInterval = time.Second

@@ -13,6 +13,9 @@ const (
 	// taken over at the second review that finds it.
 	reviewInterval = 500 * time.Millisecond
 
+	// slowHandlerTime is left to a handler however slow its store is. A service that takes two seconds must still commit.
+	slowHandlerTime = 2200 * time.Millisecond
+
 	// finishInterval is how soon a store that failed to apply an outcome is asked again.
 	finishInterval = 100 * time.Millisecond
 
@@ -27,6 +30,9 @@ const (
 
 	// markInterval is how often a store that is at work has its mark raised, which also costs a write and a sync.
 	markInterval = time.Second
+
+	// A store's slowest answer counts as at most maxStoreLag, and is forgotten over lagMemory times its length.
+	maxStoreLag, lagMemory = 2500 * time.Millisecond, 8
 
 	// maxFollowed is how many other replicas' marks a participant keeps reading as they rise, and how many of those at work.
 	maxFollowed = 4

@@ -9,5 +9,5 @@
 //	settlement.go    when it tells the acceptors that it no longer needs an outcome
 //	witness.go       what it has applied, when an acceptor presumes an abort
 //
-// The other files say "Progress" in their first line. They decide when to ask, and in which order.
+// The other files say "Progress" in their first line. They decide when to ask, in which order, and when to stop a handler.
 package participant

@@ -18,6 +18,8 @@ import (
 // requests that arrive meanwhile share that one.
 type recoveryJob struct {
 	askers  protocol.Members
+	raise   protocol.Register
+	beganAt protocol.Time
 	queued  bool   // it has not begun; see inquiry_queue.go
 	account uint32 // in whose line it waits
 	limited bool   // it counts against maxUnknownRecoveries
@@ -52,7 +54,18 @@ func (p *Participant) onInquiry(from protocol.AcceptorID, m protocol.Inquiry) {
 		return
 	}
 	if s.state == preparing {
-		p.interrupt(s) // the store cannot answer for a part that is half prepared
+		s.late = s.late || m.Raise == protocol.Register{} // its coordinator presses for the vote
+		p.interrupt(s)                                    // the store cannot answer for a part that is half prepared
+	}
+	if !m.Raise.Promised.IsZero() {
+		s.leaders.Add(from.Member())
+		if s.vote != nil && s.vote.Vetoed { // which is durable, and answers every ballot
+			p.Send(from, protocol.Report{ID: m.ID, Service: m.Service, State: protocol.PartVetoed})
+			return
+		}
+		if job := p.recovering[part]; job != nil && !job.queued && job.askers.Has(from.Member()) && job.raise == m.Raise {
+			return // to run the job again would only hold up the next phase
+		}
 	}
 	p.recover(part, m.Raise, 1<<from.Member())
 }
@@ -78,7 +91,7 @@ func (p *Participant) request(part protocol.Part, raise protocol.Register, asker
 
 func (p *Participant) startRecovery(part protocol.Part, job *recoveryJob) {
 	raise := job.nextRaise
-	*job = recoveryJob{askers: job.nextAskers, account: job.account, limited: job.limited}
+	*job = recoveryJob{askers: job.nextAskers, raise: raise, beganAt: p.Now, account: job.account, limited: job.limited}
 	p.store.Recover(part, raise)
 }
 
@@ -87,6 +100,7 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 	p.Now = now
 	job := p.recovering[part]
 	askers, local := job.askers, cmp.Or(job.finished, p.find(part))
+	p.recoveries.note(now, now-job.beganAt)
 	if job.limited {
 		job.limited = false
 		p.inquiries.running--
@@ -121,7 +135,9 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 func (p *Participant) report(f pendingReport) {
 	s := p.find(f.part)
 	if s != nil && s.state == vetoing {
-		p.castNo(s, f.State == protocol.PartVetoed)
+		if p.castNo(s, f.State == protocol.PartVetoed); s.vote.Vetoed {
+			f.askers |= s.leaders // their own jobs would only say the same, a sync later
+		}
 	}
 	if f.askers == 0 {
 		return

@@ -66,3 +66,19 @@ func TestAReportOfAnAbortedPartIsNoVoteForItsNextPrepare(t *testing.T) {
 		})
 	}
 }
+
+// The next phase's job would wait behind it.
+func TestARepeatedInquiryIsNotPutToTheStoreAgain(t *testing.T) {
+	part, first := protocol.Part{Service: "yard"}, protocol.Register{Promised: protocol.Ballot{Round: 2, Owner: 1}}
+	second := protocol.Register{Promised: first.Promised, Accepted: first.Promised, Outcome: protocol.Committed}
+	for raise, want := range map[protocol.Register]int{first: 1, second: 2} {
+		store := &recoverRecorder{}
+		p := New(3, store, store, nil)
+		p.add(part, waiting)
+		p.onInquiry(0, protocol.Inquiry{Service: part.Service, Raise: first})
+		p.onInquiry(0, protocol.Inquiry{Service: part.Service, Raise: raise})
+		if p.Recovered(0, part, protocol.Record{State: protocol.PartHeld, Register: first}, true); len(store.asked) != want {
+			t.Errorf("the store was asked %d times, want %d", len(store.asked), want)
+		}
+	}
+}

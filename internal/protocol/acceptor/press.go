@@ -1,0 +1,56 @@
+// Progress: a mistake in this file can only cost time.
+
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
+)
+
+// While an acceptor is away, no ballot can end before a late participant's store has answered. If that store holds
+// its part, a higher ballot then needs every store a second time. So at the vote deadline the coordinator stays in
+// ballot 0, and presses the participant: an inquiry that raises nothing interrupts its handler, and has it vote either way.
+
+// mayPress reports whether the late votes are likely to be a quicker way to an outcome than a higher ballot.
+func (co *coordinator) mayPress(c *coordination) bool {
+	for i, p := range c.parts {
+		if asked := co.peers.sessions[p.askedOn]; c.Prepared()&(1<<i) == 0 && (asked == nil || asked.suspect) {
+			return false
+		}
+	}
+	s := c.epoch.series
+	return !co.peers.canGoWide(s) && co.peers.canDecideIn(s) && c.epoch.Promised(c.id.Digest).IsZero() &&
+		(c.pressedAt == 0 || co.now < c.pressedAt+maxRivalTimeout)
+}
+
+// press asks each participant that has not voted. Its other replicas are asked later, in case that one has lost its store.
+func (co *coordinator) press(c *coordination) {
+	repeat := c.pressedAt != 0
+	if repeat {
+		c.repeats++
+	} else {
+		c.pressedAt = co.now
+	}
+	for i, p := range c.parts {
+		if c.Prepared()&(1<<i) != 0 {
+			continue
+		}
+		replicas := []*session{co.peers.sessions[p.askedOn]}
+		if repeat {
+			replicas = co.addReplicas(replicas, c, p.Service)[1:]
+		}
+		for _, s := range replicas {
+			co.net.Send(s.peer, protocol.Inquiry{ID: c.id, Service: p.Service, Account: c.accountTag()})
+		}
+	}
+	co.coordinations.Set(c, co.now+co.takeover.overdue(flow.RetryInterval))
+}
+
+// pressedFor reports whether we have pressed a service for a vote that has yet to come.
+func (c *coordination) pressedFor(service string) bool {
+	i := slices.Index(c.Services(), service)
+	return c.Phase() == paxos.Voting && c.pressedAt != 0 && i >= 0 && c.Prepared()&(1<<i) == 0
+}
