@@ -12,5 +12,7 @@
 
 **Cost.** After a blackout, and until the old epochs close, a hostile credential can start three times as many ballots in a group of three.
 
-**What is left.** One service may leave 16,384 vetoes in other services' stores through each acceptor, and then 128 a second. An acceptor cannot tell a real roster from an invented one, so a larger share would let a hostile service write as many.
+**Why the rest stays.** One service may leave 16,384 vetoes in other services' stores through each acceptor, and then 128 a second. The marked case sends an acceptor just what the rogue of `TestInventedRostersCauseFewVetoes` does,
+and that test demands that fewer than 20,000 be vetoed, where this one needs 24,576. No rule of an acceptor's can pass both, not even taking over the share of one that is away. An id would have to prove that a client had submitted it, which is a new format.
+
 A lower limit on what a coordinator has in flight would cost slow services throughput, and would not bound those that have waited for long and become recoveries. Giving each replica a credential of its own spreads the parts over more shares.

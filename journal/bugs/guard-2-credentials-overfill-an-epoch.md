@@ -15,4 +15,5 @@
 
 **Cost.** In a full epoch, a transaction of which no acceptor has a record waits until the epoch closes, which takes every acceptor. By arithmetic that needs some fifty hostile credentials, and an acceptor that is away. An acceptor cannot tell an invented id from a real one, so any bound on its memory has such a point. `TestAFullEpochKeepsNoHonestLockWaiting` shows it, and is expected to fail. An epoch that was too large before this fix no longer stops the group, but never closes.
 
-**Left to try.** The bound is that of one message and one record, and not of the disk. If an epoch's state and list could come in pieces, each credential could keep its last small share however many others had used theirs. Not tried.
+**Why the rest stays.** A smaller last share would let more credentials in, but an honest service with many stranded parts would then wait sooner than it does now. To decide without a record would break P2.
+The bound is that of one message and one record, so a fix does exist: an epoch's state and list could come in pieces. That changes the messages and records of closing, where a mistake gives a wrong answer. It was not built.

@@ -1,6 +1,6 @@
 # time-14. Saved transactions wait without bound under overload
 
-**Open.** No fix exists while an acceptor is away. With all of them up, as in the test, one may, and none has been tried.
+**Open.** No fix exists while an acceptor is away. With all of them up, as in the test, the only one breaks another promise.
 
 **How it shows.** For eight seconds, three times as many saved transactions are submitted as the acceptors can decide. A call then waits for over 20 s. The excess waits unsent in the client, and holds no lock.
 
@@ -10,4 +10,5 @@ So with an acceptor away every true answer but *unknown* takes a share of a fini
 
 **Test.** `TestSavedTransactionsAreAnsweredInTimeUnderOverload` (`verify/sim`), marked as expected to fail. Its control, with transactions that were not saved, passes.
 
-**Left to try.** With every acceptor up, the waiting transactions' epochs could be closed early and their lists given to the client. That would abort other clients' transactions too, and show it their ids.
+**Why not with every acceptor up.** The only answer that costs less than a ballot for each transaction is the list of a closed epoch. To give it within five seconds, the epoch must close within five.
+Its other transactions, which any client may have begun, are promised 15 s in which to be submitted (O13). So one credential's excess would abort the others' work (C2). That was argued, and not built.

@@ -19,4 +19,6 @@
 
 **Cost.** On slow disks, a stranded transaction that its client would have submitted again in a moment may be aborted.
 
-**What is left.** Three syncs for the start, and two for each phase. Two syncs of the log at once would save one in each phase. No fix covers every disk, since P2 needs at least one sync within P4's five seconds.
+**Why the rest stays.** What is left is three syncs for the start, and two for each phase. Two syncs of the log at once would save one in each phase, and move the limit to about 900 ms by arithmetic.
+But the log tells a torn write from damage because a batch is written only after the one before it was synced (`wal/doc.go`). Without that, damage to a synced batch could pass for a torn one, and a promise would be lost in silence. So it was not built.
+No fix covers every disk, since P2 needs at least one sync within P4's five seconds.
