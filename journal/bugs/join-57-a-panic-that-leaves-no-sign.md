@@ -1,6 +1,7 @@
 # join-57. A panic whose recovery leaves no sign can commit the handler's first half
 
-**Open.** `TestAnHTTPHandlerThatStopsHalfwayCommitsNothing/recovery_says_nothing` (`verify/e2e/middleware`) shows it.
+**Partly open.** It still can under a recovery that gives no server error and has no guard inside it, if the router is neither Gin nor Echo, or if its guard is on the wrong side of a recovery that is not theirs.
+In gRPC it can only for an interceptor's panic. `TestAnHTTPHandlerThatStopsHalfwayCommitsNothing/recovery_says_nothing` (`verify/e2e/middleware`) shows it.
 
 **How it showed.** A handler wrote a row, answered 200 and panicked before its second write. The recovery of Gin and of Echo leaves a response alone once it has begun, so the row committed.
 The same holds for any recovery inside `http.TimeoutHandler` at that point, for recovery that answers with a status such as 400 after its deferred function has returned, and in gRPC for an interceptor's panic that is answered with a code such as `NotFound`.
@@ -13,13 +14,12 @@ The same holds for any recovery inside `http.TimeoutHandler` at that point, for 
 A handler that answered 200 and returned gave the same record as one that answered 200 and panicked. The first must commit and the second must not, so no rule about those calls can be right.
 Nor does the runtime offer a hook or a count for recovered panics. Only code between the recovery and the handler can tell.
 
-**Rejected.**
+**Fix.** `kwhttp.Guard` is that code, and so are `kwgrpc.UnaryGuard` and `StreamGuard`. When a joined call asks for its transaction or touches its response, `kwhttp` looks among its callers for Gin or Echo.
+Under either, a call that has used its transaction fails unless it has passed a guard, and also if their own recovery is nearer than the guard. The error says what to add.
 
-- To refuse every write once the response has begun. No working handler would then have a second half to lose there. But middleware that writes or commits after its handler would fail, and that must work (join-27).
-- To refuse a joined call that has such a recovery on its stack. That refuses `gin.Default()` altogether, and misses any recovery that is not known by name.
-- To add middleware to the router by reflection. Gin fixes a route's chain when the route is added, and a router that is wrapped cannot be reached.
+**Tests.** `TestARecoveryThatSaysNothingCommitsNoHalfOfAHandler` and `TestAGRPCInterceptorThatStopsHalfwayCommitsNothing/NotFound`. The first has stand-ins for the routers. Gin 1.13.0, Echo 4.16.6 and chi 5.5.0 were run by hand.
 
-**Left to try.** Middleware for each router, which the application puts inside its recovery, as `kwgrpc` does with its last interceptor. It is new API, and protects only those who add it.
+**Cost.** A service with Gin or Echo must add the guard before its calls can commit, even if it has no recovery. Each look takes about 3 µs, and a statement takes a few.
 
-**To avoid it,** write the response last. Or have the recovery set a header from its deferred function, in Gin's `CustomRecovery` or Echo's `LogErrorFunc`. That shows in the record, except inside `http.TimeoutHandler`.
-Or use no recovery, since `net/http` has its own.
+**Why the rest has no fix.** A frame does not show whether its function will recover, so a recovery can be known only by name, and one that the application wrote has none. To demand a guard of every server would not help:
+one that is put round the whole router satisfies the demand, and sees no more than `Install` does. To refuse every write once the response has begun would not either, since the half that is lost never asks, and middleware that commits after its handler must work (join-27).

@@ -13,12 +13,10 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/propagation"
@@ -32,6 +30,7 @@ import (
 // own authentication. A request whose ticket is no good is refused with 403, since its sender expects that it can be undone.
 //
 // A status of 408, or of 500 or more, aborts the try, since the handler may have stopped halfway.
+// So does a panic. If the server has middleware that recovers from those, put a [Guard] inside it.
 //
 // A joined response is sent only when the handler returns, so it cannot be streamed or hijacked. For HTTP/2
 // without TLS, use the server's Protocols, and not package h2c.
@@ -90,14 +89,13 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
-	joined := r.Clone(ctx)
+	watch := &watch{Context: ctx}
+	joined := r.Clone(watch)
 	joined.Header.Del(propagation.TicketHeader) // a handler may log its headers, or pass them on
-	held := &heldResponse{header: w.Header()}
+	held := &heldResponse{header: w.Header(), watch: watch}
 	receipts := propagation.Handle(r.Context(), call, func() error {
-		if next.ServeHTTP(held, joined); held.panicked.Load() {
-			return propagation.ErrPanicked
-		}
-		return held.failure
+		next.ServeHTTP(held, joined)
+		return cmp.Or(watch.failure(), held.failure)
 	})
 	length := strconv.Itoa(held.body.Len())
 	w.Header().Set(propagation.ReceiptsHeader, receipts)
@@ -144,17 +142,17 @@ type heldResponse struct {
 	status int
 	body   bytes.Buffer
 
-	failure  error       // of any status that it was given, though only the first is sent
-	panicked atomic.Bool // it was given by middleware that was recovering from the handler's panic
+	failure error // of any status that it was given, though only the first is sent
+	watch   *watch
 }
 
 func (h *heldResponse) Header() http.Header {
-	h.notePanic() // a writer that wraps this one may hold back all the rest
+	h.watch.responding() // a writer that wraps this one may hold back all the rest
 	return h.header
 }
 
 func (h *heldResponse) WriteHeader(status int) {
-	h.notePanic()
+	h.watch.responding()
 	h.failure = cmp.Or(h.failure, propagation.ServerError(status))
 	if h.status == 0 && status >= http.StatusOK {
 		h.status = status
@@ -166,17 +164,6 @@ func (h *heldResponse) Write(p []byte) (int, error) {
 		h.WriteHeader(http.StatusOK)
 	}
 	return h.body.Write(p)
-}
-
-// notePanic looks among its callers for a deferred function that a panic has run. The server's own middleware
-// stands between us and the handler, and may answer a panic with any status.
-func (h *heldResponse) notePanic() {
-	var callers [32]uintptr // the deferred function's own calls come first
-	for _, pc := range callers[:runtime.Callers(2, callers[:])] {
-		if runtime.FuncForPC(pc-1).Name() == "runtime.gopanic" {
-			h.panicked.Store(true)
-		}
-	}
 }
 
 // Flush does nothing. It is here for handlers that assume an [http.Flusher].

@@ -9,7 +9,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -363,17 +365,75 @@ func TestAnHTTPHandlerThatStopsHalfwayCommitsNothing(t *testing.T) {
 	t.Run("it is said to have run out of time", func(t *testing.T) {
 		stopsHalfway(t, answersLater, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusRequestTimeout) })
 	})
-	t.Run("recovery says nothing", func(t *testing.T) { // as Gin's and Echo's do, once the response has begun
+	t.Run("recovery says nothing", func(t *testing.T) {
 		knownbug.Fails(t, "join-57")
-		stopsHalfway(t, func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { recovers(func() { next.ServeHTTP(w, r) }) })
-		}, bugAfterAnswering)
+		stopsHalfway(t, saysNothing, bugAfterAnswering)
 	})
+}
+
+func saysNothing(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { recovers(func() { next.ServeHTTP(w, r) }) })
+}
+
+// The handler writes a row, answers, and panics if its order is tea. The recovery leaves the answer alone.
+func TestARecoveryThatSaysNothingCommitsNoHalfOfAHandler(t *testing.T) {
+	type chain = []func(http.Handler) http.Handler
+	timeout := func(next http.Handler) http.Handler { return http.TimeoutHandler(next, time.Minute, "") }
+	for name, c := range map[string]struct {
+		middleware      chain
+		aside, rejected bool // the row is written by another goroutine; no call can commit
+	}{
+		"with a guard":                       {middleware: chain{saysNothing, kwhttp.Guard}},
+		"with a guard, into a buffer":        {middleware: chain{timeout, saysNothing, kwhttp.Guard}},
+		"Gin's with a guard":                 {middleware: chain{ginRouter, ginRecovery, kwhttp.Guard}},
+		"Gin's with a guard, aside":          {middleware: chain{ginRouter, ginRecovery, kwhttp.Guard}, aside: true},
+		"Gin's alone":                        {middleware: chain{ginRouter, ginRecovery}, rejected: true},
+		"Gin's alone, aside":                 {middleware: chain{ginRouter, ginRecovery}, aside: true, rejected: true},
+		"Gin's alone, into a buffer":         {middleware: chain{timeout, ginRouter, ginRecovery}, rejected: true},
+		"the application's own under Gin":    {middleware: chain{ginRouter, saysNothing}, rejected: true},
+		"Echo's with a guard on the outside": {middleware: chain{kwhttp.Guard, echoRecovery}, rejected: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, httpProtocol)
+			db, participant := w.open("billing")
+			var routes http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				order := string(must(io.ReadAll(r.Body)))
+				if c.aside {
+					var writer sync.WaitGroup
+					writer.Go(func() { check(record(r.Context(), db, order)) })
+					writer.Wait()
+				} else {
+					check(record(r.Context(), db, order))
+				}
+				if w.WriteHeader(http.StatusOK); order == "tea" {
+					panic("a bug")
+				}
+			})
+			for _, middleware := range slices.Backward(c.middleware) {
+				routes = middleware(routes)
+			}
+			server := serveHTTP(participant, routes.ServeHTTP)
+			defer server.Close()
+			billing := w.dial(t, "billing", server.Listener.Addr().String())
+			order := func(what string) error {
+				return w.run(func(ctx context.Context) error { _ = billing(ctx, what); return nil })
+			}
+			check(billing(t.Context(), "plain"))
+			if c.rejected {
+				w.wantError(order("tea"), keelwright.ErrAborted, "add kwhttp.Guard")
+				w.want(&service{db: db}, ":plain")
+				return
+			}
+			check(order("control"))
+			w.wantError(order("tea"), keelwright.ErrAborted, "panicked")
+			w.want(&service{db: db}, ":plain desk:control")
+		})
+	}
 }
 
 // The handler returns as usual. The interceptor that should then do the other half panics, and one outside it recovers.
 func TestAGRPCInterceptorThatStopsHalfwayCommitsNothing(t *testing.T) {
-	for _, code := range []codes.Code{codes.Unknown, codes.Internal, codes.DeadlineExceeded} {
+	for _, code := range []codes.Code{codes.Unknown, codes.Internal, codes.DeadlineExceeded, codes.NotFound} {
 		t.Run(code.String(), func(t *testing.T) {
 			w := newWorld(t, grpcProtocol("unary", false))
 			recovery := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (reply any, err error) {
@@ -388,11 +448,15 @@ func TestAGRPCInterceptorThatStopsHalfwayCommitsNothing(t *testing.T) {
 				}
 				panic("a bug")
 			}
+			interceptors, why := grpc.ChainUnaryInterceptor(recovery, ledger), "halfway"
+			if code == codes.NotFound { // which shows nothing by itself
+				interceptors, why = grpc.ChainUnaryInterceptor(recovery, kwgrpc.UnaryGuard, ledger), "panicked"
+			}
 			db, participant := w.open("billing")
 			billing := w.dial(t, "billing", serveGRPC(t, participant,
-				func(ctx context.Context, order string) error { return record(ctx, db, order) }, grpc.ChainUnaryInterceptor(recovery, ledger)))
+				func(ctx context.Context, order string) error { return record(ctx, db, order) }, interceptors))
 			check(w.run(func(ctx context.Context) error { _ = billing(ctx, "control"); return nil }))
-			w.wantError(w.run(func(ctx context.Context) error { _ = billing(ctx, "tea"); return nil }), keelwright.ErrAborted, "halfway")
+			w.wantError(w.run(func(ctx context.Context) error { _ = billing(ctx, "tea"); return nil }), keelwright.ErrAborted, why)
 			w.want(&service{db: db}, "desk:control")
 		})
 	}

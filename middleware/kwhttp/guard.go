@@ -1,0 +1,136 @@
+package kwhttp
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"regexp"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/propagation"
+)
+
+// Guard is middleware that goes directly inside any that recovers from panics. It aborts the try if a joined
+// handler panics, however the recovery then answers. It does nothing for other requests, and never stops a panic.
+//
+// Under Gin or Echo, a joined call that uses its transaction fails unless it has passed a Guard.
+func Guard(next http.Handler) http.Handler { return guard{next} }
+
+type guard struct{ next http.Handler }
+
+func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	returned := false
+	if watch, ok := r.Context().Value(watchKey{}).(*watch); ok {
+		watch.guarded.Store(true)
+		defer func() {
+			if !returned {
+				watch.panicked.Store(true)
+			}
+		}()
+	}
+	g.next.ServeHTTP(w, r)
+	returned = true
+}
+
+// A watch is the context of a joined call. The server's own middleware stands between us and the handler, and Go tells
+// nobody of a panic that it recovers from. So a watch looks at its callers for a panic, or for a recovery that would hide one.
+type watch struct {
+	context.Context
+	panicked atomic.Bool
+	used     atomic.Bool // something has asked for the transaction
+	routed   atomic.Bool // by Gin or Echo, which drop a status once the response has begun, whoever's recovery gives it
+	guarded  atomic.Bool
+	exposed  atomic.Bool // it was used under their own recovery, with no Guard between
+}
+
+type watchKey struct{}
+
+// Value is how every statement and further call finds the transaction.
+func (w *watch) Value(key any) any {
+	if key == (watchKey{}) {
+		return w
+	}
+	value := w.Context.Value(key)
+	if _, ok := value.(*keelwright.Scope); ok {
+		w.used.Store(true)
+		if w.look()&inRecovery != 0 {
+			w.exposed.Store(true)
+		}
+	}
+	return value
+}
+
+// responding is told of each use of the response, which a recovery may make while the panic is still on the stack.
+func (w *watch) responding() {
+	if w.look()&inPanic != 0 {
+		w.panicked.Store(true)
+	}
+}
+
+var errUnguarded = errors.New("this router's recovery can hide a panic, after which half of a handler would commit: " +
+	"add kwhttp.Guard to the router's middleware, directly after any recovery")
+
+func (w *watch) failure() error {
+	switch {
+	case w.panicked.Load():
+		return propagation.ErrPanicked
+	case w.exposed.Load(), w.used.Load() && w.routed.Load() && !w.guarded.Load():
+		return errUnguarded
+	}
+	return nil
+}
+
+// look returns the places of its callers, as far out as the nearest Guard.
+func (w *watch) look() (found place) {
+	callers := make([]uintptr, 64)
+	n := runtime.Callers(3, callers)
+	for ; n == len(callers); n = runtime.Callers(3, callers) {
+		callers = make([]uintptr, 2*n)
+	}
+	for _, pc := range callers[:n] {
+		if found |= placeOf(pc); found&inGuard != 0 {
+			break
+		}
+	}
+	if found&inRouter != 0 {
+		w.routed.Store(true)
+	}
+	return found
+}
+
+// A place is a set of the kinds of code that a watch looks for.
+type place uint8
+
+const (
+	inPanic place = 1 << iota
+	inGuard
+	inRouter
+	inRecovery
+)
+
+var places sync.Map // by program counter
+
+// placeOf knows the routers by their files, since a closure takes the name of whatever its function is inlined into.
+func placeOf(pc uintptr) (p place) {
+	if known, ok := places.Load(pc); ok {
+		return known.(place)
+	}
+	switch f, _ := runtime.CallersFrames([]uintptr{pc}).Next(); {
+	case f.Function == "runtime.gopanic":
+		p = inPanic
+	case strings.HasSuffix(f.Function, "/kwhttp.guard.ServeHTTP"):
+		p = inGuard
+	case routerFile.MatchString(f.File):
+		if p = inRouter; strings.HasSuffix(f.File, "/recovery.go") || strings.HasSuffix(f.File, "/recover.go") {
+			p |= inRecovery
+		}
+	}
+	places.Store(pc, p)
+	return p
+}
+
+var routerFile = regexp.MustCompile(`github\.com/(gin-gonic/gin|labstack/echo)[/@]`)
