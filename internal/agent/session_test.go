@@ -434,6 +434,12 @@ func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
 	must(h.db.Exec(run + `
 		CREATE FUNCTION append(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE 'SET LOCAL app.zone TO ' || zone; END $$;
 		CREATE FUNCTION fill(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE format('SET LOCAL app.zone TO %s', zone); END $$;
+		CREATE FUNCTION fill_first(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE format('SET LOCAL app.zone TO %1$s', zone); END $$;
+		CREATE FUNCTION append_both(desk text, zone text) RETURNS void LANGUAGE plpgsql
+			AS $$ BEGIN /* keelwright:trusted */ EXECUTE 'SET LOCAL app.desk TO ' || quote_literal(desk) || '; SET LOCAL app.zone TO ' || zone; END $$;
+		CREATE FUNCTION append_rest(rest text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE 'SET LOCAL app.zone ' || rest; END $$;
+		CREATE FUNCTION append_either(zone text) RETURNS void LANGUAGE plpgsql
+			AS $$ BEGIN /* keelwright:trusted */ EXECUTE 'SET LOCAL app.zone TO ' || coalesce(quote_literal(zone), 'DEFAULT'); END $$;
 		CREATE FUNCTION append_quoted(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SET LOCAL app.zone TO ' || quote_literal(zone); END $$;
 		CREATE FUNCTION fill_quoted(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET LOCAL app.zone TO %L', zone); END $$`))
 	after := func(statement string) []string {
@@ -441,6 +447,8 @@ func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
 	}
 	h.alike("-c app.zone=east", true, after("SELECT append('DEFAULT')"), after("SELECT fill('DEFAULT')"),
 		after("SET LOCAL app.zone = 'west'; SELECT run('RESET app.zone')"), after("SELECT set_config('app.zone', 'west', true), run('RESET app.zone')"))
+	h.alike("-c app.zone=east", true, after("SELECT fill_first('DEFAULT')"), after("SELECT append_both('front', 'DEFAULT')"),
+		after("SELECT append_rest('TO DEFAULT')"), after("SELECT append_either(NULL)"))
 	h.alike("-c app.zone=east", false, after("SELECT append_quoted('')"), after("SELECT fill_quoted('')")) // the control
 	t.Run("unless the agent's was chosen before", func(t *testing.T) {
 		knownbug.Fails(t, "lang-34")
@@ -462,6 +470,7 @@ func TestAValueInACastIsNotTakenForAReset(t *testing.T) {
 	h.alike("-c app.zone=east", false, setting("'app.zone', CAST('west' AS text)"), setting("CAST('app.desk' AS varchar), CAST('front' AS varchar(30))"),
 		setting("'app.zone'::character varying, ''::pg_catalog.text"), setting("'app.zone', 5::text"))
 	h.alike("-c app.zone=east", true, setting("'app.zone', CAST(NULL AS text)"), setting("'app.zone', CAST('a' AS text) || NULL")) // the control
+	h.alike("-c app.zone=east", true, []string{`INSERT INTO keys VALUES (concat(set_config('app.zones'::varchar(8), NULL, true), set_config('app.zone', 'east', true)))`})
 }
 
 // Each sets it again, so the server has nothing to show.

@@ -10,3 +10,5 @@ Other values are not compared, since the server has its own spellings. That, and
 **Test.** `TestAResetIsNotTakenForAValueThatWasChosen` (`internal/agent`).
 
 **Cost.** Trusted code that fills in one of the pool's own settings is refused until it uses `%L`, `%I`, `quote_literal` or `quote_ident`.
+
+Somebody else has tried to break it, and found [lang-62](lang-62-two-more-resets-passed-for-values.md).

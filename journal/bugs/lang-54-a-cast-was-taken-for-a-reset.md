@@ -9,3 +9,5 @@
 **Test.** `TestAValueInACastIsNotTakenForAReset` (`internal/agent`).
 
 **Cost.** None.
+
+Somebody else has tried to break it, and found [lang-62](lang-62-two-more-resets-passed-for-values.md).

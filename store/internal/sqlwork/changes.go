@@ -28,7 +28,7 @@ func Changes(t Tokens) (changes []Change) {
 			changes = append(changes, Change{Name: name, MayReset: true})
 		case first && token == "set" && t.At(i+1) == "local":
 			name, value := settingName(t[i+2:])
-			mayBeDefault := value == "default" || unquoted.MatchString(value) && !t.Has("quote_literal") && !t.Has("quote_ident")
+			mayBeDefault := value == "default" || value == "_" && !quotesValues(t) || strings.HasPrefix(value, "%") && !quoted.MatchString(value)
 			changes = append(changes, Change{name, mayBeDefault || name == "timezone" && value == "local" || name == "role" && strings.TrimPrefix(value, "'") == "none",
 				notEmpty(strings.TrimPrefix(value, "'"))})
 		case token == "set_config" && t.At(i+1) == "(":
@@ -43,9 +43,27 @@ func Changes(t Tokens) (changes []Change) {
 }
 
 var (
-	filledIn = regexp.MustCompile(`%|(^|\.)_($|\.)`) // a name or a value that built SQL has yet to complete
-	unquoted = regexp.MustCompile(`^(_|%.*s)$`)      // a value that it may complete with a keyword
+	filledIn    = regexp.MustCompile(`%|(^|\.)_($|\.)`)                                                     // a name or a value that built SQL has yet to complete
+	quoted      = regexp.MustCompile(`^%(\d+ ?\$ ?)?[il]\b`)                                                // a value that format cannot complete with a keyword
+	beforeValue = regexp.MustCompile(`(^'|\blocal\s+\S+)\s*(\bto|=)\s*$|\blocal\s+(time\s+zone|\S+\s)\s*$`) // a string that ends there
 )
+
+// quotesValues reports whether some code quotes each value that it appends to SET LOCAL.
+func quotesValues(t Tokens) bool {
+	for i, token := range t {
+		if !strings.HasPrefix(token, "'") || !beforeValue.MatchString(token) {
+			continue
+		}
+		next := i + 1
+		for slices.Contains([]string{"|", ",", "pg_catalog", "."}, t.At(next)) {
+			next++
+		}
+		if t.At(next) != "quote_literal" && t.At(next) != "quote_ident" {
+			return false
+		}
+	}
+	return t.Has("quote_literal") || t.Has("quote_ident")
+}
 
 func notEmpty(value string) bool {
 	value = strings.TrimSpace(value)
@@ -76,7 +94,7 @@ func settingName(t Tokens) (name, value string) {
 		next++
 	}
 	if t.At(next) == "%" {
-		return name, "%" + t.At(next+1)
+		return name, "%" + t.At(next+1) + " " + t.At(next+2) + " " + t.At(next+3)
 	}
 	return name, t.At(next)
 }
@@ -104,7 +122,11 @@ func literal(t Tokens) (text string, ok bool) {
 	for i, token := range t {
 		switch before, isNumber := t.At(i-1), strings.Trim(token, "0123456789") == ""; {
 		case token == "(", token == ")", token == ":", token == "cast" && t.At(i+1) == "(":
-		case ok && (token == "as" || before == ":" || before == "as" || token == "varying" || before == "(" && isNumber): // a type
+		case ok && (token == "as" || before == ":" || before == "as" || token == "varying"): // a type
+		case ok && before == "(" && isNumber:
+			if length, _ := strconv.Atoi(token); length < len(text) { // the cast cuts it short
+				return "", false
+			}
 		case ok && (token == "." && before == "pg_catalog" || before == "."): // any other dot may call a function
 		case !ok && (strings.HasPrefix(token, "'") || isNumber):
 			text, ok = strings.TrimPrefix(token, "'"), true
