@@ -16,9 +16,34 @@ final class HeldResponse extends HttpServletResponseWrapper {
   private boolean error;
   private boolean redirect;
   private String errorMessage;
+  private int sent; // the status that a container would have sent by now, or 0
+  private int late; // a server error that was set after that
 
   HeldResponse(HttpServletResponse response) {
     super(response);
+  }
+
+  /** Returns the status that will be sent, or a server error that came too late for that. */
+  int worstStatus() {
+    return late != 0 ? late : getStatus();
+  }
+
+  private void fixStatus() {
+    sent = getStatus();
+  }
+
+  @Override
+  public void setStatus(int status) {
+    if (sent == 0 || !isServerError(sent) && !isCommitted()) { // a handler of errors may still replace what has only been flushed
+      super.setStatus(status);
+      sent = sent == 0 ? 0 : status;
+    } else if (isServerError(status)) {
+      late = status;
+    }
+  }
+
+  private static boolean isServerError(int status) {
+    return status >= SC_INTERNAL_SERVER_ERROR || status == SC_REQUEST_TIMEOUT;
   }
 
   void release() throws IOException {
@@ -50,6 +75,8 @@ final class HeldResponse extends HttpServletResponseWrapper {
     return new ServletOutputStream() {
       @Override public void write(int b) { bytes.write(b); }
       @Override public void write(byte[] b, int offset, int length) { bytes.write(b, offset, length); }
+      @Override public void flush() { fixStatus(); }
+      @Override public void close() { fixStatus(); }
       @Override public boolean isReady() { return true; }
       @Override public void setWriteListener(WriteListener listener) {
         throw new IllegalStateException("a request that has joined a Keelwright transaction cannot be asynchronous");
@@ -60,7 +87,10 @@ final class HeldResponse extends HttpServletResponseWrapper {
   @Override
   public PrintWriter getWriter() throws IOException {
     super.getWriter(); // which fixes the character encoding
-    return new PrintWriter(chars);
+    return new PrintWriter(chars) {
+      @Override public void flush() { fixStatus(); }
+      @Override public void close() { fixStatus(); }
+    };
   }
 
   @Override
@@ -71,6 +101,7 @@ final class HeldResponse extends HttpServletResponseWrapper {
   @Override
   public void sendError(int status, String message) {
     setStatus(status);
+    fixStatus();
     error = true;
     errorMessage = message;
   }
@@ -79,6 +110,7 @@ final class HeldResponse extends HttpServletResponseWrapper {
   public void sendRedirect(String location) {
     setStatus(SC_FOUND);
     setHeader("Location", location);
+    fixStatus();
     redirect = true;
   }
 
@@ -88,7 +120,9 @@ final class HeldResponse extends HttpServletResponseWrapper {
   }
 
   @Override
-  public void flushBuffer() {}
+  public void flushBuffer() {
+    fixStatus();
+  }
 
   @Override
   public void resetBuffer() {
@@ -99,6 +133,9 @@ final class HeldResponse extends HttpServletResponseWrapper {
   @Override
   public void reset() {
     super.reset();
+    if (isServerError(sent) || isCommitted()) {
+      super.setStatus(sent);
+    }
     resetBuffer();
   }
 }

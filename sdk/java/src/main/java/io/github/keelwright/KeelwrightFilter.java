@@ -100,7 +100,7 @@ public final class KeelwrightFilter extends HttpFilter {
     var held = new HeldResponse(response);
     ObjectNode end = Link.message("end");
     Throwable thrown = scope.attempt(unused -> chain.doFilter(new JoinedRequest(request), held), end);
-    JsonNode ended = link.ask(scope.complete(end.put("status", held.getStatus()), thrown));
+    JsonNode ended = link.ask(scope.complete(end.put("status", held.worstStatus()), thrown));
     if (thrown == null) {
       setHeaders(response, ended);
       return held::release;

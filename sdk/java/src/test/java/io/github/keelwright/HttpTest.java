@@ -104,6 +104,45 @@ class HttpTest {
   }
 
   @Test
+  void aServerErrorAbortsThoughAnotherStatusIsSetTooLate() throws Exception {
+    aborts((request, response) -> {
+      response.sendError(500);
+      response.setStatus(200);
+    });
+    aborts((request, response) -> {
+      response.sendError(500);
+      response.reset();
+    });
+    aborts((request, response) -> {
+      response.sendError(408);
+      response.sendRedirect("/sorry");
+    });
+    aborts((request, response) -> {
+      response.setStatus(500);
+      response.flushBuffer();
+      response.setStatus(200);
+    });
+    aborts((request, response) -> {
+      response.setStatus(500);
+      response.getWriter().close();
+      response.setStatus(200);
+    });
+    aborts((request, response) -> {
+      response.sendError(404);
+      response.setStatus(500);
+    });
+    respondsAlike("/", (request, response) -> {
+      response.sendError(404);
+      response.setStatus(200);
+    });
+    respondsAlike("/", (request, response) -> {
+      response.setStatus(500); // in case it goes no further
+      response.getWriter().write("done");
+      response.setStatus(200);
+    });
+  }
+
+  @Test
   void anExceptionThatLeavesTheHandlerAborts() {
     assertEquals(Cause.FAILED, aborts((request, response) -> {
       throw new IllegalStateException("a bug");
