@@ -9,3 +9,5 @@
 **Test.** "a route of Express that passes an error to next once it has responded commits nothing" (`sdk/typescript`).
 
 **Cost.** None.
+
+Somebody else has tried to break it, and found [join-66](join-66-an-error-that-express-never-answered.md).

@@ -9,3 +9,5 @@
 **Test.** "an error that Express has answered with 404 aborts nothing, though it is then passed on to be logged" (`sdk/typescript`).
 
 **Cost.** None.
+
+Somebody else has tried to break it, and found [join-66](join-66-an-error-that-express-never-answered.md).

@@ -5,7 +5,7 @@ import type { IncomingMessage } from "node:http";
 type Method = (this: { handle: Function }, ...args: unknown[]) => unknown;
 type Stack = { stack?: object[] };
 
-type Watcher = { returned(promise: unknown): void; failed(thrown: unknown): void };
+type Watcher = { returned(promise: unknown): void; failed(thrown: unknown): void; dismissed(): void; lost(thrown: unknown): void };
 
 const watchers = new WeakMap<object, Watcher>();
 const watched = new WeakSet<object>();
@@ -23,22 +23,28 @@ export function watchHandlers(request: IncomingMessage, watcher: Watcher): void 
   const names = ["handleRequest", "handleError", "handle_request", "handle_error"].filter((name) => layer[name]); // of versions 5 and 4
   if (names.length === 0) throw new Error("Keelwright cannot tell when a handler of this version of Express has finished: use version 4 or 5");
   watched.add(layer);
-  for (const name of names) layer[name] = watching(layer[name]);
+  for (const name of names) layer[name] = watching(layer[name], name.includes("_"));
 }
 
-function watching(method: Method): Method {
+function watching(method: Method, ignoresPromises: boolean): Method {
   return function (...args) {
     const watcher = watchers.get(args.at(-3) as object); // the request comes before the response and next
     if (!watcher) return method.apply(this, args);
+    const hasError = args.length === 4;
+    if (hasError) watcher.failed(args[0]); // it may have come by request.next, as one from rendering does
     const handle = new Proxy(this.handle, {
       apply(handler, self, given) {
+        let passed: unknown;
         const next = (signal?: unknown) => {
+          passed = signal;
           if (signal && signal !== "route" && signal !== "router") watcher.failed(signal);
+          else if (hasError) watcher.dismissed();
           return given.at(-1)(signal);
         };
         try {
           const returned = Reflect.apply(handler, self, [...given.slice(0, -1), next]);
-          if (returned instanceof Promise) returned.catch(watcher.failed); // before Express hears of it
+          // This comes before version 5 hears of it. Version 4 never does, unless a package has had the handler pass it on.
+          if (returned instanceof Promise) returned.catch((thrown) => (ignoresPromises && !passed ? watcher.lost(thrown) : watcher.failed(thrown)));
           watcher.returned(returned);
           return returned;
         } catch (thrown) {

@@ -12,6 +12,10 @@ import { refusalHeader, ticketHeader } from "./wire.js";
 /** How long a handler that has responded may go on using the database, as when it commits in a `finally`. */
 const lingerMs = 1_000;
 
+const noFastify = "Keelwright cannot tell when a handler of Fastify has finished, so half of one could commit: use Express or node:http for routes that join";
+
+const calledByFastify = () => /node_modules[\\/]@?fastify[\\/]/.test(String(new Error().stack));
+
 export type Middleware = (request: IncomingMessage, response: ServerResponse, next: () => unknown) => void;
 
 /** The scope of each request that has joined. Its ticket is then gone, and it may pass the middleware again. */
@@ -39,7 +43,9 @@ export function join(
 ): void {
   const ticket = request.headers[ticketHeader];
   if (ticket === undefined) return void passOn(scopes.get(request), next); // a connection that is kept alive may have an earlier request's context
+  const underFastify = calledByFastify();
   const joined = async () => {
+    if (underFastify) throw new Error(noFastify);
     const link = await connect();
     // Express shortens url under a mounted router, and the ticket is signed over the whole of it.
     const reply = await link.ask({ op: "join", ticket, request: `${request.method} ${request.originalUrl ?? request.url}` });
@@ -82,17 +88,22 @@ async function handle(scope: Scope, request: IncomingMessage, response: ServerRe
   request.emit = (event: string, ...args: unknown[]) => current.run(scope, emit, event, ...args);
   scopes.set(request, scope);
 
-  const held = new HeldResponse(response, (listener) => current.run(scope, listener));
+  const held = new HeldResponse(response, (listener) => current.run(scope, listener), () => {
+    if (calledByFastify()) scope.fail(new Error(noFastify)); // which was behind the middleware
+  });
   let failure: { thrown: unknown } | undefined;
   const inTime = new Set(); // errors that came before the response, and may be passed on after it
+  // Express's handlers for errors answer with a status. Once the response has begun, they cannot.
+  const failed = (thrown: unknown) => {
+    if (!response.headersSent) inTime.add(thrown);
+    else if (!inTime.has(thrown)) failure ??= { thrown };
+  };
   try {
     watchHandlers(request, {
-      returned: (promise) => follow(scope, promise).catch(() => {}),
-      // Express's handlers for errors answer with a status. Once the response has begun, they cannot.
-      failed(thrown) {
-        if (!response.headersSent) inTime.add(thrown);
-        else if (!inTime.has(thrown)) failure ??= { thrown };
-      },
+      returned: (promise) => follow(scope, promise).catch(promise instanceof Promise ? () => {} : failed),
+      failed,
+      lost: (thrown) => void (failure ??= { thrown }),
+      dismissed: () => void (response.headersSent || inTime.clear()),
     });
     const handler = follow(scope, current.run(scope, next));
     handler.catch((thrown) => scope.fail(thrown));
@@ -102,6 +113,7 @@ async function handle(scope: Scope, request: IncomingMessage, response: ServerRe
     await nextTurn();
     for (const giveUp = performance.now() + lingerMs; scope.busy + scope.handlers > 0 && performance.now() < giveUp; ) await sleep(1);
     scope.checkIdle();
+    if (inTime.size > 0 && held.succeeded) throw [...inTime][0]; // that response was no answer to the error
     if (scope.handlers > 0) throw new Error("the handler was still running a second after it had responded: start longer work with outside(), and do not await it");
   } catch (thrown) {
     failure = { thrown };

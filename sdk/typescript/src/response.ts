@@ -9,13 +9,15 @@ export class HeldResponse {
   readonly finished: Promise<void>;
   readonly #chunks: Uint8Array[] = [];
   #holding = true;
-  #status?: [number, string];
+  #status?: [number, string]; // with which the response began
+  #ended = false;
+  readonly #given = new Set<number>();
   readonly #restores: (() => unknown)[] = [];
 
   readonly #earlier: Set<Function>; // listeners from before the request joined
   readonly #inScope: (listener: () => void) => void;
 
-  constructor(readonly response: ServerResponse, inScope: (listener: () => void) => void) {
+  constructor(readonly response: ServerResponse, inScope: (listener: () => void) => void, onHead: () => void) {
     this.#inScope = inScope;
     let finish!: () => void;
     this.finished = new Promise((resolve, reject) => {
@@ -34,21 +36,23 @@ export class HeldResponse {
       return emit(event, ...args);
     };
 
-    let begun = false;
     const keep = (chunk: unknown, encoding: unknown) => {
-      if (!begun) response.writeHead(response.statusCode); // as Node does, since other middleware hooks it
-      if (this.#status) return;
+      if (!this.#status) response.writeHead(response.statusCode); // as Node does, since other middleware hooks it
+      this.#given.add(response.statusCode);
+      if (this.#ended) return;
       if (typeof chunk === "string") this.#chunks.push(Buffer.from(chunk, typeof encoding === "string" ? (encoding as BufferEncoding) : "utf8"));
       else if (chunk instanceof Uint8Array) this.#chunks.push(Buffer.from(chunk));
     };
     const callback = (args: unknown[]) => args.find((arg) => typeof arg === "function") as (() => void) | undefined;
     // An error handler asks this, and must not add its page to half of a response.
-    Object.defineProperty(response, "headersSent", { configurable: true, get: () => begun });
+    Object.defineProperty(response, "headersSent", { configurable: true, get: () => this.#status !== undefined });
     this.#intercept("flushHeaders", () => {});
     this.#intercept("writeHead", (status, ...rest) => {
-      begun = true;
+      onHead();
       response.statusCode = status as number;
       if (typeof rest[0] === "string") response.statusMessage = rest[0];
+      this.#status ??= [response.statusCode, response.statusMessage];
+      this.#given.add(response.statusCode);
       setHeaders(response, rest.find((arg) => typeof arg === "object") ?? {});
       return response;
     });
@@ -60,15 +64,21 @@ export class HeldResponse {
     this.#intercept("end", (...args) => {
       keep(args[0], args[1]);
       this.#status ??= [response.statusCode, response.statusMessage];
+      this.#ended = true;
       response.once("finish", () => callback(args)?.());
       finish();
       return response;
     });
   }
 
-  /** The status that will be sent, or a higher one that a handler of errors has set too late. */
+  /** The status that will be sent, or a server error that a handler of errors has set too late. */
   get worstStatus(): number {
-    return Math.max(this.#status?.[0] ?? 0, this.response.statusCode);
+    const all = [...this.#given, this.response.statusCode];
+    return all.find((status) => status >= 500 || status === 408) ?? all[0];
+  }
+
+  get succeeded(): boolean {
+    return this.worstStatus < 300;
   }
 
   /** Tells the handler that its response has gone, since it may wait for that, or write when it hears of it. */

@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
-import { createServer as createHttpServer } from "node:http";
+import { createServer as createHttpServer, type RequestListener, type ServerResponse } from "node:http";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { Readable } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { after, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { runInThisContext } from "node:vm";
 
 import express from "express";
 import { AbortedError, Decline, joinedFetch, Keelwright, outside } from "keelwright";
@@ -447,6 +448,78 @@ test("an error that Express has answered with 404 aborts nothing, though it is t
   routes.use(((error, _, __, ___) => { throw error; }) satisfies express.ErrorRequestHandler);
   routes.use(((_, __, ___, ____) => {}) satisfies express.ErrorRequestHandler);
   assert.equal(await outcomeOf(() => call(api, { method: "POST" })), "committed");
+});
+
+test("an error that reaches Express by another way than the route's own next or promise commits nothing", async () => {
+  const bug = new Error("a bug");
+  routes.use((_, __, next) => void db.query(insert, ["half"]).then(() => next(), next));
+  routes.post("/render", (_, response) => (response.write("a"), response.format({})));
+  routes.post("/thenable", (_, response) => (response.end(), { then: (_: unknown, reject: (error: Error) => void) => reject(bug) }));
+  routes.use(((_, __, response, ___) => void response.end()) satisfies express.ErrorRequestHandler);
+  for (const path of ["render", "thenable"]) assert.equal(await outcomeOf(() => call(`${api}/${path}`, { method: "POST" })), "aborted", path);
+  assert.deepEqual(await notes(), []);
+});
+
+test("an error that is overtaken by a good response commits nothing, unless a handler of errors has dismissed it", async () => {
+  const events = new EventEmitter();
+  routes.post("/overtaken", async (_, response) => {
+    await db.query(insert, ["half"]);
+    events.once("logging", () => response.end()); // as a pipe or a callback would
+    throw new Error("a bug");
+  });
+  routes.use("/dismissed", (_, __, next) => next(new Error("not signed in")));
+  routes.use("/dismissed", ((_, __, ___, next) => next()) satisfies express.ErrorRequestHandler);
+  routes.post("/dismissed", async (_, response) => response.json((await db.query(insert, ["guest"])).rowCount));
+  routes.use(((_, __, ___, ____) => void events.emit("logging")) satisfies express.ErrorRequestHandler);
+  assert.equal(await outcomeOf(() => call(`${api}/overtaken`, { method: "POST" })), "aborted");
+  assert.equal(await outcomeOf(() => call(`${api}/dismissed`, { method: "POST" })), "committed");
+  assert.deepEqual(await notes(), ["guest"]);
+});
+
+test("a server error aborts the try, though another status is set too late", async () => {
+  routes.use((_, __, next) => void db.query(insert, ["half"]).then(() => next(), next));
+  routes.post("/begun", (_, response) => (response.status(500).write("sorry"), response.status(200).end()));
+  routes.post("/ended", (_, response) => (response.status(408).end(), response.status(409)));
+  routes.post("/control", (_, response) => response.status(500).status(200).end());
+  const outcomes = [];
+  for (const path of ["begun", "ended", "control"]) outcomes.push(await outcomeOf(() => call(`${api}/${path}`, { method: "POST" })));
+  assert.deepEqual(outcomes, ["aborted", "aborted", "committed"]);
+  assert.deepEqual(await notes(), ["half"]);
+});
+
+/** Makes one joined call to a server of its own, and returns why the transaction aborted. */
+async function abortsUnder(listener: RequestListener): Promise<string> {
+  const own = createHttpServer(listener).listen(0, "127.0.0.1");
+  await once(own, "listening");
+  const ran = kw.run(() => call(`http://127.0.0.1:${(own.address() as AddressInfo).port}`), applied);
+  return ran.then(() => "it committed", (error) => error.message).finally(() => own.close());
+}
+
+test("a rejection that Express 4 never hears of commits nothing, whatever the response", async () => {
+  class Layer { // as in version 4
+    constructor(readonly handle: Function) {}
+    handle_request(...args: unknown[]) {
+      this.handle(...args);
+    }
+  }
+  const layer = new Layer(async (_: unknown, response: ServerResponse) => {
+    await db.query(insert, ["half"]);
+    setImmediate(() => response.writeHead(302, { location: "/done" }).end());
+    throw new Error("a bug");
+  });
+  const app = Object.assign(() => {}, { _router: { stack: [layer] } });
+  assert.match(await abortsUnder((request, response) => {
+    billing.middleware()(Object.assign(request, { app }), response, () => layer.handle_request(request, response, () => {}));
+  }), /a bug/);
+  assert.deepEqual(await notes(), []);
+});
+
+test("Fastify, which hides a handler that goes on after its response, cannot join", async () => {
+  const fastify: (code: () => unknown) => void = runInThisContext("(code) => void code()", "/node_modules/fastify/lib/reply.js");
+  const route = (response: ServerResponse) => () => void db.query(insert, ["half"]).then(() => fastify(() => response.end()));
+  assert.match(await abortsUnder((request, response) => fastify(() => billing.middleware()(request, response, () => response.end()))), /Fastify/);
+  assert.match(await abortsUnder((request, response) => billing.middleware()(request, response, route(response))), /Fastify/);
+  assert.deepEqual(await notes(), []);
 });
 
 test("a call that cannot be sent ends the try, even if the function ignores the error", async () => {
