@@ -229,10 +229,14 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-44](join-44-a-recovered-panic.md) | An HTTP handler that panicked could commit its first half | fixed |
 | [join-55](join-55-a-server-error-kept-half.md) | A handler that was answered for with a server error could commit its first half | fixed |
 | [join-56](join-56-express-threw-after-responding.md) | A route of Express that threw after it had responded could commit its first half | fixed |
-| [join-57](join-57-a-panic-that-leaves-no-sign.md) | A panic whose recovery leaves no sign can commit the handler's first half | open |
+| [join-57](join-57-a-panic-that-leaves-no-sign.md) | A panic whose recovery leaves no sign can commit the handler's first half | partly open |
 | [join-60](join-60-express-was-given-an-error-after-responding.md) | A route of Express that gave `next` an error after it had responded could commit its first half | fixed |
 | [join-61](join-61-a-library-that-gave-no-status.md) | With a library that gave no status, a server error still committed a handler's first half | fixed |
 | [join-62](join-62-an-answered-error-aborted-the-try.md) | An error that Express had answered with 404 aborted the try if it was thrown again | fixed |
+| [join-65](join-65-a-server-error-was-overwritten.md) | A server error was overwritten by a status that came too late | fixed |
+| [join-66](join-66-an-error-that-express-never-answered.md) | An error that Express never answered could commit a route's first half | fixed |
+| [join-67](join-67-fastify-hid-a-running-handler.md) | Under Fastify, a handler that went on after its reply committed its first half | fixed |
+| [join-68](join-68-middleware-in-front-went-unseen.md) | In Python, some middleware in front went unseen | fixed |
 | [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md) | In Python, the search for a request ran the application's code | fixed |
 | [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |
 | [join-52](join-52-a-mark-stayed-on-a-servers-thread.md) | In Python, a mark stayed on a WSGI server's thread | fixed |
@@ -269,6 +273,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-45](lang-45-a-read-only-pool-could-write.md) | A read-only pool could write, in Java and Python | fixed |
 | [lang-53](lang-53-a-reset-was-taken-for-a-choice.md) | A reset was taken for a value that the statement had chosen | fixed |
 | [lang-54](lang-54-a-cast-was-taken-for-a-reset.md) | A value in a cast was refused as a reset | fixed |
+| [lang-62](lang-62-two-more-resets-passed-for-values.md) | Some built SQL and a short cast still hid a reset | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |

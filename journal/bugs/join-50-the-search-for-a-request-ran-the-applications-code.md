@@ -10,3 +10,5 @@ A dead `weakref.proxy` gave a `ReferenceError`, and JSON that looked a little li
 **Test.** `test_the_search_for_a_request_runs_none_of_the_applications_code`.
 
 **Cost.** None.
+
+Somebody else has tried to break it. A dictionary with the key `asgi` still had its own `__missing__` run, and its headers used up if they were an iterator. That is fixed, and the test has the first case.

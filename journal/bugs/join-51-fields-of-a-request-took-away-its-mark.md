@@ -9,3 +9,5 @@
 **Test.** `test_what_middleware_in_front_writes_about_its_request_does_not_survive_an_abort`.
 
 **Cost.** None.
+
+Somebody else has tried to break it, and found [join-68](join-68-middleware-in-front-went-unseen.md).

@@ -9,3 +9,5 @@
 **Test.** `test_a_plain_request_is_not_refused_for_the_ticket_of_the_last_on_its_thread`.
 
 **Cost.** None.
+
+Somebody else has tried to break it. The mark still stayed for a plain request that went round Keelwright's middleware. Now it lasts no longer than the joined response, and the test has that case.

@@ -9,3 +9,5 @@
 **Test.** `TestProtocol/a_joined_request_cannot_commit_unless_its_library_says_how_it_was_answered` (`internal/agent/stream`).
 
 **Cost.** An agent and its library must be upgraded together, since an older agent refuses the field. Until then their joined calls fail.
+
+Somebody else has tried to break it. The Python library of `df0bf7a` is refused, as it should be. But a library could give the wrong status: see [join-65](join-65-a-server-error-was-overwritten.md).

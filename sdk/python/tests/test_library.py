@@ -636,6 +636,24 @@ class Library(unittest.TestCase):
         client.get("/")
         self.assertEqual(notes(), ["after", "before", "log", "log"])
 
+    def test_what_a_decorator_in_front_writes_does_not_survive_an_abort(self) -> None:
+        def routes(_: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
+            start_response("200 OK", [])
+            return []
+
+        def front(*request: Any) -> Iterable[bytes]:
+            with suppress(keelwright.UsageError):
+                write("quota")
+            return keelwright.wsgi.Middleware(routes, self.billing)(*request)
+
+        def decline(_: object) -> None:
+            client.get("/")
+            raise Decline("no")
+
+        client = self.serve_wsgi(front, bare=True)
+        self.assertRaisesRegex(AbortedError, "applied: no$", self.kw.run, decline)
+        self.assertEqual(notes(), [])
+
     def abort_behind_asgi_middleware(self, act: Callable[[], Any]) -> None:
         async def front(http: Any, receive: Any, send: Any) -> None:
             with suppress(keelwright.UsageError):
@@ -687,9 +705,70 @@ class Library(unittest.TestCase):
         self.abort_behind_asgi_middleware(lambda: asyncio.gather(count()))
         self.abort_behind_a_callback(lambda count: asyncio.get_running_loop().call_later(0, count))
 
-    @unittest.expectedFailure  # known bug join-29
     def test_what_middleware_in_front_writes_in_a_futures_callback_does_not_survive_an_abort(self) -> None:
         self.abort_behind_a_callback(lambda count: asyncio.create_task(asyncio.sleep(0)).add_done_callback(count))
+
+    def serve_unmarked(self, app: Any) -> httpx.Client:
+        """Stands for a server that starts each request in a way which gives it no mark."""
+
+        class Exchange:
+            def __init__(self, *request: Any) -> None:
+                self.request = request
+
+            async def run(self) -> None:
+                await app(*self.request)
+
+        async def server(http: Any, receive: Any, send: Any) -> None:
+            await asyncio.Task(Exchange(http, receive, send).run(), context=contextvars.Context())  # type: ignore[call-arg]
+
+        return self.serve_asgi(server)
+
+    def test_a_request_that_middleware_has_had_with_no_mark_cannot_join(self) -> None:
+        async def routes(*request: Any) -> None:
+            write("routes")
+            await Response()(*request)
+
+        ours = keelwright.asgi.Middleware(routes, self.billing)
+        starlette = Starlette(routes=[Mount("", ours)])
+
+        async def calls(http: Any, receive: Any, send: Any) -> None:
+            await ours(http, receive, send)
+
+        async def starts_a_task(*request: Any) -> None:
+            await asyncio.create_task(ours(*request))
+
+        async def calls_starlette(http: Any, receive: Any, send: Any) -> None:
+            await starlette(http, receive, send)
+
+        for front in calls, starts_a_task, calls_starlette:
+            client = self.serve_unmarked(front)
+            with self.assertRaisesRegex(keelwright.KeelwrightError, f"{front.__name__} is in front of Keelwright's middleware"):
+                self.kw.run(lambda _: client.get("/"))
+        self.assertEqual(notes(), [])
+        self.assertEqual(client.get("/").status_code, 200)  # with no transaction
+        for outermost in ours, starlette:
+            client = self.serve_unmarked(outermost)
+            self.kw.run(lambda _: client.get("/"), read_your_writes=True)
+        self.assertEqual(notes(), ["routes"] * 3)
+
+    @unittest.expectedFailure  # known bug join-29
+    def test_what_a_plain_function_in_front_writes_in_a_callback_does_not_survive_an_abort(self) -> None:
+        def count(_: object) -> None:
+            with suppress(keelwright.UsageError):
+                write("quota")
+
+        def front(http: Any, receive: Any, send: Any) -> Any:  # it has returned before any code of the library runs
+            (future := asyncio.get_running_loop().create_future()).add_done_callback(count)
+            future.set_result(None)
+            return keelwright.asgi.Middleware(Response(), self.billing)(http, receive, send)
+
+        def decline(_: object) -> None:
+            client.get("/")
+            raise Decline("no")
+
+        client = self.serve_unmarked(front)
+        self.assertRaises(AbortedError, self.kw.run, decline)
+        self.assertEqual(notes(), [])
 
     def test_what_wsgi_middleware_in_front_hands_on_does_not_survive_an_abort(self) -> None:
         threads = self.enterContext(ThreadPoolExecutor(1))  # so every request has the same
@@ -729,8 +808,8 @@ class Library(unittest.TestCase):
             return contextvars.copy_context()  # as a loop does when the request has it resume reading
 
         async def server() -> None:
-            kept = await front({"type": "http", "asgi": {}, "headers": [(b"keelwright-ticket", b"")]}, None, None)
-            await asyncio.create_task(front({"type": "http", "asgi": {}, "headers": []}, None, None), context=kept)
+            kept = await front({"type": "http", "asgi": {}, "headers": [(b"keelwright-ticket", b"")]}, mock.AsyncMock(), mock.AsyncMock())
+            await asyncio.create_task(front({"type": "http", "asgi": {}, "headers": []}, mock.AsyncMock(), mock.AsyncMock()), context=kept)
 
         asyncio.run(server())
         self.assertEqual(notes(), ["here", "log", "pool", "task", "thread"])
@@ -742,6 +821,10 @@ class Library(unittest.TestCase):
                 write("loaded")
                 return object
 
+        class Loading(dict[str, object]):
+            def __missing__(self, _: str) -> None:
+                write("missing")
+
         class Session(dict[str, str]):
             def __contains__(self, _: object) -> bool:
                 write("touched")
@@ -750,7 +833,8 @@ class Library(unittest.TestCase):
         async def handle(_argument: object, note: str) -> None:
             await asyncio.create_task(asyncio.to_thread(write, note))
 
-        arguments = {"dead": weakref.proxy(Session()), "json": {"asgi": {}, "type": "http", "headers": [1]}, "lazy": LazyUser(), "session": Session()}
+        arguments = {"dead": weakref.proxy(Session()), "json": {"asgi": {}, "type": "http", "headers": [1]}, "lazy": LazyUser(),
+                     "loading": Loading(asgi={}), "session": Session()}
         for note, argument in arguments.items():
             with self.subTest(note):
                 asyncio.run(handle(argument, note))
@@ -763,6 +847,61 @@ class Library(unittest.TestCase):
         self.abort_behind_asgi_middleware(lambda: asyncio.to_thread(record, {"REQUEST_METHOD": "GET"}, "audit"))
         self.abort_behind_asgi_middleware(lambda: asyncio.to_thread(record, {"type": "http", "asgi": {}}, "audit"))
 
+    def test_what_middleware_in_front_writes_about_a_redacted_request_does_not_survive_an_abort(self) -> None:
+        def record(request: dict[str, object], note: str) -> None:
+            write(note)
+
+        self.abort_behind_asgi_middleware(lambda: asyncio.to_thread(record, {"type": "http", "asgi": {}, "headers": []}, "audit"))
+        self.abort_behind_asgi_middleware(lambda: asyncio.to_thread(record, {"REQUEST_METHOD": "GET", "wsgi.input": None}, "audit"))
+
+    def test_what_wsgi_middleware_in_front_writes_as_its_body_is_closed_does_not_survive_an_abort(self) -> None:
+        closed = threading.Semaphore(0)
+
+        class Counted(list[bytes]):  # as with Werkzeug's ClosingIterator
+            def close(self) -> None:
+                with suppress(keelwright.UsageError):
+                    write("quota")
+                closed.release()
+
+        def routes(_: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
+            start_response("200 OK", [])
+            return []
+
+        def decline(_: object) -> None:
+            client.get("/")
+            raise Decline("no")
+
+        apps: dict[str, WSGIApplication] = {"/": keelwright.wsgi.Middleware(routes, self.billing), "/aside": routes}
+        client = self.serve_wsgi(lambda environ, start: Counted(apps[environ["PATH_INFO"]](environ, start)), bare=True)
+        self.assertRaisesRegex(AbortedError, "applied: no$", self.kw.run, decline)
+        self.assertEqual((closed.acquire(timeout=10), notes()), (True, []))
+        client.get("/aside")  # on the same thread, with no transaction, and not by way of our middleware
+        self.assertEqual((closed.acquire(timeout=10), notes()), (True, ["quota"]))
+
+    def test_a_response_that_fails_once_it_has_begun_commits_nothing(self) -> None:
+        def wsgi(_: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
+            start_response("200 OK", [])
+            try:
+                write("half")
+                yield b"so far"
+                raise LookupError("a bug")
+            except LookupError:
+                start_response("404 Not Found", [], sys.exc_info())
+
+        async def asgi(http: Any, _receive: object, send: Any) -> None:
+            write("half")
+            await send({"type": "http.response.start", "status": 500 if http["path"] == "/twice" else 200})
+            if http["path"] == "/twice":
+                await send({"type": "http.response.start", "status": 200})
+            await send({"type": "http.response.body", "more_body": http["path"] == "/unfinished"})
+
+        client = self.serve_asgi(keelwright.asgi.Middleware(asgi, self.billing))
+        for caller, path in (self.serve_wsgi(wsgi), "/wsgi"), (client, "/twice"), (client, "/unfinished"):
+            with self.subTest(path), self.assertLogs("keelwright"), self.assertRaises(AbortedError):
+                self.kw.run(lambda _: caller.get(path), read_your_writes=True)
+        self.kw.run(lambda _: client.get("/control"), read_your_writes=True)
+        self.assertEqual(notes(), ["half"])
+
     def test_a_plain_request_is_not_refused_for_the_ticket_of_the_last_on_its_thread(self) -> None:
         def body() -> Iterator[bytes]:  # which the server runs, in no call that has the request
             write("streamed")
@@ -773,14 +912,23 @@ class Library(unittest.TestCase):
             return body()
 
         def front(environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
-            if environ["REQUEST_METHOD"] == "POST":
-                for variable, value in contextvars.copy_context().items():  # as asgiref's async_to_sync does when it returns
-                    variable.set(value)
-            return keelwright.wsgi.Middleware(routes, self.billing)(environ, start_response)
+            def write_back() -> None:  # as asgiref's async_to_sync does when it returns
+                if environ["REQUEST_METHOD"] == "POST":
+                    for variable, value in contextvars.copy_context().items():
+                        variable.set(value)
+
+            if environ["PATH_INFO"] == "/aside":
+                return routes(environ, start_response)
+            write_back()
+            response = keelwright.wsgi.Middleware(routes, self.billing)(environ, start_response)
+            write_back()
+            return response
 
         client = self.serve_wsgi(front, bare=True)
         self.kw.run(lambda _: client.post("/"), read_your_writes=True)
         self.assertEqual((client.get("/").status_code, notes()), (200, ["streamed"] * 2))
+        self.kw.run(lambda _: client.post("/"), read_your_writes=True)
+        self.assertEqual((client.get("/aside").status_code, notes()), (200, ["streamed"] * 4))
 
     def serve_asgi(self, app: Any) -> httpx.Client:
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))

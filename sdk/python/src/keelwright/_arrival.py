@@ -1,7 +1,8 @@
 """Marks what middleware in front of ours hands to a task or a thread, so that its statements and calls are refused there too.
 
 WSGI and ASGI have no hook for that. So this wraps the methods by which uvicorn and Starlette call their middleware, to mark a
-request as it arrives. For other servers it wraps the ways in which work is handed on.
+request as it arrives. For other servers it wraps the ways in which work is handed on. A request that middleware has had before
+it got its mark cannot join.
 """
 
 import contextvars
@@ -11,7 +12,7 @@ import sys
 from types import ModuleType
 from typing import Any
 
-from ._scope import arrive, handing_on, has_ticket, in_front, marking
+from ._scope import arrive, handing_on, has_ticket, in_front, marking, starting
 
 
 def mark_requests() -> None:
@@ -19,12 +20,12 @@ def mark_requests() -> None:
     for protocol in "h11_impl", "httptools_impl":
         _wrap(f"uvicorn.protocols.http.{protocol}", "RequestResponseCycle", "run_asgi", _in_uvicorn)
     _wrap("starlette.applications", "Starlette", "__call__", _in_starlette)
-    _wrap("uvloop", "Loop", "create_task", handing_on)
+    _wrap("uvloop", "Loop", "create_task", starting)
 
 
 @functools.cache  # so that it is done once
 def mark_what_is_handed_on() -> None:
-    _wrap("asyncio", "BaseEventLoop", "create_task", handing_on)
+    _wrap("asyncio", "BaseEventLoop", "create_task", starting)
     _wrap("concurrent.futures", "ThreadPoolExecutor", "submit", _submitting)
     plain = contextvars.copy_context
     marked = functools.wraps(plain)(handing_on(plain))

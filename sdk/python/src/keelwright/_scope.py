@@ -1,10 +1,12 @@
 import sys
 import threading
+import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from contextvars import copy_context as _copy_context  # under its own name it would be wrapped
-from types import FrameType
+from inspect import CO_VARARGS
+from types import CoroutineType, FrameType
 from typing import Any
 
 from ._errors import CallError, EndedError, UsageError, describe, report
@@ -89,7 +91,11 @@ class Scope:
 current: ContextVar[Scope | None] = ContextVar("keelwright_scope", default=None)
 _outside: ContextVar[bool] = ContextVar("keelwright_outside", default=False)
 _ticketed: ContextVar[bool] = ContextVar("keelwright_ticketed", default=False)
+_missed: ContextVar[str] = ContextVar("keelwright_missed", default="")  # middleware that had the request before it was marked
+_sending: ContextVar[tuple[int, Callable[[], object]]] = ContextVar("keelwright_sending", default=(0, object))  # a thread, and a weak reference
 _marked_by: ContextVar[threading.Thread | None] = ContextVar("keelwright_marked_by", default=None)
+
+_HARMLESS = ("keelwright.", "uvicorn.", "fastapi.applications")  # modules that only pass a request on
 
 TICKET_KEY = "HTTP_KEELWRIGHT_TICKET"  # of a WSGI request
 TICKETED_KEY = "keelwright.ticketed"  # of one whose ticket the middleware has taken
@@ -108,20 +114,36 @@ def acting_scope() -> Scope | None:
 def in_front() -> bool:
     """Reports whether the calling code works for a request that has a ticket, but is in front of the middleware.
 
-    All middleware is given its request as an argument. That outranks the mark, which a server may have kept from the last request.
+    All middleware is given its request as an argument. One that is being served outranks the mark, which a server may have kept from the last request.
     """
     if current.get() or _outside.get():
         return False
-    marked = _ticketed.get()
+    marked, (thread, body) = _ticketed.get(), _sending.get()
+    if thread == threading.get_ident():  # a mark that it made for that request lasts no longer than the response
+        marked = body() is not None or marked and _marked_by.get() is not threading.current_thread()
     frame: FrameType | None = sys._getframe()
     while frame:
-        if (count := frame.f_code.co_argcount) >= 2:
-            for argument in map(frame.f_locals.get, frame.f_code.co_varnames[:count]):
-                if ticketed := has_ticket(argument):
-                    return True
-                marked = marked and ticketed is None
+        arguments = _arguments(frame)
+        for i, argument in enumerate(arguments):
+            if ticketed := has_ticket(argument):
+                return True
+            # Middleware may hand on a copy with fewer headers. Only a request that is being served comes with a way to answer it.
+            if ticketed is False and (any(map(callable, arguments[i + 1 : i + 2])) or frame.f_globals.get("__name__") == "daphne.server"):
+                marked = False
         frame = frame.f_back
     return marked
+
+
+def _arguments(frame: FrameType) -> list[Any]:
+    """Returns the positional arguments of a call that may have two or more."""
+    code = frame.f_code
+    if code.co_argcount < 2 and not code.co_flags & CO_VARARGS:
+        return []
+    variables = frame.f_locals
+    arguments = list(map(variables.get, code.co_varnames[: code.co_argcount]))
+    if code.co_flags & CO_VARARGS and type(rest := variables.get(code.co_varnames[code.co_argcount + code.co_kwonlyargcount])) is tuple:
+        arguments += rest or ()
+    return arguments
 
 
 def has_ticket(value: Any) -> bool | None:
@@ -133,16 +155,37 @@ def has_ticket(value: Any) -> bool | None:
             return True
         return False if dict.__contains__(value, "wsgi.input") else None  # some fields that were picked out of one show nothing
     if dict.__contains__(value, "asgi"):
-        with suppress(AttributeError, KeyError, TypeError, ValueError):  # it only looks like one
-            if value["type"] in ("http", "websocket"):
-                return any(name.lower() == TICKET_HEADER.encode() for name, _ in value["headers"]) and value["type"] == "http"
+        kind, headers = dict.get(value, "type"), dict.get(value, "headers")
+        with suppress(AttributeError, TypeError, ValueError):  # it only looks like one
+            if type(kind) is str and kind in ("http", "websocket") and not issubclass(type(headers), Iterator):  # which looking would use up
+                return any(name.lower() == TICKET_HEADER.encode() for name, _ in headers) and kind == "http"  # type: ignore[union-attr]
     return None
+
+
+def is_ticketed_call(frame: FrameType) -> bool:
+    """Reports whether a frame is a call of an ASGI application, or of a method that is one, for a request that has a ticket."""
+    return any(has_ticket(argument) and "asgi" in argument for argument in _arguments(frame)[:-2][:2])
+
+
+def missed() -> str:
+    """Names any ASGI middleware that has had this request with no mark. Nothing could then refuse what it left to a callback."""
+    if current.get():  # the caller is in this process, and its scope has covered that
+        return ""
+    if _ticketed.get():
+        return _missed.get()
+    frame: FrameType | None = sys._getframe()
+    while frame:
+        if not (module := str(frame.f_globals.get("__name__"))).startswith(_HARMLESS) and is_ticketed_call(frame):
+            return f"{module}.{frame.f_code.co_qualname}"
+        frame = frame.f_back
+    return ""
 
 
 def arrive(request: object) -> None:
     """Begins a request's own task. A server may have started that in the context of the last request on the same connection."""
     current.set(None)
     _outside.set(False)
+    _missed.set("")
     _ticketed.set(bool(has_ticket(request)))
 
 
@@ -150,14 +193,20 @@ def arrive_on_thread() -> None:
     """Begins a WSGI request. The last on this thread may have marked a copy of its context, and asgiref writes a copy's values back."""
     if _marked_by.get() is threading.current_thread():
         _ticketed.set(False)
+    _sending.set((0, object))
+
+
+def leave_on_thread(body: object) -> None:
+    """Ends a joined WSGI request. Middleware in front may yet write as the server closes the response, in no call that has the request."""
+    if not current.get():  # or the caller is in this process, and the thread is its own
+        _sending.set((threading.get_ident(), weakref.ref(body)))
 
 
 def handing_on(function: Callable[..., Any]) -> Callable[..., Any]:
     """Wraps a function that copies the caller's context, so that the copy says whether it is in front of the middleware."""
 
     def marked(ticketed: bool, /, *args: Any, **options: Any) -> Any:
-        _ticketed.set(ticketed)
-        _marked_by.set(threading.current_thread())
+        _mark(ticketed, missed() if ticketed else "")
         return function(*args, **options)
 
     def call(*args: Any, **options: Any) -> Any:
@@ -169,13 +218,35 @@ def handing_on(function: Callable[..., Any]) -> Callable[..., Any]:
     return call
 
 
+def starting(create_task: Callable[..., Any]) -> Callable[..., Any]:
+    """Wraps a loop's create_task. A task that is a call of an application is marked from its start, whatever context it is given."""
+    hand_on = handing_on(create_task)
+
+    def call(loop: Any, coro: Any, **options: Any) -> Any:
+        if type(coro) is CoroutineType and coro.cr_frame and is_ticketed_call(coro.cr_frame):
+            given = options.get("context")
+            options["context"] = _copy_context() if given is None else given.copy()
+            options["context"].run(_mark, True, missed())
+        return hand_on(loop, coro, **options)
+
+    return call
+
+
+def _mark(ticketed: bool, late_for: str) -> None:
+    _ticketed.set(ticketed)
+    _missed.set(late_for)
+    _marked_by.set(threading.current_thread())
+
+
 @contextmanager
 def marking(ticketed: bool) -> Iterator[None]:
     """Tells the tasks and threads to which a block hands work whether its request has a ticket."""
+    late = _missed.set(missed() if ticketed else "")
     outer = _ticketed.set(ticketed)
     try:
         yield
     finally:
+        _missed.reset(late)
         _ticketed.reset(outer)
 
 

@@ -6,10 +6,10 @@ from urllib.parse import quote
 
 from ._agent import Agent
 from ._arrival import mark_requests, mark_what_is_handed_on
-from ._errors import KeelwrightError
+from ._errors import KeelwrightError, UsageError
 from ._exchange import REQUEST_WAIT
 from ._held import Response, failed, refused, unavailable
-from ._scope import Scope, within
+from ._scope import Scope, missed, within
 from ._types import TICKET_HEADER
 
 __all__ = ["Middleware"]
@@ -50,6 +50,11 @@ class Middleware:
         await send({"type": "http.response.body", "body": b"".join(response.body)})
 
     async def _join(self, ticket: str, http: _Event, receive: _Receive) -> Response:
+        if front := missed():
+            raise UsageError(
+                f"{front} is in front of Keelwright's middleware, and under this server what it has written may be outside the transaction: "
+                "put Keelwright's middleware outermost, or use uvicorn, Hypercorn or Daphne"
+            )
         link, request = await self._kw._link_async(REQUEST_WAIT), f"{http['method']} {_target(http)}"
         reply = await link.ask_async({"op": "join", "ticket": ticket, "request": request})
         if "scope" not in reply:
@@ -66,21 +71,25 @@ class Middleware:
         return response.add_headers(await link.ask_async(scope.finish(None) | {"status": response.status}), http["method"])
 
     async def _hold(self, http: _Event, receive: _Receive) -> Response:
-        response = Response()
+        response, whole = Response(), False
 
         async def keep(event: _Event) -> None:
+            nonlocal whole
             if event["type"] == "http.response.start":
+                if response.status:
+                    raise RuntimeError("the application started a second response")
                 response.status = event["status"]
                 response.headers = [(name.decode("latin-1"), value.decode("latin-1")) for name, value in event.get("headers", [])]
             elif event["type"] == "http.response.body":
                 response.body.append(event.get("body", b""))
+                whole = whole or not event.get("more_body")
 
         # The other extensions are ways of responding that could not be held back.
         extensions = {name: value for name, value in (http.get("extensions") or {}).items() if not name.startswith("http.response.")}
         headers = [header for header in http["headers"] if header[0].lower() != _TICKET]
         await self._app({**http, "headers": headers, "extensions": extensions}, receive, keep)
-        if not response.status:
-            raise RuntimeError("the application returned without a response")
+        if not response.status or not whole:
+            raise RuntimeError("the application returned without a whole response")
         return response
 
 

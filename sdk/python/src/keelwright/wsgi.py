@@ -2,6 +2,7 @@
 
 import http.client
 from collections.abc import Callable, Iterable
+from typing import Any
 from urllib.parse import quote
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 from wsgiref.util import is_hop_by_hop
@@ -11,11 +12,15 @@ from ._arrival import mark_what_is_handed_on
 from ._errors import KeelwrightError
 from ._exchange import REQUEST_WAIT
 from ._held import Response, failed, refused, unavailable
-from ._scope import TICKET_KEY, TICKETED_KEY, Scope, arrive_on_thread, within
+from ._scope import TICKET_KEY, TICKETED_KEY, Scope, arrive_on_thread, leave_on_thread, within
 
 __all__ = ["Middleware"]
 
 mark_what_is_handed_on()
+
+
+class _Body(list[bytes]):
+    """Lives as long as the server has its request or its response."""
 
 
 class Middleware:
@@ -31,7 +36,7 @@ class Middleware:
         arrive_on_thread()
         if (ticket := environ.pop(TICKET_KEY, None)) is None:
             return self._app(environ, start_response)
-        environ[TICKETED_KEY] = True  # for middleware in front, which may write once this has returned
+        body = environ[TICKETED_KEY] = _Body()  # for middleware in front, which may write once this has returned
         try:
             with self._kw._working():
                 response = self._join(ticket, environ)
@@ -39,7 +44,9 @@ class Middleware:
             response = unavailable(error)
         headers = [header for header in response.headers if not is_hop_by_hop(header[0])]  # WSGI leaves those to the server
         start_response(f"{response.status} {http.client.responses.get(response.status, 'Unknown')}", headers)
-        return [b"".join(response.body)]
+        body.append(b"".join(response.body))
+        leave_on_thread(body)
+        return body
 
     def _join(self, ticket: str, environ: WSGIEnvironment) -> Response:
         link, request = self._kw._link(REQUEST_WAIT), f"{environ['REQUEST_METHOD']} {_target(environ)}"
@@ -60,7 +67,9 @@ class Middleware:
     def _hold(self, environ: WSGIEnvironment) -> Response:
         response = Response()
 
-        def start(status: str, headers: list[tuple[str, str]], exc_info: object = None) -> Callable[[bytes], None]:
+        def start(status: str, headers: list[tuple[str, str]], exc_info: Any = None) -> Callable[[bytes], None]:
+            if any(response.body):  # a server would have sent the status, and must raise
+                raise exc_info[1] if exc_info else RuntimeError("the application started a second response")
             response.status, response.headers, response.body[:] = int(status[:3]), headers, []
             return response.body.append
 
