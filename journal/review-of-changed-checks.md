@@ -534,3 +534,12 @@ The reviewer wrote neither. The fix was only read.
 | --- | --- | --- |
 | 91074404 | A participant forgets a vetoed part after 30 s. | **It cannot change an outcome.** A vote says *vetoed* only after a sync has covered the store's veto, which is final. Forgetting sends nothing and releases nothing, and spares a part that the review lists as held, and the transaction's other parts. A later `Prepare` or inquiry goes to the store, which answers *vetoed*, or *forgotten* below a floor. The part no longer holds back the claim of its epoch, which is right, since it needs no list. All of that is as after a restart. `OnLearn` is not called for it. |
 | 91074404 | `force-and-groups` leaves its clients running. | Stricter: it only takes away a kill and a start. In the audit at 35abaa46 `retire` ended under that load. |
+
+### The set-up of the test of a full disk
+
+The reviewer wrote neither change.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| bc18bc79 | `beginAt` makes up to 1,000 ids at each poll, where it made one. | As strict. `Begin` submits nothing, the id must still be in that member's series, and the 30 s are the same. |
+| 13bc0df0 | `TestNewWorkIsRefusedBeforeADiskThatTheMajorityNeedsFills` waits until members 0 and 2 reach every peer. | As strict: every assertion and limit is the same. It passed 60 of 60 with the race detector on five busy cores: run. **But it missed the cause.** With that link up and a longer control, 13 of 72 runs were still refused. The fault was the acceptor's, and is fixed as [record-20](bugs/record-20-a-stall-beside-a-low-disk.md). |

@@ -122,4 +122,4 @@ The baseline's coordinator had not yet heard that its lease was gone, and began 
 It now makes a thousand at each poll. A second reader found the four tests that share this set-up as strict as before.
 
 That test's control was also refused once as busy, on a busy machine. That refusal means that the two members with room could not reach each other. The set-up had waited only for each to have a majority, and now waits for that link too.
-We inferred this cause from the code. A link that had fallen silent would look the same.
+We inferred that cause from the code, and it was the wrong one. The link had fallen silent for a moment, which is [record-20](bugs/record-20-a-stall-beside-a-low-disk.md).

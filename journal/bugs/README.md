@@ -327,6 +327,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | fixed |
 | [record-8](record-8-lookups-wait-with-a-majority-up.md) | Lookups by id waited although a majority was up | partly open |
 | [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | fixed |
+| [record-20](record-20-a-stall-beside-a-low-disk.md) | While one disk was nearly full, a moment's stall of another acceptor had transactions refused | fixed |
 | [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that was served beside its original took half of the service's work | partly open |
 | [check-2](check-2-mariadb-lists-a-part-that-nobody-began.md) | The MariaDB store listed a part that nobody began | fixed |
 | [check-3](check-3-a-lookup-behind-undecidable-ones.md) | A lookup waited behind thousands that could have no answer | fixed |

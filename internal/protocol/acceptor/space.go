@@ -2,7 +2,10 @@
 
 package acceptor
 
-import "github.com/keelwright/keelwright/internal/protocol"
+import (
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
 
 // Nothing is pruned while a member is away, so the others' disks fill together. If they filled
 // altogether, the group would stop with locks held. So it stops taking new work before that.
@@ -16,6 +19,7 @@ func (a *Acceptor) SetLowOnSpace(now protocol.Time, low bool) {
 }
 
 // needsALowDisk reports whether every majority within reach includes a disk that is low on space.
+// A member that only stalls is within reach, since it takes an outage to fill a disk.
 func (ps *peers) needsALowDisk() bool {
 	var low protocol.Members
 	for i := range ps.members {
@@ -23,5 +27,5 @@ func (ps *peers) needsALowDisk() bool {
 			low.Add(protocol.Member(i))
 		}
 	}
-	return low != 0 && !ps.isMajority(ps.recentlyReachableMembers()&^low)
+	return low != 0 && !ps.isMajority(ps.membersReachableWithin(flow.OutageAfter)&^low)
 }
