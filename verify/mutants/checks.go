@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,8 +27,8 @@ type check struct {
 const stories = "TestAServiceThat(Lost|Votes|Invents|SaidNo).*|TestARestoredStoreDoesNot.*|TestTwoLostDisks.*|TestADispute.*|TestDisputesThatEnd.*|TestAnAbortThatWasToldAfter.*|TestARestartedMemberDoesNotVouch.*|TestALookup(DoesNot|Hears).*|TestAnEarlyLookup.*|TestAServiceForgetsAPart.*|TestAServiceThat(Disputes|Missed|IsNamedLate|Posts).*|TestAServiceCannot(Dispute|HaveAnothers).*|TestAnAcceptorThatHas(Met|YetToHear).*|TestASuccessor(Asks|Keeps).*|TestAFloodOfLookupsDoesNotOpen.*|TestARetir(edGroup|ingGroup)(DoesNot|Leaves).*|TestAnOrderIsNot.*|TestATransactionIsNotBegun.*|TestAReplacedMachine(That|And|DoesNot).*|TestAGroupThat(Began|LostEvery).*|TestRetiringAGroupThatLost.*|TestOneAcceptor.*|TestOnlyAnAnswer.*|TestAnAppliedPartOutweighs.*|TestASnapshot.*|TestAResumed.*|TestASecondValue.*|TestTheParticipantsStandIn.*|TestA(Closing|Ballot)Counts.*|TestAServiceCannotAnswerFor.*|TestALearner.*|TestARegister(That|Takes).*|TestAnInventedEpoch.*"
 
 var checks = []check{
-	{"transcripts", []string{protocol}, false, goTest(protocol+"/...", "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestReplicasOfASlow.*|TestANewcomer(Reads|Has).*|TestOwnBallot.*|TestDirectVotes.*")},
-	{"stories", []string{protocol}, false, goTest(protocol+"/...", stories)},
+	{"transcripts", []string{protocol}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestReplicasOfASlow.*|TestANewcomer(Reads|Has).*|TestOwnBallot.*|TestDirectVotes.*")},
+	{"stories", []string{protocol}, false, goTest(protocol, stories)},
 	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},
 	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},
@@ -39,31 +40,73 @@ var checks = []check{
 }
 
 // A tree is the module with at most one bug in it.
-type tree struct{ root, scratch, overlay string }
+type tree struct {
+	root, scratch, overlay string
+	workers                int // of the simulator
+}
 
+// goCommand spares the compiler and the tests much of their work: nobody debugs these programs,
+// they keep little and allocate much, and the other bugs keep the other cores busy.
 func (t tree) goCommand(ctx context.Context, verb string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, "go", append([]string{verb, "-overlay", t.overlay}, args...)...)
-	cmd.Dir = t.root
+	cmd := exec.CommandContext(ctx, "go", append([]string{verb, "-overlay", t.overlay, "-gcflags=" + module + "/...=-dwarf=false"}, args...)...)
+	cmd.Dir, cmd.Env = t.root, append(os.Environ(), "GOGC=400", "GOMAXPROCS=4")
 	return cmd
 }
 
 var failedCase = regexp.MustCompile(`(?m)^\s+--- FAIL: \w+/(\S+)`)
 
-func goTest(pkg, test string) func(context.Context, tree) (string, error) {
+// goTest runs the tests in and below a directory whose names match. Building them is half of the
+// work, so it takes one package at a time and stops at the first failure, unless -all wants the count.
+func goTest(dir, test string) func(context.Context, tree) (string, error) {
 	return func(ctx context.Context, t tree) (string, error) {
-		out, err := t.goCommand(ctx, "test", "-vet=off", "-count=1", "-v", "-run", "^("+test+")$", "./"+pkg).CombinedOutput()
-		switch failed := failedCase.FindAllSubmatch(out, -1); {
-		case err == nil && strings.Contains(string(out), "--- PASS"):
-			return "", nil
-		case len(failed) == 0 && strings.Contains(string(out), "--- FAIL"):
-			return "fails", nil
-		case len(failed) == 0:
-			return "", fmt.Errorf("%s neither passed nor failed: %v\n%s", test, err, out)
-		case len(failed) == 1:
-			return "`" + string(failed[0][1]) + "`", nil
-		default:
-			return fmt.Sprint(len(failed), " cases"), nil
+		packages, err := packagesWith(filepath.Join(t.root, dir), test)
+		if err != nil {
+			return "", err
+		} else if exhaustive() {
+			return t.test(ctx, test, packages...)
 		}
+		for _, pkg := range packages {
+			if finding, err := t.test(ctx, test, "-failfast", pkg); finding != "" || err != nil {
+				return finding, err
+			}
+		}
+		return "", nil
+	}
+}
+
+// packagesWith lists the directories in and below dir that have a test whose name matches, with dir first.
+func packagesWith(dir, test string) (packages []string, err error) {
+	declared := regexp.MustCompile(`(?m)^func (` + test + `)\(`)
+	err = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		text, err := os.ReadFile(path)
+		if declared.Match(text) {
+			packages = append(packages, filepath.Dir(path))
+		}
+		return err
+	})
+	if err == nil && packages == nil {
+		err = fmt.Errorf("no test in %s matches %s", dir, test)
+	}
+	slices.Sort(packages)
+	return slices.Compact(packages), err
+}
+
+func (t tree) test(ctx context.Context, test string, args ...string) (string, error) {
+	out, err := t.goCommand(ctx, "test", append([]string{"-vet=off", "-count=1", "-v", "-run", "^(" + test + ")$"}, args...)...).CombinedOutput()
+	switch failed := failedCase.FindAllSubmatch(out, -1); {
+	case err == nil && strings.Contains(string(out), "--- PASS"):
+		return "", nil
+	case len(failed) == 0 && strings.Contains(string(out), "--- FAIL"):
+		return "fails", nil
+	case len(failed) == 0:
+		return "", fmt.Errorf("%s neither passed nor failed: %v\n%s", test, err, out)
+	case len(failed) == 1:
+		return "`" + string(failed[0][1]) + "`", nil
+	default:
+		return fmt.Sprint(len(failed), " cases"), nil
 	}
 }
 
@@ -82,7 +125,7 @@ func (t tree) lab(ctx context.Context, args ...string) (*exec.Cmd, error) {
 
 var failedSeed = regexp.MustCompile(`^(seed \d+): (.+?) at \d`)
 
-// simulate takes the seeds one by one, so that it always stops at the same.
+// simulate takes a bug's seeds one by one, so that it always stops at the same.
 func simulate(seeds *string) func(context.Context, tree) (string, error) {
 	return func(ctx context.Context, t tree) (string, error) { return t.simulate(ctx, *seeds) }
 }
@@ -90,7 +133,7 @@ func simulate(seeds *string) func(context.Context, tree) (string, error) {
 func (t tree) simulate(ctx context.Context, seeds string) (string, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	cmd, err := t.lab(ctx, "sim", "--seeds", seeds, "--workers", "1")
+	cmd, err := t.lab(ctx, "sim", "--seeds", seeds, "--workers", fmt.Sprint(t.workers))
 	if err != nil {
 		return "", err
 	}

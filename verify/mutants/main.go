@@ -20,6 +20,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -31,8 +32,13 @@ var (
 	seeds        = flag.String("seeds", "1..200", "the simulator's seeds")
 	stepsSeeds   = flag.String("steps-seeds", "1000000000..1000000059", "and those with steps")
 	restoreSeeds = flag.String("restore-seeds", "2000000000..2000000039", "and those that restore a store")
-	parallel     = flag.Int("parallel", max(1, runtime.GOMAXPROCS(0)/2), "bugs to work on at once")
+	parallel     = flag.Int("parallel", runtime.GOMAXPROCS(0), "bugs to work on at once")
 )
+
+const module = "github.com/keelwright/keelwright"
+
+// exhaustive reports whether to go on after a bug has been caught.
+func exhaustive() bool { return *all || *withReal }
 
 // control is the code as it is.
 var control = bug{name: "none", what: "The control."}
@@ -69,12 +75,16 @@ func run(ctx context.Context) error {
 	rows, errs := make([][]string, len(bugs)), make([]error, len(bugs))
 	var g errgroup.Group
 	g.SetLimit(*parallel)
-	for i, b := range bugs {
+	for n := range bugs {
+		// The control takes longest, and after it the last bugs, which only the last checks catch.
+		i := (len(bugs) - n) % len(bugs)
+		b := bugs[i]
 		g.Go(func() error {
+			began := time.Now()
 			if rows[i], errs[i] = try(ctx, root, b, checks); errs[i] == nil {
 				errs[i] = judge(b, rows[i])
 			}
-			fmt.Fprintf(os.Stderr, "%s: %q\n", b.name, rows[i])
+			fmt.Fprintf(os.Stderr, "%s: %q in %v\n", b.name, rows[i], time.Since(began).Round(time.Second))
 			return nil
 		})
 	}
@@ -85,7 +95,10 @@ func run(ctx context.Context) error {
 
 // try plants a bug and returns its row of the table.
 func try(ctx context.Context, root string, b bug, checks []check) (row []string, err error) {
-	t := tree{root: root}
+	t := tree{root: root, workers: 1}
+	if b.name == control.name { // it runs every seed, so their order does not matter
+		t.workers = max(1, *parallel/4)
+	}
 	if t.scratch, err = os.MkdirTemp("", "planted-"); err != nil {
 		return nil, err
 	}
@@ -95,7 +108,7 @@ func try(ctx context.Context, root string, b bug, checks []check) (row []string,
 	}
 	for _, c := range checks {
 		cell := notRun
-		if wanted := *all || *withReal || !caught(row); b.name == control.name || wanted && slices.ContainsFunc(b.edits, func(e edit) bool { return slices.Contains(c.runs, e.pkg) }) {
+		if wanted := exhaustive() || !caught(row); b.name == control.name || wanted && slices.ContainsFunc(b.edits, func(e edit) bool { return slices.Contains(c.runs, e.pkg) }) {
 			if cell, err = c.run(ctx, t); err != nil {
 				return row, fmt.Errorf("%s, %s: %w", b.name, c.name, err)
 			} else if cell == "" {
@@ -133,6 +146,6 @@ func printTable(bugs []bug, checks []check, rows [][]string) {
 }
 
 func moduleRoot() (string, error) {
-	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/keelwright/keelwright").Output()
+	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module).Output()
 	return strings.TrimSpace(string(out)), err
 }
