@@ -45,7 +45,7 @@ func TestAModuleBringsOnlyItsOwnDependencies(t *testing.T) {
 		}
 		module := filepath.Dir(path)
 		// A tool's module stays out of the workspace, so that its requirements raise nobody else's.
-		vettedAlone := bytes.Contains(script, []byte("\nGOWORK=off go -C "+module+" vet ./...\n"))
+		vettedAlone := bytes.Contains(script, []byte("\n\tGOWORK=off go -C "+module+" vet ./...\n"))
 		if !vettedAlone && !regexp.MustCompile(`(?m)^\t(\./)?`+regexp.QuoteMeta(module)+`$`).Match(workspace) {
 			t.Errorf("go.work does not list %s, so scripts/test would leave it out", module)
 		}
