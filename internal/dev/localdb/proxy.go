@@ -17,6 +17,8 @@ type Proxy struct {
 	server   atomic.Pointer[Address]
 	wanted   atomic.Pointer[trap]
 	clients  sync.Map // its keys are the open *clientConn
+
+	losesCancels atomic.Bool
 }
 
 type trap struct {
@@ -90,6 +92,13 @@ func (p *Proxy) HangUp() {
 	}
 }
 
+// LoseCancels drops PostgreSQL's requests to cancel a statement from now on. A driver sends one in the background when its
+// connection breaks, which on a busy machine can reach the server after a statement that the test has delivered late.
+func (p *Proxy) LoseCancels() { p.losesCancels.Store(true) }
+
+// cancelRequest is how such a request begins: with its length and its code.
+const cancelRequest = "\x00\x00\x00\x10\x04\xd2\x16\x2e"
+
 // Catch holds back the next statement that contains the text.
 func (p *Proxy) Catch(text string) <-chan *Statement { return p.set(text, false) }
 
@@ -140,7 +149,7 @@ func (p *Proxy) relay(client *clientConn, to Address) {
 	}()
 	for buffer := make([]byte, 64<<10); ; {
 		n, err := client.Read(buffer)
-		if err != nil {
+		if err != nil || p.losesCancels.Load() && bytes.HasPrefix(buffer[:n], []byte(cancelRequest)) {
 			return
 		}
 		if client.silent.Load() {

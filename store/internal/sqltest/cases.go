@@ -48,6 +48,7 @@ var cases = []struct {
 }{
 	{"a prepare that lands after its sender died and a successor looked is found", func(ctx context.Context, t *testing.T, db *Database) {
 		dying, proxy := db.Proxied()
+		proxy.LoseCancels()
 		caught := proxy.Catch(db.dialect.Prepare)
 		vote := Go(func() error { return dying.Prepare(ctx, req) })
 		statement := <-caught

@@ -110,6 +110,7 @@ func TestABatchThatArrivesLateIsFenced(t *testing.T) {
 	t.Setenv("PGAPPNAME", "late")
 	late, proxy := db.Proxied()
 	t.Setenv("PGAPPNAME", "")
+	proxy.LoseCancels() // a batch that is cancelled never meets the fence
 	delay := func(call func() error) *localdb.Statement {
 		caught := proxy.Catch("keelwright_batch")
 		result := sqltest.Go(call)
