@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log"
@@ -335,9 +336,6 @@ func callNote(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 func TestAnAbortUndoesAWriteThatAMigrationOvertakes(t *testing.T) {
 	for _, name := range append(slices.Sorted(maps.Keys(migrations)), "control") {
 		t.Run(name, func(t *testing.T) {
-			if name == "procedure" {
-				knownbug.Fails(t, "sql-19")
-			}
 			db, migration, wantNothing := toMigrate(t, cmp.Or(migrations[name], `DO 0`))
 			proxy, dsn := db.Proxy()
 			store, req := open(t, dsn, callNote), sqltest.Request(1, "k")
@@ -352,6 +350,103 @@ func TestAnAbortUndoesAWriteThatAMigrationOvertakes(t *testing.T) {
 			wantNothing()
 		})
 	}
+}
+
+// Each of these statements reaches no such table until the migration, which again comes when it is on its way.
+func TestAnAbortUndoesAWriteThroughANameThatIsHardToLock(t *testing.T) {
+	const move, write = `RENAME TABLE other.counts TO Fresh`, `INSERT INTO other.counts VALUES ('k', 1)`
+	const pass = `CREATE TRIGGER other.pass AFTER INSERT ON other.inbox FOR EACH ROW ` + write
+	for name, c := range map[string]struct{ statement, migration string }{
+		"a new table":                     {`INSERT INTO Fresh VALUES ('k', 1)`, move},
+		"a new table in a join":           {`UPDATE (SELECT 1) o, Fresh f SET f.n = 1`, move},
+		"a new table in a procedure":      {`CALL early()`, move},
+		"a new table in a trigger":        {`DELETE FROM visits`, move},
+		"a new view":                      {`SELECT * FROM counts RIGHT JOIN Fresh ON TRUE`, `CREATE VIEW Fresh AS SELECT other.amount()`},
+		"a new function":                  {`SELECT Fresh()`, `CREATE FUNCTION Fresh() RETURNS INT RETURN other.amount()`},
+		"a new procedure":                 {`CALL Fresh`, `CREATE PROCEDURE Fresh() ` + write},
+		"a table becomes a view":          {`SELECT * FROM visits`, `RENAME TABLE visits TO old_visits, spare TO visits`},
+		"a table that it may not read":    {`INSERT INTO other.outbox VALUES (1)`, `CREATE TRIGGER other.pass AFTER INSERT ON other.outbox FOR EACH ROW ` + write},
+		"another user's trigger":          {`INSERT INTO visits VALUES (2)`, pass},
+		"another user's view":             {`INSERT INTO guests VALUES (2)`, pass},
+		"another user's procedure":        {`CALL post()`, pass},
+		"an administrator's function":     {`CALL post()`, `CREATE OR REPLACE PROCEDURE post() ` + write},
+		"a package":                       {`CALL mail.post()`, `CREATE OR REPLACE PACKAGE BODY mail AS PROCEDURE post AS BEGIN ` + write + `; END; END`},
+		"a row count":                     {`INSERT INTO counts VALUES ('k', 2 + ROW_COUNT())`, `ALTER TABLE counts ENGINE = MyISAM`},
+		"open: another spelling":          {`CALL post()`, `CREATE OR REPLACE PROCEDURE POST() ` + write},
+		"open: no right to make a handle": {`CALL post()`, `CREATE OR REPLACE PROCEDURE post() ` + write},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if strings.HasPrefix(name, "open") {
+				knownbug.Fails(t, "sql-19")
+			}
+			db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
+			fill := strings.NewReplacer("other", other.Name(), "own", db.Name(), "service", db.Name()+"@localhost").Replace
+			other.Do(`ALTER TABLE counts ENGINE = MyISAM`, `INSERT INTO counts VALUES ('old', 0)`, `CREATE TABLE inbox (n INT)`, `CREATE TABLE outbox (n INT)`,
+				`CREATE FUNCTION amount() RETURNS INT BEGIN INSERT INTO counts VALUES ('k', 1); RETURN 1; END`)
+			for _, statement := range []string{`CREATE TABLE visits SELECT 1 AS n`, `CREATE VIEW guests AS SELECT n FROM visits`, `CREATE VIEW spare AS SELECT other.amount()`,
+				`CREATE PROCEDURE early() INSERT INTO Fresh VALUES ('k', 1)`, `CREATE TRIGGER depart AFTER DELETE ON visits FOR EACH ROW INSERT INTO Fresh VALUES ('k', 1)`,
+				`CREATE PROCEDURE post() INSERT INTO other.inbox VALUES (1)`, `CREATE TRIGGER arrive AFTER INSERT ON visits FOR EACH ROW INSERT INTO other.inbox VALUES (1)`,
+				`CREATE USER service`, `GRANT ALL ON own.* TO service`, `GRANT TRIGGER, SHOW VIEW ON other.* TO service`, `GRANT INSERT ON other.outbox TO service`,
+				`GRANT SELECT ON mysql.proc TO service`, `GRANT REFERENCES ON *.* TO service`} {
+				db.Do(fill(statement))
+			}
+			migration := `SET STATEMENT lock_wait_timeout = 0 FOR ` + fill(c.migration)
+			switch name {
+			case "a package":
+				const inOracleMode = `SET STATEMENT sql_mode = ORACLE, lock_wait_timeout = 0 FOR EXECUTE IMMEDIATE 0x%x`
+				db.Do(fmt.Sprintf(inOracleMode, `CREATE PACKAGE mail AS PROCEDURE post; END`), fmt.Sprintf(inOracleMode, `CREATE PACKAGE BODY mail AS PROCEDURE post AS BEGIN NULL; END; END`))
+				migration, c.statement = fmt.Sprintf(inOracleMode, fill(c.migration)), `CALL own.mail.post()`
+			case "an administrator's function": // as the store logs it
+				sum := sha256.Sum256([]byte(db.Name() + "\x00post"))
+				db.Do(fmt.Sprintf(`CREATE FUNCTION keelwright_lock_%x() RETURNS INT BEGIN IF FALSE THEN CALL post(); END IF; RETURN 0; END`, sum[:8]))
+				fallthrough
+			case "open: no right to make a handle":
+				db.Do(fill(`REVOKE CREATE ROUTINE ON own.* FROM service`))
+			}
+			proxy, dsn := db.Proxy()
+			store := open(t, strings.Replace(dsn, "root", db.Name(), 1), func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+				_, err := tx.ExecContext(ctx, fill(c.statement)+" -- overtaken")
+				return err
+			})
+			caught := proxy.Catch("overtaken")
+			vote := sqltest.Go(func() error { return store.Prepare(t.Context(), req) })
+			select {
+			case err := <-vote:
+				t.Fatalf("the statement was not sent: %v", err)
+			case statement := <-caught:
+				_, err := db.Exec(migration)
+				if err != nil && !strings.Contains(err.Error(), "Lock wait timeout") { // it may be kept out
+					t.Error(err)
+				}
+				statement.Deliver()
+			}
+			<-vote
+			sqltest.Check(t, store.Abort(t.Context(), req.Part))
+			if db.WantTotal(0); c.migration != move || other.Number(`SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = 'counts'`) > 0 {
+				other.WantTotal(0)
+			} else if db.Number(`SELECT SUM(n) FROM Fresh`) > 0 {
+				t.Error("the write was kept")
+			}
+		})
+	}
+}
+
+// The first call of a procedure has the store make a function, which the other parts and replicas then lock.
+func TestManyPartsCanBeTheFirstToCallAProcedure(t *testing.T) {
+	db := dialect.Database(t)
+	db.Do(`CREATE PROCEDURE note() INSERT INTO counts VALUES (UUID_SHORT(), 1)`)
+	store := open(t, db.DSN, callNote)
+	var votes []<-chan error
+	for n := range uint32(12) {
+		votes = append(votes, sqltest.Go(func() error { return store.Prepare(t.Context(), sqltest.Request(n, "k")) }))
+	}
+	for _, vote := range votes {
+		sqltest.Check(t, <-vote)
+	}
+	for n := range uint32(12) {
+		sqltest.Check(t, store.Commit(t.Context(), sqltest.Request(n, "k").Part))
+	}
+	db.WantTotal(12)
 }
 
 // The migration began long before the part, and waited for a reader. So the server's counters do not move when it ends.

@@ -10,15 +10,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // A migration can come between a reading of the catalog and a statement. So before each statement the transaction opens the
-// tables that this may write, and the views and functions that it may use. Their metadata locks keep them as they are, triggers
-// and all, until the transaction ends. Then it asks whether the catalog still describes them. The server takes no such lock
-// on a procedure that is called directly, or on a name that nothing has yet, so for those it can only ask.
+// tables, views and routines that this may use. Their metadata locks keep them as they are, triggers and all, until the
+// transaction ends. Then it asks whether the catalog still describes them. Of one that it could not lock, it asks each time.
 
 // An object has its names as the server spells them.
 type object struct {
@@ -32,10 +32,12 @@ type object struct {
 type objectKind int
 
 const (
-	aTable objectKind = iota
+	aTable    objectKind = iota
+	aTarget              // a table or view that is written, with all that its triggers use, which the store's user may have no right to open
+	aFreeName            // one that no table has. Its mark is that of allTables
 	aView
 	aFunction
-	aProcedure // or a package
+	aProcedure // or a package; see handles.go
 	allTables  // the names of those in a database
 )
 
@@ -86,7 +88,10 @@ func (found *schema) readObjects(ctx context.Context, conn *sql.Conn, database s
 
 // isUnchanged is a condition.
 func (o object) isUnchanged() string {
-	var sums []string
+	if o.kind == aFreeName {
+		o.kind = allTables
+	}
+	sums := []string{"0"}
 	for i, d := range descriptions {
 		if d.kind != o.kind {
 			continue
@@ -109,6 +114,10 @@ type pins struct {
 	anyMode bool            // a handler may have changed the sql_mode
 
 	counting, lostCount bool // see asksAside
+
+	mu     sync.Mutex // close may come from another goroutine
+	beside *sql.Conn  // see openBeside
+	closed bool
 }
 
 func (s *Store) newPins(conn *sql.Conn) *pins {
@@ -127,11 +136,24 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 		return "", errLostCount
 	}
 	tried := map[object]bool{} // and whether it is now locked, with no mark
+	handles := map[string]error{}
 	for isFresh := false; ; isFresh = true {
 		c := p.store.catalog.Load()
 		reach, err := p.store.checkReach(c, query, p.anyMode, judge, words...)
 		if err != nil {
 			return "", err
+		}
+		if stale, err := p.store.addHandles(ctx, c, reach.objects, handles); err != nil {
+			return "", err
+		} else if stale {
+			if err := p.store.readCatalogSince(ctx, time.Now()); err != nil {
+				return "", err
+			}
+			continue
+		}
+		open := func(ctx context.Context, o object) (bool, error) { return o.open(ctx, p.conn, "") }
+		if reach.asksForResult {
+			open = p.openBeside
 		}
 		maps.DeleteFunc(reach.objects, func(o object, _ bool) bool { return p.held[o] })
 		conditions := []string{catalogVersion + ` = '` + c.version + `'`}
@@ -139,13 +161,15 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 		for _, o := range slices.SortedFunc(maps.Keys(reach.objects), func(a, b object) int { return cmp.Compare(a.kind, b.kind) }) {
 			name := object{o.kind, o.database, o.name, 0}
 			if _, ok := tried[name]; !ok {
-				if isFresh, tried[name] = false, false; !reach.asksForResult {
-					if tried[name], err = p.open(ctx, o); err != nil {
-						return "", err
-					}
+				isFresh = false
+				if tried[name], err = open(ctx, o); err != nil {
+					return "", err
 				}
 			}
-			if conditions = append(conditions, o.isUnchanged()); tried[name] {
+			if condition := o.isUnchanged(); !slices.Contains(conditions, condition) {
+				conditions = append(conditions, condition)
+			}
+			if tried[name] && !reach.asksForResult { // the other connection may not last
 				locked = append(locked, o)
 			}
 		}
@@ -190,26 +214,75 @@ func (p *pins) ask(ctx context.Context, condition string, aside bool) (holds boo
 	return holds, err
 }
 
-// unknownColumn is an error that comes after the server has taken its metadata locks, which it keeps.
-const unknownColumn = 1054
+const (
+	unknownColumn = 1054 // comes after the server has taken its metadata locks, which it keeps
+	unknownTable  = 1146 // makes it release them, but not in an UPDATE
+)
 
-// open sends a statement that must fail, since the server runs some views even for a query whose condition is FALSE.
-// It is no error if the object has gone, or only another user's code may read it.
-func (p *pins) open(ctx context.Context, o object) (locked bool, err error) {
-	switch name := quoteName(o.database) + "." + quoteName(o.name); o.kind {
-	case aTable:
-		err = exec(ctx, p.conn, `SELECT keelwright_only_locks FROM `+name+` FOR UPDATE`)
+// open sends statements that must fail, since the server runs some views even for a query whose condition is FALSE.
+// It is no error if the object cannot be locked.
+func (o object) open(ctx context.Context, conn *sql.Conn, prefix string) (locked bool, _ error) {
+	const update = `UPDATE %s SET keelwright_only_locks = 0`
+	writes := []string{update, `INSERT INTO %s (keelwright_only_locks) VALUES (0)`, `DELETE FROM %s WHERE keelwright_only_locks`}
+	var ways []string
+	switch o.kind {
+	case aTable: // the user may have only some of these rights
+		ways = append([]string{`SELECT keelwright_only_locks FROM %s FOR UPDATE`}, writes...)
+	case aTarget: // each opens what its own triggers use
+		ways = writes
+	case aFreeName:
+		ways = []string{update}
 	case aView:
-		err = exec(ctx, p.conn, `SELECT keelwright_only_locks FROM `+name)
+		ways = []string{`SELECT keelwright_only_locks FROM %s`, update}
 	case aFunction:
-		err = exec(ctx, p.conn, `SELECT keelwright_only_locks, `+name+`()`)
-	default:
-		return false, nil
+		ways = []string{`SELECT keelwright_only_locks, %s()`}
 	}
-	if n := number(err); n != 0 && n != statementTimeout && !isConflict(err) {
-		return n == unknownColumn, nil
+	for _, way := range ways {
+		err := exec(ctx, conn, prefix+fmt.Sprintf(way, quoteName(o.database)+"."+quoteName(o.name)))
+		n := number(err)
+		if n == 0 || n == statementTimeout || isConflict(err) {
+			return false, err
+		}
+		if locked = locked || n == unknownColumn || n == unknownTable && way == update; locked && o.kind != aTarget {
+			break
+		}
 	}
-	return false, err
+	return locked, nil
+}
+
+// openBeside locks an object in a transaction of another connection, to keep the result that the application asks for.
+// That one must not wait for a migration, which may be waiting for this one: the server would see no deadlock.
+func (p *pins) openBeside(ctx context.Context, o object) (locked bool, err error) {
+	p.mu.Lock()
+	conn := p.beside
+	p.mu.Unlock()
+	if conn == nil {
+		if conn, err = p.store.lockers.Conn(ctx); err != nil {
+			return false, err
+		}
+		err = exec(ctx, conn, `START TRANSACTION`)
+		p.mu.Lock()
+		if err == nil && p.closed {
+			err = ErrEnded
+		} else if err == nil {
+			p.beside = conn
+		}
+		p.mu.Unlock()
+		if err != nil {
+			retire(conn)
+			return false, err
+		}
+	}
+	return o.open(ctx, conn, impatiently)
+}
+
+// close comes after the application's last statement, which has its own locks by then. It does not wait for the server.
+func (p *pins) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed = true; p.beside != nil {
+		go retire(p.beside)
+	}
 }
 
 func quoteName(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }

@@ -81,7 +81,9 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 		func() error {
 			defer s.evictIfAsleep(session, func() { s.handlers.Evict(req.Part) })()
 			return waiting(ctx, conn, wait, func() error {
-				return guarded(ctx, s.newPins(conn), func(tx Tx) error { return s.handler(ctx, tx, req) })
+				pins := s.newPins(conn)
+				defer pins.close()
+				return guarded(ctx, pins, func(tx Tx) error { return s.handler(ctx, tx, req) })
 			})
 		},
 		func(ctx context.Context) (bool, error) { return s.end(ctx, s.attachLock(req.Part), session) },

@@ -74,7 +74,7 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 	}
 	for _, syntax := range syntaxes {
 		t := syntax.ScanCode(query)
-		err = cmp.Or(err, w.through(w.catalog.own, t, false), checkBuilt(syntax, query, t))
+		err = cmp.Or(err, w.through(w.catalog.own, t, false), checkBuilt(syntax, query, t), w.noteNames(query, t))
 	}
 	if err == nil && w.swallows {
 		w.send, err = s.waitWithoutTimeout(query, syntaxes)
@@ -82,8 +82,8 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 	return w.reach, err
 }
 
-// worthReading has a word of each statement that builds SQL, catches errors, writes, or asks for a result.
-var worthReading = []string{"execute", "prepare", "handler", "others", "insert", "replace", "update", "delete", "load", "row_count", "found_rows", "warning", "error", "diagnostics"}
+// worthReading has a word of each statement that builds SQL, catches errors, uses a table or a routine, or asks for a result.
+var worthReading = []string{"from", "call", "(", "execute", "prepare", "handler", "others", "insert", "replace", "update", "delete", "load", "row_count", "found_rows", "warning", "error", "diagnostics"}
 
 var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
 
@@ -143,6 +143,9 @@ func (w walk) visit(at place, isCall bool) error {
 	for _, o := range in.objects[at.name] {
 		if o.kind == aTable && at.written || o.kind == aView || (o.kind == aFunction || o.kind == aProcedure) && isCall {
 			w.objects[o] = true
+		}
+		if o.kind == aTable && at.written && (in.code[sqlwork.TriggersOf+at.name] != nil || in.code[sqlwork.View+at.name] != nil) {
+			w.objects[object{aTarget, o.database, o.name, 0}] = true
 		}
 	}
 	if at.written && in.objects[at.name] == nil && isName.MatchString(at.name) && at.name != "from" && !slices.Contains(writeWords, at.name) {

@@ -31,6 +31,9 @@ func (s *Store) setUp(ctx context.Context) error {
 	if err := s.checkServer(ctx); err != nil {
 		return err
 	}
+	if err := s.readBuiltins(ctx); err != nil {
+		return err
+	}
 	if err := s.makeTables(ctx); err != nil {
 		return err
 	}

@@ -136,6 +136,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		Kill:       func(ctx context.Context) { _, _ = s.end(ctx, w.lock, w.id) }, // failing that, the idle limit ends it
 	}, func() {
 		stop()
+		w.pins.close()
 		leave()
 	})
 	stop = s.evictIfAsleep(w.id, w.Discard)
