@@ -24,7 +24,7 @@ A repeated inquiry ran `Recover` again, ahead of the next phase's. And the deadl
 **Tests.** `TestALateVoteNeedsNoHigherBallotWhileAnAcceptorIsAway` (`internal/protocol`), and `TestARepeatedInquiryIsNotPutToTheStoreAgain` and `TestAHandlerIsStoppedInTimeForItsVeto` (`participant`).
 `TestP4HoldsWhenAHandlerHangsAndSlowStoresStandIn` (`verify/sim`) passes with steady syncs, and is marked where they vary.
 
-**Cost.** After a sync of over 750 ms, a handler that takes between 2.2 and 3 s may be aborted, for up to 14 s. While an acceptor is away, a vote that is being synced at the deadline may still commit.
+**Cost.** After a sync of over 750 ms, or a `Recover` of twice that, a handler that takes over 2.2 s may be aborted before the vote deadline, for up to about 15 s. While an acceptor is away, a vote that is being synced at the deadline may still commit.
 
 **Why the rest has no fix.** While an acceptor is away, no abort is safe until the late service's store has synced a veto ([check-10](check-10-a-dead-service-holds-up-a-whole-majority.md)), and a veto cannot be taken back.
 The brief's slow service needs two seconds, so at most three are left for that sync and the one before it. A store that gives no warning has two. In the misses that we traced, that one answer took 2.7 and 2.9 s.
