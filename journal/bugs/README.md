@@ -184,7 +184,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-116](sql-116-set-constraints-outlasted-its-transaction.md) | `SET CONSTRAINTS` outlasted its transaction | fixed |
 | [sql-117](sql-117-a-bound-true-was-refused.md) | `set_config` was refused if its `true` was a parameter | fixed |
 | [sql-118](sql-118-a-search-missed-a-steps-rows.md) | A full-text search still missed some of its transaction's rows | fixed |
-| [sql-119](sql-119-new-code-swallows-a-time-out.md) | In PostgreSQL, code that the store has not read can swallow its lock time-out | open |
+| [sql-119](sql-119-new-code-swallows-a-time-out.md) | In PostgreSQL, code that the store has not read can swallow its lock time-out | fixed |
 | [sql-120](sql-120-postgresql-14-refused-joined-calls.md) | PostgreSQL 14 refused every joined statement | fixed |
 | [sql-121](sql-121-a-roster-on-the-old-primary.md) | A part that was voted for could be rejected after a failover | fixed |
 | [sql-122](sql-122-an-unchecked-part-stayed-held.md) | A part that had not passed its check could stay held for ever | fixed |
@@ -195,7 +195,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-132](sql-132-a-renamed-table-hid-its-triggers.md) | In PostgreSQL, renaming a table hid its triggers from the store | fixed |
 | [sql-133](sql-133-a-truncate-was-dropped.md) | In PostgreSQL, a function's `TRUNCATE` was dropped beside another transaction | fixed |
 | [sql-135](sql-135-a-check-waited-for-its-own-work.md) | The check for new code waited for its own work | fixed |
-| [sql-136](sql-136-a-decline-for-a-swallowed-time-out.md) | In PostgreSQL, new code that swallows a lock time-out can make a handler decline | open |
+| [sql-136](sql-136-a-decline-for-a-swallowed-time-out.md) | In PostgreSQL, new code that swallows a lock time-out can make a handler decline | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

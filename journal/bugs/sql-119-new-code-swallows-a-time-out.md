@@ -4,17 +4,19 @@
 
 **Cause.** The fix of [sql-101](sql-101-a-lock-time-out-was-swallowed.md) rests on that reading, and the server does not tell a session that an error was caught.
 
-**Fixed so far** (`store/postgres/swallow.go`). Only a part that took as long as its time-out can have swallowed one, so such a part looks at the catalog again before its vote.
-A whole part does so on the server, after its deferred triggers, and is run again with no time-out if the code has changed. Work gets a conflict if anything has newly come to reach such code.
-All code in a procedural language other than PL/pgSQL counts as swallowing. That of casts and domains does if it catches such errors and could wait for a lock.
+**Fix** (`store/postgres/lockwait.go`). The store no longer relies on `lock_timeout`, or reads code for it. When a use of a connection has lasted for its limit, a watcher reads `pg_locks`, and cancels a session that has waited that long.
+The store knows that it has, so the result is a conflict whatever the code catches. A joined statement that fails for the cancel fails alone, as before, and one that goes on ends the work.
 
-**Still open.** Code that is made after the first reading and is gone by the second. In work, also a deferred trigger that is newer than the work, and code that the work makes in a step or a routine, and runs in a later joined call.
-Code in C is not read.
+- The use does not end until the server has confirmed the cancel. If it does not, the connection is closed, so a late cancel reaches nothing else.
+- Queued statements and deferred triggers share a round trip with `PREPARE TRANSACTION`. If that has lasted long enough to be cancelled it stops short, and a second one prepares the part.
+- `lock_timeout` remains as a backstop, 1.5 s later. If the watcher was too slow to rule out such a wait, that is a conflict too.
 
-**What did not work.** Work cannot make the check in its own transaction: it would see its own changes of schema, and fail every try. So the check comes before the last deferred triggers.
-A cancel cannot be caught by `OTHERS`, but `statement_timeout` would end slow statements that wait for nothing. Having the store watch for waits and send the cancel itself would close all of this, and has not been built.
+The watcher needs no privilege, since the sessions are its own user's. This store does not work through a pooler in transaction mode.
 
-**Tests.** `TestNoLockTimeoutIsSwallowedByCodeThatIsNewerThanTheWork` and `TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows` pass. `TestNoLockTimeoutIsSwallowedByCodeThatComesAndGoes` is expected to fail. All are in `store/postgres`.
+**What did not work.** A second reading of the catalog before the vote missed code that came and went. `statement_timeout` would end slow statements that wait for nothing. To end the session would cost a connection for each conflict.
 
-**Cost.** Each whole part runs one more statement, in the same round trip. One that outlasts its time-out scans the application's routines, and work that does takes a round trip for that. None of this has been measured.
-With such a cast or domain, no statement in the database has a lock time-out.
+**Tests.** `TestNoLockTimeoutIsSwallowedByCodeThatComesAndGoes`, `TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows`, and those of `store/postgres/lockwait_test.go`.
+
+**Cost.** One more connection. A wait ends a few milliseconds late, and `pg_locks` is read up to every 2 ms while there are waiters. A deferred trigger or constraint may wait 200 ms longer at the vote.
+A queued part that outlasts its wait takes a second round trip, and leaves an error in the server's log. A handler can no longer catch the time-out and go on.
+The application's own `lock_timeout` counts only in a statement's text, and for at most a second more than the store's. In return, code that catches errors no longer waits until the deadline.

@@ -5,8 +5,6 @@ The step's vote then hung until the idle limit ended its session, after 3 s. Mea
 
 **Cause.** The check reads the catalog on a connection that has no lock time-out, and to print such a default or policy locks its table. Everybody else waits for that one reading.
 
-**Fix.** That reading has the time-out of work, and the work gets a conflict (`store/postgres/swallow.go`).
+**Fix.** That reading was given the time-out of work. The final fix of sql-119 has since removed the check.
 
 **Test.** `TestTheCheckOfNewCodeDoesNotWaitForItsOwnWork` (`store/postgres`).
-
-**Cost.** Slow work that overlaps a change of schema also gets a conflict if somebody else has such a table locked.

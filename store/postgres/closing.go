@@ -22,7 +22,7 @@ const (
 	takeFenceUnguarded = takeFence + ` AND set_config('` + stage + `', 'prepare', true) IS NOT NULL`
 
 	// This is readFloor, but it divides by zero if the part is below the floor.
-	requireFloor = `SELECT 1 / (NOT ` + isBelowFloor + `)::int, set_config('lock_timeout', $3, true)`
+	requireFloor = `SELECT 1 / (NOT ` + isBelowFloor + `)::int`
 
 	// Queued statements can together take any time, so the floor is read again after slow ones; see [keelwright.Store.Prepare].
 	// They may have hidden its table.
@@ -31,16 +31,16 @@ const (
 )
 
 // holdQueued runs a handler's last statements and prepares its transaction, in one round trip.
-func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, name, check string) error {
+func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, name string, waiter *waiter) error {
 	var statements []*pgx.QueuedQuery
 	series, epoch := sqlstore.Range(o.req.Tx.Epoch())
 	if !o.sent && !o.longRoster {
 		statements = []*pgx.QueuedQuery{
 			{SQL: beginPart},
 			{SQL: takeFenceUnguarded, Arguments: []any{sqlstore.Key(o.req.Part)}},
-			{SQL: requireFloor, Arguments: []any{series, epoch, milliseconds(o.lockWait)}},
+			{SQL: requireFloor, Arguments: []any{series, epoch}},
 		}
-	} else if err := o.sendAlone(ctx); err != nil {
+	} else if err := waiter.watch(func() error { return o.sendAlone(ctx) }); err != nil {
 		return err
 	}
 	firstQueued := len(statements)
@@ -48,22 +48,36 @@ func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, nam
 	for _, sql := range beforePrepare {
 		statements = append(statements, &pgx.QueuedQuery{SQL: sql})
 	}
-	statements = append(statements, &pgx.QueuedQuery{SQL: resetPath},
-		&pgx.QueuedQuery{SQL: requireFloorAgain, Arguments: []any{series, epoch, milliseconds(sqlstore.IdleLimit)}})
+	statements = append(statements, &pgx.QueuedQuery{SQL: resetPath})
+	last := &pgx.QueuedQuery{SQL: requireFloorAgain, Arguments: []any{series, epoch, milliseconds(sqlstore.IdleLimit)}}
 
-	batch, err := encode(ctx, o.conn, statements)
-	if err != nil {
-		return cmp.Or(o.sendAlone(ctx), err) // this may be a repeat
+	batch := &pgconn.Batch{}
+	if err := waiter.watch(func() error { // to describe a statement locks its tables
+		if err := encode(ctx, o.conn, batch, statements...); err != nil {
+			return cmp.Or(o.sendAlone(ctx), err) // this may be a repeat
+		}
+		return nil
+	}); err != nil {
+		return err
 	}
-	batch.ExecParams(check, nil, nil, nil, nil)
-	batch.ExecParams("PREPARE TRANSACTION "+quote(name), nil, nil, nil, nil)
-	for _, sql := range afterPrepare {
-		batch.ExecParams(sql, nil, nil, nil, nil)
-	}
-	results, err := successes(o.conn.PgConn().ExecBatch(ctx, batch))
+	results, err := waiter.prepare(len(statements), "now()", func(gate []string, again bool) ([]*pgconn.Result, error) {
+		if again {
+			batch = &pgconn.Batch{}
+		}
+		for _, sql := range gate {
+			batch.ExecParams(sql, nil, nil, nil, nil)
+		}
+		if err := encode(ctx, o.conn, batch, last); err != nil { // it is one of keptStatements, so this sends nothing
+			return nil, err
+		}
+		for _, sql := range append([]string{"PREPARE TRANSACTION " + quote(name)}, afterPrepare...) {
+			batch.ExecParams(sql, nil, nil, nil, nil)
+		}
+		return successes(o.conn.PgConn().ExecBatch(ctx, batch))
+	})
 	switch state, succeeded := sqlState(err), len(results); {
 	case succeeded < firstQueued && slices.Contains([]string{uniqueViolation, lockNotAvailable, divisionByZero}, state),
-		succeeded == len(statements)-1 && state == divisionByZero:
+		succeeded == len(statements)+gateLength && state == divisionByZero:
 		return sqlstore.ErrInspect
 	case state == "" || isConflict(err) || succeeded >= firstQueued+len(queued):
 	case declineViolation(err) != err:
@@ -79,10 +93,9 @@ func successes(reader *pgconn.MultiResultReader) ([]*pgconn.Result, error) {
 	return slices.DeleteFunc(results, func(r *pgconn.Result) bool { return r.Err != nil }), err
 }
 
-// encode makes a batch that can be extended by a statement which is never repeated. The driver's own
+// encode adds to a batch that can be extended by a statement which is never repeated. The driver's own
 // batches would prepare that in a round trip of its own.
-func encode(ctx context.Context, conn *pgx.Conn, statements []*pgx.QueuedQuery) (*pgconn.Batch, error) {
-	var batch pgconn.Batch
+func encode(ctx context.Context, conn *pgx.Conn, batch *pgconn.Batch, statements ...*pgx.QueuedQuery) error {
 	var params pgx.ExtendedQueryBuilder
 	for _, statement := range statements {
 		description, err := describe(ctx, conn, statement.SQL)
@@ -92,14 +105,14 @@ func encode(ctx context.Context, conn *pgx.Conn, statements []*pgx.QueuedQuery) 
 		switch {
 		case err != nil:
 			forgetDescriptions(ctx, conn)
-			return nil, err
+			return err
 		case description.Name == "":
 			batch.ExecParams(statement.SQL, params.ParamValues, description.ParamOIDs, params.ParamFormats, nil)
 		default:
 			batch.ExecStatement(description, params.ParamValues, params.ParamFormats, nil)
 		}
 	}
-	return &batch, nil
+	return nil
 }
 
 const (

@@ -71,8 +71,8 @@ func restarts(sql string) bool {
 
 // guarded calls a handler with a [Tx] that works until the handler returns or the transaction ends.
 // The opening is nil if the transaction has begun. Otherwise some statements may still be queued.
-func guarded(conn *pgx.Conn, open *opening, code *routines, handler func(Tx) error) (queued []*pgx.QueuedQuery, _ error) {
-	tx := &guardedTx{conn: conn, opening: open, code: code}
+func guarded(conn *pgx.Conn, open *opening, waiter *waiter, handler func(Tx) error) (queued []*pgx.QueuedQuery, _ error) {
+	tx := &guardedTx{conn: conn, opening: open, waiter: waiter}
 	defer tx.over.Store(true)
 	err := handler(tx)
 	switch err := cmp.Or(tx.queueErr, err); {
@@ -88,7 +88,7 @@ func guarded(conn *pgx.Conn, open *opening, code *routines, handler func(Tx) err
 type guardedTx struct {
 	conn    *pgx.Conn
 	opening *opening
-	code    *routines
+	waiter  *waiter
 	over    atomic.Bool // the handler has returned, or a call was refused
 
 	queued   []*pgx.QueuedQuery // see [Queue]
@@ -109,7 +109,7 @@ func (tx *guardedTx) ended() bool {
 
 // admits reports whether a call may be sent. If not, the transaction counts as ended.
 func (tx *guardedTx) admits(sql string) bool {
-	if restarts(sql) {
+	if tx.waiter.note(sql); restarts(sql) {
 		tx.over.Store(true)
 	}
 	return !tx.ended()
@@ -128,11 +128,6 @@ func (tx *guardedTx) intercept(ctx context.Context, sql string, queries []*pgx.Q
 	}
 	if tx.ended() { // by one of those
 		return refuse(ErrEnded)
-	}
-	if sql != withoutTimeout && tx.code.swallows(sql) {
-		if _, err := tx.Exec(ctx, withoutTimeout); err != nil {
-			return refuse(err)
-		}
 	}
 	if tx.opening == nil {
 		return nil

@@ -97,8 +97,6 @@ type links struct {
 	sets, reads bool            // some piece does
 	changes     bool            // some piece has any
 	swallows    bool            // some piece may
-
-	swallowing map[string]bool // the names of those that reach such a piece, in any schema
 }
 
 // A piece is a statement, a routine, or something that hangs on a table.
@@ -108,7 +106,7 @@ type piece struct {
 	sets, reads error            // why it may make, or read, a setting that the store does not know of
 	changes     []sqlwork.Change // none for a statement, whose parameters count too
 
-	swallows, writes, waits error // see [findSwallowing], [findWrite] and [findWait]
+	swallows, writes error // see [findSwallowing] and [findWrite]
 }
 
 type placed struct {
@@ -161,15 +159,12 @@ func findLinks(all []link, bodies map[string]sqlwork.Tokens) *links {
 			add(one, byName[one.Name])
 		}
 	}
-	if l.swallows {
-		l.findSwallowing()
-	}
 	return l
 }
 
 // read makes a piece. The store sees the parameters of a statement, and not those of a routine.
 func (l *links) read(t sqlwork.Tokens, isStatement bool) *piece {
-	p := &piece{uses: slices.Collect(t.Uses()), swallows: findSwallowing(t), writes: findWrite(t), waits: findWait(t)}
+	p := &piece{uses: slices.Collect(t.Uses()), swallows: findSwallowing(t), writes: findWrite(t)}
 	if !isStatement {
 		p.changes = sqlwork.Changes(t)
 	}

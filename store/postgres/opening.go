@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -29,7 +28,7 @@ const (
 	takeFence = `INSERT INTO keelwright_fence SELECT part FROM (VALUES ($1::bytea)) AS ours (part)
 		WHERE pg_advisory_xact_lock(` + attemptLock + `)::text IS NOT NULL`
 
-	readFloor    = `SELECT ` + isBelowFloor + `, set_config('lock_timeout', $3, true), ` + markTransaction
+	readFloor    = `SELECT ` + isBelowFloor + `, ` + markTransaction
 	isBelowFloor = `EXISTS (SELECT FROM keelwright_floor WHERE series = $1 AND below > $2)`
 )
 
@@ -39,7 +38,6 @@ type opening struct {
 	conn       *pgx.Conn
 	req        keelwright.Request
 	longRoster bool
-	lockWait   time.Duration
 
 	sent bool
 	err  error // outranks whatever the handler returns
@@ -71,14 +69,14 @@ func (o *opening) sendWith(ctx context.Context, queries []*pgx.QueuedQuery) pgx.
 		_, err = results.Exec()
 	}
 	if err == nil {
-		err = results.QueryRow().Scan(&forgotten, nil, nil)
+		err = results.QueryRow().Scan(&forgotten, nil)
 	}
 	if _, unsent := errors.AsType[pgx.ErrPreprocessingBatch](err); unsent && len(queries) > 0 && !o.conn.IsClosed() {
 		_ = results.Close() // repeats the error
 		return nil
 	}
 	o.sent, o.err = true, err
-	if forgotten || slices.Contains([]string{uniqueViolation, lockNotAvailable}, sqlState(err)) {
+	if forgotten || slices.Contains([]string{uniqueViolation, lockNotAvailable, queryCanceled}, sqlState(err)) {
 		o.err = sqlstore.ErrInspect
 	}
 	if o.err != nil {
@@ -98,7 +96,7 @@ func (o *opening) batch() *pgx.Batch {
 	series, epoch := sqlstore.Range(o.req.Tx.Epoch())
 	b.Queue(beginPart)
 	b.Queue(takeFence, key)
-	b.Queue(readFloor, series, epoch, milliseconds(o.lockWait))
+	b.Queue(readFloor, series, epoch)
 	return b
 }
 

@@ -32,7 +32,7 @@ import (
 )
 
 // A Handler prepares one service's part of a transaction. Returning nil votes prepared; an error
-// votes no and rolls the changes back. A lock time-out or deadlock that it returns becomes
+// votes no and rolls the changes back. If it waits too long for a lock, or returns a deadlock, the vote is
 // [keelwright.ErrConflict], so the client tries again. Handlers run concurrently. One must have no
 // effects but through tx. If it tries to commit or roll back the transaction, nothing is kept and the
 // vote is no, with [ErrEnded].
@@ -61,6 +61,7 @@ type Store struct {
 	prepares, outcomes *pgxpool.Pool
 	inspector          *sqlstore.Inspector
 	watch              sqlstore.Watch
+	locks              lockWatcher
 
 	// finding has a token for each findHeld. Those may wait for a migration that has the register and is
 	// waiting for a part, so they get only half of the connections for outcomes.
@@ -71,7 +72,6 @@ type Store struct {
 	plain    *pgx.ConnConfig // as the application gave it
 	clock    sqlwork.Clock
 	routines atomic.Pointer[routines]
-	recent   atomic.Pointer[reading]
 
 	readingRoutines chan struct{} // a lock
 
@@ -98,7 +98,7 @@ type settings struct {
 }
 
 // WithConnections sets how many handlers may run at once; the default is 16. The store opens up to
-// as many connections again, or four if that is more, to apply outcomes, and one to watch the server. A held part needs none.
+// as many connections again, or four if that is more, to apply outcomes, and two to watch the server and its locks. A held part needs none.
 func WithConnections(n int) Option { return func(s *settings) { s.connections = n } }
 
 // WithLockTimeout sets the longest that a statement waits for a lock. The default is 20 ms, and 50 ms
@@ -144,11 +144,20 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		return errors.Join(noteSession(ctx, conn), prepareKept(ctx, conn))
 	}
+	forLocks, backstop := s.outcomes.Config(), set.lockTimeout+backstopMargin
+	forLocks.MinConns, forLocks.MinIdleConns, forLocks.MaxConns = 0, 0, 1
+	locks, err := pool(ctx, forLocks, nil)
+	if err != nil {
+		s.outcomes.Close()
+		return nil, fmt.Errorf("postgres: %w", err)
+	}
+	s.locks.start(locks, backstop)
 	if err = s.setUp(ctx); err == nil {
 		s.prepares, err = pool(ctx, config, map[string]string{
-			"lock_timeout": milliseconds(set.lockTimeout), stage: "handler", readOnlyDefault: "on"})
+			"lock_timeout": milliseconds(backstop), stage: "handler", readOnlyDefault: "on"})
 	}
 	if err != nil {
+		s.locks.close()
 		s.outcomes.Close()
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
@@ -157,6 +166,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	s.watch.Start(ctx, s.dialLine, func() {
 		s.outcomes.Reset()
 		s.prepares.Reset()
+		locks.Reset()
 	})
 	return s, nil
 }
@@ -178,6 +188,7 @@ func (s *Store) Close() error {
 	defer s.watch.Stop()
 	_ = s.works.Close() // it keeps no connections of its own
 	s.prepares.Close()
+	s.locks.close()
 	s.outcomes.Close()
 	return nil
 }

@@ -21,6 +21,7 @@ const (
 	serializationFailure = "40001"
 	deadlockDetected     = "40P01"
 	lockNotAvailable     = "55P03"
+	queryCanceled        = "57014"
 	uniqueViolation      = "23505"
 	undefinedObject      = "42704"
 	readOnlyTransaction  = "25006"
@@ -42,14 +43,7 @@ func sqlState(err error) string {
 // Prepare implements [keelwright.Store] by running the handler. Package sqlstore says why it is safe.
 func (s *Store) Prepare(ctx context.Context, req keelwright.Request) error {
 	s.waits.Arrive(req.Priority)
-	err := s.inspector.Prepare(ctx, req.Part, func() error {
-		err := s.attempt(ctx, req, true)
-		if sqlState(err) == codeChanged { // the change may be the part's own, so another reading would not help
-			s.recent.Store(nil)
-			err = s.attempt(ctx, req, false)
-		}
-		return err
-	})
+	err := s.inspector.Prepare(ctx, req.Part, func() error { return s.attempt(ctx, req) })
 	if conflict := s.waits.Note(isConflict(err)); conflict != nil {
 		return fmt.Errorf("%w: %w", conflict, err)
 	}
@@ -61,7 +55,7 @@ func isConflict(err error) bool {
 	return state == lockNotAvailable || state == deadlockDetected || state == serializationFailure
 }
 
-func (s *Store) attempt(wanted context.Context, req keelwright.Request, timesOut bool) error {
+func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	conn, err := s.prepares.Acquire(wanted)
 	if err != nil {
 		return err
@@ -75,26 +69,20 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, timesOut
 		}
 	}()
 
-	code, err := s.recentRoutines(ctx, conn.Conn())
-	if err != nil {
-		return err
-	}
 	name := s.name(req)
 	ours := sessionOf(conn.Conn())
 	open := &opening{conn: conn.Conn(), req: req, longRoster: strings.HasSuffix(name, rosterInTable)}
-	var endWait func()
-	open.lockWait, endWait = s.waits.Begin(req.Priority)
+	limit, endWait := s.waits.Begin(req.Priority)
 	defer endWait()
-	if !timesOut {
-		open.lockWait = 0
-	}
-	check := code.requireCurrent(open.lockWait)
+	waiter := &waiter{watcher: &s.locks, conn: conn.Conn().PgConn(), session: ours, limit: limit}
 	var queued []*pgx.QueuedQuery
 	began := time.Now()
 	err = s.handlers.Run(req.Part,
-		func() (err error) {
-			queued, err = guarded(conn.Conn(), open, code, func(tx Tx) error { return s.handler(ctx, tx, req) })
-			return err
+		func() error {
+			return waiter.watch(func() (err error) {
+				queued, err = guarded(conn.Conn(), open, waiter, func(tx Tx) error { return s.handler(ctx, tx, req) })
+				return err
+			})
 		},
 		func(ctx context.Context) (bool, error) { return s.end(ctx, ours) },
 		func() { _ = conn.Conn().Close(ctx) }) // the server may have closed it first
@@ -105,17 +93,17 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, timesOut
 		err = s.checkFloorAgain(wanted, req.Part)
 	}
 	if err == nil && len(queued) > 0 && wanted.Err() == nil {
-		return s.held(conn.Conn(), req.Part, name, open.holdQueued(ctx, queued, name, check))
+		return s.held(conn.Conn(), req.Part, name, open.holdQueued(ctx, queued, name, waiter))
 	}
 	endWait()
 	// Even a handler that declined without a statement needs the opening, since this may be a repeat.
-	if err := cmp.Or(open.sendAlone(ctx), err); err != nil {
+	if err := cmp.Or(waiter.watch(func() error { return open.sendAlone(ctx) }), err); err != nil {
 		return err
 	}
 	if err := wanted.Err(); err != nil {
 		return err
 	}
-	return s.hold(ctx, conn.Conn(), req.Part, name, check)
+	return s.hold(ctx, conn.Conn(), waiter, req.Part, name)
 }
 
 // slowHandler is how long a reading of the floor is good for; see [keelwright.Store.Prepare].
@@ -144,9 +132,19 @@ var (
 )
 
 // hold prepares a transaction that has the part's fence row.
-func (s *Store) hold(ctx context.Context, conn *pgx.Conn, part keelwright.Part, name string, checks ...string) error {
-	statements := slices.Concat(beforePrepare, checks, []string{"PREPARE TRANSACTION " + quote(name)}, afterPrepare)
-	return s.held(conn, part, name, synced(conn.PgConn().Exec(ctx, strings.Join(statements, "; ")).ReadAll()))
+func (s *Store) hold(ctx context.Context, conn *pgx.Conn, waiter *waiter, part keelwright.Part, name string) error {
+	return s.held(conn, part, name, synced(sendPrepare(ctx, waiter, beforePrepare, name, afterPrepare)))
+}
+
+// sendPrepare sends PREPARE TRANSACTION between other statements. The results are those that succeeded, with the gate's.
+func sendPrepare(ctx context.Context, waiter *waiter, before []string, name string, after []string) ([]*pgconn.Result, error) {
+	waiter.extend(deferredWait)
+	return waiter.prepare(len(before), "statement_timestamp()", func(gate []string, again bool) ([]*pgconn.Result, error) {
+		if again {
+			before = nil
+		}
+		return successes(waiter.conn.Exec(ctx, strings.Join(slices.Concat(before, gate, []string{"PREPARE TRANSACTION " + quote(name)}, after), "; ")))
+	})
 }
 
 // held takes the result of PREPARE TRANSACTION, and returns the vote.

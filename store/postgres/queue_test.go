@@ -27,11 +27,13 @@ func queueing(t *testing.T) *sqltest.Dialect {
 	usual := dialect.Open
 	t.Cleanup(func() { dialect.Open, dialect.Stall = usual, nil })
 	dialect.Open = func(ctx context.Context, dsn string) (sqltest.Store, error) {
-		return postgres.Open(ctx, dsn, queueCount)
+		// Some tests deliver a round trip whose sender is dead. On a busy machine it could outlast the default, and stop at its gate.
+		return postgres.Open(ctx, dsn, queueCount, postgres.WithLockTimeout(250*time.Millisecond))
 	}
 	dialect.Stall = func(db *sqltest.Database, prepare func()) (resume func()) {
-		db.Do(`CREATE OR REPLACE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS
-				$$ BEGIN PERFORM pg_advisory_lock(1), pg_advisory_unlock(1); RETURN NEW; END $$`,
+		db.Do(`CREATE OR REPLACE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN -- the store would end a wait for the lock
+				WHILE NOT pg_try_advisory_lock(1) LOOP PERFORM pg_sleep(0.002); END LOOP;
+				PERFORM pg_advisory_unlock(1); RETURN NEW; END $$`,
 			`CREATE OR REPLACE TRIGGER stall BEFORE INSERT ON counts FOR EACH ROW EXECUTE FUNCTION stall()`)
 		gate, err := db.BeginTx(t.Context(), nil)
 		if err == nil {
@@ -41,7 +43,9 @@ func queueing(t *testing.T) *sqltest.Dialect {
 			t.Error(err)
 		}
 		prepare()
-		awaitWaiters(t, db, 1)
+		sqltest.Eventually(t, "the prepare is stalled", func() bool {
+			return db.Number(`SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'`) == 1
+		})
 		return func() { _ = gate.Rollback() } // if that fails, so has the session with the lock
 	}
 	return &dialect
@@ -178,9 +182,9 @@ func TestSlowQueuedStatementsHoldNothingThatTheFloorHasPassed(t *testing.T) {
 	db, ctx := dialect.Database(t), t.Context()
 	store := open(t, db.DSN, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
 		return errors.Join(queueCount(ctx, tx, req),
-			postgres.Queue(ctx, tx, `SELECT set_config('search_path', $1, true), set_config('lock_timeout', '0', true)`, "elsewhere"),
+			postgres.Queue(ctx, tx, `SELECT set_config('search_path', $1, true)`, "elsewhere"),
 			postgres.Queue(ctx, tx, `SELECT pg_advisory_xact_lock_shared($1::int8)`, 1))
-	})
+	}, postgres.WithLockTimeout(time.Hour))
 	gate, err := db.BeginTx(ctx, nil)
 	sqltest.Check(t, err)
 	_, err = gate.Exec(`SET LOCAL idle_in_transaction_session_timeout = 0; SELECT pg_advisory_xact_lock(1)`)

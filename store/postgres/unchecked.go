@@ -33,14 +33,15 @@ func (w *work) holdUnlessChanged(ctx context.Context, conn *pgx.Conn, req keelwr
 	name, key := w.store.stem(req.Part)+rosterInTable, fmt.Sprintf(`decode('%x', 'hex')`, sqlstore.Key(req.Part))
 	// The lock comes after the application's deferred triggers, which could release it. A check that fails leaves
 	// the session in a transaction, so that the idle limit frees the lock if the replica freezes.
-	prepare := slices.Concat(beforePrepare, []string{`SELECT pg_advisory_lock(` + checkLock + `) FROM ` + key + ` AS part`, "PREPARE TRANSACTION " + quote(name), `BEGIN`})
+	before := slices.Concat(beforePrepare, []string{`SELECT pg_advisory_lock(` + checkLock + `) FROM ` + key + ` AS part`})
+	checkAt := len(before) + gateLength + 2 // after PREPARE TRANSACTION and BEGIN
 	var check []string
 	if w.joined { // no name is a number, so this fails if there is one, and the server skips the rest
 		check = []string{`SELECT name::int FROM (` + changed(w.watched()) + `) AS lost`}
 	}
 	save := []string{`RESET ALL`, `RESET SESSION AUTHORIZATION`, `RESET ROLE`, `COMMIT`, beginPart, `SET LOCAL lock_timeout = 0`, // an inspection may be raising the register
 		fmt.Sprintf(`INSERT INTO keelwright_register (part, roster) VALUES (%s, decode('%x', 'hex'))`, key, req.Roster) + keepFirstRoster, `COMMIT`}
-	results, err := successes(conn.PgConn().Exec(ctx, strings.Join(slices.Concat(prepare, check, save, afterPrepare), "; ")))
+	results, err := sendPrepare(ctx, w.waiter, before, name, slices.Concat([]string{`BEGIN`}, check, save, afterPrepare))
 	if err == nil {
 		return w.store.held(conn, req.Part, name, synced(results, nil))
 	}
@@ -50,11 +51,11 @@ func (w *work) holdUnlessChanged(ctx context.Context, conn *pgx.Conn, req keelwr
 		}
 	}()
 	switch state := sqlState(err); {
-	case len(results) == len(prepare) && state != "":
+	case len(results) == checkAt && state != "":
 		if w.store.reject(ctx, req.Part); state == invalidText {
 			return errSessionSetting
 		}
-	case len(results) > len(prepare) && state == divisionByZero:
+	case len(results) > checkAt && state == divisionByZero:
 		err = keelwright.ErrVetoed
 	}
 	return w.store.held(conn, req.Part, name, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"database/sql"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -55,13 +56,12 @@ type work struct {
 	conn      *pgconn.PgConn // only for the settings that the server reports
 	isolation string         // that the application's own connections have by default
 	routines  *routines
-	began     time.Time
+	waiter    *waiter
 
 	// The session guards these.
 	joined       bool     // it has run the application's SQL
 	locking      bool     // that SQL builds more, which may take an advisory lock
 	constraining bool     // that SQL may have SET CONSTRAINTS
-	migrated     bool     // that SQL may have made code that swallows errors, or a way to it
 	names        []string // that may be those of settings, in that SQL
 	path         path
 }
@@ -86,13 +86,17 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		}
 		return nil, err
 	}
-	w := &work{store: s, began: time.Now(), path: path{}, placeholder: "'work " + rand.Text() + "'"}
+	w := &work{store: s, path: path{}, placeholder: "'work " + rand.Text() + "'"}
 	ctx, cancel = sqlstore.Linger(ctx)
 	defer cancel()
-	if err := withPgx(conn, func(conn *pgx.Conn) error { return w.begin(ctx, conn, sqlwork.LockName(service, info)) }); err != nil {
+	if err := withPgx(conn, func(conn *pgx.Conn) error {
+		w.waiter = &waiter{watcher: &s.locks, conn: conn.PgConn(), session: sessionOf(conn), limit: s.workWait}
+		return w.waiter.watch(func() error { return w.begin(ctx, conn, sqlwork.LockName(service, info)) })
+	}); err != nil {
 		_ = giveUp(ctx, conn) // the first error says more
 		return nil, err
 	}
+	w.waiter.session = w.backend // the store waits on purpose in the transactions that follow this one
 	w.Session = sqlwork.NewSession(conn, w.dialect(conn), leave)
 	return w, nil
 }
@@ -131,18 +135,15 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		Configured:        w.configured,
 		ChangesByRoutines: w.changesBy,
 		NewSender:         "DISCARD SEQUENCES", // or lastval and currval would give another connection's id
+		Watch:             w.waiter.watch,
 		Send: func(query string, send func(string) error) error {
-			if w.migrated || w.routines.swallows(query) {
-				w.migrated = w.migrated || slices.ContainsFunc(scanCode(query), func(token string) bool { return token == "create" || token == "alter" })
-				ctx, cancel := sqlstore.Bound(context.Background())
-				defer cancel()
-				if _, err := conn.ExecContext(ctx, withoutTimeout); err != nil {
-					return err
-				}
-			}
-			return send(query)
+			w.waiter.note(query)
+			return w.waiter.watch(func() error { return send(query) })
 		},
-		Check: func(error) error {
+		Check: func(err error) error {
+			if errors.Is(err, errMaybeCaught) { // the server may not have failed the application's transaction
+				return err
+			}
 			return withPgx(conn, func(conn *pgx.Conn) error {
 				switch tx := (guardedTx{conn: conn}); {
 				case conn.IsClosed():
@@ -167,7 +168,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
 		return withPgx(conn, func(conn *pgx.Conn) error {
-			_, err := guarded(conn, nil, w.routines, func(tx Tx) error { return w.store.handler(ctx, tx, req) })
+			_, err := guarded(conn, nil, w.waiter, func(tx Tx) error { return w.store.handler(ctx, tx, req) })
 			return err
 		})
 	})
@@ -197,15 +198,19 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 	ctx, cancel := sqlstore.Linger(wanted)
 	defer cancel()
 	defer giveUp(ctx, conn) // cannot touch a transaction that was prepared
-	return withPgx(conn, func(conn *pgx.Conn) error {
-		if err := w.fence(ctx, conn, req.Part); err != nil {
+	err = withPgx(conn, func(conn *pgx.Conn) error {
+		if err := w.waiter.watch(func() error { return w.fence(ctx, conn, req.Part) }); err != nil {
 			return err
 		}
 		if name := w.store.name(req); !w.joined && !strings.HasSuffix(name, rosterInTable) { // a handler of payloads has its session to itself
-			return w.store.hold(ctx, conn, req.Part, name)
+			return w.store.hold(ctx, conn, w.waiter, req.Part, name)
 		}
 		return w.holdUnlessChanged(ctx, conn, req)
 	})
+	if isConflict(err) {
+		return fmt.Errorf("%w: %w", keelwright.ErrConflict, err)
+	}
+	return err
 }
 
 // fence puts the part's fence row in the place of the placeholder. It fails if the part has a row.
@@ -217,9 +222,6 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 		if _, err := conn.Exec(ctx, w.routines.runDeferred()); err != nil {
 			return err
 		}
-	}
-	if err := w.checkCurrent(ctx); err != nil {
-		return err
 	}
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
 	row, err := values(ctx, conn, w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -166,7 +165,6 @@ func TestSetConfigMayBeMadeLocalByAParameter(t *testing.T) {
 func TestNoLockTimeoutIsSwallowedByCodeThatIsNewerThanTheWork(t *testing.T) { swallowLately(t) }
 
 func TestNoLockTimeoutIsSwallowedByCodeThatComesAndGoes(t *testing.T) {
-	knownbug.Fails(t, "sql-119")
 	swallowLately(t, `DROP PROCEDURE add_lately`)
 }
 
@@ -193,7 +191,6 @@ func TestTheCheckOfNewCodeDoesNotWaitForItsOwnWork(t *testing.T) {
 }
 
 func TestAStepDoesNotDeclineForALockTimeoutThatNewCodeSwallowed(t *testing.T) {
-	knownbug.Fails(t, "sql-136")
 	outside, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "k")
 	outside.Do(`INSERT INTO counts VALUES ('busy', 0)`)
 	store, err := postgres.Open(ctx, outside.DSN, func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
@@ -260,23 +257,19 @@ func TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows(t *testing.T) {
 		`CREATE FUNCTION counted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM add(1); RETURN NULL; END'`
 	for name, c := range map[string]struct {
 		before, after, statement string // before and after the store has read the code
-		inWork                   bool
 	}{
 		"a new routine": {after: add, statement: `SELECT add($1)`},
 		"a new deferred trigger": {statement: `INSERT INTO sales VALUES ($1)`, after: add + ";" + inTrigger +
 			`; CREATE CONSTRAINT TRIGGER counted AFTER INSERT ON sales INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION counted()`},
-		"a domain": {before: add + `; CREATE DOMAIN counted AS int CHECK (add(VALUE))`, statement: `SELECT $1::int::counted`, inWork: true},
+		"a domain": {before: add + `; CREATE DOMAIN counted AS int CHECK (add(VALUE))`, statement: `SELECT $1::int::counted`},
 		"a cast": {before: `CREATE TYPE sale AS (n int); CREATE FUNCTION add(sale) RETURNS bool ` + quietly + `; CREATE CAST (sale AS bool) WITH FUNCTION add`,
-			statement: `SELECT ROW($1::int)::sale::bool`, inWork: true},
+			statement: `SELECT ROW($1::int)::sale::bool`},
 		"another language": {before: `CREATE OR REPLACE LANGUAGE other HANDLER plpgsql_call_handler;` +
-			strings.NewReplacer("plpgsql", "other", "OTHERS", `SQLSTATE E''\x355P03''`).Replace(add), statement: `SELECT add($1)`, inWork: true},
+			strings.NewReplacer("plpgsql", "other", "OTHERS", `SQLSTATE E''\x355P03''`).Replace(add), statement: `SELECT add($1)`},
 		"a table that was renamed": {before: add + ";" + inTrigger + `; CREATE TRIGGER counted AFTER INSERT ON sales FOR EACH ROW EXECUTE FUNCTION counted()`,
-			after: `ALTER TABLE sales RENAME TO takings`, statement: `INSERT INTO takings VALUES ($1)`, inWork: true},
+			after: `ALTER TABLE sales RENAME TO takings`, statement: `INSERT INTO takings VALUES ($1)`},
 	} {
 		for _, way := range []string{"at once", "queued", "in work"} {
-			if way == "in work" && !c.inWork {
-				continue
-			}
 			t.Run(name+" "+way, func(t *testing.T) {
 				outside, ctx, first, req := dialect.Database(t), t.Context(), sqltest.Request(1, `SELECT $1::int`), sqltest.Request(2, c.statement)
 				outside.Do(`INSERT INTO counts VALUES ('busy', 0); CREATE TABLE sales (n int);` + c.before)
@@ -297,7 +290,7 @@ func TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows(t *testing.T) {
 				sqltest.Check(t, err)
 				_, err = holder.Exec(`UPDATE counts SET n = 100`)
 				sqltest.Check(t, err)
-				done := sqltest.Go(func() error {
+				try := func() error {
 					if way != "in work" {
 						return store.Prepare(ctx, req)
 					}
@@ -310,12 +303,16 @@ func TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows(t *testing.T) {
 						return err
 					}
 					return work.Prepare(ctx, req)
-				})
+				}
+				done := sqltest.Go(try)
 				sqltest.Eventually(t, "the statement has waited for 100 ms, or has ended", func() bool {
 					return len(done) > 0 || outside.Number(`SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '100 ms'`) > 0
 				})
 				sqltest.Check(t, holder.Rollback())
-				sqltest.Check(t, <-done)
+				if err = <-done; errors.Is(err, keelwright.ErrConflict) {
+					err = try()
+				}
+				sqltest.Check(t, err)
 				sqltest.Check(t, store.Commit(ctx, req.Part))
 				outside.WantTotal(1)
 			})

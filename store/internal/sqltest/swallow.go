@@ -2,6 +2,9 @@ package sqltest
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -28,7 +31,7 @@ func (d *Dialect) NoLockTimeoutIsSwallowed(t *testing.T, open OpenDB, openStore 
 			`CREATE FUNCTION next_number() RETURNS int LANGUAGE plpgsql AS 'BEGIN CALL add_quietly(); RETURN 1; END'`,
 			`CREATE TABLE invoices (n int DEFAULT next_number())`)
 		statements = append(statements, `INSERT INTO `+tenant+`.orders VALUES (1)`, `INSERT INTO invoices DEFAULT VALUES`)
-		for _, condition := range []string{"lock_not_available", "SQLSTATE '55P03'", "object_not_in_prerequisite_state"} {
+		for _, condition := range []string{"lock_not_available", "SQLSTATE '55P03'", "object_not_in_prerequisite_state", "query_canceled", "OTHERS OR query_canceled"} {
 			statements = append(statements, `DO $$ BEGIN `+add+` EXCEPTION WHEN `+condition+` THEN END $$`)
 		}
 	} else {
@@ -94,7 +97,13 @@ func (d *Dialect) NoLockTimeoutIsSwallowed(t *testing.T, open OpenDB, openStore 
 					`SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Innodb_row_lock_current_waits'`)) > 0
 			})
 			Check(t, holder.Rollback())
-			if err, n := <-done, outside.Number(`SELECT n FROM counts`); err != nil || n != 1 {
+			err = <-done
+			isConflict := errors.Is(err, keelwright.ErrConflict) || strings.Contains(fmt.Sprint(err), "SQLSTATE 55P03") // Run gives the statement's error
+			if d.Either("", "MariaDB") == "" && isConflict && outside.Number(`SELECT n FROM counts`) == 0 {             // as a client would
+				parts++
+				err = run(Request(parts, statement))
+			}
+			if n := outside.Number(`SELECT n FROM counts`); err != nil || n != 1 {
 				t.Errorf("in %s, %s gave %v, and added %d", way, statement, err, n)
 			}
 			outside.Do(`UPDATE counts SET n = 0`)

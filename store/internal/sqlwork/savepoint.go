@@ -75,7 +75,7 @@ func (s *Session) lockOutside(ctx context.Context) error {
 func (s *Session) control(ctx context.Context, statement string) error {
 	ctx, cancel := sqlstore.Bound(context.WithoutCancel(ctx))
 	defer cancel()
-	if _, err := s.conn.ExecContext(ctx, statement); err != nil {
+	if err := s.exec(ctx, statement); err != nil {
 		return s.fail(err)
 	}
 	return nil
@@ -95,7 +95,20 @@ func (j joined) mark(ctx context.Context) error {
 		statement += "; " + j.dialect.NewSender
 	}
 	j.stale, j.owner, j.latest = true, j.from, j.from
-	return j.control(ctx, statement)
+	ctx, cancel := sqlstore.Bound(context.WithoutCancel(ctx))
+	defer cancel()
+	if err := j.exec(ctx, statement); err != nil {
+		j.noteConflict(err) // of the last statement's deferred triggers
+		return j.fail(err)
+	}
+	return nil
+}
+
+// noteConflict has the client try again if that is what an error calls for.
+func (j joined) noteConflict(err error) {
+	if err != nil && j.call != nil && j.dialect.IsConflict(err) { // a guest may have no call
+		keelwright.From(j.ctx).NoteConflict()
+	}
 }
 
 // endStale releases the savepoint of a statement that ran by itself. That was a transaction too, so what it
@@ -151,7 +164,8 @@ func (t *tx) Commit() error {
 		// This fails if a statement has, and PostgreSQL's own COMMIT would then have rolled back.
 		ctx, cancel := sqlstore.Bound(context.Background())
 		defer cancel()
-		if _, err := t.conn.ExecContext(ctx, t.endStale()+"; "+t.dialect.CloseCursors); err != nil {
+		if err := t.exec(ctx, t.endStale()+"; "+t.dialect.CloseCursors); err != nil {
+			t.noteConflict(err)
 			return errors.Join(fmt.Errorf("the transaction was rolled back: %w", err), t.undo(ctx))
 		}
 		t.stale = false
@@ -278,9 +292,7 @@ func (j joined) send(ctx context.Context, send func(context.Context, *sql.Conn) 
 	ctx, cancel := j.bind(ctx)
 	defer cancel()
 	err := send(ctx, j.conn)
-	if err != nil && j.call != nil && j.dialect.IsConflict(err) { // a guest may have no call
-		keelwright.From(j.ctx).NoteConflict()
-	}
+	j.noteConflict(err)
 	switch ended := j.dialect.Check(err); {
 	case errors.Is(err, driver.ErrBadConn), errors.Is(err, sql.ErrConnDone), err != nil && ctx.Err() != nil:
 		return j.fail(err)

@@ -45,6 +45,8 @@ type Dialect struct {
 	Configured func(settings string)
 	// Send, if there is one, comes between such a statement and the sending of it, and may repeat it.
 	Send func(query string, send func(query string) error) error
+	// Watch, if there is one, surrounds every other use of the connection that may run the application's code. It may give another error.
+	Watch func(use func() error) error
 	// Check is called after each of the application's statements, with its error. It returns an error
 	// if the transaction has ended.
 	Check func(err error) error
@@ -158,7 +160,7 @@ func (s *Session) Use(ctx context.Context, use func(context.Context, *sql.Conn) 
 	}
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
-	err := use(ctx, s.conn)
+	err := s.watch(func() error { return use(ctx, s.conn) })
 	if err == nil {
 		return context.Cause(s.ctx)
 	}
@@ -167,6 +169,21 @@ func (s *Session) Use(ctx context.Context, use func(context.Context, *sql.Conn) 
 		return fmt.Errorf("%w: %w", keelwright.ErrConflict, err)
 	}
 	return err
+}
+
+func (s *Session) watch(use func() error) error {
+	if s.dialect.Watch == nil {
+		return use()
+	}
+	return s.dialect.Watch(use)
+}
+
+// exec runs statements of the session's own, which may set off the application's deferred triggers.
+func (s *Session) exec(ctx context.Context, statements string) error {
+	return s.watch(func() error {
+		_, err := s.conn.ExecContext(ctx, statements)
+		return err
+	})
 }
 
 // fail ends the work, which can then only be discarded. The reason is not wrapped, since database/sql

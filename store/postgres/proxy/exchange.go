@@ -103,6 +103,7 @@ func (c *connection) send(last bool) error {
 	if x.judged == "" { // its parameters are judged when it runs
 		x.judged = sqlwork.WithTrue(x.statement.sql, func(int) bool { return true })
 	}
+	start, succeeded := len(c.out), false
 	err := c.onServer(x.judged, func(ctx context.Context, server *pgconn.PgConn) error {
 		if err := c.takeOver(ctx, server); err != nil {
 			return err
@@ -115,8 +116,12 @@ func (c *connection) send(last bool) error {
 			_ = server.Close(ctx)
 			return err
 		}
+		succeeded = failure == nil
 		return failure
 	})
+	if err != nil && succeeded { // the store has overruled the server
+		c.out = c.out[:start]
+	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (e.Code == lockNotAvailable || e.Code == deadlockDetected || e.Code == serializationFailure) {
 		c.scope.Conflict.Store(true)
 	}
