@@ -43,6 +43,26 @@ AS {{.Quote}} BEGIN value := printed; END {{.Quote}};
 {{define "settings"}}jsonb_build_array({{range $i, $name := .Settings}}{{if $i}}, {{end}}current_setting('{{.}}'){{end}}){{end}}
 
 {{/*
+Code that a step has run was there when it began, or is newer. The session must have read a newer routine from the catalog, and it
+counts those reads. So this holds even if a migration has since replaced or dropped the code.
+*/}}
+{{define "routines read"}}pg_stat_get_xact_numscans('pg_catalog.pg_proc_oid_index'::regclass) + pg_stat_get_xact_numscans('pg_catalog.pg_proc_proname_args_nsp_index'::regclass){{end}}
+{{define "may swallow"}}
+			may_swallow := {{.CustomCatches}} OR routines_read <> {{template "routines read"}} OR NOT current_setting('track_counts')::bool;
+			IF NOT may_swallow THEN
+				FETCH had_catching INTO may_swallow;
+			END IF;
+{{- end}}
+
+{{/* Now only the batch's limit ends a wait, and OTHERS does not catch that. */}}
+{{define "again with no time-out"}}
+		PERFORM set_config('lock_timeout', '0', true);
+		answers := keelwright_step_{{.Hash}}(step, batch, names, parts, details, effects);
+		PERFORM set_config('lock_timeout', patience, true);
+		RETURN answers;
+{{- end}}
+
+{{/*
 Takes some parts through one step, with one statement for each kind of change that they make. If that
 fails it is rolled back, the parts that cannot succeed are answered, and the rest are tried again: together if
 the cause was found, and otherwise one by one. The names must include those of all the parts' effects.
@@ -70,7 +90,12 @@ DECLARE
 	doubtful boolean := false; -- the parts' locks may not cover every row that theirs could collide with
 	began timestamptz := clock_timestamp();
 	patience text := current_setting('lock_timeout');
+	routines_read bigint;
+	had_catching refcursor;
+	may_swallow boolean;
 BEGIN
+	OPEN had_catching FOR {{.HasCatching}}; -- it is seldom fetched, and then sees the catalog as it is now
+	routines_read := {{template "routines read"}};
 	{{- if .HasCustom}}
 	DISCARD SEQUENCES; -- so that currval knows nothing of earlier parts
 	{{- end}}
@@ -134,17 +159,15 @@ BEGIN
 		END IF;
 		-- The application's code may have caught the lock time-out, and gone on without a write. Nothing shows that but the time that it took.
 		IF patience <> '0' AND clock_timestamp() - began >= patience::interval THEN
-			IF {{.MaySwallow}} THEN
+			{{- template "may swallow" .}}
+			IF may_swallow AND {{.MayHaveRunCode false}} THEN
 				RAISE SQLSTATE 'KW005';
 			END IF;
 		END IF;
 		RETURN answers;
 	EXCEPTION
-	WHEN SQLSTATE 'KW005' THEN -- now only the batch's limit ends a wait, and OTHERS does not catch that
-		PERFORM set_config('lock_timeout', '0', true);
-		answers := keelwright_step_{{.Hash}}(step, batch, names, parts, details, effects);
-		PERFORM set_config('lock_timeout', patience, true);
-		RETURN answers;
+	WHEN SQLSTATE 'KW005' THEN
+		{{- template "again with no time-out" .}}
 	WHEN query_canceled THEN
 		-- The time limit fires only once, so the batch cannot go on. If one part is to blame, the sender tries again without it.
 		IF running IS NULL OR clock_timestamp() - running_since < interval '{{.Slow}} s' THEN
@@ -152,6 +175,13 @@ BEGIN
 		END IF;
 		RAISE SQLSTATE 'KW003' USING MESSAGE = SQLERRM, DETAIL = encode(running, 'hex');
 	WHEN OTHERS OR assert_failure THEN -- this answer is used only if the part was alone
+		-- The code may also have raised an error of its own in the time-out's place, such as "sold out".
+		IF SQLSTATE NOT IN ('55P03', '40001', '40P01') AND patience <> '0' AND clock_timestamp() - began >= patience::interval THEN
+			{{- template "may swallow" .}}
+			IF may_swallow AND {{.MayHaveRunCode true}} THEN
+				{{- template "again with no time-out" .}}
+			END IF;
+		END IF;
 		answers := jsonb_build_array(jsonb_build_object('part', parts[1], 'why', SQLERRM, 'is', CASE
 			WHEN SQLSTATE IN ('55P03', '40001', '40P01') THEN 'conflict'
 			WHEN SQLSTATE = 'P0001' AND step = 'reserve' THEN 'declined'

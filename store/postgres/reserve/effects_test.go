@@ -507,3 +507,66 @@ func noLockTimeoutIsSwallowed(t *testing.T, returns, use string) {
 	}
 	h.WantTotal(1)
 }
+
+// The trigger takes any error for a lack of stock.
+func TestNoPartIsDeclinedForALockTimeoutThatWasSwallowed(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`,
+		`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE counts SET n = n + 1; RETURN NEW; EXCEPTION WHEN OTHERS THEN RAISE 'sold out'; END $$`,
+		`CREATE TRIGGER counted BEFORE INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION count_sale()`)
+	defer h.Do(`DROP FUNCTION count_sale CASCADE`)
+	h.serve(ticket, tickets)
+	holder, err := h.BeginTx(t.Context(), nil)
+	h.ok(err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`UPDATE counts SET n = 100`)
+	h.ok(err)
+	if err := h.send(1, "1"); err == nil || errors.Is(err, declined) {
+		t.Errorf("while the row was locked, the vote was %v", err)
+	}
+	h.ok(holder.Rollback())
+	sqltest.Eventually(t, "the part is held", func() bool { return h.send(2, "2") == nil })
+}
+
+const (
+	addPlainly = `CREATE OR REPLACE PROCEDURE add(%s) LANGUAGE sql AS 'UPDATE counts SET n = n + 1'`
+	addQuietly = `CREATE OR REPLACE PROCEDURE add(int) LANGUAGE plpgsql AS 'BEGIN UPDATE counts SET n = n + 1; EXCEPTION WHEN OTHERS THEN END'`
+)
+
+func TestNoLockTimeoutIsSwallowedByCodeThatIsReplacedMeanwhile(t *testing.T) {
+	swallowBetween(t, addQuietly, `SELECT`, fmt.Sprintf(addPlainly, "int"))
+}
+
+func TestNoLockTimeoutIsSwallowedByCodeThatIsMadeAndDroppedInOneStep(t *testing.T) {
+	swallowBetween(t, fmt.Sprintf(addPlainly, "bigint"), addQuietly, `DROP PROCEDURE add(int)`)
+}
+
+// swallowBetween runs one migration before a commit, one just before its trigger calls add, and one just after.
+func swallowBetween(t *testing.T, first, before, after string) {
+	h := &harbor{Database: dialect.Private(t), t: t} // any other test's routine would count
+	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`, `CREATE SEQUENCE reached`, `CREATE TABLE allowed AS SELECT 0 AS n`)
+	h.serve(ticket, tickets)
+	h.ok(h.send(1, "1"))
+	h.Do(first, `CREATE PROCEDURE pause() LANGUAGE plpgsql AS $$ DECLARE here int := nextval('reached'); BEGIN
+			WHILE (SELECT n FROM allowed) < here LOOP PERFORM pg_sleep(0.001); END LOOP; END $$`,
+		`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN CALL pause(); LOCK counts IN ROW SHARE MODE; EXECUTE ''CALL add(1)''; CALL pause(); RETURN NULL; END'`,
+		`CREATE TRIGGER counted AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION count_sale()`)
+	holder, err := h.BeginTx(t.Context(), nil)
+	h.ok(err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`UPDATE counts SET n = 100`)
+	h.ok(err)
+	done := sqltest.Go(func() error { return h.commit(1) })
+	for i, migration := range []string{before, after} {
+		sqltest.Eventually(t, "the trigger has paused, or the commit has ended", func() bool {
+			return len(done) > 0 || h.Number(`SELECT last_value * is_called::int FROM reached`) > int64(i)
+		})
+		h.Do(migration + `; UPDATE allowed SET n = n * 1000 + 1`)
+	}
+	h.ok(holder.Rollback())
+	if <-done != nil { // on a slow machine it may have run out of time
+		sqltest.Eventually(t, "the part commits", func() bool { return h.commit(1) == nil })
+	}
+	h.WantTotal(1)
+}

@@ -160,19 +160,26 @@ func (d templateData) HasCustom() bool {
 // catchesTimeout matches code that has a handler which takes in a lock time-out. Go and the server read it alike.
 const catchesTimeout = `(?i)(when|or|\*/|\n)[\s"]*(others|lock_not_available|object_not_in_prerequisite_state|sqlstate\s*'55)`
 
-// MaySwallow is a condition that holds if the session may have run such code: in a trigger, or from a default, a constraint or the like.
-func (d templateData) MaySwallow() string {
+// HasCatching is a query for whether the database has such code.
+func (templateData) HasCatching() string {
+	return `SELECT EXISTS (SELECT FROM pg_proc p WHERE p.oid >= 16384 AND NOT starts_with(p.proname, 'keelwright_')
+		AND (p.prosrc ~ ` + literal(catchesTimeout) + ` OR p.prolang IN (SELECT g.oid FROM pg_language g WHERE g.lanispl AND g.lanname <> 'plpgsql')))`
+}
+
+// CustomCatches reports whether the application's own statements have any.
+func (d templateData) CustomCatches() bool {
 	catches := regexp.MustCompile(catchesTimeout)
-	if slices.ContainsFunc(d.Effects, func(e *effect) bool {
+	return slices.ContainsFunc(d.Effects, func(e *effect) bool {
 		return e.Custom != nil && catches.MatchString(e.Custom.Reserve+e.Custom.Confirm+e.Custom.Cancel)
-	}) {
-		return "true"
-	}
-	return fmt.Sprintf(`(%t OR EXISTS (SELECT FROM pg_trigger WHERE `+applicationTrigger+` AND (NOT current_setting('track_counts')::bool
+	})
+}
+
+// MayHaveRunCode is a condition that holds if the session may have run a routine of the application's: in a trigger, or from a default,
+// a constraint or the like. A trigger that failed may have kept its table's row from being counted.
+func (d templateData) MayHaveRunCode(failed bool) string {
+	return fmt.Sprintf(`(%t OR EXISTS (SELECT FROM pg_trigger WHERE `+applicationTrigger+` AND (%t OR NOT current_setting('track_counts')::bool
 			OR pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid) + pg_stat_get_xact_tuples_deleted(tgrelid) > 0))
-			OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384 AND classid <> 'pg_trigger'::regclass))
-		AND EXISTS (SELECT FROM pg_proc p WHERE p.oid >= 16384 AND NOT starts_with(p.proname, 'keelwright_')
-			AND (p.prosrc ~ %s OR p.prolang IN (SELECT g.oid FROM pg_language g WHERE g.lanispl AND g.lanname <> 'plpgsql')))`, d.HasCustom(), literal(catchesTimeout))
+			OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384 AND classid <> 'pg_trigger'::regclass))`, d.HasCustom(), failed)
 }
 
 func render(file string, data any) (string, error) {
