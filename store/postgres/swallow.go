@@ -1,10 +1,15 @@
 package postgres
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
@@ -56,6 +61,32 @@ func findWrite(t sqlwork.Tokens) error {
 		}
 	}
 	return sqlwork.FindWrite(t)
+}
+
+func (w *work) writesUnchecked(query string) bool {
+	if w.routines.swallowsWrite(query) {
+		return true
+	}
+	if !slices.Contains(w.beside, query) {
+		w.beside = append(w.beside, query)
+	}
+	return false
+}
+
+// checkBeside judges those queries again before the vote, if the code has changed since the work began.
+func (w *work) checkBeside(ctx context.Context, conn *pgx.Conn) error {
+	if len(w.beside) == 0 {
+		return nil
+	}
+	row, err := values(ctx, conn, beforeCatalog+`; SELECT `+routinesVersion+`; `+afterCatalog)
+	if err != nil || row[0] == w.routines.version {
+		return err
+	}
+	now, err := w.store.readRoutines(ctx, conn, row[0])
+	if err == nil && slices.ContainsFunc(w.beside, now.swallowsWrite) {
+		return fmt.Errorf("postgres: %w: code that catches errors was changed while the transaction ran", keelwright.ErrConflict)
+	}
+	return err
 }
 
 // swallowsWrite reports whether a query reaches both such code and a write.

@@ -63,6 +63,7 @@ type work struct {
 	locking      bool     // that SQL builds more, which may take an advisory lock
 	constraining bool     // that SQL may have SET CONSTRAINTS
 	names        []string // that may be those of settings, in that SQL
+	beside       []string // queries that ran where only reads are allowed
 	path         path
 }
 
@@ -127,7 +128,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		Syntax:            gate.Syntax,
 		FailureSpreads:    true,
 		ReadOnly:          "SET LOCAL transaction_read_only = on",
-		WritesUnchecked:   w.routines.swallowsWrite,
+		WritesUnchecked:   w.writesUnchecked,
 		AfterTx:           w.resetSettings,
 		BeforeCommit:      w.beforeCommit,
 		CloseCursors:      closeCursors,
@@ -239,7 +240,7 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 	case row[1] != strconv.FormatInt(w.backend.xid, 10) || row[2] != "1":
 		return ErrEnded
 	}
-	return nil
+	return w.checkBeside(ctx, conn)
 }
 
 // values runs statements in one round trip, and returns the values in all their rows. They are planned

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -111,6 +112,31 @@ func TestATruncateIsNotDroppedBesideAnotherTransaction(t *testing.T) {
 		return nil
 	})
 	sqltest.Check(t, err)
+}
+
+func TestAWriteInNewCodeIsNotDroppedBesideAnotherTransaction(t *testing.T) {
+	writeBeside := func(t *testing.T, beforeVote ...string) {
+		outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+		outside.Do(`INSERT INTO counts VALUES ('k', 0)`)
+		db := serve(t, cluster, outside.DSN)
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			tx, err := db.BeginTx(ctx, nil)
+			sqltest.Check(t, err)
+			defer tx.Rollback()
+			outside.Do(`CREATE OR REPLACE FUNCTION add_beside() RETURNS void LANGUAGE plpgsql AS 'BEGIN UPDATE counts SET n = n + 1; EXCEPTION WHEN OTHERS THEN END'`)
+			_, err = db.ExecContext(ctx, `SELECT add_beside()`)
+			outside.Do(beforeVote...)
+			return err
+		}, keelwright.ReadYourWrites())
+		if outside.Do(`DROP FUNCTION IF EXISTS add_beside`); err == nil {
+			outside.WantTotal(1)
+		}
+	}
+	writeBeside(t)
+	t.Run("that is gone by the vote", func(t *testing.T) {
+		knownbug.Fails(t, "sql-142")
+		writeBeside(t, `DROP FUNCTION add_beside`)
+	})
 }
 
 func TestSetConstraintsEndsWithItsTransaction(t *testing.T) {

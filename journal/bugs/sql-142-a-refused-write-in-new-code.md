@@ -1,0 +1,17 @@
+# sql-142. In PostgreSQL, new code can swallow the refusal of a write beside a transaction
+
+**Partly open.**
+
+**How it showed.** In a search for [sql-119](sql-119-new-code-swallows-a-time-out.md)'s siblings. A `SELECT` ran beside an open database transaction, where only reads are allowed. It called a function that was newer than the work, which caught the refusal of its write. The rest committed.
+
+**Cause.** The store looks for such code as the work begins.
+
+**Fixed so far.** If the code has changed by the vote, those queries are judged again, and the work gets a conflict (`store/postgres/swallow.go`).
+
+**Still open.** Code that is made after the work begins, and is gone by the vote. A handler can also decline for what new code returns.
+
+**Considered.** To allow the write, see that it was made, and undo it. The server cannot allow one inside a transaction that is read-only, so that leaves the same gap there. To refuse every read beside a transaction would break ordinary code.
+
+**Test.** `TestAWriteInNewCodeIsNotDroppedBesideAnotherTransaction` (`store/postgres`). Its subtest is expected to fail.
+
+**Cost.** Work that has made such a read takes one more round trip at its vote.
