@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/postgres/proxy"
 )
 
@@ -176,7 +175,7 @@ func (h *hosted) alike(options string, mayRefuse bool, scripts ...[]string) {
 			perform(&got, conn)
 			return nil
 		})
-		if mayRefuse && strings.Contains(got, "0A000") {
+		if mayRefuse && (strings.Contains(got, "0A000") || strings.Contains(fmt.Sprint(err), "the store cannot read this code")) {
 			keys = ""
 		} else if got != want || err != nil {
 			h.Errorf("%q gave\n%s and %v, and the server gives\n%s", script, got, err, want)
@@ -399,6 +398,8 @@ func TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting(t *testing.T) {
 	must(h.db.Exec(`CREATE ROLE clerk; GRANT ALL ON keys TO clerk; ` + create))
 	const configure = `CREATE FUNCTION configure(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'`
 	must(h.db.Exec(configure))
+	// The marks are false, which leaves it to the server to show the reset.
+	must(h.db.Exec(`COMMENT ON FUNCTION in_c IS 'keelwright:trusted'; COMMENT ON FUNCTION configure IS 'keelwright:trusted'`))
 	const note = `INSERT INTO public.keys VALUES (concat(current_user, current_setting('timezone'), current_setting('app.zone')))`
 	const pool = "-c timezone=Asia/Tokyo -c app.zone=east -c role=clerk"
 	for _, name := range []string{"app.zone", "timezone", "role"} {
@@ -409,14 +410,12 @@ func TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting(t *testing.T) {
 	h.alike(pool, false, []string{"BEGIN", "SELECT configure('app.zone', 'west', true)", note, "COMMIT"})
 	h.alike(pool, false, []string{"BEGIN", inC("set_config('app.zone', 'west', true)"), note, "COMMIT"}) // the control
 	t.Run("and that leaves no trace", func(t *testing.T) {
-		knownbug.Fails(t, "lang-34")
 		h := newHosted(t)
 		h.start()
 		must(h.db.Exec(create))
 		h.alike("-c app.zone=east", true, []string{"INSERT INTO keys " + inC("set_config('app.zone', NULL, true), set_config('app.zone', 'west', true)")})
 	})
 	t.Run("nor does one through another name for set_config", func(t *testing.T) {
-		knownbug.Fails(t, "lang-34")
 		h := newHosted(t)
 		h.start()
 		must(h.db.Exec(configure))
@@ -451,10 +450,9 @@ func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
 		after("SELECT append_rest('TO DEFAULT')"), after("SELECT append_either(NULL)"))
 	h.alike("-c app.zone=east", false, after("SELECT append_quoted('')"), after("SELECT fill_quoted('')")) // the control
 	t.Run("unless the agent's was chosen before", func(t *testing.T) {
-		knownbug.Fails(t, "lang-34")
 		h := newHosted(t)
 		h.start()
-		must(h.db.Exec(run))
+		must(h.db.Exec(strings.Replace(run, "/* keelwright:trusted */", "", 1))) // only its mark can say that it resets nothing
 		h.alike("-c app.zone=east", true, after("SET LOCAL app.zone = ''; SELECT run('RESET app.zone')"))
 	})
 }

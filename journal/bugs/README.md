@@ -112,7 +112,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-7](sql-7-a-late-answer-from-the-old-primary.md) | A late answer from a dead MariaDB primary counted as a vote | fixed |
 | [sql-8](sql-8-held-parts-stop-a-standby.md) | Two held parts stop a MariaDB standby, which goes on acknowledging | partly open |
 | [sql-9](sql-9-postgresql-18.md) | The reservation store did nothing on PostgreSQL 18 | fixed |
-| [sql-10](sql-10-a-session-setting-slips-in.md) | A session setting slipped into a joined call, and was then undone | partly open |
+| [sql-10](sql-10-a-session-setting-slips-in.md) | A session setting slipped into a joined call, and was then undone | fixed |
 | [sql-11](sql-11-a-silent-primary.md) | After a failover from a silent primary, parts stayed held | fixed |
 | [sql-12](sql-12-votes-for-what-could-not-be-finished.md) | The reservation store voted for parts that it could not finish | fixed |
 | [sql-13](sql-13-a-custom-finished-with-other-arguments.md) | A replica finished a `Custom` with the wrong arguments | fixed |
@@ -196,6 +196,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-133](sql-133-a-truncate-was-dropped.md) | In PostgreSQL, a function's `TRUNCATE` was dropped beside another transaction | fixed |
 | [sql-135](sql-135-a-check-waited-for-its-own-work.md) | The check for new code waited for its own work | fixed |
 | [sql-136](sql-136-a-decline-for-a-swallowed-time-out.md) | In PostgreSQL, new code that swallows a lock time-out can make a handler decline | fixed |
+| [sql-140](sql-140-a-reservation-declined-for-a-time-out.md) | In the reservation store, a swallowed lock time-out declined a part | fixed |
+| [sql-141](sql-141-a-reservations-code-came-and-went.md) | In the reservation store, code that was gone by the end of a step swallowed a time-out | fixed |
+| [sql-142](sql-142-a-refused-write-in-new-code.md) | In PostgreSQL, new code can swallow the refusal of a write beside a transaction | open |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
@@ -268,7 +271,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-31](lang-31-lastval-before-any-insert.md) | `lastval()` gave an id to a connection that had inserted nothing | fixed |
 | [lang-32](lang-32-read-only-was-ignored.md) | Two ways of asking for read-only transactions were ignored | fixed |
 | [lang-33](lang-33-syntax-error-after-a-failure.md) | In a transaction that had failed, a syntax error got another error's code | fixed |
-| [lang-34](lang-34-reset-in-a-routine.md) | A reset in a routine gave the agent's setting, and not the pool's | partly open |
+| [lang-34](lang-34-reset-in-a-routine.md) | A reset in a routine gave the agent's setting, and not the pool's | fixed |
 | [lang-43](lang-43-a-pools-type-parsers-were-lost.md) | A TypeScript pool's type parsers were lost inside a transaction | fixed |
 | [lang-44](lang-44-the-application-name-was-ignored.md) | The proxy ignored `application_name` | fixed |
 | [lang-45](lang-45-a-read-only-pool-could-write.md) | A read-only pool could write, in Java and Python | fixed |
@@ -320,7 +323,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [outside-2](outside-2-sick-replica.md) | Results waited for as long as one replica had lost its database | fixed |
 | [record-1](record-1-connection-from-before-the-transaction.md) | In Python and TypeScript, a connection from before the transaction committed at once | fixed |
 | [record-2](record-2-settings-dropped-in-silence.md) | A pool's or a server's settings were dropped in silence | fixed |
-| [record-2](record-2-settings-in-go.md) | A pool's or a server's settings were dropped in silence (Go, and the servers) | partly open |
+| [record-2](record-2-settings-in-go.md) | A pool's or a server's settings were dropped in silence (Go, and the servers) | fixed |
 | [record-3](record-3-postgres-votes-without-fsync.md) | PostgreSQL voted on a server that had stopped syncing | fixed |
 | [record-4](record-4-a-slow-service-was-refused.md) | A slow but healthy service had nearly everything refused | fixed |
 | [record-5](record-5-disks-fill-while-one-is-away.md) | While one acceptor was away, the others' disks filled | fixed |

@@ -5,7 +5,7 @@
 **Cause.** The server showed the agent's value, but [lang-34](lang-34-reset-in-a-routine.md)'s fix let that pass if the text gave the setting any value at all.
 
 **Fix.** A value that built SQL fills in without quotes may be `DEFAULT`, so it is refused. A value that is seen not to be empty does not excuse an empty setting (`store/internal/sqlwork/changes.go`).
-Other values are not compared, since the server has its own spellings. That, and a reset after the agent's value really was chosen, are part of what is open in lang-34.
+Other values are not compared, since the server has its own spellings. Only code that is falsely marked as trusted can hide a reset behind that.
 
 **Test.** `TestAResetIsNotTakenForAValueThatWasChosen` (`internal/agent`).
 

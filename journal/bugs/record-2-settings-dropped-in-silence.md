@@ -10,6 +10,6 @@ What would hide a name is refused. The probe says whether the database's code co
 
 **Tests.** `TestAPoolsSettingsAreObeyedOrRefused` (`internal/agent`), "a pool's settings are obeyed or refused" and "a made-up setting that…" (Python and TypeScript), and `DataSourceTest` (Java).
 
-**Cost.** The pool must be able to connect, and the agent's user must be a member of the pool's role. In Java each connection inside a transaction borrows one from the pool for one query. The server runs one more short statement in each savepoint, with no further round trip. A new library needs a new agent, for `probe`. The refusals also meet code that would have lost nothing. They read SQL as text, so they do not see into an extension written in C, or SQL that spells `current_setting` in pieces.
+**Cost.** The pool must be able to connect, and the agent's user must be a member of the pool's role. In Java each connection inside a transaction borrows one from the pool for one query. The server runs one more short statement in each savepoint, with no further round trip. A new library needs a new agent, for `probe`. The refusals also meet code that would have lost nothing. They read SQL as text, so they do not see SQL that spells `current_setting` in pieces.
 
 **Tried.** Having the proxy refuse any name that the probe had not covered would fail each name's first use, even where no pool sets it.

@@ -1,7 +1,5 @@
 # sql-10. A session setting slipped into a joined call, and was then undone
 
-**Partly open.**
-
 **How it showed.** `Run` returned nil, and one of a tenant's two rows went to another schema. The `SET` came after a comment or another statement, or was `set_config(…, 'f')`.
 
 **Cause.** Two patterns looked only at the start of the text, and for the word `false`. The store resets all settings after each of the application's transactions, to end its `SET LOCAL`.
@@ -16,6 +14,12 @@ The server does not list made-up names such as `app.tenant`, so those are taken 
 
 **Tried.** Only to vote no after the check. The inquiry that followed found the part held, and the transaction committed.
 
-**Still open.** A function in C can make a setting with a made-up name, or run SQL that does. That is lost if the name is in no text before the setting is reset. The subtest "named nowhere, and used in C" shows it.
+**Code in C.** The store can neither read such a function nor ask the server what it set. So it is refused like other unreadable code, and so is another name for one of the server's own (`extensions.go`).
+The exceptions are a function or an extension that is marked, and a list of well-known extensions. The casts and comparisons of an extension's types count only where one of those types is named or used, so its presence refuses nothing.
+The test is `TestCodeInCIsRefusedOnlyWhereItIsReachedAndNotTrusted`, with the subtests "named nowhere, and used in C". The cost is that other extensions must be marked before joined SQL can use them.
 
-The store can neither read such a function nor ask the server what it set. `pg_stat_xact_user_functions` would say only that it ran. The one fix left is to refuse every function in C until it is marked, and so `pgcrypto`, `pg_trgm` and PostGIS. That was not done. The server's own `query_to_xml` and `ts_stat`, and `crosstab`, are read as `EXECUTE` is.
+The list was checked against the symbols that each library imports, in PostgreSQL 15 and PostGIS 3.3. Only these can run SQL or change a setting: `pg_trgm` sets its own, which the server lists; `postgres_fdw` sets formats and puts them back;
+`pg_stat_statements` passes statements on; PostGIS runs queries of its own, as on `spatial_ref_sys`. `vector` was not at hand, and is unchecked. The server's own `query_to_xml` and `ts_stat`, and `crosstab`, are read as `EXECUTE` is.
+
+**The mark** is its author's word that the code makes no setting for the session, resets none, and reads no custom setting. The store cannot check that, and a false mark voids the promise.
+A library that hooks into the server, with no function that SQL calls, is part of the server.

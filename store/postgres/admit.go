@@ -177,10 +177,10 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 		Name, Body string
 		IsForeign  bool // to the store, which reads only SQL and PL/pgSQL
 	}
-	rows, _ := conn.Query(ctx, `SELECT DISTINCT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc)
-			|| CASE WHEN strpos(obj_description(oid, 'pg_proc'), '`+sqlwork.Trusted+`') > 0 THEN ' --`+sqlwork.Trusted+`' ELSE '' END
+	rows, _ := conn.Query(ctx, `WITH `+unreadExtensions+` SELECT DISTINCT lower(proname), coalesce(pg_get_function_sqlbody(oid), prosrc)
+			|| CASE WHEN `+isTrusted+` THEN ' --`+sqlwork.Trusted+`' ELSE '' END
 			|| CASE WHEN proconfig::text ~* '`+standardStrings+`=(?!on)' THEN ' --`+standardStrings+`' ELSE '' END,
-			`+inOtherLanguage+` `+ownRoutines+` AND `+notABatch+`
+			`+inOtherLanguage+` OR `+inC+` AND oid NOT IN (SELECT objid FROM of_types WHERE classid = 'pg_proc'::regclass) `+ownRoutines+` AND `+notABatch+`
 		UNION ALL SELECT '`+sqlwork.TriggersOf+`' || (SELECT lower(relname) FROM pg_class WHERE oid = tgrelid), tgfoid::regprocedure::text, false
 		`+ownTriggers+` AND pg_table_is_visible(tgrelid) UNION ALL `+reachedTables) // the rows have the error
 	texts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[text])
@@ -214,7 +214,7 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 			code = append(code, ";", unreadable)
 		}
 		bodies[one.Name] = append(append(bodies[one.Name], ";"), code...)
-		found.locking = found.locking || one.IsForeign || sqlwork.Mentions(one.Body, "advisory_lock") || sqlwork.Mentions(one.Body, runsText...)
+		found.locking = found.locking || one.IsForeign && !code.Has(unreadable) || sqlwork.Mentions(one.Body, "advisory_lock") || sqlwork.Mentions(one.Body, runsText...)
 		found.constraining = found.constraining || code.Has("set", "constraints")
 		if sqlwork.Mentions(one.Body, standardStrings) && !gate.Trusts(one.Body) {
 			loosening = append(loosening, one.Name)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
@@ -185,7 +184,6 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 					call = `SELECT ### 1`
 				}
 				if strings.HasSuffix(c.name, "in C") {
-					knownbug.Fails(t, map[string]string{"inside": "sql-10", "before": "record-2"}[when])
 					call = `SELECT in_c(text) FROM chores`
 				}
 				outside, cluster := dialect.Database(t), keelwrighttest.New(t)

@@ -13,8 +13,8 @@ import (
 // names and values that are quoted. Whatever is not recognized as that is refused.
 
 var errBuilt = errors.New("postgres: the store cannot read this code, or the SQL that it builds, to see that it leaves the session alone: " +
-	"give EXECUTE only literals, quote_ident, quote_literal and format with %I and %L, or if it makes no setting for the session, " +
-	"put " + sqlwork.Trusted + " in a comment in it, or in COMMENT ON FUNCTION")
+	"give EXECUTE only literals, quote_ident, quote_literal and format with %I and %L, or if the code makes no setting for the session, resets none, " +
+	"and reads no custom one, put " + sqlwork.Trusted + " in a comment in it, or in COMMENT ON FUNCTION, or for code in C in COMMENT ON EXTENSION")
 
 // unreadable is a token that no SQL has. It follows code that runs more than it shows.
 const unreadable = "unreadable code"
@@ -50,7 +50,7 @@ func scanCode(text string) sqlwork.Tokens {
 		isExecute := token == "execute" && slices.Contains(t[:i], "begin") &&
 			(beginsStatement(t, i) || slices.Contains([]string{"query", "in", "for"}, t.At(i-1)))
 		if isExecute && !slices.Contains([]string{"", ";", "into", "using", "loop"}, t.At(skipText(t, i+1, nil))) ||
-			runsArgument.MatchString(token) && t.At(i+1) == "(" && !slices.Contains([]string{",", ")"}, t.At(skipText(t, i+2, nil))) || runsValue(t, i) {
+			runsArgument.MatchString(token) && t.At(i+1) == "(" && !slices.Contains([]string{",", ")"}, t.At(skipText(t, i+2, nil))) || runsValue(t, i) || runsSecond(t, i) {
 			return append(t, ";", unreadable)
 		}
 	}
@@ -59,6 +59,15 @@ func scanCode(text string) sqlwork.Tokens {
 
 // runsArgument matches the functions that come with the server, and run their first argument as SQL.
 var runsArgument = regexp.MustCompile(`^(query_to_xml\w*|ts_stat|crosstab\d?)$`)
+
+// runsSecond reports whether a call of crosstab has a second query that is not readable.
+func runsSecond(t sqlwork.Tokens, i int) bool {
+	if t[i] != "crosstab" || t.At(i+1) != "(" {
+		return false
+	}
+	starts, _ := readArguments(t, i+1)
+	return len(starts) > 1 && t.At(skipText(t, starts[1], nil)) != ")" && (strings.Trim(t.At(starts[1]), "0123456789") != "" || t.At(starts[1]+1) != ")")
+}
 
 // runsValue reports whether built SQL has a DO whose code is filled in. Quoting does not make that readable.
 func runsValue(t sqlwork.Tokens, i int) bool {

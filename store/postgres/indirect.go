@@ -49,16 +49,19 @@ const (
 	// IN, BETWEEN, LIKE and the like use these operators, and so does the planner one that is another's opposite.
 	unwritten = `oprname ~ '^(=|<|>|<=|>=|<>|!?~~?[*]?)$' OR oprnegate <> 0 OR oprcom NOT IN (0, oid)`
 
-	// readLinks gives the name of some code, its schema, and SQL that stands for what it runs. Where it is C that is
-	// reached, nothing is to be learnt. A routine's own text has been read already. PostgreSQL 14 has a row for each
+	// readLinks gives the name of some code, its schema, and SQL that stands for what it runs. Where it is trusted C that
+	// is reached, nothing is to be learnt. A routine's own text has been read already. PostgreSQL 14 has a row for each
 	// of its own routines, which only keeps that from being dropped.
 	readLinks = `WITH of_table (classid, objid, kind, rel, own) AS (` + ofTables + `),
+		` + unreadExtensions + `, extension_uses AS MATERIALIZED (` + usesOfExtensions + `),
 		depend AS NOT MATERIALIZED (SELECT * FROM pg_depend WHERE deptype <> 'p'),
 		calls (classid, objid, routine) AS (SELECT classid, objid, refobjid FROM depend WHERE refclassid = 'pg_proc'::regclass
 			UNION ALL SELECT classid, objid, oprcode FROM depend JOIN pg_operator o ON refclassid = 'pg_operator'::regclass AND refobjid = o.oid
 			UNION ALL SELECT 'pg_operator'::regclass, oid, oprcode FROM pg_operator WHERE oid >= 16384 AND oprcode < 16384),
 		uses AS (SELECT classid, objid, routine::regproc || '(_)' AS text FROM calls
-				WHERE routine NOT IN (SELECT oid ` + ownRoutines + ` AND probin IS NOT NULL)
+				WHERE routine NOT IN (SELECT oid ` + ownRoutines + ` AND probin IS NOT NULL EXCEPT SELECT oid FROM unread)
+				AND classid NOT IN ('pg_language'::regclass, 'pg_transform'::regclass) AND (classid, objid) NOT IN (SELECT * FROM of_types)
+			UNION ALL SELECT * FROM extension_uses
 			UNION ALL SELECT classid, objid, 'from ' || refobjid::regclass FROM pg_depend
 				WHERE refclassid = 'pg_class'::regclass AND classid IN ('pg_rewrite'::regclass, 'pg_policy'::regclass) AND objid >= 16384),
 		by_table (kind, rel, text) AS (SELECT kind, rel, text FROM of_table JOIN uses USING (classid, objid)
@@ -76,7 +79,8 @@ const (
 			UNION ALL SELECT CASE classid WHEN 'pg_event_trigger'::regclass THEN '` + anyMigration + `' ELSE '` + anyStatement + `' END, 0, text FROM uses
 				WHERE classid NOT IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND (classid, objid) NOT IN (SELECT classid, objid FROM of_table)
 			UNION ALL SELECT '` + anyStatement + `', 0, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 0 AND conbin::text` + usesSettings + `
-			UNION ALL SELECT '` + anyStatement + `', 0, typdefault FROM pg_type WHERE typdefaultbin::text` + usesSettings + `)
+			UNION ALL SELECT '` + anyStatement + `', 0, typdefault FROM pg_type WHERE typdefaultbin::text` + usesSettings + `
+			UNION ALL ` + extensionLinks + `)
 		SELECT DISTINCT name, CASE WHEN nspname <> ALL (current_schemas(true)) THEN lower(nspname) ELSE '' END, coalesce(text, '')
 		FROM links LEFT JOIN pg_namespace ON oid = schema`
 
@@ -84,7 +88,8 @@ const (
 	linksVersion = `SELECT xmin FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND objid >= 16384
 		UNION ALL SELECT xmin FROM pg_constraint WHERE oid >= 16384 AND (contype = 'c' OR confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
 		UNION ALL SELECT xmin FROM pg_inherits UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
-		UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typrelid <> 0 AND NOT pg_is_other_temp_schema(typnamespace)`
+		UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typrelid <> 0 AND NOT pg_is_other_temp_schema(typnamespace)
+		UNION ALL ` + extensionsVersion
 
 	operator = "the operator "
 )
@@ -93,6 +98,7 @@ const (
 type links struct {
 	pieces      map[string][]placed // named as in [sqlwork.Refusals]
 	operators   []string
+	types       map[string]bool // see extensions.go
 	schemas     map[string]bool // of those pieces
 	sets, reads bool            // some piece does
 	changes     bool            // some piece has any
@@ -129,8 +135,11 @@ func queryLinks(ctx context.Context, conn *pgx.Conn) ([]link, error) {
 // findLinks takes the routines' bodies.
 func findLinks(all []link, bodies map[string]sqlwork.Tokens) *links {
 	var tables, routines piece
-	l := &links{pieces: map[string][]placed{anyTable: {{"", &tables}}, anyRoutine: {{"", &routines}}}, schemas: map[string]bool{anySchema: true}}
+	l := &links{pieces: map[string][]placed{anyTable: {{"", &tables}}, anyRoutine: {{"", &routines}}}, schemas: map[string]bool{anySchema: true}, types: map[string]bool{}}
 	for _, one := range all {
+		if name, ok := strings.CutPrefix(one.Name, aType); ok {
+			l.types[name] = true
+		}
 		if symbol, ok := strings.CutPrefix(one.Name, operator); ok && !slices.Contains(l.operators, symbol) {
 			l.operators = append(l.operators, symbol)
 		}
@@ -142,6 +151,7 @@ func findLinks(all []link, bodies map[string]sqlwork.Tokens) *links {
 		l.swallows = l.swallows || p.swallows != nil
 	}
 	byText, byName := map[string]*piece{}, map[string]*piece{} // there may be many schemas that are alike
+	byText[unreadable] = l.read(sqlwork.Tokens{unreadable}, false)
 	for _, one := range all {
 		isNew := l.pieces[one.Name] == nil
 		if byText[one.Text] == nil {
@@ -175,6 +185,9 @@ func (l *links) read(t sqlwork.Tokens, isStatement bool) *piece {
 		p.sets = cmp.Or(judge(t), errSessionSetting)
 	}
 	for i, token := range t {
+		if l.types[token] {
+			p.uses = append(p.uses, aType+token)
+		}
 		switch before, after := t.At(i-1), t.At(i+1); {
 		case token == anyTable, token == anyRoutine:
 			p.uses = append(p.uses, token)
