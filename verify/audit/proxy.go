@@ -28,7 +28,7 @@ type proxy struct {
 	weather weather
 	owner   func(port uint16) *process // who has this UDP port; nil if nobody of ours
 	packets atomic.Int64
-	finding atomic.Int64 // nanoseconds in calls of owner, during which an acceptor gets no packets
+	finding atomic.Int64 // nanoseconds in calls of owner, during which that port's packets wait
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -86,37 +86,46 @@ func (p *proxy) forge(packet []byte) []byte {
 func (p *proxy) front(name string, public, private netip.AddrPort) {
 	conn := p.listen(public)
 	type flow struct {
-		conn  *net.UDPConn
-		owner *process
-		gone  time.Time // when nobody was last found on the port, since its owner died
+		conn    *net.UDPConn
+		owner   *process
+		waiting [][]byte // while its owner is being looked for
 	}
-	go func() {
-		flows := map[netip.AddrPort]flow{}
-		receive(conn, func(packet []byte, from netip.AddrPort) {
-			f, ok := flows[from]
-			if !ok || f.owner.exited() {
-				if time.Since(f.gone) < time.Second {
-					return // a search for each packet that it left in the queue would hold up everybody else's
-				}
-				since := time.Now()
-				owner := p.owner(from.Port())
-				p.finding.Add(int64(time.Since(since)))
-				if owner == nil {
-					if f.gone = time.Now(); ok {
-						flows[from] = f
-					}
-					return
-				}
-				if !ok || owner.name != f.owner.name {
-					f.conn = p.listen(netip.AddrPortFrom(public.Addr(), 0))
-					go receive(f.conn, func(reply []byte, _ netip.AddrPort) { p.carry(name, owner.name, reply, conn, from) })
-				}
-				f.owner, f.gone = owner, time.Time{}
-				flows[from] = f
-			}
+	var mu sync.Mutex
+	flows := map[netip.AddrPort]*flow{}
+	// The search can take long, so it holds up no packets but those of its own port.
+	find := func(f *flow, from netip.AddrPort) {
+		since := time.Now()
+		owner := p.owner(from.Port())
+		p.finding.Add(int64(time.Since(since)))
+		mu.Lock()
+		defer mu.Unlock()
+		waiting := f.waiting
+		if f.waiting = nil; owner == nil {
+			return
+		}
+		if f.owner == nil || owner.name != f.owner.name {
+			f.conn = p.listen(netip.AddrPortFrom(public.Addr(), 0))
+			go receive(f.conn, func(reply []byte, _ netip.AddrPort) { p.carry(name, owner.name, reply, conn, from) })
+		}
+		f.owner = owner
+		for _, packet := range waiting {
+			p.carry(owner.name, name, packet, f.conn, private)
+		}
+	}
+	go receive(conn, func(packet []byte, from netip.AddrPort) {
+		mu.Lock()
+		defer mu.Unlock()
+		f := flows[from]
+		if f == nil {
+			f = new(flow)
+			flows[from] = f
+		}
+		if f.owner != nil && !f.owner.exited() {
 			p.carry(f.owner.name, name, packet, f.conn, private)
-		})
-	}()
+		} else if f.waiting = append(f.waiting, slices.Clone(packet)); len(f.waiting) == 1 {
+			go find(f, from)
+		}
+	})
 
 	// The admin API is never cut: the operator sees every acceptor that runs.
 	ln, err := net.Listen("tcp", public.String())

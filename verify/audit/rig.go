@@ -329,7 +329,7 @@ func (r *rig) running() []*process {
 func (r *rig) owner(port uint16) *process {
 	sockets := socketsOn(port)
 	if len(sockets) == 0 {
-		return nil // the sender has died, and searching for each of its packets would hold up everybody else's
+		return nil // the sender has died
 	}
 	for _, p := range r.running() {
 		if p.hasAny(sockets) {
