@@ -9,29 +9,40 @@ import (
 	"time"
 )
 
+// A lockBook is what the record has shown of locks so far. It is kept, since reading it all again takes many seconds.
+type lockBook struct {
+	read            bookmark
+	locks, releases map[lockedPart]time.Duration
+	boots           map[string]time.Duration
+	known           map[string]string
+}
+
+type lockedPart struct{ tx, service string }
+
 // held asks the services what they have held for a while, and gives for each such transaction the
 // outcome that the runbook has the operator force.
 func (r *rig) held(atLeast time.Duration) map[string]string {
-	type part struct{ tx, service string }
-	locks, releases, known := map[part]time.Duration{}, map[part]time.Duration{}, map[string]string{}
-	before, boots := now()-atLeast, map[string]time.Duration{}
-	must(scanRecord(r.dir, func(e event) {
-		switch p := (part{e.Tx, e.Node}); e.Kind {
+	if r.book == nil {
+		r.book = &lockBook{bookmark{}, map[lockedPart]time.Duration{}, map[lockedPart]time.Duration{}, map[string]time.Duration{}, map[string]string{}}
+	}
+	b, before := r.book, now()-atLeast
+	must(b.read.readOn(r.dir, func(e event) {
+		switch p := (lockedPart{e.Tx, e.Node}); e.Kind {
 		case locked, restored:
-			locks[p] = max(locks[p], e.At)
+			b.locks[p] = max(b.locks[p], e.At)
 		case booted: // which frees a lock that was never synced
-			boots[e.Node] = max(boots[e.Node], e.At)
+			b.boots[e.Node] = max(b.boots[e.Node], e.At)
 		case released:
-			releases[p] = max(releases[p], e.At)
+			b.releases[p] = max(b.releases[p], e.At)
 		}
 		if e.Result == committed && e.Kind != learned {
-			known[e.Tx] = committed
+			b.known[e.Tx] = committed
 		}
 	}))
 	held := map[string]string{}
-	for p, since := range locks {
-		if max(releases[p], boots[p.service]) < since && since <= before {
-			held[p.tx] = cmp.Or(known[p.tx], aborted)
+	for p, since := range b.locks {
+		if max(b.releases[p], b.boots[p.service]) < since && since <= before {
+			held[p.tx] = cmp.Or(b.known[p.tx], aborted)
 		}
 	}
 	return held

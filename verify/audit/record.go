@@ -186,33 +186,50 @@ func readRecord(dir string) (events []event, err error) {
 }
 
 // scanRecord visits every event, in no particular order.
-func scanRecord(dir string, each func(event)) error {
+func scanRecord(dir string, each func(event)) error { return bookmark{}.readOn(dir, each) }
+
+// A bookmark says how many bytes of each of a record's files have been read.
+type bookmark map[string]int64
+
+// readOn visits the events that have been written since it last did.
+func (b bookmark) readOn(dir string, each func(event)) error {
 	names, err := filepath.Glob(filepath.Join(dir, "record", "*.jsonl"))
 	for _, name := range names {
-		err = errors.Join(err, readLines(name, each))
+		end, err2 := readLinesFrom(name, b[name], each)
+		b[name], err = end, errors.Join(err, err2)
 	}
 	return err
 }
 
 // readLines decodes a file of JSON lines, but for a last one that a kill cut short.
 func readLines[T any](name string, each func(T)) error {
+	_, err := readLinesFrom(name, 0, each)
+	return err
+}
+
+// readLinesFrom begins at an offset, and returns the one after the last whole line.
+func readLinesFrom[T any](name string, at int64, each func(T)) (int64, error) {
 	f, err := os.Open(name)
 	if err != nil {
-		return err
+		return at, err
 	}
 	defer f.Close()
+	if _, err := f.Seek(at, io.SeekStart); err != nil {
+		return at, err
+	}
 	for r := bufio.NewReader(f); ; {
 		line, err := r.ReadBytes('\n')
 		if err == io.EOF {
-			return nil
+			return at, nil
 		}
 		var v T
 		if err == nil {
 			err = json.Unmarshal(line, &v)
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", name, err)
+			return at, fmt.Errorf("%s: %w", name, err)
 		}
+		at += int64(len(line))
 		each(v)
 	}
 }

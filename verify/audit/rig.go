@@ -79,6 +79,7 @@ type rig struct {
 	servers            []*process         // the services' databases
 	links              map[string]*link   // by replica
 	standbys           map[string]standby // by service
+	book               *lockBook
 
 	mu        sync.Mutex
 	processes map[string]*process
