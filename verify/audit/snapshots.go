@@ -39,8 +39,8 @@ func keepImage() error {
 }
 
 // snapshotMachine copies a running acceptor's disk and memory. It returns a function that takes the paused
-// acceptor back to both, and lets it run on. If that cannot be done, it is restarted on the old disk.
-func (r *rig) snapshotMachine(name string) (goBack func()) {
+// acceptor back to both, and lets it run on. If that cannot be done, it is restarted on the old disk, and the function reports false.
+func (r *rig) snapshotMachine(name string) (goBack func() bool) {
 	_, audit := r.programs(name)
 	var complaint strings.Builder
 	cmd := exec.Command(audit, strconv.Itoa(r.processes[name].cmd.Process.Pid))
@@ -56,17 +56,18 @@ func (r *rig) snapshotMachine(name string) (goBack func()) {
 	if r.resume(name); err != nil {
 		panic(abandon{fmt.Errorf("no snapshot of %s, which takes leave to trace it: %v: %s", name, cmd.Wait(), &complaint)})
 	}
-	return func() {
+	return func() bool {
 		if in.Close(); cmd.Wait() != nil {
 			r.record.add(event{Kind: noted, Node: name, Text: complaint.String()})
 			r.kill(name)
 			r.startOld(name)
-			return
+			return false
 		}
 		overwrite(r.disk(name), r.disk(name)+".old")
 		r.record.add(event{Kind: diskLost, Node: name, Text: resumed})
 		r.record.add(event{Kind: booted, Node: name}) // a wait is allowed as after any other old disk
 		r.resume(name)
+		return true
 	}
 }
 
@@ -92,7 +93,9 @@ func overwrite(dir, old string) {
 // still holds. At first everybody who could notice has died, and the other services stay away. Then they are there, and last so is everybody.
 func machineGoesBack(r *rig) {
 	victim := r.anyOf(r.acceptors)
-	for round := range 4 {
+	// An acceptor that has closed a file since its snapshot cannot be put back, so it may take more rounds to see that once.
+	for n, seen := 0, false; n < 4 || !seen && n < 12; n++ {
+		round := n % 4
 		ignorant, knowing := r.around(victim)
 		s := r.shuffled(r.services())
 		r.sleep(3, 4)
@@ -109,7 +112,7 @@ func machineGoesBack(r *rig) {
 			r.kill(r.users()...)
 		}
 		r.mend()
-		goBack()
+		seen = goBack() || seen
 		r.start(s[0], stranger)
 		r.sleep(7, 8)
 		r.start(r.everybody()...)
