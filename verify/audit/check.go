@@ -102,6 +102,11 @@ func check(events []event, s settings) verdict {
 	byID := map[string]*transaction{}
 	var all []*transaction
 	revokedAt := forever
+	for _, e := range events { // first, since a sample is written after the stretch that it describes
+		if e.Kind == sampled {
+			c.machine = append(c.machine, e)
+		}
+	}
 	for _, e := range events {
 		c.end = e.At
 		switch {
@@ -152,8 +157,6 @@ func check(events []event, s settings) verdict {
 				c.fail(shutOut, "", "%s was answered %v after it was revoked", e.Node, e.At-revokedAt)
 			}
 		case invented(e.Tx) && e.Kind != asked && e.Result != committed: // a service may hear of its abort
-		case e.Kind == sampled:
-			c.machine = append(c.machine, e)
 		case e.Kind == down && e.Node == network:
 			c.counts["machine stall"]++
 		case e.Kind == begun && byID[e.Tx] == nil:
