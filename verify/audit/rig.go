@@ -135,9 +135,14 @@ func play(binary, dir string, s settings, script func(*rig)) {
 			if r.usesLibraries() {
 				watcher.Go(func() { r.watchLocks(ctx, service) })
 			} else if r.watchedFromOutside(service) {
-				watcher.Go(func() { r.watchHeld(ctx, service) })
+				st, err := stores[r.Stores[service]](r.dir, service) // before the load, which may take every connection
+				must(err)
+				watcher.Go(func() { r.watchHeld(ctx, service, st) })
 			}
 		}
+		r.start(r.clients...)
+		r.start(stranger)
+		r.sleep(2, 3)
 		// Even a script that gives up is wound down, or parts in flight would look lost.
 		r.attempt(func() { script(r) })
 		r.attempt(r.windDown)
@@ -178,9 +183,6 @@ func (r *rig) setUp() {
 	r.start(r.serviceProcesses()...)
 	r.start(r.agents()...)
 	r.await("every service to connect", r.allConnected)
-	r.start(r.clients...)
-	r.start(stranger)
-	r.sleep(2, 3)
 }
 
 // windDown mends everything, gives P4 its five seconds, and has a new process look up every id.

@@ -104,9 +104,7 @@ func (s settings) watchedFromOutside(service string) bool {
 }
 
 // watchHeld records such a service's locks. Each is dated from the first look that found it to the last.
-func (r *rig) watchHeld(ctx context.Context, service string) {
-	st, err := stores[r.Stores[service]](r.dir, service)
-	must(err)
+func (r *rig) watchHeld(ctx context.Context, service string, st store) {
 	defer st.Close()
 	var before map[keelwright.Part]time.Duration // when each was last known to be held
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
