@@ -199,6 +199,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-140](sql-140-a-reservation-declined-for-a-time-out.md) | In the reservation store, a swallowed lock time-out declined a part | fixed |
 | [sql-141](sql-141-a-reservations-code-came-and-went.md) | In the reservation store, code that was gone by the end of a step swallowed a time-out | fixed |
 | [sql-142](sql-142-a-refused-write-in-new-code.md) | In PostgreSQL, new code can swallow the refusal of a write beside a transaction | open |
+| [sql-160](sql-160-a-repeated-statement-built-on-its-first-attempt.md) | In MariaDB, a statement that met a lock committed wrong values | fixed |
+| [sql-161](sql-161-delete-ignore-skipped-a-row.md) | In MariaDB, `DELETE IGNORE` swallowed the lock time-out | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

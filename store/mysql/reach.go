@@ -109,7 +109,7 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	if err := cmp.Or(w.judge(t), checkXA(t)); err != nil {
 		return err
 	}
-	w.swallows = w.swallows || swallows(t) || w.store.mariaDB && (hasDo(t) || runsUnread(t))
+	w.swallows = w.swallows || swallows(t) || w.store.mariaDB && (hasDo(t) || runsUnread(t) || skipsRows(t))
 	written := targets(t)
 	w.asksForResult = w.asksForResult || asksForResult(t)
 	w.counts = w.counts || t.Has("found_rows", "(") || t.Has("sql_calc_found_rows")

@@ -59,6 +59,16 @@ func hasDo(t sqlwork.Tokens) bool {
 	return false
 }
 
+// skipsRows reports whether some code has a DELETE IGNORE, which leaves a row alone if its cascade meets a lock.
+func skipsRows(t sqlwork.Tokens) bool {
+	for i, token := range t {
+		if token == "ignore" && slices.Contains(t[max(0, i-3):i], "delete") { // LOW_PRIORITY and QUICK may come between
+			return true
+		}
+	}
+	return false
+}
+
 // runsUnread reports whether some code runs a text that it does not hold, and which may therefore call anything.
 func runsUnread(t sqlwork.Tokens) bool {
 	for i := range t {

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 var errWaitedInVain = errors.New("mysql: the row was not released in time")
@@ -52,11 +54,39 @@ func waiting(ctx context.Context, conn *sql.Conn, wait time.Duration, handler fu
 // repeatable matches a statement that the server undoes whole if it fails, which a CALL or a compound statement is not.
 var repeatable = regexp.MustCompile(`(?i)^(\s|--\s[^\n]*\n)*(select|insert|update|delete|replace)\b[^;]*[;\s]*$`)
 
+// leftoverWords has a word of all that findLeftover finds.
+var leftoverWords = []string{"@", "last_insert_id", "row_count", "found_rows", "lastval", "currval", "previous"}
+
+var errLeftover = errors.New("it may use what an attempt that failed has left in the session")
+
+// findLeftover looks for what the server does not undo with a statement. A second attempt would count on from the first one's
+// user variables, or take the id of a row that is gone for that of the statement before.
+func findLeftover(t sqlwork.Tokens) error {
+	var into bool // the statement has a list of variables to fill
+	for i, token := range t {
+		into = token != ";" && (into || token == "call" || token == "into" && !slices.Contains(writeWords, t.At(i-1)))
+		switch before, after := t.At(i-1), t.At(i+1); {
+		case before == "@" && (into || after == ":" || after == "=" || after == "." || token == "last_insert_id" || token == "identity"),
+			token == "last_insert_id" && t.At(i+2) == ")",
+			token == "lastval", token == "currval", token == "previous" && after == "value",
+			token == "found_rows" && after == "(":
+			return errLeftover
+		}
+	}
+	if asksForResult(t) {
+		return errLeftover
+	}
+	return nil
+}
+
 // sendThenWait sends one of the work's statements. The work cannot be run again as a part can, so a statement that
 // meets a lock is itself repeated, with the wait as its limit. If it waits in vain, the error is the lock's.
 func (s *Store) sendThenWait(query string, send func(query string) error) error {
 	err := send(query)
 	if number(err) != lockWaitTimeout || !s.mariaDB || s.workWait == 0 || !repeatable.MatchString(query) {
+		return err
+	}
+	if _, unfit := s.checkReach(s.catalog.Load(), query, true, findLeftover, leftoverWords...); unfit != nil {
 		return err
 	}
 	again := send(fmt.Sprintf("SET STATEMENT innodb_lock_wait_timeout = 1, max_statement_time = %f FOR %s", s.workWait.Seconds(), query))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,6 +89,61 @@ func TestAStepWaitsForLessThanASecond(t *testing.T) {
 	db.WantTotal(3)
 }
 
+// Each script's last statement writes a row, and then meets a lock. No rollback takes back what it has done to its session by then.
+func TestAStatementThatMeetsALockDoesNotBuildOnItsFirstAttempt(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	db.Do(`INSERT INTO counts VALUES ('a', 0), ('b', 0)`, `CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY)`, `CREATE SEQUENCE numbers`,
+		`CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY, n INT, k VARCHAR(200) REFERENCES counts (k)) AUTO_INCREMENT = 100`,
+		`CREATE FUNCTION place() RETURNS INT BEGIN SET @place = @place + 1; RETURN @place; END`)
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		for statement := range strings.SplitSeq(string(req.Payload), ";") {
+			if _, err := tx.ExecContext(ctx, statement); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, mysql.WithLockTimeout(900*time.Millisecond))
+	const add = `; INSERT INTO items (n, k) VALUES (%s, 'a'), (%[1]s, 'b')`
+	for i, c := range []struct{ first, value, want string }{
+		{`SET @one = 1`, `@one`, `2`}, // a control, which is repeated
+		{`INSERT INTO orders VALUES ()`, `LAST_INSERT_ID()`, `2 * (SELECT id FROM orders)`},
+		{`SET @place = 0`, `@place := @place + 1`, `3`},
+		{`SET @place = 0`, `place()`, `3`},
+		{`INSERT INTO counts VALUES ('c', 0)`, `ROW_COUNT()`, `2`},
+		{`SET @first = NEXTVAL(numbers)`, `LASTVAL(numbers) - @first + 0 * NEXTVAL(numbers)`, `1`},
+	} {
+		req := sqltest.Request(uint32(i+1), c.first+fmt.Sprintf(add, c.value))
+		try := func() error {
+			work, err := store.Begin(ctx, req.Service, keelwright.WorkInfo{})
+			if err != nil {
+				return err
+			}
+			if err := work.Call(ctx, req); err != nil {
+				work.Discard()
+				return err
+			}
+			return errors.Join(work.Prepare(ctx, req), store.Commit(ctx, req.Part))
+		}
+		holder, err := db.BeginTx(ctx, nil)
+		sqltest.Check(t, err)
+		_, err = holder.Exec(`UPDATE counts SET n = 1 WHERE k = 'b'`)
+		sqltest.Check(t, err)
+		result := sqltest.Go(try)
+		sqltest.Eventually(t, "the step waits or ends", func() bool {
+			return len(result) > 0 || db.Number(`SELECT COUNT(*) FROM information_schema.processlist WHERE db = DATABASE() AND info LIKE 'SET STATEMENT%FOR  INSERT%'`) == 1
+		})
+		sqltest.Check(t, holder.Rollback())
+		if err = <-result; errors.Is(err, keelwright.ErrConflict) && i > 0 {
+			err = try()
+		}
+		sqltest.Check(t, err)
+		if got, want := db.Number(`SELECT SUM(n) FROM items`), db.Number(`SELECT `+c.want); got != want {
+			t.Errorf("two rows of %s add up to %d, and not %d", c.value, got, want)
+		}
+		db.Do(`DELETE FROM items`)
+	}
+}
+
 // An INSERT ... SELECT locks the table's counter while it runs. The server reports a wait for that with another error.
 func TestAWaitForATablesCounterIsAConflict(t *testing.T) {
 	db, ctx := dialect.Database(t), t.Context()
@@ -122,4 +178,30 @@ func TestNoLockTimeoutIsSwallowed(t *testing.T) {
 			return err
 		})
 	})
+}
+
+// The server skips a row that it cannot delete, also if that is because the cascade has met a lock.
+func TestDeleteIgnoreDoesNotSkipARowWhoseChildIsLocked(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	db.Do(`CREATE TABLE items (k VARCHAR(200) REFERENCES counts (k) ON DELETE CASCADE, n INT)`, `CREATE PROCEDURE wipe() DELETE QUICK IGNORE counts FROM counts`)
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		_, err := tx.ExecContext(ctx, string(req.Payload))
+		return err
+	})
+	for i, statement := range []string{`DELETE IGNORE FROM counts`, `CALL wipe()`} {
+		db.Do(`DELETE FROM counts`, `INSERT INTO counts VALUES ('a', 1)`, `INSERT INTO items VALUES ('a', 0)`)
+		holder, err := db.BeginTx(ctx, nil)
+		sqltest.Check(t, err)
+		_, err = holder.Exec(`UPDATE items SET n = 1`)
+		sqltest.Check(t, err)
+		req := sqltest.Request(uint32(i+1), statement)
+		vote := sqltest.Go(func() error { return store.Prepare(ctx, req) })
+		sqltest.Eventually(t, "the statement waits or ends", func() bool {
+			return len(vote) > 0 || db.Number(`SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Innodb_row_lock_current_waits'`) > 0
+		})
+		sqltest.Check(t, errors.Join(holder.Rollback(), <-vote, store.Commit(ctx, req.Part)))
+		if db.Number(`SELECT COUNT(*) FROM counts`) != 0 {
+			t.Errorf("%s committed, and the row is still there", statement)
+		}
+	}
 }
