@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -42,9 +43,14 @@ func checkXA(t sqlwork.Tokens) error {
 // guarded calls a handler with a [Tx] that works only until it returns. The server itself refuses to let
 // a statement end an XA transaction. But one that came after the outcome would commit on its own.
 func guarded(ctx context.Context, p *pins, handler func(Tx) error) error {
+	lateConflict, err := watchRows(p.conn)
+	if err != nil {
+		return err
+	}
 	tx := &guardedTx{conn: p.conn, check: func(query string) (string, error) { return p.checkWrites(ctx, query) }}
 	defer tx.close()
-	err := handler(tx)
+	err = handler(tx)
+	err = cmp.Or(lateConflict(), err)
 	if refused := tx.refused.Load(); refused != nil {
 		err = *refused
 	}

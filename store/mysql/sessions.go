@@ -109,5 +109,5 @@ func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 	if err := s.modes.note(ctx, conn.(driver.QueryerContext)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return conn, nil
+	return &watchedConn{driverConn: conn.(driverConn)}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -14,6 +15,13 @@ import (
 )
 
 var errWaitedInVain = errors.New("mysql: the row was not released in time")
+
+// If a statement's time is up while it is being planned, the server may say that it has succeeded: a DELETE then finds no row.
+// So nothing that ran under the store's limit is kept if that limit may have been reached.
+var errMayBeCut = errors.New("mysql: a statement that waited for a row ended too late to be sure that it ran whole")
+
+// timeoutsSoFar counts each time that the limit has been reached in a session, whatever the statement then returned.
+const timeoutsSoFar = `(SELECT variable_value + 0 FROM information_schema.session_status WHERE variable_name = 'MAX_STATEMENT_TIME_EXCEEDED')`
 
 // attemptThenWait makes an attempt that waits for no lock, and after a conflict one that waits briefly.
 // The server counts a lock wait in whole seconds. Only its limit on a whole statement is finer, and that
@@ -37,15 +45,22 @@ func waiting(ctx context.Context, conn *sql.Conn, wait time.Duration, handler fu
 	if wait == 0 {
 		return handler()
 	}
-	if err := exec(ctx, conn, fmt.Sprintf(`SET @keelwright_statement_time = @@max_statement_time,
+	if err := exec(ctx, conn, fmt.Sprintf(`SET @keelwright_statement_time = @@max_statement_time, @keelwright_timeouts = `+timeoutsSoFar+`,
 		innodb_lock_wait_timeout = 1, max_statement_time = %f`, wait.Seconds())); err != nil {
 		retire(conn)
 		return err
 	}
 	defer func() {
-		if failed := exec(ctx, conn, `SET innodb_lock_wait_timeout = 0, max_statement_time = @keelwright_statement_time`); failed != nil {
+		inTime := true
+		failed := exec(ctx, conn, `SET innodb_lock_wait_timeout = 0, max_statement_time = @keelwright_statement_time`)
+		if failed == nil && !isConflict(err) && number(err) != statementTimeout {
+			failed = conn.QueryRowContext(ctx, `SELECT @keelwright_timeouts <=> `+timeoutsSoFar+` LIMIT 1`).Scan(&inTime)
+		}
+		if failed != nil {
 			retire(conn)
 			err = errors.Join(err, failed)
+		} else if !inTime { // this outranks a decline, which may be for the row that was not found
+			err = fmt.Errorf("%w: %w", errWaitedInVain, errMayBeCut)
 		}
 	}()
 	return handler()
@@ -81,6 +96,7 @@ func findLeftover(t sqlwork.Tokens) error {
 
 // sendThenWait sends one of the work's statements. The work cannot be run again as a part can, so a statement that
 // meets a lock is itself repeated, with the wait as its limit. If it waits in vain, the error is the lock's.
+// After errMayBeCut the statement may have had its effect, so the work must end.
 func (s *Store) sendThenWait(query string, send func(query string) error) error {
 	err := send(query)
 	if number(err) != lockWaitTimeout || !s.mariaDB || s.workWait == 0 || !repeatable.MatchString(query) {
@@ -89,9 +105,13 @@ func (s *Store) sendThenWait(query string, send func(query string) error) error 
 	if _, unfit := s.checkReach(s.catalog.Load(), query, true, findLeftover, leftoverWords...); unfit != nil {
 		return err
 	}
+	began := time.Now()
 	again := send(fmt.Sprintf("SET STATEMENT innodb_lock_wait_timeout = 1, max_statement_time = %f FOR %s", s.workWait.Seconds(), query))
 	if number(again) == statementTimeout {
 		return err
+	}
+	if again == nil && time.Since(began) >= s.workWait { // to ask the server would replace the statement's results
+		return fmt.Errorf("%w: %w", errMayBeCut, err)
 	}
 	return again
 }
@@ -100,6 +120,7 @@ func (s *Store) sendThenWait(query string, send func(query string) error) error 
 type waitingTx struct {
 	Tx
 	store *Store
+	cut   *atomic.Pointer[error] // an errMayBeCut, which outranks whatever the handler returns
 }
 
 func (tx waitingTx) ExecContext(ctx context.Context, query string, args ...any) (result sql.Result, _ error) {
@@ -107,5 +128,8 @@ func (tx waitingTx) ExecContext(ctx context.Context, query string, args ...any) 
 		result, err = tx.Tx.ExecContext(ctx, query, args...)
 		return err
 	})
+	if errors.Is(err, errMayBeCut) {
+		tx.cut.Store(&err)
+	}
 	return result, err
 }

@@ -2,6 +2,7 @@ package mysql_test
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"
 )
@@ -204,4 +206,121 @@ func TestDeleteIgnoreDoesNotSkipARowWhoseChildIsLocked(t *testing.T) {
 			t.Errorf("%s committed, and the row is still there", statement)
 		}
 	}
+}
+
+// The error of a query may come after the rows that its caller wanted. Few look at what Close returns, and Scan drops it if there was no row.
+func TestALockTimeoutIsNotLostBehindAQuerysRows(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	db.Do(`INSERT INTO counts VALUES ('busy', 0)`, `CREATE TABLE prices (n INT)`, `INSERT INTO prices VALUES (5)`,
+		`CREATE PROCEDURE sell(least INT) BEGIN SELECT n FROM prices WHERE n > least; UPDATE counts SET n = n + 1; END`)
+	readAll := func(rows *sql.Rows, err error) error {
+		if err != nil {
+			return err
+		}
+		defer rows.Close()
+		for rows.Next() {
+		}
+		return rows.Err()
+	}
+	var handle func(tx mysql.Tx) error
+	store := open(t, db.DSN, func(_ context.Context, tx mysql.Tx, _ keelwright.Request) error { return handle(tx) })
+	holder, err := db.BeginTx(ctx, nil)
+	sqltest.Check(t, err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`UPDATE counts SET n = 100`)
+	sqltest.Check(t, err)
+	var n uint32
+	votes := func() (whole, step error) {
+		n++
+		req := sqltest.Request(n, "k")
+		whole = errors.Join(store.Prepare(ctx, req), store.Abort(ctx, req.Part))
+		work, err := store.Begin(ctx, req.Service, keelwright.WorkInfo{Name: [16]byte{byte(n)}})
+		sqltest.Check(t, err)
+		defer work.Discard()
+		return whole, work.Call(ctx, req)
+	}
+	for way, h := range map[string]func(mysql.Tx) error{
+		"a query":              func(tx mysql.Tx) error { return readAll(tx.QueryContext(ctx, `CALL sell(0)`)) },
+		"a query with a value": func(tx mysql.Tx) error { return readAll(tx.QueryContext(ctx, `CALL sell(?)`, 0)) },
+		"a prepared statement": func(tx mysql.Tx) error {
+			statement, err := tx.PrepareContext(ctx, `CALL sell(?)`)
+			if err != nil {
+				return err
+			}
+			return readAll(statement.QueryContext(ctx, 0))
+		},
+		"a row that is missing": func(tx mysql.Tx) error {
+			if err := tx.QueryRowContext(ctx, `CALL sell(9)`).Scan(new(int)); !errors.Is(err, sql.ErrNoRows) {
+				return err
+			}
+			return nil
+		},
+		"rows that seem to be none": func(tx mysql.Tx) error {
+			rows, err := tx.QueryContext(ctx, `DELETE FROM counts RETURNING n`)
+			if err != nil {
+				return err
+			}
+			defer rows.Close()
+			if !rows.Next() {
+				return keelwright.Decline("none left")
+			}
+			return nil
+		},
+	} {
+		handle = h
+		if whole, step := votes(); !errors.Is(whole, keelwright.ErrConflict) && !errors.Is(whole, keelwright.ErrContended) || !errors.Is(step, keelwright.ErrConflict) {
+			t.Errorf("with %s, a part gave %v, and a step %v", way, whole, step)
+		}
+	}
+
+	handle = func(tx mysql.Tx) error { // a control, which expects the lock
+		if readAll(tx.QueryContext(ctx, `SELECT n FROM counts FOR UPDATE NOWAIT`)) == nil {
+			t.Error("the row was not locked")
+		}
+		return nil
+	}
+	sqltest.Check(t, errors.Join(votes()))
+}
+
+// If its time is up while a DELETE is being planned, the server says that it has succeeded and found no row. Here the plan is slow,
+// as any may be on a busy server. The row stays locked throughout, so only a conflict is right.
+func TestADeleteThatRanOutOfTimeIsNotTakenForDone(t *testing.T) {
+	const remove = `DELETE FROM counts WHERE k = LEFT(CONCAT('k', SHA2(REPEAT('x', 16000000), 512), SHA2(REPEAT('y', 16000000), 512)), 1)`
+	db, ctx := dialect.Database(t), t.Context()
+	db.Do(`INSERT INTO counts VALUES ('k', 0)`)
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+		_, err := tx.ExecContext(ctx, remove)
+		return err
+	}, mysql.WithLockTimeout(10*time.Millisecond))
+	cluster := keelwrighttest.New(t)
+	joined := serve(t, cluster, db.DSN)
+	holder, err := db.BeginTx(ctx, nil)
+	sqltest.Check(t, err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`UPDATE counts SET n = 1`)
+	sqltest.Check(t, err)
+
+	req := sqltest.Request(1, "k")
+	if err := store.Prepare(ctx, req); !errors.Is(err, keelwright.ErrConflict) {
+		t.Errorf("Prepare = %v", err)
+	}
+	sqltest.Check(t, store.Abort(ctx, req.Part))
+
+	work, err := store.Begin(ctx, req.Service, keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	if err := work.Call(ctx, req); !errors.Is(err, keelwright.ErrConflict) {
+		t.Errorf("a step gave %v", err)
+	}
+	work.Discard()
+
+	once, stop := context.WithCancel(ctx)
+	defer stop()
+	_, _ = cluster.Client().Run(once, func(ctx context.Context) error {
+		defer stop()
+		_, err := joined.ExecContext(ctx, remove)
+		if err == nil {
+			t.Error("a joined statement succeeded")
+		}
+		return err
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -116,6 +117,9 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 			return errors.Is(err, sqlwork.ErrWrites)
 		},
 		Check: func(err error) error {
+			if errors.Is(err, errMayBeCut) {
+				return errMayBeCut
+			}
 			switch number(err) {
 			case wrongXAState:
 				return ErrEnded
@@ -159,7 +163,11 @@ func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 		if err := errors.Join(w.setSender(steps), w.awaitTurn("step")); err != nil {
 			return err
 		}
-		err := guarded(ctx, w.pins, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store}, req) })
+		var cut atomic.Pointer[error]
+		err := guarded(ctx, w.pins, func(tx Tx) error { return w.store.handler(ctx, waitingTx{tx, w.store, &cut}, req) })
+		if cut.Load() != nil {
+			err = *cut.Load()
+		}
 		if number(err) == deadlock {
 			w.store.turns.noteDeadlock(w.kind)
 		}
