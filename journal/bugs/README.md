@@ -103,6 +103,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [disk-12](disk-12-open-copied-the-last-batch-once.md) | After a restart, the embedded store had only one copy of its last batch | fixed |
 | [disk-13](disk-13-many-waits-pinned-the-log.md) | Lookups that waited in many epochs still pinned the log | fixed |
 | [disk-22](disk-22-a-failed-start-gave-up-the-disk.md) | A start that the archive interrupted gave up a whole disk | fixed |
+| [disk-25](disk-25-a-short-write-looked-like-damage.md) | A short write to a file with no data looked like damage | fixed |
 | [sql-1](sql-1-half-a-part-after-skip-locked.md) | MariaDB committed half of a part after `SKIP LOCKED` | fixed |
 | [sql-2](sql-2-a-take-from-a-claimed-row.md) | A committed `Take` vanished with a row that another part had claimed | fixed |
 | [sql-3](sql-3-a-handler-takes-another-role.md) | The service could not finish a part whose handler had taken another role | fixed |

@@ -2,6 +2,7 @@ package failstop
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -72,6 +73,46 @@ func TestAFailedOpenLeavesNoCompactionBehind(t *testing.T) {
 		}
 		if calls.Load() < nth {
 			return
+		}
+	}
+}
+
+// tornFile takes half of each write.
+type tornFile struct{ vfs.File }
+
+func (f tornFile) Write(p []byte) (int, error) {
+	n, _ := f.File.Write(p[:len(p)/2])
+	return n, syscall.ENOSPC
+}
+
+// tornLogs makes such files for Pebble's write-ahead log.
+type tornLogs struct{ vfs.FS }
+
+func (fs tornLogs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err == nil && strings.HasSuffix(name, ".log") {
+		f = tornFile{f}
+	}
+	return f, err
+}
+
+// The first write is cut short as the database closes. The next start is killed before it has removed that file.
+func TestAShortWriteToTheUnusedLogIsNoDamage(t *testing.T) {
+	mem := vfs.NewMem()
+	keepsLogs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, ".log") || op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "marker.manifest") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	asItIs := func(err error) error { return err }
+	for _, fs := range []vfs.FS{mem, tornLogs{mem}, keepsLogs, mem} {
+		db, err := Open(fs, "db", &pebble.Options{}, asItIs)
+		if err == nil {
+			err = errors.Join(db.AwaitOpen(), db.Close())
+		}
+		if err != nil && (fs == vfs.FS(mem) || !errors.Is(err, syscall.ENOSPC)) {
+			t.Fatal(err)
 		}
 	}
 }
