@@ -251,6 +251,41 @@ func TestAStartThatTheArchiveInterruptsDoesNotGiveUpTheDisk(t *testing.T) {
 	g.recall(h)
 }
 
+// garbledArchive has never been flushed. It takes writes, and returns lists that cannot be decoded.
+type garbledArchive struct {
+	brokenArchive
+	marked bool
+}
+
+func (a *garbledArchive) Put(series uint64, _ uint32, _ []byte) error {
+	a.marked = a.marked || series == 0
+	return nil
+}
+
+func (*garbledArchive) Get(series uint64, _ uint32) ([]byte, error) {
+	if series == 0 {
+		return nil, archive.ErrNotFound
+	}
+	return []byte{0xff}, nil
+}
+
+func TestAFailedStartDoesNotMarkTheArchiveAsTheLogs(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t)
+	g.awaitLists(2, g.book(2))
+	g.members[2].stop()
+
+	lists := new(garbledArchive)
+	_, err := server.OpenIncarnation(0, server.IncarnationConfig{
+		Acceptor:  acceptor.Config{Self: 2, Size: 3, Layout: g.members[2].profile.Layout(), Epochs: acceptor.DefaultEpochs, Rand: rand.New(rand.NewPCG(1, 2))},
+		Transport: transport.Config{TLS: &tls.Config{}},
+		FS:        vfs.Default, LogDir: g.path(2, "log"), Archive: lists,
+	})
+	if err == nil || lists.marked {
+		t.Errorf("the start ended with %v, and marked the archive: %t", err, lists.marked)
+	}
+}
+
 // staleMajority commits through acceptors 0 and 2 alone, and leaves only 1 running. It returns
 // the id, and a copy of acceptor 2's directory from before it.
 func (g *group) staleMajority() (id keelwright.ID, backup string) {
