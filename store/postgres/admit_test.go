@@ -705,3 +705,25 @@ func TestAReadingOfLongRoutinesIsKeptThoughItOutlastsItsSession(t *testing.T) {
 	}
 	t.Error("every work would read it again, and fail")
 }
+
+// A release may be built in a schema of its own, which then takes the old one's name.
+func TestARenamedSchemaDoesNotHideItsTriggers(t *testing.T) {
+	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside.Do(`CREATE SCHEMA app; CREATE SCHEMA staged`,
+		`CREATE TABLE app.logins (name text); CREATE TABLE staged.logins (name text)`,
+		`CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.' || NEW.name, 'in', false); RETURN NULL; END $$`,
+		`CREATE TRIGGER noted AFTER INSERT ON staged.logins FOR EACH ROW EXECUTE FUNCTION note()`)
+	db := serve(t, cluster, outside.DSN+",app") // which ends with the search path
+	logIn := func() error {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			_, err := db.ExecContext(ctx, `INSERT INTO logins VALUES ('ann')`)
+			return err
+		}, keelwright.ReadYourWrites())
+		return err
+	}
+	sqltest.Check(t, logIn())
+	outside.Do(`ALTER SCHEMA app RENAME TO retired; ALTER SCHEMA staged RENAME TO app`)
+	if logIn() == nil {
+		t.Error("a trigger made a setting for the session, which the pool's connection will not have")
+	}
+}

@@ -88,6 +88,7 @@ const (
 	linksVersion = `SELECT xmin FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND objid >= 16384
 		UNION ALL SELECT xmin FROM pg_constraint WHERE oid >= 16384 AND (contype = 'c' OR confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
 		UNION ALL SELECT xmin FROM pg_inherits UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+		UNION ALL SELECT xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
 		UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typrelid <> 0 AND NOT pg_is_other_temp_schema(typnamespace)
 		UNION ALL ` + extensionsVersion
 
