@@ -485,6 +485,7 @@ func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
 		`CREATE PROCEDURE perhaps() BEGIN IF FALSE THEN DELETE FROM counts; END IF; SELECT ROW_COUNT(); END`,
 		`CREATE PROCEDURE replaced() BEGIN DECLARE s TEXT DEFAULT REPLACE('a', 'a', 'b'); SELECT ROW_COUNT(); END`,
 		`CREATE PROCEDURE diagnosed() BEGIN DECLARE n INT; GET DIAGNOSTICS n = ROW_COUNT; SELECT n; END`,
+		`CREATE PROCEDURE written() UPDATE counts SET n = n + 1`, `CREATE PROCEDURE listed() SELECT k FROM counts`, `CREATE FUNCTION same(n INT) RETURNS INT RETURN n`,
 		`CREATE PROCEDURE warned() SHOW COUNT(*) WARNINGS`)
 	const page, update = `SELECT SQL_CALC_FOUND_ROWS k FROM counts LIMIT 1`, `UPDATE counts SET n = n + 1`
 	const warn = `INSERT IGNORE INTO counts VALUES ('a', 1), ('b', 1), ('c', 1)`
@@ -509,6 +510,9 @@ func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
 		{page, update, `SELECT FOUND_ROWS()`},
 		{page, `SET @a = 1`, `SELECT FOUND_ROWS()`},
 		{page, `CALL found()`},
+		{page, `SET @a = same(1)`, `SELECT FOUND_ROWS()`},
+		{update, `CALL listed()`, `SELECT FOUND_ROWS()`},
+		{update, `(SELECT k FROM counts FOR UPDATE) UNION (SELECT 'a')`, `SELECT FOUND_ROWS()`},
 		{update, `BEGIN NOT ATOMIC DECLARE s TEXT; SELECT SQL_CALC_FOUND_ROWS k INTO s FROM counts LIMIT 1; SELECT FOUND_ROWS(); END`},
 		{update, `CALL perhaps()`},
 		{update, `CALL replaced()`},
@@ -521,8 +525,13 @@ func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
 			t.Errorf("%q gave %d, %v", statements, got, err)
 		}
 	}
-	if err := play(`SELECT k FROM counts`, update, `SELECT FOUND_ROWS()`); got != 3 && !strings.Contains(fmt.Sprint(err), "SQL_CALC_FOUND_ROWS") {
-		t.Errorf("a count that the store had replaced gave %d, %v", got, err)
+	for _, write := range []string{update, `CALL written()`, `UPDATE counts SET n = (SELECT 7)`, `EXECUTE IMMEDIATE '` + update + `'`} {
+		if err := play(`SELECT k FROM counts`, write, `SELECT FOUND_ROWS()`); got != 3 && !strings.Contains(fmt.Sprint(err), "SQL_CALC_FOUND_ROWS") {
+			t.Errorf("after %s, a count that the store had replaced gave %d, %v", write, got, err)
+		}
+	}
+	if err := play(page, `SET @a = same(1)`, `SELECT @@error_count`); err != nil || got != 0 {
+		t.Errorf("a statement that succeeded had %d errors, %v", got, err)
 	}
 }
 

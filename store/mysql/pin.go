@@ -182,6 +182,11 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 			for _, o := range locked {
 				p.held[o] = true
 			}
+			if p.counting && len(tried) > 0 && !reach.asksForResult { // the question did not follow on this connection
+				if err := p.clearErrors(ctx); err != nil {
+					return "", err
+				}
+			}
 			p.sent[query] = true
 			return reach.send, nil
 		}

@@ -50,6 +50,8 @@ type reach struct {
 	objects       map[object]bool
 	asksForResult bool
 	counts        bool   // some of the code has FOUND_ROWS() or SQL_CALC_FOUND_ROWS
+	selects       bool   // the statement or a routine has a query of its own
+	wasRead       bool   // the statement was scanned
 	swallows      bool   // some of the code may swallow a lock time-out
 	send          string // the text to send
 }
@@ -74,6 +76,7 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 	}
 	for _, syntax := range syntaxes {
 		t := syntax.ScanCode(query)
+		w.wasRead, w.selects = true, w.selects || selects(t)
 		err = cmp.Or(err, w.through(w.catalog.own, t, false), checkBuilt(syntax, query, t), w.noteNames(query, t))
 	}
 	if err == nil && w.swallows {
@@ -160,6 +163,7 @@ func (w walk) visit(at place, isCall bool) error {
 		next := place{at.database, name, at.written && strings.HasPrefix(name, sqlwork.View), at.asAnother || in.anothers[name]}
 		if code := in.code[name]; runs && code != nil && !w.visited[next] {
 			w.visited[next], w.asAnother = true, next.asAnother
+			w.selects = w.selects || name == at.name && selects(code)
 			if err := cmp.Or(w.through(at.database, code, next.written), in.unreadable[name]); err != nil {
 				return fmt.Errorf("in %s: %w", name, err)
 			}

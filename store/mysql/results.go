@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -17,8 +18,34 @@ func (p *pins) asksAside(query string, r *reach) bool {
 	p.counting = p.counting || r.counts
 	usesTables := len(r.objects) > 0 || sqlwork.Mentions(query, "from", "update", "into")
 	aside := r.asksForResult || p.counting || !usesTables
-	p.lostCount = (p.lostCount || !aside) && !sqlwork.Mentions(query, "select", "call", "show", "execute")
+	hasOwnCount := r.selects || !r.wasRead && sqlwork.Mentions(query, "select", "show")
+	p.lostCount = (p.lostCount || !aside) && !hasOwnCount
 	return aside
+}
+
+// selects reports whether some code has a query that gives FOUND_ROWS() a value, which a subquery does not.
+func selects(t sqlwork.Tokens) bool {
+	depth := 0
+	for i, token := range t {
+		switch {
+		case token == "(" && beginsStatement(t, i) && t.At(i+1) == "select", depth == 0 && (token == "select" || token == "show"):
+			return true
+		case token == "(":
+			depth++
+		case token == ")":
+			depth--
+		}
+	}
+	return runsUnread(t)
+}
+
+// clearErrors replaces the error of [object.open]. To prepare a query that uses a table does that, and leaves FOUND_ROWS() alone.
+func (p *pins) clearErrors(ctx context.Context) error {
+	statement, err := p.conn.PrepareContext(ctx, `SELECT 1 FROM (SELECT 1) AS one`)
+	if err != nil {
+		return err
+	}
+	return statement.Close()
 }
 
 // asksOnlyForCount reports whether a statement reads FOUND_ROWS(), and is not a compound one that may have a count of its own.
