@@ -206,6 +206,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-163](sql-163-a-delete-that-ran-out-of-time.md) | In MariaDB, a `DELETE` that had met a lock could succeed and do nothing | fixed |
 | [sql-164](sql-164-a-renamed-schema-hid-its-triggers.md) | In PostgreSQL, renaming a schema hid its triggers from the store | fixed |
 | [sql-165](sql-165-more-results-were-replaced.md) | In MariaDB, the store's own queries still showed in FOUND_ROWS() and the errors | fixed |
+| [sql-166](sql-166-a-locking-read-failed-unseen.md) | In PostgreSQL, a function's `FOR UPDATE` failed unseen beside another transaction | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

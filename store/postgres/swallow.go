@@ -52,10 +52,11 @@ func raises(t sqlwork.Tokens) bool {
 	return false
 }
 
-// findWrite adds changes of schema and of sequences to [sqlwork.FindWrite].
+// findWrite adds changes of schema and of sequences, and locks on rows, to [sqlwork.FindWrite].
 func findWrite(t sqlwork.Tokens) error {
 	for i, token := range t {
 		if t.At(i+1) == "(" && (token == "nextval" || token == "setval") ||
+			token == "for" && (t.At(i+1) == "update" || t.At(i+1) == "share" || t.At(i+3) == "update" && t.At(i+1) == "no" || t.At(i+2) == "share" && t.At(i+1) == "key") ||
 			(token == "truncate" || slices.Contains(migrating, token)) && beginsStatement(t, i) {
 			return sqlwork.ErrWrites
 		}

@@ -139,6 +139,30 @@ func TestAWriteInNewCodeIsNotDroppedBesideAnotherTransaction(t *testing.T) {
 	})
 }
 
+// Where only reads are allowed, the server also refuses to lock a row.
+func TestALockingReadDoesNotFailUnseenBesideAnotherTransaction(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`INSERT INTO counts VALUES ('k', 7)`)
+	for _, lock := range []string{"", "FOR UPDATE", "FOR KEY SHARE"} { // the first is a control
+		outside.Do(`CREATE FUNCTION "balance` + lock + `"() RETURNS int LANGUAGE plpgsql AS
+			'BEGIN RETURN (SELECT n FROM counts ` + lock + `); EXCEPTION WHEN OTHERS THEN RETURN 0; END'`)
+	}
+	db := serve(t, cluster, outside.DSN)
+	for _, lock := range []string{"", "FOR UPDATE", "FOR KEY SHARE"} {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			tx, err := db.BeginTx(ctx, nil)
+			sqltest.Check(t, err)
+			defer tx.Rollback()
+			var n int
+			if err := db.QueryRowContext(ctx, `SELECT "balance`+lock+`"()`).Scan(&n); n != 7 && (err == nil || lock == "") {
+				t.Errorf("with %q the balance of 7 was %d, %v", lock, n, err)
+			}
+			return nil
+		}, keelwright.ReadYourWrites())
+		sqltest.Check(t, err)
+	}
+}
+
 func TestSetConstraintsEndsWithItsTransaction(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE TABLE seats (early int CONSTRAINT early UNIQUE DEFERRABLE, late int CONSTRAINT late UNIQUE INITIALLY DEFERRED)`,

@@ -1,0 +1,9 @@
+# sql-166. In PostgreSQL, a function's `FOR UPDATE` failed unseen beside another transaction
+
+**How it showed.** Beside the handler's own open transaction, a function read a balance of 7 `FOR UPDATE`, and gave 0, which was its answer to any error.
+
+**Cause.** Only reads are allowed there, and the server counts a lock on a row as a write. The fix of [sql-133](sql-133-a-truncate-was-dropped.md) did not.
+
+**Fix.** It does (`findWrite`, in `store/postgres/swallow.go`), so the query waits for the open transaction, and fails with an error after a second.
+
+**Test.** `TestALockingReadDoesNotFailUnseenBesideAnotherTransaction` (`store/postgres`).
