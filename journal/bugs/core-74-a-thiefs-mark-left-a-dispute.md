@@ -10,3 +10,6 @@ The name stayed disputed after the revocation, so the service was stopped until 
 **Test.** `TestAThiefsMarkDoesNotSetTheRealReplicasAgainstEachOther` (`internal/protocol/hostile`).
 
 **Cost.** None.
+
+**Attacked** by somebody else. By reading only: a post can reach an acceptor before the state that it blames, and is then not looked at again. But the acceptor whose board showed that state takes it, now or when it reconnects.
+Until then the poster either gets no work, or posts again as its count rises.

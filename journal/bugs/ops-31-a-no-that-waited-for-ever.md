@@ -14,3 +14,5 @@ A no that the store failed to back with a veto still waits, since the part may b
 **Test.** `TestAServiceThatSaidNoDoesNotHoldUpARetirement` (`internal/protocol`), and the planted bug `vetoed-part-waits-for-ever`. The scenario's clients now stay.
 
 **Cost.** The store gets no `Abort` for such a part, which would have done nothing.
+
+**Attacked** by somebody else. With every acceptor away for 45 s, and one of them back with an empty disk, the other service still discarded its part.

@@ -7,3 +7,5 @@
 **Fix.** Those rows are left out (`store/postgres/indirect.go`).
 
 **Test.** `TestOrdinaryJoinedCallsWorkOnTheOldestAndNewestPostgreSQL` (`store/postgres`).
+
+**Attacked** by somebody else. All the tests of `store/postgres` pass on PostgreSQL 14.

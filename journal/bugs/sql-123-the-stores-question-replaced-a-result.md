@@ -11,3 +11,5 @@
 **Cost.** More questions take one of the connections for outcomes, each for about half a millisecond.
 
 **Tried.** To ask with `DO`, `SET`, `IF`, `VALUES` or `SHOW`. Each replaces `FOUND_ROWS()`.
+
+**Attacked** by somebody else. That found [sql-165](sql-165-more-results-were-replaced.md).

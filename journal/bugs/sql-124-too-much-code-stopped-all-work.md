@@ -7,3 +7,5 @@
 **Fix.** The queries come first, and the reading is kept whatever becomes of the session (`store/postgres/admit.go`). The work that made such a reading, or waited for it, still aborts.
 
 **Test.** `TestAReadingOfLongRoutinesIsKeptThoughItOutlastsItsSession` (`store/postgres`).
+
+**Attacked** by somebody else. By reading only: the version is read before the code, so a reading that is kept is never older than its version.

@@ -9,3 +9,6 @@
 **Test.** `TestNoLockTimeoutIsSwallowed` (`store/mysql`).
 
 **Cost.** A compound statement with `THEN IF(…)` in an expression may be refused if it reaches such code. As a procedure it works.
+
+**Attacked** by somebody else. None of 29 more texts lost the wait. Seven were refused with an error, each a compound statement with a column named `begin`, an `IF()` or a `CASE` inside a `CASE`, or a handler whose body is an `IF`. As procedures they need no reading of that kind.
+Beside it were [sql-160](sql-160-a-repeated-statement-built-on-its-first-attempt.md) to [sql-163](sql-163-a-delete-that-ran-out-of-time.md).

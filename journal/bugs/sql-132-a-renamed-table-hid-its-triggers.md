@@ -9,3 +9,5 @@
 **Test.** `TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows/a_table_that_was_renamed_in_work` (`store/postgres`).
 
 **Cost.** Each work reads the application's rows of `pg_type`, and a new table makes the store read the code again.
+
+**Attacked** by somebody else. That found [sql-164](sql-164-a-renamed-schema-hid-its-triggers.md).

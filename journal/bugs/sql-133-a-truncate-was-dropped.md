@@ -7,3 +7,5 @@
 **Fix.** `TRUNCATE`, changes of schema, `nextval` and `setval` count too (`findWrite`, in `store/postgres/swallow.go`).
 
 **Test.** `TestATruncateIsNotDroppedBesideAnotherTransaction` (`store/postgres`).
+
+**Attacked** by somebody else. That found [sql-166](sql-166-a-locking-read-failed-unseen.md).

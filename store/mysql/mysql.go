@@ -116,7 +116,8 @@ func WithConnections(n int) Option { return func(s *settings) { s.connections = 
 // meets a lock it is rolled back and run once more, with that time as the limit on each statement. The
 // time halves for each waiting handler of higher priority. Steps and joined calls cannot be run again,
 // so there only the statement is, if it is a single SELECT, INSERT, UPDATE, DELETE or REPLACE, and in a step
-// only if it was sent with ExecContext. Others do not wait at all. MySQL always waits for at least a second.
+// only if it was sent with ExecContext. Others do not wait at all, nor does one that assigns a user
+// variable or reads LAST_INSERT_ID(). MySQL always waits for at least a second.
 //
 // Below a second, MariaDB fails a SKIP LOCKED that skips a row. Begin such a statement with [Patiently].
 func WithLockTimeout(d time.Duration) Option {
