@@ -31,6 +31,7 @@ type Client struct {
 	capacity     atomic.Int32 // the machine's, after its last turn
 	gate         *steps.Gate  // limits the tries that make calls
 	origin       time.Time    // of the gate's clock
+	commits      recentCommits
 	closed       chan struct{}
 	close        sync.Once
 
@@ -112,7 +113,13 @@ func (c *Client) call(ctx context.Context, m protocol.Submit) (client.Result, er
 		}
 	}
 	done := make(chan client.Result, 1)
-	call := &client.Call{Submit: m, MaxWait: maxWait(ctx), Done: func(r client.Result) { done <- r }}
+	id := m.ID
+	call := &client.Call{Submit: m, MaxWait: maxWait(ctx), Done: func(r client.Result) {
+		if r.Outcome == protocol.Committed {
+			c.commits.add(id)
+		}
+		done <- r
+	}}
 	c.runner.Do(func(now time.Duration) { c.machine.Start(now, call) })
 	select {
 	case r := <-done:

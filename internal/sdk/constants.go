@@ -39,6 +39,9 @@ const (
 	releaseTimeout = 500 * time.Millisecond
 )
 
+// A client remembers at least so many of its latest commits, and at most twice as many (commits.go).
+const rememberedCommits = 16384
+
 // Choosing a coordinator (coordinators.go).
 const (
 	// One transaction in so many goes anywhere, to find out if an acceptor that we avoid has recovered.

@@ -326,7 +326,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-35](time-35-an-acceptor-cut-off-from-the-services.md) | An acceptor that is cut off from the services holds up another's recovery | fixed |
 | [check-40](check-40-slow-stores-stand-in-too-late.md) | While an acceptor is away, a late vote and a slow store together miss the five seconds | partly open |
 | [check-41](check-41-a-refusal-blames-a-majority-that-is-up.md) | A refusal blames a majority that is up, if none of it knows the id's epoch | fixed |
-| [check-46](check-46-await-waits-like-a-lookup.md) | `Await` waits for a missing acceptor, though its client was told *committed* | open |
+| [check-46](check-46-await-waits-like-a-lookup.md) | `Await` waits for a missing acceptor, though its client was told *committed* | fixed |
 | [outside-1](outside-1-a-restored-store-seen-from-outside.md) | One restored store turned told commits into aborts | fixed |
 | [outside-2](outside-2-sick-replica.md) | Results waited for as long as one replica had lost its database | fixed |
 | [record-1](record-1-connection-from-before-the-transaction.md) | In Python and TypeScript, a connection from before the transaction committed at once | fixed |
