@@ -456,7 +456,7 @@ All 173 scenarios ran, 12 to 20 at a time on 32 cores, which was too many: the l
 | `libraries-databases` | 3252333290 | 956 `answered` | Probably the same. |
 | `libraries-chaos` | 2268689685 | 289 `answered` | Probably the same. |
 | `libraries-bad-disk-and-blackout` | 1389883195 | 37 `answered` | Probably the same, but the first late answer was TypeScript's. |
-| `steps-chaos-and-bad-disks` | 2592945525 | 1 `result-in-time` | **Not explained.** A call with `ReadYourWrites` returned 7.5 s after every service had applied its part, and 0.5 s after a missing acceptor came back. The calls around it took under 2 s. That seed did not show it a second time. |
+| `steps-chaos-and-bad-disks` | 2592945525 | 1 `result-in-time` | Probably [check-46](bugs/check-46-await-waits-like-a-lookup.md). A call that waits for the services returned 7.5 s after every service had applied its part, and 0.5 s after a missing acceptor came back. The calls around it took under 2 s. That seed did not show it a second time. |
 | `force` | 462492303 | 11 `answered`, 1 `keeps-running`, 3 `locks-freed`, 4762 `stalls-cost-time` | The starved audit took 78 s over one round of 146 orders. Two were refused, for a reason that was not traced, and it had no time to repeat them. Their three parts were still held at the end. |
 | `force-and-groups` | 99081149 | 1 `keeps-running` | The audit took over 30 s to read its record. `retire` ended under load, no opposite order was taken, and every lock was released. |
 | `resumed` | 409199223 | 1 `exercised` | The acceptor had closed a file since each of four snapshots, so none could be put back. A second run with that seed put two back, and passed. |
@@ -483,7 +483,35 @@ We put the other 27 down to the machine, from the delays that their reports give
 | D9, L1 | Not checked by the audit. |
 | the others | No rule was broken. That includes D7, which was before. |
 
+### Its failures again, at 13bc0df0
+
+**The load was processor time.** A scenario takes about two cores, one with MariaDB 3.5, and one with replicas on MariaDB over four, with peaks of six. So twenty at once wanted some 50 cores of 32.
+A starved MariaDB has up to 40 threads in the queue, which makes up much of the load average. The audit's own processes take most of the rest, and the acceptors a tenth to a third. Syncs took under 0.3 s in the failures that were read again.
+
+The 27 ran again with their seeds, two at a time on six cores of a busy machine. Eighteen passed. That still starved the others, so those nine ran once more, alone and with the mended audit. No run gave a wrong answer.
+
+| scenarios | two at a time | alone | verdict |
+| --- | --- | --- | --- |
+| the 18 not named here | passed | | the machine |
+| `sql-vandal`, `vandal-5` | refused work as *busy* | passed | the machine |
+| `vandal`, `agent-vandal` | also took up to 5.6 s, after a restart with an acceptor away | passed, in 3.2 s | the machine |
+| `sql-schema` | two results took 5.2 s, and one lease 3.25 s | passed | the machine |
+| `joined-events`, `sql-replicas-clocks` | the audit panicked, since MariaDB had no connection left for it | passed | the machine, and the audit |
+| `sql-unplugged` | locks and answers took over 5 s, 111 times | **one lock took 5.17 s** | not settled |
+| `sql-replicas-and-bad-disks` | one lock took 5.18 s | **one piece of work was open for 3.62 s** | not settled |
+
+The last two fill six cores by themselves, and MariaDB's threads queued for 18 and 19 s a second when they failed. That lock looks like [check-40](bugs/check-40-slow-stores-stand-in-too-late.md): an acceptor was away, and the ballots waited for a slow store.
+
+- **The late call** of `steps-chaos-and-bad-disks` is most likely [check-46](bugs/check-46-await-waits-like-a-lookup.md), which is new.
+- **The three calls under 7 ms** that were told of no majority were calls of `Begin`, which says so after 200 ms of silence, as P3 allows. Two came within 0.6 s of each other in different scenarios, just as `force` answered late, which points to a stall of the machine. The audit excuses only one of 500 ms.
+- **`force`, `force-and-groups`.** The audit's operator read the whole record for each look, gave its orders one by one, and gave up after 30 s without looking again. That recurred on two cores, where all 100 orders were taken and every lock was released.
+  On six cores and with quicker reading both passed, and none of 356 orders that were due was refused. Why two were refused at 35abaa46 is not known, since the record is gone. An order may take one second there, and they took half of that on average.
+- **`resumed`, `sql-steps-restarts`** passed with the mended audit.
+
 ## Changes to the checkers
+
+Six changes followed those runs, and await a check. No rule or limit changed. The proxy holds up only a new port's own packets while it looks for their sender (f998c621). The operator of `force` reads only the record's new lines (ee379730), and gives four orders at once (75179aff).
+`resumed` plays more rounds if no snapshot could be put back (eee96a5b). Locks are watched from before the load begins (41ea6676). And the report of a refused `Begin` describes the machine (0ab2f229).
 
 Three changes followed the run at 8a404a7c, and await a check. The proxy looks for a dead sender once a second, and not for each packet (8010e68e). The script of `…-schema` waits for a connection (7c53eb95).
 And P4 does not fall due for a transaction whose group lost most of its disks and has since retired, as it did not before the retirement (30dca5c5). Only `force-and-groups` reaches that state, and it passes only with that change.
