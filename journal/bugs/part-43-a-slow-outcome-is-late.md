@@ -12,3 +12,5 @@
 
 **Also tried.** A second try of 3.8 s, with no pause before it. The marked test then passes, but that only moves the limit: an outcome of 3.9 s is as late as before. And one that hangs keeps every other part for 4.8 s on end, which leaves nothing of the five seconds for a failover.
 Until an outcome ends it cannot be told from one that hangs, so while batches run one at a time, whatever time it is given is taken from the rest.
+
+**Why no fix exists.** An outcome that takes over five seconds by itself cannot keep the promise in any store. One that takes less gets its time only from the other parts, as above, or beside them. Beside them, a `Custom` that reads and then writes could lose another's change, which is a wrong answer in place of a late one.

@@ -14,4 +14,6 @@
 
 **Still open.** One `OPTIMIZE TABLE` takes its tables in turn. But if two sessions take `keelwright_fence` and `keelwright_work` at once, nobody can read which part some work has become, and a dead replica's work stays held until one of them is killed or times out. `TestWorkIsFinishedWhileTwoSessionsOptimize` (`store/mysql`) shows it.
 
-**Next step.** Commit the work's name and roster from another connection before it is prepared, in a table that no held part has written. Maintenance of that table then waits for nobody. It costs one more flush for each work.
+**Tried.** To commit a copy of each part's name and roster from another connection before it is prepared, in a table that no held part has written. Maintenance of that table waits for nobody, and the marked test passed.
+But each vote then waits for the standby twice. On a very busy machine with a standby, a part took 56 to 67 ms where it had taken 35 to 46. With 16 callers one finished every 13 to 34 ms, where that had been 8.5 to 11. With no standby the cost was small.
+While the standby is cut off the part is also never prepared, so `TestALateAnswerFromTheOldPrimaryIsNotAVote` waits for ever for its `XA PREPARE`. To keep the copy, that test would have to cut the standby off after the copy is written. The change was left out, and the rest of the store's tests have not been run with it.

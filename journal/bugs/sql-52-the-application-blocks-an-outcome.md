@@ -10,7 +10,10 @@
 Both rest on the server's own checks of keys, so they hold at any isolation level, and the application never takes the store's lock.
 
 **What is left.** A key has no guard if it is newer than `Open`, or a default or a trigger sets one of its columns. A `Custom` or a trigger inside a batch can still take a held key. A trigger that counts rows, or a `Confirm` that raises an error, is the application's own code refusing.
-A new constraint is checked only against rows in the table, and a held row that was there would be seen by readers, which is what `Claim` does. To refuse the change otherwise takes a lock that outlasts the batch, which is `store/postgres`, or an event trigger, which needs a superuser. The event trigger was not tried.
+A new constraint is checked only against rows in the table, and a held row that was there would be seen by readers, which is what `Claim` does. To refuse the change otherwise takes a lock that outlasts the batch, which is `store/postgres`, or an event trigger, which needs a superuser.
+
+**Tried.** An event trigger that refuses a change of schema while a part is held. It kept out the constraint, but also a harmless new column, so a service that always holds some part could never be migrated. A migration cannot wait there either, since it has the table that the outcomes need.
+A migration with an older snapshot did not see the held part, and broke its commit as before. A `REVOKE` of a role fires no event trigger at all.
 
 **Tests.** `TestACommitIsAppliedWhateverTheApplicationHasDoneSinceTheVote`, whose case of a constraint is expected to fail, `TestAPartAndTheApplicationNeverBothGetAKey`, `TestTheGuardsLeaveTheApplicationItsOtherWrites` and `TestTheGuardsLetAnEarlierReleaseTryItsRows` (`store/postgres/reserve`).
 
