@@ -38,6 +38,8 @@ Seeds shift with the code, so each of those has a test of its own in [bugs.md](.
 | 8025013 | P4: a client waited 5.004 s. | **A real miss.** The coordinator was cut off from the client and the services. It began a ballot that it could not finish, and the others deferred to it. They now give a ballot half a second, and the client waits 2.5 s. |
 | 8003858 | P1: committed, but s1 never voted prepared. | A stolen credential of s0, a participant, voted both ways. The client and the other services were told *aborted*, and then a majority accepted a commit. s1 had sent a prepared vote after it learned of the abort, which the check does not count. It takes a lie. Recovery now keeps the abort that a majority accepted, and s1 no longer sends that vote. [A lie can still split its own transaction](a-participant-that-lies.md) while an acceptor is away. |
 | 8019497, 1008010770 | An acceptor accepted below a promise on its disk. | The simulator's mistake, now fixed. Since e1d7384 a starting log syncs its directory once before it has a new manifest, and the simulator took that for the moment at which the copied batch joined the log. Both seeds pass. |
+| 3021001397, at 13bc0df0 | A service panicked. | The simulator's mistake, now fixed. The service restarted as its pause ended, and its next life was handed the reports that had waited for the last (`TestWhatAPausedProcessMissedEndsWithItsLife`). |
+| 2021003811, at 13bc0df0 | P4: a client got no answer. | **A real miss, and [core-14](bugs/core-14-a-contradicted-majority-waits.md).** A store vetoed, was restored, and voted prepared, so a bare majority had one abort and one commit. Only the missing acceptor had heard the veto, so the simulator does not excuse the wait. |
 
 ## On starved machines
 

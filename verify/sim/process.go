@@ -150,13 +150,15 @@ func (p *process) receive(from netip.AddrPort, packet []byte) {
 }
 
 func (p *process) resume() {
-	backlog := p.backlog
+	backlog, life := p.backlog, p.life
 	p.paused, p.backlog = false, nil
 	if p.w.chance(0.5) {
 		p.turn() // its timers are the first to notice
 	}
 	for _, f := range backlog {
-		p.do(f)
+		if p.life == life {
+			p.do(f)
+		}
 	}
 	p.turnIn(0)
 }

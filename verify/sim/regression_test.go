@@ -185,3 +185,15 @@ func TestASuccessorOwesWhateverItsPredecessorDidNotLose(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatAPausedProcessMissedEndsWithItsLife(t *testing.T) {
+	w := calmWorld(t, func(*plan) {})
+	p := w.acceptors[0].process
+	p.paused = true
+	p.do(func() {
+		p.end()
+		w.enforce()
+	})
+	p.do(func() { t.Error("the next life was given an input of the last") })
+	p.resume()
+}
