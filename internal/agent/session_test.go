@@ -439,6 +439,14 @@ func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
 		CREATE FUNCTION append_rest(rest text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE 'SET LOCAL app.zone ' || rest; END $$;
 		CREATE FUNCTION append_either(zone text) RETURNS void LANGUAGE plpgsql
 			AS $$ BEGIN /* keelwright:trusted */ EXECUTE 'SET LOCAL app.zone TO ' || coalesce(quote_literal(zone), 'DEFAULT'); END $$;
+		CREATE FUNCTION append_all(rest text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE 'SET LOCAL ' || rest; END $$;
+		CREATE FUNCTION append_named(name text, rest text) RETURNS void LANGUAGE plpgsql
+			AS $$ BEGIN /* keelwright:trusted */ EXECUTE 'SET LOCAL app.' || quote_ident(name) || ' ' || rest; END $$;
+		CREATE FUNCTION append_close(rest text) RETURNS void LANGUAGE plpgsql
+			AS $$ BEGIN /* keelwright:trusted */ PERFORM quote_literal(rest); EXECUTE 'SET LOCAL app.zone' || rest; END $$;
+		CREATE FUNCTION append_part(pair text) RETURNS void LANGUAGE plpgsql
+			AS $$ BEGIN /* keelwright:trusted */ EXECUTE 'SET LOCAL app.zone TO ' || quote_literal(split_part(pair, '=', 2)); END $$;
+		CREATE FUNCTION name_zone(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE format('SET LOCAL TIME ZONE %I', zone); END $$;
 		CREATE FUNCTION append_quoted(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SET LOCAL app.zone TO ' || quote_literal(zone); END $$;
 		CREATE FUNCTION fill_quoted(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET LOCAL app.zone TO %L', zone); END $$`))
 	after := func(statement string) []string {
@@ -448,6 +456,11 @@ func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
 		after("SET LOCAL app.zone = 'west'; SELECT run('RESET app.zone')"), after("SELECT set_config('app.zone', 'west', true), run('RESET app.zone')"))
 	h.alike("-c app.zone=east", true, after("SELECT fill_first('DEFAULT')"), after("SELECT append_both('front', 'DEFAULT')"),
 		after("SELECT append_rest('TO DEFAULT')"), after("SELECT append_either(NULL)"))
+	h.alike("-c app.zone=east", true, after("SELECT append_all('app.zone TO DEFAULT')"), after("SELECT append_named('zone', 'TO DEFAULT')"),
+		after("SELECT append_close(' TO DEFAULT')"))
+	h.alike("-c timezone=Asia/Tokyo", true, []string{"BEGIN", "SELECT name_zone('local')", "INSERT INTO keys VALUES (current_setting('timezone'))", "COMMIT"})
+	h.alike(`-c datestyle=German,\ DMY`, true, []string{"BEGIN", "SET LOCAL datestyle TO 'default'", "INSERT INTO keys VALUES (current_setting('datestyle'))", "COMMIT"})
+	h.alike("-c app.zone=east", false, after("SELECT append_part('zone=west')"))
 	h.alike("-c app.zone=east", false, after("SELECT append_quoted('')"), after("SELECT fill_quoted('')")) // the control
 	t.Run("unless the agent's was chosen before", func(t *testing.T) {
 		h := newHosted(t)

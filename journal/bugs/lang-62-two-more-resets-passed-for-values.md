@@ -9,3 +9,5 @@
 **Test.** More cases in `TestAResetIsNotTakenForAValueThatWasChosen` and `TestAValueInACastIsNotTakenForAReset` (`internal/agent`).
 
 **Cost.** A routine that quotes a value into a variable, and appends that to `SET LOCAL` of one of the pool's own settings, is refused until it quotes in place.
+
+Somebody else has tried to break it, and found [lang-70](lang-70-more-resets-passed-for-values.md).

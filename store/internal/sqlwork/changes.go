@@ -28,14 +28,19 @@ func Changes(t Tokens) (changes []Change) {
 			changes = append(changes, Change{Name: name, MayReset: true})
 		case first && token == "set" && t.At(i+1) == "local":
 			name, value := settingName(t[i+2:])
-			mayBeDefault := value == "default" || value == "_" && !quotesValues(t) || strings.HasPrefix(value, "%") && !quoted.MatchString(value)
-			changes = append(changes, Change{name, mayBeDefault || name == "timezone" && value == "local" || name == "role" && strings.TrimPrefix(value, "'") == "none",
+			mayBeDefault := value == "default" || value == "_" && !quotesValues(t) || strings.HasPrefix(value, "%") && !quoted.MatchString(value) ||
+				name == "" && (value == "" || value == ";") // the value comes with the name
+			asName := value == "_" && t.Has("quote_ident") || quotedAsName.MatchString(value) // LOCAL is not reserved, so it gets no quotes
+			toLocal := name == "timezone" && (value == "local" || asName && t.At(i+2) == "time")
+			toDefault := name == "datestyle" && (hasDefault(t[i:]) || filledIn.MatchString(value))
+			changes = append(changes, Change{name, mayBeDefault || toLocal || toDefault || name == "role" && strings.TrimPrefix(value, "'") == "none",
 				notEmpty(strings.TrimPrefix(value, "'"))})
 		case token == "set_config" && t.At(i+1) == "(":
 			if arguments := splitArguments(t[i+2:]); len(arguments) == 3 {
 				name, _ := literal(arguments[0])
 				value, isLiteral := literal(arguments[1])
-				changes = append(changes, Change{name, !isLiteral && !neverNull(arguments[1]) || name == "role" && (!isLiteral || value == "none"), notEmpty(value)})
+				toDefault := name == "datestyle" && (hasDefault(arguments[1]) || !isLiteral)
+				changes = append(changes, Change{name, !isLiteral && !neverNull(arguments[1]) || toDefault || name == "role" && (!isLiteral || value == "none"), notEmpty(value)})
 			}
 		}
 	}
@@ -43,26 +48,39 @@ func Changes(t Tokens) (changes []Change) {
 }
 
 var (
-	filledIn    = regexp.MustCompile(`%|(^|\.)_($|\.)`)                                                     // a name or a value that built SQL has yet to complete
-	quoted      = regexp.MustCompile(`^%(\d+ ?\$ ?)?[il]\b`)                                                // a value that format cannot complete with a keyword
-	beforeValue = regexp.MustCompile(`(^'|\blocal\s+\S+)\s*(\bto|=)\s*$|\blocal\s+(time\s+zone|\S+\s)\s*$`) // a string that ends there
+	filledIn     = regexp.MustCompile(`%|(^|\.)_($|\.)`)                   // a name or a value that built SQL has yet to complete
+	quoted       = regexp.MustCompile(`^%(\d+ ?\$ ?)?[il]\b`)              // a value that format cannot complete with a keyword
+	safeValue    = regexp.MustCompile(`^(quote_literal|quote_ident|\d+)$`) // or the string is not appended to, as in split_part(pair, '=', 2)
+	quotedAsName = regexp.MustCompile(`^%(\d+ ?\$ ?)?i\b`)
+	beforeValue  = regexp.MustCompile(`(^'|\blocal\s+\S+)\s*(\bto|=)\s*$|\blocal\s+(time\s+zone|\S+\s|\S*[^\s.])\s*$`) // a string that ends there
 )
 
 // quotesValues reports whether some code quotes each value that it appends to SET LOCAL.
 func quotesValues(t Tokens) bool {
+	inSet := false // where a space may come before a value
 	for i, token := range t {
-		if !strings.HasPrefix(token, "'") || !beforeValue.MatchString(token) {
+		if !strings.HasPrefix(token, "'") {
+			inSet = inSet && token != ";"
+			continue
+		}
+		if inSet = inSet || strings.Contains(token, "local"); !beforeValue.MatchString(token) && !(inSet && strings.TrimSpace(token) == "'" && token != "'") {
 			continue
 		}
 		next := i + 1
 		for slices.Contains([]string{"|", ",", "pg_catalog", "."}, t.At(next)) {
 			next++
 		}
-		if t.At(next) != "quote_literal" && t.At(next) != "quote_ident" {
+		if !safeValue.MatchString(t.At(next)) {
 			return false
 		}
 	}
 	return t.Has("quote_literal") || t.Has("quote_ident")
+}
+
+// hasDefault reports whether that word comes before the end of a statement. DateStyle takes it for a reset, even in quotes.
+func hasDefault(t Tokens) bool {
+	i := slices.IndexFunc(t, func(token string) bool { return token == ";" || strings.Contains(token, "default") })
+	return i >= 0 && t[i] != ";"
 }
 
 func notEmpty(value string) bool {
