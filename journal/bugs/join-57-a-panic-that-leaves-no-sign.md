@@ -23,3 +23,6 @@ Under either, a call that has used its transaction fails unless it has passed a 
 
 **Why the rest has no fix.** A frame does not show whether its function will recover, so a recovery can be known only by name, and one that the application wrote has none. To demand a guard of every server would not help:
 one that is put round the whole router satisfies the demand, and sees no more than `Install` does. To refuse every write once the response has begun would not either, since the half that is lost never asks, and middleware that commits after its handler must work (join-27).
+
+Somebody else has tried to break it, and found [join-75](join-75-a-guard-missed-half-a-handler.md). They agree that the rest has no fix. It includes Gin or Echo with no guard inside `http.TimeoutHandler`, if every statement runs on another goroutine, since no call then has the router among its callers.
+A call also fails if it uses its transaction and the router answers it before any guard, as with a redirect. A second guard round the router cures that.

@@ -15,7 +15,7 @@ import (
 )
 
 // Guard is middleware that goes directly inside any that recovers from panics. It aborts the try if a joined
-// handler panics, however the recovery then answers. It does nothing for other requests, and never stops a panic.
+// handler panics or is left running, however the call is then answered. It does nothing for other requests, and never stops a panic.
 //
 // Under Gin or Echo, a joined call that uses its transaction fails unless it has passed a Guard.
 func Guard(next http.Handler) http.Handler { return guard{next} }
@@ -23,24 +23,21 @@ func Guard(next http.Handler) http.Handler { return guard{next} }
 type guard struct{ next http.Handler }
 
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	returned := false
-	if watch, ok := r.Context().Value(watchKey{}).(*watch); ok {
-		watch.guarded.Store(true)
-		defer func() {
-			if !returned {
-				watch.panicked.Store(true)
-			}
-		}()
+	watch, ok := r.Context().Value(watchKey{}).(*watch)
+	if !ok {
+		g.next.ServeHTTP(w, r)
+		return
 	}
-	g.next.ServeHTTP(w, r)
-	returned = true
+	watch.guarded.Store(true)
+	watch.guard.Run(func() { g.next.ServeHTTP(w, r) })
 }
 
 // A watch is the context of a joined call. The server's own middleware stands between us and the handler, and Go tells
 // nobody of a panic that it recovers from. So a watch looks at its callers for a panic, or for a recovery that would hide one.
 type watch struct {
 	context.Context
-	panicked atomic.Bool
+	guard    propagation.Guard
+	panicked atomic.Bool // as the response was used
 	used     atomic.Bool // something has asked for the transaction
 	routed   atomic.Bool // by Gin or Echo, which drop a status once the response has begun, whoever's recovery gives it
 	guarded  atomic.Bool
@@ -66,8 +63,11 @@ func (w *watch) Value(key any) any {
 
 // responding is told of each use of the response, which a recovery may make while the panic is still on the stack.
 func (w *watch) responding() {
-	if w.look()&inPanic != 0 {
+	found := w.look()
+	if found&inPanic != 0 {
 		w.panicked.Store(true)
+	} else if found&inRecovery != 0 && w.guard.Running() { // the Guard is on its wrong side, which statements on other goroutines do not show
+		w.exposed.Store(true)
 	}
 }
 
@@ -75,10 +75,12 @@ var errUnguarded = errors.New("this router's recovery can hide a panic, after wh
 	"add kwhttp.Guard to the router's middleware, directly after any recovery")
 
 func (w *watch) failure() error {
-	switch {
+	switch err := w.guard.Failure(); {
+	case err != nil:
+		return err
 	case w.panicked.Load():
 		return propagation.ErrPanicked
-	case w.exposed.Load(), w.used.Load() && w.routed.Load() && !w.guarded.Load():
+	case w.used.Load() && (w.exposed.Load() || w.routed.Load() && !w.guarded.Load()):
 		return errUnguarded
 	}
 	return nil

@@ -162,6 +162,8 @@ func (h *heldResponse) WriteHeader(status int) {
 func (h *heldResponse) Write(p []byte) (int, error) {
 	if h.status == 0 {
 		h.WriteHeader(http.StatusOK)
+	} else {
+		h.watch.responding()
 	}
 	return h.body.Write(p)
 }

@@ -324,7 +324,7 @@ func recovers(f func()) (panicked bool) {
 }
 
 // stopsHalfway has a handler write its first row and then do as a case says. The caller ignores the answer.
-func stopsHalfway(t *testing.T, middleware func(http.Handler) http.Handler, rest http.HandlerFunc) {
+func stopsHalfway(t *testing.T, middleware func(http.Handler) http.Handler, rest http.HandlerFunc, why ...string) {
 	w := newWorld(t, httpProtocol)
 	db, participant := w.open("billing")
 	server := serveHTTP(participant, func(w http.ResponseWriter, r *http.Request) {
@@ -338,7 +338,7 @@ func stopsHalfway(t *testing.T, middleware func(http.Handler) http.Handler, rest
 	defer server.Close()
 	billing := w.dial(t, "billing", server.Listener.Addr().String())
 	check(w.run(func(ctx context.Context) error { _ = billing(ctx, "control"); return nil }))
-	w.wantError(w.run(func(ctx context.Context) error { _ = billing(ctx, "tea"); return nil }), keelwright.ErrAborted, "halfway")
+	w.wantError(w.run(func(ctx context.Context) error { _ = billing(ctx, "tea"); return nil }), keelwright.ErrAborted, append(why, "halfway")[0])
 	w.want(&service{db: db}, "desk:control")
 }
 
@@ -365,6 +365,24 @@ func TestAnHTTPHandlerThatStopsHalfwayCommitsNothing(t *testing.T) {
 	t.Run("it is said to have run out of time", func(t *testing.T) {
 		stopsHalfway(t, answersLater, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusRequestTimeout) })
 	})
+	t.Run("recovery only adds to the body", func(t *testing.T) {
+		stopsHalfway(t, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				defer func() { _, _ = fmt.Fprint(w, recover()) }()
+				next.ServeHTTP(w, r)
+			})
+		}, bugAfterAnswering, "panicked")
+	})
+	t.Run("it is left running inside a guard", func(t *testing.T) {
+		stuck := make(chan struct{})
+		stopsHalfway(t, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				go kwhttp.Guard(next).ServeHTTP(w, r)
+				<-stuck
+				w.WriteHeader(http.StatusTooManyRequests)
+			})
+		}, func(http.ResponseWriter, *http.Request) { close(stuck); <-t.Context().Done() }, "still running")
+	})
 	t.Run("recovery says nothing", func(t *testing.T) {
 		knownbug.Fails(t, "join-57")
 		stopsHalfway(t, saysNothing, bugAfterAnswering)
@@ -379,21 +397,33 @@ func saysNothing(next http.Handler) http.Handler {
 func TestARecoveryThatSaysNothingCommitsNoHalfOfAHandler(t *testing.T) {
 	type chain = []func(http.Handler) http.Handler
 	timeout := func(next http.Handler) http.Handler { return http.TimeoutHandler(next, time.Minute, "") }
+	cors := func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { w.Header().Set("Vary", "Origin"); next.ServeHTTP(w, r) })
+	}
 	for name, c := range map[string]struct {
 		middleware      chain
 		aside, rejected bool // the row is written by another goroutine; no call can commit
+		open            bool
 	}{
 		"with a guard":                       {middleware: chain{saysNothing, kwhttp.Guard}},
 		"with a guard, into a buffer":        {middleware: chain{timeout, saysNothing, kwhttp.Guard}},
 		"Gin's with a guard":                 {middleware: chain{ginRouter, ginRecovery, kwhttp.Guard}},
 		"Gin's with a guard, aside":          {middleware: chain{ginRouter, ginRecovery, kwhttp.Guard}, aside: true},
+		"Gin's with a header before a guard": {middleware: chain{ginRouter, ginRecovery, cors, kwhttp.Guard}},
 		"Gin's alone":                        {middleware: chain{ginRouter, ginRecovery}, rejected: true},
 		"Gin's alone, aside":                 {middleware: chain{ginRouter, ginRecovery}, aside: true, rejected: true},
 		"Gin's alone, into a buffer":         {middleware: chain{timeout, ginRouter, ginRecovery}, rejected: true},
+		"Gin's alone, into a buffer, aside":  {middleware: chain{timeout, ginRouter, ginRecovery}, aside: true, rejected: true, open: true},
 		"the application's own under Gin":    {middleware: chain{ginRouter, saysNothing}, rejected: true},
 		"Echo's with a guard on the outside": {middleware: chain{kwhttp.Guard, echoRecovery}, rejected: true},
+		"the same, aside":                    {middleware: chain{kwhttp.Guard, echoRecovery}, aside: true, rejected: true},
+		"a second router's, aside":           {middleware: chain{ginRouter, ginRecovery, kwhttp.Guard, ginRouter, ginRecovery}, aside: true, rejected: true},
+		"a second router's with a guard":     {middleware: chain{ginRouter, ginRecovery, kwhttp.Guard, ginRouter, ginRecovery, kwhttp.Guard}, aside: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if c.open {
+				knownbug.Fails(t, "join-57")
+			}
 			w := newWorld(t, httpProtocol)
 			db, participant := w.open("billing")
 			var routes http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -429,6 +459,32 @@ func TestARecoveryThatSaysNothingCommitsNoHalfOfAHandler(t *testing.T) {
 			w.want(&service{db: db}, ":plain desk:control")
 		})
 	}
+}
+
+// An interceptor gives up on the handler, which has written its first row, and answers with a code that aborts nothing.
+func TestAGRPCHandlerThatIsLeftRunningCommitsNothing(t *testing.T) {
+	w := newWorld(t, grpcProtocol("unary", false))
+	stuck := make(chan struct{})
+	impatient := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+		returned := make(chan struct{})
+		go func() { _, _ = next(ctx, request); close(returned) }()
+		select {
+		case <-returned:
+		case <-stuck:
+		}
+		return nil, status.Error(codes.ResourceExhausted, "too busy")
+	}
+	db, participant := w.open("billing")
+	billing := w.dial(t, "billing", serveGRPC(t, participant, func(ctx context.Context, order string) error {
+		if check(record(ctx, db, order)); order == "tea" {
+			close(stuck)
+			<-t.Context().Done()
+		}
+		return nil
+	}, grpc.ChainUnaryInterceptor(impatient)))
+	check(w.run(func(ctx context.Context) error { _ = billing(ctx, "control"); return nil }))
+	w.wantError(w.run(func(ctx context.Context) error { _ = billing(ctx, "tea"); return nil }), keelwright.ErrAborted, "still running")
+	w.want(&service{db: db}, "desk:control")
 }
 
 // The handler returns as usual. The interceptor that should then do the other half panics, and one outside it recovers.
