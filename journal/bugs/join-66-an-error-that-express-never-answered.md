@@ -9,4 +9,6 @@ while a handler of errors was busy, or in Express 4, which never hears of a reje
 
 **Test.** "an error that reaches Express by another way…", "an error that is overtaken by a good response…" and "a rejection that Express 4 never hears of…" (`sdk/typescript`). Express 4 itself was run by hand, with and without `express-async-errors`.
 
-**Cost.** A handler of errors that answers 200 now aborts the try. A redirect or a 404 that follows an error is still taken for its answer.
+**Cost.** A handler of errors that answers 200 now aborts the try.
+
+Somebody else has tried to break it, and found [join-76](join-76-a-redirect-overtook-an-error.md).

@@ -8,4 +8,6 @@
 
 **Test.** "Fastify, which hides a handler that goes on after its response, cannot join" (`sdk/typescript`). Fastify 4 was run by hand, with each of its two plugins and with a server of its own.
 
-**Cost.** Fastify's routes cannot join, though those that reply last were safe. Each joined request takes two stack traces. Fastify is known by its files, so a bundled copy is not refused. Nor is Koa, which replies only when its handlers have returned, unless one ends Node's response itself.
+**Cost.** Fastify's routes cannot join, though those that reply last were safe. Each joined request takes two stack traces.
+
+Somebody else has tried to break it, and found [join-77](join-77-koa-and-a-bundled-fastify.md) and [join-78](join-78-express-was-taken-for-fastify.md). No document had named Fastify or Koa as working.

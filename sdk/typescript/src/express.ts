@@ -1,5 +1,6 @@
 // Express hides the promise that a handler returns, so its middleware cannot tell when one has finished.
 
+import { AsyncLocalStorage } from "node:async_hooks";
 import type { IncomingMessage } from "node:http";
 
 type Method = (this: { handle: Function }, ...args: unknown[]) => unknown;
@@ -9,6 +10,13 @@ type Watcher = { returned(promise: unknown): void; failed(thrown: unknown): void
 
 const watchers = new WeakMap<object, Watcher>();
 const watched = new WeakSet<object>();
+
+/** The request whose error the running code was started to handle. */
+const answering = new AsyncLocalStorage<unknown>();
+
+export const answersError = (request: IncomingMessage) => answering.getStore() === request;
+
+const isError = (signal: unknown) => Boolean(signal) && signal !== "route" && signal !== "router";
 
 /**
  * Passes on what each of Express's handlers returns, throws or gives to `next` for one request. Express calls them all through
@@ -28,7 +36,8 @@ export function watchHandlers(request: IncomingMessage, watcher: Watcher): void 
 
 function watching(method: Method, ignoresPromises: boolean): Method {
   return function (...args) {
-    const watcher = watchers.get(args.at(-3) as object); // the request comes before the response and next
+    const [request, , onward] = args.slice(-3) as [object, unknown, (signal: unknown) => unknown];
+    const watcher = watchers.get(request);
     if (!watcher) return method.apply(this, args);
     const hasError = args.length === 4;
     if (hasError) watcher.failed(args[0]); // it may have come by request.next, as one from rendering does
@@ -37,7 +46,7 @@ function watching(method: Method, ignoresPromises: boolean): Method {
         let passed: unknown;
         const next = (signal?: unknown) => {
           passed = signal;
-          if (signal && signal !== "route" && signal !== "router") watcher.failed(signal);
+          if (isError(signal)) watcher.failed(signal);
           else if (hasError) watcher.dismissed();
           return given.at(-1)(signal);
         };
@@ -53,6 +62,8 @@ function watching(method: Method, ignoresPromises: boolean): Method {
         }
       },
     });
-    return method.apply(Object.create(this, { handle: { value: handle } }), args);
+    const within = (error: boolean, code: () => unknown) => answering.run(error ? request : undefined, code);
+    const pass = (signal: unknown) => within(isError(signal), () => onward(signal)); // Express answers an error that no handler takes
+    return within(hasError, () => method.apply(Object.create(this, { handle: { value: handle } }), [...args.slice(0, -1), pass]));
   };
 }

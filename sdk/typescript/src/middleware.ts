@@ -3,7 +3,8 @@ import type { IncomingMessage, ServerResponse } from "node:http";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
 
 import { describe, report } from "./errors.js";
-import { watchHandlers } from "./express.js";
+import { answersError, watchHandlers } from "./express.js";
+import { type Objection, watchFramework } from "./frameworks.js";
 import type { Link } from "./link.js";
 import { HeldResponse } from "./response.js";
 import { current, Scope, ticketed } from "./scope.js";
@@ -11,10 +12,6 @@ import { refusalHeader, ticketHeader } from "./wire.js";
 
 /** How long a handler that has responded may go on using the database, as when it commits in a `finally`. */
 const lingerMs = 1_000;
-
-const noFastify = "Keelwright cannot tell when a handler of Fastify has finished, so half of one could commit: use Express or node:http for routes that join";
-
-const calledByFastify = () => /node_modules[\\/]@?fastify[\\/]/.test(String(new Error().stack));
 
 export type Middleware = (request: IncomingMessage, response: ServerResponse, next: () => unknown) => void;
 
@@ -43,15 +40,16 @@ export function join(
 ): void {
   const ticket = request.headers[ticketHeader];
   if (ticket === undefined) return void passOn(scopes.get(request), next); // a connection that is kept alive may have an earlier request's context
-  const underFastify = calledByFastify();
+  const objection = watchFramework(request, response);
+  const refused = objection(false);
   const joined = async () => {
-    if (underFastify) throw new Error(noFastify);
+    if (refused) throw refused;
     const link = await connect();
     // Express shortens url under a mounted router, and the ticket is signed over the whole of it.
     const reply = await link.ask({ op: "join", ticket, request: `${request.method} ${request.originalUrl ?? request.url}` });
     if (!reply.scope) return void response.writeHead(reply.status!, reply.headers).end(reply.body);
     removeTicket(request);
-    await handle(new Scope(link, reply.scope, reply.client), request, response, next);
+    await handle(new Scope(link, reply.scope, reply.client), request, response, next, objection);
   };
   void track(joined()).catch((error) => {
     if (response.destroyed || response.headersSent) return response.destroy();
@@ -82,17 +80,19 @@ function removeTicket(request: IncomingMessage): void {
   request.rawHeaders = request.rawHeaders.filter((_, i, all) => all[i - (i % 2)].toLowerCase() !== ticketHeader);
 }
 
-async function handle(scope: Scope, request: IncomingMessage, response: ServerResponse, next: () => unknown): Promise<void> {
+async function handle(scope: Scope, request: IncomingMessage, response: ServerResponse, next: () => unknown, objection: Objection): Promise<void> {
   // Listeners run in the context of whoever emits. Without this, a query made in request.on("end") would commit by itself.
   const emit = request.emit.bind(request);
   request.emit = (event: string, ...args: unknown[]) => current.run(scope, emit, event, ...args);
   scopes.set(request, scope);
 
-  const held = new HeldResponse(response, (listener) => current.run(scope, listener), () => {
-    if (calledByFastify()) scope.fail(new Error(noFastify)); // which was behind the middleware
-  });
   let failure: { thrown: unknown } | undefined;
   const inTime = new Set(); // errors that came before the response, and may be passed on after it
+  const held = new HeldResponse(response, (listener) => current.run(scope, listener), () => {
+    const refused = objection(true);
+    if (refused) scope.fail(refused);
+    if (inTime.size > 0 && !response.headersSent && !answersError(request)) failure ??= { thrown: [...inTime][0] }; // a pipe or a timer has overtaken it
+  });
   // Express's handlers for errors answer with a status. Once the response has begun, they cannot.
   const failed = (thrown: unknown) => {
     if (!response.headersSent) inTime.add(thrown);

@@ -1,6 +1,7 @@
 // What the conformance suite cannot see: JavaScript's own ways of losing a transaction's context, and bad input.
 
 import assert from "node:assert/strict";
+import { channel } from "node:diagnostics_channel";
 import { EventEmitter, once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { createServer as createHttpServer, type RequestListener, type ServerResponse } from "node:http";
@@ -476,6 +477,28 @@ test("an error that is overtaken by a good response commits nothing, unless a ha
   assert.deepEqual(await notes(), ["guest"]);
 });
 
+test("a redirect or a 404 that overtakes an error is not taken for its answer", async () => {
+  const events = new EventEmitter();
+  const missing = Object.assign(new Error("no such voyage"), { status: 404 });
+  routes.post("/overtaken/:status", async (request, response) => {
+    const status = Number(request.params.status);
+    await db.query(insert, ["half"]);
+    void once(events, "logging").then(() => response.sendStatus(status));
+    throw new Error("a bug");
+  });
+  routes.use("/overtaken", ((_, __, ___, ____) => void events.emit("logging")) satisfies express.ErrorRequestHandler);
+  routes.post("/answered", () => Promise.reject(missing));
+  routes.use("/answered", ((_, __, response, ___) => void db.query(insert, ["logged"], () => response.redirect("/"))) satisfies express.ErrorRequestHandler);
+  routes.post("/thrown", () => Promise.reject(missing)); // Express answers these two itself
+  routes.post("/passed", (_, __, next) => next(missing));
+  const outcomes = [];
+  for (const path of ["overtaken/302", "overtaken/404", "answered", "thrown", "passed"]) {
+    outcomes.push(await outcomeOf(() => call(`${api}/${path}`, { method: "POST", body: "x".repeat(1 << 17) })));
+  }
+  assert.deepEqual(outcomes, ["aborted", "aborted", "committed", "committed", "committed"]);
+  assert.deepEqual(await notes(), ["logged"]);
+});
+
 test("a server error aborts the try, though another status is set too late", async () => {
   routes.use((_, __, next) => void db.query(insert, ["half"]).then(() => next(), next));
   routes.post("/begun", (_, response) => (response.status(500).write("sorry"), response.status(200).end()));
@@ -520,6 +543,52 @@ test("Fastify, which hides a handler that goes on after its response, cannot joi
   assert.match(await abortsUnder((request, response) => fastify(() => billing.middleware()(request, response, () => response.end()))), /Fastify/);
   assert.match(await abortsUnder((request, response) => billing.middleware()(request, response, route(response))), /Fastify/);
   assert.deepEqual(await notes(), []);
+});
+
+test("a bundled Fastify cannot join either", async () => {
+  let onRequest: Function | undefined;
+  channel("fastify.initialization").publish({ fastify: { addHook: (_: string, hook: Function) => (onRequest = hook) } });
+  const hooked = (raw: object) => onRequest?.({ raw }, {}, () => {});
+  const traced = (raw: object) => channel("tracing:fastify.request.handler:start").publish({ request: { raw } });
+  for (const fastify of [hooked, traced]) {
+    assert.match(await abortsUnder((request, response) => billing.middleware()(request, response, () => {
+      fastify(request);
+      void db.query(insert, ["half"]).then(() => response.end());
+    })), /Fastify/);
+  }
+  assert.match(await abortsUnder((request, response) => (hooked(request), billing.middleware()(request, response, () => response.end()))), /Fastify/);
+  assert.deepEqual(await notes(), []);
+});
+
+test("a route of Express may respond to a parser that is published under Fastify's name", async () => {
+  const busboy: (code: () => unknown) => void = runInThisContext("(code) => void code()", "/node_modules/@fastify/busboy/lib/main.js");
+  routes.post("/", async (_, response) => (await db.query(insert, ["upload"]), busboy(() => response.writeHead(201).end())));
+  await checkJoined(() => call(api, { method: "POST" }), ["upload"]);
+});
+
+test("under Koa, a handler that ends Node's response itself commits nothing", async () => {
+  const koa: (response: ServerResponse) => void = runInThisContext("(function respond(response) { response.end(); })", "/node_modules/koa/lib/application.js");
+  const route = (note: string, respond: typeof koa): RequestListener => (request, response) => {
+    Object.assign(response, { statusCode: 404, __onFinished: {} }); // as Koa leaves it for its middleware
+    billing.middleware()(request, response, () => void db.query(insert, [note]).then(() => ((response.statusCode = 200), respond(response))));
+  };
+  assert.match(await abortsUnder(route("half", (response) => response.end())), /Koa/);
+  assert.equal(await abortsUnder(route("control", koa)), "it committed");
+  assert.deepEqual(await notes(), ["control"]);
+});
+
+test("a framework that hides its handler's promise commits all of the handler or none", async () => {
+  let handled!: Promise<unknown>;
+  const handler = async (response: ServerResponse) => {
+    await db.query(insert, ["invoice"]);
+    response.end();
+    await answered;
+    await db.query(insert, ["ledger"]);
+  };
+  const answered = abortsUnder((request, response) => billing.middleware()(request, response, () => void (handled = handler(response).catch(() => {}))));
+  await answered.then(() => handled);
+  const written = await notes();
+  assert.throws(() => assert.notDeepEqual(written, ["invoice"]), "known bug join-79 no longer shows: remove this mark");
 });
 
 test("a call that cannot be sent ends the try, even if the function ignores the error", async () => {

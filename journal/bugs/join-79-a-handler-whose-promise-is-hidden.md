@@ -1,0 +1,11 @@
+# join-79. In Node, a handler whose promise is hidden can commit its first half
+
+**Open.** "a framework that hides its handler's promise commits all of the handler or none" (`sdk/typescript`) shows it.
+
+**How it showed.** A handler wrote a row, responded, waited and wrote another. The second write got an `EndedError`, and the first committed.
+
+**Cause.** The library waits for the promise that `next` returns, and for those of Express's handlers. Code that drops a handler's promise, or catches its error in silence, makes it look finished.
+Fastify and Koa's middleware are [refused](join-77-koa-and-a-bundled-fastify.md) for that. Other frameworks are not known, nor is a Koa application that is wholly behind the middleware, nor a bundled Fastify 4 whose server is made before the library is loaded.
+
+**Why there is no general fix.** Until its late write, such a handler looks the same as one of `node:http` that uses callbacks, has finished, and has left a timer, as the loser of a `Promise.race` does. That one must commit.
+To wait a second after each response would let no transaction make three calls, and would still miss a later write.
