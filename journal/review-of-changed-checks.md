@@ -543,3 +543,14 @@ The reviewer wrote neither change.
 | --- | --- | --- |
 | bc18bc79 | `beginAt` makes up to 1,000 ids at each poll, where it made one. | As strict. `Begin` submits nothing, the id must still be in that member's series, and the 30 s are the same. |
 | 13bc0df0 | `TestNewWorkIsRefusedBeforeADiskThatTheMajorityNeedsFills` waits until members 0 and 2 reach every peer. | As strict: every assertion and limit is the same. It passed 60 of 60 with the race detector on five busy cores: run. **But it missed the cause.** With that link up and a longer control, 13 of 72 runs were still refused. The fault was the acceptor's, and is fixed as [record-20](bugs/record-20-a-stall-beside-a-low-disk.md). |
+
+### The tests of the Python library's marks
+
+The reviewer did not write them.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| beecc08e | A plain request after a joined one has functions for `receive` and `send`, where it had `None`. | As strict for any server, since ASGI requires both to be callable. It asserts the same. A request with neither no longer outranks a mark, which can only refuse more. |
+| beecc08e | join-52's test writes the context back after the middleware too, and sends a request round it. | Stricter. Its first requests and their assertion remain. The second writing back comes after the first and does not undo it. |
+| beecc08e | The test of a future's callback lost its mark, and a new test has it. | Stricter. Its body is the same, and it passes: run. It passes because its server makes the request's task with `create_task`. Under a server that does not, the call is refused and the write survives, as join-29 says. |
+| beecc08e | The search for a request is given one more odd argument. | Stricter. |

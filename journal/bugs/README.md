@@ -249,6 +249,12 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-66](join-66-an-error-that-express-never-answered.md) | An error that Express never answered could commit a route's first half | fixed |
 | [join-67](join-67-fastify-hid-a-running-handler.md) | Under Fastify, a handler that went on after its reply committed its first half | fixed |
 | [join-68](join-68-middleware-in-front-went-unseen.md) | In Python, some middleware in front went unseen | fixed |
+| [join-75](join-75-a-guard-missed-half-a-handler.md) | In Go, half of a handler could still commit past a guard | fixed |
+| [join-76](join-76-a-redirect-overtook-an-error.md) | A redirect or a 404 that overtook an error in Express committed a route's first half | fixed |
+| [join-77](join-77-koa-and-a-bundled-fastify.md) | Koa and a bundled Fastify could commit a handler's first half | fixed |
+| [join-78](join-78-express-was-taken-for-fastify.md) | A route of Express that used `@fastify/busboy` was refused | fixed |
+| [join-79](join-79-a-handler-whose-promise-is-hidden.md) | In Node, a handler whose promise is hidden can commit its first half | open |
+| [join-80](join-80-daphne-could-not-call-the-middleware.md) | Under Daphne, every request failed if the middleware was outermost | fixed |
 | [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md) | In Python, the search for a request ran the application's code | fixed |
 | [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |
 | [join-52](join-52-a-mark-stayed-on-a-servers-thread.md) | In Python, a mark stayed on a WSGI server's thread | fixed |
@@ -286,6 +292,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-53](lang-53-a-reset-was-taken-for-a-choice.md) | A reset was taken for a value that the statement had chosen | fixed |
 | [lang-54](lang-54-a-cast-was-taken-for-a-reset.md) | A value in a cast was refused as a reset | fixed |
 | [lang-62](lang-62-two-more-resets-passed-for-values.md) | Some built SQL and a short cast still hid a reset | fixed |
+| [lang-70](lang-70-more-resets-passed-for-values.md) | More built SQL, and two words in quotes, still hid a reset | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |

@@ -10,3 +10,5 @@ In Python it was a second start of the response, or an ASGI response that was le
 **Test.** `aServerErrorAbortsThoughAnotherStatusIsSetTooLate` (Java), "a server error aborts the try, though another status is set too late" (TypeScript) and `test_a_response_that_fails_once_it_has_begun_commits_nothing` (Python).
 
 **Cost.** None. A status that is replaced before the response has begun still counts for nothing.
+
+Somebody else has read it for a way to break it, and found none.

@@ -9,3 +9,5 @@
 **Test.** `test_what_a_decorator_in_front_writes…`, `test_what_middleware_in_front_writes_about_a_redacted_request…` and `test_what_wsgi_middleware_in_front_writes_as_its_body_is_closed…`.
 
 **Cost.** The search looks at more calls. If something keeps a joined request alive, a plain one on that thread that goes round Keelwright's middleware is refused statements in its streamed body.
+
+Somebody else has read it for a way to break it, and found none.

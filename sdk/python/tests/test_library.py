@@ -2,6 +2,7 @@
 
 import asyncio
 import contextvars
+import inspect
 import gc
 import os
 import signal
@@ -723,6 +724,14 @@ class Library(unittest.TestCase):
 
         return self.serve_asgi(server)
 
+    def test_a_server_may_give_the_middleware_its_arguments_by_name(self) -> None:
+        async def daphne(http: Any, receive: Any, send: Any) -> None:
+            await keelwright.asgi.Middleware(Response(), self.billing)(scope=http, receive=receive, send=send)
+
+        client = self.serve_asgi(daphne)
+        self.assertEqual(client.get("/").status_code, 200)
+        self.kw.run(lambda _: client.get("/").raise_for_status())
+
     def test_a_request_that_middleware_has_had_with_no_mark_cannot_join(self) -> None:
         async def routes(*request: Any) -> None:
             write("routes")
@@ -740,13 +749,21 @@ class Library(unittest.TestCase):
         async def calls_starlette(http: Any, receive: Any, send: Any) -> None:
             await starlette(http, receive, send)
 
-        for front in calls, starts_a_task, calls_starlette:
+        def returns(http: Any, receive: Any, send: Any) -> Any:
+            return ours(http, receive, send)
+
+        def returns_starlette(*request: Any) -> Any:
+            return starlette(*request)
+
+        for front in calls, starts_a_task, calls_starlette, returns, returns_starlette:
             client = self.serve_unmarked(front)
             with self.assertRaisesRegex(keelwright.KeelwrightError, f"{front.__name__} is in front of Keelwright's middleware"):
                 self.kw.run(lambda _: client.get("/"))
         self.assertEqual(notes(), [])
         self.assertEqual(client.get("/").status_code, 200)  # with no transaction
+        outermost: Any
         for outermost in ours, starlette:
+            self.assertTrue(inspect.iscoroutinefunction(outermost.__call__))  # by which servers know an application
             client = self.serve_unmarked(outermost)
             self.kw.run(lambda _: client.get("/"), read_your_writes=True)
         self.assertEqual(notes(), ["routes"] * 3)
@@ -760,7 +777,11 @@ class Library(unittest.TestCase):
         def front(http: Any, receive: Any, send: Any) -> Any:  # it has returned before any code of the library runs
             (future := asyncio.get_running_loop().create_future()).add_done_callback(count)
             future.set_result(None)
-            return keelwright.asgi.Middleware(Response(), self.billing)(http, receive, send)
+
+            async def later() -> None:
+                await keelwright.asgi.Middleware(Response(), self.billing)(http, receive, send)
+
+            return later()
 
         def decline(_: object) -> None:
             client.get("/")

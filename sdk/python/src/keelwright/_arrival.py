@@ -12,7 +12,7 @@ import sys
 from types import ModuleType
 from typing import Any
 
-from ._scope import arrive, handing_on, has_ticket, in_front, marking, starting
+from ._scope import Entrance, arrive, handing_on, has_ticket, in_front, marking, starting
 
 
 def mark_requests() -> None:
@@ -20,6 +20,8 @@ def mark_requests() -> None:
     for protocol in "h11_impl", "httptools_impl":
         _wrap(f"uvicorn.protocols.http.{protocol}", "RequestResponseCycle", "run_asgi", _in_uvicorn)
     _wrap("starlette.applications", "Starlette", "__call__", _in_starlette)
+    _wrap("starlette.applications", "Starlette", "__call__", Entrance)
+    _wrap("fastapi.applications", "FastAPI", "__call__", Entrance)
     _wrap("uvloop", "Loop", "create_task", starting)
 
 

@@ -6,7 +6,7 @@ from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from contextvars import copy_context as _copy_context  # under its own name it would be wrapped
 from inspect import CO_VARARGS
-from types import CoroutineType, FrameType
+from types import CoroutineType, FrameType, MethodType
 from typing import Any
 
 from ._errors import CallError, EndedError, UsageError, describe, report
@@ -181,6 +181,27 @@ def missed() -> str:
     return ""
 
 
+class Entrance:
+    """Stands for the __call__ of an ASGI application. A plain function in front has returned by the time that its coroutine runs,
+    so this looks for one as the method is fetched. What it gives is still a coroutine function, by which servers know ASGI."""
+
+    def __init__(self, method: Callable[..., Any]) -> None:
+        self._method = method
+
+    def __get__(self, app: object, _kind: object = None) -> Callable[..., Any]:
+        if app is None:
+            return self._method
+        method = MethodType(self._method, app)
+        if _ticketed.get() or not (front := missed()):
+            return method
+
+        async def late(*args: Any, **options: Any) -> Any:
+            with marking(True, front):
+                return await method(*args, **options)
+
+        return late
+
+
 def arrive(request: object) -> None:
     """Begins a request's own task. A server may have started that in the context of the last request on the same connection."""
     current.set(None)
@@ -239,9 +260,9 @@ def _mark(ticketed: bool, late_for: str) -> None:
 
 
 @contextmanager
-def marking(ticketed: bool) -> Iterator[None]:
+def marking(ticketed: bool, late_for: str = "") -> Iterator[None]:
     """Tells the tasks and threads to which a block hands work whether its request has a ticket."""
-    late = _missed.set(missed() if ticketed else "")
+    late = _missed.set(late_for or missed() if ticketed else "")
     outer = _ticketed.set(ticketed)
     try:
         yield

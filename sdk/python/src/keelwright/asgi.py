@@ -1,7 +1,7 @@
 """ASGI middleware, by which a request that carries a Keelwright transaction joins it."""
 
 from collections.abc import Awaitable, Callable, MutableMapping
-from typing import Any, TypeAlias
+from typing import TYPE_CHECKING, Any, TypeAlias
 from urllib.parse import quote
 
 from ._agent import Agent
@@ -9,7 +9,7 @@ from ._arrival import mark_requests, mark_what_is_handed_on
 from ._errors import KeelwrightError, UsageError
 from ._exchange import REQUEST_WAIT
 from ._held import Response, failed, refused, unavailable
-from ._scope import Scope, missed, within
+from ._scope import Entrance, Scope, missed, within
 from ._types import TICKET_HEADER
 
 __all__ = ["Middleware"]
@@ -34,7 +34,8 @@ class Middleware:
         self._app = app
         self._kw = kw
 
-    async def __call__(self, http: _Event, receive: _Receive, send: _Send) -> None:
+    async def __call__(self, scope: _Event, receive: _Receive, send: _Send) -> None:
+        http = scope  # Daphne gives the arguments by name
         tickets = [value for name, value in http["headers"] if name.lower() == _TICKET] if http["type"] == "http" else []
         if not tickets:
             # A server may start this task in the context of the last request on the same connection.
@@ -48,6 +49,9 @@ class Middleware:
         headers = [(name.encode("latin-1"), value.encode("latin-1")) for name, value in response.headers]
         await send({"type": "http.response.start", "status": response.status, "headers": headers})
         await send({"type": "http.response.body", "body": b"".join(response.body)})
+
+    if not TYPE_CHECKING:
+        __call__ = Entrance(__call__)
 
     async def _join(self, ticket: str, http: _Event, receive: _Receive) -> Response:
         if front := missed():
