@@ -650,7 +650,7 @@ func TestALookupForAServiceThatDoesNotExistIsAnsweredAfterAReplacement(t *testin
 
 // Both services discarded t1 before they went down, and every acceptor can talk.
 func TestALookupOfAnAbortFromBeforeAReplacementIsAnsweredWhileItsServicesAreDown(t *testing.T) {
-	withOpenBug(t, "core-91", "C is only restarted", func(t *testing.T, isControl bool) {
+	withControl(t, "C is only restarted", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{spare: true})
 		r.delay("A B C", "Vote")
 		r.submit("A")
@@ -661,6 +661,19 @@ func TestALookupOfAnAbortFromBeforeAReplacementIsAnsweredWhileItsServicesAreDown
 		r.up(map[bool]string{true: "C", false: "C2"}[isControl])
 		r.run(10 * time.Second)
 		r.lines = nil
+		r.lookUp()
+		r.requireAbortTold()
+	})
+}
+
+// The same, but it is the new group that aborts t1, and no store has heard of that. The old C could still commit it.
+func TestALookupOfAnAbortThatNoStoreHasHeardOfIsAnsweredAfterAReplacement(t *testing.T) {
+	withOpenBug(t, "core-91", "port is back", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		if r.abortAfterAReplacement(); isControl {
+			r.up("port")
+		}
+		r.up("client")
 		r.lookUp()
 		r.requireAbortTold()
 	})

@@ -353,7 +353,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-4](check-4-sixteen-credentials-filled-a-listener.md) | Sixteen credentials could keep everybody else from connecting | fixed |
 | [check-5](check-5-more-stranded-parts-than-a-share.md) | A service can be left more transactions than its credential may recover in time | partly open |
 | [check-7](check-7-a-no-for-a-held-part.md) | The audit took a no for final although the store held the part | fixed |
-| [core-91](core-91-an-old-abort-waits-for-a-service.md) | After a replacement, the answer about an earlier abort waits for a service that is down | open |
+| [core-91](core-91-an-old-abort-waits-for-a-service.md) | After a replacement, the answer about an earlier abort waits for a service that is down | partly open |
 | [core-92](core-92-an-unmet-service-was-no-witness.md) | An acceptor that has not met a service tells its abort without a witness | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |

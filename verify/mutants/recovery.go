@@ -87,6 +87,9 @@ var recoveryBugs = []bug{
 	{"bound-service-does-not-exist", "An acceptor overlooks a service that only its peers have met.", []edit{
 		{protocol, "bd.tagged[protocol.TagOf(n.Service)] = n.Service", ""},
 	}},
+	{"open-epoch-is-settled", "Any abort of a series that a member knew before a replacement is told without a witness.", []edit{
+		{protocol, "|| known.aborts[id]", "|| known.aborts != nil"},
+	}},
 	{"silence-is-a-word", "A presumed abort is told though a service that is connected has yet to answer.", []edit{
 		{protocol, "return (waits || !polled) && db.peers.mayYetAnswer(name)", "return (waits || !polled) && false"},
 	}},

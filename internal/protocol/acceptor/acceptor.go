@@ -55,6 +55,7 @@ func New(cfg Config, net protocol.Network, storage Storage) *Acceptor {
 	a.binder.tagged = map[protocol.ServiceTag]string{}
 	a.admission.accounts = map[credential]*account{}
 	a.witnesses.sought = map[protocol.ID]*search{}
+	a.witnesses.settled = map[protocol.SeriesID]settled{}
 	a.doubter.doubts = map[protocol.ID]*doubt{}
 	a.ledger.series = map[protocol.SeriesID]*series{}
 	a.ledger.epochs = map[protocol.Epoch]*epoch{}
@@ -113,7 +114,7 @@ func (a *Acceptor) connectParts() {
 		env: &a.env, closer: &a.closer, ledger: &a.ledger, log: &a.log,
 		peers: &a.peers, admission: &a.admission, findings: &a.findings,
 	}
-	a.groups = groups{env: &a.env, log: &a.log, peers: &a.peers, binder: &a.binder, catchUp: &a.catchUp}
+	a.groups = groups{env: &a.env, log: &a.log, peers: &a.peers, binder: &a.binder, catchUp: &a.catchUp, witnesses: &a.witnesses}
 	a.handover = handover{env: &a.env, ledger: &a.ledger, log: &a.log, groups: &a.groups, findings: &a.findings}
 	a.admission = admission{
 		env: &a.env, coordinator: &a.coordinator, takeover: &a.takeover, ledger: &a.ledger,

@@ -12,10 +12,11 @@ import (
 // groups keeps the layout up to date, and our sessions with acceptors that are not members.
 type groups struct {
 	*env
-	log     *durableLog
-	peers   *peers
-	binder  *binder
-	catchUp *catchUp
+	log       *durableLog
+	peers     *peers
+	binder    *binder
+	catchUp   *catchUp
+	witnesses *witnesses
 
 	outsiders []*session // members of other groups, and machines that have been replaced
 }
@@ -60,6 +61,7 @@ func (gs *groups) onLayout(theirs protocol.Layout) {
 		return
 	}
 	if gs.log.append(gs.layout); gs.peers.own().Era != era {
+		gs.witnesses.noteReplacement(era)
 		gs.catchUp.broadcastHello()
 	}
 	for i := range gs.peers.members {

@@ -44,6 +44,7 @@ func (a *Acceptor) maintain() {
 		a.reminderDue = a.now + reminderInterval
 		a.admission.pruneAccounts()
 		a.findings.prune()
+		a.witnesses.prune()
 		a.pruner.countKeptLists()
 		a.binder.sweep()
 	}

@@ -4,6 +4,7 @@ package acceptor
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -24,8 +25,41 @@ type witnesses struct {
 	ledger    *ledger
 	binder    *binder
 
-	sought map[protocol.ID]*search
-	timers flow.Timers[*search]
+	settled map[protocol.SeriesID]settled
+	sought  map[protocol.ID]*search
+	timers  flow.Timers[*search]
+}
+
+// settled is the aborts of a series that we knew of before we heard of a replacement. The new machine had no part in
+// them, and we would have told them a moment earlier, so they need no witness. It is only in memory.
+type settled struct {
+	closed protocol.Ranges
+	aborts map[protocol.ID]bool // in the epochs that were open, and in memory
+}
+
+// noteReplacement follows a change of era. A member that has restarted may have been catching up when it heard.
+func (ws *witnesses) noteReplacement(before protocol.Era) {
+	for _, s := range ws.ledger.live {
+		if before.ReplacedSince(s.ID) || ws.inherited(s.ID) || !ws.peers.runningSince(s) {
+			continue
+		}
+		known := settled{slices.Clone(s.Closed), map[protocol.ID]bool{}}
+		for _, e := range s.open {
+			for _, digest := range e.LearnedAborts() {
+				known.aborts[protocol.ID{Epoch: e.name, Digest: digest}] = true
+			}
+		}
+		ws.settled[s.ID] = known
+	}
+}
+
+func (ws *witnesses) wasSettled(id protocol.ID) bool {
+	known := ws.settled[id.Epoch.Series]
+	return known.closed.Has(id.Epoch.Number) || known.aborts[id]
+}
+
+func (ws *witnesses) prune() {
+	maps.DeleteFunc(ws.settled, func(id protocol.SeriesID, _ settled) bool { return ws.ledger.series[id].finished() })
 }
 
 // A search is one round of asking for a witness. A client that it does not answer will ask again.
@@ -49,7 +83,7 @@ func (ws *witnesses) olderThanAReplacement(s protocol.SeriesID) bool {
 
 // tell sends an outcome, or holds it back until there is a witness. services is nil if they are not known.
 func (ws *witnesses) tell(p protocol.Peer, d protocol.Decision, services []string) {
-	if d.Outcome != protocol.Aborted || !ws.olderThanAReplacement(d.ID.Epoch.Series) {
+	if d.Outcome != protocol.Aborted || !ws.olderThanAReplacement(d.ID.Epoch.Series) || ws.wasSettled(d.ID) {
 		ws.net.Send(p, d)
 		return
 	}
