@@ -42,7 +42,7 @@ type (
 	// Question asks a participant whether it has applied a part. It may have had none in that transaction.
 	Question struct{ Part }
 
-	// Testimony answers a Question. Only "applied" shows anything.
+	// Testimony answers a Question. Only "applied" shows anything. It is also said of a commit that has yet to be applied.
 	Testimony struct {
 		Part
 		Applied bool

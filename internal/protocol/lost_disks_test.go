@@ -567,7 +567,7 @@ func TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement(t *testing.
 
 func (r *rig) requireAbortAt(name string) {
 	r.t.Helper()
-	if v := r.process(name).acceptor().Inspect(r.submits["t1"].ID); v.Outcome != protocol.Aborted {
+	if v := r.process(name).acceptor().Inspect(r.submits["t1"].ID); v.Outcome != protocol.Aborted && !v.Why.Presumed {
 		r.t.Fatalf("the set-up did not lead to an abort at %s, but to %+v", name, v)
 	}
 }
@@ -746,7 +746,7 @@ func TestAReplacedMachineThatHasCommittedIsNotContradictedByALookup(t *testing.T
 
 // The same, but only port hears of that commit. vessel then asks the true group.
 func TestAReplacedMachineCannotSplitATransactionFromBeforeItsReplacement(t *testing.T) {
-	withOpenBug(t, "core-9", "A meets the new C", func(t *testing.T, isControl bool) {
+	withControl(t, "A meets the new C", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{spare: true})
 		r.abortAfterAReplacement()
 		r.down("A", "B", "C2")
@@ -758,6 +758,55 @@ func TestAReplacedMachineCannotSplitATransactionFromBeforeItsReplacement(t *test
 		r.down("A", map[bool]string{true: "C2", false: "C"}[isControl])
 		r.lose()
 		r.up("B", "C2")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// The same, but port is down by then. vessel's own register shows the commit, and an operator ends the wait.
+func TestAReplacedMachineCannotSplitATransactionWhoseWitnessIsAway(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true})
+	r.abortAfterAReplacement()
+	r.down("A", "B", "C2")
+	r.wipe("A")
+	r.delay("vessel", "Decision")
+	r.up("A", "C", "port", "vessel")
+	r.run(5 * time.Second)
+	r.require("port applies t1")
+
+	r.down("A", "C", "port")
+	r.lose()
+	r.wipe("A")
+	r.up("A", "B", "C2")
+	r.run(10 * time.Second)
+	if err := r.force(r.submits["t1"].ID, true, "A", "B", "C2"); err != nil {
+		t.Error(err)
+	}
+	r.run(time.Second)
+	r.require("vessel applies t1")
+	r.requireOneOutcome()
+}
+
+// The same, but vessel stays away for longer than the retention, so nobody is asked.
+func TestAReplacedMachineCannotSplitATransactionAfterTheRetention(t *testing.T) {
+	withOpenBug(t, "core-9", "vessel is back in time", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		r.abortAfterAReplacement()
+		r.down("A", "B", "C2")
+		r.wipe("A")
+		r.delay("vessel", "Decision")
+		r.up("A", "C", "port", "vessel")
+		r.run(5 * time.Second)
+		r.require("port applies t1")
+
+		r.down("A", "C", "vessel")
+		r.lose()
+		r.wipe("A")
+		if r.up("A", "B", "C2"); !isControl {
+			r.run(3 * rigRetention)
+		}
+		r.up("vessel")
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
 	})

@@ -41,6 +41,6 @@ func (l *unrecordedLog) note(u acceptor.Unrecorded) {
 	case u.Outcome == protocol.Committed:
 		l.logger.Error("a service had applied a transaction of which no acceptor had a record. It was committed again, but a majority of the disks have lost synced writes, and other outcomes may be lost", "tx", u.ID.String(), "service", u.AppliedBy)
 	default:
-		l.logger.Error("an abort is disputed: a service says that it has applied its part, but no acceptor had a record of the commit. Either it is lying, or a majority of the disks have lost synced writes. Check each of the transaction's services. Any that still holds its part keeps its locks until `keelwright force` releases them", "tx", u.ID.String(), "service", u.AppliedBy)
+		l.logger.Error("an abort is disputed: a service says that it has applied its part or accepted its commit, but no acceptor had a record of that. Either it is lying, or a majority of the disks have lost synced writes, or a replaced machine has come back. Check each of the transaction's services. Any that still holds its part keeps its locks until `keelwright force` releases them", "tx", u.ID.String(), "service", u.AppliedBy)
 	}
 }

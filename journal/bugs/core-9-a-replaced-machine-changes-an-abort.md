@@ -21,22 +21,28 @@ if the emptied member had helped to commit it, where they must commit to release
 Now a client is told of an abort from before a replacement only once one service has vetoed its part, or has forgotten it and has no receipt (`acceptor/witnesses.go`).
 The tests are `TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement` and the one after it, one in the model, and two planted bugs.
 
-**Cost.** A series' id has 32 random bits where it had 47. Its opener draws again if it knows the id. `Hello`, `Catalog` and the disk's record each grew by a few bytes.
+The two could still commit, and a service that missed that word and asked the true group discarded its part. Now an abort for want of a record in a series from before a replacement is only presumed, as in [core-8](core-8-more-than-f-old-disks.md).
+Such a commit is in every service's register before any applies it, and with at most F bad disks no register has a commit that the acceptors abort. So the holder itself disputes the abort, and an operator ends the wait.
+The tests are `TestAReplacedMachineCannotSplitATransactionFromBeforeItsReplacement` and the one after it, and a planted bug.
+
+**Cost.** The epochs that are open at a replacement bear core-8's costs for presumed aborts, and so [core-44](core-44-a-stranger-holds-up-a-lookup.md), [core-45](core-45-a-flood-of-lookups-bars-force.md) and [core-83](core-83-a-false-dispute-keeps-locks.md) apply to them too.
+A series' id has 32 random bits where it had 47. Its opener draws again if it knows the id. `Hello`, `Catalog` and the disk's record each grew by a few bytes.
 Floors rise up to a second later, and not at all from an acceptor that has restarted, until it has heard from every member.
 For the retention after a replacement, a client that asks about an older abort waits while its services are down, or its first service if it has only the id. So it does, about a group that ever replaced a machine, at that group's successor.
 That wait breaks O14, and is [core-91](core-91-an-old-abort-waits-for-a-service.md).
 
-**What is open.** Each has a test that is expected to fail.
+**What is open.** The tests that are named here are expected to fail.
 
-- In the fourth way the two can still commit. If one service applies that, and another misses the word and asks the true group, it discards its part: `TestAReplacedMachineCannotSplitATransactionFromBeforeItsReplacement`.
-  `keelwright tx` shows the true group's abort without a witness, too.
+- In the fourth way, a service that holds its part and first asks the true group after the retention still discards it: `TestAReplacedMachineCannotSplitATransactionAfterTheRetention`.
+  To keep it locked instead would strand every part whose service was away that long, against O6, unless the service itself looked at its register first. That was not built.
+  It also discards it if the abort is not a presumed one, because some member had accepted it before, or if the true group has told it to anybody else, or if both groups reach the service at once. These three have no test.
 - A member that is resumed from a snapshot of its memory takes the old machine's stray commit in ballot 0: `TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit`.
   Those two are exactly as in a healthy commit with a late message, so only asking the services a second time, in every commit, could prevent it.
 
 It remains too if the old machine meets both other members, and neither's disk knows of the replacement: `TestAReplacedMachineAndTwoBadDisksCannotChooseAStrayCommit`.
 
-**Rejected,** for the first of those. Both were thought through, and neither was built.
+**Rejected,** for the fourth way. Both were thought through, and neither was built.
 
-- Make a service wait for a witness too. While all hold their parts, the witness can only be a promise in a register. An ordinary one can be outbid before the part is discarded.
+- Make a service wait until another has promised not to commit. While all hold their parts, that can only be a promise in a register. An ordinary one can be outbid before the part is discarded.
   One that cannot be outbid also stops a bare majority if the teller dies, against P4.
 - Count a new machine only once every service has saved the news. One service that is down would then keep the group from catching up.

@@ -76,7 +76,7 @@ var recoveryBugs = []bug{
 		{protocol, "fd.overflow.add(id)", ""},
 	}},
 	{"roster-makes-an-abort-final", "An abort for want of a record is not presumed if the services are known, though they may not have been asked.", []edit{
-		{protocol, "presumed := mayBeLost && ", "presumed := mayBeLost && len(c.Services()) == 0 && "},
+		{protocol, "presumed := unknown && ", "presumed := unknown && len(c.Services()) == 0 && "},
 	}},
 	{"stranger-skips-the-witnesses", "Any service that is beyond its share has a presumed abort told without a question.", []edit{
 		{protocol, "db.admission.reject(to.account, &db.rationed.Lookups)", "db.conclude(&doubt{id: id, waiting: []protocol.Peer{to.peer}})"},
@@ -89,6 +89,9 @@ var recoveryBugs = []bug{
 	}},
 	{"open-epoch-is-settled", "Any abort of a series that a member knew before a replacement is told without a witness.", []edit{
 		{protocol, "|| known.aborts[id]", "|| known.aborts != nil"},
+	}},
+	{"replacement-raises-no-doubt", "A service is told of an abort that a replaced machine may have committed, and nobody is asked.", []edit{
+		{protocol, "ps.majorityRestarted(s) || ps.own().Era.ReplacedSince(s.ID) && !ps.inherited(s.ID)", "ps.majorityRestarted(s)"},
 	}},
 	{"silence-is-a-word", "A presumed abort is told though a service that is connected has yet to answer.", []edit{
 		{protocol, "return (waits || !polled) && db.peers.mayYetAnswer(name)", "return (waits || !polled) && false"},

@@ -116,7 +116,7 @@ func (cl *closer) advanceClosing(c *closing) bool {
 	case !cl.peers.answers(c.tally, e.series).Wide():
 		return false
 	case c.phase == paxos.Promising:
-		c.phase, c.tally, c.list, c.promises = paxos.Accepting, cl.peers.newTally(), paxos.SafeList(c.promises, cl.cfg.Size, cl.peers.majorityRestarted(e.series)), nil
+		c.phase, c.tally, c.list, c.promises = paxos.Accepting, cl.peers.newTally(), paxos.SafeList(c.promises, cl.cfg.Size, cl.peers.presumesAborts(e.series)), nil
 		cl.peers.broadcast(c.request(), 0)
 	default:
 		cl.stats.EpochsClosed++

@@ -16,7 +16,10 @@ import (
 // told of it until the services have answered, as far as they are in reach. They keep their records of duplicates for
 // this; see [pruner.floors]. Silence is no answer: only a service that is away is passed over, so that it keeps no locks.
 //
-// If one says that it has applied its part, the abort is disputed, and nobody is told anything. We cannot say that it
+// So it is in a series that is older than a replacement, where the old machine may commit behind our backs; see witnesses.go.
+// That takes every service's register, so whoever still holds a part is a witness too.
+//
+// If one says that it has applied its part, or accepted its commit, the abort is disputed, and nobody is told anything. We cannot say that it
 // committed, since that service may be lying. The parts that are still held wait for an operator, and a lookup waits
 // until it expires.
 //
@@ -246,6 +249,10 @@ func (db *doubter) onReport(from *session, m protocol.Report, services []string)
 		}
 	case protocol.PartCommitted:
 		db.noteApplied(x, m.Service, from.Key)
+	case protocol.PartHeld:
+		if m.Outcome == protocol.Committed { // a majority accepted that first, so we should have had a record
+			db.noteApplied(x, m.Service, from.Key)
+		}
 	case protocol.PartForgotten: // the disks may have lost an earlier list, too
 		db.poll(x, m.Service)
 	}

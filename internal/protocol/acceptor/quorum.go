@@ -77,6 +77,11 @@ func (ps *peers) mayHaveMissedAReplacement(s *series) bool {
 	})
 }
 
+// presumesAborts reports whether a series may have a commit of which none of us has a record; see doubt.go.
+func (ps *peers) presumesAborts(s *series) bool {
+	return ps.majorityRestarted(s) || ps.own().Era.ReplacedSince(s.ID) && !ps.inherited(s.ID)
+}
+
 // majorityRestarted reports whether every member that saved some decision in a series may have lost it.
 func (ps *peers) majorityRestarted(s *series) bool {
 	var restarted protocol.Members

@@ -60,7 +60,7 @@ func (p *Participant) questionPending(from protocol.Peer, s *localPart) {
 func (p *Participant) testify(part protocol.Part, r protocol.Record, ok bool) {
 	if ok && r.State != protocol.PartForgotten {
 		for _, to := range p.questions.ofPending[part] {
-			p.Net.Send(to, protocol.Testimony{Part: part, Applied: r.State == protocol.PartCommitted})
+			p.Net.Send(to, protocol.Testimony{Part: part, Applied: r.State == protocol.PartCommitted || r.State == protocol.PartHeld && r.Register.Outcome == protocol.Committed})
 		}
 	}
 	delete(p.questions.ofPending, part)
