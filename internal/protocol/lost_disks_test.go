@@ -744,7 +744,35 @@ func TestAReplacedMachineThatHasCommittedIsNotContradictedByALookup(t *testing.T
 	})
 }
 
-// The same, but only port hears of that commit. vessel then asks the true group.
+// The same, but a lookup has had the abort saved as told, so only the search for a witness stands in its way.
+// The services' floors have passed t1.
+func TestAReplacedMachineThatHasCommittedIsNotContradictedByAFloor(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true})
+	r.abortAfterAReplacement()
+	r.up("client")
+	r.lookUp()
+	r.down("A", "B", "C2", "client")
+	r.wipe("A")
+	r.up("A", "C", "port", "vessel")
+	r.run(5 * time.Second)
+	r.require("port applies t1", "vessel applies t1")
+
+	floor := r.submits["t1"].ID.Epoch
+	floor.Number++
+	for _, name := range []string{"port", "vessel"} {
+		c := &r.process(name).store.memory
+		c.floors, c.fence = append(c.floors, floor), nil
+	}
+	r.down("A", "C")
+	r.wipe("A")
+	r.up("A", "B", "C2", "client")
+	r.run(5 * time.Second)
+	r.lookUp()
+	r.requireOneOutcome()
+}
+
+// As the last but one, but only port hears of that commit. vessel then asks the true group.
 func TestAReplacedMachineCannotSplitATransactionFromBeforeItsReplacement(t *testing.T) {
 	withControl(t, "A meets the new C", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{spare: true})

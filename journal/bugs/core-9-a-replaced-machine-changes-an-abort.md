@@ -35,7 +35,7 @@ That wait breaks O14, and is [core-91](core-91-an-old-abort-waits-for-a-service.
 
 - In the fourth way, a service that holds its part and first asks the true group after the retention still discards it: `TestAReplacedMachineCannotSplitATransactionAfterTheRetention`.
   To keep it locked instead would strand every part whose service was away that long, against O6, unless the service itself looked at its register first. That was not built.
-  It also discards it if the abort is not a presumed one, because some member had accepted it before, or if the true group has told it to anybody else, or if both groups reach the service at once. These three have no test.
+  It also discards it if the abort is not a presumed one, because some member had accepted it before, or if anybody asked the true group about it while no service had that commit, or none was in reach, or if both groups reach the service at once. These three have no test.
 - A member that is resumed from a snapshot of its memory takes the old machine's stray commit in ballot 0: `TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit`.
   Those two are exactly as in a healthy commit with a late message, so only asking the services a second time, in every commit, could prevent it.
 
