@@ -554,3 +554,14 @@ The reviewer did not write them.
 | beecc08e | join-52's test writes the context back after the middleware too, and sends a request round it. | Stricter. Its first requests and their assertion remain. The second writing back comes after the first and does not undo it. |
 | beecc08e | The test of a future's callback lost its mark, and a new test has it. | Stricter. Its body is the same, and it passes: run. It passes because its server makes the request's task with `create_task`. Under a server that does not, the call is refused and the write survives, as join-29 says. |
 | beecc08e | The search for a request is given one more odd argument. | Stricter. |
+
+### The shorter CI, and the fix of record-20
+
+The reviewer wrote none of them. The old and the new script were run with stand-ins for every tool, which logged their arguments.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| eb4e2a61 | `scripts/test` overlaps its set-up, orders the packages and runs `store/postgres` in halves. | As strict. The same 115 packages run under the race detector with the same flags, once each but for the halves, which take `-run` and `-skip` of one pattern. Every other test's command is the same. Each of 30 commands was made to fail, and to be killed, as on 8 cores and on 32, and the script failed all 120 times: run. The tests that now run beside the compilers read no clock and start no process. |
+| eb4e2a61 | `TestAModuleBringsOnlyItsOwnDependencies` looks for the line that vets a tool's module with a tab before it. | **A little weaker, and now made good.** The line used to be at the top level, where it always ran. It is now in a function, and the test would pass if nothing called that. `TestTheTestScriptCallsEveryFunctionThatItHas` checks that something does. |
+| 24031485 | A planted bug builds only the packages that have a matching test, stops at the first failure, and twice as many bugs run at once. | As strict. For the transcripts and the stories, the packages are those in which `go test -list` finds a match: run. A failed build, a kill and a time-out print no `--- FAIL`, and are errors as before. The control still runs every test and seed. The two checks on a real clock could, as before, fail for want of CPU and count as a catch. With no bug planted and 20 busy processes on five cores, they passed 36 of 36: run. |
+| 02193105 | A member that has been silent for under a second counts as within reach of a low disk. | No fault was found, by reading. Only an acknowledgement ends a suspicion, and its time is set only when it changes, so a link that is cut one way is out of reach after that second. A member that answers at least once a second keeps work flowing to the low disk, which can then fill. But the members with room are then a majority that stalls for less than an outage, as they are when all are up. |

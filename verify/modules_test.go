@@ -68,3 +68,17 @@ func TestAModuleBringsOnlyItsOwnDependencies(t *testing.T) {
 		}
 	}
 }
+
+// The script's checks are in functions, so one that it never called would drop its checks in silence.
+func TestTheTestScriptCallsEveryFunctionThatItHas(t *testing.T) {
+	script, err := os.ReadFile("../scripts/test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	code := regexp.MustCompile(`(?m)^\s*(#|step ").*`).ReplaceAll(script, nil)
+	for _, m := range regexp.MustCompile(`(?m)^(\w+)\(\) \{`).FindAllSubmatch(code, -1) {
+		if !regexp.MustCompile(`\s` + string(m[1]) + `\s`).Match(code) {
+			t.Errorf("scripts/test never calls %s", m[1])
+		}
+	}
+}
