@@ -42,4 +42,16 @@ Two answers of TypeScript's were late in that run, by 3.3 and 3.5 s. Both were a
 Its calls with short limits were answered roughly in the order of their arrival, 3 to 5 s late, until that queue was gone four seconds later, and promptly after that. Other processes were queueing for a processor by 2 to 5 s a second.
 So the wait was probably in front of the library, whose limit begins when it is called. The record does not have that moment, so this is not proved.
 
-**Left to try.** The scenario with processors to spare, psycopg's C extension, and fewer round trips for each borrowed connection, which now takes four for one statement.
+**Fewer round trips, and fewer handovers.** A borrowed connection takes four round trips for one statement, and gives up the interpreter once for each. These are runs of the marked test, on five cores of a busy machine. Each change was run three times, in turn with the library as it is:
+
+| the application | least committed, % | most committed, % | sleeps, thousands |
+| --- | --- | --- | --- |
+| as it is (six runs) | 67 | 92 | 144 to 154 |
+| with two round trips, by `autocommit` | 85 | 91 | 108 to 111 |
+| keeping the interpreter for up to 0.1 ms while it waits for the agent | 58 | 66 | 151 to 154 |
+| the same, for up to 0.5 ms | 50 | 57 | 138 to 141 |
+
+Keeping the interpreter made it worse. Half the round trips helped, and still left a tenth uncommitted. That is more than the library could save, since `BEGIN` and `COMMIT` are the application's, and only the scope's `SET` is its own. Neither was kept.
+
+**What could not be tried.** psycopg's C extension is not among the packages of the Debian release that we test on. Nor did we have processors to spare for the scenario: on five cores it left 306 late answers, while the Java application alone queued for a processor by up to 9 s a second.
+The one thing known to help is to hold the process to one core, which a library should not do to its application.
