@@ -14,4 +14,6 @@ Any other `Await` has only the id, and is record-8's case. That includes the id 
 
 **Tests.** `TestAwaitAfterACommitDoesNotWaitForAMissingAcceptor`, `TestAwaitTakesNoOtherOutcomeForACommit` and `TestAClientRemembersItsLatestCommitsAndNoMore` (`internal/sdk`).
 
+The scenario passed with that seed after the fix, in one run. Its timing differs each time.
+
 **Cost.** A map entry for each commit, and at most 32,768 of them in a client. After the retention, `Await` of a remembered commit gives an `UnappliedError` where it gave an `UnknownError`. Both match `ErrExpired`.
