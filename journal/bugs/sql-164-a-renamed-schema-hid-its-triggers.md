@@ -9,3 +9,5 @@
 **Test.** `TestARenamedSchemaDoesNotHideItsTriggers` (`store/postgres`).
 
 **Cost.** Each work also reads `pg_namespace`.
+
+**Attacked** by somebody else, with other ways into the search path. That found [sql-192](sql-192-a-new-search-path-hid-triggers.md).

@@ -7,3 +7,5 @@
 **Fix.** It does (`findWrite`, in `store/postgres/swallow.go`), so the query waits for the open transaction, and fails with an error after a second.
 
 **Test.** `TestALockingReadDoesNotFailUnseenBesideAnotherTransaction` (`store/postgres`).
+
+**Attacked** by somebody else, with writes that no routine's text shows and writes that the server allows there. That found [sql-190](sql-190-a-large-object-was-dropped.md) and [sql-191](sql-191-a-write-in-a-view-failed-unseen.md).

@@ -150,8 +150,9 @@ const (
 				WHERE confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd')
 		) AS reach (kind, rel, body) WHERE pg_table_is_visible(rel))`
 
-	// routinesVersion changes whenever one is made, replaced or dropped. It is read as each work begins.
-	routinesVersion = `(SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin ` + ownRoutines + ` UNION ALL SELECT xmin FROM pg_trigger
+	// routinesVersion changes whenever one is made, replaced or dropped, and with the schemas in the search path. It is read as each work begins.
+	routinesVersion = `(SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) || ' ' || current_schemas(false)::text
+		FROM (SELECT xmin ` + ownRoutines + ` UNION ALL SELECT xmin FROM pg_trigger
 		UNION ALL SELECT xmin ` + ownRules + ` UNION ALL SELECT xmin FROM pg_policy UNION ALL SELECT xmin FROM pg_attrdef UNION ALL ` + linksVersion + `
 		UNION ALL SELECT xmin FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_proc'::regclass) AS own)`
 )

@@ -727,3 +727,38 @@ func TestARenamedSchemaDoesNotHideItsTriggers(t *testing.T) {
 		t.Error("a trigger made a setting for the session, which the pool's connection will not have")
 	}
 }
+
+// The search path can change with no change to any schema.
+func TestASchemaThatJoinsTheSearchPathDoesNotHideItsTriggers(t *testing.T) {
+	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside.Do(`CREATE SCHEMA app; CREATE SCHEMA staged`,
+		`CREATE TABLE app.logins (name text); CREATE TABLE staged.logins (name text)`,
+		`CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.' || NEW.name, 'in', false); RETURN NULL; END $$`,
+		`CREATE TRIGGER noted AFTER INSERT ON staged.logins FOR EACH ROW EXECUTE FUNCTION note()`)
+	dsn, _, _ := strings.Cut(outside.DSN, "&search_path=")
+	plain, err := sql.Open("pgx", dsn)
+	sqltest.Check(t, err)
+	defer plain.Close()
+	plain.SetMaxIdleConns(0)
+	use := func(schema string) {
+		outside.Do(`ALTER SYSTEM SET search_path = `+outside.Name()+`, `+schema, `SELECT pg_reload_conf()`)
+		sqltest.Eventually(t, "the path is in force", func() bool {
+			var path string
+			return plain.QueryRow(`SHOW search_path`).Scan(&path) == nil && strings.HasSuffix(path, schema)
+		})
+	}
+	use("app")
+	db := serve(t, cluster, dsn)
+	logIn := func() error {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			_, err := db.ExecContext(ctx, `INSERT INTO logins VALUES ('ann')`)
+			return err
+		}, keelwright.ReadYourWrites())
+		return err
+	}
+	sqltest.Check(t, logIn())
+	use("staged")
+	if logIn() == nil {
+		t.Error("a trigger made a setting for the session, which the pool's connection will not have")
+	}
+}

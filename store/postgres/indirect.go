@@ -32,6 +32,15 @@ const (
 	// usesSettings matches a stored expression that calls current_setting, set_config, or query_to_xml and its kind.
 	usesSettings = ` ~ ':funcid (207[78]|3294|29[23][0-9]) '`
 
+	// These match a stored expression that locks rows or calls nextval or setval, and one that calls any of [unrefused].
+	writesRefused = ` ~ ':hasForUpdate true|:funcid (157[46]|1765) '`
+	writesAnyway  = ` ~ ':funcid (3036|957|715|3457|76[47]|3460|955|1004|3172|964) '`
+
+	// storedCode has the expressions that a query can run, and that no routine's text shows.
+	storedCode = `SELECT '` + sqlwork.View + `' || lower(relname), relnamespace, tree FROM pg_class JOIN (SELECT ev_class, concat(ev_qual, ev_action) ` + ownRules + `
+			UNION ALL SELECT polrelid, polqual::text FROM pg_policy) AS code (rel, tree) ON oid = rel
+		UNION ALL SELECT lower(proname), pronamespace, proargdefaults::text ` + ownRoutines
+
 	// ofTables lists what runs when a table is used or written, with its text if that matters. To print the others would lock their tables.
 	ofTables = `SELECT 'pg_policy'::regclass, oid, '` + sqlwork.View + `', polrelid, CASE WHEN concat(polqual, polwithcheck)` + usesSettings + `
 			THEN concat(pg_get_expr(polqual, polrelid), ' ', pg_get_expr(polwithcheck, polrelid)) END FROM pg_policy
@@ -80,6 +89,8 @@ const (
 				WHERE classid NOT IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND (classid, objid) NOT IN (SELECT classid, objid FROM of_table)
 			UNION ALL SELECT '` + anyStatement + `', 0, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 0 AND conbin::text` + usesSettings + `
 			UNION ALL SELECT '` + anyStatement + `', 0, typdefault FROM pg_type WHERE typdefaultbin::text` + usesSettings + `
+			UNION ALL SELECT name, schema, CASE WHEN tree` + writesAnyway + ` THEN 'pg_notify(_)' ELSE 'nextval(_)' END
+				FROM (` + storedCode + `) AS stored (name, schema, tree) WHERE tree` + writesRefused + ` OR tree` + writesAnyway + `
 			UNION ALL ` + extensionLinks + `)
 		SELECT DISTINCT name, CASE WHEN nspname <> ALL (current_schemas(true)) THEN lower(nspname) ELSE '' END, coalesce(text, '')
 		FROM links LEFT JOIN pg_namespace ON oid = schema`

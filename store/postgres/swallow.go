@@ -19,11 +19,23 @@ import (
 // catching has each condition that takes in that error.
 var catching = []string{"others", "read_only_sql_transaction", "invalid_transaction_state", "25006", "25000"}
 
+// unrefused has the server's functions that write even there, in some versions. The end of the query would undo that.
+var unrefused = []string{"pg_notify", "lo_creat", "lo_create", "lo_from_bytea", "lo_import", "lo_put", "lowrite", "lo_truncate", "lo_truncate64", "lo_unlink"}
+
+func writesUnrefused(t sqlwork.Tokens) bool {
+	for i, token := range t {
+		if t.At(i+1) == "(" && slices.Contains(unrefused, token) || token == "notify" && beginsStatement(t, i) {
+			return true
+		}
+	}
+	return false
+}
+
 var errSwallows = errors.New("it may swallow the refusal of a write")
 
 // findSwallowing looks for a handler of one of those that is not sure to raise the same error again. Code in another language may have one.
 func findSwallowing(t sqlwork.Tokens) error {
-	if t.Has(otherLanguage) {
+	if t.Has(otherLanguage) || writesUnrefused(t) {
 		return errSwallows
 	}
 	for i, condition := range t {
@@ -54,10 +66,13 @@ func raises(t sqlwork.Tokens) bool {
 
 // findWrite adds changes of schema and of sequences, and locks on rows, to [sqlwork.FindWrite].
 func findWrite(t sqlwork.Tokens) error {
+	if writesUnrefused(t) {
+		return sqlwork.ErrWrites
+	}
 	for i, token := range t {
 		if t.At(i+1) == "(" && (token == "nextval" || token == "setval") ||
 			token == "for" && (t.At(i+1) == "update" || t.At(i+1) == "share" || t.At(i+3) == "update" && t.At(i+1) == "no" || t.At(i+2) == "share" && t.At(i+1) == "key") ||
-			(token == "truncate" || slices.Contains(migrating, token)) && beginsStatement(t, i) {
+			(token == "truncate" || token == "copy" || token == "reassign" || slices.Contains(migrating, token)) && beginsStatement(t, i) {
 			return sqlwork.ErrWrites
 		}
 	}
@@ -92,7 +107,7 @@ func (w *work) checkBeside(ctx context.Context, conn *pgx.Conn) error {
 
 // swallowsWrite reports whether a query reaches both such code and a write.
 func (r *routines) swallowsWrite(query string) bool {
-	return (r.links.swallows || sqlwork.Mentions(query, catching...)) &&
+	return (r.links.swallows || sqlwork.Mentions(query, catching...) || sqlwork.Mentions(query, unrefused...)) &&
 		r.reaches(query, func(p *piece) error { return p.swallows }) && r.reaches(query, func(p *piece) error { return p.writes })
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -156,6 +157,55 @@ func TestALockingReadDoesNotFailUnseenBesideAnotherTransaction(t *testing.T) {
 			var n int
 			if err := db.QueryRowContext(ctx, `SELECT "balance`+lock+`"()`).Scan(&n); n != 7 && (err == nil || lock == "") {
 				t.Errorf("with %q the balance of 7 was %d, %v", lock, n, err)
+			}
+			return nil
+		}, keelwright.ReadYourWrites())
+		sqltest.Check(t, err)
+	}
+}
+
+// A write may be in a view, or in a parameter's default.
+func TestAWriteThatNoRoutineSpellsOutDoesNotFailUnseenBesideAnotherTransaction(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`INSERT INTO counts VALUES ('k', 7)`, `CREATE SEQUENCE tickets`,
+		`CREATE VIEW plain AS SELECT n FROM counts`, `CREATE VIEW locked AS SELECT n FROM counts FOR UPDATE`,
+		`CREATE VIEW ticketed AS SELECT nextval('tickets') AS n`,
+		`CREATE FUNCTION ticket(n bigint DEFAULT nextval('tickets')) RETURNS bigint LANGUAGE sql AS 'SELECT n'`)
+	ways := []string{`n FROM plain`, `n FROM locked`, `n FROM ticketed`, `ticket()`} // the first is a control
+	for i, way := range ways {
+		outside.Do(fmt.Sprintf(`CREATE FUNCTION works%d() RETURNS bool LANGUAGE plpgsql AS
+			$$ BEGIN PERFORM %s; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END $$`, i, way))
+	}
+	db := serve(t, cluster, outside.DSN)
+	for i, way := range ways {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			tx, err := db.BeginTx(ctx, nil)
+			sqltest.Check(t, err)
+			defer tx.Rollback()
+			var works bool
+			if err := db.QueryRowContext(ctx, fmt.Sprintf(`SELECT works%d()`, i)).Scan(&works); !works && (err == nil || i == 0) {
+				t.Errorf("%s failed, and the query ended with %v", way, err)
+			}
+			return nil
+		}, keelwright.ReadYourWrites())
+		sqltest.Check(t, err)
+	}
+}
+
+// The server lets these through where only reads are allowed.
+func TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE FUNCTION ring() RETURNS void LANGUAGE plpgsql AS 'BEGIN NOTIFY bell; END'`, `CREATE VIEW blank AS SELECT lo_create(0)`)
+	control := `SELECT 'pg_notify'`
+	queries := []string{control, `SELECT lo_from_bytea(0, 'scan')`, `SELECT pg_notify('bell', '')`, `SELECT ring()`, `SELECT * FROM blank`}
+	db := serve(t, cluster, outside.DSN)
+	for _, query := range queries {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			tx, err := db.BeginTx(ctx, nil)
+			sqltest.Check(t, err)
+			defer tx.Rollback()
+			if _, err := db.ExecContext(ctx, query); (err == nil) != (query == control) {
+				t.Errorf("%s ended with %v", query, err)
 			}
 			return nil
 		}, keelwright.ReadYourWrites())
