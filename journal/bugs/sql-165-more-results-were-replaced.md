@@ -11,6 +11,6 @@ After `SQL_CALC_FOUND_ROWS`, a `SET` that called a function had the store's erro
 
 **Cost.** One more round trip when a transaction that has used `SQL_CALC_FOUND_ROWS` first reaches a table or a function.
 
-**What still differs** is what the server keeps only by the way: an earlier statement's warnings after one that uses no table, and an earlier query's count after a routine that has skipped its own query.
+Two differences remained, and are fixed as [sql-193](sql-193-older-results-were-replaced.md).
 
 **Tried.** To clear the error with a `SET` from a subquery. That replaces `FOUND_ROWS()`.

@@ -486,7 +486,7 @@ func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
 		`CREATE PROCEDURE replaced() BEGIN DECLARE s TEXT DEFAULT REPLACE('a', 'a', 'b'); SELECT ROW_COUNT(); END`,
 		`CREATE PROCEDURE diagnosed() BEGIN DECLARE n INT; GET DIAGNOSTICS n = ROW_COUNT; SELECT n; END`,
 		`CREATE PROCEDURE written() UPDATE counts SET n = n + 1`, `CREATE PROCEDURE listed() SELECT k FROM counts`, `CREATE FUNCTION same(n INT) RETURNS INT RETURN n`,
-		`CREATE PROCEDURE warned() SHOW COUNT(*) WARNINGS`)
+		`CREATE PROCEDURE warned() SHOW COUNT(*) WARNINGS`, `CREATE PROCEDURE skipped() IF FALSE THEN SELECT k FROM counts; END IF`)
 	const page, update = `SELECT SQL_CALC_FOUND_ROWS k FROM counts LIMIT 1`, `UPDATE counts SET n = n + 1`
 	const warn = `INSERT IGNORE INTO counts VALUES ('a', 1), ('b', 1), ('c', 1)`
 	var script []string
@@ -518,8 +518,18 @@ func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
 		{update, `CALL replaced()`},
 		{update, `CALL diagnosed()`},
 		{`PREPARE counted FROM 'SELECT ROW_COUNT()'`, update, `EXECUTE counted`},
+		{`SELECT k FROM counts`, `PREPARE counted FROM 'SELECT ROW_COUNT()'`, update, `EXECUTE counted`},
 		{warn, `SELECT LAST_INSERT_ID()`, `SELECT @@warning_count`},
 		{warn, `CALL warned()`},
+		// Warnings outlast a statement that uses no table, and a count outlasts a routine that skips its query.
+		{warn, `SELECT EXTRACT(YEAR FROM NOW()) INTO @a FROM DUAL`, `SELECT @@warning_count`},
+		{warn, `SET @a = same(1)`, `SELECT @@warning_count`},
+		{`SELECT k FROM counts`, warn, `CALL skipped()`, `SELECT @@warning_count`},
+		{`SELECT k FROM counts`, `CALL skipped()`, `SELECT FOUND_ROWS()`},
+		{`SELECT k FROM counts`, `CALL skipped()`, `SELECT 3 + @@error_count`},
+		{`SELECT seq FROM seq_1_to_1000`, update, update, `CALL skipped()`, `SELECT FOUND_ROWS() - 997`},
+		{`SELECT k FROM counts`, update, `CALL found()`},
+		{`SELECT 1`, update, `CALL listed()`, `SELECT FOUND_ROWS()`},
 	} {
 		if err := play(statements...); err != nil || got != 3 {
 			t.Errorf("%q gave %d, %v", statements, got, err)
@@ -528,6 +538,11 @@ func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
 	for _, write := range []string{update, `CALL written()`, `UPDATE counts SET n = (SELECT 7)`, `EXECUTE IMMEDIATE '` + update + `'`} {
 		if err := play(`SELECT k FROM counts`, write, `SELECT FOUND_ROWS()`); got != 3 && !strings.Contains(fmt.Sprint(err), "SQL_CALC_FOUND_ROWS") {
 			t.Errorf("after %s, a count that the store had replaced gave %d, %v", write, got, err)
+		}
+	}
+	for _, rest := range [][]string{{`CALL found()`}, {`CALL skipped()`, `SELECT FOUND_ROWS()`}} {
+		if err := play(append([]string{`SELECT k FROM counts`, warn}, rest...)...); got != 3 && !strings.Contains(fmt.Sprint(err), "SQL_CALC_FOUND_ROWS") {
+			t.Errorf("after warnings and %q, a count that the store had replaced gave %d, %v", rest, got, err)
 		}
 	}
 	if err := play(page, `SET @a = same(1)`, `SELECT @@error_count`); err != nil || got != 0 {

@@ -113,7 +113,8 @@ type pins struct {
 	sent    map[string]bool // see checkSearch
 	anyMode bool            // a handler may have changed the sql_mode
 
-	counting, lostCount bool // see asksAside
+	counting bool // see asksAside
+	count    count
 
 	mu     sync.Mutex // close may come from another goroutine
 	beside *sql.Conn  // see openBeside
@@ -132,11 +133,12 @@ func (p *pins) checkWrites(ctx context.Context, query string) (string, error) {
 
 // check is [Store.checkReach] with a catalog that is up to date. It returns the text to send.
 func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Tokens) error, words ...string) (string, error) {
-	if p.lostCount && asksOnlyForCount(query) {
+	if p.count.replaced && asksOnlyForCount(query) {
 		return "", errLostCount
 	}
 	tried := map[object]bool{} // and whether it is now locked, with no mark
 	handles := map[string]error{}
+	warned := false
 	for isFresh := false; ; isFresh = true {
 		c := p.store.catalog.Load()
 		reach, err := p.store.checkReach(c, query, p.anyMode, judge, words...)
@@ -151,6 +153,13 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 			}
 			continue
 		}
+		if len(tried) == 0 && p.mayKeepWarnings(reach) {
+			if warned, err = p.hasWarnings(ctx); err != nil {
+				return "", err
+			}
+		}
+		reach.asksForResult = reach.asksForResult || warned
+		aside := p.asksAside(reach)
 		open := func(ctx context.Context, o object) (bool, error) { return o.open(ctx, p.conn, "") }
 		if reach.asksForResult {
 			open = p.openBeside
@@ -174,7 +183,7 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 			}
 		}
 		if !isFresh { // otherwise the catalog was read after they were all opened
-			if isFresh, err = p.ask(ctx, strings.Join(conditions, " AND "), p.asksAside(query, reach)); err != nil {
+			if isFresh, err = p.ask(ctx, strings.Join(conditions, " AND "), aside); err != nil {
 				return "", err
 			}
 		}
@@ -182,13 +191,13 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 			for _, o := range locked {
 				p.held[o] = true
 			}
-			if p.counting && len(tried) > 0 && !reach.asksForResult { // the question did not follow on this connection
+			if aside && len(tried) > 0 && !reach.asksForResult { // the question did not follow on this connection
 				if err := p.clearErrors(ctx); err != nil {
 					return "", err
 				}
 			}
 			p.sent[query] = true
-			return reach.send, nil
+			return reach.send, p.passCount(ctx, query, reach)
 		}
 		if err := p.store.readCatalogSince(ctx, time.Now()); err != nil {
 			return "", err
@@ -205,18 +214,31 @@ func (p *pins) ask(ctx context.Context, condition string, aside bool) (holds boo
 		}
 		defer conn.Close()
 	}
+	row, err := firstRow(ctx, conn, `/*M! SET STATEMENT max_statement_time = 0 FOR */ SELECT FOUND_ROWS(), COALESCE(`+condition+`, 0) LIMIT 1`)
+	if err != nil {
+		return false, err
+	}
+	if !aside && !p.count.replaced {
+		p.count.replaced = true
+		if _, err := fmt.Sscan(fmt.Sprint(row[0]), &p.count.was); err != nil {
+			return false, err
+		}
+	}
+	return row[1] == int64(1), nil
+}
+
+// firstRow returns io.EOF if there is none.
+func firstRow(ctx context.Context, conn *sql.Conn, query string) (row []driver.Value, err error) {
 	// Raw keeps the connection until the rows are closed. A handler's prepared statement may be running in another goroutine.
 	err = conn.Raw(func(raw any) error {
-		rows, err := raw.(driver.QueryerContext).QueryContext(ctx, `/*M! SET STATEMENT max_statement_time = 0 FOR */ SELECT COALESCE(`+condition+`, 0) LIMIT 1`, nil)
+		rows, err := raw.(driver.QueryerContext).QueryContext(ctx, query, nil)
 		if err != nil {
 			return err
 		}
-		row := make([]driver.Value, 1)
-		err = rows.Next(row)
-		holds = row[0] == int64(1)
-		return errors.Join(err, rows.Close())
+		row = make([]driver.Value, len(rows.Columns()))
+		return errors.Join(rows.Next(row), rows.Close())
 	})
-	return holds, err
+	return row, err
 }
 
 const (

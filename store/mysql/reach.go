@@ -50,7 +50,10 @@ type reach struct {
 	objects       map[object]bool
 	asksForResult bool
 	counts        bool   // some of the code has FOUND_ROWS() or SQL_CALC_FOUND_ROWS
-	selects       bool   // the statement or a routine has a query of its own
+	selects       bool   // the statement is a query
+	maySelect     bool   // a routine or a compound statement has one
+	readsCount    bool   // some of the code may ask for the count of an earlier statement
+	usesTable     bool   // the statement is sure to, and so replaces the warnings
 	wasRead       bool   // the statement was scanned
 	swallows      bool   // some of the code may swallow a lock time-out
 	send          string // the text to send
@@ -76,7 +79,8 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 	}
 	for _, syntax := range syntaxes {
 		t := syntax.ScanCode(query)
-		w.wasRead, w.selects = true, w.selects || selects(t)
+		w.wasRead = true
+		w.noteResults(t)
 		err = cmp.Or(err, w.through(w.catalog.own, t, false), checkBuilt(syntax, query, t), w.noteNames(query, t))
 	}
 	if err == nil && w.swallows {
@@ -116,6 +120,7 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	written := targets(t)
 	w.asksForResult = w.asksForResult || asksForResult(t)
 	w.counts = w.counts || t.Has("found_rows", "(") || t.Has("sql_calc_found_rows")
+	w.readsCount = w.readsCount || t.Has("found_rows", "(") && !t.Has("sql_calc_found_rows")
 	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // it may look like a string; see checkBuilt
 	for i := range t {
 		at := place{database, name(i), allWritten || written[i], w.asAnother}
@@ -163,7 +168,7 @@ func (w walk) visit(at place, isCall bool) error {
 		next := place{at.database, name, at.written && strings.HasPrefix(name, sqlwork.View), at.asAnother || in.anothers[name]}
 		if code := in.code[name]; runs && code != nil && !w.visited[next] {
 			w.visited[next], w.asAnother = true, next.asAnother
-			w.selects = w.selects || name == at.name && selects(code)
+			w.maySelect = w.maySelect || name == at.name && selects(code)
 			if err := cmp.Or(w.through(at.database, code, next.written), in.unreadable[name]); err != nil {
 				return fmt.Errorf("in %s: %w", name, err)
 			}

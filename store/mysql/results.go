@@ -3,7 +3,10 @@ package mysql
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"slices"
+	"strings"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
@@ -13,14 +16,87 @@ import (
 
 var errLostCount = errors.New("mysql: the store's own queries have replaced FOUND_ROWS(): ask for it straight after the SELECT, or give that SQL_CALC_FOUND_ROWS")
 
-// asksAside reports whether the question before a statement has to use another connection. If not, it notes what that costs.
-func (p *pins) asksAside(query string, r *reach) bool {
+// A count is what the application's session would have for FOUND_ROWS().
+type count struct {
+	exists   bool  // the transaction may have had a query
+	replaced bool  // by the store's question
+	was      int64 // before that, or unknownCount
+}
+
+const unknownCount = -1
+
+// noteResults takes the statement itself.
+func (r *reach) noteResults(t sqlwork.Tokens) {
+	switch t.At(0) {
+	case "insert", "replace", "update", "delete":
+		r.usesTable = true
+	case "select", "with":
+		depth := 0
+		for i, token := range t {
+			if token == "(" {
+				depth++
+			} else if token == ")" {
+				depth--
+			}
+			r.usesTable = r.usesTable || depth == 0 && token == "from" && t.At(i+1) != "dual"
+		}
+	case "(", "show":
+	case "prepare": // the store does not see what an EXECUTE asks for, so it must have nothing to give back then
+		r.counts, r.maySelect = true, true
+		return
+	default: // it may branch
+		r.maySelect = r.maySelect || selects(t)
+		return
+	}
+	r.selects = r.selects || selects(t)
+}
+
+// mayKeepWarnings reports whether the statement may leave the last one's warnings, where the store would replace them.
+func (p *pins) mayKeepWarnings(r *reach) bool {
+	return !r.usesTable && !r.asksForResult && (len(r.objects) > 0 || p.count.exists && p.count.replaced && (r.maySelect || r.readsCount))
+}
+
+// hasWarnings reports whether the last statement left any. It replaces only ROW_COUNT().
+func (p *pins) hasWarnings(ctx context.Context) (bool, error) {
+	_, err := firstRow(ctx, p.conn, `SHOW WARNINGS LIMIT 1`)
+	if errors.Is(err, io.EOF) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// asksAside reports whether the question before a statement has to use another connection.
+func (p *pins) asksAside(r *reach) bool {
 	p.counting = p.counting || r.counts
-	usesTables := len(r.objects) > 0 || sqlwork.Mentions(query, "from", "update", "into")
-	aside := r.asksForResult || p.counting || !usesTables
-	hasOwnCount := r.selects || !r.wasRead && sqlwork.Mentions(query, "select", "show")
-	p.lostCount = (p.lostCount || !aside) && !hasOwnCount
-	return aside
+	return r.asksForResult || p.counting || r.maySelect && p.count.exists || !r.usesTable && len(r.objects) == 0
+}
+
+// passCount comes just before a statement. Code may skip its query, or ask before it, so it gets the last count back.
+func (p *pins) passCount(ctx context.Context, query string, r *reach) error {
+	c := p.count
+	switch {
+	case r.selects, !r.wasRead && sqlwork.Mentions(query, "select", "show"):
+	case !r.maySelect && !r.readsCount:
+		return nil
+	case !c.exists || !c.replaced || c.was == 1: // which is what the question leaves
+	case c.was == unknownCount || r.asksForResult: // to give it back would replace the other results
+		if r.readsCount {
+			return errLostCount
+		}
+		p.count.was = unknownCount
+		return nil
+	default:
+		tables := slices.Repeat([]string{"ten"}, len(fmt.Sprint(c.was)))
+		for i := range tables {
+			tables[i] += fmt.Sprint(" t", i)
+		}
+		if err := exec(ctx, p.conn, fmt.Sprintf(`WITH ten AS (SELECT 1%s) SELECT SQL_CALC_FOUND_ROWS 1 FROM (SELECT 1 FROM %s LIMIT %d) AS counted LIMIT 0`,
+			strings.Repeat(` UNION ALL SELECT 1`, 9), strings.Join(tables, ", "), c.was)); err != nil {
+			return err
+		}
+	}
+	p.count = count{exists: true}
+	return nil
 }
 
 // selects reports whether some code has a query that gives FOUND_ROWS() a value, which a subquery does not.
