@@ -7,8 +7,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // A lockBook is what the record has shown of locks so far. It is kept, since reading it all again takes many seconds.
@@ -64,12 +62,9 @@ func (r *rig) force(tx, outcome string) (done bool) {
 func (r *rig) forceWhatIsHeld() {
 	r.await("force to release every lock", func() bool {
 		held := r.held(goodSpell)
-		var orders errgroup.Group
-		orders.SetLimit(4) // one at a time, a round of them would take most of the patience
 		for tx, outcome := range held {
-			orders.Go(func() error { r.force(tx, outcome); return nil })
+			r.force(tx, outcome)
 		}
-		orders.Wait()
 		return len(held) == 0
 	})
 }
