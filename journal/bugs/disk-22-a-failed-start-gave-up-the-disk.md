@@ -14,3 +14,5 @@ The start then failed, but had already saved that in the log. We inferred this f
 **Tried.** To save nothing after any failure of the archive. A running acceptor could then trim its log against a checkpoint that it had not written.
 
 **Attacked** by somebody else. A start that had failed could still mark the archive as the one that its log relies on. A real archive would have lost that mark unflushed, but it is no longer written (`TestAFailedStartDoesNotMarkTheArchiveAsTheLogs`).
+
+That change was read by a third person, who found no fault. A start drops records only once the archive has failed, and that error is never cleared, so the mark cannot be written without them.

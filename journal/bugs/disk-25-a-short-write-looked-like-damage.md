@@ -9,3 +9,5 @@
 **Test.** `TestAShortWriteToTheUnusedLogIsNoDamage` (`internal/storage/failstop`).
 
 **Cost.** None.
+
+**Attacked** by somebody else. In 512 runs of three starts in a row, writes to any file were cut short from the first to the eighth on. Each database opened again with all that it had flushed. Pebble never reused a log's file, and no other file of ours there ends in `.log`.
