@@ -510,10 +510,10 @@ The last two fill six cores by themselves, and MariaDB's threads queued for 18 a
 
 ## Changes to the checkers
 
-Six changes followed those runs, and await a check. No rule or limit changed. The proxy holds up only a new port's own packets while it looks for their sender (f998c621). The operator of `force` reads only the record's new lines (ee379730), and gives four orders at once (75179aff).
+Six changes followed those runs, and [have been checked](review-of-changed-checks.md). No rule or limit changed. The proxy holds up only a new port's own packets while it looks for their sender (f998c621). The operator of `force` reads only the record's new lines (ee379730), and gave four orders at once (75179aff), which was undone.
 `resumed` plays more rounds if no snapshot could be put back (eee96a5b). Locks are watched from before the load begins (41ea6676). And the report of a refused `Begin` describes the machine (0ab2f229).
 
-Three changes followed the run at 8a404a7c, and await a check. The proxy looks for a dead sender once a second, and not for each packet (8010e68e). The script of `…-schema` waits for a connection (7c53eb95).
+Three changes followed the run at 8a404a7c, and have been checked too. The proxy looks for a dead sender once a second, and not for each packet (8010e68e). The script of `…-schema` waits for a connection (7c53eb95).
 And P4 does not fall due for a transaction whose group lost most of its disks and has since retired, as it did not before the retirement (30dca5c5). Only `force-and-groups` reaches that state, and it passes only with that change.
 
 Three of the newest scenarios' loads and rules were changed after they had failed, before they were first committed. [Another reader has checked them](review-of-changed-checks.md#the-audits-newest-scenarios).

@@ -565,3 +565,18 @@ The reviewer wrote none of them. The old and the new script were run with stand-
 | eb4e2a61 | `TestAModuleBringsOnlyItsOwnDependencies` looks for the line that vets a tool's module with a tab before it. | **A little weaker, and now made good.** The line used to be at the top level, where it always ran. It is now in a function, and the test would pass if nothing called that. `TestTheTestScriptCallsEveryFunctionThatItHas` checks that something does. |
 | 24031485 | A planted bug builds only the packages that have a matching test, stops at the first failure, and twice as many bugs run at once. | As strict. For the transcripts and the stories, the packages are those in which `go test -list` finds a match: run. A failed build, a kill and a time-out print no `--- FAIL`, and are errors as before. The control still runs every test and seed. The two checks on a real clock could, as before, fail for want of CPU and count as a catch. With no bug planted and 20 busy processes on five cores, they passed 36 of 36: run. |
 | 02193105 | A member that has been silent for under a second counts as within reach of a low disk. | No fault was found, by reading. Only an acknowledgement ends a suspicion, and its time is set only when it changes, so a link that is cut one way is out of reach after that second. A member that answers at least once a second keeps work flowing to the low disk, which can then fill. But the members with room are then a majority that stalls for less than an outage, as they are when all are up. |
+
+### Six changes to the audit, one to the simulator, and one to two SQL tests
+
+The reviewer wrote none of these. With all of them, `force` and `resumed` each passed at the first try, on three cores of a busy machine. So did `force` without 75179aff.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| f998c621 | The proxy looks for a packet's sender beside its other work. | As strict. The harness made an outage that no record showed. A port's packets keep their order, and still meet every cut and loss. |
+| ee379730 | The operator of `force` reads only the record's new lines. | As strict. The files only grow, a cut line is read again, and each entry is a maximum or a flag, so the result is that of a whole reading. |
+| 75179aff | That operator gave four orders at once. | **Looser, and undone.** Each order could take four times as long within the 30 s. One at a time, 116 orders took about 19 s: run. A round of 180 on so busy a machine would come close to the limit. |
+| eee96a5b | `resumed` plays up to 12 rounds, until one snapshot has been put back. | As strict. It repeats a fault that could not be made, and not a check that failed: every round is judged, and a run must still resume one. Two of the first four were resumed: run. |
+| 41ea6676 | The store that watches locks is opened before the load. | Stricter: it watches for longer. The clients start in the same order, and run as long before the script. |
+| 0ab2f229 | The machine's samples are collected first. | No change. They are used only in the text of a violation. |
+| a185cf17 | A paused process's inputs are dropped if its life ends as it resumes. | As strict. The simulator was wrong: `end` already drops them, and `resume` had a copy. Its test fails without the change: run. |
+| 72921d82 | In two tests of a late statement, the proxy loses the driver's cancel request. | Stricter, on reading. A statement that is cancelled never meets the fence, and a network can lose that request. Every assertion is the same. |

@@ -199,7 +199,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-136](sql-136-a-decline-for-a-swallowed-time-out.md) | In PostgreSQL, new code that swallows a lock time-out can make a handler decline | fixed |
 | [sql-140](sql-140-a-reservation-declined-for-a-time-out.md) | In the reservation store, a swallowed lock time-out declined a part | fixed |
 | [sql-141](sql-141-a-reservations-code-came-and-went.md) | In the reservation store, code that was gone by the end of a step swallowed a time-out | fixed |
-| [sql-142](sql-142-a-refused-write-in-new-code.md) | In PostgreSQL, new code can swallow the refusal of a write beside a transaction | open |
+| [sql-142](sql-142-a-refused-write-in-new-code.md) | In PostgreSQL, new code can swallow the refusal of a write beside a transaction | partly open |
 | [sql-160](sql-160-a-repeated-statement-built-on-its-first-attempt.md) | In MariaDB, a statement that met a lock committed wrong values | fixed |
 | [sql-161](sql-161-delete-ignore-skipped-a-row.md) | In MariaDB, `DELETE IGNORE` swallowed the lock time-out | fixed |
 | [sql-162](sql-162-a-time-out-behind-a-querys-rows.md) | In MariaDB, a lock time-out was lost behind the rows of a query | fixed |

@@ -22,7 +22,7 @@ A repeated inquiry ran `Recover` again, ahead of the next phase's. And the deadl
 - A participant whose store has been slow stops a late handler by itself, but leaves it 2.2 s (`participant/deadline.go`).
 
 **Tests.** `TestALateVoteNeedsNoHigherBallotWhileAnAcceptorIsAway` (`internal/protocol`), and `TestARepeatedInquiryIsNotPutToTheStoreAgain` and `TestAHandlerIsStoppedInTimeForItsVeto` (`participant`).
-`TestP4HoldsWhenAHandlerHangsAndSlowStoresStandIn` (`verify/sim`) passes with steady syncs, and is marked where they vary.
+`TestP4HoldsWhenAHandlerHangsAndSlowStoresStandIn` (`verify/sim`) passes with steady syncs, and is marked where they vary. So is the case with slow stores of `TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices`.
 
 **Cost.** After a sync of over 750 ms, or a `Recover` of twice that, a handler that takes over 2.2 s may be aborted before the vote deadline, for up to about 15 s. While an acceptor is away, a vote that is being synced at the deadline may still commit.
 
