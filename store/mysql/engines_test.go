@@ -486,6 +486,7 @@ func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
 		`CREATE PROCEDURE replaced() BEGIN DECLARE s TEXT DEFAULT REPLACE('a', 'a', 'b'); SELECT ROW_COUNT(); END`,
 		`CREATE PROCEDURE diagnosed() BEGIN DECLARE n INT; GET DIAGNOSTICS n = ROW_COUNT; SELECT n; END`,
 		`CREATE PROCEDURE written() UPDATE counts SET n = n + 1`, `CREATE PROCEDURE listed() SELECT k FROM counts`, `CREATE FUNCTION same(n INT) RETURNS INT RETURN n`,
+		`CREATE FUNCTION counted() RETURNS INT RETURN FOUND_ROWS()`,
 		`CREATE PROCEDURE warned() SHOW COUNT(*) WARNINGS`, `CREATE PROCEDURE skipped() IF FALSE THEN SELECT k FROM counts; END IF`)
 	const page, update = `SELECT SQL_CALC_FOUND_ROWS k FROM counts LIMIT 1`, `UPDATE counts SET n = n + 1`
 	const warn = `INSERT IGNORE INTO counts VALUES ('a', 1), ('b', 1), ('c', 1)`
@@ -529,6 +530,7 @@ func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
 		{`SELECT k FROM counts`, `CALL skipped()`, `SELECT 3 + @@error_count`},
 		{`SELECT seq FROM seq_1_to_1000`, update, update, `CALL skipped()`, `SELECT FOUND_ROWS() - 997`},
 		{`SELECT k FROM counts`, update, `CALL found()`},
+		{`SELECT k FROM counts`, update, `SELECT counted()`},
 		{`SELECT 1`, update, `CALL listed()`, `SELECT FOUND_ROWS()`},
 	} {
 		if err := play(statements...); err != nil || got != 3 {

@@ -75,7 +75,7 @@ func (p *pins) asksAside(r *reach) bool {
 func (p *pins) passCount(ctx context.Context, query string, r *reach) error {
 	c := p.count
 	switch {
-	case r.selects, !r.wasRead && sqlwork.Mentions(query, "select", "show"):
+	case r.selects && !r.readsCount, !r.wasRead && sqlwork.Mentions(query, "select", "show"):
 	case !r.maySelect && !r.readsCount:
 		return nil
 	case !c.exists || !c.replaced || c.was == 1: // which is what the question leaves
