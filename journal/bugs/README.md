@@ -211,6 +211,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-191](sql-191-a-write-in-a-view-failed-unseen.md) | In PostgreSQL, a view's `FOR UPDATE` or `nextval` failed unseen beside another transaction | fixed |
 | [sql-192](sql-192-a-new-search-path-hid-triggers.md) | In PostgreSQL, a new default search path hid triggers from the store | fixed |
 | [sql-193](sql-193-older-results-were-replaced.md) | In MariaDB, the store's own queries replaced results that outlast a statement | fixed |
+| [sql-200](sql-200-a-slow-connection-was-no-room.md) | In PostgreSQL, an idle store said that it had no room if a connection was slow to open | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

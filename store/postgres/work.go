@@ -78,17 +78,12 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 			leave()
 		}
 	}()
-	waiting, cancel := context.WithTimeoutCause(ctx, connectionWait, errNoConnection)
-	defer cancel()
-	conn, err := s.works.Conn(waiting)
+	conn, err := s.connect(ctx)
 	if taken(); err != nil {
-		if context.Cause(waiting) == errNoConnection {
-			err = errNoConnection
-		}
 		return nil, err
 	}
 	w := &work{store: s, path: path{}, placeholder: "'work " + rand.Text() + "'"}
-	ctx, cancel = sqlstore.Linger(ctx)
+	ctx, cancel := sqlstore.Linger(ctx)
 	defer cancel()
 	if err := withPgx(conn, func(conn *pgx.Conn) error {
 		w.waiter = &waiter{watcher: &s.locks, conn: conn.PgConn(), session: sessionOf(conn), limit: s.workWait}
@@ -100,6 +95,23 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	w.waiter.session = w.backend // the store waits on purpose in the transactions that follow this one
 	w.Session = sqlwork.NewSession(conn, w.dialect(conn), leave)
 	return w, nil
+}
+
+// connect goes on waiting while the pool is opening a connection, since that may be ours, and shows that it had room.
+func (s *Store) connect(ctx context.Context) (*sql.Conn, error) {
+	waiting, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(connectionWait, func() {
+		for s.prepares.Stat().ConstructingConns() > 0 && waiting.Err() == nil {
+			_ = sqlstore.Sleep(waiting, connectionWait)
+		}
+		cancel(errNoConnection)
+	}).Stop()
+	conn, err := s.works.Conn(waiting)
+	if err != nil && context.Cause(waiting) == errNoConnection {
+		err = errNoConnection
+	}
+	return conn, err
 }
 
 // begin takes an advisory lock on the work's name, by which other replicas see at once that it is here.

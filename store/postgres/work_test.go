@@ -419,3 +419,10 @@ func TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkWaitsForAConnectionThatIsSlowToOpen(t *testing.T) {
+	store := open(t, dialect.Database(t).DSN+"&post_auth_delay=1", postgres.NoHandler)
+	work, err := store.Begin(t.Context(), "yard", keelwright.WorkInfo{First: true})
+	sqltest.Check(t, err)
+	work.Discard()
+}

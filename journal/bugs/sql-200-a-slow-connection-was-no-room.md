@@ -1,0 +1,11 @@
+# sql-200. In PostgreSQL, an idle store said that it had no room if a connection was slow to open
+
+**How it showed.** On a busy machine, five of the agent's tests failed as *busy* with their first statement. `Run` does not retry that. Nothing was applied.
+
+**Cause.** The half second for which work waits for a free connection also covered opening a new one. MariaDB's store has no such timer.
+
+**Fix.** The wait goes on while the pool is opening a connection (`store/postgres/work.go`).
+
+**Test.** `TestWorkWaitsForAConnectionThatIsSlowToOpen` (`store/postgres`).
+
+**Cost.** If the server accepts a connection and never answers, the call waits until its work is given up, and not for half a second.
