@@ -331,6 +331,28 @@ func TestABareMajorityDecidesThoughARestoredStoreHasSplitBallot0(t *testing.T) {
 	})
 }
 
+// Of five, A alone has t1's commit, E is away, and vessel has lost its part. The other three show that nothing was chosen.
+func TestAMajorityWithoutTheCommitOutweighsAMemberThatHasIt(t *testing.T) {
+	t.Parallel()
+	r := &rig{world: newWorld(5), t: t}
+	vessel := r.process("vessel").store
+	before := vessel.disk.clone()
+	r.delay("B C D E", "Phase2a")
+	id := r.submit("A")
+	if r.process("A").acceptor().Inspect(id).Accepted == nil {
+		t.Fatal("the set-up did not have A accept the commit")
+	}
+	r.down("A", "B", "C", "D", "E", "vessel")
+	r.lose()
+	vessel.memory, vessel.disk = before.clone(), before
+	for _, name := range []string{"A", "B", "C", "D", "vessel"} {
+		r.start(r.process(name))
+	}
+	if r.run(5 * time.Second); !r.saw("port discards t1") {
+		t.Error("a majority and both services have talked for five seconds, and port still holds its locks")
+	}
+}
+
 // A hangingStore's first Prepare passes the store's checks, and then waits until resume is called. It cannot be evicted.
 type hangingStore struct {
 	*store
