@@ -413,6 +413,44 @@ func (r *rig) presumeAbort() protocol.ID {
 	return id
 }
 
+// yard has no part in t1. It is connected, is the first to ask about t1, and answers nothing.
+func TestASilentStrangerKeepsNoLocks(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{bystander: true})
+	id, yard := r.presumeAbort(), r.process("yard")
+	r.delay("yard", "Inquiry Question")
+	for _, l := range yard.links {
+		yard.Send(l.peer, protocol.Ask{ID: id})
+	}
+	r.run(time.Second)
+	r.up("vessel")
+	if r.run(3 * time.Second); !r.saw("vessel discards t1") {
+		t.Error("vessel keeps its locks")
+	}
+}
+
+// port's store serves yard too, and a thief has a credential for yard alone.
+func TestAServiceCannotStopAnotherThatSharesItsStore(t *testing.T) {
+	withOpenBug(t, "core-124", "each has its own store", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{bystander: true, claims: true})
+		if r.down("port", "yard"); !isControl {
+			r.process("port").who.Services = []string{"port", "yard"}
+		}
+		r.up("port")
+		r.claims = false
+		r.up("yard")
+		thief := r.process("yard")
+		for _, l := range thief.links {
+			thief.Send(l.peer, protocol.Claim{Store: 2, Generation: 1, Confirmed: true})
+		}
+		r.run(5 * time.Second)
+		r.submit("A")
+		if r.run(5 * time.Second); !r.saw("client is told t1 committed") {
+			t.Errorf("t1 has no part at yard, and has not committed: %q", r.lines)
+		}
+	})
+}
+
 // A credential can harm only the transactions that it may take part in, and yard has no part in t1. Every disk is whole.
 func TestAServiceCannotHoldUpALookupOfAnothersTransaction(t *testing.T) {
 	withOpenBug(t, "core-44", "yard is honest", func(t *testing.T, isControl bool) {

@@ -679,6 +679,19 @@ func TestALookupOfAnAbortThatNoStoreHasHeardOfIsAnsweredAfterAReplacement(t *tes
 	})
 }
 
+// The same, but vessel is back, and the client names both services.
+func TestAnyServiceIsAWitnessOfAPresumedAbort(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true})
+	r.abortAfterAReplacement()
+	r.up("vessel", "client")
+	r.run(5 * time.Second)
+	r.require("vessel discards t1")
+	r.submitAgain()
+	r.run(5 * time.Second)
+	r.requireAbortTold()
+}
+
 // P4 covers that lookup once the services are back, whoever answers for t1 by then, and whatever they still know of it.
 func TestALookupOfAnAbortFromBeforeAReplacementIsAnsweredOnceItsServicesAreBack(t *testing.T) {
 	t.Parallel()
@@ -744,15 +757,23 @@ func TestAReplacedMachineThatHasCommittedIsNotContradictedByALookup(t *testing.T
 	})
 }
 
-// The same, but a lookup has had the abort saved as told, so only the search for a witness stands in its way.
+// tellVesselInVain has the abort saved as told. vessel dies before it hears of it.
+func (r *rig) tellVesselInVain() {
+	r.delay("vessel", "Decision")
+	r.up("vessel")
+	r.run(5 * time.Second)
+	r.down("vessel")
+	r.lose()
+}
+
+// The same, but the abort has been saved as told, so only the search for a witness stands in its way.
 // The services' floors have passed t1.
 func TestAReplacedMachineThatHasCommittedIsNotContradictedByAFloor(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, rigSetup{spare: true})
 	r.abortAfterAReplacement()
-	r.up("client")
-	r.lookUp()
-	r.down("A", "B", "C2", "client")
+	r.tellVesselInVain()
+	r.down("A", "B", "C2")
 	r.wipe("A")
 	r.up("A", "C", "port", "vessel")
 	r.run(5 * time.Second)
@@ -814,6 +835,45 @@ func TestAReplacedMachineCannotSplitATransactionWhoseWitnessIsAway(t *testing.T)
 	r.run(time.Second)
 	r.require("vessel applies t1")
 	r.requireOneOutcome()
+}
+
+// The same, but the client has asked the true group before all that, and has had no answer.
+func TestAReplacedMachineCannotSplitATransactionThatAClientHasAskedAbout(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true})
+	r.abortAfterAReplacement()
+	r.up("client")
+	r.lookUp()
+	r.down("client")
+	r.commitBehindTheGroupsBack()
+	r.requireOneOutcome()
+}
+
+// commitBehindTheGroupsBack has the old C and the emptied A commit t1 at port. vessel then asks the true group.
+func (r *rig) commitBehindTheGroupsBack() {
+	r.down("A", "B", "C2")
+	r.wipe("A")
+	r.delay("vessel", "Decision")
+	r.up("A", "C", "port", "vessel")
+	r.run(5 * time.Second)
+	r.require("port applies t1")
+
+	r.down("A", "C")
+	r.lose()
+	r.up("B", "C2")
+	r.run(5 * time.Second)
+}
+
+// The same, but it was vessel that asked. An abort that has been sent to anybody can no longer be disputed.
+func TestAReplacedMachineCannotSplitATransactionWhoseAbortWasSentInVain(t *testing.T) {
+	withOpenBug(t, "core-9", "nobody has asked", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{spare: true})
+		if r.abortAfterAReplacement(); !isControl {
+			r.tellVesselInVain()
+		}
+		r.commitBehindTheGroupsBack()
+		r.requireOneOutcome()
+	})
 }
 
 // The same, but vessel stays away for longer than the retention, so nobody is asked.

@@ -38,3 +38,51 @@ func TestEveryReplicaIsAskedBeforeATransactionWaitsForItsService(t *testing.T) {
 		t.Errorf("%d transactions still hold locks", held)
 	}
 }
+
+// The same, but every acceptor is back, and they have presumed the aborts.
+func TestEveryReplicaIsAskedBeforeAPresumedAbortWaitsForItsService(t *testing.T) {
+	w := newWorld(3)
+	w.holds = []filter{{kinds: []string{"Vote"}}}
+	for i := range 8 {
+		m := protocol.Submit{Nonce: protocol.Nonce{byte(i)}, Ops: []protocol.Op{{Service: "port"}, {Service: "vessel"}}}
+		m.ID = protocol.Mint(w.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
+		w.names[m.ID] = fmt.Sprint("t", i)
+		w.call(m)
+	}
+	w.run(0)
+	for _, name := range []string{"A", "B", "C", "client", "port", "vessel"} {
+		w.crash(w.process(name))
+	}
+	w.held, w.holds = nil, []filter{{to: []string{"replica"}, kinds: []string{"Inquiry", "Question"}}}
+	for _, name := range []string{"A", "B", "C"} {
+		w.start(w.process(name))
+	}
+	w.run(10 * time.Second)
+
+	replica := w.add("replica", w.process("port").who)
+	replica.store = &store{owner: replica}
+	for _, name := range []string{"replica", "port", "vessel"} {
+		w.start(w.process(name))
+	}
+	w.run(5 * time.Second)
+	if held := len(w.process("vessel").store.memory.held); held > 0 {
+		t.Errorf("%d transactions still hold locks", held)
+	}
+}
+
+// Likewise for the witness of an abort from before a replacement.
+func TestEveryReplicaIsAskedBeforeALookupWaitsForAWitness(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][]string{{"replica", "port"}, {"port", "replica"}} {
+		r := startRig(t, rigSetup{spare: true})
+		r.abortAfterAReplacement()
+		replica := r.add("replica", r.process("port").who)
+		replica.store = &store{owner: replica}
+		r.delay("replica", "Inquiry Question")
+		r.up(order...)
+		r.up("client")
+		r.run(5 * time.Second)
+		r.lookUp()
+		r.requireAbortTold()
+	}
+}

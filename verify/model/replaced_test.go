@@ -61,3 +61,23 @@ func TestAFloorDoesNotVouchForAReplacedMachinesList(t *testing.T) {
 		}
 	}
 }
+
+// A register with a commit disputes a presumed abort, which then takes an operator; see acceptor/doubt.go.
+// A machine that stays away once it is replaced is only an empty disk, and that must never lead there.
+func TestNoRegisterHasACommitThatIsAborted(t *testing.T) {
+	t.Parallel()
+	const accepted = "A accepts commit in ballot 0"
+	for _, m := range []Model{three("TC", Empty, bothPrepare, accepted), three("TT", ReplacedSince, bothPrepare, abortProposedIn1, abortToldIn1)} {
+		r := m.search(func(s *state) string {
+			for _, p := range s.parts {
+				if (s.told|s.list)&aborted != 0 && p.part == held && p.accepted != noSlot && s.rounds[p.accepted].value == committed {
+					return "a register disputes the abort"
+				}
+			}
+			return ""
+		})
+		if (r.Violation != "") != (m.Disks == ReplacedSince) {
+			t.Errorf("%v: after %d states got %q", m, r.States, story(r))
+		}
+	}
+}

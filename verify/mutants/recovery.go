@@ -93,6 +93,19 @@ var recoveryBugs = []bug{
 	{"replacement-raises-no-doubt", "A service is told of an abort that a replaced machine may have committed, and nobody is asked.", []edit{
 		{protocol, "ps.majorityRestarted(s) || ps.own().Era.ReplacedSince(s.ID) && !ps.inherited(s.ID)", "ps.majorityRestarted(s)"},
 	}},
+	{"lookup-ends-the-doubt", "An abort from before a replacement is saved as told for a client that is not told of it.", []edit{
+		{protocol, "if !x.urgent && !x.hasWitness() && ", "if false && "},
+	}},
+	{"register-is-no-witness", "A service discards a part whose commit it has accepted from a replaced machine.", []edit{
+		{protocol, "if m.Outcome == protocol.Committed { // a majority", "if false { // a majority"},
+	}},
+	{"one-replica-is-the-witness", "A presumed abort waits for a replica that cannot answer, though another could.", []edit{
+		{protocol, "for i := 0; repeats > 0 && ", "for i := 0; false && "},
+	}},
+	{"minority-outvotes-a-commit", "A veto overrules a commit in ballot 0 though no majority has answered without it.", []edit{
+		{protocol, "others.Intact <= others.Size/2 || ", "others.Intact == 0 || "},
+		{protocol, "among(^c.Outvoted(among))", "among(^(c.Outvoted(among) & 0))"},
+	}},
 	{"silence-is-a-word", "A presumed abort is told though a service that is connected has yet to answer.", []edit{
 		{protocol, "return (waits || !polled) && db.peers.mayYetAnswer(name)", "return (waits || !polled) && false"},
 	}},

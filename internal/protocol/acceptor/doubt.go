@@ -17,7 +17,8 @@ import (
 // this; see [pruner.floors]. Silence is no answer: only a service that is away is passed over, so that it keeps no locks.
 //
 // So it is in a series that is older than a replacement, where the old machine may commit behind our backs; see witnesses.go.
-// That takes every service's register, so whoever still holds a part is a witness too.
+// That takes every service's register, so whoever still holds a part is a witness too. To save the abort as told would end that,
+// so it is not saved for clients alone, until there is the witness without which they would not be told.
 //
 // If one says that it has applied its part, or accepted its commit, the abort is disputed, and nobody is told anything. We cannot say that it
 // committed, since that service may be lying. The parts that are still held wait for an operator, and a lookup waits
@@ -59,6 +60,9 @@ type doubt struct {
 	asked    map[string]bool // with an inquiry; true until the service has answered
 	polled   map[string]bool // likewise with a question, which a report can answer too
 	applied  []string        // the services that say so
+	forgot   []string        // those whose floors have passed it
+	lateAsks int             // how often they have been asked since the wait ran out
+	urgent   bool            // a service has asked, and may hold locks
 }
 
 // The doubter holds back presumed aborts.
@@ -82,7 +86,7 @@ func (db *doubter) holdBack(to *session, id protocol.ID, services []string) {
 	switch {
 	case x != nil:
 	case db.findings.has(id, protocol.AbortTold):
-		db.tell([]protocol.Peer{to.peer}, id)
+		db.tell([]protocol.Peer{to.peer}, id, services)
 		return
 	case db.admission.mayDoubt(to.account):
 		x = db.begin(id, to.account)
@@ -100,7 +104,7 @@ func (db *doubter) holdBack(to *session, id protocol.ID, services []string) {
 	if x.services == nil {
 		x.services = services
 	}
-	if hasPart {
+	if x.urgent = x.urgent || to.Role == protocol.RoleParticipant; hasPart {
 		x.wait = min(x.wait, db.now-x.began+doubtWait)
 	}
 	db.advance(x)
@@ -190,7 +194,9 @@ func (db *doubter) ask(x *doubt, name string, sent map[string]bool, m protocol.M
 
 // repeat asks again whoever has been asked, and has not answered.
 func (db *doubter) repeat(x *doubt) {
-	x.askedAt = db.now
+	if x.askedAt = db.now; db.now >= x.began+x.wait {
+		x.lateAsks++
+	}
 	for _, name := range slices.Sorted(maps.Keys(x.asked)) {
 		if x.asked[name] {
 			db.send(x, name, x.inquiry(name))
@@ -204,15 +210,11 @@ func (db *doubter) repeat(x *doubt) {
 }
 
 func (db *doubter) send(x *doubt, name string, m protocol.Message) bool {
-	svc := db.peers.services[name]
-	if svc == nil {
-		return false
+	replicas := db.peers.replicasToAsk(name, x.id, x.lateAsks)
+	for _, s := range replicas {
+		db.net.Send(s.peer, m)
 	}
-	replica := svc.routeUnderWay(db.now, x.id)
-	if replica != nil {
-		db.net.Send(replica.peer, m)
-	}
-	return replica != nil
+	return len(replicas) > 0
 }
 
 // poll asks in a way that leaves no veto in the service's store, and that can see below its floor.
@@ -244,7 +246,7 @@ func (db *doubter) onReport(from *session, m protocol.Report, services []string)
 	case protocol.PartVetoed:
 		if slices.Contains(db.known(x), m.Service) { // it can never have committed
 			db.end(x)
-			db.tell(x.waiting, x.id)
+			db.tell(x.waiting, x.id, x.services)
 			return
 		}
 	case protocol.PartCommitted:
@@ -254,6 +256,7 @@ func (db *doubter) onReport(from *session, m protocol.Report, services []string)
 			db.noteApplied(x, m.Service, from.Key)
 		}
 	case protocol.PartForgotten: // the disks may have lost an earlier list, too
+		x.forgot = append(x.forgot, m.Service)
 		db.poll(x, m.Service)
 	}
 	db.advance(x)
@@ -293,9 +296,20 @@ func (db *doubter) conclude(x *doubt) {
 		return
 	}
 	if !db.findings.has(x.id, protocol.AbortTold) {
+		if !x.urgent && !x.hasWitness() && db.witnesses.needsOne(x.id, x.services) {
+			return
+		}
 		db.noteUnrecorded(Unrecorded{ID: x.id, Outcome: protocol.Aborted})
 	}
-	db.tell(x.waiting, x.id)
+	db.tell(x.waiting, x.id, x.services)
+}
+
+// hasWitness reports whether a service that can no longer commit its part has said whether it did.
+func (x *doubt) hasWitness() bool {
+	return slices.ContainsFunc(x.forgot, func(name string) bool {
+		waits, polled := x.polled[name]
+		return polled && !waits
+	})
 }
 
 func (db *doubter) end(x *doubt) {
@@ -306,7 +320,7 @@ func (db *doubter) end(x *doubt) {
 }
 
 // tell says that a transaction has aborted, once it is on our disk that we did.
-func (db *doubter) tell(waiting []protocol.Peer, id protocol.ID) {
+func (db *doubter) tell(waiting []protocol.Peer, id protocol.ID, services []string) {
 	if !db.findings.mayTell(id) || len(db.log.unsynced) >= maxUnsynced {
 		return
 	}
@@ -314,7 +328,7 @@ func (db *doubter) tell(waiting []protocol.Peer, id protocol.ID) {
 	db.log.onceSynced(func() {
 		for _, p := range waiting {
 			if db.peers.sessions[p] != nil {
-				db.witnesses.tell(p, protocol.Decision{ID: id, Outcome: protocol.Aborted}, nil)
+				db.witnesses.tell(p, protocol.Decision{ID: id, Outcome: protocol.Aborted}, services)
 			}
 		}
 	})

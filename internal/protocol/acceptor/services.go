@@ -119,6 +119,25 @@ func (svc *service) routeUnderWay(now protocol.Time, id protocol.ID) *session {
 	return nil
 }
 
+// replicasToAsk is the usual replica, and for a question that has been repeated a few others in turn.
+// One can look healthy, and be unable to answer for a part.
+func (ps *peers) replicasToAsk(name string, id protocol.ID, repeats int) (replicas []*session) {
+	svc := ps.services[name]
+	if svc == nil {
+		return nil
+	}
+	if usual := svc.routeUnderWay(ps.now, id); usual != nil {
+		replicas = append(replicas, usual)
+	}
+	for i := 0; repeats > 0 && i < min(len(svc.sessions), maxOtherReplicas); i++ {
+		s := svc.sessions[(int(id.Digest[1])+repeats*maxOtherReplicas+i)%len(svc.sessions)]
+		if !s.suspect && !s.aside && !slices.Contains(replicas, s) {
+			replicas = append(replicas, s)
+		}
+	}
+	return replicas
+}
+
 // A service that may be the only witness of a commit is waited for as long as it is there; see doubt.go.
 const (
 	// It counts as away once it has said for so long that its store is out of reach.

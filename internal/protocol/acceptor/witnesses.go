@@ -81,22 +81,35 @@ func (ws *witnesses) olderThanAReplacement(s protocol.SeriesID) bool {
 	return ws.peers.own().Era.ReplacedSince(s)
 }
 
+// needsOne reports whether a client may be told of an abort only on a service's word. services is nil if they are not known.
+func (ws *witnesses) needsOne(id protocol.ID, services []string) bool {
+	if !ws.olderThanAReplacement(id.Epoch.Series) || ws.wasSettled(id) {
+		return false
+	}
+	// A service that does not exist holds nothing.
+	return !slices.ContainsFunc(ws.candidates(id, services), ws.unheardOf) || !ws.knowsEveryService(id.Epoch.Series)
+}
+
+// candidates is the services that are sure to have a part: all of them, or else the first.
+func (ws *witnesses) candidates(id protocol.ID, services []string) []string {
+	if len(services) == 0 {
+		return []string{cmp.Or(ws.peers.tagged[id.FirstService()], ws.binder.tagged[id.FirstService()])}
+	}
+	return services
+}
+
 // tell sends an outcome, or holds it back until there is a witness. services is nil if they are not known.
 func (ws *witnesses) tell(p protocol.Peer, d protocol.Decision, services []string) {
-	if d.Outcome != protocol.Aborted || !ws.olderThanAReplacement(d.ID.Epoch.Series) || ws.wasSettled(d.ID) {
+	if d.Outcome != protocol.Aborted || !ws.needsOne(d.ID, services) {
 		ws.net.Send(p, d)
 		return
 	}
-	if len(services) == 0 {
-		services = []string{cmp.Or(ws.peers.tagged[d.ID.FirstService()], ws.binder.tagged[d.ID.FirstService()])}
-	}
+	services = ws.candidates(d.ID, services)
 	to := ws.peers.sessions[p]
 	switch x := ws.sought[d.ID]; {
 	case to == nil:
 	case to.Role != protocol.RoleClient:
 		ws.net.Send(p, d)
-	case slices.ContainsFunc(services, ws.unheardOf) && ws.knowsEveryService(d.ID.Epoch.Series):
-		ws.net.Send(p, d) // a service that does not exist holds nothing
 	case x != nil:
 		if len(x.waiting) < maxWatchers && !slices.Contains(x.waiting, p) {
 			x.waiting = append(x.waiting, p)
@@ -139,10 +152,8 @@ func (ws *witnesses) ask(x *search) {
 }
 
 func (ws *witnesses) send(x *search, name string) {
-	if svc := ws.peers.services[name]; svc != nil {
-		if replica := svc.routeUnderWay(ws.now, x.abort.ID); replica != nil {
-			ws.net.Send(replica.peer, x.asking[name])
-		}
+	for _, s := range ws.peers.replicasToAsk(name, x.abort.ID, x.tries-1) {
+		ws.net.Send(s.peer, x.asking[name])
 	}
 }
 

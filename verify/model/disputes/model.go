@@ -34,6 +34,9 @@ const (
 	SuccessorTellsEarly
 	RetiringGroupAgrees
 	AgreementNotInherited
+	RegisterIsNoWitness
+	ClientNeedsNoWitness
+	LookupSavesTelling
 )
 
 type part uint8

@@ -67,3 +67,21 @@ func TestARetirementGivesOneOutcome(t *testing.T) {
 		t.Logf("without the rule that %s: %s", without, strings.Join(r.Trace, "; "))
 	}
 }
+
+func TestAReplacedMachineSplitsNoPresumedAbort(t *testing.T) {
+	if r := (Replacement{}).Explore(); r.Violation != "" {
+		t.Errorf("%+v", r)
+	}
+	for without, m := range map[string]Replacement{
+		"a register with a commit disputes the abort":                          {Mutation: RegisterIsNoWitness},
+		"a client waits for a witness":                                         {Mutation: ClientNeedsNoWitness},
+		"the abort is not saved as told meanwhile":                             {Mutation: LookupSavesTelling},
+		"a service that is sent the abort obeys, which is the open bug core-9": {Dies: true},
+	} {
+		r := m.Explore()
+		if r.Violation != Split {
+			t.Errorf("without the rule that %s: %+v", without, r)
+		}
+		t.Logf("without the rule that %s: %s", without, strings.Join(r.Trace, "; "))
+	}
+}
