@@ -580,3 +580,14 @@ The reviewer wrote none of these. With all of them, `force` and `resumed` each p
 | 0ab2f229 | The machine's samples are collected first. | No change. They are used only in the text of a violation. |
 | a185cf17 | A paused process's inputs are dropped if its life ends as it resumes. | As strict. The simulator was wrong: `end` already drops them, and `resume` had a copy. Its test fails without the change: run. |
 | 72921d82 | In two tests of a late statement, the proxy loses the driver's cancel request. | Stricter, on reading. A statement that is cancelled never meets the fence, and a network can lose that request. Every assertion is the same. |
+
+### The tests of presumed aborts and their witnesses
+
+The reviewer wrote none of these.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 4980b9de | The services in core-92's test claim their names. | Right, and as strict. The old test still fails with the fix, but its services cannot exist. The SDK makes the only real participant, the agent's too, and always requires a claim and marks. It prepares nothing until acceptors have taken its post, which they do only with its confirmed claim. So core-92 is fixed for every real service: read. |
+| c2421a9a | `requireAbortAt` accepts a presumed abort. | As strict. It checks a set-up. `Inspect` hides a chosen abort that has not been told, and sets `Presumed` only for one that is chosen, so an undecided or committed transaction still fails it. What the tests assert is the same. |
+| 9fc1a9fa | The rig's `Confirm` says nothing of a held part. | Stricter, and true to `Store.Confirm`, whose `ErrConflict` the SDK takes for silence. The old answer could end a wait that a real store would not. The simulator's store still gives that answer. |
+| 9fc1a9fa | `stranger-skips-the-witnesses` is aimed at the new code. | The same fault: whoever is beyond its share has the abort told unasked. It now covers clients too, and is caught: run. |

@@ -22,3 +22,4 @@ A commit that only one of them has, or that comes from a higher ballot, waits to
 **Test.** `TestABareMajorityDecidesThoughARestoredStoreHasSplitBallot0` (`internal/protocol`) is expected to fail.
 
 **What the simulator excuses.** Only a majority to which a service has shown the opposite of what may be its highest value, after a bad disk, a restore or a lie (`verify/sim/disputes.go`).
+That is narrower than the bug: at an earlier commit, seed 2021003811 failed P4 with a commit and an abort in ballot 0, though neither member had heard the veto itself. The rule was left as it is.

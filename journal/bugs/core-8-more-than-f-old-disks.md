@@ -18,6 +18,8 @@ A service's parts beyond its burst of 16,384 were aborted unasked. They are now 
 **Tests.** `TestEveryDiskLosingItsLastWritesDoesNotSplitATransaction`, `TestALookupDoesNotSayAbortedOfWhatEveryServiceHasApplied`, `TestADisputedAbortWaitsForAnOperator` and
 `TestATransactionIsNotBegunAfterItsAbortMayHaveBeenLost` (`internal/protocol`), the `TestADisputeIsHeard…`, `TestSeedsWithLostWrites` and `TestASlowWitnessOfLostWritesIsHeard` (`verify/sim`), and planted bugs.
 
+Somebody else has tried to break that, and found [core-121](core-121-one-replica-held-up-a-presumed-abort.md). A silent service that has no part keeps no lock (`TestASilentStrangerKeepsNoLocks`). The model already passed over only a service that is away.
+
 **Cost.** For the epochs that were open at such a restart:
 
 - The services keep their records of duplicates for the retention.

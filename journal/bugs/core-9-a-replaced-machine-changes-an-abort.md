@@ -23,7 +23,8 @@ The tests are `TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement` 
 
 The two could still commit, and a service that missed that word and asked the true group discarded its part. Now an abort for want of a record in a series from before a replacement is only presumed, as in [core-8](core-8-more-than-f-old-disks.md).
 Such a commit is in every service's register before any applies it, and with at most F bad disks no register has a commit that the acceptors abort. So the holder itself disputes the abort, and an operator ends the wait.
-The tests are `TestAReplacedMachineCannotSplitATransactionFromBeforeItsReplacement` and the one after it, and a planted bug.
+The tests are `TestAReplacedMachineCannotSplitATransactionFromBeforeItsReplacement` and the one after it, a model (`verify/model/disputes/replacement.go`), and two planted bugs.
+Somebody else has tried to break that, and found [core-120](core-120-an-early-lookup-ended-the-doubt.md) and [core-122](core-122-a-presumed-abort-had-one-witness.md). No ordinary replacement led to a dispute (`TestNoRegisterHasACommitThatIsAborted`, in `verify/model`).
 
 **Cost.** The epochs that are open at a replacement bear core-8's costs for presumed aborts, and so [core-44](core-44-a-stranger-holds-up-a-lookup.md), [core-45](core-45-a-flood-of-lookups-bars-force.md) and [core-83](core-83-a-false-dispute-keeps-locks.md) apply to them too.
 A series' id has 32 random bits where it had 47. Its opener draws again if it knows the id. `Hello`, `Catalog` and the disk's record each grew by a few bytes.
@@ -35,7 +36,8 @@ That wait breaks O14, and is [core-91](core-91-an-old-abort-waits-for-a-service.
 
 - In the fourth way, a service that holds its part and first asks the true group after the retention still discards it: `TestAReplacedMachineCannotSplitATransactionAfterTheRetention`.
   To keep it locked instead would strand every part whose service was away that long, against O6, unless the service itself looked at its register first. That was not built.
-  It also discards it if the abort is not a presumed one, because some member had accepted it before, or if anybody asked the true group about it while no service had that commit, or none was in reach, or if both groups reach the service at once. These three have no test.
+  It also discards it if the true group had sent the abort to a service that died before it obeyed: `TestAReplacedMachineCannotSplitATransactionWhoseAbortWasSentInVain`. To let a register dispute an abort that was sent would let a liar overrule one.
+  So it does if the abort is not a presumed one, because some member had accepted it before, or if both groups reach the service at once. These two have no test.
 - A member that is resumed from a snapshot of its memory takes the old machine's stray commit in ballot 0: `TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit`.
   Those two are exactly as in a healthy commit with a late message, so only asking the services a second time, in every commit, could prevent it.
 

@@ -11,6 +11,7 @@ Those lookups also count against a credential's share of ballots, which is 1,024
 **Fix.** When a member hears of a replacement, it notes the epochs that it has closed and the aborts that it has learned (`settled`, in `acceptor/witnesses.go`). It would have told those a moment earlier, so they need no witness.
 
 **Tests.** `TestALookupOfAnAbortFromBeforeAReplacementIsAnsweredWhileItsServicesAreDown` (`internal/protocol`), and a planted bug.
+Somebody else has tried to break the fix, by reading and with the simulator, and could not.
 
 **Cost.** An id in memory for each such abort in an open epoch, for the retention.
 

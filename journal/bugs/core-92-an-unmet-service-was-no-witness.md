@@ -15,3 +15,5 @@ The first one's services now claim their names, as real ones must. It fails with
 
 **Tried.** To say nothing of any service that is unknown. No acceptor then answered that lookup, which the guarantees promise.
 To go by the age of the disk alone: once every machine had been replaced in turn, nobody would answer it.
+
+Somebody else has tried to break the fix, by reading and with the simulator, and could not. One window was read and not shown: a member with a whole disk that was away while a service was added answers as before, until the first packet of its session with a peer has arrived.
