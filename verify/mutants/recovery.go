@@ -24,6 +24,9 @@ var recoveryBugs = []bug{
 	{"any-report-is-a-veto", "A coordinator that presses for a vote takes any answer for a veto.", []edit{
 		{protocol, "Vetoed: m.State == protocol.PartVetoed, Cause", "Vetoed: true, Cause"},
 	}},
+	{"pressed-only-once", "A coordinator does not press a replica again, though its store could not answer.", []edit{
+		{protocol, "co.addReplicas(replicas, c, p.Service)", "co.addReplicas(replicas, c, p.Service)[1:]"},
+	}},
 	{"any-vote-answers-a-ballot", "A participant that has voted tells every ballot that it has vetoed.", []edit{
 		{protocol, "if s.vote != nil && s.vote.Vetoed {", "if s.vote != nil {"},
 	}},

@@ -26,7 +26,8 @@ func (co *coordinator) mayPress(c *coordination) bool {
 		(c.pressedAt == 0 || co.now < c.pressedAt+maxRivalTimeout)
 }
 
-// press asks each participant that has not voted. Its other replicas are asked later, in case that one has lost its store.
+// press asks each participant that has not voted. It goes on asking, since a store may be unable to answer until a hung
+// handler has been evicted. The other replicas are asked later too, in case that one has lost its store.
 func (co *coordinator) press(c *coordination) {
 	repeat := c.pressedAt != 0
 	if repeat {
@@ -40,7 +41,7 @@ func (co *coordinator) press(c *coordination) {
 		}
 		replicas := []*session{co.peers.sessions[p.askedOn]}
 		if repeat {
-			replicas = co.addReplicas(replicas, c, p.Service)[1:]
+			replicas = co.addReplicas(replicas, c, p.Service)
 		}
 		for _, s := range replicas {
 			co.net.Send(s.peer, protocol.Inquiry{ID: c.id, Service: p.Service, Account: c.accountTag()})

@@ -63,9 +63,9 @@ func (p *Participant) onInquiry(from protocol.AcceptorID, m protocol.Inquiry) {
 			p.Send(from, protocol.Report{ID: m.ID, Service: m.Service, State: protocol.PartVetoed})
 			return
 		}
-		if job := p.recovering[part]; job != nil && !job.queued && job.askers.Has(from.Member()) && job.raise == m.Raise {
-			return // to run the job again would only hold up the next phase
-		}
+	}
+	if job := p.recovering[part]; job != nil && !job.queued && job.askers.Has(from.Member()) && job.raise == m.Raise {
+		return // to run the job again would only hold up the next phase
 	}
 	p.recover(part, m.Raise, 1<<from.Member())
 }
