@@ -591,3 +591,15 @@ The reviewer wrote none of these.
 | c2421a9a | `requireAbortAt` accepts a presumed abort. | As strict. It checks a set-up. `Inspect` hides a chosen abort that has not been told, and sets `Presumed` only for one that is chosen, so an undecided or committed transaction still fails it. What the tests assert is the same. |
 | 9fc1a9fa | The rig's `Confirm` says nothing of a held part. | Stricter, and true to `Store.Confirm`, whose `ErrConflict` the SDK takes for silence. The old answer could end a wait that a real store would not. The simulator's store still gives that answer. |
 | 9fc1a9fa | `stranger-skips-the-witnesses` is aimed at the new code. | The same fault: whoever is beyond its share has the abort told unasked. It now covers clients too, and is caught: run. |
+
+### The tests of check-40, time-35 and time-18
+
+The reviewer wrote none of them.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 0e0f0fe8 | Two transcripts wait 3 s longer for a higher ballot. | As strict. Both are about what that ballot may propose, and reach the same ballots with the same answers withheld. Neither promises a time, since the service's answers never arrive. **But those three seconds were real** where a store failed once: [time-50](bugs/time-50-a-service-was-pressed-only-once.md), now fixed. |
+| 0e0f0fe8 | time-35's case with slow stores is `MayFail` for check-40, where it was `Fails`. | As strict: its workload, seeds and limit are the same, and all six seeds pass: run. The blame is right, since 2 seeds of 50 miss with the cut and 2 without: run. So time-35 is fixed, and its case at 300 ms and a new one with steady syncs must pass. |
+| 0e0f0fe8 | check-40's marked case has 16 seeds, where it had 4. | As strict. The first four are kept, and three of them still miss: run. |
+| 0e0f0fe8 | time-18's marked case is at 900 ms. | Stricter. The cases at 600 and 700 ms remain with the same seeds and limit, and must now pass: run. At 900 ms all eight seeds miss. |
+| 0e0f0fe8 | The model did not change. | It need not. Its participant vetoes at any time, ballot 0 may abort on any veto that was ever made or claimed, and a request may never arrive. That covers pressing, a stopped handler, a repeated veto and a dropped inquiry. |

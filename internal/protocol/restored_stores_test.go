@@ -36,6 +36,39 @@ func TestAServiceThatLostItsPartCannotUndoASavedCommit(t *testing.T) {
 	})
 }
 
+// A waits for vessel's vote, while B and C save a commit without it. Then C goes, and vessel's store loses its part.
+// So it vetoes when A presses it, and A has an abort for the ballot in which the commit was chosen.
+func TestAPressedVetoCannotUndoASavedCommit(t *testing.T) {
+	withControl(t, "vessel keeps its part", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		vessel := r.process("vessel").store
+		before := vessel.disk.clone()
+		r.holds = []filter{
+			{from: []string{"vessel"}, to: []string{"A"}, kinds: []string{"Vote"}},
+			{to: []string{"A"}, kinds: []string{"Phase2a", "Decision"}},
+			{to: []string{"port", "vessel"}, kinds: []string{"Decision"}},
+		}
+		id := r.submit("A")
+		r.cuts[[2]*process{r.process("client"), r.process("A")}] = true
+		r.rewire()
+		r.run(500 * time.Millisecond)
+		r.require("client is told t1 committed")
+
+		if r.down("C"); !isControl {
+			vessel.memory, vessel.disk = before.clone(), before
+		}
+		r.run(4 * time.Second)
+		accepted := r.process("A").acceptor().Inspect(id).Accepted
+		if !isControl && (accepted == nil || !accepted.Ballot.IsZero() || accepted.Votes.Outcome() != protocol.Aborted) {
+			t.Fatalf("the set-up did not lead to an abort in ballot 0, but to %v", accepted)
+		}
+		r.lose()
+		r.run(5 * time.Second)
+		r.require("port applies t1")
+		r.requireOneOutcome()
+	})
+}
+
 // vessel is started on the wrong directory, or a second replica is given a store of its own. The empty store holds
 // nothing, and says so in the service's name. The real store is never harmed.
 func TestAnEmptyStoreCannotSettleForTheRealOne(t *testing.T) {

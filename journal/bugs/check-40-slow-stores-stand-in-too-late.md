@@ -1,6 +1,6 @@
 # check-40. While an acceptor is away, a late vote and a slow store together miss the five seconds
 
-**Partly open.** It is a miss against P4. It remains if a single answer of a store takes over two seconds. No outcome changes.
+**Partly open.** It is a miss against P4. It remains if a single answer of a store takes over about two seconds, counting a sync that is under way. No outcome changes.
 
 **How it showed.** In the audit's `slow-recoveries` at 35abaa46 (seed 3222609040), one transaction of 4,711 kept three locks for 5.41 s. One of three acceptors was away, one service voted at the deadline of 3 s,
 and another took 600 ms over each `Recover`. That store answered four times before the commit. The simulator shows it with a hung handler. These seeds were not used in making the fix:
@@ -28,3 +28,7 @@ A repeated inquiry ran `Recover` again, ahead of the next phase's. And the deadl
 
 **Why the rest has no fix.** While an acceptor is away, no abort is safe until the late service's store has synced a veto ([check-10](check-10-a-dead-service-holds-up-a-whole-majority.md)), and a veto cannot be taken back.
 The brief's slow service needs two seconds, so at most three are left for that sync and the one before it. A store that gives no warning has two. In the misses that we traced, that one answer took 2.7 and 2.9 s.
+
+**Somebody else has tried to break it,** and found [time-50](time-50-a-service-was-pressed-only-once.md), which it caused, and [time-51](time-51-a-slow-service-loses-its-coordinator.md), which is older.
+A restored store's pressed veto put an abort beside a saved commit in ballot 0, and the commit held (`TestAPressedVetoCannotUndoASavedCommit`). A veto is repeated only after its sync.
+Of 3,200 handlers that took two seconds, at 5% loss and round trips of up to 300 ms, half of them with an acceptor away, 11 were aborted, and 15 before the fix. Starved services were not tried.

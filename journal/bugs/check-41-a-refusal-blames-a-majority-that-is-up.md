@@ -10,3 +10,5 @@ That acceptor then lost its disk, as the third went down. Six seconds later the 
 **Test.** `TestARefusalDoesNotBlameAMajorityThatIsUp` (`internal/protocol`).
 
 **Cost.** None. `Commit` now tries such a transaction again, with a new id.
+
+**Somebody else has tried to break it,** by reading only. A caller is still told of a refusal only if every copy that was ever sent was refused, whatever the cause. So a new id cannot repeat work that has committed, or still can.

@@ -29,3 +29,5 @@ A queue of under a second that never drains for ten seconds is taken for distanc
 
 **Why the rest stays.** A transaction that misses the direct path waits a second before anybody asks. Then come a probe and three round trips, and with the client's own that is six. At 700 ms those are the five seconds, and each lost packet adds one.
 No fix covers every link, since the votes and two phases must all fit in five seconds.
+
+**Somebody else has tried to break the second fix.** On links of up to 300 ms, no more handlers of two seconds were aborted than before it. The change to the transport was only read.

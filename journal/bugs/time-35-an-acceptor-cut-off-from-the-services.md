@@ -16,3 +16,5 @@ One that lacks a service leaves a live member's ballot alone for 3 s, or five if
 **Tests.** `TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices` (`verify/sim`). `TestAnAcceptorThatIsCutOffFromTheServicesDoesNotHoldUpAnother` and `TestAnAcceptorThatLacksOneServiceDoesNotHoldUpAnother` (`internal/protocol`).
 
 **Cost.** While an acceptor is away, a coordinator whose link to a service stalls may have its transaction recovered by another a little sooner.
+
+**Somebody else has tried to break it.** Where syncs vary widely about 300 ms, 2 seeds of 50 missed with the acceptor cut off, and 2 of 50 without. So that setting can still miss, but the cut adds nothing to it.

@@ -412,6 +412,37 @@ func TestP4HoldsWhenAHandlerHangsAndSlowStoresStandIn(t *testing.T) {
 	})
 }
 
+// A few handlers take two seconds. The coordinator and the client die at every age of such a transaction in turn.
+func TestP4HoldsWhenASlowServiceOnSlowStoresLosesItsCoordinatorAndClient(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, sync time.Duration) {
+		playAsDeployed(t, func(p *plan) { p.link.Loss, p.steadySyncs = 0.05, true }, func(w *world) {
+			epoch, diesAt := w.clients[0].epochs[0], w.now+5*time.Second
+			var services []*process
+			for _, s := range w.stores {
+				services = append(services, s.processes...)
+			}
+			w.inflict(fault{name: "slow disk", processes: services, syncTime: 2 * sync}, time.Hour)
+			w.after(diesAt-w.now, func() {
+				w.killFor(time.Hour, w.acceptors[epoch.Series.Opener()])
+				w.inflict(fault{name: "kill", processes: []*process{w.clients[0].process}, kill: true}, time.Hour)
+			})
+			demandP4(t, w, w.now, diesAt+settleTime+2*time.Second, func() {
+				if w.now < diesAt {
+					if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
+						tx.takes = 2 * time.Second
+					}
+				}
+			})
+		})
+	}
+	t.Run("control, with syncs of 300 ms", func(t *testing.T) { play(t, 300*ms) })
+	t.Run("with syncs of 900 ms", func(t *testing.T) {
+		knownbug.Fails(t, "time-51")
+		play(t, 900*ms)
+	})
+}
+
 func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, limit time.Duration) {
 	restartCoordinatorAmongHungHandlers(t, 1, roundTrip, voteDeadline, 5*time.Second, time.Hour, limit)
 }
