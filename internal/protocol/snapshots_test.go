@@ -70,6 +70,29 @@ func TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit(t *testing.
 	})
 }
 
+// The snapshot is from before B opened its series, so it opens that again, and names A's later incarnation in it.
+func TestAResumedOpenerHeedsARefusalFromAMemberThatItTakesForUnrestarted(t *testing.T) {
+	t.Parallel()
+	r, same := startRig(t, rigSetup{}), startRig(t, rigSetup{})
+	for _, r := range []*rig{r, same} {
+		r.down("B")
+		r.isolate("B")
+		r.up("B")
+	}
+	r.heal()
+	r.run(time.Second)
+
+	r.down("A", "B", "C")
+	r.lose()
+	r.resumeB(same)
+	r.up("A")
+	r.heal()
+	r.run(time.Second)
+	r.submit("B")
+	r.run(5 * time.Second)
+	r.require("client is told t1 committed", "port applies t1", "vessel applies t1")
+}
+
 // The snapshot is from long before t1's epoch, which B itself opened. Only A, which is down, has seen B get that far.
 func TestAResumedOpenerDoesNotKeepItsLaterEpochsFromBeingRecovered(t *testing.T) {
 	t.Parallel()

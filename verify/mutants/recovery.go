@@ -160,6 +160,9 @@ var recoveryBugs = []bug{
 	{"old-disk-takes-a-stray-commit", "A restarted member takes a commit in ballot 0 before it has heard from every other.", []edit{
 		{protocol, "return !ps.runningSince(s) && slices", "return false && slices"},
 	}},
+	{"refusal-from-the-unrestarted-is-ignored", "A leader repeats its commit in ballot 0 to a member that refuses, if its series names that incarnation.", []edit{
+		{protocol, "c.refusedBy.Add(from)", "c.refusedBy |= 1 << from &^ co.peers.tallyOf(1<<from, c.epoch.series).Unrestarted()"},
+	}},
 	{"lost-disk-never-counts", "A lost disk does not count even with every participant.", []edit{
 		{protocol, "return a.Majority() && a.Participants == All", "return a.Intact > a.Size/2 && a.Participants == All"},
 	}},
