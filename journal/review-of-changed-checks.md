@@ -535,6 +535,14 @@ The reviewer wrote neither. The fix was only read.
 | 91074404 | A participant forgets a vetoed part after 30 s. | **It cannot change an outcome.** A vote says *vetoed* only after a sync has covered the store's veto, which is final. Forgetting sends nothing and releases nothing, and spares a part that the review lists as held, and the transaction's other parts. A later `Prepare` or inquiry goes to the store, which answers *vetoed*, or *forgotten* below a floor. The part no longer holds back the claim of its epoch, which is right, since it needs no list. All of that is as after a restart. `OnLearn` is not called for it. |
 | 91074404 | `force-and-groups` leaves its clients running. | Stricter: it only takes away a kill and a start. In the audit at 35abaa46 `retire` ended under that load. |
 
+### Lost cancel requests
+
+The reviewer did not write it, and only read it.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 72921d82 | The proxy loses PostgreSQL's cancel requests in two tests of a statement that arrives late. | Stricter. Every assertion, limit and step is the same. A cancel that came early did nothing, and one that came late could only undo the statement that the test means to deliver: the first batch was then never listed, and a later one passed without meeting the fence. Neither store is asked to do less, and the other tests still get their cancels. The filter matches only the first eight bytes of such a request, and nothing in MariaDB's protocol. |
+
 ### The set-up of the test of a full disk
 
 The reviewer wrote neither change.

@@ -207,6 +207,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-164](sql-164-a-renamed-schema-hid-its-triggers.md) | In PostgreSQL, renaming a schema hid its triggers from the store | fixed |
 | [sql-165](sql-165-more-results-were-replaced.md) | In MariaDB, the store's own queries still showed in FOUND_ROWS() and the errors | fixed |
 | [sql-166](sql-166-a-locking-read-failed-unseen.md) | In PostgreSQL, a function's `FOR UPDATE` failed unseen beside another transaction | fixed |
+| [sql-180](sql-180-the-scanner-missed-a-write.md) | In MariaDB, the store misread SQL that the server accepts | fixed |
+| [sql-181](sql-181-new-names-were-not-locked.md) | In MariaDB, some new names were not locked | fixed |
+| [sql-182](sql-182-a-write-queued-behind-a-migration.md) | In MariaDB, a write that queued behind a migration survived an abort | fixed, but for a case under sql-19 |
 | [sql-190](sql-190-a-large-object-was-dropped.md) | In PostgreSQL, a large object or a notification was dropped beside another transaction | fixed |
 | [sql-191](sql-191-a-write-in-a-view-failed-unseen.md) | In PostgreSQL, a view's `FOR UPDATE` or `nextval` failed unseen beside another transaction | fixed |
 | [sql-192](sql-192-a-new-search-path-hid-triggers.md) | In PostgreSQL, a new default search path hid triggers from the store | fixed |

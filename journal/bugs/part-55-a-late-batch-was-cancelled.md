@@ -9,3 +9,5 @@ The fault was the test's. No fence failed.
 **Fix.** The proxy loses those requests (`LoseCancels`), in this test and in the SQL stores' test of a prepare that lands late.
 
 **Test.** The same one, with nine processes on one core. It had failed 3 times in about 250 runs, and then passed 450 times out of 450.
+
+**Checked** by somebody else: [as strict](../review-of-changed-checks.md#lost-cancel-requests).

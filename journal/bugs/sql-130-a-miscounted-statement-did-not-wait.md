@@ -4,7 +4,7 @@
 
 **Cause.** The fix of [sql-112](sql-112-more-ways-to-swallow-a-time-out.md) took the function for a compound statement that never ended, and put its settings inside the comment.
 
-**Fix.** Both are read correctly. The store also checks its own result, and refuses the text if the count does not come out or the settings are hidden (`waitWithoutTimeout`, in `store/mysql/swallow.go`).
+**Fix.** Both are read correctly. The store also checks its own result, and refuses the text if the count does not come out or the settings are hidden (`withSettings`, in `store/mysql/swallow.go`).
 
 **Test.** `TestNoLockTimeoutIsSwallowed` (`store/mysql`).
 

@@ -10,3 +10,5 @@ In the same way `@place := @place + 1` counted on from the first attempt, also i
 **Test.** `TestAStatementThatMeetsALockDoesNotBuildOnItsFirstAttempt` (`store/mysql`).
 
 **Cost.** Such a statement meets its conflict at once, and not after 50 ms. `Run` then tries again.
+
+**Attacked** by somebody else, by reading only. The scanner split a variable such as `@$a`, which [sql-180](sql-180-the-scanner-missed-a-write.md) has put right.

@@ -10,3 +10,5 @@
 **Test.** `TestDeleteIgnoreDoesNotSkipARowWhoseChildIsLocked` (`store/mysql`).
 
 **Cost.** `DELETE IGNORE` has sql-101's cost.
+
+**Attacked** by somebody else. `INSERT IGNORE`, `UPDATE IGNORE` and `REPLACE` that met a lock through a foreign key each gave a conflict: run.

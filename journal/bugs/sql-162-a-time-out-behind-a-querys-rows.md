@@ -10,3 +10,5 @@ A handler that took `rows.Next()` for the answer declined for a false reason. Jo
 **Test.** `TestALockTimeoutIsNotLostBehindAQuerysRows` (`store/mysql`).
 
 **Cost.** A handler that sees any other conflict in its rows and goes on is run again.
+
+**Attacked** by somebody else. A prepared `CALL` that met a lock after two sets of rows, and whose error the handler dropped, gave a conflict: run.

@@ -10,3 +10,5 @@ For a repeated statement it goes by its own clock, and ends the work with a conf
 **Test.** `TestADeleteThatRanOutOfTimeIsNotTakenForDone` (`store/mysql`).
 
 **Cost.** A handler's second run takes one more round trip, and two readings of the session's status. A repeated statement that ends within its round trips of the limit gets a conflict.
+
+**Attacked** by somebody else, by reading only. No fault was found.

@@ -14,3 +14,5 @@ After `SQL_CALC_FOUND_ROWS`, a `SET` that called a function had the store's erro
 Two differences remained, and are fixed as [sql-193](sql-193-older-results-were-replaced.md).
 
 **Tried.** To clear the error with a `SET` from a subquery. That replaces `FOUND_ROWS()`.
+
+**Attacked** by somebody else, by reading only. No fault was found.

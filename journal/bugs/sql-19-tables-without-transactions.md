@@ -10,13 +10,13 @@
 
 A migration can overtake that reading. So before each statement the transaction takes the metadata locks of all that it may use, and then compares their checksums with the catalog's (`pin.go`). Some take a detour:
 
-- The server locks a procedure only for a function that calls it. So the store makes one, which is never run (`handles.go`).
-- An `UPDATE` that fails keeps the lock on a name that no table has yet (`names.go`). A write that fails locks what its triggers use, even if the store's user may not read that.
+- The server locks a procedure only for a function that calls it. So the store makes one, which is never run (`handles.go`). If its user may not, the `CALL` is refused with the fix.
+- An `UPDATE` that fails keeps the lock on a name that no table has yet (`names.go`). If the user has no `UPDATE` right there, the statement is refused unless the server can prepare it, which shows that the word is no missing table. A write that fails locks what its triggers use, even if the store's user may not read that.
 - A statement that asks for the last one's `ROW_COUNT()` or warnings has its locks taken on another connection.
 
-**Tests.** `TestATableThatIsMadeLaterIsRefusedToo`, `TestAnAbortUndoesAWriteToATableThatHasJustChanged`, `TestAnAbortUndoesAWriteThatAMigrationOvertakes`, `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock`, `TestAnAbortUndoesAWriteAfterASlowMigration`, `TestAnAbortUndoesAWriteByAnotherUsersCode` and `TestAnAbortUndoesAWriteToAnotherDatabase` (`store/mysql`).
+**Tests.** `TestATableThatIsMadeLaterIsRefusedToo`, `TestAnAbortUndoesAWriteToATableThatHasJustChanged`, `TestAnAbortUndoesAWriteThatAMigrationOvertakes`, `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock`, `TestAnAbortUndoesAWriteAfterASlowMigration`, `TestACallThatCannotBeLockedIsRefusedWithTheFix`, `TestAUserWithRightsOnlyOnItsTablesIsRefusedOnlyWhatMayBeANewTable`, `TestAnAbortUndoesAWriteByAnotherUsersCode` and `TestAnAbortUndoesAWriteToAnotherDatabase` (`store/mysql`).
 
-**Cost.** About 0.5 ms of the server's time for each part, and twice that for work. Each statement takes one more round trip, and another for each table, view or routine that is new to its transaction, or four if the table has triggers. A part of one statement took 3.9 to 7.4 ms of CPU in three runs on a busy machine, where it had taken 3.0 ms. The database gets a function for each procedure that is called, and a migration of that procedure waits for held parts. A transaction that needs the other connection opens one. A migration that comes meanwhile can stall it until its deadline. The server makes a temporary table on disk for each question about triggers. For 0.3 s after such a statement in any database, parts wait for a reading of the catalog. An `UPDATE` or `DELETE` that only joins such a table is refused too. So is harmless built SQL until it is marked, and a user whose triggers, routines or views somebody else made needs [three grants](../../docs/guides/stores.md#sql-that-the-store-cannot-read).
+**Cost.** About 0.5 ms of the server's time for each part, and twice that for work. Each statement takes one more round trip, and another for each table, view or routine that is new to its transaction, or four if the table has triggers. A part of one statement took 3.9 to 7.4 ms of CPU in three runs on a busy machine, where it had taken 3.0 ms. The database gets a function for each procedure that is called, and a migration of that procedure waits for held parts. A transaction that needs the other connection opens one. A user who calls procedures needs `CREATE ROUTINE`, and with a binary log `log_bin_trust_function_creators`, or an administrator must make each function. One without `UPDATE` on the whole database cannot name a temporary table or a `WITH` query in a compound statement or an `EXECUTE`. The server makes a temporary table on disk for each question about triggers. For 0.3 s after such a statement in any database, parts wait for a reading of the catalog. An `UPDATE` or `DELETE` that only joins such a table is refused too. So is harmless built SQL until it is marked, and a user whose triggers, routines or views somebody else made needs [three grants](../../docs/guides/stores.md#sql-that-the-store-cannot-read).
 
 **Considered.** No setting forbids the write. `enforce_storage_engine` governs only new tables, a session cannot give up a privilege, and `BACKUP STAGE` blocks the whole server. A warning on `ROLLBACK TO SAVEPOINT` would show one before the vote, but to vote no then would split every such transaction, and not only those that abort.
 
@@ -24,10 +24,12 @@ A migration can overtake that reading. So before each statement the transaction 
 
 To lock `mysql.proc` from another connection during a `CALL`. A migration then waits for that lock, and every session that loads a routine waits behind the migration, including the `CALL` itself. `SET STATEMENT`, `PREPARE`, `SHOW CREATE` and a function among the arguments take no lock on the procedure.
 
-**Still open.** A migration that lands between the store's question and the write, which is a round trip, or the life of a procedure or a handler's prepared statement, in one of these cases. The subtests of `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock` that begin with "open" show the first two.
+**Attacked** by somebody else, who found [sql-180](sql-180-the-scanner-missed-a-write.md), [sql-181](sql-181-new-names-were-not-locked.md) and [sql-182](sql-182-a-write-queued-behind-a-migration.md).
+Four replicas making the same first calls, a standby, and a migration that waits for a held part showed no fault (`store/mysql/handles_test.go`).
 
-- It spells a routine's name in another case. The server takes `POST` and `post` for one routine with two locks, and the store cannot take the lock of every spelling.
-- It replaces a procedure whose function nobody has made. The store's user needs `CREATE ROUTINE` for that, and with a binary log `SUPER` or `log_bin_trust_function_creators`. Otherwise the store logs the statement for an administrator. It could only refuse the `CALL` instead, which the guides allow.
-- It makes a table that the statement names before it exists, if the store's user has no `UPDATE` right there. No other statement was found that keeps that lock, and only MariaDB 10.11 was tried.
+**Still open.** A migration that lands between the store's question and the write, in one of these cases. The subtests that begin with "open" show them, in `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock` and `TestAnAbortUndoesAWriteThatQueuesBehindAMigration`.
+
+- It spells a routine's name in another case, or with other accents. The server takes `POST` and `post` for one routine with two locks, and the store cannot take the lock of every spelling. Somebody else checked that: with `dyn` locked and its row of `mysql.proc` read `FOR UPDATE`, `Dyn` and `dýn` each replaced it at once.
+- The statement may swallow errors, and either asks for the last one's result or may keep its warnings; see sql-182.
 
 The store logs `ErrNotUndone` when an abort leaves a write behind.

@@ -38,6 +38,7 @@ type catalog struct {
 type schema struct {
 	engines       map[string]string         // of the tables that are not InnoDB
 	code          map[string]sqlwork.Tokens // named as in [sqlwork.Refusals]
+	texts         map[string]string         // of that code, as it is spelled
 	unreadable    map[string]error          // why some of that code is not all that would run
 	anothers      map[string]bool           // which of it runs with another user's rights
 	showsTriggers bool                      // even of tables that the store's user may not write
@@ -145,7 +146,7 @@ func grantsTrigger(grants []string, database string) bool {
 // readSchema takes code for unreadable if it has another user's rights, with which it may reach what this one does not see.
 func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schema, error) {
 	found := &schema{engines: map[string]string{}, code: map[string]sqlwork.Tokens{}, unreadable: map[string]error{}, anothers: map[string]bool{},
-		objects: map[string][]object{}}
+		objects: map[string][]object{}, texts: map[string]string{}}
 	var seesAll bool
 	if err := conn.QueryRowContext(ctx, impatiently+`SELECT `+seesEverything).Scan(&seesAll); err != nil {
 		return nil, err
@@ -188,6 +189,7 @@ func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schem
 				text.String = escapeBackslashes(text.String)
 			}
 			found.anothers[name] = found.anothers[name] || isAnothers.Bool
+			found.texts[name] += text.String + ";"
 			code := syntax.ScanCode(text.String)
 			found.code[name] = append(append(found.code[name], ";"), code...)
 			if text.String == "" || isAnothers.Bool && !seesAll {

@@ -112,6 +112,12 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 		"MyISAM, escaped":          `EXECUTE IMMEDIATE 'UPDATE\n%s.counts\tSET n = 1'`,
 		"MyISAM, quoted word":      "UPDATE (SELECT 1) AS `set`, %s.counts c SET c.n = 1",
 		"MyISAM, quoted quote":     "INSERT INTO %s.`a``b` VALUES ('k', 1)",
+		"MyISAM, dollar":           "INSERT INTO %s.$a$ VALUES ('k', 1)",
+		"MyISAM, brackets":         "INSERT INTO [%s].[counts] VALUES ('k', 1)",
+		"MyISAM, empty comment":    "--\nINSERT INTO %s.counts VALUES ('k', 1)",
+		"MyISAM, vertical tab":     "INSERT INTO\v%s.counts VALUES ('k', 1)",
+		"MyISAM, as in Oracle":     "BEGIN %s.note; END",
+		"MyISAM, with an accent":   "CALL %s.nóte()",
 		"MyISAM, newer servers":    "INSERT INTO /*!999999 NEW_OPTION */ %s.counts VALUES ('k', 1)",
 		"MyISAM, quoted variable":  `BEGIN NOT ATOMIC DECLARE v TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "v"; END`,
 		"MyISAM, two words":        `BEGIN NOT ATOMIC DECLARE "a v" TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "a v"; END`,
@@ -129,13 +135,17 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 				mode = "NO_BACKSLASH_ESCAPES"
 			} else if strings.HasSuffix(name, "parameter") {
 				mode = "STRICT_ALL_TABLES"
+			} else if strings.HasSuffix(name, "brackets") {
+				mode = "MSSQL"
+			} else if strings.HasSuffix(name, "Oracle") {
+				mode = "ORACLE"
 			}
 			store := open(t, db.DSN+"&sql_mode=%27"+mode+"%27", func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 				_, err := tx.ExecContext(ctx, fmt.Sprintf(write, other.Name()))
 				return err
 			})
 			other.Do(`ALTER TABLE counts ENGINE = `+name[:6], `INSERT INTO counts VALUES ('old', 0)`, `CREATE PROCEDURE note() INSERT INTO counts VALUES ('k', 1)`,
-				"CREATE VIEW `a``b` AS SELECT * FROM counts")
+				"CREATE VIEW `a``b` AS SELECT * FROM counts", `CREATE VIEW $a$ AS SELECT * FROM counts`)
 			db.Do(`CREATE FUNCTION noted() RETURNS INT BEGIN CALL `+other.Name()+`.note(); RETURN 1; END`, `CREATE VIEW theirs AS SELECT * FROM `+other.Name()+`.counts`,
 				`CREATE TABLE visits SELECT 1 AS n`, `CREATE TRIGGER depart AFTER DELETE ON visits FOR EACH ROW DO noted()`, `CREATE TABLE notes (n INT)`,
 				`CREATE PROCEDURE tidy() DO REPLACE('a', '\\', '/'), noted(), 'b'`)
@@ -357,23 +367,32 @@ func TestAnAbortUndoesAWriteThroughANameThatIsHardToLock(t *testing.T) {
 	const move, write = `RENAME TABLE other.counts TO Fresh`, `INSERT INTO other.counts VALUES ('k', 1)`
 	const pass = `CREATE TRIGGER other.pass AFTER INSERT ON other.inbox FOR EACH ROW ` + write
 	for name, c := range map[string]struct{ statement, migration string }{
-		"a new table":                     {`INSERT INTO Fresh VALUES ('k', 1)`, move},
-		"a new table in a join":           {`UPDATE (SELECT 1) o, Fresh f SET f.n = 1`, move},
-		"a new table in a procedure":      {`CALL early()`, move},
-		"a new table in a trigger":        {`DELETE FROM visits`, move},
-		"a new view":                      {`SELECT * FROM counts RIGHT JOIN Fresh ON TRUE`, `CREATE VIEW Fresh AS SELECT other.amount()`},
-		"a new function":                  {`SELECT Fresh()`, `CREATE FUNCTION Fresh() RETURNS INT RETURN other.amount()`},
-		"a new procedure":                 {`CALL Fresh`, `CREATE PROCEDURE Fresh() ` + write},
-		"a table becomes a view":          {`SELECT * FROM visits`, `RENAME TABLE visits TO old_visits, spare TO visits`},
-		"a table that it may not read":    {`INSERT INTO other.outbox VALUES (1)`, `CREATE TRIGGER other.pass AFTER INSERT ON other.outbox FOR EACH ROW ` + write},
-		"another user's trigger":          {`INSERT INTO visits VALUES (2)`, pass},
-		"another user's view":             {`INSERT INTO guests VALUES (2)`, pass},
-		"another user's procedure":        {`CALL post()`, pass},
-		"an administrator's function":     {`CALL post()`, `CREATE OR REPLACE PROCEDURE post() ` + write},
-		"a package":                       {`CALL mail.post()`, `CREATE OR REPLACE PACKAGE BODY mail AS PROCEDURE post AS BEGIN ` + write + `; END; END`},
-		"a row count":                     {`INSERT INTO counts VALUES ('k', 2 + ROW_COUNT())`, `ALTER TABLE counts ENGINE = MyISAM`},
-		"open: another spelling":          {`CALL post()`, `CREATE OR REPLACE PROCEDURE POST() ` + write},
-		"open: no right to make a handle": {`CALL post()`, `CREATE OR REPLACE PROCEDURE post() ` + write},
+		"a new table":                           {`INSERT INTO Fresh VALUES ('k', 1)`, move},
+		"a new table in a join":                 {`UPDATE (SELECT 1) o, Fresh f SET f.n = 1`, move},
+		"a new table in a procedure":            {`CALL early()`, move},
+		"a new table in a trigger":              {`DELETE FROM visits`, move},
+		"a new view":                            {`SELECT * FROM counts RIGHT JOIN Fresh ON TRUE`, `CREATE VIEW Fresh AS SELECT other.amount()`},
+		"a new function":                        {`SELECT Fresh()`, `CREATE FUNCTION Fresh() RETURNS INT RETURN other.amount()`},
+		"a new procedure":                       {`CALL Fresh`, `CREATE PROCEDURE Fresh() ` + write},
+		"a table becomes a view":                {`SELECT * FROM visits`, `RENAME TABLE visits TO old_visits, spare TO visits`},
+		"a table that it may not read":          {`INSERT INTO other.outbox VALUES (1)`, `CREATE TRIGGER other.pass AFTER INSERT ON other.outbox FOR EACH ROW ` + write},
+		"another user's trigger":                {`INSERT INTO visits VALUES (2)`, pass},
+		"another user's view":                   {`INSERT INTO guests VALUES (2)`, pass},
+		"another user's procedure":              {`CALL post()`, pass},
+		"an administrator's function":           {`CALL post()`, `CREATE OR REPLACE PROCEDURE post() ` + write},
+		"a package":                             {`CALL mail.post()`, `CREATE OR REPLACE PACKAGE BODY mail AS PROCEDURE post AS BEGIN ` + write + `; END; END`},
+		"a row count":                           {`INSERT INTO counts VALUES ('k', 2 + ROW_COUNT())`, `ALTER TABLE counts ENGINE = MyISAM`},
+		"a new table with a quoted name":        {"INSERT INTO `order` VALUES ('k', 1)", "RENAME TABLE other.counts TO `order`"},
+		"a new table after a quoted name":       {"UPDATE (SELECT 1) AS `order`, Fresh f SET f.n = 1", move},
+		"a new table after a hint":              {`UPDATE counts USE INDEX FOR ORDER BY (PRIMARY) RIGHT JOIN (SELECT 1) o ON TRUE, Fresh f SET f.n = 1`, move},
+		"a new table in braces":                 {`UPDATE {OJ Fresh f LEFT JOIN counts c ON TRUE} SET f.n = 1`, move},
+		"a new table in a literal":              {`EXECUTE IMMEDIATE 'INSERT INTO\nFresh VALUES (1, 1)'`, move},
+		"a new table in a procedure's literal":  {`CALL built()`, move},
+		"a new function with a keyword's name":  {`SELECT status()`, `CREATE FUNCTION status() RETURNS INT RETURN other.amount()`},
+		"refused: no right to update":           {`INSERT INTO Fresh VALUES ('k', 1)`, move},
+		"refused: no right to update, compound": {`BEGIN NOT ATOMIC INSERT INTO Fresh VALUES ('k', 1); END`, move},
+		"open: another spelling":                {`CALL post()`, `CREATE OR REPLACE PROCEDURE POST() ` + write},
+		"refused: no right to make a handle":    {`CALL post()`, `CREATE OR REPLACE PROCEDURE post() ` + write},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if strings.HasPrefix(name, "open") {
@@ -386,6 +405,7 @@ func TestAnAbortUndoesAWriteThroughANameThatIsHardToLock(t *testing.T) {
 			for _, statement := range []string{`CREATE TABLE visits SELECT 1 AS n`, `CREATE VIEW guests AS SELECT n FROM visits`, `CREATE VIEW spare AS SELECT other.amount()`,
 				`CREATE PROCEDURE early() INSERT INTO Fresh VALUES ('k', 1)`, `CREATE TRIGGER depart AFTER DELETE ON visits FOR EACH ROW INSERT INTO Fresh VALUES ('k', 1)`,
 				`CREATE PROCEDURE post() INSERT INTO other.inbox VALUES (1)`, `CREATE TRIGGER arrive AFTER INSERT ON visits FOR EACH ROW INSERT INTO other.inbox VALUES (1)`,
+				`CREATE PROCEDURE built() EXECUTE IMMEDIATE 'INSERT INTO Fresh VALUES (1, 1)'`,
 				`CREATE USER service`, `GRANT ALL ON own.* TO service`, `GRANT TRIGGER, SHOW VIEW ON other.* TO service`, `GRANT INSERT ON other.outbox TO service`,
 				`GRANT SELECT ON mysql.proc TO service`, `GRANT REFERENCES ON *.* TO service`} {
 				db.Do(fill(statement))
@@ -400,8 +420,14 @@ func TestAnAbortUndoesAWriteThroughANameThatIsHardToLock(t *testing.T) {
 				sum := sha256.Sum256([]byte(db.Name() + "\x00post"))
 				db.Do(fmt.Sprintf(`CREATE FUNCTION keelwright_lock_%x() RETURNS INT BEGIN IF FALSE THEN CALL post(); END IF; RETURN 0; END`, sum[:8]))
 				fallthrough
-			case "open: no right to make a handle":
+			case "refused: no right to make a handle":
 				db.Do(fill(`REVOKE CREATE ROUTINE ON own.* FROM service`))
+			case "refused: no right to update", "refused: no right to update, compound":
+				sqltest.Check(t, open(t, db.DSN, count).Close())
+				db.Do(fill(`REVOKE UPDATE ON own.* FROM service`))
+				for _, table := range []string{"fence", "register", "flush", "work"} {
+					db.Do(fill(`GRANT UPDATE ON keelwright_` + table + ` TO service`))
+				}
 			}
 			proxy, dsn := db.Proxy()
 			store := open(t, strings.Replace(dsn, "root", db.Name(), 1), func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
@@ -409,10 +435,16 @@ func TestAnAbortUndoesAWriteThroughANameThatIsHardToLock(t *testing.T) {
 				return err
 			})
 			caught := proxy.Catch("overtaken")
+			if strings.HasPrefix(name, "refused") { // as a query, and not when it is only prepared
+				caught = proxy.Catch("\x03" + c.statement)
+			}
 			vote := sqltest.Go(func() error { return store.Prepare(t.Context(), req) })
 			select {
 			case err := <-vote:
-				t.Fatalf("the statement was not sent: %v", err)
+				if !strings.HasPrefix(name, "refused") || !strings.Contains(fmt.Sprint(err), "GRANT ") {
+					t.Errorf("the statement was not sent: %v", err)
+				}
+				return
 			case statement := <-caught:
 				_, err := db.Exec(migration)
 				if err != nil && !strings.Contains(err.Error(), "Lock wait timeout") { // it may be kept out
@@ -422,11 +454,41 @@ func TestAnAbortUndoesAWriteThroughANameThatIsHardToLock(t *testing.T) {
 			}
 			<-vote
 			sqltest.Check(t, store.Abort(t.Context(), req.Part))
-			if db.WantTotal(0); c.migration != move || other.Number(`SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = 'counts'`) > 0 {
+			if db.WantTotal(0); !strings.HasPrefix(c.migration, "RENAME TABLE other") || other.Number(`SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = 'counts'`) > 0 {
 				other.WantTotal(0)
-			} else if db.Number(`SELECT SUM(n) FROM Fresh`) > 0 {
+			} else if db.Number(`SELECT SUM(n) FROM `+c.migration[strings.LastIndex(c.migration, " "):]) > 0 {
 				t.Error("the write was kept")
 			}
+		})
+	}
+}
+
+// The statement's locks are taken on another connection. The migration waits for that one, and the statement comes behind it.
+func TestAnAbortUndoesAWriteThatQueuesBehindAMigration(t *testing.T) {
+	for name, statement := range map[string]string{
+		"a row count":                `INSERT INTO counts VALUES ('k', 2 + ROW_COUNT())`,
+		"open: errors are swallowed": `BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; INSERT INTO counts VALUES ('k', 2 + ROW_COUNT()); END`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if strings.HasPrefix(name, "open") {
+				knownbug.MayFail(t, "sql-19")
+			}
+			db, req := dialect.Database(t), sqltest.Request(1, statement+" -- overtaken")
+			proxy, dsn := db.Proxy()
+			store, caught := open(t, dsn, runPayload), proxy.Catch("overtaken")
+			vote := sqltest.Go(func() error { return store.Prepare(t.Context(), req) })
+			write := <-caught
+			migrated := sqltest.Go(func() error {
+				_, err := db.Exec(`ALTER TABLE counts ENGINE = MyISAM`)
+				return err
+			})
+			sqltest.Eventually(t, "the migration waits", func() bool {
+				return len(migrated) > 0 || db.Number(`SELECT COUNT(*) FROM information_schema.processlist WHERE db = DATABASE() AND state LIKE '%metadata lock'`) > 0
+			})
+			write.Deliver()
+			<-vote
+			sqltest.Check(t, errors.Join(store.Abort(t.Context(), req.Part), <-migrated))
+			db.WantTotal(0)
 		})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 )
@@ -56,11 +55,10 @@ func (s *Store) addHandles(ctx context.Context, c *catalog, objects map[object]b
 		case failed != nil && !slices.Contains(denials, number(failed)):
 			return false, fmt.Errorf("mysql: making the function that locks the procedure %s: %w", o.name, failed)
 		default: // even a refusal moves catalogVersion, so it is not tried again
-			objects[object{aFunction, database, name, 0}] = true // another user's works, although it is hidden
-			if _, warned := s.handles.givenUp.LoadOrStore(name, true); !warned && failed != nil {
-				slog.WarnContext(ctx, "keelwright: the store may not make the function that keeps a migration from replacing a procedure as it is called: "+
-					"have an administrator run this statement, unless that has been done", "statement", o.handleSource(database), "error", failed)
-			}
+			s.handles.givenUp.Store(name, true)
+			return false, fmt.Errorf("mysql: the store may not make or see the function that keeps a migration from replacing the procedure %s as it is called: "+
+				"GRANT CREATE ROUTINE, EXECUTE ON %s.* to the service's user, set log_bin_trust_function_creators if there is a binary log, and restart the service. "+
+				"Or have an administrator run this, and grant that user EXECUTE on it: %s", o.name, quoteName(database), o.handleSource(database))
 		}
 	}
 	return stale, nil

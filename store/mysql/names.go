@@ -1,7 +1,10 @@
 package mysql
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,24 +16,74 @@ import (
 // read, which could become a view that calls a function. The server locks those of a routine, a trigger or a view when [pins] open
 // that. This file finds those of the statement itself.
 
-// readBuiltins notes the words that can come before a parenthesis and are no stored function's name.
+// readBuiltins notes the words that can come before a parenthesis and are no stored function's name. The server's list of
+// keywords would not do, since most of those can be names.
 func (s *Store) readBuiltins(ctx context.Context) error {
 	var words string
-	err := s.outcomes.QueryRowContext(ctx, `SET STATEMENT group_concat_max_len = 1000000 FOR SELECT LOWER(GROUP_CONCAT(word SEPARATOR ' ')) FROM (
-		SELECT word FROM information_schema.keywords UNION ALL SELECT function FROM information_schema.sql_functions) w`).Scan(&words)
+	err := s.outcomes.QueryRowContext(ctx, `SET STATEMENT group_concat_max_len = 1000000 FOR
+		SELECT LOWER(GROUP_CONCAT(function SEPARATOR ' ')) FROM information_schema.sql_functions`).Scan(&words)
 	if number(err) != 0 { // MySQL, or MariaDB before 10.6.3
 		return nil
 	}
 	s.builtins = map[string]bool{}
-	for word := range strings.FieldsSeq(words) {
+	for word := range strings.FieldsSeq(words + " " + reserved) {
 		s.builtins[word] = true
 	}
 	return err
 }
 
-// noteNames takes the tokens of a statement.
-func (w walk) noteNames(query string, t sqlwork.Tokens) error {
-	isTable, written := tableNames(t), targets(t)
+// reserved has the usual ones of the server's own words that come before a parenthesis. Any other costs only time.
+const reserved = `all and as avg between binary by case char coalesce convert date decimal distinct else exists from having if in index insert interval join
+	key left like match not on or over partition repeat replace right select set then union using value values varchar when where`
+
+var errMayNotLock = errors.New("the user may not lock this name")
+
+// checkUnlocked is for a statement with a word that may be a new table's name, which only a user with the right to UPDATE
+// it can lock. The statement is safe if the server can prepare it, since it then uses no table that is missing. The server
+// does not look into a compound statement or a routine.
+func (p *pins) checkUnlocked(ctx context.Context, query string, r *reach, free object) error {
+	refusal := fmt.Errorf("mysql: there is no table %s.%s, and the store may not keep a migration from making one as this statement runs: "+
+		"if the statement is right, GRANT UPDATE ON %[1]s.* to the service's user, and restart the service", quoteName(free.database), quoteName(free.name))
+	if r.hidesNames {
+		return refusal
+	}
+	conn := p.conn
+	if r.asksForResult {
+		var err error
+		if conn, err = p.store.outcomes.Conn(ctx); err != nil {
+			return err
+		}
+		defer conn.Close()
+	}
+	statement, err := conn.PrepareContext(ctx, query)
+	if n := number(err); n == unknownTable || n == tableDenied {
+		return fmt.Errorf("%w: %w", refusal, err)
+	} else if err != nil {
+		return err
+	}
+	return statement.Close()
+}
+
+// isSingle reports whether some code is one statement, whose tables the server opens as it prepares it.
+func isSingle(t sqlwork.Tokens) bool {
+	end := slices.Index(t, ";")
+	return (end < 0 || end == len(t)-1) && !slices.Contains([]string{"execute", "prepare", "load"}, t.At(0))
+}
+
+// noteLiterals takes a routine. The server locks nothing of the SQL that this runs from its strings.
+func (w walk) noteLiterals(database, text string, t sqlwork.Tokens) (err error) {
+	for i, token := range t {
+		isText := t.At(i-2) == "execute" && t.At(i-1) == "immediate" || t.At(i-3) == "prepare" && t.At(i-1) == "from"
+		if isText && strings.HasPrefix(token, "'") && slices.Contains([]string{"", ";", "using"}, t.At(i+1)) {
+			err = cmp.Or(err, w.noteNames(database, text, sqlwork.MariaDB.Scan(token[1:]), true))
+		}
+	}
+	return err
+}
+
+// noteNames takes the tokens of a statement that runs in a database, and a text that has their spellings.
+func (w walk) noteNames(runsIn, query string, t sqlwork.Tokens, hidden bool) error {
+	isTable, written := tableNames(t, query), targets(t)
 	isCall := func(i int) bool { return t.At(i) == "call" && beginsStatement(t, i) }
 	for i, name := range t {
 		isProcedure := t.At(i+1) != "." && (isCall(i-1) || t.At(i-1) == "." && isCall(i-3))
@@ -38,11 +91,14 @@ func (w walk) noteNames(query string, t sqlwork.Tokens) error {
 		if !isTable[i] && !isProcedure && !isFunction || name == "" || name[0] == '\'' || !isName.MatchString(name) {
 			continue
 		}
-		database := w.catalog.own
+		database := runsIn
 		if t.At(i-1) == "." && !beginsTable(t, i-2) {
 			database = t.At(i - 2)
 		}
-		in, err := w.store.schema(w.catalog, w.catalog.own)
+		if database == "information_schema" || database == "performance_schema" { // nothing can be made there
+			continue
+		}
+		in, err := w.store.schema(w.catalog, runsIn)
 		if err != nil {
 			return err
 		}
@@ -74,6 +130,7 @@ func (w walk) noteNames(query string, t sqlwork.Tokens) error {
 					w.objects[object{aFunction, list.database, spelled, 0}] = true
 				case !exists:
 					w.objects[object{aFreeName, list.database, spelled, list.mark}] = true
+					w.hidesNames = w.hidesNames || hidden
 				case !written[i] && !has(aView): // that mark says that there is no such view
 					w.objects[object{aView, list.database, spelled, 0}] = true
 				}
@@ -95,7 +152,7 @@ func spellings(query, token string) (found []string) {
 			break
 		}
 		at += i
-		if !isInWord(query, at-1) && !isInWord(query, at+len(token)) {
+		if (!isInWord(query, at-1) || at > 1 && query[at-2] == '\\') && !isInWord(query, at+len(token)) {
 			found = append(found, query[at:at+len(token)])
 		}
 	}
@@ -114,39 +171,50 @@ func beginsTable(t sqlwork.Tokens, i int) bool {
 		return true
 	case "update":
 		return t.At(i-1) != "for" && t.At(i-1) != "key"
-	case "using":
-		return t.At(i+1) != "("
+	case "using": // in a DELETE, and not in a join or a CONVERT
+		for i--; i >= 0 && !slices.Contains([]string{"from", "join", "straight_join", "(", ";"}, t[i]); i-- {
+		}
+		return t.At(i) == "from"
 	case "insert", "replace":
 		return t.At(i+1) != "("
+	case "table":
+		return t.At(i-1) == "into"
+	case "into", "ignore", "low_priority", "high_priority", "delayed": // and not SELECT ... INTO, or IGNORE INDEX
+		return t.At(i+1) == "table" || t.At(i-1) != "from" && beginsTable(t, i-1)
 	default:
-		return slices.Contains(writeWords, token)
+		return false
 	}
 }
 
 // tableNames marks the tokens that stand where the name of a table would. A few others cost only time.
-func tableNames(t sqlwork.Tokens) []bool {
+func tableNames(t sqlwork.Tokens, query string) []bool {
+	type level struct{ inList, inFunction bool }
 	marked := make([]bool, len(t))
-	inList := []bool{false} // for each depth of parentheses
+	levels := []level{{}} // for each depth of parentheses
 	expected := false
+	query = strings.ToLower(query)
 	for i, token := range t {
-		last := len(inList) - 1
+		at := &levels[len(levels)-1]
+		mayBeName := strings.Contains(query, "`"+token+"`") || strings.Contains(query, `"`+token+`"`) || strings.Contains(query, "["+token+"]") // a token has lost its quotes
 		switch {
+		case token == "from" && at.inFunction:
 		case beginsTable(t, i) && t.At(i-1) != ".":
-			expected, inList[last] = true, inList[last] || token == "from" || token == "update"
+			marked[i] = expected && mayBeName
+			expected, at.inList = true, at.inList || token == "from" || token == "update" || token == "using"
 		case token == "(":
-			inList = append(inList, expected)
+			levels = append(levels, level{expected, slices.Contains([]string{"extract", "trim", "substring", "substr", "mid"}, t.At(i-1))})
 		case token == ")":
-			expected, inList = false, inList[:max(last, 1)]
+			expected, levels = false, levels[:max(len(levels)-1, 1)]
 		case token == ",":
-			expected = inList[last]
-		case token == ".", t.At(i+1) == "." && expected:
-		case slices.Contains(endsTableList, token) && t.At(i-1) != ".":
-			expected, inList[last] = false, false
+			expected = at.inList
+		case token == ".", token == "{", t.At(i-1) == "{", t.At(i+1) == "." && expected:
+		case slices.Contains(endsTableList, token) && t.At(i-1) != "." && t.At(i-1) != "for" && (!mayBeName || token == ";"):
+			expected, *at = false, level{}
 		default:
-			marked[i], expected = expected && token != "dual", false
+			marked[i], expected = expected && (token != "dual" || mayBeName), false
 		}
 	}
 	return marked
 }
 
-var endsTableList = []string{";", "select", "with", "values", "where", "set", "group", "having", "order", "limit", "union", "returning", "duplicate"}
+var endsTableList = []string{";", "select", "with", "values", "where", "set", "group", "having", "order", "limit", "union", "returning", "duplicate", "into"}

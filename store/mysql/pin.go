@@ -136,7 +136,8 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 	if p.count.replaced && asksOnlyForCount(query) {
 		return "", errLostCount
 	}
-	tried := map[object]bool{} // and whether it is now locked, with no mark
+	tried := map[object]bool{}     // and whether it is now locked, with no mark
+	refusals := map[object]error{} // which count only if the name is still free
 	handles := map[string]error{}
 	warned := false
 	for isFresh := false; ; isFresh = true {
@@ -167,14 +168,19 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 		maps.DeleteFunc(reach.objects, func(o object, _ bool) bool { return p.held[o] })
 		conditions := []string{catalogVersion + ` = '` + c.version + `'`}
 		var locked []object
+		var refusal error
 		for _, o := range slices.SortedFunc(maps.Keys(reach.objects), func(a, b object) int { return cmp.Compare(a.kind, b.kind) }) {
 			name := object{o.kind, o.database, o.name, 0}
 			if _, ok := tried[name]; !ok {
 				isFresh = false
-				if tried[name], err = open(ctx, o); err != nil {
+				if tried[name], err = open(ctx, o); errors.Is(err, errMayNotLock) {
+					refusals[name], err = p.checkUnlocked(ctx, query, reach, o), nil
+				}
+				if err != nil {
 					return "", err
 				}
 			}
+			refusal = cmp.Or(refusal, refusals[name])
 			if condition := o.isUnchanged(); !slices.Contains(conditions, condition) {
 				conditions = append(conditions, condition)
 			}
@@ -187,6 +193,9 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 				return "", err
 			}
 		}
+		if isFresh && refusal != nil {
+			return "", refusal
+		}
 		if isFresh {
 			for _, o := range locked {
 				p.held[o] = true
@@ -197,6 +206,13 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 				}
 			}
 			p.sent[query] = true
+			// A migration may be waiting for the other connection. If the statement waited behind it, that connection would
+			// end first, and the statement would run after the migration. Code that would swallow the error has to wait.
+			if reach.asksForResult && len(reach.objects) > 0 && !reach.swallows && p.store.mariaDB {
+				if reach.send, err = withSettings(query, "lock_wait_timeout = 0", reach.syntaxes); err != nil {
+					return "", err
+				}
+			}
 			return reach.send, p.passCount(ctx, query, reach)
 		}
 		if err := p.store.readCatalogSince(ctx, time.Now()); err != nil {
@@ -242,12 +258,14 @@ func firstRow(ctx context.Context, conn *sql.Conn, query string) (row []driver.V
 }
 
 const (
-	unknownColumn = 1054 // comes after the server has taken its metadata locks, which it keeps
-	unknownTable  = 1146 // makes it release them, but not in an UPDATE
+	databaseDenied = 1044
+	tableDenied    = 1142
+	unknownColumn  = 1054 // comes after the server has taken its metadata locks, which it keeps
+	unknownTable   = 1146 // makes it release them, but not in an UPDATE
 )
 
 // open sends statements that must fail, since the server runs some views even for a query whose condition is FALSE.
-// It is no error if the object cannot be locked.
+// It is no error if the object cannot be locked, unless it is a free name.
 func (o object) open(ctx context.Context, conn *sql.Conn, prefix string) (locked bool, _ error) {
 	const update = `UPDATE %s SET keelwright_only_locks = 0`
 	writes := []string{update, `INSERT INTO %s (keelwright_only_locks) VALUES (0)`, `DELETE FROM %s WHERE keelwright_only_locks`}
@@ -269,6 +287,9 @@ func (o object) open(ctx context.Context, conn *sql.Conn, prefix string) (locked
 		n := number(err)
 		if n == 0 || n == statementTimeout || isConflict(err) {
 			return false, err
+		}
+		if o.kind == aFreeName && (n == tableDenied || n == databaseDenied) {
+			return false, errMayNotLock
 		}
 		if locked = locked || n == unknownColumn || n == unknownTable && way == update; locked && o.kind != aTarget {
 			break

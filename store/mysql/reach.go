@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
@@ -57,6 +59,9 @@ type reach struct {
 	wasRead       bool   // the statement was scanned
 	swallows      bool   // some of the code may swallow a lock time-out
 	send          string // the text to send
+
+	hidesNames bool             // the server would not find each free name in preparing the statement
+	syntaxes   []sqlwork.Syntax // in which it was scanned
 }
 
 type place struct {
@@ -81,16 +86,18 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 		t := syntax.ScanCode(query)
 		w.wasRead = true
 		w.noteResults(t)
-		err = cmp.Or(err, w.through(w.catalog.own, t, false), checkBuilt(syntax, query, t), w.noteNames(query, t))
+		err = cmp.Or(err, w.through(w.catalog.own, t, false), checkBuilt(syntax, query, t), w.noteNames(w.catalog.own, query, t, !isSingle(t)))
 	}
-	if err == nil && w.swallows {
-		w.send, err = s.waitWithoutTimeout(query, syntaxes)
+	if w.syntaxes = syntaxes; err == nil && w.swallows && !s.mariaDB {
+		err = errSwallows
+	} else if err == nil && w.swallows {
+		w.send, err = withSettings(query, withoutTimeout, syntaxes)
 	}
 	return w.reach, err
 }
 
 // worthReading has a word of each statement that builds SQL, catches errors, uses a table or a routine, or asks for a result.
-var worthReading = []string{"from", "call", "(", "execute", "prepare", "handler", "others", "insert", "replace", "update", "delete", "load", "row_count", "found_rows", "warning", "error", "diagnostics"}
+var worthReading = []string{"from", "call", "(", "begin", "execute", "prepare", "handler", "others", "insert", "replace", "update", "delete", "load", "row_count", "found_rows", "warning", "error", "diagnostics"}
 
 var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
 
@@ -124,7 +131,7 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // it may look like a string; see checkBuilt
 	for i := range t {
 		at := place{database, name(i), allWritten || written[i], w.asAnother}
-		isCall := t.At(i+1) == "(" || t.At(i+1) == "." || t.At(i-1) == "call" || t.At(i-3) == "call"
+		isCall := t.At(i+1) == "(" || t.At(i+1) == "." || t.At(i-1) == "call" || t.At(i-3) == "call" || isBareCall(t, i)
 		switch qualifier := name(i - 2); {
 		case t.At(i-1) != ".":
 		case w.catalog.databases[qualifier] != nil:
@@ -140,10 +147,26 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	return nil
 }
 
+// isBareCall reports whether a name is a whole statement, which with sql_mode = ORACLE calls that procedure.
+func isBareCall(t sqlwork.Tokens, i int) bool {
+	first := i
+	for t.At(first-1) == "." {
+		first -= 2
+	}
+	return t.At(i+1) == ";" && (beginsStatement(t, first) || t.At(first-1) == ">") // which ends a label
+}
+
 func (w walk) visit(at place, isCall bool) error {
 	in, err := w.store.schema(w.catalog, at.database)
 	if err != nil {
 		return err
+	}
+	for _, routine := range in.names {
+		if isCall && in.code[at.name] == nil && mayDifferInAccents(at.name, routine) && in.code[routine] != nil {
+			if err := w.visit(place{at.database, routine, false, at.asAnother}, true); err != nil {
+				return err
+			}
+		}
 	}
 	if engine := in.engines[at.name]; engine != "" && at.written {
 		return fmt.Errorf("mysql: no abort could undo a write to a table that is %s: run ALTER TABLE %s.%s ENGINE = InnoDB", engine, at.database, at.name)
@@ -169,12 +192,20 @@ func (w walk) visit(at place, isCall bool) error {
 		if code := in.code[name]; runs && code != nil && !w.visited[next] {
 			w.visited[next], w.asAnother = true, next.asAnother
 			w.maySelect = w.maySelect || name == at.name && selects(code)
-			if err := cmp.Or(w.through(at.database, code, next.written), in.unreadable[name]); err != nil {
+			if err := cmp.Or(w.through(at.database, code, next.written), in.unreadable[name], w.noteLiterals(at.database, in.texts[name], code)); err != nil {
 				return fmt.Errorf("in %s: %w", name, err)
 			}
 		}
 	}
 	return nil
+}
+
+// mayDifferInAccents reports whether the server may take two names for the same routine's.
+func mayDifferInAccents(a, b string) bool {
+	return a != b && utf8.RuneCountInString(a) == utf8.RuneCountInString(b) && slices.EqualFunc([]rune(a), []rune(b), func(x, y rune) bool {
+		return x == y || max(x, y) > unicode.MaxASCII && slices.ContainsFunc([]*unicode.RangeTable{unicode.Latin, unicode.Greek, unicode.Cyrillic},
+			func(script *unicode.RangeTable) bool { return unicode.Is(script, x) && unicode.Is(script, y) })
+	})
 }
 
 var isName = regexp.MustCompile(`[\pL\pN]`)

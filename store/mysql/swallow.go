@@ -85,16 +85,13 @@ var errSwallows = errors.New("mysql: on MySQL, the store cannot tell whether a r
 	"have it catch only the errors that it expects, or end with a plain RESIGNAL")
 
 // ownSettings matches a statement up to the FOR of its own SET STATEMENT, which would cancel one that came before it.
-var ownSettings = regexp.MustCompile(`(?is)^(?:\s|(?:--\s|#)[^\n]*\n|/\*m?!\d*|/\*.*?\*/)*?set\s+statement\s(?:(?:--\s|#)[^\n]*\n|/\*.*?\*/|[^'"])*?\sfor\b`)
+var ownSettings = regexp.MustCompile(`(?is)^(?:\s|--\n|(?:--[ \t\r]|#)[^\n]*\n|/\*m?!\d*|/\*.*?\*/)*?set\s+statement\s(?:--\n|(?:--[ \t\r]|#)[^\n]*\n|/\*.*?\*/|[^'"])*?\sfor\b`)
 
-var errOwnSettings = errors.New("mysql: the store cannot add to this SET STATEMENT, which reaches code that may swallow a lock time-out: " +
+var errOwnSettings = errors.New("mysql: the store cannot add to this SET STATEMENT, as it must if that may swallow a lock time-out or asks for ROW_COUNT(): " +
 	"give it no strings or comments, and use only one")
 
-// waitWithoutTimeout gives withoutTimeout to each statement of a text, which is in one of some syntaxes.
-func (s *Store) waitWithoutTimeout(query string, syntaxes []sqlwork.Syntax) (string, error) {
-	if !s.mariaDB {
-		return "", errSwallows
-	}
+// withSettings gives some settings to each statement of a text, which is in one of some syntaxes.
+func withSettings(query, settings string, syntaxes []sqlwork.Syntax) (string, error) {
 	pieces := syntaxes[0].Split(query)
 	if slices.ContainsFunc(syntaxes[1:], func(s sqlwork.Syntax) bool { return !slices.Equal(s.Split(query), pieces) }) {
 		return "", errors.New("mysql: after a change of sql_mode, the store cannot tell where this statement ends: give its strings as parameters")
@@ -110,20 +107,20 @@ func (s *Store) waitWithoutTimeout(query string, syntaxes []sqlwork.Syntax) (str
 		switch own := ownSettings.FindString(piece); {
 		case depth > 0 || len(t) == 0:
 		case t.At(0) != "set" || t.At(1) != "statement":
-			pieces[i] = "SET STATEMENT " + withoutTimeout + " FOR " + piece
+			pieces[i] = "SET STATEMENT " + settings + " FOR " + piece
 		case own == "" || t[1:].Has("set", "statement"):
 			return "", errOwnSettings
 		default: // of two values for one setting, the later counts
 			at := len(own) - len("for")
-			pieces[i] = piece[:at] + ", " + withoutTimeout + " " + piece[at:]
-			if !syntaxes[0].Scan(pieces[i]).Has(syntaxes[0].Scan(withoutTimeout + " FOR")...) { // that word was in a comment
+			pieces[i] = piece[:at] + ", " + settings + " " + piece[at:]
+			if !syntaxes[0].Scan(pieces[i]).Has(syntaxes[0].Scan(settings + " FOR")...) { // that word was in a comment
 				return "", errOwnSettings
 			}
 		}
 		depth += opened(t)
 	}
 	if shallowest <= depth { // a function or a name was taken for the start of a compound statement
-		return "", errors.New("mysql: the store cannot tell where this compound statement ends, and it may swallow a lock time-out: make it a procedure")
+		return "", errors.New("mysql: the store cannot tell where this compound statement ends, and it may swallow a lock time-out or asks for ROW_COUNT(): make it a procedure")
 	}
 	return strings.Join(pieces, ""), nil
 }

@@ -67,7 +67,7 @@ func waiting(ctx context.Context, conn *sql.Conn, wait time.Duration, handler fu
 }
 
 // repeatable matches a statement that the server undoes whole if it fails, which a CALL or a compound statement is not.
-var repeatable = regexp.MustCompile(`(?i)^(\s|--\s[^\n]*\n)*(select|insert|update|delete|replace)\b[^;]*[;\s]*$`)
+var repeatable = regexp.MustCompile(`(?i)^(\s|--\n|--[ \t\r][^\n]*\n)*(select|insert|update|delete|replace)\b[^;]*[;\s]*$`)
 
 // leftoverWords has a word of all that findLeftover finds.
 var leftoverWords = []string{"@", "last_insert_id", "row_count", "found_rows", "lastval", "currval", "previous"}

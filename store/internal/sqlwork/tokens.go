@@ -25,9 +25,11 @@ var (
 // EveryMode has each way in which MariaDB may read SQL, once some has changed the sql_mode.
 var EveryMode = []Syntax{MariaDB, MariaDBIn("ANSI_QUOTES"), MariaDBIn("NO_BACKSLASH_ESCAPES"), MariaDBIn("ANSI_QUOTES,NO_BACKSLASH_ESCAPES")}
 
-// MariaDB runs what is in a comment that begins with ! or M!.
+// MariaDB runs what is in a comment that begins with ! or M!. A name may begin with $. With sql_mode = MSSQL it may be in
+// square brackets, which are otherwise an error.
 func mariaDBToken(single, double string) *regexp.Regexp {
-	return regexp.MustCompile(`(?s)^(?:(\s+|(?:--\s|#)[^\n]*|/\*m?!\d*|\*/|/\*.*?\*/)|'(?:` + single + `|'')*'|"(?:` + double + `|"")*"|` + "`(?:[^`]|``)*`|" + word + `|.)`)
+	return regexp.MustCompile(`(?s)^(?:([\s\v]+|--\n|(?:--[\x00-\x20\x7f]|#)[^\n]*|/\*m?!\d*|\*/|/\*.*?\*/)|'(?:` + single + `|'')*'|"(?:` + double + `|"")*"|` + "`(?:[^`]|``)*`|" +
+		`\[(?:[^\]]|\]\])*\]|[\w$\x{80}-\x{10ffff}]+|.)`)
 }
 
 var (
@@ -38,9 +40,9 @@ var (
 
 // MariaDBIn returns the syntax of an sql_mode.
 func MariaDBIn(mode string) Syntax {
-	s := Syntax{token: withEscapes, nameQuotes: "`"}
+	s := Syntax{token: withEscapes, nameQuotes: "`["}
 	if strings.Contains(mode, "ANSI_QUOTES") {
-		s.token, s.nameQuotes = withANSIQuotes, "`\""
+		s.token, s.nameQuotes = withANSIQuotes, "`[\""
 	}
 	if strings.Contains(mode, "NO_BACKSLASH_ESCAPES") {
 		s.token, s.noEscapes = withNoEscapes, true
@@ -91,7 +93,7 @@ func (s Syntax) scan(sql string) (tokens Tokens, trusted bool) {
 			continue
 		case len(token) == 1:
 		case strings.Contains(s.nameQuotes, token[:1]):
-			token = strings.ReplaceAll(token[1:len(token)-1], token[:1]+token[:1], token[:1])
+			token = strings.ReplaceAll(token[1:len(token)-1], string([]byte{last, last}), string(last))
 		case last == '\'' || last == '"':
 			text := token[strings.IndexByte(token, last)+1 : len(token)-1]
 			if s.noEscapes && token[0] != 'e' {
@@ -99,7 +101,7 @@ func (s Syntax) scan(sql string) (tokens Tokens, trusted bool) {
 			} else {
 				token = "'" + escapes.Replace(text)
 			}
-		case token[0] == '$' && last == '$':
+		case s.isPostgres && token[0] == '$' && last == '$':
 			token, rest, _ = strings.Cut(rest, token)
 			token = "'" + token
 		}

@@ -1,0 +1,13 @@
+# sql-182. In MariaDB, a write that queued behind a migration survived an abort
+
+**How it showed.** A statement asked for `ROW_COUNT()`, so its locks were taken on another connection. `ALTER TABLE … ENGINE = MyISAM` waited for that connection, and the statement waited behind it. After three seconds it wrote to the converted table, and the part voted prepared.
+
+**Cause.** The server ended the other connection as idle, and so let the migration go first.
+
+**Fix.** Such a statement waits for no metadata lock, and fails as a conflict (`pins.check`, in `store/mysql/pin.go`).
+
+**Test.** `TestAnAbortUndoesAWriteThatQueuesBehindAMigration` (`store/mysql`).
+
+**Cost.** If such a statement also has `SKIP LOCKED`, a joined call must begin it with `mysql.Patiently` itself.
+
+**What is left** counts under [sql-19](sql-19-tables-without-transactions.md). Code that swallows errors must still wait, or it would commit without its write. Two other ways were considered, and not built. To keep the other connection for longer would only move the moment if the replica freezes, and to keep it for ever would let a frozen replica block the table. To refuse such code would stop honest procedures that have a handler and ask for `ROW_COUNT()` after a branch.
