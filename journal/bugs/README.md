@@ -119,7 +119,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-13](sql-13-a-custom-finished-with-other-arguments.md) | A replica finished a `Custom` with the wrong arguments | fixed |
 | [sql-14](sql-14-a-long-value-was-cut.md) | A value that was too long was cut, and not refused | fixed |
 | [sql-15](sql-15-a-dead-replicas-statement.md) | A dead replica's slow statement kept its locks | fixed |
-| [sql-16](sql-16-maintenance-and-a-held-part.md) | Maintenance and a held part waited for each other | partly open |
+| [sql-16](sql-16-maintenance-and-a-held-part.md) | Maintenance and a held part waited for each other | fixed |
 | [sql-17](sql-17-a-large-log-could-not-be-read.md) | A restarted reservation store could not read a large log | fixed |
 | [sql-18](sql-18-session-state-passes-on.md) | A session's state passed to the connection's next transaction | fixed |
 | [sql-19](sql-19-tables-without-transactions.md) | A write to a MyISAM table survives an abort | partly open |

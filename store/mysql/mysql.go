@@ -56,6 +56,7 @@ type Store struct {
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the
 	// waiters could take every connection.
 	prepares, outcomes *sql.DB
+	copies             *sql.DB // see saveCopy, whose waits must not keep an outcome from a connection
 	lockers            *sql.DB // see [pins.openBeside]; each is used once
 	headroom           *sqlwork.Headroom
 	inUse              chan struct{} // a token for each connection taken from prepares
@@ -104,7 +105,7 @@ type settings struct {
 }
 
 // WithConnections sets how many parts may be in a handler or held at once, since each needs a
-// connection until its outcome; the default is 64. The store opens up to 9 more, and one for each
+// connection until its outcome; the default is 64. The store opens up to 17 more, and one for each
 // transaction that uses ROW_COUNT() in a statement with a table that is new to it.
 func WithConnections(n int) Option { return func(s *settings) { s.connections = n } }
 
@@ -158,6 +159,7 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 	}
 	s.outcomes = pool(sessions{connector, time.Second, s.namesIsolation, &s.modes}, outcomeConnections)
 	s.prepares = pool(checkedConnector{sessions{connector, set.lockTimeout.Truncate(time.Second), s.namesIsolation, &s.modes}, s.checkLocks}, set.connections)
+	s.copies = pool(sessions{connector, time.Second, s.namesIsolation, &s.modes}, outcomeConnections)
 	s.lockers = sql.OpenDB(sessions{connector, 0, s.namesIsolation, &s.modes})
 	s.headroom = sqlwork.NewHeadroom(set.connections, connectionWait, func() int { return len(s.inUse) })
 	s.inspector = sqlstore.NewInspector(s.inspect)
@@ -193,6 +195,6 @@ func (s *Store) Close() error {
 		s.discard(b.conn)
 	}
 	// These fail only for connections that were already broken.
-	_, _, _ = s.prepares.Close(), s.outcomes.Close(), s.lockers.Close()
+	_, _, _, _ = s.prepares.Close(), s.outcomes.Close(), s.copies.Close(), s.lockers.Close()
 	return nil
 }

@@ -94,6 +94,9 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 	if err := wanted.Err(); err != nil {
 		return err
 	}
+	if err := s.saveCopy(ctx, req, ""); err != nil {
+		return err
+	}
 	mayBeHeld = true
 	replicated, err := s.hold(ctx, branch{conn, xid}, req.Part, fmt.Sprintf(`keelwright_fence WHERE part = X'%x' AND NOT vetoed`, sqlstore.Key(req.Part)),
 		fmt.Sprintf(Patiently+`INSERT INTO keelwright_work VALUES (X'%x', '', X'%x')`, sqlstore.Key(req.Part), req.Roster)) // see readHeldRows

@@ -77,7 +77,8 @@ func (s *Store) forget(ctx context.Context, floors []keelwright.Epoch) error {
 	}
 	for _, floor := range floors {
 		series, below := sqlstore.Range(floor)
-		for _, prune := range []func(context.Context, []byte, []byte) (bool, error){s.pruneFence, s.pruneWork, s.pruneRegisters} {
+		for _, prune := range []func(context.Context, []byte, []byte) (bool, error){s.pruneFence, s.pruneWork,
+			s.pruneIdle("keelwright_register"), s.pruneIdle("keelwright_copy")} {
 			for more := true; more; {
 				var err error
 				if more, err = prune(ctx, series, below); err != nil {
@@ -92,7 +93,7 @@ func (s *Store) forget(ctx context.Context, floors []keelwright.Epoch) error {
 // yield fails if a statement such as OPTIMIZE TABLE has one of the store's tables. That may be waiting for a
 // part which only the next review can find, so this review must not wait for it.
 func yield(ctx context.Context, conn *sql.Conn) error {
-	err := exec(ctx, conn, impatiently+`SELECT 1 FROM keelwright_claim, keelwright_fence, keelwright_floor, keelwright_register, keelwright_work LIMIT 0`)
+	err := exec(ctx, conn, impatiently+`SELECT 1 FROM keelwright_claim, keelwright_copy, keelwright_fence, keelwright_floor, keelwright_register, keelwright_work LIMIT 0`)
 	if number(err) == lockWaitTimeout {
 		return fmt.Errorf("mysql: %w: %w", sqlstore.ErrMaintenance, err)
 	}
@@ -180,21 +181,23 @@ func (s *Store) raiseFloors(ctx context.Context, floors []keelwright.Epoch) erro
 	})
 }
 
-// pruneRegisters deletes a batch of the registers in [from, to) for which even a dirty read finds no fence row.
-func (s *Store) pruneRegisters(ctx context.Context, from, to []byte) (more bool, err error) {
-	ctx, cancel := s.watch.Bound(ctx)
-	defer cancel()
-	conn, err := s.outcomes.Conn(ctx)
-	if err != nil {
-		return false, err
+// pruneIdle returns a function that deletes a batch of a table's rows in [from, to) for which even a dirty read finds no fence row.
+func (s *Store) pruneIdle(table string) func(ctx context.Context, from, to []byte) (more bool, err error) {
+	return func(ctx context.Context, from, to []byte) (more bool, err error) {
+		ctx, cancel := s.watch.Bound(ctx)
+		defer cancel()
+		conn, err := s.outcomes.Conn(ctx)
+		if err != nil {
+			return false, err
+		}
+		defer conn.Close()
+		idle, err := readParts(ctx, conn, dirty, fmt.Sprintf(`SELECT DISTINCT r.part FROM %s r LEFT JOIN keelwright_fence f ON f.part = r.part
+			WHERE r.part >= X'%x' AND r.part < X'%x' AND f.part IS NULL LIMIT %d`, table, from, to, sqlstore.PruneBatch))
+		if len(idle) == 0 || err != nil {
+			return false, err
+		}
+		return len(idle) == sqlstore.PruneBatch, exec(ctx, conn, `DELETE FROM `+table+` WHERE part IN `+keys(slices.Collect(maps.Keys(idle))))
 	}
-	defer conn.Close()
-	idle, err := readParts(ctx, conn, dirty, fmt.Sprintf(`SELECT r.part FROM keelwright_register r LEFT JOIN keelwright_fence f ON f.part = r.part
-		WHERE r.part >= X'%x' AND r.part < X'%x' AND f.part IS NULL LIMIT %d`, from, to, sqlstore.PruneBatch))
-	if len(idle) == 0 || err != nil {
-		return false, err
-	}
-	return len(idle) == sqlstore.PruneBatch, exec(ctx, conn, `DELETE FROM keelwright_register WHERE part IN `+keys(slices.Collect(maps.Keys(idle))))
 }
 
 // change commits one statement, and returns how many rows it touched.

@@ -22,6 +22,7 @@ CREATE TABLE IF NOT EXISTS keelwright_register (part VARBINARY(100) PRIMARY KEY,
 CREATE TABLE IF NOT EXISTS keelwright_floor (series BINARY(8) PRIMARY KEY, below BINARY(12) NOT NULL) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_flush (id TINYINT PRIMARY KEY, count BIGINT NOT NULL) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_work (part VARBINARY(100) PRIMARY KEY, xid VARBINARY(64) NOT NULL, roster BLOB, KEY (xid)) ENGINE = InnoDB;
+` + copiesTable + `;
 CREATE TABLE IF NOT EXISTS keelwright_claim (k BINARY(32) PRIMARY KEY, value MEDIUMBLOB NOT NULL, stamp BIGINT, KEY (stamp)) ENGINE = InnoDB;
 CREATE TABLE IF NOT EXISTS keelwright_clock (id TINYINT PRIMARY KEY, micros BIGINT NOT NULL) ENGINE = InnoDB SELECT 0 AS id, 0 AS micros;
 CREATE TABLE IF NOT EXISTS keelwright_format (version INT PRIMARY KEY) ENGINE = InnoDB SELECT 4 AS version`
@@ -90,13 +91,17 @@ func checkRelease(release string) error {
 
 // makeTables runs [Schema], unless that has been done.
 func (s *Store) makeTables(ctx context.Context) error {
-	var made bool
-	err := s.outcomes.QueryRowContext(ctx, `SELECT EXISTS (
-		SELECT 1 FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = 'keelwright_format')`).Scan(&made)
-	if err != nil || made {
+	const exists = `EXISTS (SELECT 1 FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = '%s')`
+	var made, hasCopies bool
+	err := s.outcomes.QueryRowContext(ctx, fmt.Sprintf(`SELECT `+exists+`, `+exists, "keelwright_format", "keelwright_copy")).Scan(&made, &hasCopies)
+	if err != nil || made && hasCopies {
 		return err
 	}
-	for statement := range strings.SplitSeq(Schema, ";") {
+	missing := Schema
+	if made { // this table came later, and no answer depends on what it had
+		missing = copiesTable
+	}
+	for statement := range strings.SplitSeq(missing, ";") {
 		if _, err := s.outcomes.ExecContext(ctx, statement); err != nil {
 			return fmt.Errorf("creating the store's tables (grant CREATE on the database, or run mysql.Schema as its owner): %w", err)
 		}

@@ -151,7 +151,7 @@ func (s *Store) dialLine(ctx context.Context) (sqlstore.Line, error) {
 
 // dropConnections closes those that are not in use. A part that was attached to one stays held.
 func (s *Store) dropConnections() {
-	for _, db := range []*sql.DB{s.outcomes, s.prepares} {
+	for _, db := range []*sql.DB{s.outcomes, s.prepares, s.copies} {
 		db.SetMaxIdleConns(0)
 		db.SetMaxIdleConns(db.Stats().MaxOpenConnections)
 	}

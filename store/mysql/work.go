@@ -209,6 +209,9 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 	if err == nil {
 		err = w.checkAgain()
 	}
+	if err == nil {
+		err = s.saveCopy(ctx, req, w.global)
+	}
 	if err != nil {
 		return errors.Join(err, w.rollback(ctx))
 	}

@@ -93,8 +93,13 @@ func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright
 	}
 	// Work whose row has gone has been finished since it was listed. A row that names no part again is being rolled back.
 	var key []byte
-	err = readHeldRows(ctx, conn, `SELECT part, xid FROM %s WHERE part <> xid AND xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
+	rows := 0
+	isCopy, err := readHeldRows(ctx, conn, `SELECT part, xid FROM %s WHERE part <> xid AND xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
 		xids[sqlstore.Part(key)] = workXID(data)
+		rows++
 	})
+	if err == nil && isCopy && rows < len(works) { // an earlier build made no copies
+		err = fmt.Errorf("mysql: %w", sqlstore.ErrMaintenance)
+	}
 	return xids, err
 }
