@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
@@ -38,7 +40,7 @@ func (w *work) admit(query string, _, _ sqlwork.Sender) (string, error) {
 	if begins.MatchString(query) {
 		return "", errBegin
 	}
-	w.joined, w.names = true, addNames(w.names, query)
+	w.joined, w.statements[query], w.names = true, true, addNames(w.names, query)
 	w.constraining = w.constraining || sqlwork.Mentions(query, "constraints")
 	err := cmp.Or(sqlwork.CheckIsolation(w.isolation), gate.Check(query, w.routines.refused))
 	if w.conn.ParameterStatus(standardStrings) == "off" || sqlwork.Mentions(query, standardStrings) {
@@ -53,6 +55,30 @@ func (w *work) admit(query string, _, _ sqlwork.Sender) (string, error) {
 		err = l.check(query, w.path, func(p *piece) error { return p.sets })
 	}
 	return query, err
+}
+
+// judgeAgain is for the vote, if the database's code has changed since the work began. The work may have run the new code.
+func (w *work) judgeAgain(ctx context.Context, conn *pgx.Conn, version string) error {
+	now, err := w.store.readRoutines(ctx, conn, version)
+	if err != nil {
+		return err
+	}
+	sets := func(r *routines, query string, in path) error {
+		return r.links.check(query, in, func(p *piece) error { return p.sets })
+	}
+	if slices.ContainsFunc(w.beside, now.swallowsWrite) {
+		err = errSwallows
+	}
+	for query := range w.statements {
+		err = cmp.Or(err, gate.Check(query, now.refused), sets(now, query, w.path))
+		if err == nil && sets(w.routines, query, path{anySchema: true}) == nil { // the path lacks schemas that had no code
+			err = sets(now, query, path{anySchema: true})
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("postgres: %w: code that the transaction uses was changed while it ran: %w", keelwright.ErrConflict, err)
+	}
+	return nil
 }
 
 // configured takes the statement with which a guest begins its transactions, which may give it another search path.

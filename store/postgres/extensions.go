@@ -30,7 +30,8 @@ const (
 
 	// unreadExtensions is part of a WITH. It gives the functions in C that are refused, the members of their extensions with the
 	// arrays of their types, and those members that go with the types. Those are all but the ones with a name of their own, and
-	// the casts and operators that work on the server's types alone.
+	// the casts and operators that work on the server's types alone. A function has the server's name only if one of the server's
+	// would be chosen before it, where a call has literals or parameters in the places of those types.
 	unreadExtensions = `unread AS MATERIALIZED (SELECT oid ` + ownRoutines + ` AND ` + inC + ` AND NOT ` + isTrusted + `),
 		named_member AS (SELECT classid, objid, '` + anExtension + `' || lower(extname) AS name FROM ` + members + `
 			WHERE extension IN (SELECT extension FROM ` + members + ` JOIN unread ON classid = 'pg_proc'::regclass AND objid = unread.oid)),
@@ -38,7 +39,9 @@ const (
 			UNION SELECT classid, typarray, name FROM named_member JOIN pg_type ON classid = 'pg_type'::regclass AND objid = oid),
 		of_types AS MATERIALIZED (SELECT classid, objid FROM unread_member WHERE CASE classid
 			WHEN 'pg_proc'::regclass THEN EXISTS (SELECT FROM pg_proc own JOIN pg_proc builtin USING (proname)
-				WHERE own.oid = objid AND builtin.oid < 16384 AND 16384 <= ANY (own.proargtypes::oid[]))
+				WHERE own.oid = objid AND builtin.oid < 16384 AND 16384 <= ANY (own.proargtypes::oid[]) AND builtin.pronargs = own.pronargs
+					AND NOT EXISTS (SELECT FROM unnest(own.proargtypes::oid[], builtin.proargtypes::oid[]) AS pair (ours, theirs) JOIN pg_type t ON t.oid = ours
+						WHERE CASE WHEN ours < 16384 THEN ours <> theirs ELSE typcategory = 'S' AND theirs <> 'text'::regtype END))
 			WHEN 'pg_operator'::regclass THEN EXISTS (SELECT FROM pg_operator WHERE oid = objid AND greatest(oprleft, oprright) >= 16384)
 			WHEN 'pg_cast'::regclass THEN EXISTS (SELECT FROM pg_cast WHERE oid = objid AND greatest(castsource, casttarget) >= 16384)
 			ELSE classid NOT IN ('pg_class'::regclass, 'pg_event_trigger'::regclass) END

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
@@ -30,7 +32,9 @@ func TestCodeInCIsRefusedOnlyWhereItIsReachedAndNotTrusted(t *testing.T) {
 				`CREATE TABLE notes (k text); CREATE TABLE later (k text); INSERT INTO counts VALUES ('k', 1)`,
 				`CREATE TRIGGER checked AFTER INSERT ON notes FOR EACH ROW EXECUTE FUNCTION check_primary_key('k', 'counts', 'k')`,
 				`CREATE FUNCTION setting(text) RETURNS text LANGUAGE internal AS 'show_config_by_name'`,
-				`CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = setting)`)
+				`CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = setting)`,
+				// The server has the name, but nothing of its own fits such a call.
+				`CREATE FUNCTION area(citext, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'; ALTER EXTENSION stranger ADD FUNCTION area(citext, text, bool)`)
 			db := serve(t, cluster, outside.DSN)
 			want := func(isRefused bool, statements ...string) {
 				t.Helper()
@@ -49,7 +53,7 @@ func TestCodeInCIsRefusedOnlyWhereItIsReachedAndNotTrusted(t *testing.T) {
 				`SELECT * FROM crosstab('SELECT k, k, k FROM counts', 'SELECT ''k''') AS (a text, b text)`)
 			outside.Do(`ALTER TABLE later ADD email citext`)
 			byExtension := []string{`SELECT 'a'::citext = 'A'`, `SELECT citext_eq('a', 'A')`, `SELECT max(email) FROM users`, `INSERT INTO users VALUES ('a')`,
-				`SELECT * FROM lists`, `SELECT * FROM emails`, `SELECT * FROM later`}
+				`SELECT * FROM lists`, `SELECT * FROM emails`, `SELECT * FROM later`, `SELECT area('app.tenant', 'east', true)`}
 			byFunction := []string{`SELECT setting('timezone')`, `SELECT ### 'timezone'`, `INSERT INTO notes VALUES ('k')`}
 			want(true, append(byExtension, byFunction...)...)
 			want(true, `SELECT dblink_get_connections()`, `SELECT * FROM crosstab('SELECT k, k, k FROM counts', (SELECT k FROM notes)) AS (a text, b text)`)
@@ -61,4 +65,36 @@ func TestCodeInCIsRefusedOnlyWhereItIsReachedAndNotTrusted(t *testing.T) {
 			want(false, byFunction...)
 		})
 	}
+}
+
+// The function sets app.tenant for the session under a name that no text shows, and the store would undo that before the next statement.
+func TestCodeThatIsNewerThanTheWorkIsJudgedToo(t *testing.T) {
+	const inC = `CREATE OR REPLACE FUNCTION configure(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'`
+	lose := func(t *testing.T, create string, beforeVote ...string) {
+		outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+		db := serve(t, cluster, outside.DSN)
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			if _, err := db.ExecContext(ctx, `SELECT 1`); err != nil {
+				return err
+			}
+			outside.Do(create)
+			_, err := db.ExecContext(ctx, `SELECT configure('app' || '.tenant', 'east', false)`)
+			if err == nil {
+				_, err = db.ExecContext(ctx, `INSERT INTO counts VALUES (concat(current_setting('app' || '.tenant', true)), 1)`)
+			}
+			outside.Do(beforeVote...)
+			return err
+		}, keelwright.ReadYourWrites())
+		if err == nil && outside.Number(`SELECT count(*) FROM counts WHERE k = 'east'`) != 1 {
+			t.Error("the row was committed without its tenant")
+		}
+	}
+	t.Run("in C", func(t *testing.T) { lose(t, inC) })
+	t.Run("in SQL", func(t *testing.T) {
+		lose(t, `CREATE OR REPLACE FUNCTION configure(text, text, bool) RETURNS text LANGUAGE sql AS 'SELECT set_config($1, $2, $3)'`)
+	})
+	t.Run("and is gone by the vote", func(t *testing.T) {
+		knownbug.Fails(t, "sql-172")
+		lose(t, inC, `DROP FUNCTION configure`)
+	})
 }

@@ -140,3 +140,39 @@ func TestALateCancelDoesNotReachTheNextPart(t *testing.T) {
 	sqltest.Check(t, errors.Join(<-next, store.Commit(t.Context(), req.Part)))
 	db.WantTotal(1)
 }
+
+// As after a failover that leaves the old server up: the watcher's connection is to a server that does not have the session.
+func TestAWaitEndsInAConflictThoughTheStoreLooksAtAnotherServer(t *testing.T) {
+	db, _ := withBusyRow(t)
+	store := open(t, db.DSN, runPayload)
+	sqltest.Check(t, store.WatchLocksAt(t.Context(), dialect.Private(t).DSN))
+	req := sqltest.Request(1, `SELECT add($1)`)
+	if err := store.Prepare(t.Context(), req); !errors.Is(err, keelwright.ErrConflict) || sqltest.Holds(t, store, req.Part) {
+		t.Errorf("Prepare = %v, or the part is held", err)
+	}
+}
+
+// The server's clock is put back to the start of the transaction, just after the code has caught the cancel.
+func TestNothingIsHeldAfterACaughtCancelThoughTheClockGoesBack(t *testing.T) {
+	db := dialect.Private(t)
+	db.Do(`INSERT INTO counts VALUES ('busy', 0); ALTER FUNCTION pg_catalog.clock_timestamp RENAME TO true_time;
+		CREATE FUNCTION pg_catalog.clock_timestamp() RETURNS timestamptz LANGUAGE sql AS
+			$$ SELECT CASE WHEN current_setting('clock.back', true) = 'on' THEN now() ELSE true_time() END $$;
+		CREATE FUNCTION add(int) RETURNS void LANGUAGE plpgsql AS
+			$$ BEGIN UPDATE counts SET n = n + $1; EXCEPTION WHEN query_canceled THEN SET LOCAL clock.back = on; END $$`)
+	holder, err := db.BeginTx(t.Context(), nil)
+	sqltest.Check(t, err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`SET LOCAL idle_in_transaction_session_timeout = 0; UPDATE counts SET n = 100`)
+	sqltest.Check(t, err)
+	store := open(t, db.DSN, queuePayload)
+	for i := range uint32(3) {
+		req := sqltest.Request(i+1, `SELECT add($1)`)
+		if err := store.Prepare(t.Context(), req); !errors.Is(err, keelwright.ErrConflict) || sqltest.Holds(t, store, req.Part) {
+			t.Fatalf("Prepare = %v, or the part is held", err)
+		}
+	}
+	if n := db.Number(`SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'`); n > 1 {
+		t.Errorf("%d advisory locks are left", n)
+	}
+}

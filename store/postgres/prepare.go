@@ -74,7 +74,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request) error {
 	open := &opening{conn: conn.Conn(), req: req, longRoster: strings.HasSuffix(name, rosterInTable)}
 	limit, endWait := s.waits.Begin(req.Priority)
 	defer endWait()
-	waiter := &waiter{watcher: &s.locks, conn: conn.Conn().PgConn(), session: ours, limit: limit}
+	waiter := &waiter{watcher: &s.locks, conn: conn.Conn().PgConn(), session: ours, started: ours.started, limit: limit}
 	var queued []*pgx.QueuedQuery
 	began := time.Now()
 	err = s.handlers.Run(req.Part,

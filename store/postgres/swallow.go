@@ -1,15 +1,10 @@
 package postgres
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
-	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
@@ -87,22 +82,6 @@ func (w *work) writesUnchecked(query string) bool {
 		w.beside = append(w.beside, query)
 	}
 	return false
-}
-
-// checkBeside judges those queries again before the vote, if the code has changed since the work began.
-func (w *work) checkBeside(ctx context.Context, conn *pgx.Conn) error {
-	if len(w.beside) == 0 {
-		return nil
-	}
-	row, err := values(ctx, conn, beforeCatalog+`; SELECT `+routinesVersion+`; `+afterCatalog)
-	if err != nil || row[0] == w.routines.version {
-		return err
-	}
-	now, err := w.store.readRoutines(ctx, conn, row[0])
-	if err == nil && slices.ContainsFunc(w.beside, now.swallowsWrite) {
-		return fmt.Errorf("postgres: %w: code that catches errors was changed while the transaction ran", keelwright.ErrConflict)
-	}
-	return err
 }
 
 // swallowsWrite reports whether a query reaches both such code and a write.

@@ -59,11 +59,12 @@ type work struct {
 	waiter    *waiter
 
 	// The session guards these.
-	joined       bool     // it has run the application's SQL
-	locking      bool     // that SQL builds more, which may take an advisory lock
-	constraining bool     // that SQL may have SET CONSTRAINTS
-	names        []string // that may be those of settings, in that SQL
-	beside       []string // queries that ran where only reads are allowed
+	joined       bool            // it has run the application's SQL
+	statements   map[string]bool // that SQL
+	locking      bool            // that SQL builds more, which may take an advisory lock
+	constraining bool            // that SQL may have SET CONSTRAINTS
+	names        []string        // that may be those of settings, in that SQL
+	beside       []string        // queries that ran where only reads are allowed
 	path         path
 }
 
@@ -82,11 +83,11 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	if taken(); err != nil {
 		return nil, err
 	}
-	w := &work{store: s, path: path{}, placeholder: "'work " + rand.Text() + "'"}
+	w := &work{store: s, path: path{}, statements: map[string]bool{}, placeholder: "'work " + rand.Text() + "'"}
 	ctx, cancel := sqlstore.Linger(ctx)
 	defer cancel()
 	if err := withPgx(conn, func(conn *pgx.Conn) error {
-		w.waiter = &waiter{watcher: &s.locks, conn: conn.PgConn(), session: sessionOf(conn), limit: s.workWait}
+		w.waiter = &waiter{watcher: &s.locks, conn: conn.PgConn(), session: sessionOf(conn), started: sessionOf(conn).started, limit: s.workWait}
 		return w.waiter.watch(func() error { return w.begin(ctx, conn, sqlwork.LockName(service, info)) })
 	}); err != nil {
 		_ = giveUp(ctx, conn) // the first error says more
@@ -237,22 +238,28 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 		}
 	}
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
+	version := `SELECT ''`
+	if w.joined {
+		version = beforeCatalog + `; SELECT ` + routinesVersion + `; ` + afterCatalog
+	}
 	row, err := values(ctx, conn, w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;
 		UPDATE keelwright_fence f SET part = ours.part FROM (SELECT part FROM (VALUES (decode('%x', 'hex'))) AS key (part),
 			pg_advisory_xact_lock(`+attemptLock+`)) AS ours WHERE f.part = %s;
 		SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = decode('%x', 'hex') AND below > decode('%x', 'hex')),
 			txid_current() %% 4294967296, (SELECT count(*) FROM keelwright_fence WHERE part = decode('%[1]x', 'hex') AND NOT vetoed)`,
-		sqlstore.Key(part), w.placeholder, series, epoch))
+		sqlstore.Key(part), w.placeholder, series, epoch)+"; "+version)
 	if err != nil {
 		return err
 	}
-	switch row = row[len(row)-3:]; {
+	switch row = row[len(row)-4:]; {
 	case row[0] == "t":
 		return keelwright.ErrForgotten
 	case row[1] != strconv.FormatInt(w.backend.xid, 10) || row[2] != "1":
 		return ErrEnded
+	case w.joined && row[3] != w.routines.version:
+		return w.judgeAgain(ctx, conn, row[3])
 	}
-	return w.checkBeside(ctx, conn)
+	return nil
 }
 
 // values runs statements in one round trip, and returns the values in all their rows. They are planned
