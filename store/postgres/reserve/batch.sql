@@ -54,6 +54,9 @@ counts those reads. So this holds even if a migration has since replaced or drop
 			END IF;
 {{- end}}
 
+{{/* The clock may have gone back since. */}}
+{{define "may have timed out"}}patience <> '0' AND NOT tstzrange(began, began + patience::interval) @> clock_timestamp(){{end}}
+
 {{/* Now only the batch's limit ends a wait, and OTHERS does not catch that. */}}
 {{define "again with no time-out"}}
 		PERFORM set_config('lock_timeout', '0', true);
@@ -158,7 +161,7 @@ BEGIN
 			END IF;
 		END IF;
 		-- The application's code may have caught the lock time-out, and gone on without a write. Nothing shows that but the time that it took.
-		IF patience <> '0' AND clock_timestamp() - began >= patience::interval THEN
+		IF {{template "may have timed out"}} THEN
 			{{- template "may swallow" .}}
 			IF may_swallow AND {{.MayHaveRunCode false}} THEN
 				RAISE SQLSTATE 'KW005';
@@ -176,7 +179,7 @@ BEGIN
 		RAISE SQLSTATE 'KW003' USING MESSAGE = SQLERRM, DETAIL = encode(running, 'hex');
 	WHEN OTHERS OR assert_failure THEN -- this answer is used only if the part was alone
 		-- The code may also have raised an error of its own in the time-out's place, such as "sold out".
-		IF SQLSTATE NOT IN ('55P03', '40001', '40P01') AND patience <> '0' AND clock_timestamp() - began >= patience::interval THEN
+		IF SQLSTATE NOT IN ('55P03', '40001', '40P01') AND {{template "may have timed out"}} THEN
 			{{- template "may swallow" .}}
 			IF may_swallow AND {{.MayHaveRunCode true}} THEN
 				{{- template "again with no time-out" .}}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -569,4 +570,40 @@ func swallowBetween(t *testing.T, first, before, after string) {
 		sqltest.Eventually(t, "the part commits", func() bool { return h.commit(1) == nil })
 	}
 	h.WantTotal(1)
+}
+
+// The server's clock is put back just after the trigger has caught the time-out.
+func TestNoLockTimeoutIsSwallowedThoughTheClockGoesBack(t *testing.T) {
+	swallow := func(t *testing.T, then string) {
+		h := &harbor{Database: dialect.Private(t), t: t}
+		h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`, `CREATE SEQUENCE caught`,
+			`ALTER FUNCTION pg_catalog.clock_timestamp RENAME TO true_time`,
+			`CREATE FUNCTION pg_catalog.clock_timestamp() RETURNS timestamptz LANGUAGE sql AS
+				$$ SELECT coalesce(nullif(current_setting('clock.shows', true), '')::timestamptz, true_time()) $$`)
+		h.serve(ticket, tickets)
+		h.ok(h.send(1, "1"))
+		h.Do(`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE began timestamptz := true_time(); BEGIN
+				UPDATE counts SET n = n + 1; RETURN NULL;
+			EXCEPTION WHEN OTHERS THEN PERFORM nextval('caught'), set_config('clock.shows', (`+then+`)::text, true); RETURN NULL; END $$`,
+			`CREATE TRIGGER counted AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION count_sale()`)
+		holder, err := h.BeginTx(t.Context(), nil)
+		h.ok(err)
+		defer holder.Rollback()
+		_, err = holder.Exec(`UPDATE counts SET n = 100`)
+		h.ok(err)
+		done := sqltest.Go(func() error { return h.commit(1) })
+		sqltest.Eventually(t, "the time-out is caught, or the commit has ended", func() bool {
+			return len(done) > 0 || h.Number(`SELECT is_called::int FROM caught`) > 0
+		})
+		h.ok(holder.Rollback())
+		if <-done != nil { // on a slow machine it may have run out of time
+			sqltest.Eventually(t, "the part commits", func() bool { return h.commit(1) == nil })
+		}
+		h.WantTotal(1)
+	}
+	swallow(t, `began - interval '1 hour'`)
+	t.Run("by less than the step has taken", func(t *testing.T) {
+		knownbug.Fails(t, "sql-174")
+		swallow(t, `began`)
+	})
 }
