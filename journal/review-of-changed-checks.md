@@ -611,3 +611,16 @@ The reviewer wrote none of them.
 | 0e0f0fe8 | check-40's marked case has 16 seeds, where it had 4. | As strict. The first four are kept, and three of them still miss: run. |
 | 0e0f0fe8 | time-18's marked case is at 900 ms. | Stricter. The cases at 600 and 700 ms remain with the same seeds and limit, and must now pass: run. At 900 ms all eight seeds miss. |
 | 0e0f0fe8 | The model did not change. | It need not. Its participant vetoes at any time, ballot 0 may abort on any veto that was ever made or claimed, and a request may never arrive. That covers pressing, a stopped handler, a repeated veto and a dropped inquiry. |
+
+### The PostgreSQL store's own cancel, and code in C
+
+The reviewer wrote neither change.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 3c87671d | The tests of swallowed time-outs allow one conflict and a retry. | As strict about the answer: the first try must add nothing, and the two together exactly one. They no longer demand that the statement waits, which is no longer the design. Planted: a short `lock_timeout` fails five tests of sql-101, sql-119 and sql-136, and to ignore a caught cancel fails three. |
+| 3c87671d | The queued conformance tests stall by polling, with a limit of 250 ms. | As strict: the part stops in the same trigger, and every assertion is the same. The cases that deliver a dead sender's round trip need the server to run it within that limit, so a stall of a quarter of a second can fail them. |
+| 3c87671d | `TestSlowQueuedStatementsHoldNothingThatTheFloorHasPassed` uses `WithLockTimeout`. | As strict. Planted: without the second reading of the floor it fails. |
+| 15d6b356 | The agent's tests of resets accept the refusal of unreadable code, and two functions are marked. | As strict. Only scripts that could already be refused accept it, and then nothing may commit. The marks keep the older cases on the path that they tested. Planted: with C allowed, both subtests of lang-34 fail. |
+| 15d6b356 | "Unless the agent's was chosen before" no longer marks its routine. | **Not the same test.** Its routine is now refused before it runs, as it would have been without this commit. The case that it showed remains with a false mark, and is ruled out only by the mark's new wording, which no check can enforce. That is accepted, since the store cannot read such code, and the other marked cases still run. |
+| 1e0adfb3 | New tests only. | All three fail with the commit's code taken out. |

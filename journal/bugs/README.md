@@ -207,6 +207,11 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-164](sql-164-a-renamed-schema-hid-its-triggers.md) | In PostgreSQL, renaming a schema hid its triggers from the store | fixed |
 | [sql-165](sql-165-more-results-were-replaced.md) | In MariaDB, the store's own queries still showed in FOUND_ROWS() and the errors | fixed |
 | [sql-166](sql-166-a-locking-read-failed-unseen.md) | In PostgreSQL, a function's `FOR UPDATE` failed unseen beside another transaction | fixed |
+| [sql-170](sql-170-the-watcher-looked-at-another-server.md) | In PostgreSQL, the watcher of locks could look at another server | fixed |
+| [sql-171](sql-171-a-clock-opened-the-gate.md) | In PostgreSQL, a clock that went back let a cancelled part be held | fixed |
+| [sql-172](sql-172-new-code-loses-a-setting.md) | In PostgreSQL, code that is newer than the work can lose a setting | open |
+| [sql-173](sql-173-an-extension-borrowed-a-name.md) | In PostgreSQL, a function in C escaped under one of the server's names | fixed |
+| [sql-174](sql-174-a-clock-hides-a-time-out.md) | In PostgreSQL, a clock that goes back can hide a swallowed lock time-out | open |
 | [sql-180](sql-180-the-scanner-missed-a-write.md) | In MariaDB, the store misread SQL that the server accepts | fixed |
 | [sql-181](sql-181-new-names-were-not-locked.md) | In MariaDB, some new names were not locked | fixed |
 | [sql-182](sql-182-a-write-queued-behind-a-migration.md) | In MariaDB, a write that queued behind a migration survived an abort | fixed, but for a case under sql-19 |

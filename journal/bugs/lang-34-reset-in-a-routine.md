@@ -11,3 +11,5 @@
 **Cost.** Only for a connection with a setting that is not the agent's. Each statement takes a second round trip. One that may reset that setting is refused even if it would not have, until a computed value is put in `coalesce(…, '…')`, or the agent is given the same setting.
 
 **Ruled out.** To make a reset give the pool's value. PostgreSQL takes that value only from its configuration and from the start of a session, and connections with different settings share one session in a transaction.
+
+The refusal of code in C was attacked by somebody else, with [sql-10](sql-10-a-session-setting-slips-in.md).

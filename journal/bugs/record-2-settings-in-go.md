@@ -17,3 +17,5 @@
 **Cost.** A query or two when a connection joins after any plain statement, and one for each user variable. Work that was given a variable costs a new connection. At MariaDB's default level a joined read conflicts with a held write, holds up other programs' writes until the outcome, and can deadlock ([sql-40](sql-40-reads-before-writes-deadlocked.md)). It needs `binlog_format = ROW`, since statements stopped a standby in one run of four ([sql-8](sql-8-held-parts-stop-a-standby.md)). The store sets that if its user may, and otherwise refuses such work on a server with a binary log ([sql-25](sql-25-a-log-that-could-not-be-replayed.md)). READ COMMITTED in the connection string avoids all of these.
 
 **Considered.** To run the work at REPEATABLE READ itself. All of the application's transactions would share one snapshot, so a count after a lock could be stale, and `XA PREPARE` would release the gaps.
+
+The refusal of code in C was attacked by somebody else, with [sql-10](sql-10-a-session-setting-slips-in.md).

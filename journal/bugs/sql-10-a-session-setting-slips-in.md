@@ -23,3 +23,5 @@ The list was checked against the symbols that each library imports, in PostgreSQ
 
 **The mark** is its author's word that the code makes no setting for the session, resets none, and reads no custom setting. The store cannot check that, and a false mark voids the promise.
 A library that hooks into the server, with no function that SQL calls, is part of the server.
+
+**Attacked** by somebody else, who found [sql-172](sql-172-new-code-loses-a-setting.md) and [sql-173](sql-173-an-extension-borrowed-a-name.md).

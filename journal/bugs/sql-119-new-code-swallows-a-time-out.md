@@ -20,3 +20,8 @@ The watcher needs no privilege, since the sessions are its own user's. This stor
 **Cost.** One more connection. A wait ends a few milliseconds late, and `pg_locks` is read up to every 2 ms while there are waiters. A deferred trigger or constraint may wait 200 ms longer at the vote.
 A queued part that outlasts its wait takes a second round trip, and leaves an error in the server's log. A handler can no longer catch the time-out and go on.
 The application's own `lock_timeout` counts only in a statement's text, and for at most a second more than the store's. In return, code that catches errors no longer waits until the deadline.
+
+**Attacked** by somebody else, who found [sql-170](sql-170-the-watcher-looked-at-another-server.md) and [sql-171](sql-171-a-clock-opened-the-gate.md).
+Ten workers on one row, with code that catches the cancel, lost nothing while the watcher was killed every 30 ms, or had no right to cancel.
+`hot-rows` at 150 and 550 a second kept every promise before the fix and after it, and failed as many bookings: 68% and 69%, on four cores that were saturated.
+The audit's `sql-failover`, `joined-schema` and `joined-locks` passed one at a time. Run together on those cores all three had failed, on limits of time, and one trace in `sql-failover` was [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md).

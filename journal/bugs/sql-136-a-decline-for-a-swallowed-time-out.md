@@ -8,3 +8,5 @@ Nothing commits, but the reason is false, and the client does not try again.
 **Fix.** That of sql-119. The store ends the wait itself, and its conflict overrules what the handler returns.
 
 **Test.** `TestAStepDoesNotDeclineForALockTimeoutThatNewCodeSwallowed` (`store/postgres`).
+
+**Attacked** by somebody else, with sql-119.

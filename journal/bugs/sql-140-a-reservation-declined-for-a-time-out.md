@@ -9,3 +9,5 @@
 **Test.** `TestNoPartIsDeclinedForALockTimeoutThatWasSwallowed` (`store/postgres/reserve`).
 
 **Cost.** That of sql-115, for steps that fail.
+
+**Attacked** by somebody else, with sql-141.

@@ -6,12 +6,14 @@
 
 **Cause.** The store looks for such code as the work begins.
 
-**Fixed so far.** If the code has changed by the vote, those queries are judged again, and the work gets a conflict (`store/postgres/swallow.go`).
+**Fixed so far.** If the code has changed by the vote, those queries are judged again, and the work gets a conflict (`judgeAgain`, in `store/postgres/admit.go`).
 
 **Still open.** Code that is made after the work begins, and is gone by the vote. A handler can also decline for what new code returns.
 
-**Considered.** To allow the write, see that it was made, and undo it. The server cannot allow one inside a transaction that is read-only, so that leaves the same gap there. To refuse every read beside a transaction would break ordinary code.
+**Tried,** by somebody else, in SQL: to allow the write, see that it was made, and undo it. A write does show, as a new lock on a transaction id. But a `nextval` shows nowhere, and changes the open transaction's `lastval()`, which is a new wrong answer.
+And the server cannot allow a write inside a transaction that is read-only, so the gap would stay there.
+A routine that has come and gone cannot be found afterwards; see [sql-172](sql-172-new-code-loses-a-setting.md). To refuse every read beside a transaction would break ordinary code.
 
 **Test.** `TestAWriteInNewCodeIsNotDroppedBesideAnotherTransaction` (`store/postgres`). Its subtest is expected to fail.
 
-**Cost.** Work that has made such a read takes one more round trip at its vote.
+**Cost.** That of sql-172.

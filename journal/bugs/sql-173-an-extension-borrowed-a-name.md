@@ -1,0 +1,13 @@
+# sql-173. In PostgreSQL, a function in C escaped under one of the server's names
+
+**How it showed.** In an attack on [sql-10](sql-10-a-session-setting-slips-in.md)'s fix. An unknown extension had `area(its_type, text, bool)`. A joined statement called it with literals, named no type, and was not refused.
+
+**Cause.** An extension's function was taken to be reached only through its types if the server had any function of that name.
+
+**Fix.** The server must have one that would be chosen first: with as many arguments, the same types in the other places, and `text` in the place of a string type (`store/postgres/extensions.go`).
+
+**Test.** `TestCodeInCIsRefusedOnlyWhereItIsReachedAndNotTrusted` (`store/postgres`).
+
+**Cost.** While such an extension is not marked, a statement that uses that name is refused, even if it means the server's function.
+
+**Not covered.** An extension's own implicit cast can still lead a call to one of its functions or operators, with no type in sight, if none of the server's fits. That was read, and not run. It matters only if the code behind a type changes or reads a custom setting.
