@@ -437,10 +437,7 @@ func TestP4HoldsWhenASlowServiceOnSlowStoresLosesItsCoordinatorAndClient(t *test
 		})
 	}
 	t.Run("control, with syncs of 300 ms", func(t *testing.T) { play(t, 300*ms) })
-	t.Run("with syncs of 900 ms", func(t *testing.T) {
-		knownbug.Fails(t, "time-51")
-		play(t, 900*ms)
-	})
+	t.Run("with syncs of 900 ms", func(t *testing.T) { play(t, 900*ms) })
 }
 
 func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, limit time.Duration) {

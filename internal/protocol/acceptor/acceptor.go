@@ -97,7 +97,7 @@ func (a *Acceptor) connectParts() {
 	a.doubter = doubter{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers, admission: &a.admission, findings: &a.findings, witnesses: &a.witnesses}
 	a.witnesses = witnesses{env: &a.env, peers: &a.peers, admission: &a.admission, ledger: &a.ledger, binder: &a.binder}
 	a.findings = findings{env: &a.env, ledger: &a.ledger, log: &a.log, peers: &a.peers}
-	a.takeover = takeover{env: &a.env, log: &a.log, coordinator: &a.coordinator, closer: &a.closer, peers: &a.peers, admission: &a.admission}
+	a.takeover = takeover{env: &a.env, log: &a.log, gatherer: &a.gatherer, coordinator: &a.coordinator, closer: &a.closer, peers: &a.peers, admission: &a.admission}
 	a.closer = closer{
 		env: &a.env, coordinator: &a.coordinator, ledger: &a.ledger, log: &a.log,
 		peers: &a.peers, catchUp: &a.catchUp, minter: &a.minter,

@@ -3,6 +3,8 @@
 package acceptor
 
 import (
+	"slices"
+
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -16,6 +18,7 @@ func (ev *env) keepsUp(p protocol.Peer) bool {
 // A votePath is the choice between relaying the votes and the direct path.
 type votePath struct {
 	direct   bool
+	spare    bool          // a majority has time for the extra messages
 	promptAt protocol.Time // when a majority's links last had only short queues
 }
 
@@ -44,12 +47,15 @@ func (ps *peers) reviewVotePath() {
 	if ps.isMajority(prompt) {
 		ps.path.promptAt = ps.now
 	}
-	ps.path.direct = !ps.isMajority(near) && ps.isMajority(keepingUp) && ps.now-ps.path.promptAt < standingQueue
+	ps.path.spare = ps.isMajority(keepingUp)
+	ps.path.direct = !ps.isMajority(near) && ps.path.spare && ps.now-ps.path.promptAt < standingQueue
 }
 
-// chooseVotePath has every acceptor gather a transaction's votes, if that is the quicker way.
+// chooseVotePath has every acceptor gather a transaction's votes, if that is the quicker way, or if a service is
+// so slow that the others would have no time to collect them again.
 func (co *coordinator) chooseVotePath(c *coordination, submitter *session) {
-	if c.direct = co.peers.path.direct && co.keepsUp(submitter.peer); c.direct {
+	slow := co.peers.path.spare && slices.ContainsFunc(c.parts, func(p part) bool { return p.service.latency >= lateVote })
+	if c.direct = (co.peers.path.direct || slow) && co.keepsUp(submitter.peer); c.direct {
 		m := protocol.Gather{ID: c.id, Services: c.Services(), Client: submitter.clientName(), Results: c.stepped != nil}
 		co.peers.broadcast(m, ^co.peers.reachableMembers())
 	}

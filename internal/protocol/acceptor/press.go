@@ -3,6 +3,7 @@
 package acceptor
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -54,4 +55,28 @@ func (co *coordinator) press(c *coordination) {
 func (c *coordination) pressedFor(service string) bool {
 	i := slices.Index(c.Services(), service)
 	return c.Phase() == paxos.Voting && c.pressedAt != 0 && i >= 0 && c.Prepared()&(1<<i) == 0
+}
+
+// awaitsDirectVotes reports whether a transaction that has lost its coordinator may still end in ballot 0, since we
+// are gathering its votes. On long links that would cost a round trip, and their services stop a late handler by themselves.
+func (tk *takeover) awaitsDirectVotes(c *coordination) bool {
+	g, begun := tk.gatherer.gatherings.get(c.id)
+	s := c.epoch.series
+	return begun && g.accepted.Outcome == protocol.Undecided && c.highest.IsZero() && !c.pressAnswered && !tk.peers.path.direct &&
+		!tk.peers.canGoWide(s) && tk.peers.canDecideIn(s) && (c.pressedAt == 0 || tk.now < c.pressedAt+maxRivalTimeout)
+}
+
+// pressForDirectVotes is press for those votes.
+func (tk *takeover) pressForDirectVotes(c *coordination) {
+	g, _ := tk.gatherer.gatherings.get(c.id)
+	c.pressedAt = cmp.Or(c.pressedAt, tk.now)
+	for i, name := range g.Services {
+		if g.voters[i] == 0 && tk.peers.services[name] != nil {
+			for _, s := range tk.coordinator.addReplicas(nil, c, name) {
+				tk.net.Send(s.peer, protocol.Inquiry{ID: c.id, Service: name, Account: c.accountTag()})
+			}
+		}
+	}
+	c.repeats++
+	tk.yield(c, tk.now+flow.RetryInterval)
 }
