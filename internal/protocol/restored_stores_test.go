@@ -364,25 +364,52 @@ func TestABareMajorityDecidesThoughARestoredStoreHasSplitBallot0(t *testing.T) {
 	})
 }
 
-// Of five, A alone has t1's commit, E is away, and vessel has lost its part. The other three show that nothing was chosen.
-func TestAMajorityWithoutTheCommitOutweighsAMemberThatHasIt(t *testing.T) {
-	t.Parallel()
+// loseVesselsPartAmongFive has only some members accept t1's commit. All then stop, and vessel's store loses its part.
+func loseVesselsPartAmongFive(t *testing.T, missedBy string) *rig {
 	r := &rig{world: newWorld(5), t: t}
 	vessel := r.process("vessel").store
 	before := vessel.disk.clone()
-	r.delay("B C D E", "Phase2a")
-	id := r.submit("A")
-	if r.process("A").acceptor().Inspect(id).Accepted == nil {
+	r.process("B").backup = r.process("B").log.clone()
+	r.delay(missedBy, "Phase2a Decision")
+	r.delay("port vessel", "Decision")
+	if id := r.submit("A"); r.process("A").acceptor().Inspect(id).Accepted == nil && !r.saw("client is told t1 committed") {
 		t.Fatal("the set-up did not have A accept the commit")
 	}
 	r.down("A", "B", "C", "D", "E", "vessel")
 	r.lose()
 	vessel.memory, vessel.disk = before.clone(), before
+	return r
+}
+
+// Of five, A alone has t1's commit, E is away, and vessel has lost its part. Nothing was chosen, but see the next test.
+func TestAMajorityWithoutTheCommitOutweighsAMemberThatHasIt(t *testing.T) {
+	withOpenBug(t, "core-123", "E returns too", func(t *testing.T, isControl bool) {
+		r := loseVesselsPartAmongFive(t, "B C D E")
+		for _, name := range []string{"A", "B", "C", "D", "E", "vessel"} {
+			if name != "E" || isControl {
+				r.start(r.process(name))
+			}
+		}
+		if r.run(5 * time.Second); !r.saw("port discards t1") && !r.saw("port applies t1") {
+			t.Error("a majority and both services have talked for five seconds, and port still holds its locks")
+		}
+	})
+}
+
+// Those in reach have the same as in the last test. But A, B and E had saved the commit, and B's disk is silently old.
+func TestAVetoDoesNotOutweighACommitThatTheLeaderHasHeardOf(t *testing.T) {
+	t.Parallel()
+	r := loseVesselsPartAmongFive(t, "C D")
+	r.require("client is told t1 committed")
+	r.process("B").log = r.process("B").backup
 	for _, name := range []string{"A", "B", "C", "D", "vessel"} {
 		r.start(r.process(name))
 	}
-	if r.run(5 * time.Second); !r.saw("port discards t1") {
-		t.Error("a majority and both services have talked for five seconds, and port still holds its locks")
+	r.run(10 * time.Second)
+	r.start(r.process("E"))
+	r.run(5 * time.Second)
+	if r.requireOneOutcome(); !r.saw("port applies t1") {
+		t.Error("every acceptor is back, and port has not applied its part")
 	}
 }
 

@@ -373,7 +373,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-120](core-120-an-early-lookup-ended-the-doubt.md) | A lookup that had no answer let a replaced machine split a transaction | fixed |
 | [core-121](core-121-one-replica-held-up-a-presumed-abort.md) | One replica that could not answer kept other services' locks | fixed |
 | [core-122](core-122-a-presumed-abort-had-one-witness.md) | Only the first service could be the witness of a presumed abort | fixed |
-| [core-123](core-123-one-members-commit-held-up-a-majority.md) | One member's commit held up a majority that had none | fixed |
+| [core-123](core-123-one-members-commit-held-up-a-majority.md) | One member's commit holds up a majority that has none | open |
 | [core-124](core-124-a-stolen-name-stops-its-neighbours.md) | A stolen name stops the other services of its store | open |
 | [core-140](core-140-a-resumed-opener-ignored-a-refusal.md) | An acceptor that was resumed from a snapshot ignored a refusal, and locks stayed | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |

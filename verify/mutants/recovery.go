@@ -105,9 +105,8 @@ var recoveryBugs = []bug{
 	{"one-replica-is-the-witness", "A presumed abort waits for a replica that cannot answer, though another could.", []edit{
 		{protocol, "for i := 0; repeats > 0 && ", "for i := 0; false && "},
 	}},
-	{"minority-outvotes-a-commit", "A veto overrules a commit in ballot 0 though no majority has answered without it.", []edit{
-		{protocol, "others.Intact <= others.Size/2 || ", "others.Intact == 0 || "},
-		{protocol, "among(^c.Outvoted(among))", "among(^(c.Outvoted(among) & 0))"},
+	{"veto-outvotes-a-commit", "A veto overrules a commit that the leader has heard of, once a majority has answered without it.", []edit{
+		{protocol, "if p.abortBy.Count() > answers.Size/2 {", "if p.abortBy.Count() > answers.Size/2 || p.evidence.vetoed && !answers.Wide() && answers.Intact-p.commitBy.Count() > answers.Size/2 {"},
 	}},
 	{"silence-is-a-word", "A presumed abort is told though a service that is connected has yet to answer.", []edit{
 		{protocol, "return (waits || !polled) && db.peers.mayYetAnswer(name)", "return (waits || !polled) && false"},

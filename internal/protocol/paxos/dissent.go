@@ -59,18 +59,3 @@ func (p *Proposer) ChosenInZero(among func(protocol.Members) quorum.Answers) *pr
 	}
 	return nil
 }
-
-// Outvoted returns the members that report a commit in ballot 0 which a service has vetoed, if the others that have answered
-// are a majority without any disk that is known to be lost. Those are a quorum with the veto, as if the commit's answers had
-// been lost, so the commit is forgotten. The caller must count those members no more.
-func (p *Proposer) Outvoted(among func(protocol.Members) quorum.Answers) protocol.Members {
-	if p.phase != Promising || p.accepted() != protocol.Committed || !p.best.Ballot.IsZero() || !p.evidence.proves(protocol.Aborted) {
-		return 0
-	}
-	outvoted := p.commitBy
-	if others := among(^outvoted); others.Intact <= others.Size/2 || among(^protocol.Members(0)).Wide() {
-		return 0
-	}
-	p.best, p.commitBy = p.abort, 0
-	return outvoted
-}
