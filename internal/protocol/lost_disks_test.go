@@ -849,6 +849,20 @@ func TestAReplacedMachineCannotSplitATransactionThatAClientHasAskedAbout(t *test
 	r.requireOneOutcome()
 }
 
+// The same, but it is yard that has asked, which has no part in t1.
+func TestAReplacedMachineCannotSplitATransactionThatAStrangerHasAskedAbout(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true, bystander: true})
+	r.abortAfterAReplacement()
+	yard := r.process("yard")
+	for _, l := range yard.links {
+		yard.Send(l.peer, protocol.Ask{ID: r.submits["t1"].ID})
+	}
+	r.run(5 * time.Second)
+	r.commitBehindTheGroupsBack()
+	r.requireOneOutcome()
+}
+
 // commitBehindTheGroupsBack has the old C and the emptied A commit t1 at port. vessel then asks the true group.
 func (r *rig) commitBehindTheGroupsBack() {
 	r.down("A", "B", "C2")

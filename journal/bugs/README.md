@@ -376,6 +376,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-123](core-123-one-members-commit-held-up-a-majority.md) | One member's commit holds up a majority that has none | open |
 | [core-124](core-124-a-stolen-name-stops-its-neighbours.md) | A stolen name stops the other services of its store | open |
 | [core-140](core-140-a-resumed-opener-ignored-a-refusal.md) | An acceptor that was resumed from a snapshot ignored a refusal, and locks stayed | fixed |
+| [core-150](core-150-a-stranger-ended-the-doubt.md) | A service with no part in a transaction let a replaced machine split it | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |

@@ -99,6 +99,9 @@ var recoveryBugs = []bug{
 	{"lookup-ends-the-doubt", "An abort from before a replacement is saved as told for a client that is not told of it.", []edit{
 		{protocol, "if !x.urgent && !x.hasWitness() && ", "if false && "},
 	}},
+	{"stranger-ends-the-doubt", "Or for a service that has no part in it.", []edit{
+		{protocol, " && slices.ContainsFunc(db.known(x), to.has)", ""},
+	}},
 	{"register-is-no-witness", "A service discards a part whose commit it has accepted from a replaced machine.", []edit{
 		{protocol, "if m.Outcome == protocol.Committed { // a majority", "if false { // a majority"},
 	}},

@@ -18,7 +18,7 @@ import (
 //
 // So it is in a series that is older than a replacement, where the old machine may commit behind our backs; see witnesses.go.
 // That takes every service's register, so whoever still holds a part is a witness too. To save the abort as told would end that,
-// so it is not saved for clients alone, until there is the witness without which they would not be told.
+// so it is saved only for a service that has a part, or once there is the witness without which no client would be told.
 //
 // If one says that it has applied its part, or accepted its commit, the abort is disputed, and nobody is told anything. We cannot say that it
 // committed, since that service may be lying. The parts that are still held wait for an operator, and a lookup waits
@@ -62,7 +62,7 @@ type doubt struct {
 	applied  []string        // the services that say so
 	forgot   []string        // those whose floors have passed it
 	lateAsks int             // how often they have been asked since the wait ran out
-	urgent   bool            // a service has asked, and may hold locks
+	urgent   bool            // one of its services has asked, and may hold locks
 }
 
 // The doubter holds back presumed aborts.
@@ -104,7 +104,8 @@ func (db *doubter) holdBack(to *session, id protocol.ID, services []string) {
 	if x.services == nil {
 		x.services = services
 	}
-	if x.urgent = x.urgent || to.Role == protocol.RoleParticipant; hasPart {
+	x.urgent = x.urgent || to.Role == protocol.RoleParticipant && slices.ContainsFunc(db.known(x), to.has)
+	if hasPart {
 		x.wait = min(x.wait, db.now-x.began+doubtWait)
 	}
 	db.advance(x)
