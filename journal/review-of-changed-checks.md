@@ -624,3 +624,14 @@ The reviewer wrote neither change.
 | 15d6b356 | The agent's tests of resets accept the refusal of unreadable code, and two functions are marked. | As strict. Only scripts that could already be refused accept it, and then nothing may commit. The marks keep the older cases on the path that they tested. Planted: with C allowed, both subtests of lang-34 fail. |
 | 15d6b356 | "Unless the agent's was chosen before" no longer marks its routine. | **Not the same test.** Its routine is now refused before it runs, as it would have been without this commit. The case that it showed remains with a false mark, and is ruled out only by the mark's new wording, which no check can enforce. That is accepted, since the store cannot read such code, and the other marked cases still run. |
 | 1e0adfb3 | New tests only. | All three fail with the commit's code taken out. |
+
+### The tests of core-120, core-123, join-29 and join-79
+
+The reviewer wrote none of them, but for the last row's change.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| c0c65b13 | In `TestAReplacedMachineThatHasCommittedIsNotContradictedByAFloor`, a service has the abort saved as told, and not a lookup. | As strict, and needed: a lookup no longer saves it, so the old set-up would not reach the search for a witness. The new one fails if a floor alone is a witness, and if a testimony of a commit is: run. |
+| 8dfa6631 | In join-29's marked test, the function in front returns a coroutine of its own. | Right, on reading. The assertion is the same, and this is the case that nothing notices. The old function is now refused, and another test shows that. Its callback's write is still not undone, as the bug's file says of every such refusal. |
+| none | join-79's argument that no fix exists. | It holds, on reading. [Its file](bugs/join-79-a-handler-whose-promise-is-hidden.md) has two more ways that do not work. |
+| the undoing of 27abe485 | core-123's test is marked as expected to fail, has a control, and takes either outcome. Its planted bug is replaced by one that puts the rule back. | Awaits a check. |

@@ -17,3 +17,6 @@ Any other `Await` has only the id, and is record-8's case. That includes the id 
 The scenario passed with that seed after the fix, in one run. Its timing differs each time.
 
 **Cost.** A map entry for each commit, and at most 32,768 of them in a client. After the retention, `Await` of a remembered commit gives an `UnappliedError` where it gave an `UnknownError`. Both match `ErrExpired`.
+
+Somebody else has tried to break the fix, and found nothing. After the lookup had expired, `Await` still confirmed a service that had applied its part, and not one that had none: run.
+A service confirms only from its record of the commit, so a part that `force` has discarded is not confirmed either: read.

@@ -11,3 +11,5 @@ The replaced machine and an emptied member then had one service commit. The othe
 `TestAReplacedMachineThatHasCommittedIsNotContradictedByAFloor` relied on such a lookup, and now has a service ask.
 
 **Cost.** `keelwright tx` shows such an abort as undecided until a service is back.
+
+Somebody else has tried to break the fix, and found [core-150](core-150-a-stranger-ended-the-doubt.md). In 300 random schedules of lookups, submissions and restarts, no client split a transaction, or waited once the services were back. Without the fix over a hundred of them fail.

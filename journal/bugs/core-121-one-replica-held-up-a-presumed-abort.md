@@ -10,3 +10,5 @@ Half of the other service's parts stayed held for as long as that lasted. A look
 **Tests.** `TestEveryReplicaIsAskedBeforeAPresumedAbortWaitsForItsService` and the one after it (`internal/protocol`), and a planted bug.
 
 **Cost.** Up to two more messages for each repeat.
+
+Somebody else has tried to break the fix, by reading, and found nothing. Replicas share a store, so any one's answer is the service's.

@@ -7,3 +7,5 @@
 **Fix.** They are passed on (`acceptor/doubt.go`).
 
 **Test.** `TestAnyServiceIsAWitnessOfAPresumedAbort` (`internal/protocol`).
+
+Somebody else has tried to break the fix, with [core-120](core-120-an-early-lookup-ended-the-doubt.md)'s schedules, and found nothing. The services that are passed on have been checked against the id.

@@ -10,3 +10,5 @@
 **Tests.** `TestAResumedOpenerHeedsARefusalFromAMemberThatItTakesForUnrestarted` (`internal/protocol`), and the planted bug `refusal-from-the-unrestarted-is-ignored`. The seed passes with this change alone.
 
 **Cost.** A late answer to a probe can be taken for a refusal, and cost a needless ballot.
+
+Somebody else has tried to break the fix, by reading, and found nothing. A refusal counts towards no quorum. It only begins a ballot, after a repeat is due, and that ballot still finds a commit that a majority has in ballot 0 without any service.

@@ -9,3 +9,6 @@ Fastify and Koa's middleware are [refused](join-77-koa-and-a-bundled-fastify.md)
 
 **Why there is no general fix.** Until its late write, such a handler looks the same as one of `node:http` that uses callbacks, has finished, and has left a timer, as the loser of a `Promise.race` does. That one must commit.
 To wait a second after each response would let no transaction make three calls, and would still miss a later write.
+
+Somebody else has checked that argument, and it holds. Node's promise hooks could see the hidden promise, but would see the loser's too, and not a write that is left to a callback.
+To refuse every `next` that returns no promise would pass the marked test. It would also refuse all handlers that use callbacks, and miss a framework that returns a promise of its own.

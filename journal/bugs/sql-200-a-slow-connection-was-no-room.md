@@ -9,3 +9,6 @@
 **Test.** `TestWorkWaitsForAConnectionThatIsSlowToOpen` (`store/postgres`).
 
 **Cost.** If the server accepts a connection and never answers, the call waits until its work is given up, and not for half a second.
+
+Somebody else has tried to break the fix, by reading, and found no wrong answer and no lock that stays. One credential's first calls take their connections in turn (`sqlwork.Headroom`).
+So while one waits for a slow connection, those behind it are still refused as *busy* after half a second, and a connection that never opens now keeps the turn for a whole lease. P3 allows that refusal.
