@@ -7,6 +7,7 @@
 | | commit | how much | result |
 | --- | --- | --- | --- |
 | `scripts/test` | 7cbf70a, 2a1857b, ba1cdb5 | three runs on a busy machine, with syncs of up to 1.6 s | **All failed.** One failure was a module that `./verify` did not know, since fixed. The rest were not diagnosed. Most were about time; `TestConformanceThroughPgBouncer` counted 62 for 57 after five statements had timed out. That was the suite's mistake: it left out the parts whose calls had failed. |
+| Simulator | 8a404a7 to 5ff48d7 | 14,918 fresh seeds, in every mode | **Two failed:** core-62, a lost commit with too many bad disks, and core-66, a miss against P4. Both are fixed. The protocol has changed since. |
 | Simulator | aa30f26 | seeds 11,000,001 to 11,013,340 and 11,100,001 to 11,136,000, and with steps 1,011,000,001 to 1,011,006,660 and 1,011,100,001 to 1,011,124,000 | No failure. |
 | Lab | aa30f26 | `draw` 12,001 to 12,020, and with steps 1,000,012,001 to 1,000,012,020 | No violation. The slowest transaction took 3.7 s to settle. |
 | Simulator | 4ce47d0 | seeds 9,000,001 to 9,050,000, and with steps 1,009,000,001 to 1,009,050,000 | **[One failed](#seeds-that-fail),** and missed P4. It has since been fixed. |
@@ -40,6 +41,7 @@ Seeds shift with the code, so each of those has a test of its own in [bugs.md](.
 | 8019497, 1008010770 | An acceptor accepted below a promise on its disk. | The simulator's mistake, now fixed. Since e1d7384 a starting log syncs its directory once before it has a new manifest, and the simulator took that for the moment at which the copied batch joined the log. Both seeds pass. |
 | 3021001397, at 13bc0df0 | A service panicked. | The simulator's mistake, now fixed. The service restarted as its pause ended, and its next life was handed the reports that had waited for the last (`TestWhatAPausedProcessMissedEndsWithItsLife`). |
 | 2021003811, at 13bc0df0 | P4: a client got no answer. | **A real miss, and [core-14](bugs/core-14-a-contradicted-majority-waits.md).** A store vetoed, was restored, and voted prepared, so a bare majority had one abort and one commit. Only the missing acceptor had heard the veto, so the simulator does not excuse the wait. |
+| 7022001986, at d4bb46d6 | P4: a client got no answer. | **A real miss,** now fixed: [core-140](bugs/core-140-a-resumed-opener-ignored-a-refusal.md). |
 
 ## On starved machines
 
