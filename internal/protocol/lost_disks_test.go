@@ -937,25 +937,34 @@ func TestAReplacedMachineThatHasAStrayCommitCannotChooseIt(t *testing.T) {
 }
 
 // The old C alone had accepted a list with t1's commit. port's floor shows that a list was chosen, but not which.
+// The abort is a presumed one, so the floor passes it only after the retention.
 func TestAReplacedMachineThatHasAStrayListCannotChooseIt(t *testing.T) {
 	withControl(t, "A meets the new C", func(t *testing.T, isControl bool) {
-		r := startRig(t, rigSetup{spare: true})
-		r.delay("A B", "Phase1a Phase2a Close2a")
-		r.delay("C", "Phase1a Close1a")
-		r.submit("C")
-		r.down("port", "vessel", "client")
-		r.run(40 * time.Second)
-		r.down("C")
-		r.lose()
-		r.up("C2", "port")
-		r.run(30 * time.Second)
-		r.require("port discards t1")
+		for _, forgotten := range []bool{false, true} {
+			r := startRig(t, rigSetup{spare: true})
+			r.delay("A B", "Phase1a Phase2a Close2a")
+			r.delay("C", "Phase1a Close1a")
+			id := r.submit("C")
+			r.down("port", "vessel", "client")
+			r.run(40 * time.Second)
+			r.down("C")
+			r.lose()
+			r.up("C2", "port")
+			r.run(30 * time.Second)
+			r.require("port discards t1")
+			if forgotten {
+				r.run(rigRetention)
+				if !r.process("port").store.memory.isBelowFloor(protocol.Part{ID: id, Service: "port"}) {
+					t.Fatal("the set-up did not lead port's floor past t1")
+				}
+			}
 
-		r.down("A", "B", "C2")
-		r.wipe("A")
-		r.up("A", map[bool]string{true: "C2", false: "C"}[isControl], "vessel")
-		r.run(5 * time.Second)
-		r.requireOneOutcome()
+			r.down("A", "B", "C2")
+			r.wipe("A")
+			r.up("A", map[bool]string{true: "C2", false: "C"}[isControl], "vessel")
+			r.run(5 * time.Second)
+			r.requireOneOutcome()
+		}
 	})
 }
 
