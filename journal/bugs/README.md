@@ -346,6 +346,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-35](time-35-an-acceptor-cut-off-from-the-services.md) | An acceptor that is cut off from the services holds up another's recovery | fixed |
 | [time-50](time-50-a-service-was-pressed-only-once.md) | A late service was pressed for its vote only once | fixed |
 | [time-51](time-51-a-slow-service-loses-its-coordinator.md) | A slow handler on slow stores misses the five seconds if its coordinator and client die | fixed |
+| [time-60](time-60-a-pressed-veto-was-thrown-away.md) | A veto that answered a press for a direct vote was thrown away | fixed |
+| [time-61](time-61-a-restarted-service-was-pressed-in-vain.md) | A service that had restarted was pressed for its direct vote in vain | fixed |
 | [check-40](check-40-slow-stores-stand-in-too-late.md) | While an acceptor is away, a late vote and a slow store together miss the five seconds | partly open |
 | [check-41](check-41-a-refusal-blames-a-majority-that-is-up.md) | A refusal blames a majority that is up, if none of it knows the id's epoch | fixed |
 | [check-46](check-46-await-waits-like-a-lookup.md) | `Await` waits for a missing acceptor, though its client was told *committed* | fixed |

@@ -22,3 +22,9 @@ It was a miss against P4, and older than the fix of [check-40](check-40-slow-sto
 A draft of both brought the four misses above down to between 3.2 and 3.8 s.
 
 **Cost.** A slow service's transactions take the direct path's extra messages, while a majority has time for them.
+
+**The model covers it,** and did not change. There an acceptor may accept the votes in ballot 0 whoever passed them on, and a service may veto at any time. It has no clock, so it says nothing of the time saved.
+The planted bug is `gatherer-does-not-press`, which `TestAPressedVoteNeedsNoHigherBallotAfterItsCoordinatorDies` (`internal/protocol`) catches.
+
+**Somebody else has tried to break it,** and found [time-60](time-60-a-pressed-veto-was-thrown-away.md) and [time-61](time-61-a-restarted-service-was-pressed-in-vain.md).
+An acceptor presses only where it would otherwise have begun a higher ballot, which interrupts a handler too. So it causes no new veto while the coordinator is well.

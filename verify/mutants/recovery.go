@@ -27,6 +27,15 @@ var recoveryBugs = []bug{
 	{"pressed-only-once", "A coordinator does not press a replica again, though its store could not answer.", []edit{
 		{protocol, "co.addReplicas(replicas, c, p.Service)", "co.addReplicas(replicas, c, p.Service)[1:]"},
 	}},
+	{"gatherer-does-not-press", "An acceptor that is gathering the votes begins a higher ballot, which shuts them out.", []edit{
+		{protocol, "case tk.awaitsDirectVotes(c):", "case false:"},
+	}},
+	{"pressed-veto-is-a-yes", "An acceptor that presses for a direct vote takes a veto for a part that is held.", []edit{
+		{protocol, "tk.coordinator.leaveBallotZero(c)\n\t\t}\n\t}\n\tc.pressAnswered", "m.State = protocol.PartHeld\ntk.gatherer.onHeld(from, m)\n}\n}\nc.pressAnswered"},
+	}},
+	{"report-has-a-result", "An acceptor that counts a report as a vote gives the client an empty result for it.", []edit{
+		{protocol, "if g.Results {\n\t\t\tg.results, g.Client", "if false {\ng.results, g.Client"},
+	}},
 	{"any-vote-answers-a-ballot", "A participant that has voted tells every ballot that it has vetoed.", []edit{
 		{protocol, "if s.vote != nil && s.vote.Vetoed {", "if s.vote != nil {"},
 	}},

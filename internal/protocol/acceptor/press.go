@@ -80,3 +80,18 @@ func (tk *takeover) pressForDirectVotes(c *coordination) {
 	c.repeats++
 	tk.yield(c, tk.now+flow.RetryInterval)
 }
+
+// notePressAnswered follows a report, which a service sends in place of a vote that it will not cast or repeat. For a veto
+// the higher ballot begins at once, so that this report counts in it, as any late one would, and the store need not say it again.
+func (tk *takeover) notePressAnswered(c *coordination, from *session, m protocol.Report) {
+	if !c.Driving() && slices.Contains(c.Services(), m.Service) && tk.awaitsDirectVotes(c) {
+		switch m.State {
+		case protocol.PartHeld:
+			tk.gatherer.onHeld(from, m)
+			return
+		case protocol.PartVetoed:
+			tk.coordinator.leaveBallotZero(c)
+		}
+	}
+	c.pressAnswered = true
+}
