@@ -27,4 +27,4 @@ A draft of both brought the four misses above down to between 3.2 and 3.8 s.
 The planted bug is `gatherer-does-not-press`, which `TestAPressedVoteNeedsNoHigherBallotAfterItsCoordinatorDies` (`internal/protocol`) catches.
 
 **Somebody else has tried to break it,** and found [time-60](time-60-a-pressed-veto-was-thrown-away.md) and [time-61](time-61-a-restarted-service-was-pressed-in-vain.md).
-An acceptor presses only where it would otherwise have begun a higher ballot, which interrupts a handler too. So it causes no new veto while the coordinator is well.
+An acceptor presses only where it would otherwise have begun a higher ballot, which interrupts a handler too. So it causes no new veto while the coordinator is well. About 340 fresh seeds in seven modes, with every transaction sent the direct way, found no fault, though few of them reach the press.
