@@ -122,6 +122,31 @@ func TestALateAnswerFromTheOldPrimaryIsNotAVote(t *testing.T) {
 	}
 }
 
+// In a planned switchover the old primary becomes read-only, and keeps its connections. A privileged user can still write to it.
+func TestTheStoreLeavesAPrimaryThatHasBecomeReadOnly(t *testing.T) {
+	pair, ctx := dialect.Pair(t), t.Context()
+	old := pair.Database(t)
+	store, proxy := old.Proxied()
+	next, before := pair.Promoted(old), sqltest.Request(1, "a")
+	sqltest.Check(t, errors.Join(store.Prepare(ctx, before), store.Commit(ctx, before.Part)))
+	old.Do(`SET GLOBAL read_only = ON`)
+	sqltest.Eventually(t, "the standby has the commit", func() bool {
+		return next.QueryRow(`SELECT n FROM counts`).Scan(new(int)) == nil
+	})
+	next.Do(`STOP SLAVE`, `RESET SLAVE ALL`, `SET GLOBAL read_only = OFF`)
+	old.Do(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`)
+	proxy.Redirect(pair.Standby.Address)
+
+	n := uint32(1)
+	sqltest.Eventually(t, "it votes again", func() bool { n++; return store.Prepare(ctx, sqltest.Request(n, "b")) == nil })
+	if old.Number(`SELECT COUNT(*) FROM keelwright_copy`) != 1 || next.Number(`SELECT COUNT(*) FROM keelwright_copy`) != 2 {
+		t.Error("the part's copy went to the old primary")
+	}
+	sqltest.Eventually(t, "it lists the part", func() bool { held, _ := store.Held(ctx); return len(held) == 1 })
+	sqltest.Check(t, store.Commit(ctx, sqltest.Request(n, "b").Part))
+	next.WantTotal(2)
+}
+
 // As after a failover to a standby that is tuned for speed, or a restart that forgets a SET GLOBAL. Open would refuse this server.
 func TestNoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
 	t.Run("while it runs", dialect.NoVoteRestsOnAServerThatHasStoppedFlushing)

@@ -119,7 +119,7 @@ func (s *Store) rollBackAttached(ctx context.Context, b branch, part keelwright.
 func (s *Store) giveUp(ctx context.Context, conn *sql.Conn, last ...string) (on server, err error) {
 	var fresh bool
 	err = s.together(ctx, conn, append(last, `SELECT RELEASE_ALL_LOCKS(), `+sessionIsFresh+`, `+serverColumns), on.columns(new(int), &fresh)...)
-	if err == nil && fresh && exec(ctx, conn, resetSelectLimit) == nil {
+	if err == nil && fresh && !on.readOnly && exec(ctx, conn, resetSelectLimit) == nil {
 		s.release(conn)
 	} else {
 		s.discard(conn)

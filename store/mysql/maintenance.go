@@ -33,8 +33,7 @@ func (s *Store) saveCopy(ctx context.Context, req keelwright.Request, work strin
 	go func() {
 		ctx, cancel := s.watch.Bound(lasting)
 		defer cancel()
-		_, err := s.copies.ExecContext(ctx, insert)
-		answer <- err
+		answer <- s.insertCopy(ctx, insert)
 	}()
 	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
@@ -51,6 +50,23 @@ func (s *Store) saveCopy(ctx context.Context, req keelwright.Request, work strin
 			return nil
 		}
 	}
+}
+
+// insertCopy leaves a server that a switchover has made read-only, where a privileged user's row would reach no other.
+func (s *Store) insertCopy(ctx context.Context, insert string) error {
+	conn, err := s.copies.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	statements := []string{insert}
+	if s.mariaDB {
+		statements = []string{refuseIf(`@@read_only`, errReadOnly.Error()), insert}
+	}
+	if err = s.together(ctx, conn, statements); err != nil {
+		retire(conn)
+	}
+	return err
 }
 
 // impatiently goes before a statement that must not wait for maintenance.

@@ -66,6 +66,9 @@ func checkedServer(ctx context.Context, conn *sql.Conn) (on server, _ error) {
 	if err := conn.QueryRowContext(ctx, `SELECT `+serverColumns).Scan(on.columns()...); err != nil {
 		return on, err
 	}
+	if on.readOnly { // a new connection may reach the new primary
+		retire(conn)
+	}
 	return on, on.check()
 }
 
