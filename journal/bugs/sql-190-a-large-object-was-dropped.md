@@ -9,3 +9,5 @@
 **Test.** `TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction` (`store/postgres`).
 
 **Cost.** Where some routine notifies, each query beside a transaction is scanned.
+
+**Attacked** by somebody else, who found [sql-213](sql-213-a-logical-message-was-dropped.md).

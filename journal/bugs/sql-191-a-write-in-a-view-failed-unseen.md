@@ -9,3 +9,5 @@
 **Test.** `TestAWriteThatNoRoutineSpellsOutDoesNotFailUnseenBesideAnotherTransaction` (`store/postgres`).
 
 **Cost.** Each reading of the code searches those expressions once more.
+
+**Attacked** by somebody else, who found that a view could hide [sql-213](sql-213-a-logical-message-was-dropped.md) too.

@@ -9,3 +9,5 @@
 **Test.** `TestASchemaThatJoinsTheSearchPathDoesNotHideItsTriggers` (`store/postgres`).
 
 **Cost.** After `ALTER ROLE` or `ALTER DATABASE`, old and new connections have different paths. The store reads the code again whenever work moves between them, until the old ones close.
+
+**Attacked** by somebody else, only by reading, which showed no fault.

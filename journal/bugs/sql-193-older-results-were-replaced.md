@@ -9,3 +9,5 @@
 **Test.** `TestAHandlerGetsTheResultsThatASessionWould` (`store/mysql`).
 
 **Cost.** One or two more round trips for a statement that calls a routine, and a second connection if the one before left warnings. To give a count back takes time in proportion to it. After a `PREPARE`, each of the transaction's questions takes a connection for outcomes.
+
+**Attacked** by somebody else, who only read `passCount`, and saw no fault.

@@ -15,11 +15,13 @@ import (
 var catching = []string{"others", "read_only_sql_transaction", "invalid_transaction_state", "25006", "25000"}
 
 // unrefused has the server's functions that write even there, in some versions. The end of the query would undo that.
-var unrefused = []string{"pg_notify", "lo_creat", "lo_create", "lo_from_bytea", "lo_import", "lo_put", "lowrite", "lo_truncate", "lo_truncate64", "lo_unlink"}
+var unrefused = []string{"pg_notify", "pg_logical_emit_message",
+	"lo_creat", "lo_create", "lo_from_bytea", "lo_import", "lo_put", "lowrite", "lo_truncate", "lo_truncate64", "lo_unlink"}
 
 func writesUnrefused(t sqlwork.Tokens) bool {
 	for i, token := range t {
-		if t.At(i+1) == "(" && slices.Contains(unrefused, token) || token == "notify" && beginsStatement(t, i) {
+		isCall := t.At(i+1) == "(" || t.At(i-1) == "." // (x).f means f(x)
+		if isCall && slices.Contains(unrefused, token) || token == "notify" && beginsStatement(t, i) {
 			return true
 		}
 	}

@@ -195,9 +195,11 @@ func TestAWriteThatNoRoutineSpellsOutDoesNotFailUnseenBesideAnotherTransaction(t
 // The server lets these through where only reads are allowed.
 func TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-	outside.Do(`CREATE FUNCTION ring() RETURNS void LANGUAGE plpgsql AS 'BEGIN NOTIFY bell; END'`, `CREATE VIEW blank AS SELECT lo_create(0)`)
+	outside.Do(`CREATE FUNCTION ring() RETURNS void LANGUAGE plpgsql AS 'BEGIN NOTIFY bell; END'`, `CREATE VIEW blank AS SELECT lo_create(0)`,
+		`CREATE VIEW announced AS SELECT pg_logical_emit_message(true, 'outbox', 'paid')::text`)
 	control := `SELECT 'pg_notify'`
-	queries := []string{control, `SELECT lo_from_bytea(0, 'scan')`, `SELECT pg_notify('bell', '')`, `SELECT ring()`, `SELECT * FROM blank`}
+	queries := []string{control, `SELECT lo_from_bytea(0, 'scan')`, `SELECT pg_notify('bell', '')`, `SELECT ring()`, `SELECT * FROM blank`,
+		`SELECT (0::oid).lo_create`, `SELECT pg_logical_emit_message(true, 'outbox', 'paid')`, `SELECT * FROM announced`}
 	db := serve(t, cluster, outside.DSN)
 	for _, query := range queries {
 		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
