@@ -635,3 +635,11 @@ The reviewer wrote none of them, but for the last row's change.
 | 8dfa6631 | In join-29's marked test, the function in front returns a coroutine of its own. | Right, on reading. The assertion is the same, and this is the case that nothing notices. The old function is now refused, and another test shows that. Its callback's write is still not undone, as the bug's file says of every such refusal. |
 | none | join-79's argument that no fix exists. | It holds, on reading. [Its file](bugs/join-79-a-handler-whose-promise-is-hidden.md) has two more ways that do not work. |
 | the undoing of 27abe485 | core-123's test is marked as expected to fail, has a control, and takes either outcome. Its planted bug is replaced by one that puts the rule back. | Awaits a check. |
+
+### The refusal of a call that cannot be locked
+
+The reviewer did not write this.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 166a8eac | The case "no right to make a handle" has lost its mark as a known bug, and expects a refusal. | Stricter, on reading. It could fail before, and now must pass. It passes early only if the `CALL` was never sent and the error names a `GRANT`. If the `CALL` is sent, the same migration and assertions follow. The refusal is no weaker promise, since the guide gives the grant, and the cases that have it must still send their statements. |

@@ -219,6 +219,10 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-191](sql-191-a-write-in-a-view-failed-unseen.md) | In PostgreSQL, a view's `FOR UPDATE` or `nextval` failed unseen beside another transaction | fixed |
 | [sql-192](sql-192-a-new-search-path-hid-triggers.md) | In PostgreSQL, a new default search path hid triggers from the store | fixed |
 | [sql-193](sql-193-older-results-were-replaced.md) | In MariaDB, the store's own queries replaced results that outlast a statement | fixed |
+| [sql-210](sql-210-an-update-after-set-statement.md) | In MariaDB, an `UPDATE` after `SET STATEMENT` was not seen as a write | fixed |
+| [sql-211](sql-211-the-scanner-and-the-servers-differed.md) | The scanner and the servers still read some SQL differently | fixed |
+| [sql-212](sql-212-a-read-only-primary-kept-its-connections.md) | In MariaDB, the store stayed with a primary that had become read-only | fixed |
+| [sql-213](sql-213-a-logical-message-was-dropped.md) | In PostgreSQL, a message for logical decoding was dropped beside another transaction | fixed |
 | [sql-200](sql-200-a-slow-connection-was-no-room.md) | In PostgreSQL, an idle store said that it had no room if a connection was slow to open | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |

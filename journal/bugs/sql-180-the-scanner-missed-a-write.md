@@ -9,3 +9,5 @@
 **Test.** Six new cases of `TestAnAbortUndoesAWriteToAnotherDatabase` (`store/mysql`).
 
 **Cost.** A call of a name that no routine has is taken to reach those that differ from it only in letters beyond ASCII.
+
+**Attacked** by somebody else, who found [sql-210](sql-210-an-update-after-set-statement.md) and [sql-211](sql-211-the-scanner-and-the-servers-differed.md).

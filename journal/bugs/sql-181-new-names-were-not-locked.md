@@ -9,3 +9,5 @@
 **Test.** Seven new cases of `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock` (`store/mysql`).
 
 **Cost.** A round trip, once in a transaction, for each less usual keyword that comes before a parenthesis.
+
+**Attacked** by somebody else, who found [sql-210](sql-210-an-update-after-set-statement.md).

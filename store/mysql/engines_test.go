@@ -116,6 +116,20 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 		"MyISAM, brackets":         "INSERT INTO [%s].[counts] VALUES ('k', 1)",
 		"MyISAM, empty comment":    "--\nINSERT INTO %s.counts VALUES ('k', 1)",
 		"MyISAM, vertical tab":     "INSERT INTO\v%s.counts VALUES ('k', 1)",
+		"MyISAM, own settings":     mysql.Patiently + "UPDATE %s.counts SET n = 1",
+		"MyISAM, star and comment": "SELECT 2*/* it's */3, noted(), '%s'",
+		"MyISAM, small m":          "INSERT INTO /*m! x */ %s.counts VALUES ('k', 1)",
+		"MyISAM, large M":          "EXECUTE IMMEDIATE 'SELECT 1 /*M!, noted() */' -- %s",
+		"MyISAM, two versions":     "INSERT INTO /*!999999 x */ /*!50000 %s.counts */ VALUES ('k', 1)",
+		"MyISAM, nested comment":   "INSERT INTO /*!999999 /* */ x */ %s.counts VALUES ('k', 1)",
+		"MyISAM, needless escape":  `EXECUTE IMMEDIATE 'UPDATE %s.\counts SET n = 1'`,
+		"MyISAM, number and word":  "SELECT 1e0FROM .noting -- %s",
+		"MyISAM, quoted where":     "DELETE c FROM (SELECT 1) `where` JOIN %s.counts c",
+		"MyISAM, quoted sign":      "UPDATE (SELECT 1) `;` JOIN %s.counts c SET c.n = 1",
+		"MyISAM, variable":         "UPDATE (SELECT 1) a JOIN (SELECT 1) b ON @set IS NULL JOIN %s.counts c SET c.n = 1",
+		"MyISAM, latin1":           "UPDATE\xa0%s.counts SET n = 1",
+		"MyISAM, UTF-8 as latin1":  "SELECT 1 àFROM .noting -- %s",
+		"MyISAM, gbk":              "SELECT '\xbf\\', noted(), '%s'",
 		"MyISAM, as in Oracle":     "BEGIN %s.note; END",
 		"MyISAM, with an accent":   "CALL %s.nóte()",
 		"MyISAM, newer servers":    "INSERT INTO /*!999999 NEW_OPTION */ %s.counts VALUES ('k', 1)",
@@ -139,6 +153,8 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 				mode = "MSSQL"
 			} else if strings.HasSuffix(name, "Oracle") {
 				mode = "ORACLE"
+			} else if charset := name[strings.LastIndex(name, " ")+1:]; charset == "latin1" || charset == "gbk" {
+				db.DSN += "&interpolateParams=false&charset=" + charset
 			}
 			store := open(t, db.DSN+"&sql_mode=%27"+mode+"%27", func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 				_, err := tx.ExecContext(ctx, fmt.Sprintf(write, other.Name()))
@@ -148,7 +164,7 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 				"CREATE VIEW `a``b` AS SELECT * FROM counts", `CREATE VIEW $a$ AS SELECT * FROM counts`)
 			db.Do(`CREATE FUNCTION noted() RETURNS INT BEGIN CALL `+other.Name()+`.note(); RETURN 1; END`, `CREATE VIEW theirs AS SELECT * FROM `+other.Name()+`.counts`,
 				`CREATE TABLE visits SELECT 1 AS n`, `CREATE TRIGGER depart AFTER DELETE ON visits FOR EACH ROW DO noted()`, `CREATE TABLE notes (n INT)`,
-				`CREATE PROCEDURE tidy() DO REPLACE('a', '\\', '/'), noted(), 'b'`)
+				`CREATE PROCEDURE tidy() DO REPLACE('a', '\\', '/'), noted(), 'b'`, `CREATE VIEW noting AS SELECT noted()`)
 			if name == "MyISAM, quoted parameter" { // a routine keeps the mode that it was made in
 				db.Do(`SET STATEMENT sql_mode = 'ANSI_QUOTES' FOR EXECUTE IMMEDIATE 'CREATE PROCEDURE run("a v" TEXT) EXECUTE IMMEDIATE "a v"'`)
 			}
@@ -159,8 +175,8 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 				t.Error(err)
 			}
 			sqltest.Check(t, store.Abort(t.Context(), req.Part))
-			if other.WantTotal(0); db.Number(`SELECT COUNT(*) FROM notes`) > 0 {
-				t.Error("a note was kept")
+			if other.WantTotal(0); db.Number(`SELECT COUNT(*) FROM notes`) > 0 || other.Number(`SELECT COUNT(*) FROM counts`) != 1 {
+				t.Error("a note or a deletion was kept")
 			}
 		})
 	}
@@ -385,6 +401,7 @@ func TestAnAbortUndoesAWriteThroughANameThatIsHardToLock(t *testing.T) {
 		"a new table with a quoted name":        {"INSERT INTO `order` VALUES ('k', 1)", "RENAME TABLE other.counts TO `order`"},
 		"a new table after a quoted name":       {"UPDATE (SELECT 1) AS `order`, Fresh f SET f.n = 1", move},
 		"a new table after a hint":              {`UPDATE counts USE INDEX FOR ORDER BY (PRIMARY) RIGHT JOIN (SELECT 1) o ON TRUE, Fresh f SET f.n = 1`, move},
+		"a new table after settings":            {mysql.Patiently + `UPDATE Fresh SET n = 1`, move},
 		"a new table in braces":                 {`UPDATE {OJ Fresh f LEFT JOIN counts c ON TRUE} SET f.n = 1`, move},
 		"a new table in a literal":              {`EXECUTE IMMEDIATE 'INSERT INTO\nFresh VALUES (1, 1)'`, move},
 		"a new table in a procedure's literal":  {`CALL built()`, move},

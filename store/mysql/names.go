@@ -75,7 +75,7 @@ func (w walk) noteLiterals(database, text string, t sqlwork.Tokens) (err error) 
 	for i, token := range t {
 		isText := t.At(i-2) == "execute" && t.At(i-1) == "immediate" || t.At(i-3) == "prepare" && t.At(i-1) == "from"
 		if isText && strings.HasPrefix(token, "'") && slices.Contains([]string{"", ";", "using"}, t.At(i+1)) {
-			err = cmp.Or(err, w.noteNames(database, text, sqlwork.MariaDB.Scan(token[1:]), true))
+			err = cmp.Or(err, w.noteNames(database, text, sqlwork.MariaDB.Scan(strings.ReplaceAll(token[1:], "/*m!", "/*M!")), true)) // a token has lost its case
 		}
 	}
 	return err
@@ -170,7 +170,7 @@ func beginsTable(t sqlwork.Tokens, i int) bool {
 	case "from", "join", "straight_join":
 		return true
 	case "update":
-		return t.At(i-1) != "for" && t.At(i-1) != "key"
+		return beginsUpdate(t, i)
 	case "using": // in a DELETE, and not in a join or a CONVERT
 		for i--; i >= 0 && !slices.Contains([]string{"from", "join", "straight_join", "(", ";"}, t[i]); i-- {
 		}

@@ -17,6 +17,8 @@ import (
 var (
 	errBuilt = errors.New("mysql: the store cannot read SQL that is built as it runs, to see that an abort would undo it: build it in the application, " +
 		"or if it writes only to InnoDB tables and takes no shared or named lock, put " + sqlwork.Trusted + " in the routine's COMMENT")
+	errAmbiguous = errors.New("mysql: the store cannot tell how the server reads this SQL, to see that an abort would undo it: connect and write in UTF-8, " +
+		"give binary values as parameters, and let any comments such as /*!50000 */ name one version and hold no other comment")
 	errHidden = errors.New("mysql: the store may not read this code or all that it can reach, to see that an abort would undo it: grant the service's user " +
 		"TRIGGER and SHOW VIEW on each database that it is in or writes to, SELECT on each view and on mysql.proc, and REFERENCES on *.*, and restart the service")
 )
@@ -80,7 +82,7 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 	}
 	syntaxes := s.modes.syntaxes()
 	if anyMode {
-		syntaxes = sqlwork.EveryMode
+		syntaxes = slices.Concat(sqlwork.EveryMode, syntaxes)
 	}
 	for _, syntax := range syntaxes {
 		t := syntax.ScanCode(query)
@@ -120,6 +122,9 @@ func (w walk) mayNameADatabase(query string) bool {
 
 // through takes code that runs in a database. If it is a view that is being written, so is each of its tables.
 func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error {
+	if t.Has(sqlwork.Ambiguous) {
+		return errAmbiguous
+	}
 	if err := cmp.Or(w.judge(t), checkXA(t)); err != nil {
 		return err
 	}
@@ -218,7 +223,7 @@ func targets(t sqlwork.Tokens) []bool {
 	written := make([]bool, len(t))
 	for i, token := range t {
 		switch {
-		case token == "update" && t.At(i-1) != "for" && t.At(i-1) != "key", token == "delete":
+		case beginsUpdate(t, i), token == "delete":
 			for j, depth := i+1, 0; j < len(t) && t[j] != ";" && (depth > 0 || !endsTables(t, j)); j++ {
 				if written[j] = true; t[j] == "(" {
 					depth++
@@ -238,7 +243,44 @@ func targets(t sqlwork.Tokens) []bool {
 	return written
 }
 
-// endsTables reports whether a token is the SET or WHERE that follows a list of tables, and not a quoted name in that list.
+// beginsUpdate reports whether a token begins an UPDATE. After FOR it asks for locks, unless that is the FOR of SET STATEMENT.
+func beginsUpdate(t sqlwork.Tokens, i int) bool {
+	if t.At(i) != "update" || t.At(i-1) == "key" {
+		return false
+	}
+	return t.At(i-1) != "for" || t[:i].Has("set", "statement") && restOfStatement(t, i).Has("set")
+}
+
+func restOfStatement(t sqlwork.Tokens, i int) sqlwork.Tokens {
+	if end := slices.Index(t[i:], ";"); end >= 0 {
+		return t[i : i+end]
+	}
+	return t[i:]
+}
+
+// endsTables reports whether a token is the SET or WHERE that follows a list of tables, and not a quoted name or a variable in that list.
 func endsTables(t sqlwork.Tokens, i int) bool {
-	return (t[i] == "set" || t[i] == "where") && t.At(i-1) != "." && t.At(i-1) != "as" && t.At(i+1) != ","
+	if t[i] != "set" && t[i] != "where" || slices.Contains([]string{".", "as", "@"}, t.At(i-1)) {
+		return false
+	}
+	if t[i] == "set" { // an assignment follows
+		for i += 2; t.At(i) == "."; i += 2 {
+		}
+		return t.At(i) == "=" || t.At(i) == ":"
+	}
+	depth := 0
+	for _, token := range restOfStatement(t, i) {
+		switch {
+		case token == "(":
+			depth++
+		case token == ")":
+			depth--
+		case depth != 0:
+		case token == "by", token == "returning":
+			return true
+		case token == ",", token == "join", token == "straight_join":
+			return false
+		}
+	}
+	return true
 }

@@ -32,18 +32,22 @@ type modes struct {
 }
 
 func (m *modes) note(ctx context.Context, conn driver.QueryerContext) error {
-	rows, err := conn.QueryContext(ctx, `SELECT @@sql_mode LIMIT 1`, nil)
+	rows, err := conn.QueryContext(ctx, `SELECT @@sql_mode, @@character_set_client LIMIT 1`, nil)
 	if err != nil {
 		return err
 	}
 	defer rows.Close()
-	row := make([]driver.Value, 1)
+	row := make([]driver.Value, 2)
 	if err := rows.Next(row); err != nil {
 		return err
 	}
+	syntax := sqlwork.MariaDBIn(fmt.Sprintf("%s", row[0]))
+	if !sqlwork.Mentions(fmt.Sprintf("%s", row[1]), "utf8") {
+		syntax = syntax.NotInUTF8()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if syntax := sqlwork.MariaDBIn(fmt.Sprintf("%s", row[0])); !slices.Contains(m.seen, syntax) {
+	if !slices.Contains(m.seen, syntax) {
 		m.seen = append(m.seen, syntax)
 	}
 	return nil

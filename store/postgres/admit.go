@@ -24,7 +24,7 @@ var errSessionLock = errors.New("postgres: " + sessionLock)
 // runsText has a word of each way to run SQL from a string.
 var runsText = []string{"execute", "query_to_xml", "ts_stat", "crosstab"}
 
-var gate = sqlwork.Gate{Syntax: sqlwork.Postgres, Words: []string{"set", "advisory_lock"}, Judge: judge}
+var gate = sqlwork.Gate{Syntax: sqlwork.Postgres, Words: []string{"set", "advisory_lock", `\`, "u&"}, Judge: judge}
 
 // The server only warns of BEGIN in a transaction, so what followed would be kept without a COMMIT.
 var (
@@ -95,6 +95,8 @@ func judge(t sqlwork.Tokens) error {
 		switch before, after := t.At(i-1), t.At(i+1); {
 		case token == unreadable:
 			err = errBuilt
+		case token == sqlwork.Ambiguous:
+			err = errUnicodeEscapes
 		case token == misread:
 			err = errBackslash
 		case token == "set" && beginsStatement(t, i):

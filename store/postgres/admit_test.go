@@ -441,6 +441,33 @@ func TestAJoinedCallIsNotRefusedForWhatOnlyLooksLikeASetting(t *testing.T) {
 	sqltest.Check(t, err)
 }
 
+// Each statement makes a setting for the session, which is refused if the store sees it.
+func TestAJoinedCallHidesNoSettingBehindARareSpelling(t *testing.T) {
+	const set = `set_config('app.' || 'tenant', 'a', false)`
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	db := serve(t, cluster, outside.DSN)
+	for name, query := range map[string]string{
+		"control":               "SELECT $é$'$é$, E'a'\n'\\'', U&'\\0041'",
+		"a tag beyond ASCII":    `SELECT $é$'$é$, ` + set,
+		"tags in two cases":     `DO $$ BEGIN PERFORM $A$ $a$ ' $A$, ` + set + `; END $$`,
+		"a continued string":    "SELECT E'a'\n'\\'', " + set,
+		"a carriage return":     "DO 'BEGIN PERFORM set_'\r'config(''app.'' || ''tenant'', ''a'', false); END'",
+		"an escape in a block":  `DO E'BEGIN PERFORM \x73et_config(''app.'' || ''tenant'', ''a'', false); END'`,
+		"a name with escapes":   `SELECT U&"\0073et_config"` + set[len("set_config"):],
+		"a block with a prefix": `DO U&'BEGIN PERFORM ` + strings.ReplaceAll(set, "'", "''") + `; END'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				_, err := db.ExecContext(ctx, query)
+				return err
+			})
+			if (err == nil) != (name == "control") || strings.Contains(fmt.Sprint(err), "SQLSTATE") {
+				t.Errorf("Run = %v", err)
+			}
+		})
+	}
+}
+
 // Where a backslash escapes a quote in any string, what looks like a string may be code.
 func TestAJoinedCallRunsNoBuiltSQLBehindABackslash(t *testing.T) {
 	const (

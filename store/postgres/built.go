@@ -29,6 +29,8 @@ const (
 
 var errBackslash = errors.New("postgres: the store cannot read SQL that has a backslash unless " + standardStrings + " is on, and stays so")
 
+var errUnicodeEscapes = errors.New("postgres: the store cannot read a name or a block of code that begins with U&: write its characters as they are")
+
 func refuseBackslash(t sqlwork.Tokens) error {
 	if t.Has(backslash) {
 		return errBackslash

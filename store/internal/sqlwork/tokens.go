@@ -1,9 +1,13 @@
 package sqlwork
 
 import (
+	"cmp"
+	"iter"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // A Syntax is how a server quotes, and how it writes comments.
@@ -12,24 +16,33 @@ type Syntax struct {
 	nameQuotes string
 	isPostgres bool // in which comments nest, and DO runs a string
 	noEscapes  bool // in an ordinary string
+	notUTF8    bool // see [Syntax.NotInUTF8]
 }
 
-const word = `[\w\x{80}-\x{10ffff}][\w$\x{80}-\x{10ffff}]*`
+const (
+	word         = `[\w\x{80}-\x{10ffff}][\w$\x{80}-\x{10ffff}]*`
+	mariaDBWord  = `[\w$\x{80}-\x{10ffff}]+`
+	escapeString = `'(?:[^'\\]|\\.|'')*'`
+)
+
+// Ambiguous is a token that no SQL has. It follows SQL that the server may read in a way that the scanner does not know.
+const Ambiguous = "ambiguous text"
 
 // The syntaxes, with the servers' default settings.
 var (
-	Postgres = Syntax{regexp.MustCompile(`(?s)^(?:(\s+|--[^\n\r]*)|/\*|e'(?:[^'\\]|\\.|'')*'|'(?:[^']|'')*'|"(?:[^"]|"")*"|\$(?:[a-z_]\w*)?\$|\$\d+|` + word + `|.)`), `"`, true, true}
-	MariaDB  = MariaDBIn("")
+	Postgres = Syntax{regexp.MustCompile(`(?s)^(?:([\s\v]+|--[^\n\r]*)|/\*|[eE]` + escapeString + `|'(?:[^']|'')*'|"(?:[^"]|"")*"|` +
+		`\$(?:[a-zA-Z_\x{80}-\x{10ffff}][\w\x{80}-\x{10ffff}]*)?\$|\$\d+|` + word + `|.)`), `"`, true, true, false}
+	MariaDB = MariaDBIn("")
 )
 
 // EveryMode has each way in which MariaDB may read SQL, once some has changed the sql_mode.
 var EveryMode = []Syntax{MariaDB, MariaDBIn("ANSI_QUOTES"), MariaDBIn("NO_BACKSLASH_ESCAPES"), MariaDBIn("ANSI_QUOTES,NO_BACKSLASH_ESCAPES")}
 
 // MariaDB runs what is in a comment that begins with ! or M!. A name may begin with $. With sql_mode = MSSQL it may be in
-// square brackets, which are otherwise an error.
+// square brackets, which are otherwise an error. A word may follow a number or \N with no space.
 func mariaDBToken(single, double string) *regexp.Regexp {
-	return regexp.MustCompile(`(?s)^(?:([\s\v]+|--\n|(?:--[\x00-\x20\x7f]|#)[^\n]*|/\*m?!\d*|\*/|/\*.*?\*/)|'(?:` + single + `|'')*'|"(?:` + double + `|"")*"|` + "`(?:[^`]|``)*`|" +
-		`\[(?:[^\]]|\]\])*\]|[\w$\x{80}-\x{10ffff}]+|.)`)
+	return regexp.MustCompile(`(?s)^(?:([\s\v]+|--\n|(?:--[\x00-\x20\x7f]|#)[^\n]*|/\*M?!(?:\d{5,6})?|/\*.*?\*/)|'(?:` + single + `|'')*'|"(?:` + double + `|"")*"|` + "`(?:[^`]|``)*`|" +
+		`\[(?:[^\]]|\]\])*\]|(?:\d+\.\d*|\.\d+)(?:[eE][+-]?\d+)?|\d+[eE][+-]?\d+|\\N|` + mariaDBWord + `|.)`)
 }
 
 var (
@@ -50,21 +63,69 @@ func MariaDBIn(mode string) Syntax {
 	return s
 }
 
-var (
-	// escapes reads those that could hide a word or a quote in SQL that is itself in a string.
-	escapes = strings.NewReplacer(`''`, `'`, `\'`, `'`, `\"`, `"`, `\\`, `\`, `\n`, "\n", `\r`, "\r", `\t`, "\t")
+// NotInUTF8 is the same syntax in another character set, of which the scanner knows only ASCII.
+func (s Syntax) NotInUTF8() Syntax {
+	s.notUTF8 = true
+	return s
+}
 
-	// forSomeVersions is a comment that MariaDB runs only if it has the version that is named.
-	forSomeVersions = regexp.MustCompile(`(?is)/\*m?!\d.*?\*/`)
+var (
+	startsWithWord         = regexp.MustCompile(`^` + mariaDBWord)
+	startsWithEscapeString = regexp.MustCompile(`(?s)^` + escapeString)
+
+	postgresEscape = regexp.MustCompile(`(?s)''|\\(?:[0-7]{1,3}|x[[:xdigit:]]{1,2}|u[[:xdigit:]]{4}|U[[:xdigit:]]{8}|.)`)
+	mariaDBEscape  = regexp.MustCompile(`(?s)''|""|\\[^%_]`)
+
+	// In a character set such as GBK, this backslash is the second half of a character.
+	halfCharacter = regexp.MustCompile(`[^\x00-\x7f]\\`)
 )
+
+// unquote returns the text of a string, which may itself be SQL.
+func (s Syntax) unquote(token string) string {
+	quote := token[len(token)-1:]
+	text := token[strings.Index(token, quote)+1 : len(token)-1]
+	if s.noEscapes && token[:1] == quote {
+		return strings.ReplaceAll(text, quote+quote, quote)
+	}
+	escape, letters, controls := mariaDBEscape, "bnrt0Z", "\b\n\r\t\x00\x1a"
+	if s.isPostgres {
+		escape, letters, controls = postgresEscape, "bnrtf", "\b\n\r\t\f"
+	}
+	return escape.ReplaceAllStringFunc(text, func(e string) string {
+		if e[0] != '\\' && e[:1] != quote {
+			return e
+		} else if i := strings.IndexByte(letters, e[1]); i >= 0 {
+			return controls[i : i+1]
+		}
+		digits, base := e[1:], 8
+		if strings.Contains("xuU", e[1:2]) {
+			digits, base = e[2:], 16
+		}
+		n, err := strconv.ParseInt(digits, base, 32)
+		switch {
+		case err != nil || !s.isPostgres:
+			return e[1:]
+		case e[1] == 'u' || e[1] == 'U':
+			return string(rune(n))
+		}
+		return string([]byte{byte(n)})
+	})
+}
 
 // Tokens is SQL in lower case, with no comments. A name has lost its quotes, and a string is a single quote and then its text.
 type Tokens []string
 
 // Scan splits SQL into tokens. It is for what a server cannot be asked about until it is too late.
 func (s Syntax) Scan(sql string) Tokens {
-	tokens, _ := s.scan(sql)
-	return tokens
+	tokens, _, _ := s.scan(sql)
+	return tokens.lower()
+}
+
+func (t Tokens) lower() Tokens {
+	for i := range t {
+		t[i] = strings.ToLower(t[i])
+	}
+	return t
 }
 
 // Trusts reports whether a comment in some SQL, or in a block that it gives to DO, has [Trusted]. A string may hold anybody's data.
@@ -72,54 +133,130 @@ func (s Syntax) Trusts(sql string) bool {
 	if !Mentions(sql, Trusted) {
 		return false
 	}
-	t, trusted := s.scan(sql)
+	t, trusted, _ := s.scan(sql)
 	return trusted || slices.ContainsFunc(s.blocks(t), s.Trusts)
 }
 
-func (s Syntax) scan(sql string) (tokens Tokens, trusted bool) {
-	var continues bool // in PostgreSQL, a string goes on in the next if a line ends between them
-	for rest := strings.ToLower(sql); rest != ""; {
-		match := s.token.FindStringSubmatch(rest)
-		token := match[0]
-		rest = rest[len(token):]
-		switch last := token[len(token)-1]; {
-		case match[1] != "":
-			trusted = trusted || strings.Contains(token, Trusted)
-			continues = continues || s.isPostgres && strings.Contains(token, "\n") && strings.HasPrefix(tokens.At(len(tokens)-1), "'")
-			continue
-		case token == "/*" && s.isPostgres:
-			after := afterComment(rest)
-			rest, trusted = after, trusted || strings.Contains(rest[:len(rest)-len(after)], Trusted)
-			continue
-		case len(token) == 1:
-		case strings.Contains(s.nameQuotes, token[:1]):
-			token = strings.ReplaceAll(token[1:len(token)-1], string([]byte{last, last}), string(last))
-		case last == '\'' || last == '"':
-			text := token[strings.IndexByte(token, last)+1 : len(token)-1]
-			if s.noEscapes && token[0] != 'e' {
-				token = "'" + strings.ReplaceAll(text, "''", "'")
-			} else {
-				token = "'" + escapes.Replace(text)
+// cut yields all of some SQL, piece by piece, and whether the server skips each.
+func (s Syntax) cut(sql string) iter.Seq2[string, bool] {
+	return func(yield func(string, bool) bool) {
+		var last string              // the piece before
+		var inComment, escaping bool // in one that MariaDB runs; after a string of PostgreSQL's that has escapes
+		for rest := sql; rest != ""; rest = rest[len(last):] {
+			match := s.token.FindStringSubmatch(rest)
+			piece, skipped := match[0], match[1] != ""
+			switch {
+			case s.isPostgres && piece == "/*":
+				piece, skipped = rest[:len(rest)-len(afterComment(rest[2:]))], true
+			case s.isPostgres && len(piece) > 1 && piece[0] == '$' && piece[len(piece)-1] == '$':
+				_, after, _ := strings.Cut(rest[len(piece):], piece)
+				piece = rest[:len(rest)-len(after)]
+			case s.isPostgres && escaping && piece[0] == '\'': // it goes on in this one
+				piece = cmp.Or(startsWithEscapeString.FindString(rest), piece)
+			case s.isPostgres:
+			case inComment && strings.HasPrefix(rest, "*/"):
+				piece, skipped, inComment = "*/", true, false
+			case opensCode(piece):
+				inComment = true
+			case piece[0] == '.' && (startsWithWord.MatchString(last) || strings.HasSuffix(last, "`")): // neither is a number
+				piece = "."
+			case last == ".":
+				piece = cmp.Or(startsWithWord.FindString(rest), piece)
 			}
-		case s.isPostgres && token[0] == '$' && last == '$':
-			token, rest, _ = strings.Cut(rest, token)
-			token = "'" + token
+			if !skipped {
+				escaping = isEscapeString(piece) || escaping && piece[0] == '\''
+			}
+			if last = piece; !yield(piece, skipped) {
+				return
+			}
 		}
-		if continues && match[0][0] == '\'' {
+	}
+}
+
+func opensCode(piece string) bool {
+	return strings.HasPrefix(piece, "/*!") || strings.HasPrefix(piece, "/*M!")
+}
+
+func isEscapeString(piece string) bool {
+	return strings.HasPrefix(piece, "e'") || strings.HasPrefix(piece, "E'")
+}
+
+// scan keeps the case of strings, which matters if they are SQL. It also returns the SQL without
+// the comments that MariaDB runs only if it has the version that is named, if there are any.
+func (s Syntax) scan(sql string) (tokens Tokens, trusted bool, forOthers string) {
+	var continues bool // in PostgreSQL, a string goes on in the next if a line ends between them
+	var escaping, inComment, inVersion, ambiguous bool
+	var version string
+	var others strings.Builder
+	for piece, skipped := range s.cut(sql) {
+		// A server that skips such a comment sees no strings in it, and one may skip some versions and run others.
+		switch named := piece[len(piece)-1] != '!'; {
+		case !s.isPostgres && opensCode(piece):
+			ambiguous = ambiguous || inComment || named && version != "" && version != piece
+			if inComment, inVersion = true, named; named {
+				version = piece
+			}
+		case inComment && piece == "*/":
+			inComment = false
+		case inVersion:
+			ambiguous = ambiguous || strings.Contains(piece, "*/") || strings.Contains(piece, "/*")
+		}
+		if !inVersion {
+			others.WriteString(piece)
+		} else if inVersion = inComment; !inVersion {
+			others.WriteByte(' ')
+		}
+		if skipped {
+			trusted = trusted || Mentions(piece, Trusted)
+			continues = continues || s.isPostgres && strings.ContainsAny(piece, "\n\r") && strings.HasPrefix(tokens.At(len(tokens)-1), "'")
+			continue
+		}
+		continues = continues && piece[0] == '\''
+		escaping = isEscapeString(piece) || escaping && continues
+		token, isString := piece, false
+		switch last := piece[len(piece)-1:]; {
+		case len(piece) == 1:
+		case s.isPostgres && piece[0] == '$' && strings.Contains(piece[1:], "$"):
+			tag := piece[:strings.Index(piece[1:], "$")+2]
+			token = "'" + strings.TrimSuffix(piece[len(tag):], tag)
+		case strings.Contains(s.nameQuotes, piece[:1]):
+			if token = strings.ReplaceAll(piece[1:len(piece)-1], last+last, last); len(token) == 1 && strings.Contains(";(),.", token) {
+				token = "'" + token // it must not pass for that sign
+			}
+		case escaping && continues:
+			token = "'" + s.unquote("e"+piece)
+		case last == "'" || last == `"`:
+			token, isString = "'"+s.unquote(piece), true
+		}
+		if n := len(tokens); s.isPostgres { // the scanner does not read the escapes of U&
+			ambiguous = ambiguous || tokens.At(n-2) == "u" && tokens.At(n-1) == "&" && strings.HasSuffix(others.String(), "&"+piece) &&
+				(piece[0] == '"' || tokens.At(n-3) == "do" || tokens.At(n-4) == "language")
+		} else { // another character set has other spaces
+			isForeign := !utf8.ValidString(piece) || s.notUTF8 && utf8.RuneCountInString(piece) < len(piece)
+			ambiguous = ambiguous || isForeign && (!isString || halfCharacter.MatchString(piece))
+		}
+		switch {
+		case continues:
 			tokens[len(tokens)-1] += token[1:]
-		} else {
+		case strings.HasPrefix(token, "'"):
 			tokens = append(tokens, token)
+		default:
+			tokens = append(tokens, strings.ToLower(token))
 		}
 		continues = false
 	}
-	return tokens, trusted
+	if ambiguous || inVersion {
+		return append(tokens, ";", Ambiguous), trusted, ""
+	} else if version != "" {
+		forOthers = others.String()
+	}
+	return tokens, trusted, forOthers
 }
 
 // Split cuts MariaDB's SQL after each semicolon that is not in a string or a comment.
 func (s Syntax) Split(sql string) (pieces []string) {
-	start := 0
-	for at := 0; at < len(sql); {
-		token := s.token.FindString(sql[at:])
+	start, at := 0, 0
+	for token := range s.cut(sql) {
 		if at += len(token); token == ";" {
 			pieces, start = append(pieces, sql[start:at]), at
 		}
@@ -143,10 +280,10 @@ func afterComment(rest string) string {
 
 // ScanCode is Scan, followed by the statements that the SQL would run from its strings.
 func (s Syntax) ScanCode(sql string) Tokens {
-	t := s.Scan(sql)
+	t, _, forOthers := s.scan(sql)
 	texts := t.built()
-	if !s.isPostgres && forSomeVersions.MatchString(sql) {
-		texts = append(texts, forSomeVersions.ReplaceAllString(sql, " "))
+	if forOthers != "" {
+		texts = append(texts, forOthers)
 	}
 	syntaxes := []Syntax{s}
 	if !s.isPostgres && Mentions(sql, "sql_mode") {
@@ -157,7 +294,7 @@ func (s Syntax) ScanCode(sql string) Tokens {
 			t = append(append(t, ";"), s.ScanCode(text)...)
 		}
 	}
-	return t
+	return t.lower()
 }
 
 // blocks returns the code that is given to DO.
