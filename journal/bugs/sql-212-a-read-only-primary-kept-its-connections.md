@@ -4,8 +4,10 @@
 
 **Cause.** A connection that had found its server read-only went back to its pool. The copy of [sql-16](sql-16-maintenance-and-a-held-part.md) did not ask.
 
-**Fix.** The store closes such a connection, and the copy asks in the same round trip (`giveUp`, `checkedServer` and `insertCopy`, in `store/mysql`).
+**Fix.** The store closes such a connection, and the copy asks first (`giveUp`, `checkedServer` and `insertCopy`, in `store/mysql`).
 
 **Test.** `TestTheStoreLeavesAPrimaryThatHasBecomeReadOnly` (`store/mysql`).
 
-**Cost.** Each old connection fails one call. While only a read-only server can be reached, each call opens a connection.
+**Tried.** To ask in the same round trip, in a compound statement. A `KILL QUERY` then failed a copy that had committed, which `TestNothingIsReportedBeforeTheStandbyHasIt` showed.
+
+**Cost.** One more round trip before each vote. Each old connection fails one call. While only a read-only server can be reached, each call opens a connection.

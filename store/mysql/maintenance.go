@@ -59,14 +59,11 @@ func (s *Store) insertCopy(ctx context.Context, insert string) error {
 		return err
 	}
 	defer conn.Close()
-	statements := []string{insert}
-	if s.mariaDB {
-		statements = []string{refuseIf(`@@read_only`, errReadOnly.Error()), insert}
+	// In one compound statement, a KILL QUERY would fail an insert that has committed.
+	if _, err := checkedServer(ctx, conn); err != nil {
+		return err
 	}
-	if err = s.together(ctx, conn, statements); err != nil {
-		retire(conn)
-	}
-	return err
+	return exec(ctx, conn, insert)
 }
 
 // impatiently goes before a statement that must not wait for maintenance.
