@@ -90,7 +90,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 
 ## Results
 
-[The last run](#the-whole-audit-at-35abaa46) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
+[The last run](#the-whole-audit-at-335b50f7) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
 The five `libraries-…` ran on one of 32 cores, at 60 bookings a second, and committed 16,986. **At 200 a second three of those five fail;** see finding 23.
 "Slowest lock" counts from when P4's conditions were met; about 3 s is the vote deadline. The slowest answer took 3.6 s on that clock.
 2,874 lookups waited for a bad disk, and 20 for a service that does not exist. `force` was refused 18 times, and committed 94 transactions and aborted 20.
@@ -508,9 +508,42 @@ The last two fill six cores by themselves, and MariaDB's threads queued for 18 a
   On six cores and with quicker reading both passed, and none of 356 orders that were due was refused. Why two were refused at 35abaa46 is not known, since the record is gone. An order may take one second there, and they took half of that on average.
 - **`resumed`, `sql-steps-restarts`** passed with the mended audit.
 
+### The whole audit at 335b50f7
+
+All 173 scenarios ran once with fresh seeds, about nine at a time on 32 cores, beside other tests. **163 passed and 10 failed,** with 2,974,063 commits in all.
+**No answer was wrong, and no transaction was split.** In those that passed, no lock took over 3.7 s and no answer over 3.8 s.
+The four `…every-disk-old…`, both `force…`, `chart-lost-volume`, `steps-chaos-and-bad-disks`, `sql-unplugged` and `sql-replicas-and-bad-disks` were among them.
+
+| failed | seed | violations | why |
+| --- | --- | --- | --- |
+| `long-absence-5` | 1915662764 | 4 `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md). Two acceptors were away, and a service had died before its vote. Locks were held for 42 s, until it returned. |
+| `agent-long-absence` | 2848117986 | 271 `no-needless-wait` | The same, in each of 40 transactions. |
+| `sql-long-absence` | 2750860152 | 10 `no-needless-wait` | The same, in each of two. |
+| `minority-and-service` | 4247632576 | 81 `no-needless-wait` | The same, in 24. In one of them the service died 92 ms after a vote that seems not to have arrived. |
+| `libraries-applications` | 1568440362 | 400 `answered` | [lang-12](bugs/lang-12-threaded-python-collapses.md). Here and in the next four, every late answer was threaded Python's. Lookups took up to 18 s. |
+| `libraries-agents` | 1955418795 | 514 `answered` | The same. |
+| `libraries-databases` | 4023842040 | 457 `answered` | The same. |
+| `libraries-chaos` | 1387513038 | 43 `answered` | The same. |
+| `libraries-bad-disk-and-blackout` | 1554520558 | 18 `answered` | The same. |
+| `sql-schema` | 1865755570 | 4 `lease-ends` | Work in MariaDB was open for up to 3.57 s, all within four seconds. The server's threads were queueing for a processor by 15 to 19 s a second. It missed in that way at 13bc0df0 too. That seed then passed with the machine to itself, and it still counts as a failure. |
+
+| promises | result |
+| --- | --- |
+| P1, P2, P3 | Kept. |
+| P4, D2 | Kept, but for threaded Python's lookups. The rules excuse 3,135 more that waited for a bad disk, as in [record-8](bugs/record-8-lookups-wait-with-a-majority-up.md). |
+| O14 | Broken by check-10. |
+| A4 | Its time limit was missed, in front of the agent: lang-12. Locks were freed in time. |
+| S2 | Missed by up to 0.57 s, on a starved MariaDB. |
+| D6, O11, O12, S6 | Kept, unlike at 35abaa46. What is open of core-8 did not show. |
+| D11 | `…upgrade…` went from this commit to itself. |
+| D9, L1 | Not checked by the audit. |
+| the others | No rule was broken. |
+
+The protocol and the SQL stores have had further fixes since, which this run did not see.
+
 ## Changes to the checkers
 
-Six changes followed those runs, and [have been checked](review-of-changed-checks.md). No rule or limit changed. The proxy holds up only a new port's own packets while it looks for their sender (f998c621). The operator of `force` reads only the record's new lines (ee379730), and gave four orders at once (75179aff), which was undone.
+Six changes followed the runs at 35abaa46 and 13bc0df0, and [have been checked](review-of-changed-checks.md). No rule or limit changed. The proxy holds up only a new port's own packets while it looks for their sender (f998c621). The operator of `force` reads only the record's new lines (ee379730), and gave four orders at once (75179aff), which was undone.
 `resumed` plays more rounds if no snapshot could be put back (eee96a5b). Locks are watched from before the load begins (41ea6676). And the report of a refused `Begin` describes the machine (0ab2f229).
 
 Three changes followed the run at 8a404a7c, and have been checked too. The proxy looks for a dead sender once a second, and not for each packet (8010e68e). The script of `…-schema` waits for a connection (7c53eb95).
