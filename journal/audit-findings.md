@@ -525,7 +525,7 @@ The four `…every-disk-old…`, both `force…`, `chart-lost-volume`, `steps-ch
 | `libraries-databases` | 4023842040 | 457 `answered` | The same. |
 | `libraries-chaos` | 1387513038 | 43 `answered` | The same. |
 | `libraries-bad-disk-and-blackout` | 1554520558 | 18 `answered` | The same. |
-| `sql-schema` | 1865755570 | 4 `lease-ends` | Work in MariaDB was open for up to 3.57 s, all within four seconds. The server's threads were queueing for a processor by 15 to 19 s a second. It missed in that way at 13bc0df0 too. That seed then passed with the machine to itself, and it still counts as a failure. |
+| `sql-schema` | 1865755570 | 4 `lease-ends` | Work in MariaDB was open for up to 3.57 s, all within four seconds. The server's threads were queueing for a processor by 15 to 19 s a second. It missed in that way at 13bc0df0 too. That seed passed when run again afterwards, and it still counts as a failure. |
 
 | promises | result |
 | --- | --- |
