@@ -533,7 +533,7 @@ The four `…every-disk-old…`, both `force…`, `chart-lost-volume`, `steps-ch
 | P4, D2 | Kept, but for threaded Python's lookups. The rules excuse 3,135 more that waited for a bad disk, as in [record-8](bugs/record-8-lookups-wait-with-a-majority-up.md). |
 | O14 | Broken by check-10. |
 | A4 | Its time limit was missed, in front of the agent: lang-12. Locks were freed in time. |
-| S2 | Missed by up to 0.57 s, on a starved MariaDB. |
+| S2 | Missed by up to 0.57 s, on a starved MariaDB: [check-50](bugs/check-50-a-lease-ends-late-on-a-starved-server.md). |
 | D6, O11, O12, S6 | Kept, unlike at 35abaa46. What is open of core-8 did not show. |
 | D11 | `…upgrade…` went from this commit to itself. |
 | D9, L1 | Not checked by the audit. |
