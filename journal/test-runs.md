@@ -6,6 +6,7 @@
 
 | | commit | how much | result |
 | --- | --- | --- | --- |
+| `scripts/test` | d4bb46d6 | one run, at a load of over 100 on 32 cores | **Failed.** Five of the agent's tests met [sql-200](bugs/sql-200-a-slow-connection-was-no-room.md). `TestForgedReplayedAndTruncatedPackets` lost four sessions, and `TestKernelLossAndCuts` committed too few. Those two were put down to the load, and not traced. |
 | `scripts/test` | 7cbf70a, 2a1857b, ba1cdb5 | three runs on a busy machine, with syncs of up to 1.6 s | **All failed.** One failure was a module that `./verify` did not know, since fixed. The rest were not diagnosed. Most were about time; `TestConformanceThroughPgBouncer` counted 62 for 57 after five statements had timed out. That was the suite's mistake: it left out the parts whose calls had failed. |
 | Simulator | 8a404a7 to 5ff48d7 | 14,918 fresh seeds, in every mode | **Two failed:** core-62, a lost commit with too many bad disks, and core-66, a miss against P4. Both are fixed. The protocol has changed since. |
 | Simulator | aa30f26 | seeds 11,000,001 to 11,013,340 and 11,100,001 to 11,136,000, and with steps 1,011,000,001 to 1,011,006,660 and 1,011,100,001 to 1,011,124,000 | No failure. |
