@@ -634,7 +634,8 @@ The reviewer wrote none of them, but for the last row's change.
 | c0c65b13 | In `TestAReplacedMachineThatHasCommittedIsNotContradictedByAFloor`, a service has the abort saved as told, and not a lookup. | As strict, and needed: a lookup no longer saves it, so the old set-up would not reach the search for a witness. The new one fails if a floor alone is a witness, and if a testimony of a commit is: run. |
 | 8dfa6631 | In join-29's marked test, the function in front returns a coroutine of its own. | Right, on reading. The assertion is the same, and this is the case that nothing notices. The old function is now refused, and another test shows that. Its callback's write is still not undone, as the bug's file says of every such refusal. |
 | none | join-79's argument that no fix exists. | It holds, on reading. [Its file](bugs/join-79-a-handler-whose-promise-is-hidden.md) has two more ways that do not work. |
-| the undoing of 27abe485 | core-123's test is marked as expected to fail, has a control, and takes either outcome. Its planted bug is replaced by one that puts the rule back. | Awaits a check. |
+| the undoing of 27abe485 | core-123's test is marked as expected to fail, has a control, and takes either outcome. Its planted bug is replaced by one that puts the rule back. | Right, on reading by a third reviewer. Nobody has been told an outcome there, so P4 asks only that the lock goes. The test came with the fix that was undone. |
+| 74a09ccf | `TestAReplacedMachineThatHasAStrayListCannotChooseIt` also plays a wait of the whole retention. | Stricter, on reading by that reviewer. The old case runs as it did. |
 
 ### The refusal of a call that cannot be locked
 
