@@ -541,6 +541,18 @@ The four `…every-disk-old…`, both `force…`, `chart-lost-volume`, `steps-ch
 
 The protocol and the SQL stores have had further fixes since, which this run did not see.
 
+### Part of the audit at ff65a7bc
+
+After those fixes, 45 scenarios ran once with fresh seeds, five to ten at a time on 32 cores. **44 passed and one failed.** No answer was wrong, and no transaction was split.
+In those that passed, no lock took over 3.6 s and no answer over 3.9 s.
+
+They were `mariadb-failover`, every `joined-…`, the four `…every-disk-old…`, both `force…`, both `replace…`, both `slow-…`, `resumed`, `chaos`, `stuck`,
+and every `sql-…` but `sql-long-absence`, `sql-upgrade`, `sql-replicas-clocks` and `sql-steps-retention`. `sql-schema` passed. Those that fail for check-10 or lang-12 were left out.
+
+`mariadb-failover` (seed 2656546951) broke `stalls-cost-time` (L2, L4) 33 times, and was not run again. Calls were refused as *busy* in the seconds before the failover.
+The store had run out of connections, only about 50 of 200 transactions a second were committing, and the server's threads queued for a processor by 7 to 8 s a second.
+It broke the same rule at 8a404a7c, and passed at 335b50f7. No open bug describes it. Whether the extra round trip of [sql-212](bugs/sql-212-a-read-only-primary-kept-its-connections.md) had a part in it was not measured.
+
 ## Changes to the checkers
 
 Six changes followed the runs at 35abaa46 and 13bc0df0, and [have been checked](review-of-changed-checks.md). No rule or limit changed. The proxy holds up only a new port's own packets while it looks for their sender (f998c621). The operator of `force` reads only the record's new lines (ee379730), and gave four orders at once (75179aff), which was undone.
