@@ -151,6 +151,31 @@ func TestDoKeepsOrderUntilClose(t *testing.T) {
 }
 
 // BenchmarkRoundTrip times an echo between two idle Loops, from Do to the caller.
+// The window is too short to hit, so it is the race detector that fails this.
+func TestAPacketDuringTheLastTurnLendsNoGoroutine(t *testing.T) {
+	p := start(t.Context(), t, "127.0.0.1:0", transport.Config{TLS: newAuthority(t).config(t, listenerName)}, nil)
+	conn, err := net.Dial("udp", p.Addr().String())
+	check(t, err)
+	defer conn.Close()
+	turning := make(chan struct{})
+	p.Do(func(time.Duration) {
+		close(turning)
+		time.Sleep(100 * time.Millisecond) // for Close to begin, and take the next call
+	})
+	receive(t, "a turn", turning)
+	p.Do(func(time.Duration) {
+		if _, err := conn.Write([]byte("wake up")); err != nil {
+			t.Error(err)
+		}
+		for began := time.Now(); time.Since(began) < 100*time.Millisecond; time.Sleep(time.Millisecond) {
+			if p.Borrow(func() {}) {
+				t.Error("the last turn borrowed a goroutine, which may never run what it was given")
+			}
+		}
+	})
+	check(t, p.Close())
+}
+
 func BenchmarkRoundTrip(b *testing.B) {
 	a := newAuthority(b)
 	server := start(b.Context(), b, "127.0.0.1:0", transport.Config{TLS: a.config(b, listenerName), Listen: true}, echo)
