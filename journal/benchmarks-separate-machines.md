@@ -4,7 +4,7 @@ This is the record of every run at the commits named. [The results](../docs/resu
 
 ## One group and eight, at `30f7b83`
 
-Issue 14 asks for 600,000 bookings a second from eight groups. **That is missed: they committed 260,000 to 380,000 when offered more, and held none of the rates that we tried.**
+The goal is 600,000 bookings a second from eight groups. **That is missed: they committed 260,000 to 380,000 when offered more, and held none of the rates that we tried.**
 
 There were 24 machines of 4 cores for acceptors, 40 of 6 with one service process each, and 16 of 4 with one client each. Services were drawn evenly, the lab dropped 5% of the packets,
 and the MTU was 1500. Each rate lasted 3 s. Each row is part of one run, in the order in which they ran. All ran with `GOGC=100` and a thread for each core, and no run of `30f7b83` or `ea3cd28` had a violation.

@@ -63,7 +63,7 @@ One more got past us, and the audit found it. An old disk that nobody notices ha
 the guarantees, while the operator's advice still said to wait for no missing lists. An operator cannot know which kind of restart it was, so there must be one signal: those epochs now count as missing
 lists. Closing them early after every restart would shorten the wait, but would abort saved transactions at every upgrade.
 
-The first round's journal said that no change to the acceptors could decide a transaction begun just after a lost disk. That was true, and beside the point: it takes a change to the participants.
+An earlier entry said that no change to the acceptors could decide a transaction begun just after a lost disk. That was true, and beside the point: it takes a change to the participants.
 
 ## What is left of the witnesses
 

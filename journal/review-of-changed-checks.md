@@ -142,7 +142,7 @@ This reader wrote none of the product, the audit or the first review, and read o
 
 With an acceptor away, a lookup by id alone gets no answer if the transaction's first service does not exist. The audit's rule `no-such-service` failed on that in 14 of 62 scenarios.
 
-**The brief allows the wait.** Its promise is for "whenever a majority of acceptors and all participants can talk". A service that a transaction names is one of its participants,
+**P4 allows the wait.** It is for "whenever a majority of acceptors and all participants can talk". A service that a transaction names is one of its participants,
 and one that does not exist cannot talk. No lock is held and no answer is wrong. The demand that a wait be proved necessary is for cases that P4 covers.
 The audit demanded an answer only because it takes a node to be up until it has been stopped. The other reading, that such a service is no participant at all, would promise more for a name that is
 mistyped than for a real service that is down.
@@ -158,7 +158,7 @@ This reader wrote none of the product, the audit or the earlier reviews, and rea
 
 ### The excuse for a first service that does not exist (0dafa1f)
 
-**The rule is as strict as the brief requires. It is not as strict as the rule that it replaced.** P4 is owed only while all participants can talk, and the transaction names one that cannot.
+**The rule is as strict as P4 requires. It is not as strict as the rule that it replaced.** P4 is owed only while all participants can talk, and the transaction names one that cannot.
 The excuse reaches no lock, no outcome and no call that names its services, and it ends five seconds after F+2 acceptors can talk. Planted: `TestChecker` fails if it is widened to a `Submit`,
 to every lookup, to when all acceptors are up, or to when F+2 include a bad disk. The commit's other two changes only tighten.
 

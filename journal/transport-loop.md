@@ -1,7 +1,7 @@
 # The loop: whoever is woken takes the turn
 
 Waking a thread costs more than handling a packet, and Go's timers are too coarse for a 1 ms acknowledgement delay.
-We compared two ways to wait. This is the first round; [wake-ups.md](wake-ups.md) has what a busy loop does now.
+We compared two ways to wait. This was the first comparison; [wake-ups.md](wake-ups.md) has what a busy loop does now.
 
 - **Poller** (kept). A timerfd sits in Go's own poller, as the socket then did. The goroutine that is woken does the whole turn, or
   leaves a note for the one that is doing so. Reads and writes are raw, non-blocking `recvmmsg` and `sendmmsg`.

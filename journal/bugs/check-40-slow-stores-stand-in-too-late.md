@@ -27,7 +27,7 @@ A repeated inquiry ran `Recover` again, ahead of the next phase's. And the deadl
 **Cost.** After a sync of over 750 ms, or a `Recover` of twice that, a handler that takes over 2.2 s may be aborted before the vote deadline, for up to about 15 s. While an acceptor is away, a vote that is being synced at the deadline may still commit.
 
 **Why the rest has no fix.** While an acceptor is away, no abort is safe until the late service's store has synced a veto ([check-10](check-10-a-dead-service-holds-up-a-whole-majority.md)), and a veto cannot be taken back.
-The brief's slow service needs two seconds, so at most three are left for that sync and the one before it. A store that gives no warning has two. In the misses that we traced, that one answer took 2.7 and 2.9 s.
+A slow service is promised two seconds, so at most three are left for that sync and the one before it. A store that gives no warning has two. In the misses that we traced, that one answer took 2.7 and 2.9 s.
 
 **Somebody else has tried to break it,** and found [time-50](time-50-a-service-was-pressed-only-once.md), which it caused, and [time-51](time-51-a-slow-service-loses-its-coordinator.md), which is older.
 A restored store's pressed veto put an abort beside a saved commit in ballot 0, and the commit held (`TestAPressedVetoCannotUndoASavedCommit`). A veto is repeated only after its sync.

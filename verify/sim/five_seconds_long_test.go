@@ -132,7 +132,7 @@ func TestLookupsThatCannotBeAnsweredLeaveRoomForOneThatCan(t *testing.T) {
 	}
 }
 
-// The brief's slow service takes two seconds. A phase that waited for a majority to return says nothing of how long an abort takes.
+// A slow service takes two seconds. A phase that waited for a majority to return says nothing of how long an abort takes.
 func TestASlowServiceCommitsAgainAsSoonAsAnOutageEnds(t *testing.T) {
 	t.Parallel()
 	for name, outage := range map[string]func(*world){
@@ -458,7 +458,7 @@ func restartCoordinatorAmongHungHandlers(t *testing.T, seed uint64, roundTrip, v
 	})
 }
 
-// The brief's slow service takes two seconds, and nothing is down.
+// A slow service takes two seconds, and nothing is down.
 func TestASlowServiceCommitsOnLongLinksAndOnSlowDisks(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ roundTrip, syncTime time.Duration }{{2 * ms, ms}, {300 * ms, ms}, {2 * ms, 50 * ms}} {

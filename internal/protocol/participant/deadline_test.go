@@ -15,7 +15,7 @@ type interruptRecorder struct {
 
 func (s *interruptRecorder) Interrupt(protocol.Part) { s.interrupted = true }
 
-// A veto waits for two syncs. But however slow those are, the brief's slow service has its two seconds.
+// A veto waits for two syncs. But however slow those are, a slow service has its two seconds.
 func TestAHandlerIsStoppedInTimeForItsVeto(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct{ sync, least, most time.Duration }{
