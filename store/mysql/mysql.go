@@ -1,5 +1,5 @@
 // Package mysql is a [keelwright.Store] for a service that keeps its data in InnoDB tables of
-// MariaDB 10.6 or later. It is also written for MySQL 8.0.30 or later, but not tested there.
+// MariaDB. It is tested only on MariaDB 10.11. [Open] refuses MariaDB before 10.6, and MySQL before 8.0.30.
 //
 // The application supplies one [Handler], which makes its changes in a SQL transaction. The store
 // holds that as an XA transaction until the outcome is known, applies it exactly once, and recovers
