@@ -26,3 +26,5 @@ The fix caused [join-50](join-50-the-search-for-a-request-ran-the-applications-c
 To refuse every request that has no mark would refuse those servers altogether, and still not undo the write.
 
 Somebody else has tried to break the refusal, and the argument. That did not hold for a plain function that calls the middleware itself, since it is on the stack at that moment. It is now refused too. The argument holds for what is left.
+
+A third reader tried the refusal of every request that has no mark. The marked test still failed, since its callback writes before the request reaches the library, and a server with nothing in front could no longer join. It was not kept.

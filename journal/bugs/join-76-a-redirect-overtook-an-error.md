@@ -9,3 +9,6 @@
 **Test.** "a redirect or a 404 that overtakes an error is not taken for its answer" (`sdk/typescript`). Express 4 was run by hand.
 
 **Cost.** A handler of errors that answers from a callback which has lost its context aborts the try, until the callback is given it with `AsyncResource.bind`.
+
+Somebody else has tried to break it under Express 4 and 5, with `express-session`, `compression`, `connect-timeout` and `express-async-handler`, and with errors from `param`, the body parser, `sendFile` and `format`. It held, and each 4xx that answered an error committed.
+They found [join-85](join-85-express-hid-more-handlers.md) beside it.

@@ -9,3 +9,5 @@
 **Test.** "a bundled Fastify cannot join either" and "under Koa, a handler that ends Node's response itself commits nothing" (`sdk/typescript`), with stand-ins. Fastify 4 and 5 and Koa 2 and 3 were run by hand, and all but Koa 2 also bundled.
 
 **Cost.** Each Fastify server in the process gets one more hook. Under Koa, a joined response cannot be a stream, and a bundled Koa cannot join.
+
+Somebody else has tried to break it under Koa 3, in front of the middleware and behind it. A status that was set in front hid Koa, which is in [join-85](join-85-express-hid-more-handlers.md). A Koa that is installed under another name is refused, as a bundled one is.

@@ -9,3 +9,5 @@
 **Test.** "a route of Express may respond to a parser that is published under Fastify's name" (`sdk/typescript`). The real parser was run by hand.
 
 **Cost.** None.
+
+Somebody else has tried to break it. Express 5 committed with the real parser, and beside Fastify in one process. Fastify 5 was still refused, with either plugin, with a hook, and wholly behind the middleware.

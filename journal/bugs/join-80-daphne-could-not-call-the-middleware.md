@@ -9,3 +9,5 @@
 **Test.** `test_a_server_may_give_the_middleware_its_arguments_by_name` (`sdk/python`). Daphne, Hypercorn and uvicorn were run by hand, each with the middleware outermost, behind another, and within FastAPI.
 
 **Cost.** None.
+
+Somebody else has tried to break it under Daphne, Hypercorn and uvicorn, with FastAPI, background tasks and streamed bodies. Under the first two they also put middleware in front that passes its arguments on as they came, and writes in a callback. It held.

@@ -4,7 +4,8 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import type { IncomingMessage } from "node:http";
 
 type Method = (this: { handle: Function }, ...args: unknown[]) => unknown;
-type Stack = { stack?: object[] };
+type Router = { stack?: object[]; params?: Record<string, Function[]> };
+type Routed = IncomingMessage & { app?: Function & { _router?: Router; router?: Router }; route?: Router; params?: unknown };
 
 type Watcher = { returned(promise: unknown): void; failed(thrown: unknown): void; dismissed(): void; lost(thrown: unknown): void };
 
@@ -19,19 +20,48 @@ export const answersError = (request: IncomingMessage) => answering.getStore() =
 const isError = (signal: unknown) => Boolean(signal) && signal !== "route" && signal !== "router";
 
 /**
- * Passes on what each of Express's handlers returns, throws or gives to `next` for one request. Express calls them all through
- * two methods of its class Layer, which this wraps. For any other request those do what they did.
+ * Passes on what each of Express's handlers returns, throws or gives to `next` for one request. Express calls them through two
+ * methods of its class Layer, which this wraps, as it does the callbacks of `param`. For any other request those do what they did.
  */
-export function watchHandlers(request: IncomingMessage, watcher: Watcher): void {
+export function watchHandlers(request: Routed, watcher: Watcher): void {
   watchers.set(request, watcher);
-  const { app } = request as { app?: Function & { _router?: Stack; router?: Stack } };
-  if (typeof app !== "function") return; // it is not Express
-  const layer: Record<string, Method> = Object.getPrototypeOf((app._router ?? app.router)?.stack?.[0] ?? {});
-  if (watched.has(layer)) return;
+  const look = () => {
+    watchRouter(request.route);
+    const { app } = request;
+    if (typeof app === "function" && !watchRouter(app._router ?? app.router)) {
+      watcher.lost(new Error("Keelwright cannot tell when a handler of this version of Express has finished: use version 4 or 5"));
+    }
+  };
+  // The request may yet reach an application, or one of another copy of Express. Each sets this before it calls a handler.
+  let { params } = request;
+  Object.defineProperty(request, "params", { configurable: true, enumerable: true, get: () => params, set: (value) => ((params = value), look()) });
+  look();
+}
+
+/** Reports whether it was a router or a route, of a version that is known. */
+function watchRouter(router: Router | undefined): boolean {
+  const layer: Record<string, Method> = Object.getPrototypeOf(router?.stack?.[0] ?? {}) ?? {};
   const names = ["handleRequest", "handleError", "handle_request", "handle_error"].filter((name) => layer[name]); // of versions 5 and 4
-  if (names.length === 0) throw new Error("Keelwright cannot tell when a handler of this version of Express has finished: use version 4 or 5");
+  if (names.length === 0) return router?.stack?.length === 0;
+  const ignoresPromises = names[0].includes("_");
+  for (const name of watched.has(layer) ? [] : names) layer[name] = watching(layer[name], ignoresPromises);
   watched.add(layer);
-  for (const name of names) layer[name] = watching(layer[name], name.includes("_"));
+  for (const callbacks of Object.values(router!.params ?? {})) {
+    for (const [i, callback] of callbacks.entries()) if (!watched.has(callback)) watched.add((callbacks[i] = watchingParam(callback, ignoresPromises)));
+  }
+  return true;
+}
+
+function watchingParam(callback: Function, ignoresPromises: boolean): Function {
+  return (request: object, response: unknown, onward: (signal: unknown) => unknown, ...rest: unknown[]) => {
+    const watcher = watchers.get(request);
+    if (!watcher) return callback(request, response, onward, ...rest);
+    let passed: unknown;
+    const returned = callback(request, response, (signal?: unknown) => onward((passed = signal)), ...rest);
+    if (returned instanceof Promise && ignoresPromises) returned.catch((thrown) => passed || watcher.lost(thrown));
+    watcher.returned(returned);
+    return returned;
+  };
 }
 
 function watching(method: Method, ignoresPromises: boolean): Method {
@@ -39,6 +69,7 @@ function watching(method: Method, ignoresPromises: boolean): Method {
     const [request, , onward] = args.slice(-3) as [object, unknown, (signal: unknown) => unknown];
     const watcher = watchers.get(request);
     if (!watcher) return method.apply(this, args);
+    watchRouter(this.handle as Router);
     const hasError = args.length === 4;
     if (hasError) watcher.failed(args[0]); // it may have come by request.next, as one from rendering does
     const handle = new Proxy(this.handle, {

@@ -21,7 +21,8 @@ subscribe("tracing:fastify.request.handler:start", (message) => fastifys.add((me
 export type Objection = (responding: boolean) => Error | undefined;
 
 export function watchFramework(request: IncomingMessage, response: ServerResponse): Objection {
-  const underKoa = response.statusCode === 404 && "__onFinished" in response && !("app" in request); // as it leaves a response for its middleware
+  // That is how Koa leaves a response for its middleware, though some in front of ours may have set another status.
+  const underKoa = "__onFinished" in response && !("app" in request) && (response.statusCode === 404 || /node_modules[\\/]koa-compose[\\/]/.test(callers()));
   return (responding) => {
     const stack = callers();
     if (fastifys.has(request) || /node_modules[\\/](fastify|@fastify[\\/](express|middie))[\\/]/.test(stack)) return new Error(noFastify);

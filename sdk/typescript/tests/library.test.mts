@@ -5,6 +5,7 @@ import { channel } from "node:diagnostics_channel";
 import { EventEmitter, once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { createServer as createHttpServer, type RequestListener, type ServerResponse } from "node:http";
+import { createRequire } from "node:module";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { Readable } from "node:stream";
@@ -537,6 +538,33 @@ test("a rejection that Express 4 never hears of commits nothing, whatever the re
   assert.deepEqual(await notes(), []);
 });
 
+/** Loads Express again, as a package that has its own copy does. */
+function anotherExpress(): typeof express {
+  const require = createRequire(import.meta.url);
+  for (const file of Object.keys(require.cache)) if (/node_modules.(express|router)\b/.test(file)) delete require.cache[file];
+  return require("express");
+}
+
+const behind = (app: Function): RequestListener => (request, response) => billing.middleware()(request, response, () => app(request, response, () => {}));
+const layouts: Record<string, (handler: express.RequestHandler) => RequestListener> = {
+  "an application that is wholly behind the middleware": (handler) => behind(anotherExpress()().use(handler)),
+  "a router with no application": (handler) => behind(anotherExpress().Router().get("/", handler)),
+  "a router of another copy of Express": (handler) => express().use(billing.middleware(), anotherExpress().Router().use(handler)),
+  "an application of another copy of Express": (handler) => express().use(billing.middleware(), express(), anotherExpress()().use(handler)),
+  "a callback of param": (handler) => express().use(billing.middleware(), (request, _, next) => ((request.url = "/7"), next())).param("id", handler).get("/:id", () => {}),
+};
+for (const [name, layout] of Object.entries(layouts)) {
+  test(`a handler may go on after its response in ${name}`, async () => {
+    assert.equal(await abortsUnder(layout(async (_, response) => {
+      await db.query(insert, ["invoice"]);
+      response.end();
+      await sleep(20);
+      await db.query(insert, ["ledger"]);
+    })), "it committed");
+    assert.deepEqual(await notes(), ["invoice", "ledger"]);
+  });
+}
+
 test("Fastify, which hides a handler that goes on after its response, cannot join", async () => {
   const fastify: (code: () => unknown) => void = runInThisContext("(code) => void code()", "/node_modules/fastify/lib/reply.js");
   const route = (response: ServerResponse) => () => void db.query(insert, ["half"]).then(() => fastify(() => response.end()));
@@ -573,6 +601,10 @@ test("under Koa, a handler that ends Node's response itself commits nothing", as
     billing.middleware()(request, response, () => void db.query(insert, [note]).then(() => ((response.statusCode = 200), respond(response))));
   };
   assert.match(await abortsUnder(route("half", (response) => response.end())), /Koa/);
+  const compose: (code: () => unknown) => void = runInThisContext("(code) => void code()", "/node_modules/koa-compose/index.js");
+  assert.match(await abortsUnder((request, response) => compose(() => { // middleware in front has set a status
+    billing.middleware()(request, Object.assign(response, { __onFinished: {} }), () => void db.query(insert, ["half"]).then(() => response.end()));
+  })), /Koa/);
   assert.equal(await abortsUnder(route("control", koa)), "it committed");
   assert.deepEqual(await notes(), ["control"]);
 });
