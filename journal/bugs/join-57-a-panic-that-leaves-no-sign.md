@@ -24,5 +24,9 @@ Under either, a call that has used its transaction fails unless it has passed a 
 **Why the rest has no fix.** A frame does not show whether its function will recover, so a recovery can be known only by name, and one that the application wrote has none. To demand a guard of every server would not help:
 one that is put round the whole router satisfies the demand, and sees no more than `Install` does. To refuse every write once the response has begun would not either, since the half that is lost never asks, and middleware that commits after its handler must work (join-27).
 
-Somebody else has tried to break it, and found [join-75](join-75-a-guard-missed-half-a-handler.md). They agree that the rest has no fix. It includes Gin or Echo with no guard inside `http.TimeoutHandler`, if every statement runs on another goroutine, since no call then has the router among its callers.
+Somebody else has tried to break it, and found [join-75](join-75-a-guard-missed-half-a-handler.md). They agree that the rest has no fix.
 A call also fails if it uses its transaction and the router answers it before any guard, as with a redirect. A second guard round the router cures that.
+
+A third reader closed one more case. Inside `http.TimeoutHandler`, a handler that left every statement to other goroutines never had Gin or Echo among its callers. Such a call now fails without a guard, under any router.
+So does most middleware that moves a handler to another goroutine ([join-86](join-86-a-handler-on-another-goroutine.md)). It is missed if that handler too leaves every statement to further goroutines: their stacks are those of a plain server's workers, which must commit.
+What is left makes the same calls, from the same stacks, as a program that is right.

@@ -10,3 +10,6 @@ Or middleware left it running and answered with 429, or in gRPC with `ResourceEx
 **Test.** More cases in `TestARecoveryThatSaysNothingCommitsNoHalfOfAHandler` and `TestAnHTTPHandlerThatStopsHalfwayCommitsNothing`, and `TestAGRPCHandlerThatIsLeftRunningCommitsNothing` (`verify/e2e/middleware`).
 
 **Cost.** A walk of the stack for each write of a joined response.
+
+Somebody else has tried to break it, with handlers on other goroutines, guards that begin late and each method of the response. They found [join-86](join-86-a-handler-on-another-goroutine.md).
+In Python, a background task or a streamed body that raises after the response has begun aborts the try, also behind `BaseHTTPMiddleware`. Java refuses an asynchronous request.

@@ -14,10 +14,12 @@ import (
 	"github.com/keelwright/keelwright/internal/propagation"
 )
 
-// Guard is middleware that goes directly inside any that recovers from panics. It aborts the try if a joined
-// handler panics or is left running, however the call is then answered. It does nothing for other requests, and never stops a panic.
+// Guard is middleware that goes directly inside any that recovers from panics, or that runs the handler on another goroutine.
+// It aborts the try if a joined handler panics or is left running, however the call is then answered.
+// It does nothing for other requests, and never stops a panic.
 //
-// Under Gin or Echo, a joined call that uses its transaction fails unless it has passed a Guard.
+// Under Gin or Echo, a joined call that uses its transaction fails unless it has passed a Guard. So does one whose handler
+// is on another goroutine. Inside [http.TimeoutHandler] that holds only if the handler leaves all its statements to further goroutines.
 func Guard(next http.Handler) http.Handler { return guard{next} }
 
 type guard struct{ next http.Handler }
@@ -42,6 +44,10 @@ type watch struct {
 	routed   atomic.Bool // by Gin or Echo, which drop a status once the response has begun, whoever's recovery gives it
 	guarded  atomic.Bool
 	exposed  atomic.Bool // it was used under their own recovery, with no Guard between
+	moved    atomic.Bool // it was used by a handler on another goroutine, with no Guard there to say when that returns
+
+	// http.TimeoutHandler keeps the response to itself, so only a statement on the handler's goroutine can show the router.
+	buffered, usedInside, usedAside atomic.Bool
 }
 
 type watchKey struct{}
@@ -54,8 +60,16 @@ func (w *watch) Value(key any) any {
 	value := w.Context.Value(key)
 	if _, ok := value.(*keelwright.Scope); ok {
 		w.used.Store(true)
-		if w.look()&inRecovery != 0 {
+		switch found := w.look(); {
+		case found&inRecovery != 0:
 			w.exposed.Store(true)
+		case found&inTimeout != 0:
+			w.usedInside.Store(true)
+		case found&(inGuard|inCall) != 0:
+		case found&(inHandler|inRouter) != 0:
+			w.moved.Store(true)
+		default:
+			w.usedAside.Store(true)
 		}
 	}
 	return value
@@ -64,6 +78,9 @@ func (w *watch) Value(key any) any {
 // responding is told of each use of the response, which a recovery may make while the panic is still on the stack.
 func (w *watch) responding() {
 	found := w.look()
+	if found&inTimeout != 0 {
+		w.buffered.Store(true)
+	}
 	if found&inPanic != 0 {
 		w.panicked.Store(true)
 	} else if found&inRecovery != 0 && w.guard.Running() { // the Guard is on its wrong side, which statements on other goroutines do not show
@@ -74,14 +91,17 @@ func (w *watch) responding() {
 var errUnguarded = errors.New("this router's recovery can hide a panic, after which half of a handler would commit: " +
 	"add kwhttp.Guard to the router's middleware, directly after any recovery")
 
+var errMoved = errors.New("middleware runs this handler on another goroutine, where it could stop halfway unseen: " +
+	"add kwhttp.Guard directly after that middleware, and after any recovery")
+
 func (w *watch) failure() error {
-	switch err := w.guard.Failure(); {
-	case err != nil:
-		return err
+	switch {
 	case w.panicked.Load():
 		return propagation.ErrPanicked
 	case w.used.Load() && (w.exposed.Load() || w.routed.Load() && !w.guarded.Load()):
 		return errUnguarded
+	case w.moved.Load(), w.buffered.Load() && w.usedAside.Load() && !w.usedInside.Load() && !w.guarded.Load():
+		return errMoved
 	}
 	return nil
 }
@@ -112,6 +132,9 @@ const (
 	inGuard
 	inRouter
 	inRecovery
+	inCall    // the goroutine on which the call joined
+	inTimeout // http.TimeoutHandler, which gives a server error if it leaves the handler running
+	inHandler // any other ServeHTTP
 )
 
 var places sync.Map // by program counter
@@ -130,6 +153,12 @@ func placeOf(pc uintptr) (p place) {
 		if p = inRouter; strings.HasSuffix(f.File, "/recovery.go") || strings.HasSuffix(f.File, "/recover.go") {
 			p |= inRecovery
 		}
+	case strings.HasSuffix(f.Function, "/kwhttp.(*handler).ServeHTTP"):
+		p = inCall
+	case strings.HasPrefix(f.Function, "net/http.(*timeoutHandler).ServeHTTP"):
+		p = inTimeout
+	case strings.HasSuffix(f.Function, ".ServeHTTP"):
+		p = inHandler
 	}
 	places.Store(pc, p)
 	return p

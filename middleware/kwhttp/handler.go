@@ -30,7 +30,7 @@ import (
 // own authentication. A request whose ticket is no good is refused with 403, since its sender expects that it can be undone.
 //
 // A status of 408, or of 500 or more, aborts the try, since the handler may have stopped halfway.
-// So does a panic. If the server has middleware that recovers from those, put a [Guard] inside it.
+// So does a panic. If the server has middleware that recovers from those, or that runs the handler on another goroutine, put a [Guard] inside it.
 //
 // A joined response is sent only when the handler returns, so it cannot be streamed or hijacked. For HTTP/2
 // without TLS, use the server's Protocols, and not package h2c.
@@ -93,7 +93,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	joined := r.Clone(watch)
 	joined.Header.Del(propagation.TicketHeader) // a handler may log its headers, or pass them on
 	held := &heldResponse{header: w.Header(), watch: watch}
-	receipts := propagation.Handle(r.Context(), call, func() error {
+	receipts := watch.guard.Handle(r.Context(), call, func() error {
 		next.ServeHTTP(held, joined)
 		return cmp.Or(watch.failure(), held.failure)
 	})
@@ -168,5 +168,5 @@ func (h *heldResponse) Write(p []byte) (int, error) {
 	return h.body.Write(p)
 }
 
-// Flush does nothing. It is here for handlers that assume an [http.Flusher].
-func (h *heldResponse) Flush() {}
+// Flush sends nothing. It is here for handlers that assume an [http.Flusher].
+func (h *heldResponse) Flush() { h.watch.responding() }

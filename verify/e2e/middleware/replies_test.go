@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -373,6 +374,14 @@ func TestAnHTTPHandlerThatStopsHalfwayCommitsNothing(t *testing.T) {
 			})
 		}, bugAfterAnswering, "panicked")
 	})
+	t.Run("recovery only flushes", func(t *testing.T) {
+		stopsHalfway(t, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				defer func() { _ = recover(); w.(http.Flusher).Flush() }()
+				next.ServeHTTP(w, r)
+			})
+		}, bugAfterAnswering, "panicked")
+	})
 	t.Run("it is left running inside a guard", func(t *testing.T) {
 		stuck := make(chan struct{})
 		stopsHalfway(t, func(next http.Handler) http.Handler {
@@ -397,13 +406,19 @@ func saysNothing(next http.Handler) http.Handler {
 func TestARecoveryThatSaysNothingCommitsNoHalfOfAHandler(t *testing.T) {
 	type chain = []func(http.Handler) http.Handler
 	timeout := func(next http.Handler) http.Handler { return http.TimeoutHandler(next, time.Minute, "") }
+	elsewhere := func(next http.Handler) http.Handler { // as middleware does that may give up on the handler
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var handler sync.WaitGroup
+			handler.Go(func() { recovers(func() { next.ServeHTTP(w, r) }) })
+			handler.Wait()
+		})
+	}
 	cors := func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { w.Header().Set("Vary", "Origin"); next.ServeHTTP(w, r) })
 	}
 	for name, c := range map[string]struct {
 		middleware      chain
 		aside, rejected bool // the row is written by another goroutine; no call can commit
-		open            bool
 	}{
 		"with a guard":                       {middleware: chain{saysNothing, kwhttp.Guard}},
 		"with a guard, into a buffer":        {middleware: chain{timeout, saysNothing, kwhttp.Guard}},
@@ -413,7 +428,11 @@ func TestARecoveryThatSaysNothingCommitsNoHalfOfAHandler(t *testing.T) {
 		"Gin's alone":                        {middleware: chain{ginRouter, ginRecovery}, rejected: true},
 		"Gin's alone, aside":                 {middleware: chain{ginRouter, ginRecovery}, aside: true, rejected: true},
 		"Gin's alone, into a buffer":         {middleware: chain{timeout, ginRouter, ginRecovery}, rejected: true},
-		"Gin's alone, into a buffer, aside":  {middleware: chain{timeout, ginRouter, ginRecovery}, aside: true, rejected: true, open: true},
+		"Gin's alone, into a buffer, aside":  {middleware: chain{timeout, ginRouter, ginRecovery}, aside: true, rejected: true},
+		"into a buffer, aside, with a guard": {middleware: chain{timeout, ginRouter, ginRecovery, kwhttp.Guard}, aside: true},
+		"on another goroutine":               {middleware: chain{elsewhere}, rejected: true},
+		"the same, with a guard outside":     {middleware: chain{kwhttp.Guard, elsewhere}, rejected: true},
+		"the same, with a guard inside":      {middleware: chain{elsewhere, kwhttp.Guard}},
 		"the application's own under Gin":    {middleware: chain{ginRouter, saysNothing}, rejected: true},
 		"Echo's with a guard on the outside": {middleware: chain{kwhttp.Guard, echoRecovery}, rejected: true},
 		"the same, aside":                    {middleware: chain{kwhttp.Guard, echoRecovery}, aside: true, rejected: true},
@@ -421,9 +440,6 @@ func TestARecoveryThatSaysNothingCommitsNoHalfOfAHandler(t *testing.T) {
 		"a second router's with a guard":     {middleware: chain{ginRouter, ginRecovery, kwhttp.Guard, ginRouter, ginRecovery, kwhttp.Guard}, aside: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.open {
-				knownbug.Fails(t, "join-57")
-			}
 			w := newWorld(t, httpProtocol)
 			db, participant := w.open("billing")
 			var routes http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -459,6 +475,64 @@ func TestARecoveryThatSaysNothingCommitsNoHalfOfAHandler(t *testing.T) {
 			w.want(&service{db: db}, ":plain desk:control")
 		})
 	}
+}
+
+func TestAPlainServerNeedsNoGuard(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	db, participant := w.open("billing")
+	aside := func(_ http.ResponseWriter, r *http.Request) {
+		var writer sync.WaitGroup
+		writer.Go(func() { check(record(r.Context(), db, "aside")) })
+		writer.Wait()
+	}
+	both := func(w http.ResponseWriter, r *http.Request) { check(record(r.Context(), db, "timed")); aside(w, r) }
+	for _, routes := range []http.HandlerFunc{aside, http.TimeoutHandler(http.HandlerFunc(both), time.Minute, "").ServeHTTP} {
+		server := serveHTTP(participant, routes)
+		defer server.Close()
+		billing := w.dial(t, "billing", server.Listener.Addr().String())
+		check(w.run(func(ctx context.Context) error { return billing(ctx, "") }))
+	}
+	w.want(&service{db: db}, "desk:aside desk:timed desk:aside")
+}
+
+// A stalling context holds up the first to ask for its error, once it has been told how.
+type stalling struct {
+	context.Context
+	stall atomic.Pointer[func()]
+}
+
+func (s *stalling) Err() error {
+	if stall := s.stall.Swap(nil); stall != nil {
+		(*stall)()
+	}
+	return s.Context.Err()
+}
+
+// Middleware gives up on a handler that has yet to begin. It begins just as the call is ended, which a busy machine holds up.
+func TestAHandlerThatBeginsAsItsCallEndsCommitsNothing(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	db, participant := w.open("billing")
+	request, wrote := new(stalling), make(chan struct{})
+	first := kwhttp.Guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _ = record(r.Context(), db, "half"); close(wrote) }))
+	impatient := reach(kwhttp.Install(&http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusTooManyRequests)
+		request.stall.Store(new(func() {
+			go first.ServeHTTP(w, r)
+			select {
+			case <-wrote:
+			case <-time.After(100 * time.Millisecond):
+			}
+		}))
+	})}, participant))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		request.Context = r.Context()
+		impatient.ServeHTTP(w, r.WithContext(request))
+	}))
+	defer server.Close()
+	billing := w.dial(t, "billing", server.Listener.Addr().String())
+	check(w.run(func(ctx context.Context) error { _ = billing(ctx, ""); return nil }))
+	<-wrote
+	w.want(&service{db: db}, "")
 }
 
 // An interceptor gives up on the handler, which has written its first row, and answers with a code that aborts nothing.
