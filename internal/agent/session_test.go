@@ -462,12 +462,54 @@ func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
 	h.alike(`-c datestyle=German,\ DMY`, true, []string{"BEGIN", "SET LOCAL datestyle TO 'default'", "INSERT INTO keys VALUES (current_setting('datestyle'))", "COMMIT"})
 	h.alike("-c app.zone=east", false, after("SELECT append_part('zone=west')"))
 	h.alike("-c app.zone=east", false, after("SELECT append_quoted('')"), after("SELECT fill_quoted('')")) // the control
+	// docs/guides/stores.md: "The store takes your word for that. If it is false, a setting can be lost with no error."
+	// Neither the text nor the server shows this reset, since the value is the same after it. It is lost, and no more is.
 	t.Run("unless the agent's was chosen before", func(t *testing.T) {
+		h := newHosted(t)
+		h.start()
+		must(h.db.Exec(run))
+		h.check(h.exec(func(ctx context.Context, other *pgx.Conn) error {
+			config := other.Config()
+			config.RuntimeParams["options"] = "-c app.zone=east"
+			conn := must(pgx.ConnectConfig(ctx, config))
+			defer conn.Close(ctx)
+			script := append(after("SET LOCAL app.zone = ''; SELECT run('RESET app.zone')"), `INSERT INTO keys VALUES ('then ' || current_setting('app.zone'))`)
+			return statements(new(string), append([]string{"SET keelwright.scope = '" + h.handling.Load().Token + "'"}, script...)...)(ctx, conn)
+		}))
+		h.want("in then east") // the server itself gives "in east"
+	})
+	t.Run("which takes a false mark", func(t *testing.T) {
 		h := newHosted(t)
 		h.start()
 		must(h.db.Exec(strings.Replace(run, "/* keelwright:trusted */", "", 1))) // only its mark can say that it resets nothing
 		h.alike("-c app.zone=east", true, after("SET LOCAL app.zone = ''; SELECT run('RESET app.zone')"))
 	})
+}
+
+// Each routine gives the settings their values again, so the server has nothing to show.
+func TestAResetInAnotherSpellingDoesNotGetTheAgentsSetting(t *testing.T) {
+	t.Parallel()
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE ROLE clerk; GRANT ALL ON keys TO clerk`))
+	const pool = `-c app.zone=east -c role=clerk -c datestyle=German,\ DMY`
+	const note = `INSERT INTO public.keys VALUES (concat(current_user, current_setting('app.zone'), current_setting('datestyle')))`
+	try := func(mayRefuse bool, clause, statement string) {
+		must(h.db.Exec(`CREATE OR REPLACE FUNCTION book() RETURNS void LANGUAGE plpgsql ` + clause + ` AS $$ DECLARE word text := 'def' || 'ault'; BEGIN ` +
+			statement + `; ` + note + `; SET LOCAL ROLE clerk; SET LOCAL app.zone = 'east'; SET LOCAL datestyle = German, DMY; END $$`))
+		h.alike(pool, mayRefuse, []string{"SELECT book() -- " + clause + statement})
+	}
+	for _, reset := range []string{`SET LOCAL datestyle TO U&'def\0061ult'`, `EXECUTE format('SET LOCAL datestyle TO ISO, %L', word)`,
+		`PERFORM set_config(lower('DateStyle'), coalesce(word, ''), true)`, `SET LOCAL session_authorization TO DEFAULT`,
+		`EXECUTE concat('SET LOCAL app.zone TO ', quote_literal(NULL), 'DEFAULT')`} {
+		try(true, "", reset)
+	}
+	try(true, "SET datestyle = 'default'", "NULL")
+	for _, control := range []string{`PERFORM set_config('app.' || lower('zone'), coalesce(word, ''), true)`, `PERFORM set_config(lower('app.zone'), 'west', true)`,
+		`EXECUTE concat('SET LOCAL app.zone TO ', quote_literal(word))`, `EXECUTE format('SET LOCAL app.%I TO %L', word, word)`,
+		`EXECUTE 'SET LOCAL ROLE clerk'`} {
+		try(false, "SET datestyle = 'ISO'", control)
+	}
 }
 
 // ORMs put casts round their parameters.

@@ -273,6 +273,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-78](join-78-express-was-taken-for-fastify.md) | A route of Express that used `@fastify/busboy` was refused | fixed |
 | [join-79](join-79-a-handler-whose-promise-is-hidden.md) | In Node, a handler whose promise is hidden can commit its first half | open |
 | [join-80](join-80-daphne-could-not-call-the-middleware.md) | Under Daphne, every request failed if the middleware was outermost | fixed |
+| [join-85](join-85-express-hid-more-handlers.md) | Express hid more handlers, and their first half could commit | fixed |
+| [join-86](join-86-a-handler-on-another-goroutine.md) | In Go, a handler on another goroutine could commit its first half | fixed |
 | [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md) | In Python, the search for a request ran the application's code | fixed |
 | [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |
 | [join-52](join-52-a-mark-stayed-on-a-servers-thread.md) | In Python, a mark stayed on a WSGI server's thread | fixed |
@@ -311,6 +313,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-54](lang-54-a-cast-was-taken-for-a-reset.md) | A value in a cast was refused as a reset | fixed |
 | [lang-62](lang-62-two-more-resets-passed-for-values.md) | Some built SQL and a short cast still hid a reset | fixed |
 | [lang-70](lang-70-more-resets-passed-for-values.md) | More built SQL, and two words in quotes, still hid a reset | fixed |
+| [lang-75](lang-75-resets-in-other-spellings.md) | Resets in other spellings still gave the agent's value | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |

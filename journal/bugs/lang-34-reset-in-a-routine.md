@@ -13,3 +13,5 @@
 **Ruled out.** To make a reset give the pool's value. PostgreSQL takes that value only from its configuration and from the start of a session, and connections with different settings share one session in a transaction.
 
 The refusal of code in C was attacked by somebody else, with [sql-10](sql-10-a-session-setting-slips-in.md).
+
+A false mark can still lose a setting, as the guide says. The subtest "unless the agent's was chosen before" shows that, and that the loss ends with the database transaction. Neither the text nor the server shows such a reset, so the only cure would be to believe no mark.

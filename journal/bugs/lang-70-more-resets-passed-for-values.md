@@ -10,3 +10,5 @@ A routine that quoted `split_part(pair, '=', 2)` was refused for no reason.
 **Test.** More cases in `TestAResetIsNotTakenForAValueThatWasChosen` (`internal/agent`).
 
 **Cost.** If the pool has its own `DateStyle`, a routine cannot give it a computed value. If it has its own time zone, a computed one needs `%L` or `quote_literal` after `TIME ZONE`.
+
+Somebody else has tried to break it, and found [lang-75](lang-75-resets-in-other-spellings.md).

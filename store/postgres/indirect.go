@@ -82,6 +82,8 @@ const (
 				WHERE confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd')),
 		links (name, schema, text) AS (SELECT kind || lower(relname), relnamespace, text FROM by_table JOIN pg_class ON oid = rel
 			UNION ALL SELECT lower(proname), pronamespace, quote_literal(translate(concat(proconfig), chr(92), '')) ` + ownRoutines + `
+			UNION ALL SELECT lower(proname), pronamespace, 'SET LOCAL ' || split_part(clause, '=', 1) || ' TO DEFAULT'
+				FROM (SELECT proname, pronamespace, unnest(proconfig) AS clause ` + ownRoutines + `) AS clauses WHERE clause ~* '^(datestyle=.*default|role=none$)'
 			UNION ALL SELECT lower(proname), pronamespace, text FROM uses JOIN pg_proc ON classid = 'pg_proc'::regclass AND oid = objid
 			UNION ALL SELECT CASE WHEN ` + unwritten + ` THEN '` + anyStatement + `' ELSE '` + operator + `' || oprname END, oprnamespace, text
 				FROM uses JOIN pg_operator ON classid = 'pg_operator'::regclass AND oid = objid

@@ -10,13 +10,23 @@ import (
 // A Change is what some SQL of PostgreSQL does to a setting.
 type Change struct {
 	Name     string // empty if it is computed, and "all" for RESET ALL
-	MayReset bool   // unless the SQL is seen to give it a value
-	NotEmpty bool   // that value is seen, and is not the empty string
+	NotEmpty bool   // its value is seen, and is not the empty string
+
+	mayReset bool   // unless the SQL is seen to give it a value
+	custom   bool   // its name has a dot, even if the rest is computed
+	words    Tokens // of that value, or nil if they are not all seen
 }
 
 // Reaches reports whether it may be a change of some setting.
 func (c Change) Reaches(name string) bool {
 	return c.Name == name || c.Name == "" || c.Name == "all" && name != "role"
+}
+
+// MayReset reports whether it may give some setting the value with which the session began. Two settings take a word for that, even in quotes.
+func (c Change) MayReset(name string) bool {
+	word, hasWord := map[string]string{"datestyle": "default", "role": "none"}[name]
+	isWord := func(token string) bool { return slices.Contains(notInWord.Split(token, -1), word) }
+	return c.Reaches(name) && (c.mayReset || hasWord && !c.custom && (c.words == nil || slices.ContainsFunc(c.words, isWord)))
 }
 
 // Changes returns those that some code makes.
@@ -25,22 +35,23 @@ func Changes(t Tokens) (changes []Change) {
 		switch first := slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1)); {
 		case first && token == "reset":
 			name, _ := settingName(t[i+1:])
-			changes = append(changes, Change{Name: name, MayReset: true})
+			changes = append(changes, Change{Name: name, mayReset: true})
 		case first && token == "set" && t.At(i+1) == "local":
 			name, value := settingName(t[i+2:])
 			mayBeDefault := value == "default" || value == "_" && !quotesValues(t) || strings.HasPrefix(value, "%") && !quoted.MatchString(value) ||
 				name == "" && (value == "" || value == ";") // the value comes with the name
 			asName := value == "_" && t.Has("quote_ident") || quotedAsName.MatchString(value) // LOCAL is not reserved, so it gets no quotes
 			toLocal := name == "timezone" && (value == "local" || asName && t.At(i+2) == "time")
-			toDefault := name == "datestyle" && (hasDefault(t[i:]) || filledIn.MatchString(value))
-			changes = append(changes, Change{name, mayBeDefault || toLocal || toDefault || name == "role" && strings.TrimPrefix(value, "'") == "none",
-				notEmpty(strings.TrimPrefix(value, "'"))})
+			changes = append(changes, Change{name, notEmpty(strings.TrimPrefix(value, "'")), mayBeDefault || toLocal, t.At(i+3) == ".", wordsOf(t[i+2:], value)})
 		case token == "set_config" && t.At(i+1) == "(":
 			if arguments := splitArguments(t[i+2:]); len(arguments) == 3 {
 				name, _ := literal(arguments[0])
 				value, isLiteral := literal(arguments[1])
-				toDefault := name == "datestyle" && (hasDefault(arguments[1]) || !isLiteral)
-				changes = append(changes, Change{name, !isLiteral && !neverNull(arguments[1]) || toDefault || name == "role" && (!isLiteral || value == "none"), notEmpty(value)})
+				change := Change{Name: ownName(name), NotEmpty: notEmpty(value), mayReset: !isLiteral && !neverNull(arguments[1]), custom: hasPrefix.MatchString(strings.Join(arguments[0], " "))}
+				if isLiteral {
+					change.words = Tokens{value}
+				}
+				changes = append(changes, change)
 			}
 		}
 	}
@@ -52,6 +63,8 @@ var (
 	quoted       = regexp.MustCompile(`^%(\d+ ?\$ ?)?[il]\b`)              // a value that format cannot complete with a keyword
 	safeValue    = regexp.MustCompile(`^(quote_literal|quote_ident|\d+)$`) // or the string is not appended to, as in split_part(pair, '=', 2)
 	quotedAsName = regexp.MustCompile(`^%(\d+ ?\$ ?)?i\b`)
+	notInWord    = regexp.MustCompile(`\W+`)
+	hasPrefix    = regexp.MustCompile(`^((concat|format) \( )?'\w+\.`)                                                 // a name that begins as a custom one does
 	beforeValue  = regexp.MustCompile(`(^'|\blocal\s+\S+)\s*(\bto|=)\s*$|\blocal\s+(time\s+zone|\S+\s|\S*[^\s.])\s*$`) // a string that ends there
 )
 
@@ -73,14 +86,31 @@ func quotesValues(t Tokens) bool {
 		if !safeValue.MatchString(t.At(next)) {
 			return false
 		}
+		// concat skips a value that is null, and its next argument then stands there.
+		if rest := splitArguments(t[i:]); t.At(i+1) == "," && t.At(next+1) == "(" && len(rest) > 2 && !strings.HasPrefix(rest[2].At(0), "';") {
+			return false
+		}
 	}
 	return t.Has("quote_literal") || t.Has("quote_ident")
 }
 
-// hasDefault reports whether that word comes before the end of a statement. DateStyle takes it for a reset, even in quotes.
-func hasDefault(t Tokens) bool {
-	i := slices.IndexFunc(t, func(token string) bool { return token == ";" || strings.Contains(token, "default") })
-	return i >= 0 && t[i] != ";"
+// wordsOf returns the rest of a statement, or nil if its first value or a later one is filled in, or has Unicode escapes.
+func wordsOf(t Tokens, first string) Tokens {
+	if end := slices.Index(t, ";"); end >= 0 {
+		t = t[:end]
+	}
+	if filledIn.MatchString(first) || t.Has(",", "_") || t.Has(",", "%") || t.Has("u", "&") {
+		return nil
+	}
+	return t
+}
+
+// ownName returns the name under which a connection would have a setting. A change of the session's user also changes its role.
+func ownName(name string) string {
+	if name == "session_authorization" {
+		return "role"
+	}
+	return name
 }
 
 func notEmpty(value string) bool {
@@ -100,7 +130,7 @@ func settingName(t Tokens) (name, value string) {
 	for ; t.At(next) == "."; next += 2 {
 		name += "." + t.At(next+1)
 	}
-	if name == "schema" {
+	if name = ownName(name); name == "schema" {
 		name = "search_path"
 	} else if filledIn.MatchString(name) {
 		name = ""

@@ -49,7 +49,7 @@ func (c *connection) relayUnlessReset(ctx context.Context, server *pgconn.PgConn
 	}
 	changes := slices.Concat(x.changes, c.guest.ChangesByRoutines(x.statement.sql))
 	for _, change := range changes {
-		if i := slices.IndexFunc(c.own, change.Reaches); change.MayReset && i >= 0 {
+		if i := slices.IndexFunc(c.own, change.MayReset); i >= 0 {
 			return errReset(c.own[i]), nil
 		}
 	}
