@@ -35,3 +35,15 @@ The Python library was installed with no package index, against Debian's psycopg
 - `Commit` on a closed client says "may have committed", though it has sent nothing. That is safe, but more cautious than it need be.
 - A lookup of the zero id still waits. `ErrInvalid` would read as "nothing happened", which could mislead a caller whose key is in doubt.
 - A handler that fails in a step is reported as "prepare failed", though nothing was being prepared.
+
+## Again, at `e1cd6f65`
+
+This time it was a fresh clone with empty Go caches, on two busy cores. Everything worked as written.
+
+| task | result |
+| --- | --- |
+| the README's demo | It passed, in 133 s with the downloads and the build. |
+| `scripts/test --short` | It passed, in 207 s. |
+| the tutorial's commands | Every output matched, in 26 s. |
+| [the booking example](../examples/booking/README.md), by hand | Every answer was as its comment says. That was on PostgreSQL 15 and MariaDB 10.11, as users who had rights only on their own databases. |
+| that example's tests | They passed, in 80 s. |

@@ -31,6 +31,9 @@ That relies on both audits reading the same settings and writing the same record
 The scenarios can fail. From ea3cd28, `reserve-upgrade` stops at once, because the reservation store refuses its old tables. That is why the upgrades start from 81eaf82.
 With the version of messages changed in the new build, `upgrade` fails too.
 
+The formats have changed since, and `oldestCompatible` is `HEAD`. From 13bc0df0 to 510873a7, all six scenarios passed once, at 200 transactions a second.
+The test is not pinned to 13bc0df0, since that build has bugs of its own which could fail it by chance.
+
 At 6c42895 all six scenarios kept every promise, on a very busy machine. The slowest lock took 3.1 s.
 
 Keeping old programs in the repository would have made the test independent of git's history, at tens of megabytes for each platform. That was only argued.
