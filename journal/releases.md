@@ -31,7 +31,7 @@ That relies on both audits reading the same settings and writing the same record
 The scenarios can fail. From ea3cd28, `reserve-upgrade` stops at once, because the reservation store refuses its old tables. That is why the upgrades start from 81eaf82.
 With the version of messages changed in the new build, `upgrade` fails too.
 
-The formats have changed since, and `oldestCompatible` is `HEAD`. From 13bc0df0 to 510873a7, all six scenarios passed once, at 200 transactions a second.
+The formats have changed since, and `oldestCompatible` is `HEAD`. From 13bc0df0 to 510873a7, all six scenarios passed once, at 200 transactions a second. A further run of `sql-upgrade`, from 510873a7 to itself, starved MariaDB and had [late answers](bugs/check-50-a-lease-ends-late-on-a-starved-server.md).
 The test is not pinned to 13bc0df0, since that build has bugs of its own which could fail it by chance.
 
 At 6c42895 all six scenarios kept every promise, on a very busy machine. The slowest lock took 3.1 s.
