@@ -10,3 +10,5 @@ With 24 such groups at once on five busy cores, and 200 transactions in each, 13
 **Test.** `TestALowDiskRefusesNothingWhileAnotherMemberOnlyStalls` (`internal/protocol/acceptor`).
 
 **Cost.** When an acceptor falls silent, a low disk takes new transactions for a second longer. Its free space is read only once a second anyway.
+
+Somebody else has tried to break the fix, and found [record-25](record-25-a-hung-disk-beside-a-low-one.md), which is older.

@@ -32,3 +32,29 @@ func TestALowDiskRefusesNothingWhileAnotherMemberOnlyStalls(t *testing.T) {
 		t.Error("an outage leaves the low disk to fill")
 	}
 }
+
+// A member whose disk hangs still talks, but it closes no epoch, and the low disk must take every transaction in its place.
+func TestALowDiskRefusesNewWorkWhileAnotherMembersDiskHangs(t *testing.T) {
+	b := newBench()
+	refusesAfter := func(d time.Duration) bool {
+		for end := b.now + d; b.now < end; {
+			b.run()
+		}
+		return b.peers.needsALowDisk()
+	}
+	b.hear(1, 1, protocol.Hello{Incarnation: 1, Version: 1, LowOnSpace: true})
+	if refusesAfter(time.Minute) { // the control
+		t.Error("new transactions are refused, though two disks work and have room")
+	}
+	b.hear(1, 2, protocol.Hello{Incarnation: 2, Version: 1, Stalled: true})
+	if refusesAfter(3 * time.Second) {
+		t.Error("one slow sync has new transactions refused")
+	}
+	if !refusesAfter(10 * time.Second) {
+		t.Error("a hung disk leaves the low one to fill")
+	}
+	b.hear(1, 2, protocol.Hello{Incarnation: 2, Version: 2})
+	if refusesAfter(0) {
+		t.Error("new transactions are still refused once that disk works again")
+	}
+}

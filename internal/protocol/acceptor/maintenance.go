@@ -58,6 +58,11 @@ func (cu *catchUp) reviewDisk() {
 		cu.peers.own().Stalled = stalled
 		cu.broadcastHello()
 	}
+	for i := range cu.peers.members {
+		if m := &cu.peers.members[i]; !m.Stalled {
+			m.workedAt = cu.now
+		}
+	}
 	if cu.becomeInformed(); !cu.repaired {
 		cu.repaired = cu.claimLostIncarnations()
 	}

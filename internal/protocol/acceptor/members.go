@@ -34,6 +34,7 @@ type member struct {
 	catalog catalog
 
 	heardAt      protocol.Time // when it last sent us anything
+	workedAt     protocol.Time // when its disk was last not known to hang
 	answeredAt   protocol.Time // when it last answered one of our phases
 	lag          protocol.Time // how long that answer took
 	answeredUpTo protocol.Time // when the latest phase that it has answered began

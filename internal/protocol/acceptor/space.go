@@ -19,13 +19,16 @@ func (a *Acceptor) SetLowOnSpace(now protocol.Time, low bool) {
 }
 
 // needsALowDisk reports whether every majority within reach includes a disk that is low on space.
-// A member that only stalls is within reach, since it takes an outage to fill a disk.
+// A member that only stalls is within reach, since it takes an outage to fill a disk. A disk that stays hung is one.
 func (ps *peers) needsALowDisk() bool {
-	var low protocol.Members
+	var low, hung protocol.Members
 	for i := range ps.members {
 		if ps.members[i].LowOnSpace {
 			low.Add(protocol.Member(i))
 		}
+		if ps.members[i].Stalled && ps.now-ps.members[i].workedAt >= hungOutage {
+			hung.Add(protocol.Member(i))
+		}
 	}
-	return low != 0 && !ps.isMajority(ps.membersReachableWithin(flow.OutageAfter)&^low)
+	return low != 0 && !ps.isMajority(ps.membersReachableWithin(flow.OutageAfter)&^low&^hung)
 }
