@@ -863,6 +863,37 @@ func TestAReplacedMachineCannotSplitATransactionThatAStrangerHasAskedAbout(t *te
 	r.requireOneOutcome()
 }
 
+// The same, but the layout that tells of C2 is overtaken by C2's other messages. The client asks B meanwhile.
+func TestAReplacedMachineCannotSplitATransactionWhoseAbortOvertookTheNews(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]struct{ to, kinds string }{
+		"control, the news is on time": {"B", "Ping"},
+		"A and B hear late":            {"A B", "Layout"},
+		"B hears late":                 {"B", "Layout"},
+		"and takes A to know no more":  {"B", "Layout Hello"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRig(t, rigSetup{spare: true})
+			r.delay("A B C", "Vote")
+			r.submit("A")
+			r.down("C", "port", "vessel", "client")
+			r.lose()
+			r.delay(late.to, late.kinds)
+			r.delay("A C2", "Ask")
+			r.up("C2", "client")
+			r.run(10 * time.Second)
+			r.lookUp()
+			r.down("client")
+
+			r.queue, r.held, r.holds = append(r.queue, r.held...), nil, nil
+			r.run(20 * time.Second)
+			r.requireAbortAt("B")
+			r.commitBehindTheGroupsBack()
+			r.requireOneOutcome()
+		})
+	}
+}
+
 // commitBehindTheGroupsBack has the old C and the emptied A commit t1 at port. vessel then asks the true group.
 func (r *rig) commitBehindTheGroupsBack() {
 	r.down("A", "B", "C2")

@@ -371,6 +371,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | fixed |
 | [record-8](record-8-lookups-wait-with-a-majority-up.md) | Lookups by id waited although a majority was up | partly open |
 | [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | fixed |
+| [record-25](record-25-a-hung-disk-beside-a-low-one.md) | While one acceptor's disk hung, another's that was nearly full went on filling | fixed |
 | [record-20](record-20-a-stall-beside-a-low-disk.md) | While one disk was nearly full, a moment's stall of another acceptor had transactions refused | fixed |
 | [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that was served beside its original took half of the service's work | partly open |
 | [check-2](check-2-mariadb-lists-a-part-that-nobody-began.md) | The MariaDB store listed a part that nobody began | fixed |
@@ -387,6 +388,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-124](core-124-a-stolen-name-stops-its-neighbours.md) | A stolen name stops the other services of its store | open |
 | [core-140](core-140-a-resumed-opener-ignored-a-refusal.md) | An acceptor that was resumed from a snapshot ignored a refusal, and locks stayed | fixed |
 | [core-150](core-150-a-stranger-ended-the-doubt.md) | A service with no part in a transaction let a replaced machine split it | fixed |
+| [core-170](core-170-an-abort-overtook-a-replacement.md) | An abort that overtook the news of a replacement could be changed | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |

@@ -7,6 +7,8 @@ The replaced machine and an emptied member then had one service commit, and the 
 
 **Fix.** That is done only for a service that is known to have a part, as the model had it. Any other waits for a witness, as a client does (`holdBack`, in `acceptor/doubt.go`).
 
-**Tests.** `TestAReplacedMachineCannotSplitATransactionThatAStrangerHasAskedAbout` (`internal/protocol`), and the planted bug `stranger-ends-the-doubt`. Nobody else has tried to break the fix.
+**Tests.** `TestAReplacedMachineCannotSplitATransactionThatAStrangerHasAskedAbout` (`internal/protocol`), and the planted bug `stranger-ends-the-doubt`.
 
 **Cost.** A process that finds another service's part in a store that they share cannot discard it, after a replacement, until one of the transaction's own services is back.
+
+Somebody else has tried to break the fix, with 600 random schedules of a stranger's questions and lies, lookups, restarts and late messages. No stranger ended a doubt, but they found [core-170](core-170-an-abort-overtook-a-replacement.md).

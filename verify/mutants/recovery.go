@@ -111,6 +111,9 @@ var recoveryBugs = []bug{
 	{"stranger-ends-the-doubt", "Or for a service that has no part in it.", []edit{
 		{protocol, " && slices.ContainsFunc(db.known(x), to.has)", ""},
 	}},
+	{"abort-overtakes-the-replacement", "A member works with a new machine before it has heard of the replacement, and so raises no doubt.", []edit{
+		{protocol, " && peer.Era.Replacements == a.peers.own().Era.Replacements {", " {"},
+	}},
 	{"register-is-no-witness", "A service discards a part whose commit it has accepted from a replaced machine.", []edit{
 		{protocol, "if m.Outcome == protocol.Committed { // a majority", "if false { // a majority"},
 	}},
