@@ -86,3 +86,30 @@ func TestEveryReplicaIsAskedBeforeALookupWaitsForAWitness(t *testing.T) {
 		r.requireAbortTold()
 	}
 }
+
+// Every disk loses t1's commit. One of port's replicas has heard of it, and cannot apply it yet. The store shows only a part that is held.
+func TestACommitThatOnlyOneReplicaRemembersOutlastsEveryDisksLastWrites(t *testing.T) {
+	withOpenBug(t, "core-8", "there is no other replica", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		port := r.process("port")
+		port.store.cannotFinish = true
+		r.backUp()
+		r.delay("vessel", "Decision")
+		r.submit("A")
+		r.require("client is told t1 committed")
+		r.down("vessel", "client")
+		r.isolate("port")
+		r.loseEveryLastWrite()
+		r.run(10 * time.Second)
+
+		if !isControl {
+			replica := r.add("replica", port.who)
+			replica.store = &store{owner: replica, memory: port.store.memory.clone()}
+			r.up("replica")
+		}
+		r.heal()
+		r.up("vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}

@@ -11,4 +11,5 @@ Half of the other service's parts stayed held for as long as that lasted. A look
 
 **Cost.** Up to two more messages for each repeat.
 
-Somebody else has tried to break the fix, by reading, and found nothing. Replicas share a store, so any one's answer is the service's.
+Somebody else has tried to break the fix, with 300 random schedules in which only one of up to six replicas answers. No lock was late, and no applied part was missed.
+Replicas share a store, so any one's answer is the service's, but for a commit that one has only in memory. That is older than this fix, and part of core-8.

@@ -12,3 +12,4 @@
 **Cost.** A late answer to a probe can be taken for a refusal, and cost a needless ballot.
 
 Somebody else has tried to break the fix, by reading, and found nothing. A refusal counts towards no quorum. It only begins a ballot, after a repeat is due, and that ballot still finds a commit that a majority has in ballot 0 without any service.
+Nor did the schedules of [time-61](time-61-a-restarted-service-was-pressed-in-vain.md), in which refusals and late answers cross.

@@ -14,3 +14,4 @@ The simulator missed it because its `Recover` never waits for an eviction.
 **Cost.** A pressed service's store may run `Recover` ten times a second for that part, until it has voted.
 
 **Somebody else has tried to break it,** and found nothing. An inquiry is dropped only if the running job owes that acceptor the same answer, and whoever asks does so again if the job fails.
+Nor did 600 random schedules with an acceptor away, late votes and a store that fails find anything.

@@ -9,3 +9,5 @@ It was a miss against P4, which the fix of [time-51](time-51-a-slow-service-lose
 **Fix.** The higher ballot begins on that report, and counts it, as it would one that the network had delayed (`acceptor/press.go`). Those locks now last 4.1 and 4.8 s.
 
 **Test.** `TestAPressedVetoNeedNotBeRepeatedInAHigherBallot` (`internal/protocol`).
+
+Somebody else has tried to break the fix, with the schedules of [time-61](time-61-a-restarted-service-was-pressed-in-vain.md), and found nothing.
