@@ -53,5 +53,16 @@ So the wait was probably in front of the library, whose limit begins when it is 
 
 Keeping the interpreter made it worse. Half the round trips helped, and still left a tenth uncommitted. That is more than the library could save, since `BEGIN` and `COMMIT` are the application's, and only the scope's `SET` is its own. Neither was kept.
 
+**The library's own threads.** Three more changes were each run three times, in turn with the library as it is. These are runs of the marked test, on four cores of a busy machine:
+
+| the application | least committed, % | most committed, % | sleeps, thousands |
+| --- | --- | --- | --- |
+| as it is | 94 | 98 | 163 to 167 |
+| with a switch interval of 0.5 ms | 88 | 91 | 392 to 393 |
+| with the reader and the handlers held to one core | 76 | 99.5 | 142 to 165 |
+| with handlers' threads used again | 98 | 99.9 | 170 to 174 |
+
+Only the last helped in every run, so the scenario was run with it, once, with the same seed. It still failed, with 13 late answers against 16 without it. It would also let one handler's thread-local state reach the next. None was kept.
+
 **What could not be tried.** psycopg's C extension is not among the packages of the Debian release that we test on. Nor did we have processors to spare for the scenario: on five cores it left 306 late answers, while the Java application alone queued for a processor by up to 9 s a second.
 The one thing known to help is to hold the process to one core, which a library should not do to its application.
