@@ -20,17 +20,14 @@ var (
 	errOthersResult = errors.New("mysql: the connections in a Keelwright transaction share a session, whose ROW_COUNT(), FOUND_ROWS(), LASTVAL() or LAST_INSERT_ID() is not this one's: " +
 		"use the statement's own result, or run both statements in one database transaction, inside the Keelwright transaction")
 	errReadOnlySession = errors.New("mysql: a statement in a Keelwright transaction cannot make its session read-only: use BeginTx with ReadOnly")
-	errUse             = errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
 )
 
-var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"use", "share", "get_lock", "isolation", "only", "autocommit", "against"}}
+var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"share", "get_lock", "isolation", "only", "autocommit", "against"}}
 
 func judge(t sqlwork.Tokens) error {
 	switch {
 	case t.Has("lock", "in", "share", "mode"), t.Has("for", "share"), t.Has("get_lock", "("):
 		return errBriefLock
-	case t.At(0) == "use", t.Has(";", "use"): // the connection must stay with the store's tables
-		return errUse
 	case t.Has("transaction", "read", "only"), t.Has(",", "read", "only"), t.Has("tx_read_only", "="), t.Has("transaction_read_only", "="):
 		return errReadOnlySession
 	}
@@ -94,6 +91,7 @@ func (w *work) setSender(next sqlwork.Sender) error {
 func (w *work) admit(query, chosenIsolation string) (string, error) {
 	ctx, cancel := w.store.watch.Bound(context.Background())
 	defer cancel()
+	w.pins.anyMode = w.pins.anyMode || sqlwork.Mentions(query, "sql_mode") && sqlwork.Mentions(query, "set")
 	text, err := w.pins.check(ctx, query, func(t sqlwork.Tokens) error { return cmp.Or(judge(t), w.checkSearch(t)) }, gate.Words...)
 	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), err); err != nil {
 		return "", err

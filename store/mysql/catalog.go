@@ -143,6 +143,10 @@ func grantsTrigger(grants []string, database string) bool {
 	})
 }
 
+// otherReading gives what else the server may have meant in showing some code. A no-break space is a space in a character set such as
+// latin1, and is shown as itself or as a question mark. In a string, a backslash at the end of a line is shown as one before an n is.
+var otherReading = strings.NewReplacer("\u00a0", " ", "?", " ", `\\n`, `\\\n`)
+
 // readSchema takes code for unreadable if it has another user's rights, with which it may reach what this one does not see.
 func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schema, error) {
 	found := &schema{engines: map[string]string{}, code: map[string]sqlwork.Tokens{}, unreadable: map[string]error{}, anothers: map[string]bool{},
@@ -187,6 +191,9 @@ func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schem
 			// The server shows 'a\\' as 'a\', and doubles every quote in a string.
 			if name = kind + name; kind != sqlwork.View && !strings.Contains(mode, "NO_BACKSLASH_ESCAPES") {
 				text.String = escapeBackslashes(text.String)
+			}
+			if other := otherReading.Replace(text.String); other != text.String {
+				text.String += "\n;" + other
 			}
 			found.anothers[name] = found.anothers[name] || isAnothers.Bool
 			found.texts[name] += text.String + ";"

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"database/sql"
 	"errors"
 	"fmt"
 	"log"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"
 )
@@ -99,48 +101,59 @@ func TestATableThatIsMadeLaterIsRefusedToo(t *testing.T) {
 // The other database's table, and all the code, are made a moment before the write.
 func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 	for name, write := range map[string]string{
-		"InnoDB":                   "INSERT INTO `%s`.counts VALUES ('k', 1)",       // a control
-		"MyISAM, only read":        "INSERT INTO counts SELECT k, n FROM %s.counts", // another
-		"MyISAM":                   "INSERT INTO `%s`.counts VALUES ('k', 1)",
-		"MyISAM in a procedure":    "CALL %s.note()",
-		"MyISAM in a function":     "SELECT noted() -- %s",
-		"MyISAM in a trigger":      "DELETE FROM visits -- %s",
-		"MyISAM in a view":         "UPDATE theirs SET n = 1 -- %s",
-		"MyISAM in a join":         "UPDATE (SELECT 1 FROM visits WHERE n = 1) v, %s.counts c SET c.n = 1",
-		"MyISAM, ANSI quotes":      `UPDATE "%s"."counts" SET n = 1`,
-		"MyISAM of its own":        "INSERT INTO notes VALUES (1) -- %s",
-		"MyISAM, escaped":          `EXECUTE IMMEDIATE 'UPDATE\n%s.counts\tSET n = 1'`,
-		"MyISAM, quoted word":      "UPDATE (SELECT 1) AS `set`, %s.counts c SET c.n = 1",
-		"MyISAM, quoted quote":     "INSERT INTO %s.`a``b` VALUES ('k', 1)",
-		"MyISAM, dollar":           "INSERT INTO %s.$a$ VALUES ('k', 1)",
-		"MyISAM, brackets":         "INSERT INTO [%s].[counts] VALUES ('k', 1)",
-		"MyISAM, empty comment":    "--\nINSERT INTO %s.counts VALUES ('k', 1)",
-		"MyISAM, vertical tab":     "INSERT INTO\v%s.counts VALUES ('k', 1)",
-		"MyISAM, own settings":     mysql.Patiently + "UPDATE %s.counts SET n = 1",
-		"MyISAM, star and comment": "SELECT 2*/* it's */3, noted(), '%s'",
-		"MyISAM, small m":          "INSERT INTO /*m! x */ %s.counts VALUES ('k', 1)",
-		"MyISAM, large M":          "EXECUTE IMMEDIATE 'SELECT 1 /*M!, noted() */' -- %s",
-		"MyISAM, two versions":     "INSERT INTO /*!999999 x */ /*!50000 %s.counts */ VALUES ('k', 1)",
-		"MyISAM, nested comment":   "INSERT INTO /*!999999 /* */ x */ %s.counts VALUES ('k', 1)",
-		"MyISAM, needless escape":  `EXECUTE IMMEDIATE 'UPDATE %s.\counts SET n = 1'`,
-		"MyISAM, number and word":  "SELECT 1e0FROM .noting -- %s",
-		"MyISAM, quoted where":     "DELETE c FROM (SELECT 1) `where` JOIN %s.counts c",
-		"MyISAM, quoted sign":      "UPDATE (SELECT 1) `;` JOIN %s.counts c SET c.n = 1",
-		"MyISAM, variable":         "UPDATE (SELECT 1) a JOIN (SELECT 1) b ON @set IS NULL JOIN %s.counts c SET c.n = 1",
-		"MyISAM, latin1":           "UPDATE\xa0%s.counts SET n = 1",
-		"MyISAM, UTF-8 as latin1":  "SELECT 1 àFROM .noting -- %s",
-		"MyISAM, gbk":              "SELECT '\xbf\\', noted(), '%s'",
-		"MyISAM, as in Oracle":     "BEGIN %s.note; END",
-		"MyISAM, with an accent":   "CALL %s.nóte()",
-		"MyISAM, newer servers":    "INSERT INTO /*!999999 NEW_OPTION */ %s.counts VALUES ('k', 1)",
-		"MyISAM, quoted variable":  `BEGIN NOT ATOMIC DECLARE v TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "v"; END`,
-		"MyISAM, two words":        `BEGIN NOT ATOMIC DECLARE "a v" TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "a v"; END`,
-		"MyISAM, quoted parameter": "CALL run(CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'))",
-		"MyISAM, mark in a string": "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1 WHERE k <> ''/* keelwright:trusted */''')",
-		"MyISAM, twice no escapes": `EXECUTE IMMEDIATE 'DO ''a\'', noted(), ''%s'''`,
-		"MyISAM after a backslash": "CALL tidy() -- %s",
-		"MyISAM, no escapes":       `DO 'a\', noted(), '%s'`,
-		"MyISAM, built":            "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
+		"InnoDB":                          "INSERT INTO `%s`.counts VALUES ('k', 1)",       // a control
+		"MyISAM, only read":               "INSERT INTO counts SELECT k, n FROM %s.counts", // another
+		"MyISAM":                          "INSERT INTO `%s`.counts VALUES ('k', 1)",
+		"MyISAM in a procedure":           "CALL %s.note()",
+		"MyISAM in a function":            "SELECT noted() -- %s",
+		"MyISAM in a trigger":             "DELETE FROM visits -- %s",
+		"MyISAM in a view":                "UPDATE theirs SET n = 1 -- %s",
+		"MyISAM in a join":                "UPDATE (SELECT 1 FROM visits WHERE n = 1) v, %s.counts c SET c.n = 1",
+		"MyISAM, ANSI quotes":             `UPDATE "%s"."counts" SET n = 1`,
+		"MyISAM of its own":               "INSERT INTO notes VALUES (1) -- %s",
+		"MyISAM, escaped":                 `EXECUTE IMMEDIATE 'UPDATE\n%s.counts\tSET n = 1'`,
+		"MyISAM, quoted word":             "UPDATE (SELECT 1) AS `set`, %s.counts c SET c.n = 1",
+		"MyISAM, quoted quote":            "INSERT INTO %s.`a``b` VALUES ('k', 1)",
+		"MyISAM, dollar":                  "INSERT INTO %s.$a$ VALUES ('k', 1)",
+		"MyISAM, brackets":                "INSERT INTO [%s].[counts] VALUES ('k', 1)",
+		"MyISAM, empty comment":           "--\nINSERT INTO %s.counts VALUES ('k', 1)",
+		"MyISAM, vertical tab":            "INSERT INTO\v%s.counts VALUES ('k', 1)",
+		"MyISAM, own settings":            mysql.Patiently + "UPDATE %s.counts SET n = 1",
+		"MyISAM, star and comment":        "SELECT 2*/* it's */3, noted(), '%s'",
+		"MyISAM, small m":                 "INSERT INTO /*m! x */ %s.counts VALUES ('k', 1)",
+		"MyISAM, large M":                 "EXECUTE IMMEDIATE 'SELECT 1 /*M!, noted() */' -- %s",
+		"MyISAM, two versions":            "INSERT INTO /*!999999 x */ /*!50000 %s.counts */ VALUES ('k', 1)",
+		"MyISAM, nested comment":          "INSERT INTO /*!999999 /* */ x */ %s.counts VALUES ('k', 1)",
+		"MyISAM, needless escape":         `EXECUTE IMMEDIATE 'UPDATE %s.\counts SET n = 1'`,
+		"MyISAM, number and word":         "SELECT 1e0FROM .noting -- %s",
+		"MyISAM, quoted where":            "DELETE c FROM (SELECT 1) `where` JOIN %s.counts c",
+		"MyISAM, quoted sign":             "UPDATE (SELECT 1) `;` JOIN %s.counts c SET c.n = 1",
+		"MyISAM, variable":                "UPDATE (SELECT 1) a JOIN (SELECT 1) b ON @set IS NULL JOIN %s.counts c SET c.n = 1",
+		"MyISAM, latin1":                  "UPDATE\xa0%s.counts SET n = 1",
+		"MyISAM, UTF-8 as latin1":         "SELECT 1 àFROM .noting -- %s",
+		"MyISAM, gbk":                     "SELECT '\xbf\\', noted(), '%s'",
+		"MyISAM, as in Oracle":            "BEGIN %s.note; END",
+		"MyISAM, with an accent":          "CALL %s.nóte()",
+		"MyISAM, newer servers":           "INSERT INTO /*!999999 NEW_OPTION */ %s.counts VALUES ('k', 1)",
+		"MyISAM, quoted variable":         `BEGIN NOT ATOMIC DECLARE v TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "v"; END`,
+		"MyISAM, two words":               `BEGIN NOT ATOMIC DECLARE "a v" TEXT DEFAULT CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'); EXECUTE IMMEDIATE "a v"; END`,
+		"MyISAM, quoted parameter":        "CALL run(CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1'))",
+		"MyISAM, mark in a string":        "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1 WHERE k <> ''/* keelwright:trusted */''')",
+		"MyISAM, twice no escapes":        `EXECUTE IMMEDIATE 'DO ''a\'', noted(), ''%s'''`,
+		"MyISAM after a backslash":        "CALL tidy() -- %s",
+		"MyISAM, no escapes":              `DO 'a\', noted(), '%s'`,
+		"MyISAM, dot in a list":           "UPDATE (SELECT 1) a, .theirs t SET t.n = 1 -- %s",
+		"MyISAM, dot in a join":           "SELECT * FROM visits JOIN .noting -- %s",
+		"MyISAM, an earlier string":       "IF '#' <> '' THEN EXECUTE IMMEDIATE 'UPDATE %s.counts SET n = 1'; END IF",
+		"MyISAM, a statement's name":      "BEGIN NOT ATOMIC PREPARE raise FROM 'UPDATE %s.counts SET n = 1'; EXECUTE raise; END",
+		"MyISAM, where and a hint":        "DELETE c FROM counts `where` USE INDEX FOR GROUP BY () RIGHT JOIN %s.counts c ON TRUE",
+		"MyISAM, set and a sign":          "UPDATE (SELECT 1 AS `set`) a JOIN (SELECT 1) b ON `set` <= 1, %s.counts c SET c.n = 1",
+		"MyISAM, a variable named set":    "BEGIN NOT ATOMIC DECLARE `set` TEXT DEFAULT REVERSE(')(deton OD'); EXECUTE IMMEDIATE `set`; END -- %s",
+		"MyISAM, a routine's space":       "CALL spaced() -- %s",
+		"MyISAM, a routine's other space": "CALL spaced() -- %s",
+		"MyISAM, a routine's line":        "CALL lined() -- %s",
+		"MyISAM, a handler in Oracle":     "DECLARE CONTINUE HANDLER FOR SQLEXCEPTION %s.note; BEGIN SIGNAL SQLSTATE '45000'; END",
+		"MyISAM, built":                   "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
 	} {
 		t.Run(name, func(t *testing.T) {
 			db, other, req := dialect.Database(t), dialect.Database(t), sqltest.Request(1, "k")
@@ -167,6 +180,16 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 				`CREATE PROCEDURE tidy() DO REPLACE('a', '\\', '/'), noted(), 'b'`, `CREATE VIEW noting AS SELECT noted()`)
 			if name == "MyISAM, quoted parameter" { // a routine keeps the mode that it was made in
 				db.Do(`SET STATEMENT sql_mode = 'ANSI_QUOTES' FOR EXECUTE IMMEDIATE 'CREATE PROCEDURE run("a v" TEXT) EXECUTE IMMEDIATE "a v"'`)
+			}
+			if routine := map[string]string{
+				"MyISAM, a routine's space":       "spaced() EXECUTE IMMEDIATE 'DO\xa0noted()'",
+				"MyISAM, a routine's other space": "spaced() INSERT\xa0theirs VALUES ('k', 1)",
+				"MyISAM, a routine's line":        `lined() EXECUTE IMMEDIATE 'DO #\\\n noted()'`,
+			}[name]; routine != "" {
+				old, err := sql.Open("mysql", db.DSN+"&charset=latin1")
+				sqltest.Check(t, err)
+				_, err = old.Exec(`CREATE PROCEDURE ` + routine)
+				sqltest.Check(t, errors.Join(err, old.Close()))
 			}
 			if name == "MyISAM of its own" {
 				db.Do(`ALTER TABLE notes ENGINE = MyISAM`)
@@ -223,6 +246,62 @@ func TestAnAbortUndoesAWriteByAHandlerThatChangesItsMode(t *testing.T) {
 			sqltest.Check(t, store.Abort(t.Context(), req.Part))
 			other.WantTotal(0)
 		})
+	}
+}
+
+// The first statement changes how the server reads the second.
+func TestAnAbortUndoesAWriteAfterAChangeToTheSession(t *testing.T) {
+	const inGBK = `DO '中\', noted(), 'b'` // where the first backslash is half of a character
+	db, other, cluster := dialect.Database(t), dialect.Database(t), keelwrighttest.New(t)
+	other.Do(`ALTER TABLE counts ENGINE = MyISAM`)
+	db.Do(`CREATE FUNCTION noted() RETURNS INT BEGIN INSERT INTO `+other.Name()+`.counts VALUES (UUID_SHORT(), 1); RETURN 1; END`,
+		`CREATE TABLE names (names INT, charset INT)`)
+	var script [2]string
+	play := func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+		_, err := tx.ExecContext(ctx, script[0])
+		if err == nil {
+			_, err = tx.ExecContext(ctx, script[1])
+		}
+		return err
+	}
+	store, pool, n := open(t, db.DSN, play), sqltest.OpenDB(mysql.OpenDB).Serve(t, cluster, db.DSN), uint32(0)
+	errGaveUp := errors.New("the client gave up")
+	for name, abort := range map[string]func() error{
+		"a handler": func() error {
+			n++
+			req := sqltest.Request(n, "k")
+			return errors.Join(store.Prepare(t.Context(), req), store.Abort(t.Context(), req.Part))
+		},
+		"a joined call": func() error {
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error { return cmp.Or(play(ctx, pool, keelwright.Request{}), errGaveUp) })
+			if errors.Is(err, errGaveUp) {
+				return nil
+			}
+			return err
+		},
+	} {
+		for _, script = range [][2]string{
+			{`SET NAMES gbk`, inGBK},
+			{`SET @a = 1, CHARACTER SET 'gbk'`, inGBK},
+			{`SET @@session.character_set_client := gbk`, inGBK},
+			{`EXECUTE IMMEDIATE 'SET CHARSET gbk'`, inGBK},
+			{`SET sql_mode = 'NO_BACKSLASH_ESCAPES'`, `DO 'a\', noted(), 'b'`},
+			{`USE ` + other.Name(), `INSERT INTO counts VALUES (UUID_SHORT(), 1)`},
+			{mysql.Patiently + `USE ` + other.Name(), `INSERT INTO counts VALUES (UUID_SHORT(), 1)`},
+		} {
+			if err := abort(); other.Number(`SELECT COUNT(*) FROM counts`) > 0 {
+				t.Errorf("%s kept the write of %q: %v", name, script, err)
+				other.Do(`DELETE FROM counts`)
+			}
+		}
+		for _, script = range [][2]string{ // controls
+			{`SET NAMES utf8mb4 COLLATE utf8mb4_bin`, `DO '中\\'`},
+			{`UPDATE names SET names = 1, charset = 2 ORDER BY charset, names DESC`, `SET @a = CAST('a' AS CHAR CHARACTER SET latin1), @b = @@character_set_client`},
+		} {
+			if err := abort(); err != nil {
+				t.Errorf("%s was refused %q: %v", name, script, err)
+			}
+		}
 	}
 }
 
@@ -408,6 +487,9 @@ func TestAnAbortUndoesAWriteThroughANameThatIsHardToLock(t *testing.T) {
 		"a new function with a keyword's name":  {`SELECT status()`, `CREATE FUNCTION status() RETURNS INT RETURN other.amount()`},
 		"refused: no right to update":           {`INSERT INTO Fresh VALUES ('k', 1)`, move},
 		"refused: no right to update, compound": {`BEGIN NOT ATOMIC INSERT INTO Fresh VALUES ('k', 1); END`, move},
+		"refused: no right to update, load":     {mysql.Patiently + `LOAD DATA INFILE '/dev/null' INTO TABLE Fresh`, move},
+		"a new table after a dot":               {`UPDATE (SELECT 1) o, .Fresh f SET f.n = 1`, move},
+		"a new table named set":                 {"INSERT INTO `set` VALUES ('k', 1)", "RENAME TABLE other.counts TO `set`"},
 		"open: another spelling":                {`CALL post()`, `CREATE OR REPLACE PROCEDURE POST() ` + write},
 		"refused: no right to make a handle":    {`CALL post()`, `CREATE OR REPLACE PROCEDURE post() ` + write},
 	} {
@@ -439,6 +521,9 @@ func TestAnAbortUndoesAWriteThroughANameThatIsHardToLock(t *testing.T) {
 				fallthrough
 			case "refused: no right to make a handle":
 				db.Do(fill(`REVOKE CREATE ROUTINE ON own.* FROM service`))
+			case "refused: no right to update, load":
+				db.Do(fill(`GRANT FILE ON *.* TO service`))
+				fallthrough
 			case "refused: no right to update", "refused: no right to update, compound":
 				sqltest.Check(t, open(t, db.DSN, count).Close())
 				db.Do(fill(`REVOKE UPDATE ON own.* FROM service`))

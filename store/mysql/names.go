@@ -73,8 +73,7 @@ func isSingle(t sqlwork.Tokens) bool {
 // noteLiterals takes a routine. The server locks nothing of the SQL that this runs from its strings.
 func (w walk) noteLiterals(database, text string, t sqlwork.Tokens) (err error) {
 	for i, token := range t {
-		isText := t.At(i-2) == "execute" && t.At(i-1) == "immediate" || t.At(i-3) == "prepare" && t.At(i-1) == "from"
-		if isText && strings.HasPrefix(token, "'") && slices.Contains([]string{"", ";", "using"}, t.At(i+1)) {
+		if t.IsWholeText(i) {
 			err = cmp.Or(err, w.noteNames(database, text, sqlwork.MariaDB.Scan(strings.ReplaceAll(token[1:], "/*m!", "/*M!")), true)) // a token has lost its case
 		}
 	}
@@ -86,13 +85,16 @@ func (w walk) noteNames(runsIn, query string, t sqlwork.Tokens, hidden bool) err
 	isTable, written := tableNames(t, query), targets(t)
 	isCall := func(i int) bool { return t.At(i) == "call" && beginsStatement(t, i) }
 	for i, name := range t {
+		if name == "'set" || name == "'where" { // as the scanner gives these in quotes
+			name = name[1:]
+		}
 		isProcedure := t.At(i+1) != "." && (isCall(i-1) || t.At(i-1) == "." && isCall(i-3))
 		isFunction := t.At(i+1) == "(" && w.store.builtins != nil && (t.At(i-1) == "." || !w.store.builtins[name])
 		if !isTable[i] && !isProcedure && !isFunction || name == "" || name[0] == '\'' || !isName.MatchString(name) {
 			continue
 		}
 		database := runsIn
-		if t.At(i-1) == "." && !beginsTable(t, i-2) {
+		if t.At(i-1) == "." && !mayPrecedeTable(t, i-2) {
 			database = t.At(i - 2)
 		}
 		if database == "information_schema" || database == "performance_schema" { // nothing can be made there

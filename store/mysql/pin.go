@@ -111,7 +111,7 @@ type pins struct {
 	conn    *sql.Conn
 	held    map[object]bool
 	sent    map[string]bool // see checkSearch
-	anyMode bool            // a handler may have changed the sql_mode
+	anyMode bool            // a statement may have changed the sql_mode
 
 	counting bool // see asksAside
 	count    count

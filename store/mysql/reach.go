@@ -26,13 +26,43 @@ var (
 // checkBuilt refuses code that runs a text which it does not hold whole.
 func checkBuilt(syntax sqlwork.Syntax, text string, t sqlwork.Tokens) error {
 	for i := range t {
-		isText := t.At(i-2) == "execute" && t.At(i-1) == "immediate" || t.At(i-3) == "prepare" && t.At(i-1) == "from"
-		isWhole := strings.HasPrefix(t[i], "'") && slices.Contains([]string{"", ";", "using"}, t.At(i+1))
-		if isText && isWhole && !strings.ContainsAny(t[i], " \t\n") { // a variable, if this session has ANSI_QUOTES although the one that read the catalog had not
-			isWhole = !sqlwork.Mentions(text, `"`+t[i][1:]+`"`)
+		isWhole := t.IsWholeText(i)
+		if isWhole && !strings.ContainsAny(t[i], " \t\n") { // a variable, if this session has ANSI_QUOTES although the one that read the catalog had not
+			isWhole = !sqlwork.Mentions(text, `"`+t[i][1:]+`"`, "`"+t[i][1:]+"`", "["+t[i][1:]+"]")
 		}
-		if isText && !isWhole && !syntax.Trusts(text) {
+		if t.IsText(i) && !isWhole && !syntax.Trusts(text) {
 			return errBuilt
+		}
+	}
+	return nil
+}
+
+var (
+	errUse     = errors.New("mysql: a statement in a Keelwright transaction cannot change the database with USE: qualify the names of its tables")
+	errCharset = errors.New("mysql: a statement in a Keelwright transaction can change its character set only to UTF-8: put any other in the data source name")
+)
+
+// checkReading refuses code after which the server would read SQL otherwise than the store does.
+func checkReading(t sqlwork.Tokens) error {
+	inSet := false
+	for i, token := range t {
+		inSet = token != ";" && token != "for" && (inSet || token == "set" && beginsStatement(t, i))
+		isOption := t.At(i-1) == "set" || inSet && t.At(i-1) == ","
+		var value int // where the name of a character set is
+		switch after := t.At(i + 1); {
+		case token == "use" && slices.Contains([]string{"", ";", "for"}, t.At(i-1)):
+			return errUse
+		case isOption && (token == "names" || token == "charset") && isName.MatchString(after):
+			value = i + 1
+		case isOption && (token == "character" || token == "char") && after == "set", token == "character_set_client" && after == "=" && (inSet || isOption):
+			value = i + 2
+		case token == "character_set_client" && after == ":":
+			value = i + 3
+		default:
+			continue
+		}
+		if !slices.Contains([]string{"utf8", "utf8mb3", "utf8mb4"}, strings.TrimPrefix(t.At(value), "'")) {
+			return errCharset
 		}
 	}
 	return nil
@@ -98,8 +128,9 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 	return w.reach, err
 }
 
-// worthReading has a word of each statement that builds SQL, catches errors, uses a table or a routine, or asks for a result.
-var worthReading = []string{"from", "call", "(", "begin", "execute", "prepare", "handler", "others", "insert", "replace", "update", "delete", "load", "row_count", "found_rows", "warning", "error", "diagnostics"}
+// worthReading has a word of each statement that builds SQL, catches errors, uses a table or a routine, asks for a result, or that checkReading refuses.
+var worthReading = []string{"from", "call", "(", "begin", "execute", "prepare", "handler", "others", "insert", "replace", "update", "delete", "load", "row_count", "found_rows", "warning", "error", "diagnostics",
+	"use", "names", "char"}
 
 var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
 
@@ -125,7 +156,7 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	if t.Has(sqlwork.Ambiguous) {
 		return errAmbiguous
 	}
-	if err := cmp.Or(w.judge(t), checkXA(t)); err != nil {
+	if err := cmp.Or(w.judge(t), checkXA(t), checkReading(t)); err != nil {
 		return err
 	}
 	w.swallows = w.swallows || swallows(t) || w.store.mariaDB && (hasDo(t) || runsUnread(t) || skipsRows(t))
@@ -141,7 +172,7 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 		case t.At(i-1) != ".":
 		case w.catalog.databases[qualifier] != nil:
 			at.database = qualifier
-		case qualifier == "update", qualifier == "from", slices.Contains(writeWords, qualifier): // a table can be written .name
+		case mayPrecedeTable(t, i-2): // a table can be written .name
 		default:
 			continue // a column, or a routine of a package, which is read whole
 		}
@@ -152,13 +183,25 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	return nil
 }
 
+// mayPrecedeTable reports whether a token is one of the signs or words that come before the name of a table.
+func mayPrecedeTable(t sqlwork.Tokens, i int) bool {
+	return slices.Contains([]string{"(", ",", "update", "from", "join", "straight_join", "using"}, t.At(i)) || slices.Contains(writeWords, t.At(i)) || t.At(i-1) == "{"
+}
+
 // isBareCall reports whether a name is a whole statement, which with sql_mode = ORACLE calls that procedure.
 func isBareCall(t sqlwork.Tokens, i int) bool {
 	first := i
 	for t.At(first-1) == "." {
 		first -= 2
 	}
-	return t.At(i+1) == ";" && (beginsStatement(t, first) || t.At(first-1) == ">") // which ends a label
+	if t.At(i+1) != ";" {
+		return false
+	}
+	start := first
+	for start > 0 && t[start-1] != ";" {
+		start--
+	}
+	return beginsStatement(t, first) || t.At(first-1) == ">" || t[start:first].Has("handler", "for") // that sign ends a label
 }
 
 func (w walk) visit(at place, isCall bool) error {
@@ -258,29 +301,7 @@ func restOfStatement(t sqlwork.Tokens, i int) sqlwork.Tokens {
 	return t[i:]
 }
 
-// endsTables reports whether a token is the SET or WHERE that follows a list of tables, and not a quoted name or a variable in that list.
+// endsTables reports whether a token is the SET or WHERE that follows a list of tables, and not a name or a variable in that list.
 func endsTables(t sqlwork.Tokens, i int) bool {
-	if t[i] != "set" && t[i] != "where" || slices.Contains([]string{".", "as", "@"}, t.At(i-1)) {
-		return false
-	}
-	if t[i] == "set" { // an assignment follows
-		for i += 2; t.At(i) == "."; i += 2 {
-		}
-		return t.At(i) == "=" || t.At(i) == ":"
-	}
-	depth := 0
-	for _, token := range restOfStatement(t, i) {
-		switch {
-		case token == "(":
-			depth++
-		case token == ")":
-			depth--
-		case depth != 0:
-		case token == "by", token == "returning":
-			return true
-		case token == ",", token == "join", token == "straight_join":
-			return false
-		}
-	}
-	return true
+	return (t[i] == "set" || t[i] == "where") && t.At(i-1) != "." && t.At(i-1) != "@"
 }

@@ -448,6 +448,8 @@ func TestAJoinedCallHidesNoSettingBehindARareSpelling(t *testing.T) {
 	db := serve(t, cluster, outside.DSN)
 	for name, query := range map[string]string{
 		"control":               "SELECT $é$'$é$, E'a'\n'\\'', U&'\\0041'",
+		"a condition's string":  `DO $$ BEGIN IF '--' <> '' THEN EXECUTE 'SELECT ` + strings.ReplaceAll(set, "'", "''") + `'; END IF; END $$`,
+		"a loop's value":        `DO $$ DECLARE n int; BEGIN FOR n IN EXECUTE 'SELECT $1' USING 1 LOOP EXECUTE 'SELECT ` + strings.ReplaceAll(set, "'", "''") + `'; END LOOP; END $$`,
 		"a tag beyond ASCII":    `SELECT $é$'$é$, ` + set,
 		"tags in two cases":     `DO $$ BEGIN PERFORM $A$ $a$ ' $A$, ` + set + `; END $$`,
 		"a continued string":    "SELECT E'a'\n'\\'', " + set,

@@ -220,8 +220,9 @@ func (s Syntax) scan(sql string) (tokens Tokens, trusted bool, forOthers string)
 			tag := piece[:strings.Index(piece[1:], "$")+2]
 			token = "'" + strings.TrimSuffix(piece[len(tag):], tag)
 		case strings.Contains(s.nameQuotes, piece[:1]):
-			if token = strings.ReplaceAll(piece[1:len(piece)-1], last+last, last); len(token) == 1 && strings.Contains(";(),.", token) {
-				token = "'" + token // it must not pass for that sign
+			if token = strings.ReplaceAll(piece[1:len(piece)-1], last+last, last); len(token) == 1 && strings.Contains(";(),.", token) ||
+				!s.isPostgres && (strings.EqualFold(token, "set") || strings.EqualFold(token, "where")) {
+				token = "'" + token // it must not pass for that sign or word
 			}
 		case escaping && continues:
 			token = "'" + s.unquote("e"+piece)
@@ -315,14 +316,21 @@ func (t Tokens) built() (texts []string) {
 	}
 	var text string
 	var skip bool // the rest of the statement is a message, or values
+	var cases int // the expressions that are open, whose THEN does not end a statement's condition
 	isString := func(i int) bool { return strings.HasPrefix(t.At(i), "'") }
 	for i := range len(t) + 1 {
 		switch token := t.At(i); {
-		case token == ";" || i == len(t):
+		case token == "case" && (cases > 0 || !slices.Contains([]string{"", ";", "begin", "then", "else", "loop", "end"}, t.At(i-1))):
+			cases++
+		case token == "end" && cases > 0:
+			cases--
+		case token == ";" || i == len(t) || cases == 0 && (token == "then" || token == "loop"):
 			if text != "" {
 				texts = append(texts, text)
 			}
-			text, skip = "", false
+			text, skip, cases = "", false, 0
+		case t.IsWholeText(i):
+			texts = append(texts, token[1:])
 		case token == "raise" || token == "signal" || token == "using":
 			skip = true
 		case !skip && isString(i):
@@ -335,6 +343,16 @@ func (t Tokens) built() (texts []string) {
 		}
 	}
 	return texts
+}
+
+// IsText reports whether a token begins what MariaDB's EXECUTE IMMEDIATE or PREPARE takes as SQL.
+func (t Tokens) IsText(i int) bool {
+	return t.At(i-2) == "execute" && t.At(i-1) == "immediate" || t.At(i-3) == "prepare" && t.At(i-1) == "from"
+}
+
+// IsWholeText reports whether it is a string that has all of that.
+func (t Tokens) IsWholeText(i int) bool {
+	return t.IsText(i) && strings.HasPrefix(t.At(i), "'") && slices.Contains([]string{"", ";", "using"}, t.At(i+1))
 }
 
 // At returns a token, or "" beyond either end.
