@@ -14,8 +14,9 @@ import (
 // catching has each condition that takes in that error.
 var catching = []string{"others", "read_only_sql_transaction", "invalid_transaction_state", "25006", "25000"}
 
-// unrefused has the server's functions that write even there, in some versions. The end of the query would undo that.
-var unrefused = []string{"pg_notify", "pg_logical_emit_message",
+// unrefused has the server's functions that write even there, in some versions, or take a lock until the outcome. The end of the query would undo that.
+var unrefused = []string{"pg_notify", "pg_logical_emit_message", "pg_import_system_collations", "pg_replication_origin_create", "pg_replication_origin_drop",
+	"pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared",
 	"lo_creat", "lo_create", "lo_from_bytea", "lo_import", "lo_put", "lowrite", "lo_truncate", "lo_truncate64", "lo_unlink"}
 
 func writesUnrefused(t sqlwork.Tokens) bool {

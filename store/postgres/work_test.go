@@ -199,7 +199,8 @@ func TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction(t *test
 		`CREATE VIEW announced AS SELECT pg_logical_emit_message(true, 'outbox', 'paid')::text`)
 	control := `SELECT 'pg_notify'`
 	queries := []string{control, `SELECT lo_from_bytea(0, 'scan')`, `SELECT pg_notify('bell', '')`, `SELECT ring()`, `SELECT * FROM blank`,
-		`SELECT (0::oid).lo_create`, `SELECT pg_logical_emit_message(true, 'outbox', 'paid')`, `SELECT * FROM announced`}
+		`SELECT (0::oid).lo_create`, `SELECT pg_logical_emit_message(true, 'outbox', 'paid')`, `SELECT * FROM announced`,
+		`SELECT pg_replication_origin_create('origin')`, `SELECT pg_advisory_xact_lock(7)`, `SELECT pg_try_advisory_xact_lock_shared(7)`}
 	db := serve(t, cluster, outside.DSN)
 	for _, query := range queries {
 		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
