@@ -152,7 +152,7 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 		"MyISAM, a routine's space":       "CALL spaced() -- %s",
 		"MyISAM, a routine's other space": "CALL spaced() -- %s",
 		"MyISAM, a routine's line":        "CALL lined() -- %s",
-		"MyISAM, a handler in Oracle":     "DECLARE CONTINUE HANDLER FOR SQLEXCEPTION %s.note; BEGIN SIGNAL SQLSTATE '45000'; END",
+		"MyISAM, a handler in Oracle":     "CALL handled() -- %s",
 		"MyISAM, built":                   "EXECUTE IMMEDIATE CONCAT('UPDATE %s.', REVERSE('stnuoc'), ' SET n = 1')",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -185,8 +185,9 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 				"MyISAM, a routine's space":       "spaced() EXECUTE IMMEDIATE 'DO\xa0noted()'",
 				"MyISAM, a routine's other space": "spaced() INSERT\xa0theirs VALUES ('k', 1)",
 				"MyISAM, a routine's line":        `lined() EXECUTE IMMEDIATE 'DO #\\\n noted()'`,
+				"MyISAM, a handler in Oracle":     `handled AS CONTINUE HANDLER FOR SQLSTATE '45000' ` + other.Name() + `.note; BEGIN SIGNAL SQLSTATE '45000'; END`,
 			}[name]; routine != "" {
-				old, err := sql.Open("mysql", db.DSN+"&charset=latin1")
+				old, err := sql.Open("mysql", db.DSN+"&charset=latin1&sql_mode=%27"+mode+"%27")
 				sqltest.Check(t, err)
 				_, err = old.Exec(`CREATE PROCEDURE ` + routine)
 				sqltest.Check(t, errors.Join(err, old.Close()))
@@ -567,17 +568,16 @@ func TestAnAbortUndoesAWriteThroughANameThatIsHardToLock(t *testing.T) {
 
 // The statement's locks are taken on another connection. The migration waits for that one, and the statement comes behind it.
 func TestAnAbortUndoesAWriteThatQueuesBehindAMigration(t *testing.T) {
-	for name, statement := range map[string]string{
-		"a row count":                `INSERT INTO counts VALUES ('k', 2 + ROW_COUNT())`,
-		"open: errors are swallowed": `BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; INSERT INTO counts VALUES ('k', 2 + ROW_COUNT()); END`,
+	const swallowing = `BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; `
+	for name, statements := range map[string]string{
+		"a row count":                          `INSERT INTO counts VALUES ('k', 2 + ROW_COUNT())`,
+		"errors are swallowed":                 swallowing + `INSERT INTO counts VALUES ('k', 2 + ROW_COUNT()); END`,
+		"errors are swallowed after a warning": "SELECT 1 / 0\n" + swallowing + `INSERT INTO counts VALUES ('k', 1); END`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			if strings.HasPrefix(name, "open") {
-				knownbug.MayFail(t, "sql-19")
-			}
-			db, req := dialect.Database(t), sqltest.Request(1, statement+" -- overtaken")
+			db, req := dialect.Database(t), sqltest.Request(1, statements+" -- overtaken")
 			proxy, dsn := db.Proxy()
-			store, caught := open(t, dsn, runPayload), proxy.Catch("overtaken")
+			store, caught := open(t, dsn, runLines), proxy.Catch("overtaken")
 			vote := sqltest.Go(func() error { return store.Prepare(t.Context(), req) })
 			write := <-caught
 			migrated := sqltest.Go(func() error {
@@ -593,6 +593,63 @@ func TestAnAbortUndoesAWriteThatQueuesBehindAMigration(t *testing.T) {
 			db.WantTotal(0)
 		})
 	}
+}
+
+func runLines(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+	for query := range strings.Lines(string(req.Payload)) {
+		if _, err := tx.ExecContext(ctx, query); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Its locks have to be on its own connection, where they replace the last statement's result.
+func TestCodeThatSwallowsErrorsIsRefusedOnlyAResultThatIsLost(t *testing.T) {
+	const swallowing, warn = `BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; `, "SELECT 1 / 0\n"
+	db, n := dialect.Database(t), uint32(0)
+	db.Do(`CREATE PROCEDURE earlier() `+swallowing+`INSERT INTO counts VALUES (UUID_SHORT(), ROW_COUNT()); END`,
+		`CREATE PROCEDURE own() `+swallowing+`INSERT INTO counts VALUES (UUID_SHORT(), 1); SET @a = ROW_COUNT(); END`)
+	store := open(t, db.DSN, runLines)
+	for script, refusal := range map[string]string{
+		"CALL earlier()\nCALL earlier()":                            "",
+		"DO 1\nCALL earlier()":                                      "as a parameter",
+		warn + "CALL own()\nSELECT ROW_COUNT()":                     "",
+		warn + "CALL own()\nSHOW WARNINGS":                          "replaced the warnings",
+		warn + "CALL own()\nUPDATE counts SET n = 2\nSHOW WARNINGS": "",
+		"DO 1\nCALL own()\nSHOW WARNINGS":                           "",
+	} {
+		n++
+		req := sqltest.Request(n, script)
+		if err := store.Prepare(t.Context(), req); (err == nil) != (refusal == "") || !strings.Contains(fmt.Sprint(err), refusal) {
+			t.Errorf("%q: Prepare = %v", script, err)
+		}
+		sqltest.Check(t, store.Abort(t.Context(), req.Part))
+	}
+}
+
+// The statement's locks are on another connection, which the server ends as idle before the statement has come to its write.
+func TestAnAbortUndoesAWriteThatOutlastsItsLocks(t *testing.T) {
+	knownbug.MayFail(t, "sql-19")
+	db := dialect.Database(t)
+	gate, err := db.Conn(t.Context())
+	sqltest.Check(t, err)
+	defer gate.Close()
+	var gateID int
+	sqltest.Check(t, gate.QueryRowContext(t.Context(), `SELECT CONNECTION_ID() FROM DUAL WHERE GET_LOCK(DATABASE(), 0)`).Scan(&gateID))
+	store := open(t, db.DSN, runLines)
+	req := sqltest.Request(1, "DO 1\nBEGIN NOT ATOMIC DECLARE a INT DEFAULT 2 + ROW_COUNT(); SET a = a + GET_LOCK(DATABASE(), 20); INSERT INTO counts VALUES ('k', a); END")
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	vote := sqltest.Go(func() error { return store.Prepare(ctx, req) })
+	sqltest.Eventually(t, "the statement has begun", func() bool {
+		return db.Number(`SELECT COUNT(*) FROM information_schema.processlist WHERE db = DATABASE() AND state = 'User lock'`) > 0
+	})
+	_, _ = db.Exec(`SET STATEMENT lock_wait_timeout = 5 FOR ALTER TABLE counts ENGINE = MyISAM`) // it may be kept out
+	db.Do(fmt.Sprint(`KILL `, gateID))
+	<-vote
+	sqltest.Check(t, store.Abort(t.Context(), req.Part))
+	db.WantTotal(0)
 }
 
 // The first call of a procedure has the store make a function, which the other parts and replicas then lock.

@@ -116,6 +116,8 @@ type pins struct {
 	counting bool // see asksAside
 	count    count
 
+	lostWarnings bool // see placeLocks
+
 	mu     sync.Mutex // close may come from another goroutine
 	beside *sql.Conn  // see openBeside
 	closed bool
@@ -139,7 +141,7 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 	tried := map[object]bool{}     // and whether it is now locked, with no mark
 	refusals := map[object]error{} // which count only if the name is still free
 	handles := map[string]error{}
-	warned := false
+	var warned, triedBeside bool
 	for isFresh := false; ; isFresh = true {
 		c := p.store.catalog.Load()
 		reach, err := p.store.checkReach(c, query, p.anyMode, judge, words...)
@@ -159,7 +161,13 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 				return "", err
 			}
 		}
-		reach.asksForResult = reach.asksForResult || warned
+		if err := p.placeLocks(reach, warned); err != nil {
+			return "", err
+		}
+		if triedBeside != reach.asksForResult { // the code has changed, and the locks so far are on the wrong connection
+			triedBeside = reach.asksForResult
+			clear(tried)
+		}
 		aside := p.asksAside(reach)
 		open := func(ctx context.Context, o object) (bool, error) { return o.open(ctx, p.conn, "") }
 		if reach.asksForResult {
@@ -206,8 +214,9 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 				}
 			}
 			p.sent[query] = true
+			p.lostWarnings = p.lostWarnings && !reach.usesTable
 			// A migration may be waiting for the other connection. If the statement waited behind it, that connection would
-			// end first, and the statement would run after the migration. Code that would swallow the error has to wait.
+			// end first, and the statement would run after the migration. Code that would swallow the error has no locks there.
 			if reach.asksForResult && len(reach.objects) > 0 && !reach.swallows && p.store.mariaDB {
 				if reach.send, err = withSettings(query, "lock_wait_timeout = 0", reach.syntaxes); err != nil {
 					return "", err

@@ -81,16 +81,17 @@ type walk struct {
 
 // A reach is what a walk has found, for [pins].
 type reach struct {
-	objects       map[object]bool
-	asksForResult bool
-	counts        bool   // some of the code has FOUND_ROWS() or SQL_CALC_FOUND_ROWS
-	selects       bool   // the statement is a query
-	maySelect     bool   // a routine or a compound statement has one
-	readsCount    bool   // some of the code may ask for the count of an earlier statement
-	usesTable     bool   // the statement is sure to, and so replaces the warnings
-	wasRead       bool   // the statement was scanned
-	swallows      bool   // some of the code may swallow a lock time-out
-	send          string // the text to send
+	objects         map[object]bool
+	asksForResult   bool
+	asksForWarnings bool   // that result may be the warnings
+	counts          bool   // some of the code has FOUND_ROWS() or SQL_CALC_FOUND_ROWS
+	selects         bool   // the statement is a query
+	maySelect       bool   // a routine or a compound statement has one
+	readsCount      bool   // some of the code may ask for the count of an earlier statement
+	usesTable       bool   // the statement is sure to, and so replaces the warnings
+	wasRead         bool   // the statement was scanned
+	swallows        bool   // some of the code may swallow a lock time-out
+	send            string // the text to send
 
 	hidesNames bool             // the server would not find each free name in preparing the statement
 	syntaxes   []sqlwork.Syntax // in which it was scanned
@@ -161,7 +162,10 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	}
 	w.swallows = w.swallows || swallows(t) || w.store.mariaDB && (hasDo(t) || runsUnread(t) || skipsRows(t))
 	written := targets(t)
-	w.asksForResult = w.asksForResult || asksForResult(t)
+	if asksForResult(t) {
+		w.asksForResult = true
+		w.asksForWarnings = w.asksForWarnings || slices.ContainsFunc(t, func(token string) bool { return slices.Contains(warningWords, token) })
+	}
 	w.counts = w.counts || t.Has("found_rows", "(") || t.Has("sql_calc_found_rows")
 	w.readsCount = w.readsCount || t.Has("found_rows", "(") && !t.Has("sql_calc_found_rows")
 	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // it may look like a string; see checkBuilt

@@ -56,6 +56,34 @@ func (p *pins) mayKeepWarnings(r *reach) bool {
 	return !r.usesTable && !r.asksForResult && (len(r.objects) > 0 || p.count.exists && p.count.replaced && (r.maySelect || r.readsCount))
 }
 
+var (
+	errSwallowsAndAsks = errors.New("mysql: this code may swallow errors, and may ask for the ROW_COUNT() or the warnings of the statement before it, " +
+		"so the store cannot keep a migration from overtaking it: give it that result as a parameter, and have it ask only straight after a write of its own")
+	errLostWarnings = errors.New("mysql: the store's own queries have replaced the warnings: ask for them straight after the statement that gave them")
+)
+
+var warningWords = []string{"warnings", "errors", "diagnostics", "warning_count", "error_count"}
+
+// placeLocks leaves asksForResult set if the statement's locks are to be taken on another connection, to keep the last one's result.
+// That will not do for code that swallows errors. It must wait for a migration, and the other connection would end first.
+func (p *pins) placeLocks(r *reach, warned bool) error {
+	needsLocks := false
+	for o := range r.objects {
+		needsLocks = needsLocks || o.kind <= aFunction && !p.held[o]
+	}
+	switch {
+	case p.lostWarnings && r.asksForWarnings:
+		return errLostWarnings
+	case !r.swallows || !needsLocks:
+		r.asksForResult = r.asksForResult || warned
+	case r.asksForResult && len(p.sent) > 0: // the first statement has no result to keep
+		return errSwallowsAndAsks
+	default:
+		r.asksForResult, p.lostWarnings = false, p.lostWarnings || warned
+	}
+	return nil
+}
+
 // hasWarnings reports whether the last statement left any. It replaces only ROW_COUNT().
 func (p *pins) hasWarnings(ctx context.Context) (bool, error) {
 	_, err := firstRow(ctx, p.conn, `SHOW WARNINGS LIMIT 1`)
