@@ -549,9 +549,10 @@ In those that passed, no lock took over 3.6 s and no answer over 3.9 s.
 They were `mariadb-failover`, every `joined-…`, the four `…every-disk-old…`, both `force…`, both `replace…`, both `slow-…`, `resumed`, `chaos`, `stuck`,
 and every `sql-…` but `sql-long-absence`, `sql-upgrade`, `sql-replicas-clocks` and `sql-steps-retention`. `sql-schema` passed. Those that fail for check-10 or lang-12 were left out.
 
-`mariadb-failover` (seed 2656546951) broke `stalls-cost-time` (L2, L4) 33 times, and was not run again. Calls were refused as *busy* in the seconds before the failover.
+`mariadb-failover` (seed 2656546951) broke `stalls-cost-time` (L2, L4) 33 times. Calls were refused as *busy* in the seconds before the failover.
 The store had run out of connections, only about 50 of 200 transactions a second were committing, and the server's threads queued for a processor by 7 to 8 s a second.
 It broke the same rule at 8a404a7c, and passed at 335b50f7. It is [check-51](bugs/check-51-a-slow-server-costs-transactions.md). Whether the extra round trip of [sql-212](bugs/sql-212-a-read-only-primary-kept-its-connections.md) had a part in it was not measured.
+The seed was later run once, alone, at e1cd6f65, and passed, which does not show that the bug is gone.
 
 ## Changes to the checkers
 

@@ -215,7 +215,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-174](sql-174-a-clock-hides-a-time-out.md) | In PostgreSQL, a clock that goes back can hide a swallowed lock time-out | open |
 | [sql-180](sql-180-the-scanner-missed-a-write.md) | In MariaDB, the store misread SQL that the server accepts | fixed |
 | [sql-181](sql-181-new-names-were-not-locked.md) | In MariaDB, some new names were not locked | fixed |
-| [sql-182](sql-182-a-write-queued-behind-a-migration.md) | In MariaDB, a write that queued behind a migration survived an abort | fixed, but for a case under sql-19 |
+| [sql-182](sql-182-a-write-queued-behind-a-migration.md) | In MariaDB, a write that queued behind a migration survived an abort | fixed |
 | [sql-190](sql-190-a-large-object-was-dropped.md) | In PostgreSQL, a large object or a notification was dropped beside another transaction | fixed |
 | [sql-191](sql-191-a-write-in-a-view-failed-unseen.md) | In PostgreSQL, a view's `FOR UPDATE` or `nextval` failed unseen beside another transaction | fixed |
 | [sql-192](sql-192-a-new-search-path-hid-triggers.md) | In PostgreSQL, a new default search path hid triggers from the store | fixed |
@@ -224,6 +224,10 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-211](sql-211-the-scanner-and-the-servers-differed.md) | The scanner and the servers still read some SQL differently | fixed |
 | [sql-212](sql-212-a-read-only-primary-kept-its-connections.md) | In MariaDB, the store stayed with a primary that had become read-only | fixed |
 | [sql-213](sql-213-a-logical-message-was-dropped.md) | In PostgreSQL, a message for logical decoding was dropped beside another transaction | fixed |
+| [sql-240](sql-240-more-sql-was-misread.md) | In MariaDB, more spellings hid a write that no abort undoes | fixed |
+| [sql-241](sql-241-a-change-to-the-session-hid-a-write.md) | In MariaDB, a change to the session hid a write that no abort undoes | fixed |
+| [sql-242](sql-242-a-condition-hid-built-sql.md) | In PostgreSQL, a condition hid the SQL that followed it | fixed |
+| [sql-243](sql-243-an-advisory-lock-was-dropped.md) | In PostgreSQL, an advisory lock was dropped beside another transaction | fixed |
 | [sql-200](sql-200-a-slow-connection-was-no-room.md) | In PostgreSQL, an idle store said that it had no room if a connection was slow to open | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |

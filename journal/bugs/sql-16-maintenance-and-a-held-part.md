@@ -22,3 +22,6 @@ The copy costs a table, up to eight connections, and a flush and a wait for any 
 They are from a first form, which always waited for the copy's answer. While the standby was cut off, that form never prepared the part, and `TestALateAnswerFromTheOldPrimaryIsNotAVote` hung. Now a vote that has had no answer for 25 ms looks for the committed row, and goes on if it is there. That test is unchanged.
 
 **Attacked** by somebody else, who found [sql-212](sql-212-a-read-only-primary-kept-its-connections.md), and on reading no way to lose a commit. The vote still rests on `XA PREPARE` and the inspection after it, and the server's own list still says what is held. A missing copy only makes a reader wait. The copies have a pool of their own, every wait for one is bounded, and each review prunes them. A statement that holds `keelwright_copy` while it waits for a part's table, as `LOCK TABLES` may, can make that part vote no.
+
+Another attack ran about 1,000 parts through two replicas, on one server with no standby. Meanwhile all three tables were optimized, connections and queries were killed, those that wrote a copy first, and `read_only` went on and off.
+Every part that voted prepared was recovered with its roster, none was prepared after a veto, and the 646 commits were each applied once.

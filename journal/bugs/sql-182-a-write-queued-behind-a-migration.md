@@ -10,6 +10,6 @@
 
 **Cost.** If such a statement also has `SKIP LOCKED`, a joined call must begin it with `mysql.Patiently` itself.
 
-**What is left** counts under [sql-19](sql-19-tables-without-transactions.md). Code that swallows errors must still wait, or it would commit without its write. Two other ways were considered, and not built. To keep the other connection for longer would only move the moment if the replica freezes, and to keep it for ever would let a frozen replica block the table. To refuse such code would stop honest procedures that have a handler and ask for `ROW_COUNT()` after a branch.
+Code that swallows errors must still wait, or it would commit without its write. It no longer uses the other connection; see [sql-19](sql-19-tables-without-transactions.md), which has what is left.
 
 **Attacked** by somebody else, only by reading, which showed no fault.

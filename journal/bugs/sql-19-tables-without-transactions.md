@@ -12,11 +12,11 @@ A migration can overtake that reading. So before each statement the transaction 
 
 - The server locks a procedure only for a function that calls it. So the store makes one, which is never run (`handles.go`). If its user may not, the `CALL` is refused with the fix.
 - An `UPDATE` that fails keeps the lock on a name that no table has yet (`names.go`). If the user has no `UPDATE` right there, the statement is refused unless the server can prepare it, which shows that the word is no missing table. A write that fails locks what its triggers use, even if the store's user may not read that.
-- A statement that asks for the last one's `ROW_COUNT()` or warnings has its locks taken on another connection.
+- A statement that asks for the last one's `ROW_COUNT()` or warnings has its locks taken on another connection. Code that swallows errors has to wait for a migration, and would outlast that connection. So it has them on its own, and what asks for the lost result is refused (`placeLocks`, in `results.go`).
 
-**Tests.** `TestATableThatIsMadeLaterIsRefusedToo`, `TestAnAbortUndoesAWriteToATableThatHasJustChanged`, `TestAnAbortUndoesAWriteThatAMigrationOvertakes`, `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock`, `TestAnAbortUndoesAWriteAfterASlowMigration`, `TestACallThatCannotBeLockedIsRefusedWithTheFix`, `TestAUserWithRightsOnlyOnItsTablesIsRefusedOnlyWhatMayBeANewTable`, `TestAnAbortUndoesAWriteByAnotherUsersCode` and `TestAnAbortUndoesAWriteToAnotherDatabase` (`store/mysql`).
+**Tests.** `TestATableThatIsMadeLaterIsRefusedToo`, `TestAnAbortUndoesAWriteToATableThatHasJustChanged`, `TestAnAbortUndoesAWriteThatAMigrationOvertakes`, `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock`, `TestAnAbortUndoesAWriteAfterASlowMigration`, `TestAnAbortUndoesAWriteThatQueuesBehindAMigration`, `TestCodeThatSwallowsErrorsIsRefusedOnlyAResultThatIsLost`, `TestACallThatCannotBeLockedIsRefusedWithTheFix`, `TestAUserWithRightsOnlyOnItsTablesIsRefusedOnlyWhatMayBeANewTable`, `TestAnAbortUndoesAWriteByAnotherUsersCode` and `TestAnAbortUndoesAWriteToAnotherDatabase` (`store/mysql`).
 
-**Cost.** About 0.5 ms of the server's time for each part, and twice that for work. Each statement takes one more round trip, and another for each table, view or routine that is new to its transaction, or four if the table has triggers. A part of one statement took 3.9 to 7.4 ms of CPU in three runs on a busy machine, where it had taken 3.0 ms. The database gets a function for each procedure that is called, and a migration of that procedure waits for held parts. A transaction that needs the other connection opens one. A user who calls procedures needs `CREATE ROUTINE`, and with a binary log `log_bin_trust_function_creators`, or an administrator must make each function. One without `UPDATE` on the whole database cannot name a temporary table or a `WITH` query in a compound statement or an `EXECUTE`. The server makes a temporary table on disk for each question about triggers. For 0.3 s after such a statement in any database, parts wait for a reading of the catalog. An `UPDATE` or `DELETE` that only joins such a table is refused too. So is harmless built SQL until it is marked, and a user whose triggers, routines or views somebody else made needs [three grants](../../docs/guides/stores.md#sql-that-the-store-cannot-read).
+**Cost.** About 0.5 ms of the server's time for each part, and twice that for work. Each statement takes one more round trip, and another for each table, view or routine that is new to its transaction, or four if the table has triggers. A part of one statement took 3.9 to 7.4 ms of CPU in three runs on a busy machine, where it had taken 3.0 ms. The database gets a function for each procedure that is called, and a migration of that procedure waits for held parts. A transaction that needs the other connection opens one. A user who calls procedures needs `CREATE ROUTINE`, and with a binary log `log_bin_trust_function_creators`, or an administrator must make each function. One without `UPDATE` on the whole database cannot name a temporary table or a `WITH` query in a compound statement or an `EXECUTE`. The server makes a temporary table on disk for each question about triggers. For 0.3 s after such a statement in any database, parts wait for a reading of the catalog. An `UPDATE` or `DELETE` that only joins such a table is refused too. So is harmless built SQL until it is marked, and a user whose triggers, routines or views somebody else made needs [three grants](../../docs/guides/stores.md#sql-that-the-store-cannot-read). Code that swallows errors and may ask for the last statement's result, as after a branch, is refused unless it is the transaction's first statement or is locked already. If such code follows a statement that gave warnings, nobody may ask for warnings until the next statement that uses a table.
 
 **Considered.** No setting forbids the write. `enforce_storage_engine` governs only new tables, a session cannot give up a privilege, and `BACKUP STAGE` blocks the whole server. A warning on `ROLLBACK TO SAVEPOINT` would show one before the vote, but to vote no then would split every such transaction, and not only those that abort.
 
@@ -27,9 +27,17 @@ To lock `mysql.proc` from another connection during a `CALL`. A migration then w
 **Attacked** by somebody else, who found [sql-180](sql-180-the-scanner-missed-a-write.md), [sql-181](sql-181-new-names-were-not-locked.md) and [sql-182](sql-182-a-write-queued-behind-a-migration.md).
 Four replicas making the same first calls, a standby, and a migration that waits for a held part showed no fault (`store/mysql/handles_test.go`).
 
-**Still open.** A migration that lands between the store's question and the write, in one of these cases. The subtests that begin with "open" show them, in `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock` and `TestAnAbortUndoesAWriteThatQueuesBehindAMigration`.
+**Still open.** A migration that lands between the store's question and the write, in one of two cases.
 
-- It spells a routine's name in another case, or with other accents. The server takes `POST` and `post` for one routine with two locks, and the store cannot take the lock of every spelling. Somebody else checked that: with `dyn` locked and its row of `mysql.proc` read `FOR UPDATE`, `Dyn` and `dýn` each replaced it at once.
-- The statement may swallow errors, and either asks for the last one's result or may keep its warnings; see sql-182.
+*It spells a routine's name in another case, or with other accents* (the subtest that begins with "open" in `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock`). The server takes `POST` and `post` for one routine with two locks. These attempts failed:
+
+- To read its row of `mysql.proc` `FOR UPDATE`. `Dyn` and `dýn` each replaced `dyn` at once.
+- To have the store's function call `post`, `POST` and `Post`. A migration with either of the last two still replaced it at once.
+- To load the routines and run the statement within one compound statement. That did keep the old routine. But an `INSERT` in a compound statement reports 0 as its new id, so a write to a table with a trigger would give a wrong answer with no migration at all.
+
+*The statement's locks are on the other connection, and that ends first* (`TestAnAbortUndoesAWriteThatOutlastsItsLocks`). The statement asks for the last one's result or may keep its warnings. It takes over 3 s to come to its write, or its replica gives up or dies meanwhile.
+
+- The attempt was to take the locks again on its own connection, in a compound statement that runs nothing. That held them, but left 0 for both `ROW_COUNT()` and the warnings.
+- To refuse every such statement would refuse `INSERT INTO audit VALUES (ROW_COUNT())`, which [the guide](../../docs/guides/joining.md#what-is-different-inside-a-transaction) allows. A longer life for the other connection would not survive its replica, and would let a frozen one block the table.
 
 The store logs `ErrNotUndone` when an abort leaves a write behind.

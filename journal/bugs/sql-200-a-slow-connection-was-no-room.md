@@ -12,3 +12,5 @@
 
 Somebody else has tried to break the fix, by reading, and found no wrong answer and no lock that stays. One credential's first calls take their connections in turn (`sqlwork.Headroom`).
 So while one waits for a slow connection, those behind it are still refused as *busy* after half a second, and a connection that never opens now keeps the turn for a whole lease. P3 allows that refusal.
+
+A test by a third person began 200 works on a pool of eight whose connections took a second to open, with callers that gave up early. Each was answered within 1.1 s, and afterwards the pool had all its room.

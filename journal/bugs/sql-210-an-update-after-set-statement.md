@@ -9,3 +9,6 @@
 **Tests.** New cases of `TestAnAbortUndoesAWriteToAnotherDatabase` and `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock` (`store/mysql`).
 
 **Cost.** Such a statement now takes the round trips of any other write.
+
+**Attacked** by somebody else with random statements. None got through by way of `SET STATEMENT`, but a quoted `set` or `where` still could: [sql-240](sql-240-more-sql-was-misread.md).
+`SET STATEMENT … FOR LOAD DATA` into a new table, by a user who may not lock that name, is refused as it should be, since the server opens the table as it prepares the statement.

@@ -11,3 +11,5 @@
 **Tried.** To ask in the same round trip, in a compound statement. A `KILL QUERY` then failed a copy that had committed, which `TestNothingIsReportedBeforeTheStandbyHasIt` showed.
 
 **Cost.** One more round trip before each vote. Each old connection fails one call. While only a read-only server can be reached, each call opens a connection.
+
+**Attacked** by somebody else, who turned `read_only` on and off under load, in the run that [sql-16](sql-16-maintenance-and-a-held-part.md) describes. It showed no fault.

@@ -9,3 +9,5 @@
 **Test.** `TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction` (`store/postgres`).
 
 **Cost.** None.
+
+**Attacked** by somebody else, who found [sql-243](sql-243-an-advisory-lock-was-dropped.md).
