@@ -283,7 +283,7 @@ func TestAnAbortUndoesAWriteAfterAChangeToTheSession(t *testing.T) {
 	} {
 		for _, script = range [][2]string{
 			{`SET NAMES gbk`, inGBK},
-			{`SET @a = 1, CHARACTER SET 'gbk'`, inGBK},
+			{`SET @a = MID('a' FROM 1 FOR 1), CHARACTER SET 'gbk'`, inGBK},
 			{`SET @@session.character_set_client := gbk`, inGBK},
 			{`EXECUTE IMMEDIATE 'SET CHARSET gbk'`, inGBK},
 			{`SET sql_mode = 'NO_BACKSLASH_ESCAPES'`, `DO 'a\', noted(), 'b'`},
@@ -298,6 +298,7 @@ func TestAnAbortUndoesAWriteAfterAChangeToTheSession(t *testing.T) {
 		for _, script = range [][2]string{ // controls
 			{`SET NAMES utf8mb4 COLLATE utf8mb4_bin`, `DO '中\\'`},
 			{`UPDATE names SET names = 1, charset = 2 ORDER BY charset, names DESC`, `SET @a = CAST('a' AS CHAR CHARACTER SET latin1), @b = @@character_set_client`},
+			{`SET @a = EXISTS (SELECT names, charset FROM names)`, `BEGIN NOT ATOMIC SET @b = 'Use another name'; EXECUTE IMMEDIATE 'DO 1'; END`},
 		} {
 			if err := abort(); err != nil {
 				t.Errorf("%s was refused %q: %v", name, script, err)

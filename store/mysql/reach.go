@@ -44,13 +44,22 @@ var (
 
 // checkReading refuses code after which the server would read SQL otherwise than the store does.
 func checkReading(t sqlwork.Tokens) error {
-	inSet := false
+	inSet, depth := false, 0
 	for i, token := range t {
-		inSet = token != ";" && token != "for" && (inSet || token == "set" && beginsStatement(t, i))
-		isOption := t.At(i-1) == "set" || inSet && t.At(i-1) == ","
+		switch {
+		case token == ";":
+			inSet = false
+		case token == "set" && beginsStatement(t, i) && t.At(i+1) != "statement":
+			inSet, depth = true, 0
+		case token == "(":
+			depth++
+		case token == ")":
+			depth--
+		}
+		isOption := t.At(i-1) == "set" || inSet && depth == 0 && t.At(i-1) == ","
 		var value int // where the name of a character set is
 		switch after := t.At(i + 1); {
-		case token == "use" && slices.Contains([]string{"", ";", "for"}, t.At(i-1)):
+		case token == "use" && slices.Contains([]string{"", ";", "for"}, t.At(i-1)) && slices.Contains([]string{"", ";", "_"}, t.At(i+2)): // see ScanCode for "_"
 			return errUse
 		case isOption && (token == "names" || token == "charset") && isName.MatchString(after):
 			value = i + 1
