@@ -847,6 +847,7 @@ func TestAReplacedMachineCannotSplitATransactionThatAClientHasAskedAbout(t *test
 	r.down("client")
 	r.commitBehindTheGroupsBack()
 	r.requireOneOutcome()
+	r.forceCommitAfter(10 * time.Second)
 }
 
 // The same, but it is yard that has asked, which has no part in t1.
@@ -861,6 +862,7 @@ func TestAReplacedMachineCannotSplitATransactionThatAStrangerHasAskedAbout(t *te
 	r.run(5 * time.Second)
 	r.commitBehindTheGroupsBack()
 	r.requireOneOutcome()
+	r.forceCommitAfter(10 * time.Second)
 }
 
 // The same, but the layout that tells of C2 is overtaken by C2's other messages. The client asks B meanwhile.
@@ -909,21 +911,107 @@ func (r *rig) commitBehindTheGroupsBack() {
 	r.run(5 * time.Second)
 }
 
-// The same, but it was vessel that asked. An abort that has been sent to anybody can no longer be disputed.
+// forceCommitAfter makes the true group whole again, and later has an operator end vessel's wait.
+func (r *rig) forceCommitAfter(wait time.Duration) {
+	r.t.Helper()
+	r.wipe("A")
+	r.up("A")
+	r.run(wait)
+	if err := r.force(r.submits["t1"].ID, true, "A", "B", "C2"); err != nil {
+		r.t.Error(err)
+	}
+	r.run(time.Second)
+	r.require("vessel applies t1")
+	r.requireOneOutcome()
+}
+
+// The same, but it was vessel that asked. An abort that has been sent to anybody can no longer be disputed, so vessel
+// has to look in its own register.
 func TestAReplacedMachineCannotSplitATransactionWhoseAbortWasSentInVain(t *testing.T) {
-	withOpenBug(t, "core-9", "nobody has asked", func(t *testing.T, isControl bool) {
+	withControl(t, "nobody has asked", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{spare: true})
 		if r.abortAfterAReplacement(); !isControl {
 			r.tellVesselInVain()
 		}
 		r.commitBehindTheGroupsBack()
 		r.requireOneOutcome()
+		r.forceCommitAfter(2 * rigRetention)
 	})
 }
 
-// The same, but vessel stays away for longer than the retention, so nobody is asked.
+// The same, but A and B had accepted the abort before the replacement, so it is not a presumed one.
+func TestAReplacedMachineCannotSplitATransactionWhoseAbortWasAccepted(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true})
+	r.delay("A B C", "Vote Phase2b")
+	r.delay("C", "Phase2a Close1a")
+	id := r.submit("A")
+	r.down("port", "vessel", "client")
+	r.run(5 * time.Second)
+	r.down("C")
+	r.lose()
+	r.up("C2")
+	r.run(30 * time.Second)
+	if v := r.process("B").acceptor().Inspect(id); v.Outcome != protocol.Aborted || v.Why.Presumed {
+		t.Fatalf("the set-up did not lead to a saved abort, but to %+v", v)
+	}
+	r.commitBehindTheGroupsBack()
+	r.requireOneOutcome()
+	r.forceCommitAfter(2 * rigRetention)
+}
+
+// The old machine's commit got no further than vessel's register, and port has discarded its part.
+func TestAReplacedMachineThatDidNotFinishItsCommitKeepsNoLock(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true})
+	r.abortAfterAReplacement()
+	r.tellVesselInVain()
+	r.acceptCommitAtVessel()
+	r.up("vessel")
+	if r.run(5 * time.Second); r.saw("vessel discards t1") {
+		t.Fatal("vessel has discarded its part, and port may have applied its own")
+	}
+	r.up("port")
+	r.run(5 * time.Second)
+	r.require("port discards t1", "vessel discards t1")
+}
+
+// port has applied t1 and forgotten it. A service that is away keeps the list from being dropped.
+func TestAReplacedMachineCannotSplitATransactionWhoseReceiptHasExpired(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{spare: true, bystander: true})
+	r.delay("yard", "Decision")
+	pin := protocol.Submit{Ops: []protocol.Op{{Service: "yard"}}}
+	pin.ID = protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, pin.Nonce, pin.Ops)
+	r.submits["t0"], r.names[pin.ID] = pin, "t0"
+	r.call(pin)
+	r.run(0)
+	r.down("yard")
+	r.abortAfterAReplacement()
+	r.tellVesselInVain()
+	r.acceptCommitAtVessel()
+	port, floor := &r.process("port").store.memory, pin.ID.Epoch
+	floor.Number++
+	port.held, port.floors = nil, append(port.floors, floor)
+	r.run(2 * rigRetention)
+	r.requireAbortAt("B")
+
+	r.up("port", "vessel")
+	if r.run(5 * time.Second); r.saw("vessel discards t1") {
+		t.Error("vessel has discarded its part, and port may have applied its own")
+	}
+}
+
+// acceptCommitAtVessel leaves in vessel's register what a ballot of the old machine would.
+func (r *rig) acceptCommitAtVessel() {
+	s, part, b := r.process("vessel").store, protocol.Part{ID: r.submits["t1"].ID, Service: "vessel"}, protocol.Ballot{Round: 9, Owner: 1}
+	s.memory.setRecord(part, s.memory.records[part].Roster, protocol.Register{Promised: b, Accepted: b, Outcome: protocol.Committed})
+	s.disk = s.memory.clone()
+}
+
+// The same, but vessel stays away for longer than the retention, so the acceptors ask nobody.
 func TestAReplacedMachineCannotSplitATransactionAfterTheRetention(t *testing.T) {
-	withOpenBug(t, "core-9", "vessel is back in time", func(t *testing.T, isControl bool) {
+	withControl(t, "vessel is back in time", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{spare: true})
 		r.abortAfterAReplacement()
 		r.down("A", "B", "C2")
@@ -942,6 +1030,11 @@ func TestAReplacedMachineCannotSplitATransactionAfterTheRetention(t *testing.T) 
 		r.up("vessel")
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
+		if err := r.force(r.submits["t1"].ID, true, "A", "B", "C2"); err != nil {
+			t.Error(err)
+		}
+		r.run(time.Second)
+		r.require("vessel applies t1")
 	})
 }
 
@@ -1370,6 +1463,27 @@ func TestARefusalDoesNotBlameAMajorityThatIsUp(t *testing.T) {
 		r.run(3 * time.Second)
 		if !r.saw("client is told t1 refused (stale)") && !r.saw("port applies t1") {
 			t.Errorf("it was neither begun nor refused as stale: %q", r.lines)
+		}
+	})
+}
+
+// B is cut off while C is replaced, and t1 begins in a series that only A and the new C know. A then loses its disk.
+func TestLocksAreReleasedThoughAMemberHasMissedAReplacement(t *testing.T) {
+	withOpenBug(t, "core-160", "C is only restarted", func(t *testing.T, isControl bool) {
+		r, c := startRig(t, rigSetup{spare: true}), map[bool]string{true: "C", false: "C2"}[isControl]
+		r.isolate("B")
+		r.down("C")
+		r.up(c)
+		r.run(5 * time.Second)
+		r.delay("A "+c, "Vote")
+		r.submit(c)
+		r.down("A", c)
+		r.lose()
+		r.wipe("A")
+		r.heal()
+		r.up("A")
+		if r.run(5 * time.Second); !r.saw("port applies t1") && !r.saw("port discards t1") {
+			t.Errorf("a majority and both services can talk, and port holds %d parts", len(r.process("port").store.memory.held))
 		}
 	})
 }

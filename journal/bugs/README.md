@@ -392,6 +392,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-124](core-124-a-stolen-name-stops-its-neighbours.md) | A stolen name stops the other services of its store | open |
 | [core-140](core-140-a-resumed-opener-ignored-a-refusal.md) | An acceptor that was resumed from a snapshot ignored a refusal, and locks stayed | fixed |
 | [core-150](core-150-a-stranger-ended-the-doubt.md) | A service with no part in a transaction let a replaced machine split it | fixed |
+| [core-160](core-160-a-member-that-missed-a-replacement.md) | A member that has missed a replacement counts as a lost disk, and locks wait | open |
 | [core-170](core-170-an-abort-overtook-a-replacement.md) | An abort that overtook the news of a replacement could be changed | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |

@@ -20,3 +20,6 @@
 **Tried first.** To let one side's reading of the other's mark suffice. The model found that a copy which is made while its original is starting has that one's mark.
 
 To tell the two apart by whether the original stopped cleanly does not help. A backup is most often restored after a crash, and a copy can be started after a clean stop.
+
+Somebody else has checked this argument, and it holds. To ask for an operator's word at each restore was not built: a restored store would keep its locks until somebody came, against T5 and the audit's `restored` scenarios.
+Nor would it close the gap wholly, since a copy that has the latest mark looks like a plain restart.

@@ -9,4 +9,11 @@ That breaks C2 until the credential is revoked. No outcome changes. It takes a c
 
 **Test.** `TestAServiceCannotStopAnotherThatSharesItsStore` (`internal/protocol`), which is expected to fail.
 
-**No fix was tried.** The store would have to go on under the names that it still has. But a claim and its answer cover all the names, so that is a change to the protocol, and to the rule that keeps two stores from sharing out a credential's names.
+**Tried.** The test passes with each of these, and neither was kept.
+
+- An acceptor refuses to move a name for a credential that lacks the store's other names. The thief then claims the store's own identity, which any answer gives away, and posts a fork. The name is disputed, and the store stops as before.
+  The rule also refuses an operator who moves one service to a store of its own, which looks the same as the theft.
+- An acceptor takes the lost name out of the session, and serves the rest. By reading, that can lose a commit: the word that no dropped list named a store's services would leave out that name, and the store would discard its part.
+  The store is also not told, so two stores could share out a credential's names in silence.
+
+A sound fix has the store and the acceptors agree on each name by itself, in claims, marks, floors and vetoes. There was no time to build and check that, and a mistake in it gives a wrong answer where this bug gives none.

@@ -11,4 +11,5 @@ That breaks the promise that a credential harms only its own transactions (C2). 
 
 **Why that fix stays.** To the acceptors this history looks the same as that of `TestALookupHearsOfACommitFromAServiceThatIsNotTheFirst`, in which *aborted* is a wrong answer. A wait is the lesser harm.
 
-**Left to try.** Have every store keep the roster with its record of a commit, and take a testimony only with a roster that names its sender. That changes the contract and format of each store. It has not been attempted.
+**Not built.** Have every store keep the roster with its record of a commit, and take a testimony only with a roster that names its sender. That changes the contract and format of each store, those that users keep behind the agent too.
+A true witness whose record is older would then not be believed, which turns this wait into a wrong answer. There was no time to build that, with a way across for old records, and to check it.

@@ -43,3 +43,8 @@ More rounds would not help. Some message of Q's is the last that a commit needs,
 
 **Tried.** A closing that first asks every service what it holds, with no timer in `awaitsReports`. The open test passes with it. But while any one service is down the group does not catch up,
 so one more bad disk is one too many, and `replace` waits. The transcript `second_bad_disk_5s_after_a_restart` and the simulator's P4 demand otherwise, so it was not kept.
+
+Then a narrower one: closings go ahead, and only the telling of a presumed abort waits for every service in the roster (`owes`, in `acceptor/doubt.go`). The open test passes, and so do the transcripts and 400 seeds.
+But with every disk whole, a service that is down or cut off after a restart or a replacement then keeps the others' locks for as long as it stays so, and `force` is refused, since nothing is disputed.
+That breaks O14, and `TestAServiceThatCannotReportKeepsNoLocksButItsOwn` and `TestASilentStrangerKeepsNoLocks` fail, among others. It would freeze locks in an ordinary outage, for a fault that is beyond the guarantees, so it was not kept either.
+Somebody else has checked the two histories above, and found no way between them.

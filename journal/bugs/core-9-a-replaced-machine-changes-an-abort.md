@@ -32,16 +32,23 @@ Floors rise up to a second later, and not at all from an acceptor that has resta
 For the retention after a replacement, a client that asks about an older abort waits while its services are down, or its first service if it has only the id. So it does, about a group that ever replaced a machine, at that group's successor.
 That wait breaks O14, and is [core-91](core-91-an-old-abort-waits-for-a-service.md).
 
+**The holder's own look.** A holder still discarded its part whenever the true group no longer asked: after the retention, once the abort had been sent to a service that died before it obeyed, or if a member had accepted the abort before.
+Now every such abort reaches a service marked as presumed, and the service reads its register before it obeys that, or the word that a dropped list did not name it (`abortUnlessAccepted`, in `participant/register.go`).
+If there is a commit it keeps the part, and logs that. Another service's veto ends the wait, and otherwise `force` does, once the list has been dropped. This can only put off an abort, so a liar gains nothing by it.
+The tests are `TestAReplacedMachineCannotSplitATransactionWhoseAbortWasSentInVain` and the four after it, two in `participant`, the same model, and four planted bugs.
+
+It costs a read of the store before each such discard, and an inquiry to the transaction's services. That also applies to every abort that a new disk tells, in a group that has replaced a machine, until it has heard from every member.
+Where the other service has applied its part, the holder's locks stay until the retention has passed, since an abort that may have been told cannot be overruled before. No format changed, and an older service obeys at once, as it did.
+
 **What is open.** The tests that are named here are expected to fail.
 
-- In the fourth way, a service that holds its part and first asks the true group after the retention still discards it: `TestAReplacedMachineCannotSplitATransactionAfterTheRetention`.
-  To keep it locked instead would strand every part whose service was away that long, against O6, unless the service itself looked at its register first. That was not built.
-  It also discards it if the true group had sent the abort to a service that died before it obeyed: `TestAReplacedMachineCannotSplitATransactionWhoseAbortWasSentInVain`. To let a register dispute an abort that was sent would let a liar overrule one.
-  So it does if the abort is not a presumed one, because some member had accepted it before, or if both groups reach the service at once. These two have no test.
+- In the fourth way, if both groups reach a service at the same moment. One replica may then accept the commit just after another has looked in the register, or a late `Prepare` may have a part in hand, which is not looked at.
+  Only the model shows this. To shut it out the look would have to be a promise that cannot be outbid, which is rejected below.
 - A member that is resumed from a snapshot of its memory takes the old machine's stray commit in ballot 0: `TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit`.
   Those two are exactly as in a healthy commit with a late message, so only asking the services a second time, in every commit, could prevent it.
 
 It remains too if the old machine meets both other members, and neither's disk knows of the replacement: `TestAReplacedMachineAndTwoBadDisksCannotChooseAStrayCommit`.
+They are then a whole group that has the commit, and the holder has nothing to set against its word.
 
 **Rejected,** for the fourth way. Both were thought through, and neither was built.
 

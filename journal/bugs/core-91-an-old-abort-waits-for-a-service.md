@@ -19,4 +19,4 @@ Somebody else has tried to break the fix, by reading and with the simulator, and
 `TestALookupOfAnAbortThatNoStoreHasHeardOfIsAnsweredAfterAReplacement` is expected to fail. The one after it shows that P4 holds: the answer comes within five seconds of the services' return.
 
 The wait is also still needless for an abort whose epoch had been spilled, as it is some 15 s after a machine dies, at a successor, and if each member that knew of the abort has restarted since its series opened.
-To end those, every list would have to say which of its aborts were older than the replacement. That is a new format, and was not built.
+To end those, every list would have to say which of its aborts were older than the replacement. That is a new format for lists, in which a mistake gives a wrong answer. There was no time to build and check it, and the case above would remain.

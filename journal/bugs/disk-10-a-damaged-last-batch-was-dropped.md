@@ -12,6 +12,7 @@ and the reader takes either. Also, a store that goes idle records the log's end 
 **What is left.** A disk that has lost all that was written for a sync is, bit for bit, one that crashed before the write. A second sync for each vote would double the wait for the disk, and would not end this:
 its marker is one more block, and losing it together with the batch is the same fault as losing both copies. Any rule by which `Open` refused that disk would also refuse one after a plain power cut.
 Only another machine can know, and the acceptors do not record which services each commit had, so the service is seldom told.
+Somebody else has checked this argument, and it holds. Even an acceptor that knew could not give the part back, since it saves no payloads (C4).
 
 The loss is then that of a restore, and is never confirmed: `Await` and `ReadYourWrites` fail for such a part, however late they ask ([part-6](part-6-a-restored-store-confirms-a-lost-part.md)). If what was lost is only the record of an outcome, the part is still held, and is finished again.
 

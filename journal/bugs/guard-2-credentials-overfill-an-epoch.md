@@ -16,4 +16,4 @@
 **Cost.** In a full epoch, a transaction of which no acceptor has a record waits until the epoch closes, which takes every acceptor. By arithmetic that needs some fifty hostile credentials, and an acceptor that is away. An acceptor cannot tell an invented id from a real one, so any bound on its memory has such a point. `TestAFullEpochKeepsNoHonestLockWaiting` shows it, and is expected to fail. An epoch that was too large before this fix no longer stops the group, but never closes.
 
 **Why the rest stays.** A smaller last share would let more credentials in, but an honest service with many stranded parts would then wait sooner than it does now. To decide without a record would break P2.
-The bound is that of one message and one record, so a fix does exist: an epoch's state and list could come in pieces. That changes the messages and records of closing, where a mistake gives a wrong answer. It was not built.
+The bound is that of one message and one record, so a fix does exist: an epoch's state and list could come in pieces. That changes the messages and records of closing, where a mistake gives a wrong answer. There was no time to build and check it, and it would move the bound to that of memory.

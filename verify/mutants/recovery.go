@@ -117,6 +117,18 @@ var recoveryBugs = []bug{
 	{"register-is-no-witness", "A service discards a part whose commit it has accepted from a replaced machine.", []edit{
 		{protocol, "if m.Outcome == protocol.Committed { // a majority", "if false { // a majority"},
 	}},
+	{"expiry-ignores-the-register", "Or it does so once the list has been dropped.", []edit{
+		{protocol, "if m.Outcome == protocol.Expired || m.Outcome == protocol.Aborted && m.Why.Presumed {", "if m.Outcome == protocol.Expired {\np.obey(tx, protocol.Aborted)\n} else if m.Why.Presumed {"},
+	}},
+	{"told-abort-ignores-the-register", "Or once the abort has been saved as told.", []edit{
+		{protocol, "presumed.Why.Presumed = true", ""},
+	}},
+	{"lost-receipt-is-a-witness", "Or on the word of a service whose receipts have expired.", []edit{
+		{protocol, "ws.expired(d.ID.Epoch) {", "false {"},
+	}},
+	{"discarded-part-accepts", "A service reports that it has accepted the commit of a part that it is discarding.", []edit{
+		{protocol, "(s.aborted() || f.local.aborted())", "false"},
+	}},
 	{"one-replica-is-the-witness", "A presumed abort waits for a replica that cannot answer, though another could.", []edit{
 		{protocol, "for i := 0; repeats > 0 && ", "for i := 0; false && "},
 	}},

@@ -15,9 +15,10 @@ import (
 // the old machine may know nothing of that, and look whole. With a member that has lost its disk it would then commit.
 // So a client is told of such an abort only once one service has shown that it will never commit, and has not.
 //
-// The services themselves are told at once, since they hold locks. That is how a witness comes about.
+// The services themselves are told at once, since they hold locks. That is how a witness comes about. But they are told
+// that the abort is only presumed, and one whose register has a commit keeps its part until there is a witness.
 
-// witnesses is the last step of every abort on its way to a client.
+// witnesses is the last step of every abort on its way to a client or a service.
 type witnesses struct {
 	*env
 	peers     *peers
@@ -106,9 +107,16 @@ func (ws *witnesses) tell(p protocol.Peer, d protocol.Decision, services []strin
 	}
 	services = ws.candidates(d.ID, services)
 	to := ws.peers.sessions[p]
+	if to != nil && to.Role == protocol.RoleParticipant {
+		presumed := d
+		presumed.Why.Presumed = true
+		if ws.net.Send(p, presumed); ws.expired(d.ID.Epoch) {
+			return // a service that has applied its part may no longer have the receipt
+		}
+	}
 	switch x := ws.sought[d.ID]; {
 	case to == nil:
-	case to.Role != protocol.RoleClient:
+	case to.Role != protocol.RoleClient && to.Role != protocol.RoleParticipant:
 		ws.net.Send(p, d)
 	case x != nil:
 		if len(x.waiting) < maxWatchers && !slices.Contains(x.waiting, p) {
@@ -121,9 +129,14 @@ func (ws *witnesses) tell(p protocol.Peer, d protocol.Decision, services []strin
 		}
 		ws.sought[d.ID] = x
 		ws.ask(x)
-	default:
+	case to.Role == protocol.RoleClient:
 		ws.admission.reject(to.account, &ws.rationed.Lookups)
 	}
+}
+
+func (ws *witnesses) expired(e protocol.Epoch) bool {
+	s := ws.ledger.series[e.Series]
+	return s == nil || e.Number < s.Expired
 }
 
 // unheardOf reports whether we have neither met a service, nor been told which store has its name.

@@ -129,6 +129,38 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 	case vetoing:
 		p.castNo(s, false) // a "no" that is not final still has the transaction aborted, only later
 	}
+	if ok && s != nil && s.barsAbort && s.tx.outcome == protocol.Undecided {
+		p.judgeAbort(s, r)
+	}
+}
+
+// abortUnlessAccepted takes an abort that no service is known to have made final. A replaced machine may have committed
+// the transaction behind its group's back, but only by way of every service's register; see acceptor/witnesses.go.
+// With at most F bad disks no register has a commit that the acceptors abort, so then this costs just a read.
+// We go on asking meanwhile, and each answer has the store read again, since a replica may raise a register too.
+func (p *Participant) abortUnlessAccepted(tx *transaction) {
+	for _, s := range tx.parts {
+		s.barsAbort = s.state == waiting && (s.vote == nil || !s.vote.Vetoed)
+		if job := p.recovering[s.part()]; s.barsAbort && (job == nil || job.queued) {
+			p.recover(s.part(), protocol.Register{}, 0)
+		}
+	}
+	p.abortUnlessBarred(tx)
+}
+
+func (p *Participant) judgeAbort(s *localPart, r protocol.Record) {
+	if r.State == protocol.PartHeld && r.Register.Outcome == protocol.Committed {
+		p.keepInDoubt(s.tx)
+		return
+	}
+	s.barsAbort = false
+	p.abortUnlessBarred(s.tx)
+}
+
+func (p *Participant) abortUnlessBarred(tx *transaction) {
+	if !slices.ContainsFunc(tx.parts, func(s *localPart) bool { return s.barsAbort }) {
+		p.obey(tx, protocol.Aborted)
+	}
 }
 
 // report sends a store's record, once it is durable.
@@ -145,6 +177,10 @@ func (p *Participant) report(f pendingReport) {
 	// To say that a part is held is to vote prepared, perhaps for the first time. If it is too late for
 	// that, the inquiry is answered when it is repeated.
 	if f.State == protocol.PartHeld && (s.abortedWithoutVote() || f.local.abortedWithoutVote()) {
+		return
+	}
+	// A register that took a commit after we had looked in it must not count, for the part is being discarded.
+	if f.State == protocol.PartHeld && f.Register.Outcome == protocol.Committed && (s.aborted() || f.local.aborted()) {
 		return
 	}
 	if f.State == protocol.PartHeld && !s.pastFirstVote() && !f.local.pastFirstVote() && p.onVote != nil {
@@ -165,6 +201,9 @@ func (p *Participant) report(f pendingReport) {
 func (s *localPart) pastFirstVote() bool {
 	return s != nil && (s.tx.outcome != protocol.Undecided || s.vote != nil && s.vote.Prepared)
 }
+
+// aborted reports whether a part, which may be nil, has learned of an abort.
+func (s *localPart) aborted() bool { return s != nil && s.tx.outcome == protocol.Aborted }
 
 // abortedWithoutVote reports whether a part, which may be nil, learned of an abort before it had voted
 // prepared, and is about to be released. One that the store fails to release must not keep the others waiting.

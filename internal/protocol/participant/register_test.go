@@ -82,3 +82,52 @@ func TestARepeatedInquiryIsNotPutToTheStoreAgain(t *testing.T) {
 		}
 	}
 }
+
+// reportCounter is a store and a network that counts the reports which are sent.
+type reportCounter struct {
+	recoverRecorder
+	reports int
+}
+
+func (c *reportCounter) Send(_ protocol.Peer, m protocol.Message) {
+	if _, ok := m.(protocol.Report); ok {
+		c.reports++
+	}
+}
+
+// The true group's abort and a replaced machine's commit arrive together.
+func TestARegisterThatTakesACommitAfterItWasReadDoesNotCount(t *testing.T) {
+	part, ballot := protocol.Part{Service: "yard"}, protocol.Ballot{Round: 2, Owner: 1}
+	commit := protocol.Register{Promised: ballot, Accepted: ballot, Outcome: protocol.Committed}
+	for aborts, want := range map[bool]int{false: 1, true: 0} {
+		c := &reportCounter{}
+		p := New(3, c, c, nil)
+		p.Connected(0, 1, protocol.Identity{Role: protocol.RoleAcceptor})
+		p.add(part, waiting).vote = &protocol.Vote{Prepared: true}
+		if aborts {
+			p.onDecision(protocol.Decision{ID: part.ID, Outcome: protocol.Aborted, Why: protocol.Why{Presumed: true}})
+		} else {
+			p.recover(part, protocol.Register{}, 0)
+		}
+		p.onInquiry(0, protocol.Inquiry{Service: part.Service, Raise: commit})
+		p.Recovered(0, part, protocol.Record{State: protocol.PartHeld}, true)
+		p.Recovered(0, part, protocol.Record{State: protocol.PartHeld, Register: commit}, true)
+		p.Tick(0)
+		if p.Synced(0); c.reports != want {
+			t.Errorf("with an abort %v: %d reports, want %d", aborts, c.reports, want)
+		}
+	}
+}
+
+// A store that could not be read has shown nothing, and is read again for the next answer.
+func TestARegisterThatCannotBeReadKeepsItsPart(t *testing.T) {
+	part, store := protocol.Part{Service: "yard"}, &recoverRecorder{}
+	p := New(3, store, store, nil)
+	s := p.add(part, waiting)
+	for _, ok := range []bool{false, true} {
+		p.onDecision(protocol.Decision{ID: part.ID, Outcome: protocol.Aborted, Why: protocol.Why{Presumed: true}})
+		if p.Recovered(0, part, protocol.Record{State: protocol.PartHeld}, ok); s.aborted() != ok {
+			t.Errorf("the store could be read: %v, and the part is discarded: %v", ok, s.aborted())
+		}
+	}
+}

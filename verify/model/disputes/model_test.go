@@ -69,14 +69,18 @@ func TestARetirementGivesOneOutcome(t *testing.T) {
 }
 
 func TestAReplacedMachineSplitsNoPresumedAbort(t *testing.T) {
-	if r := (Replacement{}).Explore(); r.Violation != "" {
-		t.Errorf("%+v", r)
+	for _, m := range []Replacement{{Heedless: true}, {Dies: true, Expires: true}} {
+		if r := m.Explore(); r.Violation != "" {
+			t.Errorf("%+v: %+v", m, r)
+		}
 	}
 	for without, m := range map[string]Replacement{
-		"a register with a commit disputes the abort":                          {Mutation: RegisterIsNoWitness},
-		"a client waits for a witness":                                         {Mutation: ClientNeedsNoWitness},
-		"the abort is not saved as told meanwhile":                             {Mutation: LookupSavesTelling},
-		"a service that is sent the abort obeys, which is the open bug core-9": {Dies: true},
+		"a register with a commit disputes the abort":                              {Heedless: true, Mutation: RegisterIsNoWitness},
+		"a client waits for a witness":                                             {Mutation: ClientNeedsNoWitness},
+		"the abort is not saved as told meanwhile":                                 {Heedless: true, Mutation: LookupSavesTelling},
+		"a service looks in its register, since it may have died before it obeyed": {Heedless: true, Dies: true},
+		"or may ask when the group no longer does":                                 {Heedless: true, Expires: true},
+		"no other replica accepts meanwhile, which is the open bug core-9":         {Replicas: true},
 	} {
 		r := m.Explore()
 		if r.Violation != Split {

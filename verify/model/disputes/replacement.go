@@ -7,12 +7,16 @@ import "slices"
 // Any service may be out of reach, but for the one that asks.
 type Replacement struct {
 	Dies     bool // a service may die between being sent the abort and discarding its part
+	Expires  bool // the group may stop asking anybody, as it does once the list is dropped, or if the abort was not presumed
+	Heedless bool // a service does not look in its own register before it obeys
+	Replicas bool // one replica may accept the commit after another has looked
 	Mutation Mutation
 }
 
 type replacedState struct {
 	parts     [2]part
 	registers [2]bool // it has accepted the old machine's commit
+	looked    [2]bool // it has been sent the abort, and found no commit there
 	saved     bool    // that the abort was told, after which nobody is asked
 	told      bool    // to a client
 }
@@ -43,17 +47,32 @@ func (m Replacement) steps(s replacedState, step func(string, func(*replacedStat
 			continue
 		}
 		name := "PQ"[i : i+1]
-		step(name+" accepts the old machine's commit", func(n *replacedState) { n.registers[i] = true })
+		if !s.looked[i] || m.Replicas {
+			step(name+" accepts the old machine's commit", func(n *replacedState) { n.registers[i] = true })
+		}
 		if s.registers == [2]bool{true, true} {
 			step(name+" applies its part", func(n *replacedState) { n.parts[i] = applied })
+		}
+		if s.looked[i] || s.parts[1-i] == vetoed {
+			step(name+" discards its part", func(n *replacedState) { n.parts[i] = vetoed })
+		}
+		if s.looked[i] && m.Dies {
+			step(name+" dies", func(n *replacedState) { n.looked[i] = false })
 		}
 		if s.registers[i] && !s.saved && m.Mutation != RegisterIsNoWitness {
 			continue // it disputes the abort
 		}
-		step(name+" asks the group, and discards its part", func(n *replacedState) { n.saved, n.parts[i] = true, vetoed })
+		if m.Heedless {
+			step(name+" asks the group, and discards its part", func(n *replacedState) { n.saved, n.parts[i] = true, vetoed })
+		} else {
+			step(name+" asks the group, and looks", func(n *replacedState) { n.saved, n.looked[i] = true, !s.registers[i] })
+		}
 		if m.Dies {
 			step(name+" asks the group, and dies", func(n *replacedState) { n.saved = true })
 		}
+	}
+	if m.Expires {
+		step("the group stops asking", func(n *replacedState) { n.saved = true })
 	}
 	switch {
 	case slices.Contains(s.parts[:], vetoed), m.Mutation == ClientNeedsNoWitness:
