@@ -80,9 +80,11 @@ func TestForgedReplayedAndTruncatedPackets(t *testing.T) {
 	for range 20 {
 		book()
 	}
-	captured := slices.DeleteFunc(tap.to(g.address(0)), func(p []byte) bool { return p[1] == knock }) // anybody may knock
-	captured = captured[:min(len(captured), 12)]
-	if !slices.ContainsFunc(captured, func(p []byte) bool { return p[1] == data }) {
+	// A slow handshake repeats its packets, so they are counted apart. Anybody may knock.
+	handshake := slices.DeleteFunc(tap.to(g.address(0)), func(p []byte) bool { return p[1] == knock || p[1] == data })
+	live := slices.DeleteFunc(tap.to(g.address(0)), func(p []byte) bool { return p[1] != data })
+	captured := slices.Concat(handshake[:min(len(handshake), 12)], live[:min(len(live), 12)])
+	if len(live) == 0 {
 		t.Fatal("no packet of a live session was captured")
 	}
 
