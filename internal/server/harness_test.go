@@ -156,6 +156,17 @@ func (g *group) awaitServing(members ...int) {
 	}
 }
 
+// awaitLinks waits until each of some members reaches all its peers. To serve takes only a majority.
+func (g *group) awaitLinks(members ...int) {
+	g.Helper()
+	for _, i := range members {
+		g.await(pki.AcceptorName(uint16(i))+" to reach its peers", func() bool {
+			peers := g.status(i).Peers
+			return len(peers) > 0 && !slices.ContainsFunc(peers, func(p admin.Peer) bool { return !p.Reachable })
+		})
+	}
+}
+
 func (g *group) awaitLog(i int, texts ...string) {
 	g.Helper()
 	g.await("the log to say "+strings.Join(texts, " and "), func() bool {

@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/admin"
 )
 
 // A volume is the real file system, which a test can have say that it is nearly full.
@@ -30,12 +28,7 @@ func (v volume) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 func TestNewWorkIsRefusedBeforeADiskThatTheMajorityNeedsFills(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t)
-	for _, i := range []int{0, 2} { // each may be serving with member 1 alone
-		g.await("it to reach every peer", func() bool {
-			peers := g.status(i).Peers
-			return len(peers) > 0 && !slices.ContainsFunc(peers, func(p admin.Peer) bool { return !p.Reachable })
-		})
-	}
+	g.awaitLinks(0, 2) // each may be serving with member 1 alone
 	g.members[1].free.Store(100 << 20)
 	g.awaitLog(1, "nearly full")
 	h := g.book(2) // the control: the other two are a majority
