@@ -43,6 +43,8 @@ Seeds shift with the code, so each of those has a test of its own in [bugs.md](.
 | 3021001397, at 13bc0df0 | A service panicked. | The simulator's mistake, now fixed. The service restarted as its pause ended, and its next life was handed the reports that had waited for the last (`TestWhatAPausedProcessMissedEndsWithItsLife`). |
 | 2021003811, at 13bc0df0 | P4: a client got no answer. | **A real miss, and [core-14](bugs/core-14-a-contradicted-majority-waits.md).** A store vetoed, was restored, and voted prepared, so a bare majority had one abort and one commit. Only the missing acceptor had heard the veto, so the simulator does not excuse the wait. |
 | 7022001986, at d4bb46d6 | P4: a client got no answer. | **A real miss,** now fixed: [core-140](bugs/core-140-a-resumed-opener-ignored-a-refusal.md). |
+| 3023003304, at e1cd6f65 | An acceptor gave up on 128 epochs. | Two bad disks of three, which the simulator takes for one. A replaced machine met only a member that had lost its disk, as in [core-9](bugs/core-9-a-replaced-machine-changes-an-abort.md), and they opened series of their own. That disk was then rolled back, so both that knew of them were gone. |
+| 3023003557, at e1cd6f65 | The only store of a service said that it had forked. | **A real bug:** [core-171](bugs/core-171-a-dropped-mark-looks-like-a-fork.md). |
 
 ## On starved machines
 

@@ -419,3 +419,37 @@ func TestACopyIsNotServedWhileItsOriginalIsAway(t *testing.T) {
 }
 
 func pickOne[T any](c *contest, choices ...T) T { return choices[c.IntN(len(choices))] }
+
+// A dead writer from before a restore has been set aside. One board has missed that, and another drops the mark for
+// want of room, just as a replica is set aside by its neighbour and asks anew.
+func TestAMarkThatABoardHasDroppedIsNotTakenForAFork(t *testing.T) {
+	withOpenBug(t, "core-171", "the board keeps it", func(t *testing.T, isControl bool) {
+		c := newContest(1, 1)
+		n := c.serveVolume(volume{}, 0)
+		c.heal()
+		version := uint32(1 << 20)
+		show := func(acceptor int, marks ...protocol.StoreMark) {
+			l := c.links[slices.IndexFunc(c.links, func(l *contestLink) bool { return l.ends[0] == n && l.ends[1] == c.acceptors[acceptor] })]
+			version++
+			n.Machine.(*participant.Participant).Receive(c.now, l.peer, protocol.Board{Version: version, Post: version, Marks: marks})
+			for n.step() {
+			}
+		}
+		stale := protocol.StoreMark{Writer: protocol.MarkSeries(7), Count: 2, State: protocol.Serving}
+		dead := stale
+		dead.State = protocol.Superseded
+		show(0, dead)
+		show(1, stale)
+
+		var later []protocol.StoreMark
+		for writer := range n.volume {
+			later = append(later, protocol.StoreMark{Writer: writer, Count: 1, State: protocol.Superseded})
+		}
+		if isControl {
+			later = append(later, dead)
+		}
+		if show(0, later...); n.marker.found == participant.Forked {
+			t.Error("the only store of a service says that it has forked")
+		}
+	})
+}
