@@ -9,6 +9,6 @@ A watcher like sql-119's would not do, since a batch commits in its one round tr
 
 **Tests.** `TestNoLockTimeoutIsSwallowedByCodeThatIsReplacedMeanwhile` and `TestNoLockTimeoutIsSwallowedByCodeThatIsMadeAndDroppedInOneStep` (`store/postgres/reserve`).
 
-**Cost.** Each step opens a cursor. In a database with routines of its own, a slow step runs twice if it is the first on its connection to use some function.
+**Cost.** Each step opens a cursor. In a database with routines of its own, a step runs twice if it is the first on its connection to use some function.
 
 **Attacked** by somebody else, who found [sql-174](sql-174-a-clock-hides-a-time-out.md). The count of reads was only read, and no way round it was shown.

@@ -54,9 +54,6 @@ counts those reads. So this holds even if a migration has since replaced or drop
 			END IF;
 {{- end}}
 
-{{/* The clock may have gone back since. */}}
-{{define "may have timed out"}}patience <> '0' AND NOT tstzrange(began, began + patience::interval) @> clock_timestamp(){{end}}
-
 {{/* Now only the batch's limit ends a wait, and OTHERS does not catch that. */}}
 {{define "again with no time-out"}}
 		PERFORM set_config('lock_timeout', '0', true);
@@ -91,13 +88,12 @@ DECLARE
 	parent_missing boolean := false;
 	may_resist boolean := false; -- something could make an abort fail
 	doubtful boolean := false; -- the parts' locks may not cover every row that theirs could collide with
-	began timestamptz := clock_timestamp();
 	patience text := current_setting('lock_timeout');
 	routines_read bigint;
 	had_catching refcursor;
 	may_swallow boolean;
 BEGIN
-	OPEN had_catching FOR {{.HasCatching}}; -- it is seldom fetched, and then sees the catalog as it is now
+	OPEN had_catching FOR {{.HasCatching}}; -- it is fetched later, and sees the catalog as it is now
 	routines_read := {{template "routines read"}};
 	{{- if .HasCustom}}
 	DISCARD SEQUENCES; -- so that currval knows nothing of earlier parts
@@ -160,8 +156,9 @@ BEGIN
 				{{- range .Backward}}{{statements "cancel" .}}{{end}}
 			END IF;
 		END IF;
-		-- The application's code may have caught the lock time-out, and gone on without a write. Nothing shows that but the time that it took.
-		IF {{template "may have timed out"}} THEN
+		-- The application's code may have caught the lock time-out, and gone on without a write. Nothing shows that, not even
+		-- the time that it took, since the clock may jump. So this run has shown only that the step is unlikely to wait.
+		IF patience <> '0' THEN
 			{{- template "may swallow" .}}
 			IF may_swallow AND {{.MayHaveRunCode false}} THEN
 				RAISE SQLSTATE 'KW005';
@@ -179,7 +176,7 @@ BEGIN
 		RAISE SQLSTATE 'KW003' USING MESSAGE = SQLERRM, DETAIL = encode(running, 'hex');
 	WHEN OTHERS OR assert_failure THEN -- this answer is used only if the part was alone
 		-- The code may also have raised an error of its own in the time-out's place, such as "sold out".
-		IF SQLSTATE NOT IN ('55P03', '40001', '40P01') AND {{template "may have timed out"}} THEN
+		IF SQLSTATE NOT IN ('55P03', '40001', '40P01') AND patience <> '0' AND cardinality(parts) = 1 THEN
 			{{- template "may swallow" .}}
 			IF may_swallow AND {{.MayHaveRunCode true}} THEN
 				{{- template "again with no time-out" .}}
@@ -295,6 +292,11 @@ BEGIN
 	INTO STRICT news FROM keelwright_log l WHERE l.batch = upto;
 END {{.Quote}};
 
+{{/* Code that names query_canceled can catch the time limit, and go on without a write. Only the clock shows that, and it may have gone back. */}}
+{{define "require in time" -}}
+IF NOT in_time @> clock_timestamp() THEN RAISE query_canceled USING MESSAGE = 'the time limit has passed'; END IF;
+{{- end}}
+
 {{/*
 Does a batch's operations, of which no two are for the same part. Outcomes come first, so that what they
 release can be reserved again at once.
@@ -303,7 +305,7 @@ Plans are made once for each session, perhaps while the tables are empty. The se
 lookups in an index, which suit a table of any size. LIMIT and OFFSET keep it from turning the lookups in the
 store's own tables into a join, which could read a whole index: those tables look small, but may be full of dead rows.
 */}}
-CREATE FUNCTION {{.Schema}}.keelwright_work_{{.Hash}}({{template "parameters" .}}, OUT verdict text, OUT news bytea, OUT answers jsonb) LANGUAGE plpgsql
+CREATE FUNCTION {{.Schema}}.keelwright_work_{{.Hash}}({{template "parameters" .}}, in_time tstzrange, OUT verdict text, OUT news bytea, OUT answers jsonb) LANGUAGE plpgsql
 SET search_path = {{.SearchPath}} SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
 SET enable_bitmapscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET enable_memoize = off SET enable_hashagg = off
 SET bytea_output = hex SET lock_timeout = 0 AS {{.Quote}}
@@ -362,6 +364,9 @@ BEGIN
 		IF aborts <> '{}' THEN
 			answers := answers || keelwright_finish_{{.Hash}}('cancel', names, aborts, abort_effects);
 		END IF;
+		IF commits || aborts <> '{}' THEN
+			{{template "require in time"}}
+		END IF;
 	EXCEPTION WHEN query_canceled THEN
 		-- The sender must know whether the outcomes took the time, or a wait for the store's lock did.
 		IF clock_timestamp() - began < least(interval '{{.Slow}} s', began - statement_timestamp()) THEN
@@ -385,6 +390,7 @@ BEGIN
 	END IF;
 	IF prepares <> '{}' THEN
 		answers := answers || keelwright_step_{{.Hash}}('reserve', head.batch + 1, names, prepares, prepare_details, prepare_effects);
+		{{template "require in time"}}
 	END IF;
 
 	IF releases <> '{}' THEN
@@ -412,8 +418,10 @@ END {{.Quote}};
 This domain sets the batch's time limit. No statement may come before the CALL to do so, since from version 18 on the procedure could then
 not commit. The server starts its timer at each message, unless it is running, and checks an argument's domain before the last of them.
 A timer may be running, for a limit of the role's. A limit of zero stops it, so the CALL also has that in an array, which is checked as it is parsed.
+The check also notes the time, which is thus no later than the timer's start.
 */}}
-CREATE DOMAIN {{.Schema}}.keelwright_limit_{{.Hash}} AS text CHECK (set_config('statement_timeout', VALUE, true) IS NOT NULL);
+CREATE DOMAIN {{.Schema}}.keelwright_limit_{{.Hash}} AS text CHECK (set_config('statement_timeout', VALUE, true) IS NOT NULL
+	AND set_config('keelwright.limit_from', extract(epoch FROM clock_timestamp())::text, true) IS NOT NULL);
 
 {{/*
 This is a procedure so that it can commit. The locks are then never held while the server waits for a replica,
@@ -424,12 +432,15 @@ CREATE PROCEDURE {{.Schema}}.keelwright_batch_{{.Hash}}({{template "parameters" 
 LANGUAGE plpgsql AS {{.Quote}}
 DECLARE
 	result record;
+	limit_from timestamptz := to_timestamp(current_setting('keelwright.limit_from')::float8);
 BEGIN
 	IF current_setting('transaction_isolation') <> 'read committed' THEN
 		COMMIT;
 		SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
 	END IF;
-	result := {{.Schema}}.keelwright_work_{{.Hash}}({{range $i, $p := .Parameters}}{{if $i}}, {{end}}{{.Name}}{{end}});
+	-- The milliseconds allow for rounding.
+	result := {{.Schema}}.keelwright_work_{{.Hash}}({{range $i, $p := .Parameters}}{{if $i}}, {{end}}{{.Name}}{{end}},
+		tstzrange(limit_from - interval '1 ms', limit_from + (time_limit::int - 1) * interval '1 ms'));
 	verdict := result.verdict;
 	news := result.news;
 	answers := result.answers;

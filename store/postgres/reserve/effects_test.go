@@ -603,7 +603,67 @@ func TestNoLockTimeoutIsSwallowedThoughTheClockGoesBack(t *testing.T) {
 	}
 	swallow(t, `began - interval '1 hour'`)
 	t.Run("by less than the step has taken", func(t *testing.T) {
-		knownbug.Fails(t, "sql-174")
 		swallow(t, `began`)
 	})
+}
+
+func TestNoWriteIsLostToCodeThatCatchesTheTimeLimit(t *testing.T) {
+	catchTheTimeLimit(t, `''`)
+	t.Run("while the clock goes back", func(t *testing.T) { catchTheTimeLimit(t, `began - interval '1 hour'`) })
+}
+
+func TestNoWriteIsLostToCodeThatCatchesTheTimeLimitAsTheClockGoesBackALittle(t *testing.T) {
+	knownbug.Fails(t, "sql-174")
+	catchTheTimeLimit(t, `began`)
+}
+
+// catchTheTimeLimit keeps a row locked until a trigger has caught the batch's time limit. The clock then shows the given time, if any.
+func catchTheTimeLimit(t *testing.T, then string) {
+	h := &harbor{Database: dialect.Private(t), t: t}
+	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`, `CREATE SEQUENCE caught`,
+		`ALTER FUNCTION pg_catalog.clock_timestamp RENAME TO true_time`,
+		`CREATE FUNCTION pg_catalog.clock_timestamp() RETURNS timestamptz LANGUAGE sql AS
+				$$ SELECT coalesce(nullif(current_setting('clock.shows', true), '')::timestamptz, true_time()) $$`)
+	h.serve(ticket, tickets)
+	h.ok(h.send(1, "1"))
+	h.Do(`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE began timestamptz := true_time(); BEGIN
+				UPDATE counts SET n = n + 1; RETURN NULL;
+			EXCEPTION WHEN OTHERS THEN RETURN NULL;
+			WHEN query_canceled THEN PERFORM nextval('caught'), set_config('clock.shows', (`+then+`)::text, true); RETURN NULL; END $$`,
+		`CREATE TRIGGER counted AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION count_sale()`)
+	holder, err := h.BeginTx(t.Context(), nil)
+	h.ok(err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`SET LOCAL idle_in_transaction_session_timeout = 0; UPDATE counts SET n = 100`)
+	h.ok(err)
+	h.keepTrying(func() error { return h.commit(1) })
+	if !within(time.Minute, func() bool { return h.Number(`SELECT is_called::int FROM caught`) > 0 }) {
+		t.Fatal("the time limit was never caught")
+	}
+	h.ok(holder.Rollback())
+	if !within(time.Minute, func() bool { return h.Number(`SELECT count(*) FROM keelwright_held`) == 0 }) {
+		t.Fatal("the part is still held")
+	}
+	h.WantTotal(1)
+}
+
+// Where nothing can catch a time-out, a connection that is in use runs each step once.
+func TestAStepRunsOnceWhereNoCodeCatches(t *testing.T) {
+	h := &harbor{Database: dialect.Private(t), t: t}
+	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `CREATE SEQUENCE runs`)
+	h.serve(ticket, tickets)
+	const parts = 30
+	for n := range parts {
+		h.ok(h.send(n, fmt.Sprint(n)))
+	}
+	h.Do(`CREATE FUNCTION count_run() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('runs'); RETURN NULL; END $$`,
+		`CREATE TRIGGER counted AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION count_run()`)
+	for n := range parts {
+		sqltest.Eventually(t, "the part commits", func() bool { return h.commit(n) == nil })
+	}
+	if runs := h.Number(`SELECT last_value FROM runs`); runs >= 2*parts {
+		t.Errorf("the trigger ran %d times for %d parts", runs, parts)
+	} else {
+		t.Log(runs)
+	}
 }
