@@ -8,8 +8,8 @@
 The store knows that it has, so the result is a conflict whatever the code catches. A joined statement that fails for the cancel fails alone, as before, and one that goes on ends the work.
 
 - The use does not end until the server has confirmed the cancel. If it does not, the connection is closed, so a late cancel reaches nothing else.
-- Queued statements and deferred triggers share a round trip with `PREPARE TRANSACTION`. If that has lasted long enough to be cancelled it stops short, and a second one prepares the part.
-- `lock_timeout` remains as a backstop, 1.5 s later. If the watcher was too slow to rule out such a wait, that is a conflict too.
+- `PREPARE TRANSACTION` is sent only once it is known that nothing was cancelled ([sql-174](sql-174-a-clock-hides-a-time-out.md)).
+- A session that the watcher cannot see is cancelled 1.5 s later ([sql-226](sql-226-a-clock-fired-the-backstop.md)).
 
 The watcher needs no privilege, since the sessions are its own user's. This store does not work through a pooler in transaction mode.
 
@@ -18,7 +18,7 @@ The watcher needs no privilege, since the sessions are its own user's. This stor
 **Tests.** `TestNoLockTimeoutIsSwallowedByCodeThatComesAndGoes`, `TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows`, and those of `store/postgres/lockwait_test.go`.
 
 **Cost.** One more connection. A wait ends a few milliseconds late, and `pg_locks` is read up to every 2 ms while there are waiters. A deferred trigger or constraint may wait 200 ms longer at the vote.
-A queued part that outlasts its wait takes a second round trip, and leaves an error in the server's log. A handler can no longer catch the time-out and go on.
+A handler can no longer catch the time-out and go on.
 The application's own `lock_timeout` counts only in a statement's text, and for at most a second more than the store's. In return, code that catches errors no longer waits until the deadline.
 
 **Attacked** by somebody else, who found [sql-170](sql-170-the-watcher-looked-at-another-server.md) and [sql-171](sql-171-a-clock-opened-the-gate.md).

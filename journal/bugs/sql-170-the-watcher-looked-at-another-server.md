@@ -10,3 +10,5 @@ A routine swallowed the backstop's time-out, and the part was held without its w
 **Test.** `TestAWaitEndsInAConflictThoughTheStoreLooksAtAnotherServer` (`store/postgres`).
 
 **Cost.** A look returns a row for each session that is in use, and not only for those that wait.
+
+**Attacked** by somebody else. A watcher that the server had no room for still gave a conflict. A clock that jumped forward got past it ([sql-226](sql-226-a-clock-fired-the-backstop.md)), and a pooler did worse ([sql-223](sql-223-a-pooler-dropped-the-settings.md)).

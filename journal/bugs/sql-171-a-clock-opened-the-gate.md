@@ -4,9 +4,9 @@
 
 **Cause.** The gate before `PREPARE TRANSACTION` went by the time that the round trip had taken.
 
-**Fix.** Before it cancels, the watcher takes an advisory lock that the gate tests (`store/postgres/lockwait.go`). The test of the time stays, since that lock goes with the watcher's connection.
-A routine can get past both only if the clock jumps in the same round trip as the watcher fails. That remainder is in [sql-174](sql-174-a-clock-hides-a-time-out.md).
+**Fix.** At first the watcher took an advisory lock that the gate tested. In an attack, a routine got past that when the watcher's connection failed too.
+So there is no gate now, and `PREPARE TRANSACTION` has a round trip of its own ([sql-174](sql-174-a-clock-hides-a-time-out.md)).
 
 **Test.** `TestNothingIsHeldAfterACaughtCancelThoughTheClockGoesBack` (`store/postgres`).
 
-**Cost.** Each part takes and frees an advisory lock. The watcher keeps those of its last victims until its next cancel.
+**Cost.** That of sql-174.

@@ -11,9 +11,8 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
-// A part with queued statements sends them and PREPARE TRANSACTION together, after its opening if that has
-// not gone yet. Nothing looks at a result before the part is held, so whatever should stop that must be an
-// error, after which the server skips the rest.
+// A part with queued statements sends them in one round trip, after its opening if that has not gone yet. Nothing
+// looks at a result before the part is held, so whatever should stop that must be an error, after which the server skips the rest.
 //
 // Such a statement cannot end the transaction, since the server has parsed it as one command with
 // parameters, and no command that controls transactions has any.
@@ -30,7 +29,7 @@ const (
 	requireFloorAgain = `SELECT 1 / (NOT (clock_timestamp() > now() + $3::text::int * interval '1 ms' AND ` + isBelowFloor + `))::int`
 )
 
-// holdQueued runs a handler's last statements and prepares its transaction, in one round trip.
+// holdQueued runs a handler's last statements and prepares its transaction.
 func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, name string, waiter *waiter) error {
 	var statements []*pgx.QueuedQuery
 	series, epoch := sqlstore.Range(o.req.Tx.Epoch())
@@ -60,24 +59,27 @@ func (o *opening) holdQueued(ctx context.Context, queued []*pgx.QueuedQuery, nam
 	}); err != nil {
 		return err
 	}
-	results, err := waiter.prepare(len(statements), "now()", func(gate []string, again bool) ([]*pgconn.Result, error) {
-		if again {
-			batch = &pgconn.Batch{}
-		}
-		for _, sql := range gate {
-			batch.ExecParams(sql, nil, nil, nil, nil)
-		}
+	var results []*pgconn.Result
+	err := waiter.watch(func() (err error) {
+		results, err = successes(o.conn.PgConn().ExecBatch(ctx, batch))
+		return err
+	})
+	ran := err == nil
+	if ran {
+		batch = &pgconn.Batch{}
 		if err := encode(ctx, o.conn, batch, last); err != nil { // it is one of keptStatements, so this sends nothing
-			return nil, err
+			return err
 		}
 		for _, sql := range append([]string{"PREPARE TRANSACTION " + quote(name)}, afterPrepare...) {
 			batch.ExecParams(sql, nil, nil, nil, nil)
 		}
-		return successes(o.conn.PgConn().ExecBatch(ctx, batch))
-	})
+		var rest []*pgconn.Result
+		rest, err = successes(o.conn.PgConn().ExecBatch(ctx, batch))
+		results = append(results, rest...)
+	}
 	switch state, succeeded := sqlState(err), len(results); {
 	case succeeded < firstQueued && slices.Contains([]string{uniqueViolation, lockNotAvailable, divisionByZero}, state),
-		succeeded == len(statements)+gateLength && state == divisionByZero:
+		ran && succeeded == len(statements) && state == divisionByZero:
 		return sqlstore.ErrInspect
 	case state == "" || isConflict(err) || succeeded >= firstQueued+len(queued):
 	case declineViolation(err) != err:

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,18 +26,19 @@ import (
 //
 //   - A cancel reaches nothing but the use of the connection that it was meant for. That use does not end until the server has
 //     confirmed the signal, and a session that is idle drops it. Without the confirmation, the connection is closed.
-//   - A part is never prepared in a round trip in which it may have been cancelled; see [waiter.prepare].
-//   - The watcher may be frozen or cut off, so lock_timeout is still set, to a backstop that is much later. If the watcher has not
-//     looked often enough to rule out a wait of that length, that is a conflict too. So is a look that does not find the session:
-//     after a failover the watcher may be on another server.
+//   - PREPARE TRANSACTION has a round trip of its own, which nothing cancels. Once the part is held it is too late for a conflict,
+//     since others may vote for it.
+//   - The server's own lock_timeout is off, since a jump of its clock can fire it at any time. No result depends on a clock.
+//   - The watcher may fail to connect, or be on another server after a failover. A session that it cannot see is cancelled all the same,
+//     by the protocol's request, which needs no connection of the server's. If the whole replica is frozen, others run [endStalled].
 const (
-	// backstopMargin is how much later. With [sqlstore.IdleLimit] after it, it is within P4's five seconds.
+	// backstopMargin is how much longer than its limit a session may go unseen.
 	backstopMargin = 1500 * time.Millisecond
 
 	// ownTimeout is how much longer SQL may wait once it has named lock_timeout, which it may have set and mean to catch.
 	ownTimeout = time.Second
 
-	// deferredWait is added for deferred triggers and constraints. They seldom wait, and it keeps parts from stopping at the gate on a busy server.
+	// deferredWait is added for deferred triggers and constraints. They seldom wait, and it spares a busy server many looks.
 	deferredWait = 200 * time.Millisecond
 
 	lookLimit = time.Second          // for one look, with its cancels
@@ -48,12 +48,9 @@ const (
 	readWaits = `SELECT coalesce(leader_pid, pid), backend_start, waitstart, clock_timestamp() FROM ` + sessions + `
 		LEFT JOIN (SELECT pid, waitstart FROM pg_locks WHERE NOT granted) AS waits USING (pid) WHERE coalesce(leader_pid, pid) = ANY ($1::int[])`
 
-	// cancelWaits first bars the victim's gate, if it has one. It also lifts the bars that are no longer needed.
 	cancelWaits = `SELECT n FROM ` + sessions + `
-		JOIN unnest($1::int[], $2::bigint[], $3::timestamptz[], $4::bigint[]) WITH ORDINALITY AS victim (pid, xid, started, bar, n) USING (pid)
-		WHERE CASE WHEN (backend_xid::text::bigint = xid OR backend_start = started) AND application_name <> '` + preparing + `' THEN
-			CASE WHEN bar = 0 OR pg_try_advisory_lock(bar) THEN pg_cancel_backend(pid) END END
-		UNION ALL SELECT 0 FROM unnest($5::bigint[]) AS bar WHERE pg_advisory_unlock(bar)`
+		JOIN unnest($1::int[], $2::bigint[], $3::timestamptz[]) WITH ORDINALITY AS victim (pid, xid, started, n) USING (pid)
+		WHERE CASE WHEN backend_xid::text::bigint = xid OR backend_start = started THEN pg_cancel_backend(pid) END`
 )
 
 var (
@@ -70,7 +67,6 @@ type lockWatcher struct {
 	wake     chan struct{}
 	stop     context.CancelFunc
 	done     sync.WaitGroup
-	barred   []*use // once for each advisory lock that its connection has taken; only its own goroutine uses this
 
 	mu   sync.Mutex
 	uses map[*use]bool
@@ -91,13 +87,14 @@ type waiter struct {
 type use struct {
 	*waiter
 	since time.Time // no wait that may be under way began before this
-	blind bool      // a wait may have reached the backstop
-	bar   int64     // if it has a gate, the key of an advisory lock that shuts it
+
+	missed    bool      // a look did not find the session
+	requested time.Time // when it was last cancelled unseen
 
 	cancels    int
 	cancelled  time.Time     // the start of the last wait that was, by the server's clock
 	cancelling chan struct{} // closed when the server has answered
-	unsure     bool          // it has not, so a cancel may yet come
+	unsure     bool          // it has not, or never will, so a cancel may yet come
 }
 
 func (l *lockWatcher) start(pool *pgxpool.Pool, backstop time.Duration) {
@@ -146,6 +143,7 @@ func (l *lockWatcher) untilDue() time.Duration {
 
 // look asks who is waiting, and cancels those whose time is up.
 func (l *lockWatcher) look(ctx context.Context) error {
+	defer l.cancelUnseen(ctx)
 	ctx, cancel := context.WithTimeout(ctx, lookLimit)
 	defer cancel()
 	l.mu.Lock()
@@ -180,19 +178,18 @@ func (l *lockWatcher) look(ctx context.Context) error {
 		if l.uses[u] {
 			pid := u.session.pid
 			if !slices.ContainsFunc(backends[pid], u.started.Equal) {
-				hasMissed, u.blind, u.since = hasMissed || !u.blind, true, asked
+				hasMissed, u.missed, u.since = hasMissed || !u.missed, true, asked
 				continue
 			}
-			hasFound, u.blind, u.since = true, u.isBlind(), asked.Add(-ages[pid])
+			hasFound, u.since = true, asked.Add(-ages[pid])
 			if ages[pid] >= u.allowed() && !starts[pid].Equal(u.cancelled) {
 				u.cancelled, u.cancelling, victims = starts[pid], answered, append(victims, u)
 			}
 		}
 	}
 	l.mu.Unlock()
-	if hasMissed && !hasFound { // so no session needs the bars that this connection has
+	if hasMissed && !hasFound {
 		l.pool.Reset()
-		l.barred = nil
 	}
 	return l.cancel(ctx, victims)
 }
@@ -201,40 +198,40 @@ func (l *lockWatcher) cancel(ctx context.Context, victims []*use) error {
 	if len(victims) == 0 {
 		return nil
 	}
-	var pids, xids, bars, lifted []int64
+	var pids, xids []int64
 	var starts []time.Time
 	for _, u := range victims {
-		pids, xids, starts, bars = append(pids, u.session.pid), append(xids, u.session.xid), append(starts, u.session.started), append(bars, u.bar)
+		pids, xids, starts = append(pids, u.session.pid), append(xids, u.session.xid), append(starts, u.session.started)
 	}
-	l.mu.Lock()
-	l.barred = slices.DeleteFunc(l.barred, func(u *use) bool {
-		if !l.uses[u] {
-			lifted = append(lifted, u.bar)
-		}
-		return !l.uses[u]
-	})
-	l.mu.Unlock()
-	rows, _ := l.pool.Query(ctx, cancelWaits, pids, xids, starts, bars, lifted) // the rows have the error
+	rows, _ := l.pool.Query(ctx, cancelWaits, pids, xids, starts) // the rows have the error
 	signalled, err := pgx.CollectRows(rows, pgx.RowTo[int])
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i, u := range victims {
 		if u.unsure = u.unsure || err != nil; slices.Contains(signalled, i+1) {
-			if u.cancels++; u.bar != 0 {
-				l.barred = append(l.barred, u)
-			}
+			u.cancels++
 		} else {
 			u.cancelled = time.Time{}
 		}
 	}
-	if err != nil { // or it might keep locks for ever
-		l.pool.Reset()
-		l.barred = nil
-	}
 	return err
 }
 
-func (u *use) isBlind() bool { return u.blind || time.Since(u.since) >= u.watcher.backstop }
+// cancelUnseen is for the sessions that may be waiting, and that looks have not dealt with.
+func (l *lockWatcher) cancelUnseen(ctx context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for u := range l.uses {
+		if (u.missed || time.Since(u.since) >= l.backstop) && time.Since(u.requested) >= lookLimit {
+			u.unsure, u.requested = true, time.Now()
+			l.done.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, lookLimit)
+				defer cancel()
+				_ = u.conn.CancelRequest(ctx) // it is repeated while the use lasts
+			})
+		}
+	}
+}
 
 func (w *waiter) allowed() time.Duration { return w.limit + time.Duration(w.extra.Load()) }
 
@@ -248,10 +245,8 @@ func (w *waiter) note(sql string) {
 }
 
 // watch calls a function that uses the session. If a wait was ended, the result is errLockTimeout, or errMaybeCaught unless that failed the function.
-func (w *waiter) watch(f func() error) error { return w.watchWithBar(0, f) }
-
-func (w *waiter) watchWithBar(bar int64, f func() error) (err error) {
-	l, u := w.watcher, &use{waiter: w, since: time.Now(), bar: bar}
+func (w *waiter) watch(f func() error) (err error) {
+	l, u := w.watcher, &use{waiter: w, since: time.Now()}
 	l.mu.Lock()
 	if l.uses[u] = true; u.since.Add(w.limit).Before(l.next) {
 		select {
@@ -263,14 +258,14 @@ func (w *waiter) watchWithBar(bar int64, f func() error) (err error) {
 	defer func() { // the function may panic
 		l.mu.Lock()
 		delete(l.uses, u)
-		blind, cancelling := u.isBlind(), u.cancelling
+		cancelling := u.cancelling
 		l.mu.Unlock()
 		if cancelling != nil {
 			<-cancelling
 		}
 		switch {
 		case err != nil && w.conn.IsClosed(), errors.Is(err, sqlstore.ErrInspect): // nothing is kept, and these say more
-		case blind, u.unsure:
+		case u.unsure:
 			err = errMaybeCaught
 		case u.cancels == 1 && sqlState(err) == queryCanceled:
 			err = errLockTimeout
@@ -284,39 +279,4 @@ func (w *waiter) watchWithBar(bar int64, f func() error) (err error) {
 		}
 	}()
 	return f()
-}
-
-const (
-	// preparing is the application_name of a session that is past its gate. Nothing ends its waits early.
-	preparing = "keelwright: preparing"
-	passGate  = `SELECT pg_catalog.set_config('application_name', '` + preparing + `', true), pg_catalog.set_config('lock_timeout', '0', true)`
-
-	gateLength = 2
-)
-
-// prepare is for the round trip with PREPARE TRANSACTION, which may first run deferred triggers and queued statements. Once the part is held
-// it is too late for a conflict, since others may vote for it. But only a round trip that has lasted for the limit can have been cancelled.
-// So a gate stops such a one there, and the rest is sent again if it was not. The server's clock may go back, so the watcher also
-// bars the gate with an advisory lock before it cancels. That alone would not do, since the lock goes with the watcher's connection.
-//
-// The function sends some statements, the gate and the rest, or with again only the last two. The clock is SQL for a time no later than its start.
-func (w *waiter) prepare(before int, clock string, send func(gate []string, again bool) ([]*pgconn.Result, error)) (results []*pgconn.Result, err error) {
-	bar := rand.Int64() | 1
-	gate := []string{`SAVEPOINT keelwright_gate`, fmt.Sprintf(passGate+` WHERE CASE WHEN pg_catalog.clock_timestamp() < pg_catalog.%s + interval '%f s'
-			AND CASE WHEN pg_catalog.pg_try_advisory_lock_shared(%d) THEN pg_catalog.pg_advisory_unlock_shared(%[3]d) END
-		THEN '1' ELSE 'this is no fault: Keelwright prepares a slow part in a second round trip' END::pg_catalog.text::int = 1`, clock, w.allowed().Truncate(time.Microsecond).Seconds(), bar)}
-	conflict := w.watchWithBar(bar, func() error {
-		if results, err = send(gate, false); len(results) == before+1 && sqlState(err) == invalidText {
-			return nil
-		}
-		return err
-	})
-	if len(results) >= before+gateLength {
-		return results, err
-	}
-	if conflict != nil {
-		return results, conflict
-	}
-	rest, err := send([]string{`ROLLBACK TO keelwright_gate`, passGate}, true)
-	return append(results[:before], rest...), err
 }

@@ -38,7 +38,6 @@ func queuePayload(ctx context.Context, tx postgres.Tx, req keelwright.Request) e
 	return postgres.Queue(ctx, tx, string(req.Payload), 1)
 }
 
-// The server's backstop would give a conflict too, but much later, and with another code.
 func TestAWaitIsCancelledWithNoPrivilege(t *testing.T) {
 	db, _ := withBusyRow(t)
 	user, role := "user_"+db.Name(), "role_"+db.Name()
@@ -104,7 +103,7 @@ func TestASlowPartThatWaitsForNoLockIsHeld(t *testing.T) {
 	db.WantTotal(2)
 }
 
-// A table hides the server's list of locks, so every look fails, and the server's own time-out is caught.
+// A table hides the server's list of locks, so every look fails.
 func TestAWaitEndsInAConflictThoughTheStoreCannotSeeIt(t *testing.T) {
 	db, _ := withBusyRow(t)
 	db.Do(`CREATE TABLE pg_locks ()`)
@@ -174,5 +173,53 @@ func TestNothingIsHeldAfterACaughtCancelThoughTheClockGoesBack(t *testing.T) {
 	}
 	if n := db.Number(`SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'`); n > 1 {
 		t.Errorf("%d advisory locks are left", n)
+	}
+}
+
+// The same, and the code also ends the watcher's session, so that nothing on the server remembers the cancel.
+func TestNothingIsHeldAfterACaughtCancelThoughTheClockGoesBackAndTheWatcherFails(t *testing.T) {
+	db := dialect.Private(t)
+	db.Do(`INSERT INTO counts VALUES ('busy', 0); ALTER FUNCTION pg_catalog.clock_timestamp RENAME TO true_time;
+		CREATE FUNCTION pg_catalog.clock_timestamp() RETURNS timestamptz LANGUAGE sql AS
+			$$ SELECT CASE WHEN current_setting('clock.back', true) = 'on' THEN now() ELSE true_time() END $$;
+		CREATE FUNCTION add(int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN UPDATE counts SET n = n + $1; EXCEPTION WHEN query_canceled THEN
+			SET LOCAL clock.back = on;
+			PERFORM pg_terminate_backend(pid, 1000) FROM pg_stat_activity WHERE query ~ 'pg_cancel_backend|waitstart' AND pid <> pg_backend_pid();
+		END $$`)
+	holder, err := db.BeginTx(t.Context(), nil)
+	sqltest.Check(t, err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`SET LOCAL idle_in_transaction_session_timeout = 0; UPDATE counts SET n = 100`)
+	sqltest.Check(t, err)
+	store, req := open(t, db.DSN, queuePayload), sqltest.Request(1, `SELECT add($1)`)
+	if err := store.Prepare(t.Context(), req); !errors.Is(err, keelwright.ErrConflict) || sqltest.Holds(t, store, req.Part) {
+		t.Errorf("Prepare = %v, or the part is held", err)
+	}
+}
+
+// The server's timers go by its wall clock, so a jump forward fires them early. Here one would fire a thousand times too soon.
+func TestNoLockTimeoutIsSwallowedThoughTheClockJumpsForward(t *testing.T) {
+	db, _ := withBusyRow(t)
+	db.Do(`CREATE FUNCTION jump() RETURNS text LANGUAGE sql AS
+		$$ SELECT set_config(name, (setting::int / 1000)::text, true) FROM pg_settings WHERE name = 'lock_timeout' $$`)
+	for i, handler := range []postgres.Handler{runPayload, queuePayload} {
+		store := open(t, db.DSN+"&lock_timeout=1000", handler) // nor may a time-out of the connection's own apply
+		req := sqltest.Request(uint32(i+1), `SELECT jump(), add($1)`)
+		if err := store.Prepare(t.Context(), req); !errors.Is(err, keelwright.ErrConflict) || sqltest.Holds(t, store, req.Part) {
+			t.Errorf("Prepare = %v, or the part is held", err)
+		}
+	}
+}
+
+// The server has no room for the watcher's connection.
+func TestAWaitEndsInAConflictThoughTheWatcherCannotConnect(t *testing.T) {
+	db, _ := withBusyRow(t)
+	user := "watcher_" + db.Name()
+	db.Do(`CREATE ROLE ` + user + ` LOGIN CONNECTION LIMIT 0`)
+	store := open(t, db.DSN, queuePayload)
+	sqltest.Check(t, store.WatchLocksAt(t.Context(), db.DSN+"&user="+user))
+	req := sqltest.Request(1, `SELECT add($1)`)
+	if err := store.Prepare(t.Context(), req); !errors.Is(err, keelwright.ErrConflict) || sqltest.Holds(t, store, req.Part) {
+		t.Errorf("Prepare = %v, or the part is held", err)
 	}
 }

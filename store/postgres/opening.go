@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -33,7 +34,7 @@ const (
 )
 
 // An opening begins a part's transaction, takes its fence row and reads the floor. It waits for the
-// handler's first statement and shares that round trip, which is a quarter of all that a part makes.
+// handler's first statement and shares that round trip.
 type opening struct {
 	conn       *pgx.Conn
 	req        keelwright.Request
@@ -104,13 +105,18 @@ func (o *opening) batch() *pgx.Batch {
 // a statement behind them failed, as one does in every conflict. And a handler's search_path may hide their tables.
 var keptStatements = []string{beginPart, takeFence, readFloor, requireFloorAgain}
 
-func prepareKept(ctx context.Context, conn *pgx.Conn) error {
+// prepareKept limits its waits for maintenance of those tables, since nothing watches a new connection.
+func prepareKept(ctx context.Context, conn *pgx.Conn, limit time.Duration) error {
+	if _, err := conn.Exec(ctx, `SET lock_timeout = `+milliseconds(limit)); err != nil {
+		return err
+	}
 	for _, statement := range keptStatements {
 		if _, err := conn.Prepare(ctx, statement, statement); err != nil {
 			return err
 		}
 	}
-	return nil
+	_, err := conn.Exec(ctx, `RESET lock_timeout`)
+	return err
 }
 
 // batchable reports whether a call with these arguments means the same in a batch. Without any, it

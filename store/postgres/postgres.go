@@ -141,10 +141,10 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 		"enable_seqscan": "off", "jit": "off", "default_transaction_isolation": "read committed"}); err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
-	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
-		return errors.Join(noteSession(ctx, conn), prepareKept(ctx, conn))
-	}
 	forLocks, backstop := s.outcomes.Config(), set.lockTimeout+backstopMargin
+	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		return errors.Join(noteSession(ctx, conn), prepareKept(ctx, conn, backstop))
+	}
 	forLocks.MinConns, forLocks.MinIdleConns, forLocks.MaxConns = 0, 0, 1
 	locks, err := pool(ctx, forLocks, nil)
 	if err != nil {
@@ -154,7 +154,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	s.locks.start(locks, backstop)
 	if err = s.setUp(ctx); err == nil {
 		s.prepares, err = pool(ctx, config, map[string]string{
-			"lock_timeout": milliseconds(backstop), stage: "handler", readOnlyDefault: "on"})
+			"lock_timeout": "0", stage: "handler", readOnlyDefault: "on"})
 	}
 	if err != nil {
 		s.locks.close()

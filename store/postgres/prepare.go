@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -136,15 +135,18 @@ func (s *Store) hold(ctx context.Context, conn *pgx.Conn, waiter *waiter, part k
 	return s.held(conn, part, name, synced(sendPrepare(ctx, waiter, beforePrepare, name, afterPrepare)))
 }
 
-// sendPrepare sends PREPARE TRANSACTION between other statements. The results are those that succeeded, with the gate's.
-func sendPrepare(ctx context.Context, waiter *waiter, before []string, name string, after []string) ([]*pgconn.Result, error) {
+// sendPrepare runs some statements, which may set off deferred triggers, and then sends PREPARE TRANSACTION with others after it.
+// The results are those that succeeded.
+func sendPrepare(ctx context.Context, waiter *waiter, before []string, name string, after []string) (results []*pgconn.Result, _ error) {
 	waiter.extend(deferredWait)
-	return waiter.prepare(len(before), "statement_timestamp()", func(gate []string, again bool) ([]*pgconn.Result, error) {
-		if again {
-			before = nil
-		}
-		return successes(waiter.conn.Exec(ctx, strings.Join(slices.Concat(before, gate, []string{"PREPARE TRANSACTION " + quote(name)}, after), "; ")))
-	})
+	if err := waiter.watch(func() (err error) {
+		results, err = successes(waiter.conn.Exec(ctx, strings.Join(before, "; ")))
+		return err
+	}); err != nil {
+		return results, err
+	}
+	rest, err := successes(waiter.conn.Exec(ctx, "PREPARE TRANSACTION "+quote(name)+"; "+strings.Join(after, "; ")))
+	return append(results, rest...), err
 }
 
 // held takes the result of PREPARE TRANSACTION, and returns the vote.

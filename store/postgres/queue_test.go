@@ -27,7 +27,6 @@ func queueing(t *testing.T) *sqltest.Dialect {
 	usual := dialect.Open
 	t.Cleanup(func() { dialect.Open, dialect.Stall = usual, nil })
 	dialect.Open = func(ctx context.Context, dsn string) (sqltest.Store, error) {
-		// Some tests deliver a round trip whose sender is dead. On a busy machine it could outlast the default, and stop at its gate.
 		return postgres.Open(ctx, dsn, queueCount, postgres.WithLockTimeout(250*time.Millisecond))
 	}
 	dialect.Stall = func(db *sqltest.Database, prepare func()) (resume func()) {

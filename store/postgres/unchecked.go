@@ -28,13 +28,13 @@ const (
 	checkLock = `hashtextextended(encode(part, 'hex'), 0)`
 )
 
-// holdUnlessChanged is [Store.hold] for such work, and for any other whose roster is too long for its name. If all is well, it takes one round trip.
+// holdUnlessChanged is [Store.hold] for such work, and for any other whose roster is too long for its name. If all is well, it takes no more round trips.
 func (w *work) holdUnlessChanged(ctx context.Context, conn *pgx.Conn, req keelwright.Request) error {
 	name, key := w.store.stem(req.Part)+rosterInTable, fmt.Sprintf(`decode('%x', 'hex')`, sqlstore.Key(req.Part))
 	// The lock comes after the application's deferred triggers, which could release it. A check that fails leaves
 	// the session in a transaction, so that the idle limit frees the lock if the replica freezes.
 	before := slices.Concat(beforePrepare, []string{`SELECT pg_advisory_lock(` + checkLock + `) FROM ` + key + ` AS part`})
-	checkAt := len(before) + gateLength + 2 // after PREPARE TRANSACTION and BEGIN
+	checkAt := len(before) + 2 // after PREPARE TRANSACTION and BEGIN
 	var check []string
 	if w.joined { // no name is a number, so this fails if there is one, and the server skips the rest
 		check = []string{`SELECT name::int FROM (` + changed(w.watched()) + `) AS lost`}
