@@ -147,6 +147,20 @@ func TestTheStoreLeavesAPrimaryThatHasBecomeReadOnly(t *testing.T) {
 	next.WantTotal(2)
 }
 
+// The server would let a privileged user write there, and the old primary would then differ from the new one that it is to follow.
+func TestNoClaimExpiresOnAPrimaryThatIsReadOnly(t *testing.T) {
+	db, ctx := dialect.Private(t), t.Context()
+	store := db.Store().(keelwright.WorkStore)
+	db.Do(`INSERT INTO keelwright_claim VALUES ('k', '', 0)`)
+	for _, readOnly := range []int64{1, 0} { // the second is a control
+		db.Do(fmt.Sprint(`SET GLOBAL read_only = `, readOnly))
+		err := errors.Join(store.ExpireClaims(ctx, 0), store.ExpireClaims(ctx, 0))
+		if left := db.Number(`SELECT COUNT(*) FROM keelwright_claim`); left != readOnly {
+			t.Errorf("with read_only = %d, ExpireClaims = %v, and %d claims are left", readOnly, err, left)
+		}
+	}
+}
+
 // As after a failover to a standby that is tuned for speed, or a restart that forgets a SET GLOBAL. Open would refuse this server.
 func TestNoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
 	t.Run("while it runs", dialect.NoVoteRestsOnAServerThatHasStoppedFlushing)

@@ -184,7 +184,17 @@ func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte)
 
 // ExpireClaims implements [keelwright.WorkStore].
 func (s *Store) ExpireClaims(ctx context.Context, retention time.Duration) error {
-	return s.clock.Expire(ctx, s.outcomes, claimStatements, retention)
+	asking, cancel := sqlstore.Bound(ctx)
+	defer cancel()
+	conn, err := s.outcomes.Conn(asking)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if _, err := checkedServer(asking, conn); err != nil {
+		return err
+	}
+	return s.clock.Expire(ctx, conn, claimStatements, retention)
 }
 
 // Prepare implements [keelwright.Work]. The fence row comes after the changes here, and that is as safe:

@@ -70,8 +70,14 @@ type Clock struct {
 	readAt  time.Time // just after that was read
 }
 
+// A Database is a [sql.DB] or a [sql.Conn].
+type Database interface {
+	BeginTx(context.Context, *sql.TxOptions) (*sql.Tx, error)
+	QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row
+}
+
 // Expire is [keelwright.WorkStore.ExpireClaims].
-func (c *Clock) Expire(ctx context.Context, db *sql.DB, claims ClaimStatements, retention time.Duration) error {
+func (c *Clock) Expire(ctx context.Context, db Database, claims ClaimStatements, retention time.Duration) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for more := true; more; {
@@ -84,7 +90,7 @@ func (c *Clock) Expire(ctx context.Context, db *sql.DB, claims ClaimStatements, 
 }
 
 // tick advances the clock, stamps and deletes a batch of claims each, and reads the clock again.
-func (c *Clock) tick(ctx context.Context, db *sql.DB, claims ClaimStatements, retention time.Duration) (more bool, err error) {
+func (c *Clock) tick(ctx context.Context, db Database, claims ClaimStatements, retention time.Duration) (more bool, err error) {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
 	if !c.readAt.IsZero() {
@@ -101,7 +107,7 @@ func (c *Clock) tick(ctx context.Context, db *sql.DB, claims ClaimStatements, re
 	return more, nil
 }
 
-func (c *Clock) advance(ctx context.Context, db *sql.DB, claims ClaimStatements, retention time.Duration) (more bool, err error) {
+func (c *Clock) advance(ctx context.Context, db Database, claims ClaimStatements, retention time.Duration) (more bool, err error) {
 	time.Sleep(time.Microsecond) // the value must change
 	now := c.reading + time.Since(c.readAt).Microseconds()
 	tx, err := db.BeginTx(ctx, nil)
