@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
@@ -55,6 +57,41 @@ func BenchmarkParts(b *testing.B) { dialect.Parts(b) }
 func TestWrongSetUpIsReportedWithTheFix(t *testing.T) {
 	dialect.WrongSetUp(t, []string{"max_prepared_transactions=0", "fsync=off"},
 		"ALTER SYSTEM SET max_prepared_transactions", "ALTER SYSTEM SET fsync = on")
+}
+
+// A pooler that is told to ignore the store's settings hands out sessions without them, and in transaction mode shares those too.
+func TestAPoolerThatDropsTheStoresSettingsIsRefused(t *testing.T) {
+	db := dialect.Database(t)
+	config, err := pgx.ParseConfig(db.DSN)
+	sqltest.Check(t, err)
+	pooler, err := localdb.NewPooler(localdb.Address{Kind: localdb.Postgres, Dir: config.Host}, db.Name(),
+		"ignore_startup_parameters = synchronous_commit, client_min_messages, idle_in_transaction_session_timeout, enable_seqscan, jit, "+
+			"default_transaction_isolation, default_transaction_read_only, lock_timeout, keelwright.stage")
+	sqltest.Check(t, err)
+	defer pooler.Close()
+	store, err := postgres.Open(t.Context(), pooler.DSN(), func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
+		_, err := tx.Exec(ctx, change+`; COMMIT`)
+		return err
+	})
+	if err == nil {
+		t.Errorf("the store opened, and Prepare = %v", store.Prepare(t.Context(), sqltest.Request(1, "k")))
+		sqltest.Check(t, store.Close())
+	} else if !strings.Contains(err.Error(), "pooler") {
+		t.Errorf("Open = %v", err)
+	}
+	db.WantTotal(0)
+}
+
+func TestNoClaimExpiresOnAPrimaryThatIsReadOnly(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	writable := open(t, db.DSN, count)
+	db.Do(`INSERT INTO keelwright_claim VALUES ('k', '', 0)`)
+	for _, store := range []*postgres.Store{open(t, db.DSN+"&default_transaction_read_only=on", count), writable} { // the second is a control
+		err := errors.Join(store.ExpireClaims(ctx, 0), store.ExpireClaims(ctx, 0))
+		if isKept := db.Number(`SELECT count(*) FROM keelwright_claim`) == 1; isKept == (store == writable) || isKept != (err != nil) {
+			t.Errorf("ExpireClaims = %v, and the claim is kept: %v", err, isKept)
+		}
+	}
 }
 
 func TestEscrowRecipe(t *testing.T) {

@@ -59,8 +59,17 @@ func configure(ctx context.Context, config *pgx.ConnConfig) error {
 	return nil
 }
 
-// setUp checks the tables, and works out the store's prefix.
+// setUp checks the connection and the tables, and works out the store's prefix.
 func (s *Store) setUp(ctx context.Context) error {
+	var isDirect bool
+	if err := s.outcomes.QueryRow(ctx, `SELECT bool_and(source = 'client') FROM pg_catalog.pg_settings
+		WHERE name IN ('synchronous_commit', 'client_min_messages', 'enable_seqscan')`).Scan(&isDirect); err != nil {
+		return err
+	}
+	if !isDirect { // nothing would then keep a handler from committing
+		return errors.New("the settings that the store sends as it connects did not reach the server: " +
+			"connect directly and not through a pooler, or use store/postgres/reserve")
+	}
 	if err := s.makeTables(ctx); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 
 	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
@@ -29,21 +30,22 @@ pool_mode = transaction
 default_pool_size = 2
 server_round_robin = 1
 server_login_retry = 0
+%s
 `
 
-// NewPooler starts one, and returns once a client can reach the database through it.
-func NewPooler(server Address, database string) (_ *Pooler, err error) {
+// NewPooler starts one, and returns once a client can reach the database through it. Any settings are more lines of its configuration.
+func NewPooler(server Address, database string, settings ...string) (_ *Pooler, err error) {
 	p := &Pooler{}
 	if p.dir, err = os.MkdirTemp("", "keelwright-pooler-"); err != nil {
 		return nil, err
 	}
-	if err := p.start(server, database); err != nil {
+	if err := p.start(server, database, settings); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
 }
 
-func (p *Pooler) start(server Address, database string) error {
+func (p *Pooler) start(server Address, database string, settings []string) error {
 	program, err := exec.LookPath("pgbouncer")
 	if err != nil {
 		if program, err = exec.LookPath("/usr/sbin/pgbouncer"); err != nil {
@@ -55,7 +57,7 @@ func (p *Pooler) start(server Address, database string) error {
 		return err
 	}
 	config := filepath.Join(p.dir, "pgbouncer.ini")
-	if err := os.WriteFile(config, fmt.Appendf(nil, poolerConfig, server.Dir, database, p.dir), 0o644); err != nil {
+	if err := os.WriteFile(config, fmt.Appendf(nil, poolerConfig, server.Dir, database, p.dir, strings.Join(settings, "\n")), 0o644); err != nil {
 		return err
 	}
 	cmd := exec.Command(program, "--quiet", config)

@@ -1,0 +1,12 @@
+# sql-223. In PostgreSQL, a pooler could drop the settings that guard a handler
+
+**How it showed.** PgBouncer refuses the store's connections, and the usual cure is to list their settings in `ignore_startup_parameters`. The store then opened.
+A handler's `COMMIT` went through, although the vote was no, and its error said that nothing was kept.
+
+**Cause.** The guard, the limit on idleness and `synchronous_commit` are all sent on connecting, and nothing checked that they had arrived.
+
+**Fix.** `Open` fails unless the server says that they came from the client (`store/postgres/setup.go`). So the watcher of locks never runs through PgBouncer either.
+
+**Test.** `TestAPoolerThatDropsTheStoresSettingsIsRefused` (`store/postgres`).
+
+**Cost.** One query in `Open`.
