@@ -210,9 +210,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-166](sql-166-a-locking-read-failed-unseen.md) | In PostgreSQL, a function's `FOR UPDATE` failed unseen beside another transaction | fixed |
 | [sql-170](sql-170-the-watcher-looked-at-another-server.md) | In PostgreSQL, the watcher of locks could look at another server | fixed |
 | [sql-171](sql-171-a-clock-opened-the-gate.md) | In PostgreSQL, a clock that went back let a cancelled part be held | fixed |
-| [sql-172](sql-172-new-code-loses-a-setting.md) | In PostgreSQL, code that is newer than the work can lose a setting | open |
+| [sql-172](sql-172-new-code-loses-a-setting.md) | In PostgreSQL, code that is newer than the work can lose a setting | partly open |
 | [sql-173](sql-173-an-extension-borrowed-a-name.md) | In PostgreSQL, a function in C escaped under one of the server's names | fixed |
-| [sql-174](sql-174-a-clock-hides-a-time-out.md) | In PostgreSQL, a clock that goes back can hide a swallowed lock time-out | open |
+| [sql-174](sql-174-a-clock-hides-a-time-out.md) | In PostgreSQL, a clock that goes back can hide a swallowed time-out | partly open |
 | [sql-180](sql-180-the-scanner-missed-a-write.md) | In MariaDB, the store misread SQL that the server accepts | fixed |
 | [sql-181](sql-181-new-names-were-not-locked.md) | In MariaDB, some new names were not locked | fixed |
 | [sql-182](sql-182-a-write-queued-behind-a-migration.md) | In MariaDB, a write that queued behind a migration survived an abort | fixed |
@@ -224,6 +224,12 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-211](sql-211-the-scanner-and-the-servers-differed.md) | The scanner and the servers still read some SQL differently | fixed |
 | [sql-212](sql-212-a-read-only-primary-kept-its-connections.md) | In MariaDB, the store stayed with a primary that had become read-only | fixed |
 | [sql-213](sql-213-a-logical-message-was-dropped.md) | In PostgreSQL, a message for logical decoding was dropped beside another transaction | fixed |
+| [sql-221](sql-221-more-ways-to-an-extension.md) | In PostgreSQL, there were more ways to an extension's code with no type in sight | fixed |
+| [sql-222](sql-222-new-code-needed-more-care.md) | In PostgreSQL, work went on with an old idea of the settings and triggers | fixed |
+| [sql-223](sql-223-a-pooler-dropped-the-settings.md) | In PostgreSQL, a pooler could drop the settings that guard a handler | fixed |
+| [sql-224](sql-224-claims-expired-on-an-old-primary.md) | In MariaDB, claims were expired on a primary that had become read-only | fixed |
+| [sql-225](sql-225-a-batchs-time-limit-was-caught.md) | In the reservation store, a routine could catch the batch's time limit | fixed |
+| [sql-226](sql-226-a-clock-fired-the-backstop.md) | In PostgreSQL, a clock that jumped forward could fire the backstop unseen | fixed |
 | [sql-240](sql-240-more-sql-was-misread.md) | In MariaDB, more spellings hid a write that no abort undoes | fixed |
 | [sql-241](sql-241-a-change-to-the-session-hid-a-write.md) | In MariaDB, a change to the session hid a write that no abort undoes | fixed |
 | [sql-242](sql-242-a-condition-hid-built-sql.md) | In PostgreSQL, a condition hid the SQL that followed it | fixed |

@@ -7,13 +7,14 @@
 **Cause.** The store looks for such code as the work begins.
 
 **Fixed so far.** If the code has changed by the vote, those queries are judged again, and the work gets a conflict (`judgeAgain`, in `store/postgres/admit.go`).
+So does work that may have used a routine which is gone by then; see [sql-172](sql-172-new-code-loses-a-setting.md).
 
-**Still open.** Code that is made after the work begins, and is gone by the vote. A handler can also decline for what new code returns.
+**Still open.** An old routine that is reached through a view, an operator or the like, which is made after the work begins and is gone by the vote. A handler can also decline for what new code returns.
 
 **Tried,** by somebody else, in SQL: to allow the write, see that it was made, and undo it. A write does show, as a new lock on a transaction id. But a `nextval` shows nowhere, and changes the open transaction's `lastval()`, which is a new wrong answer.
 And the server cannot allow a write inside a transaction that is read-only, so the gap would stay there.
-A routine that has come and gone cannot be found afterwards; see [sql-172](sql-172-new-code-loses-a-setting.md). To refuse every read beside a transaction would break ordinary code.
+What sql-172 cannot find afterwards cannot be found here either. To refuse every read beside a transaction would break ordinary code.
 
-**Test.** `TestAWriteInNewCodeIsNotDroppedBesideAnotherTransaction` (`store/postgres`). Its subtest is expected to fail.
+**Tests.** `TestAWriteInNewCodeIsNotDroppedBesideAnotherTransaction` (`store/postgres`). `TestAWriteIsNotDroppedThroughAViewThatComesAndGoes` is expected to fail.
 
 **Cost.** That of sql-172.

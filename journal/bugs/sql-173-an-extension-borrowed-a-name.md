@@ -10,4 +10,4 @@
 
 **Cost.** While such an extension is not marked, a statement that uses that name is refused, even if it means the server's function.
 
-**Not covered.** An extension's own implicit cast can still lead a call to one of its functions or operators, with no type in sight, if none of the server's fits. That was read, and not run. It matters only if the code behind a type changes or reads a custom setting.
+**Attacked** by somebody else, who found six more ways, with implicit casts and operators among them ([sql-221](sql-221-more-ways-to-an-extension.md)).

@@ -7,6 +7,6 @@
 **Fix.** It waits for the open transaction, as `FOR UPDATE` does (`unrefused`, in `store/postgres/swallow.go`). So do the functions that make or drop a replication origin or import collations.
 They were found by calling 220 of the server's volatile functions in a read-only transaction, and looking for a write or a lock. About half accepted the arguments that they were given.
 
-**Test.** New cases of `TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction` (`store/postgres`).
+**Test.** New cases of `TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction` (`store/postgres`). `TestAnAdvisoryLockIsNotDroppedBesideAnotherTransaction` has a routine and a view too.
 
 **Cost.** Code that takes such a lock beside its own open transaction waits for itself, and fails. It should take the lock in that transaction.

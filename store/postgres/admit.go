@@ -57,6 +57,8 @@ func (w *work) admit(query string, _, _ sqlwork.Sender) (string, error) {
 	return query, err
 }
 
+var errUnprepared = errors.New("it now has a setting, a lock or a deferred check that the store has not been looking after")
+
 // judgeAgain is for the vote, if the database's code has changed since the work began. The work may have run the new code.
 func (w *work) judgeAgain(ctx context.Context, conn *pgx.Conn, version string) error {
 	now, err := w.store.readRoutines(ctx, conn, version)
@@ -68,6 +70,10 @@ func (w *work) judgeAgain(ctx context.Context, conn *pgx.Conn, version string) e
 	}
 	if slices.ContainsFunc(w.beside, now.swallowsWrite) {
 		err = errSwallows
+	}
+	if had, watched := w.routines, w.watched(); now.deferring && !had.deferring || now.constraining && !had.constraining || now.locking && !had.locking ||
+		slices.ContainsFunc(now.settings.inCode, func(name string) bool { return !slices.Contains(watched, name) }) {
+		err = errUnprepared
 	}
 	for query := range w.statements {
 		err = cmp.Or(err, gate.Check(query, now.refused), sets(now, query, w.path))

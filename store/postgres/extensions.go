@@ -28,6 +28,10 @@ const (
 
 	isTrusted = `coalesce(strpos(obj_description(pg_proc.oid, 'pg_proc'), '` + sqlwork.Trusted + `') > 0, false)`
 
+	// fitsBetter follows two lists of types, an extension's and the server's. It picks the places in which the first may be chosen for a literal.
+	fitsBetter = `AS pair (ours, theirs) LEFT JOIN pg_type t ON t.oid = ours
+		WHERE CASE WHEN ours < 16384 OR theirs = 0 THEN ours <> theirs ELSE typispreferred OR typcategory = 'S' AND theirs <> 'text'::regtype END`
+
 	// unreadExtensions is part of a WITH. It gives the functions in C that are refused, the members of their extensions with the
 	// arrays of their types, and those members that go with the types. Those are all but the ones with a name of their own, and
 	// the casts and operators that work on the server's types alone. A function has the server's name only if one of the server's
@@ -40,8 +44,8 @@ const (
 		of_types AS MATERIALIZED (SELECT classid, objid FROM unread_member WHERE CASE classid
 			WHEN 'pg_proc'::regclass THEN EXISTS (SELECT FROM pg_proc own JOIN pg_proc builtin USING (proname)
 				WHERE own.oid = objid AND builtin.oid < 16384 AND 16384 <= ANY (own.proargtypes::oid[]) AND builtin.pronargs = own.pronargs
-					AND NOT EXISTS (SELECT FROM unnest(own.proargtypes::oid[], builtin.proargtypes::oid[]) AS pair (ours, theirs) JOIN pg_type t ON t.oid = ours
-						WHERE CASE WHEN ours < 16384 THEN ours <> theirs ELSE typcategory = 'S' AND theirs <> 'text'::regtype END))
+					AND own.pronargdefaults = 0 AND own.provariadic = 0 AND own.proargnames IS NULL
+					AND NOT EXISTS (SELECT FROM unnest(own.proargtypes::oid[], builtin.proargtypes::oid[]) ` + fitsBetter + `))
 			WHEN 'pg_operator'::regclass THEN EXISTS (SELECT FROM pg_operator WHERE oid = objid AND greatest(oprleft, oprright) >= 16384)
 			WHEN 'pg_cast'::regclass THEN EXISTS (SELECT FROM pg_cast WHERE oid = objid AND greatest(castsource, casttarget) >= 16384)
 			ELSE classid NOT IN ('pg_class'::regclass, 'pg_event_trigger'::regclass) END
@@ -55,13 +59,20 @@ const (
 		WHERE deptype = 'n' AND refclassid NOT IN ('pg_proc'::regclass, 'pg_class'::regclass, 'pg_namespace'::regclass, 'pg_language'::regclass)
 			AND d.classid NOT IN ('pg_amproc'::regclass, 'pg_amop'::regclass) AND (d.classid, d.objid) NOT IN (SELECT classid, objid FROM unread_member)`
 
-	// extensionLinks are more rows of readLinks. An operator that the server lacks can be used on literals, with no type in sight.
+	// extensionLinks are more rows of readLinks. With no type in sight, a statement can still use an operator on literals unless the server
+	// has one that is chosen first, or name the extension's schema, or set off an implicit cast from one of the server's types.
 	extensionLinks = `SELECT name, 0, '` + unreadable + `' FROM unread_member
 		UNION ALL SELECT '` + aType + `' || lower(typname), 0, quote_ident(name) || '(_)' FROM unread_member JOIN pg_type ON classid = 'pg_type'::regclass AND objid = oid
 			WHERE typtype <> 'c'
 		UNION ALL SELECT '` + operator + `' || oprname, oprnamespace, quote_ident(name) || '(_)'
-			FROM unread_member JOIN of_types USING (classid, objid) JOIN pg_operator ON classid = 'pg_operator'::regclass AND objid = oid
-			WHERE oprname NOT IN (SELECT oprname FROM pg_operator WHERE oid < 16384)
+			FROM unread_member JOIN of_types USING (classid, objid) JOIN pg_operator own ON classid = 'pg_operator'::regclass AND objid = oid
+			WHERE NOT EXISTS (SELECT FROM pg_operator builtin WHERE builtin.oid < 16384 AND builtin.oprname = own.oprname
+				AND NOT EXISTS (SELECT FROM unnest(ARRAY[own.oprleft, own.oprright], ARRAY[builtin.oprleft, builtin.oprright]) ` + fitsBetter + `))
+		UNION ALL SELECT '` + qualified + operator + `', 0, quote_ident(name) || '(_)' FROM unread_member WHERE classid = 'pg_operator'::regclass
+		UNION ALL SELECT '` + qualified + `' || lower(proname), pronamespace, quote_ident(name) || '(_)'
+			FROM unread_member JOIN of_types USING (classid, objid) JOIN pg_proc ON classid = 'pg_proc'::regclass AND objid = oid
+		UNION ALL SELECT '` + anyStatement + `', 0, quote_ident(name) || '(_)' FROM unread_member JOIN pg_cast ON classid = 'pg_cast'::regclass AND objid = oid
+			WHERE castcontext = 'i' AND castsource < 16384
 		UNION ALL SELECT '` + sqlwork.View + `' || lower(relname), relnamespace, text FROM of_table JOIN extension_uses USING (classid, objid) JOIN pg_class ON oid = rel
 			WHERE classid = 'pg_class'::regclass`
 
@@ -72,4 +83,5 @@ const (
 
 	anExtension = "the extension "
 	aType       = "the type "
+	qualified   = "with its schema, "
 )

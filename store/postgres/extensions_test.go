@@ -2,16 +2,20 @@ package postgres_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
+	"github.com/keelwright/keelwright/store/postgres"
 )
 
 func TestCodeInCIsRefusedOnlyWhereItIsReachedAndNotTrusted(t *testing.T) {
@@ -94,7 +98,115 @@ func TestCodeThatIsNewerThanTheWorkIsJudgedToo(t *testing.T) {
 		lose(t, `CREATE OR REPLACE FUNCTION configure(text, text, bool) RETURNS text LANGUAGE sql AS 'SELECT set_config($1, $2, $3)'`)
 	})
 	t.Run("and is gone by the vote", func(t *testing.T) {
-		knownbug.Fails(t, "sql-172")
 		lose(t, inC, `DROP FUNCTION configure`)
 	})
+}
+
+// What the store does between the application's transactions depends on the code that it has read. Here no routine changes.
+func TestWorkDoesNotCommitWithoutTheCareThatNewCodeNeeds(t *testing.T) {
+	for name, c := range map[string]struct {
+		migration  string
+		statements []string
+	}{
+		"a view that makes a setting": {`CREATE VIEW east AS SELECT set_config('app.tenant', 'east', false)`,
+			[]string{`SELECT * FROM east`, `INSERT INTO counts VALUES (concat(current_setting('app' || '.tenant', true)), 1)`}},
+		"a deferred trigger that reads one": {`CREATE CONSTRAINT TRIGGER stamp AFTER INSERT ON sales INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION stamp()`,
+			[]string{`INSERT INTO sales SELECT set_config('app.region', 'east', true)`}},
+		"a view that takes a lock for the session": {`CREATE VIEW turn AS SELECT pg_advisory_lock(1)::text`, []string{`SELECT * FROM turn`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+			outside.Do(`CREATE TABLE sales (region text); CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS
+				$$ BEGIN INSERT INTO counts VALUES (concat(current_setting('app.region', true)), 1); RETURN NULL; END $$`)
+			db, migrate := serve(t, cluster, outside.DSN), sync.OnceFunc(func() { outside.Do(c.migration) })
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				_, err := db.ExecContext(ctx, `SELECT 1`)
+				migrate()
+				for i := 0; i < len(c.statements) && err == nil; i++ {
+					_, err = db.ExecContext(ctx, c.statements[i])
+				}
+				return err
+			}, keelwright.ReadYourWrites())
+			if err == nil && outside.Number(`SELECT count(*) FROM counts WHERE k = 'east'`) != 1 {
+				t.Error("it committed, though the setting or the lock was lost")
+			}
+		})
+	}
+}
+
+// The function is old, and only the way to it comes and goes.
+func TestASettingIsNotLostThroughAnOperatorThatComesAndGoes(t *testing.T) {
+	knownbug.Fails(t, "sql-172")
+	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside.Do(`CREATE FUNCTION configure(text, text) RETURNS text LANGUAGE sql AS 'SELECT set_config($1, $2, false)'`)
+	db := serve(t, cluster, outside.DSN)
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		if _, err := db.ExecContext(ctx, `SELECT 1`); err != nil {
+			return err
+		}
+		outside.Do(`CREATE OPERATOR <== (LEFTARG = text, RIGHTARG = text, FUNCTION = configure)`)
+		defer outside.Do(`DROP OPERATOR <== (text, text)`)
+		_, err := db.ExecContext(ctx, `SELECT ('app' || '.tenant') <== 'east'`)
+		if err == nil {
+			_, err = db.ExecContext(ctx, `INSERT INTO counts VALUES (concat(current_setting('app' || '.tenant', true)), 1)`)
+		}
+		return err
+	}, keelwright.ReadYourWrites())
+	if err == nil && outside.Number(`SELECT count(*) FROM counts WHERE k = 'east'`) != 1 {
+		t.Error("the row was committed without its tenant")
+	}
+}
+
+// A migration costs nothing to work that uses only what its connection has used before, or that is the migration itself.
+func TestWorkCommitsThoughRoutinesThatItDoesNotUseComeAndGo(t *testing.T) {
+	db, ctx := dialect.Private(t), t.Context()
+	store := open(t, db.DSN, count, postgres.WithConnections(1))
+	for n, migration := range []string{``, ``, `CREATE FUNCTION other() RETURNS int RETURN 1; DROP FUNCTION other`} {
+		work, req := joinedWork(t, store, `INSERT INTO counts VALUES (random()::text, 1)`), sqltest.Request(uint32(n+1), "")
+		db.Do(migration)
+		sqltest.Check(t, errors.Join(work.Prepare(ctx, req), store.Commit(ctx, req.Part)))
+	}
+	work, req := joinedWork(t, store, `CREATE FUNCTION own() RETURNS int RETURN 1; SELECT own()`), sqltest.Request(9, "")
+	sqltest.Check(t, errors.Join(work.Prepare(ctx, req), store.Commit(ctx, req.Part)))
+	db.WantTotal(3)
+}
+
+// Each statement names no type, and only functions and operators that the server has too. Yet the server picks the extension's.
+func TestCodeInCIsRefusedThoughTheServerHasItsName(t *testing.T) {
+	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside.Do(`CREATE EXTENSION citext; UPDATE pg_extension SET extname = 'stranger' WHERE extname = 'citext'`)
+	db := serve(t, cluster, outside.DSN)
+	run := func(statement string) error {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			_, err := db.ExecContext(ctx, statement)
+			return err
+		})
+		return err
+	}
+	const control = `SELECT 'a' = 'b', pg_catalog.strpos('a', 'b'), c.max FROM (SELECT 1 AS max) AS c`
+	function := func(name, rest string) string {
+		return `CREATE FUNCTION ` + name + rest + `; ALTER EXTENSION stranger ADD FUNCTION ` + strings.Replace(name, " DEFAULT ''", "", 1) + `; `
+	}
+	const compares = ` RETURNS bool LANGUAGE internal AS 'texteq'`
+	for _, c := range []struct{ add, statement string }{
+		{``, `SELECT ` + outside.Name() + `.strpos('a', 'A')`},
+		{``, `SELECT 'a' OPERATOR(` + outside.Name() + `.=) 'A'`},
+		{`CREATE OPERATOR <-> (LEFTARG = citext, RIGHTARG = citext, FUNCTION = citext_eq); ALTER EXTENSION stranger ADD OPERATOR <-> (citext, citext)`, `SELECT 'a' <-> 'A'`},
+		{function(`starts_with(whole citext, part citext)`, compares), `SELECT starts_with(whole => 'a', part => 'a')`},
+		{function(`string_to_array(citext, text DEFAULT '')`, compares), `SELECT string_to_array('a')`},
+		{function(`from_number(int)`, ` RETURNS citext LANGUAGE internal AS 'to_hex32'`) +
+			`CREATE CAST (int AS citext) WITH FUNCTION from_number AS IMPLICIT; ALTER EXTENSION stranger ADD CAST (int AS citext)`, `SELECT strpos(1, 1)`},
+	} {
+		if err := run(control); err != nil {
+			t.Fatalf("before %s, the control gave %v", c.statement, err)
+		}
+		outside.Do(c.add, c.statement)
+		if err := run(c.statement); !strings.Contains(fmt.Sprint(err), sqlwork.Trusted) {
+			t.Errorf("%s gave %v", c.statement, err)
+		}
+	}
+	outside.Do(`COMMENT ON EXTENSION stranger IS 'keelwright:trusted'`)
+	if err := run(`SELECT strpos(1, 1), 'a' <-> 'A'`); err != nil {
+		t.Errorf("once the extension was trusted: %v", err)
+	}
 }

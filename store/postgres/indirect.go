@@ -34,7 +34,7 @@ const (
 
 	// These match a stored expression that locks rows or calls nextval or setval, and one that calls any of [unrefused].
 	writesRefused = ` ~ ':hasForUpdate true|:funcid (157[46]|1765) '`
-	writesAnyway  = ` ~ ':funcid (3036|357[78]|957|715|3457|76[47]|3460|955|1004|3172|964) '`
+	writesAnyway  = ` ~ ':funcid (3036|357[78]|3089|309[0-6]|957|715|3457|76[47]|3460|955|1004|3172|964) '`
 
 	// storedCode has the expressions that a query can run, and that no routine's text shows.
 	storedCode = `SELECT '` + sqlwork.View + `' || lower(relname), relnamespace, tree FROM pg_class JOIN (SELECT ev_class, concat(ev_qual, ev_action) ` + ownRules + `
@@ -201,6 +201,12 @@ func (l *links) read(t sqlwork.Tokens, isStatement bool) *piece {
 	for i, token := range t {
 		if l.types[token] {
 			p.uses = append(p.uses, aType+token)
+		}
+		if t.At(i-1) == "." && t.At(i-2) != "pg_catalog" && t.At(i+1) == "(" {
+			p.uses = append(p.uses, qualified+token)
+		}
+		if token == "operator" && t.At(i+1) == "(" && t.At(i+2) != "pg_catalog" {
+			p.uses = append(p.uses, qualified+operator)
 		}
 		switch before, after := t.At(i-1), t.At(i+1); {
 		case token == anyTable, token == anyRoutine:

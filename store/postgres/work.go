@@ -56,6 +56,7 @@ type work struct {
 	conn      *pgconn.PgConn // only for the settings that the server reports
 	isolation string         // that the application's own connections have by default
 	routines  *routines
+	began     glance
 	waiter    *waiter
 
 	// The session guards these.
@@ -121,7 +122,7 @@ func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error
 		INSERT INTO keelwright_fence VALUES (`+w.placeholder+`);
 		SELECT pg_try_advisory_xact_lock(hashtextextended('`+lockName+`', 0)), pg_backend_pid(), txid_current() % 4294967296,
 			current_setting('default_transaction_isolation'), `+markTransaction+`;
-		`+beforeCatalog+`; SELECT `+routinesVersion+`; `+afterCatalog)
+		`+catalogAtBegin)
 	if err != nil {
 		return err
 	}
@@ -131,8 +132,8 @@ func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error
 	if _, err = fmt.Sscan(row[1]+" "+row[2], &w.backend.pid, &w.backend.xid); err != nil {
 		return err
 	}
-	w.conn, w.isolation = conn.PgConn(), row[3]
-	w.routines, err = w.store.readRoutines(ctx, conn, row[5])
+	w.conn, w.isolation, w.began = conn.PgConn(), row[3], glanceAtBegin(row[5:])
+	w.routines, err = w.store.readRoutines(ctx, conn, w.began.version)
 	return err
 }
 
@@ -238,28 +239,34 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 		}
 	}
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
-	version := `SELECT ''`
+	catalog, more := "", 0
 	if w.joined {
-		version = beforeCatalog + `; SELECT ` + routinesVersion + `; ` + afterCatalog
+		catalog, more = catalogAtVote, glanceValues
 	}
 	row, err := values(ctx, conn, w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;
 		UPDATE keelwright_fence f SET part = ours.part FROM (SELECT part FROM (VALUES (decode('%x', 'hex'))) AS key (part),
 			pg_advisory_xact_lock(`+attemptLock+`)) AS ours WHERE f.part = %s;
 		SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = decode('%x', 'hex') AND below > decode('%x', 'hex')),
 			txid_current() %% 4294967296, (SELECT count(*) FROM keelwright_fence WHERE part = decode('%[1]x', 'hex') AND NOT vetoed)`,
-		sqlstore.Key(part), w.placeholder, series, epoch)+"; "+version)
+		sqlstore.Key(part), w.placeholder, series, epoch)+"; "+catalog)
 	if err != nil {
 		return err
 	}
-	switch row = row[len(row)-4:]; {
+	switch row = row[len(row)-3-more:]; {
 	case row[0] == "t":
 		return keelwright.ErrForgotten
 	case row[1] != strconv.FormatInt(w.backend.xid, 10) || row[2] != "1":
 		return ErrEnded
-	case w.joined && row[3] != w.routines.version:
-		return w.judgeAgain(ctx, conn, row[3])
+	case !w.joined:
+		return nil
 	}
-	return nil
+	now := glanceAtVote(row[3:])
+	if now.version != w.began.version {
+		if err := w.judgeAgain(ctx, conn, now.version); err != nil {
+			return err
+		}
+	}
+	return now.checkSince(w.began)
 }
 
 // values runs statements in one round trip, and returns the values in all their rows. They are planned

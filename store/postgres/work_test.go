@@ -135,9 +135,31 @@ func TestAWriteInNewCodeIsNotDroppedBesideAnotherTransaction(t *testing.T) {
 	}
 	writeBeside(t)
 	t.Run("that is gone by the vote", func(t *testing.T) {
-		knownbug.Fails(t, "sql-142")
 		writeBeside(t, `DROP FUNCTION add_beside`)
 	})
+}
+
+// The same, where the function is old, and only the way to it comes and goes.
+func TestAWriteIsNotDroppedThroughAViewThatComesAndGoes(t *testing.T) {
+	knownbug.Fails(t, "sql-142")
+	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside.Do(`INSERT INTO counts VALUES ('k', 0)`,
+		`CREATE FUNCTION add_beside() RETURNS int LANGUAGE plpgsql AS 'BEGIN UPDATE counts SET n = n + 1; RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END'`)
+	db := serve(t, cluster, outside.DSN)
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		tx, err := db.BeginTx(ctx, nil)
+		if err != nil {
+			return err
+		}
+		defer tx.Rollback()
+		outside.Do(`CREATE VIEW added AS SELECT add_beside()`)
+		defer outside.Do(`DROP VIEW added`)
+		_, err = db.ExecContext(ctx, `SELECT * FROM added`)
+		return err
+	}, keelwright.ReadYourWrites())
+	if err == nil {
+		outside.WantTotal(1)
+	}
 }
 
 // Where only reads are allowed, the server also refuses to lock a row.
@@ -211,6 +233,36 @@ func TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction(t *test
 				t.Errorf("%s ended with %v", query, err)
 			}
 			return nil
+		}, keelwright.ReadYourWrites())
+		sqltest.Check(t, err)
+	}
+}
+
+// The end of a query that ran beside a transaction would release its lock, which is to be held until the outcome.
+func TestAnAdvisoryLockIsNotDroppedBesideAnotherTransaction(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE FUNCTION lock_seat() RETURNS bool LANGUAGE sql AS 'SELECT pg_try_advisory_xact_lock(2201)'`,
+		`CREATE VIEW seat AS SELECT pg_advisory_xact_lock_shared(2201)::text`)
+	db := serve(t, cluster, outside.DSN)
+	for _, query := range []string{`SELECT pg_advisory_xact_lock(2201)`, `SELECT lock_seat()`, `SELECT * FROM seat`} {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			isHeld := func() bool {
+				return outside.Number(`SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 2201`) > 0
+			}
+			tx, err := db.BeginTx(ctx, nil)
+			if err != nil {
+				return err
+			}
+			if _, err := db.ExecContext(ctx, query); err == nil && !isHeld() {
+				t.Errorf("%s succeeded, and nothing is locked", query)
+			}
+			if err := tx.Commit(); err != nil {
+				return err
+			}
+			if _, err = db.ExecContext(ctx, query); err == nil && !isHeld() { // the control
+				t.Errorf("with no transaction open, %s locked nothing", query)
+			}
+			return err
 		}, keelwright.ReadYourWrites())
 		sqltest.Check(t, err)
 	}
