@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -104,12 +105,48 @@ type service struct {
 	replica   *keelwright.Service // the last
 }
 
+// borrowed has the database that each running test has to itself, and those that are free. A new store makes a routine,
+// and joined work that was open in the same database would be tried again.
+var borrowed = struct {
+	sync.Mutex
+	of   map[*testing.T]string
+	free []string
+}{of: map[*testing.T]string{}}
+
+// newSchema returns a connection string.
+func (w *world) newSchema() string {
+	borrowed.Lock()
+	defer borrowed.Unlock()
+	execute := func(dsn, statement string) {
+		db := must(sql.Open("pgx", dsn))
+		defer db.Close()
+		must(db.Exec(statement))
+	}
+	schema, name := fmt.Sprint("test", schemas.Add(1)), borrowed.of[w.T]
+	if name == "" {
+		if len(borrowed.free) == 0 {
+			execute(database.DSN(""), "CREATE DATABASE "+schema)
+			borrowed.free = []string{schema}
+		}
+		name, borrowed.free = borrowed.free[0], borrowed.free[1:]
+		borrowed.of[w.T] = name
+		w.Cleanup(func() {
+			borrowed.Lock()
+			defer borrowed.Unlock()
+			borrowed.free = append(borrowed.free, name)
+			delete(borrowed.of, w.T)
+		})
+	}
+	dsn := strings.Replace(database.DSN(schema), "/postgres?", "/"+name+"?", 1)
+	execute(dsn, "CREATE SCHEMA "+schema)
+	return dsn
+}
+
 func (w *world) start(name string, replicas int, handle handler) *service {
-	schema, s := fmt.Sprint("test", schemas.Add(1)), new(service)
-	check(database.Create(schema))
+	dsn, s := w.newSchema(), new(service)
 	profile := must(os.ReadFile(w.cluster.ServiceProfile(name)))
 	for range replicas {
-		db, participant, err := postgres.OpenDB(w.Context(), database.DSN(schema), keelwright.WithProfile(profile))
+		db, participant, err := postgres.OpenDB(w.Context(), dsn, keelwright.WithProfile(profile))
 		check(err)
 		w.Cleanup(func() { check(db.Close()) })
 		s.db, s.replica = db, participant

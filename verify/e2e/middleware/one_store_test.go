@@ -3,7 +3,6 @@ package middleware_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -21,9 +20,7 @@ func TestAKeyCommitsOnceThoughItsServiceHasOpenedASecondDatabase(t *testing.T) {
 			w := &world{t, httpProtocol, cluster, cluster.Dial(cluster.ClientProfile("desk")), make(chan string, 1000)}
 			profile := must(os.ReadFile(w.cluster.ServiceProfile("desk")))
 			for range databases {
-				schema := fmt.Sprint("test", schemas.Add(1))
-				check(database.Create(schema))
-				db, _, err := postgres.OpenDB(w.Context(), database.DSN(schema), keelwright.WithProfile(profile))
+				db, _, err := postgres.OpenDB(w.Context(), w.newSchema(), keelwright.WithProfile(profile))
 				check(err)
 				w.Cleanup(func() {
 					if err := db.Close(); databases == 1 || !errors.Is(err, keelwright.ErrWrongStore) {
