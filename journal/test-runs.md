@@ -45,6 +45,7 @@ Seeds shift with the code, so each of those has a test of its own in [bugs.md](.
 | 7022001986, at d4bb46d6 | P4: a client got no answer. | **A real miss,** now fixed: [core-140](bugs/core-140-a-resumed-opener-ignored-a-refusal.md). |
 | 3023003304, at e1cd6f65 | An acceptor gave up on 128 epochs. | Two bad disks of three, which the simulator takes for one. A replaced machine met only a member that had lost its disk, as in [core-9](bugs/core-9-a-replaced-machine-changes-an-abort.md), and they opened series of their own. That disk was then rolled back, so both that knew of them were gone. |
 | 3023003557, at e1cd6f65 | The only store of a service said that it had forked. | **A real bug:** [core-171](bugs/core-171-a-dropped-mark-looks-like-a-fork.md). |
+| 2023005959, at e1cd6f65 | P4: a service still held a part. | **A real miss, and [core-14](bugs/core-14-a-contradicted-majority-waits.md),** as 2021003811 was. A store vetoed, was restored, and voted prepared. Of the three acceptors left of five, two had the abort and one the commit. |
 
 ## On starved machines
 
