@@ -90,6 +90,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-20](ops-20-a-held-part-that-nobody-named.md) | Nothing gave an operator the id of a part whose epoch was lost | fixed |
 | [ops-26](ops-26-a-successor-lost-its-lists.md) | A part could not be forced once a successor had lost every copy of its list | fixed |
 | [ops-31](ops-31-a-no-that-waited-for-ever.md) | After a loss of disks, a service that had said no kept the group from retiring | fixed |
+| [ops-40](ops-40-a-connection-was-touched-after-its-return.md) | In PostgreSQL, the store touched a connection that had gone back to the pool | fixed |
 | [disk-1](disk-1-a-cluster-from-the-chart-kept-locks.md) | A cluster from the Helm chart kept locks after one lost disk | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |

@@ -245,7 +245,15 @@ func (w *waiter) note(sql string) {
 }
 
 // watch calls a function that uses the session. If a wait was ended, the result is errLockTimeout, or errMaybeCaught unless that failed the function.
-func (w *waiter) watch(f func() error) (err error) {
+func (w *waiter) watch(f func() error) error { return w.watchOn(w.conn, f) }
+
+// A closer is the session's connection, as the caller may touch it once the function has returned.
+type closer interface {
+	IsClosed() bool
+	Close(context.Context) error
+}
+
+func (w *waiter) watchOn(conn closer, f func() error) (err error) {
 	l, u := w.watcher, &use{waiter: w, since: time.Now()}
 	l.mu.Lock()
 	if l.uses[u] = true; u.since.Add(w.limit).Before(l.next) {
@@ -264,7 +272,7 @@ func (w *waiter) watch(f func() error) (err error) {
 			<-cancelling
 		}
 		switch {
-		case err != nil && w.conn.IsClosed(), errors.Is(err, sqlstore.ErrInspect): // nothing is kept, and these say more
+		case err != nil && conn.IsClosed(), errors.Is(err, sqlstore.ErrInspect): // nothing is kept, and these say more
 		case u.unsure:
 			err = errMaybeCaught
 		case u.cancels == 1 && sqlState(err) == queryCanceled:
@@ -275,7 +283,7 @@ func (w *waiter) watch(f func() error) (err error) {
 		if u.unsure {
 			ctx, cancel := context.WithTimeout(context.Background(), endWait)
 			defer cancel()
-			_ = w.conn.Close(ctx)
+			_ = conn.Close(ctx)
 		}
 	}()
 	return f()

@@ -2,14 +2,17 @@ package postgres_test
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 	"github.com/keelwright/keelwright/store/postgres"
 )
 
@@ -221,5 +224,26 @@ func TestAWaitEndsInAConflictThoughTheWatcherCannotConnect(t *testing.T) {
 	req := sqltest.Request(1, `SELECT add($1)`)
 	if err := store.Prepare(t.Context(), req); !errors.Is(err, keelwright.ErrConflict) || sqltest.Holds(t, store, req.Part) {
 		t.Errorf("Prepare = %v, or the part is held", err)
+	}
+}
+
+// The driver calls a connection bad if a statement's context has already ended. It then goes back to the pool at once, which closes it
+// in the background. It is the race detector that fails this.
+func TestAConnectionThatHasGoneBackToThePoolIsLeftAlone(t *testing.T) {
+	store := open(t, dialect.Database(t).DSN, postgres.NoHandler, postgres.WithLockTimeout(time.Hour)) // a look would order the two
+	work, err := store.Begin(t.Context(), "yard", keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	defer work.Discard()
+	joined, err := sqlwork.NewGuest(t.Context(), nil, work)
+	sqltest.Check(t, err)
+	err = joined.Run(`SELECT 1`, func(ctx context.Context, conn *sql.Conn) error {
+		ended, cancel := context.WithCancel(ctx)
+		cancel()
+		_, err := conn.ExecContext(ended, `SELECT 1`)
+		time.Sleep(100 * time.Millisecond) // for the pool to close it
+		return err
+	})
+	if err == nil || work.Prepare(t.Context(), sqltest.Request(1, "k")) == nil {
+		t.Errorf("the statement gave %v, or the work was prepared", err)
 	}
 }

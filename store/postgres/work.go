@@ -138,6 +138,7 @@ func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error
 }
 
 func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
+	watch := func(use func() error) error { return w.waiter.watchOn(lent{conn}, use) }
 	return sqlwork.Dialect{
 		Syntax:            gate.Syntax,
 		FailureSpreads:    true,
@@ -150,10 +151,10 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		Configured:        w.configured,
 		ChangesByRoutines: w.changesBy,
 		NewSender:         "DISCARD SEQUENCES", // or lastval and currval would give another connection's id
-		Watch:             w.waiter.watch,
+		Watch:             watch,
 		Send: func(query string, send func(string) error) error {
 			w.waiter.note(query)
-			return w.waiter.watch(func() error { return send(query) })
+			return watch(func() error { return send(query) })
 		},
 		Check: func(err error) error {
 			if errors.Is(err, errMaybeCaught) { // the server may not have failed the application's transaction
@@ -172,7 +173,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 		IsConflict: isConflict,
 		Rollback:   func(ctx context.Context) error { return giveUp(ctx, conn) },
 		Abandon: func() {
-			_ = withPgx(conn, func(conn *pgx.Conn) error { return conn.Close(context.Background()) })
+			_ = lent{conn}.Close(context.Background())
 			_ = conn.Close() // the server may have closed it first
 		},
 		Kill: func(ctx context.Context) { _, _ = w.store.end(ctx, w.backend) }, // failing that, the idle limit ends it
@@ -286,6 +287,20 @@ func values(ctx context.Context, conn *pgx.Conn, statements string) (row []strin
 
 func withPgx(conn *sql.Conn, use func(*pgx.Conn) error) error {
 	return conn.Raw(func(raw any) error { return use(raw.(*stdlib.Conn).Conn()) })
+}
+
+// A lent connection is in the hands of database/sql, which gives it back to the pool as soon as the driver calls it bad.
+// So it is touched only through withPgx, which fails from then on.
+type lent struct{ conn *sql.Conn }
+
+func (l lent) IsClosed() bool {
+	closed := true
+	_ = withPgx(l.conn, func(conn *pgx.Conn) error { closed = conn.IsClosed(); return nil })
+	return closed
+}
+
+func (l lent) Close(ctx context.Context) error {
+	return withPgx(l.conn, func(conn *pgx.Conn) error { return conn.Close(ctx) })
 }
 
 // giveUp rolls back any open transaction, and returns the connection to the pool.
