@@ -5,7 +5,7 @@ import type { IncomingMessage } from "node:http";
 
 type Method = (this: { handle: Function }, ...args: unknown[]) => unknown;
 type Router = { stack?: object[]; params?: Record<string, Function[]> };
-type Routed = IncomingMessage & { app?: Function & { _router?: Router; router?: Router }; route?: Router; params?: unknown };
+type Routed = IncomingMessage & { app?: Function & { _router?: Router; router?: Router }; route?: Router; _parsedUrl?: unknown };
 
 type Watcher = { returned(promise: unknown): void; failed(thrown: unknown): void; dismissed(): void; lost(thrown: unknown): void };
 
@@ -32,9 +32,13 @@ export function watchHandlers(request: Routed, watcher: Watcher): void {
       watcher.lost(new Error("Keelwright cannot tell when a handler of this version of Express has finished: use version 4 or 5"));
     }
   };
-  // The request may yet reach an application, or one of another copy of Express. Each sets this before it calls a handler.
-  let { params } = request;
-  Object.defineProperty(request, "params", { configurable: true, enumerable: true, get: () => params, set: (value) => ((params = value), look()) });
+  // The request may yet reach an application, or one of another copy of Express. Each reads the parsed URL before it picks a handler,
+  // and sets the route before it enters one. It also sets params, but validators define that anew, which would leave it read-only.
+  let { _parsedUrl: url, route } = request;
+  Object.defineProperties(request, {
+    _parsedUrl: { configurable: true, enumerable: true, get: () => (look(), url), set: (value) => (url = value) },
+    route: { configurable: true, enumerable: true, get: () => route, set: (value) => ((route = value), look()) },
+  });
   look();
 }
 

@@ -565,6 +565,16 @@ for (const [name, layout] of Object.entries(layouts)) {
   });
 }
 
+test("a validator may define the request's params anew, as celebrate does", async () => {
+  const validator: express.RequestHandler = (request, _, next) => {
+    Object.defineProperty(request, "params", { value: { id: Number(request.params.id) } });
+    next();
+  };
+  routes.get("/:id", validator);
+  routes.get("/:id", async (request, response) => response.json((await db.query(insert, [request.params.id])).rowCount));
+  await checkJoined(() => call(`${api}/7`), ["7"]);
+});
+
 test("Fastify, which hides a handler that goes on after its response, cannot join", async () => {
   const fastify: (code: () => unknown) => void = runInThisContext("(code) => void code()", "/node_modules/fastify/lib/reply.js");
   const route = (response: ServerResponse) => () => void db.query(insert, ["half"]).then(() => fastify(() => response.end()));
