@@ -287,6 +287,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-85](join-85-express-hid-more-handlers.md) | Express hid more handlers, and their first half could commit | fixed |
 | [join-86](join-86-a-handler-on-another-goroutine.md) | In Go, a handler on another goroutine could commit its first half | fixed |
 | [join-90](join-90-a-validator-could-crash-a-service.md) | A validator of `params` could crash a joined service of Express | fixed |
+| [join-91](join-91-gins-context-was-taken-for-a-handler.md) | A guarded handler under Gin was refused if its goroutines used Gin's context | fixed |
 | [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md) | In Python, the search for a request ran the application's code | fixed |
 | [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |
 | [join-52](join-52-a-mark-stayed-on-a-servers-thread.md) | In Python, a mark stayed on a WSGI server's thread | fixed |

@@ -10,3 +10,5 @@ So it did with a guard, if the handler began just as the call was ending, and af
 **Test.** More cases in `TestARecoveryThatSaysNothingCommitsNoHalfOfAHandler` and `TestAnHTTPHandlerThatStopsHalfwayCommitsNothing`, and `TestAHandlerThatBeginsAsItsCallEndsCommitsNothing` (`verify/e2e/middleware`). `TestAPlainServerNeedsNoGuard` is the control. Gin 1.13.0 and Echo 4.16.6 were run by hand.
 
 **Cost.** Such middleware needs a guard after it, even if it always waits for the handler. The error says so. If the handler leaves all its statements to further goroutines, no stack shows it, which is part of [join-57](join-57-a-panic-that-leaves-no-sign.md).
+
+Somebody else has tried to break it, and found that it caused [join-91](join-91-gins-context-was-taken-for-a-handler.md). After that they ran ten set-ups of Gin, Echo and `http.TimeoutHandler`, a hundred calls each, four at a time and with the race detector. Each always committed or was always refused, as the guide says.

@@ -66,7 +66,7 @@ func (w *watch) Value(key any) any {
 		case found&inTimeout != 0:
 			w.usedInside.Store(true)
 		case found&(inGuard|inCall) != 0:
-		case found&(inHandler|inRouter) != 0:
+		case found&inHandler != 0:
 			w.moved.Store(true)
 		default:
 			w.usedAside.Store(true)
@@ -134,7 +134,7 @@ const (
 	inRecovery
 	inCall    // the goroutine on which the call joined
 	inTimeout // http.TimeoutHandler, which gives a server error if it leaves the handler running
-	inHandler // any other ServeHTTP
+	inHandler // any other ServeHTTP, or a router's like
 )
 
 var places sync.Map // by program counter
@@ -152,6 +152,9 @@ func placeOf(pc uintptr) (p place) {
 	case routerFile.MatchString(f.File):
 		if p = inRouter; strings.HasSuffix(f.File, "/recovery.go") || strings.HasSuffix(f.File, "/recover.go") {
 			p |= inRecovery
+		}
+		if !strings.HasSuffix(f.Function, ".Value") { // a handler may give Gin's context to any goroutine
+			p |= inHandler
 		}
 	case strings.HasSuffix(f.Function, "/kwhttp.(*handler).ServeHTTP"):
 		p = inCall

@@ -495,6 +495,20 @@ func TestAPlainServerNeedsNoGuard(t *testing.T) {
 	w.want(&service{db: db}, "desk:aside desk:timed desk:aside")
 }
 
+func TestAGuardedHandlerMayGiveGinsContextToItsGoroutines(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	db, participant := w.open("billing")
+	server := serveHTTP(participant, ginRouter(ginRecovery(kwhttp.Guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var writer sync.WaitGroup
+		writer.Go(func() { check(record(&ginContext{r.Context()}, db, "aside")) })
+		writer.Wait()
+	})))).ServeHTTP)
+	defer server.Close()
+	billing := w.dial(t, "billing", server.Listener.Addr().String())
+	check(w.run(func(ctx context.Context) error { return billing(ctx, "") }))
+	w.want(&service{db: db}, "desk:aside")
+}
+
 // A stalling context holds up the first to ask for its error, once it has been told how.
 type stalling struct {
 	context.Context

@@ -1,6 +1,9 @@
 package middleware_test
 
-import "net/http"
+import (
+	"context"
+	"net/http"
+)
 
 // These stand in for Gin and Echo, which kwhttp knows by the names of their files.
 
@@ -18,3 +21,9 @@ func ginRecovery(next http.Handler) http.Handler {
 func echoRecovery(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { recovers(func() { next.ServeHTTP(w, r) }) })
 }
+
+// A ginContext is what a handler under Gin may use as its context.
+type ginContext struct{ context.Context }
+
+//line /github.com/gin-gonic/gin@v1.13.0/context.go:1
+func (c *ginContext) Value(key any) any { return c.Context.Value(key) }
