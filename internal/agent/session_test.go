@@ -501,7 +501,8 @@ func TestAResetInAnotherSpellingDoesNotGetTheAgentsSetting(t *testing.T) {
 	}
 	for _, reset := range []string{`SET LOCAL datestyle TO U&'def\0061ult'`, `EXECUTE format('SET LOCAL datestyle TO ISO, %L', word)`,
 		`PERFORM set_config(lower('DateStyle'), coalesce(word, ''), true)`, `SET LOCAL session_authorization TO DEFAULT`,
-		`EXECUTE concat('SET LOCAL app.zone TO ', quote_literal(NULL), 'DEFAULT')`} {
+		`EXECUTE concat('SET LOCAL app.zone TO ', quote_literal(NULL), 'DEFAULT')`, `EXECUTE 'SET LOCAL datestyle TO ''' || word || ''''`,
+		`EXECUTE format('SET LOCAL datestyle TO ISO, ''%s''', word)`, `EXECUTE 'SET LOCAL ROLE "' || translate(word, 'default', 'none') || '"'`} {
 		try(true, "", reset)
 	}
 	try(true, "SET datestyle = 'default'", "NULL")

@@ -327,6 +327,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-62](lang-62-two-more-resets-passed-for-values.md) | Some built SQL and a short cast still hid a reset | fixed |
 | [lang-70](lang-70-more-resets-passed-for-values.md) | More built SQL, and two words in quotes, still hid a reset | fixed |
 | [lang-75](lang-75-resets-in-other-spellings.md) | Resets in other spellings still gave the agent's value | fixed |
+| [lang-80](lang-80-a-value-between-quotes-hid-a-reset.md) | A value that was filled in between quotes hid a reset | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |

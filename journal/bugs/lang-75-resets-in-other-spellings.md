@@ -10,3 +10,5 @@ Or `concat` skipped a quoted null, and appended `DEFAULT`. The statement went on
 **Test.** `TestAResetInAnotherSpellingDoesNotGetTheAgentsSetting` (`internal/agent`). Over forty spellings were compared with the server by hand, and the others were refused or gave its answer.
 
 **Cost.** If the pool has its own role or `DateStyle`, a routine cannot give that a computed value. Nor can it give one to a computed name, unless that begins as a custom one does, such as `'app.' || name`.
+
+Somebody else has compared some thirty ordinary statements and seventeen more resets with the server. None of the former was refused. One reset got through, which is [lang-80](lang-80-a-value-between-quotes-hid-a-reset.md).

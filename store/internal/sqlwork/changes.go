@@ -94,12 +94,15 @@ func quotesValues(t Tokens) bool {
 	return t.Has("quote_literal") || t.Has("quote_ident")
 }
 
-// wordsOf returns the rest of a statement, or nil if its first value or a later one is filled in, or has Unicode escapes.
+// wordsOf returns the rest of a statement, or nil if its first value or a later one is filled in, even between quotes, or has Unicode escapes.
 func wordsOf(t Tokens, first string) Tokens {
 	if end := slices.Index(t, ";"); end >= 0 {
 		t = t[:end]
 	}
-	if filledIn.MatchString(first) || t.Has(",", "_") || t.Has(",", "%") || t.Has("u", "&") {
+	inQuotes := func(token string) bool {
+		return strings.Contains(token, " _ ") || token != "%" && strings.Contains(token, "%")
+	}
+	if filledIn.MatchString(first) || t.Has(",", "_") || t.Has(",", "%") || slices.ContainsFunc(t, inQuotes) || t.Has("u", "&") {
 		return nil
 	}
 	return t
