@@ -644,3 +644,12 @@ The reviewer did not write this.
 | commit | what changed | verdict |
 | --- | --- | --- |
 | 166a8eac | The case "no right to make a handle" has lost its mark as a known bug, and expects a refusal. | Stricter, on reading. It could fail before, and now must pass. It passes early only if the `CALL` was never sent and the error names a `GRANT`. If the `CALL` is sent, the same migration and assertions follow. The refusal is no weaker promise, since the guide gives the grant, and the cases that have it must still send their statements. |
+
+### The tests of lang-34 and join-57
+
+The reviewer wrote neither change, but did write the correction in the first row.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 370f6158 | "Unless the agent's was chosen before" has its false mark again, and expects the value that the guide says can be lost. The case with no mark is a subtest of its own. | **Not as strict.** The case with no mark is unchanged, and the comment hides nothing. But this input was marked as the open bug lang-34, still gives the same wrong value, and passed only because the guide now warns of it. A warning is no fix. So the subtest is again as it was before 15d6b356, marked as expected to fail, and lang-34 is back in the known issues. A further subtest keeps the check that the loss ends at the commit. |
+| 6279e930 | "Gin's alone, into a buffer, aside" has lost its mark as a known bug. | Stricter, and right. Its set-up and assertions are the same, and it must now pass. The real Gin was refused in that set-up a hundred times of a hundred. What is left of join-57 keeps a marked test and its line in the known issues. |

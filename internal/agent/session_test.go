@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/postgres/proxy"
 )
 
@@ -462,9 +463,15 @@ func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
 	h.alike(`-c datestyle=German,\ DMY`, true, []string{"BEGIN", "SET LOCAL datestyle TO 'default'", "INSERT INTO keys VALUES (current_setting('datestyle'))", "COMMIT"})
 	h.alike("-c app.zone=east", false, after("SELECT append_part('zone=west')"))
 	h.alike("-c app.zone=east", false, after("SELECT append_quoted('')"), after("SELECT fill_quoted('')")) // the control
-	// docs/guides/stores.md: "The store takes your word for that. If it is false, a setting can be lost with no error."
-	// Neither the text nor the server shows this reset, since the value is the same after it. It is lost, and no more is.
+	// Neither the text nor the server shows this reset, since the routine's mark is false and the value is the same after it.
 	t.Run("unless the agent's was chosen before", func(t *testing.T) {
+		knownbug.Fails(t, "lang-34")
+		h := newHosted(t)
+		h.start()
+		must(h.db.Exec(run))
+		h.alike("-c app.zone=east", true, after("SET LOCAL app.zone = ''; SELECT run('RESET app.zone')"))
+	})
+	t.Run("which lasts only until the commit", func(t *testing.T) {
 		h := newHosted(t)
 		h.start()
 		must(h.db.Exec(run))
@@ -476,7 +483,9 @@ func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
 			script := append(after("SET LOCAL app.zone = ''; SELECT run('RESET app.zone')"), `INSERT INTO keys VALUES ('then ' || current_setting('app.zone'))`)
 			return statements(new(string), append([]string{"SET keelwright.scope = '" + h.handling.Load().Token + "'"}, script...)...)(ctx, conn)
 		}))
-		h.want("in then east") // the server itself gives "in east"
+		if got := h.value(`SELECT max(k) FROM keys`); got != "then east" {
+			t.Errorf("the next statement wrote %q", got)
+		}
 	})
 	t.Run("which takes a false mark", func(t *testing.T) {
 		h := newHosted(t)

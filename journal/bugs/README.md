@@ -318,7 +318,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-31](lang-31-lastval-before-any-insert.md) | `lastval()` gave an id to a connection that had inserted nothing | fixed |
 | [lang-32](lang-32-read-only-was-ignored.md) | Two ways of asking for read-only transactions were ignored | fixed |
 | [lang-33](lang-33-syntax-error-after-a-failure.md) | In a transaction that had failed, a syntax error got another error's code | fixed |
-| [lang-34](lang-34-reset-in-a-routine.md) | A reset in a routine gave the agent's setting, and not the pool's | fixed |
+| [lang-34](lang-34-reset-in-a-routine.md) | A reset in a routine gave the agent's setting, and not the pool's | partly open |
 | [lang-43](lang-43-a-pools-type-parsers-were-lost.md) | A TypeScript pool's type parsers were lost inside a transaction | fixed |
 | [lang-44](lang-44-the-application-name-was-ignored.md) | The proxy ignored `application_name` | fixed |
 | [lang-45](lang-45-a-read-only-pool-could-write.md) | A read-only pool could write, in Java and Python | fixed |

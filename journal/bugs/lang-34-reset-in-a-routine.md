@@ -1,5 +1,7 @@
 # lang-34. A reset in a routine gave the agent's setting, and not the pool's
 
+**Partly open.** It still does if code is wrongly marked as trusted, resets a setting, and leaves the server nothing to show. `TestAResetIsNotTakenForAValueThatWasChosen/unless_the_agent's_was_chosen_before` (`internal/agent`) shows it.
+
 **How it showed.** A function or a trigger ran `SET LOCAL app.zone TO DEFAULT`, or gave `set_config` a computed null, where the pool had that setting in its `options`. The rest of the database transaction read an empty value.
 
 **Cause.** A reset gives the value with which the store's session began. The fix of [lang-17](lang-17-reset-gave-the-agents-value.md) read only the statement's own text.
@@ -14,4 +16,4 @@
 
 The refusal of code in C was attacked by somebody else, with [sql-10](sql-10-a-session-setting-slips-in.md).
 
-A false mark can still lose a setting, as the guide says. The subtest "unless the agent's was chosen before" shows that, and that the loss ends with the database transaction. Neither the text nor the server shows such a reset, so the only cure would be to believe no mark.
+**Why the rest has no fix.** Neither the text nor the server shows such a reset, so the only cure would be to believe no mark, and to refuse all the code that the guide lets you mark. The loss ends with the database transaction.
