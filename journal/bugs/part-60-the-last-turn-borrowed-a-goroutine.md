@@ -9,3 +9,5 @@
 **Test.** `TestAPacketDuringTheLastTurnLendsNoGoroutine` (`internal/transport`). Without the fix, the race detector failed it ten times of ten.
 
 **Cost.** None.
+
+Somebody else has read each way of stopping in `transport`, `node`, `workerpool` and `sdk`, and stopped 1,200 busy services under the race detector. They found no sibling.
