@@ -129,6 +129,8 @@ func TestAnAbortUndoesAWriteToAnotherDatabase(t *testing.T) {
 		"MyISAM, quoted where":            "DELETE c FROM (SELECT 1) `where` JOIN %s.counts c",
 		"MyISAM, quoted sign":             "UPDATE (SELECT 1) `;` JOIN %s.counts c SET c.n = 1",
 		"MyISAM, variable":                "UPDATE (SELECT 1) a JOIN (SELECT 1) b ON @set IS NULL JOIN %s.counts c SET c.n = 1",
+		"MyISAM, a number in a variable":  "UPDATE (SELECT 1) a JOIN (SELECT 1) b ON @1e1set IS NULL JOIN %s.counts c SET c.n = 1",
+		"MyISAM, a dot in a variable":     "UPDATE (SELECT 1) a JOIN (SELECT 1) b ON @a..1where IS NULL JOIN %s.counts c SET c.n = 1",
 		"MyISAM, latin1":                  "UPDATE\xa0%s.counts SET n = 1",
 		"MyISAM, UTF-8 as latin1":         "SELECT 1 àFROM .noting -- %s",
 		"MyISAM, gbk":                     "SELECT '\xbf\\', noted(), '%s'",
@@ -286,6 +288,7 @@ func TestAnAbortUndoesAWriteAfterAChangeToTheSession(t *testing.T) {
 			{`SET @a = MID('a' FROM 1 FOR 1), CHARACTER SET 'gbk'`, inGBK},
 			{`SET @@session.character_set_client := gbk`, inGBK},
 			{`EXECUTE IMMEDIATE 'SET CHARSET gbk'`, inGBK},
+			{`BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET @a = 1, NAMES gbk; SIGNAL SQLSTATE '45000'; END`, inGBK},
 			{`SET sql_mode = 'NO_BACKSLASH_ESCAPES'`, `DO 'a\', noted(), 'b'`},
 			{`USE ` + other.Name(), `INSERT INTO counts VALUES (UUID_SHORT(), 1)`},
 			{mysql.Patiently + `USE ` + other.Name(), `INSERT INTO counts VALUES (UUID_SHORT(), 1)`},
@@ -299,10 +302,29 @@ func TestAnAbortUndoesAWriteAfterAChangeToTheSession(t *testing.T) {
 			{`SET NAMES utf8mb4 COLLATE utf8mb4_bin`, `DO '中\\'`},
 			{`UPDATE names SET names = 1, charset = 2 ORDER BY charset, names DESC`, `SET @a = CAST('a' AS CHAR CHARACTER SET latin1), @b = @@character_set_client`},
 			{`SET @a = EXISTS (SELECT names, charset FROM names)`, `BEGIN NOT ATOMIC SET @b = 'Use another name'; EXECUTE IMMEDIATE 'DO 1'; END`},
+			{`SET @b = ''`, `IF @b = 'use' THEN EXECUTE IMMEDIATE 'DO 1'; END IF`},
 		} {
 			if err := abort(); err != nil {
 				t.Errorf("%s was refused %q: %v", name, script, err)
 			}
+		}
+	}
+}
+
+// The store reads the text of a PREPARE only in the transaction that runs it.
+func TestAnAbortUndoesAWriteThatAnEarlierTransactionPrepared(t *testing.T) {
+	db, other := dialect.Database(t), dialect.Database(t)
+	other.Do(`CREATE TABLE notes (n INT)`)
+	store := open(t, db.DSN, runLines)
+	control := sqltest.Request(1, "PREPARE noting FROM 'INSERT INTO "+other.Name()+".notes VALUES (1)'\nEXECUTE noting")
+	sqltest.Check(t, errors.Join(store.Prepare(t.Context(), control), store.Commit(t.Context(), control.Part)))
+	other.Do(`ALTER TABLE notes ENGINE = MyISAM`)
+	for n := range uint32(4) { // the pool has several connections
+		req := sqltest.Request(2+n, "EXECUTE noting")
+		vote := store.Prepare(t.Context(), req)
+		sqltest.Check(t, store.Abort(t.Context(), req.Part))
+		if other.Number(`SELECT COUNT(*) FROM notes`) != 1 {
+			t.Fatalf("the write was kept, and Prepare = %v", vote)
 		}
 	}
 }
@@ -624,6 +646,46 @@ func TestCodeThatSwallowsErrorsIsRefusedOnlyAResultThatIsLost(t *testing.T) {
 		req := sqltest.Request(n, script)
 		if err := store.Prepare(t.Context(), req); (err == nil) != (refusal == "") || !strings.Contains(fmt.Sprint(err), refusal) {
 			t.Errorf("%q: Prepare = %v", script, err)
+		}
+		sqltest.Check(t, store.Abort(t.Context(), req.Part))
+	}
+}
+
+// Each procedure follows a statement whose ROW_COUNT() is 3, and gives an answer in @a.
+func TestCodeThatSwallowsErrorsMayAskForItsOwnResults(t *testing.T) {
+	const handler, write, ask = `DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; `, `INSERT INTO counts VALUES ('x', 1), ('y', 1); `, `SET @a = ROW_COUNT(); `
+	const fail, refused = `INSERT INTO counts VALUES ('a', 1); `, 0
+	db, n, got := dialect.Database(t), uint32(0), 0
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		if err := runLines(ctx, tx, req); err != nil {
+			return err
+		}
+		return tx.QueryRowContext(ctx, `SELECT @a`).Scan(&got)
+	})
+	db.Do(`CREATE TABLE earlier (n INT)`, `INSERT INTO counts VALUES ('a', 1)`)
+	for body, want := range map[string]int{
+		`DECLARE error_count, row_count INT DEFAULT 1; DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET error_count = error_count + 1; SET @a = row_count; ` + fail + `SET @a = error_count; `: 2,
+		`DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN SET @a = @@error_count; SHOW ERRORS; END; ` + fail:                                                                                     1,
+		`DECLARE EXIT HANDLER FOR SQLEXCEPTION ` + ask + fail:                                                                                                                               -1,
+		handler + `IF FALSE THEN DELETE FROM counts; ELSE ` + write + `END IF; ` + ask:                                                                                                      2,
+		handler + write + `IF FALSE THEN DELETE FROM counts; END IF; ` + ask:                                                                                                                2,
+		handler + `SELECT n INTO @b FROM counts; ` + ask + write:                                                                                                                            1,
+		`PREPARE s FROM 'UPDATE counts SET n = ?'; EXECUTE s USING 7; GET DIAGNOSTICS @a = ROW_COUNT; DEALLOCATE PREPARE s; `:                                                               1,
+
+		handler + `IF FALSE THEN DELETE FROM counts; END IF; ` + ask:                                                refused,
+		handler + `IF FALSE THEN DELETE FROM counts; ELSEIF TRUE THEN SET @b = 1; ELSE ` + write + `END IF; ` + ask: refused,
+		handler + `IF FALSE THEN DELETE FROM counts; ELSE ` + ask + `END IF; `:                                      refused,
+		handler + `l: BEGIN IF TRUE THEN LEAVE l; END IF; ` + write + `END; ` + ask:                                 refused,
+		handler + `SET @b = CASE WHEN TRUE THEN REPLACE('a', 'a', 'b') END; ` + ask + write:                         refused,
+		handler + `EXECUTE IMMEDIATE 'SET @a = ROW_COUNT()'; ` + write:                                              refused,
+		handler + `SELECT 1 INTO @b; SET @a = @@session.warning_count; ` + write:                                    refused,
+		`DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN SHOW ERRORS; END; ` + ask + write:                              refused,
+	} {
+		n++
+		db.Do(fmt.Sprintf(`CREATE PROCEDURE p%d() BEGIN %sEND`, n, body))
+		req := sqltest.Request(n, fmt.Sprintf("INSERT INTO earlier VALUES (1), (2), (3)\nCALL p%d()", n))
+		if err := store.Prepare(t.Context(), req); want == refused && !strings.Contains(fmt.Sprint(err), "as a parameter") || want != refused && (err != nil || got != want) {
+			t.Errorf("%s gave %d, %v", body, got, err)
 		}
 		sqltest.Check(t, store.Abort(t.Context(), req.Part))
 	}

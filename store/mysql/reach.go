@@ -49,7 +49,7 @@ func checkReading(t sqlwork.Tokens) error {
 		switch {
 		case token == ";":
 			inSet = false
-		case token == "set" && beginsStatement(t, i) && t.At(i+1) != "statement":
+		case token == "set" && mayBeginStatement(t, i) && t.At(i+1) != "statement":
 			inSet, depth = true, 0
 		case token == "(":
 			depth++
@@ -171,10 +171,8 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	}
 	w.swallows = w.swallows || swallows(t) || w.store.mariaDB && (hasDo(t) || runsUnread(t) || skipsRows(t))
 	written := targets(t)
-	if asksForResult(t) {
-		w.asksForResult = true
-		w.asksForWarnings = w.asksForWarnings || slices.ContainsFunc(t, func(token string) bool { return slices.Contains(warningWords, token) })
-	}
+	w.asksForWarnings = w.asksForWarnings || warnings.mayBeAskedFor(t)
+	w.asksForResult = w.asksForResult || w.asksForWarnings || rowCount.mayBeAskedFor(t)
 	w.counts = w.counts || t.Has("found_rows", "(") || t.Has("sql_calc_found_rows")
 	w.readsCount = w.readsCount || t.Has("found_rows", "(") && !t.Has("sql_calc_found_rows")
 	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // it may look like a string; see checkBuilt
@@ -207,14 +205,16 @@ func isBareCall(t sqlwork.Tokens, i int) bool {
 	for t.At(first-1) == "." {
 		first -= 2
 	}
-	if t.At(i+1) != ";" {
-		return false
-	}
-	start := first
+	return t.At(i+1) == ";" && mayBeginStatement(t, first)
+}
+
+// mayBeginStatement is beginsStatement, but also takes in a handler's body, and what follows a label with sql_mode = ORACLE.
+func mayBeginStatement(t sqlwork.Tokens, i int) bool {
+	start := i
 	for start > 0 && t[start-1] != ";" {
 		start--
 	}
-	return beginsStatement(t, first) || t.At(first-1) == ">" || t[start:first].Has("handler", "for") // that sign ends a label
+	return beginsStatement(t, i) || t.At(i-1) == ">" || t[start:i].Has("handler", "for")
 }
 
 func (w walk) visit(at place, isCall bool) error {

@@ -62,8 +62,6 @@ var (
 	errLostWarnings = errors.New("mysql: the store's own queries have replaced the warnings: ask for them straight after the statement that gave them")
 )
 
-var warningWords = []string{"warnings", "errors", "diagnostics", "warning_count", "error_count"}
-
 // placeLocks leaves asksForResult set if the statement's locks are to be taken on another connection, to keep the last one's result.
 // That will not do for code that swallows errors. It must wait for a migration, and the other connection would end first.
 func (p *pins) placeLocks(r *reach, warned bool) error {
@@ -162,38 +160,90 @@ func asksOnlyForCount(query string) bool {
 	return i >= 0 && t.At(i+1) == "(" && !t[:i].Has(";")
 }
 
-// asksForResult reports whether some code may ask for the ROW_COUNT() or the warnings of the statement that came before it.
-func asksForResult(t sqlwork.Tokens) bool {
-	var writing, hasItsOwn, isBranch bool
-	for i, token := range t {
-		if !hasItsOwn && readsResult(t, i) {
-			return true
-		}
-		switch before := t.At(i - 1); token {
-		case "insert", "replace", "update", "delete":
-			writing = writing || slices.Contains([]string{"", ";", "begin", "atomic", "then", "else", "do", "loop", "repeat"}, before)
-		case "then", "do", "loop", "handler", "leave", "return":
-			isBranch = true
-		case "end", "else", "elseif", "when":
-			hasItsOwn = hasItsOwn && before != ";"
-		case ";":
-			if writing && !isBranch {
-				return false
+// A result is what a statement leaves for the next. Every write replaces it, and so does the error that starts a handler.
+type result struct {
+	isReadAt   func(t sqlwork.Tokens, i int) bool
+	replacedBy []string // these statements too, in a block: the texts of EXECUTE come after its end
+	byWarning  bool     // and whatever else starts a handler
+}
+
+var (
+	rowCount = result{isReadAt: readsRowCount, replacedBy: []string{"select", "execute"}}
+	warnings = result{isReadAt: readsWarnings, byWarning: true}
+)
+
+// mayBeAskedFor reports whether some code may read the result of the statement that came before it, by a path on which it has not replaced that.
+func (r result) mayBeAskedFor(t sqlwork.Tokens) bool {
+	var pieces []sqlwork.Tokens
+	depth, reads := 0, false
+	for i := range t {
+		reads = reads || r.isReadAt(t, i)
+	}
+	for i := 0; reads && i < len(t); i++ {
+		piece := restOfStatement(t, i)
+		pieces, depth, i = append(pieces, piece), depth+opened(piece), i+len(piece)
+	}
+	isClear := depth == 0 && !t.Has("goto") // otherwise nothing is known after a block or a branch has ended
+
+	type block struct{ hadItsOwn, someBranchLacks, hasElse bool }
+	var blocks []block
+	var hasItsOwn, mayBeSkipped bool
+	start := 0
+	for _, piece := range pieces {
+		if first := piece.At(0); slices.Contains([]string{"end", "else", "elseif", "elsif", "when", "exception"}, first) {
+			if isClear && len(blocks) > 0 {
+				b := &blocks[len(blocks)-1]
+				b.someBranchLacks, b.hasElse = b.someBranchLacks || !hasItsOwn, b.hasElse || first == "else"
+				hasItsOwn = b.hadItsOwn || first == "end" && b.hasElse && !b.someBranchLacks
+			} else {
+				hasItsOwn = false
 			}
-			writing, hasItsOwn = false, hasItsOwn || writing
 		}
+		var writes, replaces, handles bool
+		for i, token := range piece {
+			if !hasItsOwn && !handles && r.isReadAt(t, start+i) {
+				return true
+			}
+			begins := slices.Contains([]string{"", "begin", "atomic", "then", "else", "do", "loop", "repeat"}, piece.At(i-1))
+			switch token {
+			case "insert", "replace": // each is a function too
+				writes = writes || begins && piece.At(i+1) != "("
+			case "update", "delete":
+				writes = writes || begins
+			case "then", "do", "loop", "handler", "leave", "return", "goto":
+				mayBeSkipped = true
+			}
+			if token == "handler" && piece.At(i+1) == "for" && (r.byWarning || piece.At(i+2) == "sqlexception" && piece.At(i+3) != ",") {
+				handles, replaces = true, opened(piece[max(i-2, 0):]) > 0 // if its body is a block
+			}
+			replaces = replaces || begins && slices.Contains(r.replacedBy, token)
+		}
+		if writes && !mayBeSkipped {
+			return false
+		}
+		if n := opened(piece); n > 0 {
+			blocks = append(blocks, slices.Repeat([]block{{hadItsOwn: hasItsOwn}}, n)...)
+		} else {
+			blocks = blocks[:max(len(blocks)+n, 0)]
+		}
+		hasItsOwn, start = hasItsOwn || writes || replaces && len(blocks) > 0, start+len(piece)+1
 	}
 	return false
 }
 
-func readsResult(t sqlwork.Tokens, i int) bool {
+func readsRowCount(t sqlwork.Tokens, i int) bool {
+	return t[i] == "row_count" && (t.At(i+1) == "(" || t.At(i-1) == "=" && t[:i].Has("diagnostics"))
+}
+
+func readsWarnings(t sqlwork.Tokens, i int) bool {
 	switch after := t.At(i + 1); t[i] {
-	case "row_count":
-		return after == "(" || t.At(i-1) == "="
 	case "show":
 		return after == "warnings" || after == "errors" || after == "count"
 	case "get": // a handler asks about its own condition
-		return (after == "diagnostics" || after == "current") && !t[:i].Has("handler")
+		rest := restOfStatement(t, i)
+		return (after == "diagnostics" || after == "current") && !t[:i].Has("handler") && (rest.Has(",") || !rest.Has("=", "row_count"))
+	case "warning_count", "error_count": // the server's variable, and not a column or the code's own
+		return t.At(i-1) == "@" && t.At(i-2) == "@" || t.At(i-1) == "." && t.At(i-3) == "@"
 	}
-	return t[i] == "warning_count" || t[i] == "error_count"
+	return false
 }

@@ -78,13 +78,13 @@ const (
 		@@div_precision_increment, @@group_concat_max_len, @@default_week_format, @@auto_increment_increment, @@auto_increment_offset,
 		ABS(@@timestamp - UNIX_TIMESTAMP(SYSDATE())) > 60 /*M! , @@tx_read_only, @@old_mode, @@max_recursive_iterations, @@check_constraint_checks, @@system_versioning_asof */`
 
-	// sessionState adds the store's own settings, user variables, temporary tables and endingsTried. No rollback undoes those, and
+	// sessionState adds the store's own settings, user variables, temporary tables, uses of PREPARE and endingsTried. No rollback undoes those, and
 	// code that would put them back cannot once its transaction has aborted. The driver cannot reset a session,
 	// so a connection is used again only if its sessionIsFresh.
 	sessionState = `MD5(CONCAT_WS(',', ` + sessionSettings + `, ` + sessionIsolation + `, @@autocommit, @@innodb_lock_wait_timeout
 		/*M! , @@max_statement_time, @@idle_transaction_timeout,
 		(SELECT GROUP_CONCAT(variable_name, '=', variable_value) FROM information_schema.user_variables WHERE variable_name NOT LIKE 'keelwright%'),
-		(SELECT SUM(variable_value) FROM information_schema.session_status WHERE variable_name IN ('COM_CREATE_TEMPORARY_TABLE', ` + endingCounters + `)) */))`
+		(SELECT SUM(variable_value) FROM information_schema.session_status WHERE variable_name IN ('COM_CREATE_TEMPORARY_TABLE', 'COM_PREPARE_SQL', ` + endingCounters + `)) */))`
 	sessionIsFresh = `CAST(@keelwright_session AS BINARY) <=> CAST(` + sessionState + ` AS BINARY)`
 
 	// A compound statement neither shows this setting nor keeps a change to it, so it takes a round trip of its own.

@@ -88,7 +88,7 @@ func findLeftover(t sqlwork.Tokens) error {
 			return errLeftover
 		}
 	}
-	if asksForResult(t) {
+	if rowCount.mayBeAskedFor(t) || warnings.mayBeAskedFor(t) {
 		return errLeftover
 	}
 	return nil

@@ -71,6 +71,7 @@ func (s Syntax) NotInUTF8() Syntax {
 
 var (
 	startsWithWord         = regexp.MustCompile(`^` + mariaDBWord)
+	startsWithVariable     = regexp.MustCompile(`^(?:\.|` + mariaDBWord + `)+`)
 	startsWithEscapeString = regexp.MustCompile(`(?s)^` + escapeString)
 
 	postgresEscape = regexp.MustCompile(`(?s)''|\\(?:[0-7]{1,3}|x[[:xdigit:]]{1,2}|u[[:xdigit:]]{4}|U[[:xdigit:]]{8}|.)`)
@@ -158,6 +159,8 @@ func (s Syntax) cut(sql string) iter.Seq2[string, bool] {
 				piece, skipped, inComment = "*/", true, false
 			case opensCode(piece):
 				inComment = true
+			case last == "@" && !strings.HasSuffix(sql[:len(sql)-len(rest)], "@@"): // the name of a user's variable may begin like a number
+				piece = cmp.Or(startsWithVariable.FindString(rest), piece)
 			case piece[0] == '.' && (startsWithWord.MatchString(last) || strings.HasSuffix(last, "`")): // neither is a number
 				piece = "."
 			case last == ".":
@@ -282,7 +285,7 @@ func afterComment(rest string) string {
 // ScanCode is Scan, followed by the statements that the SQL would run from its strings.
 func (s Syntax) ScanCode(sql string) Tokens {
 	t, _, forOthers := s.scan(sql)
-	texts := t.built()
+	texts := s.built(t)
 	if forOthers != "" {
 		texts = append(texts, forOthers)
 	}
@@ -310,9 +313,13 @@ func (s Syntax) blocks(t Tokens) (texts []string) {
 
 // built guesses at the SQL that some code builds and then gives to EXECUTE. It joins the strings of each of its
 // statements, with a name for whatever comes between them.
-func (t Tokens) built() (texts []string) {
+func (s Syntax) built(t Tokens) (texts []string) {
 	if !t.Has("execute") && !t.Has("prepare") {
 		return nil
+	}
+	builds := s.isPostgres // if the code holds each text whole, its other strings are data
+	for i := range t {
+		builds = builds || t.IsText(i) && !t.IsWholeText(i)
 	}
 	var text string
 	var skip bool // the rest of the statement is a message, or values
@@ -333,7 +340,7 @@ func (t Tokens) built() (texts []string) {
 			texts = append(texts, token[1:])
 		case token == "raise" || token == "signal" || token == "using":
 			skip = true
-		case !skip && isString(i):
+		case builds && !skip && isString(i):
 			if text == "" && t.At(i-1) == "|" { // it continues some earlier text
 				text = "_ "
 			}
