@@ -653,3 +653,11 @@ The reviewer wrote neither change, but did write the correction in the first row
 | --- | --- | --- |
 | 370f6158 | "Unless the agent's was chosen before" has its false mark again, and expects the value that the guide says can be lost. The case with no mark is a subtest of its own. | **Not as strict.** The case with no mark is unchanged, and the comment hides nothing. But this input was marked as the open bug lang-34, still gives the same wrong value, and passed only because the guide now warns of it. A warning is no fix. So the subtest is again as it was before 15d6b356, marked as expected to fail, and lang-34 is back in the known issues. A further subtest keeps the check that the loss ends at the commit. |
 | 6279e930 | "Gin's alone, into a buffer, aside" has lost its mark as a known bug. | Stricter, and right. Its set-up and assertions are the same, and it must now pass. The real Gin was refused in that set-up a hundred times of a hundred. What is left of join-57 keeps a marked test and its line in the known issues. |
+
+### Code that swallows errors, behind a migration
+
+The reviewer did not write this.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| cf80a555 | In `TestAnAbortUndoesAWriteThatQueuesBehindAMigration`, the case "errors are swallowed" has lost its mark as a known bug, and another follows a warning. | Stricter. The old statements, the order of events and the assertion are the same, and the new handler sends a single line as the old one did. No refusal can pass for a fix, since the test waits for the statement to be sent. With the commit's code taken out, both cases fail and the first still passes: run twice. The fix itself refused too much ([sql-260](bugs/sql-260-ordinary-procedures-were-refused.md)), which this test does not look at. |

@@ -235,6 +235,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-241](sql-241-a-change-to-the-session-hid-a-write.md) | In MariaDB, a change to the session hid a write that no abort undoes | fixed |
 | [sql-242](sql-242-a-condition-hid-built-sql.md) | In PostgreSQL, a condition hid the SQL that followed it | fixed |
 | [sql-243](sql-243-an-advisory-lock-was-dropped.md) | In PostgreSQL, an advisory lock was dropped beside another transaction | fixed |
+| [sql-260](sql-260-ordinary-procedures-were-refused.md) | In MariaDB, ordinary procedures that catch errors were refused | fixed |
+| [sql-261](sql-261-a-variable-or-a-handler-hid-a-write.md) | In MariaDB, a variable's name or a handler hid a write that no abort undoes | fixed |
+| [sql-262](sql-262-a-prepare-outlived-its-transaction.md) | In MariaDB, a statement that an earlier transaction had prepared was run unread | fixed |
 | [sql-200](sql-200-a-slow-connection-was-no-room.md) | In PostgreSQL, an idle store said that it had no room if a connection was slow to open | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |

@@ -25,6 +25,7 @@ A migration can overtake that reading. So before each statement the transaction 
 To lock `mysql.proc` from another connection during a `CALL`. A migration then waits for that lock, and every session that loads a routine waits behind the migration, including the `CALL` itself. `SET STATEMENT`, `PREPARE`, `SHOW CREATE` and a function among the arguments take no lock on the procedure.
 
 **Attacked** by somebody else, who found [sql-180](sql-180-the-scanner-missed-a-write.md), [sql-181](sql-181-new-names-were-not-locked.md) and [sql-182](sql-182-a-write-queued-behind-a-migration.md).
+A third found that `placeLocks` refused too much ([sql-260](sql-260-ordinary-procedures-were-refused.md)).
 Four replicas making the same first calls, a standby, and a migration that waits for a held part showed no fault (`store/mysql/handles_test.go`).
 
 **Still open.** A migration that lands between the store's question and the write, in one of two cases.
@@ -38,6 +39,7 @@ Four replicas making the same first calls, a standby, and a migration that waits
 *The statement's locks are on the other connection, and that ends first* (`TestAnAbortUndoesAWriteThatOutlastsItsLocks`). The statement asks for the last one's result or may keep its warnings. It takes over 3 s to come to its write, or its replica gives up or dies meanwhile.
 
 - The attempt was to take the locks again on its own connection, in a compound statement that runs nothing. That held them, but left 0 for both `ROW_COUNT()` and the warnings.
+- To check afterwards that the other connection lived cannot help. The write is made by then, and a vote of no would only bring about the abort that leaves it behind.
 - To refuse every such statement would refuse `INSERT INTO audit VALUES (ROW_COUNT())`, which [the guide](../../docs/guides/joining.md#what-is-different-inside-a-transaction) allows. A longer life for the other connection would not survive its replica, and would let a frozen one block the table.
 
 The store logs `ErrNotUndone` when an abort leaves a write behind.

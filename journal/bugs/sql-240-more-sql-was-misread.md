@@ -11,7 +11,9 @@
 - A routine that the server shows otherwise than it runs: one with a no-break space of latin1, or with a backslash at the end of a line in a string.
 
 **Fix.** Each such text is scanned by itself, and the scanner marks those two names as quoted (`store/internal/sqlwork/tokens.go`). The rest is in `mayPrecedeTable`, `isBareCall` and `otherReading` (`store/mysql`).
-After that, about 210,000 statements and 13,000 procedures in ten settings of mode and character set showed no difference. They came from some fifty forms, so others may remain. Nobody else has tried to break this.
+After that, about 210,000 statements and 13,000 procedures in ten settings of mode and character set showed no difference. They came from some fifty forms, so others may remain. One more hit was no misreading: run again on a fresh connection it fails, and it writes only if an earlier `PREPARE` is left there ([sql-262](sql-262-a-prepare-outlived-its-transaction.md)).
+
+**Attacked** by somebody else, who found [sql-261](sql-261-a-variable-or-a-handler-hid-a-write.md). Columns named `set`, `where` and `use`, and routines with a question mark, were not refused.
 
 **Tests.** New cases of `TestAnAbortUndoesAWriteToAnotherDatabase` and `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock` (`store/mysql`).
 

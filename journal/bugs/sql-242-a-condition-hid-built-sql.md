@@ -6,6 +6,8 @@
 
 **Fix.** The `THEN` or `LOOP` of a statement ends the guess too (`built`, in `store/internal/sqlwork/tokens.go`).
 
+**Attacked** by somebody else, by reading only: `CASE` as a statement and as an expression, `WHILE`, `MERGE` and `USING` showed no fault.
+
 **Test.** New cases of `TestAJoinedCallHidesNoSettingBehindARareSpelling` (`store/postgres`).
 
 **Cost.** None.
