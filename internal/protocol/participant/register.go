@@ -137,10 +137,14 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 // abortUnlessAccepted takes an abort that no service is known to have made final. A replaced machine may have committed
 // the transaction behind its group's back, but only by way of every service's register; see acceptor/witnesses.go.
 // With at most F bad disks no register has a commit that the acceptors abort, so then this costs just a read.
-// We go on asking meanwhile, and each answer has the store read again, since a replica may raise a register too.
+// We go on asking meanwhile, and once a commit is found each answer has the store read again, since a replica may raise
+// a register too. Until then an answer undoes no read, or two parts in a busy store would never both be clear.
 func (p *Participant) abortUnlessAccepted(tx *transaction) {
+	looking := !tx.expired && slices.ContainsFunc(tx.parts, func(s *localPart) bool { return s.barsAbort && s.state == waiting })
 	for _, s := range tx.parts {
-		s.barsAbort = s.state == waiting && (s.vote == nil || !s.vote.Vetoed)
+		if !looking {
+			s.barsAbort = s.state == waiting && (s.vote == nil || !s.vote.Vetoed)
+		}
 		if job := p.recovering[s.part()]; s.barsAbort && (job == nil || job.queued) {
 			p.recover(s.part(), protocol.Register{}, 0)
 		}
@@ -149,7 +153,7 @@ func (p *Participant) abortUnlessAccepted(tx *transaction) {
 }
 
 func (p *Participant) judgeAbort(s *localPart, r protocol.Record) {
-	if r.State == protocol.PartHeld && r.Register.Outcome == protocol.Committed {
+	if r.State == protocol.PartCommitted || r.State == protocol.PartHeld && r.Register.Outcome == protocol.Committed {
 		p.keepInDoubt(s.tx)
 		return
 	}

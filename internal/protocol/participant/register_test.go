@@ -131,3 +131,37 @@ func TestARegisterThatCannotBeReadKeepsItsPart(t *testing.T) {
 		}
 	}
 }
+
+// A store has two parts of one transaction, and the acceptors repeat their answer between any two of its reads.
+func TestTwoPartsInABusyStoreAreDiscardedThoughTheAbortIsRepeated(t *testing.T) {
+	for name, abort := range map[string]protocol.Decision{
+		"presumed": {Outcome: protocol.Aborted, Why: protocol.Why{Presumed: true}},
+		"expired":  {Outcome: protocol.Expired, NoCommit: true},
+	} {
+		store := &recoverRecorder{}
+		p := New(3, store, store, nil)
+		p.Services = []string{"yard", "vessel"}
+		p.add(protocol.Part{Service: "yard"}, waiting)
+		s := p.add(protocol.Part{Service: "vessel"}, waiting)
+		for i := range 2 {
+			p.onDecision(abort)
+			p.Recovered(0, store.asked[i], protocol.Record{State: protocol.PartHeld}, true)
+		}
+		if !s.aborted() {
+			t.Errorf("%s: both registers have been read, and the parts are still held", name)
+		}
+	}
+}
+
+// Between the two reads, a replica accepts a replaced machine's commit for both parts, and applies the second.
+func TestAPartIsKeptIfAReplicaHasAppliedTheOther(t *testing.T) {
+	yard, vessel, store := protocol.Part{Service: "yard"}, protocol.Part{Service: "vessel"}, &recoverRecorder{}
+	p := New(3, store, store, nil)
+	s := p.add(yard, waiting)
+	p.add(vessel, waiting)
+	p.onDecision(protocol.Decision{Outcome: protocol.Aborted, Why: protocol.Why{Presumed: true}})
+	p.Recovered(0, yard, protocol.Record{State: protocol.PartHeld}, true)
+	if p.Recovered(0, vessel, protocol.Record{State: protocol.PartCommitted}, true); s.aborted() {
+		t.Error("one part is applied, and the other discarded")
+	}
+}
