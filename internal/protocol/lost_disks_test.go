@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -1000,6 +1001,84 @@ func TestAReplacedMachineCannotSplitATransactionWhoseReceiptHasExpired(t *testin
 	if r.run(5 * time.Second); r.saw("vessel discards t1") {
 		t.Error("vessel has discarded its part, and port may have applied its own")
 	}
+}
+
+// Only B accepts an abort in ballot 1. A and C accept a commit in ballot 2, and C is replaced. B and C2 choose the abort
+// in ballot 3, on the services' promises. The commit then reaches both registers, and that abort reaches neither.
+func TestAnOutbidCommitKeepsNoLockAfterAReplacement(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"it comes late", "and after a restart", "and to another replica"} {
+		t.Run(name, func(t *testing.T) {
+			if name == "and to another replica" {
+				knownbug.Fails(t, "core-181")
+			}
+			r := startRig(t, rigSetup{spare: true})
+			late := r.outbidACommit()
+			if name == "and after a restart" {
+				r.down("port", "vessel")
+				r.up("port", "vessel")
+				r.run(0)
+			}
+			for _, d := range late {
+				m := d.message.(protocol.Inquiry)
+				if part, c := (protocol.Part{ID: m.ID, Service: m.Service}), &d.to.store.memory; name == "and to another replica" {
+					c.setRecord(part, c.records[part].Roster, m.Raise)
+				} else {
+					d.to.machine.Receive(r.now, d.to.links[0].peer, m)
+				}
+			}
+			r.lose()
+			if r.run(5 * time.Second); !r.saw("port discards t1") || !r.saw("vessel discards t1") {
+				t.Error("everybody can talk, and the parts are still held")
+			}
+		})
+	}
+}
+
+// outbidACommit returns ballot 2's proposals to the services, which have yet to arrive. So has every Decision.
+func (r *rig) outbidACommit() (late []delivery) {
+	proposes := func(d delivery, o protocol.Outcome) bool {
+		m, ok := d.message.(protocol.Inquiry)
+		return ok && m.Raise.Outcome == o
+	}
+	runWithout := func(wait time.Duration, stays func(delivery) bool) {
+		for end := r.now + wait; r.now < end; r.run(10 * time.Millisecond) {
+			held := r.held
+			r.held = nil
+			for _, d := range held {
+				if stays(d) {
+					r.held = append(r.held, d)
+				} else if !d.link.down {
+					d.to.machine.Receive(r.now, d.link.peer, d.message)
+				}
+			}
+		}
+	}
+	a, b := r.process("A"), r.process("B")
+	r.delay("A B C", "Vote DirectVote Ask")
+	r.delay("A C", "Phase2a Close1a")
+	r.delay("port vessel", "Inquiry")
+	id := r.submit("B")
+	r.down("client")
+	b.acceptor().GiveUp(r.now, id)
+	r.run(0)
+	r.isolate("B")
+	r.lose()
+
+	r.delay("port vessel", "Inquiry Decision")
+	r.delay("C", "Ask")
+	runWithout(3*time.Second, func(d delivery) bool { return proposes(d, protocol.Committed) || d.to.name == "C" })
+	r.down("C")
+	r.cuts = map[[2]*process]bool{{a, b}: true, {a, r.process("C2")}: true}
+	r.up("C2")
+	runWithout(5*time.Second, func(d delivery) bool { return d.from == a || proposes(d, protocol.Aborted) })
+	r.heal()
+	r.run(time.Second)
+	late = slices.DeleteFunc(slices.Clone(r.held), func(d delivery) bool { return !proposes(d, protocol.Committed) })
+	if v := b.acceptor().Inspect(id); v.Outcome != protocol.Aborted || len(late) == 0 {
+		r.t.Fatalf("the set-up did not lead to an abort and a late commit, but to %+v", v)
+	}
+	return late
 }
 
 // acceptCommitAtVessel leaves in vessel's register what a ballot of the old machine would.

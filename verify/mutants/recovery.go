@@ -129,6 +129,12 @@ var recoveryBugs = []bug{
 	{"discarded-part-accepts", "A service reports that it has accepted the commit of a part that it is discarding.", []edit{
 		{protocol, "(s.aborted() || f.local.aborted())", "false"},
 	}},
+	{"answer-undoes-the-look", "A busy store with two parts of a transaction never gets to discard them.", []edit{
+		{protocol, "looking := !tx.expired && ", "looking := false && "},
+	}},
+	{"outbid-commit-is-recorded", "A commit that was outbid keeps a part from its abort.", []edit{
+		{protocol, " && raise.Accepted.Less(s.promised) {", " && false {"},
+	}},
 	{"one-replica-is-the-witness", "A presumed abort waits for a replica that cannot answer, though another could.", []edit{
 		{protocol, "for i := 0; repeats > 0 && ", "for i := 0; false && "},
 	}},

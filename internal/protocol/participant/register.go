@@ -91,6 +91,11 @@ func (p *Participant) request(part protocol.Part, raise protocol.Register, asker
 
 func (p *Participant) startRecovery(part protocol.Part, job *recoveryJob) {
 	raise := job.nextRaise
+	// A commit that has been outbid would not count, but it would keep the part from an abort; see
+	// [Participant.abortUnlessAccepted]. To leave it out is as if its message had been lost.
+	if s := p.find(part); s != nil && raise.Outcome == protocol.Committed && raise.Accepted.Less(s.promised) {
+		raise = protocol.Register{Promised: protocol.Higher(raise.Promised, s.promised)}
+	}
 	*job = recoveryJob{askers: job.nextAskers, raise: raise, beganAt: p.Now, account: job.account, limited: job.limited}
 	p.store.Recover(part, raise)
 }
@@ -100,6 +105,9 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 	p.Now = now
 	job := p.recovering[part]
 	askers, local := job.askers, cmp.Or(job.finished, p.find(part))
+	if ok && local != nil {
+		local.promised = protocol.Higher(local.promised, r.Register.Promised)
+	}
 	p.recoveries.note(now, now-job.beganAt)
 	if job.limited {
 		job.limited = false
@@ -136,7 +144,7 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 
 // abortUnlessAccepted takes an abort that no service is known to have made final. A replaced machine may have committed
 // the transaction behind its group's back, but only by way of every service's register; see acceptor/witnesses.go.
-// With at most F bad disks no register has a commit that the acceptors abort, so then this costs just a read.
+// With at most F bad disks only an outbid commit can be there, which we try not to record, so then this costs just a read.
 // We go on asking meanwhile, and once a commit is found each answer has the store read again, since a replica may raise
 // a register too. Until then an answer undoes no read, or two parts in a busy store would never both be clear.
 func (p *Participant) abortUnlessAccepted(tx *transaction) {
