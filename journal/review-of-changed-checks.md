@@ -661,3 +661,14 @@ The reviewer did not write this.
 | commit | what changed | verdict |
 | --- | --- | --- |
 | cf80a555 | In `TestAnAbortUndoesAWriteThatQueuesBehindAMigration`, the case "errors are swallowed" has lost its mark as a known bug, and another follows a warning. | Stricter. The old statements, the order of events and the assertion are the same, and the new handler sends a single line as the old one did. No refusal can pass for a fix, since the test waits for the statement to be sent. With the commit's code taken out, both cases fail and the first still passes: run twice. The fix itself refused too much ([sql-260](bugs/sql-260-ordinary-procedures-were-refused.md)), which this test does not look at. |
+
+### The holder's look in its register, and one more case of core-8
+
+The reviewer wrote neither change.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 06f4e48f | Two tests of core-9 lost their marks. | Stricter. Their schedules and assertions are the same, and both split the transaction with the commit's code taken out: run. The three new ones fail then too. |
+| 06f4e48f | Those two, and the tests of core-120 and core-150, also demand that `force` commits. | Stricter, since the old assertion still comes first. The planted bugs of core-120, core-150 and core-170 are still caught: run. The two of core-9 wait out the retention before they force, which is a cost that its file gives. |
+| 06f4e48f | The model's older mutations run without the new rule. | As strict, on reading. The old model must still pass without that rule, and each old mutation must still split it. But it gives each process one part and takes a commit in a register for the old machine's, so it could show neither [core-180](bugs/core-180-a-repeated-abort-undid-the-look.md) nor [core-181](bugs/core-181-an-outbid-commit-kept-locks.md). |
+| 0d56fc9a | A new marked case of core-8. | Rightly filed: every disk loses its last writes, and no service has applied the commit. It fails with two outcomes, and its control passes: run. But core-8's proof does not cover it, since the replica that knows is in reach. It can be narrowed, and the bug's file now says at what cost. |

@@ -9,8 +9,10 @@ Such an abort was not presumed, and needed no witness. When the layout came, [co
 **Fix.** Two members exchange no ballot, outcome or list while they count different numbers of replacements (`Receive`, in `acceptor/sessions.go`). An abort for want of a record takes every member, so all have then heard.
 The model already lets any message be lost.
 
-**Tests.** `TestAReplacedMachineCannotSplitATransactionWhoseAbortOvertookTheNews` (`internal/protocol`), and the planted bug `abort-overtakes-the-replacement`. Nobody else has tried to break the fix.
+**Tests.** `TestAReplacedMachineCannotSplitATransactionWhoseAbortOvertookTheNews` (`internal/protocol`), and the planted bug `abort-overtakes-the-replacement`.
 
 **Cost.** At a replacement, the messages between two members are dropped for about a round trip, and then repeated.
 
 **What failed.** To ignore only a member that knows more was not enough, since its `Hello` can be late too.
+
+Somebody else has tried to break the fix, by reading for a message that is not repeated, and with 300 more random schedules of a replacement. No outcome changed, and a lock waited only where two disks were lost and a service was down.

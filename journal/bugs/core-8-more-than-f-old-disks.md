@@ -31,6 +31,7 @@ Somebody else has tried to break that, and found [core-121](core-121-one-replica
 **What is open.** A commit still becomes an abort if no service that applied it is in reach of the acceptor that tells it, when it is first asked about: `TestEveryDiskLosingItsLastWritesDoesNotSplitATransactionWhoseWitnessIsAway`, which is expected to fail.
 That includes one that only a client knew of, and a holder that first asks after the retention. An abort that no service knew of can likewise become a commit.
 It also includes one that a replica has heard of and cannot yet apply, if another replica answers: `TestACommitThatOnlyOneReplicaRemembersOutlastsEveryDisksLastWrites`. To wait for every replica would bring back core-121.
+To ask two more at once, and wait for none, passes that test, but only because the right one wins a race. It would triple the calls to their store after every ordinary restart, while locks are held, and was not kept.
 
 **Why it cannot be closed.** The guarantees (O14) and the simulator demand that all the acceptors together release a lock within five seconds, though the other services are away. That is more than P4 does. Take two services, P and Q.
 

@@ -22,7 +22,7 @@ Now a client is told of an abort from before a replacement only once one service
 The tests are `TestAReplacedMachineCannotChangeAnAbortFromBeforeItsReplacement` and the one after it, one in the model, and two planted bugs.
 
 The two could still commit, and a service that missed that word and asked the true group discarded its part. Now an abort for want of a record in a series from before a replacement is only presumed, as in [core-8](core-8-more-than-f-old-disks.md).
-Such a commit is in every service's register before any applies it, and with at most F bad disks no register has a commit that the acceptors abort. So the holder itself disputes the abort, and an operator ends the wait.
+Such a commit is in every service's register before any applies it, and with at most F bad disks no register has a commit that the acceptors abort, but for [core-181](core-181-an-outbid-commit-kept-locks.md). So the holder itself disputes the abort, and an operator ends the wait.
 The tests are `TestAReplacedMachineCannotSplitATransactionFromBeforeItsReplacement` and the one after it, a model (`verify/model/disputes/replacement.go`), and two planted bugs.
 Somebody else has tried to break that, and found [core-120](core-120-an-early-lookup-ended-the-doubt.md) and [core-122](core-122-a-presumed-abort-had-one-witness.md). No ordinary replacement led to a dispute (`TestNoRegisterHasACommitThatIsAborted`, in `verify/model`).
 
@@ -39,6 +39,9 @@ The tests are `TestAReplacedMachineCannotSplitATransactionWhoseAbortWasSentInVai
 
 It costs a read of the store before each such discard, and an inquiry to the transaction's services. That also applies to every abort that a new disk tells, in a group that has replaced a machine, until it has heard from every member.
 Where the other service has applied its part, the holder's locks stay until the retention has passed, since an abort that may have been told cannot be overruled before. No format changed, and an older service obeys at once, as it did.
+A store that works through a backlog one call at a time takes up to a third longer: 5.9 s for 128 parts at 10 ms a call, where it took 4.6 s. To drop the inquiries that come during the look gained almost nothing there.
+
+Somebody else has tried to break the look, with slow stores, two parts in one store, and a third ballot in the model. They found no split, but [core-180](core-180-a-repeated-abort-undid-the-look.md) and core-181.
 
 **What is open.** The tests that are named here are expected to fail.
 

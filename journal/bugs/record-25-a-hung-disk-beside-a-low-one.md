@@ -10,3 +10,5 @@ No epoch closes then, so the low disk would have filled, and the group stopped w
 **Test.** `TestALowDiskRefusesNewWorkWhileAnotherMembersDiskHangs` (`internal/protocol/acceptor`).
 
 **Cost.** New transactions are refused as *busy* in that state, as they are when the member is away.
+
+Somebody else has tried to break the fix, by reading: restarts, pauses, a member that leaves while it is stalled, and repeated slow syncs. They found no refusal without a low disk and a stall or pause of ten seconds.

@@ -63,7 +63,7 @@ func TestAFloorDoesNotVouchForAReplacedMachinesList(t *testing.T) {
 }
 
 // A register with a commit disputes a presumed abort, which then takes an operator; see acceptor/doubt.go.
-// A machine that stays away once it is replaced is only an empty disk, and that must never lead there.
+// A machine that stays away once it is replaced is only an empty disk, and that must not lead there. A third ballot can; see core-181.
 func TestNoRegisterHasACommitThatIsAborted(t *testing.T) {
 	t.Parallel()
 	const accepted = "A accepts commit in ballot 0"

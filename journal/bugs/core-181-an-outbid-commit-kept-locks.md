@@ -1,0 +1,18 @@
+# core-181. A commit that had been outbid kept locks after a replacement
+
+**Partly open.** It is a miss against P4. No outcome changes.
+
+**How it showed.** In the model, with three ballots and one empty disk, and then in a schedule of the real code. A majority accepted a commit, and one of its members was replaced. A higher ballot chose an earlier abort, on the services' promises.
+The commit's proposal then reached the services late, and the abort's never did. They took that for a replaced machine's commit, and kept their locks for an operator.
+
+**Cause.** A register records a proposal that is below its promise. [Core-9's fix](core-9-a-replaced-machine-changes-an-abort.md) took it that with F bad disks no register has a commit that is aborted, which had been checked only with two ballots.
+
+**Fix.** A service does not record a commit that is below a promise which it has seen in the register (`startRecovery`, in `participant/register.go`). It would not have counted, so this is as if the message had been lost, which the model allows.
+
+**Tests.** `TestAnOutbidCommitKeepsNoLockAfterAReplacement` (`internal/protocol`), and the planted bug `outbid-commit-is-recorded`. Nobody else has tried to break the fix.
+
+**What is open.** The late proposal is still recorded by a process that has not seen the promise: another replica, or one that has restarted and has yet to find the part. That case of the test is expected to fail.
+Any one service that discards its part ends the wait for the others. Otherwise `force` does, after the retention.
+
+**Why the rest stays.** Afterwards such a register is the same as one that accepted a commit and then promised, whose part must be kept. Only the store could compare the two in one step, and that changes the contract of every store, users' own too.
+To undo core-9's fix would bring back a split, which is worse.
