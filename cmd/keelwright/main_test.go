@@ -41,8 +41,13 @@ type shell struct {
 	dir string
 }
 
+// Most shells run a cluster against real deadlines, and scripts/test allows a package about four cores, however many the machine has.
+var shells = make(chan struct{}, 8)
+
 func newShell(t *testing.T) shell {
 	t.Parallel()
+	shells <- struct{}{}
+	t.Cleanup(func() { <-shells })
 	dir := t.TempDir()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	t.Cleanup(cancel)
