@@ -46,6 +46,19 @@ func (h *hosted) check(err error) {
 	}
 }
 
+// scopeKey gives a handler its own scope, which may not be the latest.
+type scopeKey struct{}
+
+var turns = make(chan struct{}, 4)
+
+// fewAtOnce makes a test parallel with up to three others. Each has a server and a cluster with real deadlines, and
+// scripts/test allows a package about four cores, however many the machine has.
+func fewAtOnce(t *testing.T) {
+	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+}
+
 func newHosted(t *testing.T) *hosted {
 	server := must(localdb.New(localdb.Postgres))
 	return hostedOn(t, server, server)
@@ -72,7 +85,7 @@ func hostedOn(t *testing.T, server *localdb.Server, servers io.Closer) *hosted {
 		if err != nil {
 			return nil, err
 		}
-		return nil, (*h.handler.Load())(t.Context(), conn)
+		return nil, (*h.handler.Load())(context.WithValue(t.Context(), scopeKey{}, s), conn)
 	})
 	return h
 }

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/postgres/proxy"
 )
@@ -158,7 +160,7 @@ func (h *hosted) alike(options string, mayRefuse bool, scripts ...[]string) {
 		return must(pgx.ConnectConfig(h.Context(), config))
 	}
 	for _, script := range scripts {
-		var got, want string
+		var want string
 		perform := func(transcript *string, conn *pgx.Conn) {
 			defer conn.Close(h.Context())
 			for _, statement := range script {
@@ -170,12 +172,22 @@ func (h *hosted) alike(options string, mayRefuse bool, scripts ...[]string) {
 		perform(&want, connect(must(pgx.ParseConfig(h.config.Postgres))))
 		keys := h.value(`SELECT coalesce(string_agg(k, '' ORDER BY k), '') FROM keys`)
 		h.want(keys)
+		// A stall can abort a try, and the next may begin while its handler still runs. The last try is the one that counts.
+		var last atomic.Pointer[atomic.Value]
+		last.Store(new(atomic.Value))
 		err := h.exec(func(ctx context.Context, other *pgx.Conn) error {
+			var transcript string
+			var try atomic.Value
+			last.Store(&try)
 			conn := connect(other.Config())
-			must(conn.Exec(ctx, "SET keelwright.scope = '"+h.handling.Load().Token+"'"))
-			perform(&got, conn)
+			if _, err := conn.Exec(ctx, "SET keelwright.scope = '"+ctx.Value(scopeKey{}).(*reference.Scope).Token+"'"); err != nil {
+				return errors.Join(err, conn.Close(ctx))
+			}
+			perform(&transcript, conn)
+			try.Store(transcript)
 			return nil
 		})
+		got, _ := last.Load().Load().(string)
 		if mayRefuse && (strings.Contains(got, "0A000") || strings.Contains(fmt.Sprint(err), "the store cannot read this code")) {
 			keys = ""
 		} else if got != want || err != nil {
@@ -186,7 +198,7 @@ func (h *hosted) alike(options string, mayRefuse bool, scripts ...[]string) {
 }
 
 func TestResettingASettingDoesNotGiveTheAgents(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	must(h.db.Exec(`CREATE ROLE clerk; GRANT ALL ON keys TO clerk`))
@@ -214,7 +226,7 @@ func TestResettingASettingDoesNotGiveTheAgents(t *testing.T) {
 }
 
 func TestADeferredTriggerHasTheSettingsOfItsTransaction(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	must(h.db.Exec(`CREATE FUNCTION limited() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -235,7 +247,7 @@ func TestADeferredTriggerHasTheSettingsOfItsTransaction(t *testing.T) {
 
 // psycopg reads a date by the DateStyle that the server has last reported.
 func TestADriverIsToldOfTheSettingsThatItsTransactionChanges(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	h.alike(`-c datestyle=SQL,\ MDY`, false, []string{"BEGIN", "SAVEPOINT s", "SET LOCAL datestyle = DMY", "ROLLBACK TO s", "SET LOCAL datestyle = DMY", "COMMIT"})
@@ -247,7 +259,7 @@ func TestADriverIsToldOfTheSettingsThatItsTransactionChanges(t *testing.T) {
 }
 
 func TestCursorsAndSavepointsNeedTheApplicationsOwnTransaction(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	const declare = "DECLARE c CURSOR FOR SELECT 1"
@@ -259,7 +271,7 @@ func TestCursorsAndSavepointsNeedTheApplicationsOwnTransaction(t *testing.T) {
 }
 
 func TestAReadOnlyTransactionCannotWrite(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	h.alike("", false,
@@ -309,7 +321,7 @@ func TestConnectionsWithNoPasswordDoNotShutTheApplicationOut(t *testing.T) {
 }
 
 func TestAConnectionThatInsertedNothingIsGivenNoId(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	must(h.db.Exec(`CREATE TABLE invoices (id serial)`))
@@ -329,7 +341,7 @@ func TestAConnectionThatInsertedNothingIsGivenNoId(t *testing.T) {
 }
 
 func TestASessionThatAsksToBeReadOnlyCannotWrite(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	var got string
@@ -341,7 +353,7 @@ func TestASessionThatAsksToBeReadOnlyCannotWrite(t *testing.T) {
 
 // Audit triggers record the name.
 func TestAStatementSeesItsConnectionsApplicationName(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	note := func(n string) string {
@@ -353,7 +365,7 @@ func TestAStatementSeesItsConnectionsApplicationName(t *testing.T) {
 }
 
 func TestAFailedTransactionStillReportsASyntaxError(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	h.alike("", false, []string{"BEGIN", insert("a"), "SAVEPOINT a", "SELECT 1/0", "SELEC 1", insert("b"), "SELECT 1; SELECT 2", "SELECT 1; COMMIT WHEN",
@@ -361,7 +373,7 @@ func TestAFailedTransactionStillReportsASyntaxError(t *testing.T) {
 }
 
 func TestARoutineThatResetsASettingDoesNotGetTheAgents(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	must(h.db.Exec(`CREATE FUNCTION forget() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET LOCAL app.zone TO DEFAULT; END $$;
@@ -389,7 +401,7 @@ func TestARoutineThatResetsASettingDoesNotGetTheAgents(t *testing.T) {
 }
 
 func TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	const create = `CREATE FUNCTION in_c(text, OUT word text, OUT int, OUT int) RETURNS SETOF record LANGUAGE internal AS 'ts_stat1'`
@@ -427,7 +439,7 @@ func TestAResetThatNoTextShowsDoesNotGetTheAgentsSetting(t *testing.T) {
 
 // The text of each statement gives the setting a value, but not the agent's.
 func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	const run = `CREATE FUNCTION run(statement text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* keelwright:trusted */ EXECUTE statement; END $$;`
@@ -497,7 +509,7 @@ func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
 
 // Each routine gives the settings their values again, so the server has nothing to show.
 func TestAResetInAnotherSpellingDoesNotGetTheAgentsSetting(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	must(h.db.Exec(`CREATE ROLE clerk; GRANT ALL ON keys TO clerk`))
@@ -524,7 +536,7 @@ func TestAResetInAnotherSpellingDoesNotGetTheAgentsSetting(t *testing.T) {
 
 // ORMs put casts round their parameters.
 func TestAValueInACastIsNotTakenForAReset(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	setting := func(arguments string) []string {
@@ -538,7 +550,7 @@ func TestAValueInACastIsNotTakenForAReset(t *testing.T) {
 
 // Each sets it again, so the server has nothing to show.
 func TestAResetThatIsReachedIndirectlyDoesNotGetTheAgentsSetting(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	must(h.db.Exec(`CREATE FUNCTION zone_under(value text) RETURNS text LANGUAGE sql
@@ -557,7 +569,7 @@ func TestAResetThatIsReachedIndirectlyDoesNotGetTheAgentsSetting(t *testing.T) {
 
 // node-postgres does this for a query with the option "rows".
 func TestAConnectionWithSettingsOfItsOwnReadsAResultInPieces(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	h.check(h.exec(func(ctx context.Context, other *pgx.Conn) error {
@@ -587,7 +599,7 @@ func TestAConnectionWithSettingsOfItsOwnReadsAResultInPieces(t *testing.T) {
 }
 
 func TestOnlyAResetThatWouldChangeASettingIsRefused(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	must(h.db.Exec(`ALTER ROLE CURRENT_USER SET app.desk = 'front'; ALTER ROLE CURRENT_USER SET timezone = 'Europe/Oslo';
 		CREATE FUNCTION choose(zone text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.zone', coalesce(zone, ''), true) $$`))
@@ -603,7 +615,7 @@ func TestOnlyAResetThatWouldChangeASettingIsRefused(t *testing.T) {
 }
 
 func TestSetConfigMayBeMadeLocalByAParameter(t *testing.T) {
-	t.Parallel()
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	for _, isLocal := range []bool{true, false} {
