@@ -6,7 +6,7 @@
 
 | | commit | how much | result |
 | --- | --- | --- | --- |
-| `scripts/test` | d4bb46d6 | one run, at a load of over 100 on 32 cores | **Failed.** Five of the agent's tests met [sql-200](bugs/sql-200-a-slow-connection-was-no-room.md). `TestForgedReplayedAndTruncatedPackets` lost four sessions, and `TestKernelLossAndCuts` committed too few. Those two were put down to the load, and not traced. |
+| `scripts/test` | d4bb46d6 | one run, at a load of over 100 on 32 cores | **Failed.** Five of the agent's tests met [sql-200](bugs/sql-200-a-slow-connection-was-no-room.md). `TestForgedReplayedAndTruncatedPackets` lost four sessions, and `TestKernelLossAndCuts` committed too few. See [too few cores](#too-few-cores). |
 | `scripts/test` | 7cbf70a, 2a1857b, ba1cdb5 | three runs on a busy machine, with syncs of up to 1.6 s | **All failed.** One failure was a module that `./verify` did not know, since fixed. The rest were not diagnosed. Most were about time; `TestConformanceThroughPgBouncer` counted 62 for 57 after five statements had timed out. That was the suite's mistake: it left out the parts whose calls had failed. |
 | Simulator | 8a404a7 to 5ff48d7 | 14,918 fresh seeds, in every mode | **Two failed:** core-62, a lost commit with too many bad disks, and core-66, a miss against P4. Both are fixed. The protocol has changed since. |
 | Simulator | aa30f26 | seeds 11,000,001 to 11,013,340 and 11,100,001 to 11,136,000, and with steps 1,011,000,001 to 1,011,006,660 and 1,011,100,001 to 1,011,124,000 | No failure. |
@@ -131,3 +131,18 @@ It now makes a thousand at each poll. A second reader found the four tests that 
 
 That test's control was also refused once as busy, on a busy machine. That refusal means that the two members with room could not reach each other. The set-up had waited only for each to have a majority, and now waits for that link too.
 We inferred that cause from the code, and it was the wrong one. The link had fallen silent for a moment, which is [record-20](bugs/record-20-a-stall-beside-a-low-disk.md).
+
+## Too few cores
+
+We ran the tests that keep real time with the race detector, on one to four busy cores, and with their processes stopped now and then. That found one data race, [ops-40](bugs/ops-40-a-connection-was-touched-after-its-return.md), and these.
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestKernelLossAndCuts` commits too few | Three copies on one core show it. The rest are refused as *busy*, since 250 bookings a second are more than that can do. | None. |
+| `TestForgedReplayedAndTruncatedPackets` lost four sessions | Not seen again in over 200 runs. A hung disk does not do it. A session ends after 2.5 s of silence, so we suspect a stall of that length. | None. |
+| The same captured no live packet | A slow handshake repeated itself, and took all twelve places. | Each kind has twelve. |
+| A replacement was refused in a test's set-up | Probably the two survivors had no link yet. | It waits for that link. |
+| The agent's tests of sessions | A try that was repeated added to the same transcript. | The last try is judged. |
+| Those, and the command's tests, ran out of time | On a large machine they all began at once. | Four and eight run at once. |
+
+With about one core or less, `TestUpgrade`, `TestKillAtEachStep` and `TestAHungHandlerLosesItsLocks` missed their times once each. They are unchanged.
