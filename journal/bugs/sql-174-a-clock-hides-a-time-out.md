@@ -23,3 +23,5 @@ The row-lock store had the same gap if its watcher failed too ([sql-171](sql-171
 
 **Cost.** Each step of a batch searches the database's routines. Where one catches every error, each step that may have run the application's code runs twice, and uses up twice as many values of a sequence.
 If the application locks a row between the two runs, the whole batch waits for it. Each part in the row-lock store takes one more round trip. On one busy machine that was lost in the noise of `BenchmarkParts`.
+
+**Attacked** by somebody else, who found [sql-271](sql-271-a-cancel-at-close-was-caught.md), and no other way for a cancel to reach a batch or a `PREPARE TRANSACTION`.

@@ -9,3 +9,5 @@
 **Test.** `TestNoWriteIsLostToCodeThatCatchesTheTimeLimit` (`store/postgres/reserve`).
 
 **Cost.** A batch during which the clock jumps may fail, as one that ran out of time does.
+
+**Attacked** by somebody else, who found [sql-271](sql-271-a-cancel-at-close-was-caught.md).

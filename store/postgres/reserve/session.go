@@ -5,7 +5,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -62,9 +64,10 @@ type session struct {
 	program *program
 	call    string
 
-	conn    *pgconn.PgConn // nil until it is needed
-	batches int            // sent on it
-	refused time.Time      // when an attempt to connect last failed
+	conn    *pgconn.PgConn             // nil until it is needed
+	batches int                        // sent on it
+	due     *atomic.Pointer[time.Time] // when the last of them is to be given up
+	refused time.Time                  // when an attempt to connect last failed
 	mirror  *mirror
 	arguments
 }
@@ -155,6 +158,9 @@ func (s *session) exchange(ctx context.Context, arguments [][]byte, limit time.D
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit+answerGrace)
 	defer cancel()
+	if due, _ := ctx.Deadline(); !s.rehearsing {
+		s.due.Store(&due)
+	}
 	if s.batches++; s.batches%keepHeapEvery == keepHeapAfter {
 		if err := s.conn.Exec(ctx, keepHeap).Close(); err != nil {
 			return "", nil, nil, s.failed(err)
@@ -182,7 +188,18 @@ func (s *session) connect(ctx context.Context) (err error) {
 	time.Sleep(reconnectPause - time.Since(s.refused))
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
-	if s.conn, err = pgconn.ConnectConfig(ctx, &s.config.Config); err != nil {
+	// The driver dials again to cancel a statement whose context has ended, or whose connection has broken. The application's code
+	// could catch that and go on without a write, and the batch would commit. Once its time is up it cannot.
+	config, due := s.config.Config.Copy(), new(atomic.Pointer[time.Time])
+	dial := config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if at := due.Load(); at != nil && time.Now().Before(*at) {
+			return nil, errors.New("the batch may still commit")
+		}
+		return dial(ctx, network, address)
+	}
+	s.due = due
+	if s.conn, err = pgconn.ConnectConfig(ctx, config); err != nil {
 		s.refused = time.Now()
 		return fmt.Errorf("reserve: %w", err)
 	}
