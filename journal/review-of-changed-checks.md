@@ -672,3 +672,13 @@ The reviewer wrote neither change.
 | 06f4e48f | Those two, and the tests of core-120 and core-150, also demand that `force` commits. | Stricter, since the old assertion still comes first. The planted bugs of core-120, core-150 and core-170 are still caught: run. The two of core-9 wait out the retention before they force, which is a cost that its file gives. |
 | 06f4e48f | The model's older mutations run without the new rule. | As strict, on reading. The old model must still pass without that rule, and each old mutation must still split it. But it gives each process one part and takes a commit in a register for the old machine's, so it could show neither [core-180](bugs/core-180-a-repeated-abort-undid-the-look.md) nor [core-181](bugs/core-181-an-outbid-commit-kept-locks.md). |
 | 0d56fc9a | A new marked case of core-8. | Rightly filed: every disk loses its last writes, and no service has applied the commit. It fails with two outcomes, and its control passes: run. But core-8's proof does not cover it, since the replica that knows is in reach. It can be narrowed, and the bug's file now says at what cost. |
+
+### The tests of sql-142, sql-172 and sql-174
+
+The reviewer wrote none of these changes.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 9a7e2371 | The subtest "by less than the step has taken" has lost its mark. | Stricter. Nothing else in it changed, and it fails with the earlier `batch.sql`: run. |
+| b7d67a88 | Two subtests of a routine that is gone by the vote have lost their marks. | Stricter. Nothing else in them changed, and both fail with `checkSince` turned off: run. |
+| 242a09da | Each test of the middleware has a database to itself. | As strict, on reading: no assertion, limit or workload changed, and a test's services still share one database. Three tests still share the first, and none of them commits joined SQL. It did not keep out a burst of changes in other databases, which is [sql-270](bugs/sql-270-temporary-things-failed-all-work.md). |

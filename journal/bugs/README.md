@@ -239,6 +239,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-261](sql-261-a-variable-or-a-handler-hid-a-write.md) | In MariaDB, a variable's name or a handler hid a write that no abort undoes | fixed |
 | [sql-262](sql-262-a-prepare-outlived-its-transaction.md) | In MariaDB, a statement that an earlier transaction had prepared was run unread | fixed |
 | [sql-200](sql-200-a-slow-connection-was-no-room.md) | In PostgreSQL, an idle store said that it had no room if a connection was slow to open | fixed |
+| [sql-270](sql-270-temporary-things-failed-all-work.md) | In PostgreSQL, others' temporary functions and tables could fail joined work on every try | fixed |
+| [sql-271](sql-271-a-cancel-at-close-was-caught.md) | In the reservation store, a routine could catch the cancel that Close set off | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

@@ -18,3 +18,5 @@ What sql-172 cannot find afterwards cannot be found here either. To refuse every
 **Tests.** `TestAWriteInNewCodeIsNotDroppedBesideAnotherTransaction` (`store/postgres`). `TestAWriteIsNotDroppedThroughAViewThatComesAndGoes` is expected to fail.
 
 **Cost.** That of sql-172.
+
+**Attacked** by somebody else, who found [sql-270](sql-270-temporary-things-failed-all-work.md).

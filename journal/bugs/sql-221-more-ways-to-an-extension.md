@@ -11,3 +11,5 @@ An implicit cast from one of the server's types counts for every statement, as o
 **Test.** `TestCodeInCIsRefusedThoughTheServerHasItsName` (`store/postgres`).
 
 **Cost.** More statements are refused until such an extension is marked as trusted: all of them, if it has such a cast.
+
+**Attacked** by somebody else, on reading and on versions 14 and 18. Nothing was found.

@@ -11,3 +11,5 @@ And a name was taken from a view or the like only if that read a setting, so one
 **Test.** `TestWorkDoesNotCommitWithoutTheCareThatNewCodeNeeds` (`store/postgres`).
 
 **Cost.** Joined work that is open during such a migration is tried again.
+
+**Attacked** by somebody else, on reading and on versions 14 and 18. Nothing was found.

@@ -10,3 +10,5 @@ A handler's `COMMIT` went through, although the vote was no, and its error said 
 **Test.** `TestAPoolerThatDropsTheStoresSettingsIsRefused` (`store/postgres`).
 
 **Cost.** One query in `Open`.
+
+**Attacked** by somebody else, against the guides. They promise PgBouncer only for the reservation store, which has no such check, and whose tests pass through it.

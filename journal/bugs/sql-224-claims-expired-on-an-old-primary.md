@@ -9,3 +9,5 @@
 **Test.** `TestNoClaimExpiresOnAPrimaryThatIsReadOnly` (`store/mysql`, and `store/postgres`, which needed no fix).
 
 **Cost.** One more round trip a minute.
+
+**Attacked** by somebody else, on reading. Nothing was found.

@@ -10,3 +10,6 @@ So only the store ends a wait, and it knows when it has.
 **Tests.** `TestNoLockTimeoutIsSwallowedThoughTheClockJumpsForward` and `TestAWaitEndsInAConflictThoughTheWatcherCannotConnect` (`store/postgres`).
 
 **Cost.** A frozen replica's statement now waits until the lock is free, or until another replica ends its session, 3.5 s after it began. Such a cancel costs the connection, and a new connection takes two more round trips.
+
+**Attacked** by somebody else, on reading, with a lone replica frozen. Its statement keeps its locks for as long as it waits, as a slow one always has ([sql-15](sql-15-a-dead-replicas-statement.md)).
+That breaks neither P4, which needs the service to talk, nor S2, which allows for faults of the client and the acceptors. Any timer that ended the wait could be fired early and caught, so the fix stays.

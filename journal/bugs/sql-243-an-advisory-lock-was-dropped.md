@@ -10,3 +10,5 @@ They were found by calling 220 of the server's volatile functions in a read-only
 **Test.** New cases of `TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction` (`store/postgres`). `TestAnAdvisoryLockIsNotDroppedBesideAnotherTransaction` has a routine and a view too.
 
 **Cost.** Code that takes such a lock beside its own open transaction waits for itself, and fails. It should take the lock in that transaction.
+
+**Attacked** by somebody else, on reading. Nothing was found.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
@@ -169,6 +170,40 @@ func TestWorkCommitsThoughRoutinesThatItDoesNotUseComeAndGo(t *testing.T) {
 	work, req := joinedWork(t, store, `CREATE FUNCTION own() RETURNS int RETURN 1; SELECT own()`), sqltest.Request(9, "")
 	sqltest.Check(t, errors.Join(work.Prepare(ctx, req), store.Commit(ctx, req.Part)))
 	db.WantTotal(3)
+}
+
+// Some applications never stop making temporary things, and the server analyzes its own catalog.
+func TestWorkCommitsBesideEndlessTemporaryFunctionsAndTables(t *testing.T) {
+	db, ctx := dialect.Private(t), t.Context()
+	store := open(t, db.DSN, count, postgres.WithConnections(1))
+	other, err := db.Conn(ctx)
+	sqltest.Check(t, err)
+	defer other.Close()
+	do := func(statement string) error {
+		_, err := other.ExecContext(ctx, statement)
+		return err
+	}
+	const insert = `INSERT INTO counts SELECT random()::text, 1 FROM pg_sleep(0.3)`
+	const function = `CREATE OR REPLACE FUNCTION pg_temp.f(int) RETURNS int RETURN length(current_setting('app.tenant'))`
+	const tables = `BEGIN; DO $$ BEGIN FOR i IN 1..150 LOOP EXECUTE format('CREATE TEMP TABLE t%s (k text PRIMARY KEY)', i); END LOOP; END $$`
+	for n, c := range []struct{ name, before, during string }{
+		{"the control", function, ``},
+		{"a function", function, function},
+		{"statistics", ``, `ANALYZE pg_proc, pg_class, pg_namespace`},
+		{"so many tables that the session drops its caches", tables, `COMMIT`},
+	} {
+		sqltest.Check(t, do(c.before))
+		changed := sqltest.Go(func() error {
+			time.Sleep(150 * time.Millisecond)
+			return do(c.during)
+		})
+		work, req := joinedWork(t, store, insert), sqltest.Request(uint32(n+1), "")
+		if err := errors.Join(work.Prepare(ctx, req), <-changed); err != nil {
+			t.Fatalf("%s: %v", c.name, err)
+		}
+		sqltest.Check(t, store.Commit(ctx, req.Part))
+	}
+	db.WantTotal(4)
 }
 
 // Each statement names no type, and only functions and operators that the server has too. Yet the server picks the extension's.

@@ -14,11 +14,16 @@ import (
 //   - To run a routine that is new or changed, the session has to read it by its oid.
 //
 // Each is common by itself: the first in any migration, and the second whenever a connection first uses a function. Both together are a conflict.
+//
+// A session that falls behind a burst of changes, to any table in any database of the server, drops all of its caches. That leaves both traces,
+// and may happen on every try, so it does not count. It shows in that the session has forgotten a schema's name too.
 const (
 	readsByRoutineName = `pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_proc_proname_args_nsp_index'::pg_catalog.regclass)`
+	readsBySchemaName  = `pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_namespace_nspname_index'::pg_catalog.regclass)`
 
-	// lookUpName gives the count of reads before and after, with a value between them.
-	lookUpName = `SELECT ` + readsByRoutineName + `, pg_catalog.to_regproc('pg_catalog.keelwright_no_such_routine'), ` + readsByRoutineName
+	// lookUpNames gives, for each name, the count of reads before and after, with a value between them.
+	lookUpNames = `SELECT ` + readsByRoutineName + `, pg_catalog.to_regproc('pg_catalog.keelwright_no_such_routine'), ` + readsByRoutineName + `,
+		` + readsBySchemaName + `, pg_catalog.to_regnamespace('keelwright_no_such_schema'), ` + readsBySchemaName
 
 	// routineUse gives the count of reads by oid, and that of the session's own changes.
 	routineUse = `SELECT pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_proc_oid_index'::pg_catalog.regclass),
@@ -26,25 +31,25 @@ const (
 		FROM (VALUES ('pg_catalog.pg_proc'::pg_catalog.regclass)) AS routines (t)`
 
 	// The summary reads by oid too, so it is outside the stretch that is counted. It also has the session take in what others have changed.
-	catalogAtBegin = beforeCatalog + `; ` + lookUpName + `; SELECT ` + routinesVersion + `; ` + routineUse + `; ` + afterCatalog
-	catalogAtVote  = beforeCatalog + `; ` + routineUse + `; SELECT ` + routinesVersion + `; ` + lookUpName + `; ` + afterCatalog
+	catalogAtBegin = beforeCatalog + `; ` + lookUpNames + `; SELECT ` + routinesVersion + `; ` + routineUse + `; ` + afterCatalog
+	catalogAtVote  = beforeCatalog + `; ` + routineUse + `; SELECT ` + routinesVersion + `; ` + lookUpNames + `; ` + afterCatalog
 )
 
 // A glance is what one of those returns.
 type glance struct {
 	version          string
 	reads, ownWrites string
-	hadForgotten     bool
+	hadForgotten     bool // the routine's name, and not everything
 }
 
-const glanceValues = 6
+const glanceValues = 9
 
 func glanceAtBegin(row []string) glance {
-	return glance{version: row[3], reads: row[4], ownWrites: row[5]}
+	return glance{version: row[6], reads: row[7], ownWrites: row[8]}
 }
 
 func glanceAtVote(row []string) glance {
-	return glance{reads: row[0], ownWrites: row[1], version: row[2], hadForgotten: row[3] != row[5]}
+	return glance{reads: row[0], ownWrites: row[1], version: row[2], hadForgotten: row[3] != row[5] && row[6] == row[8]}
 }
 
 var errFleeting = fmt.Errorf("postgres: %w: a routine in the database was changed while the transaction ran, and it may have used that one", keelwright.ErrConflict)

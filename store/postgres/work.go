@@ -133,7 +133,14 @@ func (w *work) begin(ctx context.Context, conn *pgx.Conn, lockName string) error
 		return err
 	}
 	w.conn, w.isolation, w.began = conn.PgConn(), row[3], glanceAtBegin(row[5:])
-	w.routines, err = w.store.readRoutines(ctx, conn, w.began.version)
+	known := w.store.routines.Load()
+	if w.routines, err = w.store.readRoutines(ctx, conn, w.began.version); err != nil || w.routines == known {
+		return err
+	}
+	// The store's own reading must not count, or no work could commit while routines keep changing.
+	if row, err = values(ctx, conn, routineUse); err == nil {
+		w.began.reads = row[0]
+	}
 	return err
 }
 
