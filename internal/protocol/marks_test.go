@@ -420,36 +420,99 @@ func TestACopyIsNotServedWhileItsOriginalIsAway(t *testing.T) {
 
 func pickOne[T any](c *contest, choices ...T) T { return choices[c.IntN(len(choices))] }
 
+// A veteran is a participant that has served, and whose boards a test writes by hand from then on.
+type veteran struct {
+	*contestant
+	version uint32
+	own     protocol.StoreMark // its first mark, once a neighbour has set that aside
+}
+
+func newVeteran() *veteran {
+	c := newContest(1, 1)
+	v := &veteran{contestant: c.serveVolume(volume{}, 0), version: 1 << 20}
+	c.heal()
+	for writer := range v.volume {
+		if writer != protocol.ServedMark("vessel").Series {
+			v.own = protocol.StoreMark{Writer: writer, Count: 1, State: protocol.Superseded}
+		}
+	}
+	return v
+}
+
+func (v *veteran) show(acceptor int, marks ...protocol.StoreMark) {
+	c := v.c
+	l := c.links[slices.IndexFunc(c.links, func(l *contestLink) bool { return l.ends[0] == v.contestant && l.ends[1] == c.acceptors[acceptor] })]
+	v.version++
+	v.Machine.(*participant.Participant).Receive(c.now, l.peer, protocol.Board{Version: v.version, Post: v.version, Marks: marks})
+	for v.step() {
+	}
+}
+
+// stranger is the mark of a writer that a veteran's store has never had.
+func stranger(count uint32, state protocol.MarkState) protocol.StoreMark {
+	return protocol.StoreMark{Writer: protocol.MarkSeries(7), Count: count, State: state}
+}
+
 // A dead writer from before a restore has been set aside. One board has missed that, and another drops the mark for
 // want of room, just as a replica is set aside by its neighbour and asks anew.
 func TestAMarkThatABoardHasDroppedIsNotTakenForAFork(t *testing.T) {
-	withOpenBug(t, "core-171", "the board keeps it", func(t *testing.T, isControl bool) {
-		c := newContest(1, 1)
-		n := c.serveVolume(volume{}, 0)
-		c.heal()
-		version := uint32(1 << 20)
-		show := func(acceptor int, marks ...protocol.StoreMark) {
-			l := c.links[slices.IndexFunc(c.links, func(l *contestLink) bool { return l.ends[0] == n && l.ends[1] == c.acceptors[acceptor] })]
-			version++
-			n.Machine.(*participant.Participant).Receive(c.now, l.peer, protocol.Board{Version: version, Post: version, Marks: marks})
-			for n.step() {
-			}
-		}
-		stale := protocol.StoreMark{Writer: protocol.MarkSeries(7), Count: 2, State: protocol.Serving}
-		dead := stale
-		dead.State = protocol.Superseded
-		show(0, dead)
-		show(1, stale)
-
-		var later []protocol.StoreMark
-		for writer := range n.volume {
-			later = append(later, protocol.StoreMark{Writer: writer, Count: 1, State: protocol.Superseded})
-		}
+	withControl(t, "the board keeps it", func(t *testing.T, isControl bool) {
+		v, dead := newVeteran(), stranger(2, protocol.Superseded)
+		v.show(0, dead)
+		v.show(1, stranger(2, protocol.Serving))
+		later := []protocol.StoreMark{v.own}
 		if isControl {
 			later = append(later, dead)
 		}
-		if show(0, later...); n.marker.found == participant.Forked {
+		if v.show(0, later...); v.marker.found == participant.Forked {
 			t.Error("the only store of a service says that it has forked")
 		}
 	})
+}
+
+// The same, but the replica never saw the verdict: the board that missed it comes into reach only as the replica asks anew.
+func TestAMarkThatWasDroppedUnseenIsNotTakenForAFork(t *testing.T) {
+	withOpenBug(t, "core-171", "the board keeps it", func(t *testing.T, isControl bool) {
+		v := newVeteran()
+		v.c.storeTime = time.Millisecond // both boards come while it writes its new mark
+		later := []protocol.StoreMark{v.own}
+		if isControl {
+			later = append(later, stranger(2, protocol.Superseded))
+		}
+		v.show(0, later...)
+		v.show(1, stranger(2, protocol.Serving))
+		v.c.now, v.c.storeTime = v.c.now+time.Millisecond, 0
+		if v.show(0, later...); v.marker.found == participant.Forked {
+			t.Error("the only store of a service says that it has forked")
+		}
+	})
+}
+
+// A verdict reached one board, which dropped it. Its writer never heard, and went on to serve another store.
+func TestAMarkThatABoardHasDroppedHidesNoFork(t *testing.T) {
+	t.Parallel()
+	idle, worked, live := stranger(2, protocol.Serving), stranger(3, protocol.Serving), stranger(2, protocol.Serving)
+	live.Live = true
+	for name, tc := range map[string]struct {
+		before, after protocol.StoreMark // on the other board, around the drop
+		judge         protocol.SeriesID
+	}{
+		"it worked before the drop": {before: worked, after: worked},
+		"it has worked since":       {before: idle, after: worked},
+		"it is live":                {before: idle, after: live},
+		"it set the replica aside":  {before: idle, after: idle, judge: idle.Writer},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newVeteran()
+			v.show(0, stranger(2, protocol.Superseded))
+			v.show(1, tc.before)
+			v.own.Judge, v.c.storeTime = tc.judge, time.Millisecond // the rest comes while it writes its new mark
+			v.show(0, v.own)
+			v.show(1, tc.after)
+			v.c.now, v.c.storeTime = v.c.now+time.Millisecond, 0
+			if v.show(1, tc.after); v.marker.found != participant.Forked {
+				t.Error("two stores have been served, and nobody says so")
+			}
+		})
+	}
 }
