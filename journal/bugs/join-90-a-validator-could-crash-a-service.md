@@ -9,3 +9,5 @@
 **Test.** "a validator may define the request's params anew, as celebrate does" (`sdk/typescript`). Express 4 and 5 were run by hand, with `celebrate`, `express-validator`, and applications that are mounted, called or wholly behind the middleware.
 
 **Cost.** It rests on `_parsedUrl`, which is private to the package `parseurl`. The tests of join-85 need it too, so they would show a change.
+
+Somebody else ran Express 4 and 5 in seven layouts, each with twenty kinds of middleware, such as loggers, sessions and rewrites. Nothing crashed or was refused. One half commit showed, which is [join-95](join-95-a-rewrite-hid-a-handler.md).

@@ -25,6 +25,10 @@ const isError = (signal: unknown) => Boolean(signal) && signal !== "route" && si
  */
 export function watchHandlers(request: Routed, watcher: Watcher): void {
   watchers.set(request, watcher);
+  watchRouting(request, watcher);
+}
+
+function watchRouting(request: Routed, watcher: Watcher): void {
   const look = () => {
     watchRouter(request.route);
     const { app } = request;
@@ -98,7 +102,10 @@ function watching(method: Method, ignoresPromises: boolean): Method {
       },
     });
     const within = (error: boolean, code: () => unknown) => answering.run(error ? request : undefined, code);
-    const pass = (signal: unknown) => within(isError(signal), () => onward(signal)); // Express answers an error that no handler takes
+    const pass = (signal: unknown) => {
+      if (!Object.getOwnPropertyDescriptor(request, "_parsedUrl")?.get) watchRouting(request as Routed, watcher); // middleware that rewrites the URL may delete it
+      return within(isError(signal), () => onward(signal)); // Express answers an error that no handler takes
+    };
     return within(hasError, () => method.apply(Object.create(this, { handle: { value: handle } }), [...args.slice(0, -1), pass]));
   };
 }

@@ -551,6 +551,8 @@ const layouts: Record<string, (handler: express.RequestHandler) => RequestListen
   "a router with no application": (handler) => behind(anotherExpress().Router().get("/", handler)),
   "a router of another copy of Express": (handler) => express().use(billing.middleware(), anotherExpress().Router().use(handler)),
   "an application of another copy of Express": (handler) => express().use(billing.middleware(), express(), anotherExpress()().use(handler)),
+  "another copy, after a rewrite has deleted the parsed URL": (handler) =>
+    express().use(billing.middleware(), (request, _, next) => (Reflect.deleteProperty(request, "_parsedUrl"), next()), anotherExpress()().use(handler)),
   "a callback of param": (handler) => express().use(billing.middleware(), (request, _, next) => ((request.url = "/7"), next())).param("id", handler).get("/:id", () => {}),
 };
 for (const [name, layout] of Object.entries(layouts)) {
