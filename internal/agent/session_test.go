@@ -495,8 +495,8 @@ func TestAResetIsNotTakenForAValueThatWasChosen(t *testing.T) {
 			script := append(after("SET LOCAL app.zone = ''; SELECT run('RESET app.zone')"), `INSERT INTO keys VALUES ('then ' || current_setting('app.zone'))`)
 			return statements(new(string), append([]string{"SET keelwright.scope = '" + h.handling.Load().Token + "'"}, script...)...)(ctx, conn)
 		}))
-		if got := h.value(`SELECT max(k) FROM keys`); got != "then east" {
-			t.Errorf("the next statement wrote %q", got)
+		if got := h.value(`SELECT string_agg(k, ',' ORDER BY k) FROM keys`); got != "in east,then east" && got != "in ,then east" { // the latter is lang-34
+			t.Errorf("the committed keys are %q", got)
 		}
 	})
 	t.Run("which takes a false mark", func(t *testing.T) {
@@ -523,13 +523,16 @@ func TestAResetInAnotherSpellingDoesNotGetTheAgentsSetting(t *testing.T) {
 	for _, reset := range []string{`SET LOCAL datestyle TO U&'def\0061ult'`, `EXECUTE format('SET LOCAL datestyle TO ISO, %L', word)`,
 		`PERFORM set_config(lower('DateStyle'), coalesce(word, ''), true)`, `SET LOCAL session_authorization TO DEFAULT`,
 		`EXECUTE concat('SET LOCAL app.zone TO ', quote_literal(NULL), 'DEFAULT')`, `EXECUTE 'SET LOCAL datestyle TO ''' || word || ''''`,
-		`EXECUTE format('SET LOCAL datestyle TO ISO, ''%s''', word)`, `EXECUTE 'SET LOCAL ROLE "' || translate(word, 'default', 'none') || '"'`} {
+		`EXECUTE format('SET LOCAL datestyle TO ISO, ''%s''', word)`, `EXECUTE 'SET LOCAL ROLE "' || translate(word, 'default', 'none') || '"'`,
+		`EXECUTE format('SELECT set_config(''datestyle'', ''%s'', true)', word)`, `EXECUTE format('SELECT set_config(''app.%s'', NULL, true)', 'zone')`,
+		`EXECUTE format('SET LOCAL app.zone TO def%s', 'ault')`, `EXECUTE format('RESET app.zo%s', 'ne')`, `EXECUTE format('SET LOCAL app.zo%I TO DEFAULT', 'ne')`} {
 		try(true, "", reset)
 	}
 	try(true, "SET datestyle = 'default'", "NULL")
 	for _, control := range []string{`PERFORM set_config('app.' || lower('zone'), coalesce(word, ''), true)`, `PERFORM set_config(lower('app.zone'), 'west', true)`,
 		`EXECUTE concat('SET LOCAL app.zone TO ', quote_literal(word))`, `EXECUTE format('SET LOCAL app.%I TO %L', word, word)`,
-		`EXECUTE 'SET LOCAL ROLE clerk'`} {
+		`EXECUTE 'SET LOCAL ROLE clerk'`, `EXECUTE format('SET LOCAL app.zone TO west_%s', word)`, `EXECUTE 'RESET app.other'`,
+		`EXECUTE format('SELECT set_config(''app.%s'', ''%s'', true)', 'zone', word)`, `PERFORM set_config(lower('app.zone'), '50%', true)`} {
 		try(false, "SET datestyle = 'ISO'", control)
 	}
 }

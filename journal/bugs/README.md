@@ -293,6 +293,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-86](join-86-a-handler-on-another-goroutine.md) | In Go, a handler on another goroutine could commit its first half | fixed |
 | [join-90](join-90-a-validator-could-crash-a-service.md) | A validator of `params` could crash a joined service of Express | fixed |
 | [join-91](join-91-gins-context-was-taken-for-a-handler.md) | A guarded handler under Gin was refused if its goroutines used Gin's context | fixed |
+| [join-95](join-95-a-rewrite-hid-a-handler.md) | A rewrite of the URL hid a handler of another copy of Express | fixed |
 | [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md) | In Python, the search for a request ran the application's code | fixed |
 | [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |
 | [join-52](join-52-a-mark-stayed-on-a-servers-thread.md) | In Python, a mark stayed on a WSGI server's thread | fixed |
@@ -333,6 +334,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-70](lang-70-more-resets-passed-for-values.md) | More built SQL, and two words in quotes, still hid a reset | fixed |
 | [lang-75](lang-75-resets-in-other-spellings.md) | Resets in other spellings still gave the agent's value | fixed |
 | [lang-80](lang-80-a-value-between-quotes-hid-a-reset.md) | A value that was filled in between quotes hid a reset | fixed |
+| [lang-85](lang-85-a-word-in-pieces-hid-a-reset.md) | A word that was built from pieces hid a reset | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |

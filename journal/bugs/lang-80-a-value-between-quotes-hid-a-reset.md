@@ -9,3 +9,5 @@
 **Test.** More cases in `TestAResetInAnotherSpellingDoesNotGetTheAgentsSetting` (`internal/agent`).
 
 **Cost.** None beyond that of lang-75.
+
+Somebody else has compared 34 more resets and fourteen ordinary statements with the server. This fix refused none of the latter. Some resets still got through, which is [lang-85](lang-85-a-word-in-pieces-hid-a-reset.md).

@@ -15,6 +15,7 @@ type Change struct {
 	mayReset bool   // unless the SQL is seen to give it a value
 	custom   bool   // its name has a dot, even if the rest is computed
 	words    Tokens // of that value, or nil if they are not all seen
+	partial  bool   // built SQL may complete its name, and then its value is not seen either
 }
 
 // Reaches reports whether it may be a change of some setting.
@@ -26,6 +27,9 @@ func (c Change) Reaches(name string) bool {
 func (c Change) MayReset(name string) bool {
 	word, hasWord := map[string]string{"datestyle": "default", "role": "none"}[name]
 	isWord := func(token string) bool { return slices.Contains(notInWord.Split(token, -1), word) }
+	if c.partial && name != c.Name && strings.HasPrefix(name, c.Name) {
+		return true
+	}
 	return c.Reaches(name) && (c.mayReset || hasWord && !c.custom && (c.words == nil || slices.ContainsFunc(c.words, isWord)))
 }
 
@@ -35,20 +39,25 @@ func Changes(t Tokens) (changes []Change) {
 		switch first := slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1)); {
 		case first && token == "reset":
 			name, _ := settingName(t[i+1:])
-			changes = append(changes, Change{Name: name, mayReset: true})
+			changes = append(changes, Change{Name: name, mayReset: true, partial: goesOn(t, name)})
 		case first && token == "set" && t.At(i+1) == "local":
 			name, value := settingName(t[i+2:])
 			mayBeDefault := value == "default" || value == "_" && !quotesValues(t) || strings.HasPrefix(value, "%") && !quoted.MatchString(value) ||
 				name == "" && (value == "" || value == ";") // the value comes with the name
 			asName := value == "_" && t.Has("quote_ident") || quotedAsName.MatchString(value) // LOCAL is not reserved, so it gets no quotes
 			toLocal := name == "timezone" && (value == "local" || asName && t.At(i+2) == "time")
-			changes = append(changes, Change{name, notEmpty(strings.TrimPrefix(value, "'")), mayBeDefault || toLocal, t.At(i+3) == ".", wordsOf(t[i+2:], value)})
+			begins := func(word string) bool { return strings.HasPrefix(word, value) && goesOn(t, value) }
+			mayReset := mayBeDefault || toLocal || begins("default") || name == "timezone" && begins("local") || name == "role" && begins("none")
+			changes = append(changes, Change{name, notEmpty(strings.TrimPrefix(value, "'")), mayReset, t.At(i+3) == ".", wordsOf(t[i+2:], value), goesOn(t, name)})
 		case token == "set_config" && t.At(i+1) == "(":
 			if arguments := splitArguments(t[i+2:]); len(arguments) == 3 {
 				name, _ := literal(arguments[0])
 				value, isLiteral := literal(arguments[1])
 				change := Change{Name: ownName(name), NotEmpty: notEmpty(value), mayReset: !isLiteral && !neverNull(arguments[1]), custom: hasPrefix.MatchString(strings.Join(arguments[0], " "))}
-				if isLiteral {
+				if unfinished.MatchString(name) {
+					change.Name = ""
+				}
+				if isLiteral && !unfinished.MatchString(value) {
 					change.words = Tokens{value}
 				}
 				changes = append(changes, change)
@@ -63,6 +72,7 @@ var (
 	quoted       = regexp.MustCompile(`^%(\d+ ?\$ ?)?[il]\b`)              // a value that format cannot complete with a keyword
 	safeValue    = regexp.MustCompile(`^(quote_literal|quote_ident|\d+)$`) // or the string is not appended to, as in split_part(pair, '=', 2)
 	quotedAsName = regexp.MustCompile(`^%(\d+ ?\$ ?)?i\b`)
+	unfinished   = regexp.MustCompile(` _ |%[-\d$*]*[sil]`) // quoted text of which built SQL has yet to fill in a part
 	notInWord    = regexp.MustCompile(`\W+`)
 	hasPrefix    = regexp.MustCompile(`^((concat|format) \( )?'\w+\.`)                                                 // a name that begins as a custom one does
 	beforeValue  = regexp.MustCompile(`(^'|\blocal\s+\S+)\s*(\bto|=)\s*$|\blocal\s+(time\s+zone|\S+\s|\S*[^\s.])\s*$`) // a string that ends there
@@ -99,13 +109,16 @@ func wordsOf(t Tokens, first string) Tokens {
 	if end := slices.Index(t, ";"); end >= 0 {
 		t = t[:end]
 	}
-	inQuotes := func(token string) bool {
-		return strings.Contains(token, " _ ") || token != "%" && strings.Contains(token, "%")
-	}
-	if filledIn.MatchString(first) || t.Has(",", "_") || t.Has(",", "%") || slices.ContainsFunc(t, inQuotes) || t.Has("u", "&") {
+	if filledIn.MatchString(first) || t.Has(",", "_") || t.Has(",", "%") || slices.ContainsFunc(t, unfinished.MatchString) || t.Has("u", "&") {
 		return nil
 	}
 	return t
+}
+
+// goesOn reports whether built SQL may append to a word, or to the last part of a name.
+func goesOn(t Tokens, name string) bool {
+	word := name[strings.LastIndexByte(name, '.')+1:]
+	return word != "" && (t.Has(word, "_") || t.Has(word, "%"))
 }
 
 // ownName returns the name under which a connection would have a setting. A change of the session's user also changes its role.
