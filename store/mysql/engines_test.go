@@ -285,6 +285,7 @@ func TestAnAbortUndoesAWriteAfterAChangeToTheSession(t *testing.T) {
 	} {
 		for _, script = range [][2]string{
 			{`SET NAMES gbk`, inGBK},
+			{`SET @a = 1, CHARACTER SET 'gbk'`, inGBK},
 			{`SET @a = MID('a' FROM 1 FOR 1), CHARACTER SET 'gbk'`, inGBK},
 			{`SET @@session.character_set_client := gbk`, inGBK},
 			{`EXECUTE IMMEDIATE 'SET CHARSET gbk'`, inGBK},
