@@ -159,7 +159,9 @@ func (h *hosted) alike(options string, mayRefuse bool, scripts ...[]string) {
 		delete(config.RuntimeParams, "search_path")
 		return must(pgx.ConnectConfig(h.Context(), config))
 	}
-	for _, script := range scripts {
+	// A try that a stall has aborted is repeated, but no script may always need that.
+	playsAtOnce := func(script []string) bool {
+		h.Helper()
 		var want string
 		perform := func(transcript *string, conn *pgx.Conn) {
 			defer conn.Close(h.Context())
@@ -174,11 +176,13 @@ func (h *hosted) alike(options string, mayRefuse bool, scripts ...[]string) {
 		h.want(keys)
 		// A stall can abort a try, and the next may begin while its handler still runs. The last try is the one that counts.
 		var last atomic.Pointer[atomic.Value]
+		var tries atomic.Int32
 		last.Store(new(atomic.Value))
 		err := h.exec(func(ctx context.Context, other *pgx.Conn) error {
 			var transcript string
 			var try atomic.Value
 			last.Store(&try)
+			tries.Add(1)
 			conn := connect(other.Config())
 			if _, err := conn.Exec(ctx, "SET keelwright.scope = '"+ctx.Value(scopeKey{}).(*reference.Scope).Token+"'"); err != nil {
 				return errors.Join(err, conn.Close(ctx))
@@ -194,6 +198,14 @@ func (h *hosted) alike(options string, mayRefuse bool, scripts ...[]string) {
 			h.Errorf("%q gave\n%s and %v, and the server gives\n%s", script, got, err, want)
 		}
 		h.want(keys)
+		return tries.Load() <= 1
+	}
+	for _, script := range scripts {
+		for plays := 1; !playsAtOnce(script); plays++ {
+			if plays == 10 {
+				h.Fatalf("%q never got through in one try", script)
+			}
+		}
 	}
 }
 
