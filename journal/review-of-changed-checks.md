@@ -682,3 +682,20 @@ The reviewer wrote none of these changes.
 | 9a7e2371 | The subtest "by less than the step has taken" has lost its mark. | Stricter. Nothing else in it changed, and it fails with the earlier `batch.sql`: run. |
 | b7d67a88 | Two subtests of a routine that is gone by the vote have lost their marks. | Stricter. Nothing else in them changed, and both fail with `checkSince` turned off: run. |
 | 242a09da | Each test of the middleware has a database to itself. | As strict, on reading: no assertion, limit or workload changed, and a test's services still share one database. Three tests still share the first, and none of them commits joined SQL. It did not keep out a burst of changes in other databases, which is [sql-270](bugs/sql-270-temporary-things-failed-all-work.md). |
+
+### Every other change to a test since e1cd6f65
+
+The reviewer read each commit's changes to tests, whatever its message said, and wrote only the three corrections. Verdicts are on reading.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 4763f87d | lang-34's subtest is marked again, and expects the server's value. A new subtest takes over the old script. | The mark is right, since the value is still wrong. But the new subtest looked only at the second row, and would have passed had the first been lost. It now demands both, with the server's value or lang-34's in the first. |
+| 450f69f7 | A case of `TestAnAbortUndoesAWriteAfterAChangeToTheSession` was replaced by a harder one, with no word of it. | **Not as strict**, since the plain spelling was no longer tried. Both now run, and pass. |
+| 3a291cf2 | `alike` judges only a script's last try. | **Not as strict.** An agent that aborted every first try would have passed, whatever it answered in it. A script that needed a second try is now played again. Every play is judged, and one must get through in a single try. |
+| 3a291cf2, f555d962 | Four of the agent's tests run at once, and eight of the command's. | As strict. Each keeps its own work and limits, and a shell's minute begins once it has its turn. The load from other tests was no part of any, and always depended on the machine. |
+| 78c56e75 | Two tests wait for the survivors' link before a member stops. | As strict. Without that link no majority is left, so a refusal is right. The wait is bounded, and fails the test if the link never comes. `TestReplacingLooksAgainBeforeItRefuses` still begins with no majority. The wait in `space_test.go` has only moved. |
+| 69da077c | `TestForgedReplayedAndTruncatedPackets` keeps twelve packets of each kind. | Stricter. They include the first twelve, each must still be rejected, and the test still fails with no live packet. |
+| 2b56bfce | Three comments on the gate and the server's time-out are gone. | As strict. No statement or limit has changed. |
+| 6a701199 | The tests' pooler takes further settings. | As strict. The older tests give none. |
+| 4ff7e1e9, 87e4e6ac, 7add3164, 52710b1e, a948f30e, 8255cb91, dcf49efb | More cases in existing tables, or more tests in the list that catches planted bugs. | Stricter. Every old case is there, and the rest of the difference is spacing. |
+| 84428a94, 815740b1 | Comments and imports. | Nothing that runs has changed. |
