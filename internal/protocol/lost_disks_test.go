@@ -1081,6 +1081,68 @@ func (r *rig) outbidACommit() (late []delivery) {
 	return late
 }
 
+// A serialStore takes one call at a time, and 10 ms over each that reads or finishes a part.
+type serialStore struct {
+	*store
+	calls []func()
+}
+
+func (s *serialStore) Recover(part protocol.Part, raise protocol.Register) {
+	s.calls = append(s.calls, func() { s.store.Recover(part, raise) })
+}
+
+func (s *serialStore) Finish(part protocol.Part, outcome protocol.Outcome) {
+	s.calls = append(s.calls, func() { s.store.Finish(part, outcome) })
+}
+
+func (s *serialStore) Confirm(part protocol.Part) {
+	s.calls = append(s.calls, func() { s.store.Confirm(part) })
+}
+
+// A machine is replaced while a store for two services is down. It holds both parts of many transactions that must abort.
+func TestASlowStoreDiscardsItsBacklogInTimeAfterAReplacement(t *testing.T) {
+	t.Parallel()
+	for _, parts := range []int{64, 128} {
+		t.Run(fmt.Sprint(parts, " parts"), func(t *testing.T) {
+			if parts == 128 {
+				knownbug.Fails(t, "core-200")
+			}
+			r := startRig(t, rigSetup{spare: true})
+			port := r.process("port")
+			r.down("port", "vessel")
+			port.who.Services = []string{"port", "vessel"}
+			r.up("port")
+			r.run(time.Second)
+			r.delay("A B C", "Vote DirectVote")
+			for i := range parts / 2 {
+				m := protocol.Submit{Ops: []protocol.Op{{Service: "port", Payload: fmt.Append(nil, i)}, {Service: "vessel"}}}
+				m.ID = protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
+				r.call(m)
+			}
+			if r.run(0); len(port.store.memory.held) != parts {
+				t.Fatalf("the set-up left %d parts", len(port.store.memory.held))
+			}
+			r.down("C", "port", "client")
+			r.lose()
+			r.up("C2")
+			r.run(3 * time.Second)
+
+			s := &serialStore{store: port.store}
+			port.machine = port.newParticipant(3, s)
+			r.rewire()
+			for end := r.now + 5*time.Second; r.now < end; {
+				if r.run(10 * time.Millisecond); len(s.calls) > 0 {
+					s.calls[0]()
+					s.calls = s.calls[1:]
+				}
+			}
+			if held := len(port.store.memory.held); held > 0 {
+				t.Errorf("%d parts are still held after five seconds", held)
+			}
+		})
+	}
+}
+
 // acceptCommitAtVessel leaves in vessel's register what a ballot of the old machine would.
 func (r *rig) acceptCommitAtVessel() {
 	s, part, b := r.process("vessel").store, protocol.Part{ID: r.submits["t1"].ID, Service: "vessel"}, protocol.Ballot{Round: 9, Owner: 1}

@@ -7,4 +7,6 @@ After a minute all the locks were still held, where they had gone in 2 s before 
 
 **Fix.** An answer undoes no read, unless a commit has been found (`abortUnlessAccepted`, in `participant/register.go`). The reads can now be further apart, so a part that a replica has applied meanwhile counts as such a commit.
 
-**Tests.** `TestTwoPartsInABusyStoreAreDiscardedThoughTheAbortIsRepeated` and the one after it (`internal/protocol/participant`), and the planted bug `answer-undoes-the-look`. Those locks go in 2 s again. Nobody else has tried to break the fix.
+**Tests.** `TestTwoPartsInABusyStoreAreDiscardedThoughTheAbortIsRepeated` and the one after it (`internal/protocol/participant`), and the planted bug `answer-undoes-the-look`. Those locks go in 2 s again.
+
+Somebody else has tried to break the fix, with failed reads, a replica that works between two reads, and answers that differ. They found [core-201](core-201-an-old-read-beside-a-forgotten-part.md) and [core-202](core-202-a-vague-answer-undid-the-look.md).

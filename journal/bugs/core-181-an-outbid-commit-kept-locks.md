@@ -9,7 +9,9 @@ The commit's proposal then reached the services late, and the abort's never did.
 
 **Fix.** A service does not record a commit that is below a promise which it has seen in the register (`startRecovery`, in `participant/register.go`). It would not have counted, so this is as if the message had been lost, which the model allows.
 
-**Tests.** `TestAnOutbidCommitKeepsNoLockAfterAReplacement` (`internal/protocol`), and the planted bug `outbid-commit-is-recorded`. Nobody else has tried to break the fix.
+**Tests.** `TestAnOutbidCommitKeepsNoLockAfterAReplacement` (`internal/protocol`), and the planted bug `outbid-commit-is-recorded`.
+
+Somebody else has gone through merged requests, a promise that was never synced, and a part that is prepared again, and found no break: a report is always the store's own record, and counts only if that shows the ballot.
 
 **What is open.** The late proposal is still recorded by a process that has not seen the promise: another replica, or one that has restarted and has yet to find the part. That case of the test is expected to fail.
 Any one service that discards its part ends the wait for the others. Otherwise `force` does, after the retention.

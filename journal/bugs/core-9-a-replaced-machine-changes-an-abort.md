@@ -39,7 +39,7 @@ The tests are `TestAReplacedMachineCannotSplitATransactionWhoseAbortWasSentInVai
 
 It costs a read of the store before each such discard, and an inquiry to the transaction's services. That also applies to every abort that a new disk tells, in a group that has replaced a machine, until it has heard from every member.
 Where the other service has applied its part, the holder's locks stay until the retention has passed, since an abort that may have been told cannot be overruled before. No format changed, and an older service obeys at once, as it did.
-A store that works through a backlog one call at a time takes up to a third longer: 5.9 s for 128 parts at 10 ms a call, where it took 4.6 s. To drop the inquiries that come during the look gained almost nothing there.
+A store that works through a backlog one call at a time takes up to a third longer, which is [core-200](core-200-a-slow-stores-backlog-of-aborts.md).
 
 Somebody else has tried to break the look, with slow stores, two parts in one store, and a third ballot in the model. They found no split, but [core-180](core-180-a-repeated-abort-undid-the-look.md) and core-181.
 

@@ -130,7 +130,10 @@ var recoveryBugs = []bug{
 		{protocol, "(s.aborted() || f.local.aborted())", "false"},
 	}},
 	{"answer-undoes-the-look", "A busy store with two parts of a transaction never gets to discard them.", []edit{
-		{protocol, "looking := !tx.expired && ", "looking := false && "},
+		{protocol, "looking := !tx.commitFound && ", "looking := false && "},
+	}},
+	{"forgotten-part-ends-the-look", "A part is discarded on an old read, though a replica may have applied the other since.", []edit{
+		{protocol, " && len(s.tx.parts) > 1 {", " && false {"},
 	}},
 	{"outbid-commit-is-recorded", "A commit that was outbid keeps a part from its abort.", []edit{
 		{protocol, " && raise.Accepted.Less(s.promised) {", " && false {"},

@@ -148,7 +148,7 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 // We go on asking meanwhile, and once a commit is found each answer has the store read again, since a replica may raise
 // a register too. Until then an answer undoes no read, or two parts in a busy store would never both be clear.
 func (p *Participant) abortUnlessAccepted(tx *transaction) {
-	looking := !tx.expired && slices.ContainsFunc(tx.parts, func(s *localPart) bool { return s.barsAbort && s.state == waiting })
+	looking := !tx.commitFound && slices.ContainsFunc(tx.parts, func(s *localPart) bool { return s.barsAbort && s.state == waiting })
 	for _, s := range tx.parts {
 		if !looking {
 			s.barsAbort = s.state == waiting && (s.vote == nil || !s.vote.Vetoed)
@@ -162,7 +162,16 @@ func (p *Participant) abortUnlessAccepted(tx *transaction) {
 
 func (p *Participant) judgeAbort(s *localPart, r protocol.Record) {
 	if r.State == protocol.PartCommitted || r.State == protocol.PartHeld && r.Register.Outcome == protocol.Committed {
+		s.tx.commitFound = true
 		p.keepInDoubt(s.tx)
+		return
+	}
+	if r.State == protocol.PartForgotten && s.state == waiting && len(s.tx.parts) > 1 {
+		p.remove(s) // a replica may have applied it since the others were read, so the look begins again
+		for _, other := range s.tx.parts {
+			other.barsAbort = false
+		}
+		p.abortUnlessAccepted(s.tx)
 		return
 	}
 	s.barsAbort = false

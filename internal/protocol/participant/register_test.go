@@ -165,3 +165,43 @@ func TestAPartIsKeptIfAReplicaHasAppliedTheOther(t *testing.T) {
 		t.Error("one part is applied, and the other discarded")
 	}
 }
+
+// One acceptor cannot vouch for the abort, and the others then repeat it between any two of the store's reads.
+func TestTwoPartsInABusyStoreAreDiscardedAfterAVagueAnswer(t *testing.T) {
+	store := &recoverRecorder{}
+	p := New(3, store, store, nil)
+	p.Services = []string{"yard", "vessel"}
+	p.add(protocol.Part{Service: "yard"}, waiting)
+	s := p.add(protocol.Part{Service: "vessel"}, waiting)
+	p.onDecision(protocol.Decision{Outcome: protocol.Expired})
+	for i := range 2 {
+		p.onDecision(protocol.Decision{Outcome: protocol.Expired, NoCommit: true})
+		p.Recovered(0, store.asked[i], protocol.Record{State: protocol.PartHeld}, true)
+	}
+	if !s.aborted() {
+		t.Error("both registers have been read, and the parts are still held")
+	}
+}
+
+// The store is out of reach between the two reads, for so long that a replica finishes the second part and it is forgotten.
+func TestAPartIsReadAgainIfTheOtherHasBeenForgotten(t *testing.T) {
+	yard, vessel := protocol.Part{Service: "yard"}, protocol.Part{Service: "vessel"}
+	abort := protocol.Decision{Outcome: protocol.Aborted, Why: protocol.Why{Presumed: true}}
+	for accepted, discarded := range map[protocol.Outcome]bool{protocol.Committed: false, protocol.Undecided: true} {
+		store := &recoverRecorder{}
+		p := New(3, store, store, nil)
+		s := p.add(yard, waiting)
+		p.add(vessel, waiting)
+		p.onDecision(abort)
+		p.Recovered(0, yard, protocol.Record{State: protocol.PartHeld}, true)
+		p.Recovered(0, vessel, protocol.Record{}, false)
+		p.onDecision(abort)
+		if p.Recovered(0, vessel, protocol.Record{State: protocol.PartForgotten}, true); s.aborted() {
+			t.Fatal("one part may have been applied, and the other is discarded on an old read")
+		}
+		p.Recovered(0, yard, protocol.Record{State: protocol.PartHeld, Register: protocol.Register{Outcome: accepted}}, true)
+		if s.aborted() != discarded {
+			t.Errorf("its register says %v, and the part is discarded: %v", accepted, s.aborted())
+		}
+	}
+}
