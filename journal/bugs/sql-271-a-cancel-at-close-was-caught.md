@@ -9,3 +9,5 @@
 **Test.** `TestNoWriteIsLostToCodeThatCatchesACancelAsTheStoreCloses` (`store/postgres/reserve`).
 
 **Cost.** After `Close`, the server runs the last batch to its end or its limit, as it does after a crash.
+
+**Attacked** by somebody else, with a late batch. That gave [sql-291](sql-291-a-late-batch-caught-a-cancel.md), and now no cancel is sent at all. `Close` returns at once though the server is silent or gone, or a batch is blocked.

@@ -680,6 +680,38 @@ func TestNoWriteIsLostToCodeThatCatchesACancelAsTheStoreCloses(t *testing.T) {
 	h.WantTotal(1)
 }
 
+// The server's time limit begins when the batch arrives, so the store gives this one up while it can still commit.
+func TestNoWriteIsLostToCodeThatCatchesACancelInABatchThatCameLate(t *testing.T) {
+	h := &harbor{Database: dialect.Private(t), t: t}
+	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`, `CREATE SEQUENCE caught`)
+	proxy, dsn := h.Proxy()
+	h.DSN = dsn
+	h.serve(ticket, tickets)
+	h.ok(h.send(1, "1"))
+	h.Do(`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE counts SET n = n + 1; RETURN NULL;
+			EXCEPTION WHEN OTHERS THEN RETURN NULL; WHEN query_canceled THEN PERFORM nextval('caught'); RETURN NULL; END $$`,
+		`CREATE TRIGGER counted AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION count_sale()`)
+	holder, err := h.BeginTx(t.Context(), nil)
+	h.ok(err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`SET LOCAL idle_in_transaction_session_timeout = 0; UPDATE counts SET n = 100`)
+	h.ok(err)
+	await := func(query string) {
+		if !within(time.Minute, func() bool { return h.Number(query) > 0 }) {
+			t.Fatalf("nothing came of %s", query)
+		}
+	}
+	batches := proxy.Catch("keelwright_batch_")
+	h.keepTrying(func() error { return h.commit(1) })
+	late := <-batches
+	time.Sleep(2500 * time.Millisecond)
+	late.Deliver()
+	await(`SELECT is_called::int FROM caught`)
+	h.ok(holder.Rollback())
+	await(`SELECT (count(*) = 0)::int FROM keelwright_held`)
+	h.WantTotal(1)
+}
+
 // Where nothing can catch a time-out, a connection that is in use runs each step once.
 func TestAStepRunsOnceWhereNoCodeCatches(t *testing.T) {
 	h := &harbor{Database: dialect.Private(t), t: t}

@@ -64,10 +64,9 @@ type session struct {
 	program *program
 	call    string
 
-	conn    *pgconn.PgConn             // nil until it is needed
-	batches int                        // sent on it
-	due     *atomic.Pointer[time.Time] // when the last of them is to be given up
-	refused time.Time                  // when an attempt to connect last failed
+	conn    *pgconn.PgConn // nil until it is needed
+	batches int            // sent on it
+	refused time.Time      // when an attempt to connect last failed
 	mirror  *mirror
 	arguments
 }
@@ -158,9 +157,6 @@ func (s *session) exchange(ctx context.Context, arguments [][]byte, limit time.D
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit+answerGrace)
 	defer cancel()
-	if due, _ := ctx.Deadline(); !s.rehearsing {
-		s.due.Store(&due)
-	}
 	if s.batches++; s.batches%keepHeapEvery == keepHeapAfter {
 		if err := s.conn.Exec(ctx, keepHeap).Close(); err != nil {
 			return "", nil, nil, s.failed(err)
@@ -189,20 +185,20 @@ func (s *session) connect(ctx context.Context) (err error) {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
 	// The driver dials again to cancel a statement whose context has ended, or whose connection has broken. The application's code
-	// could catch that and go on without a write, and the batch would commit. Once its time is up it cannot.
-	config, due := s.config.Config.Copy(), new(atomic.Pointer[time.Time])
+	// could catch that and go on without a write, and the batch would commit. No time is safe for it, since a batch may arrive late.
+	config, mayCommit := s.config.Config.Copy(), new(atomic.Bool)
 	dial := config.DialFunc
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if at := due.Load(); at != nil && time.Now().Before(*at) {
+		if mayCommit.Load() {
 			return nil, errors.New("the batch may still commit")
 		}
 		return dial(ctx, network, address)
 	}
-	s.due = due
 	if s.conn, err = pgconn.ConnectConfig(ctx, config); err != nil {
 		s.refused = time.Now()
 		return fmt.Errorf("reserve: %w", err)
 	}
+	mayCommit.Store(!s.rehearsing)
 	return nil
 }
 
