@@ -241,6 +241,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-200](sql-200-a-slow-connection-was-no-room.md) | In PostgreSQL, an idle store said that it had no room if a connection was slow to open | fixed |
 | [sql-270](sql-270-temporary-things-failed-all-work.md) | In PostgreSQL, others' temporary functions and tables could fail joined work on every try | fixed |
 | [sql-271](sql-271-a-cancel-at-close-was-caught.md) | In the reservation store, a routine could catch the cancel that Close set off | fixed |
+| [sql-290](sql-290-a-burst-hid-a-routine.md) | In PostgreSQL, a burst of changes hid a routine that came and went | fixed |
+| [sql-291](sql-291-a-late-batch-caught-a-cancel.md) | In the reservation store, a routine could catch the cancel of a batch that came late | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

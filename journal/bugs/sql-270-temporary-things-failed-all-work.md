@@ -11,3 +11,5 @@
 **Test.** `TestWorkCommitsBesideEndlessTemporaryFunctionsAndTables` (`store/postgres`). It has `ANALYZE` too, which did no harm.
 
 **Cost.** One more round trip after the store has read the routines. A routine that comes and goes is missed during such a burst, or if it is made while the store reads; see sql-172.
+
+**Attacked** by somebody else, with a routine that comes and goes in a burst. That gave [sql-290](sql-290-a-burst-hid-a-routine.md), which narrows this fix.

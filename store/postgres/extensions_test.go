@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"os"
@@ -204,6 +205,64 @@ func TestWorkCommitsBesideEndlessTemporaryFunctionsAndTables(t *testing.T) {
 		sqltest.Check(t, store.Commit(ctx, req.Part))
 	}
 	db.WantTotal(4)
+}
+
+// The session drops all of its caches, which hides whether a routine has come and gone.
+func TestABurstOfChangesHidesNoRoutineThatComesAndGoes(t *testing.T) {
+	const burst = `DO $$ BEGIN FOR i IN 1..150 LOOP EXECUTE format('CREATE TEMP TABLE t%s (k text PRIMARY KEY)', i); END LOOP; END $$`
+	run := func(t *testing.T, before string, work func(ctx context.Context, db *sql.DB, migrate func(...string)) error) {
+		outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+		outside.Do(before)
+		db, tried := serve(t, cluster, outside.DSN), false
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			if tried {
+				return errors.New("once is enough")
+			}
+			tried = true
+			return work(ctx, db, outside.Do)
+		}, keelwright.ReadYourWrites())
+		if err == nil && outside.Number(`SELECT count(*) FROM counts WHERE k = 'east'`) != 1 {
+			t.Error("it committed, though the write or the setting was lost")
+		}
+	}
+	t.Run("a write beside another transaction", func(t *testing.T) {
+		run(t, ``, func(ctx context.Context, db *sql.DB, migrate func(...string)) error {
+			tx, err := db.BeginTx(ctx, nil)
+			if err != nil {
+				return err
+			}
+			defer tx.Rollback()
+			migrate(`CREATE FUNCTION add_beside() RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO counts VALUES ('east', 1); EXCEPTION WHEN OTHERS THEN END $$`)
+			defer migrate(`DROP FUNCTION add_beside`, burst)
+			_, err = db.ExecContext(ctx, `SELECT add_beside()`)
+			return err
+		})
+	})
+	const configure = `CREATE OR REPLACE FUNCTION configure(text, text) RETURNS text LANGUAGE sql AS `
+	set := func(t *testing.T, before string, after ...string) {
+		run(t, before, func(ctx context.Context, db *sql.DB, migrate func(...string)) error {
+			if _, err := db.ExecContext(ctx, `SELECT 1`); err != nil {
+				return err
+			}
+			migrate(configure + `'SELECT set_config($1, $2, false)'`)
+			defer migrate(after...)
+			_, err := db.ExecContext(ctx, `SELECT configure('app' || '.tenant', 'east')`)
+			if err == nil {
+				_, err = db.ExecContext(ctx, `INSERT INTO counts VALUES (concat(current_setting('app' || '.tenant', true)), 1)`)
+			}
+			return err
+		})
+	}
+	t.Run("a setting in a routine that is put back", func(t *testing.T) {
+		set(t, configure+`'SELECT $2'`, configure+`'SELECT $2'`, burst)
+	})
+	t.Run("a setting in a migration's own routine", func(t *testing.T) {
+		set(t, ``, `DROP FUNCTION configure`, strings.Replace(burst, "TEMP ", "", 1))
+	})
+	t.Run("a setting, where the schema ends as it began", func(t *testing.T) {
+		knownbug.MayFail(t, "sql-172") // the session may keep up with the burst
+		set(t, ``, `DROP FUNCTION configure`, burst)
+	})
 }
 
 // Each statement names no type, and only functions and operators that the server has too. Yet the server picks the extension's.

@@ -16,7 +16,8 @@ import (
 // Each is common by itself: the first in any migration, and the second whenever a connection first uses a function. Both together are a conflict.
 //
 // A session that falls behind a burst of changes, to any table in any database of the server, drops all of its caches. That leaves both traces,
-// and may happen on every try, so it does not count. It shows in that the session has forgotten a schema's name too.
+// and may happen on every try. So it counts only if this database's code has changed too, or if a write may have been refused unseen.
+// It shows in that the session has forgotten a schema's name too.
 const (
 	readsByRoutineName = `pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_proc_proname_args_nsp_index'::pg_catalog.regclass)`
 	readsBySchemaName  = `pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_namespace_nspname_index'::pg_catalog.regclass)`
@@ -39,7 +40,8 @@ const (
 type glance struct {
 	version          string
 	reads, ownWrites string
-	hadForgotten     bool // the routine's name, and not everything
+	hadForgotten     bool // the routine's name
+	hadDroppedAll    bool
 }
 
 const glanceValues = 9
@@ -49,13 +51,16 @@ func glanceAtBegin(row []string) glance {
 }
 
 func glanceAtVote(row []string) glance {
-	return glance{reads: row[0], ownWrites: row[1], version: row[2], hadForgotten: row[3] != row[5] && row[6] == row[8]}
+	return glance{reads: row[0], ownWrites: row[1], version: row[2], hadForgotten: row[3] != row[5], hadDroppedAll: row[6] != row[8]}
 }
 
 var errFleeting = fmt.Errorf("postgres: %w: a routine in the database was changed while the transaction ran, and it may have used that one", keelwright.ErrConflict)
 
 // checkSince spares work that has changed routines itself, which would otherwise never commit.
-func (g glance) checkSince(began glance) error {
+func (g glance) checkSince(began glance, ranBeside bool) error {
+	if g.hadDroppedAll && g.version == began.version && !ranBeside {
+		return nil
+	}
 	if g.hadForgotten && g.reads != began.reads && g.ownWrites == began.ownWrites {
 		return errFleeting
 	}

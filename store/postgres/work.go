@@ -274,7 +274,7 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 			return err
 		}
 	}
-	return now.checkSince(w.began)
+	return now.checkSince(w.began, len(w.beside) > 0)
 }
 
 // values runs statements in one round trip, and returns the values in all their rows. They are planned
