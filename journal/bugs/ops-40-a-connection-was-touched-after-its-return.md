@@ -9,3 +9,5 @@
 **Test.** `TestAConnectionThatHasGoneBackToThePoolIsLeftAlone` (`store/postgres`). Without the fix, the race detector failed it ten times of ten.
 
 **Cost.** None.
+
+**Attacked** by somebody else, on reading and by running its test again. Nothing was found.
