@@ -456,7 +456,7 @@ func stranger(count uint32, state protocol.MarkState) protocol.StoreMark {
 // A dead writer from before a restore has been set aside. One board has missed that, and another drops the mark for
 // want of room, just as a replica is set aside by its neighbour and asks anew.
 func TestAMarkThatABoardHasDroppedIsNotTakenForAFork(t *testing.T) {
-	withControl(t, "the board keeps it", func(t *testing.T, isControl bool) {
+	withOpenBug(t, "core-171", "the board keeps it", func(t *testing.T, isControl bool) {
 		v, dead := newVeteran(), stranger(2, protocol.Superseded)
 		v.show(0, dead)
 		v.show(1, stranger(2, protocol.Serving))
@@ -514,5 +514,57 @@ func TestAMarkThatABoardHasDroppedHidesNoFork(t *testing.T) {
 				t.Error("two stores have been served, and nobody says so")
 			}
 		})
+	}
+}
+
+// A copy has worked in its original's place. Its next process sets the last one aside on one board, and dies.
+// The original returns, sees that board, and then can reach only the other two.
+func TestAVerdictOnABoardOutOfReachHidesNoFork(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		c := newContest(seed, 1)
+		one, rest := c.acceptors[:1], c.acceptors[1:]
+		original := c.serveVolume(volume{}, 0)
+		c.heal()
+		backup := maps.Clone(original.volume)
+		c.work(original)
+		c.remove(original)
+		twin := c.serveVolume(backup, 0)
+		c.pass(2 * time.Second)
+		if c.work(twin); !twin.spoke {
+			t.Fatalf("seed %d: the copy has not been served", seed)
+		}
+		c.remove(twin)
+
+		c.isolate(one[0])
+		c.storeTime = time.Millisecond // so that it can be stopped between two steps
+		next := c.serveVolume(twin.volume, 0)
+		for _, a := range c.acceptors {
+			c.connect(next, a)
+		}
+		takesOver := func(m protocol.Message) bool {
+			post, is := m.(protocol.Post)
+			return is && post.Own.State == protocol.Serving
+		}
+		for !slices.ContainsFunc(c.links[len(c.links)-1].inbox[1], takesOver) {
+			c.settle(nil, nil)
+			c.now += c.storeTime
+			next.step()
+		}
+		c.storeTime = 0
+		c.isolate(next)
+		c.settle([]*contestant{next}, one)
+		c.remove(next)
+
+		c.stores = append(c.stores, original)
+		c.settle(c.stores, one)
+		c.isolate(one[0])
+		for range 6 {
+			c.settle(c.stores, rest)
+			c.now += 500 * time.Millisecond
+		}
+		if c.pass(3 * time.Second); original.speaks() || !original.refused {
+			t.Fatalf("seed %d: two stores have been served, and nobody says so", seed)
+		}
 	}
 }

@@ -413,12 +413,13 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-150](core-150-a-stranger-ended-the-doubt.md) | A service with no part in a transaction let a replaced machine split it | fixed |
 | [core-160](core-160-a-member-that-missed-a-replacement.md) | A member that has missed a replacement counts as a lost disk, and locks wait | open |
 | [core-170](core-170-an-abort-overtook-a-replacement.md) | An abort that overtook the news of a replacement could be changed | fixed |
-| [core-171](core-171-a-dropped-mark-looks-like-a-fork.md) | A restored store was taken for a fork, once a board had dropped an old mark | partly open |
+| [core-171](core-171-a-dropped-mark-looks-like-a-fork.md) | A restored store was taken for a fork, once a board had dropped an old mark | open |
 | [core-180](core-180-a-repeated-abort-undid-the-look.md) | A busy store never discarded two parts of one transaction | fixed |
 | [core-181](core-181-an-outbid-commit-kept-locks.md) | A commit that had been outbid kept locks after a replacement | partly open |
 | [core-200](core-200-a-slow-stores-backlog-of-aborts.md) | A slow store is late with a backlog of aborts after a replacement | open |
 | [core-201](core-201-an-old-read-beside-a-forgotten-part.md) | A part was discarded on an old read, once the store had forgotten the other | fixed |
 | [core-202](core-202-a-vague-answer-undid-the-look.md) | After one vague answer, a busy store still never discarded two parts | fixed |
+| [core-210](core-210-a-remembered-verdict-hid-a-fork.md) | A remembered verdict hid a fork | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |

@@ -78,9 +78,6 @@ var basicBugs = []bug{
 	{"superseded-store-called", "An acceptor gives work to a process whose place another has taken.", []edit{
 		{protocol, "own.State != protocol.Serving\n", "own.State < protocol.Serving\n"},
 	}},
-	{"verdict-outlasts-work", "A writer that was once seen set aside never shows a fork, whatever it has done since.", []edit{
-		{protocol, "w.Count > w.endedAt", "w.endedAt == 0"},
-	}},
 	{"marks-trimmed", "A checkpoint leaves out the stores' marks.", []edit{
 		{protocol, "a.binder.saveMarks(a.binder.allMarks())", ""},
 	}},

@@ -69,7 +69,6 @@ type writer struct {
 	sought             uint32             // the count that we last looked for
 	latest             uint32             // the highest count that we have heard of
 	roseAt             protocol.Time      // and when
-	endedAt            uint32             // its count on a board that had it set aside, unless it has shown life since
 	misses             int                // how many counts in a row we have not found
 	shared             bool               // it has been shown to write to our store
 	verdict            protocol.MarkState // what we have posted of it
@@ -300,14 +299,6 @@ func (p *Participant) mergeBoards() (others []*writer, own protocol.StoreMark, h
 				w = cmp.Or(known[m.Writer], new(writer))
 				w.StoreMark, s.others[m.Writer], others = m, w, append(others, w)
 			}
-			if w := s.others[m.Writer]; w != nil && m.State > protocol.Serving {
-				w.endedAt = max(w.endedAt, m.Count)
-			}
-		}
-	}
-	for _, w := range others {
-		if w.Live || w.Writer == own.Judge {
-			w.endedAt = 0
 		}
 	}
 	slices.SortFunc(others, func(a, b *writer) int { return cmp.Compare(a.Writer, b.Writer) })
@@ -336,9 +327,7 @@ func (p *Participant) judgeOwn(others []*writer, own protocol.StoreMark) {
 				if behind = behind || current; w.Live {
 					lackedLive = w.Writer
 				}
-				// One board may have dropped a verdict that another has missed. That shows no fork, unless the writer has
-				// worked since. In all else it counts as serving, so that it is waited for, and set aside on every board.
-				if !w.shared && w.Count > w.endedAt {
+				if !w.shared {
 					stranger = w.Writer
 				}
 			}
