@@ -700,3 +700,4 @@ The reviewer read each commit's changes to tests, whatever its message said, and
 | 4ff7e1e9, 87e4e6ac, 7add3164, 52710b1e, a948f30e, 8255cb91, dcf49efb | More cases in existing tables, or more tests in the list that catches planted bugs. | Stricter. Every old case is there, and the rest of the difference is spacing. |
 | 84428a94, 815740b1 | Comments and imports. | Nothing that runs has changed. |
 | 10739e30 | core-171's test has lost its mark, and its set-up has moved into a helper that leaves out one mark. | Stricter. The new test fails with the commit's code taken out, and the old one passes with it, word for word but for its mark: run. What is left of the bug has a marked test. |
+| 95dc71c1 | The planted bug `answer-undoes-the-look` follows a change to its line, and the list that catches planted bugs takes in the new tests. | As strict. It still turns off the whole rule. |
