@@ -701,3 +701,4 @@ The reviewer read each commit's changes to tests, whatever its message said, and
 | 84428a94, 815740b1 | Comments and imports. | Nothing that runs has changed. |
 | 10739e30 | core-171's test has lost its mark, and its set-up has moved into a helper that leaves out one mark. | Stricter. The new test fails with the commit's code taken out, and the old one passes with it, word for word but for its mark: run. What is left of the bug has a marked test. |
 | 95dc71c1 | The planted bug `answer-undoes-the-look` follows a change to its line, and the list that catches planted bugs takes in the new tests. | As strict. It still turns off the whole rule. |
+| a8cf84f3 | 10739e30 is undone. core-171's test is marked again, and one planted bug is gone. | As strict as before 10739e30. The code is as it was then, so that bug has no line to change, and core-171 is in the known issues. The undoing is right: the new test of a hidden fork fails with 10739e30's code, and passes without it: run. |
