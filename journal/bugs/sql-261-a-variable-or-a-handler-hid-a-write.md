@@ -6,6 +6,8 @@
 
 **Fix.** A user's variable is one token (`store/internal/sqlwork/tokens.go`), and `checkReading` uses `mayBeginStatement`.
 
+**Attacked** by somebody else, by reading only: `@@` names, a variable with a dot and one named like a keyword showed no fault.
+
 **Tests.** New cases of `TestAnAbortUndoesAWriteToAnotherDatabase` and `TestAnAbortUndoesAWriteAfterAChangeToTheSession` (`store/mysql`).
 
 **Cost.** None.

@@ -50,9 +50,9 @@ var mayInsert = regexp.MustCompile(`(?is)^(\s|(--|#)[^\n]*\n|/\*.*?\*/|set\s+sta
 
 // checkResults refuses a statement that asks for the result of an earlier one, if the session does not have that.
 func (w *work) checkResults(query string, from, previous sqlwork.Sender) error {
-	if sqlwork.Mentions(query, "row_count", "found_rows", "last_insert_id", "identity") {
+	if sqlwork.Mentions(query, "row_count", "rowcount", "found_rows", "last_insert_id", "identity") {
 		t := gate.Scan(query)
-		asksCount := t.Has("row_count", "(") || t.Has("found_rows", "(")
+		asksCount := t.Has("row_count", "(") || t.Has("sql", "%", "rowcount") || t.Has("found_rows", "(")
 		asksID := t.Has("last_insert_id", "(", ")") || t.Has("@", "@", "last_insert_id") || t.Has("@", "@", "identity")
 		// A compound statement may ask about one of its own.
 		if t.At(0) != "begin" && (asksCount && (from != previous || from != w.sender) || asksID && !w.inserted[from]) {

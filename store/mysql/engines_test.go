@@ -670,6 +670,7 @@ func TestCodeThatSwallowsErrorsMayAskForItsOwnResults(t *testing.T) {
 		`DECLARE EXIT HANDLER FOR SQLEXCEPTION ` + ask + fail:                                                                                                                               -1,
 		handler + `IF FALSE THEN DELETE FROM counts; ELSE ` + write + `END IF; ` + ask:                                                                                                      2,
 		handler + write + `IF FALSE THEN DELETE FROM counts; END IF; ` + ask:                                                                                                                2,
+		handler + `SET @a = 0; REPEAT SET @a = @a + 1; DELETE FROM counts; UNTIL ROW_COUNT() = 0 END REPEAT; `:                                                                              2,
 		handler + `SELECT n INTO @b FROM counts; ` + ask + write:                                                                                                                            1,
 		`PREPARE s FROM 'UPDATE counts SET n = ?'; EXECUTE s USING 7; GET DIAGNOSTICS @a = ROW_COUNT; DEALLOCATE PREPARE s; `:                                                               1,
 
@@ -689,6 +690,48 @@ func TestCodeThatSwallowsErrorsMayAskForItsOwnResults(t *testing.T) {
 			t.Errorf("%s gave %d, %v", body, got, err)
 		}
 		sqltest.Check(t, store.Abort(t.Context(), req.Part))
+	}
+}
+
+// In each case a write comes earlier in the text than the question, and has not run by then.
+func TestCodeThatHasNotYetWrittenSeesTheLastRowCount(t *testing.T) {
+	const write, ask = `INSERT INTO counts VALUES (UUID_SHORT(), 1); `, `SET @a = ROW_COUNT(); `
+	const oracle = `SET sql_mode = ORACLE`
+	for name, c := range map[string]struct {
+		setup []string
+		call  string
+	}{
+		"a loop is left": {[]string{`CREATE PROCEDURE p() BEGIN l: REPEAT IF TRUE THEN LEAVE l; END IF; ` + write + `UNTIL TRUE END REPEAT; ` + ask + `END`}, `CALL p()`},
+		"a text asks":    {[]string{`CREATE PROCEDURE p() BEGIN EXECUTE IMMEDIATE 'SET @a = ROW_COUNT()'; ` + write + `END`}, `CALL p()`},
+		"a text is skipped": {[]string{`CREATE PROCEDURE p() BEGIN IF FALSE THEN EXECUTE IMMEDIATE 'DELETE FROM counts'; END IF;
+			EXECUTE IMMEDIATE 'SET @a = ROW_COUNT()'; END`}, `CALL p()`},
+		"another trigger": {[]string{`CREATE TABLE noted AS SELECT 1 AS n`, `CREATE TRIGGER a BEFORE INSERT ON noted FOR EACH ROW ` + write,
+			`CREATE TRIGGER b BEFORE UPDATE ON noted FOR EACH ROW ` + ask}, `UPDATE noted SET n = 2`},
+		"another routine of a package": {[]string{oracle, `CREATE PACKAGE two AS PROCEDURE a; PROCEDURE b; END`,
+			`CREATE PACKAGE BODY two AS PROCEDURE a AS BEGIN ` + write + `END; PROCEDURE b AS BEGIN ` + ask + `END; END`, `CREATE PROCEDURE p AS BEGIN two.b; END`}, `CALL p()`},
+		"Oracle's spelling": {[]string{oracle, `CREATE PROCEDURE p AS BEGIN SET @a = SQL%ROWCOUNT; ` + write + `END`}, `CALL p()`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			db, got := dialect.Database(t), 0
+			conn, err := db.Conn(t.Context())
+			sqltest.Check(t, err)
+			defer conn.Close()
+			for _, statement := range append(c.setup, `SET sql_mode = DEFAULT`, `CREATE TABLE earlier (n INT)`) {
+				_, err := conn.ExecContext(t.Context(), statement)
+				sqltest.Check(t, err)
+			}
+			store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+				if err := runLines(ctx, tx, req); err != nil {
+					return err
+				}
+				return tx.QueryRowContext(ctx, `SELECT @a`).Scan(&got)
+			})
+			req := sqltest.Request(1, "INSERT INTO earlier VALUES (1), (2), (3)\n"+c.call)
+			if err := store.Prepare(t.Context(), req); err != nil || got != 3 {
+				t.Errorf("the count is %d, and Prepare = %v", got, err)
+			}
+			sqltest.Check(t, store.Abort(t.Context(), req.Part))
+		})
 	}
 }
 

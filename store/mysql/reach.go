@@ -139,7 +139,7 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 }
 
 // worthReading has a word of each statement that builds SQL, catches errors, uses a table or a routine, asks for a result, or that checkReading refuses.
-var worthReading = []string{"from", "call", "(", "begin", "execute", "prepare", "handler", "others", "insert", "replace", "update", "delete", "load", "row_count", "found_rows", "warning", "error", "diagnostics",
+var worthReading = []string{"from", "call", "(", "begin", "execute", "prepare", "handler", "others", "insert", "replace", "update", "delete", "load", "row_count", "rowcount", "found_rows", "warning", "error", "diagnostics",
 	"use", "names", "char"}
 
 var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)

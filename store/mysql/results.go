@@ -163,7 +163,7 @@ func asksOnlyForCount(query string) bool {
 // A result is what a statement leaves for the next. Every write replaces it, and so does the error that starts a handler.
 type result struct {
 	isReadAt   func(t sqlwork.Tokens, i int) bool
-	replacedBy []string // these statements too, in a block: the texts of EXECUTE come after its end
+	replacedBy []string // these statements too
 	byWarning  bool     // and whatever else starts a handler
 }
 
@@ -218,21 +218,30 @@ func (r result) mayBeAskedFor(t sqlwork.Tokens) bool {
 			}
 			replaces = replaces || begins && slices.Contains(r.replacedBy, token)
 		}
-		if writes && !mayBeSkipped {
-			return false
+		if piece.At(0) == "until" { // a LEAVE may have skipped the rest of the loop
+			hasItsOwn = isClear && len(blocks) > 0 && blocks[len(blocks)-1].hadItsOwn
 		}
 		if n := opened(piece); n > 0 {
 			blocks = append(blocks, slices.Repeat([]block{{hadItsOwn: hasItsOwn}}, n)...)
 		} else {
 			blocks = blocks[:max(len(blocks)+n, 0)]
 		}
-		hasItsOwn, start = hasItsOwn || writes || replaces && len(blocks) > 0, start+len(piece)+1
+		for i := range blocks {
+			blocks[i].hadItsOwn = blocks[i].hadItsOwn || writes && !mayBeSkipped
+		}
+		// What follows the outermost block may run first or alone: another trigger or routine, or a text of EXECUTE.
+		isInside := len(blocks) > 0
+		if !isClear {
+			isInside = t[start:].Has("end")
+		}
+		hasItsOwn, start = isInside && (hasItsOwn || writes || replaces && len(blocks) > 0), start+len(piece)+1
 	}
 	return false
 }
 
 func readsRowCount(t sqlwork.Tokens, i int) bool {
-	return t[i] == "row_count" && (t.At(i+1) == "(" || t.At(i-1) == "=" && t[:i].Has("diagnostics"))
+	return t[i] == "rowcount" && t.At(i-1) == "%" && t.At(i-2) == "sql" || // with sql_mode = ORACLE
+		t[i] == "row_count" && (t.At(i+1) == "(" || t.At(i-1) == "=" && t[:i].Has("diagnostics"))
 }
 
 func readsWarnings(t sqlwork.Tokens, i int) bool {

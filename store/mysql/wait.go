@@ -70,7 +70,7 @@ func waiting(ctx context.Context, conn *sql.Conn, wait time.Duration, handler fu
 var repeatable = regexp.MustCompile(`(?i)^(\s|--\n|--[ \t\r][^\n]*\n)*(select|insert|update|delete|replace)\b[^;]*[;\s]*$`)
 
 // leftoverWords has a word of all that findLeftover finds.
-var leftoverWords = []string{"@", "last_insert_id", "row_count", "found_rows", "lastval", "currval", "previous"}
+var leftoverWords = []string{"@", "last_insert_id", "row_count", "rowcount", "found_rows", "lastval", "currval", "previous"}
 
 var errLeftover = errors.New("it may use what an attempt that failed has left in the session")
 
