@@ -421,6 +421,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-201](core-201-an-old-read-beside-a-forgotten-part.md) | A part was discarded on an old read, once the store had forgotten the other | fixed |
 | [core-202](core-202-a-vague-answer-undid-the-look.md) | After one vague answer, a busy store still never discarded two parts | fixed |
 | [core-210](core-210-a-remembered-verdict-hid-a-fork.md) | A remembered verdict hid a fork | fixed |
+| [core-230](core-230-a-late-prepare-ended-the-look.md) | A late `Prepare` had a part discarded, though its register had a commit | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |

@@ -7,4 +7,6 @@ Meanwhile another replica could accept a replaced machine's commit for both, and
 
 **Fix.** A forgotten part is dropped, and the others are read again (`judgeAbort`, in `participant/register.go`). That costs one more read of each.
 
-**Tests.** `TestAPartIsReadAgainIfTheOtherHasBeenForgotten` (`internal/protocol/participant`), and the planted bug `forgotten-part-ends-the-look`. Nobody else has tried to break the fix.
+**Tests.** `TestAPartIsReadAgainIfTheOtherHasBeenForgotten` (`internal/protocol/participant`), and the planted bug `forgotten-part-ends-the-look`.
+
+Somebody else has tried to break the fix, with random schedules of up to four parts in one store: failed and reordered calls, a replica at work, a rising floor, and late messages. They found no panic, leak or kept lock, but [core-230](core-230-a-late-prepare-ended-the-look.md).

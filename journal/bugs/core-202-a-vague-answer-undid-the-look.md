@@ -6,4 +6,6 @@
 
 **Fix.** The second has a flag of its own (`commitFound`, in `participant/register.go`).
 
-**Test.** `TestTwoPartsInABusyStoreAreDiscardedAfterAVagueAnswer` (`internal/protocol/participant`). Nobody else has tried to break the fix.
+**Test.** `TestTwoPartsInABusyStoreAreDiscardedAfterAVagueAnswer` (`internal/protocol/participant`).
+
+Somebody else has tried to break the fix, with random mixtures of vague and clear answers, and a store that ends one call between any two. Every part was released.

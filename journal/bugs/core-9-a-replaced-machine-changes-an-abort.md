@@ -45,8 +45,8 @@ Somebody else has tried to break the look, with slow stores, two parts in one st
 
 **What is open.** The tests that are named here are expected to fail.
 
-- In the fourth way, if both groups reach a service at the same moment. One replica may then accept the commit just after another has looked in the register, or a late `Prepare` may have a part in hand, which is not looked at.
-  Only the model shows this. To shut it out the look would have to be a promise that cannot be outbid, which is rejected below.
+- In the fourth way, if both groups reach a service at the same moment. One replica may then accept the commit just after another has looked in the register, or a late `Prepare` may have a part in hand before the abort comes, which is not looked at.
+  Only the model and schedules of the participant alone show this. To shut it out the look would have to be a promise that cannot be outbid, which is rejected below.
 - A member that is resumed from a snapshot of its memory takes the old machine's stray commit in ballot 0: `TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit`.
   Those two are exactly as in a healthy commit with a late message, so only asking the services a second time, in every commit, could prevent it.
 

@@ -135,6 +135,9 @@ var recoveryBugs = []bug{
 	{"forgotten-part-ends-the-look", "A part is discarded on an old read, though a replica may have applied the other since.", []edit{
 		{protocol, " && len(s.tx.parts) > 1 {", " && false {"},
 	}},
+	{"late-prepare-ends-the-look", "A late Prepare takes a part in hand, and it is discarded though its register has a commit.", []edit{
+		{protocol, " && s.tx.lookBegun:", " && false:"},
+	}},
 	{"outbid-commit-is-recorded", "A commit that was outbid keeps a part from its abort.", []edit{
 		{protocol, " && raise.Accepted.Less(s.promised) {", " && false {"},
 	}},

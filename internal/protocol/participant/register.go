@@ -148,6 +148,7 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 // We go on asking meanwhile, and once a commit is found each answer has the store read again, since a replica may raise
 // a register too. Until then an answer undoes no read, or two parts in a busy store would never both be clear.
 func (p *Participant) abortUnlessAccepted(tx *transaction) {
+	tx.lookBegun = true
 	looking := !tx.commitFound && slices.ContainsFunc(tx.parts, func(s *localPart) bool { return s.barsAbort && s.state == waiting })
 	for _, s := range tx.parts {
 		if !looking {

@@ -205,3 +205,37 @@ func TestAPartIsReadAgainIfTheOtherHasBeenForgotten(t *testing.T) {
 		}
 	}
 }
+
+// Both parts were found in the store, and a replica has applied vessel's. A part in hand would not be looked at.
+func TestALatePrepareDoesNotEndTheLook(t *testing.T) {
+	yard, vessel := protocol.Part{Service: "yard"}, protocol.Part{Service: "vessel"}
+	abort := protocol.Decision{Outcome: protocol.Aborted, Why: protocol.Why{Presumed: true}}
+	commit := protocol.Record{State: protocol.PartHeld, Register: protocol.Register{Outcome: protocol.Committed}}
+	forgotten := func(p *Participant) { p.Recovered(0, vessel, protocol.Record{State: protocol.PartForgotten}, true) }
+	late := func(part protocol.Part) func(*Participant) {
+		return func(p *Participant) { p.onPrepare(0, protocol.Prepare{Op: protocol.Op{Service: part.Service}}) }
+	}
+	read := func(r protocol.Record) func(*Participant) {
+		return func(p *Participant) { p.Recovered(0, yard, r, true) }
+	}
+	for name, steps := range map[string][]func(*Participant){
+		"of the held part":      {late(yard), forgotten},
+		"of the forgotten part": {read(protocol.Record{State: protocol.PartHeld}), late(vessel), forgotten},
+		"once a commit is seen": {forgotten, read(commit), late(yard)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := &recoverRecorder{}
+			p := New(3, store, store, nil)
+			p.Connected(0, 1, protocol.Identity{Role: protocol.RoleAcceptor})
+			s := p.add(yard, waiting)
+			p.add(vessel, waiting)
+			p.onDecision(abort)
+			for _, step := range steps {
+				step(p)
+			}
+			if p.onDecision(abort); s.aborted() {
+				t.Error("one part is applied, and the other discarded")
+			}
+		})
+	}
+}
