@@ -702,3 +702,13 @@ The reviewer read each commit's changes to tests, whatever its message said, and
 | 10739e30 | core-171's test has lost its mark, and its set-up has moved into a helper that leaves out one mark. | Stricter. The new test fails with the commit's code taken out, and the old one passes with it, word for word but for its mark: run. What is left of the bug has a marked test. |
 | 95dc71c1 | The planted bug `answer-undoes-the-look` follows a change to its line, and the list that catches planted bugs takes in the new tests. | As strict. It still turns off the whole rule. |
 | a8cf84f3 | 10739e30 is undone. core-171's test is marked again, and one planted bug is gone. | As strict as before 10739e30. The code is as it was then, so that bug has no line to change, and core-171 is in the known issues. The undoing is right: the new test of a hidden fork fails with 10739e30's code, and passes without it: run. |
+
+### The three corrections above
+
+The reviewer wrote none of them.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 1d637946 | `alike` plays a script again if it needed a second try, up to ten times. | Stricter than 3a291cf2, and right. Every play's last try and keys are judged, and an agent that always aborts a first try fails. Unlike before 3a291cf2, one that does so only now and then passes, and an aborted try's answers are not judged. That is the price of allowing a stall, and nothing of such a try may commit. Its tests of resets pass: run. |
+| 254264ab | The plain spelling of `CHARACTER SET` is back. | As strict as before 450f69f7, on reading. The line is the old one, word for word, and the harder case stays. |
+| 91d3a654 | "which lasts only until the commit" demands both rows. | As strict as before 4763f87d. It takes the old rows, or else the server's own, which are right. The marked subtest still demands the server's. The commit's other changes only add cases. It passes: run. |

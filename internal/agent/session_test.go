@@ -549,6 +549,26 @@ func TestAResetInAnotherSpellingDoesNotGetTheAgentsSetting(t *testing.T) {
 	}
 }
 
+func TestAResetWhoseKeywordIsBuiltDoesNotGetTheAgentsSetting(t *testing.T) {
+	knownbug.Fails(t, "lang-91")
+	h := newHosted(t)
+	h.start()
+	for _, reset := range []string{`format('RES%s app.zone', 'ET')`, `format('SET LOCAL app.zone T%s', 'O DEFAULT')`} {
+		must(h.db.Exec(`CREATE OR REPLACE FUNCTION book() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE ` + reset + `;
+			INSERT INTO keys VALUES ('in ' || current_setting('app.zone')); SET LOCAL app.zone = 'east'; END $$`))
+		h.alike("-c app.zone=east", true, []string{"SELECT book() -- " + reset})
+	}
+}
+
+func TestASettingIsNotTakenForTheBeginningOfAnother(t *testing.T) {
+	fewAtOnce(t)
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE FUNCTION book(zone text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+		EXECUTE format('SET LOCAL app.zone TO %L', zone); INSERT INTO keys VALUES (current_setting('app.zone')); END $$`))
+	h.alike("-c app.zone_id=4", false, []string{"SELECT book('west')"})
+}
+
 // ORMs put casts round their parameters.
 func TestAValueInACastIsNotTakenForAReset(t *testing.T) {
 	fewAtOnce(t)

@@ -244,6 +244,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-271](sql-271-a-cancel-at-close-was-caught.md) | In the reservation store, a routine could catch the cancel that Close set off | fixed |
 | [sql-290](sql-290-a-burst-hid-a-routine.md) | In PostgreSQL, a burst of changes hid a routine that came and went | fixed |
 | [sql-291](sql-291-a-late-batch-caught-a-cancel.md) | In the reservation store, a routine could catch the cancel of a batch that came late | fixed |
+| [sql-300](sql-300-a-caught-time-limit-stops-the-store.md) | In the reservation store, a routine that catches the time limit and waits again stops all parts | open |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
@@ -297,6 +298,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-90](join-90-a-validator-could-crash-a-service.md) | A validator of `params` could crash a joined service of Express | fixed |
 | [join-91](join-91-gins-context-was-taken-for-a-handler.md) | A guarded handler under Gin was refused if its goroutines used Gin's context | fixed |
 | [join-95](join-95-a-rewrite-hid-a-handler.md) | A rewrite of the URL hid a handler of another copy of Express | fixed |
+| [join-100](join-100-a-pinned-url-throws.md) | In Express, `next` throws if middleware has pinned the parsed URL | open |
 | [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md) | In Python, the search for a request ran the application's code | fixed |
 | [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |
 | [join-52](join-52-a-mark-stayed-on-a-servers-thread.md) | In Python, a mark stayed on a WSGI server's thread | fixed |
@@ -338,6 +340,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-75](lang-75-resets-in-other-spellings.md) | Resets in other spellings still gave the agent's value | fixed |
 | [lang-80](lang-80-a-value-between-quotes-hid-a-reset.md) | A value that was filled in between quotes hid a reset | fixed |
 | [lang-85](lang-85-a-word-in-pieces-hid-a-reset.md) | A word that was built from pieces hid a reset | fixed |
+| [lang-90](lang-90-a-name-was-taken-for-a-beginning.md) | A setting's whole name was taken for the beginning of another | fixed |
+| [lang-91](lang-91-a-keyword-in-pieces-hides-a-reset.md) | A keyword that is built from pieces hides a reset | open |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |

@@ -9,3 +9,5 @@
 **Test.** `TestABurstOfChangesHidesNoRoutineThatComesAndGoes` (`store/postgres`).
 
 **Cost.** Other work gets a conflict in a burst, as it did before sql-270's fix. A temporary table with a default or a check changes the summary too.
+
+Somebody else has read the fix, and rerun its test and sql-270's, with no new case. It only adds conflicts, and none that did not exist before sql-270's fix.

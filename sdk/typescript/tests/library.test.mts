@@ -577,6 +577,21 @@ test("a validator may define the request's params anew, as celebrate does", asyn
   await checkJoined(() => call(`${api}/7`), ["7"]);
 });
 
+test("middleware may delete the parsed URL and define it for good", async () => {
+  let thrown: unknown;
+  await abortsUnder(express().use(billing.middleware(), (request, response, next) => {
+    Reflect.deleteProperty(request, "_parsedUrl");
+    Object.defineProperty(request, "_parsedUrl", { writable: true });
+    try {
+      next();
+    } catch (error) {
+      thrown = error;
+      response.end();
+    }
+  }));
+  assert.throws(() => assert.equal(thrown, undefined), "known bug join-100 no longer shows: remove this mark");
+});
+
 test("Fastify, which hides a handler that goes on after its response, cannot join", async () => {
   const fastify: (code: () => unknown) => void = runInThisContext("(code) => void code()", "/node_modules/fastify/lib/reply.js");
   const route = (response: ServerResponse) => () => void db.query(insert, ["half"]).then(() => fastify(() => response.end()));

@@ -39,16 +39,16 @@ func Changes(t Tokens) (changes []Change) {
 		switch first := slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1)); {
 		case first && token == "reset":
 			name, _ := settingName(t[i+1:])
-			changes = append(changes, Change{Name: name, mayReset: true, partial: goesOn(t, name)})
+			changes = append(changes, Change{Name: name, mayReset: true, partial: goesOn(t[i:], name)})
 		case first && token == "set" && t.At(i+1) == "local":
 			name, value := settingName(t[i+2:])
 			mayBeDefault := value == "default" || value == "_" && !quotesValues(t) || strings.HasPrefix(value, "%") && !quoted.MatchString(value) ||
 				name == "" && (value == "" || value == ";") // the value comes with the name
 			asName := value == "_" && t.Has("quote_ident") || quotedAsName.MatchString(value) // LOCAL is not reserved, so it gets no quotes
 			toLocal := name == "timezone" && (value == "local" || asName && t.At(i+2) == "time")
-			begins := func(word string) bool { return strings.HasPrefix(word, value) && goesOn(t, value) }
+			begins := func(word string) bool { return strings.HasPrefix(word, value) && goesOn(t[i:], value) }
 			mayReset := mayBeDefault || toLocal || begins("default") || name == "timezone" && begins("local") || name == "role" && begins("none")
-			changes = append(changes, Change{name, notEmpty(strings.TrimPrefix(value, "'")), mayReset, t.At(i+3) == ".", wordsOf(t[i+2:], value), goesOn(t, name)})
+			changes = append(changes, Change{name, notEmpty(strings.TrimPrefix(value, "'")), mayReset, t.At(i+3) == ".", wordsOf(t[i+2:], value), goesOn(t[i:], name)})
 		case token == "set_config" && t.At(i+1) == "(":
 			if arguments := splitArguments(t[i+2:]); len(arguments) == 3 {
 				name, _ := literal(arguments[0])
@@ -115,8 +115,11 @@ func wordsOf(t Tokens, first string) Tokens {
 	return t
 }
 
-// goesOn reports whether built SQL may append to a word, or to the last part of a name.
+// goesOn reports whether built SQL may append to a word, or to the last part of a name, in the first statement.
 func goesOn(t Tokens, name string) bool {
+	if end := slices.Index(t, ";"); end >= 0 {
+		t = t[:end]
+	}
 	word := name[strings.LastIndexByte(name, '.')+1:]
 	return word != "" && (t.Has(word, "_") || t.Has(word, "%"))
 }

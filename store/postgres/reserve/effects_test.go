@@ -712,6 +712,30 @@ func TestNoWriteIsLostToCodeThatCatchesACancelInABatchThatCameLate(t *testing.T)
 	h.WantTotal(1)
 }
 
+// The time limit fires only once, and a batch that can commit is never cancelled.
+func TestCodeThatCatchesTheTimeLimitAndWaitsAgainStopsNoOtherPart(t *testing.T) {
+	knownbug.MayFail(t, "sql-300") // a rehearsal may get there first
+	h := &harbor{Database: dialect.Private(t), t: t}
+	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`, `CREATE SEQUENCE caught`)
+	h.serve(ticket, tickets)
+	h.ok(h.send(1, "1"))
+	h.Do(`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE counts SET n = n + 1; RETURN NULL;
+			EXCEPTION WHEN OTHERS THEN RETURN NULL; WHEN query_canceled THEN PERFORM nextval('caught'); UPDATE counts SET n = n + 1; RETURN NULL; END $$`,
+		`CREATE TRIGGER counted AFTER INSERT ON tickets FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION count_sale()`)
+	holder, err := h.BeginTx(t.Context(), nil)
+	h.ok(err)
+	defer holder.Rollback()
+	_, err = holder.Exec(`SET LOCAL idle_in_transaction_session_timeout = 0; UPDATE counts SET n = 100`)
+	h.ok(err)
+	h.keepTrying(func() error { return h.commit(1) })
+	if !within(10*time.Second, func() bool { return h.Number(`SELECT is_called::int FROM caught`) > 0 }) {
+		t.Fatal("the trigger caught nothing")
+	}
+	if !within(5*time.Second, func() bool { return h.send(2, "2") == nil }) {
+		t.Error("a part that does not need the row cannot be reserved")
+	}
+}
+
 // Where nothing can catch a time-out, a connection that is in use runs each step once.
 func TestAStepRunsOnceWhereNoCodeCatches(t *testing.T) {
 	h := &harbor{Database: dialect.Private(t), t: t}
