@@ -239,6 +239,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-261](sql-261-a-variable-or-a-handler-hid-a-write.md) | In MariaDB, a variable's name or a handler hid a write that no abort undoes | fixed |
 | [sql-262](sql-262-a-prepare-outlived-its-transaction.md) | In MariaDB, a statement that an earlier transaction had prepared was run unread | fixed |
 | [sql-280](sql-280-a-write-that-had-not-run-hid-a-question.md) | In MariaDB, some routines got a wrong `ROW_COUNT()` for the statement before them | fixed |
+| [sql-310](sql-310-one-texts-write-counted-for-the-next.md) | In MariaDB, one trigger's write hid the next one's `ROW_COUNT()` | fixed |
+| [sql-311](sql-311-oracle-code-is-refused-its-own-count.md) | In MariaDB, some code for `sql_mode = ORACLE` is refused its own `SQL%ROWCOUNT` | open |
 | [sql-200](sql-200-a-slow-connection-was-no-room.md) | In PostgreSQL, an idle store said that it had no room if a connection was slow to open | fixed |
 | [sql-270](sql-270-temporary-things-failed-all-work.md) | In PostgreSQL, others' temporary functions and tables could fail joined work on every try | fixed |
 | [sql-271](sql-271-a-cancel-at-close-was-caught.md) | In the reservation store, a routine could catch the cancel that Close set off | fixed |

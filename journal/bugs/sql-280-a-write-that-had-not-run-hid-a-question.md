@@ -6,6 +6,8 @@
 
 **Fix.** A write counts only until the outermost block ends, or a `REPEAT` that may skip it (`mayBeAskedFor`, in `store/mysql/results.go`). `SQL%ROWCOUNT` is treated like `ROW_COUNT()`.
 
+**Attacked** by somebody else, who compared 57 routines, triggers and direct statements with a plain server. There was no panic, and `SQL%ROWCOUNT` sent directly gave no wrong count, but see [sql-310](sql-310-one-texts-write-counted-for-the-next.md) and [sql-311](sql-311-oracle-code-is-refused-its-own-count.md).
+
 **Test.** `TestCodeThatHasNotYetWrittenSeesTheLastRowCount` (`store/mysql`).
 
 **Cost.** More code takes its locks on another connection, or is refused if it also swallows errors: that which asks in a text of `EXECUTE`, straight after a `REPEAT`, or with `sql_mode = ORACLE` straight after an `END`.

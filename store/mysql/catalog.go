@@ -198,7 +198,7 @@ func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schem
 			found.anothers[name] = found.anothers[name] || isAnothers.Bool
 			found.texts[name] += text.String + ";"
 			code := syntax.ScanCode(text.String)
-			found.code[name] = append(append(found.code[name], ";"), code...)
+			found.code[name] = append(append(found.code[name], ";", ";"), code...) // an empty statement shows where a text begins
 			if text.String == "" || isAnothers.Bool && !seesAll {
 				found.unreadable[name] = errHidden
 			} else if err := checkBuilt(syntax, text.String, code); err != nil && !strings.Contains(comment.String, sqlwork.Trusted) {

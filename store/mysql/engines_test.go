@@ -707,6 +707,10 @@ func TestCodeThatHasNotYetWrittenSeesTheLastRowCount(t *testing.T) {
 			EXECUTE IMMEDIATE 'SET @a = ROW_COUNT()'; END`}, `CALL p()`},
 		"another trigger": {[]string{`CREATE TABLE noted AS SELECT 1 AS n`, `CREATE TRIGGER a BEFORE INSERT ON noted FOR EACH ROW ` + write,
 			`CREATE TRIGGER b BEFORE UPDATE ON noted FOR EACH ROW ` + ask}, `UPDATE noted SET n = 2`},
+		"another trigger, whose blocks are unclear": {[]string{`CREATE TABLE noted AS SELECT 1 AS n`, `CREATE TRIGGER a BEFORE INSERT ON noted FOR EACH ROW ` + write,
+			`CREATE TRIGGER b BEFORE UPDATE ON noted FOR EACH ROW BEGIN ` + ask + `IF TRUE THEN SET @b = CASE WHEN TRUE THEN IF(1, 2, 3) END; END IF; END`}, `UPDATE noted SET n = 2`},
+		"a text is skipped, and the next has an END": {[]string{oracle, `CREATE PROCEDURE p AS BEGIN IF FALSE THEN EXECUTE IMMEDIATE 'DELETE FROM counts'; END IF;
+			EXECUTE IMMEDIATE 'SET @a = CASE WHEN TRUE THEN ROW_COUNT() END'; END`}, `CALL p()`},
 		"another routine of a package": {[]string{oracle, `CREATE PACKAGE two AS PROCEDURE a; PROCEDURE b; END`,
 			`CREATE PACKAGE BODY two AS PROCEDURE a AS BEGIN ` + write + `END; PROCEDURE b AS BEGIN ` + ask + `END; END`, `CREATE PROCEDURE p AS BEGIN two.b; END`}, `CALL p()`},
 		"Oracle's spelling": {[]string{oracle, `CREATE PROCEDURE p AS BEGIN SET @a = SQL%ROWCOUNT; ` + write + `END`}, `CALL p()`},
@@ -733,6 +737,24 @@ func TestCodeThatHasNotYetWrittenSeesTheLastRowCount(t *testing.T) {
 			sqltest.Check(t, store.Abort(t.Context(), req.Part))
 		})
 	}
+}
+
+func TestOracleCodeThatSwallowsErrorsMayAskForItsOwnCount(t *testing.T) {
+	knownbug.Fails(t, "sql-311")
+	db := dialect.Database(t)
+	conn, err := db.Conn(t.Context())
+	sqltest.Check(t, err)
+	defer conn.Close()
+	for _, statement := range []string{`CREATE TABLE earlier (n INT)`, `SET sql_mode = ORACLE`,
+		`CREATE PROCEDURE p AS BEGIN EXECUTE IMMEDIATE 'DELETE FROM counts'; SET @a = SQL%ROWCOUNT; EXCEPTION WHEN OTHERS THEN NULL; END`, `SET sql_mode = DEFAULT`} {
+		_, err := conn.ExecContext(t.Context(), statement)
+		sqltest.Check(t, err)
+	}
+	store, req := open(t, db.DSN, runLines), sqltest.Request(1, "INSERT INTO earlier VALUES (1)\nCALL p()")
+	if err := store.Prepare(t.Context(), req); err != nil {
+		t.Errorf("sql-311: Prepare = %v", err)
+	}
+	sqltest.Check(t, store.Abort(t.Context(), req.Part))
 }
 
 // The statement's locks are on another connection, which the server ends as idle before the statement has come to its write.

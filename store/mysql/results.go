@@ -190,6 +190,9 @@ func (r result) mayBeAskedFor(t sqlwork.Tokens) bool {
 	var hasItsOwn, mayBeSkipped bool
 	start := 0
 	for _, piece := range pieces {
+		if len(piece) == 0 { // another text begins, which may run first or alone
+			blocks, hasItsOwn = nil, false
+		}
 		if first := piece.At(0); slices.Contains([]string{"end", "else", "elseif", "elsif", "when", "exception"}, first) {
 			if isClear && len(blocks) > 0 {
 				b := &blocks[len(blocks)-1]

@@ -295,6 +295,9 @@ func (s Syntax) ScanCode(sql string) Tokens {
 	}
 	for _, text := range append(texts, s.blocks(t)...) {
 		for _, s := range syntaxes {
+			if !s.isPostgres { // an empty statement shows where a text begins
+				t = append(t, ";")
+			}
 			t = append(append(t, ";"), s.ScanCode(text)...)
 		}
 	}
