@@ -35,6 +35,7 @@ func hostCommand() *cobra.Command {
 	flags.StringVar(&opts.Data, "data", "", "the `directory` for the processes' disks")
 	flags.StringVar(&opts.Records, "records", "", "the `directory` for the history, the logs and the result")
 	flags.StringVar((*string)(&opts.Only), "only", "", "run only the machine's processes of one `role`: acceptor, service or client")
+	// [lab.Options] says what these two gain, why they are off and when to use them. See journal/lab-runner.md.
 	flags.BoolVar(&opts.Keep, "keep", false, "keep the processes' disks")
 	flags.BoolVar(&opts.Profile, "profile", false, "write a CPU profile of each process beside its log")
 	require(cmd, "machine", "start", "data", "records")

@@ -48,6 +48,7 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&opts.Out, "out", "", "the `directory` for the reports, the history and the logs")
 	flags.Int64Var(&seed, "seed", 0, "replace the scenario's seed")
 	flags.StringArrayVar(&overrides, "set", nil, "replace a `key=value` of the scenario; may be repeated")
+	// [lab.Options] says what these two gain, why they are off and when to use them. See journal/lab-runner.md.
 	flags.BoolVar(&opts.Keep, "keep", false, "keep the processes' disks")
 	flags.BoolVar(&opts.Profile, "profile", false, "write a CPU profile of each process beside its log")
 	require(cmd, "out")

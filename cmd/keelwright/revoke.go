@@ -50,6 +50,8 @@ A service that is shut out keeps its locks until it has a new credential.`,
 		},
 	}
 	cmd.Flags().BoolVar(&revocation.Replaced, "replaced", false, "revoke every credential that rotate or replace has superseded")
+	// --force revokes without waiting until the old credentials are seen to be unused; the time saved was not measured. It is
+	// off because a service that is shut out keeps its locks. Turn it on if a key has leaked. See journal/credentials.md.
 	cmd.Flags().BoolVar(&revocation.Force, "force", false, "with --replaced, even those that may still be in use; with a holder, even one that is not listed")
 	flags.register(cmd)
 	return cmd

@@ -60,6 +60,8 @@ Either command can be run again if it was interrupted.`,
 	}
 	own.register(cmd)
 	cmd.Flags().BoolVar(&finish, "finish", false, "stop trusting the old CA")
+	// --force ends a rotation without waiting for every holder; the time saved was not measured. It is off because those
+	// that are left are shut out. Turn it on if the old CA's key has leaked. See journal/credentials.md.
 	cmd.Flags().BoolVar(&force, "force", false, "with --finish, even if that shuts out a service, a client or an admin")
 	cmd.MarkFlagsMutuallyExclusive("finish", "ca-cert")
 	flags.register(cmd)

@@ -55,9 +55,15 @@ They tell only counts and the names of services.`,
 		},
 	}
 	flags.register(cmd)
+	// --metrics gains a scraper's and a probe's view of the acceptor; that gain was not measured. It is off because
+	// its port asks for no credential. Turn it on where only your monitoring can reach it. With 400 services a
+	// scrape takes a turn of 0.25 to 0.31 ms. See journal/observability.md.
 	cmd.Flags().StringVar(&metrics, "metrics", "", "the `HOST:PORT` for Prometheus and for health probes")
 	cmd.Flags().StringVar(&listen, "listen", "", "the `HOST:PORT` to listen on, in place of the profile's server.listen")
 	cmd.Flags().StringVar(&data, "data", "", "the data `DIRECTORY`, in place of the profile's server.dir")
+	// --rejoin-if-empty saves an operator's "rejoin" after a lost volume; the time saved was not measured. It is off
+	// because a disk that failed to mount looks the same. Turn it on under a supervisor that makes the volumes,
+	// as the Helm chart does. See journal/helm-chart.md.
 	cmd.Flags().BoolVar(&rejoinIfEmpty, "rejoin-if-empty", false, "if the data directory has never been formatted, rejoin as after a lost disk")
 	logs.register(cmd)
 	return cmd

@@ -50,6 +50,8 @@ protocol, as a client would. That decides a transaction that was left undecided.
 		}),
 	}
 	flags.register(cmd)
+	// --read-only lets an operator look without deciding anything. It is off because an outcome may then stay unknown.
+	// Turn it on to study a stuck transaction. Nothing was measured, and no journal entry is about it.
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "never look the outcome up, so never decide anything")
 	return cmd
 }

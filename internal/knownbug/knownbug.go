@@ -19,6 +19,8 @@ import (
 	"time"
 )
 
+// showBugs runs the marked tests as any others, to show their failures; there is no gain to measure. It is off
+// so that open bugs do not fail a run. Set it while you fix one. journal/bugs/README.md lists them.
 const showBugs = "KEELWRIGHT_SHOW_BUGS"
 
 // Fails marks a test that fails in every run. If it passes, the run fails and says to remove the mark.

@@ -87,6 +87,8 @@ func auditAll() error {
 	from := flag.String("from", oldestCompatible, "the `commit` from which the upgrades start")
 	earlier := flag.String("earlier", "", "a `directory` with that commit's keelwright and audit; by default they are built")
 	kept := flag.String("check", "", "only check the record in this `directory`")
+	// -keep lets -check judge a run again; that gain was not measured. It is off because the records take room.
+	// Turn it on before you change a rule. See journal/audit-findings.md.
 	keep := flag.Bool("keep", false, "keep the records of scenarios that pass too")
 	list := flag.Bool("list", false, "only print the names of the scenarios")
 	flag.Parse()

@@ -33,6 +33,10 @@ const (
 var errNoLookups = errors.New("the run has no verdict, because no lookup was answered")
 
 // Options say where a run's results go.
+//
+// Keep and Profile leave more evidence; neither their gain nor their cost was measured. They are off because the
+// disks take room and profiling takes CPU. Set Keep to study a failure, and Profile to study a slow run.
+// See journal/lab-runner.md.
 type Options struct {
 	Out      string    // the run directory: reports, history, and each process's log
 	Keep     bool      // leave the processes' disks in it too

@@ -26,6 +26,8 @@ import (
 )
 
 var (
+	// -all and -real show every check that catches a bug, and not just the first; the time that they add was not measured.
+	// They are off because one catch is enough for CI. Turn them on to judge a new check. See journal/simulator.md.
 	all          = flag.Bool("all", false, "run every check, even after one has caught the bug")
 	withReal     = flag.Bool("real", false, "run the lab on real processes too; implies -all")
 	only         = flag.String("only", "", "plant just the bugs whose names match this `regexp`")

@@ -35,6 +35,8 @@ acceptor:
 
 # Each pod mounts one Secret, which has the pod's name and holds profile.toml. With certManager,
 # those profiles have no keys, and each pod also gets a Certificate of its own.
+# It gains certificates that renew themselves; that gain was not measured. It is off because it needs cert-manager, and
+# `keelwright trust-issuer`. Turn it on if your certificates already come from there. See journal/external-issuers.md.
 certManager:
   enabled: false
   issuerRef: {} # such as {name: corporate, kind: ClusterIssuer}
@@ -70,6 +72,8 @@ admin:
     requests: {cpu: 50m, memory: 64Mi}
 
 # The console, behind an ingress. Its Secret also holds the key "token".
+# It gains a view of what is stuck, in a browser; that gain was not measured. It is off because it needs an ingress, and
+# shows the cluster to whoever has the token. Turn it on for operators who have no shell there. See journal/observability.md.
 console:
   enabled: false
   url: "" # such as https://ops.example.com/keelwright/

@@ -22,6 +22,11 @@ type Request struct {
 	Version  int      `json:"version,omitempty"`
 	Services []string `json:"services,omitempty"`
 
+	// ReadYourWrites is [keelwright.ReadYourWrites], which says what it gains and when to set it. See journal/steps.md.
+	//
+	// Announce tells the library each id before it is sent, so that it can find the outcome if the agent is lost. That
+	// gain was not measured. It is off because the agent then waits for a "proceed", though that cost less than the noise.
+	// Set it in each request that has no key, as the libraries do. See journal/agent-libraries.md.
 	Ops            []Op   `json:"ops,omitempty"`
 	Key            *Key   `json:"key,omitempty"`
 	ReadYourWrites bool   `json:"readYourWrites,omitempty"`

@@ -29,14 +29,20 @@ type Scenario struct {
 
 // Cluster is the system under test and its size.
 type Cluster struct {
-	System           string   `toml:"system" json:"system"`
-	Acceptors        int      `toml:"acceptors" json:"acceptors"`
-	Groups           int      `toml:"groups" json:"groups"`
-	Retention        Duration `toml:"retention" json:"retention"`
-	Services         int      `toml:"services" json:"services"`
-	Replicas         int      `toml:"replicas" json:"replicas"`
-	Store            string   `toml:"store" json:"store"`
-	QueueStatements  bool     `toml:"queue_statements,omitempty" json:"queue_statements,omitempty"`
+	System    string   `toml:"system" json:"system"`
+	Acceptors int      `toml:"acceptors" json:"acceptors"`
+	Groups    int      `toml:"groups" json:"groups"`
+	Retention Duration `toml:"retention" json:"retention"`
+	Services  int      `toml:"services" json:"services"`
+	Replicas  int      `toml:"replicas" json:"replicas"`
+	Store     string   `toml:"store" json:"store"`
+	// QueueStatements has PostgreSQL's handler use postgres.Queue, which saves a round trip. In one run at 3,200
+	// bookings a second the p99 was 44 ms, against 66. It is off because only a handler that needs no result can
+	// do that. Set it to measure such a handler. See journal/sql-rate.md.
+	QueueStatements bool `toml:"queue_statements,omitempty" json:"queue_statements,omitempty"`
+	// OneServer puts all the stores on one database server, to show how they crowd each other. It gains no speed:
+	// 3.8% of 2,000 bookings a second failed. It is off because each service owns its data, and a shared server
+	// cannot be given faults. Set it to measure a shared server. See journal/sql-round-trips.md.
 	OneServer        bool     `toml:"one_server,omitempty" json:"one_server,omitempty"`
 	Disk             string   `toml:"disk" json:"disk"`
 	SyncTime         Duration `toml:"sync_time" json:"sync_time"`
@@ -61,8 +67,10 @@ type Load struct {
 	VoteNo       float64  `toml:"vote_no" json:"vote_no"`
 	Work         Duration `toml:"work" json:"work"`
 
-	Style          string  `toml:"style" json:"style"`
-	Keyed          float64 `toml:"keyed" json:"keyed"`                       // the share of bookings that have an idempotency key
+	Style string  `toml:"style" json:"style"`
+	Keyed float64 `toml:"keyed" json:"keyed"` // the share of bookings that have an idempotency key
+	// ReadYourWrites gives the rule "read-your-writes" something to check. It is 0 because those bookings wait
+	// longer, which was not measured by itself. Raise it to test that promise. See journal/steps.md.
 	ReadYourWrites float64 `toml:"read_your_writes" json:"read_your_writes"` // and that wait until they are applied
 }
 

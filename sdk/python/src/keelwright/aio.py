@@ -29,6 +29,9 @@ class Keelwright(Agent):
     async def commit(self, payloads: Payloads, *, timeout: float = 10, trace: Trace | None = None) -> str:
         return str((await self._transact(Exchange({"op": "commit", "ops": ops_of(payloads)}, self._tracer(trace), timeout)))["tx"])
 
+    # read_your_writes, here and in run, waits until every service has applied its part, so that a read which follows
+    # finds it. It is off because the call must then ask each service, and wait for its disk. That wait was not measured
+    # by itself. Set it when the caller goes on to read what it wrote. See journal/steps.md.
     async def exec(
         self, payloads: Payloads, *, key: Key | None = None, read_your_writes: bool = False, timeout: float = 10, trace: Trace | None = None
     ) -> Result:

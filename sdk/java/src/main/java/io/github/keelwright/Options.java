@@ -37,7 +37,11 @@ public final class Options {
     return new Options(copy);
   }
 
-  /** Has the request return only once every service has applied its part. */
+  /**
+   * Has the request return only once every service has applied its part, so that a read which follows finds it.
+   * It is off by default because the request must then ask each service, and wait for its disk. That wait was not
+   * measured by itself. Use it when the caller goes on to read what it wrote. See journal/steps.md.
+   */
   public Options withReadYourWrites() {
     return new Options(fields.deepCopy().put("readYourWrites", true));
   }
