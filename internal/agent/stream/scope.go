@@ -149,6 +149,10 @@ func (c *connection) end(r *Request) *Error {
 	if s == nil {
 		return scopeEnded(r)
 	}
+	// A decline lets the try go on, but a caller that is sent a server error relies on an abort.
+	if e := r.Error; e != nil && e.Cause == "declined" && s.kind == joinedRequest && (r.Status == 0 || propagation.ServerError(r.Status) != nil) {
+		e.Cause = ""
+	}
 	end := ending{s.failure(r.Error), r, c}
 	switch {
 	case end.err != nil:

@@ -169,9 +169,15 @@ class Library(unittest.TestCase):
         self.check_joined(call, ["a", "b"])
 
     def test_a_joined_handler_that_raises_aborts_the_transaction(self) -> None:
+        self.check_raising_aborts(RuntimeError)
+
+    def test_a_joined_handler_that_declines_aborts_the_transaction(self) -> None:
+        self.check_raising_aborts(Decline)
+
+    def check_raising_aborts(self, kind: type[Exception]) -> None:
         def app(*_: object) -> Any:
             write("a")
-            raise RuntimeError("broken")
+            raise kind("broken")
 
         async def async_app(*_: object) -> None:
             app()

@@ -118,7 +118,7 @@ async function handle(scope: Scope, request: IncomingMessage, response: ServerRe
   } catch (thrown) {
     failure = { thrown };
   }
-  const ending = scope.link.ask({ op: "end", scope: scope.token, status: held.worstStatus, error: failure && report(failure.thrown) });
+  const ending = scope.link.ask({ op: "end", scope: scope.token, status: failure ? 500 : held.worstStatus, error: failure && report(failure.thrown) });
   scope.end();
   const { headers = {} } = await ending.finally(() => held.restore());
   if (response.destroyed) return; // the handler may still be running, and would throw if it found the headers sent

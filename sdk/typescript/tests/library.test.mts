@@ -777,3 +777,21 @@ for (const setUp of ["SELECT set_config('app.' || 'region', 'north', false)", "S
     await assert.rejects(kw.run(() => pool.query("INSERT INTO notes VALUES (current_setting('app.region', true))")), /whose name it computes/);
   });
 }
+
+for (const Thrown of [Error, Decline]) {
+  test(`a plain handler's ${Thrown.name} is answered with 500, and so aborts the try`, async (t) => {
+    const middleware = billing.middleware();
+    const plain = createHttpServer((request, response) => middleware(request, response, async () => {
+      await db.query(insert, ["charge"]);
+      throw new Thrown("no credit");
+    })).listen(0, "127.0.0.1");
+    await once(plain, "listening");
+    t.after(() => (plain.closeAllConnections(), plain.close()));
+    let status = 0;
+    const outcome = await outcomeOf(async () => {
+      ({ status } = await call(`http://127.0.0.1:${(plain.address() as AddressInfo).port}/`));
+      await db.query(insert, ["booking"]);
+    });
+    assert.deepEqual([status, outcome, await notes()], [500, "aborted", []]);
+  });
+}
