@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -118,14 +119,14 @@ func (s *Store) checkFloorAgain(ctx context.Context, part keelwright.Part) error
 }
 
 var (
+	// runAllDeferred includes the store's own trigger, so none of the application's statements may follow it.
+	runAllDeferred = []string{`SET LOCAL ` + stage + ` = prepare`, `SET CONSTRAINTS ALL IMMEDIATE`}
 	// Deferred triggers run with the handler's role and settings, as they would at a commit. Then the store takes back
 	// its role, since only a transaction's owner can finish it, and the settings on which the wait for the standby depends.
-	beforePrepare = []string{
-		`SET LOCAL ` + stage + ` = prepare`,
-		`SET CONSTRAINTS ALL IMMEDIATE`,
+	beforePrepare = slices.Concat(runAllDeferred, []string{
 		`SELECT set_config('role', NULL, true), set_config('synchronous_commit', NULL, true), set_config('client_min_messages', NULL, true),
 			set_config('` + readOnlyDefault + `', NULL, true)`, // a setting of NULL is a RESET
-	}
+	})
 	// What a handler has done to its session must not reach the next part.
 	afterPrepare = []string{`RESET ALL`, `RESET SESSION AUTHORIZATION`, `RESET ROLE`, readFsync + `, pg_advisory_unlock_all()`}
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,6 +64,96 @@ func TestADeferredTriggerRunsWithTheHandlersRole(t *testing.T) {
 	if db.Number(`SELECT count(*) FROM log WHERE who = '`+tenant+`'`) != 1 {
 		t.Error("the trigger ran with the service's own role")
 	}
+}
+
+// However its part is sent, and whatever else is done at its service, a handler's check of one tenant's rows must see them.
+func TestAHandlersDeferredTriggerHasItsSettingsInWork(t *testing.T) {
+	for _, timing := range []string{"INITIALLY DEFERRED", "DEFERRABLE INITIALLY IMMEDIATE"} {
+		t.Run(timing, func(t *testing.T) {
+			db, cluster := dialect.Private(t), keelwrighttest.New(t)
+			db.Do(`CREATE ROLE tenant; CREATE SCHEMA acme AUTHORIZATION tenant; CREATE TABLE acme.entries (amount int); CREATE TABLE acme.log (who text)`,
+				`GRANT ALL ON acme.entries, acme.log TO tenant`,
+				`CREATE FUNCTION acme.balance() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+					IF current_setting('app.tenant', true) = 'acme' THEN
+						IF (SELECT sum(amount) FROM entries) < 0 THEN RAISE 'overdrawn'; END IF;
+						INSERT INTO log VALUES (current_user);
+					END IF;
+					RETURN NULL; END $$`,
+				`CREATE CONSTRAINT TRIGGER balance AFTER INSERT ON acme.entries `+timing+` FOR EACH ROW EXECUTE FUNCTION acme.balance()`)
+			store := open(t, db.DSN, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+				_, err := tx.Exec(ctx, `SET LOCAL ROLE tenant; SET LOCAL search_path = acme; SET LOCAL app.tenant = 'acme'; SET CONSTRAINTS balance DEFERRED;
+					INSERT INTO entries VALUES (`+string(req.Payload)+`)`)
+				return err
+			})
+			service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("billing"), store)
+			sqltest.Check(t, err)
+			defer service.Close()
+			cluster.Await("billing")
+			pool, client := store.DB(service), cluster.Client()
+			defer pool.Close()
+			steps := func(amount string, then func(context.Context) error, opts ...keelwright.TxOption) error {
+				_, err := client.Run(t.Context(), func(ctx context.Context) error {
+					if _, err := keelwright.Step(ctx, "billing", []byte(amount)); err != nil {
+						return err
+					}
+					return then(ctx)
+				}, append(opts, keelwright.ReadYourWrites())...)
+				return err
+			}
+			nothing := func(context.Context) error { return nil }
+			ways := map[string]func(amount string) error{
+				"a step":           func(amount string) error { return steps(amount, nothing) },
+				"a step and a key": func(amount string) error { return steps(amount, nothing, keelwright.Key("billing", amount)) },
+				"Exec": func(amount string) error {
+					_, err := client.Exec(t.Context(), []keelwright.Op{{Service: "billing", Payload: []byte(amount)}}, keelwright.ReadYourWrites())
+					return err
+				},
+				"a step and a joined call": func(amount string) error {
+					return steps(amount, func(ctx context.Context) error {
+						var who string
+						err := pool.QueryRowContext(ctx, `SELECT current_user || coalesce(current_setting('app.tenant', true), '')`).Scan(&who)
+						if strings.Contains(who, "tenant") || strings.Contains(who, "acme") {
+							t.Errorf("the joined call ran as %s", who)
+						}
+						return err
+					})
+				},
+			}
+			for way, post := range ways {
+				db.Do(`DELETE FROM acme.log; DELETE FROM acme.entries`)
+				if err := post("5"); err != nil || db.Number(`SELECT count(*) FROM acme.log WHERE who = 'tenant'`) != 1 {
+					t.Errorf("with %s, a credit gave %v, and the trigger did not run once as the tenant", way, err)
+				}
+				if err := post("-50"); err == nil {
+					t.Errorf("with %s, an overdraft was committed", way)
+				}
+			}
+		})
+	}
+}
+
+// Alone, that read would have a connection of its own.
+func TestAReadBesideATransactionDoesNotGetItsSettings(t *testing.T) {
+	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside.Do(`CREATE ROLE tenant`)
+	db := serve(t, cluster, outside.DSN)
+	const settings = `SELECT concat(current_user, ' ', current_setting('search_path'), ' ', current_setting('app.tenant', true))`
+	read := func(ctx context.Context) error {
+		var before, beside, inside string
+		sqltest.Check(t, db.QueryRowContext(ctx, settings).Scan(&before))
+		tx, err := db.BeginTx(ctx, nil)
+		sqltest.Check(t, err)
+		defer tx.Rollback()
+		_, err = tx.Exec(`SET LOCAL ROLE tenant; SET LOCAL search_path = acme; SET LOCAL app.tenant = 'acme'`)
+		sqltest.Check(t, errors.Join(err, db.QueryRowContext(ctx, settings).Scan(&beside), tx.QueryRow(settings).Scan(&inside)))
+		if beside != before || inside != "tenant acme acme" {
+			t.Errorf("the pool has %q. The read beside the transaction had %q, and the transaction then %q", before, beside, inside)
+		}
+		return tx.Commit()
+	}
+	sqltest.Check(t, read(t.Context())) // the control
+	_, err := cluster.Client().Run(t.Context(), read)
+	sqltest.Check(t, err)
 }
 
 func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {

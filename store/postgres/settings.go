@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"database/sql/driver"
 	"errors"
 	"regexp"
@@ -116,6 +117,28 @@ func (w *work) resetSettings() string {
 		reset += "; " + checkLocks
 	}
 	return reset
+}
+
+const (
+	// readAccess gives the settings that decide which tables a statement finds, and whether it may use them.
+	readAccess = `SELECT pg_catalog.current_setting('session_authorization'), pg_catalog.current_setting('role'), pg_catalog.current_setting('search_path')`
+	setAccess  = `SELECT pg_catalog.set_config('session_authorization', $1, true), pg_catalog.set_config('role', $2, true), pg_catalog.set_config('search_path', $3, true)`
+)
+
+// asTheStore puts aside those of a handler's settings that could hide the store's tables. They must come back, since
+// the handler's deferred triggers have yet to run.
+func asTheStore(ctx context.Context, conn *sql.Conn) (restore func() error, _ error) {
+	var row []string
+	err := withPgx(conn, func(conn *pgx.Conn) (err error) {
+		row, err = values(ctx, conn, readAccess+`; SET LOCAL SESSION AUTHORIZATION DEFAULT; SET LOCAL role TO DEFAULT; SET LOCAL search_path TO DEFAULT; `+readAccess)
+		return err
+	})
+	return func() (err error) {
+		if !slices.Equal(row[:3], row[3:]) {
+			_, err = conn.ExecContext(ctx, setAccess, row[0], row[1], row[2])
+		}
+		return err
+	}, err
 }
 
 // A sentry implements [sqlwork.Sentry]. It asks again after any plain statement, and for each new name.

@@ -38,6 +38,7 @@ END $$`
 const unlockSession = `SELECT pg_advisory_unlock_all()`
 
 var claimStatements = sqlwork.ClaimStatements{
+	Before: asTheStore,
 	Read:   `SELECT value FROM keelwright_claim WHERE k = $1`,
 	Insert: `INSERT INTO keelwright_claim VALUES ($1, $2) ON CONFLICT DO NOTHING`,
 	Stamp:  `UPDATE keelwright_claim SET stamp = %d WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp IS NULL LIMIT %d))`,
@@ -190,6 +191,7 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
+		w.constraining = true // the handler's statements are not read
 		return withPgx(conn, func(conn *pgx.Conn) error {
 			_, err := guarded(conn, nil, w.waiter, func(tx Tx) error { return w.store.handler(ctx, tx, req) })
 			return err
@@ -199,9 +201,7 @@ func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 
 // Claim implements [keelwright.Work].
 func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte) (earlier []byte, taken bool, err error) {
-	statements := claimStatements
-	statements.Before = w.resetSettings
-	return statements.Claim(ctx, w.Session, key, value)
+	return claimStatements.Claim(ctx, w.Session, key, value)
 }
 
 // ExpireClaims implements [keelwright.WorkStore].
@@ -222,6 +222,7 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 	defer cancel()
 	defer giveUp(ctx, conn) // cannot touch a transaction that was prepared
 	err = withPgx(conn, func(conn *pgx.Conn) error {
+		w.waiter.extend(deferredWait)
 		if err := w.waiter.watch(func() error { return w.fence(ctx, conn, req.Part) }); err != nil {
 			return err
 		}
@@ -237,21 +238,17 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 }
 
 // fence puts the part's fence row in the place of the placeholder. It fails if the part has a row.
+// That needs the store's own settings, so whatever the application has deferred runs first, with the application's.
 func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) error {
 	if conn.PgConn().TxStatus() != 'T' {
 		return ErrEnded
-	}
-	if w.routines.deferring { // for a last statement that ran by itself
-		if _, err := conn.Exec(ctx, w.routines.runDeferred()); err != nil {
-			return err
-		}
 	}
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
 	catalog, more := "", 0
 	if w.joined {
 		catalog, more = catalogAtVote, glanceValues
 	}
-	row, err := values(ctx, conn, w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;
+	row, err := values(ctx, conn, strings.Join(runAllDeferred, "; ")+"; "+w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;
 		UPDATE keelwright_fence f SET part = ours.part FROM (SELECT part FROM (VALUES (decode('%x', 'hex'))) AS key (part),
 			pg_advisory_xact_lock(`+attemptLock+`)) AS ours WHERE f.part = %s;
 		SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = decode('%x', 'hex') AND below > decode('%x', 'hex')),

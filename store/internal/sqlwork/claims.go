@@ -14,8 +14,8 @@ import (
 
 // ClaimStatements are a store's SQL for the table keelwright_claim.
 type ClaimStatements struct {
-	// Before, if there is one, undoes any setting of the application's that could hide the table.
-	Before func() string
+	// Before, if there is one, puts aside any setting of the application's that could hide the table.
+	Before func(context.Context, *sql.Conn) (restore func() error, _ error)
 	// Read takes a key, and Insert a key and a value. Insert affects no row if the key is there.
 	Read, Insert string
 	// InsertFirst is for work in which the read of a missing key would lock its neighbours' gap.
@@ -27,11 +27,17 @@ type ClaimStatements struct {
 
 // Claim implements [keelwright.Work].
 func (c ClaimStatements) Claim(ctx context.Context, s *Session, key keelwright.ClaimKey, value []byte) (earlier []byte, taken bool, err error) {
-	err = s.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
+	err = s.Use(ctx, func(ctx context.Context, conn *sql.Conn) (err error) {
 		if c.Before != nil {
-			if _, err := conn.ExecContext(ctx, c.Before()); err != nil {
-				return err
+			restore, beforeErr := c.Before(ctx, conn)
+			if beforeErr != nil {
+				return beforeErr
 			}
+			defer func() {
+				if err == nil {
+					err = restore()
+				}
+			}()
 		}
 		read := func() error {
 			err := conn.QueryRowContext(ctx, c.Read, key[:]).Scan(&earlier)

@@ -85,8 +85,12 @@ func (s *Session) control(ctx context.Context, statement string) error {
 // MariaDB the new one replaces it.
 func (j joined) mark(ctx context.Context) error {
 	statement := setSavepoint
-	if j.stale && j.dialect.FailureSpreads {
+	switch {
+	case !j.dialect.FailureSpreads:
+	case j.stale:
 		statement = j.endStale() + "; " + setSavepoint
+	case j.used: // a handler's role and settings are not for a joined call
+		statement = j.dialect.BeforeCommit() + "; " + j.dialect.AfterTx() + "; " + setSavepoint
 	}
 	if j.settings != "" {
 		statement += "; " + j.settings
@@ -94,7 +98,7 @@ func (j joined) mark(ctx context.Context) error {
 	if j.from != j.owner && j.dialect.NewSender != "" {
 		statement += "; " + j.dialect.NewSender
 	}
-	j.stale, j.owner, j.latest = true, j.from, j.from
+	j.stale, j.used, j.owner, j.latest = true, false, j.from, j.from
 	ctx, cancel := sqlstore.Bound(context.WithoutCancel(ctx))
 	defer cancel()
 	if err := j.exec(ctx, statement); err != nil {
@@ -246,19 +250,16 @@ func (j joined) run(ctx context.Context, in *tx, query string, exec func(context
 	return err
 }
 
-// readBeside keeps a read's failure from spreading to the open transaction.
+// readBeside keeps a read's failure from spreading to the open transaction, and that transaction's settings from reaching the read.
 func (j joined) readBeside(ctx context.Context, send func(context.Context, *sql.Conn) error) error {
 	bound, cancel := j.bind(ctx)
 	defer cancel()
-	begin := setSavepoint + "_read; " + j.dialect.ReadOnly
-	if j.settings != j.open.settings {
-		begin += "; " + j.dialect.AfterTx() + "; " + j.settings
-	}
+	begin := setSavepoint + "_read; " + j.dialect.ReadOnly + "; " + j.dialect.AfterTx() + "; " + j.settings
 	_, err := j.conn.ExecContext(bound, begin)
 	if sqlState(err) == inFailedTransaction && !j.open.nested {
 		// The open transaction can only be rolled back, as after a duplicate key. That is done now, and it is failed again after the read.
 		defer j.failAgain(ctx)
-		_, err = j.conn.ExecContext(bound, undoSavepoint+"; "+begin+"; "+j.settings)
+		_, err = j.conn.ExecContext(bound, undoSavepoint+"; "+begin)
 	}
 	if err != nil {
 		return fmt.Errorf("%w (%v)", errOverlap, err)

@@ -77,6 +77,7 @@ type Session struct {
 	turn   chan struct{} // holds a token while the connection is in use, and guards the fields below
 	given  bool          // the connection has been given up, or handed to Prepare
 	stale  bool          // the savepoint exists, and is no longer needed
+	used   bool          // by the store or its handler, since the application's last transaction
 	open   *tx           // the application's transaction
 	owner  Sender        // of the last transaction
 	latest Sender        // of the last statement
@@ -151,7 +152,7 @@ func (s *Session) Use(ctx context.Context, use func(context.Context, *sql.Conn) 
 		return err
 	}
 	defer s.unlock()
-	s.owner, s.latest = nil, nil
+	s.owner, s.latest, s.used = nil, nil, true
 	if s.stale && s.dialect.FailureSpreads {
 		s.stale = false
 		if err := s.control(ctx, s.endStale()); err != nil {

@@ -1,0 +1,12 @@
+# sql-321. In PostgreSQL, a read beside a transaction had that transaction's role and settings
+
+**How it showed.** A tester of the Go client found it, on real processes and with no fault. A handler's transaction took a tenant's role, and it then asked the pool whether any tenant had an address.
+Alone the answer was yes. Joined it was no, and the duplicate committed.
+
+**Cause.** Both share a session, and the read reset the settings only if it came from a connection that had asked for others.
+
+**Fix.** It always does, inside its savepoint (`readBeside`, in `store/internal/sqlwork/savepoint.go`).
+
+**Test.** `TestAReadBesideATransactionDoesNotGetItsSettings` (`store/postgres`).
+
+**Cost.** A few more statements in the same round trip, for such reads only.
