@@ -151,6 +151,7 @@ type Store interface {
 	// methods, it returns only what is durable. It is called at the start, and every few seconds.
 	//
 	// The acceptors save which store serves each name, and turn any other away; see [ErrWrongStore].
+	// A store that can serve no more until it is opened again returns that error itself, and the service stops.
 	Identity(ctx context.Context, fresh uint64) (uint64, error)
 }
 

@@ -39,6 +39,8 @@ func storeGeneration(given uint64) (uint64, error) {
 func (p *Participant) identify() error {
 	id, err := p.cfg.Store.Identity(p.ctx, randomTag())
 	switch {
+	case errors.Is(err, ErrWrongStore):
+		p.stopForWrongStore(err)
 	case err != nil && p.storeID != 0: // the review must go on, since it is what releases a dead replica's locks
 		if p.ctx.Err() == nil {
 			p.logger.Warn("could not read the store's identity again", "err", err)

@@ -91,6 +91,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-26](ops-26-a-successor-lost-its-lists.md) | A part could not be forced once a successor had lost every copy of its list | fixed |
 | [ops-31](ops-31-a-no-that-waited-for-ever.md) | After a loss of disks, a service that had said no kept the group from retiring | fixed |
 | [ops-40](ops-40-a-connection-was-touched-after-its-return.md) | In PostgreSQL, the store touched a connection that had gone back to the pool | fixed |
+| [ops-41](ops-41-a-reloaded-database-orphaned-parts.md) | In PostgreSQL, a database that was dumped and loaded under a running service lost its parts at the next crash | fixed |
+| [ops-42](ops-42-a-refused-store-gained-a-table.md) | In MariaDB, a store of another format gained a table before it was refused | fixed |
 | [disk-1](disk-1-a-cluster-from-the-chart-kept-locks.md) | A cluster from the Helm chart kept locks after one lost disk | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |

@@ -3,6 +3,7 @@ package mysql_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,4 +134,16 @@ func TestHeldPartsCannotStarveTheCommit(t *testing.T) {
 	sqltest.WantRecoveryBeside(t, store, holder.Part)
 	sqltest.Check(t, store.Commit(ctx, holder.Part))
 	sqltest.Check(t, store.Prepare(ctx, next))
+}
+
+func TestAStoreOfAnotherFormatGainsNoTable(t *testing.T) {
+	db := dialect.Database(t)
+	sqltest.Check(t, db.Store().Close())
+	db.Do(`UPDATE keelwright_format SET version = 3`, `DROP TABLE keelwright_copy`)
+	if _, err := dialect.Open(t.Context(), db.DSN); err == nil || !strings.Contains(err.Error(), "format 3") {
+		t.Fatalf("Open = %v, want it to name the format", err)
+	}
+	if _, err := db.Exec(`SELECT * FROM keelwright_copy`); err == nil {
+		t.Error("Open made a table")
+	}
 }

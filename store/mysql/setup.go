@@ -99,6 +99,9 @@ func (s *Store) makeTables(ctx context.Context) error {
 	}
 	missing := Schema
 	if made { // this table came later, and no answer depends on what it had
+		if err := sqlstore.CheckFormat(s.outcomes.QueryRowContext(ctx, sqlstore.FormatQuery)); err != nil {
+			return err
+		}
 		missing = copiesTable
 	}
 	for statement := range strings.SplitSeq(missing, ";") {

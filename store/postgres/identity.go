@@ -2,9 +2,12 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
@@ -12,6 +15,9 @@ import (
 func (s *Store) Identity(ctx context.Context, fresh uint64) (uint64, error) {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
+	if err := s.checkUnmoved(ctx); err != nil {
+		return 0, err
+	}
 	var b pgx.Batch
 	var row []byte
 	scan := func(r pgx.Row) error { return r.Scan(&row) }
@@ -32,4 +38,37 @@ func (s *Store) Identity(ctx context.Context, fresh uint64) (uint64, error) {
 		return 0, err
 	}
 	return sqlstore.ParseIdentity(row)
+}
+
+// Prepared transactions share one name space for the whole server. Object ids tell this store's
+// apart, and unlike names they survive a renaming. It gives null while there are no tables.
+const readPrefix = `SELECT 'keelwright:' || oid || '.' || to_regclass('keelwright_fence')::oid || ':' FROM pg_database WHERE datname = current_database()`
+
+var errMoved = fmt.Errorf("postgres: %w: its tables have been made again since it was opened, as by loading a dump: "+
+	"if they have the right data, start the service again", keelwright.ErrWrongStore)
+
+// hasMoved reports whether the store's prefix is out of date. A dump keeps the identity and not the object ids, and no later
+// process would find a part that was prepared under the old ones. So this one must finish any that it is holding.
+func (s *Store) hasMoved(ctx context.Context, conn *pgx.Conn) (moved, holding bool, err error) {
+	if s.hasPrefix.Load() {
+		err = conn.QueryRow(ctx, `SELECT coalesce((`+readPrefix+`) <> $1, false),
+			EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database() AND starts_with(gid, $1))`,
+			pgx.QueryExecModeExec, s.prefix).Scan(&moved, &holding)
+	}
+	return moved, holding, err
+}
+
+// checkUnmoved is for tables that were made again under open connections. Each new connection checks for itself.
+func (s *Store) checkUnmoved(ctx context.Context) error {
+	return s.outcomes.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		moved, holding, err := s.hasMoved(ctx, conn.Conn())
+		if !moved {
+			return err
+		}
+		if knew := s.moved.Swap(true); !knew || holding { // a handler may still be running
+			s.prepares.Reset()
+			return nil
+		}
+		return errMoved
+	})
 }

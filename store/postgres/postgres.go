@@ -56,6 +56,9 @@ type Store struct {
 	workWait time.Duration // the lock time-out in work
 	prefix   string        // of the names of this schema's prepared transactions
 
+	hasPrefix atomic.Bool // the pool may connect before setUp has ended
+	moved     atomic.Bool // Identity has found the prefix out of date
+
 	// Prepares wait for locks that only an outcome can release. If both drew on one pool, the
 	// waiters could take every connection.
 	prepares, outcomes *pgxpool.Pool
@@ -135,6 +138,12 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	s.inspector = sqlstore.NewInspector(s.inspect)
 	forOutcomes := config.Copy()
 	forOutcomes.MaxConns = max(config.MaxConns, minOutcomeConnections)
+	forOutcomes.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		if moved, holding, err := s.hasMoved(ctx, conn); err != nil || !moved || holding {
+			return err
+		}
+		return errMoved
+	}
 	s.finding = make(chan struct{}, forOutcomes.MaxConns/2)
 	// The store's own statements are planned once, perhaps while its tables are empty.
 	if s.outcomes, err = pool(ctx, forOutcomes, map[string]string{
@@ -143,8 +152,16 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	}
 	forLocks, backstop := s.outcomes.Config(), set.lockTimeout+backstopMargin
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
-		return errors.Join(noteSession(ctx, conn), prepareKept(ctx, conn, backstop))
+		err := errors.Join(noteSession(ctx, conn), prepareKept(ctx, conn, backstop))
+		if err != nil {
+			return err
+		}
+		if moved, _, err := s.hasMoved(ctx, conn); err != nil || !moved {
+			return err
+		}
+		return errMoved
 	}
+	forLocks.AfterConnect = nil
 	forLocks.MinConns, forLocks.MinIdleConns, forLocks.MaxConns = 0, 0, 1
 	locks, err := pool(ctx, forLocks, nil)
 	if err != nil {

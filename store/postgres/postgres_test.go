@@ -3,6 +3,7 @@ package postgres_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,60 @@ func TestConformance(t *testing.T) { dialect.Run(t) }
 
 func TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
 	dialect.AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t)
+}
+
+// A dump has the store's identity, but other object ids. A part that was named after the old ones would be lost with its process.
+func TestAStoreWhoseTablesWereLoadedAgainLeavesNoPartBehind(t *testing.T) {
+	const reload = `CREATE TABLE dump (LIKE keelwright_fence INCLUDING ALL); INSERT INTO dump TABLE keelwright_fence;
+		DROP TABLE keelwright_fence; ALTER TABLE dump RENAME TO keelwright_fence`
+	for _, reconnects := range []bool{true, false} {
+		t.Run(fmt.Sprint("reconnects=", reconnects), func(t *testing.T) {
+			db := dialect.Private(t)
+			store := open(t, db.DSN+"&application_name=old", count)
+			id, err := store.Identity(t.Context(), 7)
+			sqltest.Check(t, err)
+			first := sqltest.Request(1, "a")
+			sqltest.Check(t, errors.Join(store.Prepare(t.Context(), first), store.Commit(t.Context(), first.Part))) // the control
+
+			db.Do(reload)
+			if reconnects {
+				db.Do(`SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE application_name = 'old'`)
+			}
+			late := sqltest.Request(2, "b")
+			for range 3 { // a connection that was ended fails once
+				if store.Prepare(t.Context(), late) != nil {
+					continue
+				}
+				if reconnects {
+					t.Fatal("a part was prepared under the old name")
+				}
+				for range 3 {
+					if _, err := store.Identity(t.Context(), 8); err != nil {
+						t.Fatalf("the store gave up while it held a part: %v", err)
+					}
+				}
+				sqltest.Check(t, store.Commit(t.Context(), late.Part))
+				break
+			}
+			sqltest.Eventually(t, "the store asks to be stopped", func() bool {
+				_, err := store.Identity(t.Context(), 8)
+				return errors.Is(err, keelwright.ErrWrongStore)
+			})
+			if err := store.Prepare(t.Context(), sqltest.Request(3, "c")); err == nil {
+				t.Error("it went on preparing")
+			}
+
+			store = open(t, db.DSN, count)
+			if now, err := store.Identity(t.Context(), 9); now != id || err != nil {
+				t.Errorf("once opened again its identity is %d, %v; want %d", now, err, id)
+			}
+			next := sqltest.Request(4, "d")
+			sqltest.Check(t, errors.Join(store.Prepare(t.Context(), next), store.Commit(t.Context(), next.Part)))
+			if n := db.Number(`SELECT count(*) FROM pg_prepared_xacts`); n != 0 {
+				t.Errorf("%d parts are left", n)
+			}
+		})
+	}
 }
 
 func BenchmarkParts(b *testing.B) { dialect.Parts(b) }

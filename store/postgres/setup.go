@@ -76,10 +76,9 @@ func (s *Store) setUp(ctx context.Context) error {
 	if err := sqlstore.CheckFormat(s.outcomes.QueryRow(ctx, sqlstore.FormatQuery)); err != nil {
 		return err
 	}
-	// Prepared transactions share one name space for the whole server. Object ids tell this store's
-	// apart, and unlike names they survive a renaming.
-	return s.outcomes.QueryRow(ctx, `SELECT format('keelwright:%s.%s:', oid, 'keelwright_fence'::regclass::oid)
-		FROM pg_database WHERE datname = current_database()`).Scan(&s.prefix)
+	err := s.outcomes.QueryRow(ctx, readPrefix).Scan(&s.prefix)
+	s.hasPrefix.Store(err == nil)
+	return err
 }
 
 func checkServer(ctx context.Context, conn *pgx.Conn) error {
