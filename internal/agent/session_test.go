@@ -550,14 +550,38 @@ func TestAResetInAnotherSpellingDoesNotGetTheAgentsSetting(t *testing.T) {
 }
 
 func TestAResetWhoseKeywordIsBuiltDoesNotGetTheAgentsSetting(t *testing.T) {
-	knownbug.Fails(t, "lang-91")
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
-	for _, reset := range []string{`format('RES%s app.zone', 'ET')`, `format('SET LOCAL app.zone T%s', 'O DEFAULT')`} {
-		must(h.db.Exec(`CREATE OR REPLACE FUNCTION book() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE ` + reset + `;
-			INSERT INTO keys VALUES ('in ' || current_setting('app.zone')); SET LOCAL app.zone = 'east'; END $$`))
-		h.alike("-c app.zone=east", true, []string{"SELECT book() -- " + reset})
+	must(h.db.Exec(`CREATE TABLE notes (k text)`))
+	try := func(mayRefuse bool, code string) {
+		body := `$$ DECLARE q text; word text := reverse('teser'); BEGIN ` + code + `;
+			INSERT INTO keys VALUES ('in ' || current_setting('app.zone')); SET LOCAL app.zone = 'east'; END $$`
+		must(h.db.Exec(`CREATE OR REPLACE FUNCTION book() RETURNS void LANGUAGE plpgsql AS ` + body))
+		h.alike("-c app.zone=east", mayRefuse, []string{"SELECT book() -- " + code}, []string{"DO " + body})
 	}
+	for _, reset := range []string{`EXECUTE format('RES%s app.zone', 'ET')`, `EXECUTE format('SET LOCAL app.zone T%s', 'O DEFAULT')`,
+		`EXECUTE format('%2$s%1$s app.zone', 'SET', 'RE')`, `EXECUTE format('RESET AL%s', 'L')`, `EXECUTE format('%I app.zone', word)`,
+		`EXECUTE format('SELECT 1; RES%I app.zone', right(word, 2))`, `EXECUTE format('SET LOCAL app.zone T%I DEFAULT', lower('O'))`,
+		`q := 'R'; q := q || 'ES'; q := q || 'ET app.zone'; EXECUTE q`, `q := 'SELECT 1'; q := q || ';'; q := q || 'RE'; q := q || 'SET app.zone'; EXECUTE q`,
+		`EXECUTE format('SELECT set_%s(''app.zone'', NULL, true)', 'config')`, `EXECUTE format('SELECT %I(''app.zone'', NULL, true)', 'set_config')`} {
+		try(true, reset)
+	}
+	for _, control := range []string{`EXECUTE format('INSERT INTO %I (k) VALUES (%L)', 'notes', word)`, `EXECUTE format('UPDATE %s SET %I = $1', 'notes'::regclass, 'k') USING word`,
+		`q := 'UPDATE notes'; q := q || ' SET '; q := q || quote_ident('k') || ' = ' || quote_literal(word); EXECUTE q`,
+		`q := ''; FOR i IN 1..2 LOOP q := q || format('DELETE FROM %I WHERE k = %L;', 'notes', i); END LOOP; EXECUTE q`,
+		`q := format('%I IS NULL', 'k'); EXECUTE format('SELECT CASE WHEN %s THEN %I ELSE %I END FROM notes', q, 'k', 'k')`,
+		`EXECUTE format('SELECT %1$I FROM notes WHERE %1$I LIKE ''s%%''', 'k')`,
+		`EXECUTE format('SET LOCAL app.desk TO %L', word)`, `EXECUTE format('SET LOCAL TIME ZONE %L', 'UTC')`} {
+		try(false, control)
+	}
+	t.Run("nor its user", func(t *testing.T) {
+		h := newHosted(t)
+		h.start()
+		must(h.db.Exec(`CREATE ROLE clerk; GRANT ALL ON keys TO clerk; CREATE FUNCTION book() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			EXECUTE format('RESET SESSION %s', 'AUTHORIZATION'); INSERT INTO public.keys VALUES (current_user); SET LOCAL ROLE clerk; END $$`))
+		h.alike("-c role=clerk", true, []string{"SELECT book()"})
+	})
 }
 
 func TestASettingIsNotTakenForTheBeginningOfAnother(t *testing.T) {

@@ -347,7 +347,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-80](lang-80-a-value-between-quotes-hid-a-reset.md) | A value that was filled in between quotes hid a reset | fixed |
 | [lang-85](lang-85-a-word-in-pieces-hid-a-reset.md) | A word that was built from pieces hid a reset | fixed |
 | [lang-90](lang-90-a-name-was-taken-for-a-beginning.md) | A setting's whole name was taken for the beginning of another | fixed |
-| [lang-91](lang-91-a-keyword-in-pieces-hides-a-reset.md) | A keyword that is built from pieces hides a reset | open |
+| [lang-91](lang-91-a-keyword-in-pieces-hides-a-reset.md) | A keyword that is built from pieces hides a reset | fixed |
 | [lang-100](lang-100-a-decline-was-answered-with-500.md) | A joined handler that declined was answered with 500, and the try went on | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |

@@ -1,10 +1,17 @@
 # lang-91. A keyword that is built from pieces hides a reset
 
-**How it shows.** Through the agent, a routine runs `EXECUTE format('RES%s app.zone', 'ET')`, writes a row, and makes the setting again. The row has the agent's value, and commits.
+Found by a reviewer who attacked the fix of [lang-85](lang-85-a-word-in-pieces-hid-a-reset.md).
+
+**How it showed.** Through the agent, a routine runs `EXECUTE format('RES%s app.zone', 'ET')`, writes a row, and makes the setting again. The row has the agent's value, and commits.
 So it does with `'SET LOCAL app.zone T%s'` and `'RESET SESSION %s'`. It did before [lang-85](lang-85-a-word-in-pieces-hid-a-reset.md)'s fix too.
 
 **Cause.** The store guesses at built SQL from its strings, and takes these keywords as whole. The server shows nothing, since the value is the same after the routine.
 
-**Still open.** No fix has been tried for these three. Each fix from lang-70 to lang-85 added spellings and left others, and the last refused honest code ([lang-90](lang-90-a-name-was-taken-for-a-beginning.md)).
+**Fix.** The store also puts each `EXECUTE`'s text together as the server would, through `format`, `concat`, `||` and local variables, and judges that (`store/internal/sqlwork/folding.go`).
+If what it cannot know stands where a keyword of a reset could, the code may reset anything, and is refused. The old guess stays, so nothing is accepted that was refused before.
+What a trusted routine gets from elsewhere is still left to its mark ([lang-34](lang-34-reset-in-a-routine.md)). Nobody else has attacked this.
 
-**Test.** `TestAResetWhoseKeywordIsBuiltDoesNotGetTheAgentsSetting` (`internal/agent`) is expected to fail.
+**Test.** `TestAResetWhoseKeywordIsBuiltDoesNotGetTheAgentsSetting` (`internal/agent`), with twelve resets and eight controls.
+
+**Cost.** Only for a connection with a setting that is not the agent's. Built SQL is also refused if it begins with a quoted name, fills in the name of a function whose last argument is `true`,
+gives `format` a width, or has thousands of possible texts. So is a `SET LOCAL` or a `RESET` that is added to a variable piece by piece.

@@ -34,9 +34,19 @@ func (c Change) MayReset(name string) bool {
 }
 
 // Changes returns those that some code makes.
-func Changes(t Tokens) (changes []Change) {
+func Changes(t Tokens) []Change {
+	return append(statedChanges(t), builtChanges(t)...)
+}
+
+// isFirst reports whether a token may begin a statement.
+func isFirst(t Tokens, i int) bool {
+	return slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1))
+}
+
+// statedChanges returns those whose keywords are among the tokens.
+func statedChanges(t Tokens) (changes []Change) {
 	for i, token := range t {
-		switch first := slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1)); {
+		switch first := isFirst(t, i); {
 		case first && token == "reset":
 			name, _ := settingName(t[i+1:])
 			changes = append(changes, Change{Name: name, mayReset: true, partial: goesOn(t[i:], name)})
@@ -106,9 +116,7 @@ func quotesValues(t Tokens) bool {
 
 // wordsOf returns the rest of a statement, or nil if its first value or a later one is filled in, even between quotes, or has Unicode escapes.
 func wordsOf(t Tokens, first string) Tokens {
-	if end := slices.Index(t, ";"); end >= 0 {
-		t = t[:end]
-	}
+	t = upTo(t, ";")
 	if filledIn.MatchString(first) || t.Has(",", "_") || t.Has(",", "%") || slices.ContainsFunc(t, unfinished.MatchString) || t.Has("u", "&") {
 		return nil
 	}
@@ -117,9 +125,7 @@ func wordsOf(t Tokens, first string) Tokens {
 
 // goesOn reports whether built SQL may append to a word, or to the last part of a name, in the first statement.
 func goesOn(t Tokens, name string) bool {
-	if end := slices.Index(t, ";"); end >= 0 {
-		t = t[:end]
-	}
+	t = upTo(t, ";")
 	word := name[strings.LastIndexByte(name, '.')+1:]
 	return word != "" && (t.Has(word, "_") || t.Has(word, "%"))
 }

@@ -21,7 +21,7 @@ import (
 
 // changes returns what a statement's own text does to settings.
 func (c *connection) changes(s *statement, parameters [][]byte) []sqlwork.Change {
-	if len(c.own) == 0 || !sqlwork.Mentions(s.sql, "set") {
+	if len(c.own) == 0 || !sqlwork.Mentions(s.sql, "set") && !sqlwork.Mentions(s.sql, "execute") {
 		return nil
 	}
 	tokens := sqlwork.Postgres.ScanCode(s.sql)
