@@ -304,7 +304,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-90](join-90-a-validator-could-crash-a-service.md) | A validator of `params` could crash a joined service of Express | fixed |
 | [join-91](join-91-gins-context-was-taken-for-a-handler.md) | A guarded handler under Gin was refused if its goroutines used Gin's context | fixed |
 | [join-95](join-95-a-rewrite-hid-a-handler.md) | A rewrite of the URL hid a handler of another copy of Express | fixed |
-| [join-100](join-100-a-pinned-url-throws.md) | In Express, `next` throws if middleware has pinned the parsed URL | open |
+| [join-100](join-100-a-pinned-url-throws.md) | In Express, `next` throws if middleware has pinned the parsed URL | fixed |
 | [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md) | In Python, the search for a request ran the application's code | fixed |
 | [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |
 | [join-52](join-52-a-mark-stayed-on-a-servers-thread.md) | In Python, a mark stayed on a WSGI server's thread | fixed |

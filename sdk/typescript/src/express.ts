@@ -39,10 +39,12 @@ function watchRouting(request: Routed, watcher: Watcher): void {
   // The request may yet reach an application, or one of another copy of Express. Each reads the parsed URL before it picks a handler,
   // and sets the route before it enters one. It also sets params, but validators define that anew, which would leave it read-only.
   let { _parsedUrl: url, route } = request;
-  Object.defineProperties(request, {
-    _parsedUrl: { configurable: true, enumerable: true, get: () => (look(), url), set: (value) => (url = value) },
-    route: { configurable: true, enumerable: true, get: () => route, set: (value) => ((route = value), look()) },
-  });
+  const watch = (name: string, get: () => unknown, set: (value: any) => unknown) => {
+    if (Reflect.defineProperty(request, name, { configurable: true, enumerable: true, get, set })) return;
+    watcher.lost(new Error(`Keelwright cannot tell which handlers Express runs unless request.${name} can be redefined: leave it configurable`));
+  };
+  watch("_parsedUrl", () => (look(), url), (value) => (url = value));
+  watch("route", () => route, (value) => ((route = value), look()));
   look();
 }
 

@@ -577,9 +577,10 @@ test("a validator may define the request's params anew, as celebrate does", asyn
   await checkJoined(() => call(`${api}/7`), ["7"]);
 });
 
-test("middleware may delete the parsed URL and define it for good", async () => {
+test("middleware that defines the parsed URL for good fails its request, and not the process", async () => {
   let thrown: unknown;
-  await abortsUnder(express().use(billing.middleware(), (request, response, next) => {
+  const outcome = await abortsUnder(express().use(billing.middleware(), async (request, response, next) => {
+    await db.query(insert, ["half"]);
     Reflect.deleteProperty(request, "_parsedUrl");
     Object.defineProperty(request, "_parsedUrl", { writable: true });
     try {
@@ -588,8 +589,10 @@ test("middleware may delete the parsed URL and define it for good", async () => 
       thrown = error;
       response.end();
     }
-  }));
-  assert.throws(() => assert.equal(thrown, undefined), "known bug join-100 no longer shows: remove this mark");
+  }).use((_, response) => void response.end()));
+  assert.equal(thrown, undefined);
+  assert.match(outcome, /leave it configurable/);
+  assert.deepEqual(await notes(), []);
 });
 
 test("Fastify, which hides a handler that goes on after its response, cannot join", async () => {
