@@ -248,7 +248,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-271](sql-271-a-cancel-at-close-was-caught.md) | In the reservation store, a routine could catch the cancel that Close set off | fixed |
 | [sql-290](sql-290-a-burst-hid-a-routine.md) | In PostgreSQL, a burst of changes hid a routine that came and went | fixed |
 | [sql-291](sql-291-a-late-batch-caught-a-cancel.md) | In the reservation store, a routine could catch the cancel of a batch that came late | fixed |
-| [sql-300](sql-300-a-caught-time-limit-stops-the-store.md) | In the reservation store, a routine that catches the time limit and waits again stops all parts | open |
+| [sql-300](sql-300-a-caught-time-limit-stops-the-store.md) | In the reservation store, a routine that catches the time limit and waits again stops all parts | fixed |
 | [sql-320](sql-320-a-claim-took-a-handlers-settings.md) | In PostgreSQL, a key or a result took a handler's settings from its deferred triggers | fixed |
 | [sql-321](sql-321-a-read-had-its-neighbours-settings.md) | In PostgreSQL, a read beside a transaction had that transaction's role and settings | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |

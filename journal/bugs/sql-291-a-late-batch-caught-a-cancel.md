@@ -8,6 +8,6 @@
 
 **Test.** `TestNoWriteIsLostToCodeThatCatchesACancelInABatchThatCameLate` (`store/postgres/reserve`).
 
-**Cost.** A batch that was given up goes on waiting for a missing standby, or for a row if a routine has caught its time limit, as it does after a crash. It keeps the store's lock meanwhile.
+**Cost.** A batch that was given up goes on waiting for a missing standby, as it does after a crash. It keeps the store's lock meanwhile.
 
-**Attacked** by somebody else. With a missing standby, the time limit still ended each wait and no sessions piled up. A routine that catches the limit and waits again stops the store until its row is free, which is [sql-300](sql-300-a-caught-time-limit-stops-the-store.md). The store went on at once after both.
+**Attacked** by somebody else. With a missing standby, the time limit still ended each wait and no sessions piled up. A routine that catches the limit and waits again stopped the store until its row was free, which was [sql-300](sql-300-a-caught-time-limit-stops-the-store.md). The store went on at once after both.

@@ -714,7 +714,17 @@ func TestNoWriteIsLostToCodeThatCatchesACancelInABatchThatCameLate(t *testing.T)
 
 // The time limit fires only once, and a batch that can commit is never cancelled.
 func TestCodeThatCatchesTheTimeLimitAndWaitsAgainStopsNoOtherPart(t *testing.T) {
-	knownbug.MayFail(t, "sql-300") // a rehearsal may get there first
+	catchAndWaitAgain(t, func(*harbor) {})
+	t.Run("though its replica is gone", func(t *testing.T) {
+		catchAndWaitAgain(t, func(h *harbor) {
+			h.ok(h.store.Close())
+			h.serve(ticket, tickets)
+		})
+	})
+}
+
+// catchAndWaitAgain calls meanwhile once the batch waits for a row.
+func catchAndWaitAgain(t *testing.T, meanwhile func(*harbor)) {
 	h := &harbor{Database: dialect.Private(t), t: t}
 	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`, `CREATE SEQUENCE caught`)
 	h.serve(ticket, tickets)
@@ -727,13 +737,23 @@ func TestCodeThatCatchesTheTimeLimitAndWaitsAgainStopsNoOtherPart(t *testing.T) 
 	defer holder.Rollback()
 	_, err = holder.Exec(`SET LOCAL idle_in_transaction_session_timeout = 0; UPDATE counts SET n = 100`)
 	h.ok(err)
-	h.keepTrying(func() error { return h.commit(1) })
+	first := h.store
+	h.keepTrying(func() error { return first.Commit(t.Context(), part(1)) })
+	sqltest.Eventually(t, "the batch waits", func() bool {
+		return h.Number(`SELECT count(*) + (SELECT is_called::int FROM caught) FROM pg_locks WHERE waitstart < now() - interval '100 ms'`) > 0
+	})
+	meanwhile(h)
 	if !within(10*time.Second, func() bool { return h.Number(`SELECT is_called::int FROM caught`) > 0 }) {
 		t.Fatal("the trigger caught nothing")
 	}
 	if !within(5*time.Second, func() bool { return h.send(2, "2") == nil }) {
 		t.Error("a part that does not need the row cannot be reserved")
 	}
+	h.ok(holder.Rollback())
+	if !within(time.Minute, func() bool { return h.commit(1) == nil }) {
+		t.Fatal("the part is still held")
+	}
+	h.WantTotal(1)
 }
 
 // Where nothing can catch a time-out, a connection that is in use runs each step once.

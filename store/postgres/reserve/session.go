@@ -101,7 +101,11 @@ func (s *session) run(ctx context.Context, batch []*op, limit time.Duration) (wo
 			tries++
 		}
 		s.decide(s.mirror, s.program, ops, tries == 1 && !reading)
+		sent, hasOutcomes := time.Now(), s.commits.keys.length+s.aborts.keys.length > 0
 		verdict, news, answers, err := s.exchange(ctx, s.encode(), limit)
+		if hasOutcomes && hasCode(err, terminated) && time.Since(sent) > limit { // see overdue.go; it must not be tried again at once
+			err = errSlowOutcomes
+		}
 		if errors.Is(err, errOutOfTime) || errors.Is(err, errSlowOutcomes) {
 			return limit, err
 		} else if err != nil {
@@ -164,10 +168,15 @@ func (s *session) exchange(ctx context.Context, arguments [][]byte, limit time.D
 	}
 	var b pgconn.Batch
 	binary := []int16{pgtype.BinaryFormatCode}
-	b.ExecParams(s.call, append(arguments, strconv.AppendInt(nil, limit.Milliseconds(), 10)), nil, binary, binary)
+	b.ExecParams(s.call+fmt.Sprintf(limitNote, limit.Milliseconds()), append(arguments, strconv.AppendInt(nil, limit.Milliseconds(), 10)), nil, binary, binary)
+	watch := s.watch(ctx, limit)
 	results, err := s.conn.ExecBatch(ctx, &b).ReadAll()
+	watch.Stop()
 	if _, abandoned := s.conn.CustomData()[abandonedWait]; abandoned {
 		err = errUnconfirmed
+	}
+	if hasCode(err, queryCanceled) { // it may have waited behind a batch whose sender is gone
+		s.endOverdue(ctx, s.conn)
 	}
 	if err != nil {
 		return "", nil, nil, s.failed(err)
@@ -216,6 +225,11 @@ func (s *session) failed(err error) error {
 	}
 	s.close() // the server may no longer be the primary
 	return fmt.Errorf("reserve: %w", err)
+}
+
+func hasCode(err error, code string) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && e.Code == code
 }
 
 func (s *session) close() {
