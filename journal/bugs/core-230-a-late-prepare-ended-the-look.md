@@ -1,5 +1,7 @@
 # core-230. A late `Prepare` had a part discarded, though its register had a commit
 
+Found by a reviewer who attacked the fix of [core-201](core-201-an-old-read-beside-a-forgotten-part.md).
+
 **How it showed.** In an attack on [core-201's fix](core-201-an-old-read-beside-a-forgotten-part.md), in random schedules of the participant alone. A part had been found in the store, and its abort was only presumed.
 A late `Prepare` came during the look in its register, or even after a commit had been seen there. The next answer, or the read of a forgotten part beside it, then had it discarded.
 That is a split, with the two bad disks of [core-9](core-9-a-replaced-machine-changes-an-abort.md).

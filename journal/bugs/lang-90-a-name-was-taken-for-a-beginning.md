@@ -1,5 +1,7 @@
 # lang-90. A setting's whole name was taken for the beginning of another
 
+Found by a reviewer who attacked the fix of [lang-85](lang-85-a-word-in-pieces-hid-a-reset.md).
+
 **How it showed.** The pool had `app.zone_id`. A routine that set `app.zone` with `EXECUTE format(...)`, and then read it, was always refused.
 
 **Cause.** [lang-85](lang-85-a-word-in-pieces-hid-a-reset.md)'s fix looked in all of the routine for a sign that the name goes on, and found one in another statement.
