@@ -251,6 +251,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-300](sql-300-a-caught-time-limit-stops-the-store.md) | In the reservation store, a routine that catches the time limit and waits again stops all parts | fixed |
 | [sql-320](sql-320-a-claim-took-a-handlers-settings.md) | In PostgreSQL, a key or a result took a handler's settings from its deferred triggers | fixed |
 | [sql-321](sql-321-a-read-had-its-neighbours-settings.md) | In PostgreSQL, a read beside a transaction had that transaction's role and settings | fixed |
+| [sql-322](sql-322-a-neighbours-failure-declined-a-part.md) | In the reservation store, a good part was declined because another in its batch failed | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

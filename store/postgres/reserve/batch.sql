@@ -74,6 +74,7 @@ DECLARE
 	running bytea; -- the part whose custom statement is running
 	running_since timestamptz;
 	reasons jsonb := '[]';
+	undone boolean := false;
 	refused bytea[];
 	answers jsonb := '[]';
 	one record;
@@ -105,7 +106,8 @@ BEGIN
 			SELECT coalesce(jsonb_agg(jsonb_build_object('part', x.part, 'is', 'saved', 'effects', x.effect)), '[]') INTO answers
 			FROM unnest(parts, effects) AS x (part, effect) WHERE x.effect ? '{{.SettingsKey}}';
 			{{- range .Effects}}{{statements "locks" .}}{{end}}
-			{{- range .Effects}}{{statements "reserve" .}}{{if eq .Kind "claim" "take"}}{{statements "references" .}}{{end}}{{end}}
+			{{- range .Effects}}{{statements "foresee" .}}{{statements "reserve" .}}
+			{{- if .Follows}} reasons := '[]';{{end}}{{if eq .Kind "claim" "take"}}{{statements "references" .}}{{end}}{{end}}
 			{{- range .Effects}}{{statements "resist" .}}{{end}}
 			IF may_resist THEN
 				BEGIN
@@ -200,6 +202,7 @@ BEGIN
 	END IF;
 
 	IF step = 'reserve' THEN
+		undone := true;
 		BEGIN
 			{{- range .Effects}}{{statements "explain" .}}{{statements "explain locks" .}}{{end}}
 		EXCEPTION WHEN OTHERS THEN -- a value that is not of its column's type, which is found below

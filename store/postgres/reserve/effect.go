@@ -37,6 +37,8 @@ type effect struct {
 	Contested bool      // its table has rows that are inserted only on a commit, and so needs those locks
 	Doubtful  bool      // but they may not cover every collision
 
+	Follows []string // the names of the earlier effects that may make or free one of its rows
+
 	References []reference // what may lead to a row that another part has claimed
 	Parents    []parent    // and to one that another part of the batch is only trying
 	Adders     []*effect   // all that a foreign key could lead to

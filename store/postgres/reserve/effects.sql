@@ -3,6 +3,7 @@ The statements for each kind of declaration, as Go templates whose data is an ef
 keelwright_step in batch.sql, and use its variables. A kind has a template for each step in which it has work:
 
 	normalize                  puts the arguments in their normal form, and adds the session's settings to the part
+	foresee                    before a lone part's reserve, explains it if that could not be done afterwards
 	reserve, confirm, cancel   make the change for all the parts, or raise an error
 	references                 after a row is taken from, inserted or tried, raises an error if that rests on a row which another part holds
 	resist                     notes if something could make its cancel fail, so that the abort is tried
@@ -37,6 +38,19 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 {{define "which"}}{{literal .Label}} || ' (' || concat_ws(', ', {{range $i, $v := .Key}}{{if $i}}, {{end}}w.k{{$i}}{{end}}) || ')'{{end}}
 
 {{define "add reasons"}}SELECT reasons || coalesce(jsonb_agg(jsonb_build_object('part', r.part, 'is', r.verdict, 'why', r.why)), '[]') INTO reasons{{end}}
+
+{{/*
+A part's earlier effects may make or free the rows of a later one. Once the step is undone, those rows say nothing of that part.
+So it is tried alone, and is then explained just before each such effect, in case that fails.
+*/}}
+{{define "unless undone"}}{{with .Follows}}
+	WHERE NOT (undone AND r.part IN (SELECT x.part FROM unnest(parts, effects) AS x (part, effect) WHERE x.effect ?| {{literals .}}))
+{{- end}}{{end}}
+{{define "foresee"}}{{if and .Follows (eq .Kind "take" "claim")}}
+	IF cardinality(parts) = 1 AND effects[1] ?| {{literals .Follows}} THEN
+		{{- statements "explain" .}}
+	END IF;
+{{end}}{{end}}
 
 {{/* A take's arguments are the key, the amount and the minimum. A hot row is updated once for the whole batch. */}}
 {{define "amount"}}sum((u ->> {{len .Key}})::bigint)::bigint AS amount{{end}}
@@ -80,14 +94,14 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 
 {{define "take explain"}}
 	WITH w AS (SELECT {{template "key" .}}, uses.part, {{template "amount" .}}, {{template "minimum" .}} FROM {{template "uses" .}} GROUP BY {{template "positions" .}}, uses.part),
-	held AS MATERIALIZED (SELECT {{template "key" .}}, {{template "amount" .}} FROM {{template "held uses" .}} GROUP BY {{template "positions" .}}),
+	held AS MATERIALIZED (SELECT {{template "key" .}}, {{template "amount" .}} FROM {{template "held uses" .}} WHERE uses.part <> ALL (parts) GROUP BY {{template "positions" .}}),
 	short AS MATERIALIZED (SELECT w.part, {{template "which" .}} AS which, t.ctid IS NULL AS missing, w.minimum + w.amount - t.{{.Column}} AS lacking,
 			(SELECT held.amount FROM held WHERE {{template "matches held" .}}) AS held
 		FROM w LEFT JOIN {{.Rows}} t ON {{template "matches" .}} WHERE (t.{{.Column}} >= w.minimum + w.amount) IS NOT TRUE)
 	{{template "add reasons"}} FROM (SELECT s.part,
 		CASE WHEN s.lacking <= s.held THEN 'conflict' ELSE 'declined' END AS verdict,
 		s.which || CASE WHEN s.missing THEN ' does not exist' WHEN s.lacking <= s.held THEN ' is held by others just now' ELSE ' is sold out' END AS why
-		FROM short s) AS r;
+		FROM short s) AS r{{template "unless undone" .}};
 {{end}}
 
 {{/* Counts the rows that have the keys of the uses. */}}
@@ -123,12 +137,12 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 {{end}}
 
 {{define "claim explain"}}
-	WITH held AS MATERIALIZED (SELECT {{template "key" .}} FROM {{template "held uses" .}}),
+	WITH held AS MATERIALIZED (SELECT {{template "key" .}} FROM {{template "held uses" .}} WHERE uses.part <> ALL (parts)),
 	taken AS MATERIALIZED (SELECT w.part, {{template "which" .}} AS which, EXISTS (SELECT FROM held WHERE {{template "matches held" .}}) AS held
 		FROM (SELECT uses.part, {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}})
 	{{template "add reasons"}} FROM (SELECT s.part,
 		CASE WHEN s.held THEN 'conflict' ELSE 'declined' END AS verdict,
-		s.which || CASE WHEN s.held THEN ' is held by another just now' ELSE ' is taken' END AS why FROM taken s) AS r;
+		s.which || CASE WHEN s.held THEN ' is held by another just now' ELSE ' is taken' END AS why FROM taken s) AS r{{template "unless undone" .}};
 {{end}}
 
 {{/* Assigning to variables of the full types makes the same checks as an insert does. A cast would cut a value that is too long. */}}

@@ -30,6 +30,45 @@ var declined, conflict = keelwright.ErrDeclined, keelwright.ErrConflict
 
 func aurora(slots int64) order { return order{Vessel: "aurora", Slots: slots} }
 
+// A failed batch is undone before it is explained, and so are the rows that a part had made for itself.
+func TestAPartIsNotDeclinedForARowThatItMakesOrFrees(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE voyages (name text PRIMARY KEY, free bigint NOT NULL)`, `INSERT INTO voyages VALUES ('full', 0), ('old', 0), ('older', 0)`)
+	var (
+		refill = &reserve.Custom{Name: "refill", Reserve: `UPDATE voyages SET free = free + 1 WHERE name = $1`, Cancel: `UPDATE voyages SET free = free - 1 WHERE name = $1`}
+		remove = &reserve.Custom{Name: "remove", Reserve: `DELETE FROM voyages WHERE name = $1`, Cancel: `INSERT INTO voyages VALUES ($1, 0)`}
+		voyage = &reserve.Unique{Table: "voyages", Key: []string{"name"}, Columns: []string{"free"}}
+		places = &reserve.Counter{Table: "voyages", Column: "free", Key: []string{"name"}}
+	)
+	h.serve(func(hold *reserve.Hold, payload string) {
+		switch do, name, _ := strings.Cut(payload, " "); do {
+		case "open":
+			hold.Claim(voyage, name, 1)
+			hold.Take(places, 1, name)
+		case "overbook":
+			hold.Claim(voyage, name, 1)
+			hold.Take(places, 2, name)
+		case "refill":
+			hold.Run(refill, name)
+			hold.Take(places, 1, name)
+		case "replace":
+			hold.Run(remove, name)
+			hold.Claim(voyage, name, 1)
+		default:
+			hold.Take(places, 1, name)
+		}
+	}, refill, remove, voyage, places)
+	var calls []func() error
+	for n, payload := range []string{"book full", "overbook small", "open full", "open new", "refill old", "replace older"} {
+		calls = append(calls, func() error { return h.send(n+1, payload) })
+	}
+	errs := h.together(calls...)
+	h.ok(errs[3:]...)
+	h.want(errs[0], declined, "(full) is sold out")
+	h.want(errs[1], declined, "(small) is sold out")
+	h.want(errs[2], declined, "(full) is taken")
+}
+
 func TestTakeTellsSoldOutFromHeld(t *testing.T) {
 	h := newHarbor(t)
 	h.ok(h.prepare(1, aurora(4)), h.prepare(2, aurora(5)), h.commit(1))

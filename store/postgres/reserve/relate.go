@@ -16,9 +16,14 @@ type parent struct {
 
 // relate works out how the effects of different parts could get in each other's way.
 func relate(all []*effect) {
-	for _, e := range all {
+	for i, e := range all {
 		if e.table == nil {
 			continue
+		}
+		for _, earlier := range all[:i] {
+			if earlier.Custom != nil || earlier.Kind == "claim" && (earlier.Scope() == e.Scope() || earlier.table.rewrites) {
+				e.Follows = append(e.Follows, earlier.Name)
+			}
 		}
 		for _, other := range all {
 			if other.Kind == "claim" || other.Kind == "insert" {
