@@ -31,6 +31,8 @@ type Client struct {
 	capacity     atomic.Int32 // the machine's, after its last turn
 	gate         *steps.Gate  // limits the tries that make calls
 	origin       time.Time    // of the gate's clock
+	turnedAt     atomic.Int64 // on that clock, when the last turn began
+	wokeAt       atomic.Int64 // and the last one that followed a freeze
 	commits      recentCommits
 	closed       chan struct{}
 	close        sync.Once
@@ -53,6 +55,7 @@ func (c *Client) Dial(ctx context.Context, s *Setup) error {
 	c.gate, c.origin = steps.NewGate(), time.Now()
 	n.Attach(c.caller)
 	step := func(now time.Duration) time.Duration {
+		c.noteTurn()
 		next := n.Step(now)
 		c.capacity.Store(int32(c.machine.Capacity()))
 		for _, x := range c.coordinators.Load().candidates {

@@ -37,9 +37,41 @@ func (c *Client) publish(n *node.Node, open []protocol.Epoch) {
 	close(c.coordinators.Swap(&coordinators{candidates, time.Now(), make(chan struct{})}).replaced)
 }
 
+// frozenAfter is far longer than a running client goes without a turn, and than a session lasts in silence.
+const frozenAfter = 10 * time.Second
+
+func (c *Client) noteTurn() {
+	now := time.Since(c.origin)
+	if now-time.Duration(c.turnedAt.Load()) > frozenAfter {
+		c.wokeAt.Store(int64(now))
+	}
+	c.turnedAt.Store(int64(now))
+}
+
+// thawing returns how long the snapshot may still be from before a freeze of this process. Its epochs may have expired
+// since, and a new transaction in one of them would never be told its outcome.
+func (c *Client) thawing() time.Duration {
+	now := time.Since(c.origin)
+	if now-time.Duration(c.turnedAt.Load()) > frozenAfter {
+		return flow.OutageAfter
+	}
+	if woke := time.Duration(c.wokeAt.Load()); woke > 0 {
+		return woke + flow.OutageAfter - now
+	}
+	return 0
+}
+
 // Choose returns the coordinator for a try of some work. If no acceptor is serving it waits for a while, and
 // then returns a refusal. A retry keeps out of the group to avoid, if it can.
 func (c *Client) Choose(ctx context.Context, retries uint8, avoid protocol.GroupID) (_ Candidate, refusal *client.Result) {
+	if wait := c.thawing(); wait > 0 { // long enough to find that the sessions have ended
+		select {
+		case <-time.After(wait):
+		case <-c.closed:
+		case <-ctx.Done():
+			return Candidate{}, &client.Result{Why: protocol.Why{Cause: protocol.Timeout}}
+		}
+	}
 	m := c.coordinators.Load()
 	for ; len(m.candidates) == 0; m = c.coordinators.Load() {
 		select {

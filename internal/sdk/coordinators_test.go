@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -123,5 +124,29 @@ func TestStepsAvoidASoleCoordinatorIfAnotherAcceptorIsAsNear(t *testing.T) {
 		if othersAt == 0 && (sole > 0 || second < 300 || third < 300) || othersAt > 0 && sole < 950 {
 			t.Errorf("with the others %v away, the three relayed %d, %d and %d tries", othersAt, sole, second, third)
 		}
+	}
+}
+
+// A process that wakes still has the epochs of long ago, until it finds that its sessions have ended.
+func TestAClientThatWasFrozenBeginsNothingInAnOldEpoch(t *testing.T) {
+	for name, tc := range map[string]struct {
+		frozen    time.Duration
+		hasTurned bool
+	}{"a control": {0, true}, "before its first turn": {time.Hour, false}, "just after": {time.Hour, true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, old, fresh := &Client{origin: time.Now()}, candidatesOf(1)[:1], candidatesOf(1)[:1]
+				fresh[0].Epoch = protocol.Epoch{Series: old[0].Epoch.Series + 1}
+				c.coordinators.Store(&coordinators{candidates: old})
+				if time.Sleep(tc.frozen); tc.hasTurned {
+					c.noteTurn()
+				}
+				time.AfterFunc(100*time.Millisecond, func() { c.coordinators.Store(&coordinators{candidates: fresh}) })
+				got, refusal := c.Choose(t.Context(), 0, NoGroup)
+				if refusal != nil || (got.Epoch == fresh[0].Epoch) != (tc.frozen > 0) {
+					t.Errorf("Choose = %v, %v", got.Epoch, refusal)
+				}
+			})
+		})
 	}
 }

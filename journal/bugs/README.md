@@ -93,6 +93,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-40](ops-40-a-connection-was-touched-after-its-return.md) | In PostgreSQL, the store touched a connection that had gone back to the pool | fixed |
 | [ops-41](ops-41-a-reloaded-database-orphaned-parts.md) | In PostgreSQL, a database that was dumped and loaded under a running service lost its parts at the next crash | fixed |
 | [ops-42](ops-42-a-refused-store-gained-a-table.md) | In MariaDB, a store of another format gained a table before it was refused | fixed |
+| [ops-43](ops-43-a-dump-stopped-the-service.md) | In MariaDB, a dump with the default options stopped the service | fixed |
 | [disk-1](disk-1-a-cluster-from-the-chart-kept-locks.md) | A cluster from the Helm chart kept locks after one lost disk | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |
@@ -434,6 +435,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-202](core-202-a-vague-answer-undid-the-look.md) | After one vague answer, a busy store still never discarded two parts | fixed |
 | [core-210](core-210-a-remembered-verdict-hid-a-fork.md) | A remembered verdict hid a fork | fixed |
 | [core-230](core-230-a-late-prepare-ended-the-look.md) | A late `Prepare` had a part discarded, though its register had a commit | fixed |
+| [core-260](core-260-a-frozen-client-began-in-an-expired-epoch.md) | A client that had been frozen began a transaction in an expired epoch | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |

@@ -19,6 +19,11 @@ import (
 const copiesTable = `CREATE TABLE IF NOT EXISTS keelwright_copy (part VARBINARY(100), xid VARBINARY(64), digest BINARY(32), roster BLOB NOT NULL,
 	PRIMARY KEY (part, xid, digest)) ENGINE = InnoDB`
 
+// awaitCopies comes before an attempt or some work has any lock. A statement that locks several tables, as a dump does, takes keelwright_copy
+// and then waits for the others. Those who held them would wait for their copies, on other connections, in a deadlock that the server cannot see.
+// It ends when the earlier ones give up, provided that no more come.
+const awaitCopies = `DO (SELECT 1 FROM keelwright_copy WHERE FALSE FOR UPDATE)`
+
 // copyPatience is how long a vote waits for the answer to its copy, before it looks for the row.
 const copyPatience = 25 * time.Millisecond
 

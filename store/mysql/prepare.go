@@ -53,7 +53,7 @@ func (s *Store) attempt(wanted context.Context, req keelwright.Request, wait tim
 		return err
 	}
 	xid := s.xid(req.Part)
-	session, err := s.fence(ctx, conn, req, "", isBelowFloor(req.Part), "XA START "+xid)
+	session, err := s.fence(ctx, conn, req, "", isBelowFloor(req.Part), awaitCopies, "XA START "+xid)
 	if number(err) == duplicateXID {
 		s.release(conn)
 		return sqlstore.ErrInspect

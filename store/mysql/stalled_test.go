@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,6 +56,59 @@ func TestWorkIsFinishedWhileTwoSessionsOptimize(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// By default a dump locks all the tables in one statement, which waits for each in turn while it holds those before.
+func TestADumpGetsItsLocksWhileWorkKeepsComing(t *testing.T) {
+	db := dialect.Private(t)
+	store := open(t, db.DSN, count)
+	ctx, stop := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer stop()
+	var next, commits atomic.Uint32
+	for caller := range 8 {
+		callers.Go(func() {
+			time.Sleep(time.Duration(caller) * 130 * time.Millisecond) // so that their waits overlap
+			for ctx.Err() == nil {
+				n := next.Add(1)
+				req := sqltest.Request(n, fmt.Sprint(n))
+				voting, cancel := context.WithTimeout(ctx, time.Second+time.Duration(n%7)*100*time.Millisecond)
+				var err error
+				if caller%2 == 0 {
+					err = store.Prepare(voting, req)
+				} else if work, beginErr := store.Begin(voting, req.Service, keelwright.WorkInfo{Client: fmt.Sprint(n)}); beginErr != nil {
+					err = beginErr
+				} else if err = work.Call(voting, req); err != nil {
+					work.Discard()
+				} else {
+					err = work.Prepare(voting, req)
+				}
+				cancel()
+				finish := store.Commit
+				if err != nil {
+					finish = store.Abort
+				}
+				callers.Go(func() {
+					if sqltest.Took(30*time.Second, func() bool { return ctx.Err() != nil || finish(ctx, req.Part) == nil }); err == nil {
+						commits.Add(1)
+					}
+				})
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	conn, err := db.Conn(t.Context())
+	sqltest.Check(t, err)
+	defer conn.Close()
+	for range 3 {
+		before := commits.Load()
+		sqltest.Eventually(t, "work commits", func() bool { return commits.Load() > before+100 })
+		_, err := conn.ExecContext(t.Context(), `LOCK TABLES keelwright_claim READ, keelwright_copy READ, keelwright_fence READ, keelwright_work READ WAIT 30`)
+		sqltest.Check(t, err)
+		_, err = conn.ExecContext(t.Context(), `UNLOCK TABLES`)
+		sqltest.Check(t, err)
 	}
 }
 

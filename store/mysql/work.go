@@ -83,7 +83,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		err = s.freshenCatalog(ctx, version)
 	}
 	if err == nil {
-		first := []string{`DO GET_LOCK(` + s.busyLock("CONNECTION_ID()") + `, 0), LAST_INSERT_ID(0)`}
+		first := []string{awaitCopies, `DO GET_LOCK(` + s.busyLock("CONNECTION_ID()") + `, 0), LAST_INSERT_ID(0)`}
 		if w.serial {
 			first = append(first, lockingReads)
 		}
