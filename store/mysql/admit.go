@@ -22,7 +22,7 @@ var (
 	errReadOnlySession = errors.New("mysql: a statement in a Keelwright transaction cannot make its session read-only: use BeginTx with ReadOnly")
 )
 
-var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"share", "get_lock", "isolation", "only", "autocommit", "against"}}
+var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"share", "get_lock", "isolation", "only", "autocommit", "against", "unique_checks"}}
 
 func judge(t sqlwork.Tokens) error {
 	switch {
@@ -40,6 +40,28 @@ func judge(t sqlwork.Tokens) error {
 			return sqlwork.CheckIsolation(t.At(i + 2))
 		case (token == "tx_isolation" || token == "transaction_isolation") && t.At(i+1) == "=" && t.Has("set"):
 			return sqlwork.CheckIsolation(strings.TrimPrefix(t.At(i+2), "'"))
+		}
+	}
+	return checkBulk(t)
+}
+
+var errBulk = errors.New("mysql: a step or a joined call cannot turn unique_checks off, since a statement that failed could then undo earlier ones: leave it at 1")
+
+// checkBulk keeps work out of InnoDB's bulk mode, in which an error empties each table that the transaction found empty.
+// The store's connections begin with unique_checks on, whatever the application's have: the server is always allowed to check.
+func checkBulk(t sqlwork.Tokens) error {
+	for i, token := range t {
+		if strings.TrimPrefix(token, "'") != "unique_checks" || t.At(i-1) == "@" && t.At(i-2) != "@" {
+			continue
+		}
+		value := i + 2
+		if t.At(i+1) == ":" {
+			value++
+		} else if t.At(i+1) != "=" || !t.Has("set") {
+			continue
+		}
+		if !slices.Contains([]string{"1", "on", "true"}, t.At(value)) || !slices.Contains([]string{"", ",", ";", "for"}, t.At(value+1)) {
+			return errBulk
 		}
 	}
 	return nil

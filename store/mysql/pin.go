@@ -112,6 +112,7 @@ type pins struct {
 	held    map[object]bool
 	sent    map[string]bool // see checkSearch
 	anyMode bool            // a statement may have changed the sql_mode
+	inWork  bool            // so a handler shares the transaction with other code
 
 	counting bool // see asksAside
 	count    count
@@ -130,6 +131,9 @@ func (s *Store) newPins(conn *sql.Conn) *pins {
 // checkWrites is check for a handler of payloads.
 func (p *pins) checkWrites(ctx context.Context, query string) (string, error) {
 	p.anyMode = p.anyMode || sqlwork.Mentions(query, "sql_mode")
+	if p.inWork {
+		return p.check(ctx, query, checkBulk, "unique_checks")
+	}
 	return p.check(ctx, query, func(sqlwork.Tokens) error { return nil })
 }
 

@@ -99,9 +99,9 @@ func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 	_, _ = conn.(driver.ExecerContext).ExecContext(ctx, logRows, nil) // needs a privilege; see logsStatements
 	for _, statement := range []string{
 		// The idle limit also detaches what a frozen replica has prepared, for another to finish.
-		// MySQL skips that comment, and detaches a transaction as soon as it is prepared.
+		// MySQL skips that comment, and detaches a transaction as soon as it is prepared. For unique_checks, see checkBulk.
 		fmt.Sprintf(`SET @keelwright_isolation = IF(%t OR %[2]s <> %s, %[2]s, NULL),
-			@keelwright_select_limit = @@sql_select_limit, autocommit = 1, innodb_lock_wait_timeout = %.0[4]f /*M! , idle_transaction_timeout = %.0f */`,
+			@keelwright_select_limit = @@sql_select_limit, autocommit = 1, unique_checks = 1, innodb_lock_wait_timeout = %.0[4]f /*M! , idle_transaction_timeout = %.0f */`,
 			s.namesIsolation, sessionIsolation, globalIsolation, s.lockTimeout.Seconds(), sqlstore.IdleLimit.Seconds()),
 		`SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED`,
 		`SET @keelwright_session = ` + sessionState + ` /*M! , @keelwright_endings = ` + endingsTried + ` */`,

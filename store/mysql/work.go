@@ -96,6 +96,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		return nil, err
 	}
 	w.catalog, w.pins, w.admitted = s.catalog.Load(), s.newPins(conn), map[string]bool{}
+	w.pins.inWork = true
 	w.insertIDs, w.inserted = map[sqlwork.Sender]uint64{}, map[sqlwork.Sender]bool{}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -155,5 +156,85 @@ func TestAFullTextSearchDoesNotMissWhatAStepOrItsOwnRoutineWrote(t *testing.T) {
 			t.Errorf("%v found %d rows, %v", c, found, err)
 		}
 		outside.Do(`DELETE FROM goods`)
+	}
+}
+
+// With both checks off, InnoDB answers an error in a later INSERT by emptying a table that was empty at first.
+func TestAFailedStatementDoesNotUndoABulkLoad(t *testing.T) {
+	const off = `SET unique_checks = 0, foreign_key_checks = 0`
+	for name, c := range map[string]struct {
+		dsn, step, joined string
+		mayRefuse         bool
+	}{
+		"control":              {"", "DO 0", `SET unique_checks = 1, foreign_key_checks = 0`, false},
+		"the data source name": {"unique_checks=0&foreign_key_checks=0", "DO 0", "DO 0", false},
+		"a statement":          {"", "DO 0", off, true},
+		"an expression":        {"", "DO 0", `SET @@session.unique_checks := 1 - 1, foreign_key_checks = 0`, true},
+		"a routine":            {"", "DO 0", `CALL hurry()`, true},
+		"a step":               {"", off, "DO 0", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			outside.Do(`CREATE PROCEDURE hurry() ` + off)
+			db := serveSteps(t, cluster, withParameters(outside.DSN, c.dsn))
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				if _, err := keelwright.Step(ctx, "yard", []byte(c.step)); err != nil {
+					return err
+				}
+				for _, statement := range []string{c.joined, `INSERT INTO counts VALUES ('a', 1), ('b', 1)`,
+					`INSERT INTO counts VALUES ('c', 1), (NULL, 1)`, `INSERT INTO counts VALUES ('d', 1), ('e', 1)`} {
+					if _, err := db.ExecContext(ctx, statement); err != nil && !strings.Contains(statement, "NULL") {
+						return err
+					}
+				}
+				return nil
+			}, keelwright.ReadYourWrites())
+			if c.mayRefuse && err != nil && strings.Contains(err.Error(), "unique_checks") {
+				outside.WantTotal(0)
+				return
+			}
+			sqltest.Check(t, err)
+			outside.WantTotal(4)
+		})
+	}
+}
+
+func withParameters(dsn, parameters string) string {
+	if strings.Contains(dsn, "?") {
+		return dsn + "&" + parameters
+	}
+	return dsn + "?" + parameters
+}
+
+// serveSteps is serve, with a handler that runs its payload.
+func serveSteps(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) *sql.DB {
+	store := open(t, dsn, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		_, err := tx.ExecContext(ctx, string(req.Payload))
+		return err
+	})
+	service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("yard"), store)
+	sqltest.Check(t, err)
+	db := store.DB(service)
+	t.Cleanup(func() { _, _ = db.Close(), service.Close() })
+	cluster.Await("yard")
+	return db
+}
+
+// The server prints six digits of a FLOAT as text, and gives all of it to a prepared statement.
+func TestAPreparedStatementReadsWhatItDoesAlone(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE weights (grams FLOAT)`, `INSERT INTO weights VALUES (1234567)`)
+	db := serve(t, cluster, outside.DSN)
+	for query, want := range map[string]float64{`SELECT grams FROM weights`: 1234567, `SELECT ROW_COUNT()`: 2, `SELECT ROW_COUNT() FROM weights`: 2} {
+		statement, err := db.PrepareContext(t.Context(), query)
+		sqltest.Check(t, err)
+		var got float64
+		_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			_, err := db.ExecContext(ctx, `INSERT INTO counts VALUES (UUID(), 1), (UUID(), 1)`)
+			return errors.Join(err, statement.QueryRowContext(ctx).Scan(&got))
+		}, keelwright.ReadYourWrites())
+		if sqltest.Check(t, errors.Join(err, statement.Close())); got != want {
+			t.Errorf("%s gave %.0f, want %.0f", query, got, want)
+		}
 	}
 }
