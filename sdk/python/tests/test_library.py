@@ -534,6 +534,18 @@ class Library(unittest.TestCase):
             with self.subTest(message), self.assertRaisesRegex(AbortedError, message):
                 self.kw.run(function)
 
+    def test_a_transaction_follows_a_change_to_what_new_connections_have(self) -> None:
+        def execute(statement: Any) -> None:
+            with connect(URL) as db:
+                db.execute(statement)
+
+        self.addCleanup(execute, "ALTER ROLE CURRENT_USER RESET app.release")
+        for release, wait in ("v1", 0), ("v2", 1.1):
+            execute(f"ALTER ROLE CURRENT_USER SET app.release = '{release}'")
+            time.sleep(wait)
+            self.kw.run(lambda _: execute("INSERT INTO notes VALUES (current_setting('app.release'))"), read_your_writes=True)
+        self.assertEqual(notes(), ["v1", "v2"])
+
     def test_a_read_only_pool_cannot_write(self) -> None:
         pool = self.enterContext(psycopg_pool.ConnectionPool(URL, configure=lambda db: setattr(db, "read_only", True)))
 

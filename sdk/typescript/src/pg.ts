@@ -14,7 +14,7 @@ type Callback = (error: Error | undefined, client: pg.PoolClient | undefined, re
  * agent's database, with this pool's settings. Outside a transaction it is an ordinary pool, with the configuration that it was given.
  */
 export class Pool extends pg.Pool {
-  readonly #agents = new WeakMap<Link, Promise<pg.Pool>>();
+  readonly #routes = new WeakMap<Link, Route>();
 
   override connect(): Promise<pg.PoolClient>;
   override connect(callback: Callback): void;
@@ -38,7 +38,11 @@ export class Pool extends pg.Pool {
     scope.busy++;
     let client: pg.PoolClient | undefined;
     try {
-      client = await outside(async () => (await this.#agent(scope.link)).connect());
+      client = await outside(async () => {
+        const pool = await this.#agent(scope.link);
+        scope.checkOpen(); // the agent may have been lost during a probe
+        return pool.connect();
+      });
       await client.query(`SET keelwright.scope = '${scope.token}'`);
       scope.checkOpen();
     } catch (error) {
@@ -53,33 +57,32 @@ export class Pool extends pg.Pool {
   }
 
   #agent(link: Link): Promise<pg.Pool> {
-    let pool = this.#agents.get(link);
-    if (pool) return pool;
-    this.#agents.set(link, (pool = this.#open(link)));
-    pool.catch(() => this.#agents.delete(link));
-    return pool;
+    const route = this.#routes.get(link) ?? newRoute(link);
+    this.#routes.set(link, route);
+    if (route.probed && performance.now() < route.freshUntil) return route.probed;
+    route.freshUntil = Infinity;
+    route.probed = this.#open(link, route);
+    route.probed.then(() => (route.freshUntil = performance.now() + freshMs), () => (route.probed = undefined));
+    return route.probed;
   }
 
-  async #open(link: Link): Promise<pg.Pool> {
+  async #open(link: Link, route: Route): Promise<pg.Pool> {
     if (!link.hello.database) throw new UsageError({ message: "the Keelwright agent has no database: start it with --service and --postgres" });
     const { name: database, probe, ...address } = link.hello.database;
     const { options, types } = await this.#settings(probe);
-    const clients = new Set<pg.Client>();
+    if (route.pool && route.options === options) return route.pool;
     class Client extends pg.Client {
       constructor(config?: pg.ClientConfig) {
         super(config);
         this.on("error", () => {}); // the loss of the agent fails the client's queries, and need not end the process
-        clients.add(this.on("end", () => clients.delete(this)));
+        route.clients.add(this.on("end", () => route.clients.delete(this)));
       }
     }
     // These connections cost the database nothing, and it is the agent that waits for room.
-    const pool = new pg.Pool({ ...address, database, options, ssl: false, max: 4096, types, Client });
-    pool.on("error", () => {}); // an idle connection has closed, as they all do when the agent stops
-    void link.closed.then(() => {
-      for (const client of clients) client.connection.stream.destroy(); // an agent that is paused does not
-      return pool.end();
-    });
-    return pool;
+    // A pool that this replaces may still have borrowers, and closes its connections once they are idle.
+    route.options = options;
+    route.pool = new pg.Pool({ ...address, database, options, ssl: false, max: 4096, types, Client });
+    return route.pool.on("error", () => {}); // an idle connection has closed, as they all do when the agent stops
   }
 
   /** Returns the settings and the type parsers that a new connection of this pool has, once its listeners have set it up. */
@@ -132,6 +135,26 @@ export class Pool extends pg.Pool {
   }
 }
 
+/** A pool's connections through one agent. */
+interface Route {
+  probed?: Promise<pg.Pool>;
+  freshUntil: number;
+  pool?: pg.Pool;
+  options?: string;
+  clients: Set<pg.Client>;
+}
+
+function newRoute(link: Link): Route {
+  const route: Route = { freshUntil: 0, clients: new Set() };
+  void link.closed.then(async () => {
+    for (const client of route.clients) client.connection.stream.destroy(); // an agent that is paused does not
+    await route.probed?.catch(() => {}); // it may be about to make a pool
+    return route.pool?.end();
+  });
+  return route;
+}
+
+const freshMs = 1_000; // ALTER ROLE and the like change what a new connection has
 const maxSetUp = 100; // rounds of statements
 
 const computesName = /set_config(?!\s*\(\s*('[\w.]+'|\$\d+)(::\w+)?\s*,)|\bexecute\b/i;

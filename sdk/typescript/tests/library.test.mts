@@ -798,3 +798,14 @@ for (const Thrown of [Error, Decline]) {
     assert.deepEqual([status, outcome, await notes()], [500, "aborted", []]);
   });
 }
+
+test("a transaction follows a change to what the pool's new connections have", async (t) => {
+  const pool = new Pool({ connectionString: process.env.DATABASE_URL });
+  t.after(() => Promise.all([pool.end(), db.query("ALTER ROLE CURRENT_USER RESET app.release")]));
+  for (const release of ["v1", "v2"]) {
+    await db.query(`ALTER ROLE CURRENT_USER SET app.release = '${release}'`);
+    if (release === "v2") await sleep(1_100);
+    await kw.run(() => pool.query("INSERT INTO notes VALUES (current_setting('app.release'))"), applied);
+  }
+  assert.deepEqual(await notes(), ["v1", "v2"]);
+});

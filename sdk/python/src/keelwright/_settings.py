@@ -3,7 +3,8 @@
 import os
 import re
 import sys
-from dataclasses import dataclass
+import time
+from dataclasses import dataclass, field
 from typing import Any
 
 import psycopg
@@ -14,6 +15,7 @@ from ._errors import UsageError
 from ._link import Link
 
 MAX_KNOWN = 256
+FRESH_SECONDS = 1.0  # ALTER ROLE and the like change what a new connection has
 
 _OF_PSYCOPG = ("autocommit", "row_factory", "cursor_factory", "context", "prepare_threshold")
 _VARIABLES = ("PGHOST", "PGUSER", "PGDATABASE", "PGSERVICE")
@@ -27,10 +29,12 @@ _CALLS_ROUTINE = re.compile(r"\b(?!set_config\b)\w+\s*\(", re.I)
 class Settings:
     session: str  # the connection parameter "options", for the agent
     client: dict[str, Any]  # psycopg's own options
+    found: float = field(default_factory=time.monotonic)
+    renewing: bool = False
 
 
 class Source:
-    """A connection string with its options, or a pool. It is probed once, on a new connection, since a pool may have none to spare."""
+    """A connection string with its options, or a pool. It is probed on a new connection, since a pool may have none to spare."""
 
     def __init__(self, link: Link, conninfo: str, options: dict[str, Any], pool: Any = None) -> None:
         if not (database := link.hello.get("database")):
@@ -64,7 +68,12 @@ class Source:
         if not self._key and not any(name in os.environ for name in _VARIABLES):
             return Settings("", self._options)  # it names no database, and has the agent's settings
         known: Settings | None = self._link.settings.get(self._key)
-        return known if self._pool or not known else Settings(known.session, self._options)
+        if not known or (age := time.monotonic() - known.found) > 2 * FRESH_SECONDS:
+            return None
+        if age > FRESH_SECONDS and not known.renewing:  # one caller probes, and the others need not
+            known.renewing = True
+            return None
+        return known if self._pool else Settings(known.session, self._options)
 
     def _keep(self, conn: psycopg.BaseConnection[Any], set_up: "_SetUp", rows: list[tuple[Any, ...]]) -> Settings:
         set_up.check(rows[0][0])
