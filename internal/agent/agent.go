@@ -209,7 +209,7 @@ func (a *agent) startProxy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a.server.Database = &stream.Database{Host: "127.0.0.1", Port: ln.Addr().(*net.TCPAddr).Port, User: "keelwright", Password: server.Password, Name: "keelwright", Probe: proxy.Probe}
+	a.server.Database = &stream.Database{Host: "127.0.0.1", Port: ln.Addr().(*net.TCPAddr).Port, User: "keelwright", Password: server.Password, Name: "keelwright", Probe: server.Probe}
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var served errgroup.Group
 	served.Go(func() error {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/reference"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/postgres/proxy"
 )
@@ -105,7 +108,7 @@ func TestAPoolsSettingsAreObeyedOrRefused(t *testing.T) {
 		defer direct.Close(t.Context())
 		must(direct.Exec(t.Context(), setUp))
 		var options, want string
-		h.check(errors.Join(direct.QueryRow(t.Context(), strings.Replace(proxy.Probe, "{names}", "app.seen app.unset", 1)).Scan(&options), direct.QueryRow(t.Context(), query).Scan(&want)))
+		h.check(errors.Join(direct.QueryRow(t.Context(), strings.Replace(must(proxy.New(t.Context(), h.config.Postgres, nil)).Probe, "{names}", "app.seen app.unset", 1)).Scan(&options), direct.QueryRow(t.Context(), query).Scan(&want)))
 		return h.exec(func(ctx context.Context, other *pgx.Conn) error {
 			config := other.Config()
 			config.RuntimeParams["options"] = options
@@ -148,6 +151,96 @@ func TestAPoolsSettingsAreObeyedOrRefused(t *testing.T) {
 	t.Run("a made-up setting that only the application's own SQL names", func(t *testing.T) {
 		h.check(compare(t, `SET app.seen = 'north'`, `SELECT coalesce(current_setting('app.seen', true), '')`))
 	})
+}
+
+// joinFrom inserts a key through the agent, as a library would for a pool with that connection string.
+func (h *hosted) joinFrom(pool, key string) error {
+	direct := must(pgx.Connect(h.Context(), pool))
+	defer direct.Close(h.Context())
+	var options string
+	h.check(direct.QueryRow(h.Context(), must(proxy.New(h.Context(), h.config.Postgres, nil)).Probe).Scan(&options))
+	return h.exec(func(ctx context.Context, other *pgx.Conn) error {
+		config := other.Config()
+		config.RuntimeParams["options"] = options
+		conn, err := pgx.ConnectConfig(ctx, config)
+		if err != nil {
+			return err
+		}
+		defer conn.Close(ctx)
+		return statements(new(string), "SET keelwright.scope = '"+ctx.Value(scopeKey{}).(*reference.Scope).Token+"'", insert(key))(ctx, conn)
+	})
+}
+
+func (h *hosted) wantAnotherServer(pool string) {
+	h.Helper()
+	if err := h.joinFrom(pool, "stray"); err == nil || !strings.Contains(err.Error(), "another server") {
+		h.Errorf("a pool for another server got %v", err)
+	}
+}
+
+func TestOnlyAPoolForTheAgentsServerOrItsStandbyCanJoin(t *testing.T) {
+	fewAtOnce(t)
+	pair, shard := must(localdb.NewPair(localdb.Postgres)), must(localdb.NewPair(localdb.Postgres))
+	defer shard.Close()
+	h := hostedOn(t, pair.Primary, pair)
+	h.start()
+	h.check(h.joinFrom(pair.Primary.DSN(""), "a"))
+	h.check(h.joinFrom(pair.Standby.DSN(""), "b"))
+	h.wantAnotherServer(shard.Primary.DSN(""))
+	h.wantAnotherServer(shard.Standby.DSN(""))
+
+	h.check(pair.FailOver())
+	h.between.Redirect(pair.Standby.Address)
+	h.eventually("a pool for the new primary can join", func() bool {
+		err := h.joinFrom(pair.Standby.DSN(""), "c")
+		if err != nil && strings.Contains(err.Error(), "another server") {
+			t.Fatal(err)
+		}
+		return err == nil || strings.Contains(err.Error(), "duplicate key") // an earlier one has committed
+	})
+}
+
+// hostedBesideACopy gives the agent a server that was split from its standby, which goes on as a server of its own.
+func hostedBesideACopy(t *testing.T) (*hosted, *localdb.Pair) {
+	pair := must(localdb.NewPair(localdb.Postgres))
+	h := hostedOn(t, pair.Primary, pair)
+	must(h.db.Exec(`ALTER SYSTEM RESET synchronous_standby_names`))
+	must(h.db.Exec(`SELECT pg_reload_conf()`))
+	split := must(pair.Standby.Open(""))
+	defer split.Close()
+	must(split.Exec(`SELECT pg_promote()`))
+	h.start()
+	return h, pair
+}
+
+func TestAPoolForACopyOfTheAgentsServerCannotJoin(t *testing.T) {
+	fewAtOnce(t)
+	h, pair := hostedBesideACopy(t)
+	h.check(h.joinFrom(pair.Primary.DSN(""), "a"))
+	h.wantAnotherServer(pair.Standby.DSN(""))
+}
+
+func TestAPoolForTheStandbyOfACopyCannotJoin(t *testing.T) {
+	knownbug.Fails(t, "lang-101")
+	h, pair := hostedBesideACopy(t)
+	pair.Standby.Kill()
+	h.check(os.WriteFile(filepath.Join(pair.Standby.Dir, "data", "standby.signal"), nil, 0o666))
+	h.check(pair.Standby.Start("primary_conninfo=")) // it has the copy's history, and gets none of the agent's writes
+	h.wantAnotherServer(pair.Standby.DSN(""))
+}
+
+func TestAnUnprivilegedPoolCanJoinWhateverItsServerWithholds(t *testing.T) {
+	fewAtOnce(t)
+	server := must(localdb.New(localdb.Postgres))
+	h := hostedOn(t, server, server)
+	must(h.db.Exec(`CREATE ROLE clerk LOGIN; GRANT ALL ON keys TO clerk`))
+	for _, function := range []string{"pg_control_system", "pg_postmaster_start_time", ""} {
+		stop := h.start()
+		h.check(h.joinFrom(strings.Replace(server.DSN(""), "//postgres@", "//clerk@", 1), "with "+function))
+		if stop(); function != "" {
+			must(h.db.Exec(`REVOKE ALL ON FUNCTION ` + function + ` FROM PUBLIC`))
+		}
+	}
 }
 
 // alike runs scripts on a connection with some settings, first to the database and then through the agent. Both must

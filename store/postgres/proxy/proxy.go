@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,9 +55,12 @@ type Scope struct {
 type Server struct {
 	// Password admits a connection, whatever its user and database. It is random.
 	Password string
+	// Probe is a query for one of the application's own connections. Its result is the parameter "options" for a connection to this server.
+	Probe string
 
 	find     func(token string) *Scope
 	database string
+	origin   *origin
 	reports  map[string]string // the reported settings
 	defaults settings          // all that the agent's own connections have
 }
@@ -78,6 +82,10 @@ func New(ctx context.Context, connString string, find func(token string) *Scope)
 		FROM pg_catalog.pg_settings`).Scan(&s.database, &s.defaults); err != nil {
 		return nil, err
 	}
+	if s.origin, err = newOrigin(ctx, conn, connString); err != nil {
+		return nil, err
+	}
+	s.Probe = strings.Replace(probe, "{server}", s.origin.mark(), 1)
 	for _, name := range reported {
 		s.reports[name] = conn.PgConn().ParameterStatus(name)
 	}

@@ -10,17 +10,17 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
-// Probe is a query for one of the application's own connections to the database. It gives that session's
+// probe is a query for one of the application's own connections to the database. It gives that session's
 // settings as one text, which a library passes to the proxy as the connection parameter "options".
 //
 // PostgreSQL does not list settings whose names the application made up. So the query looks for names in the
 // code that the database holds, and a library puts any others that it has seen in place of {names}, with spaces between.
 // If that code computes a name, which nobody can then see, the text has keelwright.reads_computed or keelwright.sets_computed.
-const Probe = `WITH code (text) AS MATERIALIZED (` + sqlwork.PostgresCode + `) SELECT string_agg('-c ' || regexp_replace(name || '=' || value, E'([\\\\\\s])', E'\\\\\\1', 'g'), ' ' ORDER BY name) FROM (
+const probe = `WITH code (text) AS MATERIALIZED (` + sqlwork.PostgresCode + `) SELECT string_agg('-c ' || regexp_replace(name || '=' || value, E'([\\\\\\s])', E'\\\\\\1', 'g'), ' ' ORDER BY name) FROM (
 	SELECT name, current_setting(name) FROM pg_catalog.pg_settings
 	WHERE name IN ('search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'default_transaction_isolation')
 		OR source IN ('client', 'session', 'user', 'database user') AND (context = 'user' OR name = 'session_replication_role')
-	UNION VALUES ('role', current_user::text), ('` + databaseSetting + `', current_database()::text)
+	UNION VALUES ('role', current_user::text), ('` + databaseSetting + `', current_database()::text), ('` + serverSetting + `', {server})
 	UNION SELECT 'keelwright.reads_computed', 'on' FROM code WHERE text ~* E'current_setting` + computedArgument + `|''show` + computedWord + `'
 	UNION SELECT 'keelwright.sets_computed', 'on' FROM code WHERE text ~* E'set_config` + computedArgument + `|''set( session)*` + computedWord + `'
 	UNION SELECT custom, nullif(current_setting(custom, true), '') FROM (
@@ -73,6 +73,11 @@ func (s *Server) settingsOf(parameters map[string]string) (settings, error) {
 			return nil, fmt.Errorf("the Keelwright agent does not understand the connection option %q: write -c name=value", word)
 		}
 		all[strings.ReplaceAll(strings.ToLower(name), "-", "_")] = value
+	}
+	if mark, ok := all[serverSetting]; ok {
+		if err := s.origin.check(mark); err != nil {
+			return nil, err
+		}
 	}
 	for name, value := range all {
 		switch lower := strings.ToLower(value); {
