@@ -153,6 +153,44 @@ func TestAPoolsSettingsAreObeyedOrRefused(t *testing.T) {
 	})
 }
 
+func TestAPoolsSettingIsObeyedWhereTheDatabaseHasAnother(t *testing.T) {
+	fewAtOnce(t)
+	h := newHosted(t)
+	must(h.db.Exec(`ALTER DATABASE postgres SET app.tenant = 'main'; ALTER DATABASE postgres SET extra_float_digits = 0`))
+	h.start()
+	const query = `SELECT concat(current_setting('app.tenant'), '/', 1234567.9::real)`
+	for _, setUp := range []string{"", "SET app.tenant = 'other'", "SET app.tenant = ''", "SET extra_float_digits = 3", "SET extra_float_digits = -2"} {
+		direct := must(pgx.Connect(t.Context(), h.config.Postgres))
+		must(direct.Exec(t.Context(), setUp))
+		var options, want string
+		probe := must(proxy.New(t.Context(), h.config.Postgres, nil)).Probe
+		h.check(errors.Join(direct.QueryRow(t.Context(), probe).Scan(&options), direct.QueryRow(t.Context(), query).Scan(&want), direct.Close(t.Context())))
+		h.check(h.exec(func(ctx context.Context, other *pgx.Conn) error {
+			config := other.Config()
+			config.RuntimeParams["options"] = options
+			conn, err := pgx.ConnectConfig(ctx, config)
+			if err != nil {
+				return err
+			}
+			defer conn.Close(ctx)
+			for _, first := range []string{"SET extra_float_digits = 3", "SET keelwright.scope = '" + ctx.Value(scopeKey{}).(*reference.Scope).Token + "'"} { // as JDBC does
+				if _, err := conn.Exec(ctx, first); err != nil {
+					return err
+				}
+			}
+			var got string
+			if err = conn.QueryRow(ctx, query).Scan(&got); err == nil && got != want {
+				t.Errorf("after %q it gave %q, and the server gives %q", setUp, got, want)
+			}
+			return err
+		}))
+	}
+	h.alike("", true, []string{"SET extra_float_digits = 3", query})
+	if h.exec(statements(new(string), "SET extra_float_digits = '-2'", insert("a"))) == nil {
+		t.Error("a SET for the session was ignored")
+	}
+}
+
 // joinFrom inserts a key through the agent, as a library would for a pool with that connection string.
 func (h *hosted) joinFrom(pool, key string) error {
 	direct := must(pgx.Connect(h.Context(), pool))

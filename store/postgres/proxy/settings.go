@@ -18,12 +18,12 @@ import (
 // If that code computes a name, which nobody can then see, the text has keelwright.reads_computed or keelwright.sets_computed.
 const probe = `WITH code (text) AS MATERIALIZED (` + sqlwork.PostgresCode + `) SELECT string_agg('-c ' || regexp_replace(name || '=' || value, E'([\\\\\\s])', E'\\\\\\1', 'g'), ' ' ORDER BY name) FROM (
 	SELECT name, current_setting(name) FROM pg_catalog.pg_settings
-	WHERE name IN ('search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'default_transaction_isolation')
+	WHERE name IN ('search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'default_transaction_isolation')
 		OR source IN ('client', 'session', 'user', 'database user') AND (context = 'user' OR name = 'session_replication_role')
 	UNION VALUES ('role', current_user::text), ('` + databaseSetting + `', current_database()::text), ('` + serverSetting + `', {server})
 	UNION SELECT 'keelwright.reads_computed', 'on' FROM code WHERE text ~* E'current_setting` + computedArgument + `|''show` + computedWord + `'
 	UNION SELECT 'keelwright.sets_computed', 'on' FROM code WHERE text ~* E'set_config` + computedArgument + `|''set( session)*` + computedWord + `'
-	UNION SELECT custom, nullif(current_setting(custom, true), '') FROM (
+	UNION SELECT custom, current_setting(custom, true) FROM (
 		` + sqlwork.NamesInCode + `
 		UNION SELECT split_part(unnest(setconfig), '=', 1) FROM pg_catalog.pg_db_role_setting
 		UNION SELECT unnest(string_to_array('{names}', ' '))
@@ -45,7 +45,7 @@ const databaseSetting = "keelwright.database"
 type settings map[string]string
 
 // ignored settings are about the connection and not its statements, or are limits that the store sets for all work.
-var ignored = []string{"user", "database", "client_encoding", "extra_float_digits", "synchronous_commit",
+var ignored = []string{"user", "database", "client_encoding", "synchronous_commit",
 	"lock_timeout", "idle_in_transaction_session_timeout", "idle_session_timeout", "transaction_timeout",
 	"tcp_keepalives_count", "tcp_keepalives_idle", "tcp_keepalives_interval", "tcp_user_timeout", "client_connection_check_interval",
 	"default_transaction_deferrable", "transaction_deferrable", "transaction_isolation", "transaction_read_only"}
@@ -89,12 +89,19 @@ func (s *Server) settingsOf(parameters map[string]string) (settings, error) {
 			return nil, fmt.Errorf("this pool or connection has %s=%s, and the Keelwright agent has %s: give both the same", name, value, s.reports[name])
 		case name == databaseSetting && value != s.database:
 			return nil, fmt.Errorf("this pool or connection is for the database %q, and the Keelwright agent's is %q: only that one can join a transaction", value, s.database)
+		case name == floatDigits && exactFloats(value) && exactFloats(s.defaults[name]):
+			all[name] = s.defaults[name] // it means the same, and a setting of the connection's own costs a check after each statement
 		case slices.Contains(ignored, name), strings.HasPrefix(name, "keelwright."), strings.HasPrefix(name, "default_transaction_"):
 			delete(all, name)
 		}
 	}
 	return all, nil
 }
+
+const floatDigits = "extra_float_digits"
+
+// exactFloats reports whether a value of extra_float_digits is one of those that all give every digit.
+func exactFloats(digits string) bool { return digits == "1" || digits == "2" || digits == "3" }
 
 var literal = strings.NewReplacer(`\`, `\\`, `'`, `''`)
 

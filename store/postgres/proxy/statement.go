@@ -14,6 +14,7 @@ const (
 	empty
 	setScope
 	setName
+	setExactFloats
 	begin
 	commit
 	rollback
@@ -61,8 +62,8 @@ var patterns = []struct {
 	{whole(`deallocate(?:\s+prepare)?\s+"?(\w+)"?`), deallocate, "DEALLOCATE", ""},
 	{whole(`set\s+session\s+characteristics\s[\w\s,]*[\s,]read\s+only[\w\s,]*`), refuse, "", "a connection through the Keelwright agent cannot be made read-only: use BEGIN READ ONLY"},
 	{whole(`set\s+application_name\s*(?:=|to)\s*'((?:[^'\\]|'')*)'`), setName, "SET", ""},
-	// Drivers and pools send these by themselves, and none changes what a statement does.
-	{whole(`set\s+extra_float_digits\s*(?:=|to)\s*(?:'[^']*'|[123])`), ignore, "SET", ""},
+	{whole(`set\s+extra_float_digits\s*(?:=|to)\s*(?:'[123]'|[123])`), setExactFloats, "SET", ""},
+	// Drivers and pools send this by themselves, and it does not change what a statement does.
 	{whole(`set\s+(?:session\s+characteristics\s+as\s+)?transaction` + mode + `+`), ignore, "SET", ""},
 	{whole(`(?:begin|start|set)\s[\w\s,]*isolation\s+level[\w\s,]*`), refuse, "", onlyReadCommitted},
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -65,6 +66,10 @@ func (c *connection) carryOut(s *statement) error {
 	case s.verb == setName:
 		if err := c.setName(strings.ReplaceAll(s.argument, "''", "'")); err != nil {
 			return err
+		}
+	case s.verb == setExactFloats: // a driver sends it as it connects, and the probe has seen whether that lasted
+		if c.scope != nil && !exactFloats(cmp.Or(c.asked[floatDigits], c.server.defaults[floatDigits])) {
+			return refusal(featureNotSupported, "extra_float_digits cannot be set for the session through the Keelwright agent: use SET LOCAL, or give it to the pool")
 		}
 	case s.verb == refuse:
 		return refusal(featureNotSupported, s.argument)
