@@ -4,8 +4,8 @@
 
 **Cause.** Both libraries probed a pool once for each connection to the agent. Java probes each time.
 
-**Fix.** They probe again when the answer is a second old. In Python one caller does so, while the others use the old answer for up to a second more. So a transaction has the settings of a connection that was opened a moment ago, as it might from any pool. `keelwright.psycopg.connect` has the same delay, although it has no pool.
+**Fix.** They probe a pool again when the answer is a second old. In Python one caller does so, while the others use the old answer for up to a second more. So a transaction has the settings of a connection that was opened a moment ago, as it might from any pool. `keelwright.psycopg.connect` has no pool, so it probes each time.
 
 **Tests.** `test_a_transaction_follows_a_change_to_what_new_connections_have` (Python), and "a transaction follows a change to what the pool's new connections have" (TypeScript).
 
-**Cost.** A pool that transactions use opens one more connection about every second, and runs its set-up and the probe on it. In TypeScript its borrowers wait for that. If the server refuses the connection, they fail, as the first one always did.
+**Cost.** A pool that transactions use opens one more connection about every second, and runs its set-up and the probe on it. In TypeScript its borrowers wait for that. If the server refuses the connection, they fail, as the first one always did. `keelwright.psycopg.connect` with a connection string now opens a real connection inside a transaction, as it does outside one.

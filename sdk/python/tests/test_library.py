@@ -539,12 +539,19 @@ class Library(unittest.TestCase):
             with connect(URL) as db:
                 db.execute(statement)
 
+        def through_pool(_: object) -> None:
+            with connection(pool) as db:
+                db.execute(note)
+
+        note = b"INSERT INTO notes VALUES (current_setting('app.release'))"
+        pool = self.enterContext(psycopg_pool.ConnectionPool(URL))
         self.addCleanup(execute, "ALTER ROLE CURRENT_USER RESET app.release")
         for release, wait in ("v1", 0), ("v2", 1.1):
             execute(f"ALTER ROLE CURRENT_USER SET app.release = '{release}'")
+            self.kw.run(lambda _: execute(note), read_your_writes=True)
             time.sleep(wait)
-            self.kw.run(lambda _: execute("INSERT INTO notes VALUES (current_setting('app.release'))"), read_your_writes=True)
-        self.assertEqual(notes(), ["v1", "v2"])
+            self.kw.run(through_pool, read_your_writes=True)
+        self.assertEqual(notes(), ["v1", "v1", "v2", "v2"])
 
     def test_a_read_only_pool_cannot_write(self) -> None:
         pool = self.enterContext(psycopg_pool.ConnectionPool(URL, configure=lambda db: setattr(db, "read_only", True)))

@@ -28,7 +28,7 @@ class Link:
         # keelwright.psycopg keeps these three.
         self.idle: dict[str, list[Any]] = {}  # connections to the agent's database, by their settings
         self.lent: set[Any] = set()  # the loans of the others
-        self.settings: dict[object, Any] = {}  # of the application's pools and connection strings
+        self.settings: dict[object, Any] = {}  # of the application's pools
         self.backlog: list[bytes] = []  # what has yet to be written
         self._silence = 0
         self.closed = threading.Event()

@@ -41,7 +41,6 @@ class Source:
             raise UsageError("the Keelwright agent has no database: start it with --service and --postgres")
         self._link, self._probe, self._options, self._pool = link, database["probe"], options, pool
         self._conninfo = make_conninfo(conninfo, **{name: value for name, value in options.items() if name not in _OF_PSYCOPG})
-        self._key = pool or self._conninfo
 
     def settings(self) -> Settings:
         if known := self._known():
@@ -65,15 +64,15 @@ class Source:
         return {name: value for name, value in self._options.items() if name in _OF_PSYCOPG}
 
     def _known(self) -> Settings | None:
-        if not self._key and not any(name in os.environ for name in _VARIABLES):
+        if not self._pool and not self._conninfo and not any(name in os.environ for name in _VARIABLES):
             return Settings("", self._options)  # it names no database, and has the agent's settings
-        known: Settings | None = self._link.settings.get(self._key)
+        known: Settings | None = self._link.settings.get(self._pool)  # with no pool, each connection is a new one
         if not known or (age := time.monotonic() - known.found) > 2 * FRESH_SECONDS:
             return None
         if age > FRESH_SECONDS and not known.renewing:  # one caller probes, and the others need not
             known.renewing = True
             return None
-        return known if self._pool else Settings(known.session, self._options)
+        return known
 
     def _keep(self, conn: psycopg.BaseConnection[Any], set_up: "_SetUp", rows: list[tuple[Any, ...]]) -> Settings:
         set_up.check(rows[0][0])
@@ -83,7 +82,9 @@ class Source:
         client = {name: getattr(conn, name) for name in ("autocommit", "read_only", "row_factory", "cursor_factory")}
         if len(self._link.settings) >= MAX_KNOWN:
             self._link.settings.clear()
-        self._link.settings[self._key] = settings = Settings(session, client | {"context": conn.adapters})
+        settings = Settings(session, client | {"context": conn.adapters})
+        if self._pool:
+            self._link.settings[self._pool] = settings
         return settings
 
 
