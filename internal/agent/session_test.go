@@ -108,7 +108,7 @@ func TestAPoolsSettingsAreObeyedOrRefused(t *testing.T) {
 		defer direct.Close(t.Context())
 		must(direct.Exec(t.Context(), setUp))
 		var options, want string
-		h.check(errors.Join(direct.QueryRow(t.Context(), strings.Replace(must(proxy.New(t.Context(), h.config.Postgres, nil)).Probe, "{names}", "app.seen app.unset", 1)).Scan(&options), direct.QueryRow(t.Context(), query).Scan(&want)))
+		h.check(errors.Join(direct.QueryRow(t.Context(), strings.Replace(h.probe(), "{names}", "app.seen app.unset", 1)).Scan(&options), direct.QueryRow(t.Context(), query).Scan(&want)))
 		return h.exec(func(ctx context.Context, other *pgx.Conn) error {
 			config := other.Config()
 			config.RuntimeParams["options"] = options
@@ -160,30 +160,7 @@ func TestAPoolsSettingIsObeyedWhereTheDatabaseHasAnother(t *testing.T) {
 	h.start()
 	const query = `SELECT concat(current_setting('app.tenant'), '/', 1234567.9::real)`
 	for _, setUp := range []string{"", "SET app.tenant = 'other'", "SET app.tenant = ''", "SET extra_float_digits = 3", "SET extra_float_digits = -2"} {
-		direct := must(pgx.Connect(t.Context(), h.config.Postgres))
-		must(direct.Exec(t.Context(), setUp))
-		var options, want string
-		probe := must(proxy.New(t.Context(), h.config.Postgres, nil)).Probe
-		h.check(errors.Join(direct.QueryRow(t.Context(), probe).Scan(&options), direct.QueryRow(t.Context(), query).Scan(&want), direct.Close(t.Context())))
-		h.check(h.exec(func(ctx context.Context, other *pgx.Conn) error {
-			config := other.Config()
-			config.RuntimeParams["options"] = options
-			conn, err := pgx.ConnectConfig(ctx, config)
-			if err != nil {
-				return err
-			}
-			defer conn.Close(ctx)
-			for _, first := range []string{"SET extra_float_digits = 3", "SET keelwright.scope = '" + ctx.Value(scopeKey{}).(*reference.Scope).Token + "'"} { // as JDBC does
-				if _, err := conn.Exec(ctx, first); err != nil {
-					return err
-				}
-			}
-			var got string
-			if err = conn.QueryRow(ctx, query).Scan(&got); err == nil && got != want {
-				t.Errorf("after %q it gave %q, and the server gives %q", setUp, got, want)
-			}
-			return err
-		}))
+		h.bothWays(h.probe(), setUp, query)
 	}
 	h.alike("", true, []string{"SET extra_float_digits = 3", query})
 	if h.exec(statements(new(string), "SET extra_float_digits = '-2'", insert("a"))) == nil {
@@ -191,12 +168,82 @@ func TestAPoolsSettingIsObeyedWhereTheDatabaseHasAnother(t *testing.T) {
 	}
 }
 
+// bothWays runs a query on a connection that has been set up, and then through the agent with the options that it had.
+func (h *hosted) bothWays(probe, setUp, query string) {
+	h.Helper()
+	direct := must(pgx.Connect(h.Context(), h.config.Postgres))
+	defer direct.Close(h.Context())
+	must(direct.Exec(h.Context(), setUp))
+	var options, want string
+	h.check(errors.Join(direct.QueryRow(h.Context(), probe).Scan(&options), direct.QueryRow(h.Context(), query).Scan(&want)))
+	h.check(h.exec(func(ctx context.Context, other *pgx.Conn) error {
+		config := other.Config()
+		config.RuntimeParams["options"] = options
+		conn, err := pgx.ConnectConfig(ctx, config)
+		if err != nil {
+			return err
+		}
+		defer conn.Close(ctx)
+		for _, first := range []string{"SET extra_float_digits = 3", "SET keelwright.scope = '" + ctx.Value(scopeKey{}).(*reference.Scope).Token + "'"} { // as JDBC does
+			if _, err := conn.Exec(ctx, first); err != nil {
+				return err
+			}
+		}
+		var got string
+		if err = conn.QueryRow(ctx, query).Scan(&got); err == nil && got != want {
+			h.Errorf("after %q it gave %q, and the server gives %q", setUp, got, want)
+		}
+		return err
+	}))
+}
+
+// probe is that of an agent which starts now.
+func (h *hosted) probe() string { return must(proxy.New(h.Context(), h.config.Postgres, nil)).Probe }
+
+func TestAPoolsSettingThatNoStatementNamesIsObeyed(t *testing.T) {
+	fewAtOnce(t)
+	h := newHosted(t)
+	must(h.db.Exec(`CREATE EXTENSION pg_trgm;
+		CREATE FUNCTION payer(tenant text DEFAULT current_setting('app.tenant', true)) RETURNS text LANGUAGE sql AS $$SELECT coalesce($1, 'nobody')$$`))
+	h.start()
+	h.bothWays(h.probe(), "SET app.tenant = 'acme'", "SELECT payer()")
+	h.bothWays(h.probe(), "SET pg_trgm.similarity_threshold = 0.9", "SELECT show_limit()::text")
+	h.bothWays(h.probe(), "BEGIN; SET LOCAL pg_trgm.similarity_threshold = 0.9; COMMIT", "SELECT show_limit()::text")
+}
+
+func TestAPoolsSettingForAnExtensionThatIsNewerThanTheAgentIsObeyed(t *testing.T) {
+	knownbug.Fails(t, "lang-105")
+	h := newHosted(t)
+	h.start()
+	probe := h.probe()
+	must(h.db.Exec(`CREATE EXTENSION pg_trgm`))
+	h.bothWays(probe, "SET pg_trgm.similarity_threshold = 0.9", "SELECT show_limit()::text")
+}
+
+func TestASettingThatOnlyAnotherPoolHasIsNull(t *testing.T) {
+	knownbug.Fails(t, "lang-106")
+	h := newHosted(t)
+	h.start()
+	h.check(h.exec(func(ctx context.Context, conn *pgx.Conn) error {
+		config := conn.Config()
+		config.RuntimeParams["options"] = "-c app.region=north"
+		other := must(pgx.ConnectConfig(ctx, config))
+		defer other.Close(ctx)
+		if err := statements(new(string), "SET keelwright.scope = '"+ctx.Value(scopeKey{}).(*reference.Scope).Token+"'", "SELECT 1")(ctx, other); err != nil {
+			return err
+		}
+		_, err := conn.Exec(ctx, `INSERT INTO keys VALUES (coalesce(current_setting('app.region', true), 'a'))`)
+		return err
+	}))
+	h.want("a")
+}
+
 // joinFrom inserts a key through the agent, as a library would for a pool with that connection string.
 func (h *hosted) joinFrom(pool, key string) error {
 	direct := must(pgx.Connect(h.Context(), pool))
 	defer direct.Close(h.Context())
 	var options string
-	h.check(direct.QueryRow(h.Context(), must(proxy.New(h.Context(), h.config.Postgres, nil)).Probe).Scan(&options))
+	h.check(direct.QueryRow(h.Context(), h.probe()).Scan(&options))
 	return h.exec(func(ctx context.Context, other *pgx.Conn) error {
 		config := other.Config()
 		config.RuntimeParams["options"] = options

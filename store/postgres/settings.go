@@ -33,13 +33,6 @@ const (
 	changesMeaning = `name !~ 'timeout$|^client_min_messages$|^transaction_|^plpgsql[.]'
 		AND (category ~ '^(Client Connection Defaults|Version and Platform)' OR name LIKE '%.%' AND context = 'user')`
 
-	// loadExtensions makes the server list their settings, which it does only once a session has used their code.
-	loadExtensions = `DO $$ DECLARE one oid; BEGIN
-		FOR one IN SELECT DISTINCT ON (probin) oid ` + ownRoutines + ` AND probin IS NOT NULL AND has_function_privilege(oid, 'EXECUTE') LOOP
-			BEGIN PERFORM fmgr_c_validator(one); EXCEPTION WHEN OTHERS THEN END;
-		END LOOP;
-	END $$`
-
 	// watchedSettings lists those that the store's user may set.
 	watchedSettings = `SELECT name FROM pg_settings WHERE ` + changesMeaning + `
 		AND (context = 'user' OR name = 'session_replication_role' AND current_setting('is_superuser')::bool)`
@@ -62,7 +55,7 @@ type settingNames struct {
 }
 
 func readSettingNames(ctx context.Context, conn *pgx.Conn) (n settingNames, _ error) {
-	if _, err := conn.Exec(ctx, loadExtensions); err != nil {
+	if _, err := conn.Exec(ctx, sqlwork.LoadExtensions); err != nil {
 		return n, err
 	}
 	err := conn.QueryRow(ctx, `SELECT array(`+watchedSettings+`), array(`+settingsInCode+`),

@@ -17,7 +17,9 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,6 +29,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 const (
@@ -63,6 +66,8 @@ type Server struct {
 	origin   *origin
 	reports  map[string]string // the reported settings
 	defaults settings          // all that the agent's own connections have
+
+	extensions map[string]string // the types of their settings, by name
 }
 
 // reported are the settings that drivers expect to be told when they connect.
@@ -78,14 +83,20 @@ func New(ctx context.Context, connString string, find func(token string) *Scope)
 	}
 	defer conn.Close(ctx)
 	s := &Server{Password: rand.Text(), find: find, reports: map[string]string{}}
-	if err := conn.QueryRow(ctx, `SELECT current_database(), jsonb_object_agg(lower(name), current_setting(name)) || jsonb_build_object('role', current_user)
-		FROM pg_catalog.pg_settings`).Scan(&s.database, &s.defaults); err != nil {
+	if _, err := conn.Exec(ctx, sqlwork.LoadExtensions); err != nil {
+		return nil, err
+	}
+	if err := conn.QueryRow(ctx, `SELECT current_database(), jsonb_object_agg(lower(name), current_setting(name)) || jsonb_build_object('role', current_user),
+		jsonb_object_agg(lower(name), vartype) FILTER (WHERE name ~ '^[[:alnum:]_]+[.][[:alnum:]_.]+$' AND context = 'user')
+		FROM pg_catalog.pg_settings`).Scan(&s.database, &s.defaults, &s.extensions); err != nil {
 		return nil, err
 	}
 	if s.origin, err = newOrigin(ctx, conn, connString); err != nil {
 		return nil, err
 	}
-	s.Probe = strings.Replace(probe, "{server}", s.origin.mark(), 1)
+	// A pool's session does not list an extension's setting until it has used that extension's code.
+	names := strings.Join(slices.Sorted(maps.Keys(s.extensions)), " ")
+	s.Probe = strings.NewReplacer("{server}", s.origin.mark(), "{names}", "{names} "+names).Replace(probe)
 	for _, name := range reported {
 		s.reports[name] = conn.PgConn().ParameterStatus(name)
 	}

@@ -89,6 +89,8 @@ func (s *Server) settingsOf(parameters map[string]string) (settings, error) {
 			return nil, fmt.Errorf("this pool or connection has %s=%s, and the Keelwright agent has %s: give both the same", name, value, s.reports[name])
 		case name == databaseSetting && value != s.database:
 			return nil, fmt.Errorf("this pool or connection is for the database %q, and the Keelwright agent's is %q: only that one can join a transaction", value, s.database)
+		case value == "" && s.extensions[name] != "" && s.extensions[name] != "string":
+			delete(all, name) // it is what SET LOCAL leaves in a session that has not loaded the extension
 		case name == floatDigits && exactFloats(value) && exactFloats(s.defaults[name]):
 			all[name] = s.defaults[name] // it means the same, and a setting of the connection's own costs a check after each statement
 		case slices.Contains(ignored, name), strings.HasPrefix(name, "keelwright."), strings.HasPrefix(name, "default_transaction_"):
