@@ -65,13 +65,13 @@ final class JoiningDataSource implements DataSource {
 
   private Settings probe(Scope scope, Set<String> madeUp) throws SQLException {
     String probe = scope.link.pool.probe().replace("{names}", String.join(" ", madeUp));
-    Scope before = Scope.enter(null);
+    Scope.Entry before = Scope.enter(null);
     try (Connection own = plain.getConnection(); PreparedStatement statement = own.prepareStatement(probe); ResultSet found = statement.executeQuery()) {
       found.next();
       Properties url = Driver.parseURL(own.getMetaData().getURL(), null);
       return new Settings((url == null ? "" : url.getProperty("options", "")) + " " + found.getString(1), own.getAutoCommit(), own.isReadOnly());
     } finally {
-      Scope.enter(before);
+      Scope.restore(before);
     }
   }
 

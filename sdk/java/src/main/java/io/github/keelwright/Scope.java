@@ -5,12 +5,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ForkJoinWorkerThread;
 
 /**
  * One run of the application's code inside a Keelwright transaction: a client's function, a handler
@@ -20,7 +23,7 @@ import java.util.concurrent.Executor;
  * transaction</b>, unless it gets there through {@link #propagating}.
  */
 public sealed class Scope permits Transaction, Request {
-  private static final ThreadLocal<Scope> CURRENT = new ThreadLocal<>();
+  private static final ThreadLocal<Entry> CURRENT = new ThreadLocal<>();
 
   /** Stands for the scope of a task that may belong to any transaction, or to none. */
   private static final Scope UNKNOWN = new Scope(null, null, Link.message("").put("scope", ""), null);
@@ -55,19 +58,20 @@ public sealed class Scope permits Transaction, Request {
    *     also thrown in a filter that has a joined request before {@link KeelwrightFilter}.
    */
   public static Optional<Scope> current() {
-    if (CURRENT.get() == UNKNOWN) {
+    Scope scope = entered();
+    if (scope == UNKNOWN) {
       throw new IllegalStateException("nobody can tell which Keelwright transaction this stage of a CompletableFuture belongs to: "
           + "call Scope.propagating inside the transaction, and outside one give the stage the plain executor");
-    } else if (CURRENT.get() == UNJOINED) {
+    } else if (scope == UNJOINED) {
       throw new IllegalStateException("this request belongs to a Keelwright transaction, but this code is in front of KeelwrightFilter, where no abort "
           + "would undo it: install that before other filters, or use a data source or a client that is not wrapped");
     }
-    return Optional.ofNullable(CURRENT.get());
+    return Optional.ofNullable(scope);
   }
 
   /** Returns this thread's scope, unless it has none or that cannot be known. */
   static Scope currentOr(Scope other) {
-    Scope scope = CURRENT.get();
+    Scope scope = entered();
     return scope == null || scope == UNKNOWN || scope == UNJOINED ? other : scope;
   }
 
@@ -79,16 +83,16 @@ public sealed class Scope permits Transaction, Request {
    * runs in the scope that called this, and if there was none, its statements and calls fail.
    */
   public static Executor propagating(Executor executor) {
-    Scope wrappers = CURRENT.get();
+    Scope wrappers = entered();
     return task -> {
-      Scope submitters = isDependentStage(task) ? UNKNOWN : CURRENT.get();
+      Scope submitters = isDependentStage(task) ? UNKNOWN : entered();
       Scope scope = wrappers != null && (submitters == null || submitters == UNKNOWN) ? wrappers : submitters;
       executor.execute(() -> {
-        Scope before = enter(scope);
+        Entry before = enter(scope);
         try {
           task.run();
         } finally {
-          enter(before);
+          restore(before);
         }
       });
     };
@@ -124,11 +128,44 @@ public sealed class Scope permits Transaction, Request {
     return ScopedConnection.open(this, driver, watcher);
   }
 
-  /** Makes a scope this thread's, or with null makes none so, and returns the previous one. */
-  static Scope enter(Scope scope) {
-    Scope before = CURRENT.get();
-    CURRENT.set(scope);
+  /** Makes a scope this thread's, or with null makes none so, and returns what it had before. */
+  static Entry enter(Scope scope) {
+    Entry before = CURRENT.get();
+    CURRENT.set(scope == null ? null : new Entry(scope, queuedTasks()));
     return before;
+  }
+
+  /** Undoes {@link #enter}. */
+  static void restore(Entry before) {
+    CURRENT.set(before);
+  }
+
+  /** A thread's scope, and the {@link #queuedTasks} with which it entered that. */
+  record Entry(Scope scope, int tasks) {}
+
+  /**
+   * Returns this thread's scope, or null. A worker of a {@code ForkJoinPool} runs other tasks while it waits for a future.
+   * Those are outside its scope, as they would be if another worker had taken them.
+   */
+  private static Scope entered() {
+    Entry entry = CURRENT.get();
+    return entry == null || queuedTasks() > entry.tasks() ? null : entry.scope();
+  }
+
+  /** Counts the tasks that this thread has taken from a pool's queues and is still running. One that was invoked is its caller's own code. */
+  private static int queuedTasks() {
+    if (!(Thread.currentThread() instanceof ForkJoinWorkerThread)) {
+      return 0;
+    }
+    List<String> calls = StackWalker.getInstance().walk(frames ->
+        frames.map(frame -> frame.getClassName().equals(ForkJoinTask.class.getName()) ? frame.getMethodName() : "").toList());
+    int tasks = 0;
+    for (int i = 1; i < calls.size(); i++) {
+      if (calls.get(i - 1).equals("doExec") && !Set.of("invoke", "invokeAll", "quietlyInvoke").contains(calls.get(i))) {
+        tasks++;
+      }
+    }
+    return tasks;
   }
 
   /** Keeps the scope's work from committing, even if the application ignores the exception. */
@@ -174,7 +211,7 @@ public sealed class Scope permits Transaction, Request {
 
   /** Runs code with this as the thread's scope, takes its connections back, and returns any failure. */
   Throwable attempt(Code code, ObjectNode end) {
-    Scope before = enter(this);
+    Entry before = enter(this);
     try {
       code.run(end);
     } catch (Throwable thrown) { // even after an Error, the locks should be released at once
@@ -183,7 +220,7 @@ public sealed class Scope permits Transaction, Request {
       }
       return thrown;
     } finally {
-      enter(before);
+      restore(before);
       ended = true;
       connections.forEach(ScopedConnection::reclaim);
     }

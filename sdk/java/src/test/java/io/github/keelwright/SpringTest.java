@@ -12,6 +12,8 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.sql.DataSource;
@@ -189,6 +191,25 @@ class SpringTest {
     keelwright.run(t -> Scope.propagating(late::set).execute(() -> note("late")));
     assertThrows(DataAccessException.class, late.get()::run);
     assertEquals(List.of(), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void anAbortSparesATaskThatItsThreadRanWhileItWaited() throws Exception {
+    var pool = new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, false, 0, 1, 1, full -> true, 1, TimeUnit.SECONDS);
+    try {
+      pool.submit(() -> {
+        var unrelated = ForkJoinTask.adapt(() -> note("unrelated")).fork();
+        assertSame(OOPS, assertThrows(AbortedException.class, () -> keelwright.run(t -> {
+          unrelated.join(); // the pool has no other thread
+          note("its own");
+          ForkJoinTask.adapt(() -> note("invoked")).invoke();
+          throw OOPS;
+        })).getCause());
+      }).get();
+    } finally {
+      pool.shutdown();
+    }
+    assertEquals(List.of("unrelated"), Cluster.takeNotes("desk"));
   }
 
   @Test
