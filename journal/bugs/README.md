@@ -353,8 +353,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-90](lang-90-a-name-was-taken-for-a-beginning.md) | A setting's whole name was taken for the beginning of another | fixed |
 | [lang-91](lang-91-a-keyword-in-pieces-hides-a-reset.md) | A keyword that is built from pieces hides a reset | fixed |
 | [lang-100](lang-100-a-decline-was-answered-with-500.md) | A joined handler that declined was answered with 500, and the try went on | fixed |
-| [lang-102](lang-102-a-pools-settings-were-kept-for-ever.md) | Python and TypeScript kept a pool's old settings until they restarted | fixed |
 | [lang-101](lang-101-a-pool-for-another-server.md) | A pool for another server's database of the same name wrote to the agent's | partly open |
+| [lang-102](lang-102-a-pools-settings-were-kept-for-ever.md) | Python and TypeScript kept a pool's old settings until they restarted | fixed |
 | [lang-103](lang-103-two-settings-were-dropped.md) | The agent dropped a pool's empty setting, and its `extra_float_digits` | fixed |
 | [lang-105](lang-105-settings-that-no-statement-named.md) | A pool's setting was dropped if only an extension or a parameter's default read it | partly open |
 | [lang-106](lang-106-another-pools-setting-is-left-empty.md) | A made-up setting that only another pool has is empty, and not null | open |
