@@ -1,10 +1,18 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/embedded"
 )
 
 func TestAServiceIssuedLaterIsRememberedUntilItIsRevoked(t *testing.T) {
@@ -29,5 +37,43 @@ func TestAServiceIssuedLaterIsRememberedUntilItIsRevoked(t *testing.T) {
 	s.ok("revoke service/reefer --authority c/authority.toml")
 	if err := bookAfterARestart(); !errors.Is(err, keelwright.ErrInvalid) {
 		t.Errorf("once it is revoked: got %v, want ErrInvalid", err)
+	}
+}
+
+// Another cluster would abort the parts that the store holds, whatever their own had told the client.
+func TestAStoreIsServedInAnotherClusterOnlyOnAnOperatorsWord(t *testing.T) {
+	s := newShell(t)
+	for _, cluster := range []string{"live", "staging"} {
+		s.ok("init " + cluster + " --services yard --acceptors " + must(localcluster.FreeAddresses(1))[0])
+		s.start("serve -p "+cluster+"/acceptor-0/acceptor.toml", nil)
+	}
+	db := must(embedded.Open(t.TempDir(), func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
+	defer db.Close()
+	serve := func(profile string) error { // until it is ready
+		ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+		defer cancel()
+		return keelwright.Serve(ctx, profile, db, keelwright.WithTrace(keelwright.Trace{Ready: cancel}))
+	}
+	live, staging := filepath.Join(s.dir, "live/services/yard.toml"), filepath.Join(s.dir, "staging/services/yard.toml")
+	test := keelwrighttest.New(t).ServiceProfile("yard")
+	for _, profile := range []string{test, live, live} { // a test's cluster does not keep the store
+		if err := serve(profile); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, profile := range []string{test, staging} {
+		if err := serve(profile); !errors.Is(err, keelwright.ErrWrongStore) || !strings.Contains(err.Error(), "another cluster") {
+			t.Fatalf("with %s, Serve returned %v", profile, err)
+		}
+	}
+
+	_, word, _ := strings.Cut(serve(staging).Error(), "KEELWRIGHT_STORE_MOVE=")
+	os.Setenv("KEELWRIGHT_STORE_MOVE", word) // it names this store, so it does nothing to the other tests
+	defer os.Unsetenv("KEELWRIGHT_STORE_MOVE")
+	if err := serve(staging); err != nil {
+		t.Errorf("with the operator's word, Serve returned %v", err)
+	}
+	if err := serve(test); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Errorf("with the word for another cluster, Serve returned %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -44,9 +45,28 @@ func NewAuthority(addresses []string) (*Authority, error) {
 
 // NewAuthorityWith is like [NewAuthority], for a CA that exists.
 func NewAuthorityWith(ca *pki.CA, addresses []string) (*Authority, error) {
+	return found("", ca, addresses)
+}
+
+// temporary begins the name of a cluster that is for tests or development.
+const temporary = "temp-"
+
+// NewTemporaryAuthority is like [NewAuthority], for a cluster that its stores may outlive.
+func NewTemporaryAuthority(addresses []string) (*Authority, error) {
+	ca, err := pki.GenerateCA()
+	if err != nil {
+		return nil, err
+	}
+	return found(temporary, ca, addresses)
+}
+
+// IsTemporary reports whether the profile's cluster was made by [NewTemporaryAuthority].
+func (p *Profile) IsTemporary() bool { return strings.HasPrefix(p.Cluster, temporary) }
+
+func found(prefix string, ca *pki.CA, addresses []string) (*Authority, error) {
 	var name [8]byte
 	rand.Read(name[:])
-	a := &Authority{Cluster: hex.EncodeToString(name[:]), GroupSize: len(addresses), ca: ca}
+	a := &Authority{Cluster: prefix + hex.EncodeToString(name[:]), GroupSize: len(addresses), ca: ca}
 	a.trust = pki.InitialTrust(a.Cluster, ca.Cert)
 	if err := a.SetAcceptors(PlaceGroup(0, addresses)); err != nil {
 		return nil, err

@@ -55,6 +55,12 @@ func (p *Participant) identify() error {
 		if err != nil {
 			return fmt.Errorf("reading whether it has served before: %w", err)
 		}
+		if err := p.checkCluster(id); errors.Is(err, ErrWrongStore) {
+			p.stopForWrongStore(err)
+			return err
+		} else if err != nil {
+			return fmt.Errorf("reading which cluster it belongs to: %w", err)
+		}
 		p.storeID = id
 		p.runner.Turn(func(time.Duration) { p.machine.Claim(protocol.StoreID(id), p.cfg.Generation, served) })
 	case id != p.storeID:

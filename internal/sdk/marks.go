@@ -16,6 +16,9 @@ type marker struct{ *Participant }
 func (marker) Random() uint64 { return randomTag() }
 
 func (m marker) Mark(raise, seek []protocol.Epoch) {
+	if slices.ContainsFunc(raise, func(e protocol.Epoch) bool { return e.Number == 1 }) {
+		raise = append(raise, m.clusterMarks()...)
+	}
 	m.pool.Go(func() {
 		reached := make([]bool, len(seek))
 		err := m.guard(func() (err error) {

@@ -312,6 +312,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-50](join-50-the-search-for-a-request-ran-the-applications-code.md) | In Python, the search for a request ran the application's code | fixed |
 | [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |
 | [join-52](join-52-a-mark-stayed-on-a-servers-thread.md) | In Python, a mark stayed on a WSGI server's thread | fixed |
+| [join-101](join-101-a-paused-relay-stopped-the-outbox.md) | A paused relay could stop the outbox | fixed |
 | [lang-1](lang-1-begin-reached-the-next-scope.md) | A `BEGIN` left by one transaction made the next commit without a service's writes | fixed |
 | [lang-2](lang-2-prepared-statement-after-alter-type.md) | After a column changed its type, a prepared statement read and wrote wrong values | fixed |
 | [lang-3](lang-3-java-reply-cut-off.md) | A Java call whose reply was cut off counted as received, so a retry charged twice | fixed |
@@ -444,6 +445,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-210](core-210-a-remembered-verdict-hid-a-fork.md) | A remembered verdict hid a fork | fixed |
 | [core-230](core-230-a-late-prepare-ended-the-look.md) | A late `Prepare` had a part discarded, though its register had a commit | fixed |
 | [core-260](core-260-a-frozen-client-began-in-an-expired-epoch.md) | A client that had been frozen began a transaction in an expired epoch | fixed |
+| [core-261](core-261-another-cluster-aborted-a-stores-parts.md) | Another cluster aborted a store's committed parts | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |

@@ -50,11 +50,11 @@ func (f Folder) Acceptor(id uint16) string { return f.Join(pki.AcceptorName(id),
 // Join returns a path inside the folder.
 func (f Folder) Join(elem ...string) string { return filepath.Join(string(f), filepath.Join(elem...)) }
 
-// Create founds a cluster with an acceptor at each address, in a folder that is empty or does
+// Create founds a temporary cluster, for tests or development, with an acceptor at each address, in a folder that is empty or does
 // not exist. The acceptors share the settings, but for Dir, which is always "data". Nothing is
 // written unless all of the input is valid.
 func Create(f Folder, addresses []string, settings config.ServerSettings) (*config.Authority, error) {
-	authority, err := config.NewAuthority(addresses)
+	authority, err := config.NewTemporaryAuthority(addresses)
 	if err != nil {
 		return nil, err
 	}

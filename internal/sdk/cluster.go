@@ -1,0 +1,47 @@
+package sdk
+
+import (
+	"fmt"
+	"hash/fnv"
+	"os"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// A transaction's id does not show its cluster. Another cluster would find a store's held parts, know nothing of them,
+// and abort them. So a store that has been served has two floors: one says that it has a cluster, and one says which.
+// A temporary cluster leaves neither, so that the next test can use the same database.
+
+// moveVariable lets one store into one other cluster; there is no gain to measure. It is off because that cluster aborts
+// whatever the store holds. Set it to move a store that holds nothing. See journal/bugs/core-261-another-cluster-aborted-a-stores-parts.md.
+const moveVariable = "KEELWRIGHT_STORE_MOVE"
+
+// clusterMark with no name is the floor that every cluster leaves.
+func clusterMark(name string) protocol.Epoch {
+	h := fnv.New64a()
+	h.Write([]byte("the cluster " + name))
+	return protocol.Epoch{Series: protocol.MarkSeries(h.Sum64()), Number: 1}
+}
+
+// checkCluster comes before the store's parts are first listed.
+func (p *Participant) checkCluster(storeID uint64) error {
+	if !p.profile.IsTemporary() {
+		if ours, err := p.hasReached(clusterMark(p.profile.Cluster)); ours || err != nil {
+			return err
+		}
+	}
+	move := fmt.Sprintf("%016x/%s", storeID, p.profile.Cluster)
+	if taken, err := p.hasReached(clusterMark("")); !taken || os.Getenv(moveVariable) == move {
+		return err
+	}
+	return fmt.Errorf("%w: it belongs to another cluster, and this one would abort the parts that it holds. Check the profile and the connection string. "+
+		"To move it here for good, first let the other cluster finish its parts, and then start it with %s=%s", ErrWrongStore, moveVariable, move)
+}
+
+// clusterMarks returns the floors that go with a process's first mark, which it writes once it has its services' names.
+func (p *Participant) clusterMarks() []protocol.Epoch {
+	if p.profile.IsTemporary() {
+		return nil
+	}
+	return []protocol.Epoch{clusterMark(p.profile.Cluster), clusterMark("")}
+}

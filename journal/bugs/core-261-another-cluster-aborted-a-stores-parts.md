@@ -1,0 +1,16 @@
+# core-261. Another cluster aborted a store's committed parts
+
+**How it showed.** A tester of the core found it, on real processes. A service was killed, and started once with another cluster's profile. That cluster aborted the parts that it held,
+although their clients had been told *committed*. Nothing was logged. It happened in six runs of six, if that cluster had one acceptor or one was away.
+
+**Cause.** Nothing tied a store or an id to its cluster. An acceptor that may have missed a series decides its transactions like any others.
+
+**Fix.** With its first mark, a process writes two floors in its store: that it has a cluster, and which (`internal/sdk/cluster.go`). With another cluster's profile it stops, before it lists any part.
+`KEELWRIGHT_STORE_MOVE` lets one store into one other cluster. The clusters of `keelwright dev` and `keelwrighttest` obey those floors and write none, so tests can share a database.
+
+**Test.** `TestAStoreIsServedInAnotherClusterOnlyOnAnOperatorsWord` (`cmd/keelwright`).
+
+**Cost.** One more read of the store at each start. Moving a store, or trying a copy of it in another cluster, now takes that setting.
+A store is protected only once this build has served it, and after a move it still accepts the cluster that it came from.
+
+**Rejected.** Letting a store move by itself whenever it holds nothing. A live database that is idle for a moment would be taken, and its next parts aborted.
