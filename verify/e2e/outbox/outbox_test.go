@@ -3,6 +3,7 @@ package outbox_test
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,9 @@ func TestOutbox(t *testing.T) {
 				"undecided":         anUndecidedEventHoldsBackOnlyItsKey,
 				"bulk":              aTransactionMayAddManyEvents,
 				"bad_events":        badEventsAreRefused,
+				"frozen": func(t *testing.T, db *sql.DB, box *outbox.Outbox) {
+					aRelayThatFreezesAsItDeletesHoldsUpNoOther(t, db, box, server.DSN("frozen_test"))
+				},
 			} {
 				check(t, server.Create(name+"_test"))
 				t.Run(name, func(t *testing.T) {
@@ -103,6 +107,22 @@ func orderSurvivesFailuresAndATakeOver(t *testing.T, db *sql.DB, box *outbox.Out
 			t.Errorf("for the key %s the broker has %q", key, got)
 		}
 	}
+}
+
+func aRelayThatFreezesAsItDeletesHoldsUpNoOther(t *testing.T, db *sql.DB, box *outbox.Outbox, dsn string) {
+	f := &freezer{driver: db.Driver(), dsn: dsn, frozen: make(chan struct{}), thawed: make(chan struct{})}
+	itsPool := sql.OpenDB(f)
+	defer itsPool.Close()
+	itsBox, err := outbox.Open(t.Context(), itsPool)
+	check(t, err)
+	check(t, box.Add(t.Context(), db, outbox.Event{Topic: "booked", Payload: []byte("first")}))
+	var b broker
+	defer relay(itsBox, b.publish)()
+	defer close(f.thawed)
+	<-f.frozen
+	check(t, box.Add(t.Context(), db, outbox.Event{Topic: "booked", Payload: []byte("second")}))
+	defer relay(box, b.publish)()
+	awaitEmpty(t, db)
 }
 
 // More than a batch of later events wait for it. Those who add them do not.
@@ -194,6 +214,45 @@ func (b *broker) payloads(key string) (payloads []string) {
 		}
 	}
 	return payloads
+}
+
+// A freezer's connections stop once the server has run a DELETE, as a paused process would.
+type freezer struct {
+	driver         driver.Driver
+	dsn            string
+	frozen, thawed chan struct{}
+	once           sync.Once
+}
+
+func (f *freezer) Driver() driver.Driver { return f.driver }
+
+func (f *freezer) Connect(context.Context) (driver.Conn, error) {
+	conn, err := f.driver.Open(f.dsn)
+	if err != nil {
+		return nil, err
+	}
+	return freezingConn{conn, conn.(driver.ConnBeginTx), f}, nil
+}
+
+type freezingConn struct {
+	driver.Conn
+	driver.ConnBeginTx
+	*freezer
+}
+
+func (c freezingConn) ExecContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Result, error) {
+	if !strings.HasPrefix(query, "DELETE") {
+		return nil, driver.ErrSkip
+	}
+	stmt, err := c.Prepare(query)
+	if err != nil {
+		return nil, err
+	}
+	defer stmt.Close()
+	result, err := stmt.(driver.StmtExecContext).ExecContext(ctx, args)
+	c.once.Do(func() { close(c.frozen) })
+	<-c.thawed
+	return result, err
 }
 
 func relay(box *outbox.Outbox, publish outbox.Publisher) (stop func()) {
