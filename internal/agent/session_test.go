@@ -212,7 +212,7 @@ func TestAPoolsSettingThatNoStatementNamesIsObeyed(t *testing.T) {
 }
 
 func TestAPoolsSettingForAnExtensionThatIsNewerThanTheAgentIsObeyed(t *testing.T) {
-	knownbug.Fails(t, "lang-105")
+	fewAtOnce(t)
 	h := newHosted(t)
 	h.start()
 	probe := h.probe()

@@ -357,7 +357,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-101](lang-101-a-pool-for-another-server.md) | A pool for another server's database of the same name wrote to the agent's | partly open |
 | [lang-102](lang-102-a-pools-settings-were-kept-for-ever.md) | Python and TypeScript kept a pool's old settings until they restarted | fixed |
 | [lang-103](lang-103-two-settings-were-dropped.md) | The agent dropped a pool's empty setting, and its `extra_float_digits` | fixed |
-| [lang-105](lang-105-settings-that-no-statement-named.md) | A pool's setting was dropped if only an extension or a parameter's default read it | partly open |
+| [lang-105](lang-105-settings-that-no-statement-named.md) | A pool's setting was dropped if only an extension or a parameter's default read it | fixed |
 | [lang-106](lang-106-another-pools-setting-is-left-empty.md) | A made-up setting that only another pool has is empty, and not null | open |
 | [lang-107](lang-107-a-waiting-thread-took-in-other-tasks.md) | In Java, an abort undid the writes of tasks that its thread ran while it waited | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |

@@ -4,10 +4,8 @@
 
 **Cause.** A session does not list an extension's setting until it has loaded that extension, and Java does not see how a pool sets its connections up. The search of the database's code for names, which Go shares, left out the defaults of parameters.
 
-**Fix.** The agent loads the extensions as it starts, and puts the names of their settings in the probe. The search reads the defaults too.
+**Fix.** The agent loads the extensions as it starts, and puts the names of their settings in the probe. The probe itself loads those that came later. The search reads the defaults too.
 
-**Test.** `TestAPoolsSettingThatNoStatementNamesIsObeyed` (`internal/agent`).
+**Tests.** `TestAPoolsSettingThatNoStatementNamesIsObeyed` and `TestAPoolsSettingForAnExtensionThatIsNewerThanTheAgentIsObeyed` (`internal/agent`).
 
-**Cost.** None was measured.
-
-**Still open.** In Java, the setting of an extension that was installed after the agent started is still dropped, until the agent restarts: `TestAPoolsSettingForAnExtensionThatIsNewerThanTheAgentIsObeyed` is expected to fail. The probe could load the extensions itself, but it is one query, which cannot catch a library's failure to load, and it would load them all into every connection of the application. That was not tried.
+**Cost.** None was measured. Until the agent restarts, a new extension is loaded into each connection that is probed, and one that cannot be loaded fails the probe.

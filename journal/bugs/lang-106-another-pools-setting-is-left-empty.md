@@ -6,4 +6,6 @@
 
 **Test.** `TestASettingThatOnlyAnotherPoolHasIsNull` (`internal/agent`) is expected to fail.
 
-**Considered.** No fix has been tried. Only a new session is without the setting, but two pools in one Keelwright transaction must share a session, which is chosen before either's settings are known. To refuse the read would also refuse `nullif(current_setting(…), '')`, which is right, and is the way round this bug.
+**Considered.** No fix was built. No statement can make such a setting null again, and two pools in one Keelwright transaction must share a session, so the right answer cannot always be given.
+That leaves refusal, of a statement that may read another pool's setting other than through `nullif`. It would refuse the commonest use of two pools, which is right today: an administrator's pool
+beside a tenant's, on tables whose policies read the tenant and do not apply to it. `nullif(current_setting(…), '')` is the way round this bug.

@@ -83,6 +83,10 @@ func New(ctx context.Context, connString string, find func(token string) *Scope)
 	}
 	defer conn.Close(ctx)
 	s := &Server{Password: rand.Text(), find: find, reports: map[string]string{}}
+	var libraries string
+	if err := conn.QueryRow(ctx, `SELECT coalesce(string_agg(DISTINCT hashtext(probin)::text, ' '), 'none') FROM pg_catalog.pg_proc WHERE oid >= 16384`).Scan(&libraries); err != nil {
+		return nil, err
+	}
 	if _, err := conn.Exec(ctx, sqlwork.LoadExtensions); err != nil {
 		return nil, err
 	}
@@ -96,7 +100,7 @@ func New(ctx context.Context, connString string, find func(token string) *Scope)
 	}
 	// A pool's session does not list an extension's setting until it has used that extension's code.
 	names := strings.Join(slices.Sorted(maps.Keys(s.extensions)), " ")
-	s.Probe = strings.NewReplacer("{server}", s.origin.mark(), "{names}", "{names} "+names).Replace(probe)
+	s.Probe = strings.NewReplacer("{server}", s.origin.mark(), "{libraries}", libraries, "{names}", "{names} "+names).Replace(probe)
 	for _, name := range reported {
 		s.reports[name] = conn.PgConn().ParameterStatus(name)
 	}

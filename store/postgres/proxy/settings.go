@@ -18,8 +18,8 @@ import (
 // If that code computes a name, which nobody can then see, the text has keelwright.reads_computed or keelwright.sets_computed.
 const probe = `WITH code (text) AS MATERIALIZED (` + sqlwork.PostgresCode + `) SELECT string_agg('-c ' || regexp_replace(name || '=' || value, E'([\\\\\\s])', E'\\\\\\1', 'g'), ' ' ORDER BY name) FROM (
 	SELECT name, current_setting(name) FROM pg_catalog.pg_settings
-	WHERE name IN ('search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'default_transaction_isolation')
-		OR source IN ('client', 'session', 'user', 'database user') AND (context = 'user' OR name = 'session_replication_role')
+	WHERE (` + loadNewExtensions + `) >= 0 AND (name IN ('search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'default_transaction_isolation')
+		OR source IN ('client', 'session', 'user', 'database user') AND (context = 'user' OR name = 'session_replication_role'))
 	UNION VALUES ('role', current_user::text), ('` + databaseSetting + `', current_database()::text), ('` + serverSetting + `', {server})
 	UNION SELECT 'keelwright.reads_computed', 'on' FROM code WHERE text ~* E'current_setting` + computedArgument + `|''show` + computedWord + `'
 	UNION SELECT 'keelwright.sets_computed', 'on' FROM code WHERE text ~* E'set_config` + computedArgument + `|''set( session)*` + computedWord + `'
@@ -30,6 +30,11 @@ const probe = `WITH code (text) AS MATERIALIZED (` + sqlwork.PostgresCode + `) S
 	) AS named (custom)
 	WHERE custom LIKE '%.%' AND lower(custom) NOT IN (SELECT lower(name) FROM pg_catalog.pg_settings)
 ) AS settings (name, value)`
+
+// loadNewExtensions makes the session list the settings of those that came after the agent's start, whose names the probe lacks.
+// It depends on no row, so the server runs it before it reads the list.
+const loadNewExtensions = `SELECT count(pg_catalog.fmgr_c_validator(oid)::text) FROM (SELECT DISTINCT ON (probin) oid FROM pg_catalog.pg_proc
+	WHERE oid >= 16384 AND hashtext(probin)::text <> ALL (string_to_array('{libraries}', ' ')) AND has_function_privilege(oid, 'EXECUTE')) AS one_of_each`
 
 // computedArgument matches the rest of a call whose first argument is anything but a name in quotes.
 // computedWord matches the rest of a statement in a string, if that breaks off or has a placeholder within the name.
