@@ -10,6 +10,9 @@ That is a split, with the two bad disks of [core-9](core-9-a-replaced-machine-ch
 
 **Fix.** Once the look has begun, the `Prepare` of such a part is dropped, as the network might have done (`onPrepare`, in `participant/participant.go`). Its coordinator gets no vote until it inquires.
 
-**Tests.** `TestALatePrepareDoesNotEndTheLook` (`internal/protocol/participant`), and the planted bug `late-prepare-ends-the-look`. Nobody else has tried to break the fix.
+**Tests.** `TestALatePrepareDoesNotEndTheLook` (`internal/protocol/participant`), and the planted bug `late-prepare-ends-the-look`.
 
 A part that is in hand before the abort comes is still not looked at, which is open under core-9. The store cannot answer for a part that is half prepared, so such a look could keep the other parts' locks for as long as a handler hangs.
+
+**Attacked** by a tester on real processes, with 23 replaced machines, two services in one slow store, 129 kills and 90 pauses. In 51,975 commits there was no split or kept lock.
+The look ran 247 times, but never met a late `Prepare`, so only the test exercises this fix.

@@ -11,3 +11,5 @@ Found by a reviewer who attacked the fix of [lang-85](lang-85-a-word-in-pieces-h
 **Test.** `TestASettingIsNotTakenForTheBeginningOfAnother` (`internal/agent`).
 
 **Cost.** None.
+
+**Attacked** by a tester, with 6 honest routines and 127 resets through a real agent. No honest one was refused. The four resets that got through were lang-91.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked** by somebody else, on reading and by running its test again. Nothing was found.
+
+A tester then ended the contexts of about 5,500 joined statements at random moments, on real processes with the race detector. There was no race or partial commit.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 Somebody else has read each way of stopping in `transport`, `node`, `workerpool` and `sdk`, and stopped 1,200 busy services under the race detector. They found no sibling.
+
+A tester then stopped real services 59 times under load, with the race detector. In 15,948 commits there was no race.

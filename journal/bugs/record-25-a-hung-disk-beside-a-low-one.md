@@ -12,3 +12,5 @@ No epoch closes then, so the low disk would have filled, and the group stopped w
 **Cost.** New transactions are refused as *busy* in that state, as they are when the member is away.
 
 Somebody else has tried to break the fix, by reading: restarts, pauses, a member that leaves while it is stalled, and repeated slow syncs. They found no refusal without a low disk and a stall or pause of ten seconds.
+
+A tester filled one real acceptor's disk and held another's syncs. Work went on with either fault alone, was refused after 8 to 13 s of both, and resumed within 3 s of mending either.

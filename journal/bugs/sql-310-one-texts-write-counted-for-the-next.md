@@ -11,3 +11,5 @@ Found by a reviewer who attacked the fix of [sql-280](sql-280-a-write-that-had-n
 **Tests.** Two new cases of `TestCodeThatHasNotYetWrittenSeesTheLastRowCount` (`store/mysql`).
 
 **Cost.** Such code takes its locks on another connection, or is refused if it also swallows errors.
+
+**Attacked** by a tester, who compared about 950 routines and triggers with a plain server. No write counted for another text, but they found sql-334.
