@@ -16,7 +16,7 @@ import (
 // catalogVersion changes when a statement begins that could add to the tables or the code of any database. It is read as
 // each part or work begins, and before each statement.
 const catalogVersion = `CONCAT(''/*M! , (SELECT SUM(variable_value) FROM information_schema.global_status WHERE variable_name IN ('COM_CREATE_TABLE',
-	'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_CREATE_VIEW', 'COM_CREATE_TRIGGER', 'COM_CREATE_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_CREATE_PACKAGE_BODY',
+	'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_CREATE_INDEX', 'COM_CREATE_VIEW', 'COM_CREATE_TRIGGER', 'COM_CREATE_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_CREATE_PACKAGE_BODY',
 	'COM_ALTER_PROCEDURE', 'COM_ALTER_FUNCTION', 'COM_GRANT')) */)`
 
 // settleTime is how long such a statement is taken to run, during which no reading of the catalog is used twice. The
@@ -37,6 +37,7 @@ type catalog struct {
 // A schema is one database, with its names in lower case.
 type schema struct {
 	engines       map[string]string         // of the tables that are not InnoDB
+	indexed       map[string][]string       // the tables whose writes may change a full-text index, and the columns by which an UPDATE may
 	code          map[string]sqlwork.Tokens // named as in [sqlwork.Refusals]
 	texts         map[string]string         // of that code, as it is spelled
 	unreadable    map[string]error          // why some of that code is not all that would run
@@ -150,7 +151,7 @@ var otherReading = strings.NewReplacer("\u00a0", " ", "?", " ", `\\n`, `\\\n`)
 // readSchema takes code for unreadable if it has another user's rights, with which it may reach what this one does not see.
 func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schema, error) {
 	found := &schema{engines: map[string]string{}, code: map[string]sqlwork.Tokens{}, unreadable: map[string]error{}, anothers: map[string]bool{},
-		objects: map[string][]object{}, texts: map[string]string{}}
+		objects: map[string][]object{}, texts: map[string]string{}, indexed: map[string][]string{}}
 	var seesAll bool
 	if err := conn.QueryRowContext(ctx, impatiently+`SELECT `+seesEverything).Scan(&seesAll); err != nil {
 		return nil, err
@@ -164,6 +165,9 @@ func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schem
 	const asAnother = `definer <> CURRENT_USER()`
 	for _, database := range databases {
 		if err := found.readObjects(ctx, conn, database); err != nil {
+			return nil, err
+		}
+		if err := found.readIndexed(ctx, conn, database); err != nil {
 			return nil, err
 		}
 		rows, err := conn.QueryContext(ctx, impatiently+`SELECT 'table', LOWER(table_name), engine, '', '', FALSE FROM information_schema.tables

@@ -1,7 +1,10 @@
 package mysql
 
 import (
+	"context"
+	"database/sql"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
@@ -49,4 +52,65 @@ func (w *work) checkSearch(search sqlwork.Tokens) error {
 		}
 	}
 	return checkWrite(before)
+}
+
+// A rollback to a savepoint can leave a write's changes to a full-text index, for the commit to apply. It does so if the transaction
+// had used another table before the savepoint, as the store's always have.
+var errUndoesText = errors.New("mysql: a write that may have changed a full-text index cannot be rolled back by itself in a Keelwright transaction, " +
+	"since the server would keep its change to the index: make that write after whatever may call for a rollback")
+
+// anyColumn stands for all the columns of a table.
+const anyColumn = "*"
+
+// readIndexed fills in [schema.indexed].
+func (found *schema) readIndexed(ctx context.Context, conn *sql.Conn, database string) error {
+	var table, column, parent string
+	note := func() { found.indexed[table] = append(found.indexed[table], column) }
+	in := fmt.Sprintf(` = _utf8mb4 X'%x'`, database)
+	err := read(ctx, conn, clean, impatiently+`SELECT LOWER(table_name), LOWER(column_name) FROM information_schema.statistics
+		WHERE table_schema`+in+` AND index_type = 'FULLTEXT'`, []any{&table, &column}, note)
+	if err != nil || len(found.indexed) == 0 {
+		return err
+	}
+	// An update may change a generated column without naming it, or add a row to the history.
+	err = read(ctx, conn, clean, impatiently+`SELECT LOWER(table_name), LOWER(column_name) FROM information_schema.columns
+			WHERE table_schema`+in+` AND generation_expression <> ''
+		UNION ALL SELECT LOWER(table_name), '' FROM information_schema.tables WHERE table_schema`+in+` AND table_type = 'SYSTEM VERSIONED'`,
+		[]any{&table, &column}, func() {
+			if columns, ok := found.indexed[table]; ok && (column == "" || slices.Contains(columns, column)) {
+				found.indexed[table] = append(columns, anyColumn)
+			}
+		})
+	if err != nil {
+		return err
+	}
+	var keys [][3]string
+	err = read(ctx, conn, clean, impatiently+`SELECT LOWER(table_name), LOWER(referenced_table_name), IF(update_rule IN ('CASCADE', 'SET NULL'), '`+anyColumn+`', '')
+		FROM information_schema.referential_constraints WHERE constraint_schema`+in+` AND (update_rule IN ('CASCADE', 'SET NULL') OR delete_rule IN ('CASCADE', 'SET NULL'))`,
+		[]any{&table, &parent, &column}, func() { keys = append(keys, [3]string{table, parent, column}) })
+	for more := true; more; {
+		more = false
+		for _, key := range keys {
+			if child, parent, column := key[0], key[1], key[2]; found.indexed[child] != nil && !slices.Contains(found.indexed[parent], column) {
+				found.indexed[parent], more = append(found.indexed[parent], column), true
+			}
+		}
+	}
+	return err
+}
+
+// changesIndex reports whether some code that writes a table may change a full-text index. Only an UPDATE of other columns is sure not to.
+func (in *schema) changesIndex(table string, t sqlwork.Tokens, isView bool) bool {
+	return in.indexed[table] != nil && (isView || t.Has("insert") || t.Has("replace") || t.Has("delete") || t.Has("load") ||
+		slices.ContainsFunc(in.indexed[table], func(column string) bool {
+			return column == anyColumn || t.Has(column) || t.Has("'"+column) || in.code[sqlwork.TriggersOf+table].Has(column)
+		}))
+}
+
+// checkUndo comes before a rollback to a savepoint.
+func (p *pins) checkUndo() error {
+	if p.changedIndex {
+		return errUndoesText
+	}
+	return nil
 }

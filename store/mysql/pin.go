@@ -118,6 +118,7 @@ type pins struct {
 	count    count
 
 	lostWarnings bool // see placeLocks
+	changedIndex bool // or may have, since the application's transaction began; see checkUndo
 
 	mu     sync.Mutex // close may come from another goroutine
 	beside *sql.Conn  // see openBeside
@@ -209,6 +210,9 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 			return "", refusal
 		}
 		if isFresh {
+			if p.changedIndex = p.changedIndex || reach.changesIndex; reach.undoes && p.changedIndex {
+				return "", errUndoesText
+			}
 			for _, o := range locked {
 				p.held[o] = true
 			}

@@ -100,6 +100,8 @@ type reach struct {
 	usesTable       bool   // the statement is sure to, and so replaces the warnings
 	wasRead         bool   // the statement was scanned
 	swallows        bool   // some of the code may swallow a lock time-out
+	changesIndex    bool   // some may change a full-text index
+	undoes          bool   // some rolls back to a savepoint
 	send            string // the text to send
 
 	hidesNames bool             // the server would not find each free name in preparing the statement
@@ -138,9 +140,9 @@ func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sq
 	return w.reach, err
 }
 
-// worthReading has a word of each statement that builds SQL, catches errors, uses a table or a routine, asks for a result, or that checkReading refuses.
+// worthReading has a word of each statement that builds SQL, catches errors, rolls back, uses a table or a routine, asks for a result, or that checkReading refuses.
 var worthReading = []string{"from", "call", "(", "begin", "execute", "prepare", "handler", "others", "insert", "replace", "update", "delete", "load", "row_count", "rowcount", "found_rows", "warning", "error", "diagnostics",
-	"use", "names", "char"}
+	"use", "names", "char", "rollback"}
 
 var backslashesAndQuote = regexp.MustCompile(`(\\+)(['"])`)
 
@@ -170,6 +172,7 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 		return err
 	}
 	w.swallows = w.swallows || swallows(t) || w.store.mariaDB && (hasDo(t) || runsUnread(t) || skipsRows(t))
+	w.undoes = w.undoes || t.Has("rollback", "to") || t.Has("rollback", "work", "to")
 	written := targets(t)
 	w.asksForWarnings = w.asksForWarnings || warnings.mayBeAskedFor(t)
 	w.asksForResult = w.asksForResult || w.asksForWarnings || rowCount.mayBeAskedFor(t)
@@ -189,6 +192,13 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 		}
 		if err := w.visit(at, isCall); err != nil {
 			return err
+		}
+		if at.written && !w.changesIndex {
+			in, err := w.store.schema(w.catalog, at.database)
+			if err != nil {
+				return err
+			}
+			w.changesIndex = in.changesIndex(at.name, t, allWritten)
 		}
 	}
 	return nil

@@ -135,6 +135,8 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 			}
 			return nil
 		},
+		BeforeTx:   func() { w.pins.changedIndex = false },
+		CheckUndo:  w.pins.checkUndo,
 		IsConflict: isConflict,
 		Rollback:   w.rollback,
 		Abandon:    func() { s.discard(conn) },

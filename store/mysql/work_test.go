@@ -238,3 +238,53 @@ func TestAPreparedStatementReadsWhatItDoesAlone(t *testing.T) {
 		}
 	}
 }
+
+// The server keeps what a write did to a full-text index when it rolls that back to a savepoint.
+func TestARollbackLeavesAFullTextIndexAsItWas(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE makers (id INT PRIMARY KEY)`,
+		`CREATE TABLE goods (stock INT, name TEXT, maker INT, FULLTEXT (name), FOREIGN KEY (maker) REFERENCES makers (id) ON DELETE CASCADE)`,
+		`CREATE TABLE labels (name TEXT, label TEXT AS (name) STORED)`, `CREATE VIEW titles AS SELECT name AS title FROM goods`,
+		`CREATE PROCEDURE regret() BEGIN SAVEPOINT a; DELETE FROM goods; ROLLBACK TO a; END`)
+	db := serveSteps(t, cluster, outside.DSN)
+	outside.Do(`CREATE FULLTEXT INDEX later ON labels (label)`)
+	joined := func(end func(*sql.Tx) error, statements ...string) func(context.Context) error {
+		return func(ctx context.Context) error {
+			tx, err := db.BeginTx(ctx, nil)
+			for i := 0; err == nil && i < len(statements); i++ {
+				_, err = tx.ExecContext(ctx, statements[i])
+			}
+			if tx != nil {
+				_ = end(tx) // as in a deferred call
+			}
+			return err
+		}
+	}
+	commit, rollback := (*sql.Tx).Commit, (*sql.Tx).Rollback
+	for name, try := range map[string]func(context.Context) error{
+		"control, another column": joined(rollback, `UPDATE goods SET stock = 0`),
+		"control, another table":  joined(rollback, `INSERT INTO counts VALUES ('k', 1)`),
+		"control, an earlier write": func(ctx context.Context) error {
+			return errors.Join(joined(commit, `INSERT INTO goods (name) VALUES ('chain')`)(ctx), joined(rollback, `DELETE FROM counts`)(ctx))
+		},
+		"an update":          joined(rollback, `UPDATE goods SET name = 'draft'`),
+		"a delete":           joined(rollback, `DELETE FROM goods`),
+		"a cascade":          joined(rollback, `DELETE FROM makers`),
+		"a view":             joined(rollback, `UPDATE titles SET title = 'draft'`),
+		"a generated column": joined(rollback, `UPDATE labels SET name = 'draft'`),
+		"its own savepoint":  joined(commit, `SAVEPOINT a`, `DELETE FROM goods`, `ROLLBACK TO a`),
+		"a handler's savepoint": func(ctx context.Context) error {
+			_, err := keelwright.Step(ctx, "yard", []byte(`CALL regret()`))
+			return err
+		},
+	} {
+		outside.Do(`DELETE FROM makers`, `DELETE FROM goods`, `DELETE FROM labels`,
+			`INSERT INTO makers VALUES (1)`, `INSERT INTO goods VALUES (1, 'anchor', 1)`, `INSERT INTO labels (name) VALUES ('anchor')`)
+		_, err := cluster.Client().Run(t.Context(), try, keelwright.ReadYourWrites())
+		found := outside.Number(`SELECT (SELECT COUNT(*) FROM goods WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)) +
+			(SELECT COUNT(*) FROM labels WHERE MATCH (label) AGAINST ('anchor' IN BOOLEAN MODE))`)
+		if found != 2 || err != nil && (strings.HasPrefix(name, "control") || !strings.Contains(err.Error(), "full-text")) {
+			t.Errorf("%s: Run = %v, and searches find %d of 2 rows", name, err, found)
+		}
+	}
+}

@@ -124,6 +124,11 @@ func (s *Session) endStale() string {
 // undo rolls the application's transaction back.
 func (s *Session) undo(ctx context.Context) error {
 	s.closeTx()
+	if s.dialect.CheckUndo != nil {
+		if err := s.dialect.CheckUndo(); err != nil {
+			return s.fail(err)
+		}
+	}
 	return s.control(ctx, undoSavepoint)
 }
 
@@ -150,6 +155,9 @@ func (j joined) begin(ctx context.Context, opts driver.TxOptions) (*tx, error) {
 		if err := j.control(ctx, j.dialect.ReadOnly); err != nil {
 			return nil, err
 		}
+	}
+	if j.dialect.BeforeTx != nil {
+		j.dialect.BeforeTx()
 	}
 	j.open = &tx{joined: j, done: make(chan struct{}), readOnly: opts.ReadOnly}
 	return j.open, nil

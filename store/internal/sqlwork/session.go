@@ -50,6 +50,10 @@ type Dialect struct {
 	// Check is called after each of the application's statements, with its error. It returns an error
 	// if the transaction has ended.
 	Check func(err error) error
+	// BeforeTx, if there is one, is told when one of the application's transactions begins.
+	BeforeTx func()
+	// CheckUndo, if there is one, returns an error if the server cannot roll that back by itself. The work then ends.
+	CheckUndo func() error
 	// IsConflict reports whether an error is a lock time-out or a deadlock.
 	IsConflict func(error) bool
 	// Rollback ends the transaction and gives up the connection, and Abandon only closes the connection.

@@ -1,0 +1,14 @@
+# sql-332. In MariaDB, a joined rollback took a row out of a full-text index
+
+Found by a tester of the Go client, on real processes.
+
+**How it showed.** A joined handler updated or deleted a row of a table with a `FULLTEXT` index, and rolled back. The row stayed, and no search found it again.
+
+**Cause.** A fault of the server (10.11.19). If a savepoint is set after a transaction has used InnoDB, and before its first write to such a table, `ROLLBACK TO` keeps that write's changes to the index. The store's own row always comes first.
+
+**Fix.** The catalog lists the tables whose writes may change such an index, also by a cascade within their database. After such a write, a rollback to a savepoint ends the work, whether it is the store's, a handler's or a routine's (`store/mysql/fulltext.go`).
+A first write to a full-text table of the store's own avoids the fault too. It was not chosen, since it needs a new table in every database, and rests on the details of the fault.
+
+**Test.** `TestARollbackLeavesAFullTextIndexAsItWas` (`store/mysql`).
+
+**Cost.** Such a rollback aborts the try, even if the write changed no row. Reading the catalog takes one more query, or three if there is such an index.
