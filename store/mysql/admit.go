@@ -22,7 +22,7 @@ var (
 	errReadOnlySession = errors.New("mysql: a statement in a Keelwright transaction cannot make its session read-only: use BeginTx with ReadOnly")
 )
 
-var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"share", "get_lock", "isolation", "only", "autocommit", "against", "unique_checks"}}
+var gate = sqlwork.Gate{Syntax: sqlwork.MariaDB, Words: []string{"share", "get_lock", "isolation", "only", "autocommit", "against", "unique_checks", "temporary"}}
 
 func judge(t sqlwork.Tokens) error {
 	switch {
@@ -95,18 +95,26 @@ func (w *work) checkResults(query string, from, previous sqlwork.Sender) error {
 	return w.setSender(from)
 }
 
-// setSender gives the session a connection's own LAST_INSERT_ID(), which any statement may change or read.
+// setSender gives the session a connection's own LAST_INSERT_ID() and user variables, which any statement may change or read.
 func (w *work) setSender(next sqlwork.Sender) error {
-	last := w.sender
-	if w.sender = next; last == nil || last == next {
+	last, lastSeat := w.sender, w.sharing.current
+	if w.sender = next; next != nil {
+		w.sharing.sit(next.Loan)
+	}
+	if last == nil || last == next && lastSeat == w.sharing.current {
 		return nil
 	}
 	ctx, cancel := w.store.watch.Bound(context.Background())
 	defer cancel()
+	if last == next {
+		return w.handOver(ctx, lastSeat)
+	}
 	var id uint64
 	err := w.conn.QueryRowContext(ctx, fmt.Sprintf(`SELECT LAST_INSERT_ID(), LAST_INSERT_ID(%d) LIMIT 1`, w.insertIDs[next])).Scan(&id, new(any))
-	w.insertIDs[last] = id
-	return err
+	if w.insertIDs[last] = id; err != nil {
+		return err
+	}
+	return w.handOver(ctx, lastSeat)
 }
 
 // admit refuses what work cannot do as a session would. It also adds [Patiently], of which code that joins knows nothing.
@@ -114,7 +122,7 @@ func (w *work) admit(query, chosenIsolation string) (string, error) {
 	ctx, cancel := w.store.watch.Bound(context.Background())
 	defer cancel()
 	w.pins.anyMode = w.pins.anyMode || sqlwork.Mentions(query, "sql_mode") && sqlwork.Mentions(query, "set")
-	text, err := w.pins.check(ctx, query, func(t sqlwork.Tokens) error { return cmp.Or(judge(t), w.checkSearch(t)) }, gate.Words...)
+	text, err := w.pins.check(ctx, query, func(t sqlwork.Tokens) error { return cmp.Or(judge(t), w.checkSearch(t), w.checkOwners(t)) }, gate.Words...)
 	if err := cmp.Or(sqlwork.CheckIsolation(chosenIsolation), err); err != nil {
 		return "", err
 	}
@@ -126,6 +134,9 @@ func (w *work) admit(query, chosenIsolation string) (string, error) {
 	}
 	return text, nil
 }
+
+// judgeStep refuses what would let a step's handler upset the rest of the work.
+func (w *work) judgeStep(t sqlwork.Tokens) error { return cmp.Or(checkBulk(t), w.checkOwners(t)) }
 
 // checkAgain comes before the vote, since code may have been made after the work began.
 func (w *work) checkAgain() error {

@@ -112,7 +112,9 @@ type pins struct {
 	held    map[object]bool
 	sent    map[string]bool // see checkSearch
 	anyMode bool            // a statement may have changed the sql_mode
-	inWork  bool            // so a handler shares the transaction with other code
+
+	judgeStep   func(sqlwork.Tokens) error // if a handler shares the transaction with other code
+	setsSession bool                       // a statement may have set a variable or a setting; see handOver
 
 	counting bool // see asksAside
 	count    count
@@ -132,8 +134,8 @@ func (s *Store) newPins(conn *sql.Conn) *pins {
 // checkWrites is check for a handler of payloads.
 func (p *pins) checkWrites(ctx context.Context, query string) (string, error) {
 	p.anyMode = p.anyMode || sqlwork.Mentions(query, "sql_mode")
-	if p.inWork {
-		return p.check(ctx, query, checkBulk, "unique_checks")
+	if p.judgeStep != nil {
+		return p.check(ctx, query, p.judgeStep, gate.Words...)
 	}
 	return p.check(ctx, query, func(sqlwork.Tokens) error { return nil })
 }
@@ -222,6 +224,7 @@ func (p *pins) check(ctx context.Context, query string, judge func(sqlwork.Token
 				}
 			}
 			p.sent[query] = true
+			p.setsSession = p.setsSession || reach.setsSession || !reach.wasRead && sqlwork.Mentions(query, "@", "set")
 			p.lostWarnings = p.lostWarnings && !reach.usesTable
 			// A migration may be waiting for the other connection. If the statement waited behind it, that connection would
 			// end first, and the statement would run after the migration. Code that would swallow the error has no locks there.

@@ -102,6 +102,7 @@ type reach struct {
 	swallows        bool   // some of the code may swallow a lock time-out
 	changesIndex    bool   // some may change a full-text index
 	undoes          bool   // some rolls back to a savepoint
+	setsSession     bool   // some may set a user variable or a setting
 	send            string // the text to send
 
 	hidesNames bool             // the server would not find each free name in preparing the statement
@@ -173,6 +174,7 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	}
 	w.swallows = w.swallows || swallows(t) || w.store.mariaDB && (hasDo(t) || runsUnread(t) || skipsRows(t))
 	w.undoes = w.undoes || t.Has("rollback", "to") || t.Has("rollback", "work", "to")
+	w.setsSession = w.setsSession || setsSession(t)
 	written := targets(t)
 	w.asksForWarnings = w.asksForWarnings || warnings.mayBeAskedFor(t)
 	w.asksForResult = w.asksForResult || w.asksForWarnings || rowCount.mayBeAskedFor(t)

@@ -13,12 +13,17 @@ import (
 // A sentry implements [sqlwork.Sentry]. It refuses a connection whose settings have changed. Its user variables are copied
 // to the work instead, since most are a query's scratch space, which nobody puts back.
 type sentry struct {
-	settings  string   // a query
-	original  []string // its answer before the first statement
-	used      bool     // since the server was last asked
+	settings string   // a query
+	original []string // its answer before the first statement
+	used     bool     // since the server was last asked
+	copiedTo *sqlwork.Session
+	snapshot
+}
+
+// A snapshot has a session's user variables.
+type snapshot struct {
 	variables []string // the names of those that have had a value
 	copy      string   // a statement that sets them
-	copiedTo  *sqlwork.Session
 }
 
 func (s *Store) newSentry() sqlwork.Sentry {
@@ -66,8 +71,13 @@ func (s *sentry) inspect(ctx context.Context, ask sqlwork.Ask) error {
 	case !slices.Equal(now, s.original):
 		return sqlwork.ErrPoolSetting
 	}
+	return s.take(ctx, ask)
+}
+
+func (s *snapshot) take(ctx context.Context, ask sqlwork.Ask) error {
 	names, err := ask(ctx, `SELECT LOWER(variable_name) FROM /*M! information_schema.user_variables */
-		/*!80000 performance_schema.user_variables_by_thread */ WHERE variable_value IS NOT NULL /*!80000 AND thread_id = PS_CURRENT_THREAD_ID() */`)
+		/*!80000 performance_schema.user_variables_by_thread */ WHERE variable_value IS NOT NULL AND LEFT(variable_name, 11) <> 'keelwright_'
+		/*!80000 AND thread_id = PS_CURRENT_THREAD_ID() */ LIMIT 1000000`)
 	if err != nil {
 		return err
 	}
@@ -76,7 +86,7 @@ func (s *sentry) inspect(ctx context.Context, ask sqlwork.Ask) error {
 }
 
 // readVariables has the server write each value as a literal of the same type.
-func (s *sentry) readVariables(ctx context.Context, ask sqlwork.Ask) error {
+func (s *snapshot) readVariables(ctx context.Context, ask sqlwork.Ask) error {
 	var assignments []string
 	for _, name := range s.variables {
 		literal, err := ask(ctx, fmt.Sprintf(`SELECT CAST(CASE WHEN %[1]s IS NULL THEN 'NULL'

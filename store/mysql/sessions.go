@@ -87,6 +87,9 @@ const (
 		(SELECT SUM(variable_value) FROM information_schema.session_status WHERE variable_name IN ('COM_CREATE_TEMPORARY_TABLE', 'COM_PREPARE_SQL', ` + endingCounters + `)) */))`
 	sessionIsFresh = `CAST(@keelwright_session AS BINARY) <=> CAST(` + sessionState + ` AS BINARY)`
 
+	// settingsDigest is kept in @keelwright_settings as a connection begins; see handOver.
+	settingsDigest = `CAST(MD5(CONCAT_WS(',', @@sql_select_limit, ` + sessionSettings + `)) AS BINARY)`
+
 	// A compound statement neither shows this setting nor keeps a change to it, so it takes a round trip of its own.
 	resetSelectLimit = `SET sql_select_limit = @keelwright_select_limit`
 )
@@ -104,7 +107,7 @@ func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 			@keelwright_select_limit = @@sql_select_limit, autocommit = 1, unique_checks = 1, innodb_lock_wait_timeout = %.0[4]f /*M! , idle_transaction_timeout = %.0f */`,
 			s.namesIsolation, sessionIsolation, globalIsolation, s.lockTimeout.Seconds(), sqlstore.IdleLimit.Seconds()),
 		`SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED`,
-		`SET @keelwright_session = ` + sessionState + ` /*M! , @keelwright_endings = ` + endingsTried + ` */`,
+		`SET @keelwright_settings = ` + settingsDigest + `, @keelwright_session = ` + sessionState + ` /*M! , @keelwright_endings = ` + endingsTried + ` */`,
 	} {
 		if _, err := conn.(driver.ExecerContext).ExecContext(ctx, statement, nil); err != nil {
 			return nil, errors.Join(err, conn.Close())

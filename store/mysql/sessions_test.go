@@ -3,6 +3,7 @@ package mysql_test
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"strings"
@@ -227,4 +228,96 @@ func TestEachJoinedConnectionHasItsOwnLastInsertID(t *testing.T) {
 	if err != nil || got != 0 {
 		t.Errorf("a connection that has inserted nothing was given the id %d; Run = %v", got, err)
 	}
+}
+
+// Each script runs on two connections, A and B, or as steps, S. It ends by adding a row to counts.
+func TestConnectionsInOneTransactionDoNotShareTheirSessions(t *testing.T) {
+	const add, refused = `A INSERT INTO counts VALUES ('k', 0)`, -1 // whose trigger takes @n
+	const addHour = ` INSERT INTO counts VALUES ('k', 1 + HOUR(FROM_UNIXTIME(0)))`
+	const scratch, addScratch = ` CREATE TEMPORARY TABLE IF NOT EXISTS scratch (n INT)`, ` INSERT INTO counts SELECT 'k', 1 + COUNT(*) FROM scratch`
+	for name, c := range map[string]struct {
+		dsn     string
+		outside string // B runs this first
+		script  []string
+		want    int64
+	}{
+		"control":                {script: []string{`A SET @n = 7`, add}, want: 7},
+		"each has its own":       {script: []string{`A SET @n = 7`, `B SET @n = 8`, `A DO 0`, `B DO 0`, add}, want: 7},
+		"one has none":           {script: []string{`B SET @n = 8`, add}, want: 0},
+		"a step's":               {script: []string{`A SET @n = 7`, `S SET @n = 8`, add}, want: 7},
+		"steps share theirs":     {script: []string{`S SET @n = 8`, `A SET @n = 7`, `S` + add[1:]}, want: 8},
+		"an OUT parameter":       {script: []string{`A CALL give(7, @n)`, `B CALL give(8, @n)`, add}, want: 7},
+		"a routine's":            {script: []string{`A SET @n = 7`, `B DO 0`, `B CALL take()`, add}, want: 7},
+		"left in the pool":       {outside: `SET @n = 8`, script: []string{`A SET @n = 7`, `B SELECT 1`, add}, want: 7},
+		"and still there":        {outside: `SET @n = 8`, script: []string{`B SELECT 1`, `A SET @n = 7`, `B` + add[1:]}, want: 8},
+		"beside a transaction":   {outside: `SET @n = 8`, script: []string{`A BeginTx`, `A SET @n = 7`, `B SELECT 1`, add}, want: 7},
+		"the data source name's": {dsn: "@n=6", script: []string{`B SET @n = 8`, add}, want: 6},
+		"its own setting":        {script: []string{`B DO 0`, `A SET time_zone = '+09:00'`, `A` + addHour}, want: 10},
+		"a setting put back":     {dsn: "time_zone='%2B00:00'", script: []string{`B SET time_zone = '+09:00'`, `B SET time_zone = '+00:00'`, `A` + addHour}, want: 1},
+		"another's setting":      {script: []string{`B SET time_zone = '+09:07'`, `A` + addHour}, want: refused},
+		"its own table":          {script: []string{`B` + scratch, `B DROP TEMPORARY TABLE scratch`, `A` + scratch, `B DO 0`, `A` + addScratch}, want: 1},
+		"another's table":        {script: []string{`B` + scratch, `B INSERT INTO scratch VALUES (1)`, `A` + scratch, `A` + addScratch}, want: refused},
+		"its own PREPARE":        {script: []string{`B PREPARE s FROM 'SET @n = 8'`, `A PREPARE s FROM 'SET @n = 7'`, `A EXECUTE s`, add}, want: 7},
+		"another's PREPARE":      {script: []string{`A PREPARE s FROM 'SET @n = 7'`, `B PREPARE s FROM 'SET @n = 8'`, `A EXECUTE s`, add}, want: refused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			outside.Do(`CREATE TRIGGER sign BEFORE INSERT ON counts FOR EACH ROW SET NEW.n = COALESCE(@n, NEW.n)`,
+				`CREATE PROCEDURE give(a INT, OUT b INT) SET b = a`, `CREATE PROCEDURE take() SELECT 8 INTO @n`)
+			db := serveSteps(t, cluster, withParameters(outside.DSN, c.dsn))
+			a, err := db.Conn(t.Context())
+			sqltest.Check(t, err)
+			defer a.Close()
+			b, err := db.Conn(t.Context())
+			sqltest.Check(t, err)
+			defer b.Close()
+			if c.outside != "" {
+				_, err = b.ExecContext(t.Context(), c.outside)
+				sqltest.Check(t, err)
+			}
+			_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) (err error) {
+				for _, line := range c.script {
+					switch who, statement := line[0], line[2:]; {
+					case statement == "BeginTx":
+						var tx *sql.Tx
+						if tx, err = a.BeginTx(ctx, nil); err == nil {
+							defer func() { err = errors.Join(err, tx.Commit()) }()
+						}
+					case who == 'A':
+						_, err = a.ExecContext(ctx, statement)
+					case who == 'B':
+						_, err = b.ExecContext(ctx, statement)
+					default:
+						_, err = keelwright.Step(ctx, "yard", []byte(statement))
+					}
+					if err != nil {
+						return err
+					}
+				}
+				return nil
+			}, keelwright.ReadYourWrites())
+			got := outside.Number(`SELECT COALESCE(SUM(n), -1) FROM counts`)
+			if got != c.want || err != nil && !strings.Contains(err.Error(), "share a session") {
+				t.Errorf("Run = %v, and committed %d, want %d", err, got, c.want)
+			}
+		})
+	}
+}
+
+func TestConsecutiveStatementsKeepTheirSessionInABusyPool(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	db := serve(t, cluster, outside.DSN)
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		for _, statement := range []string{`SET @n = 7, time_zone = '+09:00'`, `INSERT INTO counts VALUES ('k', @n + HOUR(FROM_UNIXTIME(0)))`} {
+			if _, err := db.ExecContext(ctx, statement); err != nil {
+				return err
+			}
+			taken, err := db.Conn(t.Context()) // by another request
+			sqltest.Check(t, err)
+			defer taken.Close()
+		}
+		return nil
+	}, keelwright.ReadYourWrites())
+	sqltest.Check(t, err)
+	outside.WantTotal(16)
 }

@@ -46,6 +46,7 @@ type work struct {
 	insertIDs map[sqlwork.Sender]uint64 // of the senders before it
 	inserted  map[sqlwork.Sender]bool   // or may have
 	drawer    sqlwork.Sender            // the last that may have drawn from a sequence
+	sharing   sharing
 	pins      *pins
 	admitted  map[string]bool // see checkAgain
 }
@@ -96,7 +97,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 		return nil, err
 	}
 	w.catalog, w.pins, w.admitted = s.catalog.Load(), s.newPins(conn), map[string]bool{}
-	w.pins.inWork = true
+	w.pins.judgeStep, w.sharing.owners = w.judgeStep, map[string]*seat{}
 	w.insertIDs, w.inserted = map[sqlwork.Sender]uint64{}, map[sqlwork.Sender]bool{}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{
@@ -157,7 +158,7 @@ func (w *work) rollback(ctx context.Context) error {
 }
 
 // steps is the sender of a handler's statements.
-var steps sqlwork.Sender = new(byte)
+var steps = sqlwork.NewSender(new(sqlwork.Loan))
 
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {

@@ -45,6 +45,7 @@ type joined struct {
 	ctx  context.Context // the call's own, which ends with it
 
 	from     Sender
+	copies   bool   // the statement is a [Sentry]'s, which in MariaDB no rollback undoes
 	settings string // a statement that begins each of a guest's transactions
 }
 
@@ -214,7 +215,8 @@ func (j joined) run(ctx context.Context, in *tx, query string, exec func(context
 		return err
 	}
 	// Code often reads beside its own transaction, and would wait for itself.
-	beside := in == nil && j.open != nil && j.open.call == j.call && isSelect(query) && !j.dialect.WritesUnchecked(query)
+	beside := in == nil && j.open != nil && j.open.call == j.call &&
+		(j.copies && !j.dialect.FailureSpreads || isSelect(query) && !j.dialect.WritesUnchecked(query))
 	if in == nil && j.open != nil && !beside {
 		j.unlock()
 		if err := j.lockOutside(ctx); err != nil {

@@ -63,8 +63,11 @@ type Dialect struct {
 	Kill func(context.Context)
 }
 
-// A Sender stands for one of the application's connections, which all share the session.
-type Sender *byte
+// A Sender stands for one of the application's connections, which all share the session. Its Loan may be read only while it sends.
+type Sender *struct{ Loan *Loan }
+
+// NewSender returns one that is equal to no other.
+func NewSender(loan *Loan) Sender { return &struct{ Loan *Loan }{loan} }
 
 // A Session is a connection with an open transaction. It is safe for concurrent use.
 type Session struct {
