@@ -693,7 +693,7 @@ func TestCodeThatSwallowsErrorsMayAskForItsOwnResults(t *testing.T) {
 	}
 }
 
-// In each case a write comes earlier in the text than the question, and has not run by then.
+// In each case a write comes earlier in the text than the question, and has not set the count by then.
 func TestCodeThatHasNotYetWrittenSeesTheLastRowCount(t *testing.T) {
 	const write, ask = `INSERT INTO counts VALUES (UUID_SHORT(), 1); `, `SET @a = ROW_COUNT(); `
 	const oracle = `SET sql_mode = ORACLE`
@@ -713,6 +713,10 @@ func TestCodeThatHasNotYetWrittenSeesTheLastRowCount(t *testing.T) {
 			EXECUTE IMMEDIATE 'SET @a = CASE WHEN TRUE THEN ROW_COUNT() END'; END`}, `CALL p()`},
 		"another routine of a package": {[]string{oracle, `CREATE PACKAGE two AS PROCEDURE a; PROCEDURE b; END`,
 			`CREATE PACKAGE BODY two AS PROCEDURE a AS BEGIN ` + write + `END; PROCEDURE b AS BEGIN ` + ask + `END; END`, `CREATE PROCEDURE p AS BEGIN two.b; END`}, `CALL p()`},
+		"a trigger's insert, which leaves the count": {[]string{`CREATE TABLE noted AS SELECT 1 AS n`,
+			`CREATE TRIGGER a BEFORE UPDATE ON noted FOR EACH ROW BEGIN ` + write + ask + `END`}, `UPDATE noted SET n = 2`},
+		"the same in a trigger's procedure": {[]string{`CREATE TABLE noted AS SELECT 1 AS n`, `CREATE PROCEDURE p() BEGIN ` + write + ask + `END`,
+			`CREATE TRIGGER a BEFORE UPDATE ON noted FOR EACH ROW CALL p()`}, `UPDATE noted SET n = 2`},
 		"Oracle's spelling": {[]string{oracle, `CREATE PROCEDURE p AS BEGIN SET @a = SQL%ROWCOUNT; ` + write + `END`}, `CALL p()`},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -85,6 +85,7 @@ type walk struct {
 	judge     func(sqlwork.Tokens) error
 	visited   map[place]bool
 	asAnother bool // the code has another user's rights
+	inTrigger bool // it is a trigger, or one has called it
 	*reach
 }
 
@@ -110,14 +111,14 @@ type reach struct {
 }
 
 type place struct {
-	database, name     string
-	written, asAnother bool
+	database, name                string
+	written, asAnother, inTrigger bool
 }
 
 // checkReach refuses a statement that could write to a table without transactions, or reach code that is unreadable or that judge refuses.
 // All that judge refuses has one of the given words. With anyMode, the session may no longer have the sql_mode that it began with.
 func (s *Store) checkReach(c *catalog, query string, anyMode bool, judge func(sqlwork.Tokens) error, words ...string) (*reach, error) {
-	w := walk{s, c, judge, map[place]bool{}, false, &reach{objects: map[object]bool{}, send: query}}
+	w := walk{s, c, judge, map[place]bool{}, false, false, &reach{objects: map[object]bool{}, send: query}}
 	own, err := s.schema(w.catalog, w.catalog.own)
 	if err != nil || !w.mayNameADatabase(query) && !sqlwork.Mentions(query, worthReading...) && !mayHaveDo.MatchString(query) &&
 		!sqlwork.Mentions(query, words...) && !sqlwork.Mentions(query, own.names...) {
@@ -177,12 +178,14 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 	w.setsSession = w.setsSession || setsSession(t)
 	written := targets(t)
 	w.asksForWarnings = w.asksForWarnings || warnings.mayBeAskedFor(t)
+	rowCount := rowCount
+	rowCount.inTrigger = w.inTrigger
 	w.asksForResult = w.asksForResult || w.asksForWarnings || rowCount.mayBeAskedFor(t)
 	w.counts = w.counts || t.Has("found_rows", "(") || t.Has("sql_calc_found_rows")
 	w.readsCount = w.readsCount || t.Has("found_rows", "(") && !t.Has("sql_calc_found_rows")
 	name := func(i int) string { return strings.TrimPrefix(t.At(i), "'") } // it may look like a string; see checkBuilt
 	for i := range t {
-		at := place{database, name(i), allWritten || written[i], w.asAnother}
+		at := place{database, name(i), allWritten || written[i], w.asAnother, w.inTrigger}
 		isCall := t.At(i+1) == "(" || t.At(i+1) == "." || t.At(i-1) == "call" || t.At(i-3) == "call" || isBareCall(t, i)
 		switch qualifier := name(i - 2); {
 		case t.At(i-1) != ".":
@@ -236,7 +239,7 @@ func (w walk) visit(at place, isCall bool) error {
 	}
 	for _, routine := range in.names {
 		if isCall && in.code[at.name] == nil && mayDifferInAccents(at.name, routine) && in.code[routine] != nil {
-			if err := w.visit(place{at.database, routine, false, at.asAnother}, true); err != nil {
+			if err := w.visit(place{at.database, routine, false, at.asAnother, at.inTrigger}, true); err != nil {
 				return err
 			}
 		}
@@ -261,9 +264,10 @@ func (w walk) visit(at place, isCall bool) error {
 		return fmt.Errorf("in %s: %w", at.database, errHidden)
 	}
 	for name, runs := range map[string]bool{at.name: isCall, sqlwork.TriggersOf + at.name: at.written, sqlwork.View + at.name: true} {
-		next := place{at.database, name, at.written && strings.HasPrefix(name, sqlwork.View), at.asAnother || in.anothers[name]}
+		next := place{at.database, name, at.written && strings.HasPrefix(name, sqlwork.View), at.asAnother || in.anothers[name],
+			at.inTrigger || name == sqlwork.TriggersOf+at.name}
 		if code := in.code[name]; runs && code != nil && !w.visited[next] {
-			w.visited[next], w.asAnother = true, next.asAnother
+			w.visited[next], w.asAnother, w.inTrigger = true, next.asAnother, next.inTrigger
 			w.maySelect = w.maySelect || name == at.name && selects(code)
 			if err := cmp.Or(w.through(at.database, code, next.written), in.unreadable[name], w.noteLiterals(at.database, in.texts[name], code)); err != nil {
 				return fmt.Errorf("in %s: %w", name, err)

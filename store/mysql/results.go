@@ -165,6 +165,7 @@ type result struct {
 	isReadAt   func(t sqlwork.Tokens, i int) bool
 	replacedBy []string // these statements too
 	byWarning  bool     // and whatever else starts a handler
+	inTrigger  bool     // where an INSERT or a REPLACE leaves it alone, unless its rows come from a query
 }
 
 var (
@@ -210,7 +211,7 @@ func (r result) mayBeAskedFor(t sqlwork.Tokens) bool {
 			begins := slices.Contains([]string{"", "begin", "atomic", "then", "else", "do", "loop", "repeat"}, piece.At(i-1))
 			switch token {
 			case "insert", "replace": // each is a function too
-				writes = writes || begins && piece.At(i+1) != "("
+				writes = writes || begins && piece.At(i+1) != "(" && (!r.inTrigger || insertsQuery(piece[i:]))
 			case "update", "delete":
 				writes = writes || begins
 			case "then", "do", "loop", "handler", "leave", "return", "goto":
@@ -240,6 +241,10 @@ func (r result) mayBeAskedFor(t sqlwork.Tokens) bool {
 		hasItsOwn, start = isInside && (hasItsOwn || writes || replaces && len(blocks) > 0), start+len(piece)+1
 	}
 	return false
+}
+
+func insertsQuery(t sqlwork.Tokens) bool {
+	return t.Has("select") && !t.Has("values") && !t.Has("value") && !t.Has("set")
 }
 
 func readsRowCount(t sqlwork.Tokens, i int) bool {

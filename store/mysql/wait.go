@@ -69,7 +69,7 @@ func waiting(ctx context.Context, conn *sql.Conn, wait time.Duration, handler fu
 // repeatable matches a statement that the server undoes whole if it fails, which a CALL or a compound statement is not.
 var repeatable = regexp.MustCompile(`(?i)^(\s|--\n|--[ \t\r][^\n]*\n)*(select|insert|update|delete|replace)\b[^;]*[;\s]*$`)
 
-// leftoverWords has a word of all that findLeftover finds.
+// leftoverWords has a word of all that findLeftover finds, and of a question about the last statement.
 var leftoverWords = []string{"@", "last_insert_id", "row_count", "rowcount", "found_rows", "lastval", "currval", "previous"}
 
 var errLeftover = errors.New("it may use what an attempt that failed has left in the session")
@@ -88,9 +88,6 @@ func findLeftover(t sqlwork.Tokens) error {
 			return errLeftover
 		}
 	}
-	if rowCount.mayBeAskedFor(t) || warnings.mayBeAskedFor(t) {
-		return errLeftover
-	}
 	return nil
 }
 
@@ -102,7 +99,7 @@ func (s *Store) sendThenWait(query string, send func(query string) error) error 
 	if number(err) != lockWaitTimeout || !s.mariaDB || s.workWait == 0 || !repeatable.MatchString(query) {
 		return err
 	}
-	if _, unfit := s.checkReach(s.catalog.Load(), query, true, findLeftover, leftoverWords...); unfit != nil {
+	if reach, unfit := s.checkReach(s.catalog.Load(), query, true, findLeftover, leftoverWords...); unfit != nil || reach.asksForResult {
 		return err
 	}
 	began := time.Now()
