@@ -26,7 +26,12 @@ group has saved it; then run this again. "keelwright credentials" lists holders 
 If the cluster trusts an external issuer, revoking a holder also refuses every certificate that
 the issuer has signed or will sign under that name. Revoking a key lets the issuer renew it.
 
-A service that is shut out keeps its locks until it has a new credential.`,
+A service that is shut out keeps its locks until it has a new credential.
+
+A service's key that you name is taken for stolen. If it gave the service's name to a store, an
+earlier store can have the name again, and the copies that it turned away are forgotten. So stop
+every store but the right one first. With --replaced, keys and files are shut out and the stores
+stay as they are. If such a key turns out to have leaked, revoke it again without --replaced.`,
 		Example: `  keelwright revoke client/quotes --authority prod/authority.toml
   keelwright revoke prod/admins/on-call.toml --authority prod/authority.toml
   keelwright revoke --replaced --authority prod/authority.toml    # after keelwright rotate`,
@@ -49,9 +54,9 @@ A service that is shut out keeps its locks until it has a new credential.`,
 			return nil
 		},
 	}
-	cmd.Flags().BoolVar(&revocation.Replaced, "replaced", false, "revoke every credential that rotate or replace has superseded")
+	cmd.Flags().BoolVar(&revocation.Replaced, "replaced", false, "revoke every credential that rotate or replace has superseded, and take no key for stolen")
 	// --force revokes without waiting until the old credentials are seen to be unused; the time saved was not measured. It is
-	// off because a service that is shut out keeps its locks. Turn it on if a key has leaked. See journal/credentials.md.
+	// off because a service that is shut out keeps its locks. Turn it on if a key has leaked, and then revoke that key by name too. See journal/credentials.md.
 	cmd.Flags().BoolVar(&revocation.Force, "force", false, "with --replaced, even those that may still be in use; with a holder, even one that is not listed")
 	flags.register(cmd)
 	return cmd

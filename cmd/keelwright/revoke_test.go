@@ -14,6 +14,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/store/embedded"
 )
 
 // copyFile copies a file of the shell's folder.
@@ -262,4 +263,85 @@ func TestTheLateEndOfARotationUndoesNoRevocation(t *testing.T) {
 	restart()
 	s.dial("honest.toml")
 	s.shutOut("stolen.toml")
+}
+
+// A folder holds a store of the service "yard".
+type folder struct {
+	shell
+	path string
+}
+
+func (s shell) newFolder() folder { return folder{s, s.TempDir()} }
+
+// serve runs the store until it is turned away, or else until a commit has reached it.
+func (f folder) serve(cluster string, generation uint64) (served bool) {
+	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+	defer cancel()
+	db := must(embedded.Open(f.path, func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
+	defer db.Close()
+	stopped := make(chan error, 1)
+	go func() {
+		stopped <- keelwright.Serve(ctx, filepath.Join(f.dir, cluster, "services/yard.toml"), db, keelwright.WithStoreGeneration(generation))
+	}()
+	for len(stopped) == 0 && !served {
+		served = f.canCommit(cluster + "/client.toml")
+	}
+	cancel()
+	if err := <-stopped; !served && !errors.Is(err, keelwright.ErrWrongStore) {
+		f.Fatalf("the store was neither served nor turned away: %v", err)
+	}
+	return served
+}
+
+// The second store may be an operator's or a thief's. Only the way in which its key is revoked says which.
+func TestOnlyAKeyThatIsRevokedAsStolenGivesUpItsName(t *testing.T) {
+	for name, c := range map[string]struct {
+		revoke []string
+		stolen bool
+	}{
+		"replaced":                 {[]string{"--replaced --force"}, false},
+		"replaced, by its file":    {[]string{"--replaced --force old.toml"}, false},
+		"by its file":              {[]string{"old.toml"}, true},
+		"replaced, and then named": {[]string{"--replaced --force", "old.toml"}, true},
+		"by its holder":            {[]string{"service/yard"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const authority = " --authority c/authority.toml"
+			s := newShell(t)
+			s.found(3)
+			s.serveThree()
+			first, second := s.newFolder(), s.newFolder()
+			if !first.serve("c", 0) || !second.serve("c", 1) {
+				t.Fatal("set-up: the name has not gone from one store to the other")
+			}
+			s.copyFile("c/services/yard.toml", "old.toml")
+			s.ok("rotate c/services/yard.toml" + authority)
+			for _, what := range c.revoke {
+				s.eventually("revoke "+what+authority, "saved by acceptors 0, 1, 2")
+			}
+			s.ok("rotate c/services/yard.toml" + authority) // since revoking the holder shuts out the new key too
+			if back := first.serve("c", 0); back != c.stolen {
+				t.Errorf("the first store has the name again: %v", back)
+			}
+		})
+	}
+}
+
+func TestAStoreOfAnotherClusterDoesNotGetANameAfterATheft(t *testing.T) {
+	s := newShell(t)
+	s.found(3)
+	s.serveThree()
+	s.start("dev --json --acceptors 1 --services yard", new(listing)) // which, unlike others, does not tie a store to itself
+	right, wrong := s.newFolder(), s.newFolder()
+	if !right.serve("c", 0) || !wrong.serve("keelwright-dev", 0) {
+		t.Fatal("set-up: each store has not served its own cluster")
+	}
+	s.eventually("revoke service/yard --authority c/authority.toml", "saved by acceptors 0, 1, 2")
+	s.ok("rotate c/services/yard.toml --authority c/authority.toml")
+	if wrong.serve("c", 0) {
+		t.Fatal("a store that has only served another cluster has been given the name")
+	}
+	if !right.serve("c", 0) {
+		t.Error("the right store does not have its name back")
+	}
 }

@@ -9,8 +9,9 @@ package protocol
 // passed on to every acceptor, so one that offered the name wrongly, or has lost its disk, is soon put right.
 //
 // An operator raises the generation, to give a name to another store. So can a thief. A binding therefore notes the
-// key that made it, and once that is revoked, the first store that has had the name before gets the next generation.
-// An empty store does not, since the revoked key may just as well have been the right store's own.
+// key that made it. Once that is revoked as stolen, the next generation goes to the bound store if that is connected
+// with a good key, and otherwise to the first that has had the name before. An empty store does not get it, since the
+// stolen key may just as well have been the right store's own. A key that was merely replaced changes nothing.
 
 // A StoreID is a random number that is kept with a store's data.
 type StoreID uint64

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,7 +21,8 @@ type contest struct {
 	peers             protocol.Peer
 	now               protocol.Time
 	storeTime         time.Duration // what a job with marks takes
-	revoked           string        // a key
+	revoked           string        // a key, as stolen
+	replaced          string        // a key that is revoked too
 	layout            protocol.Layout
 	served            map[protocol.StoreID]bool // those that have ever spoken for the service
 }
@@ -70,7 +72,7 @@ func (*contestant) Distance(protocol.Peer) time.Duration              { return 0
 func (*contestant) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
 
 func newContest(seed uint64, groups int) *contest {
-	c := &contest{Rand: rand.New(rand.NewPCG(seed, 0)), served: map[protocol.StoreID]bool{}, revoked: "none"}
+	c := &contest{Rand: rand.New(rand.NewPCG(seed, 0)), served: map[protocol.StoreID]bool{}, revoked: "none", replaced: "none"}
 	for g := range protocol.GroupID(groups) {
 		c.layout.Groups = append(c.layout.Groups, protocol.Group{ID: g, Stage: protocol.Active, Hosts: make([]protocol.Host, 3)})
 	}
@@ -109,7 +111,9 @@ func (c *contest) restart(n *contestant) {
 		n.Machine, n.refused = p, false
 		return
 	}
-	a := acceptor.New(acceptor.Config{Self: n.who.Member, Group: n.who.Group, Size: 3, Layout: c.layout, Epochs: acceptor.DefaultEpochs, Rand: c.Rand, Revoked: func(key string) bool { return key == c.revoked }}, n, n)
+	stolen := func(key string) bool { return key == c.revoked }
+	revoked := func(key string) bool { return stolen(key) || key == c.replaced }
+	a := acceptor.New(acceptor.Config{Self: n.who.Member, Group: n.who.Group, Size: 3, Layout: c.layout, Epochs: acceptor.DefaultEpochs, Rand: c.Rand, Revoked: revoked, Stolen: stolen}, n, n)
 	n.Machine, n.log = a, n.log[:n.synced]
 	for i, record := range n.log {
 		a.Replay(uint64(i+1), record)
@@ -332,5 +336,145 @@ func TestOneNameHasOneStore(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// rekey gives every store a key, with which it connects anew.
+func (c *contest) rekey(key string) {
+	for _, n := range c.stores {
+		c.isolate(n)
+		n.who.Key = key
+	}
+	c.heal()
+}
+
+// sweep lets the acceptors' timers run for a few seconds.
+func (c *contest) sweep() {
+	for range 6 {
+		c.now += 500 * time.Millisecond
+		for _, a := range c.acceptors {
+			a.Tick(c.now)
+		}
+		c.heal()
+	}
+}
+
+// comeBack starts a store again that has had the name before, with the key "new".
+func (c *contest) comeBack(n *contestant) {
+	n.who.Key, n.served, n.spoke, c.stores = "new", true, false, append(c.stores, n)
+	c.restart(n)
+}
+
+// shutOut has the ways in which a store comes to be turned away, while everybody has the key "old". Each
+// returns that store, which has been stopped.
+var shutOut = map[string]func(c *contest) *contestant{
+	"a store that was replaced": func(c *contest) *contestant {
+		former := c.serveVolume(volume{}, 0)
+		c.rekey("old")
+		c.remove(former)
+		c.serve(2, 1)
+		c.rekey("old")
+		return former
+	},
+	"a known copy": func(c *contest) *contestant {
+		original := c.serveVolume(volume{}, 0)
+		c.rekey("old")
+		twin := c.serveVolume(maps.Clone(original.volume), 0)
+		twin.who.Key = "old"
+		c.heal()
+		c.remove(twin)
+		return twin
+	},
+	"one side of a dispute": func(c *contest) *contestant {
+		original := c.serveVolume(volume{}, 0)
+		c.rekey("old")
+		c.remove(original)
+		twin := c.serveVolume(maps.Clone(original.volume), 0)
+		c.rekey("old")
+		c.stores = append(c.stores, original)
+		c.heal()
+		c.remove(original)
+		c.remove(twin)
+		return twin
+	},
+}
+
+// staysOut changes the key, has the old one revoked, and then starts the wrong store while the right one is down.
+func staysOut(t *testing.T, story func(*contest) *contestant, revoke func(*contest)) {
+	for seed := range uint64(20) {
+		c := newContest(seed, 1+int(seed%2))
+		wrong := story(c)
+		c.rekey("new")
+		revoke(c)
+		c.sweep()
+		for _, n := range slices.Clone(c.stores) {
+			c.remove(n)
+		}
+		for _, a := range c.acceptors[:int(seed%4)] {
+			c.restart(a)
+		}
+		c.comeBack(wrong)
+		if c.pass(3 * time.Second); wrong.spoke || !wrong.refused && wrong.marker.found != participant.Copy {
+			t.Fatalf("seed %d: a store that had been turned away has been let in", seed)
+		}
+	}
+}
+
+func TestARotationLetsInNoStoreThatWasTurnedAway(t *testing.T) {
+	for name, story := range shutOut {
+		t.Run(name, func(t *testing.T) {
+			withControl(t, "the old key stays good", func(t *testing.T, isControl bool) {
+				staysOut(t, story, func(c *contest) {
+					if !isControl {
+						c.replaced = "old"
+					}
+				})
+			})
+		})
+	}
+	t.Run("while the right one is down throughout", func(t *testing.T) {
+		staysOut(t, withoutTheRightStore(shutOut["a store that was replaced"]), func(c *contest) { c.replaced = "old" })
+	})
+}
+
+func withoutTheRightStore(story func(*contest) *contestant) func(*contest) *contestant {
+	return func(c *contest) *contestant {
+		wrong := story(c)
+		for _, n := range slices.Clone(c.stores) {
+			c.remove(n)
+		}
+		return wrong
+	}
+}
+
+// What a stolen key said of the stores is withdrawn, also where it was its rightful holder that said it.
+func TestATheftLetsInNoStoreThatWasTurnedAway(t *testing.T) {
+	for name, story := range shutOut {
+		t.Run(name, func(t *testing.T) {
+			withOpenBug(t, "core-251", "another key was stolen", func(t *testing.T, isControl bool) {
+				staysOut(t, withoutTheRightStore(story), func(c *contest) {
+					if c.revoked = "old"; isControl {
+						c.revoked = "another"
+					}
+				})
+			})
+		})
+	}
+}
+
+// The former store asks between the revocation and the acceptors' next sweep.
+func TestAConnectedStoreKeepsItsNameWhenItsOldKeyIsRevokedAsStolen(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		c := newContest(seed, 1+int(seed%2))
+		former := shutOut["a store that was replaced"](c)
+		right := c.stores[0]
+		c.rekey("new")
+		c.revoked = "old"
+		c.comeBack(former)
+		c.heal()
+		if c.sweep(); former.spoke || !former.refused || !right.speaks() {
+			t.Fatalf("seed %d: the name has gone to a store that was replaced", seed)
+		}
 	}
 }

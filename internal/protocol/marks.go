@@ -46,7 +46,7 @@ type StoreMark struct {
 	Judge      SeriesID // the writer who gave it its state, if that was another
 	Service    string
 	Generation uint64 // of the service's binding, when the writer last posted
-	Key        string // of the credential that last changed it, with whose revocation it ends
+	Key        string // of the credential that last changed it, and it ends if that is revoked as stolen
 	Live       bool   // in a Board: the writer is connected, and answers
 }
 
@@ -68,10 +68,10 @@ func MarkSeries(random uint64) SeriesID { return SeriesID(random | 0xffff<<48) }
 // IsMark reports whether a series is one for marks.
 func (s SeriesID) IsMark() bool { return s == MarkSeries(uint64(s)) }
 
-// ServedMark is the floor that a store is given once it has had a service's name.
-func ServedMark(service string) Epoch {
+// ServedMark is the floor that a store is given once it has had a service's name. Another cluster's does not count.
+func ServedMark(cluster, service string) Epoch {
 	h := fnv.New64a()
-	h.Write([]byte(service))
+	h.Write([]byte(cluster + "/" + service))
 	return Epoch{MarkSeries(h.Sum64()), 1}
 }
 

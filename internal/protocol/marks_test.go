@@ -432,7 +432,7 @@ func newVeteran() *veteran {
 	v := &veteran{contestant: c.serveVolume(volume{}, 0), version: 1 << 20}
 	c.heal()
 	for writer := range v.volume {
-		if writer != protocol.ServedMark("vessel").Series {
+		if writer != protocol.ServedMark("", "vessel").Series {
 			v.own = protocol.StoreMark{Writer: writer, Count: 1, State: protocol.Superseded}
 		}
 	}

@@ -51,7 +51,7 @@ func (p *Participant) identify() error {
 	case id == 0:
 		return errors.New("its Identity returned 0")
 	case p.storeID == 0:
-		served, err := p.hasReached(protocol.ServedMark(slices.Min(p.host.Services)))
+		served, err := p.hasReached(protocol.ServedMark(p.machine.Cluster, slices.Min(p.host.Services)))
 		if err != nil {
 			return fmt.Errorf("reading whether it has served before: %w", err)
 		}

@@ -66,6 +66,15 @@ var basicBugs = []bug{
 	{"revocation-frees-a-name", "Once a binding's key is revoked, an empty store can have the name.", []edit{
 		{protocol, "bd.lapsed(name) && (m.Served || m.Confirmed) &&", "bd.lapsed(name) &&"},
 	}},
+	{"rotation-frees-a-name", "A binding lapses with a key that was merely replaced.", []edit{
+		{protocol, "bd.stolen(b.Key)", "bd.revoked(b.Key)"},
+	}},
+	{"rotation-forgets-a-copy", "Marks end with a key that was merely replaced.", []edit{
+		{protocol, "bd.stolen(m.Key)", "bd.revoked(m.Key)"},
+	}},
+	{"newcomer-beats-the-sweep", "After a theft, a newcomer can take the name of a store that is connected with a good key.", []edit{
+		{protocol, " && !bd.heldAgainst(m.Store, name)", ""},
+	}},
 	{"copy-vouched-for", "A replica vouches for a newcomer whose mark it has not found.", []edit{
 		{protocol, "w.verdict = protocol.Foreign", "w.verdict = protocol.Vouched"},
 	}},

@@ -25,6 +25,8 @@ type hostility struct {
 	stolen    string        // the hostile service's name, if there is one
 	revokedAt time.Duration // [protocol.Never] until then
 	overheard overheard
+
+	replacedKeys map[string]bool // revoked too, though nobody stole them; see rivals.go
 }
 
 type hostile struct {
@@ -37,7 +39,7 @@ type hostile struct {
 }
 
 func (w *world) addHostiles() {
-	w.revokedAt = protocol.Never
+	w.revokedAt, w.replacedKeys = protocol.Never, map[string]bool{}
 	if w.hostileService {
 		w.addStore() // so that some service is out of its reach
 		w.stolen = pick(w.dice, w.services...)
@@ -72,7 +74,9 @@ func (w *world) revoke() {
 	w.enforce()
 }
 
-func (w *world) isRevoked(key string) bool {
+func (w *world) isRevoked(key string) bool { return w.isStolen(key) || w.replacedKeys[key] }
+
+func (w *world) isStolen(key string) bool {
 	return w.revokedAt != protocol.Never && slices.ContainsFunc(w.hostiles, func(h *hostile) bool { return h.key == key })
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/x509"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,6 +17,7 @@ import (
 // In some runs the first store gets them in peace, and rival stores then keep asking for them. In the others it
 // first asks amid the faults. No rival may ever be given work, no right store may be turned away or kept waiting,
 // and P4 is excused nothing. Or a thief takes a name, and the right store must have it again after the revocation.
+// Where there are rivals, the first store's keys are rotated too, which must change none of this.
 
 // FirstRivalSeed is the first seed whose stores claim their names. It has no steps.
 const FirstRivalSeed = 3_000_000_000
@@ -23,6 +25,7 @@ const FirstRivalSeed = 3_000_000_000
 const (
 	rivalsTurnedAway = "rival.TurnedAway"
 	namesStolen      = "rival.NamesStolen"
+	keysReplaced     = "rival.KeysReplaced"
 )
 
 // withClaims keeps rivals, thieves and restores apart, since each excuses what another must not do.
@@ -43,6 +46,9 @@ func (p *plan) withClaims(d dice) {
 
 // claim reads the store's identity, which takes a moment.
 func (p *participant) claim() {
+	if p.w.rivals && p.store == p.w.stores[0] && p.life > 1 {
+		p.rotate()
+	}
 	p.machine.RequireClaim(func(b protocol.Binding, final bool) {
 		if final {
 			p.turnAway(fmt.Sprintf("by %+v", b))
@@ -50,8 +56,15 @@ func (p *participant) claim() {
 	})
 	p.machine.RequireMarks(p)
 	p.later(p.w.between(10*us, 20*ms), func() {
-		p.machine.Claim(p.store.identity(), 0, p.store.floors[protocol.ServedMark(slices.Min(p.store.services)).Series] > 0)
+		p.machine.Claim(p.store.identity(), 0, p.store.floors[protocol.ServedMark(p.machine.Cluster, slices.Min(p.store.services)).Series] > 0)
 	})
+}
+
+// rotate gives a life a key of its own, and revokes the last one's as replaced.
+func (p *process) rotate() {
+	p.w.count(keysReplaced)
+	p.w.replacedKeys[string(pki.KeyOf(p.certificate))] = true
+	p.certificate = &x509.Certificate{URIs: p.certificate.URIs, RawSubjectPublicKeyInfo: fmt.Append(nil, p.index, p.life)}
 }
 
 func (s *store) identity() protocol.StoreID { return protocol.StoreID(s.processes[0].index + 1) }

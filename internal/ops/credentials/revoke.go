@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/pki"
@@ -14,7 +15,7 @@ import (
 // A Revocation says which credentials are to be shut out.
 type Revocation struct {
 	Names    []string // each is a holder, a key, or the file of a profile or of a certificate
-	Replaced bool     // also all that have been replaced, provided that none is in use
+	Replaced bool     // also all that have been replaced, provided that none is in use; no key is then taken for stolen
 	Force    bool     // even if one is, or may be; and also a holder that is neither listed nor connected
 }
 
@@ -26,7 +27,7 @@ func (o Operator) Revoke(ctx context.Context, r Revocation) (keys []pki.KeyID, p
 				return err
 			}
 		}
-		var terms []pki.KeyID
+		var terms, thefts []pki.KeyID
 		for _, name := range r.Names {
 			named, err := l.keysNamed(a, name, r.Force)
 			if err != nil {
@@ -35,10 +36,25 @@ func (o Operator) Revoke(ctx context.Context, r Revocation) (keys []pki.KeyID, p
 			if keys = append(keys, named...); l.isHolder(name, r.Force) {
 				terms = append(terms, a.CurrentTerms(name)...)
 			}
+			if !r.Replaced || l.isHolder(name, r.Force) {
+				thefts = append(thefts, l.thefts(named)...)
+			}
 		}
-		return a.Revoke(append(terms, keys...)...)
+		return a.Revoke(slices.Concat(terms, thefts, keys)...)
 	})
 	return keys, p, err
+}
+
+// thefts returns the entries that say that some keys may have been stolen. The list has little room, so it
+// leaves out the keys that are known not to be a service's, which have no say about stores.
+func (l Ledger) thefts(keys []pki.KeyID) (thefts []pki.KeyID) {
+	for _, key := range keys {
+		i := slices.IndexFunc(l.Entries, func(e Entry) bool { return e.Key == key })
+		if i < 0 || strings.HasPrefix(l.Entries[i].Holder, pki.RoleService.String()+"/") {
+			thefts = append(thefts, pki.TheftOf(key))
+		}
+	}
+	return thefts
 }
 
 // isHolder takes only a listed name without force, since a mistyped one would otherwise seem to work.

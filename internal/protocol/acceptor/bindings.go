@@ -51,10 +51,10 @@ func (bd *binder) reconsider() {
 	}
 }
 
-// sweep ends what revoked keys have done, and takes in the posts that had to wait.
+// sweep ends what stolen keys have done, and takes in the posts that had to wait.
 func (bd *binder) sweep() {
 	for name, board := range bd.boards {
-		bd.boards[name] = slices.DeleteFunc(board, func(m protocol.StoreMark) bool { return bd.revoked(m.Key) })
+		bd.boards[name] = slices.DeleteFunc(board, func(m protocol.StoreMark) bool { return bd.stolen(m.Key) })
 	}
 	for _, s := range bd.peers.subscribers {
 		if s.Role != protocol.RoleParticipant {
@@ -68,10 +68,19 @@ func (bd *binder) sweep() {
 	}
 }
 
-// lapsed reports whether a name's binding rests on a key that has been revoked.
+// lapsed reports whether a name's binding rests on a key that has been revoked as stolen.
 func (bd *binder) lapsed(name string) bool {
 	b := bd.bindings[name]
-	return b.Key != "" && bd.revoked(b.Key) || b.RivalKey != "" && bd.revoked(b.RivalKey)
+	return b.Key != "" && bd.stolen(b.Key) || b.RivalKey != "" && bd.stolen(b.RivalKey)
+}
+
+// heldAgainst reports whether a name's store is another, and is here with a key that is good. A thief's is not, so
+// the name is then no newcomer's to take, although that store's own claim may have to wait for the next sweep.
+func (bd *binder) heldAgainst(store protocol.StoreID, name string) bool {
+	holder, svc := bd.bindings[name].Store, bd.peers.services[name]
+	return holder != store && svc != nil && slices.ContainsFunc(svc.sessions, func(s *session) bool {
+		return s.claim.Confirmed && s.claim.Store == holder && !bd.revoked(s.Key)
+	})
 }
 
 func (bd *binder) consider(s *session) {
@@ -80,7 +89,7 @@ func (bd *binder) consider(s *session) {
 	for i, name := range s.Services {
 		news[i] = protocol.Binding{Service: name, Generation: m.Generation, Store: m.Store, Confirmed: m.Confirmed, Key: s.Key}
 		b, bound := bd.bindings[name]
-		if bd.lapsed(name) && (m.Served || m.Confirmed) && !bd.revoked(s.Key) {
+		if bd.lapsed(name) && (m.Served || m.Confirmed) && !bd.revoked(s.Key) && !bd.heldAgainst(m.Store, name) {
 			news[i].Generation = max(m.Generation, b.Generation+1)
 		}
 		// All the names are offered or none, so that a store which is turned away keeps none from the right one.

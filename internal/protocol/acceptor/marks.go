@@ -177,7 +177,7 @@ func (bd *binder) learnMarks(news []protocol.StoreMark) (changed, moved []protoc
 		if found {
 			m = old.Merge(n)
 		}
-		if found && m == old || bd.revoked(n.Key) {
+		if found && m == old || bd.stolen(n.Key) {
 			continue
 		}
 		// A verdict stays under its judge's key, although the writer goes on to raise the count.

@@ -271,7 +271,7 @@ func (p *Participant) mark() {
 		s.worked, s.wroteAt, s.raiseAt = false, p.Now, p.Now+markInterval
 	}
 	if s.own.Count == 0 {
-		raise = append(raise, protocol.ServedMark(slices.Min(p.Services)))
+		raise = append(raise, protocol.ServedMark(p.Cluster, slices.Min(p.Services)))
 	}
 	s.busy = true
 	s.Mark(raise, s.seeking)

@@ -2,7 +2,7 @@
 //
 // A few processes each serve one of two volumes. The second volume is a copy of the first, made at any moment. The
 // board stands for a majority of the acceptors, so a post is one step. A process looks at the board in one step and
-// acts in another, any process may seem dead at any time, and no timer holds anybody back.
+// acts in another, any process may seem dead or have its key replaced at any time, and no timer holds anybody back.
 package marks
 
 import "fmt"
@@ -18,6 +18,7 @@ type Rules struct {
 	OneWayProof     bool // one that is vouched for need not have its voucher's mark
 	CallSuperseded  bool // the acceptors give work to one whose mark has been set aside
 	ForgetCopies    bool // a store with a foreign mark may be served alone
+	LapseOnRotation bool // a verdict ends when its judge's key is replaced
 }
 
 type markState uint8
@@ -60,6 +61,7 @@ type state struct {
 	board     [processes]markState
 	volumes   [2]set // whose marks each has
 	copied    bool
+	lapsed    set // whose verdicts the board no longer shows
 }
 
 func (s state) inState(want markState) (all set) {
@@ -86,6 +88,11 @@ func (r Rules) next(s state) (all []state, broken string) {
 		n.volumes[1], n.copied = s.volumes[0], true
 		all = append(all, n)
 	}
+	if r.LapseOnRotation {
+		n := s
+		n.lapsed = s.inState(foreign)
+		all = append(all, n)
+	}
 	for i, p := range s.processes {
 		me, has := set(1<<i), s.volumes[p.volume]
 		others := s.inState(serving) &^ me
@@ -106,11 +113,11 @@ func (r Rules) next(s state) (all []state, broken string) {
 		case wrote:
 			step(asked, func(n *state) { n.raise(me, asking) })
 		case asked:
-			known := s.inState(foreign)&has != 0
+			known, shown := s.inState(foreign)&has != 0, s.inState(foreign)&^s.lapsed
 			switch {
 			case s.board[i] == vouched && (p.voucher&others&has != 0 || r.OneWayProof):
 				step(looked, func(n *state) { n.processes[i].vouched = true })
-			case s.board[i] == foreign, known && !r.ForgetCopies:
+			case shown.has(i), shown&has != 0 && !r.ForgetCopies:
 				step(stopped, nil)
 			case known:
 				return nil, "a known copy takes over"

@@ -21,6 +21,7 @@ func TestEachWeakenedRuleFails(t *testing.T) {
 		{OneWayProof: true}:     "both volumes are served",
 		{CallSuperseded: true}:  "both volumes are served",
 		{ForgetCopies: true}:    "a known copy takes over",
+		{LapseOnRotation: true}: "a known copy takes over",
 	} {
 		if _, err := rules.Check(); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("with %+v the model found %v, and should find that %s", rules, err, want)
