@@ -269,6 +269,45 @@ func TestAStoreThatIsExchangedWhileItIsServedStops(t *testing.T) {
 	}
 }
 
+// A swapped store is exchanged for one that holds a part, just after its identity has been read.
+type swapped struct {
+	exchangeable
+	foreign keelwright.Part
+	touched *atomic.Bool
+}
+
+func (s swapped) Held(ctx context.Context) ([]keelwright.Part, error) {
+	if s.exchanged.Load() != 0 {
+		return []keelwright.Part{s.foreign}, nil
+	}
+	return s.DB.Held(ctx)
+}
+
+func (s swapped) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
+	s.touched.CompareAndSwap(false, part == s.foreign)
+	return s.DB.Recover(ctx, part, raise)
+}
+
+// The part may be another cluster's, which ours would abort.
+func TestAStoreThatIsExchangedHasNoneOfItsPartsAdopted(t *testing.T) {
+	t.Parallel()
+	cluster, ready := keelwrighttest.New(t), make(chan struct{})
+	tx, err := cluster.Client().Begin(patiently(t), keelwright.Op{Service: "vessel"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	store := swapped{exchangeable{openVessel(t), new(atomic.Uint64)}, keelwright.Part{Tx: tx.ID(), Service: "vessel"}, new(atomic.Bool)}
+	service, err := keelwright.Start(patiently(t), cluster.ServiceProfile("vessel"), store, keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	<-ready
+	store.exchanged.Store(1)
+	if err := service.Wait(); !errors.Is(err, keelwright.ErrWrongStore) || store.touched.Load() {
+		t.Errorf("Wait returned %v, and whether the part was recovered is %t", err, store.touched.Load())
+	}
+}
+
 // A crowded store can give its identity only once, as when that takes a connection and its database has no more.
 type crowded struct {
 	*embedded.DB

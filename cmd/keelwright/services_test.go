@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,11 +50,7 @@ func TestAStoreIsServedInAnotherClusterOnlyOnAnOperatorsWord(t *testing.T) {
 	}
 	db := must(embedded.Open(t.TempDir(), func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
 	defer db.Close()
-	serve := func(profile string) error { // until it is ready
-		ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
-		defer cancel()
-		return keelwright.Serve(ctx, profile, db, keelwright.WithTrace(keelwright.Trace{Ready: cancel}))
-	}
+	serve := func(profile string) error { return s.serveUntilReady(profile, db) }
 	live, staging := filepath.Join(s.dir, "live/services/yard.toml"), filepath.Join(s.dir, "staging/services/yard.toml")
 	test := keelwrighttest.New(t).ServiceProfile("yard")
 	for _, profile := range []string{test, live, live} { // a test's cluster does not keep the store
@@ -76,4 +73,42 @@ func TestAStoreIsServedInAnotherClusterOnlyOnAnOperatorsWord(t *testing.T) {
 	if err := serve(test); !errors.Is(err, keelwright.ErrWrongStore) {
 		t.Errorf("with the word for another cluster, Serve returned %v", err)
 	}
+}
+
+// A racing store runs a function between two of the questions with which a participant starts.
+type racing struct {
+	*embedded.DB
+	asked    *atomic.Int32
+	meantime func()
+}
+
+func (s racing) Confirm(ctx context.Context, part keelwright.Part) error {
+	err := s.DB.Confirm(ctx, part)
+	if s.asked.Add(1) == 2 { // the first is whether it has served, and the second whether it is this cluster's
+		s.meantime()
+	}
+	return err
+}
+
+func TestAReplicaIsNotTurnedAwayByAnothersFirstStart(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	db := must(embedded.Open(t.TempDir(), func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
+	defer db.Close()
+	profile := filepath.Join(s.dir, "c/services/yard.toml")
+	store := racing{db, new(atomic.Int32), func() {
+		if err := s.serveUntilReady(profile, db); err != nil {
+			t.Error(err)
+		}
+	}}
+	if err := s.serveUntilReady(profile, store); err != nil {
+		t.Error(err)
+	}
+}
+
+func (s shell) serveUntilReady(profile string, store keelwright.Store) error {
+	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+	defer cancel()
+	return keelwright.Serve(ctx, profile, store, keelwright.WithTrace(keelwright.Trace{Ready: cancel}))
 }

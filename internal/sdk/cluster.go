@@ -25,13 +25,20 @@ func clusterMark(name string) protocol.Epoch {
 
 // checkCluster comes before the store's parts are first listed.
 func (p *Participant) checkCluster(storeID uint64) error {
-	if !p.profile.IsTemporary() {
-		if ours, err := p.hasReached(clusterMark(p.profile.Cluster)); ours || err != nil {
-			return err
+	isOurs := func() (bool, error) {
+		if p.profile.IsTemporary() {
+			return false, nil
 		}
+		return p.hasReached(clusterMark(p.profile.Cluster))
+	}
+	if ours, err := isOurs(); ours || err != nil {
+		return err
 	}
 	move := fmt.Sprintf("%016x/%s", storeID, p.profile.Cluster)
 	if taken, err := p.hasReached(clusterMark("")); !taken || os.Getenv(moveVariable) == move {
+		return err
+	}
+	if ours, err := isOurs(); ours || err != nil { // a replica may have written both floors just now
 		return err
 	}
 	return fmt.Errorf("%w: it belongs to another cluster, and this one would abort the parts that it holds. Check the profile and the connection string. "+

@@ -245,5 +245,21 @@ func (p *Participant) review(floors []protocol.Epoch) ([]protocol.Part, error) {
 			return nil, err
 		}
 	}
-	return p.cfg.Store.Held(p.ctx)
+	held, err := p.cfg.Store.Held(p.ctx)
+	if err == nil && p.noteListed(held) {
+		err = p.identify()
+	}
+	return held, err
+}
+
+// noteListed reports whether some part is now listed for the second time in a row, which is when the protocol adopts it.
+// If the store has been exchanged meanwhile, the part may be another cluster's, and ours would abort it.
+func (p *Participant) noteListed(held []protocol.Part) (mayAdopt bool) {
+	listed := make(map[protocol.Part]int, len(held))
+	for _, part := range held {
+		listed[part] = p.listed[part] + 1
+		mayAdopt = mayAdopt || listed[part] == 2
+	}
+	p.listed = listed
+	return mayAdopt
 }

@@ -258,6 +258,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-320](sql-320-a-claim-took-a-handlers-settings.md) | In PostgreSQL, a key or a result took a handler's settings from its deferred triggers | fixed |
 | [sql-321](sql-321-a-read-had-its-neighbours-settings.md) | In PostgreSQL, a read beside a transaction had that transaction's role and settings | fixed |
 | [sql-322](sql-322-a-neighbours-failure-declined-a-part.md) | In the reservation store, a good part was declined because another in its batch failed | fixed |
+| [sql-323](sql-323-a-trigger-in-a-private-schema.md) | In PostgreSQL, a deferred trigger in a private schema ran without its role and settings | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
@@ -451,6 +452,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-251](core-251-a-theft-withdraws-the-holders-word-too.md) | After a key is revoked as stolen, a store that had been turned away can be served | partly open |
 | [core-260](core-260-a-frozen-client-began-in-an-expired-epoch.md) | A client that had been frozen began a transaction in an expired epoch | fixed |
 | [core-261](core-261-another-cluster-aborted-a-stores-parts.md) | Another cluster aborted a store's committed parts | fixed |
+| [core-262](core-262-an-exchanged-store-had-its-parts-aborted.md) | A store that was exchanged under a running process had another cluster's parts aborted | fixed |
+| [core-263](core-263-a-replica-was-taken-for-another-cluster.md) | Replicas that first started together could be turned away as another cluster's | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |

@@ -681,6 +681,37 @@ func TestAJoinedTransactionsDeferredTriggerHasItsSettings(t *testing.T) {
 	}
 }
 
+// The role writes through a view, and cannot name the trigger.
+func TestADeferredTriggerInAPrivateSchemaDoesNotRunWithoutItsSettings(t *testing.T) {
+	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside.Do(`CREATE ROLE tenant; CREATE SCHEMA private; CREATE TABLE private.entries (amount int); CREATE VIEW entries AS TABLE private.entries`,
+		`GRANT USAGE ON SCHEMA `+outside.Name()+` TO tenant; GRANT ALL ON entries, counts TO tenant`,
+		`CREATE FUNCTION private.balance() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			IF NEW.amount < 0 AND current_setting('app.tenant', true) = 'acme' THEN RAISE 'overdrawn'; END IF; RETURN NULL; END $$`,
+		`CREATE CONSTRAINT TRIGGER balance AFTER INSERT ON private.entries INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION private.balance()`)
+	db := serve(t, cluster, outside.DSN)
+	asTenant := func(statement string) error {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			tx, err := db.BeginTx(ctx, nil)
+			if err != nil {
+				return err
+			}
+			_, err = tx.Exec(`SET LOCAL ROLE tenant; SET LOCAL app.tenant = 'acme'; ` + statement)
+			return errors.Join(err, tx.Commit())
+		})
+		return err
+	}
+	sqltest.Check(t, asTenant(`INSERT INTO counts VALUES ('another table', 1)`)) // the control
+	if err := asTenant(`INSERT INTO entries VALUES (-5)`); !strings.Contains(fmt.Sprint(err), "grant the role USAGE") {
+		t.Errorf("an overdraft gave %v", err)
+	}
+	outside.Do(`GRANT USAGE ON SCHEMA private TO tenant`)
+	if err := asTenant(`INSERT INTO entries VALUES (-5)`); !strings.Contains(fmt.Sprint(err), "overdrawn") {
+		t.Errorf("with the grant, an overdraft gave %v", err)
+	}
+	sqltest.Check(t, asTenant(`INSERT INTO entries VALUES (5)`))
+}
+
 // The store reads the catalog, which differs between versions. The variables name the directories of their programs.
 func TestOrdinaryJoinedCallsWorkOnTheOldestAndNewestPostgreSQL(t *testing.T) {
 	for _, version := range []string{"14", "18"} {

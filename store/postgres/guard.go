@@ -91,6 +91,8 @@ type guardedTx struct {
 	waiter  *waiter
 	over    atomic.Bool // the handler has returned, or a call was refused
 
+	constraining atomic.Bool // some call may have had SET CONSTRAINTS
+
 	queued   []*pgx.QueuedQuery // see [Queue]
 	queueErr error              // outranks whatever the handler returns
 }
@@ -111,6 +113,9 @@ func (tx *guardedTx) ended() bool {
 func (tx *guardedTx) admits(sql string) bool {
 	if tx.waiter.note(sql); restarts(sql) {
 		tx.over.Store(true)
+	}
+	if tx.opening == nil && sqlwork.Mentions(sql, "constraints") {
+		tx.constraining.Store(true)
 	}
 	return !tx.ended()
 }

@@ -132,6 +132,28 @@ func TestAHandlersDeferredTriggerHasItsSettingsInWork(t *testing.T) {
 	}
 }
 
+// SET CONSTRAINTS cannot tell apart two that have one name, so the store must not use it needlessly.
+func TestAStepLeavesAJoinedCallsForeignKeyDeferred(t *testing.T) {
+	db, cluster := dialect.Private(t), keelwrighttest.New(t)
+	db.Do(`CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE early (id int CONSTRAINT parent REFERENCES parents DEFERRABLE)`,
+		`CREATE TABLE late (id int CONSTRAINT parent REFERENCES parents INITIALLY DEFERRED)`)
+	store := open(t, db.DSN, count)
+	service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("billing"), store)
+	sqltest.Check(t, err)
+	defer service.Close()
+	cluster.Await("billing")
+	pool := store.DB(service)
+	defer pool.Close()
+	_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		if _, err := keelwright.Step(ctx, "billing", []byte("k")); err != nil {
+			return err
+		}
+		_, err := pool.ExecContext(ctx, `INSERT INTO late VALUES (1); INSERT INTO parents VALUES (1)`)
+		return err
+	})
+	sqltest.Check(t, err)
+}
+
 // Alone, that read would have a connection of its own.
 func TestAReadBesideATransactionDoesNotGetItsSettings(t *testing.T) {
 	outside, cluster := dialect.Private(t), keelwrighttest.New(t)

@@ -191,9 +191,11 @@ func (w *work) dialect(conn *sql.Conn) sqlwork.Dialect {
 // Call implements [keelwright.Work].
 func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	return w.Use(ctx, func(ctx context.Context, conn *sql.Conn) error {
-		w.constraining = true // the handler's statements are not read
 		return withPgx(conn, func(conn *pgx.Conn) error {
-			_, err := guarded(conn, nil, w.waiter, func(tx Tx) error { return w.store.handler(ctx, tx, req) })
+			_, err := guarded(conn, nil, w.waiter, func(tx Tx) error {
+				defer func() { w.constraining = w.constraining || tx.(*guardedTx).constraining.Load() }()
+				return w.store.handler(ctx, tx, req)
+			})
 			return err
 		})
 	})
