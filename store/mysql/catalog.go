@@ -38,6 +38,8 @@ type catalog struct {
 type schema struct {
 	engines       map[string]string         // of the tables that are not InnoDB
 	indexed       map[string][]string       // the tables whose writes may change a full-text index, and the columns by which an UPDATE may
+	vouched       map[string]bool           // see checkIndex
+	versionedByID map[string]bool           // see readTables
 	code          map[string]sqlwork.Tokens // named as in [sqlwork.Refusals]
 	texts         map[string]string         // of that code, as it is spelled
 	unreadable    map[string]error          // why some of that code is not all that would run
@@ -151,7 +153,8 @@ var otherReading = strings.NewReplacer("\u00a0", " ", "?", " ", `\\n`, `\\\n`)
 // readSchema takes code for unreadable if it has another user's rights, with which it may reach what this one does not see.
 func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schema, error) {
 	found := &schema{engines: map[string]string{}, code: map[string]sqlwork.Tokens{}, unreadable: map[string]error{}, anothers: map[string]bool{},
-		objects: map[string][]object{}, texts: map[string]string{}, indexed: map[string][]string{}}
+		objects: map[string][]object{}, texts: map[string]string{}, indexed: map[string][]string{},
+		vouched: map[string]bool{}, versionedByID: map[string]bool{}}
 	var seesAll bool
 	if err := conn.QueryRowContext(ctx, impatiently+`SELECT `+seesEverything).Scan(&seesAll); err != nil {
 		return nil, err
@@ -165,6 +168,9 @@ func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schem
 	const asAnother = `definer <> CURRENT_USER()`
 	for _, database := range databases {
 		if err := found.readObjects(ctx, conn, database); err != nil {
+			return nil, err
+		}
+		if err := found.readTables(ctx, conn, database); err != nil {
 			return nil, err
 		}
 		if err := found.readIndexed(ctx, conn, database); err != nil {

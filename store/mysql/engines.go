@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // ErrNotUndone is the vote of a part whose handler failed after writing to a table that has no
@@ -64,4 +65,20 @@ func checkUndone(ctx context.Context, conn *sql.Conn, part keelwright.Part) erro
 	}
 	slog.ErrorContext(ctx, "keelwright: an aborted part was not wholly undone", "tx", part.Tx, "service", part.Service, "error", ErrNotUndone)
 	return ErrNotUndone
+}
+
+// readTables finds the tables that somebody has vouched for, and those that are versioned by transaction id. XA COMMIT writes no
+// row in mysql.transaction_registry, without which every question about such a table's past fails.
+func (found *schema) readTables(ctx context.Context, conn *sql.Conn, database string) error {
+	var table string
+	var vouched, versioned, anyVersioned bool
+	in := fmt.Sprintf(`table_schema = _utf8mb4 X'%x'`, database)
+	err := read(ctx, conn, clean, impatiently+`SELECT LOWER(table_name), COALESCE(table_comment, '') LIKE '%`+sqlwork.Trusted+`%' AS vouched,
+		table_type = 'SYSTEM VERSIONED' AS versioned FROM information_schema.tables WHERE `+in+` HAVING vouched OR versioned`,
+		[]any{&table, &vouched, &versioned}, func() { found.vouched[table], anyVersioned = vouched, anyVersioned || versioned })
+	if err != nil || !anyVersioned {
+		return err
+	}
+	return read(ctx, conn, clean, impatiently+`SELECT LOWER(table_name) FROM information_schema.columns
+		WHERE `+in+` AND generation_expression = 'ROW START' AND data_type = 'bigint'`, []any{&table}, func() { found.versionedByID[table] = true })
 }

@@ -924,3 +924,44 @@ func TestAHandlerStillGetsTheResultOfItsLastStatement(t *testing.T) {
 	sqltest.Check(t, errors.Join(store.Prepare(t.Context(), req), store.Commit(t.Context(), req.Part)))
 	db.WantTotal(241)
 }
+
+// The server keeps a transaction's changes to a full-text index only in memory, and a held part outlives that.
+func TestAPartThatIsHeldAcrossARestartIsNotMissingFromASearch(t *testing.T) {
+	const search = `SELECT COUNT(*) FROM goods WHERE MATCH (name) AGAINST ('chain' IN BOOLEAN MODE)`
+	db, ctx := dialect.Database(t), t.Context()
+	db.Do(`CREATE TABLE goods (stock INT, name TEXT, FULLTEXT (name))`, `INSERT INTO goods VALUES (1, 'anchor')`,
+		`CREATE TABLE vouched (name TEXT, FULLTEXT (name)) COMMENT 'keelwright:trusted'`,
+		`CREATE PROCEDURE sell() BEGIN UPDATE goods SET stock = 0 WHERE name = 'anchor'; INSERT INTO counts VALUES ('k', 1); END`)
+	store := open(t, db.DSN, runLines)
+	control := sqltest.Request(1, "CALL sell()\nINSERT INTO vouched VALUES ('chain')")
+	sqltest.Check(t, errors.Join(store.Prepare(ctx, control), store.Commit(ctx, control.Part)))
+
+	req := sqltest.Request(2, `INSERT INTO goods VALUES (1, 'chain')`)
+	if err := store.Prepare(ctx, req); err != nil && strings.Contains(err.Error(), "FULLTEXT") {
+		return
+	}
+	db.Restart()
+	db.Number(search) // the first use rebuilds the index from the committed rows
+	sqltest.Check(t, db.Store().Commit(ctx, req.Part))
+	if db.Number(search) != 1 {
+		t.Error("the row has committed, and a search does not find it")
+	}
+}
+
+// XA COMMIT does not note when a transaction was, which only a table that is versioned by transaction id needs.
+func TestAPartDoesNotSpoilATablesHistory(t *testing.T) {
+	for table, period := range map[string]string{"by_time": "TIMESTAMP(6)", "by_id": "BIGINT UNSIGNED"} { // the first is a control
+		db, req := dialect.Database(t), sqltest.Request(1, `INSERT INTO `+table+` (n) VALUES (1)`)
+		db.Do(`CREATE TABLE ` + table + ` (n INT, s ` + period + ` GENERATED ALWAYS AS ROW START, e ` + period + ` GENERATED ALWAYS AS ROW END,
+			PERIOD FOR SYSTEM_TIME (s, e)) WITH SYSTEM VERSIONING`)
+		store := open(t, db.DSN, runLines)
+		err := store.Prepare(t.Context(), req)
+		if table == "by_id" && err != nil && strings.Contains(err.Error(), "transaction id") {
+			continue
+		}
+		sqltest.Check(t, errors.Join(err, store.Commit(t.Context(), req.Part)))
+		if err := db.QueryRow(`SELECT n FROM ` + table + ` FOR SYSTEM_TIME AS OF TIMESTAMP NOW(6)`).Scan(new(int)); err != nil {
+			t.Errorf("%s: %v", table, err)
+		}
+	}
+}

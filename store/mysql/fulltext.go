@@ -99,12 +99,49 @@ func (found *schema) readIndexed(ctx context.Context, conn *sql.Conn, database s
 	return err
 }
 
-// changesIndex reports whether some code that writes a table may change a full-text index. Only an UPDATE of other columns is sure not to.
+// changesIndex takes the statement that writes a table. Only an UPDATE of other columns is sure to leave a full-text index alone.
 func (in *schema) changesIndex(table string, t sqlwork.Tokens, isView bool) bool {
-	return in.indexed[table] != nil && (isView || t.Has("insert") || t.Has("replace") || t.Has("delete") || t.Has("load") ||
-		slices.ContainsFunc(in.indexed[table], func(column string) bool {
-			return column == anyColumn || t.Has(column) || t.Has("'"+column) || in.code[sqlwork.TriggersOf+table].Has(column)
-		}))
+	if in.indexed[table] == nil {
+		return false
+	}
+	if isView || t.Has("insert") || t.Has("replace") || t.Has("delete") || t.Has("load") {
+		return true
+	}
+	depth := 0
+	for i, token := range t {
+		if token == "(" {
+			depth++
+		} else if token == ")" {
+			depth--
+		} else if token == "where" && depth == 0 && endsTables(t, i) { // nothing is assigned after that
+			t = t[:i]
+			break
+		}
+	}
+	return slices.ContainsFunc(in.indexed[table], func(column string) bool {
+		return column == anyColumn || t.Has(column) || t.Has("'"+column) || in.code[sqlwork.TriggersOf+table].Has(column)
+	})
+}
+
+// checkIndex takes a table that is written at t[i]. InnoDB keeps a transaction's changes to a full-text index in memory until
+// the commit, so a part that is held across a restart commits without them.
+func (w walk) checkIndex(at place, t sqlwork.Tokens, i int, isView bool) error {
+	in, err := w.store.schema(w.catalog, at.database)
+	if err != nil {
+		return err
+	}
+	for i > 0 && t[i-1] != ";" {
+		i--
+	}
+	if !in.changesIndex(at.name, restOfStatement(t, i), isView) {
+		return nil
+	}
+	if w.changesIndex = true; in.vouched[at.name] {
+		return nil
+	}
+	return fmt.Errorf("mysql: this write to %s may change a FULLTEXT index, which would lose that change if the server restarted before the outcome: "+
+		"keep the text in a table that is written outside Keelwright transactions, or if you rebuild the index after each restart or failover, put %s in the COMMENT of %[1]s",
+		at.name, sqlwork.Trusted)
 }
 
 // checkUndo comes before a rollback to a savepoint.

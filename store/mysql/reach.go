@@ -198,12 +198,10 @@ func (w walk) through(database string, t sqlwork.Tokens, allWritten bool) error 
 		if err := w.visit(at, isCall); err != nil {
 			return err
 		}
-		if at.written && !w.changesIndex {
-			in, err := w.store.schema(w.catalog, at.database)
-			if err != nil {
+		if at.written {
+			if err := w.checkIndex(at, t, i, allWritten); err != nil {
 				return err
 			}
-			w.changesIndex = in.changesIndex(at.name, t, allWritten)
 		}
 	}
 	return nil
@@ -246,6 +244,9 @@ func (w walk) visit(at place, isCall bool) error {
 	}
 	if engine := in.engines[at.name]; engine != "" && at.written {
 		return fmt.Errorf("mysql: no abort could undo a write to a table that is %s: run ALTER TABLE %s.%s ENGINE = InnoDB", engine, at.database, at.name)
+	}
+	if in.versionedByID[at.name] && at.written {
+		return fmt.Errorf("mysql: %s.%s is versioned by transaction id, and the server does not record that of an XA transaction: version it by TIMESTAMP(6)", at.database, at.name)
 	}
 	for _, o := range in.objects[at.name] {
 		if o.kind == aTable && at.written || o.kind == aView || (o.kind == aFunction || o.kind == aProcedure) && isCall {

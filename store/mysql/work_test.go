@@ -76,9 +76,12 @@ func TestWorkThatIsBeingUndoneIsNotListedAsAnotherPart(t *testing.T) {
 	sqltest.Check(t, <-aborted)
 }
 
+// vouched lets a transaction change a table's full-text index.
+const vouched = ` COMMENT 'keelwright:trusted'`
+
 func TestAFullTextSearchDoesNotMissWhatItsTransactionWrote(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-	outside.Do(`CREATE TABLE goods (stock INT, name TEXT, FULLTEXT (name))`, `INSERT INTO goods VALUES (1, 'anchor'), (2, 'chain')`,
+	outside.Do(`CREATE TABLE goods (stock INT, name TEXT, FULLTEXT (name))`+vouched, `INSERT INTO goods VALUES (1, 'anchor'), (2, 'chain')`,
 		`CREATE PROCEDURE add_anchor() INSERT INTO goods VALUES (3, 'anchor')`)
 	db := serve(t, cluster, outside.DSN)
 	for write, want := range map[string]int{
@@ -125,7 +128,7 @@ func TestLastvalNeverGivesAnotherConnectionsID(t *testing.T) {
 func TestAFullTextSearchDoesNotMissWhatAStepOrItsOwnRoutineWrote(t *testing.T) {
 	const write, match = `INSERT INTO goods VALUES ('anchor')`, ` WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)`
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-	outside.Do(`CREATE TABLE goods (name TEXT, FULLTEXT (name))`, `CREATE TABLE one AS SELECT 1 AS n`,
+	outside.Do(`CREATE TABLE goods (name TEXT, FULLTEXT (name))`+vouched, `CREATE TABLE one AS SELECT 1 AS n`,
 		`CREATE PROCEDURE add_and_count() BEGIN `+write+`; SELECT COUNT(*) FROM goods`+match+`; END`,
 		`CREATE PROCEDURE count_and_add() BEGIN SELECT COUNT(*) + 1 FROM goods`+match+`; `+write+`; END`)
 	store := open(t, outside.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
@@ -242,9 +245,9 @@ func TestAPreparedStatementReadsWhatItDoesAlone(t *testing.T) {
 // The server keeps what a write did to a full-text index when it rolls that back to a savepoint.
 func TestARollbackLeavesAFullTextIndexAsItWas(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-	outside.Do(`CREATE TABLE makers (id INT PRIMARY KEY)`,
-		`CREATE TABLE goods (stock INT, name TEXT, maker INT, FULLTEXT (name), FOREIGN KEY (maker) REFERENCES makers (id) ON DELETE CASCADE)`,
-		`CREATE TABLE labels (name TEXT, label TEXT AS (name) STORED)`, `CREATE VIEW titles AS SELECT name AS title FROM goods`,
+	outside.Do(`CREATE TABLE makers (id INT PRIMARY KEY)`+vouched,
+		`CREATE TABLE goods (stock INT, name TEXT, maker INT, FULLTEXT (name), FOREIGN KEY (maker) REFERENCES makers (id) ON DELETE CASCADE)`+vouched,
+		`CREATE TABLE labels (name TEXT, label TEXT AS (name) STORED)`+vouched, `CREATE VIEW titles AS SELECT name AS title FROM goods`,
 		`CREATE PROCEDURE regret() BEGIN SAVEPOINT a; DELETE FROM goods; ROLLBACK TO a; END`)
 	db := serveSteps(t, cluster, outside.DSN)
 	outside.Do(`CREATE FULLTEXT INDEX later ON labels (label)`)

@@ -1,0 +1,14 @@
+# sql-335. In MariaDB, a part that was held across a restart committed without its full-text entries
+
+Found by a tester of the Go client, on real processes.
+
+**How it showed.** A handler inserted into a table with a `FULLTEXT` index. The server was killed while the part was held, and somebody searched the table before the commit. No search found the row afterwards, and the next insert failed with a duplicate key.
+
+**Cause.** InnoDB keeps a transaction's changes to such an index in memory until the commit. After a restart it rebuilds them from the committed rows, once, at the table's first use.
+
+**Fix.** `checkIndex` (`store/mysql/fulltext.go`) refuses a write that may change such an index, unless the table's comment has `keelwright:trusted`. Its owner then rebuilds the index after a restart.
+The store cannot do better. It cannot keep other readers from the table until the commit, and does not know which rows a recovered part wrote. A rebuild needs `ALTER`, and stops the table's writers.
+
+**Test.** `TestAPartThatIsHeldAcrossARestartIsNotMissingFromASearch` (`store/mysql`). The tables of the other tests of searches now have that comment.
+
+**Cost.** A service that writes such text in its transactions is refused until it moves that text or adds the comment. With the comment, the server's fault remains.
