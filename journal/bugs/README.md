@@ -366,6 +366,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-105](lang-105-settings-that-no-statement-named.md) | A pool's setting was dropped if only an extension or a parameter's default read it | fixed |
 | [lang-106](lang-106-another-pools-setting-is-left-empty.md) | A made-up setting that only another pool has is empty, and not null | open |
 | [lang-107](lang-107-a-waiting-thread-took-in-other-tasks.md) | In Java, an abort undid the writes of tasks that its thread ran while it waited | fixed |
+| [lang-120](lang-120-run-in-executor-wrote-outside.md) | In Python, what `run_in_executor` wrote survived an abort | fixed |
+| [lang-121](lang-121-a-returned-future-was-not-awaited.md) | In Python, a function that returned a future committed without its work | fixed |
+| [lang-122](lang-122-a-server-that-only-a-variable-named.md) | A pool that only `PGPORT` named was taken for the agent's database | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |

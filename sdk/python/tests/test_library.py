@@ -149,6 +149,19 @@ class Library(unittest.TestCase):
 
         self.check_joined(start, ["a"])
 
+    def test_run_in_executor_joins_as_to_thread_does(self) -> None:
+        threads = self.enterContext(ThreadPoolExecutor(1))
+
+        async def work() -> None:
+            loop = asyncio.get_running_loop()
+            await loop.run_in_executor(None, write, "default")
+            await loop.run_in_executor(threads, write, "own")
+            self.assertFalse(threads.submit(keelwright.in_transaction).result())  # the thread's next job
+            with keelwright.outside():
+                self.assertFalse(await loop.run_in_executor(threads, keelwright.in_transaction))
+
+        self.check_joined(lambda: asyncio.run(work()), ["default", "own"])
+
     def test_a_streamed_response_joins_up_to_its_close(self) -> None:
         class Body(list[bytes]):
             def close(self) -> None:
@@ -303,6 +316,22 @@ class Library(unittest.TestCase):
         for run in runs:
             with self.subTest(), self.assertRaisesRegex(AbortedError, "a coroutine or a generator"):
                 run()
+
+    def test_a_function_that_returns_a_future_aborts_the_transaction(self) -> None:
+        async def work() -> None:
+            write("a")
+
+        async def forgets_to_await(_: object) -> object:
+            return asyncio.gather(work(), return_exceptions=True)
+
+        async def main() -> None:
+            async with keelwright.aio.Keelwright() as kw:
+                with self.assertRaisesRegex(AbortedError, "returned a future"):
+                    await kw.run(forgets_to_await)
+                await kw.run(lambda _: asyncio.gather(work()), read_your_writes=True)  # a control, since run awaits this one
+
+        asyncio.run(main())
+        self.assertEqual(notes(), ["a"])
 
     def test_a_forked_worker_has_its_own_connections(self) -> None:
         def function(tx: keelwright.Transaction) -> None:
@@ -552,6 +581,16 @@ class Library(unittest.TestCase):
             time.sleep(wait)
             self.kw.run(through_pool, read_your_writes=True)
         self.assertEqual(notes(), ["v1", "v1", "v2", "v2"])
+
+    def test_a_server_that_only_a_variable_names_is_not_taken_for_the_agents(self) -> None:
+        def function(_: object) -> None:
+            with connect() as db:
+                db.execute(INSERT, ["a"])
+
+        for variable in {"PGPORT": "1"}, {"PGHOSTADDR": "nowhere"}:
+            with self.subTest(variable), mock.patch.dict(os.environ, variable, clear=True), self.assertRaises(AbortedError):
+                self.kw.run(function, read_your_writes=True)
+        self.assertEqual(notes(), [])
 
     def test_a_read_only_pool_cannot_write(self) -> None:
         pool = self.enterContext(psycopg_pool.ConnectionPool(URL, configure=lambda db: setattr(db, "read_only", True)))

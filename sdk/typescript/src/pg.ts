@@ -89,7 +89,7 @@ export class Pool extends pg.Pool {
   async #settings(probe: string): Promise<Pick<pg.PoolConfig, "options" | "types">> {
     const listeners = this.listeners("connect") as ((client: pg.PoolClient) => unknown)[];
     const config: Record<string, unknown> = { ...this.options, password: this.options.password }; // that one is hidden
-    if (listeners.length === 0 && !configuring.some((name) => config[name] || process.env[name])) return { types: this.options.types };
+    if (listeners.length === 0 && !configuring.some((name) => config[name] || process.env[name]) && !namedByDefaults()) return { types: this.options.types };
     const names = new Set<string>(); // PostgreSQL cannot list made-up settings, so any that a statement names may be one
     const statements: string[] = [];
     config.Client = class extends ((config.Client as typeof pg.Client | undefined) ?? pg.Client) {
@@ -161,4 +161,10 @@ const computesName = /set_config(?!\s*\(\s*('[\w.]+'|\$\d+)(::\w+)?\s*,)|\bexecu
 const callsRoutine = /\b(?!set_config\b)\w+\s*\(/i;
 
 /** A pool with none of these options and variables names no database, and has the agent's settings. */
-const configuring = ["connectionString", "host", "port", "user", "database", "options", "onConnect", "PGHOST", "PGUSER", "PGDATABASE"];
+const configuring = ["connectionString", "host", "port", "user", "database", "options", "onConnect", "PGHOST", "PGPORT", "PGUSER", "PGDATABASE"];
+
+/** Reports whether the application has changed where pg connects by default. */
+function namedByDefaults(): boolean {
+  const { host, port, user, database } = pg.defaults;
+  return host !== "localhost" || port !== 5432 || user !== process.env[process.platform === "win32" ? "USERNAME" : "USER"] || Boolean(database);
+}

@@ -689,6 +689,23 @@ test("a pool's settings are obeyed or refused", async (t) => {
   assert.deepEqual(await notes(), []);
 });
 
+test("a pool that only PGPORT or pg.defaults names is not taken for the agent's database", async () => {
+  const namings: [object, object][] = [[process.env, { PGPORT: "1" }], [pg.defaults, { port: 1 }], [pg.defaults, { database: "elsewhere" }]];
+  for (const [settings, naming] of namings) {
+    const pool = new Pool();
+    const before = { ...settings };
+    Object.assign(settings, naming);
+    try {
+      assert.equal(await outcomeOf(() => pool.query(insert, ["a"])), "aborted");
+    } finally {
+      for (const name of Object.keys(naming)) Reflect.deleteProperty(settings, name);
+      Object.assign(settings, before);
+      await pool.end();
+    }
+  }
+  assert.deepEqual(await notes(), []);
+});
+
 test("a value has the type that a pool's listener gives it", async (t) => {
   const pool = new Pool({ connectionString: process.env.DATABASE_URL });
   t.after(() => pool.end());

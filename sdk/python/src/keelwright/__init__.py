@@ -4,6 +4,7 @@ This module is for threads, and keelwright.aio is the same for asyncio. The modu
 asgi bring an application's own queries and HTTP calls into a transaction.
 """
 
+from ._arrival import join_executors as _join_executors
 from ._blocking import Handler, Keelwright, Transaction
 from ._errors import (
     AbortedError,
@@ -45,3 +46,5 @@ __all__ = [
     "in_transaction",
     "outside",
 ]
+
+_join_executors()

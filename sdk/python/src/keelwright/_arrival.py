@@ -9,10 +9,11 @@ import contextvars
 import functools
 import importlib
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from types import ModuleType
 from typing import Any
 
-from ._scope import Entrance, arrive, handing_on, has_ticket, in_front, marking, starting
+from ._scope import Entrance, arrive, current, handing_on, has_ticket, in_front, marking, starting, within
 
 
 def mark_requests() -> None:
@@ -34,6 +35,12 @@ def mark_what_is_handed_on() -> None:
     for module in sys.modules.copy().values():  # some have imported it by name
         if type(module) is ModuleType and vars(module).get("copy_context") is plain:
             vars(module)["copy_context"] = marked
+
+
+def join_executors() -> None:
+    """Has a loop's run_in_executor take the transaction along, as to_thread does. Its thread is not one that the application started."""
+    _wrap("asyncio", "BaseEventLoop", "run_in_executor", _in_executor)
+    _wrap("uvloop", "Loop", "run_in_executor", _in_executor)
 
 
 def _wrap(module: str, owner: str, name: str, wrapper: Any) -> None:
@@ -59,6 +66,20 @@ def _in_starlette(method: Any) -> Any:
             return await method(self, scope, receive, send)
 
     return call
+
+
+def _in_executor(method: Any) -> Any:
+    def run_in_executor(self: Any, executor: Any, func: Any, *args: Any) -> Any:
+        scope = current.get()
+
+        def joined(*args: Any) -> Any:
+            with within(scope):  # for this job alone
+                return func(*args)
+
+        in_this_process = executor is None or isinstance(executor, ThreadPoolExecutor)
+        return method(self, executor, joined if scope and in_this_process else func, *args)
+
+    return run_in_executor
 
 
 def _submitting(method: Any) -> Any:

@@ -1,3 +1,5 @@
+import asyncio
+import concurrent.futures
 import inspect
 from base64 import b64decode
 from collections.abc import Callable
@@ -84,7 +86,9 @@ class BaseTransaction:
 
 
 def refuse_lazy(returned: object) -> None:
-    """A coroutine or a generator has not run yet, so the transaction would commit without its work."""
+    """A coroutine or a generator has not run yet, and a future may not have, so the transaction would commit without its work."""
+    if isinstance(returned, (asyncio.Future, concurrent.futures.Future)):
+        raise TypeError("the function returned a future, such as that of gather or a task, whose work may not be done: wait for it in the function")
     if inspect.iscoroutine(returned) or inspect.isgenerator(returned):
         returned.close()
     elif not inspect.isasyncgen(returned):

@@ -18,7 +18,7 @@ MAX_KNOWN = 256
 FRESH_SECONDS = 1.0  # ALTER ROLE and the like change what a new connection has
 
 _OF_PSYCOPG = ("autocommit", "row_factory", "cursor_factory", "context", "prepare_threshold")
-_VARIABLES = ("PGHOST", "PGUSER", "PGDATABASE", "PGSERVICE")
+_VARIABLES = ("PGHOST", "PGHOSTADDR", "PGPORT", "PGUSER", "PGDATABASE", "PGSERVICE")
 
 _STATEMENT = re.compile(r"\t(?:Query|Parse)\t(.*?)(?=\n[-\d:. ]*\t?[FB]\t|\Z)", re.S)  # in libpq's trace
 _COMPUTES_NAME = re.compile(r"set_config(?!\s*\(\s*('[\w.]+'|\$\d+)(::\w+)?\s*,)|\bexecute\b", re.I)
