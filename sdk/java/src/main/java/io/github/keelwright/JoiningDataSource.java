@@ -7,12 +7,13 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
-import java.sql.Statement;
 import java.util.Properties;
 import java.util.Set;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
+import org.postgresql.jdbc.AutoSave;
 
 /** Connects through the agent inside a scope, and to the database itself elsewhere. */
 final class JoiningDataSource implements DataSource {
@@ -51,6 +52,8 @@ final class JoiningDataSource implements DataSource {
     }
     var properties = (Properties) driver.clone();
     properties.setProperty("options", settings.options() + " " + driver.getProperty("options", ""));
+    // Without it, a commit after a failed statement would roll back in silence what the pool's own connection keeps.
+    properties.setProperty("autosave", driver.getProperty("autosave", settings.autosave().value()));
     Connection connection = scope.connection(properties, names.watch(scope, asked, all -> {
       if (!probe(scope, all).equals(settings)) {
         throw scope.fail(new ConflictException("the data source has a setting that this connection was not given, and the next one will be"));
@@ -61,7 +64,7 @@ final class JoiningDataSource implements DataSource {
     return connection;
   }
 
-  private record Settings(String options, boolean autoCommit, boolean readOnly) {}
+  private record Settings(String options, boolean autoCommit, boolean readOnly, AutoSave autosave) {}
 
   private Settings probe(Scope scope, Set<String> madeUp) throws SQLException {
     String probe = scope.link.pool.probe().replace("{names}", String.join(" ", madeUp));
@@ -69,7 +72,9 @@ final class JoiningDataSource implements DataSource {
     try (Connection own = plain.getConnection(); PreparedStatement statement = own.prepareStatement(probe); ResultSet found = statement.executeQuery()) {
       found.next();
       Properties url = Driver.parseURL(own.getMetaData().getURL(), null);
-      return new Settings((url == null ? "" : url.getProperty("options", "")) + " " + found.getString(1), own.getAutoCommit(), own.isReadOnly());
+      AutoSave autosave = own.isWrapperFor(PGConnection.class) ? own.unwrap(PGConnection.class).getAutosave()
+          : AutoSave.of(url == null ? "never" : url.getProperty("autosave", "never"));
+      return new Settings((url == null ? "" : url.getProperty("options", "")) + " " + found.getString(1), own.getAutoCommit(), own.isReadOnly(), autosave);
     } finally {
       Scope.restore(before);
     }
@@ -86,7 +91,7 @@ final class JoiningDataSource implements DataSource {
   private static Connection guarded(Connection connection) {
     return ScopedConnection.proxy((proxy, method, args) -> {
       refuseInScope(method, args);
-      return new Guarded((Connection) proxy, Statement.class::isAssignableFrom, JoiningDataSource::refuseInScope)
+      return new Guarded((Connection) proxy, ScopedConnection::leadsBack, JoiningDataSource::refuseInScope)
           .wrap(ScopedConnection.forward(proxy, connection, method, args), method.getReturnType(), proxy);
     });
   }

@@ -27,6 +27,9 @@ final class ScopedConnection implements InvocationHandler {
   /** The setters that {@link #close} undoes. After any other, the connection is not used again. */
   private static final Set<String> UNDONE = Set.of("setAutoCommit", "setReadOnly", "setSavepoint");
 
+  /** The methods by which a result set runs statements of its own. */
+  private static final Set<String> WRITES_ROW = Set.of("insertRow", "updateRow", "deleteRow");
+
   private final Scope scope;
   private final Properties driver;
   private final Connection physical;
@@ -74,7 +77,7 @@ final class ScopedConnection implements InvocationHandler {
     return new Guarded((Connection) proxy, ScopedConnection::leadsBack, this::check).wrap(result, method.getReturnType(), proxy);
   }
 
-  private static boolean leadsBack(Class<?> type) {
+  static boolean leadsBack(Class<?> type) {
     return Statement.class.isAssignableFrom(type) || type == ResultSet.class || type == DatabaseMetaData.class;
   }
 
@@ -96,7 +99,9 @@ final class ScopedConnection implements InvocationHandler {
    * Spring would do just that if a transactional method called {@code run}, since it binds its connection to the thread.
    */
   static void checkCaller(Method method, Scope lender) throws SQLException {
-    if (!Statement.class.isAssignableFrom(method.getReturnType()) && !method.getName().startsWith("execute")) {
+    String name = method.getName();
+    boolean makesStatement = Statement.class.isAssignableFrom(method.getReturnType()) && !name.equals("getStatement");
+    if (!makesStatement && !name.startsWith("execute") && !WRITES_ROW.contains(name)) {
       return;
     }
     Scope caller = lender == null ? Scope.current().orElse(null) : Scope.currentOr(lender);

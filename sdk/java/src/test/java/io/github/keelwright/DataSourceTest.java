@@ -1,15 +1,18 @@
 package io.github.keelwright;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.AutoSave;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
@@ -72,6 +76,43 @@ class DataSourceTest {
       plain.execute("ALTER TABLE accounts ALTER balance TYPE bigint");
       deposit(jdbc);
       assertEquals(1011, balance());
+    }
+  }
+
+  @Test
+  void aPoolsAutosaveKeepsWhatCameBeforeAFailedStatement() throws Exception {
+    var saving = (PGSimpleDataSource) Cluster.database("desk");
+    saving.setAutosave(AutoSave.ALWAYS);
+    DataSource database = keelwright.dataSource(saving);
+    Callable<Void> deposit = () -> {
+      try (var connection = database.getConnection(); var statement = connection.createStatement()) {
+        connection.setAutoCommit(false);
+        statement.execute("UPDATE accounts SET balance = balance + 1");
+        assertThrows(SQLException.class, () -> statement.execute("SELECT 1 / 0"));
+        connection.commit();
+        return null;
+      }
+    };
+    deposit.call(); // a control
+    keelwright.run(new Options().withReadYourWrites(), transaction -> deposit.call());
+    assertEquals(1002, balance());
+  }
+
+  @Test
+  void aResultSetFromBeforeTheTransactionCannotWriteWithinIt() throws Exception {
+    plain.execute("ALTER TABLE accounts ADD PRIMARY KEY (id)");
+    try (var connection = keelwright.dataSource(Cluster.database("desk")).getConnection();
+        var statement = connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE);
+        var row = statement.executeQuery("SELECT id, balance FROM accounts")) {
+      row.next();
+      row.updateInt("balance", 0);
+      assertThrows(AbortedException.class, () -> keelwright.run(transaction -> row.updateRow()));
+      assertThrows(AbortedException.class, () -> keelwright.run(transaction -> row.deleteRow()));
+      assertThrows(AbortedException.class, () -> keelwright.run(transaction -> row.getStatement().execute("DELETE FROM accounts")));
+      keelwright.run(transaction -> assertEquals(1, row.getInt("id"))); // it can still be read there
+      assertEquals(1000, balance());
+      row.updateRow(); // a control
+      assertEquals(0, balance());
     }
   }
 

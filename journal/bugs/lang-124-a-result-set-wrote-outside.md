@@ -1,0 +1,11 @@
+# lang-124. In Java, a result set from before a transaction wrote outside it
+
+**How it showed.** `updateRow` was called inside `run`, on a result set from before it. The write was not refused, so no abort would have undone it. The same went for a statement from that result set's `getStatement`. Found from a lead of the tester of the agent and its libraries.
+
+**Cause.** A plain connection's statements were guarded, but not their result sets.
+
+**Fix.** Those are wrapped too, and `insertRow`, `updateRow` and `deleteRow` are refused as `execute` is. The rows can still be read.
+
+**Test.** `aResultSetFromBeforeTheTransactionCannotWriteWithinIt`.
+
+**Cost.** Outside a transaction too, each call on a result set or on the database's metadata goes through a proxy. That was not measured. Use `unwrap`, and not a cast, to get the driver's class.
