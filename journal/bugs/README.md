@@ -371,6 +371,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-122](lang-122-a-server-that-only-a-variable-named.md) | A pool that only `PGPORT` named was taken for the agent's database | fixed |
 | [lang-123](lang-123-a-pools-autosave-was-dropped.md) | In Java, a pool's `autosave` was dropped, and a commit then lost its changes | fixed |
 | [lang-124](lang-124-a-result-set-wrote-outside.md) | In Java, a result set from before a transaction wrote outside it | fixed |
+| [lang-125](lang-125-a-read-overtook-a-close.md) | A read saw what closing another connection had rolled back | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |

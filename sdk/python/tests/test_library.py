@@ -211,6 +211,29 @@ class Library(unittest.TestCase):
             with self.assertRaisesRegex(AbortedError, "commit it or roll it back"):
                 self.kw.run(function)
 
+    def test_what_closing_a_connection_rolls_back_is_not_read_afterwards(self) -> None:
+        count, seen = "SELECT count(*) FROM notes", set()
+
+        async def work() -> None:
+            async with await connect_async(autocommit=True) as other:
+                db = await connect_async()
+                await db.execute(INSERT, ["a"])
+                await db.close()
+                seen.add(await (await other.execute(count)).fetchone())
+
+        def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+            with connect(autocommit=True) as other:
+                connect().execute(INSERT, ["a"]).connection.close()
+                seen.add(other.execute(count).fetchone())
+            asyncio.run(work())
+            start_response("200 OK", [])
+            return []
+
+        client = self.serve_wsgi(app)
+        for _ in range(100):  # the read would have to overtake the closing
+            self.kw.run(lambda _: client.get("/").raise_for_status())
+        self.assertEqual(seen, {(0,)})
+
     def test_a_query_that_is_still_running_aborts_the_transaction(self) -> None:
         threads = self.enterContext(ThreadPoolExecutor())
 

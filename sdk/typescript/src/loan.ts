@@ -23,6 +23,7 @@ export function lend(client: pg.PoolClient, scope: Scope, onRelease: (error?: Er
     if (!released) scope.busy--;
     released = true;
     giveBack(error);
+    if (error) noteClosing(client, scope);
     onRelease(error);
   };
 
@@ -39,10 +40,25 @@ export function lend(client: pg.PoolClient, scope: Scope, onRelease: (error?: Er
     for (const name of isObject ? handlers : []) {
       if (config[name]) config[name] = AsyncResource.bind(config[name].bind(config));
     }
+    if (scope.closing.size > 0) holdQueries(client, Promise.all(scope.closing));
     return counted(scope, (...last) => (client.query as Function)(config, ...rest, ...last), callback);
   };
 
   return new Proxy(client, { get: (_, name) => (name === "query" ? query : name === "release" ? release : Reflect.get(client, name)) });
+}
+
+/** The agent closes its end once it has rolled back. Until then, a read on another connection would see this one's changes. */
+function noteClosing(client: pg.PoolClient, scope: Scope): void {
+  const { stream } = (client as unknown as pg.Client).connection;
+  if (stream.destroyed) return;
+  const closed: Promise<unknown> = new Promise((resolve) => stream.once("close", resolve)).then(() => scope.closing.delete(closed));
+  scope.closing.add(closed);
+}
+
+/** Has a client's later queries wait, behind an empty one that is sent late. */
+function holdQueries(client: pg.PoolClient, until: Promise<unknown>): void {
+  const submit = (connection: pg.Connection) => void until.then(() => connection.query(""));
+  client.query({ submit, handleEmptyQuery() {}, handleReadyForQuery() {}, handleError() {} });
 }
 
 /** Returns a client for a listener, whose queries nobody awaits. One that fails ends the scope, and not the process. */

@@ -26,6 +26,8 @@ export class Scope {
   busy = 0;
   /** How many handlers of a joined request have yet to return. */
   handlers = 0;
+  /** The database connections that are being closed, and may still have a transaction open. */
+  readonly closing = new Set<Promise<unknown>>();
   readonly onEnd: (() => void)[] = [];
   #failure?: { thrown: unknown };
 

@@ -706,6 +706,21 @@ test("a pool that only PGPORT or pg.defaults names is not taken for the agent's 
   assert.deepEqual(await notes(), []);
 });
 
+test("what destroying a client rolls back is not read afterwards", async () => {
+  const seen = new Set<number | null>();
+  routes.get("/", (_, response, next) => void (async () => {
+    const [client, other] = [await db.connect(), await db.connect()];
+    await client.query("BEGIN");
+    await client.query(insert, ["a"]);
+    client.release(true);
+    seen.add((await other.query("SELECT FROM notes")).rowCount);
+    other.release();
+    response.end();
+  })().catch(next));
+  for (let i = 0; i < 100; i++) await kw.run(() => call(api)); // the read would have to overtake the closing
+  assert.deepEqual([...seen], [0]);
+});
+
 test("a value has the type that a pool's listener gives it", async (t) => {
   const pool = new Pool({ connectionString: process.env.DATABASE_URL });
   t.after(() => pool.end());

@@ -161,7 +161,12 @@ class _Connection(_Borrowed, psycopg.Connection[Any]):
 
     def close(self) -> None:
         if self._loan:
-            self._loan.give_back()
+            try:
+                if self._loan.must_roll_back():
+                    with suppress(psycopg.Error):
+                        self.execute("ROLLBACK")
+            finally:
+                self._loan.give_back()
 
     def wait(self, *args: Any, **options: Any) -> Any:
         self._check()
@@ -175,7 +180,12 @@ class _AsyncConnection(_Borrowed, psycopg.AsyncConnection[Any]):
 
     async def close(self) -> None:
         if self._loan:
-            self._loan.give_back()
+            try:
+                if self._loan.must_roll_back():
+                    with suppress(psycopg.Error):
+                        await self.execute("ROLLBACK")
+            finally:
+                self._loan.give_back()
 
     async def wait(self, *args: Any, **options: Any) -> Any:
         self._check()
@@ -220,6 +230,13 @@ class _Loan:
         if self._conn:
             with suppress(OSError, psycopg.Error), socket.socket(fileno=os.dup(self._conn.pgconn.socket)) as twin:
                 twin.shutdown(socket.SHUT_RDWR)
+
+    def must_roll_back(self) -> bool:
+        """The agent hears of a closed connection in its own time, and until then a read on another would see what that leaves open."""
+        conn = self._conn
+        if self.over or not self.scope.joined or conn is None or conn.lock.locked():
+            return False
+        return conn.pgconn.transaction_status in (TransactionStatus.INTRANS, TransactionStatus.INERROR)
 
     def give_back(self, failed: bool = False) -> str | None:
         """Ends the loan, and returns any reason for which the scope must fail."""
