@@ -43,6 +43,7 @@ type column struct {
 	collate  string // a COLLATE clause, if the column takes some different texts to be equal
 	numeric  bool
 	plain    bool // a text is the same value of the type in every session and at every time
+	userMade bool // the type is an enum, or may have one inside
 	notNull  bool
 	filled   bool // it has a default
 	serial   bool // and that is different for each row
@@ -143,8 +144,9 @@ func describeTable(ctx context.Context, conn *pgx.Conn, name string) (*table, er
 func (c *column) findBase(ctx context.Context, conn *pgx.Conn) error {
 	return conn.QueryRow(ctx, `WITH RECURSIVE under (oid) AS (SELECT $1::oid UNION SELECT typbasetype FROM under JOIN pg_type USING (oid))
 		SELECT oid, format_type(oid, -1), oid::regtype = ANY ('{int2, int4, int8, numeric}'::regtype[]),
-			typtype = 'e' OR oid::regtype = ANY ('{bool, int2, int4, int8, numeric, float4, float8, text, varchar, bpchar, bytea, uuid, json, jsonb}'::regtype[])
-		FROM under JOIN pg_type USING (oid) WHERE typbasetype = 0`, c.oid).Scan(&c.oid, &c.baseType, &c.numeric, &c.plain)
+			typtype = 'e' OR oid::regtype = ANY ('{bool, int2, int4, int8, numeric, float4, float8, text, varchar, bpchar, bytea, uuid, json, jsonb}'::regtype[]),
+			oid >= 16384 AND (typtype <> 'b' OR typelem >= 16384)
+		FROM under JOIN pg_type USING (oid) WHERE typbasetype = 0`, c.oid).Scan(&c.oid, &c.baseType, &c.numeric, &c.plain, &c.userMade)
 }
 
 // indexOn names an index in which a change to the column could make two rows collide, although they differ in the key.

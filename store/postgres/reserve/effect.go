@@ -164,6 +164,30 @@ type value struct {
 	Type   string
 
 	Collate string
+
+	userMade bool
+	Cast     string // comes after the value in a lock's hash
+}
+
+// Hashed returns the keys that a use locks.
+func (e *effect) Hashed() [][]value { return withLabels(e.Locks) }
+
+// withLabels adds a copy of each key that may have an enum in it, which is hashed as text. The server hashes an enum's OID, and
+// a logical restore changes that under a held row. The first lock stays, since it is the one that earlier releases take.
+func withLabels(keys [][]value) [][]value {
+	all := slices.Clone(keys)
+	for _, key := range keys {
+		labelled := slices.Clone(key)
+		for i, v := range key {
+			if v.userMade {
+				labelled[i].Cast = "::text"
+			}
+		}
+		if !slices.Equal(labelled, key) {
+			all = append(all, labelled)
+		}
+	}
+	return all
 }
 
 func (e *effect) setParams(params []column, keyLength int) {
@@ -175,7 +199,7 @@ func (e *effect) setParams(params []column, keyLength int) {
 			sql = fmt.Sprintf("(CASE jsonb_typeof(u -> %[1]d) WHEN 'array' THEN keelwright_parse_%[2]s(u -> %[1]d ->> 0, NULL::%[3]s) ELSE %[4]s END)", i, hashMark, c.baseType, sql)
 			normal = fmt.Sprintf("coalesce(keelwright_print_%s(%s), 'null')", hashMark, sql)
 		}
-		e.Values = append(e.Values, value{Column: identifier(c.name), SQL: sql + c.collate, Stored: sql + "::" + c.fullType + c.collate, Normal: normal, Type: c.fullType, Collate: c.collate})
+		e.Values = append(e.Values, value{Column: identifier(c.name), SQL: sql + c.collate, Stored: sql + "::" + c.fullType + c.collate, Normal: normal, Type: c.fullType, Collate: c.collate, userMade: c.userMade})
 		e.params[i].notNull = c.notNull || i < keyLength
 	}
 	e.Key = e.Values[:keyLength]

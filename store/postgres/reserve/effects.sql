@@ -357,8 +357,8 @@ Any kind may have locks. A lock's key is a hash, which is the same for values th
 equal. Two different values could share one, which would only cost a retry. A key with a null in it is never a duplicate.
 */}}
 {{define "lock keys"}}(
-	{{- range $i, $key := .Locks}}{{if $i}} UNION {{end}}SELECT DISTINCT uses.part,
-		hash_record_extended(ROW({{literal $.Scope}}::text{{range .}}, {{literal .Column}}::text, {{.Stored}}{{end}}), 0) AS key
+	{{- range $i, $key := .Hashed}}{{if $i}} UNION {{end}}SELECT DISTINCT uses.part,
+		hash_record_extended(ROW({{literal $.Scope}}::text{{range .}}, {{literal .Column}}::text, {{.Stored}}{{.Cast}}{{end}}), 0) AS key
 		FROM {{template "uses" $}} WHERE {{range $j, $v := .}}{{if $j}} AND {{end}}{{.SQL}} IS NOT NULL{{end}}
 	{{- end}}) AS w
 {{- end}}

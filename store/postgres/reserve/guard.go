@@ -38,7 +38,7 @@ func guardRows(schema string, effects []*effect) (all []*guard, _ error) {
 			continue
 		}
 		if len(e.wholeKeys) > 0 {
-			all = append(all, &guard{Effect: e, Keys: e.wholeKeys})
+			all = append(all, &guard{Effect: e, Keys: withLabels(e.wholeKeys)})
 		}
 		for _, key := range e.table.foreign {
 			g := &guard{Effect: e, Parent: key.SQL, To: key.To}

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -122,4 +123,26 @@ func TestAParentThatIsDeletedJustAfterTheTrialGetsNoVote(t *testing.T) {
 	h.Do(`CREATE FUNCTION intrude() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM seats; RETURN NULL; END';
 		CREATE TRIGGER intrude AFTER INSERT ON keelwright_locks FOR EACH ROW EXECUTE FUNCTION intrude()`)
 	h.want(h.send(1, "1"), errFailed, "foreign key")
+}
+
+// A logical restore makes each type again, and so gives an enum's values other OIDs.
+func TestAHeldRowKeepsItsKeyWhenItsEnumIsMadeAgain(t *testing.T) {
+	for kind, values := range map[string][2]string{"deck": {"upper", "lower"}, "deck[]": {"{upper}", "{lower}"}} {
+		t.Run(kind, func(t *testing.T) {
+			h, held, other := emptyHarbor(t), values[0], values[1]
+			const makeType = `CREATE TYPE deck AS ENUM ('upper', 'lower')`
+			h.Do(makeType, `CREATE TABLE tickets (id `+kind+` PRIMARY KEY)`)
+			h.serve(ticket, tickets)
+			h.ok(h.send(1, held))
+
+			h.Do(`ALTER TYPE deck RENAME TO former`, makeType, `ALTER TABLE tickets ALTER id TYPE `+kind+` USING id::text::`+kind)
+			h.serve(ticket, tickets)
+			h.want(h.send(2, held), keelwright.ErrConflict, "held by another")
+			_, err := h.Exec(`INSERT INTO tickets VALUES ('` + held + `')`)
+			h.want(err, errFailed, "held by a Keelwright transaction")
+			h.ok(h.send(3, other), h.commit(1), h.commit(3))
+			h.wantNumber(`SELECT count(*) FROM tickets`, 2)
+			h.wantNumber(`SELECT count(*) FROM keelwright_locks`, 0)
+		})
+	}
 }

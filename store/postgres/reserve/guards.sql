@@ -7,7 +7,7 @@ tables that others write to, and has a transaction to itself, so that it cannot 
 A session keeps its plan, with the columns' types in it. The regclass has it plan again when the table is altered. */}}
 {{define "locks of row"}}array_remove(ARRAY[CASE WHEN {{literal .Effect.Table}}::regclass IS NULL THEN 0 END
 	{{- range .Keys}}, CASE WHEN num_nulls({{range $j, $v := .}}{{if $j}}, {{end}}line.{{.Column}}{{end}}) = 0
-		THEN hash_record_extended(ROW({{literal $.Effect.Scope}}::text{{range .}}, {{literal .Column}}::text, line.{{.Column}}{{end}}), 0) END
+		THEN hash_record_extended(ROW({{literal $.Effect.Scope}}::text{{range .}}, {{literal .Column}}::text, line.{{.Column}}{{.Cast}}{{end}}), 0) END
 	{{- end}}], NULL)
 {{- end}}
 
