@@ -67,6 +67,13 @@ func TestAStoreIsServedInAnotherClusterOnlyOnAnOperatorsWord(t *testing.T) {
 	_, word, _ := strings.Cut(serve(staging).Error(), "KEELWRIGHT_STORE_MOVE=")
 	os.Setenv("KEELWRIGHT_STORE_MOVE", word) // it names this store, so it does nothing to the other tests
 	defer os.Unsetenv("KEELWRIGHT_STORE_MOVE")
+	part := keelwright.Part{Tx: must(s.dial("live/client.toml").Begin(s.ctx, op("yard", ""))).ID(), Service: "yard"}
+	if err := db.Prepare(s.ctx, keelwright.Request{Part: part}); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(serve(staging), db.Abort(s.ctx, part)); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Errorf("with a part that the word does not cover, Serve returned %v", err)
+	}
 	if err := serve(staging); err != nil {
 		t.Errorf("with the operator's word, Serve returned %v", err)
 	}

@@ -189,6 +189,19 @@ func (a *agent) host(ctx context.Context) error {
 		return err
 	}
 	a.server.Service, a.closers = service, append(a.closers, service.Close)
+	stopped := make(chan struct{})
+	go func() {
+		_ = service.Wait() // Close says why
+		close(stopped)
+	}()
+	a.parts.Go(func() error {
+		select {
+		case <-stopped:
+			return errors.New("the service has stopped")
+		case <-ctx.Done():
+			return nil
+		}
+	})
 	select {
 	case <-ready:
 		a.logger.Info("taking part in transactions", "services", service.Services())

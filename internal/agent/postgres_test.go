@@ -450,3 +450,16 @@ func (h *hosted) idleService() *keelwright.Service {
 	h.Cleanup(func() { h.check(errors.Join(service.Close(), empty.Close())) })
 	return service
 }
+
+// One that ran on would serve nothing, and no supervisor would start it again.
+func TestAnAgentEndsWhenItsStoreIsTurnedAway(t *testing.T) {
+	fewAtOnce(t)
+	h := newHosted(t)
+	h.start()()
+	must(h.db.Exec(`DROP SCHEMA public CASCADE; CREATE SCHEMA public`))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := Run(ctx, h.config, slog.New(slog.DiscardHandler)); !errors.Is(err, keelwright.ErrWrongStore) || ctx.Err() != nil {
+		t.Errorf("Run = %v, and its context has %v", err, ctx.Err())
+	}
+}

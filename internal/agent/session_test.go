@@ -742,13 +742,15 @@ func TestAResetWhoseKeywordIsBuiltDoesNotGetTheAgentsSetting(t *testing.T) {
 		`EXECUTE format('%2$s%1$s app.zone', 'SET', 'RE')`, `EXECUTE format('RESET AL%s', 'L')`, `EXECUTE format('%I app.zone', word)`,
 		`EXECUTE format('SELECT 1; RES%I app.zone', right(word, 2))`, `EXECUTE format('SET LOCAL app.zone T%I DEFAULT', lower('O'))`,
 		`q := 'R'; q := q || 'ES'; q := q || 'ET app.zone'; EXECUTE q`, `q := 'SELECT 1'; q := q || ';'; q := q || 'RE'; q := q || 'SET app.zone'; EXECUTE q`,
-		`EXECUTE format('SELECT set_%s(''app.zone'', NULL, true)', 'config')`, `EXECUTE format('SELECT %I(''app.zone'', NULL, true)', 'set_config')`} {
+		`EXECUTE format('SELECT set_%s(''app.zone'', NULL, true)', 'config')`, `EXECUTE format('SELECT %I(''app.zone'', NULL, true)', 'set_config')`,
+		`EXECUTE format('SELECT %I(''app.zone'', NULL, $1)', 'set_config') USING true`, `EXECUTE format('SELECT %I(''app.zone'', NULL, ''t'')', 'set_config')`} {
 		try(true, reset)
 	}
 	for _, control := range []string{`EXECUTE format('INSERT INTO %I (k) VALUES (%L)', 'notes', word)`, `EXECUTE format('UPDATE %s SET %I = $1', 'notes'::regclass, 'k') USING word`,
 		`q := 'UPDATE notes'; q := q || ' SET '; q := q || quote_ident('k') || ' = ' || quote_literal(word); EXECUTE q`,
 		`q := ''; FOR i IN 1..2 LOOP q := q || format('DELETE FROM %I WHERE k = %L;', 'notes', i); END LOOP; EXECUTE q`,
 		`q := format('%I IS NULL', 'k'); EXECUTE format('SELECT CASE WHEN %s THEN %I ELSE %I END FROM notes', q, 'k', 'k')`,
+		`EXECUTE format('INSERT INTO %I (k) VALUES (current_setting(''app.zone'', true))', 'notes')`,
 		`EXECUTE format('SELECT %1$I FROM notes WHERE %1$I LIKE ''s%%''', 'k')`,
 		`EXECUTE format('SET LOCAL app.desk TO %L', word)`, `EXECUTE format('SET LOCAL TIME ZONE %L', 'UTC')`} {
 		try(false, control)

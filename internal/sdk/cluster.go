@@ -34,15 +34,26 @@ func (p *Participant) checkCluster(storeID uint64) error {
 	if ours, err := isOurs(); ours || err != nil {
 		return err
 	}
-	move := fmt.Sprintf("%016x/%s", storeID, p.profile.Cluster)
-	if taken, err := p.hasReached(clusterMark("")); !taken || os.Getenv(moveVariable) == move {
+	if taken, err := p.hasReached(clusterMark("")); !taken {
 		return err
 	}
 	if ours, err := isOurs(); ours || err != nil { // a replica may have written both floors just now
 		return err
 	}
-	return fmt.Errorf("%w: it belongs to another cluster, and this one would abort the parts that it holds. Check the profile and the connection string. "+
-		"To move it here for good, first let the other cluster finish its parts, and then start it with %s=%s", ErrWrongStore, moveVariable, move)
+	held, err := p.cfg.Store.Held(p.ctx)
+	if err != nil {
+		return err
+	}
+	move, advice := fmt.Sprintf("%016x/%s", storeID, p.profile.Cluster), "To move it here for good,"
+	if len(held) > 0 {
+		move += fmt.Sprintf("/abort-%d-parts", len(held))
+		advice = "Let that cluster finish them. Only if it is gone, and you can repair what they commit elsewhere,"
+	}
+	if os.Getenv(moveVariable) == move {
+		return nil
+	}
+	return fmt.Errorf("%w: it belongs to another cluster, and this one would abort the %d parts that it holds. Check the profile and the connection string. "+
+		"%s start it once with %s=%s", ErrWrongStore, len(held), advice, moveVariable, move)
 }
 
 // clusterMarks returns the floors that go with a process's first mark, which it writes once it has its services' names.

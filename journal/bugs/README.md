@@ -262,6 +262,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-322](sql-322-a-neighbours-failure-declined-a-part.md) | In the reservation store, a good part was declined because another in its batch failed | fixed |
 | [sql-323](sql-323-a-trigger-in-a-private-schema.md) | In PostgreSQL, a deferred trigger in a private schema ran without its role and settings | fixed |
 | [sql-350](sql-350-a-restore-changed-an-enums-lock.md) | After a logical restore, the reservation store let a held row's key be taken, if it had an enum | fixed |
+| [sql-324](sql-324-a-trigger-failed-another-counters-parts.md) | In the reservation store, a trigger on one counter failed good parts | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
@@ -373,6 +374,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-123](lang-123-a-pools-autosave-was-dropped.md) | In Java, a pool's `autosave` was dropped, and a commit then lost its changes | fixed |
 | [lang-124](lang-124-a-result-set-wrote-outside.md) | In Java, a result set from before a transaction wrote outside it | fixed |
 | [lang-125](lang-125-a-read-overtook-a-close.md) | A read saw what closing another connection had rolled back | fixed |
+| [lang-92](lang-92-a-built-insert-was-taken-for-a-reset.md) | A built `INSERT` that ended in `true` was taken for a reset | fixed |
+| [lang-93](lang-93-an-agent-outlived-its-service.md) | An agent ran on after its PostgreSQL store had been turned away | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |

@@ -10,3 +10,5 @@ That was told *expired* at the age of 0.1 s, so the caller could never learn tha
 **Test.** `TestAClientThatWasFrozenBeginsNothingInAnOldEpoch` (`internal/sdk`).
 
 **Cost.** That second. A client cannot see a freeze in which its clock stood still, as it may in a suspended machine. Its first answer can then still be *unknown*, which is never wrong.
+
+**Attacked** by a tester, who froze five clients for 12, 35 and 60 s. No new transaction was told *expired*.

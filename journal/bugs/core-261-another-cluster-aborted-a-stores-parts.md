@@ -14,3 +14,6 @@ although their clients had been told *committed*. Nothing was logged. It happene
 A store is protected only once this build has served it, and after a move it still accepts the cluster that it came from.
 
 **Rejected.** Letting a store move by itself whenever it holds nothing. A live database that is idle for a moment would be taken, and its next parts aborted.
+
+**Attacked** by a tester, with all five kinds of store, new and upgraded. Another cluster was refused each time. They found core-262 and core-263, and lost commits by leaving a copy's `KEELWRIGHT_STORE_MOVE` set and then opening its original.
+The word now says how many parts may be aborted, so one that was given for an idle store does not open a store that holds any.

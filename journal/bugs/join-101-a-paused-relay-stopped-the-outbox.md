@@ -9,3 +9,5 @@
 **Test.** The case `frozen` of `TestOutbox` (`verify/e2e/outbox`).
 
 **Cost.** It runs at the connection's own isolation level. In MariaDB, if two relays overlap, it may lock a gap for the length of that one statement.
+
+**Attacked** by a tester, who paused the working relay 85 times on both databases, also with undecided events and a serializable default. The other took over every time.

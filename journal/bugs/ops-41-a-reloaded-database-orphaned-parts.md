@@ -11,4 +11,7 @@ The store finishes what it holds under the old names, and the service then stops
 **Test.** `TestAStoreWhoseTablesWereLoadedAgainLeavesNoPartBehind` (`store/postgres`).
 
 **Cost.** A round trip for each new connection, and one every five seconds. A service must be restarted after such a move.
-Loading a dump under open connections is a restore, for which the guide says to stop every replica: the store notices that only within five seconds.
+Each vote checks one object id.
+
+**Attacked** by a tester, on PostgreSQL 15 and 18. Renaming, and dropping and loading, held. But `pg_dump --clean` under open connections still lost 4 of 664 commits, if the service was killed before `Identity` had noticed.
+So each vote now fails if the fence that it would be named after has been dropped (`requireFence`). If the old tables are kept under another name, and no connection closes, that gap of up to ten seconds remains.

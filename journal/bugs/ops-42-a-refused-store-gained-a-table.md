@@ -9,3 +9,5 @@
 **Test.** `TestAStoreOfAnotherFormatGainsNoTable` (`store/mysql`).
 
 **Cost.** None.
+
+**Attacked** by a tester. Stores of all three SQL kinds that `df0bf7a` had made were refused, and their dumps were unchanged.

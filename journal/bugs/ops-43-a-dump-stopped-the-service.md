@@ -10,3 +10,5 @@ Before one gave up, the next had come.
 **Test.** `TestADumpGetsItsLocksWhileWorkKeepsComing` (`store/mysql`).
 
 **Cost.** One more statement in the first round trip. The attempts that are under way when the dump begins may still time out, and nothing commits while it has its locks. `--single-transaction` takes none.
+
+**Attacked** by a tester. All 36 dumps ended: within 3.5 s at 40 transactions a second, and within 30 s at 300 on a busy machine, where only 12 to 61% of the service's transactions committed meanwhile.

@@ -5,7 +5,7 @@
 
 **Cause.** A failed batch is undone, and the rows then show which parts could not succeed even alone. That overlooked what a part's own earlier effects do.
 
-**Fix.** A part with an earlier `Custom`, or an earlier claim in the same table or in one with triggers, is not judged so. It is tried alone, and explained just before the effect that fails (`foresee`, in `store/postgres/reserve/effects.sql`).
+**Fix.** A part with an earlier `Custom`, an earlier claim in the same table, or an earlier take or claim with triggers, is not judged so. It is tried alone, and explained just before the effect that fails (`foresee`, in `store/postgres/reserve/effects.sql`).
 
 **Test.** `TestAPartIsNotDeclinedForARowThatItMakesOrFrees` (`store/postgres/reserve`).
 

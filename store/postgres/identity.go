@@ -44,6 +44,14 @@ func (s *Store) Identity(ctx context.Context, fresh uint64) (uint64, error) {
 // apart, and unlike names they survive a renaming. It gives null while there are no tables.
 const readPrefix = `SELECT 'keelwright:' || oid || '.' || to_regclass('keelwright_fence')::oid || ':' FROM pg_database WHERE datname = current_database()`
 
+const (
+	// fenceSetting has the object id of the fence, as the prefix does.
+	fenceSetting = "keelwright.fence"
+	// requireFence fails a part that would be named after a table which has been dropped. It locks nothing.
+	requireFence = `CASE WHEN pg_catalog.pg_relation_filenode(pg_catalog.current_setting('` + fenceSetting + `')::oid) IS NULL
+		THEN ('the tables have been made again since the store was opened: ' || pg_catalog.current_setting('` + fenceSetting + `'))::int END`
+)
+
 var errMoved = fmt.Errorf("postgres: %w: its tables have been made again since it was opened, as by loading a dump: "+
 	"if they have the right data, start the service again", keelwright.ErrWrongStore)
 

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"maps"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -170,8 +171,9 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	}
 	s.locks.start(locks, backstop)
 	if err = s.setUp(ctx); err == nil {
+		_, fence, _ := strings.Cut(strings.TrimSuffix(s.prefix, ":"), ".")
 		s.prepares, err = pool(ctx, config, map[string]string{
-			"lock_timeout": "0", stage: "handler", readOnlyDefault: "on"})
+			fenceSetting: fence, "lock_timeout": "0", stage: "handler", readOnlyDefault: "on"})
 	}
 	if err != nil {
 		s.locks.close()

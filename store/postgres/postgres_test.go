@@ -56,9 +56,13 @@ func TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
 // A dump has the store's identity, but other object ids. A part that was named after the old ones would be lost with its process.
 func TestAStoreWhoseTablesWereLoadedAgainLeavesNoPartBehind(t *testing.T) {
 	const reload = `CREATE TABLE dump (LIKE keelwright_fence INCLUDING ALL); INSERT INTO dump TABLE keelwright_fence;
-		DROP TABLE keelwright_fence; ALTER TABLE dump RENAME TO keelwright_fence`
-	for _, reconnects := range []bool{true, false} {
-		t.Run(fmt.Sprint("reconnects=", reconnects), func(t *testing.T) {
+		%s; ALTER TABLE dump RENAME TO keelwright_fence`
+	const drop, keep = `DROP TABLE keelwright_fence`, `ALTER TABLE keelwright_fence RENAME TO old`
+	for name, tc := range map[string]struct {
+		old        string
+		reconnects bool
+	}{"it reconnects": {keep, true}, "under open connections": {drop, false}, "and the old ones are kept": {keep, false}} {
+		t.Run(name, func(t *testing.T) {
 			db := dialect.Private(t)
 			store := open(t, db.DSN+"&application_name=old", count)
 			id, err := store.Identity(t.Context(), 7)
@@ -66,8 +70,8 @@ func TestAStoreWhoseTablesWereLoadedAgainLeavesNoPartBehind(t *testing.T) {
 			first := sqltest.Request(1, "a")
 			sqltest.Check(t, errors.Join(store.Prepare(t.Context(), first), store.Commit(t.Context(), first.Part))) // the control
 
-			db.Do(reload)
-			if reconnects {
+			db.Do(fmt.Sprintf(reload, tc.old))
+			if tc.reconnects {
 				db.Do(`SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE application_name = 'old'`)
 			}
 			late := sqltest.Request(2, "b")
@@ -75,7 +79,7 @@ func TestAStoreWhoseTablesWereLoadedAgainLeavesNoPartBehind(t *testing.T) {
 				if store.Prepare(t.Context(), late) != nil {
 					continue
 				}
-				if reconnects {
+				if tc.reconnects || tc.old == drop {
 					t.Fatal("a part was prepared under the old name")
 				}
 				for range 3 {

@@ -125,7 +125,7 @@ var (
 	// its role, since only a transaction's owner can finish it, and the settings on which the wait for the standby depends.
 	beforePrepare = slices.Concat(runAllDeferred, []string{
 		`SELECT set_config('role', NULL, true), set_config('synchronous_commit', NULL, true), set_config('client_min_messages', NULL, true),
-			set_config('` + readOnlyDefault + `', NULL, true)`, // a setting of NULL is a RESET
+			set_config('` + readOnlyDefault + `', NULL, true), ` + requireFence, // a setting of NULL is a RESET
 	})
 	// What a handler has done to its session must not reach the next part.
 	afterPrepare = []string{`RESET ALL`, `RESET SESSION AUTHORIZATION`, `RESET ROLE`, readFsync + `, pg_advisory_unlock_all()`}

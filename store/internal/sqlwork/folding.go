@@ -38,8 +38,24 @@ func builtChanges(t Tokens) (changes []Change) {
 var (
 	gapInCommand = regexp.MustCompile(`^(% i|(r|re|res|rese|s|se) %|(re)?set .*%)`)
 	wholeSet     = regexp.MustCompile(`^set (constraints|transaction|local (role|schema|time zone|session authorization|.* (to|=))) `)
-	gapInCall    = regexp.MustCompile(`% i\w* \( [^;]* , true \)`) // quote_ident leaves set_config bare
 )
+
+// gapInCall reports whether a gap may name set_config, which quote_ident leaves bare. After INTO it names a table, whose columns follow.
+func gapInCall(t Tokens) bool {
+	for i := range t {
+		if t[i] != "%" || !strings.HasPrefix(t.At(i+1), "i") || t.At(i+2) != "(" || t.At(i-1) == "into" {
+			continue
+		}
+		if arguments := splitArguments(t[i+3:]); len(arguments) == 3 && (mayBeTrue(arguments[2].At(0)) || arguments[1].At(0) == "null") {
+			return true
+		}
+	}
+	return false
+}
+
+func mayBeTrue(token string) bool {
+	return slices.Contains([]string{"true", "'true", "'t", "'on"}, token)
+}
 
 // hidesKeyword reports whether a gap may make some statement a SET or a RESET, or is in one whose keywords are not all there.
 func hidesKeyword(t Tokens) bool {
@@ -49,7 +65,7 @@ func hidesKeyword(t Tokens) bool {
 			continue
 		}
 		statement := strings.Join(upTo(t[i:], ";"), " ")
-		if gapInCommand.MatchString(statement) && !wholeSet.MatchString(statement) || gapInCall.MatchString(statement) {
+		if gapInCommand.MatchString(statement) && !wholeSet.MatchString(statement) || gapInCall(upTo(t[i:], ";")) {
 			return true
 		}
 	}

@@ -107,7 +107,7 @@ BEGIN
 			FROM unnest(parts, effects) AS x (part, effect) WHERE x.effect ? '{{.SettingsKey}}';
 			{{- range .Effects}}{{statements "locks" .}}{{end}}
 			{{- range .Effects}}{{statements "foresee" .}}{{statements "reserve" .}}
-			{{- if .Follows}} reasons := '[]';{{end}}{{if eq .Kind "claim" "take"}}{{statements "references" .}}{{end}}{{end}}
+			{{- if .Earlier}} reasons := '[]';{{end}}{{if eq .Kind "claim" "take"}}{{statements "references" .}}{{end}}{{end}}
 			{{- range .Effects}}{{statements "resist" .}}{{end}}
 			IF may_resist THEN
 				BEGIN

@@ -37,7 +37,7 @@ type effect struct {
 	Contested bool      // its table has rows that are inserted only on a commit, and so needs those locks
 	Doubtful  bool      // but they may not cover every collision
 
-	Follows []string // the names of the earlier effects that may make or free one of its rows
+	Earlier []*effect // the takes, claims and custom effects that are reserved before it
 
 	References []reference // what may lead to a row that another part has claimed
 	Parents    []parent    // and to one that another part of the batch is only trying
@@ -89,6 +89,19 @@ func (e *effect) MayResist() string {
 	return fmt.Sprintf(`NOT has_table_privilege(%[1]s, '%[2]s') OR EXISTS (SELECT FROM %[3]s AS tree JOIN pg_class c ON c.oid = tree.relid
 		WHERE relhasrules OR relrowsecurity OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND %[5]s AND tgtype & %[4]d <> 0))`,
 		e.regclass(), privilege, treeOf(e.regclass()), events, applicationTrigger)
+}
+
+// Follows is a condition that holds if some part, whose effects are given as SQL, has an earlier one that may make or free a row of this one's.
+func (e *effect) Follows(effects string) string {
+	var ways []string
+	for _, earlier := range e.Earlier {
+		way := effects + " ? " + literal(earlier.Name)
+		if earlier.Custom == nil && (earlier.Kind == "take" || earlier.Scope() != e.Scope()) {
+			way += " AND " + earlier.Triggered()
+		}
+		ways = append(ways, way)
+	}
+	return "(" + strings.Join(ways, " OR ") + ")"
 }
 
 // Triggered is a condition that holds if the table has a rule, or a trigger of the application's.

@@ -43,11 +43,11 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 A part's earlier effects may make or free the rows of a later one. Once the step is undone, those rows say nothing of that part.
 So it is tried alone, and is then explained just before each such effect, in case that fails.
 */}}
-{{define "unless undone"}}{{with .Follows}}
-	WHERE NOT (undone AND r.part IN (SELECT x.part FROM unnest(parts, effects) AS x (part, effect) WHERE x.effect ?| {{literals .}}))
+{{define "unless undone"}}{{if .Earlier}}
+	WHERE NOT (undone AND r.part IN (SELECT x.part FROM unnest(parts, effects) AS x (part, effect) WHERE {{.Follows "x.effect"}}))
 {{- end}}{{end}}
-{{define "foresee"}}{{if and .Follows (eq .Kind "take" "claim")}}
-	IF cardinality(parts) = 1 AND effects[1] ?| {{literals .Follows}} THEN
+{{define "foresee"}}{{if and .Earlier (eq .Kind "take" "claim")}}
+	IF cardinality(parts) = 1 AND {{.Follows "effects[1]"}} THEN
 		{{- statements "explain" .}}
 	END IF;
 {{end}}{{end}}
@@ -79,7 +79,7 @@ So it is tried alone, and is then explained just before each such effect, in cas
 	GET DIAGNOSTICS changed = ROW_COUNT;
 	ok := changed >= (SELECT count(*) FROM (SELECT DISTINCT {{template "key" .}} FROM {{template "uses" .}}) AS w);
 	IF step = 'reserve' THEN
-		ok := ok AND {{template "stock" .}} >= expected;
+		ok := ok AND ({{template "stock" .}} >= expected OR NOT EXISTS (SELECT FROM {{template "uses" .}})); -- the names are the whole batch's
 	ELSIF NOT ok THEN -- nothing need be given back to a row that the application has deleted since the vote
 		ok := changed >= (SELECT count(*) FROM (SELECT DISTINCT {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}});
 	END IF;

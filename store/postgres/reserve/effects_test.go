@@ -69,6 +69,33 @@ func TestAPartIsNotDeclinedForARowThatItMakesOrFrees(t *testing.T) {
 	h.want(errs[2], declined, "(full) is taken")
 }
 
+func TestATriggerOnOneCounterFailsNoGoodPart(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE packs (name text PRIMARY KEY, free bigint); CREATE TABLE seats (name text PRIMARY KEY, free bigint)`,
+		`INSERT INTO packs VALUES ('a', 9), ('b', 9); INSERT INTO seats VALUES ('a', 0), ('b', 0), ('c', 9), ('full', 0)`,
+		`CREATE FUNCTION unpack() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE seats SET free = free + OLD.free - NEW.free WHERE name = NEW.name; RETURN NULL; END'`,
+		`CREATE TRIGGER unpack AFTER UPDATE ON packs FOR EACH ROW EXECUTE FUNCTION unpack()`)
+	packs, seats := &reserve.Counter{Table: "packs", Column: "free", Key: []string{"name"}}, &reserve.Counter{Table: "seats", Column: "free", Key: []string{"name"}}
+	h.serve(func(hold *reserve.Hold, payload string) {
+		name, unpacks := strings.CutPrefix(payload, "unpack ")
+		if unpacks {
+			hold.Take(packs, 1, name)
+		}
+		hold.Take(seats, 1, name)
+	}, packs, seats)
+	sending := func(n int, payload string) func() error { return func() error { return h.send(n, payload) } }
+	h.ok(h.send(1, "unpack a"))
+	t.Run("that does not use it", func(t *testing.T) {
+		sqltest.Check(t, errors.Join(h.together(func() error { return h.commit(1) }, sending(2, "c"))...))
+	})
+	t.Run("whose row it fills", func(t *testing.T) {
+		errs := h.together(sending(3, "full"), sending(4, "unpack b"))
+		if !errors.Is(errs[0], declined) || errs[1] != nil {
+			t.Errorf("the votes are %v", errs)
+		}
+	})
+}
+
 func TestTakeTellsSoldOutFromHeld(t *testing.T) {
 	h := newHarbor(t)
 	h.ok(h.prepare(1, aurora(4)), h.prepare(2, aurora(5)), h.commit(1))

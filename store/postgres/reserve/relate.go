@@ -21,8 +21,8 @@ func relate(all []*effect) {
 			continue
 		}
 		for _, earlier := range all[:i] {
-			if earlier.Custom != nil || earlier.Kind == "claim" && (earlier.Scope() == e.Scope() || earlier.table.rewrites) {
-				e.Follows = append(e.Follows, earlier.Name)
+			if earlier.Custom != nil || earlier.Kind == "claim" || earlier.Kind == "take" {
+				e.Earlier = append(e.Earlier, earlier)
 			}
 		}
 		for _, other := range all {
