@@ -474,3 +474,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-31](check-31-one-failure-of-a-keys-store.md) | A passing failure of a key's store made a repeat *unknown* | fixed |
 | [check-50](check-50-a-lease-ends-late-on-a-starved-server.md) | A lease ends late on a database server that is short of CPU | open |
 | [check-51](check-51-a-slow-server-costs-transactions.md) | A MariaDB server that is short of CPU has transactions refused as busy | open |
+| [check-52](check-52-idle-connections-filled-a-server.md) | Two idle replicas kept every connection of a MariaDB server | fixed |

@@ -11,3 +11,5 @@ Found by a reviewer who attacked the fix of [join-95](join-95-a-rewrite-hid-a-ha
 **Test.** "middleware that defines the parsed URL for good fails its request, and not the process" (`sdk/typescript`).
 
 **Cost.** No joined request commits behind such middleware.
+
+**Attacked** by a tester, on Express 4 and 5. A pinned URL always aborted cleanly, and honest rewrites committed.

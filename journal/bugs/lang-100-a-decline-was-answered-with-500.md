@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Considered.** To answer with 409, as Java does. Express and Flask turn the same exception into a 500 before the library sees it, so a route would abort under one framework and not under another.
+
+**Attacked** by a tester, under Starlette, `node:http` and Express. Every error gave 500 and aborted the try.

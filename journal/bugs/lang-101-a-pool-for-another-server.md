@@ -13,3 +13,5 @@
 **Still open.** A standby of a copy has the same system identifier as the agent's own standbys, so its pool is accepted: `TestAPoolForTheStandbyOfACopyCannotJoin` is expected to fail. So is a pool for a former primary of the agent's that has run on without a restart. If the server withholds `pg_postmaster_start_time` or `pg_control_system` from `PUBLIC`, which PostgreSQL does not by default, primaries or standbys are told apart only by the database's name.
 
 **Considered.** An advisory lock that the agent could see does not reach a standby, or outlast a pooler's transaction. The store's identity is copied with the files, and a pool's role may not read it. To refuse every standby would stop applications that read from one.
+
+**Attacked** by a tester, with unprivileged pools in all three libraries: directly, on a standby, through PgBouncer, and after crashes and a failover. Each joined, and another server's was refused.

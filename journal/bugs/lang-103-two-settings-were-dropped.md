@@ -9,3 +9,5 @@
 **Test.** `TestAPoolsSettingIsObeyedWhereTheDatabaseHasAnother` (`internal/agent`).
 
 **Cost.** Where the pool's value is not the agent's, each statement is checked for a reset, as with any such setting.
+
+**Attacked** by a tester, also behind PgBouncer. Nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** `TestAPoolsSettingThatNoStatementNamesIsObeyed` and `TestAPoolsSettingForAnExtensionThatIsNewerThanTheAgentIsObeyed` (`internal/agent`).
 
 **Cost.** None was measured. Until the agent restarts, a new extension is loaded into each connection that is probed, and one that cannot be loaded fails the probe.
+
+**Attacked** by a tester, also with an extension that was newer than the agent. Nothing was found.

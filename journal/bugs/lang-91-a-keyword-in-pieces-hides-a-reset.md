@@ -15,3 +15,5 @@ What a trusted routine gets from elsewhere is still left to its mark ([lang-34](
 
 **Cost.** Only for a connection with a setting that is not the agent's. Built SQL is also refused if it begins with a quoted name, fills in the name of a function whose last argument is `true`,
 gives `format` a width, or has thousands of possible texts. So is a `SET LOCAL` or a `RESET` that is added to a variable piece by piece.
+
+**Attacked** by a tester, with 36 resets. Two got through, and an ordinary `INSERT` was refused: both are lang-92.

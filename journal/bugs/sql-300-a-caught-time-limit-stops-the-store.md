@@ -14,3 +14,5 @@ It ends only a session of its own user that waits for a lock or sleeps, and need
 **Test.** `TestCodeThatCatchesTheTimeLimitAndWaitsAgainStopsNoOtherPart` (`store/postgres/reserve`), also with a replica that is gone.
 
 **Cost.** One more statement after a batch that ran out of time, and one more connection while an answer is late.
+
+**Attacked** by a tester, in 28 runs with kills and pauses. No write was lost or doubled. Other parts waited at most 3.4 s with one replica, and on a busy machine 7.2 s with two, even if nothing was caught, which is part-43.

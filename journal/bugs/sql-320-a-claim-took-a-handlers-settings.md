@@ -11,3 +11,5 @@ A joined statement first ends the steps before it, as it does another joined tra
 **Test.** `TestAHandlersDeferredTriggerHasItsSettingsInWork` (`store/postgres`).
 
 **Cost.** One more round trip for a claim, if the handler has changed its role or search path. A step's deferred checks run at the next joined statement, if there is one.
+
+**Attacked** by a tester, on PostgreSQL 14, 15 and 18 and with plain roles, who found sql-323. Two steps at one service are still one database transaction, whose deferred triggers have the last step's settings, as they would on a plain server.

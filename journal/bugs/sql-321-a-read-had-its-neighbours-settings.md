@@ -10,3 +10,5 @@ Alone the answer was yes. Joined it was no, and the duplicate committed.
 **Test.** `TestAReadBesideATransactionDoesNotGetItsSettings` (`store/postgres`).
 
 **Cost.** A few more statements in the same round trip, for such reads only.
+
+**Attacked** by a tester, in Go on three versions of PostgreSQL and in 144 cases through the agent. All matched a plain server.

@@ -10,3 +10,5 @@
 **Test.** `TestAPartIsNotDeclinedForARowThatItMakesOrFrees` (`store/postgres/reserve`).
 
 **Cost.** When such a part fails, its batch is run one part at a time. Declaring a `Custom` after the counters avoids that. The routines' text has changed, so a role that cannot create them needs `Migrate` again.
+
+**Attacked** by a tester. Of 4,800 parts, none was declined for its own claim or `Custom`, but they found sql-324.

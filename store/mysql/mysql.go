@@ -159,6 +159,7 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 	}
 	s.outcomes = pool(sessions{connector, time.Second, s.namesIsolation, &s.modes}, outcomeConnections)
 	s.prepares = pool(checkedConnector{sessions{connector, set.lockTimeout.Truncate(time.Second), s.namesIsolation, &s.modes}, s.checkLocks}, set.connections)
+	s.prepares.SetConnMaxIdleTime(spareTime)
 	s.copies = pool(sessions{connector, time.Second, s.namesIsolation, &s.modes}, outcomeConnections)
 	s.lockers = sql.OpenDB(sessions{connector, 0, s.namesIsolation, &s.modes})
 	s.headroom = sqlwork.NewHeadroom(set.connections, connectionWait, func() int { return len(s.inUse) })
@@ -170,6 +171,9 @@ func Open(ctx context.Context, dsn string, handler Handler, opts ...Option) (*St
 	s.startPatrol()
 	return s, nil
 }
+
+// spareTime is how long the connections of a burst are kept. Replicas that kept them for good could fill their server.
+const spareTime = 10 * time.Second
 
 func pool(connector driver.Connector, size int) *sql.DB {
 	db := sql.OpenDB(connector)

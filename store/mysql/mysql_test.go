@@ -147,3 +147,18 @@ func TestAStoreOfAnotherFormatGainsNoTable(t *testing.T) {
 		t.Error("Open made a table")
 	}
 }
+
+func TestTheConnectionsOfABurstAreGivenBack(t *testing.T) {
+	const burst = 40
+	db := dialect.Database(t)
+	store := db.Store()
+	for n := range uint32(burst) {
+		sqltest.Check(t, store.Prepare(t.Context(), sqltest.Request(n+1, strings.Repeat("k", int(n)+1))))
+	}
+	for n := range uint32(burst) {
+		sqltest.Check(t, store.Commit(t.Context(), sqltest.Request(n+1, "").Part))
+	}
+	sqltest.Eventually(t, "the server has room again", func() bool {
+		return db.Number(`SELECT COUNT(*) FROM information_schema.processlist WHERE db = DATABASE()`) < burst
+	})
+}
