@@ -8,4 +8,4 @@
 
 **Test.** `SpringTest.anAbortSparesATaskThatItsThreadRanWhileItWaited`.
 
-**Cost.** A walk of the stack for each statement or call in a transaction, only on a worker of such a pool. It relies on the name of the JDK's `ForkJoinTask.doExec`, and was tested on Java 17.
+**Cost.** A walk of the stack for each statement or call in a transaction, at first only on a worker of such a pool, which was not enough (lang-110). It relies on the name of the JDK's `ForkJoinTask.doExec`, and was tested on Java 17.

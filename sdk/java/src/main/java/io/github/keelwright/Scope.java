@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.ForkJoinWorkerThread;
 
 /**
  * One run of the application's code inside a Keelwright transaction: a client's function, a handler
@@ -144,8 +143,8 @@ public sealed class Scope permits Transaction, Request {
   record Entry(Scope scope, int tasks) {}
 
   /**
-   * Returns this thread's scope, or null. A worker of a {@code ForkJoinPool} runs other tasks while it waits for a future.
-   * Those are outside its scope, as they would be if another worker had taken them.
+   * Returns this thread's scope, or null. Any thread may run the tasks of a {@code ForkJoinPool} while it waits for a future.
+   * Those are outside its scope, as they would be if a worker had taken them.
    */
   private static Scope entered() {
     Entry entry = CURRENT.get();
@@ -154,9 +153,6 @@ public sealed class Scope permits Transaction, Request {
 
   /** Counts the tasks that this thread has taken from a pool's queues and is still running. One that was invoked is its caller's own code. */
   private static int queuedTasks() {
-    if (!(Thread.currentThread() instanceof ForkJoinWorkerThread)) {
-      return 0;
-    }
     List<String> calls = StackWalker.getInstance().walk(frames ->
         frames.map(frame -> frame.getClassName().equals(ForkJoinTask.class.getName()) ? frame.getMethodName() : "").toList());
     int tasks = 0;

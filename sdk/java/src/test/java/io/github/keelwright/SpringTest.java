@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.sql.DataSource;
@@ -208,6 +209,31 @@ class SpringTest {
       }).get();
     } finally {
       pool.shutdown();
+    }
+    assertEquals(List.of("unrelated"), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void anAbortSparesATaskThatAnOrdinaryThreadTookBackFromTheCommonPool() {
+    var busy = new Semaphore(0);
+    var done = new Semaphore(0);
+    int workers = ForkJoinPool.getCommonPoolParallelism();
+    try {
+      for (int i = 0; i < workers; i++) {
+        ForkJoinPool.commonPool().execute(() -> {
+          busy.release();
+          done.acquireUninterruptibly();
+        });
+        busy.acquireUninterruptibly();
+      }
+      var unrelated = ForkJoinPool.commonPool().submit(() -> note("unrelated"));
+      assertSame(OOPS, assertThrows(AbortedException.class, () -> keelwright.run(t -> {
+        unrelated.get(); // no worker is free
+        note("its own");
+        throw OOPS;
+      })).getCause());
+    } finally {
+      done.release(workers);
     }
     assertEquals(List.of("unrelated"), Cluster.takeNotes("desk"));
   }
