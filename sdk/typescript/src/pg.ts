@@ -60,10 +60,13 @@ export class Pool extends pg.Pool {
     const route = this.#routes.get(link) ?? newRoute(link);
     this.#routes.set(link, route);
     if (route.probed && performance.now() < route.freshUntil) return route.probed;
-    route.freshUntil = Infinity;
-    route.probed = this.#open(link, route);
-    route.probed.then(() => (route.freshUntil = performance.now() + freshMs), () => (route.probed = undefined));
-    return route.probed;
+    route.freshUntil = performance.now() + sharedMs;
+    const probed = (route.probed = this.#open(link, route));
+    const keepFor = (ms: number) => () => {
+      if (route.probed === probed) route.freshUntil = performance.now() + ms;
+    };
+    probed.then(keepFor(freshMs), keepFor(0));
+    return probed;
   }
 
   async #open(link: Link, route: Route): Promise<pg.Pool> {
@@ -93,6 +96,12 @@ export class Pool extends pg.Pool {
     const names = new Set<string>(); // PostgreSQL cannot list made-up settings, so any that a statement names may be one
     const statements: string[] = [];
     config.Client = class extends ((config.Client as typeof pg.Client | undefined) ?? pg.Client) {
+      constructor(config?: pg.ClientConfig) {
+        super(config);
+        this.on("error", () => {}); // the loss of the connection fails the probe, and need not end the process
+        const limit = setTimeout(() => this.connection?.stream.destroy(), maxProbeMs).unref(); // pg has none by default
+        this.once("end", () => clearTimeout(limit));
+      }
       override query(query: any, ...rest: any[]): any {
         statements.push(String(query?.text ?? query));
         const said = [query?.text ?? query, query?.values, rest[0]].flat().filter((part) => typeof part === "string");
@@ -155,6 +164,8 @@ function newRoute(link: Link): Route {
 }
 
 const freshMs = 1_000; // ALTER ROLE and the like change what a new connection has
+const sharedMs = 2_000; // a probe that has taken longer may never end, so the next borrower starts another
+const maxProbeMs = 10_000;
 const maxSetUp = 100; // rounds of statements
 
 const computesName = /set_config(?!\s*\(\s*('[\w.]+'|\$\d+)(::\w+)?\s*,)|\bexecute\b/i;

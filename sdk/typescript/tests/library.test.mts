@@ -841,3 +841,23 @@ test("a transaction follows a change to what the pool's new connections have", a
   }
   assert.deepEqual(await notes(), ["v1", "v2"]);
 });
+
+test("a probe that gets no answer does not stop the pool's later transactions, and is closed", async (t) => {
+  const { host, port, user, database, password } = new pg.Client({ connectionString: process.env.DATABASE_URL });
+  let lost: Promise<unknown> | undefined;
+  const balancer = createServer((near) => {
+    near.on("error", () => {});
+    if (!lost) return void (lost = new Promise((closed) => near.resume().on("close", closed)));
+    const far = host.startsWith("/") ? connect(`${host}/.s.PGSQL.${port}`) : connect(port, host);
+    near.pipe(far.on("error", () => near.destroy())).pipe(near);
+  }).listen(0, "127.0.0.1");
+  await once(balancer, "listening");
+  const pool = new Pool({ host: "127.0.0.1", port: (balancer.address() as AddressInfo).port, user, database, password });
+  t.after(() => (balancer.close(), pool.end()));
+  const first = outcomeOf(() => pool.query("SELECT 1"));
+  await once(balancer, "connection");
+  await sleep(2_100);
+  assert.equal(await outcomeOf(() => pool.query(insert, ["later"])), "committed");
+  await Promise.all([first, lost]);
+  assert.deepEqual(await notes(), ["later"]);
+});
