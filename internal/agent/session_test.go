@@ -153,6 +153,40 @@ func TestAPoolsSettingsAreObeyedOrRefused(t *testing.T) {
 	})
 }
 
+// The lock may be a migration's, or that of the transaction which waits for the probe.
+func TestAProbeFindsTheSettingsThatALockedTableNames(t *testing.T) {
+	fewAtOnce(t)
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE TABLE locked (k text DEFAULT current_setting('app.a') CHECK (k <> current_setting('app.b', true)));
+		CREATE POLICY own ON locked USING (k IN ('', 'é', NULL, current_setting('app.c'))) WITH CHECK (k = lower('app.d'::varchar));
+		CREATE VIEW mine AS SELECT set_config('app.e', k, true) FROM locked;
+		CREATE FUNCTION first() RETURNS text RETURN (SELECT k FROM locked WHERE k = current_setting('app.f'));
+		CREATE TRIGGER same BEFORE UPDATE ON locked FOR EACH ROW WHEN (new.k = current_setting('app.g')) EXECUTE FUNCTION suppress_redundant_updates_trigger()`))
+	direct := must(pgx.Connect(t.Context(), h.config.Postgres))
+	defer direct.Close(t.Context())
+	must(direct.Exec(t.Context(), `SET lock_timeout = '5s'; SELECT set_config('app.' || chr(c), 'x', false) FROM generate_series(ascii('a'), ascii('h')) AS c`))
+	const named = "-c app.a=x -c app.b=x -c app.c=x -c app.d=x -c app.e=x -c app.f=x -c app.g=x -c "
+	for _, step := range []struct {
+		change      string
+		reads, sets bool
+	}{
+		{change: `SELECT`},
+		{`ALTER POLICY own ON locked USING (current_setting('app.c') = current_setting('app.' || k))`, true, false},
+		{`CREATE VIEW theirs AS SELECT set_config(k, 'x', true) FROM locked`, true, true},
+	} {
+		must(h.db.Exec(step.change))
+		migration := must(h.db.Begin())
+		must(migration.Exec(`LOCK TABLE locked`))
+		var options string
+		h.check(errors.Join(direct.QueryRow(t.Context(), h.probe()).Scan(&options), migration.Rollback()))
+		if !strings.Contains(options, named) || strings.Contains(options, "app.h") ||
+			strings.Contains(options, "reads_computed") != step.reads || strings.Contains(options, "sets_computed") != step.sets {
+			t.Errorf("after %s, the probe gave %s", step.change, options)
+		}
+	}
+}
+
 func TestAPoolsSettingIsObeyedWhereTheDatabaseHasAnother(t *testing.T) {
 	fewAtOnce(t)
 	h := newHosted(t)

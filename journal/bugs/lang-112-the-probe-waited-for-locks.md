@@ -1,0 +1,11 @@
+# lang-112. The probe of a pool's settings waited for locks on the application's tables
+
+**How it showed.** In Python, a transaction that locked a table with a policy and took a second connection always aborted. While a migration held such a lock for 8 s, transactions on other tables stalled too. The fix of lang-102 had brought this to Python and TypeScript. By reading, Java always had it. Found by a tester who attacked that fix, on real processes.
+
+**Cause.** To find the names of settings, the probe had the server print policies, defaults, views and the like. That locks their tables.
+
+**Fix.** `sqlwork.PostgresCode` reads the strings and the calls from the stored trees, and prints nothing. The PostgreSQL store uses the same query.
+
+**Test.** `TestAProbeFindsTheSettingsThatALockedTableNames`, which passed on PostgreSQL 14, 15 and 18.
+
+**Cost.** It relies on more of the text form of those trees. With 500 policies and a large view, the query took about 27 ms on a busy machine, and 8 ms before. Java runs it for each connection that a transaction borrows.
