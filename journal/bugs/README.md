@@ -371,6 +371,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-110](lang-110-an-ordinary-thread-took-in-a-task.md) | In Java, an abort undid a task that an ordinary thread took back from the common pool | fixed |
 | [lang-111](lang-111-a-probe-that-hung.md) | In TypeScript, one probe that hung stopped a pool for good | fixed |
 | [lang-112](lang-112-the-probe-waited-for-locks.md) | The probe of a pool's settings waited for locks on the application's tables | fixed |
+| [lang-113](lang-113-every-borrower-probed.md) | In Python, a burst of transactions opened more connections than its pool may have | fixed |
 | [lang-120](lang-120-run-in-executor-wrote-outside.md) | In Python, what `run_in_executor` wrote survived an abort | fixed |
 | [lang-121](lang-121-a-returned-future-was-not-awaited.md) | In Python, a function that returned a future committed without its work | fixed |
 | [lang-122](lang-122-a-server-that-only-a-variable-named.md) | A pool that only `PGPORT` named was taken for the agent's database | fixed |

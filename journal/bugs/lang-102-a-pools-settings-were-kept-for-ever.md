@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_transaction_follows_a_change_to_what_new_connections_have` (Python), and "a transaction follows a change to what the pool's new connections have" (TypeScript).
 
-**Cost.** A pool that transactions use opens one more connection about every second, and runs its set-up and the probe on it. In TypeScript its borrowers wait for that. If the server refuses the connection, they fail, as the first one always did. `keelwright.psycopg.connect` with a connection string now opens a real connection inside a transaction, as it does outside one.
+**Cost.** A pool that transactions use opens one more connection about every second, and runs its set-up and the probe on it. In TypeScript its borrowers wait for that. If the server refuses the connection, they fail, as the first one always did. `keelwright.psycopg.connect` with a connection string now opens a real connection inside a transaction, as it does outside one. This fix caused lang-111, lang-112 and lang-113.

@@ -615,6 +615,51 @@ class Library(unittest.TestCase):
                 self.kw.run(function, read_your_writes=True)
         self.assertEqual(notes(), [])
 
+    def test_a_burst_of_borrowers_shares_a_probe(self) -> None:
+        probes: list[float] = []
+
+        def configure(_: object) -> None:
+            if keelwright.in_transaction():
+                probes.append(time.monotonic())
+                time.sleep(0.2)
+
+        def select() -> None:
+            with connection(pool) as db:
+                db.execute("SELECT 1")
+
+        def borrow(context: contextvars.Context) -> None:
+            context.run(select)
+
+        def burst(_: object) -> None:
+            for borrower in [threads.submit(borrow, contextvars.copy_context()) for _ in range(8)]:
+                borrower.result()
+
+        pool = self.enterContext(psycopg_pool.ConnectionPool(URL, configure=configure, min_size=1))
+        threads = self.enterContext(ThreadPoolExecutor(8))
+        began = time.monotonic()
+        with suppress(AbortedError):  # only the probes count here
+            self.kw.run(burst)
+        self.assertLessEqual(len(probes), 1 + time.monotonic() - began)  # one a second
+
+    def test_a_probe_that_hangs_does_not_stop_later_transactions(self) -> None:
+        hanging, over = threading.Event(), threading.Event()
+
+        def configure(_: object) -> None:
+            if keelwright.in_transaction() and not hanging.is_set():
+                hanging.set()
+                over.wait()
+
+        def borrow(_: object) -> None:
+            with connection(pool) as db:
+                db.execute("SELECT 1")
+
+        pool = self.enterContext(psycopg_pool.ConnectionPool(URL, configure=configure, min_size=1))
+        self.enterContext(ThreadPoolExecutor(1)).submit(self.kw.run, borrow)
+        self.addCleanup(over.set)
+        self.assertTrue(hanging.wait(60))
+        time.sleep(2.1)
+        self.kw.run(borrow)
+
     def test_a_read_only_pool_cannot_write(self) -> None:
         pool = self.enterContext(psycopg_pool.ConnectionPool(URL, configure=lambda db: setattr(db, "read_only", True)))
 

@@ -1,10 +1,15 @@
 """Finds the settings of the application's own connections, so that those through the agent have the same."""
 
+import asyncio
+import math
 import os
 import re
 import sys
+import threading
 import time
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import Any
 
 import psycopg
@@ -16,6 +21,9 @@ from ._link import Link
 
 MAX_KNOWN = 256
 FRESH_SECONDS = 1.0  # ALTER ROLE and the like change what a new connection has
+SHARED_SECONDS = 2.0  # a probe that has taken longer may never end, so another may start
+MAX_WAIT_SECONDS = 10.0  # for the probes of others
+POLL_SECONDS = 0.005  # to poll suits threads and event loops alike
 
 _OF_PSYCOPG = ("autocommit", "row_factory", "cursor_factory", "context", "prepare_threshold")
 _VARIABLES = ("PGHOST", "PGHOSTADDR", "PGPORT", "PGUSER", "PGDATABASE", "PGSERVICE")
@@ -29,8 +37,44 @@ _CALLS_ROUTINE = re.compile(r"\b(?!set_config\b)\w+\s*\(", re.I)
 class Settings:
     session: str  # the connection parameter "options", for the agent
     client: dict[str, Any]  # psycopg's own options
-    found: float = field(default_factory=time.monotonic)
-    renewing: bool = False
+
+
+class _Probes:
+    """The latest answer for one pool. Its borrowers take turns to probe, or a burst of them would fill the server's connections."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._settings: Settings | None = None
+        self._asked = self._found = -math.inf  # when the probe that gave them began and ended
+        self._running = -math.inf  # when the one in progress began
+
+    def next_step(self, arrived: float) -> Settings | float | None:
+        """Returns the settings, or a turn to probe, or None if the caller must wait and ask again."""
+        with self._lock:
+            now = time.monotonic()
+            if now - self._found > FRESH_SECONDS and now - self._running > SHARED_SECONDS:
+                self._running = now
+                return now
+            if now - self._found <= 2 * FRESH_SECONDS:
+                return self._settings
+        if now - arrived > MAX_WAIT_SECONDS:
+            raise psycopg.OperationalError("Keelwright could not find this pool's settings, since its new connections get no answer")
+        return None
+
+    @contextmanager
+    def taking(self, turn: float) -> Iterator[None]:
+        try:
+            yield
+        finally:
+            with self._lock:
+                if self._running == turn:
+                    self._running = -math.inf
+
+    def keep(self, turn: float, settings: Settings) -> Settings:
+        with self._lock:
+            if turn >= self._asked:
+                self._settings, self._asked, self._found = settings, turn, time.monotonic()
+        return settings
 
 
 class Source:
@@ -39,53 +83,52 @@ class Source:
     def __init__(self, link: Link, conninfo: str, options: dict[str, Any], pool: Any = None) -> None:
         if not (database := link.hello.get("database")):
             raise UsageError("the Keelwright agent has no database: start it with --service and --postgres")
-        self._link, self._probe, self._options, self._pool = link, database["probe"], options, pool
+        self._probe, self._options, self._pool = database["probe"], options, pool
         self._conninfo = make_conninfo(conninfo, **{name: value for name, value in options.items() if name not in _OF_PSYCOPG})
+        if pool and pool not in link.settings and len(link.settings) >= MAX_KNOWN:
+            link.settings.clear()
+        self._probes: _Probes = link.settings.setdefault(pool, _Probes()) if pool else _Probes()  # with no pool, each connection is a new one
+        self._arrived = time.monotonic()
 
     def settings(self) -> Settings:
-        if known := self._known():
-            return known
-        with _SetUp(self._pool, psycopg.Connection) as set_up, set_up.watched.connect(self._conninfo, **self._client()) as conn:
-            if self._pool and self._pool._configure:
-                self._pool._configure(conn)
-            return self._keep(conn, set_up, psycopg.Cursor(conn, row_factory=tuple_row).execute(set_up.finish(conn, self._probe)).fetchall())
+        while (step := self._next_step()) is None:
+            time.sleep(POLL_SECONDS)
+        if isinstance(step, Settings):
+            return step
+        with self._probes.taking(step), _SetUp(self._pool, psycopg.Connection) as set_up:
+            with set_up.watched.connect(self._conninfo, **self._client()) as conn:
+                if self._pool and self._pool._configure:
+                    self._pool._configure(conn)
+                found = psycopg.Cursor(conn, row_factory=tuple_row).execute(set_up.finish(conn, self._probe))
+                return self._probes.keep(step, self._read(conn, set_up, found.fetchall()))
 
     async def settings_async(self) -> Settings:
-        if known := self._known():
-            return known
-        with _SetUp(self._pool, psycopg.AsyncConnection) as set_up:
+        while (step := self._next_step()) is None:
+            await asyncio.sleep(POLL_SECONDS)
+        if isinstance(step, Settings):
+            return step
+        with self._probes.taking(step), _SetUp(self._pool, psycopg.AsyncConnection) as set_up:
             async with await set_up.watched.connect(self._conninfo, **self._client()) as conn:
                 if self._pool and self._pool._configure:
                     await self._pool._configure(conn)
                 found = await psycopg.AsyncCursor(conn, row_factory=tuple_row).execute(set_up.finish(conn, self._probe))
-                return self._keep(conn, set_up, await found.fetchall())
+                return self._probes.keep(step, self._read(conn, set_up, await found.fetchall()))
 
     def _client(self) -> dict[str, Any]:
         return {name: value for name, value in self._options.items() if name in _OF_PSYCOPG}
 
-    def _known(self) -> Settings | None:
+    def _next_step(self) -> Settings | float | None:
         if not self._pool and not self._conninfo and not any(name in os.environ for name in _VARIABLES):
             return Settings("", self._options)  # it names no database, and has the agent's settings
-        known: Settings | None = self._link.settings.get(self._pool)  # with no pool, each connection is a new one
-        if not known or (age := time.monotonic() - known.found) > 2 * FRESH_SECONDS:
-            return None
-        if age > FRESH_SECONDS and not known.renewing:  # one caller probes, and the others need not
-            known.renewing = True
-            return None
-        return known
+        return self._probes.next_step(self._arrived)
 
-    def _keep(self, conn: psycopg.BaseConnection[Any], set_up: "_SetUp", rows: list[tuple[Any, ...]]) -> Settings:
+    def _read(self, conn: psycopg.BaseConnection[Any], set_up: "_SetUp", rows: list[tuple[Any, ...]]) -> Settings:
         set_up.check(rows[0][0])
         session = f"{conn.info.options} {rows[0][0]}"
         if conn.isolation_level:
             session += " -c default_transaction_isolation=" + conn.isolation_level.name.replace("_", "\\ ")
         client = {name: getattr(conn, name) for name in ("autocommit", "read_only", "row_factory", "cursor_factory")}
-        if len(self._link.settings) >= MAX_KNOWN:
-            self._link.settings.clear()
-        settings = Settings(session, client | {"context": conn.adapters})
-        if self._pool:
-            self._link.settings[self._pool] = settings
-        return settings
+        return Settings(session, client | {"context": conn.adapters})
 
 
 class _SetUp:
