@@ -15,4 +15,4 @@ It ends only a session of its own user that waits for a lock or sleeps, and need
 
 **Cost.** One more statement after a batch that ran out of time, and one more connection while an answer is late.
 
-**Attacked** by a tester, in 28 runs with kills and pauses. No write was lost or doubled. Other parts waited at most 3.4 s with one replica, and on a busy machine 7.2 s with two, even if nothing was caught, which is part-43.
+**Attacked** by a tester, in 28 runs with kills and pauses. No write was lost or doubled. Other parts waited at most 3.4 s with one replica, and on a busy machine 7.2 s with two, even if nothing was caught. That is a slow outcome, as in part-43.
