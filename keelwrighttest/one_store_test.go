@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -305,6 +306,31 @@ func TestAStoreThatIsExchangedHasNoneOfItsPartsAdopted(t *testing.T) {
 	store.exchanged.Store(1)
 	if err := service.Wait(); !errors.Is(err, keelwright.ErrWrongStore) || store.touched.Load() {
 		t.Errorf("Wait returned %v, and whether the part was recovered is %t", err, store.touched.Load())
+	}
+}
+
+// A mixed store is two databases behind one address: one lists the parts, and the other gives the identity.
+type mixed struct{ swapped }
+
+func (s mixed) Identity(ctx context.Context, fresh uint64) (uint64, error) {
+	return s.DB.Identity(ctx, fresh)
+}
+
+func TestAPartThatOnlyOneOfTwoDatabasesListsIsNotAdopted(t *testing.T) {
+	knownbug.MayFail(t, "core-262")
+	cluster := keelwrighttest.New(t)
+	tx, err := cluster.Client().Begin(patiently(t), keelwright.Op{Service: "vessel"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	store := mixed{swapped{exchangeable{openVessel(t), new(atomic.Uint64)}, keelwright.Part{Tx: tx.ID(), Service: "vessel"}, new(atomic.Bool)}}
+	cluster.Serve(store, "vessel")
+	defer store.exchanged.Store(0)
+	store.exchanged.Store(1)
+	for giveUp := time.Now().Add(10 * time.Second); time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
+		if store.touched.Load() {
+			t.Fatal("the other database's part was adopted")
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -118,4 +119,39 @@ func (s shell) serveUntilReady(profile string, store keelwright.Store) error {
 	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 	defer cancel()
 	return keelwright.Serve(ctx, profile, store, keelwright.WithTrace(keelwright.Trace{Ready: cancel}))
+}
+
+// A redirected store is one behind an agent, whose service may be restarted with another database.
+type redirected struct {
+	*embedded.DB
+	to *atomic.Pointer[embedded.DB]
+}
+
+func (s redirected) Confirm(ctx context.Context, part keelwright.Part) error {
+	return cmp.Or(s.to.Load(), s.DB).Confirm(ctx, part)
+}
+
+func (s redirected) Held(ctx context.Context) ([]keelwright.Part, error) {
+	return cmp.Or(s.to.Load(), s.DB).Held(ctx)
+}
+
+// Only its floors differ, as when staging's store began as a copy of the live one.
+func TestAStoreOfAnotherClusterWithTheSameIdentityHasNoPartAdopted(t *testing.T) {
+	s := newShell(t)
+	stores := map[string]*embedded.DB{}
+	for _, cluster := range []string{"live", "staging"} {
+		s.ok("init " + cluster + " --services yard --acceptors " + must(localcluster.FreeAddresses(1))[0])
+		s.start("serve -p "+cluster+"/acceptor-0/acceptor.toml", nil)
+		stores[cluster] = must(embedded.Open(t.TempDir(), func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
+		defer stores[cluster].Close()
+	}
+	part := keelwright.Part{Tx: must(s.dial("live/client.toml").Begin(s.ctx, op("yard", ""))).ID(), Service: "yard"}
+	if err := errors.Join(s.serveUntilReady(filepath.Join(s.dir, "live/services/yard.toml"), stores["live"]), stores["live"].Prepare(s.ctx, keelwright.Request{Part: part})); err != nil {
+		t.Fatal(err)
+	}
+	store := redirected{stores["staging"], new(atomic.Pointer[embedded.DB])}
+	redirect := keelwright.Trace{Ready: func() { store.to.Store(stores["live"]) }}
+	if err := keelwright.Serve(s.ctx, filepath.Join(s.dir, "staging/services/yard.toml"), store, keelwright.WithTrace(redirect)); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Errorf("Serve returned %v", err)
+	}
 }

@@ -254,6 +254,16 @@ func TestAPoolsSettingForAnExtensionThatIsNewerThanTheAgentIsObeyed(t *testing.T
 	h.bothWays(probe, "SET pg_trgm.similarity_threshold = 0.9", "SELECT show_limit()::text")
 }
 
+func TestAPoolsSettingForANewExtensionThatItsRoleMayNotCallIsObeyed(t *testing.T) {
+	knownbug.Fails(t, "lang-105")
+	h := newHosted(t)
+	h.start()
+	probe := h.probe()
+	must(h.db.Exec(`CREATE EXTENSION pg_trgm; CREATE ROLE clerk; REVOKE ALL ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC;
+		CREATE FUNCTION threshold() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT show_limit()::text'`))
+	h.bothWays(probe, "SET ROLE clerk; SET pg_trgm.similarity_threshold = 0.9", "SELECT threshold()")
+}
+
 func TestASettingThatOnlyAnotherPoolHasIsNull(t *testing.T) {
 	knownbug.Fails(t, "lang-106")
 	h := newHosted(t)

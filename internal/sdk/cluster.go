@@ -1,9 +1,12 @@
 package sdk
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"os"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
@@ -23,24 +26,20 @@ func clusterMark(name string) protocol.Epoch {
 	return protocol.Epoch{Series: protocol.MarkSeries(h.Sum64()), Number: 1}
 }
 
-// checkCluster comes before the store's parts are first listed.
-func (p *Participant) checkCluster(storeID uint64) error {
-	isOurs := func() (bool, error) {
-		if p.profile.IsTemporary() {
-			return false, nil
+// checkCluster comes before any of the store's parts is adopted.
+func (p *Participant) checkCluster(ctx context.Context, storeID uint64) error {
+	if !p.profile.IsTemporary() {
+		if ours, err := p.hasReached(ctx, clusterMark(p.profile.Cluster)); ours || err != nil {
+			return err
 		}
-		return p.hasReached(clusterMark(p.profile.Cluster))
 	}
-	if ours, err := isOurs(); ours || err != nil {
+	if taken, err := p.hasReached(ctx, clusterMark("")); !taken {
 		return err
 	}
-	if taken, err := p.hasReached(clusterMark("")); !taken {
+	if ours, err := p.hasReached(ctx, clusterMark(p.profile.Cluster)); ours || err != nil { // a replica may have written both floors just now
 		return err
 	}
-	if ours, err := isOurs(); ours || err != nil { // a replica may have written both floors just now
-		return err
-	}
-	held, err := p.cfg.Store.Held(p.ctx)
+	held, err := p.cfg.Store.Held(ctx)
 	if err != nil {
 		return err
 	}
@@ -54,6 +53,23 @@ func (p *Participant) checkCluster(storeID uint64) error {
 	}
 	return fmt.Errorf("%w: it belongs to another cluster, and this one would abort the %d parts that it holds. Check the profile and the connection string. "+
 		"%s start it once with %s=%s", ErrWrongStore, len(held), advice, moveVariable, move)
+}
+
+// recheckWait bounds the second look at the floors, which maintenance may have locked while it waits for the very part to be adopted.
+const recheckWait = 500 * time.Millisecond
+
+// checkAgain is for a store that may have been exchanged while we run. A copy that was moved here has its original's identity.
+func (p *Participant) checkAgain() error {
+	ctx, cancel := context.WithTimeout(p.ctx, recheckWait)
+	defer cancel()
+	id, checked := p.storeID, make(chan error, 1)
+	go func() { checked <- p.guard(func() error { return p.checkCluster(ctx, id) }) }()
+	err := p.identify()
+	if clusterErr := <-checked; err == nil && errors.Is(clusterErr, ErrWrongStore) {
+		p.stopForWrongStore(clusterErr)
+		return clusterErr
+	}
+	return err
 }
 
 // clusterMarks returns the floors that go with a process's first mark, which it writes once it has its services' names.

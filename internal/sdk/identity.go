@@ -51,11 +51,11 @@ func (p *Participant) identify() error {
 	case id == 0:
 		return errors.New("its Identity returned 0")
 	case p.storeID == 0:
-		served, err := p.hasReached(protocol.ServedMark(p.machine.Cluster, slices.Min(p.host.Services)))
+		served, err := p.hasReached(p.ctx, protocol.ServedMark(p.machine.Cluster, slices.Min(p.host.Services)))
 		if err != nil {
 			return fmt.Errorf("reading whether it has served before: %w", err)
 		}
-		if err := p.checkCluster(id); errors.Is(err, ErrWrongStore) {
+		if err := p.checkCluster(p.ctx, id); errors.Is(err, ErrWrongStore) {
 			p.stopForWrongStore(err)
 			return err
 		} else if err != nil {

@@ -247,7 +247,7 @@ func (p *Participant) review(floors []protocol.Epoch) ([]protocol.Part, error) {
 	}
 	held, err := p.cfg.Store.Held(p.ctx)
 	if err == nil && p.noteListed(held) {
-		err = p.identify()
+		err = p.checkAgain()
 	}
 	return held, err
 }

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,7 +27,7 @@ func (m marker) Mark(raise, seek []protocol.Epoch) {
 				err = m.raise(raise)
 			}
 			for i := 0; i < len(seek) && err == nil; i++ {
-				reached[i], err = m.hasReached(seek[i])
+				reached[i], err = m.hasReached(m.ctx, seek[i])
 			}
 			return err
 		})
@@ -55,9 +56,9 @@ func (m marker) raise(floors []protocol.Epoch) error {
 }
 
 // hasReached reports whether the store has a floor, by asking about a part just below it.
-func (p *Participant) hasReached(floor protocol.Epoch) (bool, error) {
+func (p *Participant) hasReached(ctx context.Context, floor protocol.Epoch) (bool, error) {
 	floor.Number--
-	switch err := p.cfg.Store.Confirm(p.ctx, protocol.Part{ID: protocol.ID{Epoch: floor}, Service: slices.Min(p.host.Services)}); {
+	switch err := p.cfg.Store.Confirm(ctx, protocol.Part{ID: protocol.ID{Epoch: floor}, Service: slices.Min(p.host.Services)}); {
 	case err == nil, errors.Is(err, ErrForgotten):
 		return true, nil
 	case errors.Is(err, ErrLost):

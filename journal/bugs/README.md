@@ -365,7 +365,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-101](lang-101-a-pool-for-another-server.md) | A pool for another server's database of the same name wrote to the agent's | partly open |
 | [lang-102](lang-102-a-pools-settings-were-kept-for-ever.md) | Python and TypeScript kept a pool's old settings until they restarted | fixed |
 | [lang-103](lang-103-two-settings-were-dropped.md) | The agent dropped a pool's empty setting, and its `extra_float_digits` | fixed |
-| [lang-105](lang-105-settings-that-no-statement-named.md) | A pool's setting was dropped if only an extension or a parameter's default read it | fixed |
+| [lang-105](lang-105-settings-that-no-statement-named.md) | A pool's setting was dropped if only an extension or a parameter's default read it | partly open |
 | [lang-106](lang-106-another-pools-setting-is-left-empty.md) | A made-up setting that only another pool has is empty, and not null | open |
 | [lang-107](lang-107-a-waiting-thread-took-in-other-tasks.md) | In Java, an abort undid the writes of tasks that its thread ran while it waited | fixed |
 | [lang-110](lang-110-an-ordinary-thread-took-in-a-task.md) | In Java, an abort undid a task that an ordinary thread took back from the common pool | fixed |
@@ -468,7 +468,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-251](core-251-a-theft-withdraws-the-holders-word-too.md) | After a key is revoked as stolen, a store that had been turned away can be served | partly open |
 | [core-260](core-260-a-frozen-client-began-in-an-expired-epoch.md) | A client that had been frozen began a transaction in an expired epoch | fixed |
 | [core-261](core-261-another-cluster-aborted-a-stores-parts.md) | Another cluster aborted a store's committed parts | fixed |
-| [core-262](core-262-an-exchanged-store-had-its-parts-aborted.md) | A store that was exchanged under a running process had another cluster's parts aborted | fixed |
+| [core-262](core-262-an-exchanged-store-had-its-parts-aborted.md) | A store that was exchanged under a running process had another cluster's parts aborted | partly open |
 | [core-263](core-263-a-replica-was-taken-for-another-cluster.md) | Replicas that first started together could be turned away as another cluster's | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |

@@ -1,5 +1,7 @@
 # core-262. A store that was exchanged under a running process had another cluster's parts aborted
 
+**Partly open.**
+
 **How it showed.** A tester who attacked [core-261's fix](core-261-another-cluster-aborted-a-stores-parts.md) found it, on real processes. A staging service was restarted with the live database's address, while its agent ran on.
 The agent adopted the live parts, and its cluster aborted them: 14 of 130 told commits were lost. Only then did it stop.
 
@@ -10,3 +12,9 @@ The agent adopted the live parts, and its cluster aborted them: 14 of 130 told c
 **Test.** `TestAStoreThatIsExchangedHasNoneOfItsPartsAdopted` (`keelwrighttest`).
 
 **Cost.** One more call of the store in such a review, so a dead replica's parts are found that much later. If that call fails the review goes on, since it is what frees their locks.
+
+**Attacked** by another tester. The first scripts lost none of 3,038 commits, but two ways remained. Staging's store may have begun as a copy of the live one, with the same identity.
+So the cluster's floors are now read again too, for up to half a second (`checkAgain`, in `internal/sdk/cluster.go`): `TestAStoreOfAnotherClusterWithTheSameIdentityHasNoPartAdopted` (`cmd/keelwright`).
+
+**What is open.** The list and the check are separate calls. If one address leads to both databases at once, the check may reach the right one: that lost up to 3 of 272 commits, in three runs of seven. It is the same if the check fails just then.
+`TestAPartThatOnlyOneOfTwoDatabasesListsIsNotAdopted` (`keelwrighttest`) is expected to fail. No number of checks can close that. It takes the cluster in each id, or the identity in each answer of a store, and neither change of format was tried.

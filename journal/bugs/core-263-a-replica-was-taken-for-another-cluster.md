@@ -9,3 +9,5 @@
 **Test.** `TestAReplicaIsNotTurnedAwayByAnothersFirstStart` (`cmd/keelwright`).
 
 **Cost.** None.
+
+**Attacked** by another tester. No replica stopped in 36 first starts of four, on MariaDB and PostgreSQL.

@@ -10,4 +10,7 @@
 
 **Cost.** None was measured. Until the agent restarts, a new extension is loaded into each connection that is probed, and one that cannot be loaded fails the probe.
 
-**Attacked** by a tester, also with an extension that was newer than the agent. Nothing was found.
+**Attacked** by a tester, also with an extension that was newer than the agent, and by another, who found what is left.
+
+**Still open.** In Java, a role that may call none of a new extension's functions cannot load it, so its setting is dropped until the agent restarts. That shows only through a `SECURITY DEFINER` function:
+`TestAPoolsSettingForANewExtensionThatItsRoleMayNotCallIsObeyed` is expected to fail. To fail the probe instead would stop every transaction of every such role, in all languages, whenever an extension for administrators was installed.

@@ -12,3 +12,5 @@ A savepoint before each statement would end the bulk mode too, but it would repl
 **Test.** `TestAFailedStatementDoesNotUndoABulkLoad` (`store/mysql`).
 
 **Cost.** Such code must drop that setting, and loads an empty table more slowly.
+
+**Attacked** by a tester. Four other ways to turn the setting off were refused, and reading it or setting it on still work.

@@ -11,3 +11,5 @@ Found by a tester of the Go client, on real processes.
 **Test.** `TestAPreparedStatementReadsWhatItDoesAlone` (`store/mysql`).
 
 **Cost.** One more round trip for a prepared statement that has no arguments, or for any with `interpolateParams`.
+
+**Attacked** by a tester. A prepared `FLOAT`, `FOUND_ROWS()`, the count of warnings and GORM's prepared mode gave what they do alone.

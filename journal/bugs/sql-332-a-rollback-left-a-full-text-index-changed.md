@@ -12,3 +12,5 @@ A first write to a full-text table of the store's own avoids the fault too. It w
 **Test.** `TestARollbackLeavesAFullTextIndexAsItWas` (`store/mysql`).
 
 **Cost.** Such a rollback aborts the try, even if the write changed no row. Reading the catalog takes one more query, or three if there is such an index.
+
+**Attacked** by a tester. Rolling back an indexed insert was refused, and rollbacks of other columns and tables still worked.

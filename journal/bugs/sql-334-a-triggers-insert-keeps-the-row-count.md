@@ -11,3 +11,5 @@ Found by a tester who attacked the fix of [sql-310](sql-310-one-texts-write-coun
 **Tests.** Two new cases of `TestCodeThatHasNotYetWrittenSeesTheLastRowCount` (`store/mysql`).
 
 **Cost.** Such a trigger takes its locks on another connection, and its statement does not wait for a row. It is refused if it also swallows errors.
+
+**Attacked** by a tester. A trigger's `ROW_COUNT()` after its own insert matched a plain server, in the one case tried.

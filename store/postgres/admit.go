@@ -282,27 +282,17 @@ const deferredTriggers = `FROM pg_catalog.pg_constraint WHERE contype = 't' AND 
 
 // runDeferred returns a statement for the end of each of the application's transactions. Its deferred triggers must
 // run while its role and settings last, or a check of one tenant's rows would see none. ALL would include the store's own.
-// One in a schema that the role may not use cannot be named. It runs at the vote, which will do only if there is no role or setting to lose.
 func (w *work) runDeferred() string {
 	if !w.routines.deferring {
 		return ""
 	}
 	// The exception does what afterCatalog does.
-	return `DO $$ DECLARE names text; hidden text; BEGIN
+	return `DO $$ DECLARE names text; BEGIN
 		BEGIN
 			names := (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ',') ` + deferredTriggers + `
 				AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace));
-			hidden := (SELECT min(connamespace::regnamespace::text) ` + deferredTriggers + ` AND CASE WHEN NOT has_schema_privilege(connamespace, 'USAGE') THEN
-				conrelid IN (SELECT relation FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'RowExclusiveLock') END);
-			IF hidden IS NOT NULL THEN
-				IF NOT EXISTS (` + changed(w.watched()) + `) THEN hidden := NULL; END IF;
-			END IF;
 			RAISE raise_exception;
 		EXCEPTION WHEN raise_exception THEN END;
-		IF hidden IS NOT NULL THEN
-			RAISE insufficient_privilege USING MESSAGE = format('in a Keelwright transaction, a deferred trigger in the schema %s cannot run ' ||
-				'with this transaction''s role and settings: grant the role USAGE on that schema', hidden);
-		END IF;
 		IF names IS NOT NULL THEN
 			EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
 		END IF;
@@ -323,10 +313,33 @@ const resetConstraints = `DO $$ DECLARE early text; late text; BEGIN
 END $$`
 
 func (w *work) beforeCommit() string {
-	if w.constraining || w.routines.constraining {
-		return resetConstraints + "; " + w.runDeferred()
+	switch {
+	case w.constraining || w.routines.constraining:
+		return resetConstraints + "; " + w.runDeferred() + "; " + w.refuseHidden("condeferrable")
+	case w.routines.deferring:
+		return w.runDeferred() + "; " + w.refuseHidden("condeferred")
 	}
-	return w.runDeferred()
+	return ""
+}
+
+// refuseHidden is for a trigger in a schema that the role may not use, which cannot be named. It runs at the vote, which will
+// do only if there is no role or setting to lose. This comes last, since another trigger may write its table.
+func (w *work) refuseHidden(mayWait string) string {
+	return `DO $$ DECLARE hidden text; BEGIN
+		BEGIN
+			hidden := (SELECT min(connamespace::regnamespace::text) FROM pg_catalog.pg_constraint WHERE contype = 't' AND conname <> 'keelwright_guard'
+				AND CASE WHEN ` + mayWait + ` AND NOT has_schema_privilege(connamespace, 'USAGE') THEN
+				conrelid IN (SELECT relation FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'RowExclusiveLock') END);
+			IF hidden IS NOT NULL THEN
+				IF NOT EXISTS (` + changed(w.watched()) + `) THEN hidden := NULL; END IF;
+			END IF;
+			RAISE raise_exception;
+		EXCEPTION WHEN raise_exception THEN END;
+		IF hidden IS NOT NULL THEN
+			RAISE insufficient_privilege USING MESSAGE = format('in a Keelwright transaction, a deferred trigger in the schema %s cannot run ' ||
+				'with this transaction''s role and settings: grant the role USAGE on that schema', hidden);
+		END IF;
+	END $$`
 }
 
 const (

@@ -702,8 +702,14 @@ func TestADeferredTriggerInAPrivateSchemaDoesNotRunWithoutItsSettings(t *testing
 		return err
 	}
 	sqltest.Check(t, asTenant(`INSERT INTO counts VALUES ('another table', 1)`)) // the control
-	if err := asTenant(`INSERT INTO entries VALUES (-5)`); !strings.Contains(fmt.Sprint(err), "grant the role USAGE") {
-		t.Errorf("an overdraft gave %v", err)
+	outside.Do(`CREATE TABLE orders (amount int); CREATE TABLE private.later (amount int); CREATE VIEW later AS TABLE private.later; GRANT ALL ON orders, later TO tenant`,
+		`CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO entries VALUES (NEW.amount); RETURN NULL; END'`,
+		`CREATE CONSTRAINT TRIGGER post AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION post()`,
+		`CREATE CONSTRAINT TRIGGER later AFTER INSERT ON private.later DEFERRABLE FOR EACH ROW EXECUTE FUNCTION private.balance()`)
+	for _, overdraft := range []string{`INSERT INTO entries VALUES (-5)`, `INSERT INTO orders VALUES (-5)`, `SET CONSTRAINTS ALL DEFERRED; INSERT INTO later VALUES (-5)`} {
+		if err := asTenant(overdraft); !strings.Contains(fmt.Sprint(err), "grant the role USAGE") {
+			t.Errorf("%s gave %v", overdraft, err)
+		}
 	}
 	outside.Do(`GRANT USAGE ON SCHEMA private TO tenant`)
 	if err := asTenant(`INSERT INTO entries VALUES (-5)`); !strings.Contains(fmt.Sprint(err), "overdrawn") {
