@@ -102,6 +102,7 @@ BEGIN
 	BEGIN
 		IF step = 'reserve' THEN
 			{{- range .Effects}}{{statements "normalize" .}}{{end}}
+			{{- range .Effects}}{{statements "separate" .}}{{end}}
 			INSERT INTO keelwright_reserved AS r VALUES (batch, parts, details, effects) RETURNING r.xmin INTO first_write;
 			SELECT coalesce(jsonb_agg(jsonb_build_object('part', x.part, 'is', 'saved', 'effects', x.effect)), '[]') INTO answers
 			FROM unnest(parts, effects) AS x (part, effect) WHERE x.effect ? '{{.SettingsKey}}';

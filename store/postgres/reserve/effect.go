@@ -38,6 +38,8 @@ type effect struct {
 	Doubtful  bool      // but they may not cover every collision
 
 	Earlier []*effect // the takes, claims and custom effects that are reserved before it
+	Later   []*effect // those that change something after it, if it changes something itself
+	Rivals  []*effect // the others that claim in its table, or take from its column
 
 	References []reference // what may lead to a row that another part has claimed
 	Parents    []parent    // and to one that another part of the batch is only trying
@@ -104,6 +106,11 @@ func (e *effect) Follows(effects string) string {
 	return "(" + strings.Join(ways, " OR ") + ")"
 }
 
+// reserves reports whether the effect changes the application's tables before the vote.
+func (e *effect) reserves() bool {
+	return e.Kind == "take" || e.Kind == "claim" || e.Custom != nil && e.Custom.Reserve != ""
+}
+
 // Triggered is a condition that holds if the table has a rule, or a trigger of the application's.
 func (e *effect) Triggered() string {
 	return "EXISTS (SELECT FROM " + treeOf(e.regclass()) + ` AS tree JOIN pg_class c ON c.oid = tree.relid
@@ -145,6 +152,9 @@ func (e *effect) Undeclared() string {
 	}
 	return undeclaredIn(roots)
 }
+
+// UndeclaredHere is the same for the effect's own table.
+func (e *effect) UndeclaredHere() string { return undeclaredIn("SELECT " + e.Root()) }
 
 func undeclaredIn(roots string) string {
 	return fmt.Sprintf("SELECT 'undeclared claim ' || split_part(%s, '(', 1) FROM (%s) AS roots (root), LATERAL %s AS tree", nameOf("tree.relid"), roots, treeOf("roots.root"))

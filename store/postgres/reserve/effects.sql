@@ -3,6 +3,7 @@ The statements for each kind of declaration, as Go templates whose data is an ef
 keelwright_step in batch.sql, and use its variables. A kind has a template for each step in which it has work:
 
 	normalize                  puts the arguments in their normal form, and adds the session's settings to the part
+	separate                   raises an error if the parts must go one by one
 	foresee                    before a lone part's reserve, explains it if that could not be done afterwards
 	reserve, confirm, cancel   make the change for all the parts, or raise an error
 	references                 after a row is taken from, inserted or tried, raises an error if that rests on a row which another part holds
@@ -29,6 +30,17 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 			SELECT jsonb_agg({{range .Values}}{{if .Normal}}jsonb_set({{end}}{{end}}u{{range $i, $v := .Values}}{{with .Normal}}, '{ {{- $i -}} }', {{.}}){{end}}{{end}} ORDER BY uses.n)
 			FROM jsonb_array_elements(x.effect -> {{literal .Name}}) WITH ORDINALITY AS uses (u, n))) ELSE x.effect END
 		FROM unnest(effects) WITH ORDINALITY AS x (effect, n) ORDER BY x.n);
+{{end}}{{end}}
+
+{{/*
+Each effect is reserved for all the parts before the next is. The application's code may check a limit on what a later effect changes, and would
+then pass every part on the same count. So if a part changes anything after such code has run for it, the parts go one by one.
+*/}}
+{{define "separate"}}{{with .Later}}
+	IF cardinality(parts) > 1 AND EXISTS (SELECT FROM unnest(effects) AS x (effect) WHERE x.effect ? {{literal $.Name}} AND x.effect ?| ARRAY[{{template "names" .}}])
+		{{- if not $.Custom}} AND {{$.Triggered}}{{end}} THEN
+		RAISE lock_not_available;
+	END IF;
 {{end}}{{end}}
 
 {{/* These select a key as k0, k1 and so on, and match them with the row t, and with the row held. */}}
@@ -92,11 +104,21 @@ So it is tried alone, and is then explained just before each such effect, in cas
 	may_resist := may_resist OR {{.MayResist}};
 {{end}}{{end}}
 
+{{/* The rows t that other parts hold by one of the effect's rivals, whose key may be another. */}}
+{{define "rival rows"}}{{range $i, $e := .Rivals}}{{if $i}} UNION ALL {{end}}SELECT t.tableoid AS rel, t.ctid AS place{{if eq .Kind "take"}}, w.amount{{end}}
+	FROM (SELECT {{template "key" .}}{{if eq .Kind "take"}}, {{template "amount" .}}{{end}} FROM {{template "held uses" .}}
+		WHERE uses.part <> ALL (parts) GROUP BY {{template "positions" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}}{{end}}{{end}}
+{{define "matches rival"}}rival.rel = t.tableoid AND rival.place = t.ctid{{end}}
+
 {{define "take explain"}}
 	WITH w AS (SELECT {{template "key" .}}, uses.part, {{template "amount" .}}, {{template "minimum" .}} FROM {{template "uses" .}} GROUP BY {{template "positions" .}}, uses.part),
 	held AS MATERIALIZED (SELECT {{template "key" .}}, {{template "amount" .}} FROM {{template "held uses" .}} WHERE uses.part <> ALL (parts) GROUP BY {{template "positions" .}}),
+	{{- if .Rivals}}
+	rival AS MATERIALIZED ({{template "rival rows" .}}),
+	{{- end}}
 	short AS MATERIALIZED (SELECT w.part, {{template "which" .}} AS which, t.ctid IS NULL AS missing, w.minimum + w.amount - t.{{.Column}} AS lacking,
-			(SELECT held.amount FROM held WHERE {{template "matches held" .}}) AS held
+			coalesce((SELECT held.amount FROM held WHERE {{template "matches held" .}}), 0)
+			{{- if .Rivals}} + (SELECT coalesce(sum(rival.amount), 0) FROM rival WHERE {{template "matches rival"}}){{end}} AS held
 		FROM w LEFT JOIN {{.Rows}} t ON {{template "matches" .}} WHERE (t.{{.Column}} >= w.minimum + w.amount) IS NOT TRUE)
 	{{template "add reasons"}} FROM (SELECT s.part,
 		CASE WHEN s.lacking <= s.held THEN 'conflict' ELSE 'declined' END AS verdict,
@@ -138,7 +160,12 @@ So it is tried alone, and is then explained just before each such effect, in cas
 
 {{define "claim explain"}}
 	WITH held AS MATERIALIZED (SELECT {{template "key" .}} FROM {{template "held uses" .}} WHERE uses.part <> ALL (parts)),
-	taken AS MATERIALIZED (SELECT w.part, {{template "which" .}} AS which, EXISTS (SELECT FROM held WHERE {{template "matches held" .}}) AS held
+	{{- if .Rivals}}
+	rival AS MATERIALIZED ({{template "rival rows" .}}),
+	{{- end}}
+	taken AS MATERIALIZED (SELECT w.part, {{template "which" .}} AS which, EXISTS (SELECT FROM held WHERE {{template "matches held" .}})
+			{{- if .Rivals}} OR EXISTS (SELECT FROM rival WHERE {{template "matches rival"}}){{end}}
+			OR EXISTS (SELECT FROM unnest(names) AS n WHERE n LIKE 'undeclared %') AND names && ARRAY({{.UndeclaredHere}}) AS held
 		FROM (SELECT uses.part, {{template "key" .}} FROM {{template "uses" .}}) AS w JOIN {{.Rows}} t ON {{template "matches" .}})
 	{{template "add reasons"}} FROM (SELECT s.part,
 		CASE WHEN s.held THEN 'conflict' ELSE 'declined' END AS verdict,

@@ -96,6 +96,77 @@ func TestATriggerOnOneCounterFailsNoGoodPart(t *testing.T) {
 	})
 }
 
+// A vessel may have two berths. Three parts in one batch ask for one each, and each counts before it adds its own.
+func TestALimitHoldsAmongThePartsOfABatch(t *testing.T) {
+	var (
+		check  = &reserve.Custom{Name: "check", Reserve: `SELECT check_limit()`}
+		turns  = &reserve.Counter{Table: "turns", Column: "free", Key: []string{"id"}}
+		claim  = &reserve.Unique{Table: "berths", Key: []string{"name"}}
+		insert = &reserve.Custom{Name: "insert", Reserve: `INSERT INTO berths VALUES ($1)`}
+		take   = &reserve.Counter{Table: "quays", Column: "free", Key: []string{"id"}}
+	)
+	for name, use := range map[string]func(*reserve.Hold, string){
+		"a Custom, then a Claim":  func(hold *reserve.Hold, name string) { hold.Run(check); hold.Claim(claim, name) },
+		"a Custom, then a Take":   func(hold *reserve.Hold, _ string) { hold.Run(check); hold.Take(take, 1, 1) },
+		"a Custom, then another":  func(hold *reserve.Hold, name string) { hold.Run(check); hold.Run(insert, name) },
+		"a trigger, then a Claim": func(hold *reserve.Hold, name string) { hold.Take(turns, 1, 1); hold.Claim(claim, name) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			const used = `SELECT (SELECT count(*) FROM berths) + (SELECT 9 - free FROM quays)`
+			h.Do(`CREATE TABLE berths (name text PRIMARY KEY); CREATE TABLE quays (id int PRIMARY KEY, free int); CREATE TABLE turns (LIKE quays INCLUDING ALL)`,
+				`INSERT INTO quays VALUES (1, 9); INSERT INTO turns VALUES (1, 9)`,
+				`CREATE FUNCTION check_limit() RETURNS void LANGUAGE plpgsql AS $$ BEGIN IF (`+used+`) >= 2 THEN RAISE 'over the limit'; END IF; END $$`,
+				`CREATE FUNCTION checked() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM check_limit(); RETURN NULL; END'`,
+				`CREATE TRIGGER checked AFTER UPDATE ON turns FOR EACH ROW WHEN (NEW.free < OLD.free) EXECUTE FUNCTION checked()`)
+			h.serve(use, check, turns, claim, insert, take)
+			sending := func(n int) func() error { return func() error { return h.send(n, fmt.Sprint(n)) } }
+			errs := h.together(sending(1), sending(2), sending(3))
+			h.wantNumber(used, 2)
+			h.want(errors.Join(errs...), declined, "over the limit")
+		})
+	}
+}
+
+// A service has two declarations for one table while it changes from one to the other.
+func TestWhatAnotherDeclarationHoldsIsAConflict(t *testing.T) {
+	var (
+		bare     = &reserve.Unique{Table: "voyages", Key: []string{"name"}}
+		numbered = &reserve.Unique{Table: "voyages", Key: []string{"name"}, Columns: []string{"id"}}
+		byName   = &reserve.Counter{Table: "voyages", Column: "free", Key: []string{"name"}}
+		byID     = &reserve.Counter{Table: "voyages", Column: "free", Key: []string{"id"}}
+	)
+	use := func(hold *reserve.Hold, payload string) {
+		switch do, name, _ := strings.Cut(payload, " "); do {
+		case "bare":
+			hold.Claim(bare, name)
+		case "numbered":
+			hold.Claim(numbered, name, 2)
+		case "name":
+			hold.Take(byName, 1, name)
+		case "id":
+			hold.Take(byID, 1, 1)
+		}
+	}
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE voyages (name text PRIMARY KEY, id int UNIQUE, free int)`, `INSERT INTO voyages VALUES ('old', 1, 1), ('full', 3, 0)`)
+	h.serve(use, bare, numbered, byName, byID)
+	both := h.store
+	h.ok(h.send(1, "id"))
+	h.want(h.send(2, "name old"), conflict, "held by others")
+	h.want(h.send(2, "name full"), declined, "sold out")
+
+	h.ok(h.send(3, "numbered new"))
+	h.want(h.send(4, "bare new"), conflict, "held by another")
+	h.want(h.send(4, "bare old"), declined, "is taken")
+
+	h.serve(use, bare) // an earlier release
+	h.want(h.send(4, "bare new"), conflict, "held by another")
+	h.ok(both.Commit(t.Context(), part(3)))
+	_ = h.send(4, "bare new") // it learns of the commit with this batch
+	h.want(h.send(4, "bare new"), declined, "is taken")
+}
+
 func TestTakeTellsSoldOutFromHeld(t *testing.T) {
 	h := newHarbor(t)
 	h.ok(h.prepare(1, aurora(4)), h.prepare(2, aurora(5)), h.commit(1))

@@ -17,6 +17,11 @@ type parent struct {
 // relate works out how the effects of different parts could get in each other's way.
 func relate(all []*effect) {
 	for i, e := range all {
+		for _, later := range all[i+1:] {
+			if e.reserves() && later.reserves() {
+				e.Later = append(e.Later, later)
+			}
+		}
 		if e.table == nil {
 			continue
 		}
@@ -28,6 +33,9 @@ func relate(all []*effect) {
 		for _, other := range all {
 			if other.Kind == "claim" || other.Kind == "insert" {
 				e.relateTo(other)
+			}
+			if other != e && other.Kind == e.Kind && other.Scope() == e.Scope() && (e.Kind == "claim" || e.Kind == "take" && other.Column == e.Column) {
+				e.Rivals = append(e.Rivals, other)
 			}
 		}
 	}
