@@ -205,7 +205,8 @@ func (s *Store) readRoutines(ctx context.Context, conn *pgx.Conn, version string
 	if known := s.routines.Load(); known != nil && known.version == version {
 		return known, nil
 	}
-	if _, err := conn.Exec(ctx, beforeCatalog); err != nil {
+	// The planner has no statistics for a fresh catalog, and would take time in the square of its size. These end with afterCatalog.
+	if _, err := conn.Exec(ctx, beforeCatalog+`; SET LOCAL enable_nestloop = off; SET LOCAL jit = off`); err != nil {
 		return nil, err
 	}
 	type text struct {

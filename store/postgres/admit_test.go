@@ -772,6 +772,34 @@ func TestAReadingOfLongRoutinesIsKeptThoughItOutlastsItsSession(t *testing.T) {
 	t.Error("every work would read it again, and fail")
 }
 
+// Until the catalog is analyzed, the planner expects one extension. The test counts scans, since time would depend on the machine.
+func TestNewExtensionsDoNotMakeTheCatalogSlowToRead(t *testing.T) {
+	db := dialect.Private(t)
+	db.Do(`DO $$ DECLARE name text; BEGIN
+		FOREACH name IN ARRAY '{btree_gist, citext, cube, dblink, hstore, intarray, ltree, pageinspect, pg_trgm, pgcrypto, refint, tablefunc}'::text[] LOOP
+			EXECUTE 'CREATE EXTENSION ' || name;
+		END LOOP;
+	END $$`)
+	conn, err := pgx.Connect(t.Context(), db.DSN)
+	sqltest.Check(t, err)
+	defer conn.Close(t.Context())
+	_, err = conn.Exec(t.Context(), `BEGIN`)
+	sqltest.Check(t, err)
+	if !postgres.KeepsRoutines(t.Context(), conn) {
+		t.Fatal("the catalog was not read")
+	}
+	var scans int
+	var loops string
+	sqltest.Check(t, conn.QueryRow(t.Context(), `SELECT pg_stat_get_xact_numscans('pg_depend_reference_index'::regclass), current_setting('enable_nestloop')`).Scan(&scans, &loops))
+	t.Log(scans)
+	if scans > 500 {
+		t.Errorf("pg_depend was searched %d times", scans)
+	}
+	if loops != "on" {
+		t.Error("the application's statements would be planned without nested loops")
+	}
+}
+
 // A release may be built in a schema of its own, which then takes the old one's name.
 func TestARenamedSchemaDoesNotHideItsTriggers(t *testing.T) {
 	outside, cluster := dialect.Private(t), keelwrighttest.New(t)

@@ -138,10 +138,6 @@ type placed struct {
 type link struct{ Name, Schema, Text string }
 
 func queryLinks(ctx context.Context, conn *pgx.Conn) ([]link, error) {
-	// The planner has no statistics for a fresh catalog, and would take time in the square of its size. These end with afterCatalog.
-	if _, err := conn.Exec(ctx, `SET LOCAL enable_nestloop = off; SET LOCAL jit = off`); err != nil {
-		return nil, err
-	}
 	rows, _ := conn.Query(ctx, readLinks, pgx.QueryExecModeExec) // the rows have the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[link])
 }
