@@ -74,6 +74,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [part-44](part-44-a-starved-server-is-late.md) | The reservation store keeps locks for over five seconds if its server is suddenly starved | open |
 | [part-55](part-55-a-late-batch-was-cancelled.md) | A test's late batch was cancelled before it met the fence | fixed |
 | [part-60](part-60-the-last-turn-borrowed-a-goroutine.md) | A service's last turn could give its jobs to a goroutine that had left | fixed |
+| [part-61](part-61-an-update-outlived-an-abort.md) | The embedded store's `Update` committed at once inside a transaction | fixed |
 | [ops-1](ops-1-an-interrupted-replace.md) | An interrupted `replace` later stopped a healthy acceptor | fixed |
 | [ops-2](ops-2-a-third-disk-of-five.md) | In a group of five, `replace` gave away a third disk | fixed |
 | [ops-3](ops-3-a-later-archive-format.md) | An acceptor deleted an archive in a later Pebble format | fixed |

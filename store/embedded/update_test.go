@@ -1,0 +1,47 @@
+package embedded_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/embedded"
+)
+
+// Update commits at once, so an abort would leave its change behind.
+func TestUpdateRefusesTheContextOfATransaction(t *testing.T) {
+	var db *embedded.DB
+	update := func(ctx context.Context) error {
+		return db.Update(ctx, "vessel", func(tx *embedded.Tx) error { return tx.Add("aurora", 1) })
+	}
+	refuse := func(ctx context.Context) error {
+		if err := update(ctx); !errors.Is(err, keelwright.ErrInvalid) {
+			t.Errorf("Update returned %v, want ErrInvalid", err)
+		}
+		return keelwright.Decline("no")
+	}
+	db, err := embedded.Open(t.TempDir(), func(ctx context.Context, _ *embedded.Tx, _ keelwright.Request) error { return refuse(ctx) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { db.Close() })
+	cluster := keelwrighttest.New(t)
+	cluster.Serve(db, "vessel")
+	client := cluster.Client()
+
+	// Each of these aborts.
+	_, _ = client.Commit(t.Context(), keelwright.Op{Service: "vessel"})
+	_, _ = client.Run(t.Context(), func(ctx context.Context) error {
+		_, _ = keelwright.Step(ctx, "vessel", nil)
+		return refuse(ctx)
+	})
+
+	if err := update(t.Context()); err != nil {
+		t.Fatalf("outside any transaction: %v", err)
+	}
+	if n, err := db.Count("vessel", "aurora"); n != 1 || err != nil {
+		t.Errorf("the count is %d, %v, want only the update from outside", n, err)
+	}
+}
