@@ -261,6 +261,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-360](sql-360-a-limit-did-not-see-its-batch.md) | In the reservation store, the parts of one batch could together pass a limit that each checked | fixed |
 | [sql-361](sql-361-a-decline-for-what-another-declaration-held.md) | In the reservation store, a part was declined for what another declaration only held | fixed |
 | [sql-362](sql-362-new-extensions-made-the-catalog-slow.md) | In PostgreSQL, joined calls timed out after many extensions were installed | fixed |
+| [sql-363](sql-363-an-immediate-trigger-was-put-off.md) | In PostgreSQL, a joined call's immediate trigger was put off with a deferred one of its name | fixed |
+| [sql-364](sql-364-a-deferred-trigger-runs-inside-another.md) | In PostgreSQL, a deferred trigger that another sets off runs too early | open |
 | [sql-320](sql-320-a-claim-took-a-handlers-settings.md) | In PostgreSQL, a key or a result took a handler's settings from its deferred triggers | fixed |
 | [sql-321](sql-321-a-read-had-its-neighbours-settings.md) | In PostgreSQL, a read beside a transaction had that transaction's role and settings | fixed |
 | [sql-322](sql-322-a-neighbours-failure-declined-a-part.md) | In the reservation store, a good part was declined because another in its batch failed | fixed |

@@ -281,6 +281,9 @@ func (w *work) changesBy(query string) (changes []sqlwork.Change) {
 
 const deferredTriggers = `FROM pg_catalog.pg_constraint WHERE contype = 't' AND condeferred AND conname <> 'keelwright_guard'`
 
+// tableIsWritten is a condition on pg_constraint, which holds if the work may have written its table.
+const tableIsWritten = `conrelid IN (SELECT relation FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'RowExclusiveLock')`
+
 // runDeferred returns a statement for the end of each of the application's transactions. Its deferred triggers must
 // run while its role and settings last, or a check of one tenant's rows would see none. ALL would include the store's own.
 func (w *work) runDeferred() string {
@@ -299,6 +302,20 @@ func (w *work) runDeferred() string {
 		END IF;
 	END $$`
 }
+
+// refuseNamesakes comes before the vote. runDeferred defers by name, and so also puts off any immediate constraint
+// that has a deferred trigger's name. If its table has been written, that constraint may have run too late.
+const refuseNamesakes = `DO $$ DECLARE namesake text; BEGIN
+	BEGIN
+		namesake := (SELECT min(format('%I of %s', conname, conrelid::regclass)) FROM pg_catalog.pg_constraint WHERE condeferrable AND NOT condeferred
+			AND CASE WHEN (connamespace, conname) IN (SELECT connamespace, conname ` + deferredTriggers + `) THEN ` + tableIsWritten + ` END);
+		RAISE raise_exception;
+	EXCEPTION WHEN raise_exception THEN END;
+	IF namesake IS NOT NULL THEN
+		RAISE feature_not_supported USING MESSAGE = format('in a Keelwright transaction, the immediate constraint %s would be put off ' ||
+			'with a deferred trigger that has its name: rename one of them', namesake);
+	END IF;
+END $$`
 
 // resetConstraints undoes SET CONSTRAINTS, and so checks those that it had put off. A name stands for all of a schema's constraints that
 // have it, so one is deferred only if they all began so.
@@ -330,7 +347,7 @@ func (w *work) refuseHidden(mayWait string) string {
 		BEGIN
 			hidden := (SELECT min(connamespace::regnamespace::text) FROM pg_catalog.pg_constraint WHERE contype = 't' AND conname <> 'keelwright_guard'
 				AND CASE WHEN ` + mayWait + ` AND NOT has_schema_privilege(connamespace, 'USAGE') THEN
-				conrelid IN (SELECT relation FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'RowExclusiveLock') END);
+				` + tableIsWritten + ` END);
 			IF hidden IS NOT NULL THEN
 				IF NOT EXISTS (` + changed(w.watched()) + `) THEN hidden := NULL; END IF;
 			END IF;

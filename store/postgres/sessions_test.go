@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -152,6 +153,58 @@ func TestAStepLeavesAJoinedCallsForeignKeyDeferred(t *testing.T) {
 		return err
 	})
 	sqltest.Check(t, err)
+}
+
+// SET CONSTRAINTS knows a trigger only by its schema and its name.
+func TestAnImmediateTriggerIsNotPutOffWithADeferredOneOfItsName(t *testing.T) {
+	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE early (n int); CREATE TABLE late (n int); CREATE TABLE noted (n int); CREATE TABLE copied (n int)`,
+		`CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO noted VALUES (NEW.n); RETURN NULL; END'`,
+		`CREATE CONSTRAINT TRIGGER note AFTER INSERT ON early DEFERRABLE FOR EACH ROW EXECUTE FUNCTION note()`,
+		`CREATE CONSTRAINT TRIGGER note AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()`)
+	db := serve(t, cluster, outside.DSN)
+	run := func(statements string) error {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			if _, err := db.ExecContext(ctx, `INSERT INTO late VALUES (1)`); err != nil {
+				return err
+			}
+			_, err := db.ExecContext(ctx, statements)
+			return err
+		}, keelwright.ReadYourWrites())
+		return err
+	}
+	sqltest.Check(t, run(`INSERT INTO late VALUES (1)`))
+	const insertAndCopy = `INSERT INTO early VALUES (2); INSERT INTO copied SELECT n FROM noted WHERE n = 2`
+	if err := run(insertAndCopy); err == nil || !strings.Contains(err.Error(), "rename") {
+		t.Fatalf("Run = %v, and %d rows were copied", err, outside.Number(`SELECT count(*) FROM copied`))
+	}
+	outside.Do(`ALTER TABLE early RENAME CONSTRAINT note TO note_early`)
+	sqltest.Check(t, run(insertAndCopy))
+	if n := outside.Number(`SELECT count(*) FROM copied`); n != 1 {
+		t.Errorf("%d rows were copied, want 1", n)
+	}
+}
+
+// An order's trigger adds a line and then spends the budget. The line's trigger checks the budget.
+func TestADeferredTriggerWaitsForTheOneThatSetItOff(t *testing.T) {
+	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE orders (n int); CREATE TABLE lines (n int); CREATE TABLE budget AS SELECT 0 AS n`,
+		`CREATE FUNCTION spend() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO lines VALUES (1); UPDATE budget SET n = n - 1; RETURN NULL; END'`,
+		`CREATE FUNCTION afford() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF (SELECT n FROM budget) < 0 THEN RAISE 'overspent'; END IF; RETURN NULL; END $$`,
+		`CREATE CONSTRAINT TRIGGER spend AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION spend()`,
+		`CREATE CONSTRAINT TRIGGER afford AFTER INSERT ON lines INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION afford()`)
+	db := serve(t, cluster, outside.DSN)
+	order := func(ctx context.Context) error {
+		_, err := db.ExecContext(ctx, `INSERT INTO orders VALUES (1)`)
+		return err
+	}
+	if err := order(t.Context()); err == nil { // the control
+		t.Fatal("alone, the order was not refused")
+	}
+	knownbug.Fails(t, "sql-364")
+	if _, err := cluster.Client().Run(t.Context(), order); err == nil || !strings.Contains(err.Error(), "overspent") {
+		t.Errorf("Run = %v, want the trigger's error", err)
+	}
 }
 
 // Alone, that read would have a connection of its own.

@@ -250,7 +250,11 @@ func (w *work) fence(ctx context.Context, conn *pgx.Conn, part keelwright.Part) 
 	if w.joined {
 		catalog, more = catalogAtVote, glanceValues
 	}
-	row, err := values(ctx, conn, strings.Join(runAllDeferred, "; ")+"; "+w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;
+	deferred := strings.Join(runAllDeferred, "; ")
+	if w.joined && w.routines.deferring {
+		deferred = refuseNamesakes + "; " + deferred
+	}
+	row, err := values(ctx, conn, deferred+"; "+w.resetSettings()+"; "+fmt.Sprintf(unlockSession+`;
 		UPDATE keelwright_fence f SET part = ours.part FROM (SELECT part FROM (VALUES (decode('%x', 'hex'))) AS key (part),
 			pg_advisory_xact_lock(`+attemptLock+`)) AS ours WHERE f.part = %s;
 		SELECT EXISTS (SELECT FROM keelwright_floor WHERE series = decode('%x', 'hex') AND below > decode('%x', 'hex')),

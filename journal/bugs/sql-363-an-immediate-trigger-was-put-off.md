@@ -1,0 +1,12 @@
+# sql-363. In PostgreSQL, a joined call's immediate trigger was put off with a deferred one of its name
+
+**How it showed.** Found from a lead of the tester of the Go client. Two tables had constraint triggers of one name. One was `INITIALLY DEFERRED`, and the other only `DEFERRABLE`.
+From the work's second database transaction on, both ran at its end. So a statement missed a row that the immediate one should have added, and its result committed.
+
+**Cause.** The store runs deferred triggers by name, and then defers them again. A name stands for all of a schema's constraints that have it, and the server has no other way to pick one.
+
+**Fix.** The service votes no, and says what to rename, if the work has written a table with such an immediate constraint (`refuseNamesakes`, in `store/postgres/admit.go`).
+
+**Test.** `TestAnImmediateTriggerIsNotPutOffWithADeferredOneOfItsName` (`store/postgres`).
+
+**Cost.** One of the two needs another name. Where there are deferred triggers, a joined part's vote reads the constraints once more.
