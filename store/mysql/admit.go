@@ -99,7 +99,7 @@ func (w *work) checkResults(query string, from, previous sqlwork.Sender) error {
 func (w *work) setSender(next sqlwork.Sender) error {
 	last, lastSeat := w.sender, w.sharing.current
 	if w.sender = next; next != nil {
-		w.sharing.sit(next.Loan)
+		w.sharing.current = w.seatOf(next.Loan)
 	}
 	if last == nil || last == next && lastSeat == w.sharing.current {
 		return nil

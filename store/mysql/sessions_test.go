@@ -256,6 +256,7 @@ func TestConnectionsInOneTransactionDoNotShareTheirSessions(t *testing.T) {
 		"a setting put back":     {dsn: "time_zone='%2B00:00'", script: []string{`B SET time_zone = '+09:00'`, `B SET time_zone = '+00:00'`, `A` + addHour}, want: 1},
 		"another's setting":      {script: []string{`B SET time_zone = '+09:07'`, `A` + addHour}, want: refused},
 		"its own table":          {script: []string{`B` + scratch, `B DROP TEMPORARY TABLE scratch`, `A` + scratch, `B DO 0`, `A` + addScratch}, want: 1},
+		"two tables dropped":     {script: []string{`B CREATE TEMPORARY TABLE other (n INT)`, `B` + scratch, `B DROP TEMPORARY TABLE other, scratch`, `A` + scratch, `A` + addScratch}, want: 1},
 		"another's table":        {script: []string{`B` + scratch, `B INSERT INTO scratch VALUES (1)`, `A` + scratch, `A` + addScratch}, want: refused},
 		"its own PREPARE":        {script: []string{`B PREPARE s FROM 'SET @n = 8'`, `A PREPARE s FROM 'SET @n = 7'`, `A EXECUTE s`, add}, want: 7},
 		"another's PREPARE":      {script: []string{`A PREPARE s FROM 'SET @n = 7'`, `B PREPARE s FROM 'SET @n = 8'`, `A EXECUTE s`, add}, want: refused},
@@ -320,4 +321,58 @@ func TestConsecutiveStatementsKeepTheirSessionInABusyPool(t *testing.T) {
 	}, keelwright.ReadYourWrites())
 	sqltest.Check(t, err)
 	outside.WantTotal(16)
+}
+
+// A variable is set through the pool. The next connection to be taken out reads it, after a later one has run a statement.
+func TestTheNextConnectionKeepsItsVariablesThoughALaterOneRunsFirst(t *testing.T) {
+	const set, add = `SET @n = 7`, `INSERT INTO counts VALUES ('k', COALESCE(@n, 0))`
+	take := func(ctx context.Context, t *testing.T, db *sql.DB) *sql.Conn {
+		conn, err := db.Conn(ctx)
+		sqltest.Check(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+	run := func(ctx context.Context, on interface {
+		ExecContext(context.Context, string, ...any) (sql.Result, error)
+	}, statement string) error {
+		_, err := on.ExecContext(ctx, statement)
+		return err
+	}
+	inTx := func(ctx context.Context, db *sql.DB) error {
+		tx, err := db.BeginTx(ctx, nil)
+		if err != nil {
+			return err
+		}
+		return errors.Join(run(ctx, db, `SELECT 1`), run(ctx, tx, add), tx.Commit())
+	}
+	for name, rest := range map[string]func(context.Context, *testing.T, *sql.DB) error{
+		"control":       func(ctx context.Context, _ *testing.T, db *sql.DB) error { return run(ctx, db, add) },
+		"a transaction": func(ctx context.Context, _ *testing.T, db *sql.DB) error { return inTx(ctx, db) },
+		"a transaction in a busy pool": func(ctx context.Context, t *testing.T, db *sql.DB) error {
+			take(t.Context(), t, db) // by another request
+			return inTx(ctx, db)
+		},
+		"a connection": func(ctx context.Context, t *testing.T, db *sql.DB) error {
+			first := take(ctx, t, db)
+			return errors.Join(run(ctx, db, `SELECT 1`), run(ctx, first, add))
+		},
+		"outside, and lent to another request": func(ctx context.Context, t *testing.T, db *sql.DB) error {
+			lent := take(t.Context(), t, db)
+			return errors.Join(run(ctx, take(ctx, t, db), `SELECT 1`), lent.Close(), run(ctx, db, add))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			db, first := serve(t, cluster, outside.DSN), set
+			if strings.HasPrefix(name, "outside") {
+				sqltest.Check(t, run(t.Context(), db, set))
+				first = `SELECT 1`
+			}
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				return errors.Join(run(ctx, db, first), rest(ctx, t, db))
+			}, keelwright.ReadYourWrites())
+			sqltest.Check(t, err)
+			outside.WantTotal(7)
+		})
+	}
 }

@@ -33,14 +33,17 @@ type seat struct {
 	saved *snapshot // when it last gave up the session
 }
 
-// sit finds a loan's seat. A new loan takes the one that was last given back, as it would from such a pool.
-func (s *sharing) sit(loan *sqlwork.Loan) {
+// seatOf finds a loan's seat. A new loan takes the one that was last given back, as it would from such a pool.
+func (w *work) seatOf(loan *sqlwork.Loan) *seat {
+	s := &w.sharing
+	if own := s.find(loan); own != nil {
+		return own
+	}
 	var found *seat
 	var latest uint64
 	for _, seat := range s.seats {
-		if seat.loan == loan {
-			s.current = seat
-			return
+		if heir := seat.loan.Heir(loan); heir != nil && s.find(heir) == nil {
+			continue // that was taken out first, although it has run nothing yet
 		}
 		if ended, ok := loan.Follows(seat.loan); ok && ended > latest {
 			found, latest = seat, ended
@@ -49,8 +52,22 @@ func (s *sharing) sit(loan *sqlwork.Loan) {
 	if found == nil {
 		found = new(seat)
 		s.seats = append(s.seats, found)
+		// A sentry copies its variables to a work only once, and another connection may now have that seat.
+		if own, ok := loan.Sentry().(*sentry); ok && own.copiedTo == w.Session && own.copy != "" {
+			found.saved = &snapshot{slices.Clone(own.variables), own.copy}
+		}
 	}
-	found.loan, s.current = loan, found
+	found.loan = loan
+	return found
+}
+
+func (s *sharing) find(loan *sqlwork.Loan) *seat {
+	for _, seat := range s.seats {
+		if seat.loan == loan {
+			return seat
+		}
+	}
+	return nil
 }
 
 // setsSession reports whether some code may set a user variable or a setting.
@@ -121,11 +138,14 @@ func askOn(conn *sql.Conn) sqlwork.Ask {
 // checkOwners takes a statement, or code that it reaches. It refuses the use of what another connection has made in the session.
 func (w *work) checkOwners(t sqlwork.Tokens) error {
 	owners, me := w.sharing.owners, w.sharing.current
+	inDrop := false
 	for i, name := range t {
 		start := i // of a table's name, with its database and any IF NOT EXISTS
 		if t.At(i-1) == "." {
 			start -= 2
 		}
+		inDrop = inDrop && name != ";" || name == "table" && t.At(i-1) == "temporary" && t.At(i-2) == "drop"
+		isListed := inDrop && t.At(start-1) == "," && t.At(i+1) != "."
 		for slices.Contains([]string{"if", "not", "exists"}, t.At(start-1)) {
 			start--
 		}
@@ -133,10 +153,11 @@ func (w *work) checkOwners(t sqlwork.Tokens) error {
 		if t.At(i-1) == "execute" || t.At(i-1) == "prepare" {
 			name = "execute " + name
 		}
+		isDropped := isListed || isTemporary && t.At(start-3) == "drop"
 		switch owner, ok := owners[name]; {
-		case isTemporary && t.At(start-3) == "drop" && (!ok || owner == me):
+		case isDropped && (!ok || owner == me):
 			delete(owners, name)
-		case isTemporary && (t.At(start-3) == "drop" || t.At(start-3) == "replace"), t.At(i-1) == "prepare" && t.At(i+1) == "from":
+		case isDropped, isTemporary && t.At(start-3) == "replace", t.At(i-1) == "prepare" && t.At(i+1) == "from":
 			owners[name] = me // the last owner is refused if it comes back
 		case ok && owner != me:
 			return errOthersObject

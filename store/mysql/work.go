@@ -136,7 +136,10 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 			}
 			return nil
 		},
-		BeforeTx:   func() { w.pins.changedIndex = false },
+		BeforeTx: func(from sqlwork.Sender) {
+			w.pins.changedIndex = false
+			w.seatOf(from.Loan) // before a read beside the transaction takes it
+		},
 		CheckUndo:  w.pins.checkUndo,
 		IsConflict: isConflict,
 		Rollback:   w.rollback,

@@ -158,7 +158,7 @@ func (j joined) begin(ctx context.Context, opts driver.TxOptions) (*tx, error) {
 		}
 	}
 	if j.dialect.BeforeTx != nil {
-		j.dialect.BeforeTx()
+		j.dialect.BeforeTx(j.from)
 	}
 	j.open = &tx{joined: j, done: make(chan struct{}), readOnly: opts.ReadOnly}
 	return j.open, nil

@@ -51,7 +51,7 @@ type Dialect struct {
 	// if the transaction has ended.
 	Check func(err error) error
 	// BeforeTx, if there is one, is told when one of the application's transactions begins.
-	BeforeTx func()
+	BeforeTx func(from Sender)
 	// CheckUndo, if there is one, returns an error if the server cannot roll that back by itself. The work then ends.
 	CheckUndo func() error
 	// IsConflict reports whether an error is a lock time-out or a deadlock.

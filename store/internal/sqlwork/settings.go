@@ -41,7 +41,7 @@ func (c *conn) beforeJoined(ctx context.Context, j joined, statement string, arg
 	if err != nil || first == "" {
 		return err
 	}
-	j.from, j.copies = NewSender(c.loan), true
+	j.from, j.copies = NewSender(c.loan.Load()), true
 	return j.run(ctx, c.tx, first, func(ctx context.Context, session *sql.Conn, query string) error {
 		if _, err := session.ExecContext(ctx, query); err != nil {
 			return j.fail(err)

@@ -1,0 +1,14 @@
+# sql-340. In MariaDB, a later connection took a transaction's user variables
+
+Found by a tester who attacked the fix of [sql-333](sql-333-connections-shared-their-variables.md), on real processes. That fix caused it.
+
+**How it showed.** A call set `@user` through the pool, began a transaction, read beside it, and then inserted in it. An audit trigger committed `NULL`. Also, overlapping calls that each dropped two temporary tables in one statement were refused.
+
+**Cause.** A session that had gone back to the pool passed to the first connection that ran a statement, and not to the first that was taken out. `checkOwners` read only the first name of a `DROP`.
+
+**Fix.** `BeginTx` takes its session at once. A session is kept for its own connection if that was taken out earlier in the same Keelwright transaction (`seatOf`, in `store/mysql/sharing.go`). A connection that gets a new session brings the variables that it had outside. Every name of a `DROP` counts.
+A `db.Conn` with some other context looks like another request's, so it has no claim until it is used.
+
+**Tests.** `TestTheNextConnectionKeepsItsVariablesThoughALaterOneRunsFirst`, and a case of `TestConnectionsInOneTransactionDoNotShareTheirSessions` (`store/mysql`).
+
+**Cost.** No round trips of its own.
