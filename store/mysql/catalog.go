@@ -36,17 +36,19 @@ type catalog struct {
 
 // A schema is one database, with its names in lower case.
 type schema struct {
-	engines       map[string]string         // of the tables that are not InnoDB
-	indexed       map[string][]string       // the tables whose writes may change a full-text index, and the columns by which an UPDATE may
-	vouched       map[string]bool           // see checkIndex
-	versionedByID map[string]bool           // see readTables
-	code          map[string]sqlwork.Tokens // named as in [sqlwork.Refusals]
-	texts         map[string]string         // of that code, as it is spelled
-	unreadable    map[string]error          // why some of that code is not all that would run
-	anothers      map[string]bool           // which of it runs with another user's rights
-	showsTriggers bool                      // even of tables that the store's user may not write
-	objects       map[string][]object       // see [pins]
-	names         []string                  // of all these, with no prefix
+	engines        map[string]string   // of the tables that are not InnoDB
+	indexed        map[string][]string // the tables that have a full-text index, and the columns by which an UPDATE may change it
+	vouched        map[string]bool     // see checkIndex
+	versionedByID  map[string]bool     // see readTables
+	aboveIndexed   ancestors
+	aboveVersioned ancestors
+	code           map[string]sqlwork.Tokens // named as in [sqlwork.Refusals]
+	texts          map[string]string         // of that code, as it is spelled
+	unreadable     map[string]error          // why some of that code is not all that would run
+	anothers       map[string]bool           // which of it runs with another user's rights
+	showsTriggers  bool                      // even of tables that the store's user may not write
+	objects        map[string][]object       // see [pins]
+	names          []string                  // of all these, with no prefix
 }
 
 // freshenCatalog reads the catalog again, unless it is known to be that of the given version.
@@ -154,7 +156,7 @@ var otherReading = strings.NewReplacer("\u00a0", " ", "?", " ", `\\n`, `\\\n`)
 func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schema, error) {
 	found := &schema{engines: map[string]string{}, code: map[string]sqlwork.Tokens{}, unreadable: map[string]error{}, anothers: map[string]bool{},
 		objects: map[string][]object{}, texts: map[string]string{}, indexed: map[string][]string{},
-		vouched: map[string]bool{}, versionedByID: map[string]bool{}}
+		aboveIndexed: ancestors{}, aboveVersioned: ancestors{}, vouched: map[string]bool{}, versionedByID: map[string]bool{}}
 	var seesAll bool
 	if err := conn.QueryRowContext(ctx, impatiently+`SELECT `+seesEverything).Scan(&seesAll); err != nil {
 		return nil, err
@@ -174,6 +176,9 @@ func readSchema(ctx context.Context, conn *sql.Conn, databases []string) (*schem
 			return nil, err
 		}
 		if err := found.readIndexed(ctx, conn, database); err != nil {
+			return nil, err
+		}
+		if err := found.readCascades(ctx, conn, database); err != nil {
 			return nil, err
 		}
 		rows, err := conn.QueryContext(ctx, impatiently+`SELECT 'table', LOWER(table_name), engine, '', '', FALSE FROM information_schema.tables

@@ -965,3 +965,58 @@ func TestAPartDoesNotSpoilATablesHistory(t *testing.T) {
 		}
 	}
 }
+
+// refusesOnly runs each statement as a part, and aborts it. Those that are marked must be refused for the reason, and no others.
+func refusesOnly(t *testing.T, dsn, reason string, statements map[string]bool) {
+	store, n := open(t, dsn, runLines), uint32(0)
+	for statement, refused := range statements {
+		n++
+		req := sqltest.Request(n, statement)
+		if err := store.Prepare(t.Context(), req); refused != (err != nil) || refused && !strings.Contains(err.Error(), reason) {
+			t.Errorf("%s: Prepare = %v", statement, err)
+		}
+		sqltest.Check(t, store.Abort(t.Context(), req.Part))
+	}
+}
+
+func TestAWriteThatCannotReachAFullTextIndexIsAllowed(t *testing.T) {
+	db := dialect.Database(t)
+	db.Do(`CREATE TABLE teams (id INT PRIMARY KEY)`,
+		`CREATE TABLE users (id INT PRIMARY KEY, n INT, team INT, FOREIGN KEY (team) REFERENCES teams (id) ON DELETE CASCADE)`,
+		`CREATE TABLE accounts (id INT PRIMARY KEY, n INT)`, `CREATE TABLE codes (id INT PRIMARY KEY, n INT)`,
+		`CREATE TRIGGER audit AFTER UPDATE ON accounts FOR EACH ROW INSERT INTO counts VALUES (NEW.id, 1)`,
+		`CREATE TRIGGER renumber BEFORE UPDATE ON codes FOR EACH ROW SET NEW.id = NEW.n`,
+		`CREATE TABLE posts (user INT, account INT, code INT, body TEXT, FULLTEXT (body), FOREIGN KEY (user) REFERENCES users (id) ON DELETE CASCADE,
+			FOREIGN KEY (account) REFERENCES accounts (id) ON UPDATE CASCADE, FOREIGN KEY (code) REFERENCES codes (id) ON UPDATE CASCADE)`,
+		`CREATE TABLE items (posts INT, body TEXT)`)
+	const joined = ` items i JOIN posts p ON p.user = i.posts `
+	refusesOnly(t, db.DSN, "FULLTEXT", map[string]bool{
+		`INSERT INTO users (id) VALUES (1)`:                                  false,
+		`INSERT INTO accounts SET id = 1`:                                    false,
+		`INSERT INTO accounts (id) VALUES (1) ON DUPLICATE KEY UPDATE n = 1`: false,
+		`UPDATE accounts SET n = n + 1 WHERE id = 1`:                         false,
+		`DELETE FROM accounts`:                                               false,
+		`UPDATE` + joined + `SET i.body = p.body`:                            false,
+		`DELETE i FROM` + joined:                                             false,
+
+		`DELETE FROM users`:                  true,
+		`DELETE FROM teams`:                  true,
+		`REPLACE INTO users (id) VALUES (1)`: true,
+		`UPDATE accounts SET n = 1, id = 2`:  true,
+		`UPDATE codes SET n = 2`:             true,
+		`INSERT INTO accounts (id) SELECT 1 FROM items WHERE TRUE ON DUPLICATE KEY UPDATE id = 2`: true,
+		`UPDATE` + joined + `SET i.body = '', p.body = ''`:                                        true,
+		`UPDATE posts AS p SET p.body = ''`:                                                       true,
+		`DELETE p FROM` + joined:                                                                  true,
+		`DELETE i, p FROM` + joined:                                                               true,
+		`DELETE QUICK FROM posts`:                                                                 true,
+	})
+}
+
+func TestACascadeDoesNotSpoilATablesHistory(t *testing.T) {
+	db := dialect.Database(t)
+	db.Do(`CREATE TABLE parents (id INT PRIMARY KEY)`,
+		`CREATE TABLE children (parent INT, s BIGINT UNSIGNED GENERATED ALWAYS AS ROW START, e BIGINT UNSIGNED GENERATED ALWAYS AS ROW END,
+			PERIOD FOR SYSTEM_TIME (s, e), FOREIGN KEY (parent) REFERENCES parents (id) ON DELETE CASCADE) WITH SYSTEM VERSIONING`)
+	refusesOnly(t, db.DSN, "transaction id", map[string]bool{`INSERT INTO parents VALUES (1)`: false, `DELETE FROM parents`: true})
+}

@@ -64,7 +64,7 @@ const anyColumn = "*"
 
 // readIndexed fills in [schema.indexed].
 func (found *schema) readIndexed(ctx context.Context, conn *sql.Conn, database string) error {
-	var table, column, parent string
+	var table, column string
 	note := func() { found.indexed[table] = append(found.indexed[table], column) }
 	in := fmt.Sprintf(` = _utf8mb4 X'%x'`, database)
 	err := read(ctx, conn, clean, impatiently+`SELECT LOWER(table_name), LOWER(column_name) FROM information_schema.statistics
@@ -73,7 +73,7 @@ func (found *schema) readIndexed(ctx context.Context, conn *sql.Conn, database s
 		return err
 	}
 	// An update may change a generated column without naming it, or add a row to the history.
-	err = read(ctx, conn, clean, impatiently+`SELECT LOWER(table_name), LOWER(column_name) FROM information_schema.columns
+	return read(ctx, conn, clean, impatiently+`SELECT LOWER(table_name), LOWER(column_name) FROM information_schema.columns
 			WHERE table_schema`+in+` AND generation_expression <> ''
 		UNION ALL SELECT LOWER(table_name), '' FROM information_schema.tables WHERE table_schema`+in+` AND table_type = 'SYSTEM VERSIONED'`,
 		[]any{&table, &column}, func() {
@@ -81,50 +81,27 @@ func (found *schema) readIndexed(ctx context.Context, conn *sql.Conn, database s
 				found.indexed[table] = append(columns, anyColumn)
 			}
 		})
-	if err != nil {
-		return err
-	}
-	var keys [][3]string
-	err = read(ctx, conn, clean, impatiently+`SELECT LOWER(table_name), LOWER(referenced_table_name), IF(update_rule IN ('CASCADE', 'SET NULL'), '`+anyColumn+`', '')
-		FROM information_schema.referential_constraints WHERE constraint_schema`+in+` AND (update_rule IN ('CASCADE', 'SET NULL') OR delete_rule IN ('CASCADE', 'SET NULL'))`,
-		[]any{&table, &parent, &column}, func() { keys = append(keys, [3]string{table, parent, column}) })
-	for more := true; more; {
-		more = false
-		for _, key := range keys {
-			if child, parent, column := key[0], key[1], key[2]; found.indexed[child] != nil && !slices.Contains(found.indexed[parent], column) {
-				found.indexed[parent], more = append(found.indexed[parent], column), true
-			}
-		}
-	}
-	return err
 }
 
 // changesIndex takes the statement that writes a table. Only an UPDATE of other columns is sure to leave a full-text index alone.
 func (in *schema) changesIndex(table string, t sqlwork.Tokens, isView bool) bool {
-	if in.indexed[table] == nil {
+	if in.cascades(in.aboveIndexed, table, t, isView) {
+		return true
+	}
+	if in.indexed[table] == nil || !isView && onlyJoins(t, table) {
 		return false
 	}
 	if isView || t.Has("insert") || t.Has("replace") || t.Has("delete") || t.Has("load") {
 		return true
 	}
-	depth := 0
-	for i, token := range t {
-		if token == "(" {
-			depth++
-		} else if token == ")" {
-			depth--
-		} else if token == "where" && depth == 0 && endsTables(t, i) { // nothing is assigned after that
-			t = t[:i]
-			break
-		}
-	}
+	t = beforeWhere(t)
 	return slices.ContainsFunc(in.indexed[table], func(column string) bool {
 		return column == anyColumn || t.Has(column) || t.Has("'"+column) || in.code[sqlwork.TriggersOf+table].Has(column)
 	})
 }
 
 // checkIndex takes a table that is written at t[i]. InnoDB keeps a transaction's changes to a full-text index in memory until
-// the commit, so a part that is held across a restart commits without them.
+// the commit, so a part that is held across a restart commits without them. It also refuses a cascade that would spoil a history; see readTables.
 func (w walk) checkIndex(at place, t sqlwork.Tokens, i int, isView bool) error {
 	in, err := w.store.schema(w.catalog, at.database)
 	if err != nil {
@@ -133,7 +110,12 @@ func (w walk) checkIndex(at place, t sqlwork.Tokens, i int, isView bool) error {
 	for i > 0 && t[i-1] != ";" {
 		i--
 	}
-	if !in.changesIndex(at.name, restOfStatement(t, i), isView) {
+	t = restOfStatement(t, i)
+	if in.cascades(in.aboveVersioned, at.name, t, isView) {
+		return fmt.Errorf("mysql: this write to %s may cascade to a table that is versioned by transaction id, and the server does not record that of an XA transaction: "+
+			"version that table by TIMESTAMP(6)", at.name)
+	}
+	if !in.changesIndex(at.name, t, isView) {
 		return nil
 	}
 	if w.changesIndex = true; in.vouched[at.name] {
