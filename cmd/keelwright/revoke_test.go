@@ -301,9 +301,9 @@ func TestOnlyAKeyThatIsRevokedAsStolenGivesUpItsName(t *testing.T) {
 	}{
 		"replaced":                 {[]string{"--replaced --force"}, false},
 		"replaced, by its file":    {[]string{"--replaced --force old.toml"}, false},
-		"by its file":              {[]string{"old.toml"}, true},
-		"replaced, and then named": {[]string{"--replaced --force", "old.toml"}, true},
-		"by its holder":            {[]string{"service/yard"}, true},
+		"by its file":              {[]string{"--free-name old.toml"}, true},
+		"replaced, and then named": {[]string{"--replaced --force", "--free-name old.toml"}, true},
+		"by its holder":            {[]string{"--free-name service/yard"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const authority = " --authority c/authority.toml"
@@ -327,6 +327,54 @@ func TestOnlyAKeyThatIsRevokedAsStolenGivesUpItsName(t *testing.T) {
 	}
 }
 
+// The key has leaked, and the store that was replaced is the first to start with the new one.
+func TestARevocationFreesNoNameUnlessTheOperatorSaysSo(t *testing.T) {
+	const authority = " --authority c/authority.toml"
+	for name, c := range map[string]struct {
+		issuer, revoke string
+		flag           bool // or else the first store is started with a generation
+	}{
+		"by its file":                     {"c", "old.toml", true},
+		"by its holder":                   {"c", "service/yard", true},
+		"by its term alone":               {"copy", "service/yard", true},
+		"and a generation gives it still": {"c", "service/yard", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShell(t)
+			s.found(3)
+			s.serveThree()
+			s.copyFile("c/authority.toml", "copy/authority.toml")
+			s.ok("rotate c/services/yard.toml --authority " + c.issuer + "/authority.toml")
+			s.copyFile("c/services/yard.toml", "old.toml")
+			first, second := s.newFolder(), s.newFolder()
+			if !first.serve("c", 0) || !second.serve("c", 1) {
+				t.Fatal("set-up: the name has not gone from one store to the other")
+			}
+			revoke := func(what string) {
+				s.eventually("revoke "+what+authority, "saved by acceptors 0, 1, 2")
+				s.ok("rotate c/services/yard.toml" + authority)
+			}
+			revoke(c.revoke)
+			if first.serve("c", 0) {
+				t.Fatal("the store that was replaced has been given the name")
+			}
+			if !second.serve("c", 1) {
+				t.Fatal("the right store has lost its name")
+			}
+
+			// The control: the operator finds that the second store is a thief's after all.
+			generation := uint64(2)
+			if c.flag {
+				revoke("--free-name " + c.revoke)
+				generation = 0
+			}
+			if !first.serve("c", generation) {
+				t.Error("the first store does not have the name again")
+			}
+		})
+	}
+}
+
 func TestAStoreOfAnotherClusterDoesNotGetANameAfterATheft(t *testing.T) {
 	s := newShell(t)
 	s.found(3)
@@ -336,7 +384,7 @@ func TestAStoreOfAnotherClusterDoesNotGetANameAfterATheft(t *testing.T) {
 	if !right.serve("c", 0) || !wrong.serve("keelwright-dev", 0) {
 		t.Fatal("set-up: each store has not served its own cluster")
 	}
-	s.eventually("revoke service/yard --authority c/authority.toml", "saved by acceptors 0, 1, 2")
+	s.eventually("revoke --free-name service/yard --authority c/authority.toml", "saved by acceptors 0, 1, 2")
 	s.ok("rotate c/services/yard.toml --authority c/authority.toml")
 	if wrong.serve("c", 0) {
 		t.Fatal("a store that has only served another cluster has been given the name")

@@ -474,7 +474,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-210](core-210-a-remembered-verdict-hid-a-fork.md) | A remembered verdict hid a fork | fixed |
 | [core-230](core-230-a-late-prepare-ended-the-look.md) | A late `Prepare` had a part discarded, though its register had a commit | fixed |
 | [core-250](core-250-a-rotation-let-a-wrong-store-in.md) | A routine rotation of a key let in a store that had been turned away | fixed |
-| [core-251](core-251-a-theft-withdraws-the-holders-word-too.md) | After a key is revoked as stolen, a store that had been turned away can be served | partly open |
+| [core-251](core-251-a-theft-withdraws-the-holders-word-too.md) | After a revocation that frees a name, a store that had been turned away can be served | partly open |
 | [core-260](core-260-a-frozen-client-began-in-an-expired-epoch.md) | A client that had been frozen began a transaction in an expired epoch | fixed |
 | [core-261](core-261-another-cluster-aborted-a-stores-parts.md) | Another cluster aborted a store's committed parts | fixed |
 | [core-262](core-262-an-exchanged-store-had-its-parts-aborted.md) | A store that was exchanged under a running process had another cluster's parts aborted | partly open |

@@ -10,4 +10,4 @@
 
 **Cost.** The record of bindings has two more fields. A revocation uses up a generation.
 
-**Limits.** If the name was stolen before its store had ever served, that store needs an operator: it looks just like an empty one. This fix took every revoked key for stolen, which was [core-250](core-250-a-rotation-let-a-wrong-store-in.md). What remains after a real theft is [core-251](core-251-a-theft-withdraws-the-holders-word-too.md).
+**Limits.** If the name was stolen before its store had ever served, that store needs an operator: it looks just like an empty one. This fix took every revoked key for stolen, which was [core-250](core-250-a-rotation-let-a-wrong-store-in.md). Since [core-251](core-251-a-theft-withdraws-the-holders-word-too.md), the name comes back only with `revoke --free-name`.
