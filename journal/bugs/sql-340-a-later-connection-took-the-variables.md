@@ -7,8 +7,9 @@ Found by a tester who attacked the fix of [sql-333](sql-333-connections-shared-t
 **Cause.** A session that had gone back to the pool passed to the first connection that ran a statement, and not to the first that was taken out. `checkOwners` read only the first name of a `DROP`.
 
 **Fix.** `BeginTx` takes its session at once. A session is kept for its own connection if that was taken out earlier in the same Keelwright transaction (`seatOf`, in `store/mysql/sharing.go`). A connection that gets a new session brings the variables that it had outside. Every name of a `DROP` counts.
-A `db.Conn` with some other context looks like another request's, so it has no claim until it is used.
+A `db.Conn` with some other context looks like another request's, so it has no claim until it is used. It could therefore still commit a wrong value.
+Now it is refused if its session has gone to a later connection, after code that may have set something (`passedOver`).
 
-**Tests.** `TestTheNextConnectionKeepsItsVariablesThoughALaterOneRunsFirst`, and a case of `TestConnectionsInOneTransactionDoNotShareTheirSessions` (`store/mysql`).
+**Tests.** `TestTheNextConnectionKeepsItsVariablesThoughALaterOneRunsFirst`, `TestAConnectionWithAnotherContextDoesNotLoseItsVariablesUnseen`, and a case of `TestConnectionsInOneTransactionDoNotShareTheirSessions` (`store/mysql`).
 
-**Cost.** No round trips of its own.
+**Cost.** No round trips of its own. Such a `db.Conn` is refused even if it reads no variable.

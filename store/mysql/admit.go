@@ -97,6 +97,9 @@ func (w *work) checkResults(query string, from, previous sqlwork.Sender) error {
 
 // setSender gives the session a connection's own LAST_INSERT_ID() and user variables, which any statement may change or read.
 func (w *work) setSender(next sqlwork.Sender) error {
+	if next != nil && w.sharing.passedOver[next.Loan] {
+		return errPassedOver
+	}
 	last, lastSeat := w.sender, w.sharing.current
 	if w.sender = next; next != nil {
 		w.sharing.current = w.seatOf(next.Loan)

@@ -376,3 +376,44 @@ func TestTheNextConnectionKeepsItsVariablesThoughALaterOneRunsFirst(t *testing.T
 		})
 	}
 }
+
+// A sql.Conn that is taken out with some other context looks like another request's, so the pool's next statement gets its variables.
+func TestAConnectionWithAnotherContextDoesNotLoseItsVariablesUnseen(t *testing.T) {
+	for name, c := range map[string]struct {
+		first         string
+		isPassedOver  bool
+		wantCommitted int64
+	}{
+		"control: it runs first":  {`SET @n = 7`, false, 7},
+		"control: nothing is set": {`SELECT 1`, true, 1},
+		"a later one runs first":  {`SET @n = 7`, true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			db, add := serve(t, cluster, outside.DSN), `INSERT INTO counts VALUES ('k', COALESCE(@n, 1))`
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+				if _, err := db.ExecContext(ctx, c.first); err != nil {
+					return err
+				}
+				conn, err := db.Conn(t.Context())
+				if err != nil {
+					return err
+				}
+				defer conn.Close()
+				if c.isPassedOver {
+					if _, err := db.ExecContext(ctx, `SELECT 1`); err != nil {
+						return err
+					}
+				}
+				_, err = conn.ExecContext(ctx, add)
+				return err
+			}, keelwright.ReadYourWrites())
+			if c.wantCommitted != 0 {
+				sqltest.Check(t, err)
+			} else if !strings.Contains(fmt.Sprint(err), "give db.Conn") {
+				t.Errorf("Run = %v, want a refusal", err)
+			}
+			outside.WantTotal(c.wantCommitted)
+		})
+	}
+}

@@ -18,6 +18,8 @@ var (
 		"put the setting in the data source name, use SET STATEMENT, or put it back before another connection runs a statement")
 	errOthersObject = errors.New("mysql: the connections in a Keelwright transaction share a session, in which this temporary table or PREPARE is another one's: " +
 		"make, use and drop it in one database transaction")
+	errPassedOver = errors.New("mysql: this connection was taken out without the Keelwright transaction's context, and a later one has been given its user variables: " +
+		"give db.Conn the transaction's context")
 )
 
 type sharing struct {
@@ -25,6 +27,8 @@ type sharing struct {
 	current *seat
 	fresh   *snapshot        // of a new connection, which the data source name or init_connect may give some variables
 	owners  map[string]*seat // by a temporary table's name, or by "execute " and the name of a PREPARE
+
+	passedOver map[*sqlwork.Loan]bool // these looked like other requests', so their seats went to later loans
 }
 
 // A seat is a connection as the work sees it, which is as if nobody else used the pool.
@@ -56,6 +60,8 @@ func (w *work) seatOf(loan *sqlwork.Loan) *seat {
 		if own, ok := loan.Sentry().(*sentry); ok && own.copiedTo == w.Session && own.copy != "" {
 			found.saved = &snapshot{slices.Clone(own.variables), own.copy}
 		}
+	} else if stranger := found.loan.Stranger(loan); stranger != nil && w.pins.setsSession && s.find(stranger) == nil {
+		s.passedOver[stranger] = true // alone it would have these variables, so it must not join without them
 	}
 	found.loan = loan
 	return found

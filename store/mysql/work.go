@@ -98,6 +98,7 @@ func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkI
 	}
 	w.catalog, w.pins, w.admitted = s.catalog.Load(), s.newPins(conn), map[string]bool{}
 	w.pins.judgeStep, w.sharing.owners = w.judgeStep, map[string]*seat{}
+	w.sharing.passedOver = map[*sqlwork.Loan]bool{}
 	w.insertIDs, w.inserted = map[sqlwork.Sender]uint64{}, map[sqlwork.Sender]bool{}
 	var stop func()
 	w.Session = sqlwork.NewSession(conn, sqlwork.Dialect{

@@ -47,6 +47,17 @@ func (l *Loan) Heir(rival *Loan) *Loan {
 	return nil
 }
 
+// Stranger is like Heir, for a loan that was taken out with some other context. Most are other requests', but one may be a sql.Conn that joins later.
+func (l *Loan) Stranger(rival *Loan) *Loan {
+	if l.conn == nil {
+		return nil
+	}
+	if now := l.conn.loan.Load(); now != l && (now.takenIn == "" || now.takenIn != rival.takenIn) && now.began < rival.began {
+		return now
+	}
+	return nil
+}
+
 func (l *Loan) end() { l.ended.CompareAndSwap(0, loanClock.Add(1)) }
 
 // Follows reports whether the pool could have given this loan the connection of an earlier one, and if so when that came back.
