@@ -385,7 +385,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-121](lang-121-a-returned-future-was-not-awaited.md) | In Python, a function that returned a future committed without its work | fixed |
 | [lang-122](lang-122-a-server-that-only-a-variable-named.md) | A pool that only `PGPORT` named was taken for the agent's database | fixed |
 | [lang-123](lang-123-a-pools-autosave-was-dropped.md) | In Java, a pool's `autosave` was dropped, and a commit then lost its changes | fixed |
-| [lang-124](lang-124-a-result-set-wrote-outside.md) | In Java, a result set from before a transaction wrote outside it | fixed |
+| [lang-124](lang-124-a-result-set-wrote-outside.md) | In Java, a result set from before a transaction wrote outside it | partly open |
 | [lang-125](lang-125-a-read-overtook-a-close.md) | A read saw what closing another connection had rolled back | fixed |
 | [lang-92](lang-92-a-built-insert-was-taken-for-a-reset.md) | A built `INSERT` that ended in `true` was taken for a reset | fixed |
 | [lang-93](lang-93-an-agent-outlived-its-service.md) | An agent ran on after its PostgreSQL store had been turned away | fixed |

@@ -3,6 +3,7 @@ package io.github.keelwright;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.function.Predicate;
 
@@ -30,6 +31,9 @@ record Guarded(Connection connection, Predicate<Class<?>> wraps, Check check) {
       Object returned = ScopedConnection.forward(proxy, result, method, args);
       if (returns == Connection.class) {
         return connection;
+      }
+      if (method.getName().equals("getObject") && returned instanceof ResultSet) { // a refcursor
+        return wrap(returned, ResultSet.class, null);
       }
       return method.getName().equals("getStatement") && returns.isInstance(parent) ? parent : wrap(returned, returns, proxy);
     });

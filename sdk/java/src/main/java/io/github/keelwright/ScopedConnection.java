@@ -63,6 +63,9 @@ final class ScopedConnection implements InvocationHandler {
     if (name.equals("close")) {
       close();
       return null;
+    } else if (name.equals("abort")) {
+      abort();
+      return null;
     } else if ((name.equals("isClosed") || name.equals("isValid")) && !scope.connections.contains(this)) {
       return name.equals("isClosed");
     }
@@ -138,6 +141,19 @@ final class ScopedConnection implements InvocationHandler {
         scope.link.pool.discard(physical);
       }
     }
+  }
+
+  /** It may not wait for a rollback, and until the agent has made one, a read on another connection would see this one's changes. */
+  private void abort() {
+    if (!scope.connections.contains(this)) {
+      return;
+    }
+    reusable = false;
+    scope.link.pool.discard(physical); // first, to wake a thread that is using it
+    if (inTransaction()) {
+      scope.fail(new IllegalStateException("a connection was aborted with its database transaction open: roll it back or close it instead"));
+    }
+    scope.connections.remove(this);
   }
 
   /** Takes back a connection that is still open when its scope ends. Another thread may be using it. */

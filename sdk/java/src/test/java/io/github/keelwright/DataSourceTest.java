@@ -116,6 +116,48 @@ class DataSourceTest {
     }
   }
 
+  @Test
+  void aRefcursorFromBeforeTheTransactionCannotWriteWithinIt() throws Exception {
+    try (var connection = keelwright.dataSource(Cluster.database("desk")).getConnection(); var statement = connection.createStatement()) {
+      statement.execute("DECLARE held CURSOR WITH HOLD FOR SELECT 7");
+      var row = statement.executeQuery("SELECT 'held'::refcursor");
+      row.next();
+      var cursor = (ResultSet) row.getObject(1);
+      assertTrue(cursor.next());
+      assertEquals(7, cursor.getInt(1));
+      assertThrows(AbortedException.class, () -> keelwright.run(transaction -> cursor.getStatement().execute("DELETE FROM accounts")));
+      assertEquals(1000, balance());
+    }
+  }
+
+  @Test
+  void anArrayFromBeforeTheTransactionCannotWriteWithinIt() throws Exception {
+    try (var connection = keelwright.dataSource(Cluster.database("desk")).getConnection(); var statement = connection.createStatement()) {
+      var row = statement.executeQuery("SELECT ARRAY[1]");
+      row.next();
+      var elements = row.getArray(1).getResultSet();
+      assertThrows(AbortedException.class, () -> keelwright.run(transaction -> {
+        elements.getStatement().execute("UPDATE accounts SET balance = 0");
+        throw new DeclineException("no");
+      }));
+      assertThrows(AssertionError.class, () -> assertEquals(1000, balance()), "known bug lang-124 no longer shows: remove this mark");
+    }
+  }
+
+  @Test
+  void abortingAConnectionWithItsTransactionOpenIsRefusedClearly() throws Exception {
+    DataSource database = keelwright.dataSource(Cluster.database("desk"));
+    var aborted = assertThrows(AbortedException.class, () -> keelwright.run(transaction -> {
+      try (var connection = database.getConnection()) {
+        connection.setAutoCommit(false);
+        connection.createStatement().execute("UPDATE accounts SET balance = 0");
+        connection.abort(Runnable::run);
+      }
+    }));
+    assertTrue(aborted.getMessage().contains("a connection was aborted"), aborted.getMessage());
+    assertEquals(1000, balance());
+  }
+
   /** Has two withdrawals of the whole balance both read it before either writes, and returns how many succeed. */
   private int withdrawTwice(boolean joined) {
     var serializable = (PGSimpleDataSource) Cluster.database("desk");
