@@ -9,3 +9,13 @@
 **Test.** `test_what_closing_a_connection_rolls_back_is_not_read_afterwards` (Python), and "what destroying a client rolls back is not read afterwards" (TypeScript).
 
 **Cost.** A round trip to the agent for such a close. In TypeScript a query that fails in `pool.query` closes its client, so the next may cost one too.
+
+**Attacked** by a tester, on real processes. The fix held for an idle connection, and missed three cases:
+
+- In TypeScript, pg destroys the socket of a client that is released with an error in mid-query, as after a `query_timeout`. Then 50 of 50 reads saw the row. Nothing tells when the agent has rolled back, so the scope's next query is now refused, and the transaction aborts. The test is "a read is refused after a client is destroyed in mid-query with its transaction open".
+- In Java, 10 of 200 reads saw it after `Connection.abort`. With a database transaction open, that now aborts the Keelwright transaction. The handler's read can still see the row, but nothing commits. The test is `abortingAConnectionWithItsTransactionOpenIsRefusedClearly`.
+- In Python, 11 of 60 saw it after a `close` inside a pipeline, which only queued the rollback. It now waits for it. The test is `test_what_closing_a_connection_in_a_pipeline_rolls_back_is_not_read_afterwards`.
+
+The cost is that the first two abort where the handler alone would go on. TypeScript does so if any query of that loan had `BEGIN` or `START TRANSACTION` in its text, even if that transaction has ended. The agent cannot do this for the libraries, since the read may reach it before the closing does.
+
+The tester also saw that in Python, closing a joined connection with a half-read `stream()` aborts the transaction.

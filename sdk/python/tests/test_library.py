@@ -234,6 +234,36 @@ class Library(unittest.TestCase):
             self.kw.run(lambda _: client.get("/").raise_for_status())
         self.assertEqual(seen, {(0,)})
 
+    def test_what_closing_a_connection_in_a_pipeline_rolls_back_is_not_read_afterwards(self) -> None:
+        count, seen = "SELECT count(*) FROM notes", set()
+
+        async def work() -> None:
+            async with await connect_async(autocommit=True) as other:
+                db = await connect_async()
+                await db.execute(INSERT, ["a"])
+                with suppress(psycopg.OperationalError):  # a closed connection cannot leave its pipeline
+                    async with db.pipeline():
+                        await db.close()
+                        seen.add(await (await other.execute(count)).fetchone())
+
+        def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+            with connect(autocommit=True) as other:
+                db = connect()
+                db.execute(INSERT, ["a"])
+                with suppress(psycopg.OperationalError), db.pipeline():
+                    db.execute(INSERT, ["b"])
+                    db.close()
+                    seen.add(other.execute(count).fetchone())
+            asyncio.run(work())
+            start_response("200 OK", [])
+            return []
+
+        client = self.serve_wsgi(app)
+        for _ in range(50):  # the read would have to overtake the closing
+            with suppress(AbortedError):  # as on a busy machine
+                self.kw.run(lambda _: client.get("/").raise_for_status())
+        self.assertEqual(seen, {(0,)})
+
     def test_a_query_that_is_still_running_aborts_the_transaction(self) -> None:
         threads = self.enterContext(ThreadPoolExecutor())
 

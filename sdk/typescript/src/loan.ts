@@ -18,12 +18,14 @@ const handlers = [
 export function lend(client: pg.PoolClient, scope: Scope, onRelease: (error?: Error | boolean) => void): pg.PoolClient {
   const giveBack = client.release; // the pool replaces this for each borrower
   let released = false;
+  let began = false; // whether a query may have begun a database transaction, even one that is still running
 
   const release = (error?: Error | boolean) => {
     if (!released) scope.busy--;
     released = true;
     giveBack(error);
     if (error) noteClosing(client, scope);
+    if (began && wasCutOff(client)) scope.cutOff = true;
     onRelease(error);
   };
 
@@ -33,6 +35,7 @@ export function lend(client: pg.PoolClient, scope: Scope, onRelease: (error?: Er
       scope.checkOpen();
       if (released) throw new UsageError({ message: "this database client has been released: take another from the pool" });
       checkCaller(scope);
+      checkNoneCutOff(scope);
     } catch (error) {
       return refuse(error, config, given);
     }
@@ -40,6 +43,7 @@ export function lend(client: pg.PoolClient, scope: Scope, onRelease: (error?: Er
     for (const name of isObject ? handlers : []) {
       if (config[name]) config[name] = AsyncResource.bind(config[name].bind(config));
     }
+    began ||= /\b(begin|start\s+transaction)\b/i.test(typeof config === "string" ? config : config?.text ?? "");
     if (scope.closing.size > 0) holdQueries(client, Promise.all(scope.closing));
     return counted(scope, (...last) => (client.query as Function)(config, ...rest, ...last), callback);
   };
@@ -53,6 +57,21 @@ function noteClosing(client: pg.PoolClient, scope: Scope): void {
   if (stream.destroyed) return;
   const closed: Promise<unknown> = new Promise((resolve) => stream.once("close", resolve)).then(() => scope.closing.delete(closed));
   scope.closing.add(closed);
+}
+
+/** With a query in progress, pg destroys the socket without waiting for the agent to close its end. */
+function wasCutOff(client: pg.PoolClient): boolean {
+  const { stream } = (client as unknown as pg.Client).connection;
+  return stream.destroyed && !stream.readableEnded;
+}
+
+/** Nothing tells when the agent has rolled back a client that was cut off, so a later query might see its changes. */
+function checkNoneCutOff(scope: Scope): void {
+  if (!scope.cutOff) return;
+  throw scope.fail(new UsageError({
+    message: "a database client was destroyed in the middle of a query, so this one might see what that rolls back: " +
+      "wait for the query and roll back before you release the client",
+  }));
 }
 
 /** Has a client's later queries wait, behind an empty one that is sent late. */

@@ -28,6 +28,8 @@ export class Scope {
   handlers = 0;
   /** The database connections that are being closed, and may still have a transaction open. */
   readonly closing = new Set<Promise<unknown>>();
+  /** Whether one was destroyed, with no way to tell when its transaction is rolled back. */
+  cutOff = false;
   readonly onEnd: (() => void)[] = [];
   #failure?: { thrown: unknown };
 

@@ -721,6 +721,26 @@ test("what destroying a client rolls back is not read afterwards", async () => {
   assert.deepEqual([...seen], [0]);
 });
 
+test("a read is refused after a client is destroyed in mid-query with its transaction open", async () => {
+  let begin = false;
+  let read: Promise<unknown> | undefined;
+  routes.get("/", (_, response, next) => void (async () => {
+    const [client, other] = [await db.connect(), await db.connect()];
+    if (begin) await client.query("BEGIN").then(() => client.query(insert, ["a"]));
+    const running = client.query("SELECT 1").catch(() => {});
+    client.release(new Error("as after a query_timeout"));
+    read = other.query("SELECT FROM notes").then((result) => result.rowCount, (error) => error.name);
+    await Promise.all([running, read]);
+    other.release();
+    response.end();
+  })().catch(next));
+  await outcomeOf(() => call(api));
+  assert.notEqual(await read, "UsageError"); // a control
+  begin = true;
+  assert.equal(await outcomeOf(() => call(api)), "aborted");
+  assert.equal(await read, "UsageError");
+});
+
 test("a value has the type that a pool's listener gives it", async (t) => {
   const pool = new Pool({ connectionString: process.env.DATABASE_URL });
   t.after(() => pool.end());

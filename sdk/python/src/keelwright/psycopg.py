@@ -165,6 +165,8 @@ class _Connection(_Borrowed, psycopg.Connection[Any]):
                 if self._loan.must_roll_back():
                     with suppress(psycopg.Error):
                         self.execute("ROLLBACK")
+                        if self._pipeline:  # which has only queued it
+                            self._pipeline.sync()
             finally:
                 self._loan.give_back()
 
@@ -184,6 +186,8 @@ class _AsyncConnection(_Borrowed, psycopg.AsyncConnection[Any]):
                 if self._loan.must_roll_back():
                     with suppress(psycopg.Error):
                         await self.execute("ROLLBACK")
+                        if self._pipeline:
+                            await self._pipeline.sync()
             finally:
                 self._loan.give_back()
 
@@ -236,7 +240,7 @@ class _Loan:
         conn = self._conn
         if self.over or not self.scope.joined or conn is None or conn.lock.locked():
             return False
-        return conn.pgconn.transaction_status in (TransactionStatus.INTRANS, TransactionStatus.INERROR)
+        return bool(conn._pipeline) or conn.pgconn.transaction_status in (TransactionStatus.INTRANS, TransactionStatus.INERROR)
 
     def give_back(self, failed: bool = False) -> str | None:
         """Ends the loan, and returns any reason for which the scope must fail."""
@@ -254,7 +258,7 @@ class _Loan:
         status = conn.pgconn.transaction_status
         if status in (TransactionStatus.INTRANS, TransactionStatus.INERROR) and not self.scope.joined:
             self._problem = "a database transaction was left open, which would have lost its changes: commit it or roll it back"
-        reusable = not failed and status == TransactionStatus.IDLE and conn.pgconn.status == ConnStatus.OK
+        reusable = not failed and status == TransactionStatus.IDLE and conn.pgconn.status == ConnStatus.OK and not conn._pipeline
         if reusable and link.idle.get(self._session) is self._idle and len(self._idle) < MAX_IDLE and not link.closed.is_set():
             self._idle.append(conn.pgconn)
         else:
