@@ -11,3 +11,5 @@
 **Cost.** Importing the library wraps that method of asyncio and of uvloop, in the whole process. A job that outlives its transaction gets an `EndedError`, as a task does, unless it is started under `outside()`.
 
 **Not part of this bug.** A job that is given straight to a pool's `submit` is outside, as in Java. The page showed how to give it the transaction, and now says so outright.
+
+**Attacked** by a tester, on real processes. It held under uvicorn, with asyncio and with uvloop, and under Flask. Not tried: Python 3.14's `InterpreterPoolExecutor`, where the wrapped job would probably fail to pickle.

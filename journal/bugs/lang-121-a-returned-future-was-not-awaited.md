@@ -11,3 +11,5 @@
 **Cost.** A function cannot return a future, even a finished one. Its result was never used.
 
 **Not part of this bug.** A task that is neither awaited nor returned outlives its transaction, as the page says. The library cannot tell it from one that a driver or a pool starts for itself.
+
+**Attacked** by a tester, on real processes. It held with asyncio and with uvloop.

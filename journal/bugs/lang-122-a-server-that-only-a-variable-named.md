@@ -9,3 +9,5 @@
 **Test.** `test_a_server_that_only_a_variable_names_is_not_taken_for_the_agents` (Python), and "a pool that only PGPORT or pg.defaults names is not taken for the agent's database" (TypeScript).
 
 **Cost.** Such a pool must be able to connect to its server.
+
+**Attacked** by a tester, on real processes. It held with two real servers.

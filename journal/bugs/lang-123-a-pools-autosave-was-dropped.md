@@ -9,3 +9,5 @@
 **Test.** `aPoolsAutosaveKeepsWhatCameBeforeAFailedStatement`.
 
 **Cost.** Such a pool's statements have their savepoints inside a transaction too.
+
+**Attacked** by a tester, on real processes. The library matched plain JDBC in 14 patterns, in all three modes of `autosave`.

@@ -9,3 +9,5 @@
 **Test.** `TestAHeldRowKeepsItsKeyWhenItsEnumIsMadeAgain`.
 
 **Cost.** One more lock for each such key. Its table gets a new guard, so `Migrate` must be run as the table's owner. A row that an earlier release reserved has only the first lock.
+
+**Attacked** by a tester, on real processes. It held after a real `pg_dump` and restore, for seven kinds of key. Replicas of two releases were not tried.
