@@ -712,3 +712,22 @@ The reviewer wrote none of them.
 | 1d637946 | `alike` plays a script again if it needed a second try, up to ten times. | Stricter than 3a291cf2, and right. Every play's last try and keys are judged, and an agent that always aborts a first try fails. Unlike before 3a291cf2, one that does so only now and then passes, and an aborted try's answers are not judged. That is the price of allowing a stall, and nothing of such a try may commit. Its tests of resets pass: run. |
 | 254264ab | The plain spelling of `CHARACTER SET` is back. | As strict as before 450f69f7, on reading. The line is the old one, word for word, and the harder case stays. |
 | 91d3a654 | "which lasts only until the commit" demands both rows. | As strict as before 4763f87d. It takes the old rows, or else the server's own, which are right. The marked subtest still demands the server's. The commit's other changes only add cases. It passes: run. |
+
+### Every change to a test since a8cf84f3
+
+The reviewer wrote none of them, and read each commit's changes whatever its message said. Verdicts are the reviewer's, on reading, unless they name a tester.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| b4f85cc5 | sql-300's test has lost its mark. It waits until the batch is blocked, and also checks the write and a replica that is gone. | Stricter, with the same limits. A tester ran it, and both cases fail with the fix taken out. |
+| 82394bc9, 4d6225bf, ed86db7b | The tests of lang-91, join-100 and lang-105 have lost their marks. | Stricter. The old cases and assertions are there, and the first two have more. |
+| 73a48db6 | Python's test of `ALTER ROLE` no longer waits before it uses a connection string. | Stricter. The wait is kept for a pool, which is a new case. |
+| b424a994 | The tests, the model and the simulator tell a stolen key from a replaced one. In the seeds with rivals, the right store has a new key in each life. | As strict in every rule and limit, and a tester agrees: those seeds fail if a replaced key counts as stolen. But in them that store no longer restarts with its old key, which is left to `TestOneNameHasOneStore`. |
+| 08c89c0e | Two tests of a name's return now give `--free-name`. | **They demand less, because the promise changed:** a revocation alone no longer gives a name back ([core-251](bugs/core-251-a-theft-withdraws-the-holders-word-too.md)), and a new test demands that. With the flag they are as strict, says a tester who planted three faults. The simulator revokes only as the flag does. |
+| 23815e2a | The tables of three tests of searches are marked as trusted. | As strict, says a tester: the same 11 cases fail before and after it, with the store's checks turned off. Two cases, a cascade and `CALL add_anchor()`, pass even then, as they did before. |
+| bdc45e3f | ops-41's test has three cases. The one that reconnects now keeps the old table, where it dropped it. | Stricter. With the table dropped, the vote's new check would have hidden a fault in the connection's. No part may now be prepared after a drop. The third case allows the gap that the bug's file describes, and has no mark. |
+| 3b581c79 | Two tests of the lease give `Update` the test's context. | As strict. It stands for another program, and both loops keep their bounds. |
+| a8cb109e, e0df4178, 31cff955, 39a453c0 | Steps have moved into shared functions, and the probe is now a running proxy's. | As strict. Every statement and assertion is there. |
+| dc15d339, 5460b529, c4f622a3, 15f12d9b, bdc45e3f, 9638d308, c4e80f7c | More cases in existing tests. | Stricter. Every old case is there. |
+| 2c11e0bb, b424a994, 60ab6644 | Four more planted bugs, and more tests in the lists that catch them. | Stricter. Until 60ab6644, the test that catches `late-prepare-ends-the-look` was in no list. |
+| d5c8d634, 4d64b7be | Comments, and a row for a new variable in the reference. | No check has changed. |
