@@ -6,7 +6,7 @@ Found by a reviewer who attacked the fix of [join-95](join-95-a-rewrite-hid-a-ha
 
 **Cause.** [join-95](join-95-a-rewrite-hid-a-handler.md)'s fix puts its accessor back, and cannot.
 
-**Fix.** If the accessor cannot be put back, the request goes on, but its work fails with an error that says why (`express.ts`). The same holds for `request.route`. Nobody else has attacked this.
+**Fix.** If the accessor cannot be put back, the request goes on, but its work fails with an error that says why (`express.ts`). The same holds for `request.route`.
 
 **Test.** "middleware that defines the parsed URL for good fails its request, and not the process" (`sdk/typescript`).
 

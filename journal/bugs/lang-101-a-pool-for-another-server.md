@@ -1,5 +1,7 @@
 # lang-101. A pool for another server's database of the same name wrote to the agent's
 
+**Partly open.**
+
 **How it showed.** The agent had `app` on one server, and the application also had a pool for `app` on another. Inside a transaction, that pool read and wrote the agent's database, and the transaction committed. It was so in all three libraries. Found by a tester of the agent and its libraries, on real processes.
 
 **Cause.** The agent compared only the database's name.

@@ -1,5 +1,7 @@
 # lang-105. A pool's setting was dropped if only an extension or a parameter's default read it
 
+**Partly open.**
+
 **How it showed.** A Java pool set `pg_trgm.similarity_threshold`, and an `UPDATE` changed one row outside a transaction and three inside. A function whose parameter had `DEFAULT current_setting('app.tenant', true)` stored the tenant outside, and null inside. Found by a tester of the agent and its libraries, on real processes.
 
 **Cause.** A session does not list an extension's setting until it has loaded that extension, and Java does not see how a pool sets its connections up. The search of the database's code for names, which Go shares, left out the defaults of parameters.

@@ -1,5 +1,7 @@
 # lang-106. A made-up setting that only another pool has is empty, and not null
 
+**Open.**
+
 **How it shows.** One pool sets `app.region`, and another never does. Through the agent, the second stores `coalesce(current_setting('app.region', true), 'system')` as the empty string, where outside a transaction it stores `system`. It never gets the first pool's value. Found by a tester of the agent and its libraries, on real processes.
 
 **Cause.** All pools share the store's connections, and PostgreSQL never forgets a made-up setting. A reset leaves it empty. The same happens behind a pooler, and on any connection that has once run `SET LOCAL` for it.

@@ -4,7 +4,7 @@
 
 **Cause.** A worker of a `ForkJoinPool` runs queued tasks while it waits. They found the waiting transaction's scope in the thread.
 
-**Fix.** On such a worker, a scope notes how many queued tasks are on the stack as it is entered. Code under any further one is outside it, as it would be on another worker (`Scope.entered`).
+**Fix.** A scope notes how many queued tasks are on the stack as it is entered. Code under any further one is outside it, as it would be on another worker (`Scope.entered`).
 
 **Test.** `SpringTest.anAbortSparesATaskThatItsThreadRanWhileItWaited`.
 

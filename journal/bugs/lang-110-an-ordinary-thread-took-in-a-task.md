@@ -4,7 +4,7 @@
 
 **Cause.** `ForkJoinTask.get` runs the task itself if it is still queued, on any thread. Only a pool's workers looked for that.
 
-**Fix.** Every thread looks. All 50 are there. So the subtasks of a parallel stream are outside the transaction on whichever thread they run, as the README says.
+**Fix.** Every thread looks. All 50 are there. So a queued subtask of a parallel stream is outside the transaction on whichever thread it runs.
 
 **Test.** `SpringTest.anAbortSparesATaskThatAnOrdinaryThreadTookBackFromTheCommonPool`.
 

@@ -1,5 +1,7 @@
 # lang-124. In Java, a result set from before a transaction wrote outside it
 
+**Partly open.**
+
 **How it showed.** `updateRow` was called inside `run`, on a result set from before it. The write was not refused, so no abort would have undone it. The same went for a statement from that result set's `getStatement`. Found from a lead of the tester of the agent and its libraries.
 
 **Cause.** A plain connection's statements were guarded, but not their result sets.

@@ -11,4 +11,4 @@ So it did with a value that was filled in there, with `format('RESET app.zo%s', 
 
 **Cost.** Built SQL is refused if it ends in, or appends to, a name with which one of the pool's own settings begins, such as `app.tenant` beside `app.tenant_id`.
 
-**Attacked** by somebody else, with ten ordinary statements and eight resets, before and after the fix. It refused honest code ([lang-90](lang-90-a-name-was-taken-for-a-beginning.md)), and three resets still get through ([lang-91](lang-91-a-keyword-in-pieces-hides-a-reset.md)).
+**Attacked** by somebody else, with ten ordinary statements and eight resets, before and after the fix. It refused honest code ([lang-90](lang-90-a-name-was-taken-for-a-beginning.md)), and three resets still got through ([lang-91](lang-91-a-keyword-in-pieces-hides-a-reset.md)).

@@ -6,7 +6,7 @@ Found by a reviewer who attacked the fix of [lang-85](lang-85-a-word-in-pieces-h
 
 **Cause.** [lang-85](lang-85-a-word-in-pieces-hid-a-reset.md)'s fix looked in all of the routine for a sign that the name goes on, and found one in another statement.
 
-**Fix.** It looks only in the statement that makes the change (`goesOn`, in `store/internal/sqlwork`). Nobody else has attacked this.
+**Fix.** It looks only in the statement that makes the change (`goesOn`, in `store/internal/sqlwork`).
 
 **Test.** `TestASettingIsNotTakenForTheBeginningOfAnother` (`internal/agent`).
 

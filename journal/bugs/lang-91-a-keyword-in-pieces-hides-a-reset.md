@@ -9,11 +9,11 @@ So it does with `'SET LOCAL app.zone T%s'` and `'RESET SESSION %s'`. It did befo
 
 **Fix.** The store also puts each `EXECUTE`'s text together as the server would, through `format`, `concat`, `||` and local variables, and judges that (`store/internal/sqlwork/folding.go`).
 If what it cannot know stands where a keyword of a reset could, the code may reset anything, and is refused. The old guess stays, so nothing is accepted that was refused before.
-What a trusted routine gets from elsewhere is still left to its mark ([lang-34](lang-34-reset-in-a-routine.md)). Nobody else has attacked this.
+What a trusted routine gets from elsewhere is still left to its mark ([lang-34](lang-34-reset-in-a-routine.md)).
 
-**Test.** `TestAResetWhoseKeywordIsBuiltDoesNotGetTheAgentsSetting` (`internal/agent`), with twelve resets and eight controls.
+**Test.** `TestAResetWhoseKeywordIsBuiltDoesNotGetTheAgentsSetting` (`internal/agent`), with controls that must not be refused.
 
-**Cost.** Only for a connection with a setting that is not the agent's. Built SQL is also refused if it begins with a quoted name, fills in the name of a function whose last argument is `true`,
+**Cost.** Only for a connection with a setting that is not the agent's. Built SQL is also refused if it begins with a quoted name, fills in the name of a call that could be `set_config` ([lang-92](lang-92-a-built-insert-was-taken-for-a-reset.md)),
 gives `format` a width, or has thousands of possible texts. So is a `SET LOCAL` or a `RESET` that is added to a variable piece by piece.
 
 **Attacked** by a tester, with 36 resets. Two got through, and an ordinary `INSERT` was refused: both are lang-92.

@@ -7,7 +7,7 @@ Found by a reviewer who attacked the fix of [sql-291](sql-291-a-late-batch-caugh
 **Cause.** The server's limit fires only once, the batch has the store's lock, and since [sql-291](sql-291-a-late-batch-caught-a-cancel.md) the store sends no cancel. Undoing that would bring back a lost write, which is worse.
 
 **Fix.** The store ends the batch's session, which code cannot catch (`store/postgres/reserve/overdue.go`). It finds it by the store's lock, so a pooler does not hide it, and each batch's statement says what its limit is.
-The sender looks a quarter of a second after that limit, and so does any replica whose own batch runs out of time. The outcome is then tried alone, like any that is slow. Nobody else has attacked this.
+The sender looks a quarter of a second after that limit, and so does any replica whose own batch runs out of time. The outcome is then tried alone, like any that is slow.
 
 It ends only a session of its own user that waits for a lock or sleeps, and needs `track_activities`, which is on by default. Code that catches the limit and then computes for ever still needs an operator's `pg_terminate_backend`.
 

@@ -1,5 +1,7 @@
 # sql-311. In MariaDB, some code for sql_mode = ORACLE is refused its own SQL%ROWCOUNT
 
+**Open.**
+
 Found by a reviewer who attacked the fix of [sql-280](sql-280-a-write-that-had-not-run-hid-a-question.md).
 
 **How it showed.** A procedure with `WHEN OTHERS` that is not its transaction's first statement is refused if it asks after a label. One that declares nothing (`AS BEGIN`) is also refused if it asks after `SELECT`, `EXECUTE IMMEDIATE` or `END IF`. A block that is sent directly and begins with `DECLARE` gets a syntax error if it has `WHEN OTHERS`, or asks before it writes. Nothing commits.

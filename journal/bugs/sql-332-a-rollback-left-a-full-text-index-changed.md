@@ -11,6 +11,6 @@ A first write to a full-text table of the store's own avoids the fault too. It w
 
 **Test.** `TestARollbackLeavesAFullTextIndexAsItWas` (`store/mysql`).
 
-**Cost.** Such a rollback aborts the try, even if the write changed no row. Reading the catalog takes one more query, or three if there is such an index.
+**Cost.** Since [sql-335](sql-335-a-restart-lost-a-parts-full-text-entries.md), the write itself is refused unless its table is marked as trusted. Such a rollback aborts the try, even if the write changed no row. Reading the catalog takes one more query, and several if there is such an index.
 
 **Attacked** by a tester. Rolling back an indexed insert was refused, and rollbacks of other columns and tables still worked.

@@ -12,3 +12,5 @@ A connection that has gone back to the pool passes its session to the next that 
 **Tests.** `TestConnectionsInOneTransactionDoNotShareTheirSessions` and `TestConsecutiveStatementsKeepTheirSessionInABusyPool` (`store/mysql`).
 
 **Cost.** In such work, each change of connection takes two more round trips, and one or two for each variable. Calls that change settings cannot overlap.
+
+**Attacked** by a tester, who found [sql-340](sql-340-a-later-connection-took-the-variables.md). They also saw a division by way of a `DECIMAL` variable give another number of digits after an exchange, which has not been looked into.

@@ -11,4 +11,4 @@ The store cannot do better. It cannot keep other readers from the table until th
 
 **Test.** `TestAPartThatIsHeldAcrossARestartIsNotMissingFromASearch` (`store/mysql`). The tables of the other tests of searches now have that comment.
 
-**Cost.** A service that writes such text in its transactions is refused until it moves that text or adds the comment. With the comment, the server's fault remains.
+**Cost.** A service that writes such text in its transactions is refused until it moves that text or adds the comment. With the comment, the server's fault remains. So it does, by reading, for a cascade from another database, which the store does not follow.

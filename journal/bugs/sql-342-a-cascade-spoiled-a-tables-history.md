@@ -6,7 +6,7 @@ Found by a tester who attacked the fix of [sql-336](sql-336-a-commit-spoiled-a-t
 
 **Cause.** The refusal did not follow foreign keys.
 
-**Fix.** It follows them within the database, as in [sql-341](sql-341-writes-near-a-full-text-table-were-refused.md).
+**Fix.** It follows them within the database, as in [sql-341](sql-341-writes-near-a-full-text-table-were-refused.md). A cascade into another database is not seen.
 
 **Test.** `TestACascadeDoesNotSpoilATablesHistory` (`store/mysql`).
 

@@ -15,7 +15,7 @@ By reading, a handler's vote and the reservation store, which use that statement
 - A deferred trigger on a table of the store's ran first, deferred all the names again, and queued itself for the next round. This was built in SQL only. With two rounds it refused both cases.
   With one round the check was still waiting, and the server does not show when none is. With its row inserted after the order's, the check ran too early again.
 
-**What is left.** The second way may work. It needs a new table that every role can write, a row in it before each transaction's first write, a rule for when to stop, and the same at every vote. That was too large a change to check in the time left.
+**What is left.** The second way may work. It needs a new table that every role can write, a row in it before each transaction's first write, a rule for when to stop, and the same at every vote. That has not been built.
 To refuse every deferred trigger that may reach another would also refuse harmless ones, such as one that updates its own table.
 
 **Test.** `TestADeferredTriggerWaitsForTheOneThatSetItOff` (`store/postgres`), which is expected to fail.
