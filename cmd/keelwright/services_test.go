@@ -53,7 +53,8 @@ func TestAStoreIsServedInAnotherClusterOnlyOnAnOperatorsWord(t *testing.T) {
 	defer db.Close()
 	serve := func(profile string) error { return s.serveUntilReady(profile, db) }
 	live, staging := filepath.Join(s.dir, "live/services/yard.toml"), filepath.Join(s.dir, "staging/services/yard.toml")
-	test := keelwrighttest.New(t).ServiceProfile("yard")
+	tests := keelwrighttest.New(t)
+	test := tests.ServiceProfile("yard")
 	for _, profile := range []string{test, live, live} { // a test's cluster does not keep the store
 		if err := serve(profile); err != nil {
 			t.Fatal(err)
@@ -81,6 +82,17 @@ func TestAStoreIsServedInAnotherClusterOnlyOnAnOperatorsWord(t *testing.T) {
 	if err := serve(test); !errors.Is(err, keelwright.ErrWrongStore) {
 		t.Errorf("with the word for another cluster, Serve returned %v", err)
 	}
+
+	// A test's cluster leaves no floor, and must still finish its own parts.
+	_, word, _ = strings.Cut(serve(test).Error(), "KEELWRIGHT_STORE_MOVE=")
+	os.Setenv("KEELWRIGHT_STORE_MOVE", word)
+	defer tests.Serve(db, "yard")()
+	part.Tx = must(tests.Client().Begin(s.ctx, op("yard", ""))).ID()
+	if err := db.Prepare(s.ctx, keelwright.Request{Part: part, Roster: []byte("unknown")}); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(2 * time.Second) // a few reviews
+	tests.Await("yard")
 }
 
 // A racing store runs a function between two of the questions with which a participant starts.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -27,7 +28,7 @@ func clusterMark(name string) protocol.Epoch {
 }
 
 // checkCluster comes before any of the store's parts is adopted.
-func (p *Participant) checkCluster(ctx context.Context, storeID uint64) error {
+func (p *Participant) checkCluster(ctx context.Context, storeID uint64, isRunning bool) error {
 	if !p.profile.IsTemporary() {
 		if ours, err := p.hasReached(ctx, clusterMark(p.profile.Cluster)); ours || err != nil {
 			return err
@@ -43,12 +44,14 @@ func (p *Participant) checkCluster(ctx context.Context, storeID uint64) error {
 	if err != nil {
 		return err
 	}
-	move, advice := fmt.Sprintf("%016x/%s", storeID, p.profile.Cluster), "To move it here for good,"
+	idle := fmt.Sprintf("%016x/%s", storeID, p.profile.Cluster)
+	move, advice := idle, "To move it here for good,"
 	if len(held) > 0 {
 		move += fmt.Sprintf("/abort-%d-parts", len(held))
 		advice = "Let that cluster finish them. Only if it is gone, and you can repair what they commit elsewhere,"
 	}
-	if os.Getenv(moveVariable) == move {
+	// A temporary cluster writes no floors, so it comes here again with parts of its own.
+	if word := os.Getenv(moveVariable); word == move || isRunning && p.profile.IsTemporary() && strings.HasPrefix(word, idle) {
 		return nil
 	}
 	return fmt.Errorf("%w: it belongs to another cluster, and this one would abort the %d parts that it holds. Check the profile and the connection string. "+
@@ -63,7 +66,7 @@ func (p *Participant) checkAgain() error {
 	ctx, cancel := context.WithTimeout(p.ctx, recheckWait)
 	defer cancel()
 	id, checked := p.storeID, make(chan error, 1)
-	go func() { checked <- p.guard(func() error { return p.checkCluster(ctx, id) }) }()
+	go func() { checked <- p.guard(func() error { return p.checkCluster(ctx, id, true) }) }()
 	err := p.identify()
 	if clusterErr := <-checked; err == nil && errors.Is(clusterErr, ErrWrongStore) {
 		p.stopForWrongStore(clusterErr)

@@ -55,7 +55,7 @@ func (p *Participant) identify() error {
 		if err != nil {
 			return fmt.Errorf("reading whether it has served before: %w", err)
 		}
-		if err := p.checkCluster(p.ctx, id); errors.Is(err, ErrWrongStore) {
+		if err := p.checkCluster(p.ctx, id, false); errors.Is(err, ErrWrongStore) {
 			p.stopForWrongStore(err)
 			return err
 		} else if err != nil {

@@ -9,3 +9,5 @@
 **Test.** `TestTheConnectionsOfABurstAreGivenBack` (`store/mysql`).
 
 **Cost.** The first part after a quiet spell opens a connection.
+
+**Attacked** by a tester. Three bursts of 40 around quiet spells all committed, and the connections fell from 51 to 19 after 13 s.

@@ -18,3 +18,5 @@ A store that has not yet served with this build lacks the new floor, so even wit
 **Why the rest is open.** An operator who replaces a store sends the same messages, under the same key, as a thief who takes its name. So it is with a verdict on a copy, and with a dispute.
 No rule can then undo the thief's word and keep the holder's. The flag undoes both, so the service's other stores must not be able to start until the right one is serving.
 To remove the flag would close this, and leave only `KEELWRIGHT_STORE_GENERATION`. It is kept as the fix of [core-18](core-18-a-taken-name-outlasts-the-revocation.md). The verdicts on copies are not made again until each is next started beside its original.
+
+**Attacked** by a tester. Without the flag, five runs let in no wrong store, and a robbed one got its name back with it. After `rotate-ca --finish` the flag freed nothing in one run, so use `KEELWRIGHT_STORE_GENERATION` then.

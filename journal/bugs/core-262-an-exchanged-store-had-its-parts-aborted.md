@@ -18,3 +18,5 @@ So the cluster's floors are now read again too, for up to half a second (`checkA
 
 **What is open.** The list and the check are separate calls. If one address leads to both databases at once, the check may reach the right one: that lost up to 3 of 272 commits, in three runs of seven. It is the same if the check fails just then.
 `TestAPartThatOnlyOneOfTwoDatabasesListsIsNotAdopted` (`keelwrighttest`) is expected to fail. No number of checks can close that. It takes the cluster in each id, or the identity in each answer of a store, and neither change of format was tried.
+
+A third tester lost none of 1,410 commits with the moved copy. But that second reading stopped a store that had been moved to `keelwright dev`, which writes no floors. The operator's word now holds there while the process runs.

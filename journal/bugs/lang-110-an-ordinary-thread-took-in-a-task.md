@@ -9,3 +9,5 @@
 **Test.** `SpringTest.anAbortSparesATaskThatAnOrdinaryThreadTookBackFromTheCommonPool`.
 
 **Cost.** A walk of the stack for each scope, and for each statement or call in one, on every thread. It was not measured.
+
+**Attacked** by a tester. All 250 writes outside stayed, and tasks that were propagated followed the outcome. The caller's own share of a parallel stream is still inside its transaction, and the other threads' is outside.

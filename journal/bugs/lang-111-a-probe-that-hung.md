@@ -9,3 +9,5 @@
 **Test.** "a probe that gets no answer does not stop the pool's later transactions, and is closed".
 
 **Cost.** Transactions that joined the lost probe still abort: ten did in that run. To give them the last answer would have brought lang-102 back after a quiet spell. A pool whose set-up takes over ten seconds cannot be used in a transaction.
+
+**Attacked** by a tester. After a hung probe 180 of 180 committed, and the ten that shared it aborted.

@@ -9,3 +9,5 @@
 **Tests.** `test_a_burst_of_borrowers_shares_a_probe`. `test_a_probe_that_hangs_does_not_stop_later_transactions` guards against lang-111.
 
 **Cost.** A borrower that waits looks again every 5 ms. The server must still have room for one connection beyond the pool's.
+
+**Attacked** by a tester. No burst went over the role's limit, and the pool recovered from a set-up that was slow, failed or hung.

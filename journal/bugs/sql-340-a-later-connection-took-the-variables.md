@@ -13,3 +13,5 @@ Now it is refused if its session has gone to a later connection, after code that
 **Tests.** `TestTheNextConnectionKeepsItsVariablesThoughALaterOneRunsFirst`, `TestAConnectionWithAnotherContextDoesNotLoseItsVariablesUnseen`, and a case of `TestConnectionsInOneTransactionDoNotShareTheirSessions` (`store/mysql`).
 
 **Cost.** No round trips of its own. Such a `db.Conn` is refused even if it reads no variable.
+
+**Attacked** by a tester. Twelve orders of pool, transaction and connection matched plain use, and 914 joined commits under load left no wrong row.

@@ -11,3 +11,5 @@ Found by a tester who attacked the fix of [sql-335](sql-335-a-restart-lost-a-par
 **Test.** `TestAWriteThatCannotReachAFullTextIndexIsAllowed` (`store/mysql`).
 
 **Cost.** Reading the catalog takes two more queries if there is such an index.
+
+**Attacked** by a tester, with sql-342. Of 57 statements, all 40 that reach the child were refused, and 15 of the 17 harmless ones committed.
