@@ -13,4 +13,4 @@ A connection that has gone back to the pool passes its session to the next that 
 
 **Cost.** In such work, each change of connection takes two more round trips, and one or two for each variable. Calls that change settings cannot overlap.
 
-**Attacked** by a tester, who found [sql-340](sql-340-a-later-connection-took-the-variables.md). They also saw a division by way of a `DECIMAL` variable give another number of digits after an exchange, which has not been looked into.
+**Attacked** by a tester, who found [sql-340](sql-340-a-later-connection-took-the-variables.md). They also saw a division by way of a `DECIMAL` variable give another number of digits after an exchange. A whole `DECIMAL` was copied as digits alone, and came back as a signed integer. So did an unsigned one. `readVariables` now keeps both types, and the first test has a case for each.

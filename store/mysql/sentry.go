@@ -85,11 +85,13 @@ func (s *snapshot) take(ctx context.Context, ask sqlwork.Ask) error {
 	return s.readVariables(ctx, ask)
 }
 
-// readVariables has the server write each value as a literal of the same type.
+// readVariables has the server write each value as a literal of the same type. Digits alone would be read as a signed integer.
 func (s *snapshot) readVariables(ctx context.Context, ask sqlwork.Ask) error {
 	var assignments []string
 	for _, name := range s.variables {
 		literal, err := ask(ctx, fmt.Sprintf(`SELECT CAST(CASE WHEN %[1]s IS NULL THEN 'NULL'
+			WHEN kind = 'INT UNSIGNED' THEN CONCAT('CAST(', CAST(%[1]s AS BINARY), ' AS UNSIGNED)')
+			WHEN kind = 'DECIMAL' AND LOCATE('.', CAST(%[1]s AS BINARY)) = 0 THEN CONCAT(CAST(%[1]s AS BINARY), '.')
 			WHEN kind LIKE 'INT%%' OR kind = 'DECIMAL' THEN CAST(%[1]s AS BINARY)
 			WHEN kind = 'DOUBLE' THEN CONCAT('CAST(''', CAST(%[1]s AS BINARY), ''' AS DOUBLE)')
 			ELSE CONCAT('_', CHARSET(%[1]s), ' X''', HEX(CAST(%[1]s AS BINARY)), ''' COLLATE ''', COLLATION(%[1]s), '''') END AS BINARY)

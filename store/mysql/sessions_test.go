@@ -243,6 +243,9 @@ func TestConnectionsInOneTransactionDoNotShareTheirSessions(t *testing.T) {
 	}{
 		"control":                {script: []string{`A SET @n = 7`, add}, want: 7},
 		"each has its own":       {script: []string{`A SET @n = 7`, `B SET @n = 8`, `A DO 0`, `B DO 0`, add}, want: 7},
+		"a whole DECIMAL":        {script: []string{`A SET @d = CAST(-10 AS DECIMAL)`, `A SET @before = CONCAT(@d / 3)`, `B DO 0`, `A SET @n = @before = CONCAT(@d / 3)`, add}, want: 1},
+		"a fraction":             {script: []string{`A SET @d = 10 / 4`, `A SET @before = CONCAT(@d, @d / 3)`, `B DO 0`, `A SET @n = @before = CONCAT(@d, @d / 3)`, add}, want: 1},
+		"an unsigned number":     {script: []string{`A SET @u = CAST(5 AS UNSIGNED)`, `B DO 0`, `A CREATE TEMPORARY TABLE copied AS SELECT @u AS u`, `A INSERT IGNORE INTO copied VALUES (-1)`, `A SELECT MIN(u) + 7 INTO @n FROM copied`, add}, want: 7},
 		"one has none":           {script: []string{`B SET @n = 8`, add}, want: 0},
 		"a step's":               {script: []string{`A SET @n = 7`, `S SET @n = 8`, add}, want: 7},
 		"steps share theirs":     {script: []string{`S SET @n = 8`, `A SET @n = 7`, `S` + add[1:]}, want: 8},
