@@ -247,14 +247,14 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-311](sql-311-oracle-code-is-refused-its-own-count.md) | In MariaDB, some code for `sql_mode = ORACLE` is refused its own `SQL%ROWCOUNT` | open |
 | [sql-330](sql-330-a-failed-insert-undid-a-bulk-load.md) | In MariaDB, a failed `INSERT` undid the earlier ones of a bulk load | fixed |
 | [sql-331](sql-331-a-prepared-statement-read-a-rounded-float.md) | In MariaDB, a joined prepared statement read a rounded `FLOAT` | fixed |
-| [sql-332](sql-332-a-rollback-left-a-full-text-index-changed.md) | In MariaDB, a joined rollback took a row out of a full-text index | fixed |
+| [sql-332](sql-332-a-rollback-left-a-full-text-index-changed.md) | In MariaDB, a joined rollback took a row out of a full-text index | partly open |
 | [sql-333](sql-333-connections-shared-their-variables.md) | In MariaDB, joined connections shared their user variables and settings | fixed |
 | [sql-334](sql-334-a-triggers-insert-keeps-the-row-count.md) | In MariaDB, a trigger got another `ROW_COUNT()` after its own `INSERT` | fixed |
-| [sql-335](sql-335-a-restart-lost-a-parts-full-text-entries.md) | In MariaDB, a part that was held across a restart committed without its full-text entries | fixed |
+| [sql-335](sql-335-a-restart-lost-a-parts-full-text-entries.md) | In MariaDB, a part that was held across a restart committed without its full-text entries | partly open |
 | [sql-336](sql-336-a-commit-spoiled-a-tables-history.md) | In MariaDB, a commit spoiled the history of a table that is versioned by transaction id | fixed |
 | [sql-340](sql-340-a-later-connection-took-the-variables.md) | In MariaDB, a later connection took a transaction's user variables | fixed |
 | [sql-341](sql-341-writes-near-a-full-text-table-were-refused.md) | In MariaDB, writes that could not reach a full-text index were refused | fixed |
-| [sql-342](sql-342-a-cascade-spoiled-a-tables-history.md) | In MariaDB, a cascade spoiled the history of a table that is versioned by transaction id | fixed |
+| [sql-342](sql-342-a-cascade-spoiled-a-tables-history.md) | In MariaDB, a cascade spoiled the history of a table that is versioned by transaction id | partly open |
 | [sql-200](sql-200-a-slow-connection-was-no-room.md) | In PostgreSQL, an idle store said that it had no room if a connection was slow to open | fixed |
 | [sql-270](sql-270-temporary-things-failed-all-work.md) | In PostgreSQL, others' temporary functions and tables could fail joined work on every try | fixed |
 | [sql-271](sql-271-a-cancel-at-close-was-caught.md) | In the reservation store, a routine could catch the cancel that Close set off | fixed |

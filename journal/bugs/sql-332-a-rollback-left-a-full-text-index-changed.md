@@ -13,4 +13,6 @@ A first write to a full-text table of the store's own avoids the fault too. It w
 
 **Cost.** Since [sql-335](sql-335-a-restart-lost-a-parts-full-text-entries.md), the write itself is refused unless its table is marked as trusted. Such a rollback aborts the try, even if the write changed no row. Reading the catalog takes one more query, and several if there is such an index.
 
+**Partly open.** A cascade into another database is not followed, so its rollback still takes the row out of the index. `TestACascadeIntoAnotherDatabaseSpoilsNothing` shows it, and is expected to fail. No fix was tried: the store reads one database's catalog at a time, and would have to read the foreign keys of all, also those that its user may not see.
+
 **Attacked** by a tester. Rolling back an indexed insert was refused, and rollbacks of other columns and tables still worked.

@@ -11,4 +11,6 @@ The store cannot do better. It cannot keep other readers from the table until th
 
 **Test.** `TestAPartThatIsHeldAcrossARestartIsNotMissingFromASearch` (`store/mysql`). The tables of the other tests of searches now have that comment.
 
-**Cost.** A service that writes such text in its transactions is refused until it moves that text or adds the comment. With the comment, the server's fault remains. So it does, by reading, for a cascade from another database, which the store does not follow.
+**Cost.** A service that writes such text in its transactions is refused until it moves that text or adds the comment.
+
+**Partly open.** With the comment, the server's fault remains (`TestATrustedTableIsNotMissingFromASearchAfterARestart`). So it does for a cascade from another database, which the store does not follow (`TestACascadeIntoAnotherDatabaseSpoilsNothing`; see [sql-332](sql-332-a-rollback-left-a-full-text-index-changed.md)). Both tests are expected to fail.

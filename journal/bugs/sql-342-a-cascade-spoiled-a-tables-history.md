@@ -6,8 +6,10 @@ Found by a tester who attacked the fix of [sql-336](sql-336-a-commit-spoiled-a-t
 
 **Cause.** The refusal did not follow foreign keys.
 
-**Fix.** It follows them within the database, as in [sql-341](sql-341-writes-near-a-full-text-table-were-refused.md). A cascade into another database is not seen.
+**Fix.** It follows them within the database, as in [sql-341](sql-341-writes-near-a-full-text-table-were-refused.md).
 
 **Test.** `TestACascadeDoesNotSpoilATablesHistory` (`store/mysql`).
 
 **Cost.** Reading the catalog takes three more queries if there is such a table.
+
+**Partly open.** A cascade into another database is not followed, as in [sql-332](sql-332-a-rollback-left-a-full-text-index-changed.md). `TestACascadeIntoAnotherDatabaseSpoilsNothing` shows it, and is expected to fail.

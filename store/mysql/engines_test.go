@@ -1020,3 +1020,91 @@ func TestACascadeDoesNotSpoilATablesHistory(t *testing.T) {
 			PERIOD FOR SYSTEM_TIME (s, e), FOREIGN KEY (parent) REFERENCES parents (id) ON DELETE CASCADE) WITH SYSTEM VERSIONING`)
 	refusesOnly(t, db.DSN, "transaction id", map[string]bool{`INSERT INTO parents VALUES (1)`: false, `DELETE FROM parents`: true})
 }
+
+func TestACascadeIntoAnotherDatabaseSpoilsNothing(t *testing.T) {
+	const indexed = `KEY (name), FULLTEXT (name), FOREIGN KEY (name) REFERENCES %s.parents (name) ON UPDATE CASCADE)`
+	const versioned = `s BIGINT UNSIGNED GENERATED ALWAYS AS ROW START, e BIGINT UNSIGNED GENERATED ALWAYS AS ROW END, PERIOD FOR SYSTEM_TIME (s, e),
+		FOREIGN KEY (name) REFERENCES %s.parents (name) ON DELETE CASCADE) WITH SYSTEM VERSIONING`
+	const search = `SELECT COUNT(name) FROM children WHERE MATCH (name) AGAINST ('%s' IN BOOLEAN MODE)`
+	const history = `SELECT COUNT(*) FROM children FOR SYSTEM_TIME AS OF TIMESTAMP NOW(6)`
+	const rename, remove = `UPDATE parents SET name = 'chain' WHERE name = 'anchor'`, `DELETE FROM parents WHERE name = 'anchor'`
+	for name, c := range map[string]struct {
+		bug, child, part, ask string
+		restart               bool
+	}{
+		"a rollback": {"sql-332", indexed, "SAVEPOINT a\n" + rename + "\nROLLBACK TO a", fmt.Sprintf(search, "anchor"), false},
+		"a restart":  {"sql-335", indexed, rename, fmt.Sprintf(search, "chain"), true},
+		"a history":  {"sql-342", versioned, remove, history, false},
+	} {
+		create := func(t *testing.T) (db, other *sqltest.Database) {
+			db, other = dialect.Database(t), dialect.Database(t)
+			var here string
+			sqltest.Check(t, db.QueryRow(`SELECT DATABASE()`).Scan(&here))
+			db.Do(`CREATE TABLE parents (name VARCHAR(20) PRIMARY KEY)`, `INSERT INTO parents VALUES ('anchor'), ('rope')`)
+			other.Do(`CREATE TABLE children (name VARCHAR(20), `+fmt.Sprintf(c.child, here), `INSERT INTO children (name) VALUES ('anchor'), ('rope')`)
+			return db, other
+		}
+		wantOne := func(t *testing.T, other *sqltest.Database) {
+			if got := other.Number(c.ask); got != 1 {
+				t.Errorf("%s = %d, want 1", c.ask, got)
+			}
+		}
+		t.Run(name+", control without Keelwright", func(t *testing.T) {
+			db, other := create(t)
+			tx, err := db.Begin()
+			sqltest.Check(t, err)
+			for statement := range strings.Lines(c.part) {
+				_, err = tx.Exec(statement)
+				sqltest.Check(t, err)
+			}
+			sqltest.Check(t, tx.Commit())
+			wantOne(t, other)
+		})
+		t.Run(name, func(t *testing.T) {
+			if c.restart {
+				knownbug.MayFail(t, c.bug)
+			} else {
+				knownbug.Fails(t, c.bug)
+			}
+			db, other := create(t)
+			store, req := open(t, db.DSN, runLines), sqltest.Request(1, c.part)
+			err := store.Prepare(t.Context(), req)
+			if err != nil && (strings.Contains(err.Error(), "FULLTEXT") || strings.Contains(err.Error(), "transaction id")) {
+				return
+			}
+			sqltest.Check(t, err)
+			if c.restart {
+				db.Restart()
+				other.Number(c.ask) // the first use rebuilds the index from the committed rows
+				store = open(t, db.DSN, runLines)
+			}
+			sqltest.Check(t, store.Commit(t.Context(), req.Part))
+			wantOne(t, other)
+		})
+	}
+}
+
+func TestATrustedTableIsNotMissingFromASearchAfterARestart(t *testing.T) {
+	const search = `SELECT COUNT(*) FROM goods WHERE MATCH (name) AGAINST ('chain' IN BOOLEAN MODE)`
+	try := func(t *testing.T, restart bool) {
+		db, ctx := dialect.Database(t), t.Context()
+		db.Do(`CREATE TABLE goods (name TEXT, FULLTEXT (name))`+vouched, `INSERT INTO goods VALUES ('anchor')`)
+		req := sqltest.Request(1, `INSERT INTO goods VALUES ('chain')`)
+		store := open(t, db.DSN, runLines)
+		sqltest.Check(t, store.Prepare(ctx, req))
+		if restart {
+			db.Restart()
+			store = open(t, db.DSN, runLines)
+		}
+		db.Number(search) // the first use after a restart rebuilds the index from the committed rows
+		sqltest.Check(t, store.Commit(ctx, req.Part))
+		if db.Number(search) != 1 {
+			t.Error("the row has committed, and a search does not find it")
+		}
+	}
+	t.Run("control", func(t *testing.T) { try(t, false) })
+	t.Run("a restart", func(t *testing.T) {
+		knownbug.MayFail(t, "sql-335")
+		try(t, true)
+	})
+}
