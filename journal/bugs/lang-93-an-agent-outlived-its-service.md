@@ -9,3 +9,5 @@
 **Test.** `TestAnAgentEndsWhenItsStoreIsTurnedAway` (`internal/agent`).
 
 **Cost.** Its client ends too.
+
+**Attacked** by a tester. The agent ended about 7 s after its database was reloaded, and outlived an outage of 14 s.

@@ -14,4 +14,6 @@ The store finishes what it holds under the old names, and the service then stops
 Each vote checks one object id.
 
 **Attacked** by a tester, on PostgreSQL 15 and 18. Renaming, and dropping and loading, held. But `pg_dump --clean` under open connections still lost 4 of 664 commits, if the service was killed before `Identity` had noticed.
-So each vote now fails if the fence that it would be named after has been dropped (`requireFence`). If the old tables are kept under another name, and no connection closes, that gap of up to ten seconds remains, and a service that is killed in it can lose told commits.
+So each vote now fails if the fence that it has written is not the one that it would be named after (`requireFence`).
+
+Another tester then lost none of 1,896 commits in that case.

@@ -9,3 +9,5 @@
 **Test.** `TestUpdateRefusesTheContextOfATransaction` (`store/embedded`).
 
 **Cost.** Code that means to write outside the transaction must use a context of its own. Two tests of the lease in `internal/sdk` did so with that of `Run`, and now use the test's.
+
+**Attacked** by a tester. A handler's context is refused even when detached, and a separate one works.

@@ -15,3 +15,5 @@ Only a step that mentions constraints has them reset.
 **Rejected.** `SET CONSTRAINTS ALL` needs no names, but it would fire the trigger with which the store keeps a handler from committing.
 
 **Attacked** by another tester, who got the overdraft through with `SET CONSTRAINTS ALL DEFERRED`, and with a trigger that writes the private table. The check now comes last and covers both, which are cases of the test.
+
+A third got no overdraft through in 56 cases, on each of PostgreSQL 14 and 18.

@@ -10,3 +10,5 @@ for a counter that they did not use. And a part was still declined beside a fail
 **Test.** `TestATriggerOnOneCounterFailsNoGoodPart` (`store/postgres/reserve`).
 
 **Cost.** A lone part that uses several declarations reads the catalog once more.
+
+**Attacked** by a tester. All 1,600 good parts committed.

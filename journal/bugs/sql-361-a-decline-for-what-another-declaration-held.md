@@ -11,3 +11,5 @@ One that lacks a held part's `Counter` cannot tell which row that took from, and
 **Test.** `TestWhatAnotherDeclarationHoldsIsAConflict` (`store/postgres/reserve`).
 
 **Cost.** A refusal looks up each row that such a declaration holds.
+
+**Attacked** by a tester. Rival counters and uniques gave conflicts, and the stock stayed exact through 4,500 transactions and eight kills.

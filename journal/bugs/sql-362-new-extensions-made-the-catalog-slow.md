@@ -9,3 +9,5 @@
 **Test.** `TestNewExtensionsDoNotMakeTheCatalogSlowToRead` (`store/postgres`).
 
 **Cost.** None.
+
+**Attacked** by a tester. After 46 extensions, the first joined call took about 0.1 s.

@@ -47,9 +47,10 @@ const readPrefix = `SELECT 'keelwright:' || oid || '.' || to_regclass('keelwrigh
 const (
 	// fenceSetting has the object id of the fence, as the prefix does.
 	fenceSetting = "keelwright.fence"
-	// requireFence fails a part that would be named after a table which has been dropped. It locks nothing.
-	requireFence = `CASE WHEN pg_catalog.pg_relation_filenode(pg_catalog.current_setting('` + fenceSetting + `')::oid) IS NULL
-		THEN ('the tables have been made again since the store was opened: ' || pg_catalog.current_setting('` + fenceSetting + `'))::int END`
+	// requireFence fails a part that would be named after another table than it has written. It locks nothing.
+	requireFence = `CASE WHEN pg_catalog.set_config('search_path', NULL, true) IS NULL THEN NULL
+		WHEN pg_catalog.to_regclass('keelwright_fence')::pg_catalog.oid IS DISTINCT FROM pg_catalog.current_setting('` + fenceSetting + `')::pg_catalog.oid
+		THEN ('the tables have been made again since the store was opened: ' || pg_catalog.current_setting('` + fenceSetting + `'))::pg_catalog.int4 END`
 )
 
 var errMoved = fmt.Errorf("postgres: %w: its tables have been made again since it was opened, as by loading a dump: "+

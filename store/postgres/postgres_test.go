@@ -74,21 +74,10 @@ func TestAStoreWhoseTablesWereLoadedAgainLeavesNoPartBehind(t *testing.T) {
 			if tc.reconnects {
 				db.Do(`SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE application_name = 'old'`)
 			}
-			late := sqltest.Request(2, "b")
 			for range 3 { // a connection that was ended fails once
-				if store.Prepare(t.Context(), late) != nil {
-					continue
-				}
-				if tc.reconnects || tc.old == drop {
+				if store.Prepare(t.Context(), sqltest.Request(2, "b")) == nil {
 					t.Fatal("a part was prepared under the old name")
 				}
-				for range 3 {
-					if _, err := store.Identity(t.Context(), 8); err != nil {
-						t.Fatalf("the store gave up while it held a part: %v", err)
-					}
-				}
-				sqltest.Check(t, store.Commit(t.Context(), late.Part))
-				break
 			}
 			sqltest.Eventually(t, "the store asks to be stopped", func() bool {
 				_, err := store.Identity(t.Context(), 8)
@@ -108,6 +97,23 @@ func TestAStoreWhoseTablesWereLoadedAgainLeavesNoPartBehind(t *testing.T) {
 				t.Errorf("%d parts are left", n)
 			}
 		})
+	}
+}
+
+func TestAStoreWhoseSchemaWasExchangedFinishesItsPartsBeforeItStops(t *testing.T) {
+	db := dialect.Private(t)
+	store, req := open(t, db.DSN, count), sqltest.Request(1, "a")
+	sqltest.Check(t, store.Prepare(t.Context(), req))
+	schema := db.Name()
+	db.Do(`ALTER SCHEMA `+schema+` RENAME TO old; CREATE SCHEMA `+schema, postgres.Schema)
+	for range 3 {
+		if _, err := store.Identity(t.Context(), 7); err != nil {
+			t.Fatalf("the store gave up while it held a part: %v", err)
+		}
+	}
+	sqltest.Check(t, store.Commit(t.Context(), req.Part))
+	if _, err := store.Identity(t.Context(), 7); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Errorf("Identity = %v", err)
 	}
 }
 

@@ -82,6 +82,7 @@ DECLARE
 	settings jsonb := jsonb_build_object('{{.SettingsKey}}', jsonb_build_array({{template "settings" .}}));
 	changed bigint;
 	expected numeric;
+	scans numeric;
 	added text[];
 	first_write xid; -- of this step
 	writes_unseen boolean := false; -- a custom statement or a trigger may write rows that no argument shows
@@ -107,7 +108,7 @@ BEGIN
 			SELECT coalesce(jsonb_agg(jsonb_build_object('part', x.part, 'is', 'saved', 'effects', x.effect)), '[]') INTO answers
 			FROM unnest(parts, effects) AS x (part, effect) WHERE x.effect ? '{{.SettingsKey}}';
 			{{- range .Effects}}{{statements "locks" .}}{{end}}
-			{{- range .Effects}}{{statements "foresee" .}}{{statements "reserve" .}}
+			{{- range .Effects}}{{statements "foresee" .}}{{statements "count reads" .}}{{statements "reserve" .}}{{statements "check reads" .}}
 			{{- if .Earlier}} reasons := '[]';{{end}}{{if eq .Kind "claim" "take"}}{{statements "references" .}}{{end}}{{end}}
 			{{- range .Effects}}{{statements "resist" .}}{{end}}
 			IF may_resist THEN

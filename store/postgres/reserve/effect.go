@@ -106,6 +106,21 @@ func (e *effect) Follows(effects string) string {
 	return "(" + strings.Join(ways, " OR ") + ")"
 }
 
+// EarlierScans is an expression for how often this transaction has read the tables of the earlier takes and claims. It is empty if there are none.
+func (e *effect) EarlierScans() string {
+	var trees []string
+	for _, earlier := range e.Earlier {
+		if earlier.table != nil {
+			trees = append(trees, "SELECT tree.relid::oid FROM "+treeOf(earlier.regclass())+" AS tree")
+		}
+	}
+	if trees == nil || !e.reserves() {
+		return ""
+	}
+	return `(WITH tables (rel) AS (` + strings.Join(trees, " UNION ") + `) SELECT sum(pg_stat_get_xact_numscans(r.rel))
+		FROM (SELECT t.rel FROM tables t UNION ALL SELECT i.indexrelid FROM tables t JOIN pg_index i ON i.indrelid = t.rel) AS r)`
+}
+
 // reserves reports whether the effect changes the application's tables before the vote.
 func (e *effect) reserves() bool {
 	return e.Kind == "take" || e.Kind == "claim" || e.Custom != nil && e.Custom.Reserve != ""

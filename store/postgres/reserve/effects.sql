@@ -4,6 +4,7 @@ keelwright_step in batch.sql, and use its variables. A kind has a template for e
 
 	normalize                  puts the arguments in their normal form, and adds the session's settings to the part
 	separate                   raises an error if the parts must go one by one
+	count reads, check reads   around a reserve, raise that error if its code has read what the batch changed earlier
 	foresee                    before a lone part's reserve, explains it if that could not be done afterwards
 	reserve, confirm, cancel   make the change for all the parts, or raise an error
 	references                 after a row is taken from, inserted or tried, raises an error if that rests on a row which another part holds
@@ -40,6 +41,22 @@ then pass every part on the same count. So if a part changes anything after such
 	IF cardinality(parts) > 1 AND EXISTS (SELECT FROM unnest(effects) AS x (effect) WHERE x.effect ? {{literal $.Name}} AND x.effect ?| ARRAY[{{template "names" .}}])
 		{{- if not $.Custom}} AND {{$.Triggered}}{{end}} THEN
 		RAISE lock_not_available;
+	END IF;
+{{end}}{{end}}
+
+{{/* Code that reads what its part has changed earlier would see the later parts' changes too. Only the server knows what it reads. */}}
+{{define "count reads"}}{{if .EarlierScans}}
+	scans := NULL;
+	IF cardinality(parts) > 1 AND EXISTS (SELECT FROM unnest(effects) AS x (effect) WHERE x.effect ? {{literal .Name}} AND x.effect ?| ARRAY[{{template "names" .Earlier}}])
+		{{- if not .Custom}} AND {{.Triggered}}{{end}} THEN
+		scans := {{.EarlierScans}};
+	END IF;
+{{end}}{{end}}
+{{define "check reads"}}{{if .EarlierScans}}
+	IF scans IS NOT NULL THEN
+		IF scans <> {{.EarlierScans}} OR NOT current_setting('track_counts')::bool THEN
+			RAISE lock_not_available;
+		END IF;
 	END IF;
 {{end}}{{end}}
 

@@ -128,6 +128,31 @@ func TestALimitHoldsAmongThePartsOfABatch(t *testing.T) {
 	}
 }
 
+// Each part numbers its seat by what its own take has left.
+func TestCodeSeesNoTakeOfALaterPartInItsBatch(t *testing.T) {
+	var (
+		seats  = &reserve.Counter{Table: "seats", Column: "free", Key: []string{"id"}}
+		number = &reserve.Custom{Name: "number", Reserve: `INSERT INTO numbers SELECT seats_left()`}
+		ticket = &reserve.Unique{Table: "tickets", Key: []string{"name"}}
+	)
+	for name, then := range map[string]func(*reserve.Hold, string){
+		"a Custom":  func(hold *reserve.Hold, _ string) { hold.Run(number) },
+		"a trigger": func(hold *reserve.Hold, name string) { hold.Claim(ticket, name) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(`CREATE TABLE seats (id int PRIMARY KEY, free int); INSERT INTO seats VALUES (1, 9); CREATE TABLE numbers (n int); CREATE TABLE tickets (name text PRIMARY KEY)`,
+				`CREATE FUNCTION seats_left() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT free FROM seats WHERE id = 1); END'`,
+				`CREATE FUNCTION numbered() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO numbers SELECT seats_left(); RETURN NULL; END'`,
+				`CREATE TRIGGER numbered AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION numbered()`)
+			h.serve(func(hold *reserve.Hold, name string) { hold.Take(seats, 1, 1); then(hold, name) }, seats, ticket, number)
+			sending := func(n int) func() error { return func() error { return h.send(n, fmt.Sprint(n)) } }
+			h.ok(h.together(sending(1), sending(2), sending(3))...)
+			h.wantNumber(`SELECT count(DISTINCT n) FROM numbers`, 3)
+		})
+	}
+}
+
 // A service has two declarations for one table while it changes from one to the other.
 func TestWhatAnotherDeclarationHoldsIsAConflict(t *testing.T) {
 	var (

@@ -22,13 +22,13 @@ func relate(all []*effect) {
 				e.Later = append(e.Later, later)
 			}
 		}
-		if e.table == nil {
-			continue
-		}
 		for _, earlier := range all[:i] {
 			if earlier.Custom != nil || earlier.Kind == "claim" || earlier.Kind == "take" {
 				e.Earlier = append(e.Earlier, earlier)
 			}
+		}
+		if e.table == nil {
+			continue
 		}
 		for _, other := range all {
 			if other.Kind == "claim" || other.Kind == "insert" {
