@@ -4,19 +4,20 @@
 
 ## Speed
 
-`df0bf7a` and `335b50f` ran in turn on one 32-core virtual machine, three times each, for 15 s at 30,000 bookings a second. Every run is shown, in order. None broke a promise.
+`df0bf7a` and `60ab664` ran in turn on one 32-core virtual machine, three times each, for 15 s at 30,000 bookings a second. Every run is shown, in order. None broke a promise.
 The last column is how long the machine waited for its host, over a pair of runs.
 
 | commit | `peak` p99, ms | `harborline` p99, ms | `harborline` failed, % | CPU for both, s | wait for the host, s |
 | --- | --: | --: | --: | --: | --: |
-| `df0bf7a` | 92 | ∞ | 1.0 | 879 | 34 |
-| `335b50f` | 25 | 178 | 0 | 867 | 65 |
-| `df0bf7a` | 21 | 43 | 0 | 854 | 35 |
-| `335b50f` | 14 | 54 | 0 | 871 | 5 |
-| `df0bf7a` | 13 | 37 | 0 | 858 | 1 |
-| `335b50f` | 14 | 43 | 0 | 882 | 6 |
+| `df0bf7a` | 15 | 205 | 0.9 | 876 | 26 |
+| `60ab664` | 18 | 116 | 0 | 885 | 7 |
+| `df0bf7a` | 200 | 31 | 0 | 867 | 1 |
+| `60ab664` | 12 | 62 | 0 | 872 | 1 |
+| `df0bf7a` | 12 | 31 | 0 | 854 | 1 |
+| `60ab664` | 12 | 36 | 0 | 873 | 1 |
 
-No booking of `peak` failed. In the quietest runs the fixes cost about a tenth of `peak`'s p99, between a sixth and a half of `harborline`'s, and 1 to 3% more CPU.
+No booking of `peak` failed, and its p99 has not moved by more than the noise. In the quiet runs `harborline`'s is a sixth higher, or twice as high. The fixes take 1 to 2% more CPU.
+In a set at `335b50f`, `harborline`'s p99 was 178, 54 and 43 ms, against ∞, 43 and 37.
 In a set at `35abaa4`, on a busier host, `harborline` failed 0, 13.3 and 0% of its bookings, against 2.3, 0 and 3.5%.
 
 An earlier set, shortly before `1c4214d`, ran while the host took a third of the CPU or more. There `peak` failed 3.1%, 2.6% and none of its bookings, against none for `df0bf7a`; we did not find out why.
@@ -25,6 +26,7 @@ An earlier set, shortly before `1c4214d`, ran while the host took a third of the
 The PostgreSQL and MariaDB stores make more statements for each part, and have been measured only in single noisy runs. A joined vote in PostgreSQL takes a second flush. Each statement in MariaDB takes another round trip, which took a part of one statement from 3.0 to between 3.9 and 7.4 ms of CPU.
 Since then MariaDB's votes have gained a flush, and its statements a round trip for each table that they read. The PostgreSQL store has one more connection, which watches for lock waits.
 The reservation store's guards took a booking with a key and a foreign key from 104 to 153 µs of the server's CPU.
+Its batches now go one part at a time if the application's code could see the difference ([sql-360](bugs/sql-360-a-limit-did-not-see-its-batch.md)). In one run with a harmless trigger, that took three times as long.
 
 ## Availability
 
@@ -38,6 +40,9 @@ The reservation store's guards took a booking with a key and a foreign key from 
 - A joined service with Gin or Echo must add `kwhttp.Guard`. Fastify's routes cannot join.
 - A service whose store has been slow stops a handler sooner, but leaves it 2.2 s.
 - The vote deadline comes sooner on long links. From a round trip of about 310 ms, a service that takes 2 s never commits.
+- A revocation no longer takes a name back from a thief's store, unless it has `--free-name` ([core-251](bugs/core-251-a-theft-withdraws-the-holders-word-too.md)). Until then the right store stays stopped, with its locks.
+- A store is not served in another cluster until an operator says so, and a service stops if its PostgreSQL database is loaded from a dump.
+- In MariaDB, writes that may change a `FULLTEXT` index, or a table that is versioned by transaction id, are refused. So is turning `unique_checks` off.
 - The lease is 2.7 s, where it was 3.
 - An emptied store is not served until an operator says so. A restored one waits two seconds, and may need `keelwright force`.
 

@@ -49,3 +49,5 @@ Then a narrower one: closings go ahead, and only the telling of a presumed abort
 But with every disk whole, a service that is down or cut off after a restart or a replacement then keeps the others' locks for as long as it stays so, and `force` is refused, since nothing is disputed.
 That breaks O14, and `TestAServiceThatCannotReportKeepsNoLocksButItsOwn` and `TestASilentStrangerKeepsNoLocks` fail, among others. It would freeze locks in an ordinary outage, for a fault that is beyond the guarantees, so it was not kept either.
 Somebody else has checked the two histories above, and found no way between them.
+
+A reviewer noted, on reading, that an acceptor also stops believing a service's dispute when its key is merely replaced (`acceptor/findings.go`). That too takes more bad disks than allowed, and was not run.
