@@ -49,6 +49,7 @@ Seeds shift with the code, so each of those has a test of its own in [bugs.md](.
 | 25000104, at e1cd6f65 | P4: a service still held a part. | **A real miss, and [core-160](bugs/core-160-a-member-that-missed-a-replacement.md).** Two members of five were down while a machine was replaced, and the other three opened a series. One of those lost its disk, and two went down. All three that were left counted as lost in that series. The seed passes if a member that has missed a replacement is counted, which would bring back core-9's first way. |
 | 2027000314, at e1cd6f65 and 0e11b7ad | P4: a service still held a part. | **A real miss, and [core-14](bugs/core-14-a-contradicted-majority-waits.md),** as 2023005959 was. A store vetoed, three of five members saved the abort, and the coordinator died before it told anybody. The store was restored and voted prepared when the client tried again. Of the three members left, two had the abort and one the commit, both in ballot 0. |
 | 2030000879, at d5c8d634 | P4: a client got no answer. | **A real miss, and [core-14](bugs/core-14-a-contradicted-majority-waits.md),** as 2021003811 was. The store vetoed, and then voted prepared when the transaction was submitted again, so the two acceptors in reach had one abort and one commit. |
+| 2031001469, at 60ab6644 | P4: a client got no answer. | **A real miss, and [core-123](bugs/core-123-one-members-commit-held-up-a-majority.md).** Two members of five were down, only one of the others had the commit, and the store had been restored. |
 
 ## On starved machines
 

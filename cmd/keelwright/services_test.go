@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -93,6 +95,28 @@ func TestAStoreIsServedInAnotherClusterOnlyOnAnOperatorsWord(t *testing.T) {
 	}
 	time.Sleep(2 * time.Second) // a few reviews
 	tests.Await("yard")
+}
+
+func TestAStoreThatHasMovedRefusesTheClusterThatItLeft(t *testing.T) {
+	knownbug.Fails(t, "core-261")
+	s := newShell(t)
+	for _, cluster := range []string{"old", "new"} {
+		s.ok("init " + cluster + " --services yard --acceptors " + must(localcluster.FreeAddresses(1))[0])
+		s.start("serve -p "+cluster+"/acceptor-0/acceptor.toml", nil)
+	}
+	db := must(embedded.Open(t.TempDir(), func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
+	defer db.Close()
+	serve := func(cluster string) error {
+		return s.serveUntilReady(filepath.Join(s.dir, cluster, "services/yard.toml"), db)
+	}
+	_, word, _ := strings.Cut(fmt.Sprint(errors.Join(serve("old"), serve("new"))), "KEELWRIGHT_STORE_MOVE=")
+	os.Setenv("KEELWRIGHT_STORE_MOVE", word)
+	if err := serve("new"); err != nil {
+		t.Fatal(err)
+	}
+	if err := serve("old"); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Errorf("with the old cluster's profile, Serve returned %v", err)
+	}
 }
 
 // A racing store runs a function between two of the questions with which a participant starts.

@@ -476,7 +476,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-250](core-250-a-rotation-let-a-wrong-store-in.md) | A routine rotation of a key let in a store that had been turned away | fixed |
 | [core-251](core-251-a-theft-withdraws-the-holders-word-too.md) | After a revocation that frees a name, a store that had been turned away can be served | partly open |
 | [core-260](core-260-a-frozen-client-began-in-an-expired-epoch.md) | A client that had been frozen began a transaction in an expired epoch | fixed |
-| [core-261](core-261-another-cluster-aborted-a-stores-parts.md) | Another cluster aborted a store's committed parts | fixed |
+| [core-261](core-261-another-cluster-aborted-a-stores-parts.md) | Another cluster aborted a store's committed parts | partly open |
 | [core-262](core-262-an-exchanged-store-had-its-parts-aborted.md) | A store that was exchanged under a running process had another cluster's parts aborted | partly open |
 | [core-263](core-263-a-replica-was-taken-for-another-cluster.md) | Replicas that first started together could be turned away as another cluster's | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |

@@ -1,5 +1,7 @@
 # core-261. Another cluster aborted a store's committed parts
 
+**Partly open.**
+
 **How it showed.** A tester of the core found it, on real processes. A service was killed, and started once with another cluster's profile. That cluster aborted the parts that it held,
 although their clients had been told *committed*. Nothing was logged. It happened in six runs of six, if that cluster had one acceptor or one was away.
 
@@ -11,7 +13,9 @@ although their clients had been told *committed*. Nothing was logged. It happene
 **Test.** `TestAStoreIsServedInAnotherClusterOnlyOnAnOperatorsWord` (`cmd/keelwright`).
 
 **Cost.** One more read of the store at each start. Moving a store, or trying a copy of it in another cluster, now takes that setting.
-A store is protected only once this build has served it, and after a move it still accepts the cluster that it came from.
+
+**What is open.** A store is protected only once this build has served it, since an earlier one left no sign of its cluster. And floors only rise, so after a move it still accepts the cluster that it left:
+`TestAStoreThatHasMovedRefusesTheClusterThatItLeft` (`cmd/keelwright`) is expected to fail. Counting the moves in a third floor would close that, and was not tried.
 
 **Rejected.** Letting a store move by itself whenever it holds nothing. A live database that is idle for a moment would be taken, and its next parts aborted.
 
