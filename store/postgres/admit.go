@@ -282,7 +282,9 @@ func (w *work) changesBy(query string) (changes []sqlwork.Change) {
 const deferredTriggers = `FROM pg_catalog.pg_constraint WHERE contype = 't' AND condeferred AND conname <> 'keelwright_guard'`
 
 // tableIsWritten is a condition on pg_constraint, which holds if the work may have written its table.
-const tableIsWritten = `conrelid IN (SELECT relation FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'RowExclusiveLock')`
+const tableIsWritten = `conrelid IN ` + writtenTables
+
+const writtenTables = `(SELECT relation FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'RowExclusiveLock')`
 
 // runDeferred returns a statement for the end of each of the application's transactions. Its deferred triggers must
 // run while its role and settings last, or a check of one tenant's rows would see none. ALL would include the store's own.
@@ -304,11 +306,11 @@ func (w *work) runDeferred() string {
 }
 
 // refuseNamesakes comes before the vote. runDeferred defers by name, and so also puts off any immediate constraint
-// that has a deferred trigger's name. If its table has been written, that constraint may have run too late.
+// that has a deferred trigger's name. If its table or a foreign key's parent has been written, it may have run too late.
 const refuseNamesakes = `DO $$ DECLARE namesake text; BEGIN
 	BEGIN
 		namesake := (SELECT min(format('%I of %s', conname, conrelid::regclass)) FROM pg_catalog.pg_constraint WHERE condeferrable AND NOT condeferred
-			AND CASE WHEN (connamespace, conname) IN (SELECT connamespace, conname ` + deferredTriggers + `) THEN ` + tableIsWritten + ` END);
+			AND CASE WHEN (connamespace, conname) IN (SELECT connamespace, conname ` + deferredTriggers + `) THEN ` + tableIsWritten + ` OR confrelid IN ` + writtenTables + ` END);
 		RAISE raise_exception;
 	EXCEPTION WHEN raise_exception THEN END;
 	IF namesake IS NOT NULL THEN

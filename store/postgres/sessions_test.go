@@ -185,6 +185,52 @@ func TestAnImmediateTriggerIsNotPutOffWithADeferredOneOfItsName(t *testing.T) {
 	}
 }
 
+// A foreign key is checked when its parent is written too.
+func TestAForeignKeyIsNotPutOffWithADeferredTriggerOfItsName(t *testing.T) {
+	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE late (n int); CREATE TABLE parents (n int PRIMARY KEY); CREATE TABLE children (n int CONSTRAINT note REFERENCES parents DEFERRABLE)`,
+		`INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1)`, deferredNote)
+	db := serve(t, cluster, outside.DSN)
+	run := func(statements string) error {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			if _, err := db.ExecContext(ctx, `INSERT INTO late VALUES (1)`); err != nil {
+				return err
+			}
+			_, err := db.ExecContext(ctx, statements)
+			return err
+		}, keelwright.ReadYourWrites())
+		return err
+	}
+	sqltest.Check(t, run(`INSERT INTO late SELECT n FROM parents`)) // the control
+	if err := run(`DELETE FROM parents; INSERT INTO parents VALUES (1)`); err == nil || !strings.Contains(err.Error(), "rename") {
+		t.Errorf("Run = %v, want a refusal", err)
+	}
+}
+
+const deferredNote = `CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+	CREATE CONSTRAINT TRIGGER note AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION nothing()`
+
+func TestACheckWithADeferredTriggersNameDoesNotFailOtherWrites(t *testing.T) {
+	write := func(t *testing.T, check string) {
+		outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+		outside.Do(`CREATE TABLE late (n int); CREATE TABLE other (n int CONSTRAINT `+check+` CHECK (n > 0))`, deferredNote)
+		db := serve(t, cluster, outside.DSN)
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			if _, err := db.ExecContext(ctx, `INSERT INTO late VALUES (1)`); err != nil {
+				return err
+			}
+			_, err := db.ExecContext(ctx, `INSERT INTO late VALUES (2)`)
+			return err
+		}, keelwright.ReadYourWrites())
+		sqltest.Check(t, err)
+	}
+	t.Run("control", func(t *testing.T) { write(t, "positive") })
+	t.Run("namesake", func(t *testing.T) {
+		knownbug.Fails(t, "sql-363")
+		write(t, "note")
+	})
+}
+
 // An order's trigger adds a line and then spends the budget. The line's trigger checks the budget.
 func TestADeferredTriggerWaitsForTheOneThatSetItOff(t *testing.T) {
 	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
