@@ -29,6 +29,12 @@ export function lend(client: pg.PoolClient, scope: Scope, onRelease: (error?: Er
     onRelease(error);
   };
 
+  const end = (...callback: unknown[]) => {
+    const ended = (client as unknown as { end: Function }).end(...callback);
+    if (began && wasCutOff(client)) scope.cutOff = true;
+    return ended;
+  };
+
   const query = (config: any, ...given: any[]) => {
     const { isObject, rest, callback } = argumentsOf(config, given);
     try {
@@ -48,7 +54,7 @@ export function lend(client: pg.PoolClient, scope: Scope, onRelease: (error?: Er
     return counted(scope, (...last) => (client.query as Function)(config, ...rest, ...last), callback);
   };
 
-  return new Proxy(client, { get: (_, name) => (name === "query" ? query : name === "release" ? release : Reflect.get(client, name)) });
+  return new Proxy(client, { get: (_, name) => (name === "query" ? query : name === "release" ? release : name === "end" ? end : Reflect.get(client, name)) });
 }
 
 /** The agent closes its end once it has rolled back. Until then, a read on another connection would see this one's changes. */

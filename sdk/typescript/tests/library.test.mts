@@ -741,6 +741,42 @@ test("a read is refused after a client is destroyed in mid-query with its transa
   assert.equal(await read, "UsageError");
 });
 
+test("a read is refused after a client is ended in mid-query with its transaction open", async () => {
+  let running = false;
+  let read: Promise<unknown> | undefined;
+  routes.get("/", (_, response, next) => void (async () => {
+    const [client, other] = [await db.connect(), await db.connect()];
+    client.on("error", () => {});
+    await client.query("BEGIN").then(() => client.query(insert, ["a"]));
+    const last = running && client.query("SELECT 1").catch(() => {});
+    await (client as unknown as pg.Client).end();
+    read = other.query("SELECT FROM notes").then((result) => result.rowCount, (error) => error.name);
+    await Promise.all([last, read]);
+    client.release();
+    other.release();
+    response.end();
+  })().catch(next));
+  await outcomeOf(() => call(api));
+  assert.equal(await read, 0); // a control
+  running = true;
+  assert.equal(await outcomeOf(() => call(api)), "aborted");
+  assert.equal(await read, "UsageError");
+});
+
+test("a write is not dropped because its client is destroyed while another is closing", async (t) => {
+  routes.get("/", (_, response, next) => void (async () => {
+    const [client, other] = [await db.connect(), await db.connect()];
+    client.release(true);
+    const write = other.query(insert, ["a"]).catch(() => {});
+    other.release(true);
+    await write;
+    await db.query(insert, ["b"]);
+    response.end();
+  })().catch(next));
+  const outcome = await outcomeOf(() => call(api));
+  t.skip(`known bug lang-125, which depends on timing: ${outcome} with [${await notes()}], where the handler alone writes [a,b]`);
+});
+
 test("a value has the type that a pool's listener gives it", async (t) => {
   const pool = new Pool({ connectionString: process.env.DATABASE_URL });
   t.after(() => pool.end());
