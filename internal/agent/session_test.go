@@ -187,6 +187,21 @@ func TestAProbeFindsTheSettingsThatALockedTableNames(t *testing.T) {
 	}
 }
 
+func TestAProbeFindsASettingWhoseNameIsCastToName(t *testing.T) {
+	knownbug.Fails(t, "lang-112")
+	h := newHosted(t)
+	h.start()
+	must(h.db.Exec(`CREATE POLICY own ON keys USING (k = current_setting('app.zone'::name, true))`))
+	direct := must(pgx.Connect(t.Context(), h.config.Postgres))
+	defer direct.Close(t.Context())
+	must(direct.Exec(t.Context(), `SET app.zone = 'east'`))
+	var options string
+	h.check(direct.QueryRow(t.Context(), h.probe()).Scan(&options))
+	if !strings.Contains(options, "app.zone=east") {
+		t.Errorf("the probe gave %s", options)
+	}
+}
+
 func TestAPoolsSettingIsObeyedWhereTheDatabaseHasAnother(t *testing.T) {
 	fewAtOnce(t)
 	h := newHosted(t)
@@ -806,6 +821,17 @@ func TestAResetWhoseKeywordIsBuiltDoesNotGetTheAgentsSetting(t *testing.T) {
 			EXECUTE format('RESET SESSION %s', 'AUTHORIZATION'); INSERT INTO public.keys VALUES (current_user); SET LOCAL ROLE clerk; END $$`))
 		h.alike("-c role=clerk", true, []string{"SELECT book()"})
 	})
+}
+
+func TestAResetWhoseFunctionAndArgumentsAreFilledInDoesNotGetTheAgentsSetting(t *testing.T) {
+	knownbug.Fails(t, "lang-92")
+	h := newHosted(t)
+	h.start()
+	for _, reset := range []string{`format('SELECT %I(''app.zone'', $1, $2)', 'set_config') USING zone, true`,
+		`format('SELECT %I(''app.zone'', $1, (true))', 'set_config') USING zone`, `format('SELECT %I(''app.zone'', %L, %L)', 'set_config', zone, true)`} {
+		h.alike("-c app.zone=east", true, []string{`DO $$ DECLARE zone text; BEGIN EXECUTE ` + reset + `;
+			INSERT INTO keys VALUES ('in ' || current_setting('app.zone')); SET LOCAL app.zone = 'east'; END $$`})
+	}
 }
 
 func TestASettingIsNotTakenForTheBeginningOfAnother(t *testing.T) {

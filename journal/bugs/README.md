@@ -252,7 +252,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-334](sql-334-a-triggers-insert-keeps-the-row-count.md) | In MariaDB, a trigger got another `ROW_COUNT()` after its own `INSERT` | fixed |
 | [sql-335](sql-335-a-restart-lost-a-parts-full-text-entries.md) | In MariaDB, a part that was held across a restart committed without its full-text entries | partly open |
 | [sql-336](sql-336-a-commit-spoiled-a-tables-history.md) | In MariaDB, a commit spoiled the history of a table that is versioned by transaction id | fixed |
-| [sql-340](sql-340-a-later-connection-took-the-variables.md) | In MariaDB, a later connection took a transaction's user variables | fixed |
+| [sql-340](sql-340-a-later-connection-took-the-variables.md) | In MariaDB, a later connection took a transaction's user variables | partly open |
 | [sql-341](sql-341-writes-near-a-full-text-table-were-refused.md) | In MariaDB, writes that could not reach a full-text index were refused | fixed |
 | [sql-342](sql-342-a-cascade-spoiled-a-tables-history.md) | In MariaDB, a cascade spoiled the history of a table that is versioned by transaction id | partly open |
 | [sql-200](sql-200-a-slow-connection-was-no-room.md) | In PostgreSQL, an idle store said that it had no room if a connection was slow to open | fixed |
@@ -264,7 +264,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-360](sql-360-a-limit-did-not-see-its-batch.md) | In the reservation store, the parts of one batch could together pass a limit that each checked | fixed |
 | [sql-361](sql-361-a-decline-for-what-another-declaration-held.md) | In the reservation store, a part was declined for what another declaration only held | fixed |
 | [sql-362](sql-362-new-extensions-made-the-catalog-slow.md) | In PostgreSQL, joined calls timed out after many extensions were installed | fixed |
-| [sql-363](sql-363-an-immediate-trigger-was-put-off.md) | In PostgreSQL, a joined call's immediate trigger was put off with a deferred one of its name | fixed |
+| [sql-363](sql-363-an-immediate-trigger-was-put-off.md) | In PostgreSQL, a joined call's immediate trigger was put off with a deferred one of its name | partly open |
 | [sql-364](sql-364-a-deferred-trigger-runs-inside-another.md) | In PostgreSQL, a deferred trigger that another sets off runs too early | open |
 | [sql-320](sql-320-a-claim-took-a-handlers-settings.md) | In PostgreSQL, a key or a result took a handler's settings from its deferred triggers | fixed |
 | [sql-321](sql-321-a-read-had-its-neighbours-settings.md) | In PostgreSQL, a read beside a transaction had that transaction's role and settings | fixed |
@@ -379,15 +379,15 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-107](lang-107-a-waiting-thread-took-in-other-tasks.md) | In Java, an abort undid the writes of tasks that its thread ran while it waited | fixed |
 | [lang-110](lang-110-an-ordinary-thread-took-in-a-task.md) | In Java, an abort undid a task that an ordinary thread took back from the common pool | fixed |
 | [lang-111](lang-111-a-probe-that-hung.md) | In TypeScript, one probe that hung stopped a pool for good | fixed |
-| [lang-112](lang-112-the-probe-waited-for-locks.md) | The probe of a pool's settings waited for locks on the application's tables | fixed |
+| [lang-112](lang-112-the-probe-waited-for-locks.md) | The probe of a pool's settings waited for locks on the application's tables | partly open |
 | [lang-113](lang-113-every-borrower-probed.md) | In Python, a burst of transactions opened more connections than its pool may have | fixed |
 | [lang-120](lang-120-run-in-executor-wrote-outside.md) | In Python, what `run_in_executor` wrote survived an abort | fixed |
 | [lang-121](lang-121-a-returned-future-was-not-awaited.md) | In Python, a function that returned a future committed without its work | fixed |
 | [lang-122](lang-122-a-server-that-only-a-variable-named.md) | A pool that only `PGPORT` named was taken for the agent's database | fixed |
 | [lang-123](lang-123-a-pools-autosave-was-dropped.md) | In Java, a pool's `autosave` was dropped, and a commit then lost its changes | fixed |
 | [lang-124](lang-124-a-result-set-wrote-outside.md) | In Java, a result set from before a transaction wrote outside it | partly open |
-| [lang-125](lang-125-a-read-overtook-a-close.md) | A read saw what closing another connection had rolled back | fixed |
-| [lang-92](lang-92-a-built-insert-was-taken-for-a-reset.md) | A built `INSERT` that ended in `true` was taken for a reset | fixed |
+| [lang-125](lang-125-a-read-overtook-a-close.md) | A read saw what closing another connection had rolled back | partly open |
+| [lang-92](lang-92-a-built-insert-was-taken-for-a-reset.md) | A built `INSERT` that ended in `true` was taken for a reset | partly open |
 | [lang-93](lang-93-an-agent-outlived-its-service.md) | An agent ran on after its PostgreSQL store had been turned away | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |

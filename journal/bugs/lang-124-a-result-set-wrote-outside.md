@@ -12,6 +12,6 @@
 
 **Cost.** Outside a transaction too, each call on a result set or on the database's metadata goes through a proxy. That was not measured. Use `unwrap`, and not a cast, to get the driver's class.
 
-**Attacked** by a tester, on real processes. There were two ways round, since a result was wrapped by its declared type. The result set of a refcursor, from `getObject`, is now wrapped too (`aRefcursorFromBeforeTheTransactionCannotWriteWithinIt`).
+**Attacked** by a tester, on real processes. There were two ways round, since a result was wrapped by its declared type. The result set of a refcursor, from `getObject`, is now wrapped too (`aRefcursorFromBeforeTheTransactionCannotWriteWithinIt`). A second tester found that refcursors still work, also with Spring and HikariCP.
 
 **Still open.** `getArray(…).getResultSet().getStatement()` gives the driver's own statement. If its connection is from before the transaction, what it writes inside `run` survives an abort. `anArrayFromBeforeTheTransactionCannotWriteWithinIt` is marked as expected to fail. Wrapping arrays was not tried: applications cast them to the driver's class, an array has no `unwrap`, and the driver looks at its class when it is passed back as a parameter.

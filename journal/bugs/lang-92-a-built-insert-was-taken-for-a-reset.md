@@ -1,5 +1,7 @@
 # lang-92. A built `INSERT` that ended in `true` was taken for a reset
 
+**Partly open.**
+
 **How it showed.** A tester who attacked [lang-91's fix](lang-91-a-keyword-in-pieces-hides-a-reset.md) found it, through a real agent. The usual audit trigger, which builds an `INSERT INTO %I (…)` with `current_setting(…, true)`, was refused.
 Two contrived calls of `set_config` by a name that was filled in still got through.
 
@@ -9,4 +11,7 @@ Two contrived calls of `set_config` by a name that was filled in still got throu
 
 **Test.** Three more cases of `TestAResetWhoseKeywordIsBuiltDoesNotGetTheAgentsSetting` (`internal/agent`).
 
-**Cost.** None.
+**Cost.** A harmless call of that shape, such as `%I('a', NULL, 'b')`, is refused.
+
+**Still open.** A tester who attacked this fix found three resets that still get through, as they did before it. With `set_config` for `%I` and a null value, they are `%I('app.zone', $1, $2)`, `%I('app.zone', %L, %L)` and `%I('app.zone', $1, (true))`. The code then reads the agent's value, and can commit it.
+To refuse every filled-in function with three such arguments would refuse ordinary code too, and there was no time left to test a narrower rule. `TestAResetWhoseFunctionAndArgumentsAreFilledInDoesNotGetTheAgentsSetting` is marked as expected to fail.

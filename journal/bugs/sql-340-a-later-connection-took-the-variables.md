@@ -1,5 +1,7 @@
 # sql-340. In MariaDB, a later connection took a transaction's user variables
 
+**Partly open.**
+
 Found by a tester who attacked the fix of [sql-333](sql-333-connections-shared-their-variables.md), on real processes. That fix caused it.
 
 **How it showed.** A call set `@user` through the pool, began a transaction, read beside it, and then inserted in it. An audit trigger committed `NULL`. Also, overlapping calls that each dropped two temporary tables in one statement were refused.
@@ -15,3 +17,8 @@ Now it is refused if its session has gone to a later connection, after code that
 **Cost.** No round trips of its own. Such a `db.Conn` is refused even if it reads no variable.
 
 **Attacked** by a tester. Twelve orders of pool, transaction and connection matched plain use, and 914 joined commits under load left no wrong row.
+
+A second tester attacked the refusal. GORM still worked, and 598 transactions on a pool of 8 with a lifetime of 100 ms were not refused.
+
+**Still open.** That tester found that a `db.Conn` with the right context is refused too, if a later statement waits for a full pool and gets a new connection. `database/sql` opens that one without the statement's context. Nothing is applied. Before the refusal, the same case committed `NULL`.
+`Heir` and `Stranger` could compare with the work's own name. That changes who gets a session, and there was no time left to attack it, so it was not tried. `TestAConnectionWithTheTransactionsContextKeepsItsVariablesInAFullPool` is marked as a known bug.

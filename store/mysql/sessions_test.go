@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"
@@ -419,4 +422,38 @@ func TestAConnectionWithAnotherContextDoesNotLoseItsVariablesUnseen(t *testing.T
 			outside.WantTotal(c.wantCommitted)
 		})
 	}
+}
+
+// A full pool opens a connection for a waiting statement in the background, without that statement's context.
+func TestAConnectionWithTheTransactionsContextKeepsItsVariablesInAFullPool(t *testing.T) {
+	knownbug.MayFail(t, "sql-340")
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	db := serve(t, cluster, outside.DSN)
+	db.SetMaxOpenConns(2)
+	others, err := db.Conn(t.Context())
+	sqltest.Check(t, err)
+	defer others.Close()
+	go func() {
+		for db.Stats().WaitCount == 0 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		_ = others.Raw(func(any) error { return driver.ErrBadConn }) // the pool replaces it, as at the end of its lifetime
+	}()
+	_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		if _, err := db.ExecContext(ctx, `SET @n = 7`); err != nil {
+			return err
+		}
+		conn, err := db.Conn(ctx)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		if _, err := db.ExecContext(ctx, `SELECT 1`); err != nil {
+			return err
+		}
+		_, err = conn.ExecContext(ctx, `INSERT INTO counts VALUES ('k', COALESCE(@n, 1))`)
+		return err
+	}, keelwright.ReadYourWrites())
+	sqltest.Check(t, err)
+	outside.WantTotal(7)
 }
