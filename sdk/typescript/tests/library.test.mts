@@ -773,7 +773,7 @@ test("a write is not dropped because its client is destroyed while another is cl
     await db.query(insert, ["b"]);
     response.end();
   })().catch(next));
-  const outcome = await outcomeOf(() => call(api));
+  const outcome = await outcomeOf(() => call(api)).catch(String);
   t.skip(`known bug lang-125, which depends on timing: ${outcome} with [${await notes()}], where the handler alone writes [a,b]`);
 });
 

@@ -128,7 +128,7 @@ class HttpTest {
     };
     try {
       desk.run(t -> BILLING.send(get("/"), BodyHandlers.discarding()));
-    } catch (AbortedException refused) {
+    } catch (AbortedException | RefusedException refused) {
       seen.set(0);
     }
     Cluster.takeNotes("billing");
