@@ -130,6 +130,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 ## Minutes of audits and reviews
 
 - [audit-findings](audit-findings.md): What the audit has found, and its runs.
+- [testers](testers.md): What independent testers found on real processes.
 - [test-runs](test-runs.md): Seeds that failed, runs on starved machines, and checks that changed.
 - [newcomer-trial](newcomer-trial.md): What confused a first reader with only a clone, and what was fixed.
 - [review-of-changed-checks](review-of-changed-checks.md): Each change to a check, reviewed by somebody who did not write it.

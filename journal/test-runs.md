@@ -6,6 +6,9 @@
 
 | | commit | how much | result |
 | --- | --- | --- | --- |
+| `scripts/test` | 17c25509, 909dea69, f11a41cb | three runs on a busy machine | **All failed.** Five of the lab's tests missed their times at a load of over 100. Two tests met a fault in core-261's first fix, since mended. In the third the disk filled. |
+| Simulator | e1cd6f65 to 10739e30 | about 79,000 fresh seeds | **[Four failed](#seeds-that-fail),** for core-9, core-14, core-160 and core-171. |
+| Simulator | 13bc0df0, d4bb46d6 | 34,500 and 17,500 fresh seeds, in every mode | **[Three failed](#seeds-that-fail),** and none changed an outcome. One was the simulator's mistake. Two missed P4: core-140, which is fixed, and core-14. Smaller sweeps found core-123 and core-124. The protocol has changed since. |
 | `scripts/test` | d4bb46d6 | one run, at a load of over 100 on 32 cores | **Failed.** Five of the agent's tests met [sql-200](bugs/sql-200-a-slow-connection-was-no-room.md). `TestForgedReplayedAndTruncatedPackets` lost four sessions, and `TestKernelLossAndCuts` committed too few. See [too few cores](#too-few-cores). |
 | `scripts/test` | 7cbf70a, 2a1857b, ba1cdb5 | three runs on a busy machine, with syncs of up to 1.6 s | **All failed.** One failure was a module that `./verify` did not know, since fixed. The rest were not diagnosed. Most were about time; `TestConformanceThroughPgBouncer` counted 62 for 57 after five statements had timed out. That was the suite's mistake: it left out the parts whose calls had failed. |
 | Simulator | 8a404a7 to 5ff48d7 | 14,918 fresh seeds, in every mode | **Two failed:** core-62, a lost commit with too many bad disks, and core-66, a miss against P4. Both are fixed. The protocol has changed since. |
