@@ -90,7 +90,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 
 ## Results
 
-[The last run](#the-whole-audit-at-335b50f7) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
+[The last run](#the-whole-audit-at-8dd6dd6e) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
 The five `libraries-…` ran on one of 32 cores, at 60 bookings a second, and committed 16,986. **At 200 a second three of those five fail;** see finding 23.
 "Slowest lock" counts from when P4's conditions were met; about 3 s is the vote deadline. The slowest answer took 3.6 s on that clock.
 2,874 lookups waited for a bad disk, and 20 for a service that does not exist. `force` was refused 18 times, and committed 94 transactions and aborted 20.
@@ -553,6 +553,51 @@ and every `sql-…` but `sql-long-absence`, `sql-upgrade`, `sql-replicas-clocks`
 The store had run out of connections, only about 50 of 200 transactions a second were committing, and the server's threads queued for a processor by 7 to 8 s a second.
 It broke the same rule at 8a404a7c, and passed at 335b50f7. It is [check-51](bugs/check-51-a-slow-server-costs-transactions.md). Whether the extra round trip of [sql-212](bugs/sql-212-a-read-only-primary-kept-its-connections.md) had a part in it was not measured.
 The seed was later run once, alone, at e1cd6f65, and passed, which does not show that the bug is gone.
+
+### Part of the audit, from 5460b529 to 39a453c0
+
+A tester who had written none of the code ran 58 scenarios with fresh seeds, and 18 runs of new ones, on a very busy machine. The new ones, which are not in the repository, had replacements in a row, storms of database crashes, and escrow.
+**69 passed and seven failed,** with about 1.16 million commits. No answer was wrong, by the audit or by a second checker that the tester wrote. Two failed for check-10, two for lang-12, and one for [core-91](bugs/core-91-an-old-abort-waits-for-a-service.md).
+Both `sql-schema` and `joined-schema` failed for [check-52](bugs/check-52-idle-connections-filled-a-server.md), which was new and has been fixed. Six of the new runs at first broke `honest-answer`, which did not know escrow's true "sold out". Their records pass once it does, and are counted as passes.
+
+### The whole audit at 8dd6dd6e
+
+All 173 scenarios ran once with fresh seeds, about ten at a time on 32 cores, beside a run of the lab. **163 passed and 10 failed,** with 3,046,915 commits in all. None was run again.
+**No answer was wrong, and no transaction was split.** That second checker, which judges outcomes and data, agreed on all 173 records.
+In those that passed, no lock took over 3.8 s and no answer over 4.99 s, apart from the waits that the rules excuse.
+
+| failed | seed | violations | why |
+| --- | --- | --- | --- |
+| `joined-schema` | 4199509685 | 11 `locks-freed` | **New.** A replica on MariaDB died while every table was being optimized, and its parts stayed held for 5.0 to 6.4 s. See below. |
+| `long-absence` | 510143530 | 411 `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md). In each of 66 transactions an acceptor was away, and a service had died before its vote. Locks were held for 43 s, until it returned. |
+| `long-absence-5` | 2265021296 | 670 `no-needless-wait` | The same, in 109, with two acceptors away. |
+| `minority-and-service` | 3941308156 | 80 `no-needless-wait` | The same, in 26, for up to 10.6 s. |
+| `chaos-5` | 1791502753 | 3 `no-needless-wait` | Taken for check-10, though the service went down *after* its vote. Two acceptors were cut off, and another service voted only at the deadline. One transaction took 5.3 s, and committed as soon as they were all back. |
+| `libraries-applications` | 1986680488 | 73 `answered` | [lang-12](bugs/lang-12-threaded-python-collapses.md). Here and in the next four, every late answer was threaded Python's. Some calls had none after 18 s. |
+| `libraries-agents` | 3774233735 | 48 `answered` | The same. |
+| `libraries-databases` | 1748317968 | 163 `answered` | The same. |
+| `libraries-chaos` | 61373275 | 60 `answered` | The same. |
+| `libraries-bad-disk-and-blackout` | 877594897 | 5 `answered` | The same. |
+
+In `joined-schema` every acceptor was up. The other replica learned six of the outcomes 3.4 s after the death, and five after 4.9 s, and took 1.1 s more to apply each batch. Its log says that two reviews gave way to the maintenance.
+The server had connections to spare, and queued for a processor by at most 2.3 s a second until the last moment, so this does not look like check-50 or check-52.
+Most likely the ways round maintenance of [check-30](bugs/check-30-maintenance-that-begins-during-a-review.md), which are each tried after a second, added up. The statements were not traced.
+
+| promises | result |
+| --- | --- |
+| P1, P2, P3 | Kept. |
+| P4, D2 | Missed in `joined-schema`, and by threaded Python's lookups. The rules excuse 3,128 more lookups that waited for a bad disk, as in [record-8](bugs/record-8-lookups-wait-with-a-majority-up.md), and 15 for a service that does not exist. |
+| P4, T5 | Outcomes were true. But in seven scenarios that passed, the second checker found 28 locks that outlasted five seconds of calm, some by 2.5 s. In each scenario the audit excused waits because a restored or emptied store contradicted itself: [core-14](bugs/core-14-a-contradicted-majority-waits.md). The two were not matched one by one. |
+| T2, T12 | Missed in `joined-schema`: the parts were finished, but late. |
+| O14 | Broken by check-10. |
+| A4 | Its time limit was missed, in front of the agent: lang-12. Locks were freed in time. |
+| S2, L2, L4 | Kept. Neither check-50 nor check-51 showed. |
+| D6 | Kept. What is open of core-8 did not show. |
+| D11 | `…upgrade…` went from this commit to itself. |
+| D9, L1 | Not checked by the audit. |
+| the others | No rule was broken. |
+
+No scenario has the triggers of most of [the known issues](../README.md#known-issues), so those stay broken, whatever passed here.
 
 ## Changes to the checkers
 
