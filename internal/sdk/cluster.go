@@ -68,6 +68,9 @@ func (p *Participant) checkAgain() error {
 	id, checked := p.storeID, make(chan error, 1)
 	go func() { checked <- p.guard(func() error { return p.checkCluster(ctx, id, true) }) }()
 	err := p.identify()
+	if p.identityFailed { // the floors are then out of reach too
+		cancel()
+	}
 	if clusterErr := <-checked; err == nil && errors.Is(clusterErr, ErrWrongStore) {
 		p.stopForWrongStore(clusterErr)
 		return clusterErr

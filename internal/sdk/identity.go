@@ -38,6 +38,7 @@ func storeGeneration(given uint64) (uint64, error) {
 // that one, since a database or the service behind an agent can be exchanged while we run. Only reviews call it.
 func (p *Participant) identify() error {
 	id, err := p.cfg.Store.Identity(p.ctx, randomTag())
+	p.identityFailed = err != nil
 	switch {
 	case errors.Is(err, ErrWrongStore):
 		p.stopForWrongStore(err)

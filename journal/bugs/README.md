@@ -488,3 +488,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-50](check-50-a-lease-ends-late-on-a-starved-server.md) | A lease ends late on a database server that is short of CPU | open |
 | [check-51](check-51-a-slow-server-costs-transactions.md) | A MariaDB server that is short of CPU has transactions refused as busy | open |
 | [check-52](check-52-idle-connections-filled-a-server.md) | Two idle replicas kept every connection of a MariaDB server | fixed |
+| [check-53](check-53-the-identity-waited-for-maintenance.md) | In MariaDB, a dead replica's locks outlasted five seconds while the store's tables were optimized | fixed |

@@ -11,3 +11,5 @@ eight seconds later, which broke `no-needless-wait` 68 times. The scenario passe
 and that is worse. No fix was tried. The audit's rule has not been relaxed, so that scenario fails. So do `…long-absence…`, `…unsent…` and `…chaos…` at times.
 
 **Test.** `TestAMajorityThatHasNotRestartedAbortsForAServiceThatIsDown` (`internal/protocol`), which is expected to fail.
+
+In the audit's `chaos-5` (seed 1791502753) the service went down after its own vote, while another voted only at the deadline. That transaction waited too.

@@ -59,6 +59,27 @@ func TestWorkIsFinishedWhileTwoSessionsOptimize(t *testing.T) {
 	}
 }
 
+// A review reads the identity before it adopts a dead replica's parts, for which the maintenance may be waiting.
+func TestTheIdentityDoesNotWaitForMaintenance(t *testing.T) {
+	db := dialect.Database(t)
+	store := db.Store()
+	_, err := store.Identity(t.Context(), 7) // the control
+	sqltest.Check(t, err)
+	conn, err := db.Conn(t.Context())
+	sqltest.Check(t, err)
+	defer conn.Close()
+	_, err = conn.ExecContext(t.Context(), `LOCK TABLES keelwright_floor WRITE`)
+	sqltest.Check(t, err)
+	defer conn.ExecContext(t.Context(), `UNLOCK TABLES`)
+	for range 10 { // a busy machine may hold up some
+		began := time.Now()
+		if _, _ = store.Identity(t.Context(), 7); time.Since(began) < 900*time.Millisecond {
+			return
+		}
+	}
+	t.Error("every call waited for the table")
+}
+
 // By default a dump locks all the tables in one statement, which waits for each in turn while it holds those before.
 func TestADumpGetsItsLocksWhileWorkKeepsComing(t *testing.T) {
 	db := dialect.Private(t)
