@@ -568,7 +568,7 @@ In those that passed, no lock took over 3.8 s and no answer over 4.99 s, apart f
 
 | failed | seed | violations | why |
 | --- | --- | --- | --- |
-| `joined-schema` | 4199509685 | 11 `locks-freed` | **New.** A replica on MariaDB died while every table was being optimized, and its parts stayed held for 5.0 to 6.4 s. See below. |
+| `joined-schema` | 4199509685 | 11 `locks-freed` | [check-53](bugs/check-53-the-identity-waited-for-maintenance.md), which was new. A replica on MariaDB died while every table was being optimized, and its parts stayed held for 5.0 to 6.4 s. See below. |
 | `long-absence` | 510143530 | 411 `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md). In each of 66 transactions an acceptor was away, and a service had died before its vote. Locks were held for 43 s, until it returned. |
 | `long-absence-5` | 2265021296 | 670 `no-needless-wait` | The same, in 109, with two acceptors away. |
 | `minority-and-service` | 3941308156 | 80 `no-needless-wait` | The same, in 26, for up to 10.6 s. |
@@ -581,7 +581,7 @@ In those that passed, no lock took over 3.8 s and no answer over 4.99 s, apart f
 
 In `joined-schema` every acceptor was up. The other replica learned six of the outcomes 3.4 s after the death, and five after 4.9 s, and took 1.1 s more to apply each batch. Its log says that two reviews gave way to the maintenance.
 The server had connections to spare, and queued for a processor by at most 2.3 s a second until the last moment, so this does not look like check-50 or check-52.
-Most likely the ways round maintenance of [check-30](bugs/check-30-maintenance-that-begins-during-a-review.md), which are each tried after a second, added up. The statements were not traced.
+It has since been fixed. After that fix, at 4c2673fa, that seed passed in `joined-schema`, `sql-schema`, `mariadb-failover` and `sql-restored-store`, where the slowest lock took 4.0 s. The other scenarios were not run again.
 
 | promises | result |
 | --- | --- |

@@ -13,7 +13,7 @@ unchanged programs lose data or answer wrongly. Each had the brief, the promises
 
 **Random faults found no wrong answer, and reading found many.** Most needed no fault at all. They lay where ordinary code meets a shared session, or where an operator's routine step meets a rule that was written for a thief.
 
-With their leads and the attacks on the fixes, that made 59 [entries](bugs/README.md), of which 17 are still open in whole or in part. Ten testers attacked fixes, and each found something, often a fault of the fix itself.
+With their leads and the attacks on the fixes, that made 60 [entries](bugs/README.md), of which 17 are still open in whole or in part. Ten testers attacked fixes, and each found something, often a fault of the fix itself.
 So the search was stopped, and had not run dry. Expect more bugs of these kinds, above all in joined SQL that depends on its session.
 
-Nobody else has attacked the last changes for sql-333, sql-360, sql-363, lang-125, ops-41 and core-262.
+Nobody else has attacked the last changes for sql-333, sql-360, sql-363, lang-125, ops-41, core-262 and check-53.
