@@ -127,7 +127,7 @@ func (h *harbor) startDatabases(version string) (dsn map[string]string) {
 }
 
 func (h *harbor) startBroker() (url string) {
-	server := get(natsserver.NewServer(&natsserver.Options{Host: "127.0.0.1", Port: -1, JetStream: true, StoreDir: h.t.TempDir(), NoSigs: true}))
+	server := get(natsserver.NewServer(&natsserver.Options{Host: "127.0.0.1", Port: -1, JetStream: true, SyncAlways: true, StoreDir: h.t.TempDir(), NoSigs: true}))
 	server.Start()
 	h.t.Cleanup(server.Shutdown)
 	h.eventually("NATS serves", func() bool { return server.ReadyForConnections(time.Second) })

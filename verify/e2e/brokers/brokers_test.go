@@ -13,10 +13,8 @@ import (
 	"time"
 
 	_ "github.com/jackc/pgx/v5/stdlib"
-	natsserver "github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
-	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/keelwright/keelwright"
@@ -32,18 +30,12 @@ const topic = "booked"
 
 func TestJetStreamHasEachCommittedEventOnce(t *testing.T) {
 	t.Parallel()
-	server := must(natsserver.NewServer(&natsserver.Options{Host: "127.0.0.1", Port: -1, JetStream: true, StoreDir: t.TempDir(), NoSigs: true}))
-	server.Start()
-	defer server.Shutdown()
-	if !server.ReadyForConnections(30 * time.Second) {
-		t.Fatal("NATS did not start")
-	}
-	conn := must(nats.Connect(server.ClientURL()))
+	conn := must(nats.Connect(startNATS(t)))
 	defer conn.Close()
 	js := must(jetstream.New(conn))
 	stream := must(js.CreateStream(t.Context(), jetstream.StreamConfig{Name: "bookings", Subjects: []string{topic}}))
 
-	committed, _ := book(t, natspub.New(js))
+	committed, _ := book(t, natspub.New(js, natspub.ServersSyncAlways))
 	var got []string
 	for seq := range must(stream.Info(t.Context())).State.Msgs {
 		got = append(got, string(must(stream.GetMsg(t.Context(), seq+1)).Data))
@@ -55,12 +47,11 @@ func TestJetStreamHasEachCommittedEventOnce(t *testing.T) {
 
 func TestKafkaHasEachCommittedEventUnderOneID(t *testing.T) {
 	t.Parallel()
-	broker := must(kfake.NewCluster(kfake.SeedTopics(3, topic)))
-	defer broker.Close()
+	broker := startKafka(t, 3, flushed)
 	client := must(kgo.NewClient(kgo.SeedBrokers(broker.ListenAddrs()...), kgo.ConsumeTopics(topic)))
 	defer client.Close()
 
-	committed, sent := book(t, kafkapub.New(client))
+	committed, sent := book(t, kafkapub.New(client, kafkapub.Flushed))
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	var got []string
@@ -84,11 +75,10 @@ func TestKafkaHasEachCommittedEventUnderOneID(t *testing.T) {
 // The relay deletes an event that its publisher has returned nil for.
 func TestAKafkaClientThatDoesNotWaitForItsBrokersPublishesNothing(t *testing.T) {
 	t.Parallel()
-	broker := must(kfake.NewCluster(kfake.SeedTopics(1, topic)))
-	defer broker.Close()
+	broker := startKafka(t, 3, flushed)
 	for acks, safe := range map[kgo.Acks]bool{kgo.AllISRAcks(): true, kgo.LeaderAck(): false, kgo.NoAck(): false} {
 		client := must(kgo.NewClient(kgo.SeedBrokers(broker.ListenAddrs()...), kgo.RequiredAcks(acks), kgo.DisableIdempotentWrite()))
-		if err := kafkapub.New(client)(t.Context(), outbox.Event{Topic: topic}); (err == nil) != safe {
+		if err := kafkapub.New(client, kafkapub.Flushed)(t.Context(), outbox.Event{ID: "1", Topic: topic}); (err == nil) != safe {
 			t.Errorf("with the acknowledgements %v, the publisher returned %v", acks, err)
 		}
 		client.Close()

@@ -14,7 +14,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
-	natsserver "github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
@@ -101,7 +100,7 @@ func publishedOrder(t *testing.T, kind localdb.Kind, transactions int, learn fun
 	return published
 }
 
-// joining.md: "Events with the same topic and key keep their order, provided that each was committed before the next was added".
+// outbox.md: "Events with the same topic and key keep their order, provided that each was committed before the next was added".
 // The service hears the first outcome a second late, as it does when that message is lost or its replica dies.
 func TestEventsKeepTheOrderInWhichTheirTransactionsCommitted(t *testing.T) {
 	t.Parallel()
@@ -124,17 +123,12 @@ func TestEventsKeepTheOrderInWhichTheirTransactionsCommitted(t *testing.T) {
 	}
 }
 
-// joining.md: "Run the relay in every replica: one works, and another takes over in about two seconds."
+// outbox.md: "Run the relay in every replica: one works, and another takes over in about two seconds."
 // The first replica's connection to NATS is closed for good, as the client does by default after 60 tries to reconnect.
 func TestARelayThatCannotPublishLetsAnotherTakeOver(t *testing.T) {
 	t.Parallel()
-	server := must(natsserver.NewServer(&natsserver.Options{Host: "127.0.0.1", Port: -1, JetStream: true, StoreDir: t.TempDir(), NoSigs: true}))
-	server.Start()
-	t.Cleanup(server.Shutdown)
-	if !server.ReadyForConnections(30 * time.Second) {
-		t.Fatal("NATS did not start")
-	}
-	first, second := must(nats.Connect(server.ClientURL())), must(nats.Connect(server.ClientURL()))
+	url := startNATS(t)
+	first, second := must(nats.Connect(url)), must(nats.Connect(url))
 	t.Cleanup(second.Close)
 	must(must(jetstream.New(second)).CreateStream(t.Context(), jetstream.StreamConfig{Name: "bookings", Subjects: []string{topic}}))
 	_, db, box := openOutbox(t, localdb.Postgres)
@@ -143,11 +137,11 @@ func TestARelayThatCannotPublishLetsAnotherTakeOver(t *testing.T) {
 		return within(limit, func() bool { return waiting(db) == 0 })
 	}
 
-	startRelay(t, box, natspub.New(must(jetstream.New(first))))
+	startRelay(t, box, natspub.New(must(jetstream.New(first)), natspub.ServersSyncAlways))
 	if !isPublished(30 * time.Second) {
 		t.Fatal("the first relay does not work")
 	}
-	startRelay(t, box, natspub.New(must(jetstream.New(second))))
+	startRelay(t, box, natspub.New(must(jetstream.New(second)), natspub.ServersSyncAlways))
 	first.Close()
 	if !isPublished(20 * time.Second) {
 		t.Error("after 20 s the event is still in the outbox, though the second replica's relay could publish it")

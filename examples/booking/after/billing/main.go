@@ -32,7 +32,7 @@ func main() {
 	must.Do(db.PingContext(ctx))
 	broker := must.Get(nats.Connect(os.Getenv("NATS"), nats.MaxReconnects(-1)))
 	events := must.Get(outbox.Open(ctx, db))
-	go events.Relay(ctx, natspub.New(must.Get(jetstream.New(broker))))
+	go events.Relay(ctx, natspub.New(must.Get(jetstream.New(broker)), natspub.ServersSyncAlways))
 	server := grpc.NewServer(kwgrpc.ServerOptions(service)...)
 	billingpb.RegisterBillingServer(server, &billing{db: db, events: events})
 	log.Fatal(server.Serve(must.Get(net.Listen("tcp", os.Getenv("LISTEN")))))

@@ -1,0 +1,161 @@
+package brokers_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	natsserver "github.com/nats-io/nats-server/v2/server"
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/keelwright/keelwright/outbox"
+	"github.com/keelwright/keelwright/outbox/brokers/kafkapub"
+	"github.com/keelwright/keelwright/outbox/brokers/natspub"
+)
+
+func startNATS(t *testing.T) (url string) {
+	server := must(natsserver.NewServer(&natsserver.Options{Host: "127.0.0.1", Port: -1, JetStream: true, SyncAlways: true, StoreDir: t.TempDir(), NoSigs: true}))
+	server.Start()
+	t.Cleanup(server.Shutdown)
+	if !server.ReadyForConnections(30 * time.Second) {
+		t.Fatal("NATS did not start")
+	}
+	return server.ClientURL()
+}
+
+type settings = map[string]string
+
+var flushed = settings{"flush.messages": "1"}
+
+// startKafka reports Apache Kafka's defaults for its topic, but for the given changes. kfake itself knows only one of the three.
+func startKafka(t *testing.T, brokers int, changes settings) *kfake.Cluster {
+	reported := settings{"flush.messages": "9223372036854775807", "min.insync.replicas": "1", "unclean.leader.election.enable": "false"}
+	maps.Copy(reported, changes)
+	cluster := must(kfake.NewCluster(kfake.NumBrokers(brokers), kfake.SeedTopics(3, topic)))
+	t.Cleanup(cluster.Close)
+	cluster.ControlKey(kmsg.DescribeConfigs.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		cluster.KeepControl()
+		asked := request.(*kmsg.DescribeConfigsRequest).Resources[0]
+		resource := kmsg.DescribeConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
+		for _, name := range asked.ConfigNames {
+			if value := reported[name]; value != "" {
+				resource.Configs = append(resource.Configs, kmsg.DescribeConfigsResponseResourceConfig{Name: name, Value: &value})
+			}
+		}
+		response := request.ResponseKind().(*kmsg.DescribeConfigsResponse)
+		response.Resources = append(response.Resources, resource)
+		return response, nil, true
+	})
+	return cluster
+}
+
+// sentOrRefused checks that an event was stored, or else that it was not, and that the error names the remedy.
+func sentOrRefused(t *testing.T, err error, stored int64, remedy string) {
+	t.Helper()
+	if remedy == "" && (err != nil || stored != 1) {
+		t.Errorf("the publisher returned %v, and the broker has %d events; want the event stored", err, stored)
+	} else if remedy != "" && (err == nil || !strings.Contains(err.Error(), remedy) || stored != 0) {
+		t.Errorf("the publisher returned %v, and the broker has %d events; want a refusal that says %q", err, stored, remedy)
+	}
+}
+
+func TestNoEventGoesToAStreamThatCouldLoseIt(t *testing.T) {
+	t.Parallel()
+	conn := must(nats.Connect(startNATS(t)))
+	defer conn.Close()
+	js := must(jetstream.New(conn))
+	for name, c := range map[string]struct {
+		stream     jetstream.StreamConfig
+		durability natspub.Durability
+		remedy     string
+	}{
+		"synced":    {durability: natspub.ServersSyncAlways},
+		"unchosen":  {remedy: "either"},
+		"lone":      {durability: natspub.Replicated, remedy: "three replicas"},
+		"in-memory": {jetstream.StreamConfig{Storage: jetstream.MemoryStorage}, natspub.ServersSyncAlways, "file storage"},
+		"async":     {jetstream.StreamConfig{PersistMode: jetstream.AsyncPersistMode}, natspub.ServersSyncAlways, "persist mode"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.stream.Name = name
+			stream := must(js.CreateStream(t.Context(), c.stream))
+			err := natspub.New(js, c.durability)(t.Context(), outbox.Event{ID: "1", Topic: name})
+			sentOrRefused(t, err, int64(must(stream.Info(t.Context())).State.Msgs), c.remedy)
+		})
+	}
+}
+
+func TestNoEventGoesToATopicThatCouldLoseIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		brokers    int
+		changes    settings
+		durability kafkapub.Durability
+		remedy     string
+	}{
+		"flushed":                {1, flushed, kafkapub.Flushed, ""},
+		"replicated":             {3, settings{"min.insync.replicas": "2"}, kafkapub.Replicated, ""},
+		"unchosen":               {3, flushed, 0, "either"},
+		"as shipped, flushed":    {3, nil, kafkapub.Flushed, "flush.messages=1"},
+		"as shipped, replicated": {3, nil, kafkapub.Replicated, "min.insync.replicas=2"},
+		"one replica":            {1, settings{"min.insync.replicas": "2"}, kafkapub.Replicated, "two replicas"},
+		"unclean elections":      {3, settings{"flush.messages": "1", "unclean.leader.election.enable": "true"}, kafkapub.Flushed, "unclean"},
+		"not reported":           {3, settings{"flush.messages": ""}, kafkapub.Flushed, "flush.messages=1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startKafka(t, c.brokers, c.changes)
+			client := must(kgo.NewClient(kgo.SeedBrokers(cluster.ListenAddrs()...)))
+			defer client.Close()
+			err := kafkapub.New(client, c.durability)(t.Context(), outbox.Event{ID: "1", Topic: topic})
+			var stored int64
+			for _, partition := range cluster.PartitionInfos(topic) {
+				stored += partition.HighWatermark
+			}
+			sentOrRefused(t, err, stored, c.remedy)
+		})
+	}
+}
+
+func TestASilentKafkaBrokerHoldsAPublisherOnlyUntilItsDeadline(t *testing.T) {
+	t.Parallel()
+	cluster := startKafka(t, 1, flushed)
+	sent, answer := make(chan struct{}), make(chan struct{})
+	cluster.ControlKey(kmsg.Produce.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		cluster.DropControl()
+		close(sent)
+		cluster.SleepControl(func() { <-answer })
+		return nil, nil, false
+	})
+	client := must(kgo.NewClient(kgo.SeedBrokers(cluster.ListenAddrs()...)))
+	defer client.Close()
+	publish, event := kafkapub.New(client, kafkapub.Flushed), outbox.Event{ID: "1", Topic: topic}
+
+	for range 3 { // as the relay tries again
+		ctx, cancel := context.WithCancel(t.Context())
+		returned := make(chan error, 1)
+		go func() { returned <- publish(ctx, event) }()
+		<-sent
+		time.AfterFunc(50*time.Millisecond, cancel)
+		select {
+		case err := <-returned:
+			if !errors.Is(err, context.Canceled) {
+				t.Errorf("the publisher returned %v, and the broker has not answered", err)
+			}
+		case <-time.After(5 * time.Second):
+			t.Fatal("the publisher still waits, 5 s after its context ended")
+		}
+	}
+	if copies := client.BufferedProduceRecords(); copies != 1 {
+		t.Errorf("the client holds %d copies of the event", copies)
+	}
+	close(answer)
+	if err := publish(t.Context(), event); err != nil {
+		t.Errorf("the broker answers again, and the publisher returned %v", err)
+	}
+}
