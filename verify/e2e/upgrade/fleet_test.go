@@ -1,0 +1,150 @@
+//go:build unix
+
+package upgrade
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	_ "github.com/go-sql-driver/mysql"
+	_ "github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
+	"github.com/keelwright/keelwright/internal/ops/provision"
+	"github.com/keelwright/keelwright/verify/e2e/upgrade/app/order"
+)
+
+// patience bounds each wait. Nothing here is timed: it only keeps a test that is stuck from hanging.
+const patience = time.Minute
+
+const stock = 1_000_000
+
+// A fleet is a cluster with its services, clients and databases.
+type fleet struct {
+	*testing.T
+	provision.Folder
+	inspector *admin.Client
+	places    map[string]string  // of each service's store
+	databases map[string]*sql.DB // by service
+	processes map[string]*subprocess.Process
+}
+
+// newFleet has the given build make the cluster's folder. It starts only the databases.
+func newFleet(t *testing.T, b build) *fleet {
+	dir, err := os.MkdirTemp("", "keelwright-upgrade-") // short enough for a socket, and kept if the test fails
+	must(t, err)
+	f := &fleet{T: t, Folder: provision.Folder(dir + "/cluster"), databases: map[string]*sql.DB{}, processes: map[string]*subprocess.Process{}}
+	f.places = map[string]string{"embedded": f.Join("embedded")}
+	for kind, services := range map[localdb.Kind][]string{localdb.Postgres: {"postgres", "reserve"}, localdb.MariaDB: {"mariadb"}} {
+		server, err := localdb.New(kind)
+		must(t, err)
+		t.Cleanup(func() { server.Close() })
+		for _, service := range services {
+			must(t, server.Create(service))
+			db, err := server.Open(service)
+			must(t, err)
+			t.Cleanup(func() { db.Close() })
+			f.places[service], f.databases[service] = server.DSN(service), db
+			f.exec(service, `CREATE TABLE orders (ref varchar(40), token varchar(40) PRIMARY KEY)`)
+		}
+	}
+	f.exec("reserve", fmt.Sprintf(`CREATE TABLE stock (id int PRIMARY KEY, free int NOT NULL); INSERT INTO stock VALUES (1, %d)`, stock))
+	t.Cleanup(func() {
+		for _, p := range f.processes {
+			p.Kill()
+		}
+		if t.Failed() {
+			t.Log("the processes' logs are in", f.Folder)
+		} else {
+			os.RemoveAll(dir)
+		}
+	})
+
+	addresses, err := localcluster.FreeAddresses(3)
+	must(t, err)
+	command(t, dir, b.program("keelwright"), "init", "cluster", "--services", strings.Join(order.Services, ","), "--acceptors", strings.Join(addresses, ","))
+	must(t, os.Mkdir(f.Join("stall"), 0o700))
+	operator, err := config.Load(f.Admin())
+	must(t, err)
+	f.inspector, err = admin.NewClient(operator)
+	must(t, err)
+	return f
+}
+
+func (f *fleet) exec(service, statement string) {
+	_, err := f.databases[service].Exec(statement)
+	must(f.T, err)
+}
+
+// start runs a process, whose name is its kind and a number. If it is a service that stalls, it leaves held the parts of such orders.
+func (f *fleet) start(name string, b build, stalls bool) {
+	var cmd *exec.Cmd
+	switch kind, _, _ := strings.Cut(name, "-"); kind {
+	case "acceptor":
+		cmd = exec.Command(b.program("keelwright"), "serve", "--profile", f.Join(name, "acceptor.toml"))
+	case "client":
+		cmd = exec.Command(b.program("app"), "client", f.Client(), f.Join(name+".sock"))
+	default:
+		cmd = exec.Command(b.program("app"), "service", f.Service(kind), kind, f.places[kind])
+	}
+	if stalls {
+		cmd.Env = append(cmd.Environ(), order.StallVariable+"="+f.Join("stall"))
+	}
+	p, err := subprocess.Start(cmd, subprocess.Options{Name: name, Log: f.Join(name + ".log")})
+	must(f.T, err)
+	f.processes[name] = p
+}
+
+// await fails the test unless a check comes to pass, and at once if a process ends meanwhile.
+func (f *fleet) await(what string, check func(context.Context) error) {
+	f.Helper()
+	ctx, cancel := context.WithTimeout(f.Context(), patience)
+	defer cancel()
+	for err := check(ctx); err != nil; err = check(ctx) {
+		for name, p := range f.processes {
+			if !p.Running() {
+				f.Fatalf("waiting for %s: %s has ended: %v", what, name, p.Stop())
+			}
+		}
+		if time.Sleep(25 * time.Millisecond); ctx.Err() != nil {
+			f.Fatalf("waiting for %s: %v", what, err)
+		}
+	}
+}
+
+// whole is what the guide has an operator wait for between two acceptors.
+func (f *fleet) whole(ctx context.Context) error {
+	err := localcluster.Ready(ctx, f.inspector, order.Services)
+	for _, a := range f.inspector.Status(ctx) {
+		if a.View == nil || a.View.MissingLists > 0 {
+			err = errors.Join(err, fmt.Errorf("acceptor %d has not caught up", a.Acceptor))
+		}
+	}
+	return err
+}
+
+// rows returns the tokens in a service's database, by order.
+func (f *fleet) rows(service string) map[string][]string {
+	rows, err := f.databases[service].Query(`SELECT ref, token FROM orders`)
+	must(f.T, err)
+	defer rows.Close()
+	tokens := map[string][]string{}
+	for rows.Next() {
+		var ref, token string
+		must(f.T, rows.Scan(&ref, &token))
+		tokens[ref] = append(tokens[ref], token)
+	}
+	must(f.T, rows.Err())
+	return tokens
+}

@@ -1,0 +1,165 @@
+//go:build unix
+
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/embedded"
+	"github.com/keelwright/keelwright/verify/e2e/upgrade/app/order"
+)
+
+var (
+	acceptors = []string{"acceptor-0", "acceptor-1", "acceptor-2"}
+	users     = []string{"client-0", "postgres-0", "reserve-0", "mariadb-0", "embedded-0", "postgres-1", "reserve-1", "mariadb-1", "client-1"}
+)
+
+// The two orders between them have each build of an acceptor, a client and a replica meet both builds of the others.
+func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
+	old, current := compile(t, checkOut(t, released, appPackage), "old"), compile(t, root, "current")
+	for name, sequence := range map[string][]string{"acceptors first": slices.Concat(acceptors, users), "acceptors last": slices.Concat(users, acceptors)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBook(newFleet(t, old))
+			for _, name := range sequence {
+				b.start(name, old, true)
+			}
+			b.await("the old cluster", b.whole)
+			b.leaveHeld()
+			stop := b.run()
+			defer stop()
+			b.awaitProgress("the start")
+
+			// Every other process crashes, so that the new build recovers the old one's work. The two sequences differ in which.
+			for i, name := range sequence {
+				if i%2 == 0 {
+					b.processes[name].Kill()
+				} else {
+					must(t, b.processes[name].Stop())
+				}
+				b.start(name, current, slices.Contains(clients, name))
+				b.await("the cluster after the upgrade of "+name, b.whole)
+				b.awaitProgress("the upgrade of " + name)
+			}
+			stop()
+			b.checkKeysAndOutcomes()
+			b.checkStores()
+			t.Logf("%d orders committed, and %d outcomes were looked up", len(b.results), len(b.told))
+		})
+	}
+}
+
+// leaveHeld has every store hold parts that only the new build will finish: of commits, each with a key, and of an abort.
+func (b *book) leaveHeld() {
+	b.place(order.Order{Ref: "before", KeptAt: "embedded"})
+	for i, service := range order.Services {
+		b.place(order.Order{Ref: "held-" + service, KeptAt: service, InSteps: i%2 == 0, Stalls: true})
+	}
+	// The decliner keeps the key, since the client would wait for a key that is held.
+	b.place(order.Order{Ref: "held-declined", KeptAt: "embedded", DeclinedBy: "embedded", Stalls: true})
+	for service := range b.databases {
+		for ref := range b.rows(service) {
+			if strings.HasPrefix(ref, "held-") {
+				b.Fatalf("%s has applied %s, which it was to leave held", service, ref)
+			}
+		}
+	}
+}
+
+// checkKeysAndOutcomes repeats every order, looks every transaction up, and waits until each commit has been applied.
+func (b *book) checkKeysAndOutcomes() {
+	ctx, cancel := context.WithTimeout(b.Context(), patience)
+	defer cancel()
+	client, err := keelwright.Dial(ctx, b.Client())
+	must(b.T, err)
+	defer client.Close()
+	var checks errgroup.Group
+	checks.SetLimit(16)
+	orders, results, told := slices.Clone(b.orders), maps.Clone(b.results), maps.Clone(b.told)
+	for id, want := range told {
+		checks.Go(func() error {
+			if got, err := client.Lookup(ctx, id); got != want {
+				return fmt.Errorf("%v was %v, and is now %v: %v", id, want, got, err)
+			}
+			return nil
+		})
+	}
+	for _, o := range orders {
+		if want, committed := results[o.Ref]; committed {
+			checks.Go(func() error {
+				b.place(o)
+				got, err := client.Await(ctx, want.ID, order.Services...)
+				if err != nil || !o.InSteps && !maps.EqualFunc(got.Values, want.Values, slices.Equal) {
+					return fmt.Errorf("the order %+v had the result %+v, and awaiting it gives %+v: %v", o, want, got, err)
+				}
+				return nil
+			})
+		}
+	}
+	must(b.T, checks.Wait())
+}
+
+// checkStores stops the services. Each must have one row for each commit, with the token that it gave as its result, and hold nothing.
+func (b *book) checkStores() {
+	b.await("the databases to hold nothing", b.nothingHeld)
+	for _, name := range users {
+		must(b.T, b.processes[name].Stop())
+	}
+	db, err := embedded.Open(b.places["embedded"], nil)
+	must(b.T, err)
+	defer db.Close()
+	if held, err := db.Held(b.Context()); len(held) > 0 || err != nil {
+		b.Errorf("the embedded store holds %v: %v", held, err)
+	}
+	if count, err := db.Count("embedded", "orders"); int(count) != len(b.results) || err != nil {
+		b.Errorf("the embedded store counts %d of %d orders: %v", count, len(b.results), err)
+	}
+	rows := map[string]map[string][]string{"embedded": {}}
+	for entry, err := range db.Ledger(1) {
+		must(b.T, err)
+		ref, token, _ := strings.Cut(string(entry.Data), " ")
+		rows["embedded"][ref] = append(rows["embedded"][ref], token)
+		if value, err := db.Get("embedded", ref); string(value) != token || err != nil {
+			b.Errorf("the ledger has %q, and the row %q: %v", entry.Data, value, err)
+		}
+	}
+	for service := range b.databases {
+		rows[service] = b.rows(service)
+	}
+	for service, tokens := range rows {
+		if len(tokens) != len(b.results) {
+			b.Errorf("%s has rows for %d orders, and %d committed", service, len(tokens), len(b.results))
+		}
+		for ref, result := range b.results {
+			if want := []string{string(result.Values[service])}; !slices.Equal(tokens[ref], want) {
+				b.Errorf("%s has %q for the order %s, and its result was %q", service, tokens[ref], ref, want)
+			}
+		}
+	}
+}
+
+func (b *book) nothingHeld(ctx context.Context) error {
+	for service, query := range map[string]string{
+		"postgres": `SELECT FROM pg_prepared_xacts`,
+		"mariadb":  `XA RECOVER`,
+		"reserve":  fmt.Sprintf(`SELECT FROM stock WHERE free <> %d`, stock-len(b.results)),
+	} {
+		rows, err := b.databases[service].QueryContext(ctx, query)
+		if err != nil {
+			return err
+		}
+		found := rows.Next()
+		if rows.Close(); found || rows.Err() != nil {
+			return fmt.Errorf("%s: %s finds a row, or fails: %v", service, query, rows.Err())
+		}
+	}
+	return nil
+}
