@@ -83,7 +83,10 @@ func serveJoined(ctx context.Context, h habits, w *watched, service *keelwright.
 		payload, err := io.ReadAll(req.Body)
 		var text string
 		if err == nil {
-			text, err = app.book(req.Context(), payload)
+			err = kwhttp.Join(req, func(ctx context.Context) (err error) {
+				text, err = app.book(ctx, payload)
+				return err
+			})
 		}
 		if err != nil {
 			http.Error(rw, err.Error(), http.StatusInternalServerError)

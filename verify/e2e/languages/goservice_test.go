@@ -66,7 +66,11 @@ func (s goService) interpret(ctx context.Context, script string) (string, error)
 
 func (s goService) serveScript(w http.ResponseWriter, r *http.Request) {
 	script, readErr := io.ReadAll(r.Body)
-	output, err := s.interpret(r.Context(), string(script))
+	var output string
+	err := kwhttp.Join(r, func(ctx context.Context) (err error) {
+		output, err = s.interpret(ctx, string(script))
+		return err
+	})
 	if err := cmp.Or(readErr, err); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gin-gonic/gin"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -38,9 +39,11 @@ import (
 var (
 	database *localdb.Server
 	schemas  atomic.Int64
+	outside  = keelwright.Outside(context.Background())
 )
 
 func TestMain(m *testing.M) {
+	gin.SetMode(gin.ReleaseMode)
 	database = must(localdb.New(localdb.Postgres))
 	code := m.Run()
 	if err := database.Close(); err != nil {
@@ -153,7 +156,7 @@ func (w *world) start(name string, replicas int, handle handler) *service {
 		s.addresses = append(s.addresses, w.listen(w.T, participant,
 			func(ctx context.Context, order string) error { return handle(ctx, db, order) }, func(ticket string) { w.tickets <- ticket }))
 	}
-	must(s.db.Exec(`CREATE TABLE orders (n serial, text text)`))
+	must(s.db.ExecContext(outside, `CREATE TABLE orders (n serial, text text)`))
 	w.cluster.Await(name)
 	s.call = w.dial(w.T, name, s.addresses...)
 	return s
@@ -166,7 +169,7 @@ func (w *world) open(name string) (*sql.DB, *keelwright.Service) {
 }
 
 func countOrders(db *sql.DB) (n int) {
-	check(db.QueryRow(`SELECT count(*) FROM orders`).Scan(&n))
+	check(db.QueryRowContext(outside, `SELECT count(*) FROM orders`).Scan(&n))
 	return n
 }
 
@@ -179,7 +182,7 @@ func record(ctx context.Context, db *sql.DB, order string) error {
 func (w *world) want(s *service, orders string) {
 	w.Helper()
 	var got string
-	check(s.db.QueryRow(`SELECT coalesce(string_agg(text, ' ' ORDER BY n), '') FROM orders`).Scan(&got))
+	check(s.db.QueryRowContext(outside, `SELECT coalesce(string_agg(text, ' ' ORDER BY n), '') FROM orders`).Scan(&got))
 	if got != orders {
 		w.Fatalf("the service has the orders %q, want %q", got, orders)
 	}
@@ -208,10 +211,17 @@ func serveHTTP(service *keelwright.Service, routes http.HandlerFunc) *httptest.S
 	return server
 }
 
+// joined makes all of a handler its request's part.
+func joined(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		_ = kwhttp.Join(r, func(ctx context.Context) error { handler(w, r.WithContext(ctx)); return nil })
+	}
+}
+
 var httpProtocol = protocol{
 	name: "http",
 	listen: func(t *testing.T, service *keelwright.Service, handle func(context.Context, string) error, seen func(string)) string {
-		var h http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var h http.Handler = joined(func(w http.ResponseWriter, r *http.Request) {
 			if err := handle(r.Context(), string(must(io.ReadAll(r.Body)))); err != nil {
 				http.Error(w, err.Error(), http.StatusTeapot)
 			}
@@ -267,7 +277,7 @@ type health struct {
 
 func (h health) Check(ctx context.Context, r *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
 	if err := h.handle(ctx, r.Service); err != nil {
-		return nil, status.Error(codes.OutOfRange, err.Error())
+		return nil, kwgrpc.Answer(status.Error(codes.OutOfRange, err.Error()))
 	}
 	return new(grpc_health_v1.HealthCheckResponse), nil
 }

@@ -30,7 +30,7 @@ func TestNestedCallsCommitOrAbortTogether(t *testing.T) {
 		})
 		w.wantError(w.run(func(ctx context.Context) error { return errors.Join(vessel.call(ctx, "tea"), errChangedMind) }), errChangedMind, "")
 		check(w.run(func(ctx context.Context) error { return vessel.call(ctx, "wool") }))
-		check(vessel.call(w.Context(), "alone"))
+		check(vessel.call(outside, "alone"))
 		w.want(vessel, "desk:wool desk:paid :alone :paid")
 		w.want(billing, "desk:wool :alone")
 	})
@@ -58,7 +58,7 @@ func TestAConflictBelowIsTriedAgain(t *testing.T) {
 		vessel := w.start("vessel", 1, func(ctx context.Context, db *sql.DB, order string) error {
 			return errors.Join(record(ctx, db, order), billing.call(ctx, order))
 		})
-		holder := must(billing.db.Begin())
+		holder := must(billing.db.BeginTx(outside, nil))
 		must(holder.Exec(`LOCK TABLE orders`))
 		check(w.run(func(ctx context.Context) error {
 			err := vessel.call(ctx, "tea")
@@ -86,7 +86,7 @@ func TestLaterCallsFindTheReplicaThatHasTheWork(t *testing.T) {
 			return record(ctx, db, order)
 		})
 		for len(used) < 3 { // until the load balancer uses them all
-			check(yard.call(w.Context(), "ping"))
+			check(yard.call(outside, "ping"))
 		}
 		err := w.run(func(ctx context.Context) error {
 			errs := make([]error, 4)
@@ -190,6 +190,7 @@ func TestACallThatOutlivesItsTransactionFails(t *testing.T) {
 		late := make(chan context.Context, 100)
 		billing := w.start("billing", 1, record)
 		vessel := w.start("vessel", 1, func(ctx context.Context, _ *sql.DB, _ string) error {
+			keelwright.MayDoNothing(ctx)
 			late <- context.WithoutCancel(ctx)
 			return nil
 		})

@@ -41,7 +41,7 @@ func TestAKeyCommitsOnceThoughItsServiceHasOpenedASecondDatabase(t *testing.T) {
 				}
 			}
 			var n int
-			if check(billing.db.QueryRow(`SELECT count(*) FROM orders`).Scan(&n)); n != 1 {
+			if check(billing.db.QueryRowContext(outside, `SELECT count(*) FROM orders`).Scan(&n)); n != 1 {
 				t.Errorf("billing has %d charges under one key, and %d tries were told that they were the first", n, firsts)
 			}
 		})

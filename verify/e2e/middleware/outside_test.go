@@ -25,7 +25,7 @@ import (
 type txKey struct{}
 
 // The service opens one database transaction for each call, in an interceptor, with the request's context.
-func TestWhatAGRPCServicesOwnInterceptorWritesAbortsWithTheTransaction(t *testing.T) {
+func TestAGRPCServicesOwnInterceptorWritesNothingByAccident(t *testing.T) {
 	for name, option := range map[string]func(grpc.UnaryServerInterceptor) grpc.ServerOption{
 		"UnaryInterceptor":      grpc.UnaryInterceptor,
 		"ChainUnaryInterceptor": func(i grpc.UnaryServerInterceptor) grpc.ServerOption { return grpc.ChainUnaryInterceptor(i) },
@@ -54,13 +54,10 @@ func TestWhatAGRPCServicesOwnInterceptorWritesAbortsWithTheTransaction(t *testin
 				t.Errorf("billing has %d charges, and Run said: %v", n, err)
 			}
 			err = w.run(func(ctx context.Context) error { return billing(ctx, "tea") })
-			if name == "UnaryInterceptor" { // which gRPC runs before any other
-				w.wantError(err, keelwright.ErrAborted, "use grpc.ChainUnaryInterceptor")
-				w.want(&service{db: db}, "")
-			} else {
-				check(err)
-				w.want(&service{db: db}, "tea")
-			}
+			w.wantError(err, nil, "an interceptor's context is outside")
+			w.want(&service{db: db}, "")
+			check(billing(outside, "plain"))
+			w.want(&service{db: db}, "plain")
 		})
 	}
 }
@@ -101,7 +98,7 @@ func TestWhatAJoinedHandlerCommitsThroughAClientAbortsWithTheTransaction(t *test
 }
 
 // The service opens one database transaction for each request, in middleware. It may add that after Keelwright's.
-func TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction(t *testing.T) {
+func TestAnHTTPServicesOwnMiddlewareWritesNothingByAccident(t *testing.T) {
 	for _, place := range []string{"control, behind", "in front", "in front of a timeout", "in front, with a timeout of its own", "both timeouts"} {
 		t.Run(place, func(t *testing.T) {
 			w := newWorld(t, httpProtocol)
@@ -113,7 +110,11 @@ func TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction(t *testin
 						ctx, cancel = context.WithTimeout(ctx, time.Minute)
 					}
 					defer cancel()
-					tx := must(db.BeginTx(ctx, nil))
+					tx, err := db.BeginTx(ctx, nil)
+					if err != nil {
+						http.Error(w, "no database", http.StatusServiceUnavailable)
+						return
+					}
 					next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), txKey{}, tx)))
 					check(tx.Commit())
 				})
@@ -138,10 +139,10 @@ func TestWhatAnHTTPServicesOwnMiddlewareWritesAbortsWithTheTransaction(t *testin
 			if n := countOrders(db); n != 0 {
 				t.Errorf("billing has %d charges, and Run said: %v", n, err)
 			}
-			check(billing(t.Context(), "tea")) // outside a transaction, either order will do
-			check(w.run(func(ctx context.Context) error { return billing(ctx, "tea") }))
-			if n := countOrders(db); n != 2 {
-				t.Errorf("billing has %d charges, want 2", n)
+			check(billing(outside, "tea")) // outside a transaction, either order will do
+			w.wantError(w.run(func(ctx context.Context) error { _ = billing(ctx, "tea"); return nil }), nil, "in middleware, pass keelwright.Outside")
+			if n := countOrders(db); n != 1 {
+				t.Errorf("billing has %d charges, want 1", n)
 			}
 		})
 	}
@@ -152,7 +153,7 @@ func TestAnotherRequestsDatabaseTransactionKeepsNobodyFromJoining(t *testing.T) 
 	w := newWorld(t, httpProtocol)
 	db, participant := w.open("billing")
 	begun := make(chan struct{})
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewUnstartedServer(joined(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
 			check(record(r.Context(), db, "tea"))
 			return
@@ -161,7 +162,7 @@ func TestAnotherRequestsDatabaseTransactionKeepsNobodyFromJoining(t *testing.T) 
 		close(begun)
 		<-r.Context().Done()
 	}))
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(outside)
 	server.EnableHTTP2, server.Config.BaseContext = true, func(net.Listener) context.Context { return ctx }
 	kwhttp.Install(server.Config, participant)
 	server.StartTLS()
@@ -236,7 +237,7 @@ func TestOneHTTPServerJoinsEachOfItsServices(t *testing.T) {
 	w := newWorld(t, httpProtocol)
 	_, yard := w.open("yard")
 	db, billing := w.open("billing")
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { check(record(r.Context(), db, "tea")) }))
+	server := httptest.NewUnstartedServer(joined(func(_ http.ResponseWriter, r *http.Request) { check(record(r.Context(), db, "tea")) }))
 	kwhttp.Install(server.Config, yard, billing)
 	server.Start()
 	defer server.Close()
@@ -249,7 +250,7 @@ func TestAnHTTPServerJoinsAServiceThatIsInstalledAfterAnother(t *testing.T) {
 	w := newWorld(t, httpProtocol)
 	_, yard := w.open("yard")
 	db, billing := w.open("billing")
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { check(record(r.Context(), db, "tea")) }))
+	server := httptest.NewUnstartedServer(joined(func(_ http.ResponseWriter, r *http.Request) { check(record(r.Context(), db, "tea")) }))
 	kwhttp.Install(server.Config, yard)
 	server.Config.Handler = http.MaxBytesHandler(server.Config.Handler, 1<<20)
 	kwhttp.Install(server.Config, billing)
@@ -282,9 +283,9 @@ func TestWhatAStoresHandlerSelectsWithItsContextWritesNothing(t *testing.T) {
 			check(err)
 			defer db.Close()
 			db.SetMaxOpenConns(1)
-			must(db.Exec(`CREATE TABLE orders (n int)`))
-			must(db.Exec(`CREATE FUNCTION charge(n int) RETURNS int ` + c.function))
-			must(db.Exec(`SELECT charge(7)`))
+			must(db.ExecContext(outside, `CREATE TABLE orders (n int)`))
+			must(db.ExecContext(outside, `CREATE FUNCTION charge(n int) RETURNS int `+c.function))
+			must(db.ExecContext(outside, `SELECT charge(7)`))
 			yard := must(embedded.Open(t.TempDir(), func(ctx context.Context, _ *embedded.Tx, _ keelwright.Request) error {
 				var n int
 				_, _ = db.ExecContext(ctx, `SELECT charge(1)`)
@@ -298,7 +299,7 @@ func TestWhatAStoresHandlerSelectsWithItsContextWritesNothing(t *testing.T) {
 			defer w.cluster.Serve(yard, "yard")()
 			_, err = w.client.Commit(t.Context(), keelwright.Op{Service: "yard"})
 			w.wantError(err, keelwright.ErrAborted, "it has read 7")
-			must(db.Exec(`SELECT charge(8)`)) // the connection can write again
+			must(db.ExecContext(outside, `SELECT charge(8)`)) // the connection can write again
 			if n := countOrders(db); n != 2 {
 				t.Errorf("billing has %d charges of the transaction that aborted", n-2)
 			}

@@ -75,7 +75,7 @@ func TestAConnectionStringThatAsksForSerializableIsObeyedOrRefused(t *testing.T)
 				for range 2 {
 					customers.Go(func() {
 						if mode == "control" {
-							_ = sell(t.Context(), "")
+							_ = sell(outside, "")
 						} else {
 							_ = w.run(func(ctx context.Context) error { return sell(ctx, "") })
 						}
@@ -111,7 +111,7 @@ func TestAHandlersAdvisoryLockIsHeldUntilTheOutcome(t *testing.T) {
 				return err
 			})
 			if mode == "control" {
-				check(errors.Join(vessel.call(t.Context(), "ada"), vessel.call(t.Context(), "bob")))
+				check(errors.Join(vessel.call(outside, "ada"), vessel.call(outside, "bob")))
 			} else {
 				_ = w.run(func(ctx context.Context) error {
 					err := vessel.call(ctx, "ada")
@@ -120,7 +120,7 @@ func TestAHandlersAdvisoryLockIsHeldUntilTheOutcome(t *testing.T) {
 				})
 			}
 			var n int
-			if check(vessel.db.QueryRow(`SELECT count(*) FROM orders`).Scan(&n)); n > 1 {
+			if check(vessel.db.QueryRowContext(outside, `SELECT count(*) FROM orders`).Scan(&n)); n > 1 {
 				t.Errorf("the only slot was sold %d times", n)
 			}
 		})

@@ -29,7 +29,7 @@ import (
 
 func main() {
 	ctx := context.Background()
-	db, _, err := postgres.OpenDB(ctx, os.Getenv("DATABASE"))
+	db, service, err := postgres.OpenDB(ctx, os.Getenv("DATABASE"))
 	must.Do(err)
 	kw := must.Get(keelwright.Dial(ctx, ""))
 	plaintext := grpc.WithTransportCredentials(insecure.NewCredentials())
@@ -44,7 +44,7 @@ func main() {
 		_, err := kw.Run(r.Context(), book, keelwright.Key("desk", ref), keelwright.ReadYourWrites())
 		d.answer(r.Context(), w, ref, err)
 	})
-	log.Fatal(http.ListenAndServe(os.Getenv("LISTEN"), nil))
+	log.Fatal(kwhttp.Install(&http.Server{Addr: os.Getenv("LISTEN")}, service).ListenAndServe())
 }
 
 type desk struct {

@@ -42,7 +42,14 @@ func (p *peer) start(ctx context.Context, w *world) error {
 		return err
 	}
 	p.db = store.DB(service)
-	p.http = httptest.NewUnstartedServer(script.Handler(func(*http.Request) script.Environment { return environment{db: p.db} }))
+	handler := script.Handler(func(*http.Request) script.Environment { return environment{db: p.db} })
+	p.http = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = kwhttp.Join(r, func(ctx context.Context) error { // the handler answers a failure with a status
+			keelwright.MayDoNothing(ctx)
+			handler.ServeHTTP(w, r.WithContext(ctx))
+			return nil
+		})
+	}))
 	kwhttp.Install(p.http.Config, service)
 	p.http.Start()
 	p.closers = append(p.closers, service.Close, p.db.Close)
