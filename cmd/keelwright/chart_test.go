@@ -149,11 +149,10 @@ func TestChartsPodsCommitGrowAndLoseAVolume(t *testing.T) {
 	k.run("yard", "agent")
 	application, _ := k.prepare("yard", "application")
 	socket := strings.TrimPrefix(application.Env[len(application.Env)-1], "KEELWRIGHT_AGENT=")
-	library := reference.Open(k.ctx, socket, func(s *reference.Scope, payload []byte) ([]byte, error) {
-		conn, err := s.Database(k.ctx)
-		if err == nil {
-			_, err = conn.Exec(k.ctx, "INSERT INTO bays VALUES ($1)", string(payload))
-		}
+	pool := must(reference.NewPool(k.ctx, postgres.DSN("")))
+	defer pool.Close()
+	library := reference.Open(k.ctx, socket, pool, func(s *reference.Scope, payload []byte) ([]byte, error) {
+		_, _, err := s.Conn().Query("INSERT INTO bays VALUES ($1)", string(payload))
 		return nil, err
 	})
 	for !library.Connected() && k.ctx.Err() == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 
 	"github.com/keelwright/keelwright/internal/agent/conform/script"
 	"github.com/keelwright/keelwright/internal/agent/stream"
@@ -13,14 +14,18 @@ import (
 
 // RunTestApplication is the program that `keelwright conform library` tests. Each library has one.
 func RunTestApplication(ctx context.Context, socket, port string) error {
-	lib := Open(ctx, socket, func(s *Scope, payload []byte) ([]byte, error) { return script.Run(ctx, scripted{s}, payload) })
+	pool, err := NewPool(ctx, os.Getenv("KEELWRIGHT_TEST_DATABASE"))
+	if err != nil {
+		return err
+	}
+	lib := Open(ctx, socket, pool, func(s *Scope, payload []byte) ([]byte, error) { return script.Run(ctx, newScripted(s), payload) })
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
 		if !lib.Connected() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})
-	routes.Handle("POST /script", lib.Middleware(script.Handler(func(r *http.Request) script.Environment { return scripted{ScopeOf(r)} })))
+	routes.Handle("POST /script", lib.Join(func(s *Scope, r *http.Request) (int, []byte, error) { return script.Respond(r, newScripted(s)) }))
 	routes.HandleFunc("POST /client", func(w http.ResponseWriter, r *http.Request) {
 		var order script.Order
 		body, err := io.ReadAll(r.Body)
@@ -40,7 +45,7 @@ func (lib *Library) obey(ctx context.Context, o script.Order) script.Answer {
 		r.Ops = append(r.Ops, stream.Op{Service: op.Service, Payload: []byte(op.Payload)})
 	}
 	reply := lib.Do(r, func(s *Scope) error {
-		output, err := script.Run(ctx, scripted{s}, []byte(o.Script))
+		output, err := script.Run(ctx, newScripted(s), []byte(o.Script))
 		s.SetResult(script.OutputName, output)
 		return err
 	})
@@ -48,29 +53,42 @@ func (lib *Library) obey(ctx context.Context, o script.Order) script.Answer {
 }
 
 // scripted is a scope as a script's environment. The scope is nil outside a transaction.
-type scripted struct{ *Scope }
+type scripted struct {
+	*Scope
+	conn *Conn
+}
 
-func (s scripted) Query(ctx context.Context, sql string, args ...any) (string, error) {
-	conn, err := s.Database(ctx)
-	if err != nil {
-		return "", err
+func newScripted(s *Scope) scripted {
+	if s == nil {
+		return scripted{}
 	}
-	return script.Query(ctx, conn, sql, args...)
+	return scripted{s, s.Conn()}
+}
+
+func (s scripted) Query(_ context.Context, sql string, args ...any) ([]string, error) {
+	if s.Scope == nil {
+		return nil, errors.New("no case runs a statement outside a transaction")
+	}
+	_, values, err := s.conn.Query(sql, args...)
+	return values, err
 }
 
 func (s scripted) Transaction(ctx context.Context, commit bool, f func(script.Environment) error) error {
-	conn, err := s.Database(ctx)
-	if err != nil {
+	if _, err := s.Query(ctx, "BEGIN"); err != nil {
 		return err
 	}
-	tx, err := conn.Begin(ctx)
-	if err != nil {
-		return err
+	end, failure := "COMMIT", f(s)
+	if failure != nil || !commit {
+		end = "ROLLBACK"
 	}
-	if err := f(s); err != nil || !commit {
-		return errors.Join(err, tx.Rollback(ctx))
+	_, err := s.Query(ctx, end)
+	return errors.Join(failure, err)
+}
+
+func (s scripted) Idle(context.Context) {
+	if s.Scope != nil {
+		s.MayDoNothing()
 	}
-	return tx.Commit(ctx)
 }
 
 func (s scripted) Step(_ context.Context, service string, payload []byte) ([]byte, error) {

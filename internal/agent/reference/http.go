@@ -5,9 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
-	"net/http/httptest"
 
 	"github.com/keelwright/keelwright/internal/agent/stream"
 )
@@ -18,29 +16,35 @@ const (
 	refusalHeader  = "keelwright-refusal"
 )
 
-type scopeKey struct{}
+// A Route is a handler that may join. Its scope is nil if the request has no ticket. It returns its response, or fails.
+type Route func(s *Scope, r *http.Request) (status int, body []byte, err error)
 
-// ScopeOf returns that of a request that has joined a transaction, or nil.
-func ScopeOf(r *http.Request) *Scope {
-	s, _ := r.Context().Value(scopeKey{}).(*Scope)
-	return s
-}
-
-// Middleware has a request that carries a ticket join its transaction.
-func (lib *Library) Middleware(next http.Handler) http.Handler {
+// Join wraps a handler. Its part in the caller's transaction begins and ends with it.
+func (lib *Library) Join(route Route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Values(ticketHeader) == nil {
-			next.ServeHTTP(w, r)
-			return
-		}
-		if err := lib.join(w, r, next); err != nil {
+			status, body, _ := route.answer(nil, r) // the response shows the error
+			respond(w, status, body)
+		} else if err := lib.join(w, r, route); err != nil {
 			w.Header().Set(refusalHeader, "unavailable")
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	})
 }
 
-func (lib *Library) join(w http.ResponseWriter, r *http.Request, next http.Handler) error {
+func (route Route) answer(s *Scope, r *http.Request) (status int, body []byte, err error) {
+	if status, body, err = route(s, r); err != nil {
+		return http.StatusInternalServerError, []byte(err.Error()), err
+	}
+	return status, body, nil
+}
+
+func respond(w http.ResponseWriter, status int, body []byte) {
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // a caller that misses it fails its try
+}
+
+func (lib *Library) join(w http.ResponseWriter, r *http.Request, route Route) error {
 	l := lib.awaitLink()
 	if l == nil {
 		return errAgentGone
@@ -51,24 +55,18 @@ func (lib *Library) join(w http.ResponseWriter, r *http.Request, next http.Handl
 	}
 	if joined.Scope == "" {
 		setHeaders(w.Header(), joined.Headers)
-		w.WriteHeader(joined.Status)
-		_, _ = io.WriteString(w, joined.Body) // a caller that misses it fails its try
+		respond(w, joined.Status, []byte(joined.Body))
 		return nil
 	}
 	s := &Scope{link: l, Token: joined.Scope, Client: joined.Client}
-	defer s.release()
-	r = r.Clone(context.WithValue(r.Context(), scopeKey{}, s))
 	r.Header.Del(ticketHeader)
-	held := httptest.NewRecorder() // the receipts go in a header, and are known only when the handler has returned
-	next.ServeHTTP(held, r)
-	ended, err := l.ask(stream.Request{Op: "end", Scope: s.Token, Status: held.Code})
+	status, body, err := route.answer(s, r)
+	ended, err := l.ask(stream.Request{Op: "end", Scope: s.Token, Status: status, Error: report(err), MayDoNothing: s.idle})
 	if err != nil {
 		return err
 	}
-	maps.Copy(w.Header(), held.Header())
 	setHeaders(w.Header(), ended.Headers)
-	w.WriteHeader(held.Code)
-	_, _ = w.Write(held.Body.Bytes()) // likewise
+	respond(w, status, body)
 	return nil
 }
 

@@ -5,7 +5,6 @@ package reference
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +16,6 @@ import (
 const (
 	reconnectPause = 20 * time.Millisecond
 	connectWait    = 2 * time.Second // of a request, while the agent is away
-
-	// poolSize is above what the agent can use, so the wait for room is the agent's, which has a limit.
-	poolSize = 1024
 )
 
 // A Handler handles a payload, and returns its result.
@@ -27,14 +23,15 @@ type Handler func(s *Scope, payload []byte) ([]byte, error)
 
 // A Library is a process's connection to its agent.
 type Library struct {
+	pool    *pgxpool.Pool
 	handler Handler
 	link    atomic.Pointer[link]
 }
 
 // Open connects in the background, and again whenever the connection breaks, until ctx ends. The handler
-// takes the payloads of all the agent's services, and may be nil.
-func Open(ctx context.Context, socket string, handler Handler) *Library {
-	lib := &Library{handler: handler}
+// takes the payloads of all the agent's services, and may be nil. So may the pool, which is from [NewPool].
+func Open(ctx context.Context, socket string, pool *pgxpool.Pool, handler Handler) *Library {
+	lib := &Library{pool: pool, handler: handler}
 	go func() {
 		for ctx.Err() == nil {
 			_ = lib.stayConnected(ctx, socket) // requests report that there is no connection
@@ -48,22 +45,15 @@ func Open(ctx context.Context, socket string, handler Handler) *Library {
 func (lib *Library) Connected() bool { return lib.link.Load() != nil }
 
 func (lib *Library) stayConnected(ctx context.Context, socket string) error {
-	l, err := dial(ctx, socket, lib.handle)
+	l, err := dial(ctx, socket, lib.pool, lib.handle)
 	if err != nil {
 		return err
 	}
 	defer l.socket.Close()
 	defer context.AfterFunc(ctx, func() { l.socket.Close() })()
-	hello, err := l.ask(stream.Request{Op: "hello", Version: stream.Version})
+	hello, err := l.ask(stream.Request{Op: "hello", Version: stream.Version, Lends: lib.pool != nil})
 	if err != nil {
 		return err
-	}
-	if d := hello.Database; d != nil {
-		url := fmt.Sprintf("postgres://%s:%s@%s:%d/%s?sslmode=disable&pool_max_conns=%d", d.User, d.Password, d.Host, d.Port, d.Name, poolSize)
-		if l.database, err = pgxpool.New(ctx, url); err != nil {
-			return err
-		}
-		defer func() { go l.database.Close() }() // it waits for handlers
 	}
 	if lib.handler != nil && hello.Services != nil {
 		if _, err := l.ask(stream.Request{Op: "serve", Services: hello.Services}); err != nil {

@@ -15,12 +15,13 @@ import (
 
 var errAgentGone = errors.New("the connection to the Keelwright agent has closed")
 
-// A link is one connection to the agent. Scopes and database connections belong to it, and end with it.
+// A link is one connection to the agent. Scopes and loans belong to it, and end with it.
 type link struct {
-	socket   net.Conn
-	out      *stream.Writer
-	closed   chan struct{}
-	database *pgxpool.Pool // nil if the agent has none
+	socket net.Conn
+	out    *stream.Writer
+	closed chan struct{}
+	pool   *pgxpool.Pool    // nil if the application has none
+	loans  map[uint64]*loan // for the goroutine that reads
 
 	mu      sync.Mutex
 	lastID  uint64
@@ -37,6 +38,11 @@ type waiter struct {
 func (l *link) read(onHandle func(*stream.Message)) {
 	defer close(l.closed)
 	defer l.socket.Close()
+	defer func() {
+		for _, lent := range l.loans {
+			go lent.giveBack(true)
+		}
+	}()
 	lines := bufio.NewScanner(l.socket)
 	lines.Buffer(make([]byte, 64<<10), stream.MaxLineBytes)
 	for lines.Scan() {
@@ -44,8 +50,12 @@ func (l *link) read(onHandle func(*stream.Message)) {
 		if json.Unmarshal(lines.Bytes(), m) != nil {
 			return
 		}
-		if m.Event == "handle" {
+		switch m.Event {
+		case "handle":
 			go onHandle(m)
+			continue
+		case "sql", "return":
+			l.onLoan(m)
 			continue
 		}
 		l.mu.Lock()
@@ -93,12 +103,12 @@ func (l *link) ask(r stream.Request) (*stream.Message, error) {
 	return m, err
 }
 
-func dial(ctx context.Context, path string, onHandle func(*link, *stream.Message)) (*link, error) {
+func dial(ctx context.Context, path string, pool *pgxpool.Pool, onHandle func(*link, *stream.Message)) (*link, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "unix", path)
 	if err != nil {
 		return nil, err
 	}
-	l := &link{socket: socket, out: stream.NewWriter(), closed: make(chan struct{}), waiting: map[uint64]*waiter{}}
+	l := &link{socket: socket, pool: pool, loans: map[uint64]*loan{}, out: stream.NewWriter(), closed: make(chan struct{}), waiting: map[uint64]*waiter{}}
 	go l.read(func(m *stream.Message) { onHandle(l, m) })
 	go l.out.Run(socket, l.closed) // if a write fails, so does the next read
 	return l, nil

@@ -1,25 +1,22 @@
 package reference
 
 import (
-	"context"
 	"errors"
-	"fmt"
-
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
+	"sync/atomic"
 
 	"github.com/keelwright/keelwright/internal/agent/stream"
 )
 
-// A Scope is what a function or a handler is given. Only Step and Send are safe for concurrent use.
+// A Scope is what a function or a handler is given. Only Step, Send and Conn are safe for concurrent use.
 type Scope struct {
 	Token  string
 	Client string       // in a handler
 	Trace  stream.Trace // in a handler of payloads
 
 	link   *link
-	conn   *pgxpool.Conn
+	conns  atomic.Uint64
 	values map[string][]byte
+	idle   bool
 }
 
 // Decline returns an error that votes no, and gives the client the reason.
@@ -44,6 +41,9 @@ func (s *Scope) Step(service string, payload []byte) ([]byte, error) {
 	return reply.Result, nil
 }
 
+// MayDoNothing lets a handler succeed without a statement or a call.
+func (s *Scope) MayDoNothing() { s.idle = true }
+
 // SetResult adds a value to the result of run.
 func (s *Scope) SetResult(name string, value []byte) {
 	if s.values == nil {
@@ -52,33 +52,7 @@ func (s *Scope) SetResult(name string, value []byte) {
 	s.values[name] = value
 }
 
-// Database returns a connection whose statements are part of the transaction.
-func (s *Scope) Database(ctx context.Context) (*pgx.Conn, error) {
-	if s.link.database == nil {
-		return nil, errors.New("the agent has no database")
-	}
-	if s.conn == nil {
-		conn, err := s.link.database.Acquire(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if _, err := conn.Exec(ctx, fmt.Sprintf("SET keelwright.scope = '%s'", s.Token)); err != nil {
-			conn.Release()
-			return nil, err
-		}
-		s.conn = conn
-	}
-	return s.conn.Conn(), nil
-}
-
-func (s *Scope) release() {
-	if s.conn != nil {
-		s.conn.Release()
-	}
-}
-
 func (s *Scope) end(r stream.Request) {
-	r.Op, r.Scope = "end", s.Token
+	r.Op, r.Scope, r.MayDoNothing = "end", s.Token, s.idle
 	s.link.out.Send(&r)
-	s.release()
 }

@@ -133,7 +133,10 @@ func play(ctx context.Context, role, profile, socket string) (err error) {
 	case "service":
 		return keelwright.Serve(ctx, profile, idleStore{})
 	case "application":
-		reference.Open(ctx, socket, func(_ *reference.Scope, payload []byte) ([]byte, error) { return payload, nil })
+		reference.Open(ctx, socket, nil, func(s *reference.Scope, payload []byte) ([]byte, error) {
+			s.MayDoNothing()
+			return payload, nil
+		})
 		<-ctx.Done()
 		return nil
 	case "service's agent":

@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -57,14 +56,21 @@ func (h *handlers) set(c *connection, services []string) {
 	}
 }
 
-// pick returns each of a service's connections in turn.
-func (h *handlers) pick(giveUp <-chan struct{}, service string) (*connection, error) {
+// has reports whether a connection takes a service's payloads.
+func (h *handlers) has(c *connection, service string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Contains(h.of[service], c)
+}
+
+// pick returns each of a service's connections in turn, or nil if it has none.
+func (h *handlers) pick(giveUp <-chan struct{}, service string) *connection {
 	for {
 		h.mu.Lock()
 		if takers := h.of[service]; len(takers) > 0 {
 			defer h.mu.Unlock()
 			h.turn++
-			return takers[h.turn%len(takers)], nil
+			return takers[h.turn%len(takers)]
 		}
 		mayWait := time.Since(h.changed) < reconnectWait
 		h.mu.Unlock()
@@ -75,6 +81,6 @@ func (h *handlers) pick(giveUp <-chan struct{}, service string) (*connection, er
 			case <-giveUp:
 			}
 		}
-		return nil, fmt.Errorf("the agent of %s is up, but no application has connected to it to handle payloads", service)
+		return nil
 	}
 }

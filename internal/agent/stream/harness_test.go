@@ -56,7 +56,7 @@ func serve(t testing.TB, cluster *keelwrighttest.Cluster, services ...string) (s
 }
 
 func connect(t testing.TB, socket string, handler reference.Handler) *reference.Library {
-	lib := reference.Open(t.Context(), socket, handler)
+	lib := reference.Open(t.Context(), socket, nil, handler)
 	for !lib.Connected() {
 		time.Sleep(time.Millisecond)
 	}

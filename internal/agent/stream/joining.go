@@ -29,7 +29,7 @@ func (c *connection) join(r *Request) *Error {
 	c.spawn(func() {
 		limit, cancel := context.WithTimeout(c.ctx, joinLimit)
 		defer cancel()
-		ctx, call, err := c.Service.Admit(limit, r.Ticket, r.Request)
+		ctx, call, err := c.Service.Admit(c.asCaller(limit), r.Ticket, r.Request)
 		if err != nil {
 			c.reply(r, refusal(err))
 			return

@@ -37,7 +37,7 @@ func dial(t *testing.T, path string) *raw {
 
 func greet(t *testing.T, path string) *raw {
 	r := dial(t, path)
-	r.ask(`{"id":1,"op":"hello","version":1}`)
+	r.ask(`{"id":1,"op":"hello","version":2}`)
 	return r
 }
 
@@ -89,7 +89,7 @@ func TestProtocol(t *testing.T) {
 	t.Run("bad input gets a clear error", func(t *testing.T) {
 		r := dial(t, client)
 		r.wantError(r.ask(`{"id":1,"op":"commit"}`), stream.Protocol, "the first request must be")
-		r.wantError(r.ask(`{"id":1,"op":"hello","version":2}`), stream.Protocol, "version 2")
+		r.wantError(r.ask(`{"id":1,"op":"hello","version":1}`), stream.Protocol, "speaks version 1 of the protocol, and this agent version 2")
 		r = greet(t, client)
 		for line, words := range map[string]string{
 			`{"id":2,"op":"comit"}`:                                        `no operation "comit"`,
@@ -202,7 +202,10 @@ func TestProtocol(t *testing.T) {
 		}
 		seen := map[string]bool{}
 		for _, name := range []string{"one", "two"} {
-			connect(t, yard, func(*reference.Scope, []byte) ([]byte, error) { return []byte(name), nil })
+			connect(t, yard, func(s *reference.Scope, _ []byte) ([]byte, error) {
+				s.MayDoNothing()
+				return []byte(name), nil
+			})
 		}
 		for range 2 {
 			result, err := exec()

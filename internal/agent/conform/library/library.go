@@ -30,7 +30,7 @@ type testCase struct {
 
 // Run reports each case as it ends. If any fails, it keeps the processes' logs and returns their folder.
 func Run(ctx context.Context, cfg Config, report func(conform.Result)) (logs string, err error) {
-	cases := slices.DeleteFunc(slices.Concat(clientCases, participantCases, joiningCases, killCases),
+	cases := slices.DeleteFunc(slices.Concat(clientCases, participantCases, joiningCases, boundaryCases, killCases),
 		func(c testCase) bool { return cfg.Only != nil && !cfg.Only.MatchString(c.name) })
 	if len(cases) == 0 {
 		return "", fmt.Errorf("no case matches %q", cfg.Only)

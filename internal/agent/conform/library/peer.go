@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -42,12 +43,15 @@ func (p *peer) start(ctx context.Context, w *world) error {
 		return err
 	}
 	p.db = store.DB(service)
-	handler := script.Handler(func(*http.Request) script.Environment { return environment{db: p.db} })
 	p.http = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_ = kwhttp.Join(r, func(ctx context.Context) error { // the handler answers a failure with a status
-			keelwright.MayDoNothing(ctx)
-			handler.ServeHTTP(w, r.WithContext(ctx))
-			return nil
+		_ = kwhttp.Join(r, func(ctx context.Context) error { // the response shows any error
+			status, body, err := script.Respond(r.WithContext(ctx), environment{db: p.db})
+			if err != nil {
+				status, body = http.StatusInternalServerError, []byte(err.Error())
+			}
+			w.WriteHeader(status)
+			_, _ = w.Write(body) // it fails only if the caller has gone
+			return err
 		})
 	}))
 	kwhttp.Install(p.http.Config, service)
@@ -108,17 +112,23 @@ type environment struct {
 	db       *sql.DB
 }
 
-func (e environment) Query(ctx context.Context, query string, args ...any) (value string, err error) {
+// Query takes only statements that give at most one value, which is a number.
+func (e environment) Query(ctx context.Context, query string, args ...any) (_ []string, err error) {
+	var n int64
 	switch {
+	case len(args) > 0 && e.handlers != nil:
+		err = e.handlers.QueryRow(ctx, query, args...).Scan(&n)
+	case len(args) > 0:
+		err = e.db.QueryRowContext(ctx, query, args...).Scan(&n)
 	case e.handlers != nil:
-		return script.Query(ctx, e.handlers, query, args...)
-	case len(args) == 0:
+		_, err = e.handlers.Exec(ctx, query)
+	default:
 		_, err = e.db.ExecContext(ctx, query)
-		return "", err
 	}
-	err = e.db.QueryRowContext(ctx, query, args...).Scan(&value)
-	return value, err
+	return []string{strconv.FormatInt(n, 10)}, err
 }
+
+func (environment) Idle(ctx context.Context) { keelwright.MayDoNothing(ctx) }
 
 func (environment) Transaction(context.Context, bool, func(script.Environment) error) error {
 	return errors.New("no case has the service in Go open a database transaction")

@@ -50,6 +50,9 @@ type action = script.Action
 
 func of(actions ...action) string { return encode(append([]action{}, actions...)) }
 
+// handling is the script of a handler, which may be one that only echoes.
+func handling(actions ...action) string { return of(append([]action{{Do: "idle"}}, actions...)...) }
+
 func echo(text string) action            { return action{Do: "echo", Text: text} }
 func statement(sql string) action        { return action{Do: "sql", Text: sql} }
 func decline(reason string) action       { return action{Do: "decline", Text: reason} }
@@ -58,14 +61,14 @@ func sleep(d time.Duration) action       { return action{Do: "sleep", Ms: int(d.
 func try(actions ...action) action       { return action{Do: "try", Script: of(actions...)} }
 func committed(in ...action) action      { return action{Do: "commit", Script: of(in...)} }
 func rolledBack(in ...action) action     { return action{Do: "rollback", Script: of(in...)} }
-func op(s string, a ...action) script.Op { return script.Op{Service: s, Payload: of(a...)} }
+func op(s string, a ...action) script.Op { return script.Op{Service: s, Payload: handling(a...)} }
 
 func step(service string, actions ...action) action {
-	return action{Do: "step", Service: service, Script: of(actions...)}
+	return action{Do: "step", Service: service, Script: handling(actions...)}
 }
 
 func call(service, url string, actions ...action) action {
-	return action{Do: "call", Service: service, URL: url, Script: of(actions...)}
+	return action{Do: "call", Service: service, URL: url, Script: handling(actions...)}
 }
 
 func commit(ops ...script.Op) script.Order { return script.Order{Op: "commit", Ops: ops} }
@@ -113,9 +116,11 @@ func (t *trial) eventually(what string, holds func() bool) {
 
 // settle waits until no service holds a part or has work open.
 func (t *trial) settle() {
-	t.eventually("all locks are released", func() bool {
-		return t.count(`SELECT count(*) FROM pg_locks l JOIN pg_class c ON c.oid = l.relation WHERE relname = 'counts'`) == 0
-	})
+	t.eventually("all locks are released", func() bool { return t.locks() == 0 })
+}
+
+func (t *trial) locks() int {
+	return t.count(`SELECT count(*) FROM pg_locks l JOIN pg_class c ON c.oid = l.relation WHERE relname = 'counts'`)
 }
 
 func (t *trial) stored(service, name string) int {

@@ -41,6 +41,7 @@ type world struct {
 type node struct {
 	*world
 	name, service, address string
+	suffix                 string // tells apart the logs of applications that share an agent
 	agent, app             *subprocess.Process
 }
 
@@ -105,7 +106,7 @@ func (n *node) spawn() (err error) {
 	}
 	if err == nil && (n.app == nil || !n.app.Running()) {
 		_, port, _ := net.SplitHostPort(n.address)
-		n.app, err = n.cluster.SpawnProgram("application-"+n.name, "env",
+		n.app, err = n.cluster.SpawnProgram("application-"+n.name+n.suffix, "env",
 			slices.Concat([]string{"KEELWRIGHT_TEST_DATABASE=" + n.server.DSN(n.service)}, n.cfg.Command, []string{socket, port})...)
 	}
 	return err

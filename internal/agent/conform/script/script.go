@@ -9,10 +9,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/keelwright/keelwright/internal/agent/stream"
 )
@@ -69,8 +68,10 @@ func Texts(values map[string][]byte) map[string]string {
 
 // An Environment is a library, as a function or a handler sees it.
 type Environment interface {
-	// Query returns the statement's one value if it has arguments, and otherwise nothing.
-	Query(ctx context.Context, sql string, args ...any) (string, error)
+	// Query returns the values in the statement's rows, as text.
+	Query(ctx context.Context, sql string, args ...any) ([]string, error)
+	// Idle says that the handler may do nothing.
+	Idle(context.Context)
 	Transaction(ctx context.Context, commit bool, f func(Environment) error) error
 	Step(ctx context.Context, service string, payload []byte) ([]byte, error)
 	Post(ctx context.Context, service, url string, body []byte) (status int, reply []byte, err error)
@@ -110,9 +111,17 @@ func (a Action) do(ctx context.Context, env Environment, words *[]string) (word 
 	case "echo":
 		return a.Text, nil
 	case "add":
-		return env.Query(ctx, add, a.Text)
+		values, err := env.Query(ctx, add, a.Text)
+		return strings.Join(values, " "), err
 	case "sql":
-		return env.Query(ctx, a.Text)
+		_, err := env.Query(ctx, a.Text)
+		return "", err
+	case "value":
+		values, err := env.Query(ctx, a.Text)
+		return strings.Join(values, " "), err
+	case "idle":
+		env.Idle(ctx)
+		return "", nil
 	case "commit", "rollback":
 		return "", env.Transaction(ctx, a.Do == "commit", func(env Environment) error { return run(ctx, env, a.Script, words) })
 	case "try":
@@ -144,36 +153,15 @@ func (a Action) do(ctx context.Context, env Environment, words *[]string) (word 
 	return "", fmt.Errorf("there is no action %q", a.Do)
 }
 
-// Handler is POST /script.
-func Handler(environment func(*http.Request) Environment) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, err := io.ReadAll(r.Body)
-		if err == nil {
-			body, err = Run(r.Context(), environment(r), body)
-		}
-		switch {
-		case err == nil:
-			_, _ = w.Write(body) // it fails only if the caller has gone
-		case r.URL.RawQuery == "failure=404":
-			http.Error(w, err.Error(), http.StatusNotFound)
-		default:
-			http.Error(w, err.Error(), http.StatusInternalServerError)
-		}
-	})
-}
-
-// A Querier is a connection or a transaction of pgx.
-type Querier interface {
-	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
-}
-
-// Query implements that of [Environment] with pgx.
-func Query(ctx context.Context, q Querier, sql string, args ...any) (string, error) {
-	rows, _ := q.Query(ctx, sql, args...) // the rows repeat any error
-	if len(args) == 0 {
-		rows.Close()
-		return "", rows.Err()
+// Respond is the handler of POST /script.
+func Respond(r *http.Request, env Environment) (status int, body []byte, err error) {
+	if body, err = io.ReadAll(r.Body); err == nil {
+		body, err = Run(r.Context(), env, body)
 	}
-	n, err := pgx.CollectOneRow(rows, pgx.RowTo[int64])
-	return fmt.Sprint(n), err
+	if err == nil {
+		return http.StatusOK, body, nil
+	} else if status, notAsked := strconv.Atoi(r.URL.Query().Get("failure")); notAsked == nil {
+		return status, []byte(err.Error()), nil
+	}
+	return 0, nil, err
 }

@@ -1,0 +1,114 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/postgres"
+)
+
+// refusedState is the SQLSTATE of the agent's own refusals: invalid_transaction_state.
+const refusedState = "25000"
+
+var errNotLent = malformed(`the library had not said that it "lends" connections when this transaction's work began: give it the application's pool before it serves`)
+
+// A guest is what the application takes for one connection to its database.
+type guest struct {
+	sync.Mutex
+	*postgres.Guest
+	failed bool // its last statement left the session in a failed transaction
+}
+
+// state is what the server would say of the guest's transaction.
+func (g *guest) state() string {
+	switch {
+	case g.Guest == nil || !g.InTransaction():
+		g.failed = false
+		return "I"
+	case g.failed:
+		return "E"
+	}
+	return "T"
+}
+
+// borrow says which loan the scope's statements will run on.
+func (s *scope) borrow(*Request) *Message {
+	_, _, w, err := s.enterLent()
+	if err != nil {
+		return &Message{Error: s.databaseError(err)}
+	}
+	return &Message{Loan: w.loan.number}
+}
+
+func (s *scope) enterLent() (context.Context, *keelwright.Call, *work, error) {
+	ctx, call, w, err := s.enter()
+	if err == nil && w.loan == nil {
+		err = errNotLent
+	}
+	return ctx, call, w, err
+}
+
+// query gives one of the application's statements its turn on the borrowed connection.
+func (s *scope) query(r *Request) *Message {
+	found, _ := s.guests.LoadOrStore(r.Conn, new(guest))
+	g := found.(*guest)
+	g.Lock()
+	defer g.Unlock()
+	tag, err := s.runQuery(g, r)
+	if err != nil {
+		return &Message{State: g.state(), Error: s.databaseError(err)}
+	}
+	return &Message{State: g.state(), Text: tag}
+}
+
+func (s *scope) runQuery(g *guest, r *Request) (tag string, err error) {
+	ctx, call, w, err := s.enterLent()
+	if err != nil {
+		return "", err
+	}
+	if g.Guest == nil {
+		made, err := postgres.NewGuest(ctx, call, w.Work)
+		if err != nil {
+			return "", err
+		}
+		g.Guest = made
+	}
+	args := make([]any, len(r.Strings))
+	for i, text := range r.Strings {
+		args[i] = text
+	}
+	return g.Do(r.Text, args, w.loan.Status, func(ctx context.Context) error {
+		_, err := w.loan.exchange(ctx, &Message{ID: r.ID, Event: "run", Loan: w.loan.number})
+		g.failed = w.loan.Status() == 'E'
+		return err
+	})
+}
+
+// databaseError words a statement's error for the library, and remembers a lock conflict.
+func (s *scope) databaseError(err error) *Error {
+	if err == errNotLent {
+		return errNotLent
+	}
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok {
+		e = &pgconn.PgError{Code: refusedState, Message: err.Error()}
+	}
+	if e.Code == "55P03" || e.Code == "40P01" || errors.Is(err, keelwright.ErrConflict) {
+		s.conflict.Store(true)
+	}
+	return &Error{Kind: Database, Cause: e.Code, Message: e.Message}
+}
+
+// hasOpenTransaction may be called only while the scope has no request in progress.
+func (s *scope) hasOpenTransaction() bool {
+	for _, g := range s.guests.Range {
+		if g.(*guest).state() != "I" {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,111 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/postgres"
+)
+
+// A work is one transaction's work at the agent's service. It belongs to one library from its beginning, since
+// it runs on a connection that is in that library's process.
+type work struct {
+	keelwright.Work
+	began  time.Time
+	holder *connection // nil if no library was there to take it, which is enough to keep a key
+	loan   *loan       // nil if the work is on one of the agent's own connections, and so can have no statements
+}
+
+// A borrower is a store that can do work on an application's connection.
+type borrower interface {
+	BeginOn(context.Context, postgres.Loan, string, keelwright.WorkInfo) (keelwright.Work, error)
+}
+
+type callerKey struct{}
+
+// asCaller marks a context as that of a library's joined request or statement.
+func (c *connection) asCaller(ctx context.Context) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+// Begin implements [keelwright.WorkStore].
+func (s *store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	w, err := s.begin(ctx, service, info)
+	if err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func (s *store) begin(ctx context.Context, service string, info keelwright.WorkInfo) (_ *work, err error) {
+	w := &work{began: time.Now()}
+	if w.holder, _ = ctx.Value(callerKey{}).(*connection); w.holder == nil {
+		w.holder = s.server.handlers.pick(ctx.Done(), service)
+	}
+	if records, ok := s.WorkStore.(borrower); ok && w.holder != nil && w.holder.lends.Load() {
+		w.loan = w.holder.newLoan()
+		w.Work, err = records.BeginOn(ctx, w.loan, service, info)
+	} else {
+		w.Work, err = s.WorkStore.Begin(ctx, service, info)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// CheckCaller is asked by [keelwright.Service.Join]. A call that it turns away leaves no trace, and may be sent again.
+func (w *work) CheckCaller(ctx context.Context) error {
+	switch {
+	case ctx.Value(callerKey{}) == w.holder:
+		return nil
+	case w.holder == nil || w.holder.ctx.Err() != nil:
+		return errLibraryGone
+	}
+	return keelwright.ErrElsewhere
+}
+
+// Prepare implements [keelwright.Work]. The SDK stops counting the lease here, but the work still depends on the application.
+func (w *work) Prepare(ctx context.Context, req keelwright.Request) error {
+	if w.loan != nil {
+		defer w.loan.endIn(time.Until(w.began.Add(keelwright.Lease + answerGrace))).Stop()
+	}
+	return w.Work.Prepare(ctx, req)
+}
+
+// Discard implements [keelwright.Work].
+func (w *work) Discard() {
+	if w.loan != nil {
+		defer w.loan.endIn(answerGrace).Stop()
+	}
+	w.Work.Discard()
+}
+
+// Call implements [keelwright.Work] by having a library run its handler. It returns as soon as ctx ends,
+// whatever the application does, and the work is then discarded. So a handler that hangs keeps no locks.
+func (w *work) Call(ctx context.Context, req keelwright.Request) error {
+	giveUp := ctx.Done() // first, since asking for it tells the SDK's worker pool that this call blocks
+	c := w.holder
+	switch {
+	case c == nil:
+		return fmt.Errorf("the agent of %s is up, but no application has connected to it to handle payloads", req.Service)
+	case c.ctx.Err() == nil && !c.handlers.has(c, req.Service):
+		return errors.New("an earlier call left this transaction's work in a process that handles no payloads of " + req.Service +
+			": have every process that shares the agent serve them, or use only steps or only joined calls at this service")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // turns away any later statement
+	s := c.scopes.add(ctx, c, payloadHandler, func() (context.Context, *keelwright.Call, *work, error) {
+		return ctx, keelwright.CallFrom(ctx), w, nil
+	})
+	c.send(&Message{Event: "handle", Scope: s.token, Service: req.Service, Payload: req.Payload,
+		Tx: idText(req.Tx), Client: keelwright.ClientName(ctx), Trace: TraceOf(ctx)})
+	end := c.await(s, giveUp)
+	if end.err != nil {
+		return end.err
+	}
+	return req.SetResult(end.request.Result)
+}
