@@ -18,7 +18,8 @@ type Proxy struct {
 	wanted   atomic.Pointer[trap]
 	clients  sync.Map // its keys are the open *clientConn
 
-	losesCancels atomic.Bool
+	losesCancels           atomic.Bool
+	roundTrips, statements atomic.Int64
 }
 
 type trap struct {
@@ -141,8 +142,9 @@ func (p *Proxy) relay(client *clientConn, to Address) {
 	}()
 	client.hangUp = func() { _, _ = client.Close(), server.Close() }
 	p.clients.Store(client, nil)
+	meter := &meter{proxy: p}
 	go func() {
-		if _, _ = io.Copy(client, server); !client.silent.Load() {
+		if _, _ = io.Copy(client, io.TeeReader(server, meter)); !client.silent.Load() {
 			client.hangUp()
 			p.clients.Delete(client)
 		}
@@ -155,6 +157,7 @@ func (p *Proxy) relay(client *clientConn, to Address) {
 		if client.silent.Load() {
 			continue
 		}
+		meter.sent()
 		sent := 0
 		if t := p.wanted.Load(); t != nil && bytes.Contains(buffer[:n], t.text) && p.wanted.CompareAndSwap(t, nil) {
 			if t.cuts {

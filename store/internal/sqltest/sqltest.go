@@ -101,6 +101,8 @@ type Database struct {
 	dialect *Dialect
 	server  *localdb.Server
 	name    string
+
+	readings int // see traffic
 }
 
 const countsTable = `CREATE TABLE counts (k VARCHAR(200) PRIMARY KEY, n BIGINT NOT NULL)`

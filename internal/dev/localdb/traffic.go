@@ -1,0 +1,56 @@
+package localdb
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+)
+
+// Traffic is what has passed through a [Proxy], on all of its connections.
+type Traffic struct {
+	RoundTrips int // the times that a client has sent something after it last heard from the server
+	Statements int // that PostgreSQL has completed or failed; MariaDB counts its own, as Questions
+}
+
+// Since returns what has passed since an earlier reading.
+func (t Traffic) Since(earlier Traffic) Traffic {
+	return Traffic{t.RoundTrips - earlier.RoundTrips, t.Statements - earlier.Statements}
+}
+
+// Traffic reads the proxy's counts.
+func (p *Proxy) Traffic() Traffic {
+	return Traffic{int(p.roundTrips.Load()), int(p.statements.Load())}
+}
+
+// A meter counts one connection's traffic. It is written what the server says, before the client hears that.
+type meter struct {
+	proxy   *Proxy
+	waiting atomic.Bool // the client has spoken last
+	unread  []byte      // the start of a message of PostgreSQL's
+}
+
+func (m *meter) sent() {
+	if !m.waiting.Swap(true) {
+		m.proxy.roundTrips.Add(1)
+	}
+}
+
+func (m *meter) Write(b []byte) (int, error) {
+	if m.waiting.Store(false); m.proxy.Kind != Postgres {
+		return len(b), nil
+	}
+	// A message is a letter, a length that includes itself, and the rest. The refusal of TLS is a letter alone.
+	if m.unread == nil && string(b) == "N" {
+		return len(b), nil
+	}
+	for m.unread = append(m.unread, b...); len(m.unread) >= 5; {
+		size := 1 + int(binary.BigEndian.Uint32(m.unread[1:]))
+		if len(m.unread) < size {
+			break
+		}
+		if m.unread[0] == 'C' || m.unread[0] == 'E' { // CommandComplete or ErrorResponse
+			m.proxy.statements.Add(1)
+		}
+		m.unread = m.unread[size:]
+	}
+	return len(b), nil
+}
