@@ -30,6 +30,7 @@ var (
 	Retention   = Rule{"P2", "retention"}     // an outcome expires no sooner than the retention
 	Refusal     = Rule{"P3", "refusal"}       // after or before a refusal, nothing happens
 	Settles     = Rule{"P4", "settles"}       // nothing is pending through SettleLimit of P4's condition
+	NoFreeze    = Rule{"P4", "no-freeze"}     // with an even group, no healthy service's lock waits for another service
 )
 
 // A Violation is a broken rule.
@@ -44,6 +45,8 @@ type Verdict struct {
 	// Settle is the longest unbroken time that it was pending while P4's condition held.
 	Settle time.Duration
 	Holds  []Hold
+	// Frozen counts the locks that a service under no fault held through SettleLimit in which a majority could talk to it.
+	Frozen int
 	// Unsettled says that it still held a lock or kept a client waiting when the run ended.
 	Unsettled bool
 }
@@ -99,6 +102,7 @@ func (c *Checker) Transaction(events []history.Event) *Verdict {
 	c.safety(events)
 	if c.submit != nil {
 		c.settle(events)
+		c.frozen()
 	}
 	c.steps(events)
 	return &c.verdict

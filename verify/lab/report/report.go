@@ -44,6 +44,7 @@ type Report struct {
 	LongestGap     Millis      `json:"longest_gap_ms"`
 	PeakInDoubt    int         `json:"peak_in_doubt"`
 	Settle         Millis      `json:"settle_ms"`
+	FrozenLocks    int         `json:"frozen_locks"`
 	Ballots        Ballots     `json:"ballots"`
 	PerBooking     PerBooking  `json:"per_booking"`
 	AcceptorRSS    float64     `json:"acceptor_rss_mb"`
@@ -176,7 +177,7 @@ func (r *Report) rows() []row {
 		{"wait", r.Wait.String()},
 		{"cold wait", r.ColdWait.String()},
 		{"bystanders", fmt.Sprintf("%v; worst second's p99 %v ms, longest gap %v ms", r.BystanderWait, r.WorstSecondP99, r.LongestGap)},
-		{"locks", fmt.Sprintf("%v; at most %d transactions in doubt", r.Lock, r.PeakInDoubt)},
+		{"locks", fmt.Sprintf("%v; at most %d transactions in doubt; %d frozen", r.Lock, r.PeakInDoubt, r.FrozenLocks)},
 		{"settling", fmt.Sprintf("%v ms at most; %d transactions unsettled at the end", r.Settle, r.Unsettled)},
 		{"ballots", fmt.Sprintf("mean %.2f, max %d, over %d transactions", r.Ballots.Mean, r.Ballots.Max, r.Ballots.Transactions)},
 		{"per booking", fmt.Sprintf("%.1f packets, %.0f bytes, %.3f acceptor syncs, %.3f service syncs, %.1f context switches, %.0f µs of acceptor CPU, %.0f µs in all",

@@ -23,6 +23,7 @@ type transactionTally struct {
 	settle                                 time.Duration
 	lock                                   *distribution
 	ballots                                Ballots
+	frozen                                 int
 	ballotsTotal                           int
 	doubts                                 [][]edge // by second
 	spans                                  []check.Span
@@ -62,6 +63,7 @@ func (a *analysis) transactions(h *history.History) error {
 		r.LookedUp += t.lookedUp
 		r.Unsettled += t.unsettled
 		r.ViolationsTotal += t.violated
+		r.FrozenLocks += t.frozen
 		r.Settle = max(r.Settle, millis(t.settle))
 		r.Ballots.Max = max(r.Ballots.Max, t.ballots.Max)
 		r.Ballots.Transactions += t.ballots.Transactions
@@ -85,6 +87,7 @@ func (t *transactionTally) addVerdict(verdict *check.Verdict, events []history.E
 	}
 	t.violated += len(verdict.Violations)
 	t.settle = max(t.settle, verdict.Settle)
+	t.frozen += verdict.Frozen
 	if verdict.Unsettled {
 		t.unsettled++
 	}
