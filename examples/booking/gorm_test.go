@@ -106,12 +106,13 @@ func openGORM(t *testing.T, cluster *keelwrighttest.Cluster, server *localdb.Ser
 	if server.Kind == localdb.MariaDB {
 		openDB, suffix = mysql.OpenDB, fmt.Sprint("&parseTime=true&interpolateParams=", prepared)
 		dialector = func(dsn string, pool gorm.ConnPool) gorm.Dialector {
-			return gormmysql.New(gormmysql.Config{DSN: dsn, Conn: pool})
+			return gormmysql.New(gormmysql.Config{DSN: dsn, Conn: pool, SkipInitializeWithVersion: true})
 		}
 	}
 	open := func(d gorm.Dialector) *gorm.DB {
 		db := get(gorm.Open(d, &gorm.Config{PrepareStmt: prepared, TranslateError: true, Logger: logger.Discard}))
 		t.Cleanup(func() { do(get(db.DB()).Close()) })
+		db = db.WithContext(keelwright.Outside(t.Context()))
 		do(db.AutoMigrate(&Shipper{}, &Container{}))
 		return db
 	}
