@@ -20,6 +20,7 @@ const MaxKeyBytes = 256
 // Key gives the work an idempotency key, which is claimed in one service's store as part of the
 // transaction. Within the cluster's retention at most one try with that key commits, whichever
 // process or client makes it. Every other applies nothing, and returns the first one's [Result].
+// A client of another name gets [ErrUnknown] in place of that, unless the service has [WithSharedKeys].
 //
 // A try that aborts leaves no claim. An error other than [ErrUnknown] means that no earlier try with
 // the key has committed or can, even one whose client has crashed. After ErrUnknown, try again with the key.

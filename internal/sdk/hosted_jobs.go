@@ -52,7 +52,7 @@ func (x *Step) Execute(ctx context.Context, h *Host, began func(Work)) (reply st
 			return err
 		}
 		if began(work); x.Kind == steps.Reserve {
-			reply.Value, reply.Found, err = h.reserve(ctx, work, x.Service, string(x.Data))
+			reply.Value, reply.Found, err = h.reserve(ctx, work, x.Service, string(x.Data), x.Info.Client)
 			return err
 		}
 		err = h.store.Call(ctx, work, Request{Part: protocol.Part{Service: x.Service}, Payload: x.Data, Priority: x.Info.Priority, Result: &x.result})

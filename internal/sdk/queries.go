@@ -24,11 +24,13 @@ func (h *Host) query(key steps.Key, r steps.Request, route steps.Route) {
 // check answers whether a key has been committed, unless a try has it reserved.
 func (h *Host) check(q *steps.Query, service, key string) {
 	reply, err := h.read(q.Client, service, func(ctx context.Context, work Work) ([]byte, bool, error) {
-		return h.reserve(ctx, work, service, key)
+		return h.reserve(ctx, work, service, key, q.Client)
 	})
 	switch route := h.queries.End(q); {
 	case err == nil:
 		h.respond(route, reply.Encode())
+	case errors.Is(err, errAnothersKey): // which asking again would not mend
+		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: service, Reason: err.Error()}))
 	case !errors.Is(err, ErrConflict):
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Failed, Service: service, Reason: err.Error()}))
 	}

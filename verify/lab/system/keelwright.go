@@ -105,7 +105,8 @@ func (p product) Accept(ctx context.Context, n Node, opts AcceptOptions) error {
 }
 
 func (p product) Serve(ctx context.Context, n Node, store keelwright.Store, trace keelwright.Trace) error {
-	return keelwright.Serve(ctx, n.Profile(), store, keelwright.WithLogger(p.logger), keelwright.WithTrace(trace))
+	return keelwright.Serve(ctx, n.Profile(), store, keelwright.WithLogger(p.logger), keelwright.WithTrace(trace),
+		keelwright.WithSharedKeys()) // the clients retry each other's bookings
 }
 
 func (p product) Dial(ctx context.Context, n Node, trace keelwright.Trace) (Client, error) {
