@@ -324,7 +324,7 @@ func grpcProtocol(name string, streaming bool) protocol {
 			if service != nil {
 				opts = kwgrpc.ServerOptions(service, opts...)
 			}
-			server, listener := grpc.NewServer(opts...), must(net.Listen("tcp", "127.0.0.1:0"))
+			server, listener := grpc.NewServer(opts...), listen()
 			grpc_health_v1.RegisterHealthServer(server, health{handle: handle})
 			go server.Serve(listener)
 			t.Cleanup(server.Stop)
@@ -345,6 +345,8 @@ func grpcProtocol(name string, streaming bool) protocol {
 		},
 	}
 }
+
+func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
 
 func must[T any](v T, err error) T {
 	check(err)

@@ -25,7 +25,7 @@ import (
 
 // cutter relays TCP. It breaks the first connection after so many bytes of the reply.
 func cutter(t *testing.T, to string, after int64) (address string) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := listen()
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for first := true; ; first = false {
@@ -168,7 +168,7 @@ func TestARunWhoseHTTPReplyEndedOnlyWithItsConnectionDoesNotCommit(t *testing.T)
 }
 
 func serveGRPC(t *testing.T, participant *keelwright.Service, handle func(context.Context, string) error, opts ...grpc.ServerOption) (address string) {
-	server, listener := grpc.NewServer(kwgrpc.ServerOptions(participant, opts...)...), must(net.Listen("tcp", "127.0.0.1:0"))
+	server, listener := grpc.NewServer(kwgrpc.ServerOptions(participant, opts...)...), listen()
 	grpc_health_v1.RegisterHealthServer(server, wordyHealth{health{handle: handle}})
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
