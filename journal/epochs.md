@@ -34,7 +34,7 @@ nothing below this epoch", and a list records only which services appear in it. 
 lists and not single commits, but only those of the half minute before it left, and only on disk.
 
 What we got wrong: a commit that was still running was missing from the store's list of what it held, yet not covered
-by the sync that followed. Review found it; see `docs/internals/bugs.md`.
+by the sync that followed. Review found it; see `earlier-bugs.md`.
 
 ## What an acceptor is not told
 

@@ -1,6 +1,6 @@
 # Closing the known misses of P4
 
-At ea3cd28 the guarantees listed several misses that had each been seen once. [bugs.md](../docs/internals/bugs.md) has a test for each that is fixed here.
+At ea3cd28 the guarantees listed several misses that had each been seen once. [bugs.md](earlier-bugs.md) has a test for each that is fixed here.
 
 ## A group that has retired, though its heir has forgotten
 

@@ -235,7 +235,7 @@ An independent reviewer, who wrote none of the code, read every changed test, ch
 Copied into 136a0c2, the tests for all eight defects fail there, and for the right reason: the late catching up, two bad disks of five,
 the replaced machine, every disk's last writes, many restarts, the member that could not find a replacement, the early `replace`, and the pause taken for congestion.
 
-The review found no wrong answer within F bad disks. Beyond F it found three silences, mended by 32fcc44 and 1d1ea08 and listed in [the ledger](../docs/internals/bugs.md).
+The review found no wrong answer within F bad disks. Beyond F it found three silences, mended by 32fcc44 and 1d1ea08 and listed in [the ledger](earlier-bugs.md).
 
 ### Seed 3795
 

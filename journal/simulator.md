@@ -1,7 +1,7 @@
 # The simulator
 
 It runs the real core, log and link on seeded time, and checks the promises as the customer words them. The bugs that it
-found are in `docs/internals/bugs.md`.
+found are in `earlier-bugs.md`.
 
 ## What is real
 

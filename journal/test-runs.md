@@ -35,7 +35,7 @@ The acceptors lost power half a second apart, with whatever they had not synced.
 ## Seeds that fail
 
 The first was found at 4ce47d0. The others failed in the same way at 0648242 and 455cf84. The causes are from reading the traces. The first three fail at ea3cd28, and all are now fixed.
-Seeds shift with the code, so each of those has a test of its own in [bugs.md](../docs/internals/bugs.md).
+Seeds shift with the code, so each of those has a test of its own in [bugs.md](earlier-bugs.md).
 
 | seed | the check says | what the trace shows |
 | --- | --- | --- |

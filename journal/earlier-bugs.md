@@ -1,17 +1,17 @@
 # Bugs found
 
-These were found up to `df0bf7a`. Each later one has [a file in the journal](../../journal/bugs/README.md).
+These were found up to `df0bf7a`. Each later one has [a file in the journal](bugs/README.md).
 
 Each command fails without the fix and passes with it, except that a run of real processes finds its bug only by chance.
-*The same* means as in the row above. P1 to P4 are [the promises](../concepts/guarantees.md#the-promises), and the core's [`doc.go`](../../internal/protocol/doc.go) defines the protocol's words.
-A few tests' names still have [older words](../../journal/README.md).
+*The same* means as in the row above. P1 to P4 are [the promises](../docs/concepts/guarantees.md#the-promises), and the core's [`doc.go`](../internal/protocol/doc.go) defines the protocol's words.
+A few tests' names still have [older words](README.md).
 
 | what went wrong | found by | fixed by | to reproduce |
 | --- | --- | --- | --- |
-| After a restart on machines that were short of CPU, the closing of an epoch and the recoveries of its transactions outbid each other again and again, amid a flood of probes. Locks were held for up to 9.3 s (P4). It is now rare, and not gone. | the lab, draws 52031, 52036 and 52041 | acceptor: keep closings and recoveries from outbidding each other under load; see the [journal](../../journal/closings-under-load.md) | `go test ./internal/protocol/acceptor -run 'OutbidClosing\|InPeace'` |
+| After a restart on machines that were short of CPU, the closing of an epoch and the recoveries of its transactions outbid each other again and again, amid a flood of probes. Locks were held for up to 9.3 s (P4). It is now rare, and not gone. | the lab, draws 52031, 52036 and 52041 | acceptor: keep closings and recoveries from outbidding each other under load; see the [journal](closings-under-load.md) | `go test ./internal/protocol/acceptor -run 'OutbidClosing\|InPeace'` |
 | The lab could record the eviction of a lock before its grant, and then reported that lock as held for 23 s (P4). The store had let it go. | the lab, draw 52041 on a machine short of CPU, once | lab: record a lock's grant and release in the order in which they were noted | `keelwright-lab draw 52041`, rarely |
 | Acceptors relayed 10 MiB of calls a second for each credential to a link that was full, however far behind it fell. On one that 20% loss had made narrow, outcomes queued behind them, and locks were held for 6.7 s (P4). | the lab, draw 51101 with steps | acceptor: relay no calls to a congested link | `go test ./internal/protocol/hostile -run CallsAddNothing` |
-| A restarted acceptor waited for 15 syncs in a row before it answered anybody. With another acceptor down and every sync taking 260 ms, locks were held for 5.6 to 7 s (P4). The embedded store started in the same way. | the lab, draw 7105, also at 136a0c2 | Wait for fewer syncs at a restart (`e1d7384`); see the [journal](../../journal/restarts-on-slow-disks.md) | `go test ./internal/server -run FewSyncs` |
+| A restarted acceptor waited for 15 syncs in a row before it answered anybody. With another acceptor down and every sync taking 260 ms, locks were held for 5.6 to 7 s (P4). The embedded store started in the same way. | the lab, draw 7105, also at 136a0c2 | Wait for fewer syncs at a restart (`e1d7384`); see the [journal](restarts-on-slow-disks.md) | `go test ./internal/server -run FewSyncs` |
 | With one acceptor away, a transaction whose only participants were behind agents and hung in `/prepare` took 5.3 s to abort, since the agent would not ask for a veto meanwhile (P4). | the audit, `agent-resubmission` | agent: ask for a veto while a prepare hangs, and keep a refusal for a caller who hung up | `go test ./internal/agent -run APrepareThatHangs` |
 | The agent forgot a transaction whose refusal never reached the caller, so repeats became lookups that waited for a service that was down. | the audit, `agent-long-absence` | agent: keep a refusal for as long as its transaction would have been | `go run ./verify/audit -run agent-long-absence` |
 | A transaction that was saved before it was submitted could wait in its client's line for 9.8 s while everybody could talk (P4). | review | protocol: bound a saved transaction's wait in line, and remember its roster | `go test ./verify/sim -run SlowLinks` |
@@ -19,9 +19,9 @@ A few tests' names still have [older words](../../journal/README.md).
 | Any client could have epochs spilled before they began, by asking about them while an acceptor was silent. Every transaction in them was then refused, for up to two minutes and long after the client was revoked. | review | Refuse a submission because its epoch is overdue, and never because it is spilled | `go test ./internal/protocol/hostile -run InAdvance` |
 | A service could commit transactions with no client, by reporting that it held a part when nobody had asked. It could so keep every closed list for ever. | review | Ignore a report unless the coordinator has turned to the participants | `go test ./internal/protocol/hostile -run NoListsWithoutAClient` |
 | While an acceptor was away, a service that falsely said "forgotten" or "committed" kept the other participants' locks held, even after it was revoked (P4). | review | Drop what a revoked credential has reported, and begin the recovery again | `go test ./internal/protocol/hostile -run AFalseReport` |
-| A roster could repeat a name, and a repeated inquiry went to every session of its service. With both, one service had 60% of the others' transactions refused. | review | Reject such a roster, and repeat an inquiry to at most five replicas; see the [journal](../../journal/inquiries.md) | `go test ./internal/protocol/hostile -run Inquiries` |
+| A roster could repeat a name, and a repeated inquiry went to every session of its service. With both, one service had 60% of the others' transactions refused. | review | Reject such a roster, and repeat an inquiry to at most five replicas; see the [journal](inquiries.md) | `go test ./internal/protocol/hostile -run Inquiries` |
 | A service could fill epochs with aborts of 4 KiB each while an acceptor was away. Twenty lookups a second in those spilled epochs then wrote 90 MiB a second. | review | Keep less of the aborts' detail in a spilled epoch, and charge a read for what is kept | `go test ./internal/protocol/hostile -run 'WriteLittle\|Bloated'` |
-| While an acceptor was away, the vetoes for invented transactions queued in a slow store ahead of real ones. Behind the agent one decline took 16 s, and the other services kept their locks meanwhile (P4). | review | Queue inquiries about unknown parts in the participant, by credential; see the [journal](../../journal/inquiries.md#in-which-order-they-are-answered) | `go test ./internal/protocol/hostile -run InventedVetoes` |
+| While an acceptor was away, the vetoes for invented transactions queued in a slow store ahead of real ones. Behind the agent one decline took 16 s, and the other services kept their locks meanwhile (P4). | review | Queue inquiries about unknown parts in the participant, by credential; see the [journal](inquiries.md#in-which-order-they-are-answered) | `go test ./internal/protocol/hostile -run InventedVetoes` |
 | A message that its sender may not send was decoded in full before it was ignored. Three a second, each with eight million names, raised the others' p99 to hundreds of milliseconds. | review | Bound the items in a client's or a service's envelope, and count them as work | `go test ./internal/node -run Items` |
 | A commit that had been told became an abort when an acceptor came back with an old disk and another was away (P1, P2). A blackout silenced everybody who could have noticed. | the lab, `blackout-old`; simulator | protocol: let participants stand in for an absent acceptor | `go test ./internal/protocol -run Transcripts/old_disk` |
 | The same after one flipped bit in an acceptor's last log batch, which looks like a torn write. | review | the same | `go test ./internal/server -run FlippedBit` |
@@ -121,14 +121,14 @@ A few tests' names still have [older words](../../journal/README.md).
 | An `add` that was abandoned, as for a mistyped address, stayed in the profiles for good, and every later `revoke` failed for want of that group. | following the documents as a new user | Let an addition that was never started be called off | `go test ./cmd/keelwright -run AMistypedAddition` |
 | While everybody took new keys, a commit could be refused on the word of the one acceptor that had no session with the service, or as "too late" by one whose peers had just hung up. | the rotation test | Refuse nothing while sessions are being renewed | `go test ./internal/protocol -run Transcripts/one_view` |
 | An acceptor with many sessions took 250 ms to repeat its first packet, and ignored the dialer that was still asking. Under loss, a process that could show a disk to be old might miss the second in which a restarted acceptor waited for it. | review | Answer a dialer that has missed the end of its handshake | `go test ./internal/transport -run ALostConfirmation` |
-| Acceptors that were out of reach slowed every step of the handshake with one that was not. With 58 of them and 20% loss in runs, reconnecting took up to 6.4 s (P4). [Some of that remains](../../journal/transport-handshake.md#limits). | review | Keep unreachable listeners from slowing a handshake that is under way | `go test ./internal/transport -run UnreachableListeners` |
+| Acceptors that were out of reach slowed every step of the handshake with one that was not. With 58 of them and 20% loss in runs, reconnecting took up to 6.4 s (P4). [Some of that remains](transport-handshake.md#limits). | review | Keep unreachable listeners from slowing a handshake that is under way | `go test ./internal/transport -run UnreachableListeners` |
 | A transaction that reached an acceptor in the very turn in which it lost its majority was refused as "too late", where another acceptor could have committed it. | review | Pass on a transaction that arrives as the majority is lost | `go test ./internal/protocol/... -run InTheTurn` |
 | While keys were being rotated, two acceptors that each lacked a *different* service were taken for a majority that lacked one, and the client was refused within 10 ms (P3). Nor would it have asked again had it waited. | audit | Believe that a service is down only when a majority name the same one | `go test ./internal/protocol -run Transcripts/views_of` |
 | A client process that was short of CPU ran thousands of calls in each turn, but read only 64 packets. It stopped hearing outcomes that had been decided, for 8 s and until its load ended (P4). | lab, on separate machines | Keep a client that is short of CPU hearing its outcomes | `go test . ./internal/sdk ./internal/transport -run 'FloodOfCalls\|AFullClient'` |
 | A handler that ignored its context kept its locks until it returned, however long ago the transaction had aborted (P4). | lab, `draw` 208, 215, 218 and 221 | Take the locks away from a handler that hangs | `go test ./internal/sdk -run AHungHandler` |
 | A service that followed `docs/reference/agent.md` to the letter on PostgreSQL applied a commit twice, when a slow `/prepare` was overtaken by its twin and the commit (P1). `keelwright conform` passed it, and failed a correct service whose overlapping commits answered "is busy". | review | agent, audit, examples: take part in recovery, and report a lost part; agent: document steps that are right on PostgreSQL, and test them there | `go test ./internal/agent/conform -run EachFlaw` |
 | A stall of a fifth of a second was taken for an outage, so on a busy machine bookings were refused for want of a majority, or of a service, while everything ran. | `scripts/test` on a fresh machine | Wait a second for silence to end, or half of the time that the caller has | `go test ./internal/sdk ./internal/protocol -run 'AStallOf\|Transcripts/stall'` |
-| Acceptors that were short of CPU kept 512 or more transactions each in flight. Once one took a second, its client and services had other acceptors recover it, and that work kept the queues growing by itself. Locks were held for up to 20 s (P4). | lab, three clusters on eight cores | Shed new work while the links are behind; see the [journal](../../journal/starvation.md) | `go test ./verify/sim -run ShortOfCPU` |
+| Acceptors that were short of CPU kept 512 or more transactions each in flight. Once one took a second, its client and services had other acceptors recover it, and that work kept the queues growing by itself. Locks were held for up to 20 s (P4). | lab, three clusters on eight cores | Shed new work while the links are behind; see the [journal](starvation.md) | `go test ./verify/sim -run ShortOfCPU` |
 | A peer that waited 15 ms for a core was suspected every time, and each time its transactions were sent to another. | the same | Give a peer that has just answered late twice as long | `go test ./internal/transport -run KeepsStalling` |
 | With payloads of 2 KB and 30% loss, a client queued four seconds of transactions on one link before it counted as behind, and then asked about them on the same link. Three were decided after 5.02 s (P4). | lab, `draw 9018` | Count the wait that the newest message faces, and ask an acceptor whose link is clear | `go test ./internal/transport ./internal/protocol/client -run 'ABurstThat\|DoesNotQueue'` |
 | An epoch that a client or a service had invented, and that the acceptors took on trust while a member was away, stayed in memory and kept the log from being trimmed, even after the credential was revoked. | simulator, with a hostile client | Move an idle epoch that nobody has confirmed to the archive | `go test ./verify/sim -run AnInventedEpoch` |
@@ -138,11 +138,11 @@ A few tests' names still have [older words](../../journal/README.md).
 | The lab reported a broken P4 for a client whose links it had itself delayed by more than 5 s. | review | lab: owe no answer over a link that the lab has delayed beyond the limit | `go test ./verify/lab/check -run Delayed` |
 | No drawn fault lasted 5 s, so a freeze that ended with its fault could not break P4 in the lab. | review | lab: draw long faults and blackouts, and crash a database with its service | `go test ./verify/lab/scenario -run LongFaults` |
 | A transaction that was saved before it was submitted, as the documents advise, could not be refused, and so nothing held such transactions back under overload (P4). | simulator, short of CPU | Offer it first in a way that can be refused, and keep it in line at the client | `go test ./verify/sim -run ShortOfCPU/saved` |
-| A replica voted for a part that another had prepared and the synchronous standby did not have yet. After a failover, `Commit` returned nil and applied nothing (P1). | review | Report another session's work only after a write of our own has reached the standby, and return `ErrLost`; see the [journal](../../journal/sql-failover.md) | `go test ./store/postgres ./store/mysql -run 'AFailover\|BeforeTheStandby'` |
+| A replica voted for a part that another had prepared and the synchronous standby did not have yet. After a failover, `Commit` returned nil and applied nothing (P1). | review | Report another session's work only after a write of our own has reached the standby, and return `ErrLost`; see the [journal](sql-failover.md) | `go test ./store/postgres ./store/mysql -run 'AFailover\|BeforeTheStandby'` |
 | A wait for the standby that was cancelled, skipped by a setting or timed out was taken for success. With MariaDB's default wait point, `XA PREPARE` did not wait at all (P1). | the tests for the row above | Treat PostgreSQL's warning as an error, and in MariaDB confirm every step | `go test ./store/postgres ./store/mysql -run 'BeforeTheStandby\|NoSetting\|IsAsynchronous'` |
-| A PostgreSQL handler that issued `COMMIT`, or wrote after `ROLLBACK`, kept its change while the client was told that nothing was applied. So did a handler of either store that wrote after it had returned (P1). | review | Fail any commit but the store's own, and end the handler's `Tx` with its transaction; see the [journal](../../journal/handler-commits.md) | `go test ./store/postgres ./store/mysql -run AHandlerCannot` |
-| A service that followed `docs/reference/agent.md` on PostgreSQL voted for a part that its synchronous standby lacked, if the wait for the standby was cancelled. Its `/held` also left out a part whose commit the standby lacked. A failover then lost the vote, or brought the part back (P1). | review | Fail a call whose `COMMIT` brings a warning, and make `/held` write; see the [journal](../../journal/agent-failover.md) | Those steps have gone, since the agent now uses the PostgreSQL store: `go test ./store/postgres -run 'Standby\|Failover'` |
-| A MariaDB handler's write to a MyISAM, Aria or MEMORY table survived an abort in silence, while the client was told that nothing was applied (P1). | review | Refuse such a database at `Open`, and report a rollback that was incomplete; see the [journal](../../journal/handler-commits.md#mariadb) | `go test ./store/mysql -run 'CannotRollBack\|SurvivesARollback'` |
+| A PostgreSQL handler that issued `COMMIT`, or wrote after `ROLLBACK`, kept its change while the client was told that nothing was applied. So did a handler of either store that wrote after it had returned (P1). | review | Fail any commit but the store's own, and end the handler's `Tx` with its transaction; see the [journal](handler-commits.md) | `go test ./store/postgres ./store/mysql -run AHandlerCannot` |
+| A service that followed `docs/reference/agent.md` on PostgreSQL voted for a part that its synchronous standby lacked, if the wait for the standby was cancelled. Its `/held` also left out a part whose commit the standby lacked. A failover then lost the vote, or brought the part back (P1). | review | Fail a call whose `COMMIT` brings a warning, and make `/held` write; see the [journal](agent-failover.md) | Those steps have gone, since the agent now uses the PostgreSQL store: `go test ./store/postgres -run 'Standby\|Failover'` |
+| A MariaDB handler's write to a MyISAM, Aria or MEMORY table survived an abort in silence, while the client was told that nothing was applied (P1). | review | Refuse such a database at `Open`, and report a rollback that was incomplete; see the [journal](handler-commits.md#mariadb) | `go test ./store/mysql -run 'CannotRollBack\|SurvivesARollback'` |
 | Once an epoch had closed, `keelwright tx` and the console gave the cause of each of its aborts as "abandoned", whatever it had been. | review | Give no cause for an abort when none is known | `go test ./internal/server -run NoCauseIsGiven` |
 | The console said "Healthy" while services were down. | review | Count the services in the console's headline | `go test ./cmd/keelwright -run ConsoleInABrowser` |
 | A service that was issued after `init` was forgotten if it was down while the acceptors restarted, so its bookings were *invalid* instead of *refused*. | review | Keep a list of the services that have connected | `go test ./cmd/keelwright -run IssuedLater` |
@@ -156,16 +156,16 @@ A few tests' names still have [older words](../../journal/README.md).
 | The lab chose the ids to look up by their last byte, which had come to name the first service. Most runs looked up almost nothing, and a build whose every lookup answered *aborted* passed. | review | lab: look up a fair sample, and fail a run that looked nothing up | `go test ./verify/lab/... -run 'AreSampled\|NoAnsweredLookup'` |
 | An added group that lost every disk after the older groups had retired took itself to be still joining. It took no transactions, and `keelwright add` refused to let it in again. | simulator, seed 27566324 at 136a0c2 | Let `add` proceed for a joining group that has no older one left | `go test ./cmd/keelwright -run LostTwoDisks` |
 | An acceptor whose disk was old, and not noticed, took 25 s to catch up with everybody well. A second bad disk in that time split a booking (P1, P2). | the lab, `two-disks` and draws 3227 and 4462 | protocol: catch up after every restart | `go test ./internal/protocol -run Transcripts/second_bad_disk` |
-| A group of five survived only one bad disk. With two, four acceptors that had no record aborted a commit that the fifth still had (P1). | review | quorum: survive F bad disks in a group of 2F+1; see the [journal](../../journal/f-bad-disks.md) | `go test ./internal/protocol -run Transcripts/two_bad_disks_of_five` |
-| A machine that had been replaced was switched on again and kept running, since nobody dialled it and it dialled nobody. With a member whose log was damaged it formed a quorum, and a service applied what the client had been told was aborted (P1). The simulator had hidden this by switching the machine off. | review | node: keep a replaced machine out, and let members dial both ways; see the [journal](../../journal/replaced-machines.md) | `go test ./internal/server -run AReplaced` |
+| A group of five survived only one bad disk. With two, four acceptors that had no record aborted a commit that the fifth still had (P1). | review | quorum: survive F bad disks in a group of 2F+1; see the [journal](f-bad-disks.md) | `go test ./internal/protocol -run Transcripts/two_bad_disks_of_five` |
+| A machine that had been replaced was switched on again and kept running, since nobody dialled it and it dialled nobody. With a member whose log was damaged it formed a quorum, and a service applied what the client had been told was aborted (P1). The simulator had hidden this by switching the machine off. | review | node: keep a replaced machine out, and let members dial both ways; see the [journal](replaced-machines.md) | `go test ./internal/server -run AReplaced` |
 | After a `replace`, a lower member that lost its log could not find the new machine, so a majority ran and decided nothing (P4). The simulator had hidden this by repeating the layout for ever. | review | The same change | `go test ./internal/server -run 'StillFindsAReplacement\|BothPeers'` |
-| When every disk lost its last writes, a commit that one service had applied was aborted for the others, although they could have been asked, and nothing was logged. | review | protocol: ask the participants before aborting what every disk may have lost; see the [journal](../../journal/f-bad-disks.md#beyond-f) | `go test ./internal/protocol ./internal/server -run 'Transcripts/every_disk_loses\|LosingTheLast'` |
+| When every disk lost its last writes, a commit that one service had applied was aborted for the others, although they could have been asked, and nothing was logged. | review | protocol: ask the participants before aborting what every disk may have lost; see the [journal](f-bad-disks.md#beyond-f) | `go test ./internal/protocol ./internal/server -run 'Transcripts/every_disk_loses\|LosingTheLast'` |
 | An acceptor that resumed after a pause took the age of its unacknowledged messages for congestion, and refused what came back to it. Each refusal narrowed a client's window for all acceptors, and about 5,000 bookings were refused at peak. | the lab, `pauses` | transport: do not take a pause of our own for congestion | `go test ./internal/transport -run PausesOfOurOwn` |
 | After 256 restarts, which a crash loop reaches in five minutes, a whole disk counted as lost. If all three looped, locks stayed for good (P4). | review | protocol: let no number of restarts lose a disk | `go test ./internal/protocol/... -run ManyRestarts` |
 | `replace` went ahead while a member that had lost its disk was still catching up, if that member had restarted since. Epochs were lost for good. | review | growth: let replace wait for catching up, and see a lost disk past a restart | `go test ./internal/server -run 'ReplaceIsRefused\|ReplaceWaits'` |
 | Uptime is saved only at checkpoints, so after a blackout the times at which epochs had ended could lie 4 s in the future, and catching up waited for them. | review | protocol: keep uptime from going back behind a series' marks | `go test ./internal/protocol/... -run CatchesUpWithin5s` |
 | A group that had lost every disk retired while somebody was waiting for one of its transactions. No member knew that series, so the wait was not counted, and the successor could not show it to the operator. | review of simulator seed 3795, with a prototype of the link | Count those transactions too, before a retirement | `go test ./internal/protocol/... -run ThatEveryDiskLost` |
-| The simulator demanded that a successor answer for an epoch that its predecessor had lost with a majority of its disks. It did not demand that of the predecessor. | simulator, seed 3795 at 136a0c2 with a prototype of the link | Let the successor owe no more than the retired group did; see the [journal](../../journal/review-of-changed-checks.md#seed-3795) | `go test ./verify/sim -run ASuccessorOwes` |
+| The simulator demanded that a successor answer for an epoch that its predecessor had lost with a majority of its disks. It did not demand that of the predecessor. | simulator, seed 3795 at 136a0c2 with a prototype of the link | Let the successor owe no more than the retired group did; see the [journal](review-of-changed-checks.md#seed-3795) | `go test ./verify/sim -run ASuccessorOwes` |
 | While participants were being asked, a service could still commit transactions that no client had submitted, and so keep lists beyond its share. | review | Ignore the word of a service that is over its share, if it is the only participant | `go test ./internal/protocol/... -run CommitsNothingByItself` |
 | When every disk lost its last writes, a lookup after the epoch had closed said *aborted* for an applied transaction, and locks in a series that was lost altogether stayed held. Neither was logged. | review | Log a warning that names the transaction | `go test ./internal/protocol -run Transcripts/every_disk_loses` |
 | A try with an idempotency key was told *invalid*, which means that the key is free, although an earlier try had committed. It took a mistake in its operations, a credential that may not address the key's service, or one acceptor that had not heard of that service. | review | Let only the service say that a key is free | `go test ./internal/sdk -run CanSayThatAKeyIsFree` |
@@ -182,17 +182,17 @@ A few tests' names still have [older words](../../journal/README.md).
 | While a service was being stopped, acceptors dated its absence from its last disconnection, long before. So new transactions were refused at once, and did not wait their second for it to come back (P3). | audit, `steps-restarts`, seed 3744885328 | Date the absence from when it begins to leave | `go test ./internal/protocol -run Transcripts/graceful` |
 | A report that a part is held could wait for its sync while the part was aborted and a late prepare took it again. `Trace.Vote` then told of a vote for the second prepare, which no sync had covered yet. What was sent was right. | audit, `slice`, seed 316779870, on a machine short of CPU | Remember which part a report speaks of | `go test ./internal/protocol/participant -run NoVoteForItsNextPrepare` |
 | A call whose context ended within milliseconds was refused with the last reason that an acceptor gave, and so blamed an outage after a moment's silence (P3). | audit, `rotation`, seed 1424863132 | Within 200 ms, give the deadline as the reason | `go test ./internal/protocol/client -run BlamesNoOutage` |
-| A service's credential that claimed a veto to two acceptors and voted prepared to the third turned a told abort into a commit, in a healthy cluster (P1). It still can while an acceptor is away. | the simulator, seed 8003858 at ea3cd28 | Keep the value of ballot 0 that a majority reports; see the [journal](../../journal/a-participant-that-lies.md) | `go test ./internal/protocol -run Transcripts/service_votes_both_ways` |
+| A service's credential that claimed a veto to two acceptors and voted prepared to the third turned a told abort into a commit, in a healthy cluster (P1). It still can while an acceptor is away. | the simulator, seed 8003858 at ea3cd28 | Keep the value of ballot 0 that a majority reports; see the [journal](a-participant-that-lies.md) | `go test ./internal/protocol -run Transcripts/service_votes_both_ways` |
 | A participant that learned of an abort while its part waited for a sync still voted prepared. | the same | Vote no, and do not report the part as held | `go test ./internal/protocol -run Transcripts/no_yes` |
 | After a blackout, a retired group's successor could say that it was still retiring. A restarted service then asked nobody about its part from that group (P4). | the simulator, seed 1009015136 at ea3cd28 | Ask the successor when a retiring group is silent | `go test ./internal/protocol/participant -run TheSuccessorIsAsked` |
 | Acceptors deferred for a whole vote deadline of their own to a coordinator that was cut off and could not finish its ballot. A client waited 5.004 s (P4). | the simulator, seed 8025013 at ea3cd28 | Give a rival's ballot half a second, or more under load | `go test ./internal/protocol -run Transcripts/coordinator_cut_off` |
-| Handlers that hung in MariaDB were killed at the same moment, which stalled the server's kill for two seconds. Their locks lasted 5.1 s (P4). | audit, `sql-hung`, seed 607731451 | Take turns to kill; see the [journal](../../journal/known-misses.md#a-kill-that-stalls) | `go test ./store/mysql -run EvictedTogether` |
+| Handlers that hung in MariaDB were killed at the same moment, which stalled the server's kill for two seconds. Their locks lasted 5.1 s (P4). | audit, `sql-hung`, seed 607731451 | Take turns to kill; see the [journal](known-misses.md#a-kill-that-stalls) | `go test ./store/mysql -run EvictedTogether` |
 | With a new key, a service closed each session before it dialled the next, and that acceptor refused its transactions meanwhile. | audit, `rotation`, seed 1424863132 | Begin the new session first | `go test ./internal/node -run RotatedKey` |
 | A submission late in the lease, and then a service that hung, kept a lock for 5.4 s while everybody could talk (P4). | review | Count the vote deadline from the first call | `go test ./internal/sdk -run LateSubmission` |
 | A used ticket could run its handler again for 30 s, once its work had been forgotten. Only another replica, or a restarted one, now admits it. | review | Remember admitted tickets until they are too old | `go test ./internal/sdk -run UsedTicket` |
 | A closing that was under way when an acceptor died pinned the log for eight million records. At peak a survivor's disk reached 1.8 GB, where 0.5 GB was needed. | the lab, six minutes away | acceptor: give up a closing that has lost a member | `go test ./internal/protocol/hostile -run PinTheLog` |
 | A client that was short of CPU sent transactions seconds after it should have refused them. One was answered after 4.8 s, which left P4 no slack. | the lab, three clusters on eight cores | Under overload, send nothing that has waited for as long as it may (`b87944f`) | `go test ./internal/protocol/client -run StarvedClient` |
-| After a blackout on slow disks, the closing of an epoch and the recoveries of its transactions outbid each other again and again. Locks were held for over 9 s (P4). | the simulator, with a script | Put off a closing for its epoch's recoveries, and time duels by the longest recent lag; see the [journal](../../journal/closings-under-load.md) | `go test ./verify/sim -run BlackoutOnSlowDisks` |
+| After a blackout on slow disks, the closing of an epoch and the recoveries of its transactions outbid each other again and again. Locks were held for over 9 s (P4). | the simulator, with a script | Put off a closing for its epoch's recoveries, and time duels by the longest recent lag; see the [journal](closings-under-load.md) | `go test ./verify/sim -run BlackoutOnSlowDisks` |
 | The agent's proxy took the last words of a comment for a statement. `-- nothing to commit` committed the application's transaction, and a statement after a comment that ended in a carriage return was dropped in silence. | review | Match a comment to the end of its line | `go test ./internal/agent -run TheProxy/answers` |
 | A replica that was cut off in the middle of a round trip to PostgreSQL kept its row locks until TCP gave up, since the server's idle limit does not run there (P4). Queued statements made that likelier. | review | Have each review end the store's sessions that have waited 3 s for their client | `go test ./store/postgres -run CutOffInARoundTrip` |
 | One service's credential, by saying that it was short of CPU and answering late, could have an acceptor hold every service's messages for 12 ms, and draw all clients to one coordinator. | review | Take one sample from each credential in a window, and leave out the largest | `go test ./internal/transport -run OneCredentialCannot` |
@@ -205,3 +205,74 @@ A few tests' names still have [older words](../../journal/README.md).
 | In Java, a statement that had been made before the transaction, on a connection of the wrapped data source, ran inside it and committed at once. It stayed after an abort. | review | Refuse it, as a new statement is | `sdk/java/test -Dtest='ClientTest#aStatementFromBefore*'` |
 | After `rotate-ca --finish`, neither `replace` nor `revoke --force` by name revoked the external certificates of an acceptor's machine that was itself a replacement. Its generation had left the ledger. | review | Also take the generation from the list of acceptors | `go test ./internal/ops/provision -run LedgerHasForgotten` |
 | `revoke` accepted the key of an external issuer's root, and shut nobody out. | review | Refuse it, and say what to do | `go test ./internal/config -run RootOfAnExternalIssuer` |
+
+## Fixed between ea3cd28 and 28b0bb78
+
+This was the changelog's list. [Each has a file](bugs/README.md).
+
+- Told commits were lost if a store was once served with another cluster's profile, or if its PostgreSQL database was moved by a dump under a running service.
+- In PostgreSQL, a handler's deferred triggers ran without its role and settings under `Exec` or with a key, and a read beside a transaction ran with that transaction's.
+- In MariaDB, joined connections could commit each other's user variables, a failed `INSERT` could undo a bulk load, and a prepared statement read a rounded `FLOAT`.
+- In the reservation store, the parts of one batch could together pass a limit that a `Custom` or a trigger checked. Such a batch is now slower. After a logical restore, a held key with an enum in it could be taken twice.
+- In Java, a pool's `autosave` was dropped, and a result set from before a transaction could write outside it. In the libraries, a read could see what closing another connection had rolled back.
+- The reservation store declined good parts when others in their batch failed. `mariadb-dump` stopped a service, and a paused relay could stop the outbox.
+- In Java, an abort undid the writes of a `ForkJoinPool`'s tasks that its thread had run while it waited.
+- Through the agent, a pool for another server's database of the same name wrote to the agent's, and a pool's empty setting or `extra_float_digits` was dropped, as was one that only an extension or a parameter's default reads. Python and TypeScript kept a pool's old settings after `ALTER ROLE`, and a joined handler's `Decline` gave a 500 that did not abort the try.
+- In PostgreSQL, a jump of the server's clock could hide a routine's lost write to a locked row. So each vote takes one more round trip, and the reservation store runs a step twice if it may reach code that catches every error. A routine that caught `query_canceled` could lose its write there too.
+- In PostgreSQL, a migration during joined work could lose a setting or a write, and some calls of an unknown extension were not refused. `postgres.Open` now refuses a pooler that drops its settings.
+- While an acceptor was away, slow stores or an acceptor that was cut off from the services held locks for over five seconds. So did a failover with round trips of 600 ms. A service whose store has been slow now stops a handler sooner, but leaves it 2.2 s.
+- A transaction from an epoch that no acceptor in reach had heard of was refused for want of a majority. It is now refused as stale.
+- Half of a joined handler could commit in an Express application behind the middleware, in another copy of Express, or in a callback of `param`. Through the agent, more spellings of a reset gave the agent's `DateStyle` or role.
+- Half of a joined handler could commit under Koa or a bundled Fastify, or in Go if middleware answered while it was still running. Through the agent, `DateStyle` set to `'default'` gave the agent's value.
+- In the libraries, half of a joined handler could commit if its server error was overwritten, or if Express never answered its error. In Python, more kinds of middleware in front are kept from writing.
+- `Await` could wait for a missing acceptor, although its client had just been told that the transaction committed.
+- While one acceptor's disk was nearly full, a stall of 35 ms at another had new transactions refused as *busy*. If another's disk hung for good, none was refused, and the first could fill.
+- In MariaDB, the store overlooked a line of SQL that followed an empty `--` comment, an `UPDATE` after `SET STATEMENT` or `mysql.Patiently`, and some unusual spellings. A write to a MyISAM table could then survive an abort. Both SQL stores now refuse the rare spellings that they cannot be sure of.
+- In MariaDB, the store gave no votes after a switchover that left the old primary's connections open. In PostgreSQL, `pg_logical_emit_message` was undone beside a handler's own open transaction.
+- In MariaDB, a trigger, a package, a text of `EXECUTE` or `SQL%ROWCOUNT` could get a wrong count for the statement before it.
+- In MariaDB, a step or a joined statement that met a lock could commit wrong values of `LAST_INSERT_ID()` or of a user variable. `DELETE IGNORE` could skip a row whose child was locked, and any `DELETE` that had met a lock could do nothing if the server was slow. A handler could commit half of a procedure that met a lock after it had returned rows.
+- In PostgreSQL, a function that catches every error could give a wrong answer beside the handler's open transaction, if it locked a row. A short write could keep an embedded store from opening.
+- A replaced machine that returned could have one service apply a transaction that another had discarded and forgotten, or that a client had been told was aborted. That answer now waits for one of its services, if the transaction is older than a replacement.
+- A service that had accepted such a machine's commit could still discard its part, as after the retention. It now keeps the part, and logs an error.
+- A client that looked up 16,384 invented ids could keep `force` from committing any disputed abort of their epoch.
+- After such a flood, a lying service could have `force` overrule an abort once the retention had passed, or fill an acceptor's memory with disputes.
+- After a majority of disks were lost, a client's lookup kept `retire` waiting, and so did a service that had voted no. `force` was refused for a part whose list a successor had lost.
+- A successor that lost every disk forgot the groups that it answers for. The authority's file now lists them, and `add` or `retire` reminds it.
+- Around a retirement, one group could tell a client *aborted* while an operator had the other commit a disputed abort.
+- After every disk had lost its last writes, a commit could be called aborted though a service that had applied it was up, or only slow. So could one that a replaced machine had made. One service's credential could occupy an acceptor.
+- In MariaDB, a write survived an abort if its table had just become MyISAM. In PostgreSQL, a joined call lost a setting behind an operator, a cast or a policy, or if its service died as it voted. Each MariaDB statement now takes another round trip, and a joined vote in PostgreSQL another flush.
+- A copy of a store took half of its original's work. `Await` confirmed parts that a restored store had lost. A name that a stolen key had taken could not be freed by revoking it. A routine rotation or a revocation let in a former store, a known copy or another cluster's store, and ended a dispute.
+- A client could make two transactions with one id. A lying service could have `force` overrule an abort, and a retired group's successor took the opposite order.
+- Middleware in front of Keelwright's could write outside the transaction. A joined call could get another connection's last insert id, or lose a setting that a routine made.
+- A joined handler that threw, panicked or timed out could commit its first half, if its caller ignored the answer. A status of 408, or of 500 or more, now aborts the try, as do the like codes of gRPC. Upgrade an agent and its library together, or their joined calls fail.
+- An HTTP handler that panicked could commit its first half, if middleware recovered. After a change between the two PostgreSQL stores, idempotency keys expired within minutes.
+- After every disk of a group was lost, nothing named the parts that had to be forced. A service now logs each part that it has held for ten seconds.
+- A string that held `keelwright:trusted`, or another `sql_mode` or `standard_conforming_strings`, could get SQL past the stores unread.
+- The reservation store could delete the wrong row on an abort, or vote for a part whose commit or abort would fail.
+- A restored, emptied, doubled or lying store could change an outcome. A restored store now keeps a part whose outcome has expired, for `keelwright force`.
+- A joined call could commit twice or by halves after a cut reply, and interceptors, executors and earlier connections could write outside the transaction, in all four languages.
+- The SQL stores could commit half a part, vote on a server that does not sync, pass a session's state to the next transaction, or vote for a part that they could not finish.
+- In PostgreSQL, a large object or a notification that a `SELECT` made beside the handler's open transaction was dropped with no error. It now waits, as a write does.
+- In a joined call, a function's write could be dropped with no error, in a read-only transaction or beside another.
+- In PostgreSQL, a routine that catches every error could lose its write to a locked row if it was new, or in a cast, a domain, another language or a renamed table.
+- In the reservation store, a trigger or a default that catches every error could lose its write to a locked row. In a joined call, `SET CONSTRAINTS` outlasted its transaction.
+- A routine that catches every error could swallow MariaDB's refusal of its `ROLLBACK`, or either database's lock time-out, so that half of its change committed.
+- The PostgreSQL store now cancels a wait for a lock itself, so that no routine can hide one or decline for it. It opens one more connection for that.
+- In PostgreSQL, joined SQL that reaches a function in C is refused, since that could lose a setting, unless its extension is a well-known one or it is marked `keelwright:trusted`. A transaction gets a conflict if a migration brings such code into its reach while it runs.
+- In the reservation store, a trigger that catches every error could decline a part for a row that was only locked.
+- Inside a transaction, a TypeScript pool lost the type parsers that its listeners had set, and every library lost its `application_name`.
+- In PostgreSQL, maintenance of two of the store's tables at once could keep a dead replica's parts held. So could maintenance that began during a review, in MariaDB too.
+- The reservation store did nothing on PostgreSQL 18. The outbox could publish one key's events out of order.
+- Acceptors and the embedded store deleted files that looked damaged. Acceptors now set them aside, and refuse new work before a needed disk fills; see `keelwright_disk_spare_bytes`.
+- `replace` could give away one disk too many, and `force` could report success too early, or twice with opposite outcomes.
+- A revocation could be undone from an old copy of the authority, or by returning to an earlier CA. The commands could print a private key.
+- A cluster from the Helm chart could keep locks after one lost disk.
+- Locks or answers took over five seconds with hundreds of services on a starved machine, on long links and slow disks, after a silent database failover, and while an acceptor was away.
+- Locks could take over five seconds on long links when a coordinator died or restarted at once.
+- While an acceptor was away and a service was slow, the other acceptors could outbid each other without end.
+- A used ticket could run its handler again at the same replica.
+- Locks or answers could take more than five seconds after a blackout, behind a coordinator that was cut off, after a late submission, or when handlers hung together in MariaDB.
+- A replica that was cut off in the middle of a round trip to PostgreSQL kept its row locks until TCP gave up.
+- A restarted service could keep its locks for a transaction of a group that had retired.
+- Exchanging a key could cause brief refusals, because the old session ended before the new one began.
+- If an acceptor died while an epoch was being closed, the others could not trim their logs, and their disks grew.
