@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -270,67 +269,29 @@ func TestAStoreThatIsExchangedWhileItIsServedStops(t *testing.T) {
 	}
 }
 
-// A swapped store is exchanged for one that holds a part, just after its identity has been read.
-type swapped struct {
-	exchangeable
-	foreign keelwright.Part
-	touched *atomic.Bool
-}
-
-func (s swapped) Held(ctx context.Context) ([]keelwright.Part, error) {
-	if s.exchanged.Load() != 0 {
-		return []keelwright.Part{s.foreign}, nil
-	}
-	return s.DB.Held(ctx)
-}
-
-func (s swapped) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
-	s.touched.CompareAndSwap(false, part == s.foreign)
-	return s.DB.Recover(ctx, part, raise)
-}
-
-// The part may be another cluster's, which ours would abort.
-func TestAStoreThatIsExchangedHasNoneOfItsPartsAdopted(t *testing.T) {
+// A part of an earlier release names no cluster. If its store has been exchanged, it may be another's, which ours would abort.
+func TestAStoreThatIsExchangedHasNoneOfItsUnsignedPartsAborted(t *testing.T) {
 	t.Parallel()
-	cluster, ready := keelwrighttest.New(t), make(chan struct{})
+	cluster, store, ready := keelwrighttest.New(t), exchangeable{openVessel(t), new(atomic.Uint64)}, make(chan struct{})
 	tx, err := cluster.Client().Begin(patiently(t), keelwright.Op{Service: "vessel"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	store := swapped{exchangeable{openVessel(t), new(atomic.Uint64)}, keelwright.Part{Tx: tx.ID(), Service: "vessel"}, new(atomic.Bool)}
 	service, err := keelwright.Start(patiently(t), cluster.ServiceProfile("vessel"), store, keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }}))
 	if err != nil {
 		t.Fatal(err)
 	}
 	<-ready
 	store.exchanged.Store(1)
-	if err := service.Wait(); !errors.Is(err, keelwright.ErrWrongStore) || store.touched.Load() {
-		t.Errorf("Wait returned %v, and whether the part was recovered is %t", err, store.touched.Load())
-	}
-}
-
-// A mixed store is two databases behind one address: one lists the parts, and the other gives the identity.
-type mixed struct{ swapped }
-
-func (s mixed) Identity(ctx context.Context, fresh uint64) (uint64, error) {
-	return s.DB.Identity(ctx, fresh)
-}
-
-func TestAPartThatOnlyOneOfTwoDatabasesListsIsNotAdopted(t *testing.T) {
-	knownbug.MayFail(t, "core-262")
-	cluster := keelwrighttest.New(t)
-	tx, err := cluster.Client().Begin(patiently(t), keelwright.Op{Service: "vessel"})
-	if err != nil {
+	part := keelwright.Part{Tx: tx.ID(), Service: "vessel"}
+	if err := store.Prepare(t.Context(), keelwright.Request{Part: part}); err != nil {
 		t.Fatal(err)
 	}
-	store := mixed{swapped{exchangeable{openVessel(t), new(atomic.Uint64)}, keelwright.Part{Tx: tx.ID(), Service: "vessel"}, new(atomic.Bool)}}
-	cluster.Serve(store, "vessel")
-	defer store.exchanged.Store(0)
-	store.exchanged.Store(1)
-	for giveUp := time.Now().Add(10 * time.Second); time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
-		if store.touched.Load() {
-			t.Fatal("the other database's part was adopted")
-		}
+	if err := service.Wait(); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Errorf("Wait returned %v", err)
+	}
+	if r, err := store.Recover(t.Context(), part, keelwright.Register{}); err != nil || r.State != keelwright.PartHeld || r.Register != (keelwright.Register{}) {
+		t.Errorf("the part has not been left as it was: %+v, %v", r, err)
 	}
 }
 

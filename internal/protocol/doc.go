@@ -28,6 +28,7 @@
 //	quorum       when enough parties have answered
 //	membership   which disks may have forgotten, and so how each answer counts
 //	retention    when a list of outcomes may be dropped
+//	identity     which store may speak for a service
 //
 // Nowhere in these two, which none of the above may import:
 //

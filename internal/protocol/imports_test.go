@@ -16,13 +16,14 @@ var roles = []string{"acceptor", "client", "participant"}
 // The packages in which a mistake gives a wrong answer must not depend on those that are only tuned.
 func TestImportsPointDown(t *testing.T) {
 	const core = "github.com/keelwright/keelwright/internal/protocol"
-	belowRoles := []string{".", "paxos", "quorum", "membership", "retention", "flow", "flow/routing"}
+	belowRoles := []string{".", "paxos", "quorum", "membership", "retention", "identity", "flow", "flow/routing"}
 	mayImport := map[string][]string{
 		".":            nil,
 		"quorum":       nil,
 		"paxos":        {".", "quorum"},
 		"membership":   {".", "quorum"},
 		"retention":    {"."},
+		"identity":     {"."},
 		"flow":         {"."},
 		"flow/routing": {".", "flow"},
 		"acceptor":     belowRoles,
