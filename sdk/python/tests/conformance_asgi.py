@@ -3,14 +3,16 @@
 import asyncio
 import json
 import sys
-from contextlib import nullcontext
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass, replace
 from typing import Any
 
 import httpx
 import psycopg
+import psycopg_pool
 import uvicorn
-from scripts import ADD, answer, failure, options, payloads, perform_plain
+from scripts import ADD, POOL, URL, answer, failure, options, payloads, perform_plain
 from starlette.applications import Starlette
 from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
@@ -22,14 +24,18 @@ import keelwright.httpx
 import keelwright.psycopg
 import keelwright.asgi
 
+# Starlette would give a handler for Exception itself only what has passed all middleware.
+FAILURES = RuntimeError, keelwright.Decline, keelwright.KeelwrightError, psycopg.Error
+
 kw = keelwright.aio.Keelwright(sys.argv[1])
+pool = psycopg_pool.AsyncConnectionPool(URL, connection_class=keelwright.psycopg.AsyncConnection, open=False, **POOL)
+database = keelwright.psycopg.AsyncDatabase(kw, pool)
 connections = httpx.AsyncHTTPTransport()
 
 
 @dataclass
 class Script:
-    tx: keelwright.aio.Transaction | None = None
-    traceparent: str = ""
+    tx: keelwright.Handle
     db: psycopg.AsyncConnection[Any] | None = None
 
     async def run(self, script: str | bytes) -> str:
@@ -41,15 +47,17 @@ class Script:
         for action in json.loads(script or "[]") or []:
             inner = action.get("script", "")
             match action["do"]:
-                case "add" | "sql":
-                    borrowed: Any = nullcontext(self.db) if self.db else await keelwright.psycopg.connect_async()
+                case "add" | "sql" | "value":
+                    borrowed: Any = nullcontext(self.db) if self.db else database.connection(self.tx)
                     async with borrowed as db:
                         if action["do"] == "add":
                             words.append(str((await (await db.execute(ADD, [action["text"]])).fetchall())[0][0]))
+                        elif action["do"] == "value":
+                            words.append((await (await db.execute(action["text"])).fetchall())[0][0])
                         else:
                             await db.execute(action["text"])
                 case "commit" | "rollback":
-                    async with await keelwright.psycopg.connect_async() as db, db.transaction(force_rollback=action["do"] == "rollback"):
+                    async with database.connection(self.tx) as db, db.transaction(force_rollback=action["do"] == "rollback"):
                         await replace(self, db=db).perform(inner, words)
                 case "try":
                     try:
@@ -57,29 +65,36 @@ class Script:
                     except Exception:
                         words.append("caught")
                 case "step":
-                    assert self.tx
+                    assert isinstance(self.tx, keelwright.aio.Transaction)
                     words.append((await self.tx.step(action["service"], inner)).decode())
                 case "call":
                     client = httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport(action["service"], connections))
-                    response = await client.post(action["url"], content=inner)
+                    response = await client.post(action["url"], content=inner, extensions={"keelwright": self.tx})
                     if response.status_code != 200:
                         raise RuntimeError(f"status {response.status_code}: {response.text}")
                     words.append(response.text)
                 case "sleep":
                     await asyncio.sleep(action["ms"] / 1000)
                 case _:
-                    words.append(perform_plain(action, self.traceparent))
+                    words.append(perform_plain(action, self.tx))
 
 
 async def ready(_: Request) -> Response:
     return Response(status_code=200 if kw.connected else 503)
 
 
-async def script(request: Request) -> Response:
+@keelwright.joined
+async def script(tx: keelwright.Handle, request: Request) -> Response:
     try:
-        return Response(await Script().run(await request.body()))
+        return Response(await Script(tx).run(await request.body()))
     except Exception as error:
-        return Response(str(error), int(request.query_params.get("failure", 500)))
+        if "failure" not in request.query_params:
+            raise
+        return Response(str(error), int(request.query_params["failure"]))
+
+
+async def explain(_: Request, error: Exception) -> Response:
+    return Response(str(error), 500)
 
 
 async def client(request: Request) -> Response:
@@ -106,15 +121,18 @@ async def obey(order: Any) -> dict[str, Any]:
 
 
 async def handle(part: keelwright.Part) -> str:
-    return await Script(traceparent=part.trace.get("traceparent", "")).run(part.payload)
+    return await Script(part).run(part.payload)
 
 
-async def serve() -> None:
+@asynccontextmanager
+async def lifespan(_: Starlette) -> AsyncIterator[None]:
+    await pool.open()
     if services := await kw.services():
         await kw.serve(dict.fromkeys(services, handle))
+    yield
 
 
 routes = [Route("/ready", ready), Route("/script", script, methods=["POST"]), Route("/client", client, methods=["POST"])]
-app = Starlette(routes=routes, on_startup=[serve])
+app = Starlette(routes=routes, lifespan=lifespan, exception_handlers=dict.fromkeys(FAILURES, explain))
 app.add_middleware(keelwright.asgi.Middleware, kw=kw)
 uvicorn.run(app, host="127.0.0.1", port=int(sys.argv[2]), log_level="warning")

@@ -11,7 +11,8 @@ from typing import Any
 import flask
 import httpx
 import psycopg
-from scripts import ADD, answer, failure, options, payloads, perform_plain
+import psycopg_pool
+from scripts import ADD, POOL, URL, answer, failure, options, payloads, perform_plain
 
 import keelwright
 import keelwright.httpx
@@ -19,16 +20,16 @@ import keelwright.psycopg
 import keelwright.wsgi
 
 kw = keelwright.Keelwright(sys.argv[1])
+database = keelwright.psycopg.Database(kw, psycopg_pool.ConnectionPool(URL, connection_class=keelwright.psycopg.Connection, open=True, **POOL))
 serving = threading.Event()
 connections = httpx.HTTPTransport()
 app = flask.Flask(__name__)
-app.wsgi_app = keelwright.wsgi.Middleware(app.wsgi_app, kw)  # type: ignore[assignment]
+app.wsgi_app = keelwright.wsgi.Middleware(app.wsgi_app, kw)  # type: ignore[method-assign]
 
 
 @dataclass
 class Script:
-    tx: keelwright.Transaction | None = None
-    traceparent: str = ""
+    tx: keelwright.Handle
     db: psycopg.Connection[Any] | None = None
 
     def run(self, script: str | bytes) -> str:
@@ -40,15 +41,17 @@ class Script:
         for action in json.loads(script or "[]") or []:
             inner = action.get("script", "")
             match action["do"]:
-                case "add" | "sql":
-                    borrowed: Any = nullcontext(self.db) if self.db else keelwright.psycopg.connect()
+                case "add" | "sql" | "value":
+                    borrowed: Any = nullcontext(self.db) if self.db else database.connection(self.tx)
                     with borrowed as db:
                         if action["do"] == "add":
                             words.append(str(db.execute(ADD, [action["text"]]).fetchall()[0][0]))
+                        elif action["do"] == "value":
+                            words.append(db.execute(action["text"]).fetchall()[0][0])
                         else:
                             db.execute(action["text"])
                 case "commit" | "rollback":
-                    with keelwright.psycopg.connect() as db, db.transaction(force_rollback=action["do"] == "rollback"):
+                    with database.connection(self.tx) as db, db.transaction(force_rollback=action["do"] == "rollback"):
                         replace(self, db=db).perform(inner, words)
                 case "try":
                     try:
@@ -56,18 +59,18 @@ class Script:
                     except Exception:
                         words.append("caught")
                 case "step":
-                    assert self.tx
+                    assert isinstance(self.tx, keelwright.Transaction)
                     words.append(self.tx.step(action["service"], inner).decode())
                 case "call":
                     client = httpx.Client(transport=keelwright.httpx.Transport(action["service"], connections))
-                    response = client.post(action["url"], content=inner)
+                    response = client.post(action["url"], content=inner, extensions={"keelwright": self.tx})
                     if response.status_code != 200:
                         raise RuntimeError(f"status {response.status_code}: {response.text}")
                     words.append(response.text)
                 case "sleep":
                     time.sleep(action["ms"] / 1000)
                 case _:
-                    words.append(perform_plain(action, self.traceparent))
+                    words.append(perform_plain(action, self.tx))
 
 
 @app.get("/ready")
@@ -76,11 +79,19 @@ def ready() -> tuple[str, int]:
 
 
 @app.post("/script")
-def script() -> tuple[str, int]:
+@keelwright.joined(request=flask.request)
+def script(tx: keelwright.Handle) -> tuple[str, int]:
     try:
-        return Script().run(flask.request.get_data()), 200
+        return Script(tx).run(flask.request.get_data()), 200
     except Exception as error:
-        return str(error), int(flask.request.args.get("failure", 500))
+        if "failure" not in flask.request.args:
+            raise
+        return str(error), int(flask.request.args["failure"])
+
+
+@app.errorhandler(Exception)
+def explain(error: Exception) -> tuple[str, int]:
+    return str(error), 500
 
 
 @app.post("/client")
@@ -102,7 +113,7 @@ def client() -> dict[str, Any]:
 
 
 def handle(part: keelwright.Part) -> str:
-    return Script(traceparent=part.trace.get("traceparent", "")).run(part.payload)
+    return Script(part).run(part.payload)
 
 
 if services := kw.services():

@@ -1,10 +1,15 @@
 """What the two test applications of `keelwright conform library` share. docs/reference/agent.md specifies them."""
 
+import os
 from typing import Any
 
 import keelwright
 
 ADD = "INSERT INTO counts VALUES (%s, 1) ON CONFLICT (k) DO UPDATE SET n = counts.n + 1 RETURNING n"
+
+# That is a connection string of Go's driver, which takes any setting as a parameter.
+URL = os.environ["KEELWRIGHT_TEST_DATABASE"].replace("search_path=", "options=-csearch_path%3D")
+POOL: dict[str, Any] = {"min_size": 4, "max_size": 32, "kwargs": {"autocommit": True}}
 
 KINDS = {
     keelwright.AbortedError: "aborted",
@@ -16,15 +21,18 @@ KINDS = {
 }
 
 
-def perform_plain(action: dict[str, Any], traceparent: str) -> str:
+def perform_plain(action: dict[str, Any], tx: keelwright.Handle) -> str:
     """Performs an action that does not wait."""
     match action["do"]:
         case "echo":
             return str(action.get("text", ""))
         case "client":
-            return keelwright.client_name() or ""
+            return tx.client or ""
         case "trace":
-            return traceparent
+            return tx.trace.get("traceparent", "") if isinstance(tx, keelwright.Part) else ""
+        case "idle":
+            tx.may_do_nothing()
+            return ""
         case "decline":
             raise keelwright.Decline(action["text"])
         case "fail":

@@ -1,11 +1,11 @@
 """All-or-nothing transactions across services, through the Keelwright agent.
 
-This module is for threads, and keelwright.aio is the same for asyncio. The modules psycopg, httpx, wsgi and
-asgi bring an application's own queries and HTTP calls into a transaction.
+This module is for threads, and keelwright.aio is the same for asyncio. The modules psycopg, sqlalchemy and httpx
+bring an application's own queries and HTTP calls into a transaction, and wsgi and asgi carry its tickets and receipts.
 """
 
-from ._arrival import join_executors as _join_executors
 from ._blocking import Handler, Keelwright, Transaction
+from ._boundary import joined
 from ._errors import (
     AbortedError,
     CallError,
@@ -19,8 +19,9 @@ from ._errors import (
     UnknownOutcomeError,
     UsageError,
 )
-from ._scope import client_name, in_transaction, outside
-from ._types import Key, Outcome, Part, Payloads, Result
+from ._exchange import Part
+from ._scope import Handle, outside
+from ._types import Key, Outcome, Payloads, Result
 
 __all__ = [
     "AbortedError",
@@ -28,6 +29,7 @@ __all__ = [
     "Conflict",
     "Decline",
     "EndedError",
+    "Handle",
     "Handler",
     "InvalidError",
     "Keelwright",
@@ -42,9 +44,6 @@ __all__ = [
     "UnappliedError",
     "UnknownOutcomeError",
     "UsageError",
-    "client_name",
-    "in_transaction",
+    "joined",
     "outside",
 ]
-
-_join_executors()

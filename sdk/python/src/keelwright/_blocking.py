@@ -4,9 +4,10 @@ from typing import TypeAlias, cast
 
 from ._agent import START_WAIT, Agent
 from ._errors import KeelwrightError
-from ._exchange import BaseTransaction, Exchange, refuse_lazy
+from ._exchange import BaseTransaction, Exchange, Part, refuse_lazy
 from ._link import Link
-from ._types import Key, Message, Outcome, Part, Payloads, Result, Trace, encode, ops_of, part_of, result_of
+from ._types import Key, Outcome, Payloads, Result, Trace, encode, ops_of, result_of
+from ._wire import Message
 
 Handler: TypeAlias = Callable[[Part], bytes | str | None]
 """Returning votes for the transaction, and raising votes against it. It must change nothing but its database."""
@@ -45,7 +46,7 @@ class Keelwright(Agent):
         timeout: float = 10,
         trace: Trace | None = None,
     ) -> Result:
-        """Commits all the steps, joined calls and queries that the function makes, or none if it raises an exception.
+        """Commits all the steps, joined calls and queries that the function makes through its handle, or none if it raises an exception.
 
         The function has 2.7 seconds, and may be called again or not at all, so take what you need from the result.
         """
@@ -107,6 +108,6 @@ class Keelwright(Agent):
 
     def _handle(self, link: Link, event: Message) -> None:
         with self._handling(link, event) as scope:
-            result = self._handlers[event["service"]](part_of(event))
+            result = self._handlers[event["service"]](Part(scope, event))
             refuse_lazy(result)
             scope.fields["result"] = encode("a handler's result", b"" if result is None else result)

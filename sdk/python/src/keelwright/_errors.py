@@ -1,4 +1,5 @@
-from ._types import Message, Result, result_of
+from ._types import Result, result_of
+from ._wire import Message
 
 
 class KeelwrightError(Exception):

@@ -1,8 +1,14 @@
+"""What the middleware for WSGI and that for ASGI have in common."""
+
 from dataclasses import dataclass, field
 
-from ._errors import describe
-from ._link import logger
-from ._types import LENGTH_HEADER, REFUSAL_HEADER, Message
+from ._errors import UsageError, describe
+from ._link import Link, logger
+from ._scope import Scope
+from ._wire import LENGTH_HEADER, REFUSAL_HEADER, Message
+
+ADMITTED_KEY = "keelwright.admitted"  # in every request that has passed the middleware. It is None if there was no ticket.
+_TEXT = ("content-type", "text/plain; charset=utf-8")
 
 
 @dataclass
@@ -24,14 +30,57 @@ class Response:
         return self
 
 
+class Admitted:
+    """A request whose ticket the agent has accepted. Only one wrapped handler can act for it, and only until it is answered."""
+
+    def __init__(self, link: Link, reply: Message, request: str) -> None:
+        self._scope = Scope(link, reply, joined=True)
+        self._request = request
+        self._unclaimed = [True]  # pop is atomic, and the handler may be in another thread than the middleware
+        self._joined = True
+
+    def _claim(self) -> bool:
+        try:
+            return self._unclaimed.pop()
+        except IndexError:
+            return False
+
+    def begin(self) -> Scope:
+        """Returns the scope for the wrapped handler."""
+        if not self._claim():
+            raise self._scope.fail(UsageError("the handler was not run, since its request has been answered, or has run a joined handler already: wrap only the route's own"))
+        return self._scope
+
+    def end(self, response: Response) -> Message:
+        """Returns the request that ends the scope, now that there is a response."""
+        if self._claim():
+            self._joined = False
+            self._scope.close(UsageError(
+                f"{self._request} was answered with status {response.status} by no joined handler, so anything that it did is outside the transaction: "
+                "if the route may join, wrap its handler with @keelwright.joined"
+            ))
+        elif not self._scope.ended:
+            self._scope.close(UsageError("middleware answered while the handler was still running, so that may have got only halfway"))
+        self._scope.fields["status"] = response.status  # an error is sent with none, so that no status can let the try go on
+        return self._scope.end()
+
+    def fail(self, raised: BaseException) -> Response:
+        """Returns the response for an exception that has reached the middleware."""
+        if isinstance(raised, Exception):
+            logger.error("the handler of %s failed", self._request, exc_info=raised)
+        self._scope.fail(raised)
+        return Response(500, [_TEXT], [b"Internal Server Error\n"])
+
+    def answer(self, response: Response, ended: Message) -> Response:
+        """Adds the receipts, which are in the reply to the end. A route that did not join gets none."""
+        if self._joined:
+            return response.add_headers(ended, self._request.partition(" ")[0])
+        return Response(response.status if response.status >= 400 else 500, [_TEXT], [f"{self._scope.failure}\n".encode()]).add_headers({})
+
+
 def refused(reply: Message) -> Response:
     return Response(reply["status"], [], [reply.get("body", "").encode()]).add_headers(reply)
 
 
 def unavailable(error: Exception) -> Response:
-    return Response(503, [(REFUSAL_HEADER, "unavailable"), ("content-type", "text/plain; charset=utf-8")], [f"{describe(error)}\n".encode()])
-
-
-def failed(request: str, raised: Exception) -> Response:
-    logger.error("the handler of %s failed", request, exc_info=raised)
-    return Response(500, [("content-type", "text/plain; charset=utf-8")], [b"Internal Server Error\n"])
+    return Response(503, [(REFUSAL_HEADER, "unavailable"), _TEXT], [f"{describe(error)}\n".encode()])

@@ -3,17 +3,13 @@
 from base64 import b64decode, b64encode
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from typing import Any, Literal, NamedTuple, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
-Message: TypeAlias = dict[str, Any]  # the agent leaves out any field that is empty, false or 0
+from ._wire import Message
+
 Trace: TypeAlias = Mapping[str, str]
 Payloads: TypeAlias = Mapping[str, bytes | str] | Iterable[tuple[str, bytes | str]]
 Outcome: TypeAlias = Literal["committed", "aborted", "expired"]
-
-TICKET_HEADER = "keelwright-ticket"
-RECEIPTS_HEADER = "keelwright-receipts"
-LENGTH_HEADER = "keelwright-length"
-REFUSAL_HEADER = "keelwright-refusal"
 
 
 class Key(NamedTuple):
@@ -31,20 +27,6 @@ class Result:
     """Each service's result under its name, and what set_result added."""
     repeated: bool
     """An earlier try with the key had committed, and this is that one's result."""
-
-
-@dataclass(frozen=True)
-class Part:
-    """A service's part of a transaction."""
-
-    service: str
-    payload: bytes
-    tx: str | None
-    """The transaction's id, except in a step."""
-    client: str | None
-    """The name in the client's credential, except under commit."""
-    trace: dict[str, str]
-    """The client's traceparent and tracestate, if it gave any."""
 
 
 def encode(what: str, value: object) -> str:
@@ -70,7 +52,3 @@ def trace_of(carrier: Trace) -> dict[str, str]:
 def result_of(reply: Message) -> Result:
     values = {name: b64decode(value) for name, value in reply.get("values", {}).items()}
     return Result(reply.get("tx"), values, reply.get("repeated", False))
-
-
-def part_of(event: Message) -> Part:
-    return Part(event["service"], b64decode(event.get("payload", "")), event.get("tx"), event.get("client"), trace_of(event))

@@ -7,9 +7,10 @@ from typing import TypeAlias, cast
 
 from ._agent import START_WAIT, Agent
 from ._errors import KeelwrightError
-from ._exchange import BaseTransaction, Exchange, refuse_lazy
+from ._exchange import BaseTransaction, Exchange, Part, refuse_lazy
 from ._link import Link
-from ._types import Key, Message, Outcome, Part, Payloads, Result, Trace, encode, ops_of, part_of, result_of
+from ._types import Key, Outcome, Payloads, Result, Trace, encode, ops_of, result_of
+from ._wire import Message
 
 __all__ = ["Handler", "Keelwright", "Transaction"]
 
@@ -81,6 +82,7 @@ class Keelwright(Agent):
             link = await self._link_async(exchange.patience)
         except KeelwrightError as why:
             raise exchange.lost(why) from None
+        self._loop = asyncio.get_running_loop()
         with self._working():
             messages = link.request_async(exchange.request)
             while (message := await messages.get()) and "event" in message:
@@ -98,6 +100,7 @@ class Keelwright(Agent):
             _tasks.add(task)
             task.add_done_callback(_tasks.discard)
 
+        assert self._loop, "serve has set it"
         try:
             self._loop.call_soon_threadsafe(start, context=contextvars.Context())
         except RuntimeError as error:  # the loop has closed
@@ -105,5 +108,5 @@ class Keelwright(Agent):
 
     async def _handle(self, link: Link, event: Message) -> None:
         with self._handling(link, event) as scope:
-            result = await self._handlers[event["service"]](part_of(event))
+            result = await self._handlers[event["service"]](Part(scope, event))
             scope.fields["result"] = encode("a handler's result", b"" if result is None else result)

@@ -1,23 +1,23 @@
-"""Transports for httpx, whose requests join the caller's Keelwright transaction, if there is one."""
+"""Transports for httpx, through which a request joins a transaction: client.post(url, extensions={"keelwright": tx})."""
 
 import httpx
 
 from ._errors import describe
-from ._scope import Scope, acting_scope
-from ._types import RECEIPTS_HEADER, REFUSAL_HEADER, Message
+from ._scope import Scope, refuse_in_transaction, scope_of
+from ._wire import RECEIPTS_HEADER, REFUSAL_HEADER, Message
 
 __all__ = ["AsyncTransport", "Transport"]
 
 
 class Transport(httpx.BaseTransport):
-    """Calls one service, as in httpx.Client(transport=Transport("vessel")). Outside a transaction it is base unchanged."""
+    """Calls one service, as in httpx.Client(transport=Transport("vessel")). With no transaction it is base unchanged."""
 
     def __init__(self, service: str, base: httpx.BaseTransport | None = None) -> None:
         self._service = _checked(service)
         self._base = base or httpx.HTTPTransport()
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
-        if not (scope := acting_scope()):
+        if not (scope := _scope_of(request)):
             return self._base.handle_request(request)
         call = _Call(scope, self._service, request)
         call.begin(scope.ask(call.request))
@@ -45,7 +45,7 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         self._base = base or httpx.AsyncHTTPTransport()
 
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
-        if not (scope := acting_scope()):
+        if not (scope := _scope_of(request)):
             return await self._base.handle_async_request(request)
         call = _Call(scope, self._service, request)
         call.begin(await scope.ask_async(call.request))
@@ -71,7 +71,6 @@ class _Call:
     response: httpx.Response
 
     def __init__(self, scope: Scope, service: str, request: httpx.Request) -> None:
-        scope.check_open()
         self.request = {"op": "call", "scope": scope.token, "service": service, "request": f"{request.method} {request.url.raw_path.decode()}"}
         self._original = request
 
@@ -97,6 +96,14 @@ class _Call:
 
     def failed(self, error: Exception) -> Message:
         return self._called | {"detail": describe(error)}
+
+
+def _scope_of(request: httpx.Request) -> Scope | None:
+    usage = 'extensions={"keelwright": tx}'
+    if "keelwright" in request.extensions:
+        return scope_of(request.extensions["keelwright"], usage)
+    refuse_in_transaction("this request has no handle", f"give it {usage}")
+    return None
 
 
 def _checked(service: str) -> str:

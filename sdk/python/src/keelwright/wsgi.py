@@ -1,4 +1,4 @@
-"""WSGI middleware, by which a request that carries a Keelwright transaction joins it."""
+"""WSGI middleware, which takes a request's ticket to its joined handler, and adds the receipts to the response."""
 
 import http.client
 from collections.abc import Callable, Iterable
@@ -8,19 +8,11 @@ from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 from wsgiref.util import is_hop_by_hop
 
 from ._agent import Agent
-from ._arrival import mark_what_is_handed_on
 from ._errors import KeelwrightError
 from ._exchange import REQUEST_WAIT
-from ._held import Response, failed, refused, unavailable
-from ._scope import TICKET_KEY, TICKETED_KEY, Scope, arrive_on_thread, leave_on_thread, within
+from ._held import ADMITTED_KEY, Admitted, Response, refused, unavailable
 
 __all__ = ["Middleware"]
-
-mark_what_is_handed_on()
-
-
-class _Body(list[bytes]):
-    """Lives as long as the server has its request or its response."""
 
 
 class Middleware:
@@ -33,10 +25,9 @@ class Middleware:
         self._kw = kw
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
-        arrive_on_thread()
-        if (ticket := environ.pop(TICKET_KEY, None)) is None:
+        environ.setdefault(ADMITTED_KEY, None)  # a mounted application may have the middleware too
+        if (ticket := environ.pop("HTTP_KEELWRIGHT_TICKET", None)) is None:
             return self._app(environ, start_response)
-        body = environ[TICKETED_KEY] = _Body()  # for middleware in front, which may write once this has returned
         try:
             with self._kw._working():
                 response = self._join(ticket, environ)
@@ -44,25 +35,22 @@ class Middleware:
             response = unavailable(error)
         headers = [header for header in response.headers if not is_hop_by_hop(header[0])]  # WSGI leaves those to the server
         start_response(f"{response.status} {http.client.responses.get(response.status, 'Unknown')}", headers)
-        body.append(b"".join(response.body))
-        leave_on_thread(body)
-        return body
+        return [b"".join(response.body)]
 
     def _join(self, ticket: str, environ: WSGIEnvironment) -> Response:
         link, request = self._kw._link(REQUEST_WAIT), f"{environ['REQUEST_METHOD']} {_target(environ)}"
         reply = link.ask({"op": "join", "ticket": ticket, "request": request})
         if "scope" not in reply:
             return refused(reply)
-        scope = Scope(link, reply, joined=True)
+        admitted = environ[ADMITTED_KEY] = Admitted(link, reply, request)
         try:
-            with within(scope):
-                response = self._hold(environ)
+            response = self._hold(environ)
         except BaseException as raised:
-            ended = link.ask(scope.finish(raised))
+            response = admitted.fail(raised)
             if not isinstance(raised, Exception):
+                link.send(admitted.end(response))
                 raise
-            return failed(request, raised).add_headers(ended)
-        return response.add_headers(link.ask(scope.finish(None) | {"status": response.status}), environ["REQUEST_METHOD"])
+        return admitted.answer(response, link.ask(admitted.end(response)))
 
     def _hold(self, environ: WSGIEnvironment) -> Response:
         response = Response()
@@ -78,7 +66,7 @@ class Middleware:
             for chunk in body:
                 response.body.append(chunk)
         finally:
-            if hasattr(body, "close"):  # a framework may commit here
+            if hasattr(body, "close"):
                 body.close()
         return response
 

@@ -1,0 +1,161 @@
+"""A connection of the application's own pool, which the agent has borrowed for a transaction.
+
+The loan outlasts the handler, since the agent prepares the work on it. So it has a thread or a task of its own, which runs the agent's SQL.
+"""
+
+import _thread
+import asyncio
+import contextvars
+import os
+import queue
+import socket
+import threading
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
+from typing import Any, TypeAlias
+
+import psycopg
+from psycopg.pq import TransactionStatus
+from psycopg.rows import tuple_row
+
+from ._either import blocking, settled
+from ._errors import describe
+from ._link import Link, logger
+from ._wire import Message
+
+LOST = "08006"  # the SQLSTATE for a connection that has failed
+STATES = {TransactionStatus.IDLE: "I", TransactionStatus.INTRANS: "T", TransactionStatus.INERROR: "E"}
+
+_tasks: set[asyncio.Task[None]] = set()  # a loop keeps only weak references to its tasks
+
+Checkout: TypeAlias = Callable[[], AbstractAsyncContextManager[Any]]
+"""Takes a connection of psycopg's from a pool, and gives it back even if it has been closed."""
+
+
+class Loan:
+    """It is called, in the thread that reads, with each of the agent's events, and with None if the agent is lost."""
+
+    conn: Any = None
+    autocommit = False  # as the pool had it
+    last_error: psycopg.Error | None = None  # of the agent's SQL, with the details that the agent does not pass on
+
+    def __init__(self, link: Link, number: int, checkout: Checkout, loop: asyncio.AbstractEventLoop | None) -> None:
+        """The loop is the one that the pool's connections belong to, unless they block."""
+        self._link, self.number, self._checkout, self.loop = link, number, checkout, loop
+        self.over = self._broken = self._started = self._notified = False
+        self._events: queue.SimpleQueue[Message] | asyncio.Queue[Message] = asyncio.Queue() if loop else queue.SimpleQueue()
+        self._twin: int | None = None  # another descriptor of the connection's socket, since libpq may close its own at any time
+        self._twin_lock = threading.Lock()
+
+    def __call__(self, event: Message | None) -> None:
+        event = event or {"event": "return", "broken": True}
+        if event["event"] == "return":
+            self.over = True
+            if event.get("broken"):
+                self._break()
+        try:
+            if self.loop:
+                self.loop.call_soon_threadsafe(self._deliver, event, context=contextvars.Context())
+            else:
+                self._deliver(event)
+        except RuntimeError as error:  # the loop has closed, or there are too many threads
+            self._abandon(error)
+
+    def _deliver(self, event: Message) -> None:
+        self._events.put_nowait(event)
+        if self._started:
+            return
+        self._started = True
+        if self.loop:
+            task = asyncio.create_task(self._serve())
+            _tasks.add(task)
+            task.add_done_callback(_tasks.discard)
+        else:
+            _thread.start_new_thread(blocking, (self._serve(),))  # Thread.start would have the reader wait for the new thread's turn
+
+    def _break(self) -> None:
+        """Has the server roll the work back, and wakes whoever is waiting for it."""
+        with self._twin_lock:
+            self._broken = True
+            if self._twin is not None:
+                with suppress(OSError), socket.socket(fileno=os.dup(self._twin)) as twin:
+                    twin.shutdown(socket.SHUT_RDWR)
+
+    def _abandon(self, error: BaseException) -> None:
+        self._break()
+        self.over = True
+        self._link.loans.pop(self.number, None)
+        self._link.send({"op": "ran", "loan": self.number, "error": {"cause": LOST, "reason": describe(error)}})
+
+    async def _serve(self) -> None:
+        try:
+            async with self._checkout() as conn, AsyncExitStack() as stack:
+                stack.push_async_callback(self._restore, conn, conn.autocommit, conn.prepare_threshold)
+                self._twin, self.autocommit = os.dup(conn.fileno()), conn.autocommit
+                await _set_autocommit(conn, True)  # so that only the agent begins and ends transactions
+                conn.prepare_threshold = None  # psycopg would not see the rollbacks after which it must forget what it has prepared
+                conn.add_notice_handler(self._on_notice)
+                stack.callback(conn.remove_notice_handler, self._on_notice)
+                self.conn = conn
+                while (event := await settled(self._events.get()))["event"] == "sql":
+                    if not self.over:
+                        await self._run(event["text"])
+        except BaseException as error:
+            if not self.over:
+                self._abandon(error)
+            elif isinstance(error, Exception) and self.conn:
+                logger.warning("a connection could not be given back to its pool: %s", error)
+            if not isinstance(error, Exception):
+                raise
+        finally:
+            self._link.loans.pop(self.number, None)
+
+    async def _restore(self, conn: Any, autocommit: bool, prepare_threshold: int | None) -> None:
+        """Leaves the connection as the pool had it, or else closed. Only the agent knows when its own settings are gone."""
+        if not self.over or conn.pgconn.transaction_status != TransactionStatus.IDLE:
+            self._break()
+        with self._twin_lock:
+            if self._twin is not None:
+                os.close(self._twin)
+            self._twin = None
+        if self._broken:
+            await settled(conn.lock.acquire())  # a statement in progress fails first
+            conn.pgconn.finish()
+            conn.lock.release()
+        else:
+            conn.prepare_threshold = prepare_threshold
+            await _set_autocommit(conn, autocommit)
+
+    def _on_notice(self, notice: psycopg.errors.Diagnostic) -> None:
+        """The agent has the server report a NOTIFY when it must know of one."""
+        self._notified |= notice.source_function == "Async_Notify"
+
+    async def _run(self, statements: str) -> None:
+        cursor: Any = (psycopg.AsyncCursor if self.loop else psycopg.Cursor)(self.conn, row_factory=tuple_row)
+        try:
+            await settled(cursor.execute(statements))
+        except psycopg.Error as error:
+            self.last_error = error
+            return self.ran(error)
+        values: list[bytes | None] = []
+        while True:  # the text is read as it came, since the application may have loaders of its own
+            result = cursor.pgresult
+            values += [result.get_value(row, column) for row in range(result.ntuples) for column in range(result.nfields)]
+            if not cursor.nextset():
+                encoding = self.conn.info.encoding
+                return self.ran(None, [bytes(value or b"").decode(encoding, "replace") for value in values])
+
+    def ran(self, error: Exception | None, strings: list[str] | None = None) -> None:
+        """Tells the agent what the server made of a statement. An error of the driver's own is none of its business."""
+        state = None if self.over else STATES.get(self.conn.pgconn.transaction_status)
+        cause = getattr(error, "sqlstate", None) or (None if state else LOST)
+        failure = cause and {"cause": cause, "reason": describe(error) if error else "the connection was lost"}
+        notified, self._notified = self._notified, False
+        self._link.send({"op": "ran", "loan": self.number, "state": state, "strings": strings, "error": failure, "notified": notified})
+
+
+async def _set_autocommit(conn: Any, value: bool) -> None:
+    if isinstance(conn, psycopg.AsyncConnection):
+        await conn.set_autocommit(value)
+    else:
+        conn.autocommit = value

@@ -1,0 +1,12 @@
+"""What docs/reference/agent.md fixes about messages and headers."""
+
+from typing import Any, TypeAlias
+
+Message: TypeAlias = dict[str, Any]  # the agent leaves out any field that is empty, false or 0
+
+VERSION = 2
+
+TICKET_HEADER = "keelwright-ticket"
+RECEIPTS_HEADER = "keelwright-receipts"
+LENGTH_HEADER = "keelwright-length"
+REFUSAL_HEADER = "keelwright-refusal"

@@ -1,0 +1,91 @@
+"""Brings the statements of a SQLAlchemy 2 engine, with the psycopg driver, into Keelwright transactions."""
+
+import copy
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, asynccontextmanager
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+from sqlalchemy import Engine, NullPool, event
+
+from ._agent import Agent
+from ._database import BaseDatabase
+from ._either import blocking, entered, settled
+from ._guest import Guest, open_guest
+from ._scope import Handle, refuse_in_transaction
+
+if TYPE_CHECKING:  # it needs greenlet, which an application with threads may not have
+    from sqlalchemy.ext.asyncio import AsyncEngine
+
+__all__ = ["AsyncDatabase", "Database"]
+
+_USAGE = "db.engine(tx)"
+
+
+class Database(BaseDatabase):
+    """The service's database. Make one, before the process serves. Each open transaction takes one of the engine's connections.
+
+    Within a transaction the engine itself then refuses statements, which no abort would undo.
+    """
+
+    def __init__(self, kw: Agent, engine: Engine) -> None:
+        self._engine = _guarded(engine, is_async=False)
+        super().__init__(kw, partial(_checkout, engine), is_async=False)
+
+    def engine(self, tx: Handle) -> Engine:
+        """Returns the engine, in the handle's transaction if it has one, as in Session(db.engine(tx))."""
+        if not (scope := self._scope_of(tx, _USAGE)):
+            return self._engine
+        return _connecting_by(self._engine, lambda: blocking(open_guest(scope, is_async=False)))
+
+
+class AsyncDatabase(BaseDatabase):
+    """Is the same for an AsyncEngine."""
+
+    def __init__(self, kw: Agent, engine: "AsyncEngine") -> None:
+        _guarded(getattr(engine, "sync_engine", None), is_async=True)
+        self._engine = engine
+        super().__init__(kw, partial(_checkout, engine), is_async=True)
+
+    def engine(self, tx: Handle) -> "AsyncEngine":
+        if not (scope := self._scope_of(tx, _USAGE)):
+            return self._engine
+        connect = partial(self._engine.dialect.loaded_dbapi.connect, async_creator_fn=partial(open_guest, scope, is_async=True))
+        return type(self._engine)(_connecting_by(self._engine.sync_engine, connect))
+
+
+def _connecting_by(engine: Engine, connect: Callable[[], Any]) -> Engine:
+    """The copy shares the engine's dialect, listeners, options and compiled statements, and has no way to reach its pool."""
+    joined = copy.copy(engine)
+    joined.pool = NullPool(connect, dialect=engine.dialect)
+    return joined
+
+
+def _guarded(engine: Any, is_async: bool) -> Engine:
+    # An engine from execution_options has no pool of its own, so a copy of it could not be given one.
+    if type(engine) is not Engine or engine.dialect.driver != "psycopg" or engine.dialect.is_async != is_async:
+        raise TypeError(f"this needs what {'create_async_engine' if is_async else 'create_engine'} returned, for a URL that begins with postgresql+psycopg://")
+    event.listen(engine, "checkout", _refuse)
+    event.listen(engine, "before_cursor_execute", _refuse_unless_joined)  # on a connection that was taken earlier
+    return engine
+
+
+def _refuse(*_: object) -> None:
+    refuse_in_transaction("this engine was used with no handle", f"use {_USAGE}")
+
+
+def _refuse_unless_joined(conn: Any, *_: object) -> None:
+    if not isinstance(conn.connection.driver_connection, Guest):
+        _refuse()
+
+
+@asynccontextmanager
+async def _checkout(engine: Any) -> AsyncIterator[Any]:
+    async with AsyncExitStack() as stack:
+        conn = await entered(stack, engine.connect())
+        driver = getattr(conn, "sync_connection", conn).connection.driver_connection
+        try:
+            yield driver
+        finally:
+            if driver.closed:
+                await settled(conn.invalidate())
