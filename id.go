@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strings"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // An ID names a transaction and certifies it. It is the name of an [Epoch] (12 bytes, big-endian),
@@ -33,9 +35,13 @@ func (id ID) String() string {
 	return fmt.Sprintf("%x-%x-%x", id[:8], id[8:12], id[12:])
 }
 
-// ParseID is the inverse of [ID.String]. Its error matches [ErrInvalid].
+// ParseID is the inverse of [ID.String]. Its error matches [ErrInvalid]. For one of the shorter ids of
+// builds up to df0bf7a, it returns the ID that an upgraded store has in its place.
 func ParseID(s string) (ID, error) {
 	raw, err := hex.DecodeString(strings.ReplaceAll(s, "-", ""))
+	if err == nil && len(raw) == protocol.ShortIDBytes && fmt.Sprintf("%x-%x-%x", raw[:8], raw[8:12], raw[12:]) == strings.ToLower(s) {
+		return ID(append([]byte(protocol.ShortIDPrefix), raw...)), nil
+	}
 	if err != nil || len(raw) != len(ID{}) || ID(raw).String() != strings.ToLower(s) {
 		return ID{}, fmt.Errorf("%w: %q is not a transaction id, which is 16, 8 and 48 hexadecimal digits joined by dashes", ErrInvalid, s)
 	}

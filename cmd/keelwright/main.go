@@ -54,7 +54,7 @@ func rootCommand() *cobra.Command {
 		}
 	}
 	group("Try it:", demoCommand(), devCommand())
-	group("Run a cluster:", initCommand(), serveCommand(), rejoinCommand())
+	group("Run a cluster:", initCommand(), serveCommand(), rejoinCommand(), upgradeStoreCommand())
 	group("Change it while it runs:", addCommand(), replaceCommand(), retireCommand())
 	group("Join from any language:", agentCommand(), conformCommand())
 	group("Manage credentials:", issueCommand(), credentialsCommand(), rotateCommand(), rotateCACommand(), revokeCommand(), trustIssuerCommand(), pemProfileCommand())

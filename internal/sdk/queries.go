@@ -92,6 +92,10 @@ func (h *Host) dropHeld(parts map[protocol.Part][]*steps.Query) {
 
 // answerApplied answers a query about a part that the store does not hold. It has either applied that or lost it.
 func (h *Host) answerApplied(q *steps.Query) {
+	if short, ok := q.Part.ID.Short(); ok {
+		h.answerShort(q, short)
+		return
+	}
 	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
 	defer cancel()
 	err := h.p.guard(func() error { return h.p.cfg.Store.Confirm(ctx, q.Part) })

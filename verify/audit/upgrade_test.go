@@ -73,7 +73,7 @@ func TestAnIncompatibleBuildIsRefused(t *testing.T) {
 			if err == nil {
 				st.Close()
 			}
-			if err == nil || !strings.Contains(err.Error(), "run the release that wrote it") {
+			if err == nil || !strings.Contains(err.Error(), "keelwright upgrade-store") {
 				t.Errorf("opening the earlier build's %s: %v", service, err)
 			}
 			if len(before) == 0 || !maps.Equal(before, readTree(t, dir)) {

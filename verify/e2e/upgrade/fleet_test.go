@@ -37,15 +37,16 @@ type fleet struct {
 	inspector *admin.Client
 	places    map[string]string  // of each service's store
 	databases map[string]*sql.DB // by service
+	servers   map[string]localdb.Address
 	processes map[string]*subprocess.Process
 }
 
-// newFleet has the given build make the cluster's folder. It starts only the databases.
-func newFleet(t *testing.T, b build) *fleet {
+// newFleet starts the databases, which are empty.
+func newFleet(t *testing.T) *fleet {
 	dir, err := os.MkdirTemp("", "keelwright-upgrade-") // short enough for a socket, and kept if the test fails
 	must(t, err)
 	f := &fleet{T: t, Folder: provision.Folder(dir + "/cluster"), databases: map[string]*sql.DB{}, processes: map[string]*subprocess.Process{}}
-	f.places = map[string]string{"embedded": f.Join("embedded")}
+	f.places, f.servers = map[string]string{"embedded": dir + "/embedded"}, map[string]localdb.Address{}
 	for kind, services := range map[localdb.Kind][]string{localdb.Postgres: {"postgres", "reserve"}, localdb.MariaDB: {"mariadb"}} {
 		server, err := localdb.New(kind)
 		must(t, err)
@@ -55,11 +56,9 @@ func newFleet(t *testing.T, b build) *fleet {
 			db, err := server.Open(service)
 			must(t, err)
 			t.Cleanup(func() { db.Close() })
-			f.places[service], f.databases[service] = server.DSN(service), db
-			f.exec(service, `CREATE TABLE orders (ref varchar(40), token varchar(40) PRIMARY KEY)`)
+			f.places[service], f.servers[service], f.databases[service] = server.DSN(service), server.Address, db
 		}
 	}
-	f.exec("reserve", fmt.Sprintf(`CREATE TABLE stock (id int PRIMARY KEY, free int NOT NULL); INSERT INTO stock VALUES (1, %d)`, stock))
 	t.Cleanup(func() {
 		for _, p := range f.processes {
 			p.Kill()
@@ -70,16 +69,28 @@ func newFleet(t *testing.T, b build) *fleet {
 			os.RemoveAll(dir)
 		}
 	})
+	return f
+}
 
+// createOrders makes the application's own tables.
+func (f *fleet) createOrders(services ...string) {
+	for _, service := range services {
+		if f.databases[service] != nil {
+			f.exec(service, `CREATE TABLE orders (ref varchar(40), token varchar(40) PRIMARY KEY)`)
+		}
+		if service == "reserve" {
+			f.exec(service, fmt.Sprintf(`CREATE TABLE stock (id int PRIMARY KEY, free int NOT NULL); INSERT INTO stock VALUES (1, %d)`, stock))
+		}
+	}
+}
+
+// init has a build make the cluster's folder.
+func (f *fleet) init(b build) {
+	t := f.T
 	addresses, err := localcluster.FreeAddresses(3)
 	must(t, err)
-	command(t, dir, b.program("keelwright"), "init", "cluster", "--services", strings.Join(order.Services, ","), "--acceptors", strings.Join(addresses, ","))
+	command(t, f.Join(".."), b.program("keelwright"), "init", "cluster", "--services", strings.Join(order.Services, ","), "--acceptors", strings.Join(addresses, ","))
 	must(t, os.Mkdir(f.Join("stall"), 0o700))
-	operator, err := config.Load(f.Admin())
-	must(t, err)
-	f.inspector, err = admin.NewClient(operator)
-	must(t, err)
-	return f
 }
 
 func (f *fleet) exec(service, statement string) {
@@ -117,7 +128,7 @@ func (f *fleet) await(what string, check func(context.Context) error) {
 				f.Fatalf("waiting for %s: %s has ended: %v", what, name, p.Stop())
 			}
 		}
-		if time.Sleep(25 * time.Millisecond); ctx.Err() != nil {
+		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
 			f.Fatalf("waiting for %s: %v", what, err)
 		}
 	}
@@ -125,6 +136,12 @@ func (f *fleet) await(what string, check func(context.Context) error) {
 
 // whole is what the guide has an operator wait for between two acceptors.
 func (f *fleet) whole(ctx context.Context) error {
+	if f.inspector == nil {
+		operator, err := config.Load(f.Admin())
+		must(f.T, err)
+		f.inspector, err = admin.NewClient(operator)
+		must(f.T, err)
+	}
 	err := localcluster.Ready(ctx, f.inspector, order.Services)
 	for _, a := range f.inspector.Status(ctx) {
 		if a.View == nil || a.View.MissingLists > 0 {

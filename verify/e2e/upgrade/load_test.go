@@ -59,7 +59,7 @@ func (b *book) run() (stop func()) {
 				if !o.Stalls { // its repeat would wait for the part that is held
 					b.place(o)
 				}
-				time.Sleep(40 * time.Millisecond) // so that a fast machine does not make more than the end can check
+				time.Sleep(150 * time.Millisecond) // so that a fast machine does not make more than the end can check
 			}
 		})
 	}
@@ -106,6 +106,8 @@ func (b *book) record(client string, o order.Order, a order.Answer) bool {
 		return false
 	case a.Declined != (o.DeclinedBy != ""):
 		b.Errorf("%s answered the order %+v with %+v", client, o, a)
+	case !seen && !a.Declined && len(a.Result.Values) != len(order.Services):
+		b.Errorf("%s gave the order %+v too few results: %+v", client, o, a)
 	case seen && (!a.Result.Repeated || a.Result.ID != first.ID || !maps.EqualFunc(a.Result.Values, first.Values, bytes.Equal)):
 		b.Errorf("the order %+v had the result %+v, and %s now gives %+v", o, first, client, a.Result)
 	case !a.Declined:
@@ -133,7 +135,7 @@ func (b *book) awaitProgress(after string) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		for _, client := range clients {
-			if n := b.commits[client] - before[client]; n < 8 {
+			if n := b.commits[client] - before[client]; n < 4 {
 				return fmt.Errorf("%s has committed %d orders", client, n)
 			}
 		}

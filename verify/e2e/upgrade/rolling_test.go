@@ -24,11 +24,14 @@ var (
 
 // The two orders between them have each build of an acceptor, a client and a replica meet both builds of the others.
 func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	old, current := compile(t, checkOut(t, released, appPackage), "old"), compile(t, root, "current")
 	for name, sequence := range map[string][]string{"acceptors first": slices.Concat(acceptors, users), "acceptors last": slices.Concat(users, acceptors)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			b := newBook(newFleet(t, old))
+			b := newBook(newFleet(t))
+			b.createOrders(order.Services...)
+			b.init(old)
 			for _, name := range sequence {
 				b.start(name, old, true)
 			}
@@ -125,6 +128,9 @@ func (b *book) checkStores() {
 	rows := map[string]map[string][]string{"embedded": {}}
 	for entry, err := range db.Ledger(1) {
 		must(b.T, err)
+		if entry.Service != "embedded" { // a fixture has another
+			continue
+		}
 		ref, token, _ := strings.Cut(string(entry.Data), " ")
 		rows["embedded"][ref] = append(rows["embedded"][ref], token)
 		if value, err := db.Get("embedded", ref); string(value) != token || err != nil {
@@ -135,22 +141,34 @@ func (b *book) checkStores() {
 		rows[service] = b.rows(service)
 	}
 	for service, tokens := range rows {
-		if len(tokens) != len(b.results) {
-			b.Errorf("%s has rows for %d orders, and %d committed", service, len(tokens), len(b.results))
+		results := b.tokens(service)
+		if len(tokens) != len(results) {
+			b.Errorf("%s has rows for %d orders, and %d committed", service, len(tokens), len(results))
 		}
-		for ref, result := range b.results {
-			if want := []string{string(result.Values[service])}; !slices.Equal(tokens[ref], want) {
+		for ref, want := range results {
+			if !slices.Equal(tokens[ref], []string{want}) {
 				b.Errorf("%s has %q for the order %s, and its result was %q", service, tokens[ref], ref, want)
 			}
 		}
 	}
 }
 
+// tokens returns a service's results, by order. Only some orders of a fixture lack one.
+func (b *book) tokens(service string) map[string]string {
+	tokens := map[string]string{}
+	for ref, result := range b.results {
+		if token, ok := result.Values[service]; ok {
+			tokens[ref] = string(token)
+		}
+	}
+	return tokens
+}
+
 func (b *book) nothingHeld(ctx context.Context) error {
 	for service, query := range map[string]string{
 		"postgres": `SELECT FROM pg_prepared_xacts`,
 		"mariadb":  `XA RECOVER`,
-		"reserve":  fmt.Sprintf(`SELECT FROM stock WHERE free <> %d`, stock-len(b.results)),
+		"reserve":  fmt.Sprintf(`SELECT FROM stock WHERE free <> %d`, stock-len(b.tokens("reserve"))),
 	} {
 		rows, err := b.databases[service].QueryContext(ctx, query)
 		if err != nil {

@@ -1,7 +1,11 @@
 // Package order has what the upgrade test and its application say to each other.
 package order
 
-import "github.com/keelwright/keelwright"
+import (
+	"encoding/json"
+
+	"github.com/keelwright/keelwright"
+)
 
 // Services are the services of every order. Each is named for its kind of store.
 var Services = []string{"embedded", "postgres", "reserve", "mariadb"}
@@ -19,10 +23,18 @@ type Order struct {
 	Stalls     bool
 }
 
-// An Answer is what a client was told of one call.
-type Answer struct {
-	Result   keelwright.Result
-	Error    string
-	Declined bool
-	Told     map[keelwright.ID]keelwright.Outcome // for each try that had an outcome
+// Ops gives the order to each of some services.
+func (o Order) Ops(services []string) (ops []keelwright.Op) {
+	payload, _ := json.Marshal(o) // which cannot fail
+	for _, service := range services {
+		ops = append(ops, keelwright.Op{Service: service, Payload: payload})
+	}
+	return ops
+}
+
+// Written is an order that an earlier build has committed to the stores of a fixture.
+type Written struct {
+	Order  Order
+	ID     string
+	Tokens map[string][]byte // by service
 }
