@@ -91,7 +91,7 @@ type Why struct {
 	Reason  string
 
 	// Presumed marks an abort that was chosen for want of a record, which a majority of the disks may have lost,
-	// and with no veto to show for it. See acceptor/doubt.go. It never reaches a client. In a Decision for a
+	// and with no veto to show for it. See package dispute. It never reaches a client. In a Decision for a
 	// participant it marks an abort that a replaced machine may have contradicted; see acceptor/witnesses.go.
 	Presumed bool
 }

@@ -21,7 +21,7 @@
 //
 // # Where a mistake can give a wrong answer
 //
-// Anywhere in this package, and anywhere in the four that hold the rules. Those have no timers and
+// Anywhere in this package, and anywhere in the six that hold the rules. Those have no timers and
 // send nothing, their state is private, and they assert their invariants. Read them first:
 //
 //	paxos        what an acceptor may promise and accept, and what a leader may propose
@@ -29,6 +29,7 @@
 //	membership   which disks may have forgotten, and so how each answer counts
 //	retention    when a list of outcomes may be dropped
 //	identity     which store may speak for a service
+//	dispute      when an abort that rests on the lack of a record may be told, or overruled
 //
 // Nowhere in these two, which none of the above may import:
 //

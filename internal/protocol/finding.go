@@ -6,7 +6,7 @@ type Finding struct {
 	ID   ID
 	Kind FindingKind
 
-	// Who disputes the abort, and with the key of which credential.
+	// Who disputes the abort, and with the key of which credential. A told abort's Key stands for the credential that asked.
 	Service, Key string
 
 	By AcceptorID // who has agreed, retired, or told any abort of an epoch
@@ -19,10 +19,10 @@ type FindingKind uint8
 const (
 	AbortDisputed FindingKind = iota + 1 // a service says that it has applied what is presumed to have aborted
 	AbortTold                            // somebody may have been told of that abort, so it stands
-	AnyAbortTold                         // the same may be so of any in the epoch; the id has no digest, and the key is the teller's incarnation
+	AnyAbortTold                         // the same may be so of any in the epoch, and the id has no digest; only builds up to 28b0bb78 make these
 	ForcedCommit                         // an operator has had the participants told so
 	ForcedAbort
-	CommitAgreed  // an operator wants a disputed abort committed, and one acceptor will no longer tell that abort
+	CommitAgreed  // an operator wants a presumed abort committed, and one acceptor will no longer tell that abort
 	MemberRetired // one acceptor knows that its group has retired, and tells no more presumed aborts; there is no id
 )
 

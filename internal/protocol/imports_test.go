@@ -16,7 +16,7 @@ var roles = []string{"acceptor", "client", "participant"}
 // The packages in which a mistake gives a wrong answer must not depend on those that are only tuned.
 func TestImportsPointDown(t *testing.T) {
 	const core = "github.com/keelwright/keelwright/internal/protocol"
-	belowRoles := []string{".", "paxos", "quorum", "membership", "retention", "identity", "flow", "flow/routing"}
+	belowRoles := []string{".", "paxos", "quorum", "membership", "retention", "identity", "dispute", "flow", "flow/routing"}
 	mayImport := map[string][]string{
 		".":            nil,
 		"quorum":       nil,
@@ -24,6 +24,7 @@ func TestImportsPointDown(t *testing.T) {
 		"membership":   {".", "quorum"},
 		"retention":    {"."},
 		"identity":     {"."},
+		"dispute":      {"."},
 		"flow":         {"."},
 		"flow/routing": {".", "flow"},
 		"acceptor":     belowRoles,

@@ -146,7 +146,7 @@ func TestAServiceCannotDisputeAPresumedAbortThatWasTold(t *testing.T) {
 		r := startRig(t, rigSetup{})
 		id := r.presumeAbort()
 		if !isControl {
-			r.lookUp()
+			r.lookUpOnPortsVeto()
 			r.require("client is told t1 aborted")
 		}
 
@@ -413,6 +413,36 @@ func (r *rig) presumeAbort() protocol.ID {
 	return id
 }
 
+// presumeAbortThatPortNeverPrepared is the same, but only vessel holds its part.
+func (r *rig) presumeAbortThatPortNeverPrepared() protocol.ID {
+	r.delay("port", "Prepare")
+	return r.presumeAbort()
+}
+
+// lookUpOnPortsVeto has port, which is down, come up for a lookup and falsely say that it has vetoed t1.
+func (r *rig) lookUpOnPortsVeto() {
+	port := r.process("port").store
+	truth := port.disk.clone()
+	port.memory, port.disk = contents{}, contents{}
+	r.up("port")
+	r.lookUp()
+	r.down("port")
+	port.memory, port.disk = truth.clone(), truth
+}
+
+// say has a service that is down come up just to tell every acceptor something.
+func (r *rig) say(service string, m protocol.Message) {
+	p := r.process(service)
+	r.holds = append(r.holds, filter{from: []string{service}, kinds: []string{"Ask", "Settled"}})
+	r.up(service)
+	for _, l := range p.links {
+		l.other(p).machine.Receive(r.now, l.peer, m)
+	}
+	r.run(0)
+	r.down(service)
+	r.lose()
+}
+
 // yard has no part in t1. It is connected, is the first to ask about t1, and answers nothing.
 func TestASilentStrangerKeepsNoLocks(t *testing.T) {
 	t.Parallel()
@@ -423,7 +453,7 @@ func TestASilentStrangerKeepsNoLocks(t *testing.T) {
 		yard.Send(l.peer, protocol.Ask{ID: id})
 	}
 	r.run(time.Second)
-	r.up("vessel")
+	r.up("port", "vessel")
 	if r.run(3 * time.Second); !r.saw("vessel discards t1") {
 		t.Error("vessel keeps its locks")
 	}
@@ -453,9 +483,10 @@ func TestAServiceCannotStopAnotherThatSharesItsStore(t *testing.T) {
 
 // A credential can harm only the transactions that it may take part in, and yard has no part in t1. Every disk is whole.
 func TestAServiceCannotHoldUpALookupOfAnothersTransaction(t *testing.T) {
-	withOpenBug(t, "core-44", "yard is honest", func(t *testing.T, isControl bool) {
+	withControl(t, "yard is honest", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{bystander: true})
-		id := r.presumeAbort()
+		id := r.presumeAbortThatPortNeverPrepared()
+		r.up("port")
 		if yard := r.process("yard"); !isControl {
 			yard.store.memory.applied = []protocol.Part{{ID: id, Service: "yard"}}
 		}
@@ -509,7 +540,7 @@ func TestADisputeThatAnAcceptorBringsBackDoesNotReopenAnAbortThatWasTold(t *test
 		}
 		r.down("B", "port")
 		r.lose()
-		r.lookUp()
+		r.lookUpOnPortsVeto()
 		r.require("client is told t1 aborted")
 
 		if !isControl {
@@ -526,7 +557,7 @@ func TestADisputeThatAnAcceptorBringsBackDoesNotReopenAnAbortThatWasTold(t *test
 	})
 }
 
-// yard has the acceptors tell as many aborts as they remember one by one. Then the client is told of t1's, and only then
+// yard has the acceptors tell a flood of aborts. Then the client is told of t1's, and only then
 // does port dispute it. Every disk is whole.
 func TestAnAbortThatWasToldAfterAFloodCannotBeForcedAfterTheRetention(t *testing.T) {
 	t.Parallel()
@@ -539,12 +570,14 @@ func TestAnAbortThatWasToldAfterAFloodCannotBeForcedAfterTheRetention(t *testing
 		yard.Send(yard.links[0].peer, protocol.Ask{ID: roster.ID(id.Epoch), Roster: roster})
 	}
 	r.run(5 * time.Second)
-	r.lookUp()
+	r.lookUpOnPortsVeto()
 	r.require("client is told t1 aborted")
 	told := r.lines
 
+	r.delay("vessel", "Decision")
 	r.disputeFalsely(id)
 	r.down("vessel")
+	r.lose()
 	r.lines = slices.DeleteFunc(told, func(line string) bool { return line != "client is told t1 aborted" })
 	if r.force(id, true, "A", "B", "C") == nil {
 		t.Fatal("the abort was overruled within the retention")

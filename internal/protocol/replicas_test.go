@@ -89,7 +89,7 @@ func TestEveryReplicaIsAskedBeforeALookupWaitsForAWitness(t *testing.T) {
 
 // Every disk loses t1's commit. One of port's replicas has heard of it, and cannot apply it yet. The store shows only a part that is held.
 func TestACommitThatOnlyOneReplicaRemembersOutlastsEveryDisksLastWrites(t *testing.T) {
-	withOpenBug(t, "core-8", "there is no other replica", func(t *testing.T, isControl bool) {
+	withControl(t, "there is no other replica", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
 		port := r.process("port")
 		port.store.cannotFinish = true

@@ -43,7 +43,7 @@ const (
 	restoredStore  harmKind = "a restored store" // service p goes back to a backup, and no acceptor's disk is bad
 	lyingService   harmKind = "a lying service"  // p forges votes and reports, and no acceptor's disk is bad
 	manyEmptyDisks harmKind = "many empty disks" // any number, and an operator forces what can never be decided
-	manyOldDisks   harmKind = "many old disks"   // any number, which is beyond the guarantees
+	manyOldDisks   harmKind = "many old disks"   // any number, so that only an outcome which some store has is sure to stand
 )
 
 func TestRandomSchedules(t *testing.T) {
@@ -55,10 +55,7 @@ func TestRandomSchedules(t *testing.T) {
 			for range runtime.GOMAXPROCS(0) {
 				wg.Go(func() {
 					for n := next.Add(1); n <= *schedules; n = next.Add(1) {
-						switch broken := playSchedule(*firstSchedule+n-1, harm); {
-						case harm == manyOldDisks && strings.Contains(broken, "has two outcomes"): // about one seed in fifty
-							t.Logf("known bug core-8: seed %d: %s", *firstSchedule+n-1, broken)
-						case broken != "" && failed.Add(1) <= 20:
+						if broken := playSchedule(*firstSchedule+n-1, harm); broken != "" && failed.Add(1) <= 20 {
 							t.Errorf("seed %d: %s", *firstSchedule+n-1, broken)
 						}
 					}
@@ -260,10 +257,21 @@ func (w *schedule) learn(id protocol.ID, o protocol.Outcome, by string) {
 	if o == protocol.Committed && len(tx.prepared) != len(tx.m.Ops) {
 		panic("P1 commit without votes " + tx.name)
 	}
-	if tx.outcome != protocol.Undecided && tx.outcome != o {
+	if tx.outcome != protocol.Undecided && tx.outcome != o && (w.harm != manyOldDisks || w.someStoreShows(tx)) {
 		panic(fmt.Sprintf("%s has two outcomes: %v at %s, then %v at %s", tx.name, tx.outcome, tx.by, o, by))
 	}
 	tx.outcome, tx.by = o, by
+}
+
+// someStoreShows reports whether a store has obeyed the outcome that was last told, and has not lost that in a power cut.
+func (w *schedule) someStoreShows(tx *trackedTx) bool {
+	return slices.ContainsFunc(w.dbs, func(db *database) bool {
+		applied := db.mem.count[tx.m.ID] > 0
+		if tx.outcome == protocol.Committed {
+			return applied
+		}
+		return tx.prepared[db.name] && !applied && db.mem.state[tx.m.ID] != protocol.PartHeld
+	})
 }
 
 func (p *actor) part() *participant.Participant { return p.m.(*participant.Participant) }

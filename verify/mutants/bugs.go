@@ -20,7 +20,7 @@ const (
 	sdk      = "internal/sdk"
 )
 
-var bugs = slices.Concat(basicBugs, recoveryBugs, stepsBugs)
+var bugs = slices.Concat(basicBugs, recoveryBugs, silenceBugs, stepsBugs)
 
 var basicBugs = []bug{
 	// Paxos.
@@ -184,7 +184,7 @@ var basicBugs = []bug{
 		{protocol, "d := protocol.Decision{ID: id, Outcome: protocol.Expired}", "d := protocol.Decision{ID: id, Outcome: protocol.Aborted}"},
 	}},
 	{"trap5-settled-before-sync", "A participant gives up an outcome before its own commit is on disk.", []edit{
-		{protocol, "p.unsyncedClaim = claim", "p.syncingClaim = claim\np.settleSynced()"},
+		{protocol, "p.unsyncedClaim = append(claim, holdsIn...)", "p.syncingClaim = claim\np.settleSynced()"},
 	}},
 	{"trap6-copy-refused", "A resent copy is refused while the first may commit.", []edit{
 		{protocol, "refusal != nil && !m.Again && c == nil", "refusal != nil && c == nil"},

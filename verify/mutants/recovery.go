@@ -59,18 +59,16 @@ var recoveryBugs = []bug{
 	}},
 	{"floors-rise-before-the-doubts", "After a majority has restarted, the services forget at once what they have applied.", []edit{
 		{protocol, "below = min(below, max(s.doubtful[0].From, s.Expired))", ""},
-	}},
-	{"dispute-expires", "A part that waits for an operator is discarded once its list is dropped, if its witness has forgotten.", []edit{
-		{protocol, "case co.repeatOrder(to, id), co.findings.disputed(id), ", "case co.repeatOrder(to, id), "},
+		{protocol, "below = min(below, s.doubtful[0].From)", ""},
 	}},
 	{"saved-abort-is-presumed", "A list does not name the aborts that were saved, so a service can dispute them.", []edit{
 		{protocol, "} else if list.Doubtful && !v.presumed {", "} else if false {"},
 	}},
 	{"told-abort-is-forgotten", "An acceptor does not save that it has told a presumed abort.", []edit{
-		{protocol, "db.findings.saveTold(id)", ""},
+		{protocol, "db.findings.saveTold(x.abort.ID, to.account)", "true"},
 	}},
 	{"one-member-commits-a-dispute", "A member carries out an operator's commit before the others have agreed to it.", []edit{
-		{protocol, "if commit && why.Presumed && a.findings.order(id) == protocol.Undecided {", "if false {"},
+		{protocol, "if overrules && why.Presumed {", "if false {"},
 	}},
 	{"agreement-before-sync", "A member passes on its agreement to an operator's commit before that is on disk.", []edit{
 		{protocol, "return f.Kind == protocol.CommitAgreed }) {", "return false }) {"},
@@ -79,19 +77,19 @@ var recoveryBugs = []bug{
 		{protocol, "if late := fd.unconfirmed(g.ID); len(late) > 0 {", "if late := fd.unconfirmed(g.ID); false {"},
 	}},
 	{"any-group-tells-an-abort", "A presumed abort is told by a group that has retired, or by a successor before then.", []edit{
-		{protocol, "(fd.answersFor(id) || fd.has(id, protocol.AbortTold))", "true"},
+		{protocol, "c.Told || ours && (", "c.Told || ("},
 	}},
 	{"retired-successor-takes-findings", "A group that has handed over still acknowledges an older one's findings.", []edit{
 		{protocol, "s.Group < a.cfg.Group && a.stage < protocol.Retiring {", "s.Group < a.cfg.Group {"},
 	}},
 	{"flood-hides-a-told-abort", "An abort that is told beyond the bound on those is forgotten.", []edit{
-		{protocol, "fd.overflow.add(id)", ""},
+		{protocol, "return fd.Case(id).Told", "return true"},
 	}},
 	{"roster-makes-an-abort-final", "An abort for want of a record is not presumed if the services are known, though they may not have been asked.", []edit{
 		{protocol, "presumed := unknown && ", "presumed := unknown && len(c.Services()) == 0 && "},
 	}},
 	{"stranger-skips-the-witnesses", "Any service that is beyond its share has a presumed abort told without a question.", []edit{
-		{protocol, "db.admission.reject(to.account, &db.rationed.Lookups)", "db.conclude(&doubt{id: id, waiting: []protocol.Peer{to.peer}})"},
+		{protocol, "default:\n\t\tdb.admission.reject(to.account, &db.rationed.Lookups)", "default:\ndb.tell(to.peer, abort, roster)"},
 	}},
 	{"unmet-service-does-not-exist", "A new disk takes a service that it has not met to hold nothing.", []edit{
 		{protocol, "(!ws.peers.lost(ws.cfg.Self, s) || ws.peers.survivors(s) == 0)", "true"},
@@ -106,16 +104,16 @@ var recoveryBugs = []bug{
 		{protocol, "ps.majorityRestarted(s) || ps.own().Era.ReplacedSince(s.ID) && !ps.inherited(s.ID)", "ps.majorityRestarted(s)"},
 	}},
 	{"lookup-ends-the-doubt", "An abort from before a replacement is saved as told for a client that is not told of it.", []edit{
-		{protocol, "if !x.urgent && !x.hasWitness() && ", "if false && "},
+		{protocol, "(x.held || !db.witnesses.needsOne(id, x.roster())) && ", ""},
 	}},
 	{"stranger-ends-the-doubt", "Or for a service that has no part in it.", []edit{
-		{protocol, " && slices.ContainsFunc(db.known(x), to.has)", ""},
+		{protocol, " && slices.ContainsFunc(x.services, to.has)", ""},
 	}},
 	{"abort-overtakes-the-replacement", "A member works with a new machine before it has heard of the replacement, and so raises no doubt.", []edit{
 		{protocol, " && peer.Era.Replacements == a.peers.own().Era.Replacements {", " {"},
 	}},
 	{"register-is-no-witness", "A service discards a part whose commit it has accepted from a replaced machine.", []edit{
-		{protocol, "if m.Outcome == protocol.Committed { // a majority", "if false { // a majority"},
+		{protocol, "m.Outcome == protocol.Committed: // a majority", "false: // a majority"},
 	}},
 	{"expiry-ignores-the-register", "Or it does so once the list has been dropped.", []edit{
 		{protocol, "if m.Outcome == protocol.Expired || m.Outcome == protocol.Aborted && m.Why.Presumed {", "if m.Outcome == protocol.Expired {\np.obey(tx, protocol.Aborted)\n} else if m.Why.Presumed {"},
@@ -124,7 +122,7 @@ var recoveryBugs = []bug{
 		{protocol, "presumed.Why.Presumed = true", ""},
 	}},
 	{"lost-receipt-is-a-witness", "Or on the word of a service whose receipts have expired.", []edit{
-		{protocol, "ws.expired(d.ID.Epoch) {", "false {"},
+		{protocol, "case !pastRetention:", "default:"},
 	}},
 	{"discarded-part-accepts", "A service reports that it has accepted the commit of a part that it is discarding.", []edit{
 		{protocol, "(s.aborted() || f.local.aborted())", "false"},
@@ -148,10 +146,10 @@ var recoveryBugs = []bug{
 		{protocol, "if p.abortBy.Count() > answers.Size/2 {", "if p.abortBy.Count() > answers.Size/2 || p.evidence.vetoed && !answers.Wide() && answers.Intact-p.commitBy.Count() > answers.Size/2 {"},
 	}},
 	{"silence-is-a-word", "A presumed abort is told though a service that is connected has yet to answer.", []edit{
-		{protocol, "return (waits || !polled) && db.peers.mayYetAnswer(name)", "return (waits || !polled) && false"},
+		{protocol, "if !onItsWay && !db.peers.mayYetAnswer(name) {", "if !onItsWay && name != \"\" {"},
 	}},
 	{"told-abort-is-pruned-early", "A member forgets that an abort was told while another, which is away, still has its dispute.", []edit{
-		{protocol, "if f.number > everywhere {", "if f.number > everywhere && false {"},
+		{protocol, "f.Number <= savedByAll && ", ""},
 	}},
 	{"boards-are-free", "One credential may have an acceptor build as many boards of marks as its sessions ask for.", []edit{
 		{protocol, "!s.queued && (acct.posters > 0 ||", "false && (acct.posters > 0 ||"},
@@ -165,23 +163,17 @@ var recoveryBugs = []bug{
 	{"restarted-member-vouches", "An epoch is taken for an invented one, though a member that may have known better has restarted.", []edit{
 		{protocol, "{ return m.Incarnation == named }", "{ return true }"},
 	}},
-	{"flood-is-forgotten-with-the-list", "After the retention, a disputed abort can be forced although it was told beyond the bound on those.", []edit{
-		{protocol, "outcome == protocol.Expired && !mayBeTold", "outcome == protocol.Expired || mayBeTold && false"},
-	}},
 	{"ended-disputes-are-unbounded", "Every abort that ends a dispute is remembered, however many a service invents.", []edit{
-		{protocol, " && fd.told < 2*maxToldAborts", ""},
+		{protocol, "return fs.used[share{f.Kind, f.Key}] < Share", "return f.Kind == protocol.AbortTold || fs.used[share{f.Kind, f.Key}] < Share"},
 	}},
 	{"witness-is-asked-once", "A service whose store fails one call is not asked again about a presumed abort.", []edit{
-		{protocol, "db.repeat(x)", "x.askedAt = db.now"},
+		{protocol, "(again || !sent.Has(i))", "!sent.Has(i)"},
 	}},
 	{"order-is-not-repeated", "A service that missed a forced commit is told to discard its part.", []edit{
 		{protocol, "if to.Role != protocol.RoleParticipant || order.Outcome == protocol.Undecided {", "if true {"},
 	}},
 	{"orders-stay-behind", "A group retires without handing its operators' orders over.", []edit{
-		{protocol, "if ho.stage < protocol.Retiring || len(ho.findings.all) == 0 {", "if true {"},
-	}},
-	{"only-the-first-is-a-witness", "A lookup's presumed abort is put to the first service alone, though that is down.", []edit{
-		{protocol, "if x.services == nil && !answered &&", "if false && !answered &&"},
+		{protocol, "if ho.stage < protocol.Retiring || len(ho.findings.After(0)) == 0 {", "if true {"},
 	}},
 	{"lost-abort-is-submitted", "After a majority has restarted, a transaction from before is begun afresh.", []edit{
 		{protocol, "!ad.peers.canDecideIn(s), ad.peers.majorityRestarted(s):", "!ad.peers.canDecideIn(s):"},
@@ -265,7 +257,7 @@ var recoveryBugs = []bug{
 		{protocol, "return ws.peers.own().Era.ReplacedSince(s)", "return false"},
 	}},
 	{"floor-is-a-witness", "Or though the service that has forgotten its part had applied it.", []edit{
-		{protocol, " && !m.Applied {", " {"},
+		{protocol, "x.round.OnTestimony(i, m.Applied, ", "x.round.OnTestimony(i, m.Applied && x.presumed, "},
 	}},
 	{"every-founding-is-the-first", "A group that has lost every disk is believed about the series from before.", []edit{
 		{protocol, "d.founding = max(uint16(d.incarnation>>1), 1)", "d.founding = 0"},

@@ -10,7 +10,7 @@ import (
 // From [FirstLostWritesSeed] on, every acceptor's disk loses its last writes in one power cut, and some stores come back
 // late. That is more than F bad disks, so the transactions of the older series are exposed. They are still owed this:
 //
-//   - Nobody is told of an abort if a service that stayed up had applied its part.
+//   - Nobody is told of an abort if any service has applied its part, whether or not that service is up.
 //   - No commit is forced against an abort that anybody is told of afterwards.
 //   - With an operator's help, every lock is released.
 //
@@ -23,13 +23,13 @@ const (
 	commitsLostEverywhere = "lostWrites.CommitsLost"
 	commitsForced         = "lostWrites.CommitsForced"
 	forcedPastRetention   = "lostWrites.ForcedPastRetention"
-	abortsPresumed        = "lostWrites.AbortsToldOfCommits"
+	witnessesAway         = "lostWrites.OnlyWitnessAway"
+	abortsPresumed        = "lostWrites.AbortsTold"
 )
 
 // lostWrites is the world's side of that.
 type lostWrites struct {
 	lostSeries  map[protocol.SeriesID]bool
-	witnessed   map[*transaction]bool
 	toldAborted map[*transaction]bool // since the power cut
 	forced      map[*transaction]bool // to commit
 }
@@ -88,13 +88,15 @@ func (w *world) runLostWrites() {
 }
 
 func (w *world) exposeEverything(up []*store) {
-	w.lostWrites = lostWrites{map[protocol.SeriesID]bool{}, map[*transaction]bool{}, map[*transaction]bool{}, map[*transaction]bool{}}
+	w.lostWrites = lostWrites{map[protocol.SeriesID]bool{}, map[*transaction]bool{}, map[*transaction]bool{}}
 	for id := range w.incarnations {
 		w.lostSeries[id] = true
 	}
 	for _, t := range w.transactions {
-		if t.exposed, w.witnessed[t] = true, appliedByAny(t, up); w.witnessed[t] {
+		if t.exposed = true; appliedByAny(t, up) {
 			w.count(commitsLostEverywhere)
+		} else if appliedByAny(t, w.stores) {
+			w.count(witnessesAway)
 		}
 	}
 }
@@ -110,12 +112,11 @@ func (w *world) tellAfterLostWrites(who string, t *transaction, outcome protocol
 	if outcome != protocol.Aborted {
 		return
 	}
-	if w.witnessed[t] || w.forced[t] {
-		w.violate("a witness is heard", "%s is told that %v aborted, though a service that is up has applied it", who, t.ID)
+	if appliedByAny(t, w.stores) || w.forced[t] {
+		w.violate("a witness is heard", "%s is told that %v aborted, though a service has applied it", who, t.ID)
 	}
-	if w.toldAborted[t] = true; appliedByAny(t, w.stores) {
-		w.count(abortsPresumed)
-	}
+	w.toldAborted[t] = true
+	w.count(abortsPresumed)
 }
 
 // forceWhatIsHeld is an operator who takes the services' word, and never asks a client.

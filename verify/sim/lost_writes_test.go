@@ -11,7 +11,7 @@ func TestSeedsWithLostWrites(t *testing.T) {
 	for _, r := range sum.Failed {
 		t.Errorf("%v\nreplay it with: go run ./cmd/keelwright-lab sim --seed %d -v", r.Violation, r.Seed)
 	}
-	for _, name := range []string{commitsLostEverywhere, commitsForced, forcedPastRetention, abortsPresumed} {
+	for _, name := range []string{commitsLostEverywhere, witnessesAway, commitsForced, forcedPastRetention, abortsPresumed} {
 		if sum.Counters[name] == 0 {
 			t.Errorf("%s never happened, so nothing is known of it", name)
 		}

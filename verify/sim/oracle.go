@@ -35,6 +35,7 @@ type transaction struct {
 	stuck     string             // a service whose every prepare of it hangs
 	takes     time.Duration      // to prepare, at its first service
 	exposed   bool               // a hostile service may take part in it
+	presumed  bool               // a disk has accepted its abort as such
 	wasVetoed bool               // by some store
 	reached   bool               // some store was asked to prepare it
 	votes     map[string][2]bool // by service: whether it ever voted no, and yes
@@ -53,7 +54,8 @@ type holders struct {
 type closing struct {
 	transactions []*transaction
 	ballots      map[protocol.Ballot]*acceptance[[]protocol.Digest]
-	exists       bool // it was offered to a client, or a list of it is on a disk
+	doubtful     []protocol.List // those that a disk has accepted, and whose aborts are presumed
+	exists       bool            // it was offered to a client, or a list of it is on a disk
 	saved        bool
 	list         []protocol.Digest // once it is saved
 	savedAt      time.Duration     // from which on retention counts
@@ -180,7 +182,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		}
 	case protocol.Phase2a:
 		t, outcome := w.transaction(r.ID), r.Votes.Outcome()
-		a.records = append(a.records, record{r.ID, w.now})
+		a.records, t.presumed = append(a.records, record{r.ID, w.now}), t.presumed || r.Votes.Why.Presumed
 		if len(r.Votes.Services) > 0 {
 			if !slices.EqualFunc(r.Votes.Services, t.Ops, func(name string, op protocol.Op) bool { return name == op.Service }) {
 				w.violate("an id certifies its participants", "%s takes those of %v to be %v", a.name, t.ID, r.Votes.Services)
@@ -210,6 +212,9 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 	case protocol.Close2a:
 		c := w.closing(r.Epoch)
 		c.exists, a.records = true, append(a.records, record{protocol.ID{Epoch: r.Epoch}, w.now})
+		if r.List.Doubtful {
+			c.doubtful = append(c.doubtful, r.List)
+		}
 		key := keyOf(c.ballots, r.Ballot, w.resumes, func(l []protocol.Digest) bool { return slices.Equal(l, r.List.Committed) })
 		if c.ballots[key] == nil {
 			c.ballots[key] = &acceptance[[]protocol.Digest]{value: r.List.Committed}

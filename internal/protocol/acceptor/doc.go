@@ -20,9 +20,9 @@
 //	members.go, quorum.go             the group, and how its answers are counted
 //	disk.go, catalog.go               what members tell each other of their disks and series
 //	inquire.go, unrecorded.go         when and how participants stand in for acceptors
-//	doubt.go                          which aborts are put to the services first, after a majority has restarted
-//	witnesses.go                      which a client is told only with a service's word, after a replacement
-//	findings.go, overflow.go          how disputes, told aborts and operators' orders are kept
+//	doubt.go                          how an abort is put to the services first; see package dispute
+//	witnesses.go                      which aborts a client is told only with a service's word, after a replacement
+//	findings.go                       how disputes, told aborts and operators' orders are kept
 //	mint.go, series.go, epoch.go      which epochs exist, and in which we may act
 //	closing.go, lists.go              how an epoch's list is chosen, and copied
 //	spill.go                          how an epoch moves to the archive while it cannot be closed

@@ -84,7 +84,7 @@ func (ho *handover) handOver() {
 // handOverFindings reports whether each of the successor's members has saved all of ours. It goes on after we
 // have retired, since an operator may give an order at the last moment.
 func (ho *handover) handOverFindings() bool {
-	if ho.stage < protocol.Retiring || len(ho.findings.all) == 0 {
+	if ho.stage < protocol.Retiring || len(ho.findings.After(0)) == 0 {
 		return true
 	}
 	var saved protocol.Members
@@ -93,7 +93,7 @@ func (ho *handover) handOverFindings() bool {
 		if to.Group != successor {
 			continue
 		}
-		if ho.findings.feed(to); to.findings.saved == ho.findings.latest {
+		if ho.findings.feed(to); to.findings.saved == ho.findings.Latest() {
 			saved.Add(to.Member)
 		}
 	}

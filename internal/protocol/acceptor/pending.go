@@ -15,8 +15,8 @@ import (
 type Progress struct {
 	ID     protocol.ID
 	Age    time.Duration
-	Phase  string          // voting, probing, yielding, promising or accepting
-	Ballot protocol.Ballot // in the last two
+	Phase  string          // voting, probing, yielding, promising or accepting; or doubting, if its abort is presumed
+	Ballot protocol.Ballot // while promising or accepting
 
 	Prepared []string          // the services known to hold their parts
 	Awaited  []string          // those that owe a vote, or an answer in place of an acceptor that is away
@@ -26,15 +26,38 @@ type Progress struct {
 	Instructions [][]byte
 }
 
-// Pending describes the oldest of the transactions that we have been coordinating for at least a
-// given time, and counts them all.
+// Pending describes the oldest of the transactions that we have been coordinating, or asking a holder's fellow services
+// about, for at least a given time, and counts them all.
 func (a *Acceptor) Pending(now protocol.Time, atLeast time.Duration, most int) (oldest []Progress, total int) {
-	old := slices.DeleteFunc(a.coordinator.coordinations.All(), func(c *coordination) bool { return now-c.enteredAt < atLeast })
-	slices.SortFunc(old, func(x, y *coordination) int { return cmp.Compare(x.enteredAt, y.enteredAt) })
-	for _, c := range old[:min(len(old), most)] {
-		oldest = append(oldest, a.coordinator.progress(now, c))
+	type wait struct {
+		since    protocol.Time
+		progress func() Progress
 	}
-	return oldest, len(old)
+	var waits []wait
+	for _, c := range a.coordinator.coordinations.Scheduled() {
+		waits = append(waits, wait{c.enteredAt, func() Progress { return a.coordinator.progress(now, c) }})
+	}
+	for _, x := range a.doubter.timers.Scheduled() {
+		if x.presumed && x.held {
+			waits = append(waits, wait{x.began, func() Progress { return x.progress(now) }})
+		}
+	}
+	waits = slices.DeleteFunc(waits, func(w wait) bool { return now-w.since < atLeast })
+	slices.SortFunc(waits, func(x, y wait) int { return cmp.Compare(x.since, y.since) })
+	for _, w := range waits[:min(len(waits), most)] {
+		oldest = append(oldest, w.progress())
+	}
+	return oldest, len(waits)
+}
+
+func (x *doubt) progress(now protocol.Time) Progress {
+	p := Progress{ID: x.abort.ID, Age: max(now-x.began, 0), Phase: "doubting", Services: x.roster()}
+	for i, name := range x.services {
+		if x.round.Silent().Has(i) {
+			p.Awaited = append(p.Awaited, name)
+		}
+	}
+	return p
 }
 
 func (co *coordinator) progress(now protocol.Time, c *coordination) Progress {

@@ -23,6 +23,16 @@ func NamedIn(n uint32, list protocol.List) []protocol.Named {
 	return named
 }
 
+// anybody is the tag that stands for every service. One that has it by chance loses nothing but a little time.
+var anybody protocol.ServiceTag
+
+// InDoubt returns what is to be remembered of lists, below an epoch, whose aborts were presumed. Their silence shows
+// nothing, so they count as having named every service. That travels wherever the tombstone does, to members that never
+// had those lists.
+func InDoubt(below uint32) []protocol.Named {
+	return []protocol.Named{{Service: anybody, Below: below}}
+}
+
 // MergeNamed returns the higher entry for each service, sorted by tag. The first slice must be sorted, and is left as it is.
 func MergeNamed(named, more []protocol.Named) []protocol.Named {
 	named = slices.Clone(named)
@@ -38,10 +48,11 @@ func MergeNamed(named, more []protocol.Named) []protocol.Named {
 
 // MayHaveCommitted reports whether the dropped list of epoch n may have named one of some services.
 func MayHaveCommitted(named []protocol.Named, n uint32, services []string) bool {
-	return slices.ContainsFunc(services, func(name string) bool {
-		i, found := find(named, protocol.TagOf(name))
+	covers := func(tag protocol.ServiceTag) bool {
+		i, found := find(named, tag)
 		return found && n < named[i].Below
-	})
+	}
+	return covers(anybody) || slices.ContainsFunc(services, func(name string) bool { return covers(protocol.TagOf(name)) })
 }
 
 func find(named []protocol.Named, tag protocol.ServiceTag) (int, bool) {

@@ -1,16 +1,22 @@
 // Package disputes is an exhaustive check of what follows a restart of every acceptor: presumed aborts, the services that
-// dispute them, and an operator's orders. It follows acceptor/doubt.go and acceptor/findings.go, and takes Paxos Commit as given.
+// dispute them, and an operator's orders. It calls the rules of package dispute, and takes Paxos Commit as given.
 //
-// It has one transaction, two services and three acceptors. The operator commits whatever is disputed, and never asks the client.
+// It has one transaction, two services and three acceptors. The operator commits whatever may be forced, and never asks the client.
 package disputes
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/dispute"
+	"github.com/keelwright/keelwright/internal/protocol/retention"
+)
 
 // A Model is one configuration to explore.
 type Model struct {
 	LosesWrites bool // the restart may lose every record of the transaction
 	Lies        bool // the first service may say that it has applied its part, or vetoed it, whatever its store has
-	Away        bool // a service may be out of reach, and is then passed over
+	Away        bool // a service may be out of reach for any time
 	Mutation    Mutation
 }
 
@@ -26,9 +32,9 @@ const (
 	AgreementIgnored
 	NobodyIsAsked
 	OnlyTheFirstIsAsked
-	DisputeNotSaved
-	DisputeNotShared
-	OrderIgnored
+	SilenceIsAnAbort
+	TombstoneHasNoDoubt
+	ExpiredDenialCounts
 	SuccessorAgreesAlone
 	RetiredGroupTells
 	SuccessorTellsEarly
@@ -59,16 +65,13 @@ const (
 	presumedAbort
 )
 
-type findings struct{ disputed, told, ordered bool }
-
 type state struct {
 	parts     [2]part
 	chosen    value
 	restarted bool
-	expired   bool
-	acceptors [3]findings
-	agreed    [3]bool // to an operator's commit
-	heard     bool    // some acceptor has heard a service say that it applied its part
+	expired   bool // the retention has passed, and the services may forget
+	dropped   bool // so has the list gone
+	acceptors [3]dispute.Case
 
 	committed, aborted bool // somebody has been told so
 	split              bool // a service has discarded what another applied, or a lookup has denied it
@@ -96,7 +99,7 @@ func (m Model) Explore() (r Result) {
 	traces := map[state][]string{{}: nil}
 	for queue := []state{{}}; len(queue) > 0; queue = queue[1:] {
 		s := queue[0]
-		r.States, r.Forces = len(traces), r.Forces || s.acceptors[0].ordered
+		r.States, r.Forces = len(traces), r.Forces || s.acceptors[0].Order == protocol.Committed
 		switch {
 		case s.split && m.LosesWrites:
 			return Result{r.States, Split, traces[s], r.Forces}
@@ -147,9 +150,10 @@ func (m Model) paxosSteps(s state, step stepFunc) {
 		if s.restarted && m.Mutation == ListNamesNoAborts {
 			step("the epoch closes", func(n *state) { n.chosen = presumedAbort })
 		}
-	case s.chosen == presumedAbort && (s.heard || m.Away):
-		// If nobody asks within the retention, the witness forgets, and is as good as away.
-		step("the list is dropped", func(n *state) { n.expired = true })
+	case !s.expired && s.chosen == presumedAbort:
+		step("the retention passes", func(n *state) { n.expired = true })
+	case s.chosen == presumedAbort:
+		step("the list is dropped", func(n *state) { n.dropped = true })
 	}
 	if !s.restarted {
 		step("every acceptor restarts", func(n *state) { n.restarted = true })
@@ -166,52 +170,90 @@ func (s *state) tellAborted() {
 
 // doubtSteps offers each way in which acceptor i may answer whoever asks it, and what it may hear from the others.
 func (m Model) doubtSteps(s state, i int, step stepFunc) {
-	name, f := "ABC"[i:i+1], s.acceptors[i]
-	tell := func(n *state) {
-		n.acceptors[i].told = m.Mutation != TellingNotSaved
-		n.tellAborted()
-	}
-	witnesses := s.parts[:]
-	switch m.Mutation {
-	case NobodyIsAsked:
-		witnesses = nil
-	case OnlyTheFirstIsAsked:
-		witnesses = witnesses[:1]
-	}
-	witness := slices.Contains(witnesses, applied)
-	switch {
-	case (f.ordered || s.agreed[i] && m.Mutation != AgreementIgnored) && m.Mutation != OrderIgnored:
-	case s.expired && !f.disputed:
-		step(name+" says that no list named the holder", (*state).tellAborted)
-	case !s.expired && (f.told || !f.disputed && (!witness || m.Away)):
-		step(name+" hears no dispute, and tells the abort", tell)
-	case !s.expired && (m.Lies || slices.Contains(s.parts[:], absent)):
-		step(name+" hears a veto, and tells the abort", tell)
-	}
-	if !s.expired && (witness || m.Lies) {
-		step(name+" hears that a part was applied", func(n *state) {
-			// Its peers hear of that long before the retention ends.
-			for j := range n.acceptors {
-				n.acceptors[j].disputed = n.acceptors[j].disputed || j == i || m.Mutation != DisputeNotShared && !m.Lies
-			}
-			n.heard = true
+	name, c := "ABC"[i:i+1], m.caseAt(s, i)
+	for j, theirs := range s.acceptors {
+		step(name+" has the findings of "+"ABC"[j:j+1], func(n *state) {
+			ours := &n.acceptors[i]
+			ours.Disputed, ours.Told, ours.Order = ours.Disputed || theirs.Disputed, ours.Told || theirs.Told, max(ours.Order, theirs.Order)
 		})
 	}
-	if m.Mutation == DisputeNotSaved {
-		step(name+" restarts", func(n *state) { n.acceptors[i].disputed = false })
+	if s.dropped {
+		tombstone := retention.InDoubt(1)
+		if m.Mutation == TombstoneHasNoDoubt {
+			tombstone = nil
+		}
+		if !c.InDispute() && !c.Overruled() && !retention.MayHaveCommitted(tombstone, 0, []string{"Q"}) {
+			step(name+" says that no list named the holder", (*state).tellAborted)
+		}
+		return
 	}
-	if f.ordered && !slices.ContainsFunc(s.acceptors[:], func(f findings) bool { return !f.ordered }) {
-		step(name+" forgets the dispute that has been settled", func(n *state) { n.acceptors[i].disputed = false })
+	cause := dispute.LostWrites
+	if m.Mutation == SilenceIsAnAbort {
+		cause = dispute.Replacement
+	}
+	for _, round := range m.rounds(s) {
+		if c.MayTell(round.Verdict(cause, round.Silent()), true) {
+			step(name+" hears no dispute, and tells the abort", func(n *state) {
+				n.acceptors[i].Told = m.Mutation != TellingNotSaved
+				n.tellAborted()
+			})
+		} else if round.Applied() != 0 {
+			step(name+" hears that a part was applied", func(n *state) { n.acceptors[i].Disputed = true })
+		}
 	}
 }
 
+func (m Model) caseAt(s state, i int) dispute.Case {
+	c := s.acceptors[i]
+	c.Agreed = c.Agreed && m.Mutation != AgreementIgnored
+	return c
+}
+
+// rounds lists all that the services may answer, whether the acceptor has the roster or only the id.
+func (m Model) rounds(s state) []dispute.Round {
+	switch m.Mutation {
+	case NobodyIsAsked:
+		return m.answers(state{}, 0, dispute.NewRound(1, true))
+	case OnlyTheFirstIsAsked:
+		return m.answers(s, 0, dispute.NewRound(1, true))
+	}
+	rounds := m.answers(s, 0, dispute.NewRound(1, false))
+	for _, first := range m.answers(s, 0, dispute.NewRound(2, true)) {
+		rounds = append(rounds, m.answers(s, 1, first)...)
+	}
+	return rounds
+}
+
+// answers lists what a round may become by the i-th service's answer, to an inquiry or to a question.
+func (m Model) answers(s state, i int, before dispute.Round) (after []dispute.Round) {
+	if m.Away {
+		after = append(after, before)
+	}
+	states := [...]protocol.PartState{
+		absent: protocol.PartVetoed, held: protocol.PartHeld, applied: protocol.PartCommitted, vetoed: protocol.PartVetoed, forgotten: protocol.PartForgotten,
+	}
+	for p, state := range states {
+		if part(p) != s.parts[i] && !(m.Lies && i == 0) {
+			continue
+		}
+		reported := before
+		reported.OnReport(i, protocol.Report{State: state})
+		after = append(after, reported)
+		for _, r := range []dispute.Round{before, reported} {
+			r.OnTestimony(i, part(p) == applied, s.expired && m.Mutation != ExpiredDenialCounts)
+			after = append(after, r)
+		}
+	}
+	return after
+}
+
 func (m Model) operatorSteps(s state, i int, step stepFunc) {
-	name, f := "ABC"[i:i+1], s.acceptors[i]
-	if !f.ordered && (!f.disputed || f.told) {
+	name, c := "ABC"[i:i+1], s.acceptors[i]
+	if !c.MayForce() || !c.Allows(protocol.Committed) {
 		return
 	}
-	step(name+" agrees to commit", func(n *state) { n.agreed[i] = true })
-	if !slices.Contains(s.agreed[:], false) || m.Mutation == OneMembersWord {
-		step(name+" carries out an order to commit", func(n *state) { n.acceptors[i].ordered, n.committed = true, true })
+	step(name+" agrees to commit", func(n *state) { n.acceptors[i].Agreed = true })
+	if !slices.ContainsFunc(s.acceptors[:], func(c dispute.Case) bool { return !c.Agreed }) || m.Mutation == OneMembersWord {
+		step(name+" carries out an order to commit", func(n *state) { n.acceptors[i].Order, n.committed = protocol.Committed, true })
 	}
 }

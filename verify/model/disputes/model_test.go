@@ -7,11 +7,11 @@ import (
 
 var (
 	lying = Model{Lies: true, Away: true}
-	lost  = Model{LosesWrites: true}
+	lost  = Model{LosesWrites: true, Away: true}
 )
 
 func TestTheRulesHold(t *testing.T) {
-	for name, m := range map[string]Model{"no lie changes an outcome while the disks are whole": lying, "a witness that answers is heard": lost} {
+	for name, m := range map[string]Model{"no lie changes an outcome while the disks are whole": lying, "a witness is heard however long it is away": lost} {
 		r := m.Explore()
 		if r.Violation != "" || !r.Forces {
 			t.Errorf("%s: %+v", name, r)
@@ -33,10 +33,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"a member that has given it tells no abort, even after a veto", AgreementIgnored, lying, BothTold},
 		{"the services are asked", NobodyIsAsked, lost, Split},
 		{"all of them are", OnlyTheFirstIsAsked, lost, Split},
-		{"a dispute is saved", DisputeNotSaved, lost, Split},
-		{"and passed on", DisputeNotShared, lost, Split},
-		{"an order outlasts the dispute and the list", OrderIgnored, lost, Split},
-		{"the witness answers, which is the open bug core-8", None, Model{LosesWrites: true, Away: true}, Split},
+		{"one that is away is waited for", SilenceIsAnAbort, lost, Split},
+		{"the tombstone says that the list was doubtful", TombstoneHasNoDoubt, lost, Split},
+		{"a denial after the retention is no answer", ExpiredDenialCounts, lost, Split},
 	} {
 		x.in.Mutation = x.mutation
 		r := x.in.Explore()
@@ -75,12 +74,12 @@ func TestAReplacedMachineSplitsNoPresumedAbort(t *testing.T) {
 		}
 	}
 	for without, m := range map[string]Replacement{
-		"a register with a commit disputes the abort":                              {Heedless: true, Mutation: RegisterIsNoWitness},
-		"a client waits for a witness":                                             {Mutation: ClientNeedsNoWitness},
-		"the abort is not saved as told meanwhile":                                 {Heedless: true, Mutation: LookupSavesTelling},
-		"a service looks in its register, since it may have died before it obeyed": {Heedless: true, Dies: true},
-		"or may ask when the group no longer does":                                 {Heedless: true, Expires: true},
-		"no other replica accepts meanwhile, which is the open bug core-9":         {Replicas: true},
+		"a register with a commit disputes the abort":                                  {Heedless: true, Mutation: RegisterIsNoWitness},
+		"a client waits for a witness":                                                 {Mutation: ClientNeedsNoWitness},
+		"the abort is not saved as told meanwhile":                                     {Heedless: true, Mutation: LookupSavesTelling},
+		"a service looks in its register, since it may have died before it obeyed":     {Heedless: true, Dies: true},
+		"or may ask when the group no longer does":                                     {Heedless: true, Expires: true},
+		"no other replica accepts meanwhile, which is beyond the limit of F bad disks": {Replicas: true},
 	} {
 		r := m.Explore()
 		if r.Violation != Split {

@@ -1,9 +1,13 @@
 package disputes
 
-import "slices"
+import (
+	"slices"
 
-// A Retirement is a model of one presumed abort while its group retires, with whole disks. It follows mayTell and mayAgree in
-// acceptor/findings.go. A service lies, so any acceptor may take the abort for disputed or for vetoed at any moment.
+	"github.com/keelwright/keelwright/internal/protocol/dispute"
+)
+
+// A Retirement is a model of one presumed abort while its group retires, with whole disks. It calls [dispute.Case], and follows
+// mayAgree in acceptor/findings.go. A service lies, so any acceptor may take the abort for disputed or for vetoed at any moment.
 // Each group has two members, since every rule here takes all of them. No list is dropped.
 type Retirement struct{ Mutation Mutation }
 
@@ -68,15 +72,15 @@ func (m Retirement) steps(s handover, i int, step func(string, func(*handover)))
 	first := i / members * members // of its group
 
 	answers := old == (stage != retired)
-	bound := !f.told && (f.agreed[i] || all(f.agreed[:members]) && m.Mutation != AgreementNotInherited)
-	if !bound && (answers || f.told || old && m.Mutation == RetiredGroupTells || !old && m.Mutation == SuccessorTellsEarly) {
+	c := dispute.Case{Told: f.told, Agreed: f.agreed[i] || all(f.agreed[:members]) && m.Mutation != AgreementNotInherited}
+	if c.MayTell(dispute.Refuted, answers || old && m.Mutation == RetiredGroupTells || !old && m.Mutation == SuccessorTellsEarly) {
 		step("tells the abort", func(n *handover) { n.records[i].told, n.aborted = true, true })
 	}
 	mayAgree := all(f.retired[:]) || m.Mutation == SuccessorAgreesAlone
 	if old {
 		mayAgree = stage == active || m.Mutation == RetiringGroupAgrees
 	}
-	if answers && mayAgree && !f.told {
+	if answers && mayAgree && c.MayForce() {
 		step("agrees to commit", func(n *handover) { n.records[i].agreed[i] = true })
 	}
 	if all(f.agreed[first : first+members]) {

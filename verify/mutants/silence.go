@@ -1,0 +1,29 @@
+package main
+
+// silenceBugs each break a rule by which silence is not taken for an abort; see package dispute.
+var silenceBugs = []bug{
+	{"silence-is-an-abort", "After a majority has restarted, a service that is away is passed over.", []edit{
+		{protocol, "case cause == Replacement && r.Silent()&^away == 0:", "case r.Silent()&^away == 0:"},
+	}},
+	{"unheard-member-has-not-restarted", "Lost writes are ruled out unless a majority is known to have restarted.", []edit{
+		{protocol, "db.peers.isMajority(db.peers.unrestarted(s))", "!db.peers.majorityRestarted(s)"},
+	}},
+	{"tombstone-has-no-doubt", "A holder is told to discard its part once a doubtful list has been dropped.", []edit{
+		{protocol, "return covers(anybody) || ", "return "},
+	}},
+	{"doubtful-list-is-dropped-on-time", "A doubtful list is dropped while a service may hold a part, which then takes an operator.", []edit{
+		{protocol, "if s.doubtful.Has(n) && !s.unheld {", "if false {"},
+	}},
+	{"holder-says-nothing", "A service does not say in which series it holds parts.", []edit{
+		{protocol, "append(claim, holdsIn...)", "claim"},
+	}},
+	{"force-needs-a-dispute", "A part that waits for a service which is gone cannot be forced.", []edit{
+		{protocol, "return !c.Told || c.Overruled()", "return c.InDispute() || c.Overruled()"},
+	}},
+	{"one-replica-speaks-for-all", "Only one replica is asked whether it has heard of a commit.", []edit{
+		{protocol, "svc != nil && len(svc.sessions) > 1 {", "svc != nil && false {"},
+	}},
+	{"earlier-builds-aborts-are-overruled", "A commit is forced in an epoch of which an earlier build has told some aborts.", []edit{
+		{protocol, "return c.Bound() || !c.AnyTold", "return true"},
+	}},
+}
