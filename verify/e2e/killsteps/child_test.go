@@ -65,7 +65,7 @@ type child struct {
 func play(name string, f provision.Folder) {
 	gates := make(chan *gate, 1)
 	ctx := transport.WithEnv(context.Background(), transport.Env{Deliver: func(l *transport.Loop, h transport.Handler) transport.Handler {
-		g := &gate{Handler: h, loop: l, self: name, peers: map[transport.Peer]string{}}
+		g := &gate{Handler: h, loop: l, self: name, peers: map[transport.Peer]string{}, suspects: map[transport.Peer]bool{}}
 		gates <- g
 		return g
 	}})

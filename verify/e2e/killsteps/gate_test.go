@@ -24,7 +24,8 @@ type letter struct {
 }
 
 // A gate stands between a process's link and its protocol machine. It is above the link's
-// acknowledgements, so nobody suspects a failure before the test has caused one.
+// acknowledgements, so a message that it holds makes nobody suspect a failure. A stall on a busy machine would, so
+// it holds back suspicions too, until the test has caused a failure.
 type gate struct {
 	transport.Handler
 	loop  *transport.Loop
@@ -32,6 +33,8 @@ type gate struct {
 	peers map[transport.Peer]string
 	held  []letter
 	open  bool
+
+	suspects map[transport.Peer]bool
 
 	fullSeries atomic.Uint64 // the latest that the coordinator has opened with every acceptor unrestarted
 }
@@ -46,6 +49,19 @@ func (g *gate) Connected(now time.Duration, p transport.Peer, cert *x509.Certifi
 		g.peers[p] = id.Name
 	}
 	g.Handler.Connected(now, p, cert)
+}
+
+func (g *gate) Suspected(now time.Duration, p transport.Peer, suspect bool) {
+	if g.open {
+		g.Handler.Suspected(now, p, suspect)
+	} else {
+		g.suspects[p] = suspect
+	}
+}
+
+func (g *gate) Disconnected(now time.Duration, p transport.Peer) {
+	delete(g.suspects, p)
+	g.Handler.Disconnected(now, p)
 }
 
 func (g *gate) Message(now time.Duration, p transport.Peer, envelope []byte) {
@@ -74,6 +90,11 @@ func (g *gate) obey(r request) []letter {
 	done := make(chan []letter, 1)
 	g.loop.Do(func(now time.Duration) {
 		g.open = g.open || r.Open
+		for p, suspect := range g.suspects {
+			if r.Open && suspect {
+				g.Handler.Suspected(now, p, true)
+			}
+		}
 		g.held = slices.DeleteFunc(g.held, func(l letter) bool {
 			if l.Hop.From == r.Discard {
 				return true

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -221,4 +222,18 @@ func (s *stage) killAndSettle(id keelwright.ID, victims []string) keelwright.Out
 		s.Errorf("the next transaction to want the same locks: %v", err)
 	}
 	return outcome
+}
+
+// A busy machine can stall any process for long enough to be suspected. A coordinator sends no Gather to a member that it
+// suspects, so the steps would then never be reached.
+func TestAStallBeforeTheKillChangesNoStep(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, true)
+	s.ask(client, request{Submit: ops(accept)})
+	s.walk(directCommitSteps[:1])
+	s.alive[second].Signal(syscall.SIGSTOP)
+	time.Sleep(300 * time.Millisecond)
+	s.ask(coordinator, request{Admit: submit[0]})
+	s.alive[second].Signal(syscall.SIGCONT)
+	s.walk(directCommitSteps[1:3])
 }
