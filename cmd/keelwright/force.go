@@ -19,8 +19,9 @@ func forceCommand() *cobra.Command {
 		Short: "Release a transaction whose outcome the acceptors have lost, or no longer keep",
 		Long: `Have the services commit or abort a transaction that the acceptors can never decide.
 
-That is one whose outcome was lost with a majority of the disks, one whose abort a service disputes
-after that majority restarted, or one that a restored store holds after its outcome has expired.
+That is one whose outcome was lost with a majority of the disks, one of which they have no record
+after that majority restarted, while one of its services is away or says that it has applied its part,
+or one that a store still holds after its outcome has expired.
 It is refused for any other, and unless every acceptor of the group answers.
 Keelwright cannot check the outcome that you give, and it cannot be changed afterwards.
 So first ask the transaction's client and ALL of its services:

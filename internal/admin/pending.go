@@ -26,7 +26,8 @@ type Progress struct {
 	ID          keelwright.ID `json:"id"`
 	Coordinator uint16        `json:"coordinator"`
 	Age         time.Duration `json:"age_ns"` // since this coordinator took it up
-	// Phase is "voting", "probing", "yielding", "promising" or "accepting".
+	// Phase is "voting", "probing", "yielding", "promising" or "accepting". It is "doubting" if the acceptors have no
+	// record of the transaction, and must hear from its services before they tell anybody that it aborted.
 	Phase  string `json:"phase"`
 	Ballot string `json:"ballot"`
 
@@ -48,6 +49,10 @@ func (p Progress) WaitingFor() string {
 	switch {
 	case p.Phase == "voting" && awaited != "":
 		return awaited + " to vote"
+	case p.Phase == "doubting" && awaited != "":
+		return awaited + " to say whether it applied its part, or an operator to force it"
+	case p.Phase == "doubting":
+		return "an operator to force it, if a service has disputed its abort"
 	case awaited != "" && silent != "":
 		return "a quorum (no answer from the services " + awaited + ", nor from the acceptors " + silent + ")"
 	case awaited != "":

@@ -186,3 +186,29 @@ func TestAnOutcomeThatNoDiskHasIsLostButSplitsNothing(t *testing.T) {
 		}
 	})
 }
+
+// Every disk loses the opening of t1's series, and all that followed. port has forgotten t1, so the services cannot
+// decide it, though they are all there.
+func TestAnOperatorCanReleaseWhatTheServicesCannotDecide(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.backUp()
+	r.down("A")
+	r.up("A")
+	r.run(5 * time.Second)
+	r.delay("vessel", "Decision")
+	r.delay("A B C", "Ask")
+	id := r.submit("A")
+	r.run(30 * time.Second)
+	if !r.process("port").store.memory.isBelowFloor(protocol.Part{ID: id, Service: "port"}) {
+		t.Fatal("the set-up did not lead port's floor past t1")
+	}
+
+	r.loseEveryLastWrite()
+	r.down("C") // so the others take vessel's word that the epoch exists
+	r.run(10 * time.Second)
+	r.up("C")
+	r.run(10 * time.Second)
+	r.forceCommit()
+	r.require("vessel applies t1")
+}

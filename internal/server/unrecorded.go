@@ -37,7 +37,7 @@ func (l *unrecordedLog) note(u acceptor.Unrecorded) {
 	case u.HeldBy != "":
 		l.logger.Warn("a service says that it holds locks for a transaction whose epoch no acceptor knows. Either it has invented the transaction, or a majority of the disks have lost synced writes, and then only `keelwright force` can release the locks", "tx", u.ID.String(), "service", u.HeldBy)
 	case u.AppliedBy == "":
-		l.logger.Warn("a transaction was aborted after a majority of the acceptors restarted, before all its services could be asked. That is harmless unless their disks lost synced writes, in which case a service may have applied it", "tx", u.ID.String())
+		l.logger.Warn("a transaction of which no acceptor had a record was aborted, after a majority restarted or a machine was replaced. That is harmless unless their disks lost synced writes, in which case its client may have been told that it committed", "tx", u.ID.String())
 	case u.Outcome == protocol.Committed:
 		l.logger.Error("a service had applied a transaction of which no acceptor had a record. It was committed again, but a majority of the disks have lost synced writes, and other outcomes may be lost", "tx", u.ID.String(), "service", u.AppliedBy)
 	default:

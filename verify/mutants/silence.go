@@ -20,6 +20,9 @@ var silenceBugs = []bug{
 	{"force-needs-a-dispute", "A part that waits for a service which is gone cannot be forced.", []edit{
 		{protocol, "return !c.Told || c.Overruled()", "return c.InDispute() || c.Overruled()"},
 	}},
+	{"forgotten-part-bars-force", "Nor can one that its services are taken to be able to decide, though one has forgotten it.", []edit{
+		{protocol, " && !c.LacksValue() && !slices", " && !slices"},
+	}},
 	{"one-replica-speaks-for-all", "Only one replica is asked whether it has heard of a commit.", []edit{
 		{protocol, "svc != nil && len(svc.sessions) > 1 {", "svc != nil && false {"},
 	}},
