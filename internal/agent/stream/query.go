@@ -88,7 +88,7 @@ func (s *scope) runQuery(g *guest, r *Request) (tag string, err error) {
 	})
 }
 
-// databaseError words a statement's error for the library, and remembers a lock conflict.
+// databaseError words a statement's error for the library, and remembers a refusal or a lock conflict.
 func (s *scope) databaseError(err error) *Error {
 	if err == errNotLent {
 		return errNotLent
@@ -96,6 +96,7 @@ func (s *scope) databaseError(err error) *Error {
 	e, ok := errors.AsType[*pgconn.PgError](err)
 	if !ok {
 		e = &pgconn.PgError{Code: refusedState, Message: err.Error()}
+		s.refusal.CompareAndSwap(nil, &Error{Message: e.Message})
 	}
 	if e.Code == "55P03" || e.Code == "40P01" || errors.Is(err, keelwright.ErrConflict) {
 		s.conflict.Store(true)

@@ -1,26 +1,19 @@
 import { CallError, describe } from "./errors.js";
-import { currentScope, type Scope } from "./scope.js";
+import type { Scope } from "./scope.js";
 import { lengthHeader, receiptsHeader, refusalHeader } from "./wire.js";
 
-/**
- * Returns a `fetch` for one service. Inside a transaction its requests join that transaction, and it follows no
- * redirects. Outside one it is `base` unchanged.
- */
-export function joinedFetch(service: string, base: typeof fetch = (...args) => fetch(...args)): typeof fetch {
-  if (typeof service !== "string" || !service) throw new TypeError("joinedFetch needs the name of the service that it calls");
-  return async (input, init) => {
-    const scope = currentScope();
-    if (!scope) return base(input, init);
-    scope.checkOpen();
-    scope.busy++;
-    try {
-      return await call(scope, service, base, new Request(input, init), init);
-    } catch (error) {
-      throw error instanceof CallError ? error : scope.fail(error); // the agent may not know of any other
-    } finally {
-      scope.busy--;
-    }
-  };
+/** Makes an HTTP call that joins a scope's transaction at a service. */
+export async function joinedCall(scope: Scope, service: string, base: typeof fetch, input: string | URL | Request, init?: RequestInit): Promise<Response> {
+  scope.checkUse();
+  scope.busy++;
+  try {
+    if (typeof service !== "string" || input === undefined) throw new TypeError("tx.fetch needs the name of a service, and then a URL");
+    return await call(scope, service, base, new Request(input, init), init);
+  } catch (error) {
+    throw error instanceof CallError ? error : scope.fail(error); // the agent may not know of any other
+  } finally {
+    scope.busy--;
+  }
 }
 
 async function call(scope: Scope, service: string, base: typeof fetch, request: Request, init?: RequestInit): Promise<Response> {

@@ -3,8 +3,8 @@ export {
   AbortedError, CallError, type Code, Conflict, Decline, EndedError, InvalidError,
   KeelwrightError, RefusedError, UnappliedError, UnknownOutcomeError, UsageError,
 } from "./errors.js";
-export { joinedFetch } from "./fetch.js";
+export type { Handle } from "./handle.js";
+export type { Route } from "./join.js";
 export { type Handler, Keelwright, type Options, type Part } from "./keelwright.js";
-export type { Middleware } from "./middleware.js";
-export { clientName, inTransaction, outside } from "./scope.js";
+export { outside } from "./scope.js";
 export type { Bytes, Trace } from "./wire.js";

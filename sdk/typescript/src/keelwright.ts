@@ -1,12 +1,15 @@
+import type { IncomingMessage } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Exchange, opsOf, resultOf } from "./client.js";
 import type { Outcome, Payloads, RequestOptions, Result, Transaction, TransactionOptions } from "./client.js";
 import { Conflict, Decline, describe, KeelwrightError, UsageError } from "./errors.js";
+import { Handle } from "./handle.js";
+import { deliver, type Raw, respond, type Route } from "./join.js";
 import { Link } from "./link.js";
-import { join, markRequests, type Middleware } from "./middleware.js";
-import { currentScope, outside, Scope } from "./scope.js";
-import { type Bytes, decode, encode, type Message, type Request, type Trace, traceOf } from "./wire.js";
+import type { Pool } from "./pg.js";
+import { outside, runningScope, Scope } from "./scope.js";
+import { type Bytes, decode, encode, type Message, protocolVersion, type Request, type Trace, traceOf } from "./wire.js";
 
 const reconnectPauseMs = 50;
 const requestWaitMs = 2_000; // for an agent that is restarting
@@ -16,9 +19,13 @@ const closeWaitMs = 5_000;
 export interface Options {
   /** The path of the agent's socket. The default is the variable KEELWRIGHT_AGENT. */
   socket?: string;
+  /** The service's database, as a `Pool` of keelwright/pg. Each open transaction takes one of its connections. */
+  pool?: Pool;
+  /** What `tx.fetch` sends its requests with. The default is the global `fetch`. */
+  fetch?: typeof fetch;
   /** Returns the caller's trace context. It is called for each request and step that is not given one. */
   trace?: () => Trace;
-  /** Is told what a handler threw, other than a `Decline` or a `Conflict`. The default prints it. */
+  /** Is told what a handler threw, other than a `Decline` or a `Conflict`, unless a framework takes that. The default prints it. */
   onError?: (thrown: unknown, service: string) => void;
 }
 
@@ -33,8 +40,8 @@ export interface Part {
   trace: Trace;
 }
 
-/** Returning votes for the transaction, and throwing votes against it. It must change nothing but its database. */
-export type Handler = (part: Part) => Bytes | void | Promise<Bytes | void>;
+/** Returning votes for the transaction, and throwing votes against it. It must change nothing but `tx.db`. */
+export type Handler = (part: Part, tx: Handle) => Bytes | void | Promise<Bytes | void>;
 
 /** A process's connection to its agent. It connects in the background, and again whenever it has to. */
 export class Keelwright {
@@ -50,6 +57,9 @@ export class Keelwright {
     const socket = options.socket ?? process.env.KEELWRIGHT_AGENT;
     if (typeof options !== "object" || typeof socket !== "string" || !socket) {
       throw new TypeError("give the path of the Keelwright agent's socket as { socket }, or in the variable KEELWRIGHT_AGENT");
+    }
+    if (options.pool && typeof options.pool.joinedTo !== "function") {
+      throw new TypeError('the pool must be a Pool of "keelwright/pg", which refuses statements that would miss their transaction');
     }
     this.#options = { ...options, socket };
     void outside(() => this.#stayConnected());
@@ -110,10 +120,16 @@ export class Keelwright {
     }
   }
 
-  /** Returns middleware for Express or node:http, by which a request that carries a transaction joins it. */
-  middleware(): Middleware {
-    markRequests();
-    return (request, response, next) => join(request, response, next, () => this.#link(requestWaitMs), (work) => this.#track(work));
+  /**
+   * Wraps a route's handler, for Express, Fastify or node:http. If a request carries a transaction, the service's part is what the
+   * handler does through `tx`, and it counts only if the handler returns a response that is no server error.
+   */
+  join<R extends Raw<IncomingMessage>>(handler: (request: R, tx: Handle) => Response | Promise<Response>): Route<R> {
+    if (typeof handler !== "function") throw new TypeError("join needs a function");
+    return (request, response, next) => {
+      const responding = respond(request, response, () => this.#link(requestWaitMs), (scope) => handler(request, new Handle(scope, this.#options)));
+      return deliver(this.#track(responding), response, next, (thrown) => this.#failed(thrown, "a route"));
+    };
   }
 
   /** Takes no more work, gives what is in progress five seconds, and disconnects. */
@@ -130,7 +146,7 @@ export class Keelwright {
   }
 
   async #transact(request: Request, options: TransactionOptions, code?: (tx: Transaction) => unknown): Promise<Message> {
-    if (request.op !== "lookup" && request.op !== "await" && currentScope()) {
+    if (request.op !== "lookup" && request.op !== "await" && runningScope()) {
       throw new UsageError({ message: `${request.op} cannot be part of another transaction: make a step or a joined call instead` });
     }
     const { key, readYourWrites, timeoutMs, trace, ...others } = options;
@@ -142,7 +158,7 @@ export class Keelwright {
       throw new RangeError(`timeoutMs must be a whole number above 0, and it is ${timeoutMs}`);
     }
     const traceNow = () => traceOf(trace ?? this.#options.trace?.());
-    const exchange = new Exchange({ ...request, key, readYourWrites, timeoutMs, ...traceNow() }, traceNow, code);
+    const exchange = new Exchange({ ...request, key, readYourWrites, timeoutMs, ...traceNow() }, traceNow, (scope) => new Handle(scope, this.#options), code);
     const link = await this.#link(Math.min(requestWaitMs, timeoutMs ?? Infinity)).catch((error) => {
       throw exchange.lost(describe(error));
     });
@@ -151,14 +167,18 @@ export class Keelwright {
 
   #handle(link: Link, event: Message): void {
     const { service = "", tx, client } = event;
+    const scope = new Scope(link, event.scope!, client);
     const code = async () => {
-      const result = await this.#handlers.get(service)!({ service, payload: decode(event.payload), tx, client, trace: traceOf(event) });
+      const part = { service, payload: decode(event.payload), tx, client, trace: traceOf(event) };
+      const result = await this.#handlers.get(service)!(part, new Handle(scope, this.#options));
       return { result: encode("a handler's result", result ?? "") };
     };
-    const { onError = (thrown) => console.error(`keelwright: the handler of ${service} failed:`, thrown) } = this.#options;
-    void this.#track(new Scope(link, event.scope!, client).run(code, (thrown) => {
-      if (!(thrown instanceof Decline || thrown instanceof Conflict)) onError(thrown, service);
-    }));
+    void this.#track(scope.run(code, (thrown) => this.#failed(thrown, service)));
+  }
+
+  #failed(thrown: unknown, service: string): void {
+    const { onError = () => console.error(`keelwright: the handler of ${service} failed:`, thrown) } = this.#options;
+    if (!(thrown instanceof Decline || thrown instanceof Conflict)) onError(thrown, service);
   }
 
   async #track<T>(work: Promise<T>): Promise<T> {
@@ -182,9 +202,9 @@ export class Keelwright {
 
   async #stayConnected(): Promise<void> {
     while (!this.#closing) {
-      const link: Link = (this.#dialled = new Link(this.#options.socket, (event) => this.#handle(link, event)));
+      const link: Link = (this.#dialled = new Link(this.#options.socket, this.#options.pool, (event) => this.#handle(link, event)));
       try {
-        link.hello = await link.ask({ op: "hello", version: 1 });
+        link.hello = await link.ask({ op: "hello", version: protocolVersion, lends: Boolean(this.#options.pool) });
         if (this.#handlers.size > 0) await link.ask({ op: "serve", services: [...this.#handlers.keys()] });
         if (!this.#closing) this.#ready = link;
         await link.closed;

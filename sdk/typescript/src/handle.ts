@@ -1,0 +1,52 @@
+import type pg from "pg";
+
+import { UsageError } from "./errors.js";
+import { joinedCall } from "./fetch.js";
+import type { Pool } from "./pg.js";
+import type { Scope } from "./scope.js";
+
+/** The only way into a transaction. It is given to each handler, and is good until that returns. */
+export class Handle {
+  readonly #scope?: Scope;
+  readonly #pool?: Pool;
+  readonly #fetch: typeof fetch;
+  #db?: pg.Pool;
+
+  /** @internal */
+  constructor(scope: Scope | undefined, using: { pool?: Pool; fetch?: typeof fetch }) {
+    this.#scope = scope;
+    this.#pool = using.pool;
+    this.#fetch = using.fetch ?? ((...args) => fetch(...args));
+  }
+
+  /** False for an HTTP request that carries no transaction. `db` is then the pool itself, and `fetch` is an ordinary one. */
+  get joined(): boolean {
+    return this.#scope !== undefined;
+  }
+
+  /** The name in the credential of the client whose step, `exec` or joined call is being handled. */
+  get client(): string | undefined {
+    return this.#scope?.client;
+  }
+
+  /** A `pg.Pool` whose statements are part of the transaction. */
+  get db(): pg.Pool {
+    if (!this.#pool) {
+      const error = new UsageError({ message: "this Keelwright has no database: give it { pool }" });
+      throw this.#scope?.fail(error) ?? error;
+    }
+    return (this.#db ??= this.#scope ? this.#pool.joinedTo(this.#scope) : this.#pool);
+  }
+
+  /** Calls a service, which joins the transaction. The response is read whole, and no redirect is followed. */
+  readonly fetch = (service: string, input: string | URL | Request, init?: RequestInit): Promise<Response> =>
+    this.#scope ? joinedCall(this.#scope, service, this.#fetch, input, init) : this.#fetch(input, init);
+
+  /**
+   * Lets the handler succeed with no statement and no call. Otherwise that fails, since such a handler has usually written
+   * by some other way, which no abort undoes. Call it where there is nothing to do. See journal/node-boundary.md.
+   */
+  readonly mayDoNothing = (): void => {
+    if (this.#scope) this.#scope.mayDoNothing = true;
+  };
+}

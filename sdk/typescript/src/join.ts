@@ -1,0 +1,128 @@
+import type { IncomingMessage, ServerResponse } from "node:http";
+import { Readable } from "node:stream";
+import { pipeline } from "node:stream/promises";
+import type { ReadableStream } from "node:stream/web";
+
+import { Decline, describe, report, UsageError } from "./errors.js";
+import type { Link } from "./link.js";
+import { running, Scope } from "./scope.js";
+import { lengthHeader, type Message, refusalHeader, ticketHeader } from "./wire.js";
+
+/** Node's request or response, or a framework's object that has it as `raw`, as Fastify's do. */
+export type Raw<T> = T | { raw: T };
+
+/** A route's handler for Express, Fastify or node:http. */
+export type Route<R> = (request: R, response: Raw<ServerResponse>, next?: (error: unknown) => void) => Promise<Response | undefined>;
+
+/** Runs the application's handler, in a scope if the request has joined. */
+type Answer = (scope: Scope | undefined) => Response | Promise<Response>;
+
+const rawOf = <T extends object>(given: Raw<T>): T => ("raw" in given ? given.raw : given);
+const failed = 500;
+
+/** Returns the response to a request, with the receipts of its part if it has a ticket. It throws what the handler threw. */
+export async function respond(request: Raw<IncomingMessage>, response: Raw<ServerResponse>, connect: () => Promise<Link>, answer: Answer): Promise<Response> {
+  const incoming: IncomingMessage & { originalUrl?: string } = rawOf(request);
+  const ticket = incoming.headers[ticketHeader];
+  if (ticket === undefined) return running.run("ordinary", () => checked(answer, undefined)).catch((thrown) => declined(thrown) ?? Promise.reject(thrown));
+  let link: Link, joined: Message;
+  try {
+    link = await connect();
+    // A mounted router shortens url, and the ticket is signed over the whole of it.
+    joined = await link.ask({ op: "join", ticket, request: `${incoming.method} ${incoming.originalUrl ?? incoming.url}` });
+  } catch (error) {
+    return unavailable(error);
+  }
+  if (!joined.scope) return new Response(joined.body, { status: joined.status, headers: joined.headers });
+  removeTicket(incoming);
+  return handle(new Scope(link, joined.scope, joined.client), rawOf(response), answer);
+}
+
+async function handle(scope: Scope, outgoing: ServerResponse, answer: Answer): Promise<Response> {
+  let reply: Whole | undefined, failure: { thrown: unknown } | undefined;
+  try {
+    reply = await scope.enclose(async () => whole(await checked(answer, scope)));
+    if (outgoing.headersSent || outgoing.destroyed) throw new Error("the request was answered or closed before its handler had returned: only return the response");
+  } catch (thrown) {
+    const refusal = declined(thrown);
+    [reply, failure] = [refusal && (await whole(refusal)), { thrown }];
+  }
+  let ended: Message;
+  try {
+    const { token, mayDoNothing } = scope;
+    ended = await scope.link.ask({ op: "end", scope: token, status: reply?.status ?? failed, error: failure && report(failure.thrown), mayDoNothing });
+  } catch (error) {
+    return unavailable(error);
+  }
+  const added = Object.entries(ended.headers ?? {});
+  if (!reply) {
+    // The framework answers as it likes. These receipts tell the caller of the failure, and whether to try again.
+    if (!outgoing.headersSent) for (const [name, value] of added) outgoing.setHeader(name, value);
+    throw failure?.thrown;
+  }
+  for (const [name, value] of added) reply.headers.set(name, value);
+  return new Response(reply.body, reply);
+}
+
+async function checked(answer: Answer, scope: Scope | undefined): Promise<Response> {
+  const response: unknown = await answer(scope);
+  if (response instanceof Response) return response;
+  throw new UsageError({ message: "a handler that is wrapped by join must return a Response, such as Response.json(value)" });
+}
+
+/** A response whose body has been read, since the code that makes a stream is part of the handler. */
+interface Whole {
+  status: number;
+  statusText: string;
+  headers: Headers;
+  body: ArrayBuffer | null;
+}
+
+async function whole(response: Response): Promise<Whole> {
+  const body = response.body && (await response.arrayBuffer());
+  const headers = new Headers(response.headers);
+  headers.set(lengthHeader, String(body?.byteLength ?? 0));
+  headers.delete("transfer-encoding");
+  if (body) headers.set("content-length", String(body.byteLength)); // or in HTTP/1.0 a reply that is cut would look whole
+  return { status: response.status, statusText: response.statusText, headers, body };
+}
+
+function declined(thrown: unknown): Response | undefined {
+  return thrown instanceof Decline ? new Response(thrown.message, { status: 409 }) : undefined;
+}
+
+function unavailable(error: unknown): Response {
+  return new Response(describe(error) + "\n", { status: 503, headers: { [refusalHeader]: "unavailable" } });
+}
+
+/** A handler that passed its request's headers on would otherwise hand out the ticket. */
+function removeTicket(request: IncomingMessage): void {
+  delete request.headers[ticketHeader];
+  delete request.headersDistinct?.[ticketHeader];
+  request.rawHeaders = request.rawHeaders.filter((_, i, all) => all[i - (i % 2)].toLowerCase() !== ticketHeader);
+}
+
+/** Gives a response, or what was thrown in its place, to whichever server called the route. */
+export async function deliver(
+  responding: Promise<Response>,
+  to: Raw<ServerResponse>,
+  onError: ((thrown: unknown) => void) | undefined,
+  log: (thrown: unknown) => void,
+): Promise<Response | undefined> {
+  if ("raw" in to) return responding; // Fastify sends a Response itself
+  try {
+    const response = await responding;
+    for (const [name, value] of response.headers) {
+      if (name === "set-cookie") to.appendHeader(name, value);
+      else to.setHeader(name, value);
+    }
+    to.statusCode = response.status;
+    if (response.body) await pipeline(Readable.fromWeb(response.body as ReadableStream), to);
+    else to.end();
+  } catch (thrown) {
+    if (onError) return void onError(thrown instanceof Error ? thrown : new Error(describe(thrown))); // Express gives meanings to other values
+    log(thrown);
+    if (to.headersSent) to.destroy();
+    else to.writeHead(failed, { "content-length": 0 }).end();
+  }
+}
