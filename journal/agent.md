@@ -21,6 +21,9 @@ will ever come of it. The SDK is sure of that only while one `Transaction` value
 Begin and Submit need the same agent, which a sidecar is. The SDK's `Commit` raises the lock priority
 of each retry; work retried through the API starts at the bottom again.
 
+**The switch `copy`** offers the second option to a caller that asks for it. An id alone may have to wait for an acceptor that is
+away, and a copy can be submitted by any agent. It stays off for the reasons above. Its cost was not timed.
+
 **Answers are not status codes.** Proxies and gRPC libraries produce `unavailable` by themselves,
 also after a request was delivered. So all five answers travel in the reply, and any error is *unknown*.
 
@@ -40,6 +43,18 @@ that is not atomic.
 
 The suite's cases each want an empty store. A `/reset` endpoint would be a dangerous thing to ask
 people to write, so each case gets random series and keys instead.
+
+## Who may connect
+
+Until `28b0bb78` the API listened on `127.0.0.1:7420` by default, and `--url` took a loopback port. Any process of the machine could then
+submit with the agent's credential, or commit and abort a service's parts. Only a warning in the guide stood in the way.
+
+- A default path for a Unix socket. Two agents would collide on it, and an old caller would see only a refused connection.
+- A shared secret on loopback. It is a second way to authenticate beside mutual TLS. A process that takes the port first also learns the secret,
+  and for `--url` every service would have to check it.
+- Refuse a port without mutual TLS, and a `--url` that is no Unix socket. Chosen, since it only removes cases. An old command line fails at once, and says what to change.
+
+`--metrics` stays an open port, and is off for that reason. It gives counts of stuck and lost parts and of the Go runtime, and no transaction's data.
 
 ## Browsers
 

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,7 @@ With --socket, serve the process's Keelwright library. Given --client, it can su
 transactions. Given --service and --postgres, it can take part in them, and the agent keeps all the
 records in its database. See docs/reference/agent.md.
 
-A process with no library can use HTTP. With --client and no --socket, or with --listen, the agent
+A process with no library can use HTTP. With --client and --listen, the agent
 offers an API as gRPC and as JSON. With --service and --url, it calls the endpoints of a service
 that keeps its own records, in any store. See docs/guides/agent-http.md.
 
@@ -35,15 +36,12 @@ Whoever can connect acts with the agent's profiles. It keeps nothing on its own 
 killed at any time.`,
 		Example: `  keelwright agent --socket /run/keelwright.sock --client client.toml
   keelwright agent --socket /run/keelwright.sock --service yard.toml --postgres postgres://yard@db/yard
-  keelwright agent --client client.toml --listen 127.0.0.1:7420
-  keelwright agent --service yard.toml --url http://127.0.0.1:8080/keelwright`,
+  keelwright agent --client client.toml --listen unix:/run/keelwright-api.sock
+  keelwright agent --service yard.toml --url unix:/run/yard.sock`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cfg.Service != "" && cfg.URL == "" && cfg.Postgres == "" {
 				cfg.Postgres = os.Getenv(postgresVariable)
-			}
-			if cfg.Client != "" && cfg.Socket == "" && cfg.Listen == "" {
-				cfg.Listen = "127.0.0.1:7420"
 			}
 			if mistake := mistakeIn(cfg); mistake != "" {
 				return errors.New(mistake + " (see `keelwright agent --help`)")
@@ -61,11 +59,12 @@ killed at any time.`,
 	flags.StringVar(&cfg.Socket, "socket", "", "the `PATH` of the Unix socket at which libraries connect")
 	flags.StringVar(&cfg.Postgres, "postgres", "", "the service's database, as a connection `STRING` (default $"+postgresVariable+")")
 	flags.IntVar(&cfg.Connections, "connections", 32, "the size of the pool of connections for open transactions")
-	flags.StringVar(&cfg.Listen, "listen", "", "the HTTP API's `ADDRESS`: host:port or unix:PATH (default 127.0.0.1:7420 if there is no --socket)")
+	flags.StringVar(&cfg.Listen, "listen", "", "the HTTP API's `ADDRESS`: unix:PATH, or host:port with the TLS flags")
 	flags.StringVar(&cfg.Cert, "tls-cert", "", "the API's certificate, a PEM `FILE`")
 	flags.StringVar(&cfg.Key, "tls-key", "", "that certificate's key, a PEM `FILE`")
 	flags.StringVar(&cfg.ClientCA, "tls-client-ca", "", "the CA whose certificates may call the API, a PEM `FILE`")
-	flags.StringVar(&cfg.URL, "url", "", "the `ADDRESS` of a service that keeps its own records: an http:// URL on loopback, or unix:PATH")
+	flags.StringVar(&cfg.URL, "url", "", "the `ADDRESS` of a service that keeps its own records: unix:PATH")
+	flags.BoolVar(&cfg.SharedKeys, "shared-keys", false, "give the result under an idempotency key to any client, and not only to the one that committed it")
 	flags.StringVar(&cfg.Metrics, "metrics", "", "the `HOST:PORT` at which Prometheus reads how many parts are stuck or lost")
 	logs.register(cmd)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-client-ca")
@@ -81,6 +80,10 @@ func mistakeIn(cfg agent.Config) string {
 		return "--service goes with either --postgres or --url"
 	case cfg.Postgres != "" && cfg.Socket == "":
 		return "--postgres needs --socket, at which the service's library connects"
+	case cfg.URL != "" && !strings.HasPrefix(cfg.URL, "unix:"):
+		return "any process that can reach a service's port could commit or abort its parts: have it listen on a Unix socket, and give --url unix:PATH"
+	case cfg.Client != "" && cfg.Socket == "" && cfg.Listen == "":
+		return "--client needs --socket PATH for a library, or --listen unix:PATH for the HTTP API"
 	case cfg.Listen != "" && cfg.Client == "":
 		return "--listen needs --client"
 	case cfg.Cert != "" && cfg.Listen == "":

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -38,9 +39,15 @@ type harbor struct {
 }
 
 // open starts everything, with its data in dir, and returns once bookings can be made.
-func open(ctx context.Context, p programs, dir, listen string) (_ *harbor, err error) {
+func open(ctx context.Context, p programs, dir, socket string) (_ *harbor, err error) {
+	if socket, err = filepath.Abs(socket); err != nil { // the agent runs in another folder
+		return nil, err
+	}
+	transport := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", socket)
+	}}
 	h := &harbor{
-		api:       pb.NewTransactionServiceClient(http.DefaultClient, "http://"+listen, connect.WithProtoJSON()),
+		api:       pb.NewTransactionServiceClient(&http.Client{Transport: transport}, "http://agent", connect.WithProtoJSON()),
 		ledgers:   map[string]ledger{},
 		processes: map[string]*subprocess.Process{},
 	}
@@ -74,7 +81,7 @@ func open(ctx context.Context, p programs, dir, listen string) (_ *harbor, err e
 		"customs-agent": {keelwright, "agent", "--service", c.Service("customs"), "--url", "unix:" + customs},
 		"yard":          {"python3", p.path("yard/yard.py"), yard, filepath.Join(dir, "yard.db")},
 		"yard-agent":    {keelwright, "agent", "--service", c.Service("yard"), "--url", "unix:" + yard},
-		"desk-agent":    {keelwright, "agent", "--client", c.Client(), "--listen", listen},
+		"desk-agent":    {keelwright, "agent", "--client", c.Client(), "--listen", "unix:" + socket},
 	}
 	h.ledgers["vessel"], h.ledgers["billing"] = vesselLedger(vesselDB), billingLedger(billingDB)
 	h.ledgers["customs"], h.ledgers["yard"] = httpLedger(customs), httpLedger(yard)

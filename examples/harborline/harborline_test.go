@@ -121,7 +121,7 @@ func TestAPrepareOutlivesItsAgentAndLandsAfterTheAbort(t *testing.T) {
 
 func (h *trial) curl(t *testing.T) {
 	script := string(regexp.MustCompile("(?s)```sh\n(.*?)```").FindSubmatch(must(os.ReadFile("../../docs/guides/agent-http.md")))[1])
-	out, err := exec.Command("sh", "-ec", strings.ReplaceAll(script, "127.0.0.1:7420", h.listen)).CombinedOutput()
+	out, err := exec.Command("sh", "-ec", strings.ReplaceAll(script, "harborline.sock", h.socket)).CombinedOutput()
 	// Each comment shows what its line prints.
 	var want string
 	for _, comment := range regexp.MustCompile("# (.*\n)").FindAllStringSubmatch(script, -1) {

@@ -17,17 +17,17 @@ import (
 )
 
 func main() {
-	listen := flag.String("listen", "127.0.0.1:7420", "the loopback `address` of the API")
+	socket := flag.String("socket", "harborline.sock", "the `path` of the API's Unix socket")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := run(ctx, *listen); err != nil {
+	if err := run(ctx, *socket); err != nil {
 		fmt.Fprintln(os.Stderr, "harborline:", err)
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context, listen string) (err error) {
+func run(ctx context.Context, socket string) (err error) {
 	dir, err := os.MkdirTemp("", "harborline-")
 	if err != nil {
 		return err
@@ -39,7 +39,7 @@ func run(ctx context.Context, listen string) (err error) {
 		return err
 	}
 	fmt.Println("Starting PostgreSQL, MariaDB, three acceptors, four services and three agents...")
-	h, err := open(ctx, programs, dir, listen)
+	h, err := open(ctx, programs, dir, socket)
 	if err != nil {
 		return err
 	}
@@ -48,12 +48,12 @@ func run(ctx context.Context, listen string) (err error) {
 		return err
 	}
 	fmt.Printf(`
-The API is at http://%s, and docs/guides/agent-http.md shows how to book with curl. To look inside:
+The API is at unix:%s, and docs/guides/agent-http.md shows how to book with curl. To look inside:
 
   %s status --profile %s
 
 Ctrl-C stops everything, and removes its files.
-`, listen, programs.path("keelwright"), h.cluster.Admin())
+`, socket, programs.path("keelwright"), h.cluster.Admin())
 	<-ctx.Done()
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,7 @@ import (
 type trial struct {
 	*harbor
 	first     <-chan string // the answer to the stalled submit, which alone has the cause of an abort
-	listen    string
+	socket    string
 	bookings  atomic.Int64
 	mu        sync.Mutex
 	committed []string
@@ -31,8 +32,8 @@ type trial struct {
 func newTrial(t *testing.T) *trial {
 	dir := must(os.MkdirTemp("", "harborline-")) // t.TempDir can be too long for a socket
 	t.Cleanup(func() { os.RemoveAll(dir) })
-	listen := must(localcluster.FreeAddresses(1))[0]
-	h := &trial{harbor: must(open(t.Context(), built, dir, listen)), listen: listen}
+	socket := filepath.Join(dir, "api.sock")
+	h := &trial{harbor: must(open(t.Context(), built, dir, socket)), socket: socket}
 	t.Cleanup(func() { check(t, h.close()) })
 	return h
 }

@@ -37,7 +37,7 @@ func ServeAPI(ctx context.Context, ln net.Listener, client *keelwright.Client, l
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true) // gRPC on loopback
+	server.Protocols.SetUnencryptedHTTP2(true) // gRPC on a Unix socket
 
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(ln) }()
@@ -54,7 +54,7 @@ func ServeAPI(ctx context.Context, ln net.Listener, client *keelwright.Client, l
 	return nil
 }
 
-// refuseBrowsers keeps out web pages, which can reach loopback too. A browser puts Origin on
+// refuseBrowsers keeps out web pages, which a browser may give its certificate. A browser puts Origin on
 // every POST, and every call here is one. Comparing it with Host, as the usual defence against
 // forged requests does, would let in a page whose own name has been pointed at 127.0.0.1.
 func refuseBrowsers(next http.Handler) http.Handler {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -72,7 +73,7 @@ func newRig(t *testing.T) *rig {
 // agent serves the API for the length of a test, and returns its URL.
 func (r *rig) agent(t *testing.T) string {
 	client := must(keelwright.Dial(t.Context(), r.Client()))
-	ln := must(Listen("127.0.0.1:0", nil))
+	ln := must(net.Listen("tcp", "127.0.0.1:0"))
 	served := make(chan error)
 	go func() { served <- ServeAPI(t.Context(), ln, client, slog.Default()) }()
 	t.Cleanup(func() {

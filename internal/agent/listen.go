@@ -11,30 +11,22 @@ import (
 
 const unixPrefix = "unix:"
 
-// Listen opens host:port or unix:PATH. Whoever connects acts with the agent's credential, so
-// any address but loopback needs a configuration from [MutualTLS]; otherwise it may be nil.
+// Listen opens unix:PATH or host:port. Whoever connects acts with the agent's credential. A socket's file mode guards that.
+// Every process of the machine can reach even a loopback port, so a port needs a configuration from [MutualTLS].
 func Listen(address string, mutual *tls.Config) (ln net.Listener, err error) {
-	if path, ok := strings.CutPrefix(address, unixPrefix); ok {
+	switch path, isUnix := strings.CutPrefix(address, unixPrefix); {
+	case isUnix:
 		ln, err = listenUnix(path)
-	} else {
-		ln, err = listenTCP(address, mutual != nil)
+	case mutual != nil:
+		ln, err = net.Listen("tcp", address)
+	default:
+		err = fmt.Errorf("any process that can reach %s could use the agent's credential, so the agent does not listen there: "+
+			"listen on unix:PATH, or give --tls-cert, --tls-key and --tls-client-ca", address)
 	}
 	if err != nil || mutual == nil {
 		return ln, err
 	}
 	return tls.NewListener(ln, mutual), nil
-}
-
-func listenTCP(address string, authenticated bool) (net.Listener, error) {
-	resolved, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	if !resolved.IP.IsLoopback() && !authenticated {
-		return nil, fmt.Errorf("%s is not a loopback address, so other machines could use the agent's credential: "+
-			"listen on 127.0.0.1 or unix:PATH, or give --tls-cert, --tls-key and --tls-client-ca", address)
-	}
-	return net.ListenTCP("tcp", resolved)
 }
 
 // MutualTLS returns a configuration that admits only callers with a certificate from the given CA.

@@ -15,14 +15,11 @@ import (
 	"time"
 )
 
-func TestOnlyLoopbackIsOpenWithoutTLS(t *testing.T) {
-	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0", "192.0.2.1:0"} {
-		if _, err := Listen(address, nil); err == nil || !strings.Contains(err.Error(), "not a loopback address") {
+func TestNoPortIsOpenWithoutTLS(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:0", "localhost:0", ":0", "0.0.0.0:0", "[::]:0"} {
+		if _, err := Listen(address, nil); err == nil || !strings.Contains(err.Error(), "listen on unix:PATH") {
 			t.Errorf("Listen(%q) = %v", address, err)
 		}
-	}
-	for _, address := range []string{"127.0.0.1:0", "localhost:0"} {
-		must(Listen(address, nil)).Close()
 	}
 }
 

@@ -331,8 +331,10 @@ type BeginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 64, each for a different service.
 	Ops []*Op `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
-	// Asks for a copy of the transaction, by which any agent can submit it. Where it would have
-	// been refused or invalid, it is then aborted instead.
+	// Asks for a copy of the transaction, by which any agent can submit it, so that a repeat need not
+	// wait for an acceptor that is away. It is off because the payloads then travel with each Submit, and
+	// one that would have been refused or invalid is aborted instead. Set it if a caller may outlive its
+	// agent, and must have an answer through an acceptor's failure too. See journal/agent.md.
 	Copy          bool `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

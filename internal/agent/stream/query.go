@@ -5,8 +5,6 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/postgres"
 )
@@ -93,15 +91,22 @@ func (s *scope) databaseError(err error) *Error {
 	if err == errNotLent {
 		return errNotLent
 	}
-	e, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok {
-		e = &pgconn.PgError{Code: refusedState, Message: err.Error()}
-		s.refusal.CompareAndSwap(nil, &Error{Message: e.Message})
+	out := &Error{Kind: Database, Cause: refusedState, Message: err.Error()}
+	if server, ok := errors.AsType[serverError](err); ok {
+		out.Cause = server.SQLState()
+	} else {
+		s.refusal.CompareAndSwap(nil, &Error{Message: out.Message})
 	}
-	if e.Code == "55P03" || e.Code == "40P01" || errors.Is(err, keelwright.ErrConflict) {
+	if out.Cause == "55P03" || out.Cause == "40P01" || errors.Is(err, keelwright.ErrConflict) {
 		s.conflict.Store(true)
 	}
-	return &Error{Kind: Database, Cause: e.Code, Message: e.Message}
+	return out
+}
+
+// A serverError is one that the statement would have met in any database transaction.
+type serverError interface {
+	error
+	SQLState() string
 }
 
 // hasOpenTransaction may be called only while the scope has no request in progress.

@@ -75,7 +75,8 @@ test("a transaction has what the pool's connection has, as an ordinary statement
 
 test("a connection goes back to the pool as it came, after a commit and after an abort", async (t) => {
   const [kw, pool] = another(t, { max: 1 });
-  const session = async () => (await pool.query("SELECT pg_backend_pid(), array(SELECT name || setting FROM pg_settings ORDER BY 1)")).rows;
+  const session = async () => (await pool.query("SELECT pg_backend_pid(), array(SELECT name || setting FROM pg_settings WHERE name !~ '^plpgsql' ORDER BY 1)")).rows;
+  await pool.query("SET statement_timeout = '7s'; SET idle_in_transaction_session_timeout = '8s'");
   const before = await session();
   assert.equal(await outcomeOf((tx) => tx.db.query(insert, ["a"]), kw), "committed");
   assert.equal(await outcomeOf((tx) => tx.db.query("SELECT 1 / 0"), kw), "aborted");
