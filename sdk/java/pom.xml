@@ -29,6 +29,7 @@
     <servlet.version>5.0.0</servlet.version>
     <spring.version>4.3.30.RELEASE</spring.version>
     <tomcat.version>10.1.60</tomcat.version>
+    <hikari.version>2.7.9</hikari.version>
     <junit.version>5.9.2</junit.version>
   </properties>
 
@@ -47,7 +48,7 @@
       <scope>test</scope>
     </dependency>
 
-    <!-- An application brings these if it uses the database, KeelwrightFilter or KeelwrightInterceptor. -->
+    <!-- An application brings these if it uses the database, KeelwrightFilter or Spring. -->
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
@@ -66,7 +67,19 @@
       <version>${spring.version}</version>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>org.springframework</groupId>
+      <artifactId>spring-tx</artifactId>
+      <version>${spring.version}</version>
+      <scope>provided</scope>
+    </dependency>
 
+    <dependency>
+      <groupId>com.zaxxer</groupId>
+      <artifactId>HikariCP</artifactId>
+      <version>${hikari.version}</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.springframework</groupId>
       <artifactId>spring-jdbc</artifactId>
@@ -93,7 +106,7 @@
         <configuration>
           <showWarnings>true</showWarnings>
           <compilerArgs>
-            <arg>-Xlint:all,-deprecation,-serial,-path,-processing,-options,-classfile</arg>
+            <arg>-Xlint:all,-path,-processing,-options,-classfile</arg>
             <arg>-Xdoclint:all,-missing</arg>
           </compilerArgs>
         </configuration>
@@ -137,6 +150,7 @@
         <servlet.version>debian</servlet.version>
         <spring.version>debian</spring.version>
         <tomcat.version>10.x</tomcat.version>
+        <hikari.version>debian</hikari.version>
         <junit.version>debian</junit.version>
       </properties>
     </profile>

@@ -2,6 +2,8 @@ package io.github.keelwright;
 
 /** No service applies its part. If the client's function threw, {@link #getCause()} is that exception. */
 public final class AbortedException extends KeelwrightException {
+  private static final long serialVersionUID = 1;
+
   private final String tx;
   private final Cause why;
   private final String service;

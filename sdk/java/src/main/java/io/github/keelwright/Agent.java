@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
 
 /** Keeps a {@link Link} to the agent, and hands its payloads to the handlers. */
 final class Agent {
-  static final int VERSION = 1;
   private static final long RECONNECT_PAUSE_MS = 50;
 
   /** How long a request waits for an agent that is restarting. */
@@ -24,10 +24,11 @@ final class Agent {
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final Thread connector = Keelwright.daemon("connector", this::stayConnected);
 
-  /** Held from reading the handlers until the agent has their names, so that the latest list is sent last. */
+  /** Held from reading the pool or the handlers until the agent knows of them, so that the latest is sent last. */
   private final Object serving = new Object();
 
   private volatile Link link;
+  private volatile DataSource pool;
   private volatile List<String> services = List.of();
   private volatile String whyAbsent = "it has not been tried yet";
   private volatile boolean closed;
@@ -55,7 +56,7 @@ final class Agent {
   private void stayConnected() {
     try {
       for (; !closed; Thread.sleep(RECONNECT_PAUSE_MS)) {
-        try (var next = new Link(socket, this::handle)) {
+        try (var next = new Link(socket, () -> pool, this::handle)) {
           greet(next);
           next.awaitClose();
           Keelwright.LOG.log(Level.WARNING, "lost the Keelwright agent at {0}; reconnecting", socket);
@@ -70,10 +71,9 @@ final class Agent {
 
   private void greet(Link next) throws IOException, InterruptedException {
     whyAbsent = "it is running, but has not reached its cluster";
-    JsonNode hello = next.ask(Link.message("hello").put("version", VERSION));
-    next.pool.locate(hello.path("database"));
+    next.ask(next.hello()); // it may take long, so the lock is not held
     synchronized (serving) {
-      services = Link.strings(hello.path("services"));
+      services = Link.strings(next.ask(next.hello()).path("services"));
       if (!handlers.isEmpty()) {
         next.ask(serveRequest());
       }
@@ -111,13 +111,29 @@ final class Agent {
       } else if (handlers.putIfAbsent(service, handler) != null) {
         throw new IllegalArgumentException("the service \"" + service + "\" already has a handler");
       }
-      try {
-        link.ask(serveRequest());
-      } catch (IOException e) {
-        Keelwright.LOG.log(Level.DEBUG, "the next connection will ask for the payloads", e);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt(); // the request has been sent
+      tell(serveRequest());
+    }
+  }
+
+  void lend(DataSource only) {
+    synchronized (serving) {
+      if (pool != null) {
+        throw new IllegalStateException("this Keelwright has a pool already, and a transaction has one connection at a service: use one pool, and SET LOCAL ROLE");
+      } else if (services.isEmpty()) {
+        throw new IllegalStateException("the Keelwright agent has no database: start it with --service and --postgres");
       }
+      pool = only;
+      tell(link.hello());
+    }
+  }
+
+  private void tell(ObjectNode request) {
+    try {
+      link.ask(request);
+    } catch (IOException e) {
+      Keelwright.LOG.log(Level.DEBUG, "the next connection will tell the agent", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt(); // the request has been sent
     }
   }
 

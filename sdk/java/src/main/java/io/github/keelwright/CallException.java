@@ -2,12 +2,14 @@ package io.github.keelwright;
 
 /** A step or a joined HTTP call has failed. Let it propagate, unless a step was declined and there is another way. */
 public final class CallException extends KeelwrightException {
+  private static final long serialVersionUID = 1;
+
   private final String service;
   private final Cause why;
   private final String reason;
 
   CallException(String service, Cause why, String reason) {
-    this(service + ": " + why + ": " + reason, service, why, reason);
+    this((service == null ? "" : service + ": ") + why + ": " + reason, service, why, reason);
   }
 
   CallException(String message, String service, Cause why, String reason) {

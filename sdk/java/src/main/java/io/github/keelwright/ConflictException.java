@@ -5,6 +5,8 @@ package io.github.keelwright;
  * tried again. PostgreSQL's own lock conflicts are recognized without it.
  */
 public class ConflictException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
   /** Takes what the conflict was over. */
   public ConflictException(String reason) {
     super(reason);

@@ -42,7 +42,7 @@ final class HeldResponse extends HttpServletResponseWrapper {
     }
   }
 
-  private static boolean isServerError(int status) {
+  static boolean isServerError(int status) {
     return status >= SC_INTERNAL_SERVER_ERROR || status == SC_REQUEST_TIMEOUT;
   }
 

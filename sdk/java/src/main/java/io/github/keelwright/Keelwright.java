@@ -7,10 +7,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Properties;
-import java.util.Set;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import javax.sql.DataSource;
 
 /**
@@ -23,8 +22,8 @@ import javax.sql.DataSource;
 public final class Keelwright implements AutoCloseable {
   static final System.Logger LOG = System.getLogger(Keelwright.class.getPackageName());
 
-  /** Runs handlers and asynchronous calls. It needs no limit, since the agent limits the work in progress. */
-  static final Executor WORKERS = Executors.newCachedThreadPool(task -> daemon("worker", task));
+  /** Runs handlers, asynchronous calls and the agent's statements. It needs no limit, since the agent limits the work in progress. */
+  static final ExecutorService WORKERS = Executors.newCachedThreadPool(task -> daemon("worker", task));
 
   final Agent agent;
 
@@ -142,28 +141,26 @@ public final class Keelwright implements AutoCloseable {
   }
 
   /**
-   * Wraps the application's data source. Inside a {@link Scope} its connections are part of the
-   * Keelwright transaction, with the settings of {@code plain}, and elsewhere they are its own. Give it to
-   * everything that used {@code plain}, including Spring's transaction manager.
+   * Lets transactions borrow connections of the application's pool, and returns the data source to use in its place. Give
+   * that to everything that used the pool, including Spring's transaction manager. Call this once, before you serve.
    *
-   * @param plain a data source for the same database as the agent's {@code --postgres}
+   * @param pool the pool itself, for the same database as the agent's {@code --postgres}. A transaction's connection is taken
+   *     before its handler runs, on another thread. So whatever depends on the caller, such as a tenant, must wrap the result.
    */
-  public DataSource dataSource(DataSource plain) {
-    return dataSource(plain, new Properties());
-  }
-
-  /** Is {@link #dataSource(DataSource)} with properties for the driver inside a scope, such as {@code stringtype}. */
-  public DataSource dataSource(DataSource plain, Properties driver) {
-    return new JoiningDataSource(agent, Objects.requireNonNull(plain, "plain"), (Properties) driver.clone(), null);
+  public DataSource lend(DataSource pool) {
+    return lend(pool, hook -> false);
   }
 
   /**
-   * Is {@link #dataSource(DataSource, Properties)} for SQL that computes the name of a setting which it reads. Without this, that is refused.
+   * Is {@link #lend(DataSource)} for an application with hooks that Spring runs after a commit. Inside a transaction they
+   * run before the outcome is known, and again if the try is repeated, so by default such a commit is refused.
    *
-   * @param settings all the custom settings, such as {@code app.region}, that {@code plain} makes on its connections. There may be none.
+   * @param mayRunEarly is given each such {@code TransactionSynchronization}. Allow those that only clean up. See journal/java-boundary.md.
    */
-  public DataSource dataSource(DataSource plain, Properties driver, Set<String> settings) {
-    return new JoiningDataSource(agent, Objects.requireNonNull(plain, "plain"), (Properties) driver.clone(), Set.copyOf(settings));
+  public DataSource lend(DataSource pool, Predicate<Object> mayRunEarly) {
+    var joining = new JoiningDataSource(agent, Objects.requireNonNull(pool, "pool"), new EarlyHooks(Objects.requireNonNull(mayRunEarly, "mayRunEarly")));
+    agent.lend(pool);
+    return joining;
   }
 
   /** Reports whether the agent is connected now. It suits a readiness probe. */

@@ -1,6 +1,7 @@
 package io.github.keelwright;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.lang.System.Logger.Level;
 import java.sql.SQLException;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
  */
 public abstract sealed class KeelwrightException extends RuntimeException
     permits AbortedException, RefusedException, InvalidException, UnknownOutcomeException, UnappliedException, CallException {
+  private static final long serialVersionUID = 1;
+
   private static final int MAX_REASON_CHARS = 2000;
 
   /** A chain of causes can be a loop. */
@@ -45,17 +48,22 @@ public abstract sealed class KeelwrightException extends RuntimeException
   }
 
   /** Words what the application threw for the agent. Frameworks wrap exceptions, so it looks through causes. */
-  static void report(Throwable thrown, ObjectNode error) {
+  static ObjectNode worded(Throwable thrown) {
+    ObjectNode error = JsonNodeFactory.instance.objectNode();
     for (Throwable t : causes(thrown)) {
       if (t instanceof CallException call) {
-        error.put("kind", "call").put("cause", call.why().toString()).put("service", call.service()).put("reason", shorten(call.reason()));
-        return;
+        return error.put("kind", "call").put("cause", call.why().toString()).put("service", call.service()).put("reason", shorten(call.reason()));
       } else if (t instanceof DeclineException || t instanceof ConflictException) {
-        error.put("cause", t instanceof DeclineException ? "declined" : "conflict").put("reason", shorten(t.getMessage()));
-        return;
+        return error.put("cause", t instanceof DeclineException ? "declined" : "conflict").put("reason", shorten(t.getMessage()));
       }
     }
-    error.put("reason", shorten(thrown.toString()));
+    return error.put("reason", shorten(thrown.toString()));
+  }
+
+  /** Reports whether the agent would be told that the application has said no. */
+  static boolean declines(Throwable thrown) {
+    ObjectNode error = worded(thrown);
+    return !error.has("kind") && error.path("cause").asText().equals("declined");
   }
 
   /** Logs what a handler threw, unless it is a decline or a conflict, which are routine. */

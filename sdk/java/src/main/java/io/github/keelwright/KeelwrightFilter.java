@@ -3,7 +3,7 @@ package io.github.keelwright;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
@@ -11,8 +11,6 @@ import jakarta.servlet.FilterRegistration;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
-import jakarta.servlet.ServletRequestEvent;
-import jakarta.servlet.ServletRequestListener;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
@@ -20,18 +18,19 @@ import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.Enumeration;
 
 /**
- * Has a request that carries a Keelwright ticket join its caller's transaction. Any other request is
- * handled as before.
+ * Tells each request's thread whether it carries a Keelwright transaction, and adds the receipts to the response if it does.
+ * The filter joins nothing by itself. A route joins by wrapping its handler in {@link Scope#join}.
  *
- * <p>A joined request runs in a {@link Scope}, and cannot be asynchronous. Its response is held in
- * memory until the handler returns. An exception that gets this far discards the service's work. A
- * {@link DeclineException} is answered with status 409 and its reason, and the caller decides what to do.
- * Any other is answered with status 500, and aborts the try. So does a status of 408, or of 500 or more.
+ * <p>A request with a ticket cannot be asynchronous, and its response is held in memory. If a {@link DeclineException}
+ * gets this far, it is answered with status 409 and its reason. Any other exception is answered with status 500.
  */
 public final class KeelwrightFilter extends HttpFilter {
+  private static final long serialVersionUID = 1;
+
   private final transient Agent agent;
 
   private KeelwrightFilter(Keelwright keelwright) {
@@ -39,94 +38,86 @@ public final class KeelwrightFilter extends HttpFilter {
   }
 
   /**
-   * Adds the filter to an application that is starting, ahead of those that it declares. If another is still in front,
-   * its statements and calls for a joined request fail, since no abort would undo them.
+   * Adds the filter to an application that is starting, ahead of those that it declares.
    *
    * @param keelwright a connection to an agent that has {@code --service} and {@code --postgres}
    */
   public static void install(ServletContext context, Keelwright keelwright) {
     FilterRegistration.Dynamic filter = context.addFilter("keelwright", new KeelwrightFilter(keelwright));
     filter.setAsyncSupported(true);
-    filter.addMappingForUrlPatterns(null, false, "/*");
-    context.addListener(new ServletRequestListener() { // the container calls it before any filter
-      @Override
-      public void requestInitialized(ServletRequestEvent event) {
-        boolean ticketed = event.getServletRequest() instanceof HttpServletRequest request && request.getHeader(Call.TICKET) != null;
-        Scope.enter(ticketed ? Scope.UNJOINED : null);
-      }
-
-      @Override
-      public void requestDestroyed(ServletRequestEvent event) {
-        Scope.enter(null);
-      }
-    });
+    filter.addMappingForUrlPatterns(EnumSet.of(DispatcherType.REQUEST, DispatcherType.ASYNC, DispatcherType.ERROR), false, "/*");
   }
 
   @Override
   protected void doFilter(HttpServletRequest request, HttpServletResponse response, FilterChain chain) throws IOException, ServletException {
     String ticket = request.getHeader(Call.TICKET);
-    if (ticket == null || request.getDispatcherType() != DispatcherType.REQUEST) { // an error page sees the ticket again
+    if (ticket == null) {
+      pass(Place.OUTSIDE, request, response, chain);
+    } else if (request.getDispatcherType() != DispatcherType.REQUEST) { // an error page sees the ticket again
       chain.doFilter(request, response);
-      return;
+    } else {
+      String target = request.getRequestURI() + (request.getQueryString() == null ? "" : "?" + request.getQueryString());
+      TraceContext trace = TraceContext.orNull(request.getHeader("traceparent"), request.getHeader("tracestate"));
+      serve(new Arrival(agent, ticket, request.getMethod() + " " + target, trace), request, response, chain);
     }
-    Answer answer;
+  }
+
+  private static void pass(Place place, ServletRequest request, ServletResponse response, FilterChain chain) throws IOException, ServletException {
     try {
-      answer = join(ticket, request, response, chain);
-    } catch (IOException | KeelwrightException e) {
-      answer = unavailable(response, e.getMessage());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      answer = unavailable(response, "the service's thread was interrupted");
+      place.enter(() -> {
+        chain.doFilter(request, response);
+        return null;
+      });
+    } catch (IOException | ServletException | RuntimeException e) {
+      throw e;
+    } catch (Exception undeclared) {
+      throw new ServletException(undeclared);
     }
-    answer.send();
   }
 
-  /** What remains to be sent. Its IOException concerns the caller, where that of {@link #join} concerns the agent. */
-  private interface Answer {
-    void send() throws IOException;
-  }
-
-  private Answer join(String ticket, HttpServletRequest request, HttpServletResponse response, FilterChain chain)
-      throws IOException, InterruptedException {
-    Link link = agent.link();
-    String target = request.getRequestURI() + (request.getQueryString() == null ? "" : "?" + request.getQueryString());
-    JsonNode joined = link.ask(Link.message("join").put("ticket", ticket).put("request", request.getMethod() + " " + target));
-    if (!joined.has("scope")) {
-      setHeaders(response, joined);
-      return text(response, joined.get("status").asInt(), joined.path("body").asText());
-    }
-
-    var scope = new Scope(agent, link, joined, TraceContext.orNull(request.getHeader("traceparent"), request.getHeader("tracestate")));
+  private static void serve(Arrival arrival, HttpServletRequest request, HttpServletResponse response, FilterChain chain) throws IOException {
     var held = new HeldResponse(response);
-    ObjectNode end = Link.message("end");
-    Throwable thrown = scope.attempt(unused -> chain.doFilter(new JoinedRequest(request), held), end);
-    JsonNode ended = link.ask(scope.complete(end.put("status", held.worstStatus()), thrown));
-    if (thrown == null) {
+    Throwable escaped = null;
+    try {
+      pass(arrival, new JoinedRequest(request), held, chain);
+    } catch (Throwable thrown) { // the container would drop the receipts, which tell the caller whether to try again
+      escaped = thrown;
+    }
+    Throwable failure = failure(arrival.scope(), escaped, held.worstStatus());
+    boolean declined = escaped != null && KeelwrightException.declines(failure) && !HeldResponse.isServerError(held.worstStatus());
+    int status = escaped == null ? held.worstStatus() : declined ? HttpServletResponse.SC_CONFLICT : HttpServletResponse.SC_INTERNAL_SERVER_ERROR;
+    JsonNode ended = arrival.scope() == null ? MissingNode.getInstance() : arrival.end(status, failure);
+
+    JsonNode refusal = arrival.refusal();
+    if (refusal != null) {
+      replace(response, refusal.get("status").asInt(), refusal, refusal.path("body").asText());
+    } else if (escaped != null) {
+      KeelwrightException.log("a joined request for " + request.getRequestURI(), escaped);
+      replace(response, status, ended, declined ? KeelwrightException.worded(failure).path("reason").asText()
+          : arrival.scope() == null ? "the request failed before it reached Scope.join, in which its handler must be wrapped\n" : "the handler failed\n");
+    } else {
       setHeaders(response, ended);
-      return held::release;
+      held.release();
     }
-    // It is not thrown on, since the container would drop the receipts, which tell the caller whether to try again.
-    KeelwrightException.log("a joined request for " + request.getRequestURI(), thrown);
-    response.reset();
-    setHeaders(response, ended);
-    if (end.at("/error/cause").asText().equals("declined")) {
-      return text(response, HttpServletResponse.SC_CONFLICT, end.at("/error/reason").asText());
-    }
-    return text(response, HttpServletResponse.SC_INTERNAL_SERVER_ERROR, "the handler failed\n");
   }
 
-  private static Answer unavailable(HttpServletResponse response, String why) {
-    response.reset();
-    response.setHeader(Call.REFUSAL, "unavailable");
-    return text(response, HttpServletResponse.SC_SERVICE_UNAVAILABLE, why + "\n");
+  /** Returns why a request's work must not be kept, or null. What the handler threw counts, whatever a framework has made of it. */
+  private static Throwable failure(Scope scope, Throwable escaped, int status) {
+    Throwable failure = scope == null || scope.failure() == null ? escaped : scope.failure();
+    if (failure != null && escaped == null && status < HttpServletResponse.SC_BAD_REQUEST && KeelwrightException.declines(failure)) {
+      return new IllegalStateException("the handler declined, but its response has the status " + status + ", so its caller would go on: answer with 409");
+    }
+    return failure;
   }
 
-  private static Answer text(HttpServletResponse response, int status, String body) {
+  private static void replace(HttpServletResponse response, int status, JsonNode withHeaders, String body) throws IOException {
+    response.reset();
+    setHeaders(response, withHeaders);
     response.setStatus(status);
     response.setContentType("text/plain; charset=utf-8");
     byte[] bytes = body.getBytes(UTF_8);
     response.setContentLength(bytes.length);
-    return () -> response.getOutputStream().write(bytes);
+    response.getOutputStream().write(bytes);
   }
 
   private static void setHeaders(HttpServletResponse response, JsonNode reply) {

@@ -4,6 +4,8 @@ import java.time.Duration;
 
 /** Nothing happened, and nothing will. Try again later. */
 public final class RefusedException extends KeelwrightException {
+  private static final long serialVersionUID = 1;
+
   private final Cause why;
   private final String service;
   private final Duration retryAfter;

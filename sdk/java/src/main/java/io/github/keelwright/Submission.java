@@ -32,7 +32,7 @@ final class Submission {
 
   JsonNode reply() {
     if (tx == null) { // it begins a transaction
-      if (Scope.current().isPresent()) {
+      if (Place.CURRENT.get() instanceof Scope || Place.CURRENT.get() instanceof Arrival) {
         throw new IllegalStateException(request.get("op").asText()
             + " was called inside a Keelwright transaction, and would not be part of it: use a step or a joined call");
       }

@@ -4,6 +4,8 @@ import java.util.List;
 
 /** The transaction <b>has committed</b>, but some services did not confirm that, or give their results, in time. */
 public final class UnappliedException extends KeelwrightException {
+  private static final long serialVersionUID = 1;
+
   private final transient Result result;
   private final List<String> services;
   private final boolean expired;

@@ -2,6 +2,8 @@ package io.github.keelwright;
 
 /** The transaction <b>may have committed, or may still</b>. Try again with the same key, or look it up. */
 public final class UnknownOutcomeException extends KeelwrightException {
+  private static final long serialVersionUID = 1;
+
   private final String tx;
   private final boolean expired;
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.zaxxer.hikari.HikariDataSource;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,18 +30,23 @@ import org.springframework.jdbc.core.JdbcTemplate;
 
 /** Bad input, and interrupts. Neither may cost the connection that the other threads share. */
 class ClientTest {
+  private static final HikariDataSource POOL = Cluster.pool("desk");
+
   private static Keelwright desk;
   private static Keelwright billing;
+  private static DataSource database;
   private static Link link;
   private static volatile Handler handler;
 
   @BeforeAll
   static void start() throws Exception {
     desk = Cluster.connect("desk");
+    database = desk.lend(POOL);
     link = desk.agent.link();
     billing = Cluster.connect("billing");
+    DataSource billings = billing.lend(Cluster.database("billing"));
     billing.serve("billing", request -> {
-      try (var connection = request.connection()) {
+      try (var connection = billings.getConnection()) {
         connection.createStatement().execute("INSERT INTO notes VALUES ('handled')");
       }
       return handler.handle(request);
@@ -51,6 +58,7 @@ class ClientTest {
     assertTrue(link.isOpen());
     desk.close();
     billing.close();
+    POOL.close();
   }
 
   private static <T extends Throwable> T says(Class<T> type, String words, Executable code) {
@@ -119,17 +127,18 @@ class ClientTest {
       Connection from(Connection connection) throws SQLException;
     }
     List<Route> routes = List.of(c -> c, c -> c.createStatement().getConnection(), c -> c.getMetaData().getConnection(),
-        c -> c.createStatement().executeQuery("SELECT 1").getStatement().getConnection(), c -> c.unwrap(Connection.class));
+        c -> c.createStatement().executeQuery("SELECT 1").getStatement().getConnection(), c -> c.unwrap(Connection.class),
+        c -> c.createArrayOf("int", new Integer[0]).getResultSet().getStatement().getConnection());
     for (Route route : routes) {
       var kept = new ArrayList<Connection>();
       assertThrows(AbortedException.class, () -> desk.run(t -> {
-        try (Connection connection = t.connection()) {
+        try (Connection connection = database.getConnection()) {
           kept.add(route.from(connection));
         }
         throw new DeclineException("no");
       }));
       desk.run(t -> {
-        try (Connection connection = t.connection()) {
+        try (Connection connection = database.getConnection()) {
           connection.createStatement().execute("INSERT INTO notes VALUES ('next')");
           assertThrows(SQLException.class, () -> kept.get(0).createStatement().execute("INSERT INTO notes VALUES ('aborted')"));
         }
@@ -140,7 +149,7 @@ class ClientTest {
 
   @Test
   void aStatementFromBeforeTheTransactionCannotEscapeIt() throws Exception {
-    try (Connection plain = desk.dataSource(Cluster.database("desk")).getConnection(); Statement earlier = plain.createStatement()) {
+    try (Connection plain = Scope.outside(() -> database.getConnection()); Statement earlier = Scope.outside(() -> plain.createStatement())) {
       assertThrows(AbortedException.class, () -> desk.run(t -> {
         earlier.execute("INSERT INTO notes VALUES ('escaped')");
         throw new DeclineException("no");
@@ -167,7 +176,7 @@ class ClientTest {
 
   @Test
   void aStepThatFailsEndsTheTryEvenIfTheFunctionIgnoresTheError() {
-    var jdbc = new JdbcTemplate(desk.dataSource(Cluster.database("desk")));
+    var jdbc = new JdbcTemplate(database);
     Cluster.commits(desk, () -> {
       jdbc.update("INSERT INTO notes VALUES ('booking')");
       assertThrows(RuntimeException.class, () -> ((Transaction) Scope.current().orElseThrow()).step("billing", new byte[7 << 20]));
@@ -213,8 +222,9 @@ class ClientTest {
   @Test
   void aQueryEndsSoonWhileTheAgentIsPaused() throws Exception {
     try (var yard = Cluster.connect("yard")) {
+      DataSource yards = yard.lend(Cluster.database("yard"));
       assertTimeoutPreemptively(Duration.ofSeconds(10), () -> assertThrows(KeelwrightException.class, () -> yard.run(t -> {
-        Connection connection = t.connection();
+        Connection connection = yards.getConnection();
         signalYard("STOP");
         connection.createStatement().execute("SELECT 1");
       })));

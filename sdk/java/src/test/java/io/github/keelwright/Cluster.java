@@ -3,6 +3,7 @@ package io.github.keelwright;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.zaxxer.hikari.HikariDataSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +72,7 @@ final class Cluster {
     return Keelwright.connect(socket(service), PATIENCE);
   }
 
-  /** Returns a service's database itself, and not its agent. */
+  /** Returns a service's database, with no pool and no part in transactions. */
   static DataSource database(String service) {
     var database = new PGSimpleDataSource();
     database.setUrl("jdbc:postgresql://" + setting("PGHOST") + ":" + setting("PGPORT") + "/" + setting("PGDATABASE"));
@@ -81,12 +82,21 @@ final class Cluster {
     return database;
   }
 
+  /** Returns a pool that can be configured until its first use. */
+  static HikariDataSource pool(String service) {
+    var pool = new HikariDataSource();
+    pool.setDataSource(database(service));
+    pool.setMinimumIdle(0);
+    return pool;
+  }
+
   /** Runs some code in a transaction, and reports whether that committed. */
   static boolean commits(Keelwright keelwright, Runnable code) {
     try {
       keelwright.run(new Options().withReadYourWrites(), t -> code.run());
       return true;
     } catch (AbortedException e) {
+      System.out.println(e.getMessage()); // for the test's report
       return false;
     }
   }

@@ -1,37 +1,38 @@
 package io.github.keelwright;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Properties;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.AutoSave;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DataSourceTransactionManager;
-import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.SingleConnectionDataSource;
 import org.springframework.transaction.support.TransactionTemplate;
 
-/** A connection through the agent must do what one from the application's own pool does, or fail. */
+/** A connection inside a transaction must do what one from the application's own pool does, or fail. */
 class DataSourceTest {
   private final JdbcTemplate plain = new JdbcTemplate(Cluster.database("desk"));
   private Keelwright keelwright;
@@ -58,7 +59,7 @@ class DataSourceTest {
 
   @Test
   void aPreparedStatementReadsTheRightValueAfterAColumnIsWidened() {
-    var jdbc = new JdbcTemplate(keelwright.dataSource(Cluster.database("desk")));
+    var jdbc = new JdbcTemplate(keelwright.lend(Cluster.database("desk")));
     for (int i = 0; i < 10; i++) { // the driver prepares a statement at the server on its fifth use
       assertTrue(Cluster.commits(keelwright, () -> deposit(jdbc)));
     }
@@ -83,7 +84,7 @@ class DataSourceTest {
   void aPoolsAutosaveKeepsWhatCameBeforeAFailedStatement() throws Exception {
     var saving = (PGSimpleDataSource) Cluster.database("desk");
     saving.setAutosave(AutoSave.ALWAYS);
-    DataSource database = keelwright.dataSource(saving);
+    DataSource database = keelwright.lend(saving);
     Callable<Void> deposit = () -> {
       try (var connection = database.getConnection(); var statement = connection.createStatement()) {
         connection.setAutoCommit(false);
@@ -93,17 +94,26 @@ class DataSourceTest {
         return null;
       }
     };
-    deposit.call(); // a control
+    Scope.outside(deposit::call); // a control
     keelwright.run(new Options().withReadYourWrites(), transaction -> deposit.call());
     assertEquals(1002, balance());
+  }
+
+  /** Runs a test outside any transaction, with an updatable statement from there. */
+  private void withEarlierStatement(ThrowingConsumer<Statement> test) throws SQLException {
+    DataSource database = keelwright.lend(Cluster.database("desk"));
+    Scope.outside(() -> {
+      try (var connection = database.getConnection(); var statement = connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)) {
+        assertDoesNotThrow(() -> test.accept(statement));
+      }
+    });
   }
 
   @Test
   void aResultSetFromBeforeTheTransactionCannotWriteWithinIt() throws Exception {
     plain.execute("ALTER TABLE accounts ADD PRIMARY KEY (id)");
-    try (var connection = keelwright.dataSource(Cluster.database("desk")).getConnection();
-        var statement = connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE);
-        var row = statement.executeQuery("SELECT id, balance FROM accounts")) {
+    withEarlierStatement(statement -> {
+      var row = statement.executeQuery("SELECT id, balance FROM accounts");
       row.next();
       row.updateInt("balance", 0);
       assertThrows(AbortedException.class, () -> keelwright.run(transaction -> row.updateRow()));
@@ -113,12 +123,12 @@ class DataSourceTest {
       assertEquals(1000, balance());
       row.updateRow(); // a control
       assertEquals(0, balance());
-    }
+    });
   }
 
   @Test
   void aRefcursorFromBeforeTheTransactionCannotWriteWithinIt() throws Exception {
-    try (var connection = keelwright.dataSource(Cluster.database("desk")).getConnection(); var statement = connection.createStatement()) {
+    withEarlierStatement(statement -> {
       statement.execute("DECLARE held CURSOR WITH HOLD FOR SELECT 7");
       var row = statement.executeQuery("SELECT 'held'::refcursor");
       row.next();
@@ -127,26 +137,109 @@ class DataSourceTest {
       assertEquals(7, cursor.getInt(1));
       assertThrows(AbortedException.class, () -> keelwright.run(transaction -> cursor.getStatement().execute("DELETE FROM accounts")));
       assertEquals(1000, balance());
-    }
+    });
   }
 
   @Test
   void anArrayFromBeforeTheTransactionCannotWriteWithinIt() throws Exception {
-    try (var connection = keelwright.dataSource(Cluster.database("desk")).getConnection(); var statement = connection.createStatement()) {
+    withEarlierStatement(statement -> {
       var row = statement.executeQuery("SELECT ARRAY[1]");
       row.next();
-      var elements = row.getArray(1).getResultSet();
+      for (Array array : List.of(row.getArray(1), (Array) row.getObject(1))) {
+        var elements = array.getResultSet();
+        assertThrows(AbortedException.class, () -> keelwright.run(transaction -> {
+          elements.getStatement().execute("UPDATE accounts SET balance = 0");
+          throw new DeclineException("no");
+        }));
+        assertEquals(1000, balance());
+      }
+    });
+  }
+
+  @Test
+  void aLargeObjectFromBeforeTheTransactionCannotBeWrittenWithinIt() throws Exception {
+    withEarlierStatement(statement -> {
+      statement.getConnection().setAutoCommit(false);
+      var row = statement.executeQuery("SELECT lo_from_bytea(0, 'a')");
+      row.next();
+      var blob = row.getBlob(1);
+      assertThrows(AbortedException.class, () -> keelwright.run(transaction -> blob.setBytes(1, new byte[] {'b'})));
+      assertThrows(AbortedException.class, () -> keelwright.run(transaction -> statement.getConnection().commit()));
+      assertEquals('a', blob.getBytes(1, 1)[0]);
+    });
+  }
+
+  /** Uses the calls of JDBC that the library carries out itself, or must follow, and returns all that they give. */
+  private static List<Object> exercise(DataSource database) throws SQLException {
+    var got = new ArrayList<Object>();
+    Array kept;
+    try (var connection = database.getConnection(); var statement = connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE);
+        var add = connection.prepareStatement("UPDATE accounts SET balance = balance + cardinality(?::int[])");
+        var call = connection.prepareCall("{? = call abs(?)}")) {
+      got.add(assertThrows(SQLException.class, connection::commit).getSQLState());
+      got.addAll(List.of(statement.execute("BEGIN"), statement.getUpdateCount(), statement.getMoreResults(), statement.getUpdateCount()));
+      add.setArray(1, connection.createArrayOf("int", new Integer[] {1, 2}));
+      got.addAll(List.of(add.executeUpdate(), statement.executeUpdate("ROLLBACK")));
+      connection.setAutoCommit(false);
+      add.addBatch();
+      add.setObject(1, connection.createArrayOf("int", new Integer[] {1, 2, 3}));
+      add.addBatch();
+      got.addAll(List.of(Arrays.toString(add.executeBatch()), add.executeBatch().length));
+      var mark = connection.setSavepoint("a \"mark\"");
+      got.add(assertThrows(SQLException.class, () -> statement.execute("SELECT 1 / 0")).getClass());
+      connection.rollback(mark);
+      connection.releaseSavepoint(mark);
+      statement.setFetchSize(1);
+      var row = statement.executeQuery("SELECT id, balance FROM accounts");
+      row.next();
+      row.updateInt("balance", row.getInt("balance") * 2);
+      row.updateRow();
+      connection.setAutoCommit(true); // which commits
+      call.registerOutParameter(1, Types.INTEGER);
+      call.setInt(2, -7);
+      call.execute();
+      statement.setQueryTimeout(5);
+      row = statement.executeQuery("SELECT ARRAY[balance] FROM accounts");
+      row.next();
+      kept = row.getArray(1);
+      got.addAll(List.of(call.getInt(1), row.getStatement() == statement, statement.getConnection() == connection, connection.getAutoCommit()));
+    }
+    got.add(Arrays.toString((Object[]) kept.getArray()));
+    return got;
+  }
+
+  @Test
+  void jdbcGivesTheSameInsideAsOnTheDriverItself() throws Exception {
+    plain.execute("ALTER TABLE accounts ADD PRIMARY KEY (id)");
+    List<Object> want = exercise(Cluster.database("desk"));
+    assertEquals(2010, balance());
+    plain.execute("UPDATE accounts SET balance = 1000");
+    DataSource database = keelwright.lend(Cluster.database("desk"));
+    keelwright.run(new Options().withReadYourWrites(), transaction -> assertEquals(want, exercise(database)));
+    assertEquals(2010, balance());
+  }
+
+  @Test
+  void whatWouldGoRoundTheTransactionIsRefused() {
+    DataSource database = keelwright.lend(Cluster.database("desk"));
+    List<ThrowingConsumer<Connection>> ways = List.of(c -> c.unwrap(PGConnection.class), c -> {
+      var batch = c.createStatement();
+      batch.addBatch("COMMIT");
+      batch.executeBatch();
+    }, c -> c.createStatement().execute("UPDATE accounts SET balance = 1; COMMIT"));
+    for (ThrowingConsumer<Connection> way : ways) {
       assertThrows(AbortedException.class, () -> keelwright.run(transaction -> {
-        elements.getStatement().execute("UPDATE accounts SET balance = 0");
-        throw new DeclineException("no");
+        Connection connection = database.getConnection();
+        connection.createStatement().execute("UPDATE accounts SET balance = 0");
+        assertDoesNotThrow(() -> way.accept(connection));
       }));
-      assertThrows(AssertionError.class, () -> assertEquals(1000, balance()), "known bug lang-124 no longer shows: remove this mark");
+      assertEquals(1000, balance());
     }
   }
 
   @Test
   void abortingAConnectionWithItsTransactionOpenIsRefusedClearly() throws Exception {
-    DataSource database = keelwright.dataSource(Cluster.database("desk"));
+    DataSource database = keelwright.lend(Cluster.database("desk"));
     var aborted = assertThrows(AbortedException.class, () -> keelwright.run(transaction -> {
       try (var connection = database.getConnection()) {
         connection.setAutoCommit(false);
@@ -162,7 +255,7 @@ class DataSourceTest {
   private int withdrawTwice(boolean joined) {
     var serializable = (PGSimpleDataSource) Cluster.database("desk");
     serializable.setOptions("-c default_transaction_isolation=serializable"); // as a pool's own setting does
-    DataSource database = keelwright.dataSource(serializable);
+    DataSource database = keelwright.lend(serializable);
     var jdbc = new JdbcTemplate(database);
     var bothHaveRead = new CountDownLatch(2);
     Runnable withdraw = () -> new TransactionTemplate(new DataSourceTransactionManager(database)).execute(unused -> {
@@ -183,7 +276,7 @@ class DataSourceTest {
       if (joined) {
         return Cluster.commits(keelwright, code);
       }
-      code.run();
+      Scope.outside(code::run);
       return true;
     }, task -> new Thread(task).start()).exceptionally(refused -> false);
   }
@@ -208,116 +301,15 @@ class DataSourceTest {
   }
 
   @Test
-  void aReadOnlyPoolCannotWrite() {
-    var database = keelwright.dataSource(new DelegatingDataSource(Cluster.database("desk")) {
-      @Override
-      public Connection getConnection() throws SQLException {
-        Connection connection = super.getConnection();
-        connection.setReadOnly(true);
-        return connection;
-      }
-    });
-    var jdbc = new JdbcTemplate(database);
-    var transaction = new TransactionTemplate(new DataSourceTransactionManager(database));
-    assertTrue(Cluster.commits(keelwright, () -> transaction.execute(unused -> jdbc.queryForList("SELECT * FROM accounts"))));
-    assertEquals(false, Cluster.commits(keelwright, () -> transaction.execute(unused -> jdbc.update("UPDATE accounts SET balance = 0"))));
-    assertEquals(1000, balance());
-  }
-
-  @Test
-  void eachCallerGetsTheSettingsThatTheDataSourceGivesIt() {
-    plain.execute("CREATE ROLE clerk; CREATE SCHEMA north AUTHORIZATION clerk; CREATE SCHEMA south AUTHORIZATION clerk");
-    var tenant = new AtomicReference<String>();
-    var jdbc = new JdbcTemplate(keelwright.dataSource(new DelegatingDataSource(Cluster.database("desk")) {
-      @Override
-      public Connection getConnection() throws SQLException {
-        Connection connection = super.getConnection();
-        connection.setSchema(tenant.get());
-        connection.createStatement().execute("SET timezone = 'Asia/Tokyo'; SET ROLE clerk");
-        return connection;
-      }
-    }));
-    for (String name : List.of("north", "south", "north")) {
-      tenant.set(name);
-      keelwright.run(t -> assertEquals(name + " clerk Asia/Tokyo",
-          jdbc.queryForObject("SELECT concat_ws(' ', current_schema, current_user, current_setting('timezone'))", String.class)));
-    }
-  }
-
-  @Test
   void aConnectionOfAnotherTransactionCannotBeUsed() {
-    keelwright.run(t -> {
-      try (Connection anothers = t.connection()) {
+    DataSource database = keelwright.lend(Cluster.database("desk"));
+    var both = assertThrows(AbortedException.class, () -> keelwright.run(t -> {
+      try (Connection anothers = database.getConnection()) {
         assertEquals(false, CompletableFuture.supplyAsync(() -> Cluster.commits(keelwright,
             () -> new JdbcTemplate(new SingleConnectionDataSource(anothers, true)).update("INSERT INTO notes VALUES ('escaped')")), task -> new Thread(task).start()).join());
       }
-    });
-    assertEquals(List.of(), Cluster.takeNotes("desk"));
-  }
-
-  /** Returns a data source that runs a statement on each connection, as a pool's own set-up does. */
-  private DataSource settingUp(Supplier<String> statement) {
-    return keelwright.dataSource(pool(statement));
-  }
-
-  private static DataSource pool(Supplier<String> statement) {
-    return new DelegatingDataSource(Cluster.database("desk")) {
-      @Override
-      public Connection getConnection() throws SQLException {
-        Connection connection = super.getConnection();
-        connection.createStatement().execute(statement.get());
-        return connection;
-      }
-    };
-  }
-
-  @Test
-  void aMadeUpSettingThatOnlyTheApplicationsSqlNamesIsObeyed() {
-    var jdbc = new JdbcTemplate(settingUp(() -> "SET app.region = 'north'; SET app.desk = 'front'"));
-    assertTrue(Cluster.commits(keelwright, () -> {
-      jdbc.update("INSERT INTO notes VALUES (concat(current_setting('app.region', true), current_setting('app.unset', true)))");
-      jdbc.update("INSERT INTO notes VALUES (concat(current_setting(?, true)))", "app.desk");
     }));
-    assertEquals(List.of("front", "north"), Cluster.takeNotes("desk"));
-  }
-
-  @Test
-  void aMadeUpSettingWhoseNameIsComputedIsObeyedOrRefused() {
-    var jdbc = new JdbcTemplate(settingUp(() -> "SET app.region = 'north'"));
-    boolean committed = Cluster.commits(keelwright, () -> jdbc.update("INSERT INTO notes VALUES (concat(current_setting('app.' || 'region', true)))"));
-    assertEquals(committed ? List.of("north") : List.of(), Cluster.takeNotes("desk"));
-  }
-
-  @Test
-  void aMadeUpSettingWhoseNameAFunctionComputesIsRefusedUntilItIsDeclared() {
-    String note = "INSERT INTO notes VALUES (concat(setting('region')))";
-    DataSource pool = pool(() -> "SET app.region = 'north'");
-    plain.execute("CREATE FUNCTION setting(name text) RETURNS text LANGUAGE sql AS $$SELECT current_setting('app.' || name, true)$$");
-    try {
-      assertEquals(false, Cluster.commits(keelwright, () -> new JdbcTemplate(keelwright.dataSource(pool)).update(note)));
-      assertTrue(Cluster.commits(keelwright, () -> new JdbcTemplate(keelwright.dataSource(pool, new Properties(), Set.of("app.region"))).update(note)));
-      assertEquals(List.of("north"), Cluster.takeNotes("desk"));
-    } finally {
-      plain.execute("DROP FUNCTION setting");
-    }
-  }
-
-  @Test
-  void settingsForEachCallerDoNotUseUpTheConnections() throws Exception {
-    var caller = new AtomicInteger();
-    DataSource database = settingUp(() -> "SET search_path = caller" + caller.incrementAndGet());
-    var physical = new ArrayList<Connection>();
-    for (int i = 0; i < 100; i++) {
-      keelwright.run(t -> {
-        try (Connection connection = database.getConnection()) {
-          physical.add(connection.createArrayOf("int", new Integer[0]).getResultSet().getStatement().getConnection());
-        }
-      });
-    }
-    int open = 0;
-    for (Connection connection : physical) {
-      open += connection.isClosed() ? 0 : 1;
-    }
-    assertTrue(open <= 64, open + " connections to the agent are open");
+    assertTrue(both.reason().contains("that this thread is not in"), both.reason());
+    assertEquals(List.of(), Cluster.takeNotes("desk"));
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
+import org.postgresql.ds.PGSimpleDataSource;
 import org.springframework.jdbc.core.JdbcTemplate;
 
 /** Compiles and runs the two programs of the README, with only the dependencies that it names. */
@@ -25,7 +26,7 @@ class ExamplesTest {
   void theyBookUntilAServiceIsFull() throws Exception {
     for (String name : EXAMPLES) {
       assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null,
-          "-cp", "target/classes", "-d", Cluster.DIR.toString(), "examples/" + name + ".java"));
+          "-Xlint:all,-path", "-Werror", "-cp", classpath("postgresql"), "-d", Cluster.DIR.toString(), "examples/" + name + ".java"));
     }
     var jdbc = new JdbcTemplate(Cluster.database("public"));
     jdbc.execute("CREATE TABLE vessel.slots AS SELECT 10 AS free; CREATE TABLE yard.slots AS SELECT 4 AS free");
@@ -54,14 +55,20 @@ class ExamplesTest {
     return Files.readString(Cluster.DIR.resolve(order + ".log"));
   }
 
-  private static Process start(String agent, String jars, String program, String argument) throws Exception {
+  private static String classpath(String jars) throws Exception {
     var classpath = new StringBuilder(Cluster.DIR + ":target/classes");
     for (String jar : Files.readString(Path.of("target/classpath")).strip().split(":")) {
       if (Path.of(jar).getFileName().toString().matches("(" + jars + ").*")) {
         classpath.append(':').append(jar);
       }
     }
-    var builder = new ProcessBuilder("java", "-XX:TieredStopAtLevel=1", "-cp", classpath.toString(), program, argument);
+    return classpath.toString();
+  }
+
+  private static Process start(String agent, String jars, String program, String argument) throws Exception {
+    var builder = new ProcessBuilder("java", "-XX:TieredStopAtLevel=1", "-cp", classpath(jars), program, argument);
+    var database = (PGSimpleDataSource) Cluster.database(agent);
+    builder.environment().put("DATABASE", database.getUrl() + "&user=" + database.getUser() + "&password=" + database.getPassword());
     builder.environment().put("KEELWRIGHT_AGENT", Cluster.socket(agent).toString());
     return Cluster.spawn(argument, builder);
   }

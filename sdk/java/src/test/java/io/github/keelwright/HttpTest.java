@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -19,11 +18,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -32,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,6 +44,7 @@ class HttpTest {
 
   private static Keelwright desk;
   private static Keelwright billing;
+  private static DataSource database;
   private static WebServer server;
   private static volatile WebServer.Routes handler;
 
@@ -51,11 +52,12 @@ class HttpTest {
   static void start() throws Exception {
     desk = Cluster.connect("desk");
     billing = Cluster.connect("billing");
-    var jdbc = new JdbcTemplate(billing.dataSource(Cluster.database("billing")));
-    server = new WebServer(billing, Cluster.DIR, 0, (request, response) -> {
+    database = billing.lend(Cluster.database("billing"));
+    var jdbc = new JdbcTemplate(database);
+    server = new WebServer(billing, Cluster.DIR, 0, (request, response) -> Scope.join(() -> {
       jdbc.update("INSERT INTO notes VALUES ('charged')");
       handler.serve(request, response);
-    });
+    }));
   }
 
   @AfterAll
@@ -71,7 +73,7 @@ class HttpTest {
   /** Checks that a joined call commits, and gets the same response as one that does not join. */
   private static void respondsAlike(String target, WebServer.Routes routes) throws Exception {
     handler = routes;
-    HttpResponse<String> alone = BILLING.send(get(target), BodyHandlers.ofString());
+    HttpResponse<String> alone = Scope.outside(() -> BILLING.send(get(target), BodyHandlers.ofString()));
     var joined = new AtomicReference<HttpResponse<String>>();
     desk.run(t -> joined.set(BILLING.send(get(target), BodyHandlers.ofString())));
     assertEquals(alone.statusCode(), joined.get().statusCode());
@@ -105,10 +107,8 @@ class HttpTest {
     });
   }
 
-  /** It depends on timing, so it is skipped when the bug shows. */
   @Test
   void whatAbortingAConnectionInItsFirstStatementRollsBackIsNotRead() throws Exception {
-    var database = billing.dataSource(Cluster.database("billing"));
     var seen = new AtomicInteger();
     handler = (request, response) -> {
       try (var other = database.getConnection(); var connection = database.getConnection()) {
@@ -131,8 +131,8 @@ class HttpTest {
     } catch (AbortedException | RefusedException refused) {
       seen.set(0);
     }
-    Cluster.takeNotes("billing");
-    assumeTrue(seen.get() == 0, "known bug lang-125: the transaction committed after it read a row that was rolled back");
+    assertEquals(List.of(), Cluster.takeNotes("billing"));
+    assertEquals(0, seen.get(), "the transaction committed after it read a row that was rolled back");
   }
 
   @Test
@@ -193,17 +193,29 @@ class HttpTest {
     assertEquals(List.of(), Cluster.takeNotes("billing"));
   }
 
+  private static Connection leaveOpen() throws SQLException {
+    Connection connection = database.getConnection();
+    connection.setAutoCommit(false);
+    connection.createStatement().execute("INSERT INTO notes VALUES ('left open')");
+    return connection;
+  }
+
   @Test
-  void aTransactionThatAHandlerLeavesOpenIsRolledBackAsItWouldBeAlone() {
+  void aTransactionThatAHandlerClosesIsRolledBackBeforeItsNextRead() {
     handler = (request, response) -> {
-      var connection = Scope.current().orElseThrow().connection();
-      connection.setAutoCommit(false);
-      connection.createStatement().execute("INSERT INTO notes VALUES ('left open')");
+      leaveOpen().close();
+      assertEquals(List.of("charged"), new JdbcTemplate(database).queryForList("SELECT note FROM notes", String.class));
     };
-    for (int i = 0; i < 20; i++) { // the agent may learn of the closed connection before the scope's end, or after
+    for (int i = 0; i < 20; i++) {
       desk.run(t -> BILLING.send(get("/"), BodyHandlers.discarding()));
       assertEquals(List.of("charged"), Cluster.takeNotes("billing"));
     }
+  }
+
+  /** A filter may mean to commit it, and that would be after the handler's part has ended. */
+  @Test
+  void aTransactionThatAHandlerLeavesOpenAborts() {
+    aborts((request, response) -> leaveOpen());
   }
 
   @Test
@@ -356,32 +368,6 @@ class HttpTest {
     template.getInterceptors().add(new KeelwrightInterceptor("billing"));
     assertEquals(false, commitsAfterACutInHttp10(uri -> template.getForObject(uri, String.class)));
     assertEquals(true, commitsInHttp10("an invoice", uri -> template.getForObject(uri, String.class))); // to Spring, HTTP/2 looks the same
-  }
-
-  @Test
-  void whatAFilterInFrontWritesDoesNotSurviveAnAbort() throws Exception {
-    var jdbc = new JdbcTemplate(billing.dataSource(Cluster.database("billing")));
-    var refusals = new CopyOnWriteArrayList<String>();
-    Runnable count = () -> {
-      try {
-        jdbc.update("INSERT INTO notes VALUES ('quota')");
-      } catch (RuntimeException e) {
-        refusals.add(e.getMessage());
-      }
-    };
-    var request = HttpRequest.newBuilder(new WebServer(billing, Cluster.DIR, 0, (in, out) -> {}, (in, out, chain) -> {
-      count.run();
-      chain.doFilter(in, out);
-      count.run();
-    }).uri("/")).build();
-    assertThrows(AbortedException.class, () -> desk.run(t -> {
-      BILLING.send(request, BodyHandlers.discarding());
-      throw new DeclineException("no");
-    }));
-    assertEquals(List.of(), Cluster.takeNotes("billing"));
-    assertTrue(refusals.get(0).contains("in front of KeelwrightFilter"), refusals.toString());
-    BILLING.send(request, BodyHandlers.discarding());
-    assertEquals(List.of("quota", "quota"), Cluster.takeNotes("billing"));
   }
 
   @Test

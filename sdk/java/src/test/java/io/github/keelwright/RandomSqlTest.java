@@ -12,7 +12,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Properties;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -39,22 +38,21 @@ class RandomSqlTest {
     var plain = (PGSimpleDataSource) Cluster.database("north");
     plain.setOptions("-c app.zone=east"); // the driver sends the JVM's time zone
     plain.setPrepareThreshold(1);
-    var driver = new Properties();
-    driver.setProperty("prepareThreshold", "1");
     var wrong = new ArrayList<String>();
     int alike = 0;
     try (Keelwright keelwright = Cluster.connect("desk")) {
-      DataSource pool = keelwright.dataSource(plain, driver);
+      DataSource pool = keelwright.lend(plain);
       for (int seed : IntStream.range(0, SCRIPTS).toArray()) {
         db.execute(reset);
         String before = db.queryForObject(state, String.class);
-        List<Line> want = perform(pool, statements, seed);
+        List<Line> want = perform(plain, statements, seed);
         String after = db.queryForObject(state, String.class);
         db.execute(reset);
         var tries = new ArrayList<List<Line>>();
         boolean committed = Cluster.commits(keelwright, () -> tries.add(perform(pool, statements, seed)));
         List<Line> got = tries.isEmpty() ? List.of() : tries.get(0);
         int differs = IntStream.range(0, got.size()).filter(i -> !got.get(i).equals(want.get(i))).findFirst().orElse(-1);
+        System.out.println("seed " + seed + ": " + (differs < 0 ? "alike" : got.get(differs) + " for " + want.get(differs).result())); // for the test's report
         boolean ended = differs >= 0 && ENDS_THE_TRY.contains(got.get(differs).result()) && (!committed || tries.size() > 1);
         if (differs >= 0 && !ended && !REFUSALS.contains(got.get(differs).result())) {
           wrong.add("seed " + seed + ": " + got.subList(0, differs + 1) + ", and the database gives " + want.get(differs).result());
@@ -67,7 +65,7 @@ class RandomSqlTest {
       db.execute("DROP SCHEMA north, south CASCADE");
     }
     assertEquals("", String.join("\n", wrong));
-    assertTrue(alike > SCRIPTS / 4, "too few scripts committed");
+    assertTrue(alike > SCRIPTS / 4, "only " + alike + " scripts committed");
   }
 
   /** Returns each statement of a script, with what came of it. */

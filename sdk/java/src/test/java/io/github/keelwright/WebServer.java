@@ -11,10 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.catalina.Context;
 import org.apache.catalina.LifecycleException;
+import org.apache.catalina.Wrapper;
 import org.apache.catalina.startup.Tomcat;
 import org.apache.tomcat.util.modeler.Registry;
 
-/** A Tomcat on the loopback address, with one servlet behind the filter. */
+/** A Tomcat on the loopback address, with one servlet behind Keelwright's filter and any others. */
 public final class WebServer {
   public interface Routes {
     void serve(HttpServletRequest request, HttpServletResponse response) throws Exception;
@@ -22,14 +23,16 @@ public final class WebServer {
 
   private final Tomcat tomcat = new Tomcat();
 
-  public WebServer(Keelwright keelwright, Path scratch, int port, Routes routes, Filter... inFront) throws IOException, LifecycleException {
+  public WebServer(Keelwright keelwright, Path scratch, int port, Routes routes, Filter... filters) throws IOException, LifecycleException {
     Registry.disableRegistry(); // which shortens its start
     tomcat.setSilent(true);
     tomcat.setBaseDir(Files.createTempDirectory(scratch, "tomcat").toString());
     tomcat.setPort(port);
     tomcat.getConnector().setProperty("address", "127.0.0.1");
     Context context = tomcat.addContext("", null);
-    Tomcat.addServlet(context, "routes", new HttpServlet() {
+    Wrapper servlet = Tomcat.addServlet(context, "routes", new HttpServlet() {
+      private static final long serialVersionUID = 1;
+
       @Override
       protected void service(HttpServletRequest request, HttpServletResponse response) throws ServletException {
         try {
@@ -38,12 +41,13 @@ public final class WebServer {
           throw new ServletException(e);
         }
       }
-    }).setAsyncSupported(true);
-    context.addServletMappingDecoded("/", "routes");
+    });
+    servlet.setAsyncSupported(true);
+    servlet.addMapping("/");
 
     context.addServletContainerInitializer((classes, application) -> {
-      for (Filter filter : inFront) {
-        application.addFilter(filter.toString(), filter).addMappingForUrlPatterns(null, false, "/*");
+      for (Filter filter : filters) {
+        application.addFilter(filter.toString(), filter).addMappingForUrlPatterns(null, true, "/*");
       }
       KeelwrightFilter.install(application, keelwright);
     }, null);

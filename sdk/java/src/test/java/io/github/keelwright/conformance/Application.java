@@ -13,6 +13,7 @@ import io.github.keelwright.Op;
 import io.github.keelwright.Options;
 import io.github.keelwright.RefusedException;
 import io.github.keelwright.Result;
+import io.github.keelwright.Scope;
 import io.github.keelwright.TraceContext;
 import io.github.keelwright.UnappliedException;
 import io.github.keelwright.UnknownOutcomeException;
@@ -34,7 +35,7 @@ public final class Application {
 
   private Application(Keelwright keelwright) {
     this.keelwright = keelwright;
-    this.script = new Script(keelwright.dataSource(new Database(System.getenv("KEELWRIGHT_TEST_DATABASE"))));
+    this.script = new Script(keelwright.lend(Database.pool(System.getenv("KEELWRIGHT_TEST_DATABASE"))));
   }
 
   public static void main(String[] args) throws Exception {
@@ -48,20 +49,25 @@ public final class Application {
     keelwright.awaitClose();
   }
 
-  private void route(HttpServletRequest request, HttpServletResponse response) throws IOException {
+  private void route(HttpServletRequest request, HttpServletResponse response) throws Exception {
     String body = new String(request.getInputStream().readAllBytes(), UTF_8);
     switch (request.getRequestURI()) {
       case "/ready" -> response.setStatus(keelwright.isReady() ? 200 : 503);
       case "/client" -> JSON.writeValue(response.getOutputStream(), answer(JSON.readTree(body)));
-      case "/script" -> {
-        try {
-          response.getOutputStream().write(script.run(body));
-        } catch (IOException | InterruptedException | RuntimeException e) {
-          response.setStatus("failure=404".equals(request.getQueryString()) ? 404 : 500);
-          response.getOutputStream().write(e.toString().getBytes(UTF_8));
-        }
-      }
+      case "/script" -> Scope.join(() -> runScript(body, request.getQueryString(), response));
       default -> response.sendError(404);
+    }
+  }
+
+  private void runScript(String body, String query, HttpServletResponse response) throws IOException, InterruptedException {
+    try {
+      response.getOutputStream().write(script.run(body));
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      if (query == null || !query.startsWith("failure=")) {
+        throw e;
+      }
+      response.setStatus(Integer.parseInt(query.substring("failure=".length())));
+      response.getOutputStream().write(e.toString().getBytes(UTF_8));
     }
   }
 

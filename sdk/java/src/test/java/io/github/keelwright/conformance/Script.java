@@ -58,6 +58,8 @@ final class Script {
         case "echo" -> words.add(text);
         case "add" -> words.add(jdbc.queryForObject(ADD, String.class, text));
         case "sql" -> jdbc.execute(text);
+        case "value" -> words.add(jdbc.queryForObject(text, String.class));
+        case "idle" -> Scope.mayDoNothing();
         case "commit" -> inTransaction(inner, words, true);
         case "rollback" -> inTransaction(inner, words, false);
         case "try" -> {

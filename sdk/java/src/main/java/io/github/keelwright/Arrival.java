@@ -1,0 +1,86 @@
+package io.github.keelwright;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+
+/** An HTTP request that carries a ticket. It joins its transaction only if it reaches {@link Scope#join}. */
+final class Arrival implements Place {
+  private static final int UNAVAILABLE = 503;
+
+  private final Agent agent;
+  private final ObjectNode request;
+  private final TraceContext trace;
+  private Scope scope;
+  private JsonNode refusal;
+  private RuntimeException failure;
+
+  Arrival(Agent agent, String ticket, String requestLine, TraceContext trace) {
+    this.agent = agent;
+    this.request = Link.message("join").put("ticket", ticket).put("request", requestLine);
+    this.trace = trace;
+  }
+
+  <T, E extends Exception> T handle(Scope.Body<T, E> handler) throws E {
+    if (failure != null) {
+      throw failure;
+    } else if (scope != null) {
+      throw scope.fail(new IllegalStateException("Scope.join was called twice for one request: wrap the whole handler in one call"));
+    } else if (refusal == null) {
+      join();
+    }
+    if (refusal != null) { // the filter answers, whatever becomes of this exception
+      throw new IllegalStateException("the handler was not run, since the request could not join its Keelwright transaction: " + refusal.path("body").asText());
+    }
+    return scope.runToEnd(handler);
+  }
+
+  private void join() {
+    try {
+      Link link = agent.link();
+      JsonNode reply = link.ask(request);
+      if (reply.has("scope")) {
+        scope = new Scope(agent, link, reply, trace);
+      } else {
+        refusal = reply;
+      }
+    } catch (IOException | InterruptedException | KeelwrightException e) {
+      refuseAsUnavailable(e);
+    }
+  }
+
+  /** Keeps the request's work from committing without what has been refused, even if the exception is ignored. */
+  RuntimeException fail(RuntimeException e) {
+    failure = e;
+    return scope == null ? e : scope.fail(e);
+  }
+
+  /** Returns the handler's scope, or null if none was begun. */
+  Scope scope() {
+    return scope;
+  }
+
+  /** Returns the status, headers and body that must replace the response, or null. */
+  JsonNode refusal() {
+    return refusal;
+  }
+
+  /** Ends the scope at the agent, and returns the reply that has the receipts. If there is none, there is a {@link #refusal}. */
+  JsonNode end(int status, Throwable why) {
+    try {
+      return scope.link.ask(scope.complete(Link.message("end").put("status", status), why));
+    } catch (IOException | InterruptedException | KeelwrightException e) {
+      refuseAsUnavailable(e);
+      return refusal;
+    }
+  }
+
+  private void refuseAsUnavailable(Exception why) {
+    if (why instanceof InterruptedException) {
+      Thread.currentThread().interrupt();
+    }
+    ObjectNode answer = Link.message("").put("status", UNAVAILABLE).put("body", why + "\n");
+    answer.putObject("headers").put(Call.REFUSAL, "unavailable");
+    refusal = answer;
+  }
+}
