@@ -15,7 +15,6 @@ import (
 	"github.com/keelwright/keelwright"
 	pb "github.com/keelwright/keelwright/api/keelwright/v1"
 	"github.com/keelwright/keelwright/internal/admin"
-	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
