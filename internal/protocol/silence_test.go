@@ -59,6 +59,29 @@ func TestSilenceIsNoAbortAtAMemberThatCannotTellWhoHasRestarted(t *testing.T) {
 	r.requireOneOutcome()
 }
 
+// The same, but vessel asks the member that did not restart. It has lost touch with C, and not heard that C did.
+func TestSilenceIsNoAbortAtAMemberThatHasMissedARestart(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.isolate("B")
+	r.backUp()
+	r.delay("vessel", "Decision")
+	r.submit("A")
+	r.require("port applies t1")
+	r.down("A", "C", "port", "vessel", "client")
+	r.lose()
+	r.process("A").log, r.process("C").log = r.process("A").backup, r.process("C").backup
+	vessel := r.process("vessel")
+	r.cuts = map[[2]*process]bool{{r.process("B"), r.process("C")}: true, {r.process("A"), vessel}: true, {r.process("C"), vessel}: true}
+	r.up("A", "C")
+	r.run(10 * time.Second)
+	r.requireAbortAt("B")
+
+	r.up("vessel")
+	r.run(10 * time.Second)
+	r.requireOneOutcome()
+}
+
 // Every disk is whole. P4 holds however long a service was away, with no operator.
 func TestSilenceKeepsLocksOnlyUntilEveryServiceIsBack(t *testing.T) {
 	t.Parallel()
