@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-
-	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // ErrEnded is the vote of a part whose handler tried a statement that would have ended its
@@ -22,34 +20,25 @@ var ErrEnded = errors.New("mysql: none of the handler's changes were kept: a han
 // believes that its ROLLBACK has undone the rest, and half of its change would commit. The server counts a statement even if it
 // refuses it, so the vote asks for that count.
 const (
-	endingCounters = `'COM_BEGIN', 'COM_COMMIT', 'COM_ROLLBACK', 'COM_TRUNCATE', 'COM_LOCK_TABLES', 'COM_CREATE_TABLE', 'COM_ALTER_TABLE',
-		'COM_RENAME_TABLE', 'COM_DROP_TABLE', 'COM_CREATE_INDEX', 'COM_DROP_INDEX', 'COM_CREATE_VIEW', 'COM_DROP_VIEW', 'COM_ALTER_SEQUENCE',
-		'COM_CREATE_SEQUENCE', 'COM_DROP_SEQUENCE', 'COM_CREATE_DB', 'COM_ALTER_DB', 'COM_DROP_DB', 'COM_CREATE_USER', 'COM_ALTER_USER',
-		'COM_RENAME_USER', 'COM_DROP_USER', 'COM_CREATE_ROLE', 'COM_DROP_ROLE', 'COM_GRANT', 'COM_GRANT_ROLE', 'COM_REVOKE', 'COM_REVOKE_ROLE',
-		'COM_REVOKE_ALL', 'COM_CREATE_EVENT', 'COM_ALTER_EVENT', 'COM_DROP_EVENT', 'COM_CREATE_TRIGGER', 'COM_DROP_TRIGGER', 'COM_CREATE_PROCEDURE',
-		'COM_ALTER_PROCEDURE', 'COM_DROP_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_ALTER_FUNCTION', 'COM_DROP_FUNCTION', 'COM_FLUSH'`
-	endingsTried = `(SELECT SUM(variable_value) FROM information_schema.session_status WHERE variable_name IN (` + endingCounters + `))`
-	triedToEnd   = "a statement that ends a transaction was refused, and its error was ignored, perhaps by a DECLARE HANDLER in a routine"
+	migrationCounters = `'COM_CREATE_TABLE', 'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_DROP_TABLE', 'COM_CREATE_INDEX', 'COM_DROP_INDEX',
+		'COM_CREATE_VIEW', 'COM_DROP_VIEW', 'COM_CREATE_DB', 'COM_DROP_DB', 'COM_CREATE_TRIGGER', 'COM_DROP_TRIGGER',
+		'COM_CREATE_PROCEDURE', 'COM_DROP_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_DROP_FUNCTION', 'COM_CREATE_PACKAGE_BODY', 'COM_DROP_PACKAGE_BODY',
+		'COM_DROP_PACKAGE', 'COM_GRANT', 'COM_GRANT_ROLE', 'COM_REVOKE', 'COM_REVOKE_ROLE', 'COM_REVOKE_ALL'`
+	endingCounters = migrationCounters + `, 'COM_BEGIN', 'COM_COMMIT', 'COM_ROLLBACK', 'COM_XA_START', 'COM_TRUNCATE', 'COM_LOCK_TABLES',
+		'COM_ALTER_SEQUENCE', 'COM_CREATE_SEQUENCE', 'COM_DROP_SEQUENCE', 'COM_ALTER_DB', 'COM_CREATE_USER', 'COM_ALTER_USER', 'COM_RENAME_USER',
+		'COM_DROP_USER', 'COM_CREATE_ROLE', 'COM_DROP_ROLE', 'COM_CREATE_EVENT', 'COM_ALTER_EVENT', 'COM_DROP_EVENT', 'COM_ALTER_PROCEDURE',
+		'COM_ALTER_FUNCTION', 'COM_FLUSH', 'COM_ANALYZE', 'COM_CHECK', 'COM_OPTIMIZE', 'COM_REPAIR'`
+	triedToEnd = "a statement that ends a transaction was refused, and its error was ignored, perhaps by a DECLARE HANDLER in a routine"
 )
-
-// checkXA refuses code that has an XA transaction of its own. No count would tell its statements from the store's.
-func checkXA(t sqlwork.Tokens) error {
-	if t.Has("xa", "start") || t.Has("xa", "begin") {
-		return ErrEnded
-	}
-	return nil
-}
 
 // guarded calls a handler with a [Tx] that works only until it returns. The server itself refuses to let
 // a statement end an XA transaction. But one that came after the outcome would commit on its own.
-func guarded(ctx context.Context, p *pins, handler func(Tx) error) error {
-	lateConflict, err := watchRows(p.conn)
-	if err != nil {
-		return err
-	}
-	tx := &guardedTx{conn: p.conn, check: func(query string) (string, error) { return p.checkWrites(ctx, query) }}
+// Each statement goes through admit, which returns its traits. In a step, the store may repeat one that meets a lock.
+func (t *transaction) guarded(admit func(query string) (traits, error), isStep bool, handler func(Tx) error) error {
+	lateConflict := t.session.watchRows()
+	tx := &guardedTx{transaction: t, check: admit, isStep: isStep}
 	defer tx.close()
-	err = handler(tx)
+	err := handler(tx)
 	err = cmp.Or(lateConflict(), err)
 	if refused := tx.refused.Load(); refused != nil {
 		err = *refused
@@ -61,63 +50,67 @@ func guarded(ctx context.Context, p *pins, handler func(Tx) error) error {
 }
 
 type guardedTx struct {
-	conn    *sql.Conn
-	check   func(query string) (send string, _ error)
-	refused atomic.Pointer[error] // by check or the server, which outranks whatever the handler returns
+	*transaction
+	check   func(query string) (traits, error)
+	isStep  bool
+	refused atomic.Pointer[error] // by check, or an errMayBeCut, which outranks whatever the handler returns
 
-	mu         sync.Mutex // held for the length of each call
-	over       bool
-	statements []*sql.Stmt
+	mu       sync.Mutex // held for the length of each call
+	over     bool
+	prepared []*sql.Stmt
 }
 
 func (tx *guardedTx) close() {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	tx.over = true
-	for _, statement := range tx.statements {
+	for _, statement := range tx.prepared {
 		_ = statement.Close() // fails only on a broken connection, which the next statement reports
 	}
 }
 
-func whileOpen[T any](tx *guardedTx, query string, call func(query string) (T, error)) (none T, _ error) {
+func whileOpen[T any](tx *guardedTx, query string, mayRepeat bool, call func(query string) (T, error)) (result T, _ error) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	if tx.over {
-		return none, ErrEnded
+		return result, ErrEnded
 	}
-	query, err := tx.check(query)
+	found, err := tx.check(query)
 	if err != nil {
 		tx.refused.Store(&err)
-		return none, err
+		return result, err
 	}
-	result, err := call(query)
-	if number(err) == wrongXAState { // MySQL has no endingsTried
-		ended := fmt.Errorf("%w: %w", ErrEnded, err)
-		tx.refused.Store(&ended)
+	err = tx.send(query, found, mayRepeat, func(query string) (err error) {
+		result, err = call(query)
+		return err
+	})
+	if errors.Is(err, errMayBeCut) {
+		tx.refused.Store(&err)
 	}
 	return result, err
 }
 
 func (tx *guardedTx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
-	return whileOpen(tx, query, func(query string) (sql.Result, error) { return tx.conn.ExecContext(ctx, query, args...) })
+	return whileOpen(tx, query, tx.isStep, func(query string) (sql.Result, error) { return tx.conn.ExecContext(ctx, query, args...) })
 }
 
+// QueryContext repeats nothing, since a query's error may come after some of its rows.
 func (tx *guardedTx) QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
-	return whileOpen(tx, query, func(query string) (*sql.Rows, error) { return tx.conn.QueryContext(ctx, query, args...) })
+	return whileOpen(tx, query, false, func(query string) (*sql.Rows, error) { return tx.conn.QueryContext(ctx, query, args...) })
 }
 
 func (tx *guardedTx) PrepareContext(ctx context.Context, query string) (*sql.Stmt, error) {
-	return whileOpen(tx, query, func(query string) (*sql.Stmt, error) {
+	return whileOpen(tx, query, false, func(query string) (*sql.Stmt, error) {
 		statement, err := tx.conn.PrepareContext(ctx, query)
 		if err == nil {
-			tx.statements = append(tx.statements, statement)
+			tx.prepared = append(tx.prepared, statement)
 		}
 		return statement, err
 	})
 }
 
 func (tx *guardedTx) QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row {
-	row, err := whileOpen(tx, query, func(query string) (*sql.Row, error) { return tx.conn.QueryRowContext(ctx, query, args...), nil })
+	row, err := whileOpen(tx, query, false, func(query string) (*sql.Row, error) { return tx.conn.QueryRowContext(ctx, query, args...), nil })
 	if err != nil {
 		// Only package sql can make a row that holds an error, and it does so for a context that has ended.
 		ctx, cancel := context.WithCancel(ctx)

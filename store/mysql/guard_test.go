@@ -19,6 +19,7 @@ import (
 const change = `INSERT INTO counts VALUES ('stray', 1)`
 
 func TestAHandlerCannotKeepAChangeByEndingItsTransaction(t *testing.T) {
+	dialect := dialect.Apart(t)
 	for _, statement := range []string{
 		"COMMIT", "ROLLBACK", "BEGIN", "ROLLBACK AND CHAIN", "CALL commits()", "EXECUTE IMMEDIATE 'COMMIT'",
 		"CREATE TABLE more (k INT)", "TRUNCATE counts", "LOCK TABLES counts WRITE", "ANALYZE TABLE counts",
@@ -44,6 +45,7 @@ func TestAHandlerCannotKeepAChangeByEndingItsTransaction(t *testing.T) {
 // Between the rollback and the connection's return to the pool, a statement would commit by itself. The
 // strays keep trying, so that one is waiting for the connection at that moment.
 func TestAHandlerCannotWriteAfterItReturns(t *testing.T) {
+	dialect := dialect.Apart(t)
 	db, ctx := dialect.Database(t), t.Context()
 	const add = change + ` ON DUPLICATE KEY UPDATE n = n + 1`
 	for n := range uint32(20) {
@@ -75,6 +77,7 @@ func TestAHandlerCannotWriteAfterItReturns(t *testing.T) {
 
 // The procedure is a common one. It notes any failure, goes on, and rolls back at the end.
 func TestARoutineCannotKeepHalfOfAChangeBySwallowingItsRefusedRollback(t *testing.T) {
+	dialect := dialect.Apart(t)
 	const steps = `BEGIN
 		DECLARE failed BOOL DEFAULT FALSE;
 		DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET failed = TRUE;
@@ -114,24 +117,5 @@ func TestARoutineCannotKeepHalfOfAChangeBySwallowingItsRefusedRollback(t *testin
 			t.Errorf("%s: Run = %v, and Prepare = %v", statement, joined, vote)
 		}
 		outside.WantTotal(0)
-	}
-}
-
-// There is no MySQL to test on, so a MariaDB gives its version.
-func TestOnMySQLNothingMaySwallowAnError(t *testing.T) {
-	db := dialect.Private(t)
-	db.Restart("version=8.0.36")
-	db.Do(`CREATE PROCEDURE quietly() BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; `+change+`; ROLLBACK; END`,
-		`CREATE PROCEDURE control() BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION RESIGNAL; DO 0; END`)
-	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
-		_, _ = tx.ExecContext(ctx, string(req.Payload))
-		return nil
-	})
-	for i, statement := range []string{"CALL control()", "CALL quietly()", "ROLLBACK"} {
-		req := sqltest.Request(uint32(i), statement)
-		if vote := store.Prepare(t.Context(), req); (i == 0) != (vote == nil) {
-			t.Errorf("%s: Prepare = %v", statement, vote)
-		}
-		sqltest.Check(t, store.Abort(t.Context(), req.Part))
 	}
 }

@@ -25,10 +25,10 @@ const (
 var errLogsStatements = errors.New("mysql: work at the server's default isolation level would be logged as statements, which could stop a standby or a restore for good: " +
 	"set binlog_format = ROW on the server, or ask for READ COMMITTED in the data source name")
 
-// fenceWithoutLocking is [Store.fence] for such work. It reads the floor on another connection to the same server,
+// fenceWithoutLocking is [transaction.fence] for such work. It reads the floor on another connection to the same server,
 // since a lock on that would be in Forget's way.
 func (w *work) fenceWithoutLocking(ctx context.Context, req keelwright.Request, first []string) error {
-	if _, err := w.store.fence(ctx, w.conn, req, w.global, "FALSE", first...); err != nil {
+	if _, err := w.fence(ctx, req, w.global, "FALSE", first, "TRUE", new(bool)); err != nil {
 		return err
 	}
 	ctx, cancel := w.store.watch.Bound(ctx)

@@ -139,7 +139,7 @@ func TestAConnectionThatHasRaisedItsIsolationLevelDoesNotJoin(t *testing.T) {
 	sqltest.Check(t, err)
 	defer conn.Close()
 	for _, level := range []string{"REPEATABLE READ", "READ COMMITTED"} { // the second is a control
-		_, err := conn.ExecContext(t.Context(), `SET SESSION TRANSACTION ISOLATION LEVEL `+level)
+		_, err := conn.ExecContext(keelwright.Outside(t.Context()), `SET SESSION TRANSACTION ISOLATION LEVEL `+level)
 		sqltest.Check(t, err)
 		_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 			_, err := conn.ExecContext(ctx, `DO 0`)
@@ -154,14 +154,12 @@ func TestAConnectionThatHasRaisedItsIsolationLevelDoesNotJoin(t *testing.T) {
 // The clerk may not choose how its session is logged.
 func TestAStandbyIsNotSentTheStatementsOfWorkWhoseReadsLock(t *testing.T) {
 	db, ctx := dialect.Pair(t).Database(t), t.Context()
-	db.Do(`CREATE USER clerk@localhost`, `GRANT ALL ON `+db.Name()+`.* TO clerk@localhost`)
 	logged := func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 		return tx.QueryRowContext(ctx, `SELECT 1 FROM DUAL WHERE @@binlog_format = 'ROW'`).Scan(new(int))
 	}
 	sqltest.Check(t, beginJoined(t, open(t, db.DSN, logged), 1).Call(ctx, sqltest.Request(1, "")))
 
-	_, address, _ := strings.Cut(db.DSN, "@")
-	store := open(t, "clerk@"+address, logged)
+	store := open(t, asUser(db, "clerk", requiredGrants(db)...), logged)
 	sqltest.Check(t, store.DB(nil).Close())
 	if _, err := store.Begin(ctx, "yard", keelwright.WorkInfo{}); !strings.Contains(fmt.Sprint(err), "set binlog_format = ROW") {
 		t.Fatalf("Begin = %v", err)
@@ -174,9 +172,8 @@ func TestAStandbyIsNotSentTheStatementsOfWorkWhoseReadsLock(t *testing.T) {
 func TestAnAsynchronousStandbyIsNotStoppedByWorkWhoseReadsLock(t *testing.T) {
 	pair, cluster := dialect.Pair(t), keelwrighttest.New(t)
 	db := pair.Database(t)
-	db.Do(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`, `CREATE USER clerk@localhost`, `GRANT ALL ON `+db.Name()+`.* TO clerk@localhost`)
-	_, address, _ := strings.Cut(db.DSN, "@")
-	pool := serve(t, cluster, "clerk@"+address)
+	db.Do(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`)
+	pool := serve(t, cluster, asUser(db, "clerk", requiredGrants(db)...))
 	insert := func(ctx context.Context) error {
 		_, err := pool.ExecContext(ctx, `INSERT INTO counts VALUES ('k', 1)`)
 		return err

@@ -2,9 +2,7 @@ package mysql
 
 import (
 	"context"
-	"database/sql"
 	"database/sql/driver"
-	"sync/atomic"
 )
 
 // A query's error may come after the rows that a handler wanted, as when a procedure selects and then writes. It then comes from
@@ -39,27 +37,18 @@ type (
 	}
 )
 
-type watchedConn struct {
-	driverConn
-	conflict atomic.Pointer[error] // the first that came from any rows
-}
-
-// watchRows returns a function that gives the first conflict which a connection's rows have met since.
-func watchRows(conn *sql.Conn) (conflict func() error, _ error) {
-	var c *watchedConn
-	if err := conn.Raw(func(raw any) error { c = raw.(*watchedConn); return nil }); err != nil {
-		return nil, err
-	}
+// watchRows returns a function that gives the first conflict which the session's rows have met since.
+func (c *session) watchRows() (conflict func() error) {
 	c.conflict.Store(nil)
 	return func() error {
 		if err := c.conflict.Load(); err != nil {
 			return *err
 		}
 		return nil
-	}, nil
+	}
 }
 
-func (c *watchedConn) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
+func (c *session) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
 	rows, err := c.driverConn.QueryContext(ctx, query, args)
 	if err != nil {
 		return nil, err
@@ -67,7 +56,7 @@ func (c *watchedConn) QueryContext(ctx context.Context, query string, args []dri
 	return watchedRows{rows.(driverRows), c, query}, nil
 }
 
-func (c *watchedConn) PrepareContext(ctx context.Context, query string) (driver.Stmt, error) {
+func (c *session) PrepareContext(ctx context.Context, query string) (driver.Stmt, error) {
 	statement, err := c.driverConn.PrepareContext(ctx, query)
 	if err != nil {
 		return nil, err
@@ -77,7 +66,7 @@ func (c *watchedConn) PrepareContext(ctx context.Context, query string) (driver.
 
 type watchedStmt struct {
 	driverStmt
-	conn  *watchedConn
+	conn  *session
 	query string
 }
 
@@ -91,7 +80,7 @@ func (s watchedStmt) QueryContext(ctx context.Context, args []driver.NamedValue)
 
 type watchedRows struct {
 	driverRows
-	conn  *watchedConn
+	conn  *session
 	query string
 }
 
@@ -109,6 +98,6 @@ func (r watchedRows) note(err error) error {
 
 // setsOwnLimit reports whether a query would give up in a database of its own too, so that its caller expects that.
 func setsOwnLimit(query string) bool {
-	t := gate.Scan(query)
+	t := syntax.Scan(storesLimit.ReplaceAllString(query, ""))
 	return t.Has("nowait") || t.Has("update", "wait") || t.Has("max_statement_time")
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
@@ -39,7 +38,7 @@ func TestAJoinedCallKeepsANamedLockUntilTheOutcome(t *testing.T) {
 		_, err = conn.ExecContext(ctx, `INSERT INTO counts VALUES (?, 1)`, customer)
 		return err
 	}
-	if err := errors.Join(book(t.Context(), "a"), book(t.Context(), "b")); outside.Number(`SELECT COUNT(*) FROM counts`) != 1 {
+	if err := errors.Join(book(keelwright.Outside(t.Context()), "a"), book(keelwright.Outside(t.Context()), "b")); outside.Number(`SELECT COUNT(*) FROM counts`) != 1 {
 		t.Fatalf("outside a transaction: %v", err)
 	}
 	outside.Do(`DELETE FROM counts`)
@@ -57,6 +56,7 @@ func TestAJoinedCallKeepsANamedLockUntilTheOutcome(t *testing.T) {
 // docs/guides/joining.md says that "locks are held until the outcome". A booking checks under a shared lock that its
 // voyage is open. Another transaction closes the voyage, and then counts its bookings for the manifest.
 func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
+	dialect := dialect.Apart(t)
 	const isClosed = `SELECT closed FROM voyages WHERE id = 1 `
 	for name, check := range map[string]string{
 		"control":                             isClosed + "FOR UPDATE",
@@ -71,6 +71,7 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 		"in a procedure made during the work": "CALL made_last()",
 		"in a hidden procedure":               "CALL is_closed",
 		"in a hidden trigger":                 "INSERT INTO inquiries VALUES (1) RETURNING 0",
+		"in a hidden trigger elsewhere":       "INSERT INTO elsewhere.inquiries VALUES (1) RETURNING 0",
 		"in a hidden view":                    "SELECT closed FROM closing",
 		"in a view that only a definer sees":  "CALL ask()",
 		"built as it runs":                    "EXECUTE IMMEDIATE CONCAT('" + isClosed + "LOCK IN ', REVERSE('ERAHS'), ' MODE')",
@@ -86,16 +87,13 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 			other.Do(`CREATE PROCEDURE is_closed() CALL ` + outside.Name() + `.is_closed()`)
 			check, dsn := strings.Replace(check, "elsewhere", other.Name(), 1), outside.DSN
 			if strings.Contains(name, "hidden") {
-				outside.Do(`CREATE USER `+outside.Name()+`@localhost`,
-					`GRANT SELECT, INSERT, UPDATE, DELETE, CREATE, EXECUTE ON `+outside.Name()+`.* TO `+outside.Name()+`@localhost`)
-				dsn = strings.Replace(dsn, "root", outside.Name(), 1)
+				other.Do(`CREATE TABLE inquiries (voyage INT)`, `CREATE TRIGGER inquire BEFORE INSERT ON inquiries FOR EACH ROW SET NEW.voyage = `+outside.Name()+`.has_closed()`)
+				dsn = asUser(outside, outside.Name(), append(requiredGrants(outside), "INSERT, SELECT ON "+other.Name()+".*")...)
 			}
 			if strings.Contains(name, "definer") {
-				user := outside.Name() + `@localhost`
 				other.Do(`CREATE VIEW secret AS SELECT closed FROM ` + outside.Name() + `.closing`)
-				outside.Do(`CREATE PROCEDURE ask() SELECT closed FROM `+other.Name()+`.secret`, `CREATE USER `+user,
-					`GRANT ALL ON `+outside.Name()+`.* TO `+user, `GRANT SELECT ON mysql.proc TO `+user)
-				dsn = strings.Replace(dsn, "root", outside.Name(), 1)
+				outside.Do(`CREATE PROCEDURE ask() SELECT closed FROM ` + other.Name() + `.secret`)
+				dsn = asUser(outside, outside.Name(), requiredGrants(outside)...)
 			}
 			if !strings.HasSuffix(name, "default level") {
 				dsn += "&tx_isolation=%27READ-COMMITTED%27"
@@ -165,12 +163,10 @@ func (w slowWork) Prepare(ctx context.Context, req keelwright.Request) error {
 
 // InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote. In the control the row is written.
 func TestAJoinedCallKeepsItsRowLocksAcrossARestart(t *testing.T) {
+	dialect := dialect.Apart(t)
 	const write, read = `UPDATE voyages SET n = n + 1`, `SELECT n FROM voyages FOR UPDATE`
-	for _, rival := range []string{"control", "another part", "another part, after a write that changed nothing", "its own pool", "another program"} {
+	for _, rival := range []string{"control", "another part", "another part, after a write that changed nothing", "its own pool"} {
 		t.Run(rival, func(t *testing.T) {
-			if rival == "another program" {
-				knownbug.Fails(t, "sql-5")
-			}
 			lock := read
 			if rival == "control" {
 				lock = write
@@ -199,23 +195,48 @@ func TestAJoinedCallKeepsItsRowLocksAcrossARestart(t *testing.T) {
 
 			outside.Restart()
 			store := open(t, outside.DSN, sell)
-			if rival == "another program" {
-				if _, err := outside.Exec(read + " NOWAIT"); err == nil {
-					t.Error("while the first part is held, its row is free")
-				}
-			} else if rival == "its own pool" {
+			if rival == "its own pool" {
 				pool := store.DB(nil)
 				defer pool.Close()
-				waiting, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+				waiting, cancel := context.WithTimeout(keelwright.Outside(ctx), 300*time.Millisecond)
 				defer cancel()
 				if _, err := pool.ExecContext(waiting, read); err == nil {
 					t.Error("while the first part is held, its row is free")
 				}
-				defer func() { sqltest.Check(t, pool.QueryRow(read).Scan(new(int))) }()
+				defer func() { sqltest.Check(t, pool.QueryRowContext(keelwright.Outside(ctx), read).Scan(new(int))) }()
 			} else if err := store.Prepare(ctx, second); !errors.Is(err, keelwright.ErrConflict) {
 				t.Errorf("while the first part is held, the second's vote is %v", err)
 			}
 			sqltest.Check(t, errors.Join(store.Prepare(ctx, first), store.Commit(ctx, first.Part), store.Prepare(ctx, second), store.Abort(ctx, second.Part)))
 		})
+	}
+}
+
+// This is a stated limit. The server frees a row that was only locked before any code of the store's runs, and does the same to
+// the transaction of a plain XA client. A row that was written stays locked in both.
+func TestAfterARestartAnotherProgramFindsAPartsRowsAsPlainXALeavesThem(t *testing.T) {
+	db, ctx := dialect.Apart(t).Database(t), t.Context()
+	db.Do(`INSERT INTO counts VALUES ('plain written', 0), ('plain locked', 0), ('part written', 0), ('part locked', 0)`)
+	work := func(who string) string {
+		return `UPDATE counts SET n = 1 WHERE k = '` + who + " written'\n" + `SELECT n INTO @n FROM counts WHERE k = '` + who + ` locked' FOR UPDATE`
+	}
+	plain, err := db.Conn(ctx)
+	sqltest.Check(t, err)
+	defer plain.Close()
+	sqltest.Check(t, runLines(ctx, plain, sqltest.Request(0, "XA START 'plain'\n"+work("plain")+"\nXA END 'plain'\nXA PREPARE 'plain'")))
+	sqltest.Check(t, open(t, db.DSN, runLines).Prepare(ctx, sqltest.Request(1, work("part"))))
+	isLocked := func(key string) bool {
+		_, err := db.Exec(`SELECT n FROM counts WHERE k = ? FOR UPDATE NOWAIT`, key)
+		return err != nil
+	}
+	if !isLocked("part written") || !isLocked("part locked") {
+		t.Fatal("a row of a held part is free")
+	}
+	db.Restart()
+	if !isLocked("part written") {
+		t.Error("a row that the part wrote is free")
+	}
+	if ours, theirs := isLocked("part locked"), isLocked("plain locked"); ours != theirs {
+		t.Errorf("whether a row that was only locked still is, is %v for the part, and %v for plain XA", ours, theirs)
 	}
 }

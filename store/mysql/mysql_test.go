@@ -41,7 +41,7 @@ func open(t *testing.T, dsn string, handler mysql.Handler, opts ...mysql.Option)
 
 func TestMain(m *testing.M) { dialect.Main(m) }
 
-func TestConformance(t *testing.T) { dialect.Run(t) }
+func TestConformance(t *testing.T) { dialect.Apart(t).Run(t) }
 
 func TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
 	dialect.AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t)
@@ -149,6 +149,7 @@ func TestAStoreOfAnotherFormatGainsNoTable(t *testing.T) {
 }
 
 func TestTheConnectionsOfABurstAreGivenBack(t *testing.T) {
+	dialect := dialect.Apart(t)
 	const burst = 40
 	db := dialect.Database(t)
 	store := db.Store()

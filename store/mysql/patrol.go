@@ -11,29 +11,20 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
-const (
-	stallCheckInterval = 500 * time.Millisecond
-	catalogInterval    = 2 * time.Second
-)
+const stallCheckInterval = 500 * time.Millisecond
 
-// startPatrol begins the checks that no call waits for. One that fails is made again at its next turn.
+// startPatrol begins a check that no call waits for. If it fails, it is made again at its next turn.
 func (s *Store) startPatrol() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	every := func(interval time.Duration, check func(context.Context) error) {
-		running.Go(func() {
-			for sqlstore.Sleep(ctx, interval) == nil {
-				ctx, cancel := s.watch.Bound(ctx)
-				_ = check(ctx)
-				cancel()
-			}
-		})
-	}
-	every(catalogInterval, func(ctx context.Context) error { return s.readCatalogSince(ctx, time.Now()) })
-	if s.mariaDB {
+	running.Go(func() {
 		began := map[statement]time.Time{}
-		every(stallCheckInterval, func(ctx context.Context) error { return s.endStalled(ctx, began) })
-	}
+		for sqlstore.Sleep(ctx, stallCheckInterval) == nil {
+			ctx, cancel := s.watch.Bound(ctx)
+			_ = s.endStalled(ctx, began)
+			cancel()
+		}
+	})
 	s.stopPatrol = func() {
 		cancel()
 		running.Wait()
@@ -55,7 +46,7 @@ func (s *Store) endStalled(ctx context.Context, began map[statement]time.Time) e
 	ages := map[statement]time.Duration{}
 	// To end a wait for the standby would end it for all that commit in the same group.
 	err = read(ctx, conn, clean, `SELECT id, query_id, time_ms FROM information_schema.processlist
-		WHERE IS_USED_LOCK(`+s.busyLock("id")+`) = id AND COALESCE(state, '') NOT LIKE 'Waiting for semi-sync%' AND COALESCE(info, '') NOT RLIKE '^(BEGIN NOT ATOMIC )?XA '`,
+		WHERE IS_USED_LOCK(`+s.busyLock("id")+`) = id AND COALESCE(state, '') NOT LIKE 'Waiting for semi-sync%' AND COALESCE(info, '') NOT RLIKE '^(SET STATEMENT .* FOR BEGIN NOT ATOMIC )?XA '`,
 		[]any{&last.session, &last.id, &milliseconds}, func() { ages[last] = time.Duration(milliseconds * float64(time.Millisecond)) })
 	if err := errors.Join(err, conn.Close()); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 // A sentry implements [sqlwork.Sentry]. It refuses a connection whose settings have changed. Its user variables are copied
 // to the work instead, since most are a query's scratch space, which nobody puts back.
 type sentry struct {
+	store    *Store
 	settings string   // a query
 	original []string // its answer before the first statement
 	used     bool     // since the server was last asked
@@ -28,8 +29,8 @@ type snapshot struct {
 
 func (s *Store) newSentry() sqlwork.Sentry {
 	// A session may fall from the server's default to READ COMMITTED, but not rise from that.
-	isRaised := fmt.Sprintf(`%s = 'SERIALIZABLE' OR %[1]s = 'REPEATABLE-READ' AND (%t OR %s <> %[1]s)`, sessionIsolation, s.namesIsolation, globalIsolation)
-	return &sentry{settings: `SELECT CONCAT_WS(',', ` + isRaised + `, @@autocommit, @@sql_select_limit, ` + sessionSettings + `) LIMIT 1`}
+	isRaised := fmt.Sprintf(`@@tx_isolation = 'SERIALIZABLE' OR @@tx_isolation = 'REPEATABLE-READ' AND (%t OR @@global.tx_isolation <> @@tx_isolation)`, s.namesIsolation)
+	return &sentry{store: s, settings: `SELECT CONCAT_WS(',', ` + isRaised + `, ` + settingsDigest + `) LIMIT 1`}
 }
 
 func (s *sentry) BeforePlain(ctx context.Context, ask sqlwork.Ask, _ string, _ []driver.NamedValue) (err error) {
@@ -46,7 +47,7 @@ func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, work *sqlwor
 		}
 		s.used, s.copiedTo = false, nil
 	}
-	if s.copiedTo != work {
+	if s.copiedTo != work && s.copy != "" && s.mayUseVariables(statement) {
 		first, s.copiedTo = s.copy, work
 	}
 	// What the statement replaces in the work must not come back from here in the next.
@@ -64,6 +65,12 @@ func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, work *sqlwor
 	return first, nil
 }
 
+// mayUseVariables keeps a connection's scratch space out of work that has no use for it, where it would get in the way of another's; see errOthersState.
+func (s *sentry) mayUseVariables(statement string) bool {
+	own, stored := s.store.surveys.latest().code.traitsOf(statement)
+	return (own|stored)&usesSession != 0
+}
+
 func (s *sentry) inspect(ctx context.Context, ask sqlwork.Ask) error {
 	switch now, err := ask(ctx, s.settings); {
 	case err != nil:
@@ -75,9 +82,7 @@ func (s *sentry) inspect(ctx context.Context, ask sqlwork.Ask) error {
 }
 
 func (s *snapshot) take(ctx context.Context, ask sqlwork.Ask) error {
-	names, err := ask(ctx, `SELECT LOWER(variable_name) FROM /*M! information_schema.user_variables */
-		/*!80000 performance_schema.user_variables_by_thread */ WHERE variable_value IS NOT NULL AND LEFT(variable_name, 11) <> 'keelwright_'
-		/*!80000 AND thread_id = PS_CURRENT_THREAD_ID() */ LIMIT 1000000`)
+	names, err := ask(ctx, `SELECT LOWER(variable_name) FROM information_schema.user_variables WHERE variable_value IS NOT NULL LIMIT 1000000`)
 	if err != nil {
 		return err
 	}
@@ -95,8 +100,7 @@ func (s *snapshot) readVariables(ctx context.Context, ask sqlwork.Ask) error {
 			WHEN kind LIKE 'INT%%' OR kind = 'DECIMAL' THEN CAST(%[1]s AS BINARY)
 			WHEN kind = 'DOUBLE' THEN CONCAT('CAST(''', CAST(%[1]s AS BINARY), ''' AS DOUBLE)')
 			ELSE CONCAT('_', CHARSET(%[1]s), ' X''', HEX(CAST(%[1]s AS BINARY)), ''' COLLATE ''', COLLATION(%[1]s), '''') END AS BINARY)
-			FROM (SELECT /*M! MAX(variable_type) AS kind FROM information_schema.user_variables WHERE LOWER(variable_name) = _utf8mb4 X'%[2]x' */
-				/*!80000 '' AS kind */) AS one`, variable(name), name))
+			FROM (SELECT MAX(variable_type) AS kind FROM information_schema.user_variables WHERE LOWER(variable_name) = _utf8mb4 X'%[2]x') AS one`, variable(name), name))
 		if err != nil {
 			return err
 		}
@@ -108,14 +112,14 @@ func (s *snapshot) readVariables(ctx context.Context, ask sqlwork.Ask) error {
 	return nil
 }
 
-func variable(name string) string { return "@`" + strings.ReplaceAll(name, "`", "``") + "`" }
+func variable(name string) string { return "@" + quoteName(name) }
 
 // replacedBy lists the variables that a statement assigns.
 func (s *sentry) replacedBy(statement string) (names []string) {
 	if len(s.variables) == 0 || !strings.Contains(statement, "@") {
 		return nil
 	}
-	t := gate.Scan(statement)
+	t := syntax.Scan(statement)
 	for i, name := range t {
 		assigned := t.At(i+1) == ":" || t.At(i+1) == "=" && t.At(0) == "set" || slices.Contains(t[:i], "into") && t.At(0) == "select"
 		if t.At(i-1) == "@" && assigned && slices.Contains(s.variables, name) {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"
@@ -20,6 +19,7 @@ import (
 
 // The first handler would have put its session back, had its transaction not aborted. The control changes nothing, and keeps its connection.
 func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
+	dialect := dialect.Apart(t)
 	for change, isKept := range map[string]string{
 		`DO 0`:                             `FALSE`,
 		`SET foreign_key_checks = 0`:       `NOT @@foreign_key_checks`,
@@ -27,11 +27,17 @@ func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
 		`SET timestamp = 1`:                `YEAR(NOW()) < 2000`,
 		`SET innodb_lock_wait_timeout = 9`: `@@innodb_lock_wait_timeout = 9`,
 		`SET sql_select_limit = 1`:         `@@sql_select_limit = 1`,
+		`SET sql_notes = 0`:                `@@sql_notes = 0`,
+		`SET insert_id = 77`:               `@@insert_id = 77`,
+		`DO LAST_INSERT_ID(77)`:            `LAST_INSERT_ID() = 77`,
+		`SELECT go_east()`:                 `@@time_zone = '+07:00'`,
+		`SELECT @keelwright_session := 1`:  `@keelwright_session IS NOT NULL`,
 		`SELECT 'acme' INTO @tenant`:       `@tenant IS NOT NULL`,
 		`CREATE TEMPORARY TABLE counts (k VARCHAR(200) PRIMARY KEY, n INT) SELECT 'stale' AS k, 1 AS n`: `(SELECT COUNT(*) FROM information_schema.session_status
 			WHERE variable_name = 'Com_create_temporary_table' AND variable_value > 0)`,
 	} {
 		db, ctx := dialect.Database(t), t.Context()
+		db.Do(`CREATE FUNCTION go_east() RETURNS INT BEGIN SET time_zone = '+07:00'; RETURN 1; END`)
 		var kept bool
 		sessions := map[int]bool{}
 		store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
@@ -54,6 +60,7 @@ func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
 }
 
 func TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool(t *testing.T) {
+	dialect := dialect.Apart(t)
 	for _, c := range []struct {
 		name, params, global, statement string
 		refused                         bool
@@ -99,7 +106,7 @@ func TestAJoinedCallLocksTheGapsThatTheServersDefaultWould(t *testing.T) {
 				return errors.Join(err, tx.Commit())
 			}
 			if mode == "control" {
-				sqltest.Check(t, sell(t.Context()))
+				sqltest.Check(t, sell(keelwright.Outside(t.Context())))
 			} else {
 				_, err := cluster.Client().Run(t.Context(), sell, keelwright.ReadYourWrites())
 				sqltest.Check(t, err)
@@ -125,7 +132,7 @@ func TestAJoinedCallSeesAVariableThatWasSetOutside(t *testing.T) {
 			conn, err := serve(t, cluster, outside.DSN).Conn(t.Context())
 			sqltest.Check(t, err)
 			defer conn.Close()
-			_, err = conn.ExecContext(t.Context(), c.set)
+			_, err = conn.ExecContext(keelwright.Outside(t.Context()), c.set)
 			sqltest.Check(t, err)
 			_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 				_, err := conn.ExecContext(ctx, c.insert)
@@ -144,9 +151,9 @@ func TestAVariableJoinsWithItsTypeAndDoesNotComeBackOnceReplaced(t *testing.T) {
 	conn, err := serve(t, cluster, outside.DSN).Conn(t.Context())
 	sqltest.Check(t, err)
 	defer conn.Close()
-	_, err = conn.ExecContext(t.Context(), `SET @I = 7, @u = ~0, @d = 1.50, @f = 1e0 / 7, @s = 'é' COLLATE utf8mb4_bin, @b = X'ff00', @long = REPEAT('x', 5000), @text = '7'`)
+	_, err = conn.ExecContext(keelwright.Outside(t.Context()), `SET @I = 7, @u = ~0, @d = 1.50, @f = 1e0 / 7, @s = 'é' COLLATE utf8mb4_bin, @b = X'ff00', @long = REPEAT('x', 5000), @text = '7'`)
 	var plain, joined string
-	sqltest.Check(t, errors.Join(err, conn.QueryRowContext(t.Context(), show).Scan(&plain)))
+	sqltest.Check(t, errors.Join(err, conn.QueryRowContext(keelwright.Outside(t.Context()), show).Scan(&plain)))
 	_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 		err := conn.QueryRowContext(ctx, show).Scan(&joined)
 		_, setErr := conn.ExecContext(ctx, `SET @i = NULL`)
@@ -174,7 +181,7 @@ func TestAJoinedCallIsNotGivenAnotherConnectionsResult(t *testing.T) {
 			_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 				first := ctx
 				if between == "the start of the transaction" {
-					first = t.Context()
+					first = keelwright.Outside(t.Context())
 				}
 				result, err := conn.ExecContext(first, `INSERT INTO orders VALUES (), ()`)
 				if err != nil {
@@ -235,6 +242,7 @@ func TestEachJoinedConnectionHasItsOwnLastInsertID(t *testing.T) {
 
 // Each script runs on two connections, A and B, or as steps, S. It ends by adding a row to counts.
 func TestConnectionsInOneTransactionDoNotShareTheirSessions(t *testing.T) {
+	dialect := dialect.Apart(t)
 	const add, refused = `A INSERT INTO counts VALUES ('k', 0)`, -1 // whose trigger takes @n
 	const addHour = ` INSERT INTO counts VALUES ('k', 1 + HOUR(FROM_UNIXTIME(0)))`
 	const scratch, addScratch = ` CREATE TEMPORARY TABLE IF NOT EXISTS scratch (n INT)`, ` INSERT INTO counts SELECT 'k', 1 + COUNT(*) FROM scratch`
@@ -244,28 +252,33 @@ func TestConnectionsInOneTransactionDoNotShareTheirSessions(t *testing.T) {
 		script  []string
 		want    int64
 	}{
-		"control":                {script: []string{`A SET @n = 7`, add}, want: 7},
-		"each has its own":       {script: []string{`A SET @n = 7`, `B SET @n = 8`, `A DO 0`, `B DO 0`, add}, want: 7},
-		"a whole DECIMAL":        {script: []string{`A SET @d = CAST(-10 AS DECIMAL)`, `A SET @before = CONCAT(@d / 3)`, `B DO 0`, `A SET @n = @before = CONCAT(@d / 3)`, add}, want: 1},
-		"a fraction":             {script: []string{`A SET @d = 10 / 4`, `A SET @before = CONCAT(@d, @d / 3)`, `B DO 0`, `A SET @n = @before = CONCAT(@d, @d / 3)`, add}, want: 1},
-		"an unsigned number":     {script: []string{`A SET @u = CAST(5 AS UNSIGNED)`, `B DO 0`, `A CREATE TEMPORARY TABLE copied AS SELECT @u AS u`, `A INSERT IGNORE INTO copied VALUES (-1)`, `A SELECT MIN(u) + 7 INTO @n FROM copied`, add}, want: 7},
-		"one has none":           {script: []string{`B SET @n = 8`, add}, want: 0},
-		"a step's":               {script: []string{`A SET @n = 7`, `S SET @n = 8`, add}, want: 7},
-		"steps share theirs":     {script: []string{`S SET @n = 8`, `A SET @n = 7`, `S` + add[1:]}, want: 8},
-		"an OUT parameter":       {script: []string{`A CALL give(7, @n)`, `B CALL give(8, @n)`, add}, want: 7},
-		"a routine's":            {script: []string{`A SET @n = 7`, `B DO 0`, `B CALL take()`, add}, want: 7},
-		"left in the pool":       {outside: `SET @n = 8`, script: []string{`A SET @n = 7`, `B SELECT 1`, add}, want: 7},
-		"and still there":        {outside: `SET @n = 8`, script: []string{`B SELECT 1`, `A SET @n = 7`, `B` + add[1:]}, want: 8},
-		"beside a transaction":   {outside: `SET @n = 8`, script: []string{`A BeginTx`, `A SET @n = 7`, `B SELECT 1`, add}, want: 7},
-		"the data source name's": {dsn: "@n=6", script: []string{`B SET @n = 8`, add}, want: 6},
-		"its own setting":        {script: []string{`B DO 0`, `A SET time_zone = '+09:00'`, `A` + addHour}, want: 10},
-		"a setting put back":     {dsn: "time_zone='%2B00:00'", script: []string{`B SET time_zone = '+09:00'`, `B SET time_zone = '+00:00'`, `A` + addHour}, want: 1},
-		"another's setting":      {script: []string{`B SET time_zone = '+09:07'`, `A` + addHour}, want: refused},
-		"its own table":          {script: []string{`B` + scratch, `B DROP TEMPORARY TABLE scratch`, `A` + scratch, `B DO 0`, `A` + addScratch}, want: 1},
-		"two tables dropped":     {script: []string{`B CREATE TEMPORARY TABLE other (n INT)`, `B` + scratch, `B DROP TEMPORARY TABLE other, scratch`, `A` + scratch, `A` + addScratch}, want: 1},
-		"another's table":        {script: []string{`B` + scratch, `B INSERT INTO scratch VALUES (1)`, `A` + scratch, `A` + addScratch}, want: refused},
-		"its own PREPARE":        {script: []string{`B PREPARE s FROM 'SET @n = 8'`, `A PREPARE s FROM 'SET @n = 7'`, `A EXECUTE s`, add}, want: 7},
-		"another's PREPARE":      {script: []string{`A PREPARE s FROM 'SET @n = 7'`, `B PREPARE s FROM 'SET @n = 8'`, `A EXECUTE s`, add}, want: refused},
+		"control":                     {script: []string{`A SET @n = 7`, add}, want: 7},
+		"each sets it":                {script: []string{`A SET @n = 7`, `B SET @n = 8`, `A DO 0`, `B DO 0`, add}, want: refused},
+		"a whole DECIMAL":             {script: []string{`A SET @d = CAST(-10 AS DECIMAL)`, `A SET @before = CONCAT(@d / 3)`, `B DO 0`, `A SET @n = @before = CONCAT(@d / 3)`, add}, want: 1},
+		"a fraction":                  {script: []string{`A SET @d = 10 / 4`, `A SET @before = CONCAT(@d, @d / 3)`, `B DO 0`, `A SET @n = @before = CONCAT(@d, @d / 3)`, add}, want: 1},
+		"an unsigned number":          {script: []string{`A SET @u = CAST(5 AS UNSIGNED)`, `B DO 0`, `A CREATE TEMPORARY TABLE copied AS SELECT @u AS u`, `A INSERT IGNORE INTO copied VALUES (-1)`, `A SELECT MIN(u) + 7 INTO @n FROM copied`, add}, want: 7},
+		"one has none":                {script: []string{`B SET @n = 8`, add}, want: refused},
+		"a step's":                    {script: []string{`A SET @n = 7`, `S SET @n = 8`, add}, want: refused},
+		"steps share theirs":          {script: []string{`S SET @n = 8`, `A SET @n = 7`, `S` + add[1:]}, want: refused},
+		"an OUT parameter":            {script: []string{`A CALL give(7, @n)`, `B CALL give(8, @n)`, add}, want: refused},
+		"a routine's":                 {script: []string{`A SET @n = 7`, `B DO 0`, `B CALL take()`, add}, want: refused},
+		"left in the pool":            {outside: `SET @n = 8`, script: []string{`A SET @n = 7`, `B SELECT 1`, add}, want: 7},
+		"and still there":             {outside: `SET @n = 8`, script: []string{`B SELECT 1`, `A SET @n = 7`, `B` + add[1:]}, want: refused},
+		"beside a transaction":        {outside: `SET @n = 8`, script: []string{`A BeginTx`, `A SET @n = 7`, `B SELECT 1`, add}, want: 7},
+		"the data source name's":      {dsn: "@n=6", script: []string{`B SET @n = 8`, add}, want: refused},
+		"its own setting":             {script: []string{`B DO 0`, `A SET time_zone = '+09:00'`, `A` + addHour}, want: 10},
+		"a setting put back":          {dsn: "time_zone='%2B00:00'", script: []string{`B SET time_zone = '+09:00'`, `B SET time_zone = '+00:00'`, `A` + addHour}, want: 1},
+		"its own table":               {script: []string{`A` + scratch, `B DO 0`, `A` + addScratch}, want: 1},
+		"its own PREPARE":             {script: []string{`A PREPARE s FROM 'SET @n = 7'`, `B DO 0`, `A EXECUTE s`, add}, want: 7},
+		"both only read":              {dsn: "@n=6", script: []string{`B SELECT @n`, add}, want: 6},
+		"an address in a string":      {script: []string{`A SET @n = 7`, `B SELECT 'clerk@example.com'`, add}, want: 7},
+		"a read of the audited table": {script: []string{`A SET @n = 7`, `B SELECT * FROM counts`, add}, want: 7},
+		"another's setting":           {script: []string{`B SET time_zone = '+09:07'`, `A` + addHour}, want: refused},
+		"each makes a table":          {script: []string{`B` + scratch, `B DROP TEMPORARY TABLE scratch`, `A` + scratch, `B DO 0`, `A` + addScratch}, want: refused},
+		"two tables dropped":          {script: []string{`B CREATE TEMPORARY TABLE other (n INT)`, `B` + scratch, `B DROP TEMPORARY TABLE other, scratch`, `A` + scratch, `A` + addScratch}, want: refused},
+		"another's table":             {script: []string{`B` + scratch, `B INSERT INTO scratch VALUES (1)`, `A` + scratch, `A` + addScratch}, want: refused},
+		"each has a PREPARE":          {script: []string{`B PREPARE s FROM 'SET @n = 8'`, `A PREPARE s FROM 'SET @n = 7'`, `A EXECUTE s`, add}, want: refused},
+		"another's PREPARE":           {script: []string{`A PREPARE s FROM 'SET @n = 7'`, `B PREPARE s FROM 'SET @n = 8'`, `A EXECUTE s`, add}, want: refused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
@@ -279,7 +292,7 @@ func TestConnectionsInOneTransactionDoNotShareTheirSessions(t *testing.T) {
 			sqltest.Check(t, err)
 			defer b.Close()
 			if c.outside != "" {
-				_, err = b.ExecContext(t.Context(), c.outside)
+				_, err = b.ExecContext(keelwright.Outside(t.Context()), c.outside)
 				sqltest.Check(t, err)
 			}
 			_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) (err error) {
@@ -371,7 +384,7 @@ func TestTheNextConnectionKeepsItsVariablesThoughALaterOneRunsFirst(t *testing.T
 			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 			db, first := serve(t, cluster, outside.DSN), set
 			if strings.HasPrefix(name, "outside") {
-				sqltest.Check(t, run(t.Context(), db, set))
+				sqltest.Check(t, run(keelwright.Outside(t.Context()), db, set))
 				first = `SELECT 1`
 			}
 			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
@@ -383,8 +396,8 @@ func TestTheNextConnectionKeepsItsVariablesThoughALaterOneRunsFirst(t *testing.T
 	}
 }
 
-// A sql.Conn that is taken out with some other context looks like another request's, so the pool's next statement gets its variables.
-func TestAConnectionWithAnotherContextDoesNotLoseItsVariablesUnseen(t *testing.T) {
+// A sql.Conn that is taken out with some other context looks like another request's, and has the transaction's variables all the same.
+func TestAConnectionWithAnotherContextKeepsItsVariables(t *testing.T) {
 	for name, c := range map[string]struct {
 		first         string
 		isPassedOver  bool
@@ -392,7 +405,7 @@ func TestAConnectionWithAnotherContextDoesNotLoseItsVariablesUnseen(t *testing.T
 	}{
 		"control: it runs first":  {`SET @n = 7`, false, 7},
 		"control: nothing is set": {`SELECT 1`, true, 1},
-		"a later one runs first":  {`SET @n = 7`, true, 0},
+		"a later one runs first":  {`SET @n = 7`, true, 7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
@@ -414,11 +427,7 @@ func TestAConnectionWithAnotherContextDoesNotLoseItsVariablesUnseen(t *testing.T
 				_, err = conn.ExecContext(ctx, add)
 				return err
 			}, keelwright.ReadYourWrites())
-			if c.wantCommitted != 0 {
-				sqltest.Check(t, err)
-			} else if !strings.Contains(fmt.Sprint(err), "give db.Conn") {
-				t.Errorf("Run = %v, want a refusal", err)
-			}
+			sqltest.Check(t, err)
 			outside.WantTotal(c.wantCommitted)
 		})
 	}
@@ -426,7 +435,6 @@ func TestAConnectionWithAnotherContextDoesNotLoseItsVariablesUnseen(t *testing.T
 
 // A full pool opens a connection for a waiting statement in the background, without that statement's context.
 func TestAConnectionWithTheTransactionsContextKeepsItsVariablesInAFullPool(t *testing.T) {
-	knownbug.MayFail(t, "sql-340")
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	db := serve(t, cluster, outside.DSN)
 	db.SetMaxOpenConns(2)

@@ -1,175 +1,96 @@
 package mysql
 
 import (
-	"cmp"
 	"context"
-	"database/sql"
 	"errors"
-	"slices"
+	"fmt"
+	"regexp"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
-// The application's connections share the work's one session, and its steps count as one more connection. Each gets its own
-// user variables. None may use the session with another's settings, temporary table or PREPARE.
+// The application's connections share the work's one session, and its steps count as one more connection. One that is taken from the
+// pool after another has gone back could have been the same, so it may use what that left. Two that are out at once could not.
 
 var (
 	errOthersSetting = errors.New("mysql: the connections in a Keelwright transaction share a session, and another one has changed a setting of it: " +
 		"put the setting in the data source name, use SET STATEMENT, or put it back before another connection runs a statement")
-	errOthersObject = errors.New("mysql: the connections in a Keelwright transaction share a session, in which this temporary table or PREPARE is another one's: " +
-		"make, use and drop it in one database transaction")
-	errPassedOver = errors.New("mysql: this connection was taken out without the Keelwright transaction's context, and a later one has been given its user variables: " +
-		"give db.Conn the transaction's context")
+	errOthersState = errors.New("mysql: the connections in a Keelwright transaction share a session, and two of them at once use its user variables, " +
+		"temporary tables or PREPAREs: use those on one connection, or in one database transaction")
+	errOthersResult = errors.New("mysql: the connections in a Keelwright transaction share a session, whose ROW_COUNT(), FOUND_ROWS(), LASTVAL() or LAST_INSERT_ID() is not this one's: " +
+		"use the statement's own result, or run both statements in one database transaction, inside the Keelwright transaction")
 )
 
+// sharing is what the work knows of those connections.
 type sharing struct {
-	seats   []*seat
-	current *seat
-	fresh   *snapshot        // of a new connection, which the data source name or init_connect may give some variables
-	owners  map[string]*seat // by a temporary table's name, or by "execute " and the name of a PREPARE
+	sender sqlwork.Sender // of the last statement
+	loan   *sqlwork.Loan  // likewise
+	filler *sqlwork.Loan  // of the last one that may have filled the session
 
-	passedOver map[*sqlwork.Loan]bool // these looked like other requests', so their seats went to later loans
+	insertIDs map[sqlwork.Sender]uint64 // of the senders before this one
+	inserted  map[sqlwork.Sender]bool   // or may have
+	drawer    sqlwork.Sender            // the last that may have drawn from a sequence
 }
 
-// A seat is a connection as the work sees it, which is as if nobody else used the pool.
-type seat struct {
-	loan  *sqlwork.Loan
-	saved *snapshot // when it last gave up the session
+// overlaps reports whether a loan began before an earlier one, if any, had ended.
+func overlaps(loan, earlier *sqlwork.Loan) bool {
+	if earlier == nil || earlier == loan {
+		return false
+	}
+	_, follows := loan.Follows(earlier)
+	return !follows
 }
 
-// seatOf finds a loan's seat. A new loan takes the one that was last given back, as it would from such a pool.
-func (w *work) seatOf(loan *sqlwork.Loan) *seat {
+// share comes before a statement with some traits. It gives the session the sender's own LAST_INSERT_ID(), which any code may read.
+func (w *work) share(next sqlwork.Sender, found traits) error {
 	s := &w.sharing
-	if own := s.find(loan); own != nil {
-		return own
+	last, lastLoan := s.sender, s.loan
+	s.sender, s.loan = next, next.Loan
+	if found&usesSession != 0 && overlaps(s.loan, s.filler) {
+		return errOthersState
 	}
-	var found *seat
-	var latest uint64
-	for _, seat := range s.seats {
-		if heir := seat.loan.Heir(loan); heir != nil && s.find(heir) == nil {
-			continue // that was taken out first, although it has run nothing yet
-		}
-		if ended, ok := loan.Follows(seat.loan); ok && ended > latest {
-			found, latest = seat, ended
-		}
+	if found&fillsSession != 0 {
+		s.filler = s.loan
 	}
-	if found == nil {
-		found = new(seat)
-		s.seats = append(s.seats, found)
-		// A sentry copies its variables to a work only once, and another connection may now have that seat.
-		if own, ok := loan.Sentry().(*sentry); ok && own.copiedTo == w.Session && own.copy != "" {
-			found.saved = &snapshot{slices.Clone(own.variables), own.copy}
-		}
-	} else if stranger := found.loan.Stranger(loan); stranger != nil && w.pins.setsSession && s.find(stranger) == nil {
-		s.passedOver[stranger] = true // alone it would have these variables, so it must not join without them
-	}
-	found.loan = loan
-	return found
-}
-
-func (s *sharing) find(loan *sqlwork.Loan) *seat {
-	for _, seat := range s.seats {
-		if seat.loan == loan {
-			return seat
-		}
-	}
-	return nil
-}
-
-// setsSession reports whether some code may set a user variable or a setting.
-func setsSession(t sqlwork.Tokens) bool {
-	for i, token := range t {
-		if token == "@" || token == "set" && mayBeginStatement(t, i) || token == ":" && t.At(i+1) == "=" {
-			return true
-		}
-	}
-	return runsUnread(t)
-}
-
-// handOver passes the session to the current seat. It costs nothing until some code may have changed the session.
-func (w *work) handOver(ctx context.Context, last *seat) error {
-	if !w.pins.setsSession || last == w.sharing.current {
+	if last == nil || last == next {
 		return nil
 	}
-	var same bool
-	if err := w.conn.QueryRowContext(ctx, `SELECT @keelwright_settings <=> `+settingsDigest+` LIMIT 1`).Scan(&same); err != nil {
-		return err
-	} else if !same {
+	ctx, cancel := w.store.watch.Bound(context.Background())
+	defer cancel()
+	var id uint64
+	var settings string
+	err := w.conn.QueryRowContext(ctx, fmt.Sprintf(`SELECT LAST_INSERT_ID(), LAST_INSERT_ID(%d), %s LIMIT 1`, s.insertIDs[next], settingsDigest)).
+		Scan(&id, new(any), &settings)
+	if s.insertIDs[last] = id; err == nil && settings != w.session.settings && overlaps(s.loan, lastLoan) {
 		return errOthersSetting
 	}
-	if err := w.readFresh(ctx); err != nil {
-		return err
-	}
-	var leaving snapshot
-	if err := leaving.take(ctx, askOn(w.conn)); err != nil {
-		return err
-	}
-	last.saved = &leaving
-	coming := cmp.Or(w.sharing.current.saved, w.sharing.fresh)
-	for _, name := range leaving.variables {
-		if slices.Contains(coming.variables, name) {
-			continue
-		}
-		if err := exec(ctx, w.conn, `SET `+variable(name)+` = NULL`); err != nil {
-			return err
-		}
-	}
-	if coming.copy == "" {
-		return nil
-	}
-	return exec(ctx, w.conn, coming.copy)
+	return err
 }
 
-func (w *work) readFresh(ctx context.Context) error {
-	if w.sharing.fresh != nil {
-		return nil
-	}
-	conn, err := w.store.outcomes.Conn(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	w.sharing.fresh = new(snapshot)
-	return w.sharing.fresh.take(ctx, askOn(conn)) // a failure ends the work
-}
+var mayInsert = regexp.MustCompile(`(?is)^(\s|(--|#)[^\n]*\n|/\*.*?\*/|set\s+statement\b.*?\bfor\b)*` +
+	`(insert|replace|load|call|begin|execute|(update|select|do|set)\b.*last_insert_id\s*\(\s*[^\s)])`)
 
-func askOn(conn *sql.Conn) sqlwork.Ask {
-	return func(ctx context.Context, query string) (column []string, _ error) {
-		var value string
-		err := read(ctx, conn, clean, query, []any{&value}, func() { column = append(column, value) })
-		return column, err
+// checkResults refuses a statement that asks for the result of an earlier one, if the session does not have that.
+func (s *sharing) checkResults(query string, from, previous sqlwork.Sender) error {
+	if sqlwork.Mentions(query, "row_count", "rowcount", "found_rows", "last_insert_id", "identity") {
+		t := syntax.Scan(query)
+		asksCount := t.Has("row_count", "(") || t.Has("sql", "%", "rowcount") || t.Has("found_rows", "(")
+		asksID := t.Has("last_insert_id", "(", ")") || t.Has("@", "@", "last_insert_id") || t.Has("@", "@", "identity")
+		// A compound statement may ask about one of its own.
+		if t.At(0) != "begin" && (asksCount && (from != previous || from != s.sender) || asksID && !s.inserted[from]) {
+			return errOthersResult
+		}
 	}
-}
-
-// checkOwners takes a statement, or code that it reaches. It refuses the use of what another connection has made in the session.
-func (w *work) checkOwners(t sqlwork.Tokens) error {
-	owners, me := w.sharing.owners, w.sharing.current
-	inDrop := false
-	for i, name := range t {
-		start := i // of a table's name, with its database and any IF NOT EXISTS
-		if t.At(i-1) == "." {
-			start -= 2
+	if sqlwork.Mentions(query, "next", "lastval", "previous") {
+		switch t := syntax.Scan(query); {
+		case t.Has("nextval", "("), t.Has("next", "value", "for"):
+			s.drawer = from
+		case s.drawer != from && (t.Has("lastval", "(") || t.Has("previous", "value", "for")):
+			return errOthersResult
 		}
-		inDrop = inDrop && name != ";" || name == "table" && t.At(i-1) == "temporary" && t.At(i-2) == "drop"
-		isListed := inDrop && t.At(start-1) == "," && t.At(i+1) != "."
-		for slices.Contains([]string{"if", "not", "exists"}, t.At(start-1)) {
-			start--
-		}
-		isTemporary := t.At(start-1) == "table" && t.At(start-2) == "temporary" && t.At(i+1) != "." && !slices.Contains([]string{"if", "not", "exists"}, name)
-		if t.At(i-1) == "execute" || t.At(i-1) == "prepare" {
-			name = "execute " + name
-		}
-		isDropped := isListed || isTemporary && t.At(start-3) == "drop"
-		switch owner, ok := owners[name]; {
-		case isDropped && (!ok || owner == me):
-			delete(owners, name)
-		case isDropped, isTemporary && t.At(start-3) == "replace", t.At(i-1) == "prepare" && t.At(i+1) == "from":
-			owners[name] = me // the last owner is refused if it comes back
-		case ok && owner != me:
-			return errOthersObject
-		case isTemporary:
-			owners[name] = me
-		}
+	}
+	if mayInsert.MatchString(query) {
+		s.inserted[from], s.drawer = true, from
 	}
 	return nil
 }

@@ -137,8 +137,6 @@ func TestADumpGetsItsLocksWhileWorkKeepsComing(t *testing.T) {
 func TestAPartIsRecoveredWhileTwoSessionsOptimize(t *testing.T) {
 	db, ctx, whole, worked := dialect.Database(t), t.Context(), sqltest.Request(1, "a"), sqltest.Request(2, "b")
 	whole.Roster, worked.Roster = []byte("one"), []byte("another")
-	sqltest.Check(t, open(t, db.DSN, count).Close())
-	db.Do(`DROP TABLE keelwright_copy`) // as an earlier build left the database
 	first, successor := open(t, db.DSN, count), open(t, db.DSN, count)
 	work, err := first.Begin(ctx, worked.Service, keelwright.WorkInfo{})
 	sqltest.Check(t, err)

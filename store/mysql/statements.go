@@ -17,6 +17,31 @@ func exec(ctx context.Context, conn *sql.Conn, statement string) error {
 	return err
 }
 
+// together runs statements in order until one fails, and scans the last one's row into any columns. They share
+// a round trip, as a compound statement in which each still has a snapshot of its own. The driver's multiStatements
+// would do the same, but would also let SQL that is injected into a handler's query run further statements.
+func together(ctx context.Context, conn *sql.Conn, prefix string, statements []string, columns ...any) error {
+	compound := prefix + "BEGIN NOT ATOMIC " + strings.Join(statements, "; ") + "; END"
+	if len(columns) == 0 {
+		return exec(ctx, conn, compound)
+	}
+	return conn.QueryRowContext(ctx, compound).Scan(columns...)
+}
+
+// refuseIf is a statement for together, which fails on a condition. The reason has no quotes.
+func refuseIf(condition, reason string) string {
+	return `IF ` + condition + ` THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = '` + reason + `'; END IF`
+}
+
+// quoteName joins the parts of a name by dots.
+func quoteName(parts ...string) string {
+	quoted := make([]string, len(parts))
+	for i, part := range parts {
+		quoted[i] = "`" + strings.ReplaceAll(part, "`", "``") + "`"
+	}
+	return strings.Join(quoted, ".")
+}
+
 // retire closes a connection instead of returning it to its pool.
 func retire(conn *sql.Conn) { _ = conn.Raw(func(any) error { return driver.ErrBadConn }) }
 

@@ -36,7 +36,7 @@ type tally struct {
 // kindOf tells work apart by its first statement, without the values.
 func kindOf(statement string) uint64 {
 	sum := fnv.New64a()
-	for _, token := range gate.Scan(statement[:min(len(statement), 200)]) {
+	for _, token := range syntax.Scan(statement[:min(len(statement), 200)]) {
 		if token != "" && token[0] != '\'' && (token[0] < '0' || token[0] > '9') {
 			sum.Write([]byte(token))
 		}

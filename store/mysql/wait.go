@@ -2,16 +2,14 @@ package mysql
 
 import (
 	"context"
-	"database/sql"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
-	"sync/atomic"
+	"strings"
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 var errWaitedInVain = errors.New("mysql: the row was not released in time")
@@ -28,7 +26,7 @@ const timeoutsSoFar = `(SELECT variable_value + 0 FROM information_schema.sessio
 // must not end a statement that is merely slow, so it is for a part that would otherwise vote no anyway.
 func (s *Store) attemptThenWait(ctx context.Context, req keelwright.Request) error {
 	err := s.attempt(ctx, req, 0)
-	if number(err) != lockWaitTimeout || !s.mariaDB || s.waits.Longest == 0 || ctx.Err() != nil {
+	if number(err) != lockWaitTimeout || s.waits.Longest == 0 || ctx.Err() != nil {
 		return err
 	}
 	wait, end := s.waits.Begin(req.Priority)
@@ -39,94 +37,71 @@ func (s *Store) attemptThenWait(ctx context.Context, req keelwright.Request) err
 	return err
 }
 
-// waiting calls a handler whose statements may wait for locks. A connection that cannot be put back as it
-// was is closed.
-func waiting(ctx context.Context, conn *sql.Conn, wait time.Duration, handler func() error) (err error) {
-	if wait == 0 {
+// waiting calls a handler, and fails if one of its statements may have been cut short.
+func (t *transaction) waiting(ctx context.Context, handler func() error) error {
+	if t.wait == 0 {
 		return handler()
 	}
-	if err := exec(ctx, conn, fmt.Sprintf(`SET @keelwright_statement_time = @@max_statement_time, @keelwright_timeouts = `+timeoutsSoFar+`,
-		innodb_lock_wait_timeout = 1, max_statement_time = %f`, wait.Seconds())); err != nil {
-		retire(conn)
+	var before, after int64
+	count := func(into *int64) error {
+		return t.conn.QueryRowContext(ctx, t.store.own()+`SELECT `+timeoutsSoFar).Scan(into)
+	}
+	if err := count(&before); err != nil {
 		return err
 	}
-	defer func() {
-		inTime := true
-		failed := exec(ctx, conn, `SET innodb_lock_wait_timeout = 0, max_statement_time = @keelwright_statement_time`)
-		if failed == nil && !isConflict(err) && number(err) != statementTimeout {
-			failed = conn.QueryRowContext(ctx, `SELECT @keelwright_timeouts <=> `+timeoutsSoFar+` LIMIT 1`).Scan(&inTime)
-		}
-		if failed != nil {
-			retire(conn)
-			err = errors.Join(err, failed)
-		} else if !inTime { // this outranks a decline, which may be for the row that was not found
-			err = fmt.Errorf("%w: %w", errWaitedInVain, errMayBeCut)
-		}
-	}()
-	return handler()
-}
-
-// repeatable matches a statement that the server undoes whole if it fails, which a CALL or a compound statement is not.
-var repeatable = regexp.MustCompile(`(?i)^(\s|--\n|--[ \t\r][^\n]*\n)*(select|insert|update|delete|replace)\b[^;]*[;\s]*$`)
-
-// leftoverWords has a word of all that findLeftover finds, and of a question about the last statement.
-var leftoverWords = []string{"@", "last_insert_id", "row_count", "rowcount", "found_rows", "lastval", "currval", "previous"}
-
-var errLeftover = errors.New("it may use what an attempt that failed has left in the session")
-
-// findLeftover looks for what the server does not undo with a statement. A second attempt would count on from the first one's
-// user variables, or take the id of a row that is gone for that of the statement before.
-func findLeftover(t sqlwork.Tokens) error {
-	var into bool // the statement has a list of variables to fill
-	for i, token := range t {
-		into = token != ";" && (into || token == "call" || token == "into" && !slices.Contains(writeWords, t.At(i-1)))
-		switch before, after := t.At(i-1), t.At(i+1); {
-		case before == "@" && (into || after == ":" || after == "=" || after == "." || token == "last_insert_id" || token == "identity"),
-			token == "last_insert_id" && t.At(i+2) == ")",
-			token == "lastval", token == "currval", token == "previous" && after == "value",
-			token == "found_rows" && after == "(":
-			return errLeftover
-		}
-	}
-	return nil
-}
-
-// sendThenWait sends one of the work's statements. The work cannot be run again as a part can, so a statement that
-// meets a lock is itself repeated, with the wait as its limit. If it waits in vain, the error is the lock's.
-// After errMayBeCut the statement may have had its effect, so the work must end.
-func (s *Store) sendThenWait(query string, send func(query string) error) error {
-	err := send(query)
-	if number(err) != lockWaitTimeout || !s.mariaDB || s.workWait == 0 || !repeatable.MatchString(query) {
+	err := handler()
+	if isConflict(err) || number(err) == statementTimeout {
 		return err
 	}
-	if reach, unfit := s.checkReach(s.catalog.Load(), query, true, findLeftover, leftoverWords...); unfit != nil || reach.asksForResult {
+	if failed := count(&after); failed != nil {
+		return errors.Join(err, failed)
+	}
+	if after != before { // this outranks a decline, which may be for the row that was not found
+		return fmt.Errorf("%w: %w", errWaitedInVain, errMayBeCut)
+	}
+	return err
+}
+
+// The server undoes these whole if they fail, which it does not do for a CALL.
+var singleVerbs = []string{"select", "with", "insert", "replace", "update", "delete"}
+
+// limited returns a statement with the store's limit on its waits for locks. The store relies on seeing the error. Code that swallowed it would go
+// on without its write, where in a database of its own it would have waited. So only a statement that cannot do that gets the limit.
+func (t *transaction) limited(query string, found traits) string {
+	verb := verbOf(query)
+	switch {
+	case found&swallows != 0, verb != "call" && !slices.Contains(singleVerbs, verb):
+		return query
+	case t.wait > 0:
+		return briefly(t.wait) + query
+	}
+	return fmt.Sprintf("SET STATEMENT innodb_lock_wait_timeout = %.0f FOR %s", t.store.serverWait.Seconds(), query)
+}
+
+func briefly(wait time.Duration) string {
+	return fmt.Sprintf("SET STATEMENT innodb_lock_wait_timeout = 1, max_statement_time = %f FOR ", wait.Seconds())
+}
+
+// storesLimit matches what briefly returns.
+var storesLimit = regexp.MustCompile(`^SET STATEMENT innodb_lock_wait_timeout = 1, max_statement_time = [\d.]+ FOR `)
+
+// send sends one of the application's statements. Work cannot be run again as a part can, so there a statement that meets a lock may
+// itself be repeated, with the wait as its limit. If it waits in vain, the error is the lock's. After errMayBeCut the statement may
+// have had its effect, so the work must end.
+func (t *transaction) send(query string, found traits, mayRepeat bool, send func(query string) error) error {
+	err, wait := send(t.limited(query, found)), t.store.workWait
+	// A second attempt would count on from the first one's user variables, or take the id of a row that is gone for that of the statement before.
+	if number(err) != lockWaitTimeout || !mayRepeat || wait == 0 || found&(swallows|fillsSession|asksForLast) != 0 ||
+		!slices.Contains(singleVerbs, verbOf(query)) || strings.Contains(strings.TrimRight(query, "; \t\r\n"), ";") {
 		return err
 	}
 	began := time.Now()
-	again := send(fmt.Sprintf("SET STATEMENT innodb_lock_wait_timeout = 1, max_statement_time = %f FOR %s", s.workWait.Seconds(), query))
+	again := send(briefly(wait) + query)
 	if number(again) == statementTimeout {
 		return err
 	}
-	if again == nil && time.Since(began) >= s.workWait { // to ask the server would replace the statement's results
+	if again == nil && time.Since(began) >= wait { // to ask the server would replace the statement's results
 		return fmt.Errorf("%w: %w", errMayBeCut, err)
 	}
 	return again
-}
-
-// A waitingTx does that for a step. A query is left out, since its error may come after some of its rows.
-type waitingTx struct {
-	Tx
-	store *Store
-	cut   *atomic.Pointer[error] // an errMayBeCut, which outranks whatever the handler returns
-}
-
-func (tx waitingTx) ExecContext(ctx context.Context, query string, args ...any) (result sql.Result, _ error) {
-	err := tx.store.sendThenWait(query, func(query string) (err error) {
-		result, err = tx.Tx.ExecContext(ctx, query, args...)
-		return err
-	})
-	if errors.Is(err, errMayBeCut) {
-		tx.cut.Store(&err)
-	}
-	return result, err
 }

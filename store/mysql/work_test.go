@@ -13,11 +13,12 @@ import (
 	"github.com/keelwright/keelwright/store/mysql"
 )
 
-func TestWorkAmongReplicas(t *testing.T) { dialect.Work(t) }
+func TestWorkAmongReplicas(t *testing.T) { dialect.Apart(t).Work(t) }
 
-func TestJoinedStatements(t *testing.T) { dialect.Joined(t, mysql.OpenDB) }
+func TestJoinedStatements(t *testing.T) { dialect.Apart(t).Joined(t, mysql.OpenDB) }
 
 func TestJoinedSQLMeansWhatItDoesAlone(t *testing.T) {
+	dialect := dialect.Apart(t)
 	dialect.JoinedSQLMeansWhatItDoesAlone(t, mysql.OpenDB)
 }
 
@@ -76,33 +77,6 @@ func TestWorkThatIsBeingUndoneIsNotListedAsAnotherPart(t *testing.T) {
 	sqltest.Check(t, <-aborted)
 }
 
-// vouched lets a transaction change a table's full-text index.
-const vouched = ` COMMENT 'keelwright:trusted'`
-
-func TestAFullTextSearchDoesNotMissWhatItsTransactionWrote(t *testing.T) {
-	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-	outside.Do(`CREATE TABLE goods (stock INT, name TEXT, FULLTEXT (name))`+vouched, `INSERT INTO goods VALUES (1, 'anchor'), (2, 'chain')`,
-		`CREATE PROCEDURE add_anchor() INSERT INTO goods VALUES (3, 'anchor')`)
-	db := serve(t, cluster, outside.DSN)
-	for write, want := range map[string]int{
-		`UPDATE goods SET stock = stock + 0`:       1, // these two are controls
-		`INSERT INTO counts VALUES ('anchor', 1)`:  1,
-		`INSERT INTO goods VALUES (3, 'anchor')`:   2,
-		`CALL add_anchor()`:                        2,
-		`UPDATE goods SET name = 'another anchor'`: 2,
-	} {
-		var found int
-		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
-			_, err := db.ExecContext(ctx, write)
-			sqltest.Check(t, err)
-			return db.QueryRowContext(ctx, `SELECT COUNT(*) FROM goods WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)`).Scan(&found)
-		}, keelwright.ReadYourWrites())
-		if found != want && (err == nil || want == 1) {
-			t.Errorf("after %s, the search found %d rows, %v", write, found, err)
-		}
-	}
-}
-
 func TestLastvalNeverGivesAnotherConnectionsID(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE SEQUENCE numbers`, `CREATE TABLE orders (id INT DEFAULT NEXTVAL(numbers))`)
@@ -122,43 +96,6 @@ func TestLastvalNeverGivesAnotherConnectionsID(t *testing.T) {
 				t.Errorf("the connection inserted %d, and after another's %s, %s gave %d, %v", id, between, ask, last, err)
 			}
 		}
-	}
-}
-
-func TestAFullTextSearchDoesNotMissWhatAStepOrItsOwnRoutineWrote(t *testing.T) {
-	const write, match = `INSERT INTO goods VALUES ('anchor')`, ` WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)`
-	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-	outside.Do(`CREATE TABLE goods (name TEXT, FULLTEXT (name))`+vouched, `CREATE TABLE one AS SELECT 1 AS n`,
-		`CREATE PROCEDURE add_and_count() BEGIN `+write+`; SELECT COUNT(*) FROM goods`+match+`; END`,
-		`CREATE PROCEDURE count_and_add() BEGIN SELECT COUNT(*) + 1 FROM goods`+match+`; `+write+`; END`)
-	store := open(t, outside.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
-		_, err := tx.ExecContext(ctx, string(req.Payload))
-		return err
-	})
-	service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("yard"), store)
-	sqltest.Check(t, err)
-	defer service.Close()
-	cluster.Await("yard")
-	db := store.DB(service)
-	defer db.Close()
-	for i, c := range []struct{ step, joined, search string }{
-		{"DO 0", "DO 0", `CALL count_and_add()`}, // a control
-		{"DO 0", "DO 0", `CALL add_and_count()`},
-		{write, "DO 0", `SELECT COUNT(*) FROM goods` + match},
-		{"DO 0", write, `SELECT COUNT(*) FROM one, goods` + match},
-	} {
-		var found int
-		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
-			_, err := keelwright.Step(ctx, "yard", []byte(c.step))
-			sqltest.Check(t, err)
-			_, err = db.ExecContext(ctx, c.joined)
-			sqltest.Check(t, err)
-			return db.QueryRowContext(ctx, c.search).Scan(&found)
-		}, keelwright.ReadYourWrites())
-		if found != 1 && (err == nil || i == 0) {
-			t.Errorf("%v found %d rows, %v", c, found, err)
-		}
-		outside.Do(`DELETE FROM goods`)
 	}
 }
 
@@ -211,10 +148,7 @@ func withParameters(dsn, parameters string) string {
 
 // serveSteps is serve, with a handler that runs its payload.
 func serveSteps(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) *sql.DB {
-	store := open(t, dsn, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
-		_, err := tx.ExecContext(ctx, string(req.Payload))
-		return err
-	})
+	store := open(t, dsn, runLines)
 	service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("yard"), store)
 	sqltest.Check(t, err)
 	db := store.DB(service)
@@ -229,7 +163,7 @@ func TestAPreparedStatementReadsWhatItDoesAlone(t *testing.T) {
 	outside.Do(`CREATE TABLE weights (grams FLOAT)`, `INSERT INTO weights VALUES (1234567)`)
 	db := serve(t, cluster, outside.DSN)
 	for query, want := range map[string]float64{`SELECT grams FROM weights`: 1234567, `SELECT ROW_COUNT()`: 2, `SELECT ROW_COUNT() FROM weights`: 2} {
-		statement, err := db.PrepareContext(t.Context(), query)
+		statement, err := db.PrepareContext(keelwright.Outside(t.Context()), query)
 		sqltest.Check(t, err)
 		var got float64
 		_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
@@ -242,52 +176,9 @@ func TestAPreparedStatementReadsWhatItDoesAlone(t *testing.T) {
 	}
 }
 
-// The server keeps what a write did to a full-text index when it rolls that back to a savepoint.
-func TestARollbackLeavesAFullTextIndexAsItWas(t *testing.T) {
-	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-	outside.Do(`CREATE TABLE makers (id INT PRIMARY KEY)`+vouched,
-		`CREATE TABLE goods (stock INT, name TEXT, maker INT, FULLTEXT (name), FOREIGN KEY (maker) REFERENCES makers (id) ON DELETE CASCADE)`+vouched,
-		`CREATE TABLE labels (name TEXT, label TEXT AS (name) STORED)`+vouched, `CREATE VIEW titles AS SELECT name AS title FROM goods`,
-		`CREATE PROCEDURE regret() BEGIN SAVEPOINT a; DELETE FROM goods; ROLLBACK TO a; END`)
-	db := serveSteps(t, cluster, outside.DSN)
-	outside.Do(`CREATE FULLTEXT INDEX later ON labels (label)`)
-	joined := func(end func(*sql.Tx) error, statements ...string) func(context.Context) error {
-		return func(ctx context.Context) error {
-			tx, err := db.BeginTx(ctx, nil)
-			for i := 0; err == nil && i < len(statements); i++ {
-				_, err = tx.ExecContext(ctx, statements[i])
-			}
-			if tx != nil {
-				_ = end(tx) // as in a deferred call
-			}
-			return err
-		}
-	}
-	commit, rollback := (*sql.Tx).Commit, (*sql.Tx).Rollback
-	for name, try := range map[string]func(context.Context) error{
-		"control, another column": joined(rollback, `UPDATE goods SET stock = 0`),
-		"control, another table":  joined(rollback, `INSERT INTO counts VALUES ('k', 1)`),
-		"control, an earlier write": func(ctx context.Context) error {
-			return errors.Join(joined(commit, `INSERT INTO goods (name) VALUES ('chain')`)(ctx), joined(rollback, `DELETE FROM counts`)(ctx))
-		},
-		"an update":          joined(rollback, `UPDATE goods SET name = 'draft'`),
-		"a delete":           joined(rollback, `DELETE FROM goods`),
-		"a cascade":          joined(rollback, `DELETE FROM makers`),
-		"a view":             joined(rollback, `UPDATE titles SET title = 'draft'`),
-		"a generated column": joined(rollback, `UPDATE labels SET name = 'draft'`),
-		"its own savepoint":  joined(commit, `SAVEPOINT a`, `DELETE FROM goods`, `ROLLBACK TO a`),
-		"a handler's savepoint": func(ctx context.Context) error {
-			_, err := keelwright.Step(ctx, "yard", []byte(`CALL regret()`))
-			return err
-		},
-	} {
-		outside.Do(`DELETE FROM makers`, `DELETE FROM goods`, `DELETE FROM labels`,
-			`INSERT INTO makers VALUES (1)`, `INSERT INTO goods VALUES (1, 'anchor', 1)`, `INSERT INTO labels (name) VALUES ('anchor')`)
-		_, err := cluster.Client().Run(t.Context(), try, keelwright.ReadYourWrites())
-		found := outside.Number(`SELECT (SELECT COUNT(*) FROM goods WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)) +
-			(SELECT COUNT(*) FROM labels WHERE MATCH (label) AGAINST ('anchor' IN BOOLEAN MODE))`)
-		if found != 2 || err != nil && (strings.HasPrefix(name, "control") || !strings.Contains(err.Error(), "full-text")) {
-			t.Errorf("%s: Run = %v, and searches find %d of 2 rows", name, err, found)
-		}
+func executes(db *sql.DB, statement string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		_, err := db.ExecContext(ctx, statement)
+		return err
 	}
 }

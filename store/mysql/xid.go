@@ -16,10 +16,15 @@ import (
 
 // Server error numbers.
 const (
+	recordChanged    = 1020
 	duplicateKey     = 1062
+	tableDenied      = 1142
+	columnDenied     = 1143
 	engineError      = 1180
+	unknownVariable  = 1193
 	lockWaitTimeout  = 1205
 	deadlock         = 1213
+	accessDenied     = 1227
 	unknownXID       = 1397 // XAER_NOTA
 	wrongXAState     = 1399 // XAER_RMFAIL
 	duplicateXID     = 1440 // XAER_DUPID
@@ -39,6 +44,11 @@ func number(err error) uint16 {
 	}
 }
 
+func isDenied(err error) bool {
+	n := number(err)
+	return n == accessDenied || n == tableDenied || n == columnDenied
+}
+
 // The formats of our XA transactions' names.
 const (
 	formatID     = 0x4b45454c // "KEEL", for a part
@@ -54,7 +64,7 @@ func (s *Store) xid(part keelwright.Part) string {
 // workXID names work, which has to begin before its transaction has an id. The server cannot rename it,
 // so Prepare adds a row to keelwright_work that says which part it has become. The global part is the
 // scope and a random string that is never used again.
-func workXID(global string) string { return fmt.Sprintf("X'%x', '', %d", global, workFormatID) }
+func workXID(global string) string { return fmt.Sprintf("X'%x', X'', %d", global, workFormatID) }
 
 // attachLock is the quoted name of a user lock, which a connection has for as long as the part is
 // attached to it. Nothing else tells other connections that.
@@ -93,13 +103,8 @@ func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright
 	}
 	// Work whose row has gone has been finished since it was listed. A row that names no part again is being rolled back.
 	var key []byte
-	rows := 0
-	isCopy, err := readHeldRows(ctx, conn, `SELECT part, xid FROM %s WHERE part <> xid AND xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
+	err = readHeldRows(ctx, conn, `SELECT part, xid FROM %s WHERE part <> xid AND xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
 		xids[sqlstore.Part(key)] = workXID(data)
-		rows++
 	})
-	if err == nil && isCopy && rows < len(works) { // an earlier build made no copies
-		err = fmt.Errorf("mysql: %w", sqlstore.ErrMaintenance)
-	}
 	return xids, err
 }

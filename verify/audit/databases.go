@@ -53,7 +53,7 @@ var databases = map[string]database{
 			return []string{"mariadb-install-db", "--no-defaults", "--datadir=" + home + "/data", "--auth-root-authentication-method=normal"}
 		},
 		serve: func(home string) []string {
-			return []string{"mariadbd", "--no-defaults", "--datadir=" + home + "/data", "--socket=" + home + "/socket", "--skip-networking"}
+			return []string{"mariadbd", "--no-defaults", "--datadir=" + home + "/data", "--socket=" + home + "/socket", "--skip-networking", "--enforce_storage_engine=InnoDB"}
 		},
 	},
 }

@@ -127,7 +127,7 @@ var cases = []struct {
 		}
 	}},
 	{"a handler that hangs in a statement is evicted, and a part that may be held is not", func(ctx context.Context, t *testing.T, db *Database) {
-		sleep, sleepers := `SELECT SLEEP(60)`, `SELECT COUNT(*) FROM information_schema.processlist WHERE info = '%s'`
+		sleep, sleepers := `SELECT SLEEP(60)`, `SELECT COUNT(*) FROM information_schema.processlist WHERE SUBSTRING_INDEX(info, ' FOR ', -1) = '%s'`
 		if db.dialect.Kind == localdb.Postgres {
 			sleep, sleepers = `SELECT pg_sleep(60)`, `SELECT COUNT(*) FROM pg_stat_activity WHERE query = '%s'`
 		}

@@ -58,8 +58,8 @@ func (db *Database) traffic(proxy *localdb.Proxy) localdb.Traffic {
 }
 
 func (db *Database) flushes() int64 {
-	if db.dialect.Kind != localdb.Postgres {
-		return db.Number(`SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Innodb_data_fsyncs'`)
+	if db.dialect.Kind != localdb.Postgres { // it needs a binary log, since InnoDB counts no flushes of a log that is in memory
+		return db.Number(`SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Binlog_group_commits'`)
 	}
 	Eventually(db.t, "the store's sessions have ended", func() bool {
 		return db.Number(`SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'`) == 1

@@ -52,7 +52,7 @@ func (d *Dialect) APartIsFinishedSoonAfterAFailoverFromASilentServer(t *testing.
 func (d *Dialect) TheLocksOfADeadReplicaAreFreedThoughItsStatementRunsOn(t *testing.T) {
 	// MariaDB's SLEEP() would notice by itself that its client has gone.
 	slow := d.Either(`SELECT pg_sleep(60)`, `SELECT SUM(a.seq ^ b.seq) FROM seq_1_to_1000000 a, seq_1_to_1000000 b`)
-	running := d.Either(`SELECT COUNT(*) FROM pg_stat_activity WHERE state = 'active' AND query`, `SELECT COUNT(*) FROM information_schema.processlist WHERE info`) + ` = '` + slow + `'`
+	running := d.Either(`SELECT COUNT(*) FROM pg_stat_activity WHERE state = 'active' AND query`, `SELECT COUNT(*) FROM information_schema.processlist WHERE SUBSTRING_INDEX(info, ' FOR ', -1)`) + ` = '` + slow + `'`
 	for name, die := range map[string]func(*localdb.Proxy){"killed": (*localdb.Proxy).HangUp, "without power": (*localdb.Proxy).Silence} {
 		t.Run(name, func(t *testing.T) {
 			db, ctx := d.Database(t), t.Context()

@@ -58,12 +58,12 @@ func (d *Dialect) Main(m *testing.M) {
 	os.Exit(code)
 }
 
-// Apart makes a test parallel, and gives it a dialect whose server no other test shares.
-func (d *Dialect) Apart(t *testing.T) *Dialect {
+// Apart makes a test parallel, and gives it a dialect whose server no other test shares, and has any further settings.
+func (d *Dialect) Apart(t *testing.T, settings ...string) *Dialect {
 	t.Parallel()
 	return &Dialect{Kind: d.Kind, Open: d.Open, Prepare: d.Prepare, Commit: d.Commit, Stall: d.Stall,
 		server: sync.OnceValues(func() (*localdb.Server, error) {
-			server, err := localdb.New(d.Kind)
+			server, err := localdb.New(d.Kind, settings...)
 			if err == nil {
 				t.Cleanup(func() { Check(t, server.Close()) })
 			}

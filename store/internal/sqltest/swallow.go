@@ -39,24 +39,19 @@ func (d *Dialect) NoLockTimeoutIsSwallowed(t *testing.T, open OpenDB, openStore 
 			`CREATE FUNCTION add_one() RETURNS INT BEGIN `+add+` RETURN 1; END`)
 		outside.Do(`CREATE PROCEDURE add_loudly() BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION RESIGNAL SQLSTATE '45000' SET MYSQL_ERRNO = 1644; `+add+` END`,
 			`CREATE PROCEDURE add_by_name() BEGIN DECLARE busy CONDITION FOR 1205; DECLARE CONTINUE HANDLER FOR busy BEGIN END; `+add+` END`,
-			`CREATE PROCEDURE add_built() COMMENT 'keelwright:trusted' EXECUTE IMMEDIATE REVERSE(')(ylteiuq_dda LLAC')`,
+			`CREATE PROCEDURE add_built() EXECUTE IMMEDIATE REVERSE(')(ylteiuq_dda LLAC')`,
 			`SET STATEMENT sql_mode = ORACLE FOR EXECUTE IMMEDIATE "CREATE PROCEDURE add_as_oracle AS BEGIN `+add+` EXCEPTION WHEN OTHERS THEN NULL; END"`)
 		dsn += "&multiStatements=true"
 		statements = append(statements, `DO add_one()`, `BEGIN NOT ATOMIC DO 0; CALL add_quietly(); END`, `BEGIN NOT ATOMIC DO 0; END; CALL add_quietly()`,
 			`SET STATEMENT max_statement_time = 30 FOR CALL add_quietly()`, `SET STATEMENT max_statement_time = 30 FOR DO add_one()`,
 			`BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1644 BEGIN END; CALL add_loudly(); END`, `CALL add_by_name()`, `CALL add_built()`, `CALL add_as_oracle()`,
-			`/*M! SET STATEMENT innodb_lock_wait_timeout = 0 FOR */ CALL add_quietly()`, `IF TRUE THEN DO CASE WHEN TRUE THEN 0 END; BEGIN END; CALL add_quietly(); END IF; DO 0`)
-		statements = append(statements, `IF TRUE THEN DO IF(1, 2, 3); END IF; CALL add_quietly()`, `SET STATEMENT max_statement_time = 30 /* for now */ FOR CALL add_quietly()`,
+			`/*M! SET STATEMENT innodb_lock_wait_timeout = 30 FOR */ CALL add_quietly()`, `IF TRUE THEN DO CASE WHEN TRUE THEN 0 END; BEGIN END; CALL add_quietly(); END IF; DO 0`)
+		statements = append(statements, `IF TRUE THEN DO CASE WHEN TRUE THEN IF(1, 2, 3) END; END IF; CALL add_quietly()`,
+			`IF TRUE THEN DO IF(1, 2, 3); END IF; CALL add_quietly()`, `SET STATEMENT max_statement_time = 30 /* for now */ FOR CALL add_quietly()`,
 			`BEGIN NOT ATOMIC SET STATEMENT max_statement_time = 30 FOR CALL add_quietly(); END`, `BEGIN NOT ATOMIC SET STATEMENT max_statement_time = 30 FOR DO 0; CALL add_quietly(); END`)
 	}
 	db, store, ctx := open.Serve(t, cluster, dsn), openStore(dsn), t.Context()
 	var parts uint32
-	if unclear := `IF TRUE THEN DO CASE WHEN TRUE THEN IF(1, 2, 3) END; END IF; CALL add_quietly()`; d.Either("", "MariaDB") != "" {
-		parts++
-		if err := store.Prepare(ctx, Request(parts, unclear)); err == nil {
-			t.Fatalf("%s ran, although the store cannot tell whether its CALL would wait", unclear)
-		}
-	}
 	held := func(req keelwright.Request, vote error) error {
 		if vote != nil {
 			return vote

@@ -1,0 +1,113 @@
+package mysql_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/mysql"
+)
+
+const twoStatements = "UPDATE counts SET n = n + 1 WHERE k = 'stock'\nINSERT INTO counts VALUES ('%d', 1)"
+
+// interfaces has each way to make a part of those.
+var interfaces = map[string]func(t *testing.T, dsn string) (part func(n int)){
+	"a handler": func(t *testing.T, dsn string) func(int) {
+		store := open(t, dsn, runLines)
+		return func(n int) {
+			req := sqltest.Request(uint32(n), fmt.Sprintf(twoStatements, n))
+			sqltest.Check(t, errors.Join(store.Prepare(t.Context(), req), store.Commit(t.Context(), req.Part)))
+		}
+	},
+	"a step": runs(func(ctx context.Context, _ *sql.DB, req keelwright.Request) error {
+		_, err := keelwright.Step(ctx, "yard", req.Payload)
+		return err
+	}),
+	"joined": runs(func(ctx context.Context, db *sql.DB, req keelwright.Request) error {
+		tx, err := db.BeginTx(ctx, nil)
+		if err != nil {
+			return err
+		}
+		return errors.Join(runLines(ctx, tx, req), tx.Commit())
+	}),
+}
+
+// A reportingStore says when it has committed. ReadYourWrites would too, but has a cost of its own.
+type reportingStore struct {
+	*mysql.Store
+	committed chan error
+}
+
+func (s reportingStore) Commit(ctx context.Context, part keelwright.Part) error {
+	err := s.Store.Commit(ctx, part)
+	select {
+	case s.committed <- err:
+	default: // a repeat
+	}
+	return err
+}
+
+func runs(work func(context.Context, *sql.DB, keelwright.Request) error) func(*testing.T, string) func(int) {
+	return func(t *testing.T, dsn string) func(int) {
+		cluster, store := keelwrighttest.New(t), reportingStore{open(t, dsn, runLines), make(chan error, 1)}
+		service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("yard"), store)
+		sqltest.Check(t, err)
+		db, client := store.DB(service), cluster.Client()
+		t.Cleanup(func() { _, _ = db.Close(), service.Close() })
+		cluster.Await("yard")
+		return func(n int) {
+			req := sqltest.Request(uint32(n), fmt.Sprintf(twoStatements, n))
+			_, err := client.Run(t.Context(), func(ctx context.Context) error { return work(ctx, db, req) })
+			sqltest.Check(t, err)
+			sqltest.Check(t, <-store.committed)
+		}
+	}
+}
+
+// The three flushes are the copy of the roster, the vote and the outcome.
+func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
+	t.Parallel()
+	for name, limit := range map[string]sqltest.Cost{
+		"a handler": {Statements: 8, RoundTrips: 8, Flushes: 3},
+		"a step":    {Statements: 11, RoundTrips: 11, Flushes: 3},
+		"joined":    {Statements: 13, RoundTrips: 13, Flushes: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			db := dialect.Apart(t, "log_bin=binlog", "sync_binlog=1").Database(t)
+			db.Do(`INSERT INTO counts VALUES ('stock', 0)`)
+			db.Cost(interfaces[name]).Within(t, limit)
+		})
+	}
+}
+
+// The server's own log shows what it was sent. The control is a migration, after which the catalog is read.
+func TestNoPartReadsTheCatalog(t *testing.T) {
+	db, n := dialect.Apart(t, "log_output=TABLE").Database(t), 0
+	db.Do(`CREATE TABLE audit (k TEXT)`, `CREATE TRIGGER audited AFTER INSERT ON counts FOR EACH ROW INSERT INTO audit VALUES (NEW.k)`)
+	readings := func(part func(int), parts int) int64 {
+		db.Do(`TRUNCATE mysql.general_log`, `SET GLOBAL general_log = ON`)
+		for range parts {
+			n++
+			part(n)
+		}
+		db.Do(`SET GLOBAL general_log = OFF`)
+		return db.Number(`SELECT COUNT(*) FROM mysql.general_log
+			WHERE argument RLIKE 'mysql[.]proc|SHOW (CREATE|GRANTS)|_schema[.](?!global_status|session_status|user_variables|processlist)'`)
+	}
+	for name, serve := range interfaces {
+		t.Run(name, func(t *testing.T) {
+			part := serve(t, db.DSN)
+			if db.Do(`CREATE OR REPLACE VIEW migrated AS SELECT 1`); readings(part, 10) == 0 {
+				t.Error("the log shows no reading after a migration")
+			}
+			if got := readings(part, 20); got != 0 {
+				t.Errorf("twenty parts read the catalog %d times", got)
+			}
+		})
+	}
+}

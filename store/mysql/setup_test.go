@@ -1,0 +1,172 @@
+package mysql_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/mysql"
+)
+
+// requiredGrants are those of docs/guides/mariadb.md.
+func requiredGrants(db *sqltest.Database) []string {
+	return []string{"REFERENCES, PROCESS ON *.*", "SELECT ON mysql.proc", "TRIGGER ON " + db.Name() + ".*"}
+}
+
+// asUser makes a user who may work in a database, and has some further grants. It returns that user's data source name.
+func asUser(db *sqltest.Database, user string, grants ...string) string {
+	db.Do(`CREATE USER ` + user + `@localhost`)
+	for _, grant := range append(grants, "SELECT, INSERT, UPDATE, DELETE, CREATE, EXECUTE ON "+db.Name()+".*") {
+		db.Do(`GRANT ` + grant + ` TO ` + user + `@localhost`)
+	}
+	return strings.Replace(db.DSN, "root", user, 1)
+}
+
+// wantRefusal returns the lines to paste.
+func wantRefusal(t *testing.T, dsn string, says ...string) (fixes []string) {
+	t.Helper()
+	store, err := mysql.Open(t.Context(), dsn, count)
+	if err == nil {
+		t.Fatal("Open succeeded", store.Close())
+	}
+	for _, want := range says {
+		if !strings.Contains(err.Error(), want) {
+			t.Errorf("Open = %v, want it to say %q", err, want)
+		}
+	}
+	for line := range strings.Lines(err.Error()) {
+		if strings.HasPrefix(line, "\t") {
+			fixes = append(fixes, line)
+		}
+	}
+	return fixes
+}
+
+func TestOneRefusalHasAllTheLinesToPaste(t *testing.T) {
+	db := dialect.Apart(t, "log_bin=binlog", "sync_binlog=0", "innodb_flush_log_at_trx_commit=2", "replicate_do_db=another").Database(t)
+	db.Do(`SET GLOBAL enforce_storage_engine = NULL`, `CREATE TABLE notes (n INT) ENGINE = MyISAM`)
+	dsn := asUser(db, "clerk")
+	db.Do(wantRefusal(t, dsn, "sync_binlog", "innodb_flush_log_at_trx_commit", "replicate_do_db", "enforce_storage_engine", "`notes`",
+		"REFERENCES", "PROCESS", "TRIGGER", "mysql.proc")...)
+	store, req := open(t, dsn, count), sqltest.Request(1, "k")
+	sqltest.Check(t, errors.Join(store.Prepare(t.Context(), req), store.Commit(t.Context(), req.Part)))
+	db.WantTotal(1)
+}
+
+// The server leaves out in silence what a user may not see.
+func TestEachGrantIsRequiredAndMayComeFromARole(t *testing.T) {
+	db := showingLocks(t).Database(t)
+	db.Do(`CREATE TABLE goods (name TEXT, FULLTEXT (name))`)
+	all := []string{"REFERENCES ON *.*", "PROCESS ON *.*", "SELECT ON mysql.proc", "TRIGGER ON `" + db.Name() + "`.*",
+		"SELECT ON performance_schema.metadata_locks", "SELECT ON performance_schema.threads"}
+	db.Do(`CREATE ROLE service`)
+	for i, missing := range all {
+		wantRefusal(t, asUser(db, fmt.Sprint("clerk", i), append(all[:i:i], all[i+1:]...)...), "GRANT "+missing)
+		db.Do(`GRANT ` + missing + ` TO service`)
+	}
+	dsn := asUser(db, "member", "service")
+	db.Do(`SET DEFAULT ROLE service FOR member@localhost`)
+	refusesOnly(t, dsn, "FULLTEXT", map[string]bool{`INSERT INTO counts VALUES ('k', 1)`: false, `INSERT INTO goods VALUES ('chain')`: true})
+}
+
+// There is no MySQL to test on, so a MariaDB gives its version.
+func TestMySQLIsRefused(t *testing.T) {
+	wantRefusal(t, dialect.Apart(t, "version=8.4.2").Database(t).DSN, "MySQL is not supported")
+}
+
+// With a limit of one row, a reading of the catalog that obeyed it would find only the first table, and no routine but the first.
+func TestTheSurveyIsWholeWhateverTheServersLimitOnRows(t *testing.T) {
+	outside, cluster := showingLocks(t).Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE a (name TEXT, FULLTEXT (name))`, `CREATE TABLE b LIKE a`, `CREATE PROCEDURE first() SET @a = 1`,
+		`CREATE PROCEDURE later() DO GET_LOCK('b', 0), RELEASE_LOCK('b')`, `SET GLOBAL sql_select_limit = 1`)
+	db := serve(t, cluster, outside.DSN)
+	for statement, refusal := range map[string]string{`INSERT INTO a VALUES (1)`: "FULLTEXT", `INSERT INTO b VALUES (1)`: "FULLTEXT", `CALL later()`: "named lock"} {
+		if _, err := cluster.Client().Run(t.Context(), executes(db, statement)); !strings.Contains(fmt.Sprint(err), refusal) {
+			t.Errorf("%s: Run = %v", statement, err)
+		}
+	}
+	outside.Do(overriding+`CREATE TABLE c (n INT) ENGINE = MyISAM`, overriding+`CREATE TABLE d (n INT) ENGINE = MyISAM`)
+	wantRefusal(t, outside.DSN, "`c`", "`d`")
+}
+
+// The application's own statements still get each setting.
+func TestTheStoreWorksWhateverTheServersDefaults(t *testing.T) {
+	dialect, cluster := dialect.Apart(t), keelwrighttest.New(t)
+	for i, c := range []struct{ variable, value string }{
+		{"sql_safe_updates", "1"}, {"sql_select_limit", "0"}, {"max_join_size", "1"}, {"completion_type", "'CHAIN'"}, {"sql_auto_is_null", "1"},
+		{"group_concat_max_len", "4"}, {"max_error_count", "0"}, {"sql_mode", "'ORACLE'"}, {"sql_mode", "'ANSI,TRADITIONAL,ONLY_FULL_GROUP_BY'"},
+		{"sql_mode", "'EMPTY_STRING_IS_NULL,HIGH_NOT_PRECEDENCE,NO_BACKSLASH_ESCAPES,PAD_CHAR_TO_FULL_LENGTH'"},
+	} {
+		t.Run(c.variable+"="+c.value, func(t *testing.T) {
+			outside, ctx, name := dialect.Database(t), t.Context(), fmt.Sprint("yard", i)
+			outside.Do(`SET GLOBAL ` + c.variable + ` = ` + c.value)
+			defer outside.Do(`SET GLOBAL ` + c.variable + ` = DEFAULT`)
+			store := open(t, outside.DSN, runLines)
+			service, err := keelwright.Start(ctx, cluster.ServiceProfile(name), store)
+			sqltest.Check(t, err)
+			defer service.Close()
+			db := store.DB(service)
+			defer db.Close()
+			cluster.Await(name)
+			insert := func(key string) string {
+				return fmt.Sprintf(`INSERT INTO counts VALUES ('%s', @@%s = @@global.%[2]s)`, key, c.variable)
+			}
+			for range 2 { // the second finds the key
+				_, err = cluster.Client().Run(ctx, executes(db, insert("joined")), keelwright.Key(name, "order"), keelwright.ReadYourWrites())
+				sqltest.Check(t, err)
+			}
+			held := sqltest.Request(1, insert("held"))
+			sqltest.Check(t, errors.Join(store.Prepare(ctx, held), store.Commit(ctx, held.Part), store.Forget(ctx, sqltest.Above), store.Confirm(ctx, held.Part)))
+			sqltest.Check(t, errors.Join(store.ExpireClaims(ctx, time.Hour), store.ExpireClaims(ctx, time.Hour)))
+			outside.Do(`SET GLOBAL ` + c.variable + ` = DEFAULT`)
+			outside.WantTotal(2)
+		})
+	}
+}
+
+// That is MariaDB 11.8's default. The row changes after the work's first read.
+func TestSnapshotIsolationDoesNotFailWork(t *testing.T) {
+	outside, cluster := dialect.Apart(t, "innodb_snapshot_isolation=ON").Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE customers (id INT PRIMARY KEY)`, `INSERT INTO counts VALUES ('k', 0)`)
+	db := serve(t, cluster, outside.DSN)
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		err := db.QueryRowContext(ctx, `SELECT COUNT(*) FROM customers`).Scan(new(int))
+		outside.Do(`UPDATE counts SET n = n + 1`)
+		return errors.Join(err, executes(db, `UPDATE counts SET n = n + 10`)(ctx))
+	}, keelwright.ReadYourWrites())
+	sqltest.Check(t, err)
+	outside.WantTotal(11)
+}
+
+// The standby acknowledges what it then leaves out, and the primary cannot see that.
+func TestAStandbyWithAReplicationFilterGivesNoAnswersOncePromoted(t *testing.T) {
+	t.Parallel()
+	pair, ctx, req := dialect.Pair(t), t.Context(), sqltest.Request(1, "k")
+	db := pair.Database(t)
+	store, standby := db.Store(), pair.Promoted(db)
+	sqltest.Eventually(t, "the standby has the tables", func() bool { return standby.QueryRow(`SELECT version FROM keelwright_format`).Scan(new(int)) == nil })
+	waiting, err := func() (*mysql.Store, error) { // a replica that reaches the standby, as after its address has moved
+		standby.Do(`SET GLOBAL read_only = OFF`)
+		defer standby.Do(`SET GLOBAL read_only = ON`)
+		return mysql.Open(ctx, standby.DSN, count)
+	}()
+	sqltest.Check(t, err)
+	defer waiting.Close()
+	standby.Do(`STOP SLAVE`, `SET GLOBAL replicate_ignore_table = '`+db.Name()+`.counts'`, `START SLAVE`)
+	sqltest.Check(t, errors.Join(store.Prepare(ctx, req), store.Commit(ctx, req.Part), pair.FailOver()))
+	standby.WantTotal(0) // the commit is lost there
+
+	wantRefusal(t, standby.DSN, "replication filter")
+	_, heldErr := waiting.Held(ctx)
+	for call, err := range map[string]error{"Held": heldErr, "Commit": waiting.Commit(ctx, req.Part), "Prepare": waiting.Prepare(ctx, sqltest.Request(2, "k"))} {
+		if !strings.Contains(fmt.Sprint(err), "replication filter") {
+			t.Errorf("%s = %v", call, err)
+		}
+	}
+}

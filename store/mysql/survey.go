@@ -1,0 +1,222 @@
+package mysql
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A survey is what the store knows of the server's tables and stored code. It covers every database, since a trigger or a cascade
+// can reach any. [Open] makes the first. Each transaction asks the server whether the last one is current, as it begins and again at
+// its vote, when its locks keep migrations from all that it has used. So the catalog is read only after a migration.
+type survey struct {
+	began   time.Time
+	version string   // see surveyVersion
+	running []string // the ids of the statements that may be migrations which that has counted, and which have yet to take effect
+	partial bool     // a migration had locked some table
+
+	unfit   error             // why no part may be prepared
+	fragile map[string]string // by quoted name, the tables that a prepared transaction would spoil, and how
+	code    code
+}
+
+// surveyVersion changes when a statement begins that could change a survey, and when a setting does.
+const surveyVersion = `CAST(CONCAT_WS(' ', ` + serverLife + `, @@global.enforce_storage_engine, @@rpl_semi_sync_master_enabled,
+	(SELECT SUM(variable_value) FROM information_schema.global_status WHERE variable_name IN (` + migrationCounters + `))) AS BINARY)`
+
+// isCurrent is a condition in SQL.
+func (s *survey) isCurrent() string {
+	condition := fmt.Sprintf(`(%t AND %s = X'%x'`, !s.partial, surveyVersion, s.version)
+	if len(s.running) > 0 {
+		condition += fmt.Sprintf(` AND (SELECT COUNT(*) FROM information_schema.processlist WHERE info IS NOT NULL AND query_id IN (%s)) = %d`,
+			strings.Join(s.running, ","), len(s.running))
+	}
+	return condition + `)`
+}
+
+// surveyLimit is far above the limit of other calls, since a server may have very many tables.
+const surveyLimit = 2 * time.Minute
+
+// surveys lets transactions share one. Its zero value has none.
+type surveys struct {
+	mu      sync.Mutex
+	last    *survey
+	pending *pendingSurvey
+}
+
+type pendingSurvey struct {
+	done chan struct{}
+	err  error
+}
+
+func (s *surveys) latest() *survey {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last
+}
+
+// resurvey returns a survey that began after it was called. That goes on if the caller gives up, or a slow one would never finish.
+func (s *Store) resurvey(ctx context.Context) (*survey, error) {
+	ctx, cancel := s.watch.Bound(ctx)
+	defer cancel()
+	for asked := time.Now(); ; {
+		last, pending := s.surveySince(asked)
+		if pending == nil {
+			return last, nil
+		}
+		select {
+		case <-pending.done:
+			if pending.err != nil {
+				return nil, pending.err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// surveySince returns such a survey, or else the one to wait for.
+func (s *Store) surveySince(asked time.Time) (*survey, *pendingSurvey) {
+	all := &s.surveys
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.last.began.After(asked) {
+		return all.last, nil
+	}
+	if all.pending == nil {
+		pending, last := &pendingSurvey{done: make(chan struct{})}, all.last
+		all.pending = pending
+		go func() {
+			ctx, cancel := s.watch.BoundTo(context.Background(), surveyLimit)
+			defer cancel()
+			next, err := s.survey(ctx, last)
+			all.mu.Lock()
+			defer all.mu.Unlock()
+			if all.pending, pending.err = nil, err; err == nil {
+				all.last = next
+			}
+			close(pending.done)
+		}()
+	}
+	return nil, all.pending
+}
+
+// survey reads the version first. A migration that has begun by then is either over or among those running, and a later one changes the version.
+func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	r := surveyor{ctx: ctx, conn: conn, survey: &survey{began: time.Now(), fragile: map[string]string{}}}
+	var engine sql.NullString
+	var replicated bool
+	r.read(`SELECT `+surveyVersion+`, DATABASE(), CURRENT_USER(), @@global.enforce_storage_engine, @@rpl_semi_sync_master_enabled`,
+		[]any{&r.version, &r.database, &r.user, &engine, &replicated}, func() {})
+	var id string
+	r.read(`SELECT query_id FROM information_schema.processlist WHERE info IS NOT NULL AND id <> CONNECTION_ID() AND IS_FREE_LOCK(`+s.busyLock("id")+`)`,
+		[]any{&id}, func() {
+			if r.version != last.version || slices.Contains(last.running, id) { // one that has begun since is no migration
+				r.running = append(r.running, id)
+			}
+		})
+	if !strings.EqualFold(engine.String, "InnoDB") {
+		r.refuse("the server lets a migration make a table that no abort can undo a write to", setGlobal("enforce_storage_engine = InnoDB"))
+	}
+	r.checkGrants()
+	r.checkEngines()
+	if replicated {
+		r.checkKeys()
+	}
+	r.findFragile()
+	r.readCode()
+	r.unfit = errors.Join(r.problems...)
+	return r.survey, r.err
+}
+
+// A surveyor makes one. After an error it reads no more.
+type surveyor struct {
+	*survey
+	ctx  context.Context
+	conn *sql.Conn
+	err  error
+
+	database, user string
+	grants         []string // the rows of SHOW GRANTS, which unlike information_schema has those of the user's role
+	problems       []error
+}
+
+// read does not wait for a migration, which may be waiting for a held part. The server then leaves its table out.
+// A privilege that is missing is for checkGrants to report.
+func (r *surveyor) read(query string, columns []any, each func()) {
+	if r.err != nil {
+		return
+	}
+	err := read(r.ctx, r.conn, clean, impatiently+query, columns, each)
+	if isDenied(err) {
+		return
+	}
+	if r.err = err; err == nil && !r.partial {
+		r.partial, r.err = hasWarning(r.ctx, r.conn, lockWaitTimeout)
+	}
+}
+
+// succeeds reports whether the store's user may run a query, and it finds a row.
+func (r *surveyor) succeeds(query string) (found bool) {
+	r.read(query, []any{new(any)}, func() { found = true })
+	return found
+}
+
+func (r *surveyor) refuse(problem string, fixes ...string) {
+	r.problems = append(r.problems, needs(problem, fixes...))
+}
+
+func (r *surveyor) grant(privilege string) string {
+	at := strings.LastIndex(r.user, "@")
+	return fmt.Sprintf("GRANT %s TO %s@%s;", privilege, quoteName(r.user[:max(at, 0)]), quoteName(r.user[at+1:]))
+}
+
+// checkGrants requires what the survey needs, since the server leaves out in silence what a user may not see. REFERENCES shows
+// a table and none of its rows. PROCESS shows that a migration is still running.
+func (r *surveyor) checkGrants() {
+	var grant string
+	r.read(`SHOW GRANTS`, []any{&grant}, func() { r.grants = append(r.grants, grant) })
+	var missing []string
+	for _, privilege := range []string{"REFERENCES", "PROCESS"} {
+		if !r.may(privilege, "") {
+			missing = append(missing, r.grant(privilege+" ON *.*"))
+		}
+	}
+	if !r.may("TRIGGER", r.database) {
+		missing = append(missing, r.grant("TRIGGER ON "+quoteName(r.database)+".*"))
+	}
+	if !r.succeeds(`SELECT COUNT(body) FROM mysql.proc WHERE FALSE`) {
+		missing = append(missing, r.grant("SELECT ON mysql.proc"))
+	}
+	if missing != nil {
+		r.refuse("the service's user cannot see all the tables and stored code that its transactions could reach. Restart the service after these", missing...)
+	}
+}
+
+var (
+	grantRow     = regexp.MustCompile("^GRANT ([A-Z_, ]+) ON (?:\\*|`(.*?)`)\\.\\* TO ")
+	likeToRegexp = strings.NewReplacer(`\\_`, `_`, `\\%`, `%`, `_`, `.`, `%`, `.*`)
+)
+
+// may reports whether the store's user has a privilege on all of a database, or with "" on all of the server.
+func (r *surveyor) may(privilege, database string) bool {
+	return slices.ContainsFunc(r.grants, func(grant string) bool {
+		row := grantRow.FindStringSubmatch(grant)
+		if row == nil || row[1] != "ALL PRIVILEGES" && !slices.Contains(strings.Split(row[1], ", "), privilege) {
+			return false
+		}
+		matches, _ := regexp.MatchString("^"+likeToRegexp.Replace(regexp.QuoteMeta(row[2]))+"$", database) // false after an error
+		return row[2] == "" || database != "" && matches
+	})
+}

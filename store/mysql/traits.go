@@ -1,0 +1,198 @@
+package mysql
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// traits are what some SQL may do that the server will not tell of. They come from its words alone, in any order and also in
+// strings and comments, and from the traits of whatever stored code it names. So nothing is parsed, and a mistake can only add a
+// trait. That costs a longer wait or a refusal.
+type traits uint16
+
+const (
+	swallows     traits = 1 << iota // go on after a lock time-out, as if it had been the row's fault
+	sharesLocks                     // take a shared lock
+	namesLocks                      // take a named one
+	loadsInBulk                     // see errBulk
+	writes                          // change rows
+	usesSession                     // read a user variable, a temporary table or a PREPARE
+	fillsSession                    // change one of those
+	asksForLast                     // ask for a result of the statement before
+
+	// unknown is for code that is built as it runs, or that the store's user may not see.
+	unknown = swallows | sharesLocks | writes | usesSession | fillsSession | asksForLast
+
+	// onWrite shifts traits to where they count only for SQL that writes. Those are a trigger's.
+	onWrite = 8
+	always  = 1<<onWrite - 1
+)
+
+// signs has the words that give each trait. Words that are joined by + must all be there.
+var signs = map[traits]string{
+	swallows:                   "handler+sqlexception handler+1205 handler+hy000 exception do delete+ignore skip+locked",
+	sharesLocks:                "share+mode",
+	namesLocks:                 "get_lock",
+	loadsInBulk:                "unique_checks",
+	writes:                     "insert replace update delete load",
+	usesSession:                "@",
+	usesSession | fillsSession: "temporary prepare",
+	asksForLast:                "last_insert_id @+identity row_count rowcount found_rows lastval currval previous+value",
+	unknown:                    "execute",
+}
+
+// assigns matches wherever a user variable may get a value, even behind a comment.
+var assigns = regexp.MustCompile(`(?is)@\s*[\pL\pN_$.]*\s*[-:=/#?'"\x60]|\b(into\b[^;(]*|call\b[^;]*)@`)
+
+// words is a set of them, in lower case. It has "", each word that comes before a dot also with that dot, and "@" if there is one.
+type words map[string]bool
+
+func isSeparator(r rune) bool {
+	return !unicode.IsLetter(r) && !unicode.IsDigit(r) && r != '_' && r != '$'
+}
+
+func wordsOf(sql string) words {
+	found := words{"": true, "@": strings.Contains(sql, "@")}
+	for rest := strings.ToLower(sql) + " "; ; {
+		rest = strings.TrimLeftFunc(rest, isSeparator)
+		end := strings.IndexFunc(rest, isSeparator)
+		if end < 0 {
+			return found
+		}
+		word := rest[:end]
+		rest = rest[end:]
+		found[word], found[strings.TrimLeft(word, "0123456789")] = true, true // a comment that the server runs begins with a version
+		if strings.HasPrefix(strings.TrimLeft(rest, "`\"] \t\r\n"), ".") {
+			found[word+"."] = true
+		}
+	}
+}
+
+func (w words) hasAll(all []string) bool {
+	return !slices.ContainsFunc(all, func(word string) bool { return !w[word] })
+}
+
+// split gives the words of a name, of which there is at least one.
+func split(name string) []string {
+	if all := strings.FieldsFunc(strings.ToLower(name), isSeparator); len(all) > 0 {
+		return all
+	}
+	return []string{""}
+}
+
+// ownTraits leaves out those of what the SQL names.
+func ownTraits(sql string, w words) (found traits) {
+	for trait, all := range signs {
+		for sign := range strings.FieldsSeq(all) {
+			if first, second, _ := strings.Cut(sign, "+"); w[first] && w[second] {
+				found |= trait
+			}
+		}
+	}
+	if w["@"] && assigns.MatchString(sql) {
+		found |= fillsSession
+	}
+	return found
+}
+
+// An object is a routine, a view or a table's trigger. It may also stand for all the triggers of a database.
+type object struct {
+	database string
+	name     []string
+	traits   traits
+}
+
+// code has the server's objects, by the first word of their names.
+type code struct {
+	database string // the store's
+	objects  map[string][]*object
+}
+
+// reached returns the traits of the objects that some SQL names, given the database that it runs in and its own traits.
+func (c code) reached(database string, w words, own traits) (found traits) {
+	for word := range w {
+		for _, o := range c.objects[word] {
+			if w.hasAll(o.name) && (o.database == database || w.hasAll(split(o.database))) {
+				found |= o.traits
+			}
+		}
+	}
+	if own&writes != 0 {
+		found |= found >> onWrite
+	}
+	return found
+}
+
+// traitsOf returns those of one of the application's statements: its own, and those of the stored code that it may run.
+func (c code) traitsOf(statement string) (own, stored traits) {
+	w := wordsOf(statement)
+	own = ownTraits(statement, w)
+	stored = c.reached(c.database, w, own) & always
+	if own&^writes != 0 && !w["execute"] { // its strings are anybody's data, and must not get it refused
+		bare := withoutStrings(statement)
+		own = own&(swallows|writes) | ownTraits(bare, wordsOf(bare))
+	}
+	return own, stored
+}
+
+func withoutStrings(statement string) string {
+	tokens := syntax.Scan(statement)
+	for i, token := range tokens {
+		if strings.HasPrefix(token, "'") {
+			tokens[i] = "?"
+		}
+	}
+	return strings.Join(tokens, " ")
+}
+
+// readCode fills in [survey.code].
+func (r *surveyor) readCode() {
+	type source struct {
+		*object
+		words words
+		own   traits
+		kind  string
+	}
+	var sources []source
+	r.code = code{r.database, map[string][]*object{}}
+	add := func(o *object) *object {
+		r.code.objects[o.name[0]] = append(r.code.objects[o.name[0]], o)
+		return o
+	}
+	var kind, database, name, text string
+	for _, query := range []string{
+		`SELECT 'routine', db, name, COALESCE(body_utf8, '') FROM mysql.proc WHERE db <> 'sys'`,
+		`SELECT 'view', table_schema, table_name, view_definition FROM information_schema.views WHERE table_schema` + notTheServers,
+		`SELECT 'trigger', event_object_schema, event_object_table, COALESCE(action_statement, '') FROM information_schema.triggers
+			WHERE event_object_schema` + notTheServers,
+	} {
+		r.read(query, []any{&kind, &database, &name, &text}, func() {
+			s := source{add(&object{database: database, name: split(name)}), wordsOf(text), unknown, kind}
+			if text != "" {
+				s.own = ownTraits(text, s.words)
+			}
+			sources = append(sources, s)
+		})
+	}
+	r.read(`SELECT schema_name FROM information_schema.schemata WHERE schema_name`+notTheServers, []any{&database}, func() {
+		if name := split(database); !r.may("TRIGGER", database) { // the server may not even list them
+			name[len(name)-1] += "."
+			add(&object{database, name, unknown << onWrite})
+		}
+	})
+	for grown := true; grown; {
+		grown = false
+		for _, s := range sources {
+			found := s.own | r.code.reached(s.database, s.words, s.own)
+			switch s.kind {
+			case "routine":
+				found &= always
+			case "trigger":
+				found <<= onWrite
+			}
+			grown, s.traits = grown || found != s.traits, found
+		}
+	}
+}
