@@ -74,15 +74,7 @@ func (s scripted) Query(_ context.Context, sql string, args ...any) ([]string, e
 }
 
 func (s scripted) Transaction(ctx context.Context, commit bool, f func(script.Environment) error) error {
-	if _, err := s.Query(ctx, "BEGIN"); err != nil {
-		return err
-	}
-	end, failure := "COMMIT", f(s)
-	if failure != nil || !commit {
-		end = "ROLLBACK"
-	}
-	_, err := s.Query(ctx, end)
-	return errors.Join(failure, err)
+	return script.Transact(ctx, s, commit, f)
 }
 
 func (s scripted) Idle(context.Context) {

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/keelwright/keelwright/internal/agent/conform/script"
 	"github.com/keelwright/keelwright/internal/agent/stream"
 )
 
@@ -56,16 +57,8 @@ func (l *link) onLoan(m *stream.Message) {
 		go lent.giveBack(m.Broken)
 		return
 	}
-	go lent.use(func(ctx context.Context, conn *pgx.Conn) (values []string, err error) {
-		results, err := conn.PgConn().Exec(ctx, m.Text).ReadAll()
-		for _, result := range results {
-			for _, row := range result.Rows {
-				for _, value := range row {
-					values = append(values, string(value))
-				}
-			}
-		}
-		return values, err
+	go lent.use(func(ctx context.Context, conn *pgx.Conn) ([]string, error) {
+		return script.Values(conn.PgConn().Exec(ctx, m.Text).ReadAll())
 	})
 }
 

@@ -1,10 +1,7 @@
 package library
 
 import (
-	"net/http/httptest"
-	"net/url"
 	"strconv"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,17 +40,13 @@ var boundaryCases = []testCase{
 		sibling, err := t.newNode(second, second)
 		t.check(err)
 		sibling.agent, sibling.suffix = t.b.agent, "-sibling"
-		t.check(sibling.spawn())
-		defer sibling.killApp()
-		t.check(sibling.await(t.ctx))
-		var turn atomic.Int32
-		balancer := httptest.NewServer(forwardTo(func(u *url.URL) { u.Host = []string{t.b.address, sibling.address}[turn.Add(1)%2] }))
-		defer balancer.Close()
-		joined, stepped := call(second, balancer.URL+"/script", t.add("x")), step(second, t.add("x"))
+		joined, stepped := call(second, t.alternate(t.b, sibling), t.add("x")), step(second, t.add("x"))
 		order := run(joined, stepped, joined, stepped, joined)
 		order.ReadYourWrites = true
-		t.succeed(t.peer, order, output, "1 2 3 4 5")
-		t.succeed(t.peer, run(stepped, stepped, joined, joined), output, "6 7 8 9")
+		t.beside(sibling, func() {
+			t.succeed(t.peer, order, output, "1 2 3 4 5")
+			t.succeed(t.peer, run(stepped, stepped, joined, joined), output, "6 7 8 9")
+		})
 		t.wantCount("x", 9, second)
 	}},
 	{"boundary: an application that is paused before its vote loses its locks within the lease", func(t *trial) {

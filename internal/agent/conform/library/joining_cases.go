@@ -102,20 +102,23 @@ var joiningCases = []testCase{
 	{"joining: calls find the replica that has the work", func(t *trial) {
 		replica, err := t.newNode("b2", second)
 		t.check(err)
-		t.check(replica.spawn())
-		defer replica.agent.Stop() // the cluster reports a bad end when it stops
-		defer replica.killApp()
-		t.check(replica.await(t.ctx))
-		var turn atomic.Int32
-		balancer := httptest.NewServer(forwardTo(func(u *url.URL) { u.Host = []string{t.b.address, replica.address}[turn.Add(1)%2] }))
-		defer balancer.Close()
-		work := call(second, balancer.URL+"/script", t.add("x"))
+		work := call(second, t.alternate(t.b, replica), t.add("x"))
 		order := run(work, work, work)
 		order.ReadYourWrites = true
-		t.succeed(t.a, order, output, "1 2 3")
-		t.succeed(t.peer, order, output, "4 5 6")
+		t.beside(replica, func() {
+			t.succeed(t.a, order, output, "1 2 3")
+			t.succeed(t.peer, order, output, "4 5 6")
+		})
 		t.wantCount("x", 6, second)
 	}},
+}
+
+// alternate returns the URL of a load balancer that sends requests to each of two nodes in turn, until the suite ends.
+func (t *trial) alternate(one, other *node) string {
+	var turn atomic.Int32
+	balancer := httptest.NewServer(forwardTo(func(u *url.URL) { u.Host = []string{one.address, other.address}[turn.Add(1)%2] }))
+	t.closers = append(t.closers, balancer.Config.Close)
+	return balancer.URL + "/script"
 }
 
 func forwardTo(rewrite func(*url.URL)) *httputil.ReverseProxy {

@@ -30,7 +30,7 @@ type testCase struct {
 
 // Run reports each case as it ends. If any fails, it keeps the processes' logs and returns their folder.
 func Run(ctx context.Context, cfg Config, report func(conform.Result)) (logs string, err error) {
-	cases := slices.DeleteFunc(slices.Concat(clientCases, participantCases, joiningCases, boundaryCases, killCases),
+	cases := slices.DeleteFunc(slices.Concat(clientCases, participantCases, joiningCases, boundaryCases, sqlCases, costCases, killCases),
 		func(c testCase) bool { return cfg.Only != nil && !cfg.Only.MatchString(c.name) })
 	if len(cases) == 0 {
 		return "", fmt.Errorf("no case matches %q", cfg.Only)
@@ -50,7 +50,7 @@ func runCases(ctx context.Context, cfg Config, cases []testCase, report func(con
 		return "", err
 	}
 	for i, c := range cases {
-		t := &trial{world: w, ctx: ctx, number: i}
+		t := &trial{world: w, ctx: ctx, index: i}
 		var wg sync.WaitGroup // a failure ends the goroutine
 		wg.Go(func() { c.run(t) })
 		if wg.Wait(); ctx.Err() != nil {
@@ -68,8 +68,8 @@ func runCases(ctx context.Context, cfg Config, cases []testCase, report func(con
 // A trial is one run of a case.
 type trial struct {
 	*world
-	ctx    context.Context
-	number int
+	ctx   context.Context
+	index int
 
 	mu       sync.Mutex
 	failures []string

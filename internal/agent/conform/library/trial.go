@@ -3,6 +3,7 @@ package library
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -76,7 +77,7 @@ func exec(ops ...script.Op) script.Order   { return script.Order{Op: "exec", Ops
 func run(actions ...action) script.Order   { return script.Order{Op: "run", Script: of(actions...)} }
 
 // key makes a name the trial's own.
-func (t *trial) key(name string) string { return fmt.Sprintf("%s_%d", name, t.number) }
+func (t *trial) key(name string) string { return fmt.Sprintf("%s_%d", name, t.index) }
 
 func (t *trial) add(name string) action { return action{Do: "add", Text: t.key(name)} }
 
@@ -101,8 +102,10 @@ func (t *trial) sequence() string {
 	return name
 }
 
-func (t *trial) count(query string, args ...any) (n int) {
-	t.check(t.db.QueryRowContext(t.ctx, query, args...).Scan(&n))
+func (t *trial) count(query string, args ...any) int { return t.number(t.db, query, args...) }
+
+func (t *trial) number(db *sql.DB, query string, args ...any) (n int) {
+	t.check(db.QueryRowContext(t.ctx, query, args...).Scan(&n))
 	return n
 }
 
@@ -112,6 +115,18 @@ func (t *trial) eventually(what string, holds func() bool) {
 			t.fatalf("after %v it is still not true that %s", waitLimit, what)
 		}
 	}
+}
+
+// beside runs a function while a further node is up.
+func (t *trial) beside(n *node, f func()) {
+	ownAgent := n.agent == nil
+	t.check(n.spawn())
+	if ownAgent {
+		defer n.agent.Stop() // the cluster reports a bad end when it stops
+	}
+	defer n.killApp()
+	t.check(n.await(t.ctx))
+	f()
 }
 
 // settle waits until no service holds a part or has work open.

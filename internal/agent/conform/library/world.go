@@ -21,7 +21,11 @@ const (
 	first  = "a"  // the library; its process is also the client under test
 	second = "b"  // the library
 	native = "go" // the Go SDK
+
+	counted = "counted" // the library, on a server of its own, while a case measures it
 )
+
+const countsColumns = `(k text PRIMARY KEY, n integer NOT NULL)`
 
 // waitLimit is reached only when something is wrong.
 const waitLimit = 30 * time.Second
@@ -35,12 +39,15 @@ type world struct {
 	cluster *localcluster.Cluster
 	a, b    *node
 	peer    *peer
+	meter   meter
+	closers []func() error // called in reverse, once the cluster has stopped
 }
 
 // A node is a test application and its agent.
 type node struct {
 	*world
 	name, service, address string
+	database               string
 	suffix                 string // tells apart the logs of applications that share an agent
 	agent, app             *subprocess.Process
 }
@@ -52,16 +59,21 @@ func (w *world) start(ctx context.Context) (err error) {
 	if w.server, err = localdb.New(localdb.Postgres, "max_connections=400", "max_prepared_transactions=400"); err != nil {
 		return fmt.Errorf("starting a private PostgreSQL server, whose programs must be installed: %w", err)
 	}
+	w.closers = append(w.closers, w.server.Close)
 	if w.db, err = w.server.Open(""); err != nil {
+		return err
+	}
+	w.closers = append(w.closers, w.db.Close)
+	if err := w.startMeter(); err != nil {
 		return err
 	}
 	services := []string{first, second, native}
 	for _, s := range services {
-		if _, err := w.db.ExecContext(ctx, fmt.Sprintf(`CREATE SCHEMA %s; CREATE TABLE %[1]s.counts (k text PRIMARY KEY, n integer NOT NULL)`, s)); err != nil {
+		if _, err := w.db.ExecContext(ctx, fmt.Sprintf(`CREATE SCHEMA %s; CREATE TABLE %[1]s.counts `+countsColumns, s)); err != nil {
 			return err
 		}
 	}
-	if w.cluster, err = localcluster.Start(ctx, localcluster.Config{Binary: w.cfg.Binary, Dir: w.dir, Services: services}); err != nil {
+	if w.cluster, err = localcluster.Start(ctx, localcluster.Config{Binary: w.cfg.Binary, Dir: w.dir, Services: append(services, counted)}); err != nil {
 		return err
 	}
 	w.peer = new(peer)
@@ -82,7 +94,7 @@ func (w *world) newNode(name, service string) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &node{world: w, name: name, service: service, address: addresses[0]}, nil
+	return &node{world: w, name: name, service: service, address: addresses[0], database: w.server.DSN(service)}, nil
 }
 
 // revive starts whatever is down, and returns once all is ready.
@@ -102,12 +114,12 @@ func (n *node) spawn() (err error) {
 	socket := n.cluster.Join(n.name + ".sock")
 	if n.agent == nil || !n.agent.Running() {
 		n.agent, err = n.cluster.Spawn("agent-"+n.name, "agent", "--socket", socket, "--client", n.cluster.Client(),
-			"--service", n.cluster.Service(n.service), "--postgres", n.server.DSN(n.service))
+			"--service", n.cluster.Service(n.service), "--postgres", n.database)
 	}
 	if err == nil && (n.app == nil || !n.app.Running()) {
 		_, port, _ := net.SplitHostPort(n.address)
 		n.app, err = n.cluster.SpawnProgram("application-"+n.name+n.suffix, "env",
-			slices.Concat([]string{"KEELWRIGHT_TEST_DATABASE=" + n.server.DSN(n.service)}, n.cfg.Command, []string{socket, port})...)
+			slices.Concat([]string{"KEELWRIGHT_TEST_DATABASE=" + n.database}, n.cfg.Command, []string{socket, port})...)
 	}
 	return err
 }
@@ -147,11 +159,8 @@ func (w *world) close(keepLogs bool) (err error) {
 	if w.cluster != nil {
 		err = errors.Join(err, w.cluster.Stop())
 	}
-	if w.db != nil {
-		err = errors.Join(err, w.db.Close())
-	}
-	if w.server != nil {
-		err = errors.Join(err, w.server.Close())
+	for _, closer := range slices.Backward(w.closers) {
+		err = errors.Join(err, closer())
 	}
 	if !keepLogs && err == nil {
 		return os.RemoveAll(w.dir)

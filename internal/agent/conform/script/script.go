@@ -9,9 +9,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/keelwright/keelwright/internal/agent/stream"
 )
@@ -151,6 +154,29 @@ func (a Action) do(ctx context.Context, env Environment, words *[]string) (word 
 		return "", errors.New(a.Text)
 	}
 	return "", fmt.Errorf("there is no action %q", a.Do)
+}
+
+// Transact implements the Transaction of [Environment], for one whose queries all go to one connection.
+func Transact(ctx context.Context, env Environment, commit bool, f func(Environment) error) error {
+	if _, err := env.Query(ctx, "BEGIN"); err != nil {
+		return err
+	}
+	end, failure := "COMMIT", f(env)
+	if failure != nil || !commit {
+		end = "ROLLBACK"
+	}
+	_, err := env.Query(ctx, end)
+	return errors.Join(failure, err)
+}
+
+// Values returns those in all the rows of some results, as text.
+func Values(results []*pgconn.Result, err error) (values []string, _ error) {
+	for _, result := range results {
+		for _, value := range slices.Concat(result.Rows...) {
+			values = append(values, string(value))
+		}
+	}
+	return values, err
 }
 
 // Respond is the handler of POST /script.
