@@ -87,7 +87,7 @@ func (s *Scope) Send(service, method, url string, body []byte) (status int, repl
 		return 0, nil, err
 	}
 	setHeaders(request.Header, call.Headers)
-	for {
+	for ; ; request.Close = true { // on one connection, every try would reach the same process
 		called := stream.Request{Op: "called", Scope: s.Token, Call: call.Call}
 		try := request.Clone(context.Background())
 		try.Body, try.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))

@@ -40,6 +40,7 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
     }
     // The agent answers with an error, or with again, unless there were receipts.
     if (!(await link.ask({ op: "called", scope: token, call, ...outcome })).again) return response!;
+    headers.set("connection", "close"); // some servers drop a refusal's own header, and the same process would get every try
   }
 }
 

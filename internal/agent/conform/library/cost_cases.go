@@ -38,7 +38,7 @@ func (t *trial) wantCost(limit cost, part ...action) {
 	got := t.measure(part)
 	if got.statements > limit.statements || got.roundTrips > limit.roundTrips || got.catalogReads > 0 || got.flushes > limit.flushes+periodicFlushes {
 		t.fatalf("a part costs %+v, and may cost %+v", got, limit)
-	} else if got.statements == 0 || got.roundTrips == 0 || got.flushes < 1 {
+	} else if got.statements == 0 || got.roundTrips == 0 || got.flushes < 1 || !t.catalogPattern().Match(t.serverLog()) { // a store reads it as it opens
 		t.fatalf("a part costs %+v, so something went uncounted", got)
 	}
 }
@@ -101,7 +101,7 @@ type meter struct {
 
 func (w *world) startMeter() (err error) {
 	m := &w.meter
-	if m.server, err = localdb.New(localdb.Postgres, "log_statement=all"); err != nil {
+	if m.server, err = localdb.New(localdb.Postgres, "log_statement=all", "log_min_messages=log"); err != nil {
 		return err
 	}
 	w.closers = append(w.closers, m.server.Close)
