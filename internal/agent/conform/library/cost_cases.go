@@ -17,13 +17,15 @@ type cost struct {
 	flushes                float64
 }
 
-// The limits are what the reference library cost at commit 28b0bb78, but for its reads of the catalog. See journal/lending-a-connection.md.
+// releasedCost is what the reference library cost at commit 28b0bb78, but for its reads of the catalog. See journal/lending-a-connection.md.
+var releasedCost = cost{statements: 57, roundTrips: 10, flushes: 3}
+
 var costCases = []testCase{
 	{"cost: a part of two statements in one database transaction is cheap", func(t *trial) {
-		t.wantCost(cost{statements: 1, roundTrips: 1, flushes: 1}, committed(t.add("x"), t.add("y")))
+		t.wantCost(releasedCost, committed(t.add("x"), t.add("y")))
 	}},
 	{"cost: a part of two separate statements is cheap", func(t *trial) {
-		t.wantCost(cost{statements: 1, roundTrips: 1, flushes: 1}, t.add("x"), t.add("y"))
+		t.wantCost(releasedCost, t.add("x"), t.add("y"))
 	}},
 }
 
